@@ -1,0 +1,28 @@
+// Parsed input, as trainers see it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace nightjar {
+
+// A feature is a 64-bit hash of its column and value.
+using Feature = uint64_t;
+
+// Formats with fixed columns (criteo, csv, ratings) fill `columns`; libsvm fills the sparse part.
+struct Rows {
+  std::vector<float> labels;   // 0 or 1, or the rating. One for each row.
+  std::vector<float> weights;  // Empty when every row weighs 1.
+
+  std::vector<std::vector<Feature>> columns;  // [column][row]. Ratings: user, then item.
+
+  std::vector<uint32_t> row_ends;  // Row i's entries end at row_ends[i].
+  std::vector<Feature> features;
+  std::vector<float> values;
+
+  uint32_t skipped = 0;  // Damaged records passed over.
+
+  size_t size() const { return labels.size(); }
+};
+
+}  // namespace nightjar

@@ -1,0 +1,50 @@
+// The vocabulary shared by workers, servers and the master.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <stdexcept>
+
+namespace nightjar {
+
+using TaskId = uint32_t;
+using MatrixId = uint32_t;
+using Attempt = uint32_t;     // Starts at 1. One number never names two processes.
+using Clock = uint64_t;       // How often a task has ticked a matrix. Starts at 0.
+using StepNumber = uint64_t;  // How many steps a task committed before this one.
+using Key = uint64_t;
+
+// A place in one task's input.
+struct Position {
+  uint64_t split = 0;   // Counts the splits granted to this task, from 0.
+  uint64_t record = 0;  // Records of that split already consumed, damaged ones included.
+  auto operator<=>(const Position&) const = default;
+};
+
+// The input that one step covers: from `begin` up to, but not including, `end`.
+struct Cursor {
+  Position begin;
+  Position end;
+  bool operator==(const Cursor&) const = default;
+};
+
+// What a worker says about a step. The servers add the totals exactly once.
+struct StepSummary {
+  Cursor cursor;
+  uint32_t rows = 0;
+  uint32_t skipped = 0;  // Damaged records.
+  double loss = 0;       // Summed over the rows.
+};
+
+class Error : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// This attempt no longer owns its task, or the job is over. The process should exit.
+class Superseded : public Error {
+ public:
+  using Error::Error;
+};
+
+}  // namespace nightjar

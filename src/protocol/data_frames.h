@@ -1,0 +1,91 @@
+// The flat frames between workers and primaries. Every part starts on an 8-byte boundary.
+//
+//   request = RequestHeader [step] [read]
+//   step    = StepHeader (SectionHeader keys values)*     logged as it is
+//   read    = ReadHeader (SectionHeader keys)*
+//   reply   = ReplyHeader values*                         one array for each section of the read
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "nightjar/types.h"
+#include "protocol/layout.h"
+
+namespace nightjar {
+
+// What a worker may have open at one shard. The server closes a connection that exceeds them.
+constexpr size_t kMaxOpenReads = 16;
+constexpr size_t kMaxUnsavedSteps = 64;              // Bounds StepHeader::number - saved_steps.
+constexpr size_t kMaxStepBytes = size_t{128} << 20;  // Also bounds a read, and its reply.
+
+enum class Encoding : uint16_t { kFloat32 = 0, kBfloat16 = 1, kInt64 = 2 };
+
+constexpr size_t ValueBytes(Encoding encoding) {
+  return encoding == Encoding::kBfloat16 ? 2 : encoding == Encoding::kFloat32 ? 4 : 8;
+}
+
+// Every reply acknowledges what is saved so far, so a busy worker needs no frames just for that.
+// With kAcknowledge the primary also replies as soon as all steps received so far are saved.
+// A request with neither step nor read asks for that, and shows that the worker is alive.
+constexpr uint32_t kAcknowledge = 1;
+
+struct RequestHeader {
+  ShardId shard = 0;
+  uint32_t flags = 0;
+  uint32_t step_bytes = 0;
+  uint32_t read_bytes = 0;
+};
+
+struct StepHeader {
+  TaskId task = 0;
+  Attempt attempt = 0;
+  StepNumber number = 0;
+  StepNumber saved_steps = 0;  // Every shard has acknowledged the steps below this.
+  StepSummary summary;
+};
+
+struct ReadHeader {
+  uint64_t id = 0;  // Not 0.
+};
+
+// A step's sections ascend by matrix, and a matrix may have several. The step ticks each matrix
+// that has one, even an empty one. A read's section waits until every task has ticked its matrix
+// clock - staleness times; the read is answered whole.
+struct SectionHeader {
+  Clock clock = 0;
+  uint32_t count = 0;  // Keys: 32-bit rows of the shard if the matrix is dense, else 64-bit keys.
+  uint16_t matrix = 0;
+  Encoding encoding = Encoding::kFloat32;
+};
+
+struct ReplyHeader {
+  ShardId shard = 0;
+  uint32_t parked_reads = 0;   // Other reads now waiting at the bound: a hint to slow tasks.
+  StepNumber saved_steps = 0;  // This shard has saved the task's steps below this.
+  uint64_t read = 0;           // 0 in a bare acknowledgement.
+  uint64_t parked_micros = 0;  // How long this read waited at the bound.
+};
+
+// Points into a frame or a log entry.
+struct Section : SectionHeader {
+  ByteView keys;
+  ByteView values;  // count * width of them; empty in a read.
+};
+
+inline size_t KeyBytes(const pb::MatrixSpec& matrix) { return IsSparse(matrix) ? 8 : 4; }
+
+inline size_t ValuesSize(const pb::JobSpec& job, const SectionHeader& section) {
+  return size_t{section.count} * job.matrices(section.matrix).width() *
+         ValueBytes(section.encoding);
+}
+
+enum class SectionKind { kStep, kRead };
+
+// Replaces `sections` with those in `bytes`. Checks their layout, matrices and encodings, but not
+// their keys or values.
+absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView bytes,
+                           std::vector<Section>& sections);
+
+}  // namespace nightjar

@@ -1,0 +1,96 @@
+// The boundary between the protocol's state machines and the world. The runtime implements these
+// with sockets, files and threads; the simulator implements them with a seeded event queue.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "base/time.h"
+
+namespace nightjar {
+
+using ConnectionId = uint64_t;  // Never 0, and never reused.
+
+enum class FrameType : uint32_t {
+  kControl = 1,  // A pb::Control.
+  kRequest = 2,  // Worker to primary: a step, a read, or both.
+  kReply = 3,    // Primary to worker.
+  kEntry = 4,    // Primary to copy: one log entry.
+};
+
+constexpr size_t kMaxFrameBytes = size_t{256} << 20;
+
+// Authenticated, ordered connections that may break at any time. No call blocks or calls back
+// into the node, and calls on a closed connection do nothing.
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Usable at once; a failure arrives as OnClosed.
+  virtual ConnectionId Connect(const std::string& address) = 0;
+  // The payload is `head`, which is copied, followed by `body`, which may be null.
+  virtual void Send(ConnectionId connection, FrameType type, ByteView head, SharedBytes body) = 0;
+  // Nothing more arrives from it, not even OnClosed. Frames already sent may be lost.
+  virtual void Close(ConnectionId connection) = 0;
+  // Pushes back on the sender. Frames already received may still be delivered.
+  virtual void SetReading(ConnectionId connection, bool reading) = 0;
+  virtual size_t UnsentBytes(ConnectionId connection) const = 0;
+};
+
+// A state machine. All calls come from one thread at a time.
+class Node {
+ public:
+  virtual ~Node() = default;
+  // `payload` is aligned to 8 bytes and valid during the call. An accepted connection first shows
+  // itself by a frame. The node closes a connection whose frame is malformed.
+  virtual void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) = 0;
+  virtual void OnClosed(Time now, ConnectionId connection) = 0;
+  // Called at the start, after each batch of inputs (finished background work included), and no
+  // later than the time that it last returned. Batched work belongs here.
+  virtual Time Poll(Time now) = 0;
+};
+
+// Runs slow work off the node's thread.
+class Background {
+ public:
+  virtual ~Background() = default;
+  // One lane's jobs run in order, one at a time. Then `done` runs on the node's thread, in the
+  // same order. Neither runs inside this call.
+  virtual void Run(uint32_t lane, std::function<void()> work, std::function<void()> done) = 0;
+};
+
+class AppendFile {
+ public:
+  virtual ~AppendFile() = default;
+  virtual absl::Status Append(std::span<const ByteView> pieces) = 0;
+  virtual absl::Status Sync() = 0;
+};
+
+// Stays readable after the file is removed or renamed, and sees later appends.
+class ReadFile {
+ public:
+  virtual ~ReadFile() = default;
+  // Shorter than `size` only at the end of the file.
+  virtual absl::StatusOr<Bytes> Read(uint64_t offset, size_t size) = 0;
+};
+
+// One server's folder of files. Calls block, so they belong in background work; different lanes
+// may call at once. Appended bytes survive a power loss only after Sync, and created, renamed or
+// removed names only after SyncNames.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  virtual absl::StatusOr<std::vector<std::string>> List() = 0;
+  // Creates the file if need be, and cuts it to `keep_bytes`.
+  virtual absl::StatusOr<std::unique_ptr<AppendFile>> OpenToAppend(const std::string& name,
+                                                                   uint64_t keep_bytes) = 0;
+  virtual absl::StatusOr<std::unique_ptr<ReadFile>> OpenToRead(const std::string& name) = 0;
+  virtual absl::Status Rename(const std::string& from, const std::string& to) = 0;
+  virtual absl::Status Remove(const std::string& name) = 0;
+  virtual absl::Status SyncNames() = 0;
+};
+
+}  // namespace nightjar

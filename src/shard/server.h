@@ -1,0 +1,42 @@
+// A server process's state machine: the copies that it holds, and its link to the master.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/layout.h"
+#include "protocol/ports.h"
+#include "weights/weights.h"
+
+namespace nightjar {
+
+struct ServerSetup {
+  pb::JobSpec job;
+  ServerId id = 0;
+  Attempt attempt = 0;
+  std::string address;  // Where it listens.
+  uint64_t seed = 0;    // For jitter.
+
+  // Both run as background work. The first gives a shard's weights before any step.
+  std::function<absl::StatusOr<std::unique_ptr<Weights>>(ShardId)> initial_weights;
+  std::function<absl::StatusOr<pb::ModelPart>(ShardId, const Weights&)> export_part;
+
+  size_t uncommitted_bytes_limit = size_t{32} << 20;  // For each shard that it leads.
+  size_t parked_bytes_limit = size_t{64} << 20;
+};
+
+class Server : public Node {
+ public:
+  // The ports must outlive the server, and background work must have stopped before it goes.
+  static std::unique_ptr<Server> Create(ServerSetup setup, Network& network, Disk& disk,
+                                        Background& background);
+
+  // The agent says where the master listens, whenever that changes.
+  virtual void SetMasterAddress(const std::string& address) = 0;
+  // Why the process should exit, once the master has said so.
+  virtual const std::optional<std::string>& dismissal() const = 0;
+};
+
+}  // namespace nightjar
