@@ -1,0 +1,1 @@
+nightjar_module(learn nightjar_protocol)
