@@ -1,6 +1,29 @@
-// Each command adds its options and its action to the program.
+// Each command lives in <name>_command.cc and adds itself to the program:
+//
+//   void AddDumpCommand(CLI::App& app) {
+//     auto options = std::make_shared<DumpOptions>();
+//     CLI::App* command = app.add_subcommand("dump", "Print a model's weights");
+//     command->add_option("MODEL", options->model, "The model's folder")->required();
+//     SetAction(command, [options] { return Dump(*options); });
+//   }
+//
+// Results go to stdout; progress and errors go to stderr. A role that only agents start is hidden
+// from --help with `command->group("")`.
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <functional>
 
-namespace nightjar {}  // namespace nightjar
+#include "base/status.h"
+
+namespace nightjar {
+
+constexpr int kExitFailed = 1;
+constexpr int kExitBadUsage = 2;       // Unparsable options, or an InvalidArgument status.
+constexpr int kExitInterrupted = 130;  // A Cancelled status.
+
+// Runs `action` if the user chose `command`. An error is printed as "nightjar: <message>" and
+// becomes the exit code.
+void SetAction(CLI::App* command, std::function<absl::Status()> action);
+
+}  // namespace nightjar

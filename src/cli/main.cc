@@ -1,8 +1,38 @@
-#include <CLI/CLI.hpp>
+#include <iostream>
 
-int main(int argc, char** argv) {
-  CLI::App app("A parameter server that keeps every update exactly once while machines fail.");
+#include "cli/commands.h"
+
+namespace nightjar {
+namespace {
+
+int Main(int argc, char** argv) {
+  CLI::App app("A parameter server that keeps every update exactly once while machines fail.",
+               "nightjar");
   app.set_version_flag("--version", "nightjar " NIGHTJAR_VERSION);
   app.require_subcommand(1);
-  CLI11_PARSE(app, argc, argv);
+
+  // Running jobs.
+
+  // Models and data.
+
+  // Roles that agents start.
+
+  try {
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitBadUsage;
+  }
+}
+
+}  // namespace
+}  // namespace nightjar
+
+int main(int argc, char** argv) try {
+  return nightjar::Main(argc, argv);
+} catch (const std::exception& error) {
+  std::cerr << "nightjar: " << error.what() << '\n';
+  return nightjar::kExitFailed;
 }

@@ -1,0 +1,24 @@
+#include "cli/commands.h"
+
+#include <iostream>
+
+namespace nightjar {
+namespace {
+
+int ExitCode(const absl::Status& status) {
+  if (absl::IsInvalidArgument(status)) return kExitBadUsage;
+  return absl::IsCancelled(status) ? kExitInterrupted : kExitFailed;
+}
+
+}  // namespace
+
+void SetAction(CLI::App* command, std::function<absl::Status()> action) {
+  command->callback([action = std::move(action)] {
+    const absl::Status status = action();
+    if (status.ok()) return;
+    std::cerr << "nightjar: " << status.message() << '\n';
+    throw CLI::RuntimeError(ExitCode(status));
+  });
+}
+
+}  // namespace nightjar
