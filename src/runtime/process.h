@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+namespace nightjar {
+
+// Call once, early: raises the open-file limit, ignores SIGPIPE, and keeps freed buffers in the
+// heap so that frames do not fault their pages in again.
+void TuneProcess();
+
+// Hex digits from the system's secure generator, for secrets and ids.
+std::string RandomHex(size_t bytes);
+
+}  // namespace nightjar
