@@ -1,0 +1,1 @@
+nightjar_module(master nightjar_protocol absl::str_format)
