@@ -1,0 +1,39 @@
+// Sorting one matrix's keys out by shard.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "protocol/data_frames.h"
+
+namespace nightjar {
+
+struct RoutedKeys {
+  MatrixId matrix = 0;
+  uint32_t key_bytes = 0;
+  std::vector<uint32_t> starts;  // Shard s has the places from starts[s] up to starts[s + 1].
+  Bytes wire_keys;               // The key in each place, as a frame holds it.
+  Bytes origins;                 // For each place, a uint32_t: the key's index as it was given.
+
+  size_t size() const { return starts.back(); }
+  uint32_t CountIn(ShardId shard) const { return starts[shard + 1] - starts[shard]; }
+  ByteView KeysIn(ShardId shard) const {
+    return wire_keys.view().substr(size_t{starts[shard]} * key_bytes,
+                                   size_t{CountIn(shard)} * key_bytes);
+  }
+  std::span<const uint32_t> OriginsIn(ShardId shard) const {
+    return AsSpan<uint32_t>(origins.view()).subspan(starts[shard], CountIn(shard));
+  }
+};
+
+// Keeps the given order within each shard. Refuses an unknown matrix and keys beyond its rows.
+absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& job, MatrixId matrix,
+                                                            std::span<const Key> keys);
+
+absl::Status CheckMatrix(const pb::JobSpec& job, MatrixId matrix);
+// Whether `values` values of this encoding are what the keys' matrix holds for them.
+absl::Status CheckShape(const pb::JobSpec& job, const RoutedKeys& keys, Encoding encoding,
+                        size_t values);
+
+}  // namespace nightjar
