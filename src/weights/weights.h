@@ -1,6 +1,7 @@
 // One shard's slice of every matrix, with its optimizer state.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -8,6 +9,21 @@
 #include "protocol/data_frames.h"
 
 namespace nightjar {
+
+// What can be exported about a row. Each is `width` floats, or integers under INTEGER_SUM.
+enum class Plane : uint8_t {
+  kValues = 0,    // What a read returns.
+  kUnshrunk = 1,  // AdaGrad with L1 only: the values before L1 pulls them towards zero.
+  kSquares = 2,   // AdaGrad only: the sum of squared window gradients.
+};
+
+// Some rows of one matrix. A dense matrix's keys are rows of the shard.
+struct RowBatch {
+  MatrixId matrix = 0;
+  std::span<const Key> keys;
+  ByteView values;
+};
+using RowVisitor = std::function<absl::Status(const RowBatch&)>;
 
 // The same calls in the same order give bit-identical state on any processor, whatever reads and
 // snapshots come between them. Const calls may run on several threads while nothing changes it.
@@ -31,6 +47,12 @@ class Weights {
   virtual absl::Status Restore(ByteView chunk) = 0;
   // About how large a snapshot would be.
   virtual uint64_t SnapshotBytes() const = 0;
+
+  // Visits every row that differs from a fresh one, as if the window had just closed. The snapshot
+  // calls may run meanwhile.
+  virtual absl::Status Export(Plane plane, const RowVisitor& visit) const = 0;
+  // Overwrites rows before the first step. kUnshrunk, where there is any, follows kValues.
+  virtual absl::Status Import(Plane plane, const RowBatch& rows) = 0;
 };
 
 }  // namespace nightjar

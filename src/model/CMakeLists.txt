@@ -1,0 +1,1 @@
+nightjar_module(model nightjar_protocol absl::str_format)

@@ -1,0 +1,45 @@
+// Where the built-in models keep each feature's weight. Part of the model format.
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "nightjar/rows.h"
+#include "nightjar/types.h"
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+// The bias, or a factorization's global mean, is the first value of this row. Its matrix has
+// summed_rows = 1. No feature maps to key 0 of any matrix.
+constexpr MatrixId kBiasMatrix = 0;
+constexpr Key kBiasKey = 0;
+
+// `rows` is MatrixSpec::rows: at least 2, or 0 for a sparse matrix.
+constexpr Key KeyOfFeature(Feature feature, uint64_t rows) {
+  if (rows == 0) return std::max<Key>(feature, 1);
+  return 1 + static_cast<Key>((static_cast<__uint128_t>(feature) * (rows - 1)) >> 64);
+}
+
+// For libsvm, which has no columns. It uses the low bits, as the key uses the high ones.
+constexpr MatrixId MatrixOfFeature(Feature feature, uint32_t matrices) {
+  return static_cast<MatrixId>(((feature & 0xffffffff) * matrices) >> 32);
+}
+
+// A factorization has two sparse matrices whose rows are a bias (bias_values = 1), then factors.
+constexpr MatrixId kUserMatrix = 0;  // Column 0.
+constexpr MatrixId kItemMatrix = 1;  // Column 1.
+
+// The rating to report, not to train on. A bias of exactly 0 marks an id that training never saw,
+// whose factors are only noise.
+inline float PredictRating(const pb::JobSpec& job, float mean, std::span<const float> user,
+                           std::span<const float> item) {
+  float rating = mean + user[0] + item[0];
+  if (user[0] != 0 && item[0] != 0) {
+    for (size_t i = 1; i < user.size(); ++i) rating += user[i] * item[i];
+  }
+  if (job.lowest_rating() >= job.highest_rating()) return rating;
+  return std::clamp(rating, job.lowest_rating(), job.highest_rating());
+}
+
+}  // namespace nightjar

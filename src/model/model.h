@@ -1,0 +1,50 @@
+// An exported model, loaded for scoring.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "nightjar/rows.h"
+#include "nightjar/types.h"
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+class ServedMatrix;
+
+// Any number of threads may share one.
+class Model {
+ public:
+  // Reads only the serving weights. The error names a damaged or missing part.
+  static absl::StatusOr<std::unique_ptr<Model>> Load(const std::string& url);
+  ~Model();
+
+  // job().input() says how to parse rows for this model.
+  const pb::JobSpec& job() const { return job_; }
+
+  // One for each row: the margin for LR, the rating for MF. Refuses other kinds of model.
+  absl::StatusOr<std::vector<float>> Score(const Rows& rows) const;
+  // Likewise, but a probability for LR.
+  absl::StatusOr<std::vector<float>> Predict(const Rows& rows) const;
+
+  // A row's floats, or its integers under INTEGER_SUM. All zero if the model lacks the key.
+  ByteView Row(MatrixId matrix, Key key) const;
+  // Visits the rows that are not all zero, by ascending key.
+  void ForEachRow(MatrixId matrix, const std::function<void(Key, ByteView)>& visit) const;
+
+ private:
+  Model(pb::JobSpec job, std::vector<ServedMatrix> matrices);
+
+  std::vector<float> Margins(const Rows& rows) const;
+  std::vector<float> Ratings(const Rows& rows) const;
+
+  pb::JobSpec job_;
+  std::vector<ServedMatrix> matrices_;
+};
+
+}  // namespace nightjar
