@@ -1,0 +1,184 @@
+#include "sim/world/connection.h"
+
+#include "protocol/control.h"
+#include "protocol/data_frames.h"
+#include "sim/world/process.h"
+
+namespace nightjar::sim {
+namespace {
+
+constexpr Duration kRetransmitDelay = 200ms;
+
+std::string DescribeRequest(ByteView payload) {
+  ByteReader reader(payload);
+  const auto header = reader.Take<RequestHeader>().value_or(RequestHeader{});
+  std::string text = absl::StrCat("request shard ", header.shard);
+  ByteReader step_bytes(reader.TakePadded(header.step_bytes).value_or(""));
+  if (const auto step = step_bytes.Take<StepHeader>()) {
+    absl::StrAppend(&text, " step ", step->number, " saved ", step->saved_steps);
+  }
+  if (const auto read = reader.Take<ReadHeader>()) absl::StrAppend(&text, " read ", read->id);
+  return text;
+}
+
+std::string Describe(FrameType type, ByteView payload) {
+  if (type == FrameType::kRequest) return DescribeRequest(payload);
+  if (type == FrameType::kEntry) return absl::StrCat("entry of ", payload.size(), " bytes");
+  if (type == FrameType::kReply) {
+    const auto reply = ByteReader(payload).Take<ReplyHeader>().value_or(ReplyHeader{});
+    return absl::StrCat("reply shard ", reply.shard, " saved ", reply.saved_steps, " read ",
+                        reply.read);
+  }
+  return ParseControl(payload).value_or(pb::Control()).ShortDebugString();
+}
+
+}  // namespace
+
+ConnectionId Connection::Open(World& world, Process& caller, Process* listener) {
+  const auto connection = std::make_shared<Connection>(world);
+  auto& [near, far] = connection->ends_;
+  near = {.process = &caller, .id = world.NewId(), .known = true};
+  far = {.process = listener != nullptr ? listener : &caller, .id = world.NewId()};
+  caller.sockets_[near.id] = {connection, 0};
+  if (listener != nullptr && listener->alive()) {
+    listener->sockets_[far.id] = {connection, 1};
+  } else {
+    connection->Leave(1, far.process->state_ == Process::State::kPoweredOff);
+  }
+  connection->Wake(1);
+  return near.id;
+}
+
+void Connection::Send(int side, FrameType type, Bytes payload) {
+  End& peer = ends_[1 - side];
+  if (peer.closing || (!peer.open && !peer.vanished)) return;
+  const Duration delay = world_.random().Around(world_.options().network_delay);
+  peer.inbox_bytes += payload.size();
+  peer.inbox.push_back({world_.now() + delay, type, std::move(payload)});
+  Schedule(1 - side, delay);
+}
+
+void Connection::SetReading(int side, bool reading) {
+  if (std::exchange(ends_[side].reading, reading) || !reading) return;
+  Wake(side);
+}
+
+size_t Connection::UnsentBytes(int side) const {
+  const size_t bytes = ends_[1 - side].inbox_bytes;
+  return bytes - std::min(bytes, world_.options().socket_bytes);
+}
+
+void Connection::Leave(int side, bool silently) {
+  ends_[side].open = false;
+  ends_[side].vanished = silently;
+  End& peer = ends_[1 - side];
+  LoseSuffix(peer);
+  peer.closing |= !silently;
+  Wake(1 - side);
+}
+
+void Connection::Reset() {
+  world_.Trace("connection ", ends_[0].process->name(), " -> ", ends_[1].process->name(),
+               " resets");
+  for (const int side : {0, 1}) {
+    LoseSuffix(ends_[side]);
+    ends_[side].closing = true;
+    Wake(side);
+  }
+}
+
+void Connection::LoseSuffix(End& end) {
+  for (auto lost = world_.random().Below(end.inbox.size() + 1); lost > 0; --lost) {
+    end.inbox_bytes -= end.inbox.back().payload.size();
+    end.inbox.pop_back();
+  }
+}
+
+void Connection::Wake(int side) {
+  Schedule(side, world_.random().Around(world_.options().network_delay));
+}
+
+void Connection::Schedule(int side, Duration delay) {
+  if (std::exchange(ends_[side].scheduled, true)) return;
+  world_.After(delay, [self = shared_from_this(), side] { self->Deliver(side); });
+}
+
+bool Connection::GetsThrough(int side) const {
+  const MachineId here = ends_[side].process->machine();
+  const MachineId there = ends_[1 - side].process->machine();
+  return !ends_[side].vanished && !world_.Blocked(there, here) &&
+         (established_ || !world_.Blocked(here, there));
+}
+
+void Connection::Deliver(int side) {
+  End& end = ends_[side];
+  end.scheduled = false;
+  if (!end.open && !end.vanished) return;
+  if (established_ && end.inbox.empty() && !end.closing) return;
+  if (!end.timed_out && !GetsThrough(side)) return HoldOrBreak(side);
+  established_ = true;
+  end.stuck_since.reset();
+  if (!end.open || end.process->paused() || end.process->node_ == nullptr) return;
+  if (end.inbox.empty()) {
+    if (end.closing) DeliverClose(side);
+  } else if (end.reading) {
+    if (end.inbox.front().arrival <= world_.now()) DeliverFrame(side);
+    if (end.inbox.empty() && !end.closing) return;
+    const Time next = end.inbox.empty() ? world_.now() : end.inbox.front().arrival;
+    Schedule(side, std::max(next - world_.now(), Duration(0)));
+  }
+}
+
+// Only the sender learns that it has given up; the other side hears of it once the link is back.
+void Connection::HoldOrBreak(int side) {
+  End& end = ends_[side];
+  if (!end.stuck_since) end.stuck_since = world_.now();
+  End& sender = ends_[1 - side];
+  if (world_.now() - *end.stuck_since >= world_.options().break_after && !sender.timed_out) {
+    for (End& either : ends_) {
+      either.inbox.clear();
+      either.inbox_bytes = 0;
+      either.closing = true;
+    }
+    sender.timed_out = true;
+    Wake(1 - side);
+  }
+  if (end.vanished && (sender.timed_out || !sender.open)) return;
+  Schedule(side, world_.random().Between(kRetransmitDelay / 2, kRetransmitDelay * 2));
+}
+
+void Connection::DeliverFrame(int side) {
+  End& end = ends_[side];
+  const Frame frame = std::move(end.inbox.front());
+  end.inbox.pop_front();
+  end.inbox_bytes -= frame.payload.size();
+  end.known = true;
+  Process& sender = *ends_[1 - side].process;
+  const ByteView payload = frame.payload.view();
+  world_.AddToFingerprint(std::hash<ByteView>()(payload) + end.id);
+  if (world_.options().trace_frames) {
+    world_.Trace("  ", sender.name(), " -> ", end.process->name(), ": ",
+                 Describe(frame.type, payload));
+  }
+  if (end.process->on_frame) end.process->on_frame(sender, frame.type, payload);
+  if (!end.open) return;
+  end.process->node_->OnFrame(world_.now(), end.id, frame.type, payload);
+  end.process->RequestPoll();
+  // The runtime polls a node whose backlog has drained.
+  const size_t limit = world_.options().socket_bytes;
+  if (end.inbox_bytes <= limit && end.inbox_bytes + payload.size() > limit) sender.RequestPoll();
+}
+
+void Connection::DeliverClose(int side) {
+  End& end = ends_[side];
+  end.open = false;
+  end.process->sockets_.erase(end.id);
+  if (!end.known) return;
+  if (world_.options().trace_frames) {
+    world_.Trace("  ", ends_[1 - side].process->name(), " -> ", end.process->name(), ": closed");
+  }
+  end.process->node_->OnClosed(world_.now(), end.id);
+  end.process->RequestPoll();
+}
+
+}  // namespace nightjar::sim

@@ -1,0 +1,62 @@
+// One simulated TCP connection. Side 0 dialled and side 1 accepted. Only Process uses this.
+#pragma once
+
+#include <array>
+#include <list>
+#include <optional>
+
+#include "protocol/ports.h"
+#include "sim/world/world.h"
+
+namespace nightjar::sim {
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // Gives the caller's id for it. `listener` may be null or dead.
+  static ConnectionId Open(World& world, Process& caller, Process* listener);
+  explicit Connection(World& world) : world_(world) {}
+
+  void Send(int side, FrameType type, Bytes payload);
+  void SetReading(int side, bool reading);
+  size_t UnsentBytes(int side) const;
+  // That side closed it, or died.
+  void Leave(int side, bool silently);
+  void Reset();
+  // Delivers what has been waiting for that side.
+  void Wake(int side);
+
+ private:
+  struct Frame {
+    Time arrival;
+    FrameType type;
+    Bytes payload;
+  };
+  struct End {
+    Process* process = nullptr;
+    ConnectionId id = 0;
+    bool open = true;
+    bool vanished = false;  // Lost power: it answers nothing.
+    bool known = false;     // Its node has heard of the connection.
+    bool reading = true;
+    std::list<Frame> inbox;
+    size_t inbox_bytes = 0;
+    bool closing = false;  // The connection ends after the inbox.
+    bool timed_out = false;
+    bool scheduled = false;
+    std::optional<Time> stuck_since;
+  };
+
+  void Schedule(int side, Duration delay);
+  void Deliver(int side);
+  bool GetsThrough(int side) const;
+  void HoldOrBreak(int side);
+  void DeliverFrame(int side);
+  void DeliverClose(int side);
+  void LoseSuffix(End& end);
+
+  World& world_;
+  std::array<End, 2> ends_;
+  bool established_ = false;
+};
+
+}  // namespace nightjar::sim

@@ -1,0 +1,94 @@
+// Simulated time, machines and the links between them. Everything follows from the seed.
+//
+//   World world(seed);
+//   SimDisk disk(world);
+//   Process& process = world.Spawn("server0", /*machine=*/0);  // Listens at "server0".
+//   Server& server = process.Host(Server::Create(setup, process, process.Mount(disk), process));
+//   process.Post([&] { server.SetMasterAddress("master"); });
+//   world.RunUntil([&] { return done; }, 10s);
+#pragma once
+
+#include <absl/strings/str_cat.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <ostream>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sim/world/random.h"
+
+namespace nightjar::sim {
+
+using MachineId = uint32_t;
+class Process;
+
+struct WorldOptions {
+  Duration network_delay = 200us;  // Typical, one way.
+  Duration work_delay = 1ms;       // Typical, for one background job.
+  Duration break_after = 20s;      // Frames that cannot get through break their connection.
+  size_t socket_bytes = 4096;      // What a connection holds before bytes count as unsent.
+  std::ostream* trace = nullptr;   // Gets a line for each fault and note,
+  bool trace_frames = false;       // and for each frame.
+};
+
+class World {
+ public:
+  explicit World(uint64_t seed, WorldOptions options = {});
+  ~World();
+
+  Time now() const { return now_; }
+  Random& random() { return random_; }
+  WorldOptions& options() { return options_; }
+
+  void After(Duration delay, std::function<void()> action);
+  // Tests `done` after every event. False if `limit` passed first.
+  bool RunUntil(const std::function<bool()>& done, Duration limit);
+  void RunFor(Duration span);
+
+  // The process listens at its name, which it takes over from any earlier one.
+  // The reference stays valid as long as the world, also after the process dies.
+  Process& Spawn(std::string name, MachineId machine);
+  Process* Listener(const std::string& address) const;
+
+  // Holds what `from` sends to `to`. A new connection needs both directions.
+  void Block(MachineId from, MachineId to);
+  void Unblock(MachineId from, MachineId to);
+  void Heal();
+  bool Blocked(MachineId from, MachineId to) const { return blocked_.contains({from, to}); }
+
+  template <typename... Pieces>
+  void Trace(const Pieces&... pieces) {
+    if (options_.trace != nullptr) WriteTrace(absl::StrCat(pieces...));
+  }
+  // Two runs of one seed must end with the same fingerprint.
+  void AddToFingerprint(uint64_t value);
+  uint64_t fingerprint() const { return fingerprint_; }
+  uint64_t NewId() { return ++last_id_; }
+
+ private:
+  struct Event {
+    Time time;
+    uint64_t order;
+    std::function<void()> action;
+    bool operator<(const Event& other) const {
+      return std::tie(other.time, other.order) < std::tie(time, order);
+    }
+  };
+
+  void WriteTrace(const std::string& line) const;
+
+  WorldOptions options_;
+  Random random_;
+  Time now_;
+  uint64_t last_id_ = 0;
+  uint64_t fingerprint_ = 0;
+  std::vector<Event> events_;  // A heap.
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::map<std::string, Process*> listeners_;
+  std::set<std::pair<MachineId, MachineId>> blocked_;
+};
+
+}  // namespace nightjar::sim
