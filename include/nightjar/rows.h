@@ -23,6 +23,17 @@ struct Rows {
   uint32_t skipped = 0;  // Damaged records passed over.
 
   size_t size() const { return labels.size(); }
+
+  // Empties the rows and keeps their memory.
+  void clear() {
+    labels.clear();
+    weights.clear();
+    for (auto& column : columns) column.clear();
+    row_ends.clear();
+    features.clear();
+    values.clear();
+    skipped = 0;
+  }
 };
 
 }  // namespace nightjar

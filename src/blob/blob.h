@@ -1,0 +1,80 @@
+// Files named by a path, an http(s):// URL or an s3:// URL. Every call blocks, and is thread-safe.
+//
+// Remote calls retry by themselves. What they still return is either kUnavailable, where trying
+// again later or from another machine may work, or permanent: see IsTransient.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+
+namespace nightjar {
+
+struct BlobInfo {
+  std::string url;
+  uint64_t size = 0;
+  std::string version;  // Changes when the content does: a modification time or an ETag.
+};
+
+// Reads one version of a file, in order. Not thread-safe.
+class BlobReader {
+ public:
+  virtual ~BlobReader() = default;
+  // Fills a prefix of `buffer` and returns its length, which is 0 only at the end of the file.
+  // kFailedPrecondition if the file has changed.
+  virtual absl::StatusOr<size_t> Read(std::span<char> buffer) = 0;
+};
+
+// Writes a file in bounded memory. Not thread-safe. Nothing shows under its name before Commit,
+// and destroying the writer earlier discards what it was given.
+class BlobWriter {
+ public:
+  virtual ~BlobWriter() = default;
+  virtual absl::Status Append(std::string_view bytes) = 0;
+  // Makes the file durable, and puts it in the place of any older one in one step.
+  virtual absl::Status Commit() = 0;
+};
+
+inline bool IsTransient(const absl::Status& status) { return absl::IsUnavailable(status); }
+
+bool IsRemoteUrl(std::string_view url);
+std::string JoinUrl(std::string_view folder, std::string_view name);
+// Makes a path absolute, so that other processes find the same file. Leaves a URL as it is.
+std::string AbsoluteUrl(std::string_view url);
+
+// kNotFound if there is no such file.
+absl::StatusOr<BlobInfo> StatBlob(const std::string& url);
+
+// The file itself, or every file below a folder, in natural order (day_2 before day_10). Names
+// below the folder that start with '.' or '_' are left out. kNotFound if nothing has that name.
+absl::StatusOr<std::vector<BlobInfo>> ListBlobs(const std::string& url);
+
+// Reads from `begin` to the end of the file. Bytes before `likely_end` are fetched while the
+// caller computes; later ones only when it asks for them.
+absl::StatusOr<std::unique_ptr<BlobReader>> OpenBlob(const BlobInfo& blob, uint64_t begin = 0,
+                                                     uint64_t likely_end = UINT64_MAX);
+
+// Reads until `buffer` is full or the file ends, and returns how many bytes that was.
+absl::StatusOr<size_t> ReadFully(BlobReader& reader, std::span<char> buffer);
+
+// The bytes from `begin` up to `end` or the end of the file.
+absl::StatusOr<std::string> ReadBlobRange(const BlobInfo& blob, uint64_t begin, uint64_t end);
+
+// A whole small file: the old or the new one, if it is being replaced. kNotFound if absent.
+absl::StatusOr<std::string> ReadBlob(const std::string& url);
+
+// Creates missing folders too.
+absl::StatusOr<std::unique_ptr<BlobWriter>> CreateBlob(const std::string& url);
+
+// Creates or replaces a small file, atomically and durably.
+absl::Status WriteBlob(const std::string& url, std::string_view bytes);
+
+// Succeeds if the file is already gone.
+absl::Status RemoveBlob(const std::string& url);
+
+}  // namespace nightjar

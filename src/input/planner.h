@@ -1,0 +1,46 @@
+// From the user's paths to splits, in two steps, because the first one's estimate chooses the
+// number of workers:
+//
+//   NJ_ASSIGN_OR_RETURN(InputSurvey train, SurveyInput(paths, spec));
+//   NJ_ASSIGN_OR_RETURN(InputSurvey eval, SurveyInput(eval_paths, train.spec));
+//   NJ_ASSIGN_OR_RETURN(pb::InputPlan plan, PlanInput(train, eval, workers));
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "blob/blob.h"
+#include "input/split_reader.h"
+
+namespace nightjar {
+
+struct InputSurvey {
+  pb::InputSpec spec;           // With `columns` filled in. libsvm has none.
+  std::vector<BlobInfo> files;  // In reading order, with absolute names. None is empty.
+  uint64_t bytes = 0;           // As stored.
+  uint64_t estimated_rows = 0;
+  Rows sample;  // Some thousands of rows, from places all over the input.
+  // The sampled places differ so much in their labels that file order would spoil training.
+  bool sorted_by_label = false;
+};
+
+// Lists `paths` (files, folders or URLs) and samples them. If `spec.columns` is already filled in,
+// the files must have those columns. Fails, with a message for the user, on a missing path, a
+// missing column, or input in which no sampled record fits the format.
+// Input with no rows is no error: `estimated_rows` is then 0.
+absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
+                                        const pb::InputSpec& spec,
+                                        Labels labels = Labels::kRequired);
+
+// Splits in file order, sized so that each of `workers` gets several. Small files share a split;
+// a compressed file is never cut.
+absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers);
+
+// Cuts both inputs; `eval` may be empty. Training input that is sorted by label is interleaved.
+absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
+                                        uint32_t workers);
+
+// One split that holds all of `files`, for a single reader.
+pb::Split WholeFiles(std::span<const BlobInfo> files);
+
+}  // namespace nightjar

@@ -1,0 +1,54 @@
+// Turns one split's text into rows.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/status.h"
+#include "nightjar/rows.h"
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+struct DamagedRecord {
+  size_t before_row;    // The size that Rows had when this record was passed over.
+  std::string message;  // The file, the line or byte offset, and what is wrong.
+};
+
+enum class Labels {
+  kRequired,
+  kIgnored,  // For prediction: files may lack labels and weights. Every label reads as 0.
+};
+
+// A record is a row or a damaged line; headers and blank lines are not records. A split has the
+// same records in the same order however Skip and Read divide them. Memory is bounded.
+// After an error (see IsTransient in blob/blob.h) the reader is of no further use. Not thread-safe.
+class SplitReader {
+ public:
+  // Opens nothing yet. `spec.columns` must be filled in: see SurveyInput.
+  SplitReader(const pb::InputSpec& spec, pb::Split split, Labels labels = Labels::kRequired);
+  SplitReader(SplitReader&&) noexcept;
+  SplitReader& operator=(SplitReader&&) noexcept;
+  ~SplitReader();
+
+  // Consumes up to `records` records, appending the sound ones to `rows` and counting the others
+  // in `rows.skipped`. Returns how many it consumed: fewer only at the end of the split.
+  // About 512 a call keeps the rows in cache.
+  absl::StatusOr<uint64_t> Read(uint64_t records, Rows& rows);
+
+  // Like Read, without parsing.
+  absl::StatusOr<uint64_t> Skip(uint64_t records);
+
+  // Records consumed so far.
+  uint64_t position() const;
+
+  // What the last Read passed over, in order.
+  std::span<const DamagedRecord> damaged() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace nightjar
