@@ -26,4 +26,6 @@ constexpr int kExitInterrupted = 130;  // A Cancelled status.
 // becomes the exit code.
 void SetAction(CLI::App* command, std::function<absl::Status()> action);
 
+void AddGenerateCommand(CLI::App& app);
+
 }  // namespace nightjar
