@@ -27,7 +27,8 @@ constexpr uint32_t Threshold16(double chance) { return static_cast<uint32_t>(cha
 // A bell-shaped value of mean 0 and deviation 1: the sum of four random bytes.
 constexpr float Bell(uint32_t bits) {
   const uint32_t pairs = (bits & 0x00ff00ff) + ((bits >> 8) & 0x00ff00ff);
-  return static_cast<float>(static_cast<int>((pairs & 0xffff) + (pairs >> 16)) - 510) * (1 / 147.8F);
+  return static_cast<float>(static_cast<int>((pairs & 0xffff) + (pairs >> 16)) - 510) *
+         (1 / 147.8F);
 }
 
 // Ranks from 0 to count - 1, where rank r's chance falls about as (r + 1)^-exponent. It

@@ -49,7 +49,8 @@ class Compressor {
 
 absl::StatusOr<WrittenRows> WriteFile(const LogSource& source, const LogFiles& files,
                                       const FilePlan& plan) {
-  const fs::path hidden = plan.path.parent_path() / fs::path(".").concat(plan.path.filename().string());
+  const fs::path hidden =
+      plan.path.parent_path() / fs::path(".").concat(plan.path.filename().string());
   std::error_code error;
   fs::create_directories(plan.path.parent_path(), error);
   std::ofstream file(hidden, std::ios::binary);
