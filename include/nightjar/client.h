@@ -70,6 +70,7 @@ struct PullOptions {
   // Reads each matrix at its present clock plus this: 1 fetches for the step after the open one.
   uint32_t ahead = 0;
   Precision precision = Precision::kFloat32;
+  std::vector<Precision> precisions;  // Instead, if not empty: one for each set.
 };
 
 // Values on their way. A read at clock c reflects every task's updates up to clock
