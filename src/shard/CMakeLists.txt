@@ -1,0 +1,1 @@
+nightjar_module(shard nightjar_storage nightjar_weights)

@@ -1,0 +1,59 @@
+// What all parts of one server share.
+#pragma once
+
+#include <random>
+
+#include "protocol/control.h"
+#include "shard/server.h"
+
+namespace nightjar {
+
+// Copies of a shard hear from each other at least this often.
+constexpr Duration kHeartbeatInterval = 250ms;
+
+struct ServerContext {
+  ServerSetup setup;
+  Network& network;
+  Disk& disk;
+  Background& background;
+  std::mt19937_64 random;
+  std::vector<pb::ServerAddress> servers;
+  // Stands still while the process does, so that a server that wakes up blames no one for silence.
+  Time now;
+  bool report_soon = false;
+  size_t parked_bytes = 0;
+
+  const pb::JobSpec& job() const { return setup.job; }
+  void Send(ConnectionId connection, const pb::Control& message) {
+    SendControl(network, connection, message);
+  }
+  pb::Member self() const {
+    pb::Member member;
+    member.set_server(setup.id);
+    member.set_attempt(setup.attempt);
+    return member;
+  }
+  // Between half of `delay` and all of it from now.
+  Time Jittered(Duration delay) { return now + delay / 2 + delay * (random() % 512) / 1024; }
+  uint32_t MillisSince(Time then) const { return static_cast<uint32_t>((now - then) / 1ms); }
+  void AddSilence(google::protobuf::RepeatedPtrField<pb::Silence>& list, uint32_t id,
+                  Attempt attempt, Time last_heard) const {
+    pb::Silence& silence = *list.Add();
+    silence.set_id(id);
+    silence.set_attempt(attempt);
+    silence.set_ms(MillisSince(last_heard));
+  }
+  void NoteIfSilent(pb::ServerReport& report, const pb::Member& peer, Time last_heard) const {
+    if (now - last_heard < 2 * kHeartbeatInterval) return;
+    AddSilence(*report.mutable_silent_servers(), peer.server(), peer.attempt(), last_heard);
+  }
+};
+
+// Precedes the entry in a kEntry frame.
+struct EntryFrameHeader {
+  uint64_t shard = 0;
+  uint64_t stream = 0;
+  uint64_t committed = 0;
+};
+
+}  // namespace nightjar

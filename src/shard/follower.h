@@ -1,0 +1,49 @@
+// A copy's side of replication: it follows one stream from one primary at a time.
+#pragma once
+
+#include "shard/replica.h"
+
+namespace nightjar {
+
+class Follower {
+ public:
+  Follower(ServerContext& context, Replica& replica) : context_(context), replica_(replica) {}
+
+  // Both return false if the frame is malformed.
+  bool OnMessage(ConnectionId connection, const pb::Replication& message);
+  bool OnEntry(ConnectionId connection, const EntryFrameHeader& header, ByteView entry);
+  void OnClosed(ConnectionId connection);
+  // From now on, primaries of earlier reigns get no acknowledgement from this copy.
+  void LearnReign(uint64_t reign);
+  void Poll();
+
+  bool following() const { return stream_.has_value(); }
+  uint64_t reign() const { return reign_; }
+  std::optional<Time> last_heard() const { return last_heard_; }
+
+ private:
+  enum class Phase { kOwesOutline, kOutlined, kReceivingSnapshot, kStreaming };
+  struct Stream {
+    ConnectionId connection;
+    uint64_t id;
+    Phase phase = Phase::kOwesOutline;
+    LogIndex committed = 0;
+    LogIndex acknowledged = 0;
+    Time last_sent;
+  };
+
+  bool Accepts(ConnectionId connection, uint64_t stream);
+  void OnProbe(ConnectionId connection, const pb::Replication& message);
+  void OnSnapshot(const pb::SnapshotPiece& piece);
+  void SendClosed(ConnectionId connection, uint64_t stream);
+  void Reply(pb::Replication message);
+  void Drop();
+
+  ServerContext& context_;
+  Replica& replica_;
+  uint64_t reign_ = 0;
+  std::optional<Stream> stream_;
+  std::optional<Time> last_heard_;
+};
+
+}  // namespace nightjar

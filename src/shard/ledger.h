@@ -1,0 +1,97 @@
+// Who owns each task, and how far it has got, as one shard knows it.
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <optional>
+
+#include "protocol/data_frames.h"
+#include "protocol/replication.pb.h"
+
+namespace nightjar {
+
+struct Step {
+  StepHeader header;
+  std::vector<Section> sections;
+};
+
+// Reuses `step`'s memory. The step points into `bytes`.
+absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step);
+
+struct TaskFence {
+  TaskId task = 0;
+  Attempt attempt = 0;
+  uint64_t retired = 0;
+};
+
+class Ledger {
+ public:
+  static constexpr Clock kNoTaskLeft = std::numeric_limits<Clock>::max();
+
+  struct Totals {
+    uint64_t rows = 0;
+    uint64_t skipped = 0;
+    double loss = 0;
+  };
+
+  // A refusal's reason and detail.
+  struct Objection {
+    pb::Refusal::Reason reason;
+    std::string detail;
+  };
+
+  explicit Ledger(const pb::JobSpec& job);
+  static absl::StatusOr<Ledger> Load(const pb::JobSpec& job, const pb::SnapshotHead& head);
+  void Save(pb::SnapshotHead& head) const;
+
+  // No objection means that the step is the task's next, or repeats one that the ledger holds.
+  std::optional<Objection> Judge(const StepHeader& header, std::span<const Section> sections) const;
+  std::optional<Objection> JudgeAttempt(TaskId task, Attempt attempt) const;
+  bool Holds(const StepHeader& header) const { return header.number < steps(header.task); }
+
+  // The step must be the task's next.
+  void Record(const Step& step);
+  void Record(const TaskFence& fence);
+
+  size_t tasks() const { return lines_.size(); }
+  Attempt attempt(TaskId task) const { return lines_[task].attempt; }
+  StepNumber steps(TaskId task) const { return lines_[task].steps; }
+  // The lowest clock of any task that has not retired.
+  Clock lowest_clock(MatrixId matrix) const { return lowest_[matrix].clock; }
+  bool IsBelow(TaskId task, MatrixId matrix, Clock clock) const {
+    return !lines_[task].retired && lines_[task].clocks[matrix] < clock;
+  }
+  uint32_t retired_tasks() const { return retired_tasks_; }
+  const Totals& totals() const { return totals_; }
+
+  pb::Welcome Describe(TaskId task) const;
+  pb::TaskMark Mark(TaskId task) const;
+
+ private:
+  struct RecentStep {
+    StepSummary summary;
+    std::vector<uint32_t> ticked;
+  };
+  struct Line {
+    Attempt attempt = 1;
+    bool retired = false;
+    StepNumber steps = 0;
+    std::vector<Clock> clocks;
+    std::deque<RecentStep> recent;  // The last of them is step `steps - 1`.
+    StepNumber first_recent() const { return steps - recent.size(); }
+  };
+  struct Lowest {
+    Clock clock = 0;
+    size_t tasks = 0;  // How many stand at it, so that a tick seldom needs a scan.
+  };
+
+  void FindLowest(MatrixId matrix);
+  void LeaveClock(MatrixId matrix, Clock clock);
+
+  std::vector<Line> lines_;
+  std::vector<Lowest> lowest_;
+  uint32_t retired_tasks_ = 0;
+  Totals totals_;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,299 @@
+#include "shard/primary.h"
+
+#include <algorithm>
+
+#include "shard/changes.h"
+
+namespace nightjar {
+namespace {
+
+// Reads released together go out a few at a time, between other work.
+constexpr uint64_t kKeysAnsweredInOnePoll = 100'000;
+
+Ledger::Objection Invalid(const absl::Status& status) {
+  return {pb::Refusal::INVALID, std::string(status.message())};
+}
+
+uint64_t CountKeys(std::span<const Section> sections) {
+  uint64_t keys = 0;
+  for (const Section& section : sections) keys += section.count;
+  return keys;
+}
+
+size_t ReplyBytes(const pb::JobSpec& job, std::span<const Section> sections) {
+  size_t bytes = sizeof(ReplyHeader);
+  for (const Section& section : sections) bytes += PadTo8(ValuesSize(job, section));
+  return bytes;
+}
+
+}  // namespace
+
+Primary::Primary(ServerContext& context, Replica& replica, const pb::ShardConfig& config,
+                 Ledger tip)
+    : context_(context),
+      replica_(replica),
+      replicator_(context, replica, config),
+      tip_(std::move(tip)),
+      gate_(context, committed()),
+      last_heard_(tip_.tasks(), context.now) {}
+
+void Primary::StepDown() {
+  while (!sessions_.empty()) EndSession(sessions_.begin()->second, {pb::Refusal::NOT_PRIMARY, ""});
+  ResumeReading();
+}
+
+Primary::Session* Primary::Find(ConnectionId connection, uint64_t session) {
+  const auto found = sessions_.find(connection);
+  return found != sessions_.end() && found->second.id == session ? &found->second : nullptr;
+}
+
+LogIndex Primary::Barrier() {
+  replicator_.OpenEntry();
+  return replicator_.open_index();
+}
+
+void Primary::AfterCommit(LogIndex index, std::function<void()> answer) {
+  answers_.emplace(index, std::move(answer));
+}
+
+void Primary::AfterCommit(LogIndex index, const Session& session,
+                          std::function<void(Session&)> answer) {
+  AfterCommit(index,
+              [this, connection = session.connection, id = session.id, answer = std::move(answer)] {
+                if (Session* alive = Find(connection, id)) answer(*alive);
+              });
+}
+
+// A repeated Hello leaves the session as it is: requests may be on their way.
+void Primary::OnHello(ConnectionId connection, const pb::Hello& hello) {
+  auto found = sessions_.find(connection);
+  if (found == sessions_.end() || found->second.refused) {
+    OnClosed(connection);
+    const Session fresh{next_session_++, connection, hello.task(), hello.attempt()};
+    found = sessions_.emplace(connection, fresh).first;
+  }
+  const Session& session = found->second;
+  if (session.attempt == tip_.attempt(session.task)) last_heard_[session.task] = context_.now;
+  AfterCommit(Barrier(), session, [this](Session& greeted) {
+    if (const auto objection = committed().JudgeAttempt(greeted.task, greeted.attempt)) {
+      return EndSession(greeted, *objection);
+    }
+    greeted.welcomed = true;
+    last_heard_[greeted.task] = context_.now;
+    pb::Control message;
+    *message.mutable_welcome() = committed().Describe(greeted.task);
+    message.mutable_welcome()->set_shard(replica_.shard());
+    message.mutable_welcome()->set_reign(replicator_.reign());
+    context_.Send(greeted.connection, message);
+  });
+}
+
+bool Primary::OnRequest(ConnectionId connection, uint32_t flags, ByteView step, ByteView read) {
+  const auto found = sessions_.find(connection);
+  if (found == sessions_.end() || !found->second.welcomed || found->second.refused) return true;
+  Session& session = found->second;
+  last_heard_[session.task] = context_.now;
+  if (!step.empty() && !OnStep(session, step)) return false;
+  if (!read.empty() && !session.refused && !OnRead(session, read)) return false;
+  if ((flags & kAcknowledge) != 0 || (step.empty() && read.empty())) {
+    AfterCommit(session.last_push, session, [this](Session& asking) { Reply(asking); });
+  }
+  return true;
+}
+
+bool Primary::OnStep(Session& session, ByteView bytes) {
+  const StepHeader& header = step_.header;
+  if (!ParseStep(context_.job(), bytes, step_).ok() || header.task != session.task ||
+      header.attempt != session.attempt) {
+    return false;
+  }
+  auto objection = tip_.Judge(header, step_.sections);
+  if (!objection) {
+    const absl::Status checked = replica_.state().weights->Check(step_.sections);
+    if (!checked.ok()) objection = Invalid(checked);
+  }
+  if (objection) {
+    Refuse(session, *objection, header.number);
+    return true;
+  }
+  Bytes& entry = replicator_.OpenEntry();
+  session.last_push = replicator_.open_index();
+  if (tip_.Holds(header)) return true;
+  AddChange(entry, bytes);
+  tip_.Record(step_);
+  keys_ += CountKeys(step_.sections);
+  // Commits depend on no worker, so this cannot lock out the push that others wait for.
+  if (replicator_.uncommitted_bytes() > context_.setup.uncommitted_bytes_limit) {
+    throttled_.insert(session.connection);
+    context_.network.SetReading(session.connection, false);
+  }
+  return true;
+}
+
+bool Primary::OnRead(Session& session, ByteView bytes) {
+  ByteReader reader(bytes);
+  const auto header = reader.Take<ReadHeader>();
+  if (!header || header->id == 0 ||
+      !ParseSections(context_.job(), SectionKind::kRead, reader.rest(), read_sections_).ok()) {
+    return false;
+  }
+  absl::Status checked = replica_.state().weights->Check(read_sections_);
+  if (ReplyBytes(context_.job(), read_sections_) > kMaxStepBytes + sizeof(ReplyHeader)) {
+    checked = absl::InvalidArgumentError("the read is too large");
+  }
+  if (!checked.ok()) {
+    Refuse(session, Invalid(checked));
+    return true;
+  }
+  if (std::ranges::count(session.open_reads, header->id) > 0) return true;
+  if (std::ranges::all_of(read_sections_, [&](const Section& s) { return gate_.Allows(s); })) {
+    Reply(session, header->id);
+    return true;
+  }
+  if (session.open_reads.size() >= kMaxOpenReads) return false;
+  session.open_reads.push_back(header->id);
+  gate_.Park({session.connection,
+              session.id,
+              header->id,
+              context_.now,
+              {read_sections_.begin(), read_sections_.end()}},
+             reader.rest());
+  return true;
+}
+
+// A read's sections are in read_sections_.
+void Primary::Reply(const Session& session, uint64_t read, Duration parked) {
+  const ReplyHeader header{replica_.shard(), static_cast<uint32_t>(gate_.waiting()),
+                           committed().steps(session.task), read,
+                           static_cast<uint64_t>(parked / 1us)};
+  SharedBytes body;
+  if (read != 0) {
+    Bytes values;
+    values.Reserve(ReplyBytes(context_.job(), read_sections_));
+    replica_.state().weights->Read(read_sections_, values);
+    keys_ += CountKeys(read_sections_);
+    body = Share(std::move(values));
+  }
+  context_.network.Send(session.connection, FrameType::kReply, AsBytes(std::span(&header, 1)),
+                        std::move(body));
+}
+
+void Primary::AnswerAllowedReads() {
+  for (const uint64_t start = keys_; keys_ - start < kKeysAnsweredInOnePoll;) {
+    const std::optional<ParkedRead> read = gate_.TakeAllowed();
+    if (!read) return;
+    Session* session = Find(read->connection, read->session);
+    if (session == nullptr) continue;
+    std::erase(session->open_reads, read->id);
+    last_heard_[session->task] = context_.now;  // Until now it was waiting for us.
+    if (read->sections) {
+      NJ_CHECK(
+          ParseSections(context_.job(), SectionKind::kRead, read->sections->view(), read_sections_)
+              .ok());
+      Reply(*session, read->id, context_.now - read->arrived);
+      continue;
+    }
+    pb::Control message;
+    message.mutable_read_again()->set_shard(replica_.shard());
+    message.mutable_read_again()->set_read(read->id);
+    context_.Send(session->connection, message);
+  }
+}
+
+// The objection may rest on changes that are not committed yet.
+void Primary::Refuse(Session& session, const Ledger::Objection& objection, StepNumber step) {
+  session.refused = true;
+  AfterCommit(Barrier(), session,
+              [this, objection, step](Session& refused) { EndSession(refused, objection, step); });
+}
+
+void Primary::EndSession(const Session& session, const Ledger::Objection& objection,
+                         StepNumber step) {
+  pb::Control message;
+  pb::Refusal& refusal = *message.mutable_refusal();
+  refusal.set_shard(replica_.shard());
+  refusal.set_reason(objection.reason);
+  refusal.set_detail(objection.detail);
+  refusal.set_step(step);
+  context_.Send(session.connection, message);
+  OnClosed(session.connection);
+}
+
+void Primary::OnClosed(ConnectionId connection) {
+  replicator_.OnClosed(connection);
+  const auto found = sessions_.find(connection);
+  if (found == sessions_.end()) return;
+  if (!found->second.open_reads.empty()) gate_.Forget(found->second.id);
+  sessions_.erase(found);
+}
+
+void Primary::OnFence(ConnectionId connection, const pb::Fence& fence) {
+  Bytes& entry = replicator_.OpenEntry();
+  for (const pb::TaskMark& mark : fence.tasks()) {
+    if (mark.attempt() > tip_.attempt(mark.task())) last_heard_[mark.task()] = context_.now;
+    const TaskFence change{mark.task(), mark.attempt(), mark.retired() ? 1U : 0U};
+    AddChange(entry, change);
+    tip_.Record(change);
+  }
+  AfterCommit(replicator_.open_index(), [this, connection, fence] {
+    pb::Control message;
+    *message.mutable_fence() = fence;
+    context_.Send(connection, message);
+    EndSupersededSessions();
+    if (committed().retired_tasks() == committed().tasks()) context_.report_soon = true;
+  });
+}
+
+void Primary::EndSupersededSessions() {
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    const Session& session = (next++)->second;
+    if (session.attempt >= committed().attempt(session.task)) continue;
+    EndSession(session, *committed().JudgeAttempt(session.task, session.attempt));
+  }
+}
+
+void Primary::ResumeReading() {
+  for (const ConnectionId connection : std::exchange(throttled_, {})) {
+    context_.network.SetReading(connection, true);
+    const auto found = sessions_.find(connection);
+    if (found != sessions_.end()) last_heard_[found->second.task] = context_.now;
+  }
+}
+
+bool Primary::Poll() {
+  const LogIndex before = replica_.state().applied();
+  replicator_.Commit();
+  if (replica_.failed()) return true;
+  const LogIndex applied = replica_.state().applied();
+  while (!answers_.empty() && answers_.begin()->first <= applied) {
+    answers_.extract(answers_.begin()).mapped()();
+  }
+  if (applied != before) gate_.Recheck();
+  AnswerAllowedReads();
+  if (replicator_.uncommitted_bytes() <= context_.setup.uncommitted_bytes_limit / 2) {
+    ResumeReading();
+  }
+  replicator_.Poll();
+  return gate_.has_allowed();
+}
+
+void Primary::Report(pb::CopyReport& copy, pb::ServerReport& report) const {
+  replicator_.Report(copy, report);
+  const Ledger::Totals& totals = committed().totals();
+  copy.set_rows(totals.rows);
+  copy.set_skipped(totals.skipped);
+  copy.set_loss(totals.loss);
+  copy.set_keys(keys_);
+  copy.set_retired_tasks(committed().retired_tasks());
+  copy.set_parked_reads(static_cast<uint32_t>(gate_.waiting()));
+  report.set_queued_bytes(report.queued_bytes() + replicator_.uncommitted_bytes());
+  for (const TaskId task : gate_.HoldingTasks()) {
+    copy.add_holding_tasks(task);
+    // A task whose steps are still on their way here is not the one that is late.
+    if (tip_.steps(task) != committed().steps(task) || !throttled_.empty()) continue;
+    context_.AddSilence(*report.mutable_silent_tasks(), task, tip_.attempt(task),
+                        last_heard_[task]);
+  }
+}
+
+}  // namespace nightjar

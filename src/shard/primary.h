@@ -1,0 +1,76 @@
+// What a shard's primary does for workers and the master during one reign. It admits changes
+// against the log's tip, and answers only from what is committed.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "shard/read_gate.h"
+#include "shard/replicator.h"
+
+namespace nightjar {
+
+class Primary {
+ public:
+  Primary(ServerContext& context, Replica& replica, const pb::ShardConfig& config, Ledger tip);
+  // Sends the workers elsewhere.
+  void StepDown();
+
+  void OnHello(ConnectionId connection, const pb::Hello& hello);
+  // False if the frame is malformed.
+  bool OnRequest(ConnectionId connection, uint32_t flags, ByteView step, ByteView read);
+  void OnFence(ConnectionId connection, const pb::Fence& fence);
+  void OnClosed(ConnectionId connection);
+  // True if it has more to do at once.
+  bool Poll();
+
+  Replicator& replicator() { return replicator_; }
+  void Report(pb::CopyReport& copy, pb::ServerReport& report) const;
+
+ private:
+  // One worker's use of one connection.
+  struct Session {
+    uint64_t id;
+    ConnectionId connection;
+    TaskId task;
+    Attempt attempt;
+    bool welcomed = false;
+    bool refused = false;
+    LogIndex last_push = 0;  // The entry that its newest push waits for.
+    std::vector<uint64_t> open_reads;
+  };
+
+  Session* Find(ConnectionId connection, uint64_t session);
+  void AfterCommit(LogIndex index, std::function<void()> answer);
+  void AfterCommit(LogIndex index, const Session& session, std::function<void(Session&)> answer);
+  LogIndex Barrier();
+
+  bool OnStep(Session& session, ByteView bytes);
+  bool OnRead(Session& session, ByteView bytes);
+  void Reply(const Session& session, uint64_t read = 0, Duration parked = {});
+  void AnswerAllowedReads();
+  void Refuse(Session& session, const Ledger::Objection& objection, StepNumber step = 0);
+  void EndSession(const Session& session, const Ledger::Objection& objection, StepNumber step = 0);
+  void EndSupersededSessions();
+  void ResumeReading();
+  const Ledger& committed() const { return replica_.state().ledger; }
+
+  ServerContext& context_;
+  Replica& replica_;
+  Replicator replicator_;
+  Ledger tip_;
+  ReadGate gate_;
+
+  std::map<ConnectionId, Session> sessions_;
+  uint64_t next_session_ = 1;
+  std::multimap<LogIndex, std::function<void()>> answers_;
+  std::set<ConnectionId> throttled_;
+  std::vector<Time> last_heard_;  // For each task.
+  uint64_t keys_ = 0;
+
+  // Reused from frame to frame.
+  Step step_;
+  std::vector<Section> read_sections_;
+};
+
+}  // namespace nightjar

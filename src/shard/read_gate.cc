@@ -1,0 +1,75 @@
+#include "shard/read_gate.h"
+
+#include <algorithm>
+
+namespace nightjar {
+
+ReadGate::~ReadGate() {
+  for (const auto& reads : parked_) {
+    for (const auto& [clock, read] : reads) Refund(read);
+  }
+  for (const ParkedRead& read : allowed_) Refund(read);
+}
+
+void ReadGate::Refund(const ParkedRead& read) {
+  if (read.sections) context_.parked_bytes -= read.sections->size();
+}
+
+void ReadGate::Park(ParkedRead read, ByteView sections) {
+  if (context_.parked_bytes + sections.size() <= context_.setup.parked_bytes_limit) {
+    context_.parked_bytes += sections.size();
+    read.sections = Bytes(sections);
+  }
+  Place(std::move(read));
+}
+
+void ReadGate::Place(ParkedRead read) {
+  const auto unmet =
+      std::ranges::find_if(read.needs, [&](const SectionHeader& need) { return !Allows(need); });
+  if (unmet == read.needs.end()) return allowed_.push_back(std::move(read));
+  const SectionHeader need = *unmet;
+  parked_[need.matrix].emplace(ClockNeeded(need), std::move(read));
+  ++waiting_;
+}
+
+void ReadGate::Recheck() {
+  for (MatrixId matrix = 0; matrix < parked_.size(); ++matrix) {
+    auto& reads = parked_[matrix];
+    while (!reads.empty() && reads.begin()->first <= ledger_.lowest_clock(matrix)) {
+      --waiting_;
+      Place(std::move(reads.extract(reads.begin()).mapped()));
+    }
+  }
+}
+
+std::optional<ParkedRead> ReadGate::TakeAllowed() {
+  if (allowed_.empty()) return std::nullopt;
+  ParkedRead read = std::move(allowed_.front());
+  allowed_.pop_front();
+  Refund(read);
+  return read;
+}
+
+void ReadGate::Forget(uint64_t session) {
+  for (auto& reads : parked_) {
+    waiting_ -= std::erase_if(reads, [&](const auto& entry) {
+      if (entry.second.session == session) Refund(entry.second);
+      return entry.second.session == session;
+    });
+  }
+}
+
+std::vector<TaskId> ReadGate::HoldingTasks() const {
+  std::vector<TaskId> holding;
+  for (TaskId task = 0; task < ledger_.tasks() && waiting_ > 0; ++task) {
+    for (MatrixId matrix = 0; matrix < parked_.size(); ++matrix) {
+      const auto& reads = parked_[matrix];
+      if (reads.empty() || !ledger_.IsBelow(task, matrix, reads.begin()->first)) continue;
+      holding.push_back(task);
+      break;
+    }
+  }
+  return holding;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,58 @@
+// Holds reads until the committed ledger allows them.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "shard/context.h"
+#include "shard/ledger.h"
+
+namespace nightjar {
+
+struct ParkedRead {
+  ConnectionId connection = 0;
+  uint64_t session = 0;
+  uint64_t id = 0;
+  Time arrived;
+  std::vector<SectionHeader> needs;
+  std::optional<Bytes> sections;  // Dropped if the server's budget is spent: the worker resends.
+};
+
+class ReadGate {
+ public:
+  ReadGate(ServerContext& context, const Ledger& ledger)
+      : context_(context), ledger_(ledger), parked_(context.job().matrices_size()) {}
+  ~ReadGate();
+  ReadGate(const ReadGate&) = delete;
+  ReadGate& operator=(const ReadGate&) = delete;
+
+  bool Allows(const SectionHeader& section) const {
+    return ledger_.lowest_clock(section.matrix) >= ClockNeeded(section);
+  }
+  void Park(ParkedRead read, ByteView sections);
+  // Call when the ledger has changed.
+  void Recheck();
+  std::optional<ParkedRead> TakeAllowed();
+  void Forget(uint64_t session);
+
+  bool has_allowed() const { return !allowed_.empty(); }
+  size_t waiting() const { return waiting_; }
+  // The tasks that keep the next reads waiting.
+  std::vector<TaskId> HoldingTasks() const;
+
+ private:
+  Clock ClockNeeded(const SectionHeader& section) const {
+    return section.clock - std::min<Clock>(section.clock, context_.job().staleness());
+  }
+  void Place(ParkedRead read);
+  void Refund(const ParkedRead& read);
+
+  ServerContext& context_;
+  const Ledger& ledger_;
+  // A read waits under the first matrix that is not ready, by the clock that it needs there.
+  std::vector<std::multimap<Clock, ParkedRead>> parked_;
+  size_t waiting_ = 0;
+  std::deque<ParkedRead> allowed_;
+};
+
+}  // namespace nightjar

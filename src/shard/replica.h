@@ -1,0 +1,88 @@
+// One copy of a shard, in memory and on disk, whatever its role. It writes the log, takes
+// snapshots and trims. All its disk work runs in order on one lane.
+#pragma once
+
+#include "shard/context.h"
+#include "shard/shard_state.h"
+
+namespace nightjar {
+
+class Replica {
+ public:
+  struct SnapshotRun {
+    std::shared_ptr<SnapshotReader> reader;
+    Bytes records;
+    bool last = false;
+  };
+
+  Replica(ServerContext& context, ShardId shard);
+
+  ShardId shard() const { return shard_; }
+  // Not while it loads or receives a snapshot, and never again after a failure.
+  bool ready() const { return state_.has_value() && !failed_; }
+  bool failed() const { return failed_; }
+  const std::string& error() const { return error_; }
+  const ShardState& state() const { return *state_; }
+  LogIndex synced() const { return synced_; }
+
+  void Append(SharedBytes entry) { state_->Append(std::move(entry)); }
+  void KeepThrough(LogIndex index);
+  // Applies as much of that as is synced here.
+  void Commit(LogIndex index);
+  void Fail(const absl::Status& status);
+  void Poll();
+
+  // For catching others up. The result is empty if the data is gone or damaged: start over.
+  void ReadLog(LogIndex from, size_t max_bytes, std::function<void(std::vector<SharedBytes>)> done);
+  // A null `reader` starts at the beginning of the newest snapshot.
+  void ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_bytes,
+                    std::function<void(SnapshotRun)> done);
+  // The log on disk surely holds every entry after this one.
+  LogIndex dropped_through() const { return dropped_through_; }
+  // Asks the next trim to spare what follows `index`. It is spared only once.
+  void Pin(std::optional<LogIndex> index) { pin_ = index; }
+
+  // The first piece discards all that this copy holds; after the last it loads again.
+  void ReceiveSnapshot(const pb::SnapshotPiece& piece, std::function<void()> written);
+  void AbandonReceiving();
+
+  // While the result lives, another thread may read the weights. No step may be applied.
+  std::shared_ptr<const Weights> LendWeights();
+
+ private:
+  // `done` runs only if the work succeeded, and the copy has not been discarded meanwhile.
+  void OnDisk(std::function<absl::Status()> work, std::function<void()> done = {});
+  void OnDiskToRead(std::function<absl::Status()> work, std::function<void(bool)> done);
+  void Load();
+  void WriteLog();
+  bool SnapshotIsDue() const;
+  void ContinueSnapshot();
+  void FinishSnapshot(LogIndex index);
+
+  ServerContext& context_;
+  const ShardId shard_;
+  const double snapshot_stagger_;  // Keeps a server's copies from all snapshotting at once.
+
+  // Only the lane touches these.
+  LogFiles log_files_;
+  SnapshotFile snapshot_file_;
+  absl::Status disk_status_;
+
+  std::optional<ShardState> state_;
+  uint64_t generation_ = 0;
+  bool failed_ = false;
+  bool receiving_ = false;
+  std::string error_;
+
+  LogIndex synced_ = 0;
+  std::optional<LogIndex> writing_through_;
+  LogIndex dropped_through_ = 0;
+  std::optional<LogIndex> pin_;
+
+  std::optional<LogIndex> snapshot_underway_;
+  bool snapshot_writing_ = false;
+  bool files_damaged_ = false;
+  std::weak_ptr<const Weights> lent_weights_;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,56 @@
+// The primary's side of replication for one reign: it groups changes into entries, and decides
+// when they are committed and when a joiner may be added.
+#pragma once
+
+#include "shard/peer.h"
+
+namespace nightjar {
+
+class Replicator {
+ public:
+  Replicator(ServerContext& context, Replica& replica, const pb::ShardConfig& config);
+
+  // A later epoch of the same reign.
+  void Reconfigure(const pb::ShardConfig& config);
+  void OnMessage(ConnectionId connection, const pb::Replication& message);
+  void OnClosed(ConnectionId connection);
+
+  // The entry being gathered, begun if need be. Even an empty one proves, by committing, that
+  // this primary still led after the call.
+  Bytes& OpenEntry();
+  LogIndex open_index() const { return replica_.state().last() + 1; }
+
+  // Applies what has become committed.
+  void Commit();
+  // Seals the open entry if it is time, and feeds the other copies.
+  void Poll();
+
+  uint64_t reign() const { return reign_; }
+  bool serving() const { return replica_.state().applied() >= first_index_; }
+  size_t uncommitted_bytes() const { return replica_.state().tail_bytes + open_.size(); }
+  void Report(pb::CopyReport& copy, pb::ServerReport& report) const;
+
+ private:
+  struct Member {
+    std::shared_ptr<Peer> peer;
+    bool in_sync = false;
+    // Set once commits wait for a joiner. What was committed before then lies at or below it.
+    std::optional<LogIndex> gate;
+    bool caught_up = false;
+    bool counts() const { return in_sync || gate.has_value(); }
+  };
+
+  void Seal();
+  void AdvanceJoin(Member& member);
+
+  ServerContext& context_;
+  Replica& replica_;
+  const uint64_t reign_;
+  const LogIndex first_index_;
+  std::vector<Member> members_;
+  Bytes open_;
+  size_t usual_entry_bytes_ = 0;
+  std::deque<Time> sealed_at_;  // Of this reign's uncommitted entries.
+};
+
+}  // namespace nightjar

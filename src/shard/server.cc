@@ -1,0 +1,193 @@
+#include "shard/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "shard/copy.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kLongestWakingGap = 300ms;
+constexpr Duration kRedialDelay = 300ms;
+
+class ServerNode final : public Server {
+ public:
+  ServerNode(ServerSetup setup, Network& network, Disk& disk, Background& background)
+      : context_{std::move(setup), network, disk, background} {
+    const pb::JobSpec& job = context_.job();
+    context_.random.seed(context_.setup.seed);
+    context_.servers.resize(job.servers());
+    for (ShardId shard = 0; shard < job.servers(); ++shard) {
+      for (uint32_t copy = 0; copy < job.replicas(); ++copy) {
+        if (ServerOfCopy(job, shard, copy) == context_.setup.id) {
+          copies_.try_emplace(shard, context_, shard);
+        }
+      }
+    }
+  }
+
+  void SetMasterAddress(const std::string& address) override {
+    if (address == master_address_) return;
+    master_address_ = address;
+    if (master_ != 0) context_.network.Close(std::exchange(master_, 0));
+    dial_at_ = context_.now;
+  }
+
+  const std::optional<std::string>& dismissal() const override { return dismissal_; }
+
+  void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
+    Advance(now);
+    if (Dispatch(connection, type, payload)) return;
+    spdlog::warn("closing a connection that sent a malformed frame");
+    context_.network.Close(connection);
+    OnClosed(now, connection);
+  }
+
+  void OnClosed(Time now, ConnectionId connection) override {
+    Advance(now);
+    if (connection == master_) {
+      master_ = 0;
+      dial_at_ = context_.Jittered(kRedialDelay);
+    }
+    for (auto& [shard, copy] : copies_) copy.OnClosed(connection);
+  }
+
+  Time Poll(Time now) override {
+    Advance(now);
+    bool more = false;
+    for (auto& [shard, copy] : copies_) more = copy.Poll() || more;
+    Report();
+    return more ? now : now + std::clamp<Duration>(report_at_ - context_.now, 1ms, kPollInterval);
+  }
+
+ private:
+  void Advance(Time now) {
+    context_.now += std::min(now - last_awake_.value_or(now), kLongestWakingGap);
+    last_awake_ = now;
+  }
+
+  Copy* Find(uint64_t shard) {
+    const auto found = copies_.find(shard);
+    return found == copies_.end() ? nullptr : &found->second;
+  }
+
+  bool Dispatch(ConnectionId connection, FrameType type, ByteView payload) {
+    ByteReader reader(payload);
+    if (type == FrameType::kRequest) {
+      const auto header = reader.Take<RequestHeader>();
+      if (!header || header->step_bytes > kMaxStepBytes) return false;
+      const auto step = reader.TakePadded(header->step_bytes);
+      const auto read = reader.TakePadded(header->read_bytes);
+      Copy* copy = Find(header->shard);
+      return step && read && reader.done() && copy != nullptr &&
+             copy->OnRequest(connection, header->flags, *step, *read);
+    }
+    if (type == FrameType::kEntry) {
+      const auto header = reader.Take<EntryFrameHeader>();
+      Copy* copy = header ? Find(header->shard) : nullptr;
+      return copy != nullptr && copy->OnEntry(connection, *header, reader.rest());
+    }
+    const auto message = type == FrameType::kControl ? ParseControl(payload) : std::nullopt;
+    return message && OnControl(connection, *message);
+  }
+
+  bool OnControl(ConnectionId connection, const pb::Control& message) {
+    if (message.has_replication()) {
+      Copy* copy = Find(message.replication().shard());
+      return copy != nullptr && copy->OnReplication(connection, message.replication());
+    }
+    if (message.has_hello()) {
+      const pb::Hello& hello = message.hello();
+      Copy* copy = Find(hello.shard());
+      if (copy == nullptr || hello.job() != context_.job().id() || !IsTask(hello.task())) {
+        return false;
+      }
+      copy->OnHello(connection, hello);
+      return true;
+    }
+    return connection == master_ && OnOrder(message);
+  }
+
+  bool OnOrder(const pb::Control& message) {
+    if (message.has_fence()) {
+      const pb::Fence& fence = message.fence();
+      Copy* copy = Find(fence.shard());
+      const auto names_task = [&](const pb::TaskMark& mark) { return IsTask(mark.task()); };
+      if (copy == nullptr || !std::ranges::all_of(fence.tasks(), names_task)) return false;
+      copy->OnFence(master_, fence);
+    } else if (message.has_export_order()) {
+      Copy* copy = Find(message.export_order().shard());
+      if (copy == nullptr) return false;
+      copy->OnExportOrder();
+    } else if (message.has_placement()) {
+      OnPlacement(message.placement());
+    } else if (message.has_dismiss()) {
+      dismissal_ = message.dismiss().reason();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  bool IsTask(TaskId task) const { return task < context_.job().workers(); }
+
+  void OnPlacement(const pb::Placement& placement) {
+    for (const pb::ServerAddress& server : placement.servers()) {
+      if (server.member().server() >= context_.servers.size()) continue;
+      pb::ServerAddress& known = context_.servers[server.member().server()];
+      if (server.member().attempt() > known.member().attempt() ||
+          (server.member() == known.member() && known.address().empty())) {
+        known = server;
+      }
+    }
+    for (const pb::ShardConfig& config : placement.shards()) {
+      if (Copy* copy = Find(config.shard())) copy->Configure(config);
+    }
+  }
+
+  void Report() {
+    if (master_ == 0 && !master_address_.empty() && context_.now >= dial_at_) {
+      master_ = context_.network.Connect(master_address_);
+      context_.report_soon = true;
+    }
+    if (!std::exchange(context_.report_soon, false) && context_.now < report_at_) return;
+    const uint32_t interval_ms = context_.job().report_interval_ms();
+    report_at_ = context_.now + (interval_ms > 0 ? interval_ms * 1ms : 500ms);
+    if (master_ == 0) return;
+    // Reports must not pile up behind a master that is not reading.
+    if (context_.network.UnsentBytes(master_) > 0) {
+      report_at_ = std::min(report_at_, context_.now + 10ms);
+      return;
+    }
+    pb::Control message;
+    pb::ServerReport& report = *message.mutable_server_report();
+    report.set_job(context_.job().id());
+    *report.mutable_member() = context_.self();
+    report.set_address(context_.setup.address);
+    report.set_queued_bytes(context_.parked_bytes);
+    for (const auto& [shard, copy] : copies_) copy.Report(report);
+    context_.Send(master_, message);
+  }
+
+  ServerContext context_;
+  std::map<uint64_t, Copy> copies_;
+  std::optional<Time> last_awake_;
+  std::string master_address_;
+  ConnectionId master_ = 0;
+  Time dial_at_;
+  Time report_at_;
+  std::optional<std::string> dismissal_;
+};
+
+}  // namespace
+
+std::unique_ptr<Server> Server::Create(ServerSetup setup, Network& network, Disk& disk,
+                                       Background& background) {
+  return std::make_unique<ServerNode>(std::move(setup), network, disk, background);
+}
+
+}  // namespace nightjar

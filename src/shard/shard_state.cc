@@ -1,0 +1,103 @@
+#include "shard/shard_state.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "shard/changes.h"
+#include "shard/log_outline.h"
+
+namespace nightjar {
+namespace {
+
+absl::StatusOr<std::optional<ShardState>> LoadSnapshot(const pb::JobSpec& job, ShardId shard,
+                                                       SnapshotFile& snapshot) {
+  NJ_ASSIGN_OR_RETURN(const auto reader, snapshot.Open());
+  if (!reader) return std::nullopt;
+  NJ_ASSIGN_OR_RETURN(const auto first, reader->Next());
+  pb::SnapshotHead head;
+  if (!first || !head.ParseFromString(std::string(RecordPayload(first->view())))) {
+    return absl::DataLossError("it has no ledger");
+  }
+  NJ_ASSIGN_OR_RETURN(Ledger ledger, Ledger::Load(job, head));
+  NJ_ASSIGN_OR_RETURN(auto weights, Weights::Create(job, shard));
+  while (true) {
+    NJ_ASSIGN_OR_RETURN(const auto chunk, reader->Next());
+    if (!chunk) break;
+    const absl::Status restored = weights->Restore(RecordPayload(chunk->view()));
+    if (!restored.ok()) return absl::DataLossError(restored.message());
+  }
+  return ShardState{.ledger = std::move(ledger),
+                    .weights = std::move(weights),
+                    .log = head.log(),
+                    .snapshot_index = head.log().last_index()};
+}
+
+}  // namespace
+
+void ShardState::Append(SharedBytes entry) {
+  ExtendOutline(log, HeaderOf(entry->view()));
+  tail_bytes += entry->size();
+  tail.push_back(std::move(entry));
+}
+
+void ShardState::KeepThrough(LogIndex index) {
+  for (LogIndex dropped = last(); dropped > index; --dropped) {
+    tail_bytes -= tail.back()->size();
+    tail.pop_back();
+  }
+  CutOutline(log, index);
+}
+
+absl::Status ShardState::ApplyThrough(const pb::JobSpec& job, LogIndex index) {
+  while (applied() < index && !tail.empty()) {
+    const ByteView entry = tail.front()->view();
+    NJ_RETURN_IF_ERROR(PlayEntry(job, entry, ledger, weights.get()));
+    tail_bytes -= entry.size();
+    bytes_since_snapshot += entry.size();
+    tail.pop_front();
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Ledger> ShardState::LedgerAtTip(const pb::JobSpec& job) const {
+  Ledger tip = ledger;
+  for (const SharedBytes& entry : tail) {
+    NJ_RETURN_IF_ERROR(PlayEntry(job, entry->view(), tip, nullptr));
+  }
+  return tip;
+}
+
+Bytes ShardState::SnapshotHeadRecord() const {
+  pb::SnapshotHead head;
+  *head.mutable_log() = log;
+  CutOutline(*head.mutable_log(), applied());
+  ledger.Save(head);
+  return MakeRecord(head.SerializeAsString());
+}
+
+absl::StatusOr<RecoveredState> RecoverState(const pb::JobSpec& job, ShardId shard,
+                                            const InitialWeights& initial_weights,
+                                            SnapshotFile& snapshot, LogFiles& log) {
+  std::string snapshot_damage;
+  auto loaded = LoadSnapshot(job, shard, snapshot);
+  if (absl::IsDataLoss(loaded.status())) {
+    snapshot_damage = absl::StrCat("snapshot: ", loaded.status().message());
+    NJ_RETURN_IF_ERROR(snapshot.Remove());
+    loaded = std::nullopt;
+  }
+  NJ_ASSIGN_OR_RETURN(std::optional<ShardState> state, std::move(loaded));
+  if (!state) {
+    NJ_ASSIGN_OR_RETURN(auto weights, initial_weights(shard));
+    state = ShardState{.ledger = Ledger(job), .weights = std::move(weights)};
+  }
+  const auto replay = [&](SharedBytes entry) {
+    const LogIndex committed = HeaderOf(entry->view()).committed;
+    state->Append(std::move(entry));
+    // A half-played entry spoils the state, so this is no mere end of the log.
+    const absl::Status status = state->ApplyThrough(job, committed);
+    return status.ok() ? status : absl::InternalError(status.message());
+  };
+  NJ_ASSIGN_OR_RETURN(const std::string log_damage, log.Recover(state->last(), replay));
+  return RecoveredState{*std::move(state), snapshot_damage.empty() ? log_damage : snapshot_damage};
+}
+
+}  // namespace nightjar

@@ -1,0 +1,48 @@
+// A copy's state in memory: what is applied, and the log entries that may not be committed yet.
+#pragma once
+
+#include <deque>
+
+#include "shard/ledger.h"
+#include "storage/log_files.h"
+#include "storage/snapshot_file.h"
+#include "weights/weights.h"
+
+namespace nightjar {
+
+struct ShardState {
+  Ledger ledger;
+  std::shared_ptr<Weights> weights;
+  pb::LogOutline log;
+  std::deque<SharedBytes> tail;
+  size_t tail_bytes = 0;
+  LogIndex snapshot_index = 0;
+  uint64_t bytes_since_snapshot = 0;
+
+  LogIndex last() const { return log.last_index(); }
+  LogIndex applied() const { return last() - tail.size(); }
+  const SharedBytes& TailEntry(LogIndex index) const { return tail[index - applied() - 1]; }
+
+  void Append(SharedBytes entry);
+  void KeepThrough(LogIndex index);
+  absl::Status ApplyThrough(const pb::JobSpec& job, LogIndex index);
+  // The ledger as it will be once the whole tail is applied.
+  absl::StatusOr<Ledger> LedgerAtTip(const pb::JobSpec& job) const;
+  // The first record of a snapshot of what is applied.
+  Bytes SnapshotHeadRecord() const;
+};
+
+struct RecoveredState {
+  ShardState state;
+  std::string damage;  // What had to be discarded, if anything.
+};
+
+using InitialWeights = std::function<absl::StatusOr<std::unique_ptr<Weights>>(ShardId)>;
+
+// Rebuilds a copy from its files. Damage shortens its history, as an old disk would: such a copy
+// counts for nothing until it has been compared with the others.
+absl::StatusOr<RecoveredState> RecoverState(const pb::JobSpec& job, ShardId shard,
+                                            const InitialWeights& initial_weights,
+                                            SnapshotFile& snapshot, LogFiles& log);
+
+}  // namespace nightjar

@@ -1,0 +1,48 @@
+// One copy's log on disk: segments named by their first entry. Every call blocks.
+#pragma once
+
+#include <deque>
+
+#include "storage/log_entry.h"
+
+namespace nightjar {
+
+class LogFiles {
+ public:
+  LogFiles(Disk& disk, FileOwner owner, uint64_t segment_bytes)
+      : disk_(disk), owner_(std::move(owner)), segment_bytes_(segment_bytes) {}
+
+  // Visits the unbroken run of entries that follows `after`, syncs it and removes what lies beyond.
+  // Returns a description of the damage that ended the run, if any did.
+  absl::StatusOr<std::string> Recover(LogIndex after,
+                                      const std::function<absl::Status(SharedBytes)>& visit);
+  // Returns once they are synced.
+  absl::Status Append(std::span<const SharedBytes> entries);
+  absl::Status KeepThrough(LogIndex index);
+  // Removes the segments that hold nothing later than `index`, except the newest.
+  absl::Status DropThrough(LogIndex index);
+  // Entries from `from` on, until they pass `max_bytes` or the log ends. NotFound if dropped.
+  absl::StatusOr<std::vector<SharedBytes>> Read(LogIndex from, size_t max_bytes);
+
+ private:
+  struct Segment {
+    LogIndex first;
+    std::vector<uint64_t> offsets;  // Of each entry, and of the end.
+    LogIndex next() const { return first + offsets.size() - 1; }
+  };
+
+  std::string Name(LogIndex first) const;
+  absl::StatusOr<std::vector<LogIndex>> ListSegments();
+  absl::Status Scan(LogIndex first, LogIndex after,
+                    const std::function<absl::Status(SharedBytes)>& visit);
+  absl::Status StartSegment(LogIndex first);
+  absl::Status ReopenNewest();
+
+  Disk& disk_;
+  FileOwner owner_;
+  uint64_t segment_bytes_;
+  std::deque<Segment> segments_;
+  std::unique_ptr<AppendFile> newest_;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,61 @@
+// Checksummed records, of which logs and snapshots are made.
+//
+//   record = checksum:u64 size:u64 payload padding     the checksum covers all that follows it
+//   file   = record(FileHeader) record* zeros*
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/layout.h"
+#include "protocol/ports.h"
+
+namespace nightjar {
+
+constexpr size_t kRecordHeaderBytes = 16;
+
+// Leaves room for the header; append the payload, then seal.
+Bytes StartRecord();
+Bytes SealRecord(Bytes record);
+Bytes MakeRecord(ByteView payload);
+bool IsIntactRecord(ByteView record);
+// `record` must be intact.
+ByteView RecordPayload(ByteView record);
+
+// Names one copy's files, and ties them to their job and shard.
+class FileOwner {
+ public:
+  FileOwner(const std::string& job, ShardId shard);
+
+  const std::string& prefix() const { return prefix_; }
+  Bytes HeaderRecord() const;
+  // FailedPrecondition for another job, shard or format version: such a file is not ours to drop.
+  absl::Status CheckHeader(ByteView record) const;
+
+ private:
+  uint64_t job_;
+  ShardId shard_;
+  std::string prefix_;
+};
+
+class RecordReader {
+ public:
+  explicit RecordReader(std::unique_ptr<ReadFile> file, uint64_t offset = 0)
+      : file_(std::move(file)), offset_(offset) {}
+
+  // The next whole record, nothing at a clean end, or DataLoss.
+  absl::StatusOr<std::optional<Bytes>> Next();
+  // Where the next record starts.
+  uint64_t offset() const { return offset_; }
+
+ private:
+  // Up to `size` bytes from offset().
+  absl::StatusOr<ByteView> Peek(size_t size);
+
+  std::unique_ptr<ReadFile> file_;
+  uint64_t offset_;
+  Bytes buffer_;
+  uint64_t buffer_offset_ = 0;
+};
+
+}  // namespace nightjar
