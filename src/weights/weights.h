@@ -7,15 +7,9 @@
 #include <span>
 
 #include "protocol/data_frames.h"
+#include "weights/matrix_spec.h"
 
 namespace nightjar {
-
-// What can be exported about a row. Each is `width` floats, or integers under INTEGER_SUM.
-enum class Plane : uint8_t {
-  kValues = 0,    // What a read returns.
-  kUnshrunk = 1,  // AdaGrad with L1 only: the values before L1 pulls them towards zero.
-  kSquares = 2,   // AdaGrad only: the sum of squared window gradients.
-};
 
 // Some rows of one matrix. A dense matrix's keys are rows of the shard.
 struct RowBatch {
@@ -43,7 +37,7 @@ class Weights {
   // on being applied. It ends with the first empty result, or with the next BeginSnapshot.
   virtual void BeginSnapshot() = 0;
   virtual std::optional<Bytes> NextSnapshotChunk() = 0;
-  // Takes a snapshot's chunks, in order, into freshly created weights.
+  // Takes a snapshot's chunks, in order and aligned to 8 bytes, into freshly created weights.
   virtual absl::Status Restore(ByteView chunk) = 0;
   // About how large a snapshot would be.
   virtual uint64_t SnapshotBytes() const = 0;

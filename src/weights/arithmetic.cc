@@ -1,0 +1,113 @@
+#include "weights/arithmetic.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/vectorize.h"
+
+namespace nightjar {
+namespace {
+
+// A window's sum may overflow to infinity, which finite pushes never turn into NaN. It is cut to
+// this before it is squared.
+constexpr float kLargestSum = 1e15F;
+constexpr float kSmallestBeta = 1e-12F;  // Keeps 0 / 0 out.
+
+template <typename Bits>
+[[gnu::always_inline]] inline bool NoneHasAll(ByteView values, Bits mask) {
+  Bits highest = 0;
+  for (const Bits bits : AsSpan<Bits>(values)) highest = std::max<Bits>(highest, bits & mask);
+  return highest != mask;
+}
+
+}  // namespace
+
+Adagrad::Adagrad(const pb::MatrixSpec& matrix)
+    : inverse_rate_(1 / matrix.learning_rate()),
+      beta_(std::max(matrix.beta(), kSmallestBeta)),
+      l1_(matrix.bias_values() < matrix.width() ? matrix.l1() : 0),
+      l2_(matrix.l2()),
+      biases_(matrix.bias_values()) {}
+
+NJ_VECTORIZED void Adagrad::Fold(size_t count, const float* __restrict sums,
+                                 float* __restrict unshrunk, float* __restrict squares) const {
+  const Adagrad rule = *this;
+  const auto fold = [&](size_t begin, size_t end, auto shrinks) {
+    for (size_t i = begin; i < end; ++i) {
+      const float sum = Saturate(sums[i], kLargestSum);
+      const float new_squares = Saturate(squares[i] + sum * sum, kLargestSquares);
+      const float divisor = rule.beta_ + std::sqrt(new_squares) * rule.inverse_rate_;
+      const float decay = sum != 0 ? rule.l2_ : 0;
+      float pull = sum + decay * unshrunk[i];
+      if constexpr (shrinks) {
+        const float old_divisor = rule.beta_ + std::sqrt(squares[i]) * rule.inverse_rate_;
+        pull += (divisor - old_divisor) * Saturate(unshrunk[i], rule.l1_ / old_divisor);
+      }
+      unshrunk[i] = Saturate(unshrunk[i] - pull / (divisor + decay));
+      squares[i] = new_squares;
+    }
+  };
+  const size_t plain = shrinks() ? biases_ : count;
+  fold(0, plain, std::false_type());
+  fold(plain, count, std::true_type());
+}
+
+NJ_VECTORIZED void Adagrad::Shrink(size_t count, const float* __restrict squares,
+                                   float* __restrict values) const {
+  if (!shrinks()) return;
+  const Adagrad rule = *this;
+  for (size_t i = biases_; i < count; ++i) {
+    const float divisor = rule.beta_ + std::sqrt(squares[i]) * rule.inverse_rate_;
+    values[i] -= Saturate(values[i], rule.l1_ / divisor);
+  }
+}
+
+void FillWithNoise(uint64_t seed, MatrixId matrix, Key key, float scale, std::span<float> values) {
+  // The sum of four uniform 16-bit numbers has this mean and deviation.
+  constexpr int kMean = 2 * 0xffff;
+  constexpr float kDeviation = 37837.23F;
+  const uint64_t row = Mix64(Mix64(Mix64(seed) + matrix + 1) ^ key);
+  for (size_t i = 0; i < values.size(); ++i) {
+    const auto parts = std::bit_cast<std::array<uint16_t, 4>>(Mix64(row + i));
+    const int sum = parts[0] + parts[1] + parts[2] + parts[3];
+    values[i] = static_cast<float>(sum - kMean) * (scale / kDeviation);
+  }
+}
+
+NJ_VECTORIZED void DecodeFloats(Encoding encoding, const char* encoded, size_t count,
+                                float* values) {
+  if (encoding == Encoding::kFloat32) {
+    std::memcpy(values, encoded, count * sizeof(float));
+    return;
+  }
+  const auto* halves = reinterpret_cast<const uint16_t*>(encoded);
+  for (size_t i = 0; i < count; ++i) values[i] = FromBfloat16(halves[i]);
+}
+
+NJ_VECTORIZED void EncodeFloats(Encoding encoding, const float* values, size_t count,
+                                char* encoded) {
+  if (encoding == Encoding::kFloat32) {
+    std::memcpy(encoded, values, count * sizeof(float));
+    return;
+  }
+  auto* halves = reinterpret_cast<uint16_t*>(encoded);
+  for (size_t i = 0; i < count; ++i) halves[i] = ToBfloat16(values[i]);
+}
+
+NJ_VECTORIZED bool AllFinite(Encoding encoding, ByteView values) {
+  if (encoding == Encoding::kFloat32) return NoneHasAll<uint32_t>(values, 0x7f800000);
+  return encoding == Encoding::kInt64 || NoneHasAll<uint16_t>(values, 0x7f80);
+}
+
+bool AllZero(ByteView bytes) {
+  return bytes.empty() ||
+         (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
+}
+
+NJ_VECTORIZED uint32_t HighestRow(std::span<const uint32_t> rows) {
+  uint32_t highest = 0;
+  for (const uint32_t row : rows) highest = std::max(highest, row);
+  return highest;
+}
+
+}  // namespace nightjar

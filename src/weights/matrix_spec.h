@@ -1,0 +1,24 @@
+// What follows from a matrix's settings.
+#pragma once
+
+#include "base/status.h"
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+// What can be exported about a row. Each is `width` floats, or integers under INTEGER_SUM.
+enum class Plane : uint8_t {
+  kValues = 0,    // What a read returns.
+  kUnshrunk = 1,  // AdaGrad with L1 only: the values before L1 pulls them towards zero.
+  kSquares = 2,   // AdaGrad only: the sum of squared window gradients.
+};
+
+bool HasPlane(const pb::MatrixSpec& matrix, Plane plane);
+
+// Of one plane of one row.
+size_t RowBytes(const pb::MatrixSpec& matrix);
+
+// Refuses shapes and learning settings that no shard could hold or compute with.
+absl::Status CheckMatrices(const pb::JobSpec& job);
+
+}  // namespace nightjar

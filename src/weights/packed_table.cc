@@ -1,0 +1,304 @@
+// Logistic weights at 8 bytes each.
+//
+// A row outside the open window has the slot (unshrunk, squares). The first push in a window moves
+// that to a list and leaves (sum, kOpen | place in the list), which the sign of squares tells
+// apart. So a push touches one random cache line, and closing a window walks only the list.
+
+#include <numeric>
+
+#include "weights/arithmetic.h"
+#include "weights/frozen_view.h"
+#include "weights/table.h"
+
+namespace nightjar {
+namespace {
+
+using Slot = uint64_t;
+constexpr uint32_t kOpen = uint32_t{1} << 31;
+constexpr size_t kBatch = 256;  // Keys that go through the vector arithmetic together.
+
+float LowFloat(Slot slot) { return std::bit_cast<float>(static_cast<uint32_t>(slot)); }
+float HighFloat(Slot slot) { return std::bit_cast<float>(static_cast<uint32_t>(slot >> 32)); }
+size_t PlaceInList(Slot slot) { return (slot >> 32) & ~kOpen; }
+// All ones or all zeros. Masks replace branches, as no predictor can guess which rows are open.
+uint64_t OpenMask(Slot slot) { return static_cast<uint64_t>(static_cast<int64_t>(slot) >> 63); }
+
+Slot MakeSlot(float low, uint32_t high) {
+  return std::bit_cast<uint32_t>(low) | (Slot{high} << 32);
+}
+Slot MakeSlot(float low, float high) { return MakeSlot(low, std::bit_cast<uint32_t>(high)); }
+
+struct Batch {
+  alignas(64) float sums[kBatch];
+  alignas(64) float values[kBatch];
+  alignas(64) float squares[kBatch];
+};
+
+class PackedTable final : public Table {
+ public:
+  PackedTable(const Slice& slice, Slot* slots)
+      : slots_(slots),
+        rows_(slice.rows),
+        summed_below_(slice.summed_below),
+        matrix_(slice.matrix),
+        rule_(slice.spec) {}
+
+  void Prefetch(const Section& section) const override {
+    const auto rows = AsSpan<uint32_t>(section.keys);
+    for (const uint32_t row : rows.first(std::min(rows.size(), kPrefetchKeys))) {
+      __builtin_prefetch(slots_ + row);
+    }
+  }
+
+  void Apply(const Section& section) override {
+    const auto rows = AsSpan<uint32_t>(section.keys);
+    if (section.encoding == Encoding::kFloat32) {
+      Push(rows, [values = AsSpan<float>(section.values)](size_t i) { return values[i]; });
+    } else {
+      Push(rows, [values = AsSpan<uint16_t>(section.values)](size_t i) {
+        return FromBfloat16(values[i]);
+      });
+    }
+  }
+
+  void Read(const Section& section, char* out) const override {
+    Batch batch;
+    for (auto rows = AsSpan<uint32_t>(section.keys); !rows.empty();) {
+      const size_t count = Compute(rows, batch);
+      Shrink(rows.first(count), batch);
+      EncodeFloats(section.encoding, batch.values, count, out);
+      out += count * ValueBytes(section.encoding);
+      rows = rows.subspan(count);
+    }
+  }
+
+  void CloseWindow() override {
+    const uint32_t* rows = open_rows();
+    const Slot* before = before_window_.data<Slot>();
+    if (!frozen_.done()) {
+      for (size_t i = 0; i < open_; ++i) frozen_.BeforeChange(rows[i], before + i);
+    }
+    Batch batch;
+    for (size_t first = 0; first < open_; first += kBatch) {
+      const size_t count = std::min(kBatch, open_ - first);
+      for (size_t i = 0; i < count; ++i) {
+        __builtin_prefetch(slots_ + rows[std::min(first + i + kPrefetchKeys, open_ - 1)]);
+        batch.sums[i] = LowFloat(slots_[rows[first + i]]);
+        batch.values[i] = LowFloat(before[first + i]);
+        batch.squares[i] = HighFloat(before[first + i]);
+        touched_ += before[first + i] == 0 ? 1 : 0;
+      }
+      rule_.Fold(count, batch.sums, batch.values, batch.squares);
+      for (size_t i = 0; i < count; ++i) {
+        slots_[rows[first + i]] = MakeSlot(batch.values[i], batch.squares[i]);
+      }
+    }
+    open_ = 0;
+  }
+
+  void BeginSnapshot() override {
+    frozen_ = FrozenView(rows_, sizeof(Slot));
+    for (size_t row = 0; row < summed_below_; ++row) frozen_.BeforeChange(row, slots_ + row);
+    frozen_rows_.assign(open_rows(), open_rows() + open_);
+    frozen_sums_.resize(open_);
+    for (size_t i = 0; i < open_; ++i) frozen_sums_[i] = LowFloat(slots_[frozen_rows_[i]]);
+    frozen_written_ = 0;
+  }
+
+  bool ContinueSnapshot(RowCollector& collector, Bytes& out) override {
+    if (!frozen_.done()) {
+      AppendFrozenSlots(collector, out);
+    } else if (frozen_written_ < frozen_rows_.size()) {
+      AppendFrozenSums(out);
+    } else {
+      frozen_rows_ = std::vector<uint32_t>();
+      frozen_sums_ = std::vector<float>();
+      return false;
+    }
+    return true;
+  }
+
+  absl::Status Restore(const RowBlock& block) override {
+    const bool restored = block.content == kRowState
+                              ? RestoreSlots(block.rows)
+                              : block.content == kWindowSums && RestoreSums(block.rows);
+    return restored ? absl::OkStatus() : absl::DataLossError("impossible weights in a snapshot");
+  }
+
+  uint64_t SnapshotBytes() const override {
+    return std::min(touched_, rows_) * (sizeof(Slot) + 1) + open_ * (sizeof(Key) + sizeof(float));
+  }
+
+  absl::Status Export(Plane plane, const RowVisitor& visit) const override {
+    const size_t block_rows = std::min<size_t>(RowsPerBlock(sizeof(Slot)), rows_);
+    std::vector<float> values(block_rows);
+    RowCollector collector;
+    for (size_t first = 0; first < rows_; first += block_rows) {
+      const auto block = std::span(values).first(std::min<size_t>(block_rows, rows_ - first));
+      if (AllZero(AsBytes<Slot>({slots_ + first, block.size()}))) continue;
+      for (size_t i = 0; i < block.size(); i += kBatch) {
+        ReadPlane(plane, first + i, block.subspan(i, std::min(kBatch, block.size() - i)));
+      }
+      NJ_RETURN_IF_ERROR(
+          visit(collector.Collect(matrix_, AsBytes<float>(block), sizeof(float), first)));
+    }
+    return absl::OkStatus();
+  }
+
+  void Import(Plane plane, const RowBatch& rows) override {
+    NJ_CHECK(open_ == 0);
+    const auto values = AsSpan<float>(rows.values);
+    for (size_t i = 0; i < values.size(); ++i) {
+      Slot& slot = slots_[rows.keys[i]];
+      touched_ += slot == 0 ? 1 : 0;
+      slot = plane == Plane::kSquares ? MakeSlot(LowFloat(slot), values[i])
+                                      : MakeSlot(values[i], HighFloat(slot));
+    }
+  }
+
+ private:
+  uint32_t* open_rows() const { return open_rows_.data<uint32_t>(); }
+
+  template <typename GradientAt>
+  void Push(std::span<const uint32_t> rows, GradientAt gradient_at) {
+    NJ_CHECK(open_ + rows.size() < kOpen);
+    open_rows_.GrowTo((open_ + rows.size()) * sizeof(uint32_t));
+    before_window_.GrowTo((open_ + rows.size()) * sizeof(Slot));
+    // Locals, as the compiler must assume that the stores below change the members.
+    Slot* const slots = slots_;
+    Slot* const before = before_window_.data<Slot>();
+    uint32_t* const listed = open_rows();
+    const uint64_t summed_below = summed_below_;
+    size_t open = open_;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (i + kPrefetchKeys < rows.size()) __builtin_prefetch(slots + rows[i + kPrefetchKeys]);
+      const uint32_t row = rows[i];
+      const Slot slot = slots[row];
+      if (row < summed_below) [[unlikely]] {
+        slots[row] = MakeSlot(Saturate(LowFloat(slot) + gradient_at(i)), 0U);
+        continue;
+      }
+      const uint64_t was_open = OpenMask(slot);
+      const Slot opened = (slot & was_open) | ((Slot{kOpen | open} << 32) & ~was_open);
+      slots[row] = MakeSlot(LowFloat(opened) + gradient_at(i), static_cast<uint32_t>(opened >> 32));
+      before[open] = slot;
+      listed[open] = row;
+      open += was_open + 1;
+    }
+    open_ = open;
+  }
+
+  // Where a row's state as of the last closed window is.
+  const Slot* Closed(const Slot* slot) const {
+    const auto own = reinterpret_cast<uintptr_t>(slot);
+    const uintptr_t listed =
+        reinterpret_cast<uintptr_t>(before_window_.data()) + PlaceInList(*slot) * sizeof(Slot);
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    return reinterpret_cast<const Slot*>(own ^ ((own ^ listed) & OpenMask(*slot)));
+  }
+
+  // Gives the first rows' state as if the window closed now, and says how many it took.
+  size_t Compute(std::span<const uint32_t> rows, Batch& batch) const {
+    const size_t count = std::min(rows.size(), kBatch);
+    const Slot* closed[kBatch];
+    for (size_t i = 0; i < count; ++i) {
+      if (i + kPrefetchKeys < rows.size()) __builtin_prefetch(slots_ + rows[i + kPrefetchKeys]);
+      const Slot* slot = slots_ + rows[i];
+      closed[i] = Closed(slot);
+      __builtin_prefetch(closed[i]);
+      batch.sums[i] = LowFloat(*slot & OpenMask(*slot));
+    }
+    for (size_t i = 0; i < count; ++i) {
+      batch.values[i] = LowFloat(*closed[i]);
+      batch.squares[i] = HighFloat(*closed[i]);
+    }
+    rule_.Fold(count, batch.sums, batch.values, batch.squares);
+    return count;
+  }
+
+  void Shrink(std::span<const uint32_t> rows, Batch& batch) const {
+    if (!rule_.shrinks()) return;
+    rule_.Shrink(rows.size(), batch.squares, batch.values);
+    for (size_t i = 0; summed_below_ > 0 && i < rows.size(); ++i) {
+      if (rows[i] < summed_below_) batch.values[i] = LowFloat(slots_[rows[i]]);
+    }
+  }
+
+  void ReadPlane(Plane plane, size_t first, std::span<float> out) const {
+    uint32_t numbers[kBatch];
+    const auto rows = std::span(numbers).first(out.size());
+    std::iota(rows.begin(), rows.end(), first);
+    Batch batch;
+    Compute(rows, batch);
+    if (plane == Plane::kValues) Shrink(rows, batch);
+    std::copy_n(plane == Plane::kSquares ? batch.squares : batch.values, out.size(), out.begin());
+  }
+
+  void AppendFrozenSlots(RowCollector& collector, Bytes& out) {
+    const size_t first = frozen_.first();
+    Bytes block(AsBytes<Slot>({slots_ + first, frozen_.count()}));
+    auto* copies = reinterpret_cast<Slot*>(block.data());
+    for (size_t i = 0, count = frozen_.count(); i < count; ++i) {
+      if (OpenMask(copies[i]) != 0) copies[i] = *Closed(copies + i);
+    }
+    frozen_.RewindBlock(block.data());
+    if (AllZero(block.view())) return;
+    AppendRowBlock({collector.Collect(matrix_, block.view(), sizeof(Slot), first), kRowState}, out);
+  }
+
+  void AppendFrozenSums(Bytes& out) {
+    const size_t count = std::min(RowsPerBlock(sizeof(Key)), frozen_rows_.size() - frozen_written_);
+    const auto rows = std::span(frozen_rows_).subspan(frozen_written_, count);
+    const std::vector<Key> keys(rows.begin(), rows.end());
+    const auto sums = std::span(frozen_sums_).subspan(frozen_written_, count);
+    AppendRowBlock({{matrix_, keys, AsBytes<float>(sums)}, kWindowSums}, out);
+    frozen_written_ += count;
+  }
+
+  bool RestoreSlots(const RowBatch& rows) {
+    if (open_ > 0 || rows.values.size() != rows.keys.size() * sizeof(Slot)) return false;
+    const auto slots = AsSpan<Slot>(rows.values);
+    for (size_t i = 0; i < slots.size(); ++i) {
+      if (!IsValue(LowFloat(slots[i])) || !IsSquares(HighFloat(slots[i]))) return false;
+      slots_[rows.keys[i]] = slots[i];
+    }
+    touched_ += slots.size();
+    return true;
+  }
+
+  bool RestoreSums(const RowBatch& rows) {
+    const auto sums = AsSpan<float>(rows.values);
+    if (sums.size() != rows.keys.size()) return false;
+    for (size_t i = 0; i < sums.size(); ++i) {
+      const auto row = static_cast<uint32_t>(rows.keys[i]);
+      if (row < summed_below_ || OpenMask(slots_[row]) != 0 || std::isnan(sums[i])) return false;
+      Push({&row, 1}, [&](size_t) { return sums[i]; });
+    }
+    return true;
+  }
+
+  Slot* const slots_;
+  const uint64_t rows_;
+  const uint64_t summed_below_;
+  const MatrixId matrix_;
+  const Adagrad rule_;
+
+  size_t open_ = 0;  // The length of the next two.
+  ZeroedMemory open_rows_;
+  ZeroedMemory before_window_;
+  uint64_t touched_ = 0;  // Roughly.
+
+  // A snapshot: the closed state, then the window that was open when it began.
+  FrozenView frozen_;
+  std::vector<uint32_t> frozen_rows_;
+  std::vector<float> frozen_sums_;
+  size_t frozen_written_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Table> MakePackedTable(const Slice& slice, uint64_t* slots) {
+  return std::make_unique<PackedTable>(slice, slots);
+}
+
+}  // namespace nightjar

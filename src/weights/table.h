@@ -1,0 +1,67 @@
+// One shard's slice of one matrix.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "weights/row_block.h"
+#include "weights/weights.h"
+
+namespace nightjar {
+
+// What a table needs to know about its place in the job.
+struct Slice {
+  pb::MatrixSpec spec;
+  MatrixId matrix = 0;
+  ShardId shard = 0;
+  uint32_t shards = 1;
+  uint64_t seed = 0;
+  bool sparse = false;
+  uint64_t rows = 0;          // Of a dense matrix, in this shard.
+  uint64_t summed_below = 0;  // Keys below this, as sections give them, are plain sums.
+
+  bool adagrad() const { return spec.rule() == pb::MatrixSpec::WINDOW_ADAGRAD; }
+  bool HoldsAll(std::span<const Key> keys) const {
+    return std::ranges::all_of(keys, [this](Key key) {
+      return sparse ? ShardOfKey(spec, key, shards) == shard : key < rows;
+    });
+  }
+};
+
+// RowBlock::content in snapshots.
+constexpr uint8_t kRowState = 16;
+constexpr uint8_t kWindowSums = 17;
+
+// How many keys ahead of its work a table asks for memory.
+constexpr size_t kPrefetchKeys = 32;
+
+// Callers have checked that the slice holds every key, and that pushed values are finite.
+class Table {
+ public:
+  virtual ~Table() = default;
+
+  // Asks for the memory of a section's first keys; Apply and Read ask for the rest.
+  virtual void Prefetch(const Section& section) const = 0;
+  virtual void Apply(const Section& section) = 0;
+  virtual void Read(const Section& section, char* out) const = 0;
+  virtual void CloseWindow() = 0;
+
+  virtual void BeginSnapshot() = 0;
+  // Does about kBlockBytes of work, which may add nothing to `out`. False if none was left.
+  virtual bool ContinueSnapshot(RowCollector& collector, Bytes& out) = 0;
+  virtual absl::Status Restore(const RowBlock& block) = 0;
+  virtual uint64_t SnapshotBytes() const = 0;
+
+  // Called only for planes that the matrix has. Imported rows have the right size and range.
+  virtual absl::Status Export(Plane plane, const RowVisitor& visit) const = 0;
+  virtual void Import(Plane plane, const RowBatch& rows) = 0;
+};
+
+// For logistic weights: dense, one value wide, AdaGrad, no noise. `slots` holds a zero for each
+// row.
+std::unique_ptr<Table> MakePackedTable(const Slice& slice, uint64_t* slots);
+
+// For any matrix. Null if the system refuses the memory.
+std::unique_ptr<Table> MakeRowTable(const Slice& slice);
+
+}  // namespace nightjar

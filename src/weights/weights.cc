@@ -1,0 +1,216 @@
+#include "weights/weights.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "weights/arithmetic.h"
+#include "weights/table.h"
+#include "weights/zeroed_memory.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kSnapshotVersion = 1;
+constexpr size_t kChunkBytes = size_t{1} << 20;
+constexpr int kBlocksPerChunk = 16;  // Bounds the time of a call that finds few rows to write.
+
+struct ChunkHeader {
+  uint32_t version = kSnapshotVersion;
+  uint32_t number = 0;
+  uint64_t window_fill = 0;
+};
+
+Slice SliceOf(const pb::JobSpec& job, MatrixId matrix, ShardId shard) {
+  const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
+  Slice slice{spec, matrix, shard, job.servers(), job.seed(), IsSparse(spec)};
+  slice.summed_below = spec.summed_rows();
+  if (!slice.sparse) {
+    slice.rows = RowsInShard(spec, shard, slice.shards);
+    slice.summed_below =
+        std::min(slice.rows, (slice.summed_below + slice.shards - 1 - shard) / slice.shards);
+  }
+  return slice;
+}
+
+bool IsPacked(const Slice& slice) {
+  return slice.adagrad() && !slice.sparse && slice.spec.width() == 1 &&
+         slice.spec.init_scale() == 0;
+}
+
+class ShardWeights final : public Weights {
+ public:
+  ShardWeights(const pb::JobSpec& job, ShardId shard)
+      : counts_rows_(job.window_rows() > 0),
+        window_size_(counts_rows_ ? job.window_rows() : job.workers()) {
+    for (int i = 0; i < job.matrices_size(); ++i) slices_.push_back(SliceOf(job, i, shard));
+  }
+
+  bool Allocate() {
+    // One allocation, so that many small matrices still fill huge pages.
+    uint64_t packed_rows = 0;
+    for (const Slice& slice : slices_) packed_rows += IsPacked(slice) ? slice.rows : 0;
+    packed_memory_ = ZeroedMemory(packed_rows * sizeof(uint64_t));
+    auto* slots = packed_memory_.data<uint64_t>();
+    if (slots == nullptr) return false;
+    for (const Slice& slice : slices_) {
+      tables_.push_back(IsPacked(slice) ? MakePackedTable(slice, slots) : MakeRowTable(slice));
+      if (tables_.back() == nullptr) return false;
+      if (IsPacked(slice)) slots += slice.rows;
+    }
+    snapshot_table_ = tables_.size();
+    return true;
+  }
+
+  absl::Status Check(std::span<const Section> sections) const override {
+    for (const Section& section : sections) {
+      if (section.count == 0) continue;
+      const Slice& slice = slices_[section.matrix];
+      if (slice.sparse ? !slice.HoldsAll(AsSpan<Key>(section.keys))
+                       : HighestRow(AsSpan<uint32_t>(section.keys)) >= slice.rows) {
+        return absl::InvalidArgumentError(
+            absl::StrCat("a key of matrix ", slice.spec.name(), " is not in shard ", slice.shard));
+      }
+      if (!AllFinite(section.encoding, section.values)) {
+        return absl::InvalidArgumentError("a value for matrix " + slice.spec.name() +
+                                          " is not finite");
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  void Apply(std::span<const Section> sections, uint32_t rows) override {
+    ForEachSection(sections, [](Table& table, const Section& section) { table.Apply(section); });
+    window_fill_ += counts_rows_ ? rows : 1;
+    if (window_fill_ < window_size_) return;
+    for (const auto& table : tables_) table->CloseWindow();
+    window_fill_ = 0;
+  }
+
+  void Read(std::span<const Section> sections, Bytes& out) const override {
+    ForEachSection(sections, [&](const Table& table, const Section& section) {
+      const size_t values = size_t{section.count} * slices_[section.matrix].spec.width();
+      table.Read(section, out.ExtendPadded(values * ValueBytes(section.encoding)));
+    });
+  }
+
+  void BeginSnapshot() override {
+    for (const auto& table : tables_) table->BeginSnapshot();
+    snapshot_table_ = 0;
+    snapshot_header_ = {.window_fill = window_fill_};
+  }
+
+  std::optional<Bytes> NextSnapshotChunk() override {
+    if (snapshot_table_ == tables_.size()) return std::nullopt;
+    Bytes chunk;
+    chunk.Put(snapshot_header_);
+    ++snapshot_header_.number;
+    RowCollector collector;
+    for (int blocks = 0; blocks < kBlocksPerChunk && chunk.size() < kChunkBytes;) {
+      if (tables_[snapshot_table_]->ContinueSnapshot(collector, chunk)) {
+        ++blocks;
+      } else if (++snapshot_table_ == tables_.size()) {
+        break;
+      }
+    }
+    return chunk;
+  }
+
+  absl::Status Restore(ByteView chunk) override {
+    ByteReader reader(chunk);
+    const auto header = reader.Take<ChunkHeader>();
+    if (header && header->version != kSnapshotVersion) {
+      return absl::DataLossError(
+          absl::StrCat("unknown version ", header->version, " of the weights in a snapshot"));
+    }
+    if (!header || header->number != restored_chunks_++) {
+      return absl::DataLossError("a chunk of a snapshot is missing");
+    }
+    window_fill_ = header->window_fill;
+    for (std::vector<Key> keys; !reader.done();) {
+      NJ_ASSIGN_OR_RETURN(const RowBlock block, TakeRowBlock(reader, keys));
+      NJ_RETURN_IF_ERROR(CheckStoredKeys(block.rows));
+      NJ_RETURN_IF_ERROR(tables_[block.rows.matrix]->Restore(block));
+    }
+    return absl::OkStatus();
+  }
+
+  uint64_t SnapshotBytes() const override {
+    uint64_t bytes = sizeof(ChunkHeader);
+    for (const auto& table : tables_) bytes += table->SnapshotBytes();
+    return bytes;
+  }
+
+  absl::Status Export(Plane plane, const RowVisitor& visit) const override {
+    for (const Slice& slice : slices_) {
+      if (!HasPlane(slice.spec, plane)) continue;
+      NJ_RETURN_IF_ERROR(tables_[slice.matrix]->Export(plane, [&](const RowBatch& rows) {
+        return rows.keys.empty() ? absl::OkStatus() : visit(rows);
+      }));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Import(Plane plane, const RowBatch& rows) override {
+    NJ_RETURN_IF_ERROR(CheckStoredKeys(rows));
+    const pb::MatrixSpec& spec = slices_[rows.matrix].spec;
+    if (!HasPlane(spec, plane)) return absl::OkStatus();
+    if (rows.values.size() != rows.keys.size() * RowBytes(spec) ||
+        (spec.rule() != pb::MatrixSpec::INTEGER_SUM &&
+         !std::ranges::all_of(AsSpan<float>(rows.values), [&](float value) {
+           return plane == Plane::kSquares ? IsSquares(value) : IsValue(value);
+         }))) {
+      return absl::DataLossError("impossible weights for matrix " + spec.name());
+    }
+    tables_[rows.matrix]->Import(plane, rows);
+    return absl::OkStatus();
+  }
+
+ private:
+  // Asks for memory some way ahead of the work, however many sections that spans.
+  template <typename Visit>
+  void ForEachSection(std::span<const Section> sections, Visit visit) const {
+    size_t prefetched = 0;
+    size_t keys_ahead = 0;
+    for (const Section& section : sections) {
+      while (prefetched < sections.size() && keys_ahead < section.count + kPrefetchKeys) {
+        const Section& later = sections[prefetched++];
+        tables_[later.matrix]->Prefetch(later);
+        keys_ahead += later.count;
+      }
+      if (section.count > 0) visit(*tables_[section.matrix], section);
+      keys_ahead -= section.count;
+    }
+  }
+
+  absl::Status CheckStoredKeys(const RowBatch& rows) const {
+    if (rows.matrix < slices_.size() && slices_[rows.matrix].HoldsAll(rows.keys)) {
+      return absl::OkStatus();
+    }
+    return absl::DataLossError("stored rows do not belong to this shard");
+  }
+
+  const bool counts_rows_;  // Else steps.
+  const uint64_t window_size_;
+  uint64_t window_fill_ = 0;
+
+  std::vector<Slice> slices_;
+  ZeroedMemory packed_memory_;
+  std::vector<std::unique_ptr<Table>> tables_;
+
+  size_t snapshot_table_ = 0;  // Past the last table when no snapshot is under way.
+  ChunkHeader snapshot_header_;
+  uint32_t restored_chunks_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Weights>> Weights::Create(const pb::JobSpec& job, ShardId shard) {
+  NJ_RETURN_IF_ERROR(CheckMatrices(job));
+  NJ_CHECK(shard < job.servers());
+  auto weights = std::make_unique<ShardWeights>(job, shard);
+  if (!weights->Allocate()) {
+    return absl::ResourceExhaustedError(absl::StrCat("not enough memory for shard ", shard));
+  }
+  return weights;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,256 @@
+#include "weights/weights.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <map>
+#include <random>
+
+#include "weights/testing.h"
+
+namespace nightjar {
+namespace {
+
+using ::testing::HasSubstr;
+using Spec = pb::MatrixSpec;
+
+std::unique_ptr<Weights> Fresh(const pb::JobSpec& job, ShardId shard = 0) {
+  return Weights::Create(job, shard).value();
+}
+
+std::string Snapshot(Weights& weights) {
+  std::string bytes;
+  weights.BeginSnapshot();
+  while (const auto chunk = weights.NextSnapshotChunk()) bytes += chunk->view();
+  return bytes;
+}
+
+// FTRL-Proximal as published, one step for each window, in doubles.
+struct ReferenceValue {
+  double z = 0;
+  double squares = 0;
+  double sum = 0;
+
+  double Divisor(const Spec& spec) const {
+    return spec.beta() + std::sqrt(squares) / spec.learning_rate();
+  }
+  double Value(const Spec& spec) const {
+    return std::abs(z) <= spec.l1() ? 0 : (std::copysign(spec.l1(), z) - z) / Divisor(spec);
+  }
+  ReferenceValue Closed(const Spec& spec) const {
+    ReferenceValue next{0, squares + sum * sum, 0};
+    next.z = z + sum - (next.Divisor(spec) - Divisor(spec)) * Value(spec);
+    return next;
+  }
+};
+
+void CompareWithReference(uint64_t rows, uint32_t width, float l1) {
+  constexpr size_t kKeys = 700;
+  pb::JobSpec job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, rows, width)});
+  job.mutable_matrices(0)->set_l1(l1);
+  job.set_window_rows(25);
+  const Spec& spec = job.matrices(0);
+  const auto weights = Fresh(job);
+  std::vector<ReferenceValue> reference(kKeys * width);
+  std::vector<Key> all(kKeys);
+  std::iota(all.begin(), all.end(), 0);
+  std::mt19937_64 random(1);
+  size_t zeros = 0;
+  for (int step = 1; step <= 20; ++step) {
+    std::vector<Key> keys(300);  // With duplicates.
+    std::vector<float> values;
+    for (Key& key : keys) {
+      key = random() % kKeys;
+      for (size_t j = 0; j < width; ++j) {
+        values.push_back(std::normal_distribution<float>()(random));
+        reference[key * width + j].sum += values.back();
+      }
+    }
+    TestStep(job).Add<float>(0, keys, values).ApplyTo(*weights, 10);
+    const std::vector<float> read = ReadRows<float>(job, *weights, 0, all);
+    for (size_t i = 0; i < read.size(); ++i) {
+      const ReferenceValue closed = reference[i].Closed(spec);
+      ASSERT_NEAR(read[i], closed.Value(spec), 1e-6) << "step " << step << ", value " << i;
+      if (std::abs(closed.z) < 0.99 * l1) {
+        ASSERT_EQ(read[i], 0);
+        zeros += closed.squares > 0 ? 1 : 0;
+      }
+      if (step % 3 == 0) reference[i] = closed;
+    }
+  }
+  EXPECT_EQ(zeros > 0, l1 > 0);
+}
+
+TEST(Adagrad, MatchesTheReferenceInEveryLayout) {
+  for (const float l1 : {0.0F, 0.8F}) {
+    CompareWithReference(700, 1, l1);
+    CompareWithReference(700, 19, l1);
+    CompareWithReference(0, 1, l1);
+    CompareWithReference(0, 5, l1);
+  }
+}
+
+TEST(Adagrad, L2SettlesWhereItBalancesTheGradient) {
+  pb::JobSpec job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 4, 1)});
+  job.mutable_matrices(0)->set_l2(20);
+  const auto weights = Fresh(job);
+  for (int step = 0; step < 2000; ++step) TestStep(job).Add<float>(0, {2}, {-1}).ApplyTo(*weights);
+  EXPECT_NEAR(ReadRows<float>(job, *weights, 0, {2})[0], 1 / 20.0, 1e-4);
+}
+
+TEST(Adagrad, WindowsCountStepsWhenNoRowsAreSet) {
+  pb::JobSpec job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 4, 1)});
+  job.set_workers(2);
+  const auto weights = Fresh(job);
+  for (const float push : {3.0F, -3.0F, 3.0F})
+    TestStep(job).Add<float>(0, {1}, {push}).ApplyTo(*weights);
+  EXPECT_FLOAT_EQ(ReadRows<float>(job, *weights, 0, {1})[0], -3 / (1 + 3 / 0.1F));
+}
+
+TEST(Weights, SummedRowsArePlainSumsWithoutNoiseOrL1) {
+  for (const uint64_t rows : {0, 10}) {
+    for (const float noise : {0.0F, 1.0F}) {
+      Spec spec = TestMatrix(Spec::WINDOW_ADAGRAD, rows, 1);
+      spec.set_summed_rows(1);
+      spec.set_l1(100);
+      spec.set_init_scale(noise);
+      const pb::JobSpec job = TestJob(1, {spec});
+      const auto weights = Fresh(job);
+      TestStep(job).Add<float>(0, {0, 1, 0}, {0.5, 1, 0.25}).ApplyTo(*weights);
+      EXPECT_THAT(ReadRows<float>(job, *weights, 0, {0, 1}), testing::ElementsAre(0.75, 0));
+    }
+  }
+}
+
+TEST(Weights, IntegersAreExactAndWrap) {
+  constexpr int64_t kMax = std::numeric_limits<int64_t>::max();
+  const pb::JobSpec job = TestJob(1, {TestMatrix(Spec::INTEGER_SUM, 0, 2)});
+  const auto weights = Fresh(job);
+  TestStep(job).Add<int64_t>(0, {~Key{0}, ~Key{0}}, {kMax - 3, kMax, 2, 1}).ApplyTo(*weights);
+  EXPECT_THAT(ReadRows<int64_t>(job, *weights, 0, {~Key{0}, 0}),
+              testing::ElementsAre(kMax - 1, -kMax - 1, 0, 0));
+}
+
+TEST(Weights, HugePushesLeaveFiniteValues) {
+  constexpr float kHuge = std::numeric_limits<float>::max();
+  Spec harsh = TestMatrix(Spec::WINDOW_ADAGRAD, 4, 1);
+  harsh.set_beta(0);
+  harsh.set_l1(1e9);
+  harsh.set_l2(1e9);
+  pb::JobSpec job = TestJob(
+      1, {TestMatrix(Spec::FLOAT_SUM, 4, 1), harsh, TestMatrix(Spec::WINDOW_ADAGRAD, 0, 1)});
+  job.set_workers(2);
+  const auto weights = Fresh(job);
+  for (const float push : {1e-30F, 0.0F, kHuge, kHuge, -kHuge, -kHuge, kHuge, -kHuge, kHuge}) {
+    for (MatrixId matrix = 0; matrix < 3; ++matrix) {
+      TestStep(job).Add<float>(matrix, {1, 1}, {push, push}).ApplyTo(*weights);
+      for (const float value : ReadRows<float>(job, *weights, matrix, {0, 1})) {
+        ASSERT_TRUE(std::isfinite(FromBfloat16(ToBfloat16(value)))) << matrix << " " << push;
+      }
+      ASSERT_TRUE(Fresh(job)->Restore(Bytes(Snapshot(*weights)).view()).ok());
+    }
+  }
+}
+
+TEST(Weights, NoiseDependsOnlyOnSeedMatrixAndKey) {
+  Spec spec = TestMatrix(Spec::FLOAT_SUM, 100, 2001);
+  spec.set_init_scale(0.5);
+  spec.set_bias_values(1);
+  const pb::JobSpec one = TestJob(1, {spec, spec});
+  const pb::JobSpec three = TestJob(3, {spec, spec});
+  const std::vector<float> row = ReadRows<float>(one, *Fresh(one), 0, {7});
+  EXPECT_EQ(row, ReadRows<float>(three, *Fresh(three, 1), 0, {2}));
+  EXPECT_NE(row, ReadRows<float>(one, *Fresh(one), 1, {7}));
+  EXPECT_EQ(row[0], 0);
+  EXPECT_NEAR(std::inner_product(row.begin(), row.end(), row.begin(), 0.0) / 2000, 0.25, 0.03);
+
+  const auto pushed = Fresh(one);
+  TestStep(one).Add<float>(0, {7}, std::vector<float>(2001)).ApplyTo(*pushed);
+  EXPECT_EQ(row, ReadRows<float>(one, *pushed, 0, {7}));
+}
+
+TEST(Weights, CheckRefusesForeignKeysAndNonFiniteValues) {
+  const pb::JobSpec job =
+      TestJob(2, {TestMatrix(Spec::WINDOW_ADAGRAD, 5, 1), TestMatrix(Spec::FLOAT_SUM, 0, 1)});
+  const auto weights = Fresh(job, 1);
+  const auto check = [&](MatrixId matrix, Key key, float value) {
+    return weights->Check(TestStep(job).Add<float>(matrix, {key}, {value}).sections()).ok();
+  };
+  EXPECT_TRUE(check(0, 1, 1e38F));
+  EXPECT_FALSE(check(0, 2, 1));
+  EXPECT_FALSE(check(0, 1, NAN));
+  EXPECT_FALSE(check(0, 1, -INFINITY));
+  for (Key key = 0; key < 20; ++key) EXPECT_EQ(check(1, key, 1), Mix64(key) % 2 == 1);
+}
+
+TEST(Weights, CreateNamesABadSetting) {
+  pb::JobSpec job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 5, 1)});
+  job.mutable_matrices(0)->set_learning_rate(0);
+  EXPECT_THAT(Weights::Create(job, 0).status().ToString(), HasSubstr("learning rate"));
+}
+
+TEST(Snapshot, IsTheStateAtItsBeginningWhateverFollows) {
+  const pb::JobSpec job = MixedJob(2, 1'200'000);
+  const auto live = Fresh(job);
+  const auto still = Fresh(job);
+  std::mt19937_64 random(2);
+  for (int step = 0; step < 7; ++step) {
+    const TestStep pushes = RandomStep(job, 0, 20'000, random);
+    pushes.ApplyTo(*live);
+    pushes.ApplyTo(*still);
+  }
+
+  live->BeginSnapshot();
+  ASSERT_TRUE(live->NextSnapshotChunk());  // This snapshot is abandoned.
+  live->BeginSnapshot();
+  const auto restored = Fresh(job);
+  std::vector<TestStep> later;
+  std::string streamed;
+  while (const auto chunk = live->NextSnapshotChunk()) {
+    ASSERT_TRUE(restored->Restore(chunk->view()).ok());
+    streamed += chunk->view();
+    for (int i = 0; i < 2; ++i)
+      later.emplace_back(RandomStep(job, 0, 3'000, random)).ApplyTo(*live);
+  }
+  EXPECT_GE(later.size(), 10);
+  EXPECT_TRUE(streamed == Snapshot(*still));
+  EXPECT_TRUE(streamed == Snapshot(*restored));
+  EXPECT_NEAR(static_cast<double>(still->SnapshotBytes()) / static_cast<double>(streamed.size()), 1,
+              0.5);
+
+  for (const TestStep& pushes : later) pushes.ApplyTo(*restored);
+  EXPECT_TRUE(Snapshot(*restored) == Snapshot(*live));
+}
+
+TEST(Snapshot, UntouchedRowsTakeNoSpace) {
+  EXPECT_LT(Snapshot(*Fresh(MixedJob(1, 1'000'000))).size(), 1000);
+}
+
+TEST(Snapshot, RestoreSurvivesDamageAndNamesAnUnknownVersion) {
+  const pb::JobSpec job = MixedJob(1, 50);
+  const auto weights = Fresh(job);
+  std::mt19937_64 random(3);
+  for (int step = 0; step < 4; ++step) RandomStep(job, 0, 4, random).ApplyTo(*weights);
+  const std::string chunk = Snapshot(*weights);
+  size_t refused = 0;
+  for (size_t offset = 0; offset < chunk.size(); ++offset) {
+    Bytes damaged(chunk);
+    damaged.data()[offset] = static_cast<char>(0xff);
+    const auto restored = Fresh(job);
+    if (!restored->Restore(damaged.view()).ok()) {
+      ++refused;
+      continue;
+    }
+    RandomStep(job, 0, 4, random).ApplyTo(*restored);
+    ASSERT_TRUE(Fresh(job)->Restore(Bytes(Snapshot(*restored)).view()).ok());
+  }
+  EXPECT_GT(refused, chunk.size() / 10);
+
+  Bytes newer(chunk);
+  newer.data()[0] = 2;
+  EXPECT_THAT(Fresh(job)->Restore(newer.view()).ToString(), HasSubstr("version 2"));
+}
+
+}  // namespace
+}  // namespace nightjar

@@ -1,0 +1,40 @@
+// Memory that starts as zeros and, when large, costs nothing until it is touched.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <memory>
+
+namespace nightjar {
+
+class ZeroedMemory {
+ public:
+  ZeroedMemory() = default;
+  // data() is null if the system refuses. Large sizes get huge pages.
+  explicit ZeroedMemory(size_t size);
+
+  template <typename T = char>
+  T* data() const {
+    return static_cast<T*>(data_);
+  }
+  size_t size() const { return size_; }
+
+  // Keeps the contents, but may move them. Running out of memory ends the process.
+  void GrowTo(size_t size) {
+    if (size > size_) Reallocate(std::max(size, 2 * size_));
+  }
+
+ private:
+  struct Release {
+    void operator()(void* allocation) const;
+    size_t mapped_bytes;  // 0 for heap memory.
+  };
+
+  void Reallocate(size_t size);
+
+  std::unique_ptr<void, Release> allocation_;
+  void* data_ = nullptr;
+  size_t size_ = 0;
+};
+
+}  // namespace nightjar
