@@ -31,6 +31,10 @@ struct RoutedKeys {
 absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& job, MatrixId matrix,
                                                             std::span<const Key> keys);
 
+inline Encoding ExactEncoding(const pb::MatrixSpec& matrix) {
+  return matrix.rule() == pb::MatrixSpec::INTEGER_SUM ? Encoding::kInt64 : Encoding::kFloat32;
+}
+
 absl::Status CheckMatrix(const pb::JobSpec& job, MatrixId matrix);
 // Whether `values` values of this encoding are what the keys' matrix holds for them.
 absl::Status CheckShape(const pb::JobSpec& job, const RoutedKeys& keys, Encoding encoding,

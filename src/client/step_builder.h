@@ -24,12 +24,18 @@ class StepBuilder {
   template <typename Value, typename Convert>
   absl::Status AddSections(const RoutedKeys& keys, std::span<const Value> values, Encoding encoding,
                            Convert convert);
-  void Restart(std::span<const Bytes> last);
+  void AddHeader(ShardId shard, const SectionHeader& header);
+  void NoteSection(MatrixId matrix);
+  size_t StartOf(size_t section, ShardId shard) const;
+  Bytes InMatrixOrder(ShardId shard) const;
+  void Restart();
 
   const pb::JobSpec& job_;
-  std::vector<Bytes> frames_;  // Room for the header, then sections in the order of the calls.
+  std::vector<Bytes> frames_;       // Room for the header, then sections in the order of the calls.
+  std::vector<MatrixId> sections_;  // Every frame has the same ones.
+  std::vector<size_t> section_starts_;  // [section][shard]
   std::vector<bool> ticked_;
-  std::vector<Section> sections_;
+  size_t largest_frame_ = 0;
 };
 
 }  // namespace nightjar

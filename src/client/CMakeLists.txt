@@ -1,0 +1,1 @@
+nightjar_module(client nightjar_protocol absl::strings)
