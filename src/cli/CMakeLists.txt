@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 nightjar_module(cli
   CLI11::CLI11
   nightjar_generate
+  nightjar_learn
   nightjar_protocol
 )
 add_executable(nightjar main.cc)

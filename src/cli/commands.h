@@ -27,5 +27,6 @@ constexpr int kExitInterrupted = 130;  // A Cancelled status.
 void SetAction(CLI::App* command, std::function<absl::Status()> action);
 
 void AddGenerateCommand(CLI::App& app);
+void AddWorkerCommand(CLI::App& app);
 
 }  // namespace nightjar

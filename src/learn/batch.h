@@ -1,0 +1,46 @@
+// One step's rows, in the form in which a model works on them. It knows nothing of the cluster.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "nightjar/client.h"
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+// So that a column's distinct features can be numbered in 16 bits.
+constexpr uint32_t kMaxStepRows = 65536;
+// Rows parsed at a time. They stay in cache until the batch has taken them in.
+constexpr size_t kChunkRows = 512;
+
+// Keys of one matrix, and room for their values.
+struct Slice {
+  MatrixId matrix = 0;
+  Precision precision = Precision::kFloat32;
+  std::span<const Key> keys;
+  std::variant<std::span<float>, std::span<int64_t>> values;
+};
+
+// Use: Add any number of times, Seal, fill the slices with pulled values, then Learn or Score, and
+// Clear for the next step. A batch keeps its memory from step to step.
+class Batch {
+ public:
+  // For the job's model. `job` must outlive the batch.
+  static std::unique_ptr<Batch> Create(const pb::JobSpec& job);
+  virtual ~Batch() = default;
+
+  virtual void Clear() = 0;
+  // At most kMaxStepRows in all.
+  virtual void Add(const Rows& rows) = 0;
+  // Every matrix has at least one slice. They are valid until Clear.
+  virtual std::vector<Slice> Seal() = 0;
+  // Replaces the slices' values with what to push, and returns the rows' summed loss.
+  virtual double Learn() = 0;
+  // What AddScores takes for each row. Leaves the slices as they are.
+  virtual std::span<const float> Score() = 0;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,31 @@
+// Logistic regression's gradients, centred so that the bias alone corrects the click rate.
+#pragma once
+
+#include "learn/design_matrix.h"
+#include "learn/targets.h"
+
+namespace nightjar {
+
+class LogisticBatch : public Batch {
+ public:
+  explicit LogisticBatch(const pb::JobSpec& job) : job_(job), design_(DesignMatrix::Create(job)) {}
+
+  void Clear() override;
+  void Add(const Rows& rows) override;
+  std::vector<Slice> Seal() override;
+  double Learn() override;
+  std::span<const float> Score() override;
+
+ private:
+  float Centre();
+
+  const pb::JobSpec& job_;
+  std::unique_ptr<DesignMatrix> design_;
+  Targets targets_;
+  std::vector<float> values_;  // By place: weights, then gradients.
+  float bias_ = 0;
+  std::vector<float> margins_;
+  std::vector<float> residuals_;
+};
+
+}  // namespace nightjar

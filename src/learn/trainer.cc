@@ -1,0 +1,118 @@
+#include "learn/trainer.h"
+
+#include "learn/batch.h"
+#include "learn/pacer.h"
+#include "model/metrics.h"
+
+namespace nightjar {
+namespace {
+
+// A batch on its way from the input, through the servers' weights, to its push.
+struct Step {
+  std::unique_ptr<Batch> batch;
+  StepSummary summary;
+  std::vector<Slice> slices;
+  std::vector<KeySet> keys;  // One for each slice.
+  std::optional<Pulled> pulled;
+};
+
+class Trainer {
+ public:
+  explicit Trainer(Task& task) : task_(task), pacer_(task.job().step_rows) {
+    if (!job_.ParseFromString(task.job().spec)) task.Fail("the job's settings are unreadable");
+    now_.batch = Batch::Create(job_);
+    next_.batch = Batch::Create(job_);
+  }
+
+  // Each step's push takes the next step's pull along, and the step after that is parsed while the
+  // servers answer. So a read follows the task's own last push, even at staleness 0.
+  void Train() {
+    Feed feed(task_);
+    bool more = Fill(feed, now_);
+    if (more) Pull(now_, 0);
+    for (Time last = std::chrono::steady_clock::now(); more; std::swap(now_, next_)) {
+      more = Fill(feed, next_);
+      Receive(now_);
+      const Time time = std::chrono::steady_clock::now();
+      pacer_.Observe(task_.pace(), time - std::exchange(last, time));
+      now_.summary.loss = now_.batch->Learn();
+      Push(now_);
+      if (more) Pull(next_, 1);
+      task_.Commit(now_.summary);
+    }
+  }
+
+  Scores Evaluate(const RowSource& source) {
+    pb::EvalSums sums;
+    while (job_.model() != pb::JobSpec::COUNT && source(rows_, kHeldOutRows)) {
+      now_.batch->Clear();
+      now_.batch->Add(rows_);
+      Route(now_);
+      now_.pulled = task_.Pull(now_.keys);  // In full precision, as the exported model has them.
+      Receive(now_);
+      AddScores(job_.model(), rows_, now_.batch->Score(), sums);
+    }
+    return {{sums.totals().begin(), sums.totals().end()},
+            {sums.histogram().begin(), sums.histogram().end()}};
+  }
+
+ private:
+  static constexpr size_t kHeldOutRows = 8192;
+
+  bool Fill(Feed& feed, Step& step) {
+    if (!feed.BeginStep(pacer_.quota(), pacer_.deadline())) return false;
+    step.batch->Clear();
+    while (feed.Read(rows_, kChunkRows)) step.batch->Add(rows_);
+    step.summary = feed.EndStep();
+    Route(step);
+    return true;
+  }
+
+  void Route(Step& step) {
+    step.slices = step.batch->Seal();
+    step.keys.clear();
+    for (const Slice& slice : step.slices)
+      step.keys.push_back(task_.Route(slice.matrix, slice.keys));
+  }
+
+  void Pull(Step& step, uint32_t ahead) {
+    PullOptions options{.ahead = ahead};
+    for (const Slice& slice : step.slices) options.precisions.push_back(slice.precision);
+    step.pulled = task_.Pull(step.keys, options);
+  }
+
+  static void Receive(Step& step) {
+    for (size_t i = 0; i < step.slices.size(); ++i) {
+      std::visit([&](auto values) { step.pulled->Get(i, values); }, step.slices[i].values);
+    }
+    step.pulled.reset();
+  }
+
+  void Push(const Step& step) {
+    for (size_t i = 0; i < step.slices.size(); ++i) {
+      const Slice& slice = step.slices[i];
+      if (const auto* gradients = std::get_if<std::span<float>>(&slice.values)) {
+        task_.Push(step.keys[i], *gradients, slice.precision);
+      } else {
+        task_.Push(step.keys[i], std::get<std::span<int64_t>>(slice.values));
+      }
+    }
+  }
+
+  Task& task_;
+  pb::JobSpec job_;
+  Pacer pacer_;
+  Rows rows_;
+  Step now_;
+  Step next_;
+};
+
+}  // namespace
+
+void RunTrainer(Task& task) {
+  Trainer trainer(task);
+  if (!task.retired()) trainer.Train();
+  task.Finish([&](const RowSource& source) { return trainer.Evaluate(source); });
+}
+
+}  // namespace nightjar
