@@ -7,7 +7,9 @@
 
 namespace nightjar {
 
-// Creates the folder if need be. After a failed write or sync, a file refuses every later one.
+// Creates the folder if need be, and waits until no other Disk has it open. Each append is one
+// write to the device, and leaves the file padded with zeros to a multiple of 4 KiB. After a failed
+// write or sync, a file refuses every later one.
 absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::filesystem::path& folder);
 
 }  // namespace nightjar

@@ -39,10 +39,15 @@ class Store {
   virtual absl::StatusOr<std::vector<StoreEntry>> List(std::string_view prefix) = 0;
   // Returns the new version, or Aborted if the key is not at `expected`. A lost reply is settled
   // by reading back, so writers that compete must write different values.
-  virtual absl::StatusOr<StoreVersion> CompareAndSwap(std::string_view key, StoreVersion expected,
-                                                      std::string_view value) = 0;
+  absl::StatusOr<StoreVersion> CompareAndSwap(std::string_view key, StoreVersion expected,
+                                              std::string_view value);
   // Succeeds if the key is missing.
   virtual absl::Status Delete(std::string_view key) = 0;
+
+ private:
+  // Returns kAbsent if the key is not at `expected`.
+  virtual absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
+                                            std::string_view value) = 0;
 };
 
 }  // namespace nightjar

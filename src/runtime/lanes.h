@@ -1,0 +1,23 @@
+#pragma once
+
+#include <asio/thread_pool.hpp>
+#include <functional>
+#include <map>
+
+namespace nightjar {
+
+// One thread for each lane, started on first use.
+class Lanes {
+ public:
+  ~Lanes() { Stop(); }
+
+  void Run(uint32_t lane, std::function<void()> job);
+  // Waits for running jobs. Queued and later ones never run.
+  void Stop();
+
+ private:
+  std::map<uint32_t, asio::thread_pool> threads_;
+  bool stopped_ = false;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <functional>
+
+#include "base/status.h"
+#include "protocol/agent.pb.h"
+
+namespace nightjar {
+
+class Listener {
+ public:
+  // Takes over the descriptor.
+  using Accepted = std::function<void(int fd, const asio::ip::tcp::endpoint& peer)>;
+
+  Listener(asio::io_context& io, Accepted accepted)
+      : acceptor_(io), accepted_(std::move(accepted)) {}
+
+  // Returns the address that peers should dial.
+  absl::StatusOr<std::string> Open(const pb::ListenSpec& spec);
+  // Accepting stops when descriptors run out, until this is called.
+  void Resume();
+
+ private:
+  asio::error_code Bind(const asio::ip::tcp::endpoint& endpoint);
+  void AcceptAll();
+
+  asio::ip::tcp::acceptor acceptor_;
+  Accepted accepted_;
+  bool waiting_ = false;
+};
+
+}  // namespace nightjar

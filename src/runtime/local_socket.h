@@ -1,0 +1,12 @@
+// Blocking exchange of messages between two processes on one machine. Each message follows its
+// size, in 4 bytes. False means that the stream is of no further use.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+namespace nightjar {
+
+[[nodiscard]] bool WriteMessage(int fd, const google::protobuf::MessageLite& message);
+[[nodiscard]] bool ReadMessage(int fd, google::protobuf::MessageLite& message);
+
+}  // namespace nightjar

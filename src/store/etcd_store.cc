@@ -1,0 +1,136 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+
+#include "store/backends.h"
+#include "store/etcd_gateway.h"
+
+namespace nightjar {
+namespace {
+
+using nlohmann::json;
+
+// etcd keeps every old value until told otherwise, and stops taking writes at its quota.
+constexpr uint64_t kHistoryBytes = 64 << 20;
+constexpr uint64_t kBytesBetweenChecks = 8 << 20;
+constexpr uint64_t kBytesPerRevision = 200;
+
+// The gateway writes 64-bit numbers as strings, and leaves out zeros and empty fields.
+uint64_t Number(const json& object, const char* name) {
+  uint64_t number = 0;
+  return absl::SimpleAtoi(object.value(name, "0"), &number) ? number : 0;
+}
+
+std::string Decoded(const json& object, const char* name) {
+  std::string bytes;
+  absl::Base64Unescape(object.value(name, ""), &bytes);
+  return bytes;
+}
+
+std::string Encoded(std::string_view bytes) {
+  return absl::Base64Escape({bytes.data(), bytes.size()});
+}
+
+class EtcdStore final : public Store {
+ public:
+  EtcdStore(std::vector<std::string> members, std::string prefix)
+      : gateway_(std::move(members)), prefix_(std::move(prefix)) {}
+
+  // etcd's reads are linearizable unless asked to be otherwise.
+  absl::StatusOr<StoreEntry> Get(std::string_view key) override {
+    NJ_ASSIGN_OR_RETURN(const auto reply, gateway_.Call("kv/range", {{"key", FullKey(key)}}));
+    auto entries = EntriesIn(reply.body);
+    return entries.empty() ? StoreEntry{std::string(key)} : std::move(entries.front());
+  }
+
+  absl::StatusOr<std::vector<StoreEntry>> List(std::string_view prefix) override {
+    std::string end = prefix_ + std::string(prefix);
+    while (end.back() == '\xff') end.pop_back();
+    ++end.back();
+    const json range{{"key", FullKey(prefix)}, {"range_end", Encoded(end)}};
+    NJ_ASSIGN_OR_RETURN(const auto reply, gateway_.Call("kv/range", range));
+    return EntriesIn(reply.body);
+  }
+
+  // Conditional, so that a try that lands late cannot delete a newer value.
+  absl::Status Delete(std::string_view key) override {
+    NJ_ASSIGN_OR_RETURN(const StoreEntry entry, Get(key));
+    if (entry.version == kAbsent) return absl::OkStatus();
+    return IfAt(key, entry.version, {{"request_delete_range", {{"key", FullKey(key)}}}}).status();
+  }
+
+ private:
+  absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
+                                    std::string_view value) override {
+    LimitHistory(key.size() + value.size());
+    const json put{{"request_put", {{"key", FullKey(key)}, {"value", Encoded(value)}}}};
+    NJ_ASSIGN_OR_RETURN(auto reply, IfAt(key, expected, put));
+    if (reply.body.value("succeeded", false)) return Number(reply.body["header"], "revision");
+
+    const auto found = EntriesIn(reply.body["responses"][0]["response_range"]);
+    if (!reply.repeated) return kAbsent;
+    if (!found.empty() && found[0].version > expected && found[0].value == value) {
+      return found[0].version;
+    }
+    return absl::UnavailableError("etcd's reply was lost, and another writer has changed the key");
+  }
+
+  // Runs `operation` if the key is at `version`, and otherwise reads the key.
+  absl::StatusOr<EtcdGateway::Reply> IfAt(std::string_view key, StoreVersion version,
+                                          const json& operation) {
+    const json compare{
+        {"key", FullKey(key)}, {"target", "MOD"}, {"mod_revision", std::to_string(version)}};
+    const json read{{"request_range", {{"key", FullKey(key)}}}};
+    return gateway_.Call("kv/txn", {{"compare", json::array({compare})},
+                                    {"success", json::array({operation})},
+                                    {"failure", json::array({read})}});
+  }
+
+  // Asks etcd for its size, and does not rely on a count: many short jobs fill it too.
+  void LimitHistory(uint64_t bytes) {
+    if ((unchecked_bytes_ += bytes + kBytesPerRevision) < kBytesBetweenChecks) return;
+    unchecked_bytes_ = 0;
+    const auto status = gateway_.Call("maintenance/status", json::object());
+    if (!status.ok() || Number(status->body, "dbSizeInUse") < kHistoryBytes) return;
+    const json request{{"revision", std::to_string(Number(status->body["header"], "revision"))}};
+    gateway_.Call("kv/compaction", request).IgnoreError();
+  }
+
+  std::string FullKey(std::string_view key) const { return Encoded(prefix_ + std::string(key)); }
+
+  std::vector<StoreEntry> EntriesIn(const json& range) const {
+    std::vector<StoreEntry> entries;
+    if (!range.contains("kvs")) return entries;
+    for (const json& entry : range["kvs"]) {
+      entries.push_back({Decoded(entry, "key").substr(prefix_.size()), Decoded(entry, "value"),
+                         Number(entry, "mod_revision")});
+    }
+    return entries;
+  }
+
+  EtcdGateway gateway_;
+  std::string prefix_;
+  std::atomic<uint64_t> unchecked_bytes_ = kBytesBetweenChecks;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& location) {
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(location, absl::MaxSplits('/', 1));
+  std::vector<std::string> members = absl::StrSplit(parts.first, ',');
+  for (const std::string& member : members) {
+    const size_t colon = member.rfind(':');
+    uint32_t port = 0;
+    if (colon == 0 || colon == std::string::npos ||
+        !absl::SimpleAtoi(member.substr(colon + 1), &port) || port > UINT16_MAX) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("etcd member '", member, "' is not HOST:PORT"));
+    }
+  }
+  std::string prefix = parts.second.empty() ? "nightjar" : parts.second;
+  if (!prefix.ends_with('/')) prefix += '/';
+  return std::make_unique<EtcdStore>(std::move(members), "/" + prefix);
+}
+
+}  // namespace nightjar
