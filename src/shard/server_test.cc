@@ -1,0 +1,309 @@
+// Scripted exchanges with real servers. The test plays the master and the workers.
+#include "shard/server.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/control.h"
+#include "sim/world/process.h"
+
+namespace nightjar {
+namespace {
+
+// Records what it receives.
+struct Puppet : Node {
+  struct Answer {
+    ReplyHeader header;
+    std::string values;
+  };
+  void OnFrame(Time, ConnectionId connection, FrameType type, ByteView payload) override {
+    ByteReader reader(payload);
+    if (type == FrameType::kReply) {
+      const ReplyHeader header = *reader.Take<ReplyHeader>();
+      return replies.push_back({header, std::string(reader.rest())});
+    }
+    last = *ParseControl(payload);
+    if (!last.has_server_report()) return messages.push_back(last);
+    const ServerId server = last.server_report().member().server();
+    servers[server] = connection;
+    reports[server] = last.server_report().copies(0);
+  }
+  void OnClosed(Time, ConnectionId) override { closed = true; }
+  Time Poll(Time now) override { return now + 1h; }
+
+  sim::Process* process = nullptr;
+  ConnectionId connection = 0;
+  pb::Control last;
+  std::vector<pb::Control> messages;
+  std::vector<Answer> replies;
+  std::map<ServerId, ConnectionId> servers;
+  std::map<ServerId, pb::CopyReport> reports;  // Of shard 0.
+  bool closed = false;
+};
+
+// Three servers, two tasks, staleness 0. Only shard 0 is placed. Each step adds to its row 0.
+class ServerTest : public testing::Test {
+ protected:
+  ServerTest() {
+    job_.set_id("job");
+    job_.set_workers(2);
+    job_.set_servers(3);
+    job_.set_replicas(3);
+    job_.set_snapshot_log_bytes(2000);
+    pb::MatrixSpec& matrix = *job_.add_matrices();
+    matrix.set_rows(6);
+    matrix.set_width(1);
+    matrix.set_rule(pb::MatrixSpec::INTEGER_SUM);
+    for (ServerId id = 0; id < 3; ++id) Start(id);
+    Place(0, {0, 1, 2});
+  }
+
+  Puppet& NewPuppet(const std::string& name) {
+    sim::Process& process = world_.Spawn(name, 9);
+    Puppet& puppet = process.Host(std::make_unique<Puppet>());
+    puppet.process = &process;
+    return puppet;
+  }
+
+  pb::Member Member(ServerId id) const {
+    pb::Member member;
+    member.set_server(id);
+    member.set_attempt(attempts_[id]);
+    return member;
+  }
+
+  void Start(ServerId id) {
+    const std::string name = absl::StrCat("server", id);
+    sim::Process& process = *(processes_[id] = &world_.Spawn(name, id));
+    ServerSetup setup{job_, id, ++attempts_[id], name, id};
+    setup.initial_weights = [this](ShardId shard) { return Weights::Create(job_, shard); };
+    Server& server =
+        process.Host(Server::Create(setup, process, process.Mount(disks_[id]), process));
+    process.Post([&server] { server.SetMasterAddress("master"); });
+    Settle();
+  }
+
+  // The new configuration reaches only the servers that it names.
+  void Place(ServerId primary, const std::vector<ServerId>& in_sync,
+             const std::vector<ServerId>& joining = {}) {
+    pb::Control message;
+    pb::ShardConfig& config = *message.mutable_placement()->add_shards();
+    config.set_epoch(++epoch_);
+    if (std::exchange(primary_, Member(primary)) != primary_) reign_ = epoch_;
+    config.set_reign(reign_);
+    *config.mutable_primary() = primary_;
+    for (const ServerId id : in_sync) *config.add_in_sync() = Member(id);
+    for (const ServerId id : joining) *config.add_joining() = Member(id);
+    for (ServerId id = 0; id < 3; ++id) {
+      pb::ServerAddress& address = *message.mutable_placement()->add_servers();
+      *address.mutable_member() = Member(id);
+      address.set_address(absl::StrCat("server", id));
+    }
+    for (const auto& list : {in_sync, joining}) {
+      for (const ServerId id : list) SendControl(*master_.process, master_.servers[id], message);
+    }
+    Settle();
+  }
+
+  void Fence(TaskId task, Attempt attempt, bool retired = false) {
+    pb::Control message;
+    pb::TaskMark& mark = *message.mutable_fence()->add_tasks();
+    mark.set_task(task);
+    mark.set_attempt(attempt);
+    mark.set_retired(retired);
+    SendControl(*master_.process, master_.servers[primary_.server()], message);
+    Settle();
+  }
+
+  Puppet& Join(TaskId task, Attempt attempt = 1) {
+    Puppet& worker = NewPuppet(absl::StrCat("worker", world_.NewId()));
+    worker.connection = worker.process->Connect(absl::StrCat("server", primary_.server()));
+    pb::Control message;
+    message.mutable_hello()->set_job("job");
+    message.mutable_hello()->set_task(task);
+    message.mutable_hello()->set_attempt(attempt);
+    SendControl(*worker.process, worker.connection, message);
+    Settle();
+    return worker;
+  }
+
+  void Request(Puppet& worker, const Bytes& step, const Bytes& read) {
+    Bytes frame;
+    frame.Put(RequestHeader{0, read.empty() ? kAcknowledge : 0, static_cast<uint32_t>(step.size()),
+                            static_cast<uint32_t>(read.size())});
+    frame.Append(step.view());
+    frame.Append(read.view());
+    worker.process->Send(worker.connection, FrameType::kRequest, frame.view(), nullptr);
+    Settle();
+  }
+
+  void Push(Puppet& worker, const StepHeader& header, int64_t value, uint64_t row = 0) {
+    Bytes step;
+    step.Put(header);
+    step.Put(SectionHeader{header.number, 1, 0, Encoding::kInt64});
+    step.Put(row);
+    step.Put(value);
+    Request(worker, step, {});
+  }
+
+  std::optional<int64_t> Pull(Puppet& worker, Clock clock) {
+    Bytes read;
+    read.Put(ReadHeader{world_.NewId()});
+    read.Put(SectionHeader{clock, 1, 0, Encoding::kInt64});
+    read.Put(uint64_t{0});
+    worker.replies.clear();
+    Request(worker, {}, read);
+    return LastValue(worker);
+  }
+
+  static std::optional<int64_t> LastValue(const Puppet& worker) {
+    if (worker.replies.empty()) return std::nullopt;
+    return ByteReader(worker.replies.back().values).Take<int64_t>();
+  }
+  static StepNumber Saved(const Puppet& worker) {
+    return worker.replies.empty() ? 0 : worker.replies.back().header.saved_steps;
+  }
+  static pb::Refusal::Reason RefusalOf(const Puppet& worker) {
+    EXPECT_TRUE(worker.last.has_refusal());
+    return worker.last.refusal().reason();
+  }
+  void Settle() { world_.RunFor(1s); }
+
+  sim::World world_{1};
+  pb::JobSpec job_;
+  std::array<sim::SimDisk, 3> disks_{sim::SimDisk(world_), sim::SimDisk(world_),
+                                     sim::SimDisk(world_)};
+  std::array<sim::Process*, 3> processes_{};
+  std::array<Attempt, 3> attempts_{};
+  Puppet& master_ = NewPuppet("master");
+  pb::Member primary_;
+  uint64_t epoch_ = 0;
+  uint64_t reign_ = 0;
+};
+
+TEST_F(ServerTest, RepeatedStepIsAcknowledgedButAppliedOnce) {
+  Puppet& worker = Join(0);
+  Push(worker, {0, 1, 0}, 5);
+  Push(worker, {0, 1, 0}, 5);
+  EXPECT_EQ(worker.replies.size(), 2);
+  EXPECT_EQ(Saved(worker), 1);
+  EXPECT_EQ(Pull(worker, 0), 5);
+}
+
+TEST_F(ServerTest, RepeatedStepOverOtherRowsIsRefused) {
+  Puppet& worker = Join(0);
+  Push(worker, {0, 1, 0}, 5);
+  Push(worker, {0, 1, 0, 0, {.cursor = {.end = {0, 9}}}}, 5);
+  EXPECT_EQ(RefusalOf(worker), pb::Refusal::DIFFERENT_STEP);
+}
+
+TEST_F(ServerTest, GapAndForeignKeyAreRefused) {
+  Puppet& first = Join(0);
+  Push(first, {0, 1, 1}, 5);
+  EXPECT_EQ(RefusalOf(first), pb::Refusal::GAP);
+  Puppet& second = Join(1);
+  Push(second, {1, 1, 0}, 5, /*row=*/2);
+  EXPECT_EQ(RefusalOf(second), pb::Refusal::INVALID);
+  EXPECT_EQ(Pull(Join(0), 0), 0);
+}
+
+TEST_F(ServerTest, FencedAttemptIsRefusedAndItsSuccessorResumes) {
+  Puppet& zombie = Join(0);
+  Push(zombie, {0, 1, 0}, 5);
+  Fence(0, 2);
+  Push(zombie, {0, 1, 1}, 7);
+  EXPECT_EQ(RefusalOf(zombie), pb::Refusal::SUPERSEDED);
+  EXPECT_EQ(RefusalOf(Join(0, 1)), pb::Refusal::SUPERSEDED);
+  Puppet& successor = Join(0, 2);
+  EXPECT_EQ(successor.last.welcome().steps(), 1);
+  EXPECT_EQ(Pull(successor, 0), 5);
+}
+
+TEST_F(ServerTest, ReadWaitsForTheSlowestTaskOrItsRetirement) {
+  Puppet& fast = Join(0);
+  Push(fast, {0, 1, 0}, 5);
+  EXPECT_EQ(Pull(fast, 1), std::nullopt);
+  EXPECT_THAT(master_.reports[0].holding_tasks(), testing::ElementsAre(1));
+  Push(Join(1), {1, 1, 0}, 7);
+  EXPECT_EQ(LastValue(fast), 12);
+  Push(fast, {0, 1, 1}, 1);
+  EXPECT_EQ(Pull(fast, 2), std::nullopt);
+  Fence(1, 1, /*retired=*/true);
+  EXPECT_EQ(LastValue(fast), 13);
+}
+
+TEST_F(ServerTest, NothingIsAcknowledgedOrReadUntilEveryInSyncCopyHasIt) {
+  Puppet& worker = Join(0);
+  processes_[2]->Pause();
+  Push(worker, {0, 1, 0}, 5);
+  EXPECT_EQ(Saved(worker), 0);
+  EXPECT_EQ(Pull(worker, 0), 0);
+  EXPECT_EQ(master_.reports[0].lagging(0).server(), 2);
+  Place(0, {0, 1});
+  EXPECT_EQ(Saved(worker), 1);
+}
+
+TEST_F(ServerTest, OneCopyAloneCommitsNothing) {
+  Puppet& worker = Join(0);
+  Place(0, {0});
+  Push(worker, {0, 1, 0}, 5);
+  EXPECT_EQ(Saved(worker), 0);
+}
+
+TEST_F(ServerTest, DeposedPrimaryCommitsNothingAndDropsItsTailOnRejoining) {
+  Puppet& stale = Join(0);
+  Push(stale, {0, 1, 0}, 5);
+  Place(1, {1, 2});
+  Push(stale, {0, 1, 1}, 1000);
+  EXPECT_EQ(Saved(stale), 1);
+  Push(Join(0), {0, 1, 1}, 7);
+  Place(1, {1, 2}, {0});
+  ASSERT_EQ(master_.reports[1].caught_up_size(), 1);
+  Place(0, {0, 1, 2});
+  EXPECT_EQ(Pull(Join(1), 0), 12);
+}
+
+TEST_F(ServerTest, EmptyCopyCatchesUpBySnapshotAndTheLogStaysBounded) {
+  Puppet& worker = Join(0);
+  processes_[2]->Kill();
+  Place(0, {0, 1});
+  for (StepNumber step = 0; step < 200; ++step) Push(worker, {0, 1, step, step}, 1);
+  EXPECT_LT(disks_[0].UsedBytes(), 5000);
+  disks_[2].Restore({});
+  Start(2);
+  Place(0, {0, 1}, {2});
+  ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
+  Place(2, {1, 2});
+  EXPECT_EQ(Pull(Join(1), 0), 200);
+}
+
+TEST_F(ServerTest, AcknowledgedStepSurvivesPowerLossEverywhere) {
+  Push(Join(0), {0, 1, 0}, 5);
+  for (ServerId id = 0; id < 3; ++id) {
+    processes_[id]->PowerOff();
+    disks_[id].LosePower();
+  }
+  for (ServerId id = 0; id < 3; ++id) Start(id);
+  Place(2, {2}, {0, 1});
+  Place(2, {0, 1, 2});
+  EXPECT_EQ(Pull(Join(1), 0), 5);
+}
+
+TEST_F(ServerTest, FailedSyncTakesTheCopyOutOfService) {
+  Puppet& worker = Join(0);
+  disks_[1].FailNextSync();
+  Push(worker, {0, 1, 0}, 5);
+  EXPECT_EQ(Saved(worker), 0);
+  EXPECT_EQ(master_.reports[1].state(), pb::CopyReport::FAILED);
+}
+
+TEST_F(ServerTest, MalformedFrameClosesOnlyItsConnection) {
+  Puppet& good = Join(0);
+  Puppet& bad = Join(1);
+  Request(bad, Bytes("not a step......"), {});
+  EXPECT_TRUE(bad.closed);
+  Push(good, {0, 1, 0}, 5);
+  EXPECT_EQ(Saved(good), 1);
+}
+
+}  // namespace
+}  // namespace nightjar

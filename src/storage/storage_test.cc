@@ -1,0 +1,145 @@
+#include <gmock/gmock.h>
+
+#include "sim/world/disk.h"
+#include "storage/log_files.h"
+#include "storage/snapshot_file.h"
+
+namespace nightjar {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+SharedBytes Entry(LogIndex index, uint64_t reign = 1) {
+  Bytes entry = StartEntry();
+  entry.AppendPadded(std::string(100, 'x'));
+  return SealEntry(std::move(entry), {reign, index, 0});
+}
+
+class StorageTest : public testing::Test {
+ protected:
+  // Segments hold three entries.
+  LogFiles OpenLog(const std::string& job = "job") { return {*disk_, {job, 7}, 400}; }
+
+  void Fill(LogIndex from, LogIndex to, uint64_t reign = 1) {
+    for (LogIndex i = from; i <= to; ++i)
+      ASSERT_TRUE(log_.Append(std::array{Entry(i, reign)}).ok());
+  }
+
+  // Each recovered entry as 100 * reign + index.
+  std::vector<uint64_t> Recover(LogIndex after = 0) {
+    std::vector<uint64_t> entries;
+    damage_ = log_.Recover(after,
+                           [&](const SharedBytes& entry) {
+                             const EntryHeader header = HeaderOf(entry->view());
+                             entries.push_back(100 * header.reign + header.index);
+                             return absl::OkStatus();
+                           })
+                  .value();
+    return entries;
+  }
+
+  void Edit(const std::string& name, const std::function<void(std::string&)>& change) {
+    sim::DiskImage image = media_.Image();
+    change(image.at(name));
+    media_.Restore(image);
+  }
+
+  sim::World world_{1};
+  sim::SimDisk media_{world_};
+  std::unique_ptr<Disk> disk_ = media_.Open();
+  LogFiles log_ = OpenLog();
+  std::string damage_;
+};
+
+TEST_F(StorageTest, AppendedEntriesSurvivePowerLoss) {
+  Fill(1, 5);
+  media_.LosePower();
+  EXPECT_THAT(Recover(), ElementsAre(101, 102, 103, 104, 105));
+  EXPECT_THAT(damage_, IsEmpty());
+}
+
+TEST_F(StorageTest, TornTailIsCutAndWrittenOver) {
+  Fill(1, 5);
+  Edit("shard-7.log-000000000004", [](std::string& bytes) { bytes.resize(bytes.size() - 9); });
+  EXPECT_THAT(Recover(), ElementsAre(101, 102, 103, 104));
+  Fill(5, 5, 2);
+  EXPECT_THAT(Recover(), ElementsAre(101, 102, 103, 104, 205));
+}
+
+TEST_F(StorageTest, TrailingZerosAreACleanEnd) {
+  Fill(1, 4);
+  Edit("shard-7.log-000000000001", [](std::string& bytes) { bytes.append(999, '\0'); });
+  EXPECT_THAT(Recover(), ElementsAre(101, 102, 103, 104));
+  EXPECT_THAT(damage_, IsEmpty());
+}
+
+TEST_F(StorageTest, DamageInTheMiddleEndsTheLogAndIsNamed) {
+  Fill(1, 7);
+  Edit("shard-7.log-000000000001", [](std::string& bytes) { bytes[250] ^= 1; });
+  EXPECT_THAT(Recover(), ElementsAre(101));
+  EXPECT_THAT(damage_, HasSubstr("shard-7.log-000000000001"));
+  EXPECT_EQ(media_.Image().size(), 1);
+}
+
+TEST_F(StorageTest, MissingSegmentEndsTheLog) {
+  Fill(1, 8);
+  ASSERT_TRUE(disk_->Remove("shard-7.log-000000000004").ok());
+  EXPECT_THAT(Recover(), ElementsAre(101, 102, 103));
+}
+
+TEST_F(StorageTest, DroppedTailStaysDroppedAfterPowerLoss) {
+  Fill(1, 8);
+  ASSERT_TRUE(log_.KeepThrough(2).ok());
+  Fill(3, 3, 2);
+  media_.LosePower();
+  EXPECT_THAT(Recover(), ElementsAre(101, 102, 203));
+}
+
+TEST_F(StorageTest, TrimmedLogServesOnlyWhatItKept) {
+  Fill(1, 8);
+  ASSERT_TRUE(log_.DropThrough(5).ok());
+  EXPECT_TRUE(absl::IsNotFound(log_.Read(3, 1000).status()));
+  EXPECT_EQ(log_.Read(5, 1000)->size(), 4);
+  EXPECT_THAT(Recover(5), ElementsAre(106, 107, 108));
+  EXPECT_THAT(Recover(0), IsEmpty());  // Its snapshot is gone, so the rest is of no use.
+}
+
+TEST_F(StorageTest, AnotherJobsFilesAreRefusedAndLeftAlone) {
+  Fill(1, 2);
+  const sim::DiskImage before = media_.Image();
+  const auto result = OpenLog("other").Recover(0, [](const auto&) { return absl::OkStatus(); });
+  EXPECT_TRUE(absl::IsFailedPrecondition(result.status()));
+  EXPECT_EQ(media_.Image(), before);
+}
+
+TEST_F(StorageTest, UnknownFormatVersionIsNamed) {
+  const FileOwner owner("job", 7);
+  std::string header(RecordPayload(owner.HeaderRecord().view()));
+  header[0] = 2;
+  EXPECT_THAT(std::string(owner.CheckHeader(MakeRecord(header).view()).message()),
+              HasSubstr("format version 2"));
+}
+
+TEST_F(StorageTest, SnapshotIsReplacedOnlyWhenFinished) {
+  SnapshotFile snapshot(*disk_, {"job", 7});
+  EXPECT_EQ(*snapshot.Open(), nullptr);
+  ASSERT_TRUE(snapshot.Begin().ok() && snapshot.Write(MakeRecord("old").view()).ok() &&
+              snapshot.Finish().ok());
+  ASSERT_TRUE(snapshot.Begin().ok() && snapshot.Write(MakeRecord("new").view()).ok());
+  media_.LosePower();
+  const auto reader = snapshot.Open().value();
+  EXPECT_EQ(RecordPayload(reader->Next().value()->view()), "old");
+  EXPECT_FALSE(reader->Next().value());
+}
+
+TEST_F(StorageTest, SnapshotCutAtARecordBoundaryIsDamaged) {
+  SnapshotFile snapshot(*disk_, {"job", 7});
+  ASSERT_TRUE(snapshot.Begin().ok() && snapshot.Finish().ok());
+  Edit("shard-7.snapshot", [](std::string& b) { b.resize(b.size() - kRecordHeaderBytes); });
+  EXPECT_TRUE(absl::IsDataLoss(snapshot.Open().value()->Next().status()));
+}
+
+}  // namespace
+}  // namespace nightjar
