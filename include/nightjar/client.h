@@ -4,7 +4,7 @@
 //   Feed feed(task);
 //   Rows rows;
 //   while (feed.BeginStep(4096)) {
-//     feed.Read(rows, 4096);
+//     feed.Read(rows, SIZE_MAX);
 //     const KeySet keys = task.Route(0, KeysOf(rows));
 //     task.Pull({keys}).Get(0, weights);
 //     task.Push(keys, Gradients(rows, weights));
@@ -161,7 +161,7 @@ class Task {
   KeySet Route(MatrixId matrix, std::span<const Key> keys) const;
 
   // Starts one read of all `sets`, without blocking. It travels with the next Commit, or alone if
-  // it is waited for first. At most 15 may be unanswered.
+  // it is waited for first. At most 16 may be unanswered.
   Pulled Pull(const std::vector<KeySet>& sets, PullOptions options = {});
   Pace pace() const;
 
@@ -208,10 +208,9 @@ class Feed {
   Feed& operator=(Feed&&) noexcept;
   ~Feed();
 
-  // Opens a step that ends after `max_rows` rows or `max_time`. False once the input has ended.
+  // Opens a step that ends after `max_rows` records or `max_time`. False once the input has ended.
   bool BeginStep(size_t max_rows, std::optional<std::chrono::nanoseconds> max_time = {});
-  // Replaces `rows` with the step's next rows. False, and no rows, once the step has ended.
-  // It gives fewer than `max_rows` only at the end of the step.
+  // Replaces `rows` with up to `max_rows` more of the step. False, and no rows, once it has ended.
   bool Read(Rows& rows, size_t max_rows);
   // A step that is redone has its old size, whatever the limits, and must be read to its end.
   bool redoing() const;

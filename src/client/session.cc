@@ -90,7 +90,7 @@ class SessionImpl final : public Session {
     position_ = summary.cursor.end;
     unsaved_bytes_ += unsaved.bytes;
     outbox_.steps.push_back(std::move(unsaved));
-    SendReads();
+    SendReads(last_read_);
     if (!CanCommit()) HurrySaves();
     return absl::OkStatus();
   }
@@ -110,7 +110,13 @@ class SessionImpl final : public Session {
     return last_read_;
   }
 
-  void SendReads() override { outbox_.released_read = last_read_; }
+  bool SendReads(ReadId last) override {
+    last = std::min(last, last_read_);
+    if (last <= outbox_.released_read) return false;
+    outbox_.released_read = last;
+    return true;
+  }
+
   bool Answered(ReadId id) const override { return outbox_.reads.at(id).read.answered(); }
 
   Read TakeRead(ReadId id) override {
@@ -131,10 +137,11 @@ class SessionImpl final : public Session {
   bool BeyondLastSplit(uint64_t sequence) const override {
     return resume_.retired || master_.BeyondLastSplit(sequence);
   }
-  void NoteDamaged(const std::string& location) override {
-    if (damaged_.size() == kMaxDamagedLocations) return;
+  bool NoteDamaged(const std::string& location) override {
+    if (damaged_.size() == kMaxDamagedLocations) return false;
     damaged_.push_back(location);
     master_.ReportSoon();
+    return true;
   }
 
   void Finish() override {

@@ -67,7 +67,9 @@ class Session : public Node {
 
   // The read is held back until the next Commit or SendReads. Fails beyond kMaxOpenReads.
   virtual absl::StatusOr<ReadId> StartRead(std::vector<ReadPart> parts) = 0;
-  virtual void SendReads() = 0;
+  // Releases the reads up to `last`, and says whether any was still held back.
+  virtual bool SendReads(ReadId last) = 0;
+  void SendReads() { SendReads(UINT64_MAX); }
   virtual bool Answered(ReadId id) const = 0;
   // Needs Answered. The result must not outlive the session.
   virtual Read TakeRead(ReadId id) = 0;
@@ -79,7 +81,8 @@ class Session : public Node {
   virtual const pb::Split* Granted(uint64_t sequence) const = 0;
   // The master has said that this task gets no split with this number.
   virtual bool BeyondLastSplit(uint64_t sequence) const = 0;
-  virtual void NoteDamaged(const std::string& location) = 0;
+  // False once the master has been told of enough.
+  virtual bool NoteDamaged(const std::string& location) = 0;
 
   // No more commits. The master hears `done` once all are saved.
   virtual void Finish() = 0;

@@ -1,0 +1,135 @@
+#include "client/worker.h"
+
+#include <random>
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kInterruptInterval = 100ms;
+// The gaps between the empty steps of a task that has nothing to read.
+constexpr Duration kIdleGap = 20ms;
+constexpr Duration kIdleGapWhileOthersWait = 1ms;
+
+SessionSetup SetupOf(const pb::Launch& launch) {
+  return {launch.job(), launch.process().id(), launch.process().attempt(), std::random_device()()};
+}
+
+Time Now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+Worker::Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_waiting)
+    : agent_(std::move(agent)),
+      setup_(SetupOf(agent_->assignment().launch())),
+      while_waiting_(std::move(while_waiting)),
+      loop_(EventLoop::Create(agent_->assignment().secret())),
+      session_(Session::Create(setup_, *loop_)) {
+  agent_->FollowMaster([this](const std::string& address) {
+    Use([&](Session& session) { session.SetMasterAddress(address); });
+    Flush();
+  });
+  thread_ = std::thread([this] { loop_->Drive(*this); });
+}
+
+Worker::~Worker() {
+  agent_.reset();
+  loop_->Stop();
+  thread_.join();
+}
+
+void Worker::OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) {
+  Use([&](Session& session) { session.OnFrame(now, connection, type, payload); });
+}
+
+void Worker::OnClosed(Time now, ConnectionId connection) {
+  Use([&](Session& session) { session.OnClosed(now, connection); });
+}
+
+// Testing the condition here wakes the caller once for a read, rather than once for each reply.
+Time Worker::Poll(Time now) {
+  std::unique_lock lock(mutex_);
+  const Time next = session_->Poll(now);
+  const bool wake = awaited_ != nullptr && (session_->end() || (*awaited_)(*session_));
+  lock.unlock();
+  if (wake) changed_.notify_one();
+  return next;
+}
+
+void Worker::Flush() {
+  loop_->Post([] {});
+}
+
+bool Worker::Await(const Condition& condition, Time deadline) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    // A failure is thrown only once the master has heard it: this process may be its only witness.
+    const auto holds = [&] { return session_->failure().empty() && condition(*session_); };
+    if (holds()) return true;
+    awaited_ = &condition;
+    changed_.wait_until(lock, std::min(deadline, Now() + kInterruptInterval),
+                        [&] { return session_->end() || holds(); });
+    awaited_ = nullptr;
+    if (holds()) return true;
+    if (session_->end() && !session_->failure().empty()) throw Error(session_->failure());
+    if (session_->end()) throw Superseded(session_->end()->reason);
+    lock.unlock();
+    if (while_waiting_) while_waiting_();
+    if (Now() >= deadline) return false;
+  }
+}
+
+void Worker::Fail(const std::string& message) {
+  Use([&](Session& session) { session.Fail(message); });
+  Flush();
+  Await([](const Session&) { return false; });
+  throw Error(message);
+}
+
+Grant::State Worker::PeekGrant(uint64_t sequence, pb::Split& split) {
+  return Use([&](Session& session) {
+    if (session.BeyondLastSplit(sequence)) return Grant::State::kNoMore;
+    const pb::Split* granted = session.Granted(sequence);
+    if (granted == nullptr) return Grant::State::kPending;
+    split = *granted;
+    return Grant::State::kGranted;
+  });
+}
+
+// An idle task must tick, or it would stall the others. It must not tick faster than they do
+// either, or its first real read would wait for them to catch up. An empty read sets that pace.
+Grant::State Worker::AwaitGrant(uint64_t sequence, pb::Split& split) {
+  const auto decided = [sequence](const Session& session) {
+    return session.Granted(sequence) != nullptr || session.BeyondLastSplit(sequence);
+  };
+  const bool idle = Use([&](Session& session) {
+    session.SetReadingSplit(sequence);
+    if (!decided(session)) StartPacingRead(session);
+    return !decided(session);
+  });
+  Flush();
+  if (idle) {
+    const auto paced = [this](const Session& session) {
+      return !pacing_read_ || session.Answered(*pacing_read_);
+    };
+    Await([&](const Session& session) { return decided(session) || paced(session); });
+    const bool others_wait = Use([&](Session& session) {
+      return pacing_read_ && paced(session) &&
+             session.TakeRead(*std::exchange(pacing_read_, {})).parked_reads() > 0;
+    });
+    Await(decided, Now() + (others_wait ? kIdleGapWhileOthersWait : kIdleGap));
+  }
+  return PeekGrant(sequence, split);
+}
+
+void Worker::StartPacingRead(Session& session) {
+  if (pacing_read_) return;
+  std::vector<ReadPart> parts;
+  for (int matrix = 0; matrix < job().matrices_size(); ++matrix) {
+    parts.push_back({ValueOrThrow(RouteKeys(job(), matrix, {})), session.clocks()[matrix],
+                     ExactEncoding(job().matrices(matrix))});
+  }
+  if (const auto read = session.StartRead(std::move(parts)); read.ok()) pacing_read_ = *read;
+  session.SendReads();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,73 @@
+// Runs a session on a thread of its own, and lets the caller's thread use it and wait on it.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "client/session.h"
+#include "nightjar/client.h"
+#include "runtime/agent_channel.h"
+#include "runtime/event_loop.h"
+
+namespace nightjar {
+
+inline void ThrowIfError(const absl::Status& status) {
+  if (!status.ok()) throw Error(std::string(status.message()));
+}
+
+template <typename T>
+T ValueOrThrow(absl::StatusOr<T> result) {
+  ThrowIfError(result.status());
+  return *std::move(result);
+}
+
+class Worker final : private Node {
+ public:
+  using Condition = std::function<bool(const Session&)>;
+
+  Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_waiting);
+  ~Worker() override;
+
+  const SessionSetup& setup() const { return setup_; }
+  const pb::JobSpec& job() const { return setup_.job; }
+
+  // Calls `use` with the session to itself. Changes wait for the loop's next turn.
+  template <typename Function>
+  auto Use(Function use) {
+    const std::lock_guard lock(mutex_);
+    return use(*session_);
+  }
+  // Has the loop send what has changed.
+  void Flush();
+  // False if `deadline` came first. Throws once the session has ended or failed, unless
+  // `condition` holds. It is tested on either thread, with the session locked.
+  bool Await(const Condition& condition, Time deadline = Time::max());
+  [[noreturn]] void Fail(const std::string& message);
+
+  // The state of a split's grant. `split` is filled in if it is granted.
+  Grant::State PeekGrant(uint64_t sequence, pb::Split& split);
+  Grant::State AwaitGrant(uint64_t sequence, pb::Split& split);
+
+ private:
+  void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override;
+  void OnClosed(Time now, ConnectionId connection) override;
+  Time Poll(Time now) override;
+
+  void StartPacingRead(Session& session);
+
+  std::unique_ptr<AgentChannel> agent_;
+  const SessionSetup setup_;
+  const std::function<void()> while_waiting_;
+  const std::unique_ptr<EventLoop> loop_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  const std::unique_ptr<Session> session_;  // Guarded by mutex_, like the next two.
+  const Condition* awaited_ = nullptr;
+  std::optional<ReadId> pacing_read_;
+
+  std::thread thread_;
+};
+
+}  // namespace nightjar
