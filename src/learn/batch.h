@@ -17,14 +17,14 @@ constexpr uint32_t kMaxStepRows = 65536;
 constexpr size_t kChunkRows = 512;
 
 // Keys of one matrix, and room for their values.
-struct Slice {
+struct KeyedValues {
   MatrixId matrix = 0;
   Precision precision = Precision::kFloat32;
   std::span<const Key> keys;
   std::variant<std::span<float>, std::span<int64_t>> values;
 };
 
-// Use: Add any number of times, Seal, fill the slices with pulled values, then Learn or Score, and
+// Use: Add any number of times, Seal, fill the parts with pulled values, then Learn or Score, and
 // Clear for the next step. A batch keeps its memory from step to step.
 class Batch {
  public:
@@ -35,11 +35,11 @@ class Batch {
   virtual void Clear() = 0;
   // At most kMaxStepRows in all.
   virtual void Add(const Rows& rows) = 0;
-  // Every matrix has at least one slice. They are valid until Clear.
-  virtual std::vector<Slice> Seal() = 0;
-  // Replaces the slices' values with what to push, and returns the rows' summed loss.
+  // Every matrix has at least one part. They are valid until Clear.
+  virtual std::vector<KeyedValues> Seal() = 0;
+  // Replaces the parts' values with what to push, and returns the rows' summed loss.
   virtual double Learn() = 0;
-  // What AddScores takes for each row. Leaves the slices as they are.
+  // What AddScores takes for each row. Leaves the parts as they are.
   virtual std::span<const float> Score() = 0;
 };
 

@@ -19,7 +19,9 @@ class CountingBatch : public Batch {
     design_->Add(rows);
     rows_ += static_cast<int64_t>(rows.size());
   }
-  std::vector<Slice> Seal() override { return design_->Seal(Precision::kFloat32, counts_, bias_); }
+  std::vector<KeyedValues> Seal() override {
+    return design_->Seal(Precision::kFloat32, counts_, bias_);
+  }
   double Learn() override {
     std::ranges::fill(counts_, 0);
     design_->Count(counts_);

@@ -19,22 +19,22 @@ class DesignMatrix {
   virtual void Clear() = 0;
   virtual void Add(const Rows& rows) = 0;
 
-  // Ends the adding. Sizes `values` to one for each place, and slices them by matrix. The last
-  // slice is `bias`.
+  // Ends the adding. Sizes `values` to one for each place, and divides them by matrix. The last
+  // part is `bias`.
   template <typename Value>
-  std::vector<Slice> Seal(Precision precision, std::vector<Value>& values, Value& bias) {
+  std::vector<KeyedValues> Seal(Precision precision, std::vector<Value>& values, Value& bias) {
     AssignPlaces();
     values.resize(keys_.size());
-    std::vector<Slice> slices;
+    std::vector<KeyedValues> parts;
     size_t begin = 0;
     for (const size_t end : matrix_ends_) {
-      slices.push_back({static_cast<MatrixId>(slices.size()), precision,
-                        std::span(keys_).subspan(begin, end - begin),
-                        std::span(values).subspan(begin, end - begin)});
+      parts.push_back({static_cast<MatrixId>(parts.size()), precision,
+                       std::span(keys_).subspan(begin, end - begin),
+                       std::span(values).subspan(begin, end - begin)});
       begin = end;
     }
-    slices.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(&bias, 1)});
-    return slices;
+    parts.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(&bias, 1)});
+    return parts;
   }
 
   // per_row += X per_place

@@ -45,8 +45,9 @@ class Distinct {
     const size_t mask = slots_.size() - 1;
     std::array<uint16_t, kRun> missed;
     size_t misses = 0;
+    const size_t count = run.size();
 #pragma GCC unroll 4
-    for (size_t i = 0; i < run.size(); ++i) {
+    for (size_t i = 0; i < count; ++i) {
       const Feature feature = run[i];
       const Id id = slots[feature & mask];
       ids[i] = id;

@@ -22,8 +22,8 @@ void FactorizationBatch::Add(const Rows& rows) {
   }
 }
 
-std::vector<Slice> FactorizationBatch::Seal() {
-  std::vector<Slice> slices;
+std::vector<KeyedValues> FactorizationBatch::Seal() {
+  std::vector<KeyedValues> parts;
   for (const MatrixId matrix : {kUserMatrix, kItemMatrix}) {
     Side& side = sides_[matrix];
     const uint64_t rows = job_.matrices(static_cast<int>(matrix)).rows();
@@ -31,10 +31,10 @@ std::vector<Slice> FactorizationBatch::Seal() {
     std::ranges::transform(side.distinct.features(), side.keys.begin(),
                            [rows](Feature feature) { return KeyOfFeature(feature, rows); });
     side.values.resize(side.keys.size() * width_);
-    slices.push_back({matrix, Precision::kBfloat16, side.keys, std::span(side.values)});
+    parts.push_back({matrix, Precision::kBfloat16, side.keys, std::span(side.values)});
   }
-  slices.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(mean_row_)});
-  return slices;
+  parts.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(mean_row_)});
+  return parts;
 }
 
 std::span<const float> FactorizationBatch::Score() {

@@ -13,7 +13,7 @@ class FactorizationBatch : public Batch {
 
   void Clear() override;
   void Add(const Rows& rows) override;
-  std::vector<Slice> Seal() override;
+  std::vector<KeyedValues> Seal() override;
   double Learn() override;
   std::span<const float> Score() override;
 

@@ -16,7 +16,7 @@ void LogisticBatch::Add(const Rows& rows) {
   targets_.Add(rows);
 }
 
-std::vector<Slice> LogisticBatch::Seal() {
+std::vector<KeyedValues> LogisticBatch::Seal() {
   return design_->Seal(Precision::kBfloat16, values_, bias_);
 }
 

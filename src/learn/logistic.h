@@ -12,7 +12,7 @@ class LogisticBatch : public Batch {
 
   void Clear() override;
   void Add(const Rows& rows) override;
-  std::vector<Slice> Seal() override;
+  std::vector<KeyedValues> Seal() override;
   double Learn() override;
   std::span<const float> Score() override;
 

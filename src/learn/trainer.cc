@@ -11,8 +11,8 @@ namespace {
 struct Step {
   std::unique_ptr<Batch> batch;
   StepSummary summary;
-  std::vector<Slice> slices;
-  std::vector<KeySet> keys;  // One for each slice.
+  std::vector<KeyedValues> parts;
+  std::vector<KeySet> keys;  // One for each part.
   std::optional<Pulled> pulled;
 };
 
@@ -69,32 +69,32 @@ class Trainer {
   }
 
   void Route(Step& step) {
-    step.slices = step.batch->Seal();
+    step.parts = step.batch->Seal();
     step.keys.clear();
-    for (const Slice& slice : step.slices)
-      step.keys.push_back(task_.Route(slice.matrix, slice.keys));
+    for (const KeyedValues& part : step.parts)
+      step.keys.push_back(task_.Route(part.matrix, part.keys));
   }
 
   void Pull(Step& step, uint32_t ahead) {
     PullOptions options{.ahead = ahead};
-    for (const Slice& slice : step.slices) options.precisions.push_back(slice.precision);
+    for (const KeyedValues& part : step.parts) options.precisions.push_back(part.precision);
     step.pulled = task_.Pull(step.keys, options);
   }
 
   static void Receive(Step& step) {
-    for (size_t i = 0; i < step.slices.size(); ++i) {
-      std::visit([&](auto values) { step.pulled->Get(i, values); }, step.slices[i].values);
+    for (size_t i = 0; i < step.parts.size(); ++i) {
+      std::visit([&](auto values) { step.pulled->Get(i, values); }, step.parts[i].values);
     }
     step.pulled.reset();
   }
 
   void Push(const Step& step) {
-    for (size_t i = 0; i < step.slices.size(); ++i) {
-      const Slice& slice = step.slices[i];
-      if (const auto* gradients = std::get_if<std::span<float>>(&slice.values)) {
-        task_.Push(step.keys[i], *gradients, slice.precision);
+    for (size_t i = 0; i < step.parts.size(); ++i) {
+      const KeyedValues& part = step.parts[i];
+      if (const auto* gradients = std::get_if<std::span<float>>(&part.values)) {
+        task_.Push(step.keys[i], *gradients, part.precision);
       } else {
-        task_.Push(step.keys[i], std::get<std::span<int64_t>>(slice.values));
+        task_.Push(step.keys[i], std::get<std::span<int64_t>>(part.values));
       }
     }
   }
