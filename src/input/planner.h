@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "blob/blob.h"
+#include "input/decompress.h"
 #include "input/split_reader.h"
 
 namespace nightjar {
@@ -19,9 +20,12 @@ struct InputSurvey {
   std::vector<BlobInfo> files;  // In reading order, with absolute names. None is empty.
   uint64_t bytes = 0;           // As stored.
   uint64_t estimated_rows = 0;
-  Rows sample;  // Some thousands of rows, from places all over the input.
+  std::vector<FileText> texts;  // One for each file.
+  Rows sample;                  // Some thousands of rows, from places all over the input.
   // The sampled places differ so much in their labels that file order would spoil training.
   bool sorted_by_label = false;
+
+  uint64_t text_bytes() const;
 };
 
 // Lists `paths` (files, folders or URLs) and samples them. If `spec.columns` is already filled in,
@@ -33,7 +37,7 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         Labels labels = Labels::kRequired);
 
 // Splits in file order, sized so that each of `workers` gets several. Small files share a split;
-// a compressed file is never cut.
+// a compressed file is not cut, as each piece would have to decompress all before it.
 absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers);
 
 // Cuts both inputs; `eval` may be empty. Training input that is sorted by label is interleaved.

@@ -1,0 +1,32 @@
+// What each kind of storage provides to blob.h, whose comments hold here too.
+#pragma once
+
+#include "blob/blob.h"
+
+namespace nightjar {
+
+class BlobBackend {
+ public:
+  virtual ~BlobBackend() = default;
+  virtual absl::StatusOr<BlobInfo> Stat(const std::string& url) = 0;
+  // In any order.
+  virtual absl::StatusOr<std::vector<BlobInfo>> List(const std::string& url) = 0;
+  virtual absl::StatusOr<std::unique_ptr<BlobReader>> Open(const BlobInfo& blob, uint64_t begin,
+                                                           uint64_t likely_end) = 0;
+  virtual absl::StatusOr<std::unique_ptr<BlobWriter>> Create(const std::string& url) = 0;
+  virtual absl::Status Remove(const std::string& url) = 0;
+};
+
+BlobBackend& LocalBackend();
+BlobBackend& HttpBackend();
+BlobBackend& S3Backend();
+
+inline bool IsHiddenName(std::string_view name) {
+  return name.starts_with('.') || name.starts_with('_');
+}
+
+inline absl::Status BlobChanged(const std::string& url) {
+  return absl::FailedPreconditionError(url + " changed while it was in use");
+}
+
+}  // namespace nightjar

@@ -1,0 +1,94 @@
+#include "blob/blob.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+
+#include "blob/backend.h"
+
+namespace nightjar {
+namespace {
+
+BlobBackend& BackendOf(std::string_view) { return LocalBackend(); }
+
+absl::StatusOr<std::string> ReadCurrentVersion(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const BlobInfo blob, StatBlob(url));
+  return ReadBlobRange(blob, 0, blob.size);
+}
+
+}  // namespace
+
+bool IsRemoteUrl(std::string_view url) {
+  return url.starts_with("s3://") || url.starts_with("http://") || url.starts_with("https://");
+}
+
+std::string JoinUrl(std::string_view folder, std::string_view name) {
+  return std::string(folder).append(folder.ends_with('/') ? "" : "/").append(name);
+}
+
+std::string AbsoluteUrl(std::string_view url) {
+  if (IsRemoteUrl(url) || url.empty()) return std::string(url);
+  return std::filesystem::absolute(url).string();
+}
+
+absl::StatusOr<BlobInfo> StatBlob(const std::string& url) { return BackendOf(url).Stat(url); }
+
+absl::StatusOr<std::vector<BlobInfo>> ListBlobs(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> blobs, BackendOf(url).List(url));
+  std::ranges::sort(blobs, [](const BlobInfo& a, const BlobInfo& b) {
+    return strverscmp(a.url.c_str(), b.url.c_str()) < 0;
+  });
+  return blobs;
+}
+
+absl::StatusOr<std::unique_ptr<BlobReader>> OpenBlob(const BlobInfo& blob, uint64_t begin,
+                                                     uint64_t likely_end) {
+  return BackendOf(blob.url).Open(blob, std::min(begin, blob.size),
+                                  std::min(likely_end, blob.size));
+}
+
+absl::StatusOr<size_t> ReadFully(BlobReader& reader, std::span<char> buffer) {
+  size_t filled = 0;
+  while (filled < buffer.size()) {
+    NJ_ASSIGN_OR_RETURN(const size_t count, reader.Read(buffer.subspan(filled)));
+    if (count == 0) break;
+    filled += count;
+  }
+  return filled;
+}
+
+absl::StatusOr<std::string> ReadBlobRange(const BlobInfo& blob, uint64_t begin, uint64_t end) {
+  end = std::min(end, blob.size);
+  if (begin >= end) return std::string();
+  NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob, begin, end));
+  std::string bytes(end - begin, '\0');
+  NJ_ASSIGN_OR_RETURN(const size_t count, ReadFully(*reader, bytes));
+  if (count < bytes.size()) return BlobChanged(blob.url);
+  return bytes;
+}
+
+absl::StatusOr<std::string> ReadBlob(const std::string& url) {
+  constexpr int kTries = 20;  // A replacement can fall between the stat and the read.
+  absl::StatusOr<std::string> bytes = ReadCurrentVersion(url);
+  for (int tries = 1; tries < kTries && absl::IsFailedPrecondition(bytes.status()); ++tries) {
+    bytes = ReadCurrentVersion(url);
+  }
+  return bytes;
+}
+
+absl::StatusOr<std::unique_ptr<BlobWriter>> CreateBlob(const std::string& url) {
+  return BackendOf(url).Create(url);
+}
+
+absl::Status WriteBlob(const std::string& url, std::string_view bytes) {
+  NJ_ASSIGN_OR_RETURN(const auto writer, CreateBlob(url));
+  NJ_RETURN_IF_ERROR(writer->Append(bytes));
+  return writer->Commit();
+}
+
+absl::Status RemoveBlob(const std::string& url) { return BackendOf(url).Remove(url); }
+
+}  // namespace nightjar

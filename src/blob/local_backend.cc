@@ -1,0 +1,156 @@
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <random>
+
+#include "blob/backend.h"
+#include "blob/open_file.h"
+
+namespace nightjar {
+namespace {
+
+namespace fs = std::filesystem;
+
+BlobInfo InfoOf(const std::string& path, const struct stat& status) {
+  return {path, static_cast<uint64_t>(status.st_size),
+          absl::StrCat(status.st_mtim.tv_sec, ".", status.st_mtim.tv_nsec)};
+}
+
+absl::Status SyncFolder(const fs::path& folder) {
+  NJ_ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(folder, O_RDONLY | O_DIRECTORY));
+  return file.Sync();
+}
+
+// Unlike create_directories, makes the new names durable.
+absl::Status MakeFolders(const fs::path& folder) {
+  if (access(folder.c_str(), F_OK) == 0) return absl::OkStatus();
+  NJ_RETURN_IF_ERROR(MakeFolders(folder.parent_path()));
+  if (mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) return FileError("create", folder);
+  return SyncFolder(folder.parent_path());
+}
+
+class LocalReader : public BlobReader {
+ public:
+  LocalReader(OpenFile file, BlobInfo blob, uint64_t offset)
+      : file_(std::move(file)), blob_(std::move(blob)), offset_(offset) {}
+
+  absl::StatusOr<size_t> Read(std::span<char> buffer) override {
+    if (offset_ == blob_.size) return 0;
+    NJ_ASSIGN_OR_RETURN(const size_t count, file_.ReadAt(offset_, buffer));
+    // Checked after the read, as a write sets the time before it changes the bytes.
+    NJ_ASSIGN_OR_RETURN(const struct stat status, file_.Stat());
+    const BlobInfo now = InfoOf({}, status);
+    if (count == 0 || now.size != blob_.size || now.version != blob_.version) {
+      return BlobChanged(blob_.url);
+    }
+    offset_ += count;
+    return count;
+  }
+
+ private:
+  OpenFile file_;
+  BlobInfo blob_;
+  uint64_t offset_;
+};
+
+class LocalWriter : public BlobWriter {
+ public:
+  LocalWriter(OpenFile draft, fs::path path) : draft_(std::move(draft)), path_(std::move(path)) {}
+  ~LocalWriter() override { unlink(draft_.path().c_str()); }
+
+  absl::Status Append(std::string_view bytes) override {
+    failure_.Update(draft_.Write(bytes));
+    return failure_;
+  }
+
+  absl::Status Commit() override {
+    failure_.Update(draft_.Sync());
+    NJ_RETURN_IF_ERROR(failure_);
+    if (rename(draft_.path().c_str(), path_.c_str()) != 0) return FileError("replace", path_);
+    return SyncFolder(path_.parent_path());
+  }
+
+ private:
+  OpenFile draft_;
+  fs::path path_;
+  absl::Status failure_;  // Sticky: a sync that succeeds after one failed proves nothing.
+};
+
+class Local : public BlobBackend {
+ public:
+  absl::StatusOr<BlobInfo> Stat(const std::string& url) override {
+    struct stat status {};
+    if (stat(url.c_str(), &status) != 0) return FileError("read", url);
+    return FileInfo(url, status);
+  }
+
+  absl::StatusOr<std::vector<BlobInfo>> List(const std::string& url) override {
+    std::vector<BlobInfo> blobs;
+    std::vector<FolderId> ancestors;
+    NJ_RETURN_IF_ERROR(Walk(url, ancestors, blobs));
+    return blobs;
+  }
+
+  absl::StatusOr<std::unique_ptr<BlobReader>> Open(const BlobInfo& blob, uint64_t begin,
+                                                   uint64_t /*likely_end*/) override {
+    NJ_ASSIGN_OR_RETURN(OpenFile file, OpenFile::Open(blob.url, O_RDONLY));
+    posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_SEQUENTIAL);
+    return std::make_unique<LocalReader>(std::move(file), blob, begin);
+  }
+
+  absl::StatusOr<std::unique_ptr<BlobWriter>> Create(const std::string& url) override {
+    const fs::path path = AbsoluteUrl(url);
+    NJ_RETURN_IF_ERROR(MakeFolders(path.parent_path()));
+    std::random_device random;
+    const fs::path draft = path.parent_path() / absl::StrCat(".draft-", random(), "-", random());
+    NJ_ASSIGN_OR_RETURN(OpenFile file, OpenFile::Open(draft, O_WRONLY | O_CREAT | O_EXCL));
+    return std::make_unique<LocalWriter>(std::move(file), path);
+  }
+
+  absl::Status Remove(const std::string& url) override {
+    return unlink(url.c_str()) == 0 || errno == ENOENT ? absl::OkStatus()
+                                                       : FileError("remove", url);
+  }
+
+ private:
+  using FolderId = std::pair<dev_t, ino_t>;
+
+  static absl::StatusOr<BlobInfo> FileInfo(const std::string& path, const struct stat& status) {
+    if (S_ISREG(status.st_mode)) return InfoOf(path, status);
+    return absl::InvalidArgumentError(path + " is not a regular file");
+  }
+
+  // Follows links, except those that lead back to an ancestor.
+  static absl::Status Walk(const std::string& path, std::vector<FolderId>& ancestors,
+                           std::vector<BlobInfo>& blobs) {
+    struct stat status {};
+    if (stat(path.c_str(), &status) != 0) return FileError("read", path);
+    if (!S_ISDIR(status.st_mode)) {
+      NJ_ASSIGN_OR_RETURN(blobs.emplace_back(), FileInfo(path, status));
+      return absl::OkStatus();
+    }
+    const FolderId id(status.st_dev, status.st_ino);
+    if (std::ranges::count(ancestors, id) > 0) return absl::OkStatus();
+    ancestors.push_back(id);
+    std::error_code error;
+    for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+      if (IsHiddenName(entry->path().filename().native())) continue;
+      NJ_RETURN_IF_ERROR(Walk(entry->path(), ancestors, blobs));
+    }
+    ancestors.pop_back();
+    errno = error.value();
+    return error ? FileError("list", path) : absl::OkStatus();
+  }
+};
+
+}  // namespace
+
+BlobBackend& LocalBackend() {
+  static Local backend;
+  return backend;
+}
+
+}  // namespace nightjar

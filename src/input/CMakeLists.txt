@@ -1,0 +1,2 @@
+pkg_check_modules(INPUT_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL libhwy libisal libzstd)
+nightjar_module(input nightjar_blob nightjar_protocol PkgConfig::INPUT_LIBRARIES)

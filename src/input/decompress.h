@@ -1,0 +1,30 @@
+// gzip and zstd, recognised by their first bytes, whatever the file's name.
+#pragma once
+
+#include "blob/blob.h"
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+struct TextStream {
+  std::unique_ptr<BlobReader> reader;  // Fails with kDataLoss on a cut or corrupt archive.
+  bool compressed = false;
+};
+
+// The file's text from its start. `likely_end` is as for OpenBlob, and counts stored bytes.
+// Refuses, by name, the binary formats and encodings that get mistaken for input.
+absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end);
+
+struct FileText {
+  enum Storage { kUnknown, kPlain, kCompressed };  // Small files are not looked into.
+  Storage storage = kUnknown;
+  uint64_t bytes = 0;  // After decompression. At least 1.
+
+  // From `begin` up to `end` of this text, or to the real end if `end` reaches `bytes`.
+  pb::Piece Cut(const BlobInfo& file, uint64_t begin, uint64_t end) const;
+};
+
+// The size of a large archive's text is estimated from its start.
+absl::StatusOr<FileText> MeasureText(const BlobInfo& blob);
+
+}  // namespace nightjar

@@ -1,0 +1,38 @@
+// The two loops that most of the input passes through, in the processor's widest vectors.
+#pragma once
+
+#include "input/parser.h"
+
+namespace nightjar {
+
+using RowMask = uint64_t;  // One bit for each record of a batch.
+static_assert(kBatchRecords <= 64);
+
+// Where a batch's fields lie. Field f of record r runs from text + row(r)[f] up to the byte before
+// text + row(r)[f + 1].
+struct FieldTable {
+  static constexpr size_t kSpareBounds = 66;  // What a scan may write beyond a row's fields.
+
+  char* text;
+  uint32_t* bounds;
+  size_t stride;  // At least the number of fields plus kSpareBounds.
+
+  uint32_t* row(size_t record) const { return bounds + record * stride; }
+  std::string_view field(size_t record, size_t index) const {
+    const uint32_t* bound = row(record) + index;
+    return {text + bound[0], bound[1] - bound[0] - 1};
+  }
+};
+
+// Fills in the bounds of each record's first `fields` fields. Returns the records that need more
+// care: those with the wrong number of fields, or a quote, space, CR or NUL.
+RowMask FindFields(std::span<const Record> records, char separator, size_t fields, bool allows_more,
+                   const FieldTable& table);
+
+// Hashes one field of each of `count` records into `features`, which has room for kBatchRecords.
+// Returns the records that it left to the caller: fields over 8 bytes, and numbers that are not
+// plain integers.
+RowMask HashShortFields(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                        bool numeric, Feature* features);
+
+}  // namespace nightjar

@@ -1,0 +1,119 @@
+#include "input/planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+
+#include "blob/parallel.h"
+#include "input/decompress.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint64_t kSplitsPerWorker = 16;  // Enough for a slow machine to take fewer.
+constexpr uint64_t kMinSplitBytes = 32 << 10;
+constexpr uint64_t kMaxSplitBytes = 32 << 20;
+constexpr uint64_t kMaxSplits = 100'000;
+constexpr uint64_t kFileCostBytes = 4 << 10;  // Opening a file takes as long as reading this.
+constexpr uint64_t kInterleavedPieces = 16;
+// Each piece of an archive decompresses all that comes before it.
+constexpr uint64_t kMaxArchivePieces = 64;
+
+uint64_t DivideUp(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
+
+uint64_t SplitBytes(const InputSurvey& survey, uint32_t workers) {
+  const uint64_t total = survey.text_bytes() + survey.files.size() * kFileCostBytes;
+  const uint64_t share = total / (std::max(workers, 1U) * kSplitsPerWorker);
+  return std::max(std::clamp(share, kMinSplitBytes, kMaxSplitBytes), DivideUp(total, kMaxSplits));
+}
+
+struct SizedPiece {
+  pb::Piece piece;
+  uint64_t text_bytes;
+};
+
+// Cuts each file into equal pieces of about `piece_bytes`.
+absl::StatusOr<std::vector<SizedPiece>> CutPieces(const InputSurvey& survey, uint64_t piece_bytes,
+                                                  uint64_t archive_pieces) {
+  std::vector<FileText> texts = survey.texts;
+  const auto pieces_of = [&](const FileText& text) {
+    const uint64_t count = std::max<uint64_t>((text.bytes + piece_bytes / 2) / piece_bytes, 1);
+    return text.storage == FileText::kCompressed ? std::min(count, archive_pieces) : count;
+  };
+  NJ_RETURN_IF_ERROR(ForEachInParallel(texts.size(), [&](size_t index) -> absl::Status {
+    FileText& text = texts[index];
+    if (text.storage != FileText::kUnknown || pieces_of(text) == 1) return absl::OkStatus();
+    NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(survey.files[index], 0));
+    text.storage = stream.compressed ? FileText::kCompressed : FileText::kPlain;
+    if (!stream.compressed) text.bytes = survey.files[index].size;
+    return absl::OkStatus();
+  }));
+  std::vector<SizedPiece> pieces;
+  for (size_t index = 0; index < texts.size(); ++index) {
+    const FileText& text = texts[index];
+    const uint64_t bytes = DivideUp(text.bytes, pieces_of(text));
+    for (uint64_t begin = 0; begin < text.bytes; begin += bytes) {
+      pieces.push_back({text.Cut(survey.files[index], begin, begin + bytes), bytes});
+    }
+  }
+  return pieces;
+}
+
+// Steps through the pieces by the golden ratio, so that every stretch of the new order draws
+// evenly on the whole input.
+absl::StatusOr<std::vector<pb::Split>> InterleaveSplits(const InputSurvey& survey,
+                                                        uint32_t workers) {
+  const uint64_t piece_bytes = std::max(SplitBytes(survey, workers) / kInterleavedPieces,
+                                        DivideUp(survey.text_bytes(), kMaxSplits));
+  NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, piece_bytes, kMaxArchivePieces));
+  const size_t count = pieces.size();
+  auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
+  while (std::gcd(stride, count) != 1) ++stride;
+  std::vector<pb::Split> splits(DivideUp(count, kInterleavedPieces));
+  for (size_t index = 0; index < count; ++index) {
+    pb::Split& split = splits[index * splits.size() / count];
+    split.set_interleaved(true);
+    *split.add_pieces() = std::move(pieces[index * stride % count].piece);
+  }
+  return splits;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers) {
+  const uint64_t split_bytes = SplitBytes(survey, workers);
+  NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, split_bytes, 1));
+  std::vector<pb::Split> splits;
+  uint64_t filled = 0;
+  for (SizedPiece& piece : pieces) {
+    const uint64_t cost = piece.text_bytes + kFileCostBytes;
+    if (splits.empty() || filled + cost > split_bytes) {
+      splits.emplace_back();
+      filled = 0;
+    }
+    *splits.back().add_pieces() = std::move(piece.piece);
+    filled += cost;
+  }
+  return splits;
+}
+
+absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
+                                        uint32_t workers) {
+  NJ_ASSIGN_OR_RETURN(auto train_splits, train.sorted_by_label ? InterleaveSplits(train, workers)
+                                                               : CutSplits(train, workers));
+  NJ_ASSIGN_OR_RETURN(auto eval_splits, CutSplits(eval, workers));
+  pb::InputPlan plan;
+  for (pb::Split& split : train_splits) *plan.add_train() = std::move(split);
+  for (pb::Split& split : eval_splits) *plan.add_eval() = std::move(split);
+  plan.set_estimated_rows(train.estimated_rows);
+  return plan;
+}
+
+pb::Split WholeFiles(std::span<const BlobInfo> files) {
+  pb::Split split;
+  for (const BlobInfo& file : files) *split.add_pieces() = FileText{}.Cut(file, 0, UINT64_MAX);
+  return split;
+}
+
+}  // namespace nightjar

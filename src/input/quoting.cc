@@ -1,0 +1,126 @@
+#include "input/quoting.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <cstring>
+#include <optional>
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kNone = std::string_view::npos;
+constexpr uint64_t kMaxLookBehindBytes = 64 << 20;
+
+bool IsPadding(char c) { return c == ' ' || c == '\r'; }
+
+size_t SkipPadding(std::string_view text, size_t at) {
+  while (at < text.size() && IsPadding(text[at])) ++at;
+  return at;
+}
+
+bool EndsField(std::string_view text, size_t at, std::string_view separator) {
+  if (at == text.size() || text[at] == '\n') return true;
+  return text[at] == separator[0] &&
+         (separator.size() == 1 || text.substr(at).starts_with(separator));
+}
+
+size_t FindClosingQuote(std::string_view text, size_t at) {
+  while ((at = text.find('"', at)) != kNone && at + 1 < text.size() && text[at + 1] == '"') at += 2;
+  return at;
+}
+
+// The last line start from `first_trusted` to `last` that no record could span, whichever of the
+// earlier lines start records.
+std::optional<size_t> LastUnspannedLine(std::string_view text, size_t start, size_t first_trusted,
+                                        size_t last, std::string_view separator) {
+  std::optional<size_t> found;
+  size_t reach = 0;
+  while (start <= last) {
+    if (start >= first_trusted && reach <= start) found = start;
+    const size_t end = text.find('\n', start);
+    if (end == kNone) break;
+    const std::string_view line = text.substr(start, end - start);
+    if (line.find('"') != kNone && EndsInsideQuotes(line, separator)) {
+      reach = std::max(reach, start + MultilineLength(text.substr(start), line.size(), separator));
+    }
+    start = end + 1;
+  }
+  return found;
+}
+
+}  // namespace
+
+char* Field::CopyValue(char* out) const {
+  for (size_t i = 0; i < text.size(); ++i) {
+    if (quoted && (text[i] == '"' || (text[i] == '\r' && text.substr(i + 1).starts_with('\n'))))
+      ++i;
+    *out++ = text[i];
+  }
+  return out;
+}
+
+FieldsEnd VisitFields(std::string_view text, std::string_view separator,
+                      absl::FunctionRef<void(Field)> visit) {
+  const bool spaced = separator == " ";
+  for (size_t at = 0;;) {
+    const size_t begin = at = SkipPadding(text, at);
+    Field field;
+    if (at < text.size() && text[at] == '"') {
+      const size_t close = FindClosingQuote(text, at + 1);
+      if (close == kNone) return {FieldsEnd::kInsideQuotes, 0};
+      field = {text.substr(begin + 1, close - begin - 1), true};
+      at = spaced && text.substr(close + 1).starts_with(' ') ? close + 1
+                                                             : SkipPadding(text, close + 1);
+      if (!EndsField(text, at, separator)) return {FieldsEnd::kStrayText, 0};
+    } else {
+      while (!EndsField(text, at, separator)) ++at;
+      field.text = text.substr(begin, at - begin);
+      while (!field.text.empty() && IsPadding(field.text.back())) field.text.remove_suffix(1);
+    }
+    const size_t end = spaced ? SkipPadding(text, at) : at;
+    const bool last = end == text.size() || text[end] == '\n';
+    visit(field);
+    if (last) return {FieldsEnd::kRecordEnd, end};
+    at += separator.size();
+  }
+}
+
+bool EndsInsideQuotes(std::string_view line, std::string_view separator) {
+  return VisitFields(WithoutByteOrderMark(line), separator, [](Field) {}).kind ==
+         FieldsEnd::kInsideQuotes;
+}
+
+size_t MultilineLength(std::string_view text, size_t line_length, std::string_view separator) {
+  text = text.substr(0, kMaxMultilineBytes);
+  const std::string_view fields = WithoutByteOrderMark(text);
+  const FieldsEnd end = VisitFields(fields, separator, [](Field) {});
+  const size_t length = text.size() - fields.size() + end.length;
+  return end.kind == FieldsEnd::kRecordEnd && length < kMaxMultilineBytes ? length : line_length;
+}
+
+absl::StatusOr<uint64_t> FindOffsetOutsideQuotes(const BlobInfo& blob, uint64_t data_begin,
+                                                 uint64_t offset, std::string_view separator) {
+  const auto back = [&](uint64_t bytes) { return offset - std::min(bytes, offset - data_begin); };
+  uint64_t begin = back(kMaxMultilineBytes);
+  NJ_ASSIGN_OR_RETURN(std::string text, ReadBlobRange(blob, begin, offset));
+  // Usually no record that spans lines is in reach.
+  const size_t newline = text.rfind('\n');
+  if (newline == kNone) return begin == data_begin ? begin : offset;
+  if (text.find('"') == kNone) return begin + newline + 1;
+
+  for (uint64_t bytes = kMaxMultilineBytes * 9 / 8; bytes < kMaxLookBehindBytes; bytes *= 2) {
+    begin = back(bytes);
+    NJ_ASSIGN_OR_RETURN(text, ReadBlobRange(blob, begin, offset + kMaxMultilineBytes));
+    const bool whole = begin == data_begin;
+    const auto found = LastUnspannedLine(text, whole ? 0 : text.find('\n') + 1,
+                                         whole ? 0 : kMaxMultilineBytes, offset - begin, separator);
+    if (found) return begin + *found;
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat(blob.url, ": the quotes before byte ", offset,
+                   " leave it unclear where rows start; compress the file, so that it is read in "
+                   "one piece"));
+}
+
+}  // namespace nightjar

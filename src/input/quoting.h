@@ -1,0 +1,53 @@
+// Quoted fields, and the records of several lines that they make.
+//
+// A quote opens a field only at its start, two quotes inside stand for one, and the closing quote
+// must end the field. A line that leaves a quote open starts a longer record only if that record is
+// well formed and within the limit. Otherwise the line stands alone, damaged, and hurts no other.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string_view>
+
+#include "blob/blob.h"
+
+namespace nightjar {
+
+inline constexpr size_t kMaxMultilineBytes = 1 << 20;
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+inline std::string_view WithoutByteOrderMark(std::string_view text) {
+  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
+struct Field {
+  std::string_view text;  // Without the spaces or quotes around it.
+  bool quoted = false;
+
+  // Copies the value to `out`, which may be at or before the text, and returns its end.
+  // Inside quotes, "" becomes " and CRLF becomes LF.
+  char* CopyValue(char* out) const;
+};
+
+struct FieldsEnd {
+  enum Kind { kRecordEnd, kInsideQuotes, kStrayText } kind;
+  size_t length;  // For kRecordEnd: up to the newline, or all of the text.
+};
+
+// Visits the fields of the record at the start of `text`. A separator of " " means a run of spaces.
+FieldsEnd VisitFields(std::string_view text, std::string_view separator,
+                      absl::FunctionRef<void(Field)> visit);
+
+bool EndsInsideQuotes(std::string_view line, std::string_view separator);
+
+// The length of the record whose first line, of `line_length`, ends inside quotes. `text` starts
+// there, and holds kMaxMultilineBytes or the rest of the file.
+size_t MultilineLength(std::string_view text, size_t line_length, std::string_view separator);
+
+// An offset from `data_begin` to `offset` such that the first line that starts at or after it is
+// certainly not the middle of a record. Reading on from there finds the same records as reading
+// the whole file does.
+absl::StatusOr<uint64_t> FindOffsetOutsideQuotes(const BlobInfo& blob, uint64_t data_begin,
+                                                 uint64_t offset, std::string_view separator);
+
+}  // namespace nightjar

@@ -1,0 +1,203 @@
+#include "input/record_scanner.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+#include "input/decompress.h"
+#include "input/quoting.h"
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kNone = std::string_view::npos;
+constexpr size_t kBlockBytes = 128 << 10;  // Still in the second-level cache when it is parsed.
+constexpr size_t kHeadBytes = 8 << 10;
+constexpr size_t kOverhangBytes = 4 << 10;  // Usually enough to finish a piece's last line.
+
+bool HasTwoLinesOfText(std::string_view head) {
+  size_t at = 0;
+  for (int line = 0; line < 2; ++line) at = head.find('\n', head.find_first_not_of(" \t\r\n", at));
+  return at != kNone;
+}
+
+}  // namespace
+
+RecordScanner::RecordScanner(const pb::Piece& piece)
+    : blob_{piece.url(), piece.file_size(), piece.file_version()},
+      begin_(piece.begin()),
+      end_(piece.end()) {}
+
+absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::InputSpec& spec,
+                                                                   Labels labels,
+                                                                   const pb::Piece& piece) {
+  std::unique_ptr<RecordScanner> scanner(new RecordScanner(piece));
+  const bool to_the_end = piece.end() >= piece.file_size();
+  const bool from_the_start = piece.begin() == 0 || piece.compressed();
+  const uint64_t likely_end =
+      to_the_end || piece.compressed() ? UINT64_MAX : piece.end() + kOverhangBytes;
+  NJ_ASSIGN_OR_RETURN(
+      TextStream stream,
+      OpenText(scanner->blob_, from_the_start ? std::max(likely_end, kHeadBytes) : kHeadBytes));
+  if (stream.compressed && !piece.compressed()) {
+    if (piece.begin() > 0 || !to_the_end) {
+      return absl::InvalidArgumentError(piece.url() + " is compressed, and cannot be cut by bytes");
+    }
+    scanner->end_ = UINT64_MAX;
+  }
+  scanner->reader_ = std::move(stream.reader);
+  NJ_RETURN_IF_ERROR(scanner->ReadLayout(spec, labels));
+
+  const FileLayout& layout = scanner->layout_;
+  if (from_the_start || piece.begin() <= layout.data_begin) return scanner;
+  uint64_t start = piece.begin();
+  if (layout.multiline) {
+    NJ_ASSIGN_OR_RETURN(
+        start, FindOffsetOutsideQuotes(scanner->blob_, layout.data_begin, start, layout.separator));
+  }
+  if (start == layout.data_begin) return scanner;
+  NJ_ASSIGN_OR_RETURN(scanner->reader_, OpenBlob(scanner->blob_, start - 1, likely_end));
+  NJ_RETURN_IF_ERROR(scanner->MoveTo(start - 1));
+  return scanner;
+}
+
+// The head depends on the file alone, so that all of its pieces see one layout.
+absl::Status RecordScanner::ReadLayout(const pb::InputSpec& spec, Labels labels) {
+  std::string_view head;
+  for (size_t size = kHeadBytes;; size *= 2) {
+    NJ_RETURN_IF_ERROR(Fill(size));
+    head = unread().substr(0, size);
+    if (head.size() < size || size > kMaxLineBytes) break;
+    if (!HasTwoLinesOfText(head)) continue;
+    head = head.substr(0, head.rfind('\n') + 1);
+    break;
+  }
+  absl::StatusOr<FileLayout> layout = DetectLayout(spec, labels, head);
+  if (!layout.ok()) {
+    return absl::InvalidArgumentError(absl::StrCat(blob_.url, ": ", layout.status().message()));
+  }
+  layout_ = *std::move(layout);
+  cursor_ = layout_.data_begin;
+  line_ += std::ranges::count(head.substr(0, cursor_), '\n');
+  has_comments_ = spec.format() == pb::InputSpec::LIBSVM;
+  for (const uint8_t byte : std::string_view(" \r\x1a")) blank_[byte] = true;
+  // A spreadsheet's empty row is all separators; without a label, so is a row of empty fields.
+  blank_['\t'] = layout_.has_label;
+  for (const uint8_t byte : layout_.separator) blank_[byte] |= layout_.has_label;
+  return absl::OkStatus();
+}
+
+// Starts again, with a reader at `offset`, from the line after the one that holds that byte.
+absl::Status RecordScanner::MoveTo(uint64_t offset) {
+  buffer_offset_ = offset;
+  cursor_ = filled_ = 0;
+  exhausted_ = counts_lines_ = false;
+  return DiscardLine();
+}
+
+// Reads until `wanted` bytes are unread, or the file ends. Moves the buffer.
+absl::Status RecordScanner::Fill(size_t wanted) {
+  if (cursor_ > 0) std::memmove(buffer_.data(), buffer_.data() + cursor_, filled_ - cursor_);
+  buffer_offset_ += cursor_;
+  filled_ -= cursor_;
+  cursor_ = quoteless_until_ = 0;
+  buffer_.Resize(std::max(buffer_.size(), wanted + kRecordPadding));
+  if (exhausted_ || filled_ >= wanted) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const size_t count,
+                      ReadFully(*reader_, {buffer_.data() + filled_, wanted - filled_}));
+  filled_ += count;
+  exhausted_ = filled_ < wanted;
+  return absl::OkStatus();
+}
+
+// Reads more of an unfinished line. False if it is over the limit.
+absl::StatusOr<bool> RecordScanner::FillLine() {
+  const size_t have = unread().size();
+  if (have > kMaxLineBytes) return false;
+  const uint64_t fetched = buffer_offset_ + filled_;
+  const uint64_t block = std::min<uint64_t>(kBlockBytes, end_ - std::min(end_, fetched));
+  NJ_RETURN_IF_ERROR(
+      Fill(std::min(have + std::max({block, have, kOverhangBytes / 2}), kMaxLineBytes + 1)));
+  return true;
+}
+
+absl::Status RecordScanner::DiscardLine() {
+  size_t newline = kNone;
+  for (size_t bytes = kOverhangBytes; (newline = unread().find('\n')) == kNone; bytes *= 2) {
+    cursor_ = filled_;
+    if (exhausted_ || offset() >= end_) return absl::OkStatus();
+    bytes = std::min(bytes, kBlockBytes);
+    NJ_RETURN_IF_ERROR(Fill(bytes));
+  }
+  cursor_ += newline + 1;
+  ++line_;
+  return absl::OkStatus();
+}
+
+bool RecordScanner::HasQuoteBefore(size_t end) {
+  if (quoteless_until_ >= end) return false;
+  quoteless_until_ = cursor_ + std::min(unread().find('"'), unread().size());
+  return quoteless_until_ < end;
+}
+
+// Trims the record, and tells it from blank lines, comments and repeated headers.
+inline bool RecordScanner::IsRecord(Record& record) const {
+  if (record.size > 0 && record.data[record.size - 1] == '\r') --record.size;
+  if (record.text().starts_with(kByteOrderMark)) {
+    record.data += kByteOrderMark.size();
+    record.size -= kByteOrderMark.size();
+  }
+  const std::string_view text = record.text();
+  size_t first = 0;
+  while (first < text.size() && blank_[static_cast<uint8_t>(text[first])]) ++first;
+  if (first == text.size() || (has_comments_ && text[first] == '#')) return false;
+  return text[0] != layout_.header[0] || text != layout_.header;
+}
+
+inline RecordScanner::Step RecordScanner::TakeRecord(Record& record) {
+  const std::string_view text = unread();
+  size_t length = text.find('\n');
+  if (length == kNone && !exhausted_) return Step::kNeedsLine;
+  length = std::min(length, text.size());
+  record = {buffer_.data() + cursor_, length, offset(), line_};
+  if (layout_.multiline && HasQuoteBefore(cursor_ + length) &&
+      EndsInsideQuotes(record.text(), layout_.separator)) {
+    if (text.size() < kMaxMultilineBytes && !exhausted_) return Step::kNeedsLookahead;
+    record.size = length = MultilineLength(text, length, layout_.separator);
+    line_ += std::ranges::count(record.text(), '\n');
+  }
+  cursor_ += std::min(length + 1, text.size());
+  ++line_;
+  if (record.offset < begin_) return Step::kNoRecord;
+  if (length <= kMaxLineBytes) return IsRecord(record) ? Step::kRecord : Step::kNoRecord;
+  record.size = 0;
+  return Step::kRecord;
+}
+
+absl::StatusOr<size_t> RecordScanner::Next(std::span<Record> records) {
+  size_t count = 0;
+  while (count < records.size() && offset() < end_ && !(exhausted_ && cursor_ == filled_)) {
+    const Step step = TakeRecord(records[count]);
+    if (step == Step::kRecord) ++count;
+    if (step == Step::kRecord || step == Step::kNoRecord) continue;
+    if (count > 0) break;  // Filling would move them.
+    if (step == Step::kNeedsLookahead) {
+      NJ_RETURN_IF_ERROR(Fill(2 * kMaxMultilineBytes));
+      continue;
+    }
+    NJ_ASSIGN_OR_RETURN(const bool within_limit, FillLine());
+    if (within_limit) continue;
+    records[0] = {nullptr, 0, offset(), line_};
+    NJ_RETURN_IF_ERROR(DiscardLine());
+    records[0].data = buffer_.data();
+    if (records[0].offset >= begin_) return 1;
+  }
+  return count;
+}
+
+std::string RecordScanner::Locate(const Record& record) const {
+  return counts_lines_ ? absl::StrCat(blob_.url, ", line ", record.line)
+                       : absl::StrCat(blob_.url, ", byte offset ", record.offset);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,74 @@
+// Divides one piece of a file into records. Nothing else decides what a record is, so skipping,
+// reading and every way of cutting the file agree.
+#pragma once
+
+#include <array>
+
+#include "base/bytes.h"
+#include "blob/blob.h"
+#include "input/file_layout.h"
+
+namespace nightjar {
+
+inline constexpr size_t kMaxLineBytes = 16 << 20;
+// This many readable bytes follow every record, so that vector loads need no bounds check.
+inline constexpr size_t kRecordPadding = 128;
+
+struct Record {
+  char* data;       // Without the line's end. The parser may overwrite it.
+  size_t size;      // 0 stands for a line over kMaxLineBytes.
+  uint64_t offset;  // In the file's text.
+  uint64_t line;    // Counted from where the scanner started.
+
+  std::string_view text() const { return {data, size}; }
+};
+
+class RecordScanner {
+ public:
+  static absl::StatusOr<std::unique_ptr<RecordScanner>> Open(const pb::InputSpec& spec,
+                                                             Labels labels, const pb::Piece& piece);
+
+  // Fills a prefix of `records` and returns its length, which is 0 only at the end of the piece.
+  // They lie in one buffer, in order, until the next call.
+  absl::StatusOr<size_t> Next(std::span<Record> records);
+
+  // The file with the record's line or, if the piece starts mid-file, its byte offset.
+  std::string Locate(const Record& record) const;
+
+  const FileLayout& layout() const { return layout_; }
+  uint64_t offset() const { return buffer_offset_ + cursor_; }  // Of the next line.
+
+ private:
+  enum class Step { kRecord, kNoRecord, kNeedsLine, kNeedsLookahead };
+
+  explicit RecordScanner(const pb::Piece& piece);
+
+  absl::Status ReadLayout(const pb::InputSpec& spec, Labels labels);
+  absl::Status MoveTo(uint64_t offset);
+  absl::Status Fill(size_t wanted);
+  absl::StatusOr<bool> FillLine();
+  absl::Status DiscardLine();
+  Step TakeRecord(Record& record);
+  bool HasQuoteBefore(size_t end);
+  bool IsRecord(Record& record) const;
+  std::string_view unread() const { return {buffer_.data() + cursor_, filled_ - cursor_}; }
+
+  BlobInfo blob_;
+  uint64_t begin_;
+  uint64_t end_;
+  FileLayout layout_;
+  bool has_comments_ = false;
+  std::array<bool, 256> blank_{};  // The bytes that a blank line is made of.
+
+  std::unique_ptr<BlobReader> reader_;
+  bool exhausted_ = false;
+  Bytes buffer_;
+  uint64_t buffer_offset_ = 0;
+  size_t cursor_ = 0;
+  size_t filled_ = 0;
+  size_t quoteless_until_ = 0;  // No quote lies between the cursor and this.
+  uint64_t line_ = 1;
+  bool counts_lines_ = true;  // Whether `line_` counts from the start of the file.
+};
+
+}  // namespace nightjar

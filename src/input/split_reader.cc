@@ -1,0 +1,123 @@
+#include "input/split_reader.h"
+
+#include <deque>
+#include <future>
+
+#include "input/parser.h"
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kTurnRecords = 8;        // From each piece of an interleaved split.
+constexpr size_t kRemotePiecesAhead = 8;  // Opened early, or small files would wait in turn.
+
+}  // namespace
+
+class SplitReader::Impl {
+ public:
+  Impl(pb::InputSpec spec, pb::Split split, Labels labels)
+      : spec_(std::move(spec)), split_(std::move(split)), labels_(labels) {
+    if (spec_.columns().empty()) {
+      for (const std::string& name : FixedColumns(spec_.format())) spec_.add_columns(name);
+    }
+    parser_ =
+        spec_.format() == pb::InputSpec::LIBSVM ? MakeLibsvmParser(labels) : MakeTableParser(spec_);
+  }
+
+  // Parses into `rows`, unless it is null.
+  absl::StatusOr<uint64_t> Consume(uint64_t wanted, Rows* rows) {
+    damaged.clear();
+    if (rows != nullptr) rows->columns.resize(spec_.columns_size());
+    uint64_t consumed = 0;
+    while (consumed < wanted) {
+      NJ_RETURN_IF_ERROR(OpenPieces());
+      if (open_.empty()) break;
+      const size_t limit = split_.interleaved() ? kTurnRecords - turn_taken_ : kBatchRecords;
+      const std::span<Record> room(batch_.data(), std::min<uint64_t>(limit, wanted - consumed));
+      NJ_ASSIGN_OR_RETURN(const size_t count, open_.front()->Next(room));
+      if (count > 0 && rows != nullptr) Parse(room.first(count), *rows);
+      consumed += count;
+      position += count;
+      MoveOn(count);
+    }
+    return consumed;
+  }
+
+  uint64_t position = 0;
+  std::vector<DamagedRecord> damaged;
+
+ private:
+  using Opened = absl::StatusOr<std::unique_ptr<RecordScanner>>;
+
+  absl::Status OpenPieces() {
+    while (open_.empty() || split_.interleaved()) {
+      while (next_piece_ < split_.pieces_size() && opening_.size() < kRemotePiecesAhead) {
+        const pb::Piece& piece = split_.pieces(next_piece_++);
+        const bool early = next_piece_ > 1;
+        opening_.push_back(std::async(
+            early && IsRemoteUrl(piece.url()) ? std::launch::async : std::launch::deferred,
+            [this, &piece] { return RecordScanner::Open(spec_, labels_, piece); }));
+      }
+      if (opening_.empty()) break;
+      Opened scanner = opening_.front().get();
+      opening_.pop_front();
+      NJ_RETURN_IF_ERROR(scanner.status());
+      open_.push_back(*std::move(scanner));
+    }
+    return absl::OkStatus();
+  }
+
+  void MoveOn(size_t records_taken) {
+    turn_taken_ += records_taken;
+    if (records_taken > 0) {
+      if (!split_.interleaved() || turn_taken_ < kTurnRecords) return;
+      open_.push_back(std::move(open_.front()));
+    }
+    open_.pop_front();
+    turn_taken_ = 0;
+  }
+
+  void Parse(std::span<const Record> records, Rows& rows) {
+    const RecordScanner& scanner = *open_.front();
+    const size_t first_row = rows.size();
+    rejections_.clear();
+    parser_->Parse(records, scanner.layout(), rows, rejections_);
+    for (size_t earlier = 0; const Rejection& rejection : rejections_) {
+      damaged.push_back({first_row + rejection.record - earlier++,
+                         scanner.Locate(records[rejection.record]) + ": " + rejection.reason});
+    }
+    rows.skipped += rejections_.size();
+  }
+
+  pb::InputSpec spec_;
+  pb::Split split_;
+  Labels labels_;
+  std::unique_ptr<Parser> parser_;
+  std::array<Record, kBatchRecords> batch_{};
+  std::vector<Rejection> rejections_;
+
+  int next_piece_ = 0;
+  std::deque<std::future<Opened>> opening_;
+  std::deque<std::unique_ptr<RecordScanner>> open_;  // The front one has the turn.
+  size_t turn_taken_ = 0;
+};
+
+SplitReader::SplitReader(const pb::InputSpec& spec, pb::Split split, Labels labels)
+    : impl_(std::make_unique<Impl>(spec, std::move(split), labels)) {}
+SplitReader::SplitReader(SplitReader&&) noexcept = default;
+SplitReader& SplitReader::operator=(SplitReader&&) noexcept = default;
+SplitReader::~SplitReader() = default;
+
+absl::StatusOr<uint64_t> SplitReader::Read(uint64_t records, Rows& rows) {
+  return impl_->Consume(records, &rows);
+}
+
+absl::StatusOr<uint64_t> SplitReader::Skip(uint64_t records) {
+  return impl_->Consume(records, nullptr);
+}
+
+uint64_t SplitReader::position() const { return impl_->position; }
+
+std::span<const DamagedRecord> SplitReader::damaged() const { return impl_->damaged; }
+
+}  // namespace nightjar
