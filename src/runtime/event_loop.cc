@@ -38,9 +38,9 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
     return listener_.Open(spec);
   }
 
-  void Drive(Node& node) override {
+  void Drive(Node& node, const std::function<bool()>& finished) override {
     Time wake = PollAndWrite(node);
-    while (!stopped_) {
+    while (!stopped_ && !(finished && finished())) {
       AwaitInput(wake);
       DeliverInput(node);
       wake = PollAndWrite(node);

@@ -20,8 +20,8 @@ class EventLoop : public Network, public Background {
   // Returns the address that peers should dial.
   virtual absl::StatusOr<std::string> Listen(const pb::ListenSpec& spec) = 0;
 
-  // Takes turns until Stop.
-  virtual void Drive(Node& node) = 0;
+  // Takes turns until Stop, or until `finished` is true at the end of one.
+  virtual void Drive(Node& node, const std::function<bool()>& finished = nullptr) = 0;
   // One turn, for a caller that has other work on this thread. Polls the node and writes, waits
   // for input until `deadline` or the time that the node asks for, then delivers, polls and writes.
   virtual void Turn(Node& node, Time deadline) = 0;

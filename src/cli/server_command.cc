@@ -1,0 +1,61 @@
+// The server role: the shard state machines on real sockets and a real disk.
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "cli/commands.h"
+#include "model/export.h"
+#include "model/warm_start.h"
+#include "runtime/agent_channel.h"
+#include "runtime/event_loop.h"
+#include "runtime/posix_disk.h"
+#include "runtime/process.h"
+#include "shard/server.h"
+
+namespace nightjar {
+namespace {
+
+ServerSetup SetupFor(const pb::Launch& launch, std::string address) {
+  const pb::JobSpec& job = launch.job();
+  const pb::ProcessId& self = launch.process();
+  return {
+      .job = job,
+      .id = self.id(),
+      .attempt = self.attempt(),
+      .address = std::move(address),
+      .seed = std::random_device()(),
+      .initial_weights = [job](ShardId shard) { return InitialWeights(job, shard); },
+      .export_part =
+          [job, self](ShardId shard, const Weights& weights) {
+            return ExportPart(job, shard, self.id(), self.attempt(), weights);
+          },
+  };
+}
+
+absl::Status Serve() {
+  TuneProcess();
+  NJ_ASSIGN_OR_RETURN(const auto agent, AgentChannel::AwaitAssignment());
+  const pb::Assignment& assignment = agent->assignment();
+  NJ_ASSIGN_OR_RETURN(const auto disk, OpenPosixDisk(assignment.state_dir()));
+  const auto loop = EventLoop::Create(assignment.secret());
+  NJ_ASSIGN_OR_RETURN(const std::string address, loop->Listen(assignment.listen()));
+  spdlog::info("server {} attempt {} listens on {}", assignment.launch().process().id(),
+               assignment.launch().process().attempt(), address);
+
+  const auto server = Server::Create(SetupFor(assignment.launch(), address), *loop, *disk, *loop);
+  agent->FollowMaster([&](const std::string& master) {
+    loop->Post([&server, master] { server->SetMasterAddress(master); });
+  });
+  loop->Drive(*server, [&] { return server->dismissal().has_value(); });
+  spdlog::info("dismissed: {}", *server->dismissal());
+  // Nothing needs a clean end, and its successor should not wait for a snapshot or an export.
+  std::_Exit(0);
+}
+
+}  // namespace
+
+void AddServerCommand(CLI::App& app) {
+  SetAction(app.add_subcommand("server", "Hold shards for an agent")->group(""), Serve);
+}
+
+}  // namespace nightjar
