@@ -43,18 +43,24 @@ class Distinct {
     const Id* slots = slots_.data();
     const Feature* known = features_.data();
     const size_t mask = slots_.size() - 1;
-    std::array<uint16_t, kRun> missed;
-    size_t misses = 0;
-    const size_t count = run.size();
-#pragma GCC unroll 4
-    for (size_t i = 0; i < count; ++i) {
-      const Feature feature = run[i];
-      const Id id = slots[feature & mask];
-      ids[i] = id;
-      missed[misses] = static_cast<uint16_t>(i);
-      misses += known[id] != feature;
+    std::array<uint64_t, kRun / 64> missed{};
+    for (size_t first = 0; first < run.size(); first += 64) {
+      uint64_t bits = 0;
+#pragma GCC unroll 8
+      for (size_t i = std::min(first + 64, run.size()); i != first; --i) {
+        const Feature feature = run[i - 1];
+        const Id id = slots[feature & mask];
+        ids[i - 1] = id;
+        bits = 2 * bits + (known[id] != feature);
+      }
+      missed[first / 64] = bits;
     }
-    for (size_t i = 0; i < misses; ++i) ids[missed[i]] = FindOrInsert(run[missed[i]]);
+    for (size_t word = 0; word < missed.size(); ++word) {
+      for (uint64_t bits = missed[word]; bits != 0; bits &= bits - 1) {
+        const size_t i = 64 * word + std::countr_zero(bits);
+        ids[i] = FindOrInsert(run[i]);
+      }
+    }
   }
 
   // Id 0 is never in the table, where 0 marks a free slot.
