@@ -17,6 +17,7 @@ int Main(int argc, char** argv) {
   AddGenerateCommand(app);
 
   // Roles that agents start.
+  AddWorkerCommand(app);
 
   try {
     app.parse(argc, argv);
