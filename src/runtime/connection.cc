@@ -56,9 +56,14 @@ void Connection::DialNext(std::vector<tcp::endpoint> endpoints) {
   const int fd = socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (fd < 0) return Fail(SystemError(errno));
   socket_ = tcp::socket(socket_.get_executor(), endpoint.protocol(), fd);
-  socket_.async_connect(endpoint, [self = shared_from_this(), endpoints](asio::error_code error) {
+  socket_.async_connect(endpoint, [self = shared_from_this(), endpoints,
+                                   protocol = endpoint.protocol()](asio::error_code error) {
     if (self->state_ == State::kClosed) return;
-    if (!error) return self->BeginHandshake();
+    if (!error) {
+      // Registered afresh, or every later wait to read would also wake for room to write.
+      self->socket_.assign(protocol, self->socket_.release());
+      return self->BeginHandshake();
+    }
     if (endpoints.empty()) return self->Fail(absl::UnavailableError(error.message()));
     self->DialNext(endpoints);
   });

@@ -146,7 +146,10 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   }
 
   void AwaitInput(Time deadline) {
-    if (failed_.empty()) io_.run_one_until(std::min(deadline, next_tick_));
+    deadline = std::min(deadline, next_tick_);
+    while (readable_.empty() && writable_.empty() && failed_.empty() && tasks_.empty() &&
+           io_.run_one_until(deadline) > 0) {
+    }
     io_.poll();
   }
 

@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 // Files bypass the page cache, so offsets, sizes and buffers are multiples of this.
 constexpr size_t kBlockBytes = 4096;
 constexpr size_t kStagingBytes = 1 << 20;
+constexpr size_t kSmallAppendBytes = 256 << 10;
 
 constexpr uint64_t FloorToBlock(uint64_t size) { return size & ~uint64_t{kBlockBytes - 1}; }
 constexpr uint64_t CeilToBlock(uint64_t size) { return FloorToBlock(size + kBlockBytes - 1); }
@@ -129,15 +130,26 @@ class PosixAppendFile final : public AppendFile {
         tail_offset_ += std::exchange(staged, 0);
       }
     }
-    std::memset(staging + staged, 0, CeilToBlock(staged) - staged);
-    NJ_RETURN_IF_ERROR(file_.Write(tail_offset_, {staging, CeilToBlock(staged)}));
+    const size_t padded = PaddedSize(staged);
+    std::memset(staging + staged, 0, padded - staged);
+    NJ_RETURN_IF_ERROR(file_.Write(tail_offset_, {staging, padded}));
+    file_bytes_ = std::max(file_bytes_, tail_offset_ + padded);
     tail_offset_ += FloorToBlock(staged);
     tail_.Resize(0);
     tail_.Append({staging + FloorToBlock(staged), staged % kBlockBytes});
     return absl::OkStatus();
   }
 
+  // A sync that grows the file also writes the file system's metadata, which costs more than a
+  // small write. So a small append that must grow it makes room for the next ones too.
+  size_t PaddedSize(size_t staged) const {
+    const bool grows = tail_offset_ + staged > file_bytes_;
+    const bool small = staged < kSmallAppendBytes && tail_offset_ <= file_bytes_;
+    return CeilToBlock(grows && small ? std::clamp(tail_offset_, staged, kStagingBytes) : staged);
+  }
+
   OpenFile file_;
+  uint64_t file_bytes_ = 0;
   uint64_t tail_offset_;
   Bytes tail_;  // The part of the last block that is in use.
   absl::Status failure_;

@@ -8,7 +8,7 @@
 namespace nightjar {
 
 // Creates the folder if need be, and waits until no other Disk has it open. Each append is one
-// write to the device, and leaves the file padded with zeros to a multiple of 4 KiB. After a failed
+// write to the device, and may leave up to 1 MiB of zeros at the file's end. After a failed
 // write or sync, a file refuses every later one.
 absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::filesystem::path& folder);
 
