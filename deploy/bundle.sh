@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Copies programs with their shared libraries, for machines of the same system that lack the packages.
+# Run them there with DIR/bin on PATH and DIR/lib on LD_LIBRARY_PATH.
+set -euo pipefail
+[ $# -ge 2 ] || { echo "usage: $0 DIR PROGRAM..." >&2; exit 2; }
+dir=$1
+shift
+mkdir -p "$dir/bin" "$dir/lib"
+cp --remove-destination "$@" "$dir/bin"
+# The C library must match the machine's own loader.
+{ ldd "$@" || true; } | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|pthread|resolv|rt)\.so/ { print $3 }' |
+  sort -u | xargs cp --remove-destination -t "$dir/lib"

@@ -1,0 +1,72 @@
+#!/usr/bin/env python3
+"""Lays out a synthetic night over several storage hosts.
+
+Run `generate` on each storage host, then `job` anywhere, with the same hosts and sizes.
+"""
+
+import argparse
+import json
+import subprocess
+
+FILE_ROWS = 500_000
+
+
+def files_of(host: int, args: argparse.Namespace) -> range:
+    files, hosts = args.rows // FILE_ROWS, len(args.hosts)
+    return range(host * files // hosts, (host + 1) * files // hosts)
+
+
+def generate(args: argparse.Namespace) -> None:
+    host = args.hosts.index(args.self)
+    files = files_of(host, args)
+    options = {
+        "--out": args.folder,
+        "--rows": args.rows,
+        "--files": args.rows // FILE_ROWS,
+        "--first-file": files[0],
+        "--last-file": files[-1],
+        "--test-rows": args.test_rows if host == 0 else 0,
+        "--tail": args.tail,
+        "--seed": args.seed,
+    }
+    words = [str(word) for option in options.items() for word in option]
+    subprocess.run(["nightjar", "generate", "clicks", "--zstd", *words], check=True)
+
+
+def job(args: argparse.Namespace) -> None:
+    # Workers read neighbouring files at the same time, so neighbours go on different hosts.
+    turns = sorted(
+        (turn, host, number)
+        for host in range(len(args.hosts))
+        for turn, number in enumerate(files_of(host, args))
+    )
+    data = [
+        f"http://{args.hosts[host]}/train/part-{number:05}.tsv.zst" for _, host, number in turns
+    ]
+    print('format = "criteo"')
+    print(f'eval = ["http://{args.hosts[0]}/test/"]')
+    print("data =", json.dumps(data, indent=2))
+
+
+def main() -> None:
+    shared = argparse.ArgumentParser(add_help=False)
+    shared.add_argument("--hosts", nargs="+", required=True, metavar="HOST:PORT")
+    shared.add_argument("--rows", type=int, default=12_000_000_000)
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    writer = commands.add_parser("generate", parents=[shared], help="write this host's share")
+    writer.add_argument("--self", required=True, metavar="HOST:PORT")
+    writer.add_argument("--folder", required=True, help="the folder that this host serves")
+    writer.add_argument("--test-rows", type=int, default=4_000_000)
+    writer.add_argument("--tail", type=float, default=0.01)
+    writer.add_argument("--seed", type=int, default=1)
+    writer.set_defaults(run=generate)
+    commands.add_parser("job", parents=[shared], help="print the job file").set_defaults(run=job)
+    args = parser.parse_args()
+    if args.rows % FILE_ROWS != 0 or args.rows < FILE_ROWS * len(args.hosts):
+        parser.error(f"--rows must be a multiple of {FILE_ROWS}, with a file for every host")
+    args.run(args)
+
+
+if __name__ == "__main__":
+    main()
