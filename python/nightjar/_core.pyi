@@ -1,0 +1,169 @@
+from collections.abc import Callable, Mapping, Sequence
+from datetime import timedelta
+from os import PathLike
+from typing import Any, NoReturn
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+class Error(RuntimeError):
+    """A wrong argument, which has changed nothing, or a failed job."""
+
+class Superseded(Error):
+    """This attempt no longer owns its task, or the job is over. The process should exit."""
+
+class Position:
+    """A place in one task's input: its nth split, and the records consumed there."""
+
+    def __init__(self, split: int = 0, record: int = 0) -> None: ...
+    @property
+    def split(self) -> int: ...
+    @property
+    def record(self) -> int: ...
+
+class StepSummary:
+    """The input that a step covers. The servers add its totals exactly once."""
+
+    loss: float
+    def __init__(
+        self, begin: Position, end: Position, rows: int = 0, skipped: int = 0, loss: float = 0
+    ) -> None: ...
+    @property
+    def begin(self) -> Position: ...
+    @property
+    def end(self) -> Position: ...
+    @property
+    def rows(self) -> int: ...
+    @property
+    def skipped(self) -> int: ...
+
+class Redo:
+    """A half-saved step, to commit again with the same summary and ticks."""
+
+    summary: StepSummary
+    ticked: list[int]
+
+class FilePiece:
+    url: str
+    begin: int
+    end: int
+
+class Grant:
+    pending: bool
+    no_more: bool
+    pieces: list[FilePiece]
+
+class MatrixInfo:
+    name: str
+    rows: int  # Keys are below this. 0: any 64-bit key.
+    width: int
+    integer: bool
+
+class JobInfo:
+    workers: int
+    servers: int
+    staleness: int
+    step_rows: int
+    seed: int
+    matrices: list[MatrixInfo]
+
+class Pace:
+    others_parked: int
+    parked: timedelta
+
+class Rows:
+    """Parsed input. libsvm fills `row_ends`, `features` and `values`; other formats `columns`."""
+
+    labels: NDArray[np.float32]
+    weights: NDArray[np.float32]  # Empty when every row weighs 1.
+    columns: list[NDArray[np.uint64]]  # Each is one hashed feature for each row.
+    row_ends: NDArray[np.uint32]
+    features: NDArray[np.uint64]
+    values: NDArray[np.float32]
+    def __len__(self) -> int: ...
+
+class KeySet:
+    """Keys of one matrix, sorted out by server once for any number of pulls and pushes."""
+
+    @property
+    def matrix(self) -> int: ...
+    def __len__(self) -> int: ...
+
+class Pulled:
+    def ready(self) -> bool: ...
+    def wait(self) -> list[NDArray[Any]]:
+        """One float32 or int64 array of shape (keys, width) for each key set."""
+
+class Task:
+    """One attempt of one task. Calls wait out failures of servers and of the master."""
+
+    @property
+    def id(self) -> int: ...
+    @property
+    def attempt(self) -> int: ...
+    @property
+    def job(self) -> JobInfo: ...
+    @property
+    def step(self) -> int:
+        """The open step's number."""
+    @property
+    def clocks(self) -> list[int]:
+        """Each matrix's clock in the open step."""
+    @property
+    def position(self) -> Position:
+        """Where the last committed step ended."""
+    @property
+    def retired(self) -> bool:
+        """An earlier attempt finished this task: only `finish` is left to do."""
+    @property
+    def saved_steps(self) -> int:
+        """Every server has acknowledged the steps below this."""
+    @property
+    def pace(self) -> Pace: ...
+    def redo(self, step: int) -> Redo | None: ...
+    def route(self, matrix: int, keys: ArrayLike) -> KeySet: ...
+    def pull(self, sets: Sequence[KeySet], *, ahead: int = 0, bfloat16: bool = False) -> Pulled:
+        """Starts a read at each matrix's clock plus `ahead`. It rides on the next commit."""
+    def push(self, keys: KeySet, values: ArrayLike, *, bfloat16: bool = False) -> None:
+        """Copies values of shape (keys, width) into the open step, which then ticks that matrix."""
+    def tick(self, matrix: int) -> None: ...
+    def commit(self, summary: StepSummary | None = None) -> int:
+        """Sends the open step and returns its number. With no summary it covers no input."""
+    def wait_until_saved(self, step: int) -> None: ...
+    def peek_grant(self, split: int) -> Grant: ...
+    def await_grant(self, split: int) -> Grant:
+        """If the result is pending, commit an empty step that ticks, and ask again."""
+    def finish(self, score: Callable[[Rows], ArrayLike] | None = None) -> None:
+        """Retires the task. `score` gives held-out rows their log odds, or their ratings."""
+    def fail(self, message: str) -> NoReturn:
+        """Fails the whole job."""
+
+class Feed:
+    """A task's share of the input. Each `begin_step` ... `end_step` stands for one commit."""
+
+    def __init__(self, task: Task) -> None: ...
+    def begin_step(self, max_rows: int, max_time: float | timedelta | None = None) -> bool:
+        """False once the input has ended."""
+    def read(self, max_rows: int | None = None) -> Rows:
+        """The step's next rows, by default all of them. Empty at its end."""
+    @property
+    def redoing(self) -> bool: ...
+    def end_step(self) -> StepSummary: ...
+
+class Model:
+    """An exported model. Threads may share one."""
+
+    @property
+    def columns(self) -> list[str]: ...
+    def predict(
+        self,
+        data: str | PathLike[str] | Sequence[str | PathLike[str]] | Mapping[str, Any] | Rows,
+    ) -> NDArray[np.float32]:
+        """One prediction for each row of some files, or of columns given by name."""
+    def lookup(self, matrix: int, keys: ArrayLike) -> NDArray[Any]:
+        """Values of shape (keys, width); zeros for keys that the model lacks."""
+
+def join() -> Task:
+    """For a process that an agent started. Waits until every server has said where to resume."""
+
+def load(model: str | PathLike[str]) -> Model: ...

@@ -1,0 +1,192 @@
+// Tasks, pulls and feeds, over NumPy arrays.
+#include <pybind11/chrono.h>
+
+#include <mutex>
+
+#include "binding.h"
+#include "model/metrics.h"
+#include "nightjar/client.h"
+
+namespace nightjar::python {
+namespace {
+
+using namespace pybind11::literals;
+
+constexpr size_t kScoredAtOnce = 16384;
+
+// Lets other Python threads run, but not into the library, which serves one thread at a time.
+class InLibrary {
+ private:
+  static inline std::recursive_mutex mutex_;
+  py::gil_scoped_release gil_;
+  std::lock_guard<std::recursive_mutex> lock_{mutex_};
+};
+
+using Guard = py::call_guard<InLibrary>;
+
+// A pull, with the shapes of its results.
+struct ShapedPull {
+  Pulled pulled;
+  std::vector<size_t> sizes;
+  std::vector<MatrixInfo> matrices;
+};
+
+Precision PrecisionOf(bool bfloat16) {
+  return bfloat16 ? Precision::kBfloat16 : Precision::kFloat32;
+}
+
+// `kinds` are NumPy's letters. Checking them keeps a cast from dropping fractions silently.
+py::array ArrayOfKind(const py::object& object, std::string_view kinds, const char* demand) {
+  const auto array = py::array::ensure(object);
+  if (!array || (array.size() > 0 && kinds.find(array.dtype().kind()) == std::string_view::npos)) {
+    throw py::type_error(demand);
+  }
+  return array;
+}
+
+KeySet Route(const Task& task, MatrixId matrix, const py::object& object) {
+  py::array given = ArrayOfKind(object, "iu", "keys must be integers");
+  if (given.ndim() != 1) throw Error("keys must have one dimension");
+  if (py::isinstance<py::array_t<int64_t>>(given)) given = given.attr("view")("uint64");
+  const Array<Key> keys(given);
+  const InLibrary guard;
+  return task.Route(matrix, View(keys));
+}
+
+void CheckShape(const py::array& array, size_t keys, size_t width) {
+  const bool fits = array.ndim() == (array.ndim() == 1 && width == 1 ? 1 : 2) &&
+                    static_cast<size_t>(array.shape(0)) == keys &&
+                    static_cast<size_t>(array.size()) == keys * width;
+  if (fits || (keys == 0 && array.size() == 0)) return;
+  throw Error(py::str("expected values of shape ({}, {}), not {}")
+                  .format(keys, width, array.attr("shape"))
+                  .cast<std::string>());
+}
+
+void Push(Task& task, const KeySet& keys, const py::object& object, bool bfloat16) {
+  const MatrixInfo& matrix = task.job().matrices[keys.matrix()];
+  const py::array given = matrix.integer
+                              ? ArrayOfKind(object, "iub", "this matrix takes only integers")
+                              : ArrayOfKind(object, "iubf", "values must be real numbers");
+  CheckShape(given, keys.size(), matrix.width);
+  if (matrix.integer) {
+    const Array<int64_t> values(given);
+    const InLibrary guard;
+    task.Push(keys, View(values));
+  } else {
+    const Array<float> values(given);
+    const InLibrary guard;
+    task.Push(keys, View(values), PrecisionOf(bfloat16));
+  }
+}
+
+ShapedPull Pull(Task& task, const std::vector<KeySet>& sets, uint32_t ahead, bool bfloat16) {
+  ShapedPull pull{task.Pull(sets, {.ahead = ahead, .precision = PrecisionOf(bfloat16)})};
+  for (const KeySet& set : sets) {
+    pull.sizes.push_back(set.size());
+    pull.matrices.push_back(task.job().matrices[set.matrix()]);
+  }
+  return pull;
+}
+
+template <typename T>
+py::array Get(ShapedPull& pull, size_t index) {
+  Array<T> values({pull.sizes[index], size_t{pull.matrices[index].width}});
+  const std::span<T> view(values.mutable_data(), values.size());
+  {
+    const InLibrary guard;
+    pull.pulled.Get(index, view);
+  }
+  return values;
+}
+
+std::vector<py::array> Results(ShapedPull& pull) {
+  std::vector<py::array> results;
+  for (size_t index = 0; index < pull.sizes.size(); ++index) {
+    results.push_back(pull.matrices[index].integer ? Get<int64_t>(pull, index)
+                                                   : Get<float>(pull, index));
+  }
+  return results;
+}
+
+StepNumber Commit(Task& task, const std::optional<StepSummary>& summary) {
+  return task.Commit(summary.value_or(StepSummary{{task.position(), task.position()}}));
+}
+
+Scores ScoreSplit(const Task& task, const py::function& score, const RowSource& source) {
+  pb::JobSpec job;
+  job.ParseFromString(task.job().spec);
+  const bool ratings = job.input().format() == pb::InputSpec::RATINGS;
+  pb::EvalSums sums;
+  for (Rows rows; source(rows, kScoredAtOnce);) {
+    const py::gil_scoped_acquire gil;
+    const Array<float> scores(score(py::cast(rows, py::return_value_policy::copy)));
+    CheckShape(scores, rows.size(), 1);
+    AddScores(ratings ? pb::JobSpec::MF : pb::JobSpec::LR, rows, View(scores), sums);
+  }
+  return {{sums.totals().begin(), sums.totals().end()},
+          {sums.histogram().begin(), sums.histogram().end()}};
+}
+
+void Finish(Task& task, const std::optional<py::function>& score) {
+  const InLibrary guard;
+  if (!score) return task.Finish();
+  task.Finish([&](const RowSource& source) { return ScoreSplit(task, *score, source); });
+}
+
+std::vector<Clock> Clocks(const Task& task) {
+  std::vector<Clock> clocks(task.job().matrices.size());
+  for (MatrixId matrix = 0; matrix < clocks.size(); ++matrix) clocks[matrix] = task.clock(matrix);
+  return clocks;
+}
+
+void BindFeed(py::module_& module) {
+  const auto read = [](Feed& feed, std::optional<size_t> max_rows) {
+    Rows rows;
+    feed.Read(rows, max_rows.value_or(SIZE_MAX));
+    return rows;
+  };
+  py::class_<Feed>(module, "Feed")
+      .def(py::init<Task&>(), "task"_a)
+      .def("begin_step", &Feed::BeginStep, "max_rows"_a, "max_time"_a = py::none(), Guard())
+      .def("read", read, "max_rows"_a = py::none(), Guard())
+      .def_property_readonly("redoing", &Feed::redoing)
+      .def("end_step", &Feed::EndStep, Guard());
+}
+
+}  // namespace
+
+void BindTask(py::module_& module) {
+  py::class_<KeySet>(module, "KeySet")
+      .def_property_readonly("matrix", &KeySet::matrix)
+      .def("__len__", &KeySet::size);
+  const auto ready = [](const ShapedPull& pull) { return pull.pulled.ready(); };
+  py::class_<ShapedPull>(module, "Pulled").def("ready", ready, Guard()).def("wait", Results);
+
+  py::class_<Task>(module, "Task")
+      .def_property_readonly("id", &Task::id)
+      .def_property_readonly("attempt", &Task::attempt)
+      .def_property_readonly("job", &Task::job)
+      .def_property_readonly("step", &Task::step)
+      .def_property_readonly("clocks", Clocks)
+      .def_property_readonly("position", &Task::position)
+      .def_property_readonly("retired", &Task::retired)
+      .def_property_readonly("saved_steps", &Task::saved_steps)
+      .def_property_readonly("pace", &Task::pace)
+      .def("redo", &Task::redo, "step"_a)
+      .def("route", Route, "matrix"_a, "keys"_a)
+      .def("pull", Pull, "sets"_a, py::kw_only(), "ahead"_a = 0, "bfloat16"_a = false, Guard())
+      .def("push", Push, "keys"_a, "values"_a, py::kw_only(), "bfloat16"_a = false)
+      .def("tick", &Task::Tick, "matrix"_a, Guard())
+      .def("commit", Commit, "summary"_a = py::none(), Guard())
+      .def("wait_until_saved", &Task::WaitUntilSaved, "step"_a, Guard())
+      .def("peek_grant", &Task::PeekGrant, "split"_a, Guard())
+      .def("await_grant", &Task::AwaitGrant, "split"_a, Guard())
+      .def("finish", Finish, "score"_a = py::none())
+      .def("fail", &Task::Fail, "message"_a, Guard());
+  module.def(
+      "join", [] { return Task::Join(CheckSignals); }, Guard());
+  BindFeed(module);
+}
+
+}  // namespace nightjar::python
