@@ -1,4 +1,4 @@
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from datetime import timedelta
 from os import PathLike
 from typing import Any, NoReturn
@@ -157,7 +157,7 @@ class Model:
     def columns(self) -> list[str]: ...
     def predict(
         self,
-        data: str | PathLike[str] | Sequence[str | PathLike[str]] | Mapping[str, Any] | Rows,
+        data: str | PathLike[str] | Sequence[str | PathLike[str]] | dict[str, Any] | Rows,
     ) -> NDArray[np.float32]:
         """One prediction for each row of some files, or of columns given by name."""
     def lookup(self, matrix: int, keys: ArrayLike) -> NDArray[Any]:

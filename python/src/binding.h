@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "nightjar/types.h"
+
 namespace nightjar::python {
 
 namespace py = pybind11;
@@ -25,6 +27,22 @@ std::span<const T> View(const Array<T>& array) {
 template <typename T>
 Array<T> Borrow(const std::vector<T>& items, py::handle owner) {
   return Array<T>(static_cast<py::ssize_t>(items.size()), items.data(), owner);
+}
+
+// `kinds` are NumPy's letters. Checking them keeps a cast from dropping fractions silently.
+inline py::array ArrayOfKind(const py::object& object, std::string_view kinds, const char* demand) {
+  const auto array = py::array::ensure(object);
+  if (!array || (array.size() > 0 && kinds.find(array.dtype().kind()) == std::string_view::npos)) {
+    throw py::type_error(demand);
+  }
+  return array;
+}
+
+inline Array<Key> ToKeys(const py::object& object) {
+  py::array given = ArrayOfKind(object, "iu", "keys must be integers; use dtype uint64 beyond 2^63");
+  if (given.ndim() != 1) throw Error("keys must have one dimension");
+  if (py::isinstance<py::array_t<int64_t>>(given)) given = given.attr("view")("uint64");
+  return given;
 }
 
 void BindTypes(py::module_& module);

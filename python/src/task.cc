@@ -35,20 +35,8 @@ Precision PrecisionOf(bool bfloat16) {
   return bfloat16 ? Precision::kBfloat16 : Precision::kFloat32;
 }
 
-// `kinds` are NumPy's letters. Checking them keeps a cast from dropping fractions silently.
-py::array ArrayOfKind(const py::object& object, std::string_view kinds, const char* demand) {
-  const auto array = py::array::ensure(object);
-  if (!array || (array.size() > 0 && kinds.find(array.dtype().kind()) == std::string_view::npos)) {
-    throw py::type_error(demand);
-  }
-  return array;
-}
-
 KeySet Route(const Task& task, MatrixId matrix, const py::object& object) {
-  py::array given = ArrayOfKind(object, "iu", "keys must be integers");
-  if (given.ndim() != 1) throw Error("keys must have one dimension");
-  if (py::isinstance<py::array_t<int64_t>>(given)) given = given.attr("view")("uint64");
-  const Array<Key> keys(given);
+  const Array<Key> keys = ToKeys(object);
   const InLibrary guard;
   return task.Route(matrix, View(keys));
 }

@@ -6,21 +6,12 @@
 #include <thread>
 
 #include "client/session.h"
+#include "client/throwing.h"
 #include "nightjar/client.h"
 #include "runtime/agent_channel.h"
 #include "runtime/event_loop.h"
 
 namespace nightjar {
-
-inline void ThrowIfError(const absl::Status& status) {
-  if (!status.ok()) throw Error(std::string(status.message()));
-}
-
-template <typename T>
-T ValueOrThrow(absl::StatusOr<T> result) {
-  ThrowIfError(result.status());
-  return *std::move(result);
-}
 
 class Worker final : private Node {
  public:
