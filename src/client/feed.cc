@@ -31,7 +31,7 @@ class Feed::Impl {
     if (max_rows == 0) throw Error("a step needs room for at least one row");
     redo_ = worker_->Use([this](Session& session) {
       const RedoStep* redo = session.Redo(step_);
-      return redo == nullptr ? std::nullopt : std::optional(redo->summary.cursor);
+      return redo == nullptr ? std::nullopt : std::optional(redo->summary);
     });
     if (!redo_ && !reader_) {
       pb::Split split;
@@ -65,10 +65,13 @@ class Feed::Impl {
 
   StepSummary EndStep() {
     StepSummary step = OpenStep();
-    if (redo_ && position_ != redo_->end) {
-      // The caller may have taken every row and left only the split's end, or damaged records.
-      Rows rest;
-      if (Read(rest, 1)) throw Error("a step that is redone must be read to its end");
+    if (redo_ && position_ != redo_->cursor.end) {
+      if (step.rows != redo_->rows) {
+        throw Error("a step that is redone must be read to its end");
+      }
+      // The caller has every row: only damaged records and the ends of splits are left.
+      Rows none;
+      if (Read(none, 1)) worker_->Fail("a step has more rows than before: the input has changed");
       step = *open_;
     }
     step.cursor.end = position_;
@@ -86,7 +89,7 @@ class Feed::Impl {
   // The most that may be read from the present split, when the step has `taken` so many.
   uint64_t RecordsLeft(uint64_t taken) const {
     if (!redo_) return max_records_ - taken;
-    return position_.split < redo_->end.split ? UINT64_MAX : redo_->end.record - position_.record;
+    return position_.split < redo_->cursor.end.split ? UINT64_MAX : redo_->cursor.end.record - position_.record;
   }
 
   void ReadRecords(uint64_t wanted, Rows& rows) {
@@ -94,7 +97,7 @@ class Feed::Impl {
     position_.record += read;
     for (const DamagedRecord& damaged : reader_->damaged()) NoteDamaged(damaged.message);
     if (read == wanted) return;
-    if (redo_ && position_.split == redo_->end.split) {
+    if (redo_ && position_.split == redo_->cursor.end.split) {
       worker_->Fail("a split is shorter than when it was first read: the input has changed");
     }
     reader_.reset();
@@ -132,7 +135,7 @@ class Feed::Impl {
   std::future<absl::StatusOr<SplitReader>> next_reader_;
 
   std::optional<StepSummary> open_;
-  std::optional<Cursor> redo_;
+  std::optional<StepSummary> redo_;
   uint64_t max_records_ = 0;
   std::optional<Time> deadline_;
 };
