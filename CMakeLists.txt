@@ -38,3 +38,7 @@ foreach(module IN LISTS modules test_modules)
   cmake_path(GET module PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+# A sanitized module cannot be loaded into an ordinary interpreter.
+if(NOT NIGHTJAR_SANITIZE)
+  add_subdirectory(python)
+endif()

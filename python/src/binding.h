@@ -39,7 +39,8 @@ inline py::array ArrayOfKind(const py::object& object, std::string_view kinds, c
 }
 
 inline Array<Key> ToKeys(const py::object& object) {
-  py::array given = ArrayOfKind(object, "iu", "keys must be integers; use dtype uint64 beyond 2^63");
+  py::array given =
+      ArrayOfKind(object, "iu", "keys must be integers; use dtype uint64 beyond 2^63");
   if (given.ndim() != 1) throw Error("keys must have one dimension");
   if (py::isinstance<py::array_t<int64_t>>(given)) given = given.attr("view")("uint64");
   return given;

@@ -117,7 +117,9 @@ void BindModel(py::module_& module) {
     const auto& names = model.job().input().columns();
     return std::vector<std::string>(names.begin(), names.end());
   };
-  const auto predict_file = [](const Model& m, const Path& path) { return PredictFiles(m, {path}); };
+  const auto predict_file = [](const Model& m, const Path& path) {
+    return PredictFiles(m, {path});
+  };
   py::class_<Model>(module, "Model")
       .def_property_readonly("columns", columns)
       .def("predict", PredictRows, "data"_a)

@@ -63,7 +63,8 @@ void BindJob(py::module_& module) {
 
 template <typename T>
 auto Borrower(std::vector<T> Rows::*member) {
-  return [member](const py::object& rows) { return Borrow(rows.cast<const Rows&>().*member, rows); };
+  return
+      [member](const py::object& rows) { return Borrow(rows.cast<const Rows&>().*member, rows); };
 }
 
 void BindRows(py::module_& module) {

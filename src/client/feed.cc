@@ -89,7 +89,8 @@ class Feed::Impl {
   // The most that may be read from the present split, when the step has `taken` so many.
   uint64_t RecordsLeft(uint64_t taken) const {
     if (!redo_) return max_records_ - taken;
-    return position_.split < redo_->cursor.end.split ? UINT64_MAX : redo_->cursor.end.record - position_.record;
+    return position_.split < redo_->cursor.end.split ? UINT64_MAX
+                                                     : redo_->cursor.end.record - position_.record;
   }
 
   void ReadRecords(uint64_t wanted, Rows& rows) {

@@ -19,7 +19,8 @@ std::shared_ptr<const RoutedKeys> Route(const pb::JobSpec& job, MatrixId matrix,
 std::vector<Section> SectionsOf(const pb::JobSpec& job, const Bytes& step) {
   std::vector<Section> sections;
   EXPECT_TRUE(
-      ParseSections(job, SectionKind::kStep, step.view().substr(sizeof(StepHeader)), sections).ok());
+      ParseSections(job, SectionKind::kStep, step.view().substr(sizeof(StepHeader)), sections)
+          .ok());
   return sections;
 }
 
@@ -70,8 +71,9 @@ TEST(StepBuilder, OrdersSectionsAndTicksEveryShard) {
   ASSERT_EQ(odd.size(), 2);
   EXPECT_EQ(std::tie(even[0].matrix, even[0].clock, even[0].count), std::tuple(kDense, 7, 0));
   EXPECT_EQ(std::tie(odd[1].matrix, odd[1].clock, odd[1].count), std::tuple(kCounts, 9, 0));
-  EXPECT_THAT(std::vector(AsSpan<uint32_t>(odd[0].keys).begin(), AsSpan<uint32_t>(odd[0].keys).end()),
-              ElementsAre(2, 1));
+  EXPECT_THAT(
+      std::vector(AsSpan<uint32_t>(odd[0].keys).begin(), AsSpan<uint32_t>(odd[0].keys).end()),
+      ElementsAre(2, 1));
   EXPECT_EQ(AsSpan<float>(odd[0].values)[1], 0.25F);
   EXPECT_TRUE(step.Ticked().empty());
 }

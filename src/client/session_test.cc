@@ -177,7 +177,8 @@ TEST_F(SessionTest, BacksOffFromARefusingServer) {
     session_->OnClosed(now_, To("s0"));
     Sent(10ms);
   }
-  EXPECT_THAT(std::ranges::count(dialled_, "s0"), ::testing::AllOf(::testing::Ge(28), ::testing::Le(45)));
+  EXPECT_THAT(std::ranges::count(dialled_, "s0"),
+              ::testing::AllOf(::testing::Ge(28), ::testing::Le(45)));
   ASSERT_EQ(reports_.back().shard_waits_size(), 1);
   EXPECT_GT(reports_.back().shard_waits(0).ms(), 28'000);
   EXPECT_FALSE(reports_.back().shard_waits(0).connected());
