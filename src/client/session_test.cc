@@ -26,7 +26,7 @@ class SessionTest : public ::testing::Test, public Network {
       const Request request = ParseRequest(payload.view());
       if (request.step) absl::StrAppend(&line, " step", request.step->number);
       if (request.read != 0) absl::StrAppend(&line, " read", request.read);
-      if (request.header.flags == kAcknowledge) line += " ack";
+      if (request.header.flags == kAcknowledge) absl::StrAppend(&line, " ack");
       sent_.push_back(line);
     } else if (const pb::Control message = *ParseControl(payload.view()); message.has_hello()) {
       sent_.push_back(absl::StrCat(line, " hello", message.hello().shard()));
