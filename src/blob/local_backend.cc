@@ -105,7 +105,8 @@ class Local : public BlobBackend {
     const fs::path path = AbsoluteUrl(url);
     NJ_RETURN_IF_ERROR(MakeFolders(path.parent_path()));
     std::random_device random;
-    const fs::path draft = path.parent_path() / absl::StrCat(".draft-", random(), "-", random());
+    const fs::path draft = path.parent_path() / absl::StrCat(".", path.filename().string(),
+                                                             ".draft-", random(), "-", random());
     NJ_ASSIGN_OR_RETURN(OpenFile file, OpenFile::Open(draft, O_WRONLY | O_CREAT | O_EXCL));
     return std::make_unique<LocalWriter>(std::move(file), path);
   }

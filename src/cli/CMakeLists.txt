@@ -3,6 +3,7 @@ nightjar_module(cli
   CLI11::CLI11
   nightjar_generate
   nightjar_learn
+  nightjar_model
   nightjar_protocol
 )
 add_executable(nightjar main.cc)

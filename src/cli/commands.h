@@ -27,6 +27,7 @@ constexpr int kExitInterrupted = 130;  // A Cancelled status.
 void SetAction(CLI::App* command, std::function<absl::Status()> action);
 
 void AddGenerateCommand(CLI::App& app);
+void AddModelCommands(CLI::App& app);
 void AddWorkerCommand(CLI::App& app);
 
 }  // namespace nightjar

@@ -14,6 +14,7 @@ int Main(int argc, char** argv) {
   // Running jobs.
 
   // Models and data.
+  AddModelCommands(app);
   AddGenerateCommand(app);
 
   // Roles that agents start.

@@ -16,6 +16,9 @@ absl::StatusOr<pb::JobSpec> ReadModelJob(const std::string& url);
 // new ones are dealt in turn. The learning settings remain those of job's own matrices.
 void AdoptMatrices(const pb::JobSpec& previous, pb::JobSpec& job);
 
+// Checks that the model in job.init is whole and suits the job. Returns the id of its own job.
+absl::StatusOr<std::string> CheckWarmStart(const pb::JobSpec& job);
+
 // A shard's weights before any step: fresh if job.init is empty. Blocks on storage.
 absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, ShardId shard);
 

@@ -1,6 +1,8 @@
 // Jobs, steps and reads for tests of weights and models.
 #pragma once
 
+#include <absl/strings/str_cat.h>
+
 #include <random>
 #include <vector>
 
@@ -25,7 +27,7 @@ inline pb::JobSpec TestJob(uint32_t servers, const std::vector<pb::MatrixSpec>& 
   job.set_servers(servers);
   for (const pb::MatrixSpec& matrix : matrices) {
     *job.add_matrices() = matrix;
-    job.mutable_matrices()->rbegin()->set_name("m" + std::to_string(job.matrices_size() - 1));
+    job.mutable_matrices()->rbegin()->set_name(absl::StrCat("m", job.matrices_size() - 1));
   }
   return job;
 }

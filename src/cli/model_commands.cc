@@ -1,0 +1,93 @@
+// The commands that read an exported model: eval, predict and dump.
+
+#include <charconv>
+#include <cstdio>
+
+#include "cli/commands.h"
+#include "model/score_files.h"
+
+namespace nightjar {
+namespace {
+
+struct ModelOptions {
+  std::string model;
+  std::vector<std::string> data;
+  bool json = false;
+};
+
+absl::Status Print(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) {
+    return absl::OkStatus();
+  }
+  return absl::ErrnoToStatus(errno, "cannot write the output");
+}
+
+absl::Status Eval(const Model& model, const ModelOptions& options) {
+  NJ_ASSIGN_OR_RETURN(const Metrics metrics, EvaluateFiles(model, options.data));
+  return Print((options.json ? ToJson(metrics) : Describe(metrics)) + "\n");
+}
+
+absl::Status Predict(const Model& model, const ModelOptions& options) {
+  return PredictFiles(model, options.data, Print);
+}
+
+// A float gets the fewest digits that read back as the same float.
+template <typename Number>
+void AppendFields(std::span<const Number> numbers, std::string& text) {
+  for (const Number number : numbers) {
+    char digits[32];
+    text.append(digits, std::to_chars(digits, std::end(digits), number).ptr);
+    text += '\t';
+  }
+}
+
+absl::Status Dump(const Model& model, const ModelOptions& /*options*/) {
+  constexpr size_t kPrintBytes = size_t{64} << 10;
+  std::string text;
+  absl::Status status;
+  for (MatrixId matrix = 0; const pb::MatrixSpec& spec : model.job().matrices()) {
+    model.ForEachRow(matrix, [&](Key key, ByteView row) {
+      if (!status.ok()) return;
+      AppendFields<Key>(std::array<Key, 2>{matrix, key}, text);
+      spec.rule() == pb::MatrixSpec::INTEGER_SUM ? AppendFields(AsSpan<int64_t>(row), text)
+                                                 : AppendFields(AsSpan<float>(row), text);
+      text.back() = '\n';
+      if (text.size() < kPrintBytes) return;
+      status = Print(text);
+      text.clear();
+    });
+    NJ_RETURN_IF_ERROR(status);
+    ++matrix;
+  }
+  return Print(text);
+}
+
+}  // namespace
+
+void AddModelCommands(CLI::App& app) {
+  const auto options = std::make_shared<ModelOptions>();
+  const auto add = [&](const char* name, const char* summary, const char* example, auto action) {
+    CLI::App* command =
+        app.add_subcommand(name, summary)->footer(std::string("Example: ") + example);
+    command->add_option("MODEL", options->model, "The model's folder: a path or a URL")->required();
+    SetAction(command, [options, action]() -> absl::Status {
+      NJ_ASSIGN_OR_RETURN(const auto model, Model::Load(options->model));
+      return action(*model, *options);
+    });
+    return command;
+  };
+  CLI::App* eval = add("eval", "Score a model on labelled data",
+                       "nightjar eval model --data logs/held-out --json", Eval);
+  CLI::App* predict = add("predict", "Print one prediction a line, in input order",
+                          "nightjar predict model --data requests.tsv > predictions.txt", Predict);
+  add("dump", "Print each non-zero weight as matrix, key and values", "nightjar dump model | head",
+      Dump);
+  for (CLI::App* command : {eval, predict}) {
+    command->add_option("--data", options->data, "Files, folders or URLs, in the model's format")
+        ->type_name("PATH")
+        ->required();
+  }
+  eval->add_flag("--json", options->json, "Print the scores as JSON");
+}
+
+}  // namespace nightjar

@@ -1,0 +1,38 @@
+// A shard's two files: its serving weights, and the optimizer state that only warm starts read.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "blob/blob.h"
+#include "weights/weights.h"
+
+namespace nightjar {
+
+enum class PartKind { kWeights, kState };
+
+struct PartFile {
+  std::string url;
+  uint64_t bytes = 0;
+  uint64_t checksum = 0;
+};
+
+PartFile FileOf(const std::string& folder, const pb::ModelPart& part, PartKind kind);
+
+// Writes the files of `part`, whose shard and name are set, and fills in the rest.
+absl::Status WritePart(const std::string& folder, const Weights& weights, pb::ModelPart& part);
+
+// The error names the file if it is missing or has the wrong size.
+absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file);
+
+// It sees only rows that suit the job and shard. They are sound only if the whole read succeeds.
+using PlaneVisitor = std::function<absl::Status(Plane, const RowBatch&)>;
+
+absl::Status ReadPart(const std::string& folder, const pb::JobSpec& job, const pb::ModelPart& part,
+                      PartKind kind, const PlaneVisitor& visit);
+
+// The same for an open file. Damage is DataLoss.
+absl::Status ParsePart(BlobReader& reader, const PartFile& file, const pb::JobSpec& job,
+                       ShardId shard, const PlaneVisitor& visit);
+
+}  // namespace nightjar

@@ -1,0 +1,46 @@
+// One whole matrix of a loaded model.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "weights/key_index.h"
+#include "weights/weights.h"
+#include "weights/zeroed_memory.h"
+
+namespace nightjar {
+
+class ServedMatrix {
+ public:
+  // With `direct`, a dense matrix is an array of all its rows; otherwise only stored rows take
+  // room.
+  ServedMatrix(const pb::MatrixSpec& spec, bool direct);
+
+  bool has_memory() const { return rows_.data() != nullptr; }
+
+  // Several threads may add rows at once, if they add different shards.
+  void Add(const RowBatch& rows, ShardId shard, uint32_t shards);
+
+  // Zeros for an absent key.
+  ByteView Row(Key key) const {
+    const size_t place = direct_ ? key : index_.Find(key);
+    return {place < size_ ? rows_.data() + place * row_bytes_ : zeros_.data(), row_bytes_};
+  }
+  void Prefetch(Key key) const {
+    direct_ ? __builtin_prefetch(Row(key).data()) : index_.Prefetch(key);
+  }
+  void ForEachRow(const std::function<void(Key, ByteView)>& visit) const;
+
+ private:
+  bool sparse_;
+  bool direct_;
+  size_t row_bytes_;
+  size_t size_;
+  ZeroedMemory rows_;
+  ZeroedMemory zeros_;
+  KeyIndex index_;
+  std::unique_ptr<std::mutex> adding_ = std::make_unique<std::mutex>();
+};
+
+}  // namespace nightjar

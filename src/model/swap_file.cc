@@ -1,0 +1,83 @@
+#include "model/swap_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <random>
+#include <thread>
+
+#include "blob/blob.h"
+#include "blob/open_file.h"
+
+namespace nightjar {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kTries = 20;
+
+absl::StatusOr<bool> ReadAndDecide(const std::string& url, const SwapDecision& decide) {
+  absl::StatusOr<std::string> contents = ReadBlob(url);
+  if (absl::IsNotFound(contents.status())) return decide(std::nullopt);
+  NJ_RETURN_IF_ERROR(contents.status());
+  return decide(*std::move(contents));
+}
+
+absl::Status TryRemoteSwap(const std::string& url, std::string_view contents,
+                           const SwapDecision& decide) {
+  const absl::StatusOr<BlobInfo> seen = StatBlob(url);
+  if (!absl::IsNotFound(seen.status())) NJ_RETURN_IF_ERROR(seen.status());
+  NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(url, decide));
+  return replace ? WriteBlob(url, contents) : absl::OkStatus();
+}
+
+absl::Status RemoveOtherDrafts(const fs::path& draft, const std::string& prefix) {
+  std::error_code error;
+  for (fs::directory_iterator entry(draft.parent_path(), error);
+       !error && entry != fs::directory_iterator(); entry.increment(error)) {
+    const fs::path& path = entry->path();
+    if (path != draft && path.filename().string().starts_with(prefix)) {
+      NJ_RETURN_IF_ERROR(RemoveBlob(path));
+    }
+  }
+  return absl::ErrnoToStatus(error.value(), "cannot list " + draft.parent_path().string());
+}
+
+// Each writer leaves a draft, removes the other drafts, reads the file, and renames its draft.
+// Of two overlapping writers, the later to leave a draft either removes the other's, which makes
+// that rename fail, or finds it renamed already and reads its result.
+absl::Status TryLocalSwap(const fs::path& path, std::string_view contents,
+                          const SwapDecision& decide) {
+  std::random_device random;
+  const std::string prefix = absl::StrCat(".draft-of-", path.filename().string(), "-");
+  const fs::path draft = path.parent_path() / absl::StrCat(prefix, random(), "-", random());
+  NJ_RETURN_IF_ERROR(WriteBlob(draft, contents));
+  const absl::Cleanup discard = [&] { unlink(draft.c_str()); };
+  NJ_RETURN_IF_ERROR(RemoveOtherDrafts(draft, prefix));
+  NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(path, decide));
+  if (replace && rename(draft.c_str(), path.c_str()) != 0) {
+    return errno == ENOENT ? absl::AbortedError("another writer came between")
+                           : absl::ErrnoToStatus(errno, "cannot replace " + path.string());
+  }
+  // Also after another writer's rename, which the caller is about to rely on.
+  NJ_ASSIGN_OR_RETURN(const OpenFile folder, OpenFile::Open(path.parent_path(), O_RDONLY));
+  return folder.Sync();
+}
+
+}  // namespace
+
+absl::Status SwapFile(const std::string& url, std::string_view contents,
+                      const SwapDecision& decide) {
+  for (int tries = 1; tries <= kTries; ++tries) {
+    absl::Status status = IsRemoteUrl(url) ? TryRemoteSwap(url, contents, decide)
+                                           : TryLocalSwap(AbsoluteUrl(url), contents, decide);
+    if (!absl::IsAborted(status)) return status;
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % (10 * tries)));
+  }
+  return absl::UnavailableError("other writers keep changing " + url);
+}
+
+}  // namespace nightjar

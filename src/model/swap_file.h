@@ -1,0 +1,20 @@
+// Compare-and-swap for one small file, without locks: a writer may pause for ever at any point.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+
+namespace nightjar {
+
+// Given the file's contents, if it exists, says whether to replace it.
+using SwapDecision = std::function<absl::StatusOr<bool>(const std::optional<std::string>&)>;
+
+// Replaces the file only if it is still as `decide` last saw it, asking again after a lost race.
+// A remote server must honour If-Match and If-None-Match for that to hold.
+absl::Status SwapFile(const std::string& url, std::string_view contents,
+                      const SwapDecision& decide);
+
+}  // namespace nightjar
