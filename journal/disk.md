@@ -1,0 +1,45 @@
+# Writing the log: direct writes, with zeros ahead
+
+Three copies of every step go to disk and are synced before the acknowledgement, in appends of 10 KB
+to several MB. The budget is CPU time, and on a 4 GiB server also memory: a log that is almost never
+read should not fill the page cache.
+
+## Measured
+
+`build/bench/runtime/runtime_bench --benchmark_filter='Direct|Buffered'`: CPU microseconds of the
+calling thread for one append and its `fdatasync`, in 64 MiB files that are then removed. A virtual
+machine, ext4 without a journal on virtio, with builds running beside it (load 4 to 7 on 32 cores).
+Ranges are over separate runs; single figures ran once.
+
+| Method | 10 KB | 100 KB | 1 MB | 4 MB |
+| --- | --- | --- | --- | --- |
+| Buffered | 167 | 257 | 3,037 | 3,175 |
+| Buffered, dropping the cache after each sync | 169 | 232 | 684 | 2,641 |
+| Direct | 112-164 | 124-193 | 230-320 | 954-1,192 |
+| Direct, after `fallocate` | 123 | 130 | 246 | 1,042 |
+| **Direct, zeros written ahead of small appends** | 51-62 | 65-84 | 181-217 | 799-1,237 |
+| The same, staged in a huge page | 49-62 | 59-80 | 194-218 | 724-930 |
+
+The buffered 1 MB figure is out of line with its neighbours, and was not repeated. Kernel threads'
+time is in none of the figures.
+
+## Chosen
+
+Direct writes through a 1 MiB buffer for each thread. They cost one copy, as the page cache does,
+but no page allocation or write-back: about 0.2 to 0.3 ns a byte against 0.7 or more.
+
+I expected `fallocate` to remove the cost of growing the file. It did not: the first write to a
+reserved extent still changes metadata, which the sync must write. Writing real zeros does, so an
+append under 256 KiB that must grow the file pads it by up to 1 MiB, and the following ones
+overwrite. That halves the cost of a small sync, and doubles the bytes that small appends send to
+the device. The log's reader takes zeros as its end.
+
+The huge page was within the noise, and would cost 2 MiB a thread. It is not used.
+
+A sync has a floor of about 50 µs, the price of 200 KB of payload. Commit groups should be at least
+that large when CPU time matters.
+
+The partly filled last block is written again by the next append, with the same leading bytes. That
+assumes that a power loss leaves each sector old or new, which the page cache assumes too.
+The commit "Implement the event loop, the disk, the agent channel and both stores" has plain direct
+writes; the benchmark keeps the buffered and preallocated forms.
