@@ -1,0 +1,38 @@
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("audit", "harness")
+
+from audit import CountedInput  # noqa: E402
+from harness import Etcd, Lab  # noqa: E402
+
+
+@pytest.fixture
+def lab(tmp_path: Path) -> Iterator[Lab]:
+    """A folder to work in. Whatever the test started is killed afterwards."""
+    lab = Lab(tmp_path)
+    yield lab
+    lab.close()
+    for store in tmp_path.glob("etcd-[0-9]"):  # Each reserves over 100 MB.
+        shutil.rmtree(store)
+
+
+@pytest.fixture
+def etcd(lab: Lab) -> Etcd:
+    return Etcd(lab)
+
+
+@pytest.fixture(scope="session")
+def counted(tmp_path_factory: pytest.TempPathFactory) -> CountedInput:
+    return CountedInput(tmp_path_factory.mktemp("counted") / "input", rows=45_000)
+
+
+@pytest.fixture(scope="session")
+def clicks(tmp_path_factory: pytest.TempPathFactory) -> dict[str, object]:
+    """Options of `train` for a small click model with held-out data."""
+    folder = tmp_path_factory.mktemp("clicks")
+    Lab(folder).run("generate", "clicks", "--out", "logs", "--rows", 20_000, "--test-rows", 5_000)
+    return {"data": folder / "logs/train", "eval": folder / "logs/test", "format": "criteo"}

@@ -1,0 +1,250 @@
+"""Drives the real binary as a user would. conftest.py offers a Lab to each test."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = (ROOT / os.environ.get("NIGHTJAR_BUILD", "build")).resolve()
+NIGHTJAR = BUILD / "nightjar"
+SHARED_DATA = ROOT.parent / "shared" / "data"
+SANITIZED = bool(os.environ.get("NIGHTJAR_SANITIZE"))
+PATIENCE = 240.0  # Seconds. Only a hang should reach it, also on two cores under a sanitizer.
+
+Status = dict[str, Any]
+T = TypeVar("T")
+
+
+def wait_until(probe: Callable[[], T | None], what: str, patience: float = PATIENCE) -> T:
+    """Returns the probe's first true result."""
+    deadline = time.monotonic() + patience
+    while not (result := probe()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+    return result
+
+
+def free_ports(count: int) -> list[int]:
+    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    ports = [listener.getsockname()[1] for listener in sockets]
+    for listener in sockets:
+        listener.close()
+    return ports
+
+
+def flags(**options: object) -> list[str]:
+    """flags(step_rows=5, data=[a, b], fresh=True) is --step-rows 5 --data a b --fresh."""
+    words = []
+    for name, value in options.items():
+        if value is None:
+            continue
+        words.append("--" + name.replace("_", "-"))
+        if value is not True:
+            words += map(str, value if isinstance(value, list) else [value])
+    return words
+
+
+def is_alive(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+    except OSError:
+        return False
+
+
+def parent_of(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
+class Lab:
+    """One test's folder and processes. Every descendant carries the lab's tag."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self._tag = uuid.uuid4().hex
+        self._started: list[Process] = []
+        self.env = os.environ | {
+            "NIGHTJAR_TEST_TAG": self._tag,
+            "NIGHTJAR_SECRET_FILE": str(folder / "shared-secret"),
+        }
+
+    def run(self, *words: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        """Runs one nightjar command to its end."""
+        done = subprocess.run(
+            [NIGHTJAR, *map(str, words)],
+            capture_output=True,
+            cwd=self.folder,
+            env=self.env,
+            text=True,
+            timeout=PATIENCE,
+        )
+        assert not check or done.returncode == 0, done.stderr
+        return done
+
+    def start(self, *words: object) -> "Process":
+        """Starts any program in the background."""
+        log = self.folder / f"process-{len(self._started)}.log"
+        self._started.append(Process([str(word) for word in words], log, self))
+        return self._started[-1]
+
+    def train(self, *words: object, command: str = "train", **options: object) -> "Job":
+        """Starts a job. `words` follow the command, up to a `--`, and then the options."""
+        options.setdefault("out", self.folder / "model")
+        if "store" not in options:
+            options.setdefault("state", self.folder / "state")
+        cut = words.index("--") if "--" in words else len(words)
+        process = self.start(NIGHTJAR, command, *words[:cut], *flags(**options), *words[cut:])
+        return Job(self, process, options)
+
+    def agent(self, store: str, name: str, *program: object, **options: object) -> "Process":
+        """Starts an agent. Another of the same name is that machine coming back."""
+        words = flags(store=store, state=self.folder / name, **({"cores": 2} | options))
+        return self.start(NIGHTJAR, "agent", *words, *(["--", *program] if program else []))
+
+    def dump(self, model: object = "model") -> list[list[str]]:
+        return [line.split("\t") for line in self.run("dump", model).stdout.splitlines()]
+
+    def living(self) -> list[int]:
+        """Every process that this lab started, directly or not."""
+        pids = []
+        for environ in Path("/proc").glob("[0-9]*/environ"):
+            try:
+                if self._tag.encode() in environ.read_bytes():
+                    pids.append(int(environ.parent.name))
+            except OSError:
+                pass
+        return pids
+
+    def close(self) -> None:
+        for process in self._started:
+            process.kill()
+        for pid in self.living():
+            try:
+                os.kill(pid, signal.SIGKILL)
+            except ProcessLookupError:
+                pass
+
+
+class Process:
+    def __init__(self, words: list[str], log: Path, lab: Lab) -> None:
+        self._log = log
+        with log.open("w") as file:
+            self._child = subprocess.Popen(
+                words,
+                stdin=subprocess.DEVNULL,
+                stdout=file,
+                stderr=file,
+                cwd=lab.folder,
+                env=lab.env,
+                start_new_session=True,
+            )
+        self.pid = self._child.pid
+
+    @property
+    def output(self) -> str:
+        return self._log.read_text(errors="replace")
+
+    def running(self) -> bool:
+        return self._child.poll() is None
+
+    def signal(self, number: int) -> None:
+        self._child.send_signal(number)
+
+    def wait(self) -> int:
+        return self._child.wait(PATIENCE)
+
+    def kill(self) -> None:
+        self._child.kill()
+        self.wait()
+
+
+class Job:
+    """A `train` or `run` command, and the job that it follows."""
+
+    def __init__(self, lab: Lab, process: Process, options: dict[str, object]) -> None:
+        self.lab = lab
+        self.process = process
+        self.out = lab.folder / str(options["out"])
+        if "store" in options:
+            self.where = flags(store=options["store"])
+        else:
+            self.where = flags(state=options["state"] or f"{self.out}.state")
+
+    def status(self) -> Status | None:
+        """None while there is no master."""
+        done = self.lab.run("status", "--json", *self.where, check=False)
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+    def wait_for(self, holds: Callable[[Status], object], what: str = "a status") -> Status:
+        """Fails at once if the job ends first."""
+
+        def probe() -> Status | None:
+            assert self.process.running(), f"ended before {what}:\n{self.process.output}"
+            status = self.status()
+            return status if status and holds(status) else None
+
+        return wait_until(probe, what)
+
+    def wait_for_progress(self, since: Status | None = None) -> Status:
+        """Until every role has a process, every copy is in sync, and more rows are trained."""
+        rows = since["rows_trained"] if since else 0
+
+        def healthy(status: Status) -> bool:
+            tasks = [task for task in status["tasks"] if not task["finished"]]
+            pids = [entry["pid"] for entry in [status["master"], *status["servers"], *tasks]]
+            return (
+                status["state"] == "running"
+                and status["rows_trained"] > rows
+                and status["degraded_shards"] == 0
+                and all(pid and is_alive(pid) for pid in pids)
+            )
+
+        return self.wait_for(healthy, f"more than {rows} rows on a healthy cluster")
+
+    def finish(self) -> Status:
+        """Waits for success, and returns report.json."""
+        assert self.process.wait() == 0, self.process.output
+        return json.loads((self.out / "report.json").read_text())
+
+
+class Etcd:
+    """A real etcd cluster on loopback. `url` suits --store."""
+
+    def __init__(self, lab: Lab, size: int = 1) -> None:
+        self._lab = lab
+        ports = free_ports(2 * size)
+        self._clients = [f"127.0.0.1:{port}" for port in ports[:size]]
+        self._peers = [f"http://127.0.0.1:{port}" for port in ports[size:]]
+        self.url = "etcd://" + ",".join(self._clients)
+        self.members = [self.start_member(index) for index in range(size)]
+        for index in range(size):
+            wait_until(lambda index=index: self._healthy(index), "etcd")  # type: ignore[misc]
+
+    def start_member(self, index: int) -> Process:
+        client = "http://" + self._clients[index]
+        options = flags(
+            name=f"m{index}",
+            data_dir=self._lab.folder / f"etcd-{index}",
+            listen_client_urls=client,
+            advertise_client_urls=client,
+            listen_peer_urls=self._peers[index],
+            initial_advertise_peer_urls=self._peers[index],
+            initial_cluster=",".join(f"m{i}={peer}" for i, peer in enumerate(self._peers)),
+        )
+        return self._lab.start("etcd", *options)
+
+    def _healthy(self, index: int) -> bool:
+        assert self.members[index].running(), self.members[index].output
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with direct.open(f"http://{self._clients[index]}/health", timeout=2) as reply:
+                return json.load(reply)["health"] == "true"
+        except OSError:
+            return False
