@@ -1,0 +1,175 @@
+#include "master/liveness.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+#include <csignal>
+
+namespace nightjar {
+namespace {
+
+// All but the first two are added to the clock's patience.
+constexpr Duration kStoppedLimit = 500ms;
+constexpr Duration kHungUpLimit = 500ms;
+constexpr Duration kUncorroborated = 2500ms;
+constexpr Duration kFirstContact = 1500ms;
+constexpr Duration kStartingJob = 6s;
+constexpr Duration kMassSilence = 12s;
+constexpr Duration kRunning = 4s;
+constexpr Duration kStartUp = 10s;
+constexpr Duration kCustomStartUp = 300s;  // A user's program may load much before it joins.
+
+constexpr Duration kAllowancePerProcess = 400ms;
+constexpr Duration kMostAllowance = 12s;
+
+bool IsPreemption(const pb::ProcessReport& process) {
+  // A shell reports its child's signal as 128 plus its number.
+  const int signal = process.signal() != 0 ? process.signal() : process.exit_code() - 128;
+  return signal == SIGKILL || signal == SIGTERM || signal == SIGHUP || signal == SIGINT;
+}
+
+std::string DescribeExit(const pb::ProcessReport& process) {
+  std::string text = process.signal() != 0
+                         ? absl::StrFormat("ended by signal %d", process.signal())
+                         : absl::StrFormat("exited with code %d", process.exit_code());
+  const auto words = absl::StripAsciiWhitespace(process.last_words());
+  if (!IsPreemption(process) && !words.empty()) absl::StrAppendFormat(&text, ": %s", words);
+  return text;
+}
+
+}  // namespace
+
+Duration CrowdingAllowance(const MachineView& machine) {
+  if (machine.load() <= machine.cores()) return {};
+  return std::min(kAllowancePerProcess * (machine.load() - machine.cores()) / machine.cores(),
+                  kMostAllowance);
+}
+
+void Liveness::Survey() {
+  missed_tasks_.assign(cluster_.workers.size(), {});
+  missed_servers_.assign(cluster_.servers.size(), {});
+  const auto gather = [&](const auto& silences, pb::ProcessId::Role role,
+                          std::vector<Duration>& missed) {
+    for (const pb::Silence& silence : silences) {
+      if (silence.id() < missed.size() &&
+          cluster_.attempt({role, silence.id()}).number() == silence.attempt()) {
+        missed[silence.id()] = std::max(missed[silence.id()], Millis(silence.ms()));
+      }
+    }
+  };
+  size_t silent_servers = 0;
+  for (const ServerView& server : cluster_.servers) {
+    if (!cluster_.Responsive(server)) {
+      ++silent_servers;
+      continue;
+    }
+    gather(server.report.silent_tasks(), pb::ProcessId::WORKER, missed_tasks_);
+    gather(server.report.silent_servers(), pb::ProcessId::SERVER, missed_servers_);
+  }
+  if (2 * silent_servers > cluster_.servers.size()) deaf_until_ = cluster_.clock.now();
+
+  nobody_trains_ = true;
+  for (ShardId id = 0; id < cluster_.shards.size() && nobody_trains_; ++id) {
+    const pb::CopyReport* copy = cluster_.PrimaryReport(id);
+    nobody_trains_ = copy != nullptr && copy->serving() && copy->parked_reads() == 0 &&
+                     cluster_.clock.Since(cluster_.shards[id].active) > cluster_.clock.overdue();
+  }
+
+  int balance = 0;
+  for (const MachineView& machine : cluster_.machines) {
+    if (machine.load() > 0) balance += cluster_.Responsive(machine) ? 1 : -1;
+  }
+  most_machines_silent_ = balance < 0;
+}
+
+std::optional<Verdict> Liveness::Judge(Slot slot) const {
+  if (!cluster_.attempt(slot).has_machine()) return std::nullopt;
+  if (auto verdict = JudgeExit(slot)) return verdict;
+  const ProcessView& view = cluster_.view(slot);
+  const MachineView& machine = *cluster_.MachineOf(slot);
+  if (view.seen && view.seen->state() == pb::ProcessReport::STOPPED &&
+      machine.last_heard - std::max(view.seen_since, view.last_heard) >= kStoppedLimit / 2 &&
+      cluster_.clock.Since(view.seen_since) >= kStoppedLimit) {
+    return Verdict{pb::Replacement::STOPPED, "its process is stopped"};
+  }
+  return JudgeSilence(slot);
+}
+
+std::optional<Verdict> Liveness::JudgeExit(Slot slot) const {
+  const ProcessView& view = cluster_.view(slot);
+  const pb::AttemptState& attempt = cluster_.attempt(slot);
+  const MachineView& machine = *cluster_.MachineOf(slot);
+  if (view.seen && view.seen->state() == pb::ProcessReport::EXITED) {
+    const bool preempted = IsPreemption(*view.seen) || machine.report.draining();
+    return Verdict{preempted ? pb::Replacement::KILLED : pb::Replacement::CRASHED,
+                   DescribeExit(*view.seen), true};
+  }
+  if (cluster_.draft.machines(static_cast<int>(attempt.machine())).incarnation() !=
+      attempt.incarnation()) {
+    return Verdict{pb::Replacement::MACHINE_LOST, "its agent restarted", true};
+  }
+  if (view.vanished || (attempt.pid() != 0 && machine.heard && !view.seen)) {
+    return Verdict{pb::Replacement::KILLED, "its agent no longer has it", true};
+  }
+  return std::nullopt;
+}
+
+bool Liveness::Corroborated(Slot slot) const {
+  const Duration enough = cluster_.clock.patience() * 2 / 3;
+  if (slot.is_server()) return missed_servers_[slot.id] >= enough;
+  // Servers also miss a worker that is still making its first connections.
+  const WorkerView& worker = cluster_.workers[slot.id];
+  if (worker.heard ? !worker.report.joined() : !cluster_.resumed) return false;
+  return missed_tasks_[slot.id] >= enough || nobody_trains_;
+}
+
+Duration Liveness::SilenceOf(const Contact& contact, bool corroborated) const {
+  return cluster_.clock.Since(corroborated ? contact.last_heard
+                                           : std::max(contact.last_heard, deaf_until_));
+}
+
+std::optional<Verdict> Liveness::JudgeSilence(Slot slot) const {
+  const ProcessView& view = cluster_.view(slot);
+  const MachineView& machine = *cluster_.MachineOf(slot);
+  const ListeningClock& clock = cluster_.clock;
+  if (view.closed && machine.closed && !most_machines_silent_ &&
+      clock.Since(std::max({*view.closed, *machine.closed, deaf_until_})) >=
+          kHungUpLimit + 2 * clock.lateness()) {
+    return Verdict{pb::Replacement::MACHINE_LOST, "it hung up together with its agent"};
+  }
+  if (clock.Since(view.last_heard) < clock.patience()) return std::nullopt;
+
+  const bool corroborated = Corroborated(slot);
+  const Duration silence = SilenceOf(view, corroborated);
+  const Duration machine_silence = SilenceOf(machine, corroborated);
+  const Duration lost_limit = LostMachineLimit(slot);
+  // Nothing was expected of an attempt before its launch, so only its machine's silence counts.
+  if (machine_silence >= lost_limit && (silence >= lost_limit || !view.heard)) {
+    return Verdict{pb::Replacement::MACHINE_LOST,
+                   absl::StrFormat("its machine was silent for %.1f s", Seconds(machine_silence))};
+  }
+  if (cluster_.attempt(slot).needs_fence() || silence < RunningProcessLimit(slot)) return {};
+  if (!view.seen) return Verdict{pb::Replacement::NOT_STARTED, "its launch was never confirmed"};
+  return Verdict{pb::Replacement::SILENT,
+                 absl::StrFormat("it was silent for %.1f s", Seconds(silence))};
+}
+
+Duration Liveness::LostMachineLimit(Slot slot) const {
+  const MachineView& machine = *cluster_.MachineOf(slot);
+  Duration limit = cluster_.clock.patience() + CrowdingAllowance(machine);
+  if (!Corroborated(slot)) limit += most_machines_silent_ ? kMassSilence : kUncorroborated;
+  if (!machine.heard) limit += kFirstContact;
+  if (cluster_.draft.summary().state() == pb::JobStatus::STARTING) limit += kStartingJob;
+  return limit;
+}
+
+Duration Liveness::RunningProcessLimit(Slot slot) const {
+  const ProcessView& view = cluster_.view(slot);
+  const Duration limit = cluster_.clock.patience() + CrowdingAllowance(*cluster_.MachineOf(slot));
+  if (view.heard) return limit + (Corroborated(slot) ? kRunning : 2 * kRunning);
+  const bool custom = !slot.is_server() && cluster_.job.model() == pb::JobSpec::CUSTOM;
+  return limit + (custom && view.seen ? kCustomStartUp : kStartUp);
+}
+
+}  // namespace nightjar

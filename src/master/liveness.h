@@ -1,0 +1,42 @@
+// Decides that an attempt has ended, or must be taken to have. A wrong verdict costs only time.
+#pragma once
+
+#include "master/cluster.h"
+
+namespace nightjar {
+
+struct Verdict {
+  pb::Replacement::Cause cause;
+  std::string detail;
+  bool certain = false;  // The process is known to be gone.
+};
+
+// Extra patience for a process that must share its machine's cores.
+Duration CrowdingAllowance(const MachineView& machine);
+
+class Liveness {
+ public:
+  explicit Liveness(const Cluster& cluster) : cluster_(cluster) {}
+
+  // Gathers what the servers say, for the calls that follow.
+  void Survey();
+  std::optional<Verdict> Judge(Slot slot) const;
+
+ private:
+  std::optional<Verdict> JudgeExit(Slot slot) const;
+  std::optional<Verdict> JudgeSilence(Slot slot) const;
+  Duration LostMachineLimit(Slot slot) const;
+  Duration RunningProcessLimit(Slot slot) const;
+  bool Corroborated(Slot slot) const;
+  Duration SilenceOf(const Contact& contact, bool corroborated) const;
+
+  const Cluster& cluster_;
+  // How long other processes have missed each newest attempt.
+  std::vector<Duration> missed_tasks_;
+  std::vector<Duration> missed_servers_;
+  bool nobody_trains_ = false;  // The shards are ready, and get neither steps nor reads.
+  bool most_machines_silent_ = false;
+  Moment deaf_until_{};  // Most servers were silent, so the fault may have been the master's.
+};
+
+}  // namespace nightjar

@@ -1,0 +1,15 @@
+// Each shard's in-sync set, joiners and primary. Every change gets a new epoch.
+#pragma once
+
+#include "master/cluster.h"
+
+namespace nightjar {
+
+// Brings the shard's configuration into line with the newest attempts and their reports.
+void ReviewShard(Cluster& cluster, ShardId shard);
+
+// The fewest other in-sync copies that any shard counting on this server has. With `responsive`,
+// only copies that are reporting on time count.
+uint32_t CopiesWithout(const Cluster& cluster, ServerId server, bool responsive);
+
+}  // namespace nightjar

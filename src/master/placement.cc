@@ -1,0 +1,187 @@
+#include "master/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace nightjar {
+namespace {
+
+constexpr uint64_t kWorkerMemoryBytes = uint64_t{64} << 20;
+constexpr uint32_t kServerWeight = 3;  // Servers bind a job, so workers share with them last.
+constexpr Duration kTroubleLasts = 60s;
+constexpr Duration kProbation = 1s;  // Before healthy work moves to a machine.
+
+// A machine's load without the slot that is being placed.
+struct Occupancy {
+  uint32_t workers;
+  uint32_t servers;
+  uint32_t cores;
+
+  bool full() const { return workers + servers >= cores; }
+  // With one more process on it.
+  double pressure() const { return (workers + kServerWeight * servers + 1.0) / cores; }
+};
+
+Occupancy OthersOn(const Cluster& cluster, const MachineView& machine, Slot slot) {
+  Occupancy others{machine.workers, static_cast<uint32_t>(machine.servers.size()), machine.cores()};
+  if (cluster.MachineOf(slot) == &machine) --(slot.is_server() ? others.servers : others.workers);
+  return others;
+}
+
+bool HasDisk(const MachineView& machine, ServerId server) {
+  const auto& disks = machine.report.server_disks();
+  return std::find(disks.begin(), disks.end(), server) != disks.end();
+}
+
+// An agent that gives no size for its memory or disk sets no limit.
+bool HasRoom(const MachineView& machine, Slot slot, Occupancy others, uint64_t server_bytes) {
+  const pb::AgentReport& report = machine.report;
+  if (report.whole_cluster()) return true;
+  const uint64_t servers = others.servers + (slot.is_server() ? 1 : 0);
+  const uint64_t workers = others.workers + (slot.is_server() ? 0 : 1);
+  if (report.memory_bytes() != 0 &&
+      servers * server_bytes + workers * kWorkerMemoryBytes > report.memory_bytes()) {
+    return false;
+  }
+  // A snapshot is written beside the one before it.
+  return !slot.is_server() || report.disk_bytes() == 0 || HasDisk(machine, slot.id) ||
+         2 * server_bytes <= report.disk_bytes();
+}
+
+// For each machine: does it hold, or must it be kept free for, another copy of the server's shards?
+std::vector<bool> TakenByPeers(const Cluster& cluster, ServerId server) {
+  std::vector<bool> taken(cluster.machines.size());
+  for (ServerId peer = 0; peer < cluster.job.servers(); ++peer) {
+    const pb::AttemptState& attempt = cluster.attempt(Slot::Server(peer));
+    if (peer != server && attempt.has_machine() && cluster.ShareShard(server, peer)) {
+      taken[attempt.machine()] = true;
+    }
+  }
+  for (const pb::ShardState& shard : cluster.draft.shards()) {
+    if (shard.config().in_sync_size() >= 2) continue;
+    for (const pb::Holder& holder : shard.holders()) {
+      if (holder.server() != server && cluster.ShareShard(server, holder.server()) &&
+          HasDisk(cluster.machines[holder.machine()], holder.server())) {
+        taken[holder.machine()] = true;
+      }
+    }
+  }
+  return taken;
+}
+
+// How many of the server's peers are in this machine's failure domain, and on its host.
+std::pair<int, int> Neighbours(const std::vector<const MachineView*>& peers,
+                               const MachineView& machine) {
+  std::pair<int, int> near;
+  for (const MachineView* peer : peers) {
+    const std::string& domain = machine.report.domain();
+    near.first += !domain.empty() && peer->report.domain() == domain ? 1 : 0;
+    near.second += peer->report.host() == machine.report.host() ? 1 : 0;
+  }
+  return near;
+}
+
+// The usable machine with the lowest cost; `cost` gives nothing for one that it rules out.
+template <typename Cost>
+std::optional<MachineId> Cheapest(const Cluster& cluster, Slot slot, Cost cost) {
+  const uint64_t server_bytes = ServerMemoryBytes(cluster.job);
+  std::optional<MachineId> best;
+  decltype(cost(0, Occupancy{})) lowest;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const MachineView& machine = cluster.machines[id];
+    const pb::AgentReport& report = machine.report;
+    if (!cluster.Responsive(machine) || report.draining()) continue;
+    if (!(slot.is_server() ? report.runs_servers() : report.runs_workers())) continue;
+    const Occupancy others = OthersOn(cluster, machine, slot);
+    if (!HasRoom(machine, slot, others, server_bytes)) continue;
+    const auto price = cost(id, others);
+    if (price && (!lowest || *price < *lowest)) {
+      lowest = price;
+      best = id;
+    }
+  }
+  return best;
+}
+
+std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server) {
+  if (const auto home = AwaitedDisk(cluster, server)) return home;
+  const std::vector<bool> taken = TakenByPeers(cluster, server);
+  std::vector<const MachineView*> peers;
+  for (MachineId id = 0; id < taken.size(); ++id) {
+    if (taken[id]) peers.push_back(&cluster.machines[id]);
+  }
+  return Cheapest(cluster, Slot::Server(server), [&](MachineId id, Occupancy others) {
+    const MachineView& machine = cluster.machines[id];
+    const bool has_disk = HasDisk(machine, server);
+    const bool stays = has_disk && id == cluster.servers[server].former_machine;
+    const auto cost = std::tuple(
+        InTrouble(cluster, machine), !stays, !has_disk, Neighbours(peers, machine), others.full(),
+        others.servers, machine.report.runs_workers(), machine.hosts_master, others.pressure());
+    return taken[id] && !machine.report.whole_cluster() ? std::nullopt : std::optional(cost);
+  });
+}
+
+std::optional<MachineId> ChooseForWorker(const Cluster& cluster, TaskId task) {
+  return Cheapest(cluster, Slot::Worker(task), [&](MachineId id, Occupancy others) {
+    const MachineView& machine = cluster.machines[id];
+    return std::optional(std::tuple(InTrouble(cluster, machine), others.full(),
+                                    !others.full() && others.servers > 0, others.pressure(),
+                                    machine.hosts_master));
+  });
+}
+
+}  // namespace
+
+uint64_t ServerMemoryBytes(const pb::JobSpec& job) {
+  uint64_t shard_bytes = 0;
+  for (const pb::MatrixSpec& matrix : job.matrices()) {
+    const uint64_t value_bytes = matrix.rule() == pb::MatrixSpec::FLOAT_SUM ? 4 : 8;
+    shard_bytes += RowsInShard(matrix, 0, job.servers()) * matrix.width() * value_bytes;
+  }
+  return shard_bytes * job.replicas() * 5 / 4;
+}
+
+bool InTrouble(const Cluster& cluster, const MachineView& machine) {
+  return machine.trouble && cluster.clock.Since(*machine.trouble) < kTroubleLasts;
+}
+
+std::optional<MachineId> ChooseMachine(const Cluster& cluster, Slot slot) {
+  return slot.is_server() ? ChooseForServer(cluster, slot.id) : ChooseForWorker(cluster, slot.id);
+}
+
+std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server) {
+  for (const ShardId shard : cluster.ShardsOf(server)) {
+    if (cluster.config(shard).has_primary()) continue;
+    for (const pb::Holder& holder : cluster.shard(shard).holders()) {
+      const MachineView& machine = cluster.machines[holder.machine()];
+      if (holder.server() != server || !cluster.Responsive(machine) || machine.report.draining() ||
+          !HasDisk(machine, server)) {
+        continue;
+      }
+      const auto clashes = [&](ServerId other) {
+        return other != server && cluster.ShareShard(server, other);
+      };
+      if (machine.report.whole_cluster() || std::ranges::none_of(machine.servers, clashes)) {
+        return holder.machine();
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot) {
+  const MachineView& from = *cluster.MachineOf(slot);
+  if (from.load() <= from.cores()) return std::nullopt;
+  const double pressure_here = OthersOn(cluster, from, slot).pressure();
+  const std::vector<bool> taken = slot.is_server() ? TakenByPeers(cluster, slot.id)
+                                                   : std::vector<bool>(cluster.machines.size());
+  return Cheapest(cluster, slot, [&](MachineId id, Occupancy others) {
+    const MachineView& to = cluster.machines[id];
+    const bool roomier = !others.full() || (!slot.is_server() && others.pressure() < pressure_here);
+    const bool fit = &to != &from && !to.trouble && !taken[id] && roomier &&
+                     cluster.clock.Since(to.steady_since) >= kProbation;
+    return fit ? std::optional(std::pair(others.full(), others.pressure())) : std::nullopt;
+  });
+}
+
+}  // namespace nightjar

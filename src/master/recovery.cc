@@ -1,0 +1,175 @@
+#include "master/recovery.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kAbsentDiskGrace = 8s;
+constexpr Duration kGoneForGood = 300s;
+
+// The report of a copy that has read its disk and refuses every earlier primary.
+const pb::CopyReport* SettledCopy(const Cluster& cluster, ShardId shard, ServerId server) {
+  const pb::CopyReport* copy = cluster.CopyOf(shard, server);
+  const bool settled = copy != nullptr && cluster.Responsive(cluster.servers[server]) &&
+                       copy->state() != pb::CopyReport::LOADING &&
+                       copy->state() != pb::CopyReport::FAILED &&
+                       copy->epoch() >= cluster.shard(shard).down_epoch();
+  return settled ? copy : nullptr;
+}
+
+bool AtHome(const Cluster& cluster, const pb::Holder& holder) {
+  return cluster.MachineOf(Slot::Server(holder.server())) == &cluster.machines[holder.machine()];
+}
+
+// What has become of the disks that held everything committed.
+struct Census {
+  int with_data = 0;
+  int coming = 0;  // Its machine is here, and it has not been read yet.
+  std::vector<std::string> absent;
+};
+
+Census CountHolders(const Cluster& cluster, ShardId shard) {
+  Census census;
+  for (const pb::Holder& holder : cluster.shard(shard).holders()) {
+    const MachineView& machine = cluster.machines[holder.machine()];
+    const pb::CopyReport* copy = SettledCopy(cluster, shard, holder.server());
+    const auto& disks = machine.report.server_disks();
+    const bool has_files = std::find(disks.begin(), disks.end(), holder.server()) != disks.end();
+    if (AtHome(cluster, holder) && copy != nullptr) {
+      census.with_data += copy->last().index() > 0 ? 1 : 0;
+    } else if (cluster.Responsive(machine) && !has_files) {
+      continue;
+    } else if (AtHome(cluster, holder) && cluster.Responsive(machine) &&
+               cluster.attempt(Slot::Server(holder.server())).crashes() == 0) {
+      ++census.coming;
+    } else {
+      census.absent.push_back(
+          absl::StrCat("server ", holder.server(), " on ",
+                       cluster.draft.machines(static_cast<int>(holder.machine())).host()));
+    }
+  }
+  return census;
+}
+
+std::optional<ServerId> LongestLog(const Cluster& cluster, ShardId shard) {
+  std::optional<ServerId> best;
+  std::pair<uint64_t, uint64_t> longest;
+  for (uint32_t number = 0; number < cluster.job.replicas(); ++number) {
+    const ServerId server = ServerOfCopy(cluster.job, shard, number);
+    const pb::CopyReport* copy = SettledCopy(cluster, shard, server);
+    if (copy == nullptr) continue;
+    const std::pair rank(copy->last().reign(), copy->last().index());
+    if (!best || rank > longest) {
+      best = server;
+      longest = rank;
+    }
+  }
+  return best;
+}
+
+// A task of which the copy lacks something that was published or acknowledged.
+std::optional<TaskId> FindShortfall(const Cluster& cluster, const pb::CopyReport& copy) {
+  std::vector<const pb::TaskMark*> marks(cluster.workers.size(), &pb::TaskMark::default_instance());
+  for (const pb::TaskMark& mark : copy.marks()) {
+    if (mark.task() < marks.size()) marks[mark.task()] = &mark;
+  }
+  for (TaskId id = 0; id < marks.size(); ++id) {
+    const pb::TaskState& task = cluster.task(id);
+    const pb::AttemptState& attempt = task.attempt();
+    const Attempt fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
+    if (marks[id]->steps() < std::max(task.steps(), cluster.shards[copy.shard()].witnessed[id]) ||
+        std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
+bool WitnessesHeard(const Cluster& cluster, ShardId shard) {
+  return std::ranges::all_of(cluster.workers, [&](const WorkerView& worker) {
+    return !cluster.Responsive(worker) || worker.last_heard > cluster.shards[shard].down_since;
+  });
+}
+
+bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
+  const Members& in_sync = cluster.config(shard).in_sync();
+  return std::any_of(in_sync.begin(), in_sync.end(), [&](const pb::Member& member) {
+    return cluster.Responsive(cluster.servers[member.server()]);
+  });
+}
+
+void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
+  ShardView& view = cluster.shards[shard];
+  const std::optional<ServerId> best = LongestLog(cluster, shard);
+  view.recovered.reset();
+  if (!best || census.coming > 0) {
+    view.candidate_since.reset();
+    view.obstacle = census.coming > 0 || census.absent.empty()
+                        ? "its copies are reading their disks"
+                        : "it waits for the disk of " + absl::StrJoin(census.absent, " or ");
+    return;
+  }
+  if (!view.candidate_since) view.candidate_since = cluster.clock.now();
+  const bool grace_over = cluster.clock.Since(*view.candidate_since) >= kAbsentDiskGrace;
+  const auto shortfall = FindShortfall(cluster, *cluster.CopyOf(shard, *best));
+  // An absent disk may hold acknowledged steps that nobody else remembers.
+  const bool vouched = census.absent.empty() || (census.with_data > 0 && grace_over);
+  if (!shortfall && vouched) {
+    view.heard = true;
+    view.obstacle = "its copies are being compared";
+    const int holders = cluster.shard(shard).holders_size();
+    const bool witnesses_matter = census.with_data < holders;
+    if (cluster.StoreIsTrusted() &&
+        (!witnesses_matter || WitnessesHeard(cluster, shard) || grace_over)) {
+      view.recovered = best;
+    }
+    return;
+  }
+  const std::string lack =
+      shortfall ? absl::StrCat("no copy at hand has all saved steps of task ", *shortfall) : "";
+  if (census.absent.empty()) {
+    return cluster.Fail(absl::StrCat("all copies of shard ", shard, " are gone: ", lack));
+  }
+  view.obstacle = absl::StrCat(lack, shortfall ? ", so " : "", "it waits for the disk of ",
+                               absl::StrJoin(census.absent, " or "));
+}
+
+}  // namespace
+
+void ReviewRecovery(Cluster& cluster, ShardId shard) {
+  ShardView& view = cluster.shards[shard];
+  bool present = cluster.shard(shard).holders().empty() || AnyMemberReports(cluster, shard);
+  if (cluster.config(shard).has_primary()) {
+    view.candidate_since.reset();
+  } else {
+    const Census census = CountHolders(cluster, shard);
+    ChooseLeader(cluster, shard, census);
+    present |= census.coming > 0;
+  }
+  if (present) view.last_present = cluster.clock.now();
+  if (cluster.clock.Since(view.last_present) >= kGoneForGood) {
+    cluster.Fail(absl::StrCat("all copies of shard ", shard, " are gone: none came back within ",
+                              Seconds(kGoneForGood), " s"));
+  }
+}
+
+bool AnotherHolderIsBack(const Cluster& cluster, ServerId server) {
+  for (const ShardId shard : cluster.ShardsOf(server)) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    if (!HasServer(in_sync, server) || AnyMemberReports(cluster, shard)) continue;
+    if (cluster.shard(shard).holders().empty()) return true;
+    for (const pb::Holder& holder : cluster.shard(shard).holders()) {
+      if (!HasServer(in_sync, holder.server()) &&
+          cluster.Responsive(cluster.machines[holder.machine()])) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace nightjar

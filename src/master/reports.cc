@@ -1,0 +1,318 @@
+#include "master/reports.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+namespace nightjar {
+namespace {
+
+constexpr int kDamagedExamples = 5;
+constexpr uint32_t kPromptCommitMs = 500;
+
+std::optional<Slot> SlotOf(const pb::JobSpec& job, pb::ProcessId::Role role, uint32_t id) {
+  if (role == pb::ProcessId::WORKER && id < job.workers()) return Slot::Worker(id);
+  if (role == pb::ProcessId::SERVER && id < job.servers()) return Slot::Server(id);
+  return std::nullopt;
+}
+
+// Whether the master may have something to decide that it had not before.
+bool IsNews(const pb::CopyReport* before, const pb::CopyReport& now) {
+  return before == nullptr || before->state() != now.state() || before->epoch() != now.epoch() ||
+         before->serving() != now.serving() || now.caught_up_size() > 0 ||
+         before->has_exported() != now.has_exported() || !now.export_error().empty();
+}
+
+}  // namespace
+
+void SendDismissal(Network& network, ConnectionId connection, const std::string& reason,
+                   bool job_ended) {
+  pb::Control message;
+  message.mutable_dismiss()->set_reason(reason);
+  message.mutable_dismiss()->set_job_ended(job_ended);
+  SendControl(network, connection, message);
+}
+
+Reports::Reports(Cluster& cluster) : cluster_(cluster), listed_(cluster.machines.size()) {
+  MachineId id = 0;
+  for (const pb::MachineState& machine : cluster.draft.machines()) {
+    machines_by_name_[machine.name()] = id++;
+  }
+}
+
+void Reports::Hear(Contact& contact, ConnectionId connection, bool typical) {
+  ListeningClock& clock = cluster_.clock;
+  if (!cluster_.Responsive(contact)) contact.steady_since = clock.now();
+  if (contact.connection == connection) {
+    if (typical) clock.ObserveGap(clock.Since(contact.last_heard));
+  } else {
+    if (contact.connection != 0) {
+      cluster_.network.Close(contact.connection);
+      OnClosed(contact.connection);
+    }
+    contact.connection = connection;
+    contact.closed.reset();
+    cluster_.review_wanted = true;
+  }
+  if (!contact.heard) contact.first_heard = clock.now();
+  contact.heard = true;
+  contact.last_heard = clock.now();
+}
+
+void Reports::OnClosed(ConnectionId connection) {
+  Contact* contact = nullptr;
+  if (auto agent = agent_connections_.extract(connection)) {
+    contact = &cluster_.machines[agent.mapped()];
+  }
+  if (auto process = process_connections_.extract(connection)) {
+    contact = &cluster_.view(process.mapped());
+  }
+  if (contact == nullptr || contact->connection != connection) return;
+  contact->connection = 0;
+  contact->closed = cluster_.clock.now();
+}
+
+std::optional<Slot> Reports::SlotOn(ConnectionId connection) const {
+  const auto found = process_connections_.find(connection);
+  if (found == process_connections_.end()) return std::nullopt;
+  if (cluster_.view(found->second).connection != connection) return std::nullopt;
+  return found->second;
+}
+
+MachineId Reports::FindMachine(const pb::AgentReport& report) {
+  const auto [found, added] = machines_by_name_.try_emplace(report.name(), listed_.size());
+  if (added) {
+    cluster_.draft.add_machines()->set_name(report.name());
+    cluster_.machines.emplace_back();
+    listed_.emplace_back();
+  }
+  return found->second;
+}
+
+void Reports::OnAgent(ConnectionId connection, pb::AgentReport report) {
+  if (report.job() != cluster_.job.id()) return;
+  const MachineId id = FindMachine(report);
+  pb::MasterState& draft = cluster_.draft;
+  pb::MachineState& state = *draft.mutable_machines(static_cast<int>(id));
+  MachineView& machine = cluster_.machines[id];
+  if (state.incarnation() != report.incarnation()) {
+    draft.set_past_cpu_seconds(draft.past_cpu_seconds() + state.cpu_seconds());
+    state.set_cpu_seconds(0);
+    state.set_incarnation(report.incarnation());
+    state.set_host(report.host());
+    machine.heard = false;
+    machine.trouble.reset();
+    cluster_.review_wanted = true;
+  }
+  state.set_cpu_seconds(std::max(state.cpu_seconds(), report.cpu_seconds()));
+  if (report.draining() != machine.report.draining()) cluster_.review_wanted = true;
+  if (machine.connection != connection) agent_connections_[connection] = id;
+  Hear(machine, connection, !std::exchange(machine.written_off, false));
+  machine.report = std::move(report);
+  CheckDisks(machine.report);
+  NoteProcesses(id);
+}
+
+void Reports::CheckDisks(const pb::AgentReport& report) {
+  for (const ServerId server : report.server_disks()) {
+    if (server >= cluster_.job.servers()) continue;
+    const pb::AttemptState& attempt = AttemptIn(cluster_.saved(), Slot::Server(server));
+    if (attempt.number() == 1 && !attempt.has_machine()) {
+      cluster_.FailOutdated(
+          absl::StrCat("server ", server, " was never started, yet has files on ", report.host()));
+    }
+  }
+}
+
+void Reports::NoteProcesses(MachineId id) {
+  MachineView& machine = cluster_.machines[id];
+  const std::vector<Slot> before = std::exchange(listed_[id], {});
+  ++agent_reports_;
+  machine.hosts_master = false;
+  machine.strays.clear();
+  for (const pb::ProcessReport& process : machine.report.processes()) {
+    machine.hosts_master |= process.process().role() == pb::ProcessId::MASTER;
+    NoteProcess(id, process);
+  }
+  for (const Slot slot : before) {
+    ProcessView& view = cluster_.view(slot);
+    if (!view.seen || view.listed_in == agent_reports_ || cluster_.MachineOf(slot) != &machine) {
+      continue;
+    }
+    view.vanished = cluster_.review_wanted = true;
+  }
+}
+
+void Reports::NoteProcess(MachineId id, const pb::ProcessReport& process) {
+  const auto slot = SlotOf(cluster_.job, process.process().role(), process.process().id());
+  if (!slot) return;
+  const Attempt number = process.process().attempt();
+  if (number > AttemptIn(cluster_.saved(), *slot).number()) {
+    return cluster_.FailOutdated(absl::StrCat(slot->Name(), " runs as attempt ", number));
+  }
+  pb::AttemptState& attempt = cluster_.attempt(*slot);
+  if (number != attempt.number() || attempt.vacant()) {
+    cluster_.machines[id].strays.push_back({*slot, number});
+    cluster_.review_wanted = true;
+    return;
+  }
+  if (!attempt.has_machine() || attempt.machine() != id) return;
+  ProcessView& view = cluster_.view(*slot);
+  view.listed_in = agent_reports_;
+  listed_[id].push_back(*slot);
+  if (view.seen && view.seen->state() == process.state() && view.seen->pid() == process.pid()) {
+    return;
+  }
+  view.seen = process;
+  view.seen_since = cluster_.clock.now();
+  attempt.set_pid(process.pid());
+  if (slot->is_server()) cluster_.server(slot->id).set_state_dir(process.state_dir());
+  if (process.state() == pb::ProcessReport::EXITED) cluster_.review_wanted = true;
+}
+
+bool Reports::Admit(ConnectionId connection, const std::string& job, Slot slot, Attempt attempt) {
+  if (job != cluster_.job.id() || !SlotOf(cluster_.job, slot.role, slot.id)) {
+    SendDismissal(cluster_.network, connection, "this master runs another job", false);
+    return false;
+  }
+  const pb::AttemptState& saved = AttemptIn(cluster_.saved(), slot);
+  if (attempt > saved.number()) {
+    cluster_.FailOutdated(absl::StrCat(slot.Name(), " reports as attempt ", attempt));
+    return false;
+  }
+  if (attempt < saved.number() || saved.vacant()) {
+    SendDismissal(cluster_.network, connection, "this attempt has been superseded", false);
+    return false;
+  }
+  if (attempt != cluster_.attempt(slot).number() || cluster_.attempt(slot).vacant()) return false;
+  ProcessView& view = cluster_.view(slot);
+  if (view.connection != connection) process_connections_.insert_or_assign(connection, slot);
+  Hear(view, connection, true);
+  return true;
+}
+
+bool Reports::OnServer(ConnectionId connection, pb::ServerReport report) {
+  const ServerId id = report.member().server();
+  if (!Admit(connection, report.job(), Slot::Server(id), report.member().attempt())) return false;
+  if (cluster_.server(id).address() != report.address()) {
+    cluster_.server(id).set_address(report.address());
+    cluster_.review_wanted = true;
+    cluster_.store.SaveSoon();
+  }
+  for (const pb::CopyReport& copy : report.copies()) {
+    if (copy.shard() < cluster_.job.servers()) NoteCopy(id, copy);
+  }
+  cluster_.servers[id].report = std::move(report);
+  for (const ShardId shard : cluster_.ShardsOf(id)) {
+    const pb::CopyReport* copy = cluster_.PrimaryReport(shard);
+    if (copy != nullptr && cluster_.config(shard).primary().server() == id) NotePrimary(*copy);
+  }
+  return true;
+}
+
+void Reports::NoteCopy(ServerId server, const pb::CopyReport& copy) {
+  const pb::ShardConfig& saved = cluster_.saved_config(copy.shard());
+  if (copy.epoch() > saved.epoch() || copy.last().reign() > saved.reign()) {
+    cluster_.FailOutdated(absl::StrCat("shard ", copy.shard(), " has reached epoch ",
+                                       std::max(copy.epoch(), copy.last().reign())));
+  }
+  for (const pb::TaskMark& mark : copy.marks()) CheckMark(mark);
+  if (IsNews(cluster_.CopyOf(copy.shard(), server), copy)) cluster_.review_wanted = true;
+  // A shard that is down is heard once its disks have been compared.
+  if (copy.state() == pb::CopyReport::PRIMARY || copy.state() == pb::CopyReport::BACKUP ||
+      copy.state() == pb::CopyReport::IDLE) {
+    cluster_.shards[copy.shard()].heard |= HasServer(saved.in_sync(), server);
+  }
+}
+
+void Reports::CheckMark(const pb::TaskMark& mark) {
+  if (mark.task() >= cluster_.job.workers()) return;
+  const pb::TaskState& task = cluster_.saved_task(mark.task());
+  if (mark.attempt() > task.attempt().number() || (mark.retired() && !task.done()) ||
+      mark.splits() > GrantCount(task)) {
+    cluster_.FailOutdated(absl::StrCat("a ledger knows more of task ", mark.task()));
+  }
+}
+
+void Reports::NotePrimary(const pb::CopyReport& copy) {
+  ShardView& shard = cluster_.shards[copy.shard()];
+  const Moment now = cluster_.clock.now();
+  if (!copy.serving() || copy.commit_wait_ms() > kPromptCommitMs) {
+    shard.calm_since.reset();
+  } else if (!shard.calm_since) {
+    shard.calm_since = now;
+  }
+  const uint64_t activity = copy.keys() + copy.rows();
+  if (std::exchange(shard.activity, activity) != activity) shard.active = now;
+  if (now - shard.keys_at >= 1s) {
+    const bool comparable = copy.keys() >= shard.keys && shard.keys_at > shard.changed;
+    const auto keys = static_cast<double>(copy.keys() - shard.keys);
+    if (comparable) shard.keys_per_second = keys / Seconds(now - shard.keys_at);
+    shard.keys = copy.keys();
+    shard.keys_at = now;
+  }
+  pb::JobStatus& summary = cluster_.summary();
+  if (copy.rows() > summary.rows_trained()) {
+    summary.set_rows_trained(copy.rows());
+    summary.set_loss_sum(std::max(summary.loss_sum(), copy.loss()));
+  }
+  summary.set_rows_skipped(std::max(summary.rows_skipped(), copy.skipped()));
+}
+
+bool Reports::OnWorker(ConnectionId connection, pb::WorkerReport report) {
+  const TaskId id = report.task();
+  if (!Admit(connection, report.job(), Slot::Worker(id), report.attempt())) return false;
+  if (report.known_splits() > GrantCount(cluster_.saved_task(id))) {
+    cluster_.FailOutdated(absl::StrCat("task ", id, " holds splits that it was never granted"));
+  }
+  if (!report.failure().empty()) cluster_.Fail(absl::StrCat("task ", id, ": ", report.failure()));
+  for (const pb::ShardWait& wait : report.shard_waits()) {
+    if (wait.shard() >= cluster_.job.servers()) continue;
+    uint64_t& witnessed = cluster_.shards[wait.shard()].witnessed[id];
+    witnessed = std::max(witnessed, wait.saved_steps());
+  }
+  auto& examples = *cluster_.summary().mutable_damaged();
+  for (const std::string& example : report.damaged()) {
+    if (examples.size() < kDamagedExamples &&
+        std::find(examples.begin(), examples.end(), example) == examples.end()) {
+      *examples.Add() = example;
+    }
+  }
+  if (report.joined() && cluster_.task(id).done() && !cluster_.workers[id].report.joined()) {
+    cluster_.review_wanted = true;
+  }
+  cluster_.workers[id].report = std::move(report);
+  if (cluster_.workers[id].report.joined() && !cluster_.ending()) NoteProgress(id);
+  return true;
+}
+
+void Reports::NoteProgress(TaskId id) {
+  WorkerView& worker = cluster_.workers[id];
+  const pb::WorkerReport& report = worker.report;
+  pb::TaskState& task = cluster_.task(id);
+  pb::JobStatus& summary = cluster_.summary();
+  if (summary.state() == pb::JobStatus::STARTING) summary.set_state(pb::JobStatus::RUNNING);
+  summary.set_longest_stall_seconds(
+      std::max(summary.longest_stall_seconds(), Seconds(Millis(report.longest_wait_ms()))));
+  if (report.saved_steps() > task.steps()) {
+    task.set_steps(report.saved_steps());
+    task.mutable_attempt()->clear_crashes();
+  }
+  for (int matrix = 0; matrix < std::min(report.clocks_size(), task.clocks_size()); ++matrix) {
+    task.set_clocks(matrix, std::max(task.clocks(matrix), report.clocks(matrix)));
+  }
+  const uint64_t needed_from = std::min(report.saved_split(), GrantCount(task));
+  if (needed_from > task.first_sequence()) {
+    auto& splits = *task.mutable_splits();
+    splits.erase(splits.begin(),
+                 splits.begin() + static_cast<int>(needed_from - task.first_sequence()));
+    task.set_first_sequence(needed_from);
+  }
+  if (report.done() && !task.done()) {
+    task.set_done(true);
+    task.set_last(true);
+    cluster_.store.SaveSoon();
+  }
+}
+
+}  // namespace nightjar

@@ -1,0 +1,46 @@
+// The master's durable state, and the saves that carry it to the store.
+#pragma once
+
+#include "master/master.h"
+
+namespace nightjar {
+
+constexpr uint32_t kMasterStateVersion = 1;
+
+// The state that a new master starts from: the stored one, checked, or that of a new job.
+absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup);
+
+// Decisions go into the draft. Whatever leaves the master is made from saved().
+class SavedState {
+ public:
+  SavedState(pb::MasterState state, MasterHost& host);
+
+  pb::MasterState& draft() { return draft_; }
+  const pb::MasterState& saved() const { return saved_; }
+
+  // Someone is waiting for the draft. Other changes go with the next regular save.
+  void SaveSoon() { wanted_ = true; }
+  Time NextSaveTime() const;
+  void StartSave(Time now);
+  // True once for each save that has succeeded.
+  bool TakeCompletion() { return std::exchange(completed_, false); }
+
+  bool ever_saved() const { return ever_saved_; }
+  bool deposed() const { return deposed_; }
+  // How long the save in flight has taken so far.
+  Duration Waiting(Time now) const { return in_flight_ ? now - started_ : Duration{}; }
+
+ private:
+  MasterHost& host_;
+  pb::MasterState draft_;
+  pb::MasterState saving_;
+  pb::MasterState saved_;
+  Time started_;
+  bool wanted_ = true;
+  bool in_flight_ = false;
+  bool completed_ = false;
+  bool ever_saved_ = false;
+  bool deposed_ = false;
+};
+
+}  // namespace nightjar
