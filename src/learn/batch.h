@@ -38,7 +38,7 @@ class Batch {
   // Every matrix has at least one part. They are valid until Clear.
   virtual std::vector<KeyedValues> Seal() = 0;
   // Replaces the parts' values with what to push, and returns the rows' summed loss.
-  virtual double Learn() = 0;
+  virtual double Learn(TaskId task, StepNumber step) = 0;
   // What AddScores takes for each row. Leaves the parts as they are.
   virtual std::span<const float> Score() = 0;
 };

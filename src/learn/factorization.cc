@@ -1,5 +1,6 @@
 #include "learn/factorization.h"
 
+#include "learn/kernels.h"
 #include "model/features.h"
 
 namespace nightjar {
@@ -38,50 +39,28 @@ std::vector<KeyedValues> FactorizationBatch::Seal() {
 }
 
 std::span<const float> FactorizationBatch::Score() {
-  per_rating_.resize(targets_.size());
-  for (size_t i = 0; i < per_rating_.size(); ++i) {
-    per_rating_[i] = PredictRating(job_, mean_row_[0], RowOf(sides_[kUserMatrix], i),
+  scores_.resize(targets_.size());
+  for (size_t i = 0; i < scores_.size(); ++i) {
+    scores_[i] = PredictRating(job_, mean_row_[0], RowOf(sides_[kUserMatrix], i),
                                    RowOf(sides_[kItemMatrix], i));
   }
-  return per_rating_;
+  return scores_;
 }
 
-double FactorizationBatch::Learn() {
-  auto& [users, items] = sides_;
-  const size_t ratings = targets_.size();
-  per_rating_.resize(ratings);
-  double loss = 0;
-  double total_error = 0;
-  double total_weight = 1;
-  for (size_t i = 0; i < ratings; ++i) {
-    const float* user = RowOf(users, i).data();
-    const float* item = RowOf(items, i).data();
-    float error = mean_row_[0] + user[0] + item[0] - targets_.labels[i];
-    for (size_t k = 1; k < width_; ++k) error += user[k] * item[k];
-    per_rating_[i] = error;
-    loss += targets_.weights[i] * error * error;
-    total_error += targets_.weights[i] * error;
-    total_weight += targets_.weights[i];
-  }
-  const auto shift = static_cast<float>(-total_error / total_weight);
-  const float shrink = job_.factor_l2();
+// The mean is not learnt: the job's first step sets it, unless a warm start has, and the biases
+// make up for its error. Centring each step would hide a user's bias in input that is sorted by user.
+double FactorizationBatch::Learn(TaskId task, StepNumber step) {
+  const bool mean_unset = mean_row_[0] == 0;
   for (Side& side : sides_) side.gradients.assign(side.values.size(), 0);
-  for (size_t i = 0; i < ratings; ++i) {
-    const float* user = RowOf(users, i).data();
-    const float* item = RowOf(items, i).data();
-    float* user_gradient = &users.gradients[users.ids[i] * width_];
-    float* item_gradient = &items.gradients[items.ids[i] * width_];
-    const float error = targets_.weights[i] * (per_rating_[i] + shift);
-    user_gradient[0] += error;
-    item_gradient[0] += error;
-    for (size_t k = 1; k < width_; ++k) {
-      user_gradient[k] += error * item[k] + shrink * user[k];
-      item_gradient[k] += error * user[k] + shrink * item[k];
-    }
-  }
+  const auto view = [](Side& side) {
+    return FactorRows{side.ids.data(), side.values.data(), side.gradients.data()};
+  };
+  const double loss =
+      AddFactorGradients(view(sides_[kUserMatrix]), view(sides_[kItemMatrix]), width_,
+                         mean_unset ? job_.mean_rating() : mean_row_[0], job_.factor_l2(), targets_);
   for (Side& side : sides_) std::ranges::copy(side.gradients, side.values.begin());
   std::ranges::fill(mean_row_, 0);
-  mean_row_[0] = shift * BiasShare(job_, ratings);
+  if (mean_unset && task == 0 && step == 0) mean_row_[0] = job_.mean_rating();
   return loss;
 }
 

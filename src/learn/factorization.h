@@ -14,7 +14,7 @@ class FactorizationBatch : public Batch {
   void Clear() override;
   void Add(const Rows& rows) override;
   std::vector<KeyedValues> Seal() override;
-  double Learn() override;
+  double Learn(TaskId task, StepNumber step) override;
   std::span<const float> Score() override;
 
  private:
@@ -36,7 +36,7 @@ class FactorizationBatch : public Batch {
   std::array<Side, 2> sides_;  // By matrix, which is also the column.
   Targets targets_;
   std::vector<float> mean_row_;
-  std::vector<float> per_rating_;
+  std::vector<float> scores_;
 };
 
 }  // namespace nightjar

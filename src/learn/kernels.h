@@ -19,4 +19,16 @@ Slope LogisticResiduals(std::span<const float> margins, float shift, const Targe
 
 float SumLogLoss(std::span<const float> margins, const Targets& targets);
 
+// The rows of a step's users, or of its items: each is a bias and then factors.
+struct FactorRows {
+  const uint16_t* ids;  // By rating.
+  const float* values;
+  float* gradients;
+};
+
+// Of half the squared error, plus `l2` times half the factors' squares for each rating. Returns the
+// summed squared error.
+double AddFactorGradients(FactorRows users, FactorRows items, size_t width, float mean, float l2,
+                          const Targets& targets);
+
 }  // namespace nightjar

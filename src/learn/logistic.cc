@@ -5,6 +5,17 @@
 #include "learn/kernels.h"
 
 namespace nightjar {
+namespace {
+
+// The bias is a running average over this many rows. They are at least all that may have read the
+// same value, or it would overshoot. Later they are more, which calms it, but it still follows drift.
+float BiasHorizon(const pb::JobSpec& job, StepNumber step) {
+  constexpr uint64_t kCalmRows = 1'000'000;
+  const uint64_t in_flight = job.window_rows() * (job.staleness() + uint64_t{1});
+  return static_cast<float>(std::max(in_flight, std::min(job.window_rows() * step / 6, kCalmRows)));
+}
+
+}  // namespace
 
 void LogisticBatch::Clear() {
   design_->Clear();
@@ -26,9 +37,9 @@ std::span<const float> LogisticBatch::Score() {
   return margins_;
 }
 
-double LogisticBatch::Learn() {
+double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
   const double loss = SumLogLoss(Score(), targets_);
-  bias_ = Centre() * BiasShare(job_, targets_.size());
+  bias_ = Centre() * static_cast<float>(targets_.size()) / BiasHorizon(job_, step);
   std::ranges::fill(values_, 0);
   design_->MultiplyTransposed(residuals_, values_);
   return loss;
@@ -37,18 +48,24 @@ double LogisticBatch::Learn() {
 // Finds by Newton's method the shift of all margins that best fits the step's labels, and leaves
 // the residuals at that shift. Without it, each of a row's features would correct the whole error
 // in the click rate, in every worker at once. A unit prior keeps the shift finite.
+// Returns an estimate of how far the bias should move.
 float LogisticBatch::Centre() {
   constexpr int kMaxIterations = 8;
   constexpr float kTolerance = 0.002F;
+  constexpr float kEnoughCurvature = 16;
   residuals_.resize(targets_.size());
+  const Slope first = LogisticResiduals(margins_, 0, targets_, residuals_);
+  Slope slope = first;
   float shift = 0;
   for (int i = 0; i < kMaxIterations; ++i) {
-    const Slope slope = LogisticResiduals(margins_, shift, targets_, residuals_);
     const float step = std::clamp(-(slope.gradient + shift) / (slope.curvature + 1), -1.0F, 1.0F);
     shift += step;
     if (std::abs(step) < kTolerance) break;
+    slope = LogisticResiduals(margins_, shift, targets_, residuals_);
   }
-  return shift;
+  if (first.curvature >= kEnoughCurvature) return shift;
+  // With only a few clicks to a step, the shift's mean is not 0 when the bias is right. This is.
+  return std::min(-first.gradient / (first.curvature + 0.25F), 8.0F);
 }
 
 }  // namespace nightjar

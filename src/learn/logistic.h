@@ -13,7 +13,7 @@ class LogisticBatch : public Batch {
   void Clear() override;
   void Add(const Rows& rows) override;
   std::vector<KeyedValues> Seal() override;
-  double Learn() override;
+  double Learn(TaskId task, StepNumber step) override;
   std::span<const float> Score() override;
 
  private:

@@ -5,6 +5,7 @@
 
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 #include "model/features.h"
 #include "model/warm_start.h"
@@ -133,7 +134,7 @@ absl::Status AddFactors(const JobOptions& options, const Rows& sample, pb::JobSp
     matrix.set_init_scale(0.1F);
     matrix.set_l1(options.l1.value_or(0));
   }
-  (void)sample;
+  job.set_mean_rating(std::reduce(sample.labels.begin(), sample.labels.end(), 0.0) / std::max<size_t>(sample.size(), 1));
   return absl::OkStatus();
 }
 

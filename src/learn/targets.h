@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "nightjar/rows.h"
-#include "protocol/job.pb.h"
 
 namespace nightjar {
 
@@ -23,12 +22,5 @@ struct Targets {
     weights.resize(labels.size(), 1);
   }
 };
-
-// The part of its estimate of the bias's error that a step of `rows` rows corrects. All the steps
-// that may have seen the same error together correct half of it.
-inline float BiasShare(const pb::JobSpec& job, size_t rows) {
-  const uint64_t rows_in_flight = job.window_rows() * (job.staleness() + uint64_t{1});
-  return static_cast<float>(rows) / static_cast<float>(2 * rows_in_flight);
-}
 
 }  // namespace nightjar

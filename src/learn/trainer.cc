@@ -35,7 +35,7 @@ class Trainer {
       Receive(now_);
       const Time time = std::chrono::steady_clock::now();
       pacer_.Observe(task_.pace(), time - std::exchange(last, time));
-      now_.summary.loss = now_.batch->Learn();
+      now_.summary.loss = now_.batch->Learn(task_.id(), task_.step());
       Push(now_);
       if (more) Pull(next_, 1);
       task_.Commit(now_.summary);
