@@ -25,9 +25,10 @@ std::vector<Section> SectionsOf(const pb::JobSpec& job, const Bytes& step) {
 }
 
 TEST(Routing, AgreesWithPlainDivision) {
-  for (const uint32_t shards : {1, 2, 3, 7, 64, 100, 1000}) {
+  for (const auto& [shards, long_keys] : std::vector<std::pair<uint32_t, bool>>{
+           {1, false}, {2, true}, {3, false}, {7, true}, {64, false}, {100, false}, {1000, true}}) {
     pb::JobSpec job = TestJob(shards);
-    const uint64_t rows = uint64_t{shards} << 32;
+    const uint64_t rows = uint64_t{long_keys ? shards : 1} << 32;
     job.mutable_matrices(kDense)->set_rows(rows);
     for (const MatrixId matrix : {kDense, kWide}) {
       std::vector<Key> keys = {0, shards - 1, shards, matrix == kDense ? rows - 1 : UINT64_MAX};

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/vectorize.h"
+
 namespace nightjar {
 namespace {
 
-// Divides by multiplying, which is several times quicker than the processor's division.
+// Divides by multiplying with the inverse.
 class Divider {
  public:
   struct Result {
@@ -30,25 +32,37 @@ class Divider {
   uint64_t inverse_;
 };
 
-// A counting sort by ShardOfKey.
-template <bool kSparse>
-void SortByShard(std::span<const Key> keys, uint32_t shards, RoutedKeys& routed) {
-  using WireKey = std::conditional_t<kSparse, uint64_t, uint32_t>;
-  const Divider divide(shards);
-  const auto locate = [divide](Key key) { return divide(kSparse ? Mix64(key) : key); };
+// Keys of 32 bits are divided several at a time.
+NJ_VECTORIZED void LocateShortKeys(std::span<const Key> keys, uint32_t shards, uint32_t* shard_of,
+                                   uint32_t* row_of) {
+  const uint32_t inverse = UINT32_MAX / shards;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const auto key = static_cast<uint32_t>(keys[i]);
+    const auto estimate = static_cast<uint32_t>(uint64_t{key} * inverse >> 32);
+    const uint32_t rest = key - estimate * shards;
+    shard_of[i] = rest >= shards ? rest - shards : rest;
+    row_of[i] = rest >= shards ? estimate + 1 : estimate;
+  }
+}
 
-  routed.starts.assign(shards + 1, 0);
+NJ_VECTORIZED Key Largest(std::span<const Key> keys) {
+  Key largest = 0;
+  for (const Key key : keys) largest = std::max(largest, key);
+  return largest;
+}
+
+template <typename WireKey>
+void SortByShard(std::span<const WireKey> keys, const uint32_t* shard_of, RoutedKeys& routed) {
   uint32_t* const counts = routed.starts.data() + 1;
-  for (const Key key : keys) ++counts[locate(key).remainder];
+  for (size_t index = 0; index < keys.size(); ++index) ++counts[shard_of[index]];
   std::partial_sum(routed.starts.begin(), routed.starts.end(), routed.starts.begin());
 
   std::vector<uint32_t> next = routed.starts;
-  auto* wire = reinterpret_cast<WireKey*>(routed.wire_keys.Extend(keys.size() * sizeof(WireKey)));
+  auto* wire = reinterpret_cast<WireKey*>(routed.wire_keys.Extend(keys.size_bytes()));
   auto* origins = reinterpret_cast<uint32_t*>(routed.origins.Extend(keys.size() * 4));
   for (uint32_t index = 0; index < keys.size(); ++index) {
-    const auto [row, shard] = locate(keys[index]);
-    const uint32_t place = next[shard]++;
-    wire[place] = static_cast<WireKey>(kSparse ? keys[index] : row);
+    const uint32_t place = next[shard_of[index]]++;
+    wire[place] = keys[index];
     origins[place] = index;
   }
 }
@@ -64,16 +78,30 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& j
   auto routed = std::make_shared<RoutedKeys>();
   routed->matrix = matrix;
   routed->key_bytes = KeyBytes(spec);
+  routed->starts.resize(job.servers() + 1);
+  const Divider divide(job.servers());
+  const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
   if (IsSparse(spec)) {
-    SortByShard<true>(keys, job.servers(), *routed);
+    for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = divide(Mix64(keys[i])).remainder;
+    SortByShard(keys, shard_of.get(), *routed);
     return routed;
   }
-  const auto beyond = std::ranges::find_if(keys, [rows = spec.rows()](Key k) { return k >= rows; });
-  if (beyond != keys.end()) {
-    return absl::InvalidArgumentError(absl::StrCat("key ", *beyond, " is beyond the ", spec.rows(),
+  const Key largest = Largest(keys);
+  if (largest >= spec.rows()) {
+    return absl::InvalidArgumentError(absl::StrCat("key ", largest, " is beyond the ", spec.rows(),
                                                    " rows of matrix '", spec.name(), "'"));
   }
-  SortByShard<false>(keys, job.servers(), *routed);
+  const auto row_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
+  if (largest <= UINT32_MAX) {
+    LocateShortKeys(keys, job.servers(), shard_of.get(), row_of.get());
+  } else {
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const auto [row, shard] = divide(keys[i]);
+      shard_of[i] = shard;
+      row_of[i] = static_cast<uint32_t>(row);
+    }
+  }
+  SortByShard<uint32_t>({row_of.get(), keys.size()}, shard_of.get(), *routed);
   return routed;
 }
 
