@@ -1,2 +1,7 @@
 find_package(CURL REQUIRED)
-nightjar_module(blob nightjar_base CURL::libcurl)
+find_package(pugixml REQUIRED)
+nightjar_module(blob nightjar_base absl::str_format CURL::libcurl pugixml::pugixml)
+if(NIGHTJAR_TESTS)
+  pkg_check_modules(TEST_HTTP_SERVER REQUIRED IMPORTED_TARGET cpp-httplib)
+  target_link_libraries(blob_test PRIVATE PkgConfig::TEST_HTTP_SERVER)
+endif()

@@ -18,8 +18,6 @@ class BlobBackend {
 };
 
 BlobBackend& LocalBackend();
-BlobBackend& HttpBackend();
-BlobBackend& S3Backend();
 
 inline bool IsHiddenName(std::string_view name) {
   return name.starts_with('.') || name.starts_with('_');

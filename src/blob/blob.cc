@@ -1,18 +1,21 @@
 #include "blob/blob.h"
 
-#include <absl/strings/str_cat.h>
-#include <absl/strings/strip.h>
-
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
 
-#include "blob/backend.h"
+#include "blob/remote_backend.h"
 
 namespace nightjar {
 namespace {
 
-BlobBackend& BackendOf(std::string_view) { return LocalBackend(); }
+RemoteBackend& RemoteBackendOf(std::string_view url) {
+  return url.starts_with("s3://") ? S3Backend() : HttpBackend();
+}
+
+BlobBackend& BackendOf(std::string_view url) {
+  return IsRemoteUrl(url) ? RemoteBackendOf(url) : LocalBackend();
+}
 
 absl::StatusOr<std::string> ReadCurrentVersion(const std::string& url) {
   NJ_ASSIGN_OR_RETURN(const BlobInfo blob, StatBlob(url));
@@ -87,6 +90,12 @@ absl::Status WriteBlob(const std::string& url, std::string_view bytes) {
   NJ_ASSIGN_OR_RETURN(const auto writer, CreateBlob(url));
   NJ_RETURN_IF_ERROR(writer->Append(bytes));
   return writer->Commit();
+}
+
+absl::Status WriteBlobIf(const std::string& url, std::string_view bytes,
+                         const std::string& version) {
+  NJ_CHECK(IsRemoteUrl(url));
+  return RemoteBackendOf(url).WriteIf(url, bytes, version);
 }
 
 absl::Status RemoveBlob(const std::string& url) { return BackendOf(url).Remove(url); }

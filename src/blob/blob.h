@@ -74,6 +74,12 @@ absl::StatusOr<std::unique_ptr<BlobWriter>> CreateBlob(const std::string& url);
 // Creates or replaces a small file, atomically and durably.
 absl::Status WriteBlob(const std::string& url, std::string_view bytes);
 
+// Like WriteBlob, for remote URLs, but kAborted unless the file has this version or, given an empty
+// one, is absent. Atomic where the server honours conditional writes, as S3 does. The caller must
+// read the file after kAborted, since a repeat of its own successful write also ends so.
+absl::Status WriteBlobIf(const std::string& url, std::string_view bytes,
+                         const std::string& version);
+
 // Succeeds if the file is already gone.
 absl::Status RemoveBlob(const std::string& url);
 

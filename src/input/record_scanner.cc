@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kNone = std::string_view::npos;
 constexpr size_t kBlockBytes = 128 << 10;  // Still in the second-level cache when it is parsed.
+constexpr size_t kCacheLine = 64;
 constexpr size_t kHeadBytes = 8 << 10;
 constexpr size_t kOverhangBytes = 4 << 10;  // Usually enough to finish a piece's last line.
 
@@ -77,8 +78,8 @@ absl::Status RecordScanner::ReadLayout(const pb::InputSpec& spec, Labels labels)
     return absl::InvalidArgumentError(absl::StrCat(blob_.url, ": ", layout.status().message()));
   }
   layout_ = *std::move(layout);
-  cursor_ = layout_.data_begin;
-  line_ += std::ranges::count(head.substr(0, cursor_), '\n');
+  cursor_ += layout_.data_begin;
+  line_ += std::ranges::count(head.substr(0, layout_.data_begin), '\n');
   has_comments_ = spec.format() == pb::InputSpec::LIBSVM;
   for (const uint8_t byte : std::string_view(" \r\x1a")) blank_[byte] = true;
   // A spreadsheet's empty row is all separators; without a label, so is a row of empty fields.
@@ -97,16 +98,20 @@ absl::Status RecordScanner::MoveTo(uint64_t offset) {
 
 // Reads until `wanted` bytes are unread, or the file ends. Moves the buffer.
 absl::Status RecordScanner::Fill(size_t wanted) {
-  if (cursor_ > 0) std::memmove(buffer_.data(), buffer_.data() + cursor_, filled_ - cursor_);
-  buffer_offset_ += cursor_;
-  filled_ -= cursor_;
-  cursor_ = quoteless_until_ = 0;
-  buffer_.Resize(std::max(buffer_.size(), wanted + kRecordPadding));
-  if (exhausted_ || filled_ >= wanted) return absl::OkStatus();
+  const size_t kept = filled_ - cursor_;
+  buffer_.Resize(std::max(buffer_.size(), kCacheLine + std::max(wanted, kept) + kRecordPadding));
+  // The kernel copies three times as fast when source and target are equally aligned.
+  const size_t start = (offset() - reinterpret_cast<uintptr_t>(buffer_.data())) % kCacheLine;
+  std::memmove(buffer_.data() + start, buffer_.data() + cursor_, kept);
+  buffer_offset_ = offset() - start;
+  cursor_ = start;
+  filled_ = start + kept;
+  quoteless_until_ = 0;
+  if (exhausted_ || kept >= wanted) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const size_t count,
-                      ReadFully(*reader_, {buffer_.data() + filled_, wanted - filled_}));
+                      ReadFully(*reader_, {buffer_.data() + filled_, wanted - kept}));
   filled_ += count;
-  exhausted_ = filled_ < wanted;
+  exhausted_ = kept + count < wanted;
   return absl::OkStatus();
 }
 

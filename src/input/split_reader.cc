@@ -29,9 +29,9 @@ class SplitReader::Impl {
     damaged.clear();
     if (rows != nullptr) rows->columns.resize(spec_.columns_size());
     uint64_t consumed = 0;
-    while (consumed < wanted) {
+    while (true) {
       NJ_RETURN_IF_ERROR(OpenPieces());
-      if (open_.empty()) break;
+      if (open_.empty() || consumed == wanted) break;
       const size_t limit = split_.interleaved() ? kTurnRecords - turn_taken_ : kBatchRecords;
       const std::span<Record> room(batch_.data(), std::min<uint64_t>(limit, wanted - consumed));
       NJ_ASSIGN_OR_RETURN(const size_t count, open_.front()->Next(room));

@@ -37,7 +37,7 @@ class SplitReader {
   // About 512 a call keeps the rows in cache.
   absl::StatusOr<uint64_t> Read(uint64_t records, Rows& rows);
 
-  // Like Read, without parsing.
+  // Like Read, without parsing. Skip(0) opens the first piece and starts its transfer.
   absl::StatusOr<uint64_t> Skip(uint64_t records);
 
   // Records consumed so far.

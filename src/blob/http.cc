@@ -1,0 +1,304 @@
+#include "blob/http.h"
+
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <pugixml.hpp>
+#include <random>
+#include <thread>
+
+#include "base/time.h"
+#include "blob/blob.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kReadStall = 10s;
+constexpr Duration kWriteStall = 60s;  // A server may store a large body before it answers.
+constexpr long kBufferBytes = 128 << 10;
+constexpr size_t kMaxResponseBytes = 256 << 20;
+constexpr size_t kMaxErrorBytes = 64 << 10;
+
+bool IsRead(const HttpRequest& request) {
+  return request.method == "GET" || request.method == "HEAD";
+}
+
+absl::StatusCode CodeOf(CURLcode result) {
+  switch (result) {
+    case CURLE_URL_MALFORMAT:
+    case CURLE_UNSUPPORTED_PROTOCOL:
+    case CURLE_TOO_MANY_REDIRECTS:
+    case CURLE_PEER_FAILED_VERIFICATION:
+    case CURLE_SSL_CACERT_BADFILE:
+    case CURLE_BAD_FUNCTION_ARGUMENT:
+      return absl::StatusCode::kInvalidArgument;
+    default:
+      return absl::StatusCode::kUnavailable;
+  }
+}
+
+absl::StatusCode CodeOf(long http_code, std::string_view s3_code) {
+  if (http_code == 404 || http_code == 410) return absl::StatusCode::kNotFound;
+  if (http_code == 412 || http_code == 416) return absl::StatusCode::kFailedPrecondition;
+  if (http_code == 507) return absl::StatusCode::kResourceExhausted;
+  // A signature grows stale while its process is paused.
+  if ((http_code >= 500 && http_code != 501) || http_code == 408 || http_code == 429 ||
+      s3_code == "RequestTimeout" || s3_code == "RequestTimeTooSkewed" ||
+      s3_code == "ConditionalRequestConflict") {
+    return absl::StatusCode::kUnavailable;
+  }
+  if (http_code == 401 || http_code == 403) return absl::StatusCode::kPermissionDenied;
+  return absl::StatusCode::kInvalidArgument;
+}
+
+absl::StatusOr<HttpResponse> FetchOnce(const HttpRequest& request) {
+  HttpTransfer transfer(request);
+  NJ_RETURN_IF_ERROR(transfer.Start());
+  NJ_ASSIGN_OR_RETURN(std::string body, transfer.ReadAll(kMaxResponseBytes));
+  return HttpResponse{std::move(body), transfer.final_url(), transfer.header("Content-Length"),
+                      transfer.header("ETag"), VersionOf(transfer)};
+}
+
+}  // namespace
+
+// The multi handle keeps its connections open between transfers.
+struct HttpTransfer::Handles {
+  Handles() = default;
+  Handles(const Handles&) = delete;
+  Handles& operator=(const Handles&) = delete;
+  ~Handles() {
+    curl_easy_cleanup(easy);
+    curl_multi_cleanup(multi);
+  }
+
+  struct Pool {
+    Pool() { NJ_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK); }
+    std::mutex mutex;
+    std::vector<std::unique_ptr<Handles>> idle;
+  };
+  static Pool& pool() {
+    static auto* const instance = new Pool;  // Other threads may outlive static destructors.
+    return *instance;
+  }
+
+  CURLM* multi = curl_multi_init();
+  CURL* easy = curl_easy_init();
+  std::array<char, CURL_ERROR_SIZE> error{};
+};
+
+void HttpRequest::SetBody(std::string_view bytes) {
+  body_size = bytes.size();
+  body = [bytes](uint64_t offset, std::span<char> buffer) {
+    return bytes.copy(buffer.data(), buffer.size(), offset);
+  };
+}
+
+HttpTransfer::HttpTransfer(HttpRequest request) : request_(std::move(request)) {
+  Handles::Pool& pool = Handles::pool();
+  if (const std::lock_guard lock(pool.mutex); !pool.idle.empty()) {
+    handles_ = std::move(pool.idle.back());
+    pool.idle.pop_back();
+  }
+  if (!handles_) handles_ = std::make_unique<Handles>();
+  Configure();
+  curl_multi_add_handle(handles_->multi, handles_->easy);
+}
+
+HttpTransfer::~HttpTransfer() {
+  int running = 0;
+  if (!done_) curl_multi_perform(handles_->multi, &running);  // Finishing saves the connection.
+  curl_multi_remove_handle(handles_->multi, handles_->easy);
+  curl_easy_reset(handles_->easy);
+  curl_slist_free_all(headers_);
+  Handles::Pool& pool = Handles::pool();
+  const std::lock_guard lock(pool.mutex);
+  pool.idle.push_back(std::move(handles_));
+}
+
+void HttpTransfer::Configure() {
+  const auto set = [this](CURLoption option, auto value) {
+    curl_easy_setopt(handles_->easy, option, value);
+  };
+  set(CURLOPT_URL, request_.url.c_str());
+  set(CURLOPT_PROTOCOLS_STR, "http,https");
+  set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  set(CURLOPT_PATH_AS_IS, request_.aws_scope.empty() ? 0L : 1L);
+  set(CURLOPT_NOSIGNAL, 1L);
+  set(CURLOPT_BUFFERSIZE, kBufferBytes);
+  set(CURLOPT_ERRORBUFFER, handles_->error.data());
+  set(CURLOPT_FOLLOWLOCATION, IsRead(request_) && request_.aws_scope.empty() ? 1L : 0L);
+  set(CURLOPT_MAXREDIRS, 8L);
+  if (!request_.ca_file.empty()) set(CURLOPT_CAINFO, request_.ca_file.c_str());
+  if (!request_.aws_scope.empty()) {
+    set(CURLOPT_AWS_SIGV4, request_.aws_scope.c_str());
+    set(CURLOPT_USERPWD, request_.aws_keys.c_str());
+  }
+  for (const std::string& line : request_.headers) {
+    headers_ = curl_slist_append(headers_, line.c_str());
+  }
+  set(CURLOPT_HTTPHEADER, headers_);
+  set(
+      CURLOPT_SOCKOPTFUNCTION, +[](void*, curl_socket_t socket, curlsocktype) {
+        return fcntl(socket, F_SETFD, FD_CLOEXEC) == 0 ? CURL_SOCKOPT_OK : CURL_SOCKOPT_ERROR;
+      });
+  set(CURLOPT_WRITEDATA, this);
+  set(
+      CURLOPT_WRITEFUNCTION, +[](char* data, size_t, size_t size, void* self) {
+        return static_cast<HttpTransfer*>(self)->Receive({data, size});
+      });
+  set(CURLOPT_NOBODY, request_.method == "HEAD" ? 1L : 0L);
+  if (!IsRead(request_)) set(CURLOPT_CUSTOMREQUEST, request_.method.c_str());
+  if (!request_.body) return;
+  set(CURLOPT_UPLOAD, 1L);
+  set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request_.body_size));
+  set(CURLOPT_READDATA, this);
+  set(
+      CURLOPT_READFUNCTION, +[](char* data, size_t, size_t size, void* pointer) -> size_t {
+        auto& self = *static_cast<HttpTransfer*>(pointer);
+        const absl::StatusOr<size_t> count = self.request_.body(self.sent_, {data, size});
+        self.body_failure_ = count.status();
+        self.sent_ += count.value_or(0);
+        return count.value_or(CURL_READFUNC_ABORT);
+      });
+}
+
+size_t HttpTransfer::Receive(std::string_view bytes) {
+  const size_t direct = target_.empty() ? 0 : bytes.copy(target_.data(), target_.size());
+  target_ = target_.subspan(direct);
+  spill_.append(bytes.substr(direct));
+  received_ = true;
+  return bytes.size();
+}
+
+uint64_t HttpTransfer::BytesMoved() const {
+  curl_off_t downloaded = 0;
+  curl_easy_getinfo(handles_->easy, CURLINFO_SIZE_DOWNLOAD_T, &downloaded);
+  return downloaded + sent_;
+}
+
+// Only time spent here counts as a stall, as the caller may go long without reading.
+absl::Status HttpTransfer::WaitForBody() {
+  const Duration patience = IsRead(request_) ? kReadStall : kWriteStall;
+  Time moved_at = std::chrono::steady_clock::now();
+  uint64_t moved = BytesMoved();
+  for (received_ = false; !done_;) {
+    int count = 0;
+    NJ_CHECK(curl_multi_perform(handles_->multi, &count) == CURLM_OK);
+    if (const CURLMsg* message = curl_multi_info_read(handles_->multi, &count)) {
+      done_ = true;
+      result_ = message->data.result;
+    }
+    if (received_ || done_) break;
+    const Time now = std::chrono::steady_clock::now();
+    if (BytesMoved() != moved) moved_at = now;
+    moved = BytesMoved();
+    if (now - moved_at > patience) {
+      return absl::UnavailableError(request_.name + ": the server stopped responding");
+    }
+    curl_multi_poll(handles_->multi, nullptr, 0, 1000, nullptr);
+  }
+  return received_ ? absl::OkStatus() : Outcome();
+}
+
+absl::Status HttpTransfer::Outcome() const {
+  NJ_RETURN_IF_ERROR(body_failure_);
+  if (result_ == CURLE_OK) return absl::OkStatus();
+  const char* detail =
+      handles_->error[0] != 0 ? handles_->error.data() : curl_easy_strerror(result_);
+  return {CodeOf(result_), request_.name + ": " + detail};
+}
+
+absl::Status HttpTransfer::Refusal() {
+  pugi::xml_document document;
+  document.load_string(ReadAll(kMaxErrorBytes).value_or("").c_str());
+  const pugi::xml_node error = document.child("Error");  // S3 explains itself.
+  std::string message = absl::StrCat(request_.name, ": ", request_.method, " gave HTTP ", code());
+  if (!error.empty()) {
+    absl::StrAppend(&message, ", ", error.child_value("Code"), ": ", error.child_value("Message"));
+  }
+  return {CodeOf(code(), error.child_value("Code")), message};
+}
+
+absl::Status HttpTransfer::Start() {
+  const absl::Status status = WaitForBody();
+  if (code() >= 400) return Refusal();
+  NJ_RETURN_IF_ERROR(status);
+  return code() / 100 == 2 ? absl::OkStatus() : Refusal();
+}
+
+absl::StatusOr<size_t> HttpTransfer::Read(std::span<char> buffer) {
+  if (spill_taken_ < spill_.size()) {
+    const size_t count = spill_.copy(buffer.data(), buffer.size(), spill_taken_);
+    spill_taken_ += count;
+    return count;
+  }
+  spill_.clear();
+  spill_taken_ = 0;
+  target_ = buffer;
+  const absl::Status status = WaitForBody();
+  const size_t count = buffer.size() - std::exchange(target_, {}).size();
+  NJ_RETURN_IF_ERROR(status);
+  return count;
+}
+
+absl::StatusOr<std::string> HttpTransfer::ReadAll(size_t limit) {
+  std::string body;
+  std::array<char, 16 << 10> block{};
+  while (body.size() <= limit) {
+    NJ_ASSIGN_OR_RETURN(const size_t count, Read(block));
+    if (count == 0) return body;
+    body.append(block.data(), count);
+  }
+  return absl::InvalidArgumentError(request_.name + ": the server's response is too large");
+}
+
+long HttpTransfer::code() const {
+  long code = 0;
+  curl_easy_getinfo(handles_->easy, CURLINFO_RESPONSE_CODE, &code);
+  return code;
+}
+
+std::string HttpTransfer::header(const char* name) const {
+  curl_header* found = nullptr;
+  return curl_easy_header(handles_->easy, name, 0, CURLH_HEADER, -1, &found) == CURLHE_OK
+             ? found->value
+             : "";
+}
+
+std::string HttpTransfer::final_url() const {
+  const char* url = "";
+  curl_easy_getinfo(handles_->easy, CURLINFO_EFFECTIVE_URL, &url);
+  return url;
+}
+
+bool Backoff::Retry(const absl::Status& status) {
+  if (!IsTransient(status) || ++failures_ >= tries_) return false;
+  const std::chrono::duration<double> longest = std::min(25ms * (1 << failures_), 5000ms);
+  std::random_device random;
+  std::this_thread::sleep_for(longest * std::uniform_real_distribution(0.5, 1.0)(random));
+  return true;
+}
+
+absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request) {
+  Backoff backoff(IsRead(request) ? Backoff::kBriefTries : Backoff::kPatientTries);
+  while (true) {
+    absl::StatusOr<HttpResponse> response = FetchOnce(request);
+    if (!backoff.Retry(response.status())) return response;
+  }
+}
+
+std::string VersionOfETag(std::string_view etag) {
+  std::string version(etag);
+  std::erase(version, '"');  // Servers differ on quoting it in listings.
+  return version;
+}
+
+std::string VersionOf(const HttpTransfer& transfer) {
+  const std::string etag = transfer.header("ETag");
+  return etag.empty() ? transfer.header("Last-Modified") : VersionOfETag(etag);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,105 @@
+// HTTP through libcurl, over pooled connections.
+#pragma once
+
+#include <curl/curl.h>
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace nightjar {
+
+struct HttpRequest {
+  std::string name;  // What messages call the file.
+  std::string url;
+  std::string method = "GET";
+  std::vector<std::string> headers;
+  std::string aws_scope;  // "aws:amz:REGION:s3" signs the request with `aws_keys`.
+  std::string aws_keys;   // "ID:SECRET"
+  std::string ca_file;
+
+  uint64_t body_size = 0;
+  // Fills a prefix of the buffer from the body at an offset, and returns its length.
+  std::function<absl::StatusOr<size_t>(uint64_t, std::span<char>)> body;
+
+  // `bytes` must outlive the request.
+  void SetBody(std::string_view bytes);
+};
+
+// One try of a request. Runs only inside its calls; in between, the kernel's buffers fill.
+class HttpTransfer {
+ public:
+  explicit HttpTransfer(HttpRequest request);
+  HttpTransfer(const HttpTransfer&) = delete;
+  HttpTransfer& operator=(const HttpTransfer&) = delete;
+  ~HttpTransfer();
+
+  // Waits for the response's head. Anything but 2xx is an error.
+  absl::Status Start();
+  // 0 at the end of the body.
+  absl::StatusOr<size_t> Read(std::span<char> buffer);
+  absl::StatusOr<std::string> ReadAll(size_t limit);
+
+  long code() const;
+  std::string header(const char* name) const;  // Empty if absent.
+  std::string final_url() const;               // After redirects.
+
+ private:
+  struct Handles;
+
+  void Configure();
+  absl::Status WaitForBody();
+  absl::Status Outcome() const;
+  absl::Status Refusal();
+  uint64_t BytesMoved() const;
+  size_t Receive(std::string_view bytes);
+
+  HttpRequest request_;
+  std::unique_ptr<Handles> handles_;
+  curl_slist* headers_ = nullptr;
+  uint64_t sent_ = 0;
+  absl::Status body_failure_;
+  bool done_ = false;
+  CURLcode result_ = CURLE_OK;
+
+  std::span<char> target_;  // The rest of the buffer that Read is filling.
+  std::string spill_;       // What did not fit there.
+  size_t spill_taken_ = 0;
+  bool received_ = false;
+};
+
+// Waits between tries, for a random time that grows.
+class Backoff {
+ public:
+  static constexpr int kBriefTries = 8;     // About 5 s: a wrong address should fail soon.
+  static constexpr int kPatientTries = 20;  // About a minute: rides out a server's restart.
+
+  explicit Backoff(int tries) : tries_(tries) {}
+  // Sleeps and returns true if `status` deserves another try.
+  bool Retry(const absl::Status& status);
+
+ private:
+  int tries_;
+  int failures_ = 0;
+};
+
+struct HttpResponse {
+  std::string body;
+  std::string final_url;
+  std::string length;
+  std::string etag;
+  std::string version;
+};
+
+// A whole request with a small response, tried again while it fails transiently.
+absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request);
+
+// An ETag or, without one, a date, as BlobInfo::version holds it.
+std::string VersionOf(const HttpTransfer& transfer);
+std::string VersionOfETag(std::string_view etag);
+
+}  // namespace nightjar

@@ -1,0 +1,105 @@
+// A web server: folders are its index pages, and files are written with PUT.
+#include <fcntl.h>
+
+#include <filesystem>
+
+#include "blob/open_file.h"
+#include "blob/parallel.h"
+#include "blob/remote_backend.h"
+
+namespace nightjar {
+namespace {
+
+// PUT cannot resume, so the body waits in an unnamed file, from which it can be sent again.
+class PutWriter : public BlobWriter {
+ public:
+  PutWriter(HttpRequest request, OpenFile spool)
+      : request_(std::move(request)), spool_(std::move(spool)) {
+    request_.body = [this](uint64_t offset, std::span<char> buffer) {
+      return spool_.ReadAt(offset, buffer);
+    };
+  }
+
+  absl::Status Append(std::string_view bytes) override {
+    request_.body_size += bytes.size();
+    failure_.Update(spool_.Write(bytes));
+    return failure_;
+  }
+
+  absl::Status Commit() override { return failure_.ok() ? Fetch(request_).status() : failure_; }
+
+ private:
+  HttpRequest request_;
+  OpenFile spool_;
+  absl::Status failure_;
+};
+
+// The links of an index page that name its own files and folders.
+std::vector<std::string> EntriesOf(std::string_view page) {
+  constexpr std::string_view kLink = "href=\"";
+  std::vector<std::string> entries;
+  for (size_t at = 0; (at = page.find(kLink)) != std::string_view::npos;) {
+    page.remove_prefix(at + kLink.size());
+    std::string_view link = page.substr(0, page.find('"'));
+    if (link.starts_with("./")) link.remove_prefix(2);
+    if (link.empty() || link.starts_with('/') || IsHiddenName(link)) continue;
+    if (link.find('/') < link.size() - 1 || link.find_first_of("?#") < link.size()) continue;
+    entries.emplace_back(link);
+  }
+  std::ranges::sort(entries);  // Apache links to each twice.
+  entries.erase(std::unique(entries.begin(), entries.end()), entries.end());
+  return entries;
+}
+
+class Http : public RemoteBackend {
+ public:
+  absl::StatusOr<std::vector<BlobInfo>> List(const std::string& url) override {
+    std::vector<BlobInfo> blobs;
+    NJ_ASSIGN_OR_RETURN(const HttpResponse head, Fetch(MakeRequest(url, "HEAD")));
+    if (!head.final_url.ends_with('/')) {
+      NJ_ASSIGN_OR_RETURN(blobs.emplace_back(), InfoOf(url, head));
+      return blobs;
+    }
+    NJ_RETURN_IF_ERROR(Walk(JoinUrl(url, ""), 0, blobs));
+    NJ_RETURN_IF_ERROR(ForEachInParallel(blobs.size(), [&](size_t index) -> absl::Status {
+      NJ_ASSIGN_OR_RETURN(blobs[index], Stat(blobs[index].url));
+      return absl::OkStatus();
+    }));
+    return blobs;
+  }
+
+  absl::StatusOr<std::unique_ptr<BlobWriter>> Create(const std::string& url) override {
+    const std::string folder = Environment("TMPDIR");
+    NJ_ASSIGN_OR_RETURN(OpenFile spool,
+                        OpenFile::Open(folder.empty() ? "/var/tmp" : folder, O_TMPFILE | O_RDWR));
+    return std::make_unique<PutWriter>(MakeRequest(url, "PUT"), std::move(spool));
+  }
+
+ private:
+  HttpRequest MakeRequest(const std::string& url, const char* method) const override {
+    return {.name = url, .url = url, .method = method, .ca_file = Environment("SSL_CERT_FILE")};
+  }
+
+  absl::Status Walk(const std::string& folder, int depth, std::vector<BlobInfo>& blobs) const {
+    constexpr int kMaxDepth = 16;
+    if (depth > kMaxDepth) return absl::InvalidArgumentError(folder + ": folders nest too deeply");
+    NJ_ASSIGN_OR_RETURN(const HttpResponse page, Fetch(MakeRequest(folder, "GET")));
+    for (const std::string& entry : EntriesOf(page.body)) {
+      if (entry.ends_with('/')) {
+        NJ_RETURN_IF_ERROR(Walk(folder + entry, depth + 1, blobs));
+      } else {
+        blobs.push_back({.url = folder + entry});
+      }
+    }
+    return absl::OkStatus();
+  }
+};
+
+}  // namespace
+
+RemoteBackend& HttpBackend() {
+  static Http backend;
+  return backend;
+}
+
+}  // namespace nightjar

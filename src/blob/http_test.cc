@@ -1,0 +1,126 @@
+// Reads and writes through a server that misbehaves.
+#include <absl/strings/str_cat.h>
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include <atomic>
+#include <future>
+#include <set>
+
+#include "blob/blob.h"
+
+namespace nightjar {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+
+class HttpTest : public testing::Test {
+ protected:
+  HttpTest() {
+    while (bytes_.size() < 1'000'000) absl::StrAppend(&bytes_, bytes_.size(), ",");
+  }
+  ~HttpTest() override {
+    finished_.set_value();
+    server_.stop();
+    thread_.join();
+  }
+
+  BlobInfo Start() {
+    server_.set_keep_alive_timeout(1).set_keep_alive_max_count(100).set_tcp_nodelay(true);
+    const int port = server_.bind_to_any_port("127.0.0.1");
+    thread_ = std::thread([this] { server_.listen_after_bind(); });
+    while (!server_.is_running()) std::this_thread::yield();
+    return {absl::StrCat("http://127.0.0.1:", port, "/file"), bytes_.size(), "v1"};
+  }
+
+  // Sends at most `limit` bytes of the range, then calls `after` and drops the connection.
+  void Send(
+      Response& response, const char* etag, size_t limit, std::function<void()> after = [] {}) {
+    response.set_header("ETag", etag);
+    response.set_content_provider(bytes_.size(), "text/plain",
+                                  [=, this](size_t offset, size_t length, httplib::DataSink& sink) {
+                                    sink.write(bytes_.data() + offset, std::min(length, limit));
+                                    if (length > limit) after();
+                                    return length <= limit;
+                                  });
+  }
+
+  std::string bytes_;
+  std::atomic<int> requests_ = 0;
+  std::promise<void> finished_;
+  httplib::Server server_;
+  std::thread thread_;
+};
+
+TEST_F(HttpTest, ResumesAfterBrokenConnectionsAndBusyReplies) {
+  server_.Get("/file", [&](const Request&, Response& response) {
+    if (++requests_ % 3 == 1) {
+      response.status = 503;
+    } else {
+      Send(response, "\"v1\"", 77'777);
+    }
+  });
+  EXPECT_TRUE(ReadBlobRange(Start(), 5, UINT64_MAX).value() == bytes_.substr(5));
+  EXPECT_GT(requests_, 13);
+}
+
+TEST_F(HttpTest, ResumesAStalledTransfer) {
+  server_.Get("/file", [&](const Request&, Response& response) {
+    Send(response, "\"v1\"", ++requests_ == 1 ? 1000 : SIZE_MAX,
+         [this] { finished_.get_future().wait(); });
+  });
+  EXPECT_TRUE(ReadBlobRange(Start(), 0, UINT64_MAX).value() == bytes_);
+  EXPECT_EQ(requests_, 2);
+}
+
+TEST_F(HttpTest, NeverJoinsTwoVersions) {
+  server_.Get("/file", [&](const Request&, Response& response) {
+    Send(response, ++requests_ == 1 ? "\"v1\"" : "\"v2\"", 1000);
+  });
+  EXPECT_TRUE(absl::IsFailedPrecondition(ReadBlobRange(Start(), 0, UINT64_MAX).status()));
+}
+
+TEST_F(HttpTest, ReadsFromAServerThatIgnoresRanges) {
+  server_.Get("/file", [&](const Request& request, Response& response) {
+    const_cast<Request&>(request).ranges.clear();  // NOLINT(*-const-cast)
+    Send(response, "\"v1\"", SIZE_MAX);
+  });
+  EXPECT_EQ(ReadBlobRange(Start(), 500'000, 500'020).value(), bytes_.substr(500'000, 20));
+}
+
+TEST_F(HttpTest, ReusesItsConnection) {
+  std::mutex mutex;
+  std::set<int> ports;
+  server_.Get("/file", [&](const Request& request, Response& response) {
+    const std::lock_guard lock(mutex);
+    ports.insert(request.remote_port);
+    Send(response, "\"v1\"", SIZE_MAX);
+  });
+  const BlobInfo blob = Start();
+  for (int i = 0; i < 20; ++i)
+    EXPECT_EQ(ReadBlobRange(blob, i, i + 9).value(), bytes_.substr(i, 9));
+  const std::lock_guard lock(mutex);
+  EXPECT_EQ(ports.size(), 1);
+}
+
+TEST_F(HttpTest, DoesNotRepeatARefusedRequest) {
+  server_.Get("/file", [&](const Request&, Response& response) {
+    ++requests_;
+    response.status = 403;
+  });
+  EXPECT_TRUE(absl::IsPermissionDenied(StatBlob(Start().url).status()));
+  EXPECT_EQ(requests_, 1);
+}
+
+TEST_F(HttpTest, SendsTheWholeBodyAgain) {
+  server_.Put("/file", [&](const Request& request, Response& response) {
+    EXPECT_TRUE(request.body == bytes_);
+    response.status = ++requests_ < 3 ? 500 : 201;
+  });
+  EXPECT_EQ(WriteBlob(Start().url, bytes_), absl::OkStatus());
+  EXPECT_EQ(requests_, 3);
+}
+
+}  // namespace
+}  // namespace nightjar

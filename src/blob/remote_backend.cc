@@ -1,0 +1,133 @@
+#include "blob/remote_backend.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <optional>
+
+namespace nightjar {
+namespace {
+
+// Asks for one range after another, and after a failure for the rest of the range.
+class RangeReader : public BlobReader {
+ public:
+  RangeReader(HttpRequest request, BlobInfo blob, uint64_t begin, uint64_t likely_end)
+      : request_(std::move(request)),
+        blob_(std::move(blob)),
+        offset_(begin),
+        range_end_(std::max(begin, likely_end)) {}
+
+  absl::StatusOr<size_t> Read(std::span<char> buffer) override {
+    if (offset_ == blob_.size) return 0;
+    Backoff backoff(Backoff::kPatientTries);
+    while (true) {
+      absl::StatusOr<size_t> count = TryRead(buffer);
+      if (count.ok()) return count;
+      transfer_.reset();
+      if (!backoff.Retry(count.status())) return count;
+    }
+  }
+
+ private:
+  static constexpr uint64_t kMaxExtraBytes = 8 << 20;
+
+  absl::StatusOr<size_t> TryRead(std::span<char> buffer) {
+    if (offset_ == range_end_) {
+      transfer_.reset();
+      range_end_ = std::min(blob_.size, offset_ + extra_bytes_);
+      extra_bytes_ = std::min(4 * extra_bytes_, kMaxExtraBytes);
+    }
+    if (!transfer_) NJ_RETURN_IF_ERROR(Request(buffer));
+    NJ_ASSIGN_OR_RETURN(const size_t count, ReadSome(buffer, range_end_ - offset_));
+    offset_ += count;
+    return count;
+  }
+
+  absl::StatusOr<size_t> ReadSome(std::span<char> buffer, uint64_t limit) {
+    NJ_ASSIGN_OR_RETURN(const size_t count,
+                        transfer_->Read(buffer.first(std::min<uint64_t>(buffer.size(), limit))));
+    if (count == 0) return absl::UnavailableError(blob_.url + ": the response ended early");
+    return count;
+  }
+
+  absl::Status Request(std::span<char> scratch) {
+    HttpRequest request = request_;
+    request.headers.push_back(absl::StrCat("Range: bytes=", offset_, "-", range_end_ - 1));
+    const absl::Status status = transfer_.emplace(std::move(request)).Start();
+    if (absl::IsFailedPrecondition(status)) return BlobChanged(blob_.url);
+    NJ_RETURN_IF_ERROR(status);
+    if (VersionOf(*transfer_) != blob_.version) return BlobChanged(blob_.url);
+    if (transfer_->code() != 206) return SkipToOffset(scratch);
+    const std::string range = transfer_->header("Content-Range");
+    if (!range.ends_with(absl::StrCat("/", blob_.size))) return BlobChanged(blob_.url);
+    if (range.starts_with(absl::StrCat("bytes ", offset_, "-"))) return absl::OkStatus();
+    return absl::InvalidArgumentError(blob_.url + ": the server sent the wrong range: " + range);
+  }
+
+  // For a server that ignores ranges and sends the whole file.
+  absl::Status SkipToOffset(std::span<char> scratch) {
+    const std::string length = transfer_->header("Content-Length");
+    if (!length.empty() && length != absl::StrCat(blob_.size)) return BlobChanged(blob_.url);
+    range_end_ = blob_.size;
+    for (uint64_t left = offset_; left > 0;) {
+      NJ_ASSIGN_OR_RETURN(const size_t count, ReadSome(scratch, left));
+      left -= count;
+    }
+    return absl::OkStatus();
+  }
+
+  HttpRequest request_;
+  BlobInfo blob_;
+  uint64_t offset_;
+  uint64_t range_end_;
+  uint64_t extra_bytes_ = 16 << 10;  // The next range beyond the likely end.
+  std::optional<HttpTransfer> transfer_;
+};
+
+}  // namespace
+
+absl::StatusOr<BlobInfo> RemoteBackend::InfoOf(const std::string& url, const HttpResponse& head) {
+  BlobInfo blob{.url = url, .version = head.version};
+  if (absl::SimpleAtoi(head.length, &blob.size)) return blob;
+  return absl::InvalidArgumentError(url + ": the server does not give the file's size");
+}
+
+std::string RemoteBackend::Environment(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets these.
+  return value != nullptr ? value : "";
+}
+
+absl::StatusOr<BlobInfo> RemoteBackend::Stat(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const HttpResponse head, Fetch(MakeRequest(url, "HEAD")));
+  return InfoOf(url, head);
+}
+
+absl::StatusOr<std::unique_ptr<BlobReader>> RemoteBackend::Open(const BlobInfo& blob,
+                                                                uint64_t begin,
+                                                                uint64_t likely_end) {
+  return std::make_unique<RangeReader>(MakeRequest(blob.url, "GET"), blob, begin, likely_end);
+}
+
+absl::Status RemoteBackend::WriteIf(const std::string& url, std::string_view bytes,
+                                    const std::string& version) {
+  const absl::Status replaced = absl::AbortedError(url + " was replaced by another writer");
+  // Looking first narrows the race on servers that ignore the condition, such as nginx.
+  const absl::StatusOr<HttpResponse> head = Fetch(MakeRequest(url, "HEAD"));
+  if (!head.ok() && !absl::IsNotFound(head.status())) return head.status();
+  if ((head.ok() ? head->version : "") != version) return replaced;
+
+  HttpRequest request = MakeRequest(url, "PUT");
+  request.SetBody(bytes);
+  if (!head.ok()) request.headers.emplace_back("If-None-Match: *");
+  if (head.ok() && !head->etag.empty()) request.headers.push_back("If-Match: " + head->etag);
+  const absl::Status status = Fetch(request).status();
+  return absl::IsFailedPrecondition(status) ? replaced : status;
+}
+
+absl::Status RemoteBackend::Remove(const std::string& url) {
+  const absl::Status status = Fetch(MakeRequest(url, "DELETE")).status();
+  return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
+}  // namespace nightjar

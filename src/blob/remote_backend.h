@@ -1,0 +1,28 @@
+// What plain HTTP and S3 have in common.
+#pragma once
+
+#include "blob/backend.h"
+#include "blob/http.h"
+
+namespace nightjar {
+
+class RemoteBackend : public BlobBackend {
+ public:
+  absl::StatusOr<BlobInfo> Stat(const std::string& url) final;
+  absl::StatusOr<std::unique_ptr<BlobReader>> Open(const BlobInfo& blob, uint64_t begin,
+                                                   uint64_t likely_end) final;
+  absl::Status Remove(const std::string& url) final;
+  absl::Status WriteIf(const std::string& url, std::string_view bytes, const std::string& version);
+
+ protected:
+  virtual HttpRequest MakeRequest(const std::string& url, const char* method) const = 0;
+
+  static absl::StatusOr<BlobInfo> InfoOf(const std::string& url, const HttpResponse& head);
+  // Empty if unset.
+  static std::string Environment(const char* name);
+};
+
+RemoteBackend& HttpBackend();
+RemoteBackend& S3Backend();
+
+}  // namespace nightjar
