@@ -36,6 +36,7 @@ void Process::Poll() {
   if (node_ == nullptr) return;
   poll_by_ = node_->Poll(world_.now());
   SetTimer();
+  if (after_poll && alive()) after_poll();
 }
 
 void Process::SetTimer() {
@@ -75,6 +76,7 @@ void Process::Die(State how) {
     socket.connection->Leave(socket.side, /*silently=*/how == State::kPoweredOff);
   }
   world_.After(0s, [this] { Discard(); });
+  if (on_death) on_death();
 }
 
 void Process::Discard() {

@@ -43,7 +43,9 @@ class Process : public Network, public Background {
   bool paused() const { return state_ == State::kPaused; }
 
   // Sees each frame just before the node does.
-  std::function<void(const Process& sender, FrameType, ByteView)> on_frame;
+  std::function<void(Process& sender, FrameType, ByteView)> on_frame;
+  std::function<void()> after_poll;
+  std::function<void()> on_death;
 
   ConnectionId Connect(const std::string& address) override;
   void Send(ConnectionId connection, FrameType type, ByteView head, SharedBytes body) override;

@@ -14,7 +14,9 @@ constexpr Time kStart = Time(1000h);  // A real steady clock does not start at z
 World::World(uint64_t seed, WorldOptions options)
     : options_(options), random_(seed), now_(kStart) {}
 
-World::~World() {
+World::~World() { EndAllProcesses(); }
+
+void World::EndAllProcesses() {
   for (auto& process : processes_) process->Discard();
 }
 

@@ -51,6 +51,8 @@ class World {
   // The process listens at its name, which it takes over from any earlier one.
   // The reference stays valid as long as the world, also after the process dies.
   Process& Spawn(std::string name, MachineId machine);
+  // Destroys every node, for a test whose nodes use things that go before the world does.
+  void EndAllProcesses();
   Process* Listener(const std::string& address) const;
 
   // Holds what `from` sends to `to`. A new connection needs both directions.

@@ -1,0 +1,241 @@
+#include "sim/cluster/audit.h"
+
+#include <algorithm>
+
+namespace nightjar::sim {
+namespace {
+
+using Processes = google::protobuf::RepeatedPtrField<pb::ProcessStatus>;
+
+void Raise(pb::ProcessStatus& highest, const pb::ProcessStatus& seen) {
+  highest.set_id(seen.id());
+  highest.set_attempt(std::max(highest.attempt(), seen.attempt()));
+  highest.mutable_clocks()->Resize(std::max(highest.clocks_size(), seen.clocks_size()), 0);
+  for (int i = 0; i < seen.clocks_size(); ++i) {
+    highest.set_clocks(i, std::max(highest.clocks(i), seen.clocks(i)));
+  }
+}
+
+void Raise(Processes& highest, const Processes& seen) {
+  while (highest.size() < seen.size()) highest.Add();
+  for (int i = 0; i < seen.size(); ++i) Raise(highest[i], seen[i]);
+}
+
+const pb::ProcessStatus& AtOrEmpty(const Processes& processes, int index) {
+  return index < processes.size() ? processes[index] : pb::ProcessStatus::default_instance();
+}
+
+}  // namespace
+
+Audit::Audit(World& world, const Scenario& scenario)
+    : world_(world),
+      scenario_(scenario),
+      tasks_(scenario.job.workers(), {.lines = std::vector<Line>(scenario.job.servers())}),
+      digests_(scenario.job.servers()) {}
+
+void Audit::Started(const pb::ProcessId& process) {
+  std::set<Attempt>& attempts = started_[{process.role(), process.id()}];
+  const bool is_new = attempts.insert(process.attempt()).second;
+  Require(is_new || !history_holds_, "one process an attempt", process.ShortDebugString(),
+          " started twice");
+  Require(attempts.size() == 1 || scenario_.weather > Weather::kMasterFaults, "healthy replaced",
+          process.ShortDebugString(), " replaces a healthy process");
+  if (process.role() != pb::ProcessId::WORKER) return;
+  Task& task = tasks_[process.id()];
+  task.attempt = std::max(task.attempt, process.attempt());
+}
+
+void Audit::Joined(TaskId task, Attempt attempt, StepNumber next_step, StepNumber saved_at_start) {
+  Require(next_step >= saved_at_start || !history_holds_, "acknowledged survives", "task ", task,
+          " attempt ", attempt, " resumes at step ", next_step, " after ", saved_at_start,
+          " were acknowledged");
+}
+
+void Audit::Committed(TaskId task, Attempt attempt) {
+  probes.Hit(Probe::kZombiePushed, attempt < tasks_[task].attempt);
+  if (attempt == tasks_[task].attempt) tasks_[task].finished = false;
+}
+
+void Audit::Acknowledged(TaskId task, ShardId shard, StepNumber steps) {
+  Line& line = tasks_[task].lines[shard];
+  line.acknowledged = std::max(line.acknowledged, steps);
+  Require(steps <= line.applied.size() || !history_holds_, "acknowledged survives", "shard ", shard,
+          " acknowledged ", steps, " steps of task ", task, " and applied ", line.applied.size());
+}
+
+StepNumber Audit::SavedSteps(TaskId task) const {
+  return std::ranges::min_element(tasks_[task].lines, {}, &Line::acknowledged)->acknowledged;
+}
+
+// The row must be the sum of the task's first pushes, each in the version that the shard keeps.
+void Audit::CheckTally(TaskId task, MatrixId matrix, ShardId shard, const Tally& tally) {
+  const std::vector<Attempt>& applied = tasks_[task].lines[shard].applied;
+  Tally expected;
+  for (; expected.ticks < tally.ticks; ++expected.ticks) {
+    const StepNumber step = expected.ticks * scenario_.periods[matrix];
+    expected.stamps += Stamp(task, matrix, expected.ticks);
+    expected.attempts += step < applied.size() ? applied[step] : 0;
+  }
+  Require(tally.stamps == expected.stamps, "exactly once", "shard ", shard, " holds ", tally.ticks,
+          " pushes of task ", task, " to matrix ", matrix, ", and not the first of each clock");
+  Require(tally.attempts == expected.attempts || !history_holds_, "read is never lost", "shard ",
+          shard, " shows another version of a step of task ", task);
+}
+
+void Audit::Read(MatrixId matrix, Clock clock, Key key, const Tally& tally) {
+  if (!history_holds_) return;
+  const TaskId writer = key / scenario_.job.servers();
+  const ShardId shard = key % scenario_.job.servers();
+  CheckTally(writer, matrix, shard, tally);
+  const auto ticks = static_cast<Clock>(tally.ticks);
+  if (ticks + scenario_.job.staleness() >= clock) return;
+  Task& task = tasks_[writer];
+  Require(task.finished && task.last_clocks.emplace(matrix, ticks).first->second == ticks,
+          "staleness bound", "a read of matrix ", matrix, " at clock ", clock, " saw ", ticks,
+          " ticks of task ", writer, " at shard ", shard);
+}
+
+void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<const Section> step) {
+  if (!history_holds_) return;
+  std::vector<uint64_t>& digests = digests_[shard];
+  if (index < digests.size()) {
+    return Require(digests[index] == digest, "copies agree", "two copies of shard ", shard,
+                   " differ after ", index + 1, " steps");
+  }
+  digests.push_back(digest);
+  const auto section = std::ranges::find_if(
+      step, [](const Section& each) { return each.matrix == kFirstTally && each.count == 1; });
+  NJ_CHECK(section != step.end());
+  const TaskId id = AsSpan<uint32_t>(section->keys)[0];
+  const auto attempt = static_cast<Attempt>(AsSpan<Tally>(section->values)[0].attempts);
+  Task& task = tasks_[id];
+  std::vector<Attempt>& applied = task.lines[shard].applied;
+  Require(section->clock == applied.size(), "exactly once", "shard ", shard, " applied step ",
+          section->clock, " of task ", id, " after ", applied.size(), " steps");
+  Require(attempt >= task.attempt, "superseded is refused", "shard ", shard, " applied step ",
+          section->clock, " of task ", id, " from attempt ", attempt, " after attempt ",
+          task.attempt, " took over");
+  applied.push_back(attempt);
+}
+
+void Audit::CheckRise(const char* role, const pb::ProcessStatus& now,
+                      const pb::ProcessStatus& before) {
+  bool rose = now.attempt() >= before.attempt();
+  for (int i = 0; i < before.clocks_size(); ++i) {
+    rose &= (i < now.clocks_size() ? now.clocks(i) : 0) >= before.clocks(i);
+  }
+  if (rose) return;
+  Require(false, "status never goes back", role, " {", now.ShortDebugString(), "} follows {",
+          before.ShortDebugString(), "}");
+}
+
+void Audit::Shown(const pb::JobStatus& status, const pb::JobStatus& before) {
+  if (!history_holds_) return;
+  CheckRise("master", status.master(), before.master());
+  for (int i = 0; i < before.servers_size(); ++i) {
+    CheckRise("server", AtOrEmpty(status.servers(), i), before.servers(i));
+  }
+  for (int i = 0; i < before.tasks_size(); ++i) {
+    CheckRise("task", AtOrEmpty(status.tasks(), i), before.tasks(i));
+  }
+  const pb::ProcessStatus& master = status.master();
+  Require(master_pids_.emplace(master.attempt(), master.pid()).first->second == master.pid(),
+          "one process an attempt", "two masters are attempt ", master.attempt());
+  for (const pb::ProcessStatus& task : status.tasks()) {
+    tasks_[task.id()].attempt = std::max(tasks_[task.id()].attempt, task.attempt());
+    const Clock clock = task.clocks().empty() ? 0 : task.clocks(kFirstTally);
+    for (const Line& line : tasks_[task.id()].lines) {
+      Require(clock <= line.applied.size(), "status shows saved clocks", "task ", task.id(),
+              " is shown at ", clock, " and a shard has ", line.applied.size());
+    }
+  }
+  auto highest = std::make_shared<pb::JobStatus>(*shown_);
+  Raise(*highest->mutable_master(), master);
+  Raise(*highest->mutable_servers(), status.servers());
+  Raise(*highest->mutable_tasks(), status.tasks());
+  shown_ = std::move(highest);
+}
+
+pb::ModelPart Audit::Export(ShardId shard, const Weights& weights) {
+  probes.Hit(Probe::kPartExportedAgain, !exported_.insert(shard).second);
+  pb::ModelPart receipt;
+  receipt.set_shard(shard);
+  receipt.set_name(absl::StrCat("part-", shard, "-", parts_.size()));
+  Part& part = parts_[receipt.name()];
+  const auto keep = [&](const RowBatch& rows) {
+    for (size_t i = 0; i < rows.keys.size(); ++i) {
+      if (rows.matrix == kRecordMatrix) {
+        part.records[rows.keys[i]] = AsSpan<int64_t>(rows.values)[i];
+      } else if (rows.matrix >= kFirstTally) {
+        part.tallies[{rows.matrix, rows.keys[i]}] = AsSpan<Tally>(rows.values)[i];
+      }
+    }
+    return absl::OkStatus();
+  };
+  NJ_CHECK(weights.Export(Plane::kValues, keep).ok());
+  return receipt;
+}
+
+void Audit::Published(const pb::Publication& publication) {
+  probes.Hit(Probe::kPublishedAgain, std::exchange(published_, true));
+  std::vector<const Part*> parts;
+  for (const pb::ModelPart& part : publication.parts()) {
+    if (part.shard() != parts.size() || !parts_.contains(part.name())) break;
+    parts.push_back(&parts_[part.name()]);
+  }
+  if (parts.size() != scenario_.job.servers()) {
+    return Require(false, "model is exact", "shard ", parts.size(), " has no part");
+  }
+  CheckRecords(parts, publication.status());
+  for (TaskId task = 0; task < tasks_.size(); ++task) CheckTallies(task, parts);
+
+  double held_out = 0;
+  for (const pb::Split& split : scenario_.plan.eval()) {
+    held_out += static_cast<double>(split.pieces(0).end());
+  }
+  const double scored = publication.eval().totals().empty() ? 0 : publication.eval().totals(0);
+  Require(scored == held_out, "model is exact", scored, " of ", held_out, " rows were scored");
+}
+
+void Audit::CheckRecords(const std::vector<const Part*>& parts, const pb::JobStatus& status) {
+  const pb::JobSpec& job = scenario_.job;
+  uint64_t rows = 0;
+  for (Key record = 0; record < scenario_.records; ++record) {
+    const auto& held =
+        parts[ShardOfKey(job.matrices(kRecordMatrix), record, job.servers())]->records;
+    const int64_t count = held.contains(record) ? held.at(record) : 0;
+    const int64_t expected = IsDamaged(record) ? 0 : job.epochs();
+    Require(count == expected, "model is exact", "record ", record, " was trained ", count,
+            " times, not ", expected);
+    rows += expected;
+  }
+  const uint64_t skipped = scenario_.records * job.epochs() - rows;
+  Require(status.rows_trained() == rows && status.rows_skipped() == skipped, "model is exact",
+          "the report counts ", status.rows_trained(), "+", status.rows_skipped(), " rows, not ",
+          rows, "+", skipped);
+}
+
+void Audit::CheckTallies(TaskId task, const std::vector<const Part*>& parts) {
+  const auto tally_at = [&](ShardId shard, MatrixId matrix) {
+    const auto found = parts[shard]->tallies.find({matrix, task});
+    return found == parts[shard]->tallies.end() ? Tally() : found->second;
+  };
+  const StepNumber steps = tally_at(0, kFirstTally).ticks;
+  for (ShardId shard = 0; shard < parts.size(); ++shard) {
+    for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
+      const Tally tally = tally_at(shard, matrix);
+      CheckTally(task, matrix, shard, tally);
+      Require(static_cast<Clock>(tally.ticks) == scenario_.ClockAt(matrix, steps), "model is exact",
+              "shards 0 and ", shard, " end task ", task, " at different steps");
+    }
+    Require(steps == tasks_[task].lines[shard].applied.size() || !history_holds_,
+            "acknowledged survives", "shard ", shard, " exported only ", steps, " steps of task ",
+            task);
+  }
+  for (const auto& [matrix, clock] : tasks_[task].last_clocks) {
+    Require(clock == scenario_.ClockAt(matrix, steps) || !history_holds_, "staleness bound",
+            "a read passed task ", task, " at clock ", clock, ", which was not its last");
+  }
+}
+
+}  // namespace nightjar::sim

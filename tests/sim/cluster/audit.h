@@ -1,0 +1,89 @@
+// Checks the promises against what workers, status queries, copies and exported parts show.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/status.pb.h"
+#include "sim/cluster/probes.h"
+#include "sim/cluster/scenario.h"
+#include "weights/weights.h"
+
+namespace nightjar::sim {
+
+class Audit {
+ public:
+  Audit(World& world, const Scenario& scenario);
+
+  // Keeps the first violation, as "check: detail".
+  template <typename... Detail>
+  void Require(bool holds, const char* check, const Detail&... detail) {
+    if (holds || !violation_.empty()) return;
+    violation_ = absl::StrCat(check, ": ", detail...);
+    world_.Trace("VIOLATION ", violation_);
+  }
+  const std::string& violation() const { return violation_; }
+  // Saved state is about to be destroyed, so from now only the published model is checked.
+  void ForgetHistory() { history_holds_ = false; }
+
+  void Started(const pb::ProcessId& process);
+
+  // From workers. `saved_at_start` is what SavedSteps gave when the attempt started.
+  void Joined(TaskId task, Attempt attempt, StepNumber next_step, StepNumber saved_at_start);
+  void Committed(TaskId task, Attempt attempt);
+  void Acknowledged(TaskId task, ShardId shard, StepNumber steps);
+  void Read(MatrixId matrix, Clock clock, Key key, const Tally& tally);
+  void Finished(TaskId task) { tasks_[task].finished = true; }
+
+  // From a copy that has applied its `index`th step, and whose history and state hash to `digest`.
+  void Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<const Section> step);
+
+  // The answer to a query must be at or beyond what had been shown when the query was made.
+  std::shared_ptr<const pb::JobStatus> shown() const { return shown_; }
+  void Shown(const pb::JobStatus& status, const pb::JobStatus& before);
+
+  pb::ModelPart Export(ShardId shard, const Weights& weights);
+  void Published(const pb::Publication& publication);
+  bool published() const { return published_; }
+
+  StepNumber SavedSteps(TaskId task) const;  // Acknowledged by every shard.
+  bool HasFinished(TaskId task) const { return tasks_[task].finished; }
+
+  Probes probes;
+
+ private:
+  struct Line {  // One task at one shard.
+    StepNumber acknowledged = 0;
+    std::vector<Attempt> applied;  // Whose version of each step.
+  };
+  struct Task {
+    Attempt attempt = 0;  // The highest that has been started or shown.
+    bool finished = false;
+    std::vector<Line> lines;
+    std::map<MatrixId, Clock> last_clocks;  // A read went ahead as if it had retired at these.
+  };
+  struct Part {
+    std::map<Key, int64_t> records;
+    std::map<std::pair<MatrixId, TaskId>, Tally> tallies;
+  };
+
+  void CheckTally(TaskId task, MatrixId matrix, ShardId shard, const Tally& tally);
+  void CheckRise(const char* role, const pb::ProcessStatus& now, const pb::ProcessStatus& before);
+  void CheckRecords(const std::vector<const Part*>& parts, const pb::JobStatus& status);
+  void CheckTallies(TaskId task, const std::vector<const Part*>& parts);
+
+  World& world_;
+  const Scenario& scenario_;
+  std::string violation_;
+  bool history_holds_ = true;
+  bool published_ = false;
+  std::vector<Task> tasks_;
+  std::vector<std::vector<uint64_t>> digests_;  // [shard][index]
+  std::map<std::pair<int, uint32_t>, std::set<Attempt>> started_;
+  std::map<Attempt, uint32_t> master_pids_;
+  std::shared_ptr<const pb::JobStatus> shown_ = std::make_shared<pb::JobStatus>();
+  std::map<std::string, Part> parts_;
+  std::set<ShardId> exported_;
+};
+
+}  // namespace nightjar::sim

@@ -1,0 +1,85 @@
+#include "sim/cluster/audited_weights.h"
+
+#include <numeric>
+
+namespace nightjar::sim {
+namespace {
+
+class AuditedWeights : public Weights {
+ public:
+  AuditedWeights(const pb::JobSpec& job, ShardId shard, Audit& audit)
+      : real_(*Weights::Create(job, shard)), shard_(shard), audit_(audit) {}
+
+  void Apply(std::span<const Section> sections, uint32_t rows) override {
+    real_->Apply(sections, rows);
+    for (const Section& section : sections) Mix(section.values);
+    Mix(Floats().view());
+    audit_.Applied(shard_, history_.steps++, history_.digest, sections);
+  }
+
+  // The history travels as a snapshot's first chunk.
+  void BeginSnapshot() override {
+    audit_.probes.Hit(Probe::kSnapshotTaken);
+    real_->BeginSnapshot();
+    first_chunk_.emplace().Put(history_);
+  }
+  std::optional<Bytes> NextSnapshotChunk() override {
+    return first_chunk_ ? std::exchange(first_chunk_, std::nullopt) : real_->NextSnapshotChunk();
+  }
+  absl::Status Restore(ByteView chunk) override {
+    if (std::exchange(restoring_, true)) return real_->Restore(chunk);
+    audit_.probes.Hit(Probe::kSnapshotRestored);
+    history_ = ByteReader(chunk).Take<History>().value_or(History());
+    return absl::OkStatus();
+  }
+  // Too small on purpose, so that the job's snapshot threshold alone decides.
+  uint64_t SnapshotBytes() const override { return 0; }
+
+  absl::Status Check(std::span<const Section> sections) const override {
+    return real_->Check(sections);
+  }
+  void Read(std::span<const Section> sections, Bytes& out) const override {
+    real_->Read(sections, out);
+  }
+  absl::Status Export(Plane plane, const RowVisitor& visit) const override {
+    return real_->Export(plane, visit);
+  }
+  absl::Status Import(Plane plane, const RowBatch& rows) override {
+    return real_->Import(plane, rows);
+  }
+
+ private:
+  struct History {
+    uint64_t steps = 0;
+    uint64_t digest = 0;
+  };
+
+  void Mix(ByteView bytes) {
+    history_.digest = Mix64(history_.digest + std::hash<ByteView>()(bytes));
+  }
+
+  Bytes Floats() const {
+    std::array<uint32_t, kFloatRowsPerShard> rows;
+    std::iota(rows.begin(), rows.end(), 0);
+    const Section all{{.count = kFloatRowsPerShard, .matrix = kFloatMatrix},
+                      AsBytes<uint32_t>(rows)};
+    Bytes values;
+    real_->Read({&all, 1}, values);
+    return values;
+  }
+
+  const std::unique_ptr<Weights> real_;
+  const ShardId shard_;
+  Audit& audit_;
+  History history_;
+  std::optional<Bytes> first_chunk_;
+  bool restoring_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Weights> CreateAuditedWeights(const pb::JobSpec& job, ShardId shard, Audit& audit) {
+  return std::make_unique<AuditedWeights>(job, shard, audit);
+}
+
+}  // namespace nightjar::sim

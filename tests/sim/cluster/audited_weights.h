@@ -1,0 +1,10 @@
+#pragma once
+
+#include "sim/cluster/audit.h"
+
+namespace nightjar::sim {
+
+// The real weights, which also tell the audit about every step that they apply.
+std::unique_ptr<Weights> CreateAuditedWeights(const pb::JobSpec& job, ShardId shard, Audit& audit);
+
+}  // namespace nightjar::sim

@@ -1,0 +1,113 @@
+// The faults that touch stored state.
+#include <algorithm>
+
+#include "sim/cluster/faults.h"
+
+namespace nightjar::sim {
+
+void Faults::KeepImages() {
+  if (stage_.scenario.job.workers() > 100 && !old_disks_.empty()) return;
+  old_store_ = stage_.store.state;
+  for (Machine& machine : machines_) {
+    for (auto& [server, disk] : machine.disks()) old_disks_[&disk] = disk.Image();
+  }
+}
+
+SimDisk* Faults::DiskOf(const Process& victim) {
+  Machine& machine = machines_[victim.machine()];
+  for (auto& [server, disk] : machine.disks()) {
+    if (machine.server(server) == &victim) return &disk;
+  }
+  return nullptr;
+}
+
+// The promises cover one lost disk at a time: the next may go once the last one's copies are whole.
+bool Faults::MayDamage(const Process& victim, bool lasting) {
+  const pb::JobStatus status = masters_.SavedStatus();
+  const auto is_thin = [](const pb::ShardStatus& shard) { return shard.in_sync_size() < 2; };
+  if (status.shards().empty() || std::ranges::any_of(status.shards(), is_thin)) return false;
+  if (damage_) {
+    if (damage_->lasting || status.degraded_shards() > 0) return false;
+    for (const auto& [server, attempt] : damage_->servers) {
+      if (status.servers(static_cast<int>(server)).attempt() <= attempt) return false;
+    }
+  }
+  Machine& machine = machines_[victim.machine()];
+  damage_ = {.lasting = lasting};
+  for (const pb::ProcessStatus& server : status.servers()) {
+    if (server.host() == machine.host()) damage_->servers[server.id()] = server.attempt();
+  }
+  return true;
+}
+
+void Faults::CrashInDiskWork(Process& victim) {
+  SimDisk* disk = DiskOf(victim);
+  if (disk == nullptr) return;
+  Machine& machine = machines_[victim.machine()];
+  if (random_.OneIn(3)) victim.Kill();  // Then its successor dies, while it loads or catches up.
+  disk->CrashBefore(random_.Between(1, 30), [this, &machine, disk] {
+    stage_.audit.probes.Hit(Probe::kCrashInDiskWork);
+    for (Process* process : machine.processes()) {
+      if (DiskOf(*process) != disk) continue;
+      world_.Trace("== ", process->name(), " is inside disk work");
+      return random_.OneIn(3) ? Kill(*process) : LosePower(*process);
+    }
+  });
+}
+
+void Faults::FailDisk(Process& victim) {
+  SimDisk* disk = DiskOf(victim);
+  const bool full = random_.OneIn(2);
+  // What a failed sync left unwritten shows only after a power loss.
+  if (disk == nullptr || !MayDamage(victim, /*lasting=*/!full)) return;
+  world_.Trace("== the disk of ", victim.name(), full ? " fills" : " will fail a sync");
+  if (!full) return disk->FailNextSync();
+  disk->SetFull(true);
+  Later([disk] { disk->SetFull(false); });
+}
+
+void Faults::FlipByte(Process& victim) {
+  SimDisk* disk = DiskOf(victim);
+  if (disk == nullptr || !MayDamage(victim, /*lasting=*/true)) return;
+  world_.Trace("== the disk of ", victim.name(), " is corrupted");
+  disk->FlipAByte();
+  if (random_.OneIn(2)) victim.Kill();
+}
+
+void Faults::SwapDisk(Process& victim) {
+  SimDisk* disk = DiskOf(victim);
+  if (disk == nullptr || !MayDamage(victim)) return;
+  const bool old = !random_.OneIn(3);
+  world_.Trace("== ", victim.name(), " dies, and its disk is ", old ? "old" : "empty");
+  random_.OneIn(3) ? LoseAllPower(victim) : victim.Kill();
+  disk->Restore(old ? old_disks_[disk] : DiskImage());
+}
+
+void Faults::DestroyMachine(Process& victim) {
+  if (stage_.scenario.one_machine || !MayDamage(victim)) return;
+  Machine& machine = machines_[victim.machine()];
+  world_.Trace("== machine ", machine.id(), " is destroyed");
+  machine.Destroy();
+  Later([&machine] { machine.Boot(); });
+}
+
+void Faults::Catastrophe() {
+  stage_.audit.ForgetHistory();
+  const bool old_store = random_.OneIn(3);
+  const bool all_stop = old_store || random_.OneIn(2);
+  world_.Trace("== catastrophe", old_store ? ": the store is old" : "");
+  if (old_store) stage_.store = {stage_.store.version + 1, old_store_};
+  for (Machine& machine : machines_) {
+    if (all_stop) machine.LosePower();
+    for (auto& [server, disk] : machine.disks()) {
+      if (old_store || random_.OneIn(5)) continue;
+      if (Process* process = machine.server(server)) process->Kill();
+      const bool old = random_.OneIn(2);
+      world_.Trace("== server ", server, "'s disk on ", machine.id(), " is ",
+                   old ? "old" : "empty");
+      disk.Restore(old ? old_disks_[&disk] : DiskImage());
+    }
+  }
+}
+
+}  // namespace nightjar::sim

@@ -1,0 +1,205 @@
+#include "sim/cluster/faults.h"
+
+#include <absl/strings/str_join.h>
+
+namespace nightjar::sim {
+namespace {
+
+// Control frames count by their message, and the others by their negated type.
+constexpr int kSnapshotPiece = -100;
+constexpr int kProbe = -101;
+constexpr int kCaughtUp = -102;
+
+int KindOf(const pb::Control& message) {
+  if (message.replication().has_snapshot()) return kSnapshotPiece;
+  if (message.replication().has_probe() || message.replication().has_keep_through()) return kProbe;
+  for (const pb::CopyReport& copy : message.server_report().copies()) {
+    if (!copy.caught_up().empty()) return kCaughtUp;
+  }
+  return message.message_case();
+}
+
+constexpr int KindOf(FrameType type) { return -static_cast<int>(type); }
+
+}  // namespace
+
+Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
+    : stage_(stage),
+      world_(stage.world),
+      random_(world_.random()),
+      machines_(machines),
+      masters_(masters),
+      menu_({&Faults::Kill, &Faults::Pause, &Faults::ResetConnection, &Faults::StoreOutage,
+             &Faults::CutFromStore}),
+      mean_gap_(random_.OneOf<Duration>({500ms, 2s, 5s})) {
+  stage_.on_frame = std::bind_front(&Faults::OnFrame, this);
+  if (stage_.scenario.weather == Weather::kCalm) return;
+  if (stage_.scenario.weather != Weather::kMasterFaults) {
+    menu_.insert(menu_.end(),
+                 {&Faults::Kill, &Faults::Kill, &Faults::PauseMachine, &Faults::LosePower,
+                  &Faults::LoseAllPower, &Faults::Isolate, &Faults::CutLink, &Faults::Split,
+                  &Faults::CrashInDiskWork, &Faults::FailDisk, &Faults::FlipByte, &Faults::SwapDisk,
+                  &Faults::DestroyMachine});
+  }
+  // Each run has a few kinds of fault, and so meets their combinations often.
+  std::vector<Fault> chosen(random_.Between(1, 8));
+  for (Fault& fault : chosen) fault = random_.Pick(menu_);
+  menu_ = chosen;
+  Schedule();
+}
+
+void Faults::Schedule() {
+  world_.After(random_.Between(0s, 2 * mean_gap_), [this] {
+    if (!active_) return;
+    if (random_.OneIn(3)) KeepImages();
+    // A second fault soon after the first meets the recovery from it.
+    if (random_.OneIn(2)) Strike(AnyProcess());
+    ambush_.frames_left = random_.Between(1, 4);
+    ambush_.kind = random_.OneOf<int>(
+        {KindOf(FrameType::kRequest), KindOf(FrameType::kRequest), KindOf(FrameType::kEntry),
+         KindOf(FrameType::kReply), kSnapshotPiece, kProbe, kCaughtUp, pb::Control::kPlacement,
+         pb::Control::kFence, pb::Control::kLaunch, pb::Control::kGrants, pb::Control::kWelcome,
+         pb::Control::kExportOrder, pb::Control::kEvalResult});
+    Schedule();
+  });
+}
+
+void Faults::OnFrame(Process& sender, Process& receiver, FrameType type, ByteView payload) {
+  int kind = KindOf(type);
+  if (type == FrameType::kControl) {
+    const pb::Control message = ParseControl(payload).value_or(pb::Control());
+    stage_.audit.probes.See(message);
+    kind = KindOf(message);
+  }
+  if (kind != ambush_.kind || ambush_.frames_left == 0 || --ambush_.frames_left > 0) return;
+  Process* victim = random_.OneIn(2) ? &sender : &receiver;
+  const Duration soon = random_.OneIn(2) ? 0s : random_.Around(world_.options().work_delay);
+  world_.After(soon, [this, victim] { Strike(victim); });
+}
+
+Process* Faults::AnyProcess() {
+  const uint64_t among = random_.OneIn(2) ? stage_.scenario.server_machines : machines_.size();
+  const std::vector<Process*> live = machines_[random_.Below(among)].processes();
+  return live.empty() ? nullptr : random_.Pick(live);
+}
+
+void Faults::Strike(Process* victim) {
+  if (stage_.scenario.weather == Weather::kMasterFaults) victim = masters_.newest();
+  if (active_ && victim != nullptr && victim->alive()) (this->*random_.Pick(menu_))(*victim);
+}
+
+Duration Faults::AnySpan() { return random_.Between(0s, random_.OneOf<Duration>({1s, 8s, 40s})); }
+
+void Faults::Later(std::function<void()> undo) { world_.After(AnySpan(), std::move(undo)); }
+
+void Faults::Heal() {
+  world_.Trace("== faults stop");
+  active_ = false;
+  world_.Heal();
+  stage_.store.up = true;
+  for (Machine& machine : machines_) {
+    machine.Boot();
+    for (Process* process : machine.processes()) process->Resume();
+    for (auto& [server, disk] : machine.disks()) {
+      disk.CrashBefore(0, nullptr);
+      disk.SetFull(false);
+      disk.FailNextSync(false);
+    }
+  }
+}
+
+void Faults::Kill(Process& victim) {
+  world_.Trace("== kill ", victim.name());
+  victim.Kill();
+  Later([&machine = machines_[victim.machine()]] { machine.Boot(); });
+}
+
+void Faults::Pause(Process& victim) {
+  victim.Pause();
+  Later([&victim] { victim.Resume(); });
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): it goes on the menu.
+void Faults::ResetConnection(Process& victim) { victim.ResetAConnection(); }
+
+void Faults::StoreOutage(Process&) {
+  world_.Trace("== the store is down");
+  stage_.store.up = false;
+  Later([this] {
+    world_.Trace("== the store is up");
+    stage_.store.up = true;
+  });
+}
+
+void Faults::Cut(MachineId from, MachineId to, Duration span) {
+  world_.Block(from, to);
+  world_.After(span, [this, from, to] { world_.Unblock(from, to); });
+}
+
+void Faults::CutFromStore(Process& victim) {
+  const Duration span = AnySpan();
+  world_.Trace("== machine ", victim.machine(), " loses the store for ", span / 1ms, " ms");
+  Cut(victim.machine(), kStoreMachine, span);
+}
+
+void Faults::PauseMachine(Process& victim) {
+  const std::vector<Process*> processes = machines_[victim.machine()].processes();
+  for (Process* process : processes) process->Pause();
+  Later([processes] {
+    for (Process* process : processes) process->Resume();
+  });
+}
+
+void Faults::LosePower(Process& victim) {
+  Machine& machine = machines_[victim.machine()];
+  world_.Trace("== machine ", machine.id(), " loses power");
+  machine.LosePower();
+  Later([&machine] { machine.Boot(); });
+}
+
+void Faults::LoseAllPower(Process&) {
+  world_.Trace("== every machine loses power");
+  const Duration spread = AnySpan();
+  for (Machine& machine : machines_) {
+    machine.LosePower();
+    world_.After(random_.Between(0s, spread), [&machine] { machine.Boot(); });
+  }
+}
+
+void Faults::Isolate(Process& victim) {
+  const bool deaf = !random_.OneIn(3);
+  const bool mute = !deaf || random_.OneIn(2);
+  const Duration span = AnySpan();
+  world_.Trace("== machine ", victim.machine(), " is", deaf ? " deaf" : "", mute ? " mute" : "",
+               " for ", span / 1ms, " ms");
+  for (const Machine& other : machines_) {
+    if (deaf) Cut(other.id(), victim.machine(), span);
+    if (mute) Cut(victim.machine(), other.id(), span);
+  }
+  if (random_.OneIn(2)) Cut(victim.machine(), kStoreMachine, span);
+}
+
+void Faults::CutLink(Process& victim) {
+  const MachineId other = random_.Pick(machines_).id();
+  const bool both_ways = random_.OneIn(2);
+  const Duration span = AnySpan();
+  world_.Trace("== link ", victim.machine(), both_ways ? " <-> " : " -> ", other, " is cut for ",
+               span / 1ms, " ms");
+  Cut(victim.machine(), other, span);
+  if (both_ways) Cut(other, victim.machine(), span);
+}
+
+void Faults::Split(Process&) {
+  std::array<std::vector<MachineId>, 2> sides = {{{kStoreMachine}, {}}};
+  for (const Machine& machine : machines_) random_.Pick(sides).push_back(machine.id());
+  const Duration span = AnySpan();
+  world_.Trace("== machines ", absl::StrJoin(sides[1], ","), " split off for ", span / 1ms, " ms");
+  for (const MachineId near : sides[0]) {
+    for (const MachineId far : sides[1]) {
+      Cut(near, far, span);
+      Cut(far, near, span);
+    }
+  }
+}
+
+}  // namespace nightjar::sim

@@ -1,0 +1,72 @@
+// Breaks things, at random moments and just as chosen kinds of message arrive.
+#pragma once
+
+#include "sim/cluster/masters.h"
+
+namespace nightjar::sim {
+
+class Faults {
+ public:
+  Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters);
+
+  // Destroys saved state, which the promises do not cover.
+  void Catastrophe();
+  // Ends every fault. Damaged bytes stay damaged.
+  void Heal();
+
+ private:
+  using Fault = void (Faults::*)(Process& victim);
+  // Waits for a number of frames of one kind, then strikes their sender or receiver.
+  struct Ambush {
+    int kind = 0;
+    uint32_t frames_left = 0;
+  };
+  // The one machine whose disks cannot be trusted, until its servers' copies are rebuilt.
+  struct Damage {
+    std::map<ServerId, Attempt> servers;
+    bool lasting;
+  };
+
+  void Schedule();
+  void OnFrame(Process& sender, Process& receiver, FrameType type, ByteView payload);
+  void Strike(Process* victim);
+  Process* AnyProcess();
+  void Later(std::function<void()> undo);
+  void Cut(MachineId from, MachineId to, Duration span);
+  Duration AnySpan();
+  void KeepImages();
+  SimDisk* DiskOf(const Process& victim);
+  bool MayDamage(const Process& victim, bool lasting = false);
+
+  void Kill(Process& victim);
+  void Pause(Process& victim);
+  void ResetConnection(Process& victim);
+  void StoreOutage(Process& victim);
+  void CutFromStore(Process& victim);
+  void PauseMachine(Process& victim);
+  void LosePower(Process& victim);
+  void LoseAllPower(Process& victim);
+  void Isolate(Process& victim);
+  void CutLink(Process& victim);
+  void Split(Process& victim);
+  void CrashInDiskWork(Process& victim);
+  void FailDisk(Process& victim);
+  void FlipByte(Process& victim);
+  void SwapDisk(Process& victim);
+  void DestroyMachine(Process& victim);
+
+  Stage& stage_;
+  World& world_;
+  Random& random_;
+  std::deque<Machine>& machines_;
+  Masters& masters_;
+  bool active_ = true;
+  std::vector<Fault> menu_;
+  Duration mean_gap_;
+  Ambush ambush_;
+  std::optional<Damage> damage_;
+  std::map<SimDisk*, DiskImage> old_disks_;  // Only looked up: addresses differ between runs.
+  std::optional<std::string> old_store_;
+};
+
+}  // namespace nightjar::sim

@@ -1,0 +1,43 @@
+// One machine: its disks, and a stand-in for the agent that starts real servers and sessions.
+#pragma once
+
+#include "protocol/control.h"
+#include "sim/cluster/stage.h"
+
+namespace nightjar::sim {
+
+class Machine {
+ public:
+  Machine(Stage& stage, MachineId id) : stage_(stage), id_(id) {}
+
+  MachineId id() const { return id_; }
+  std::string host() const { return absl::StrCat("host", id_); }
+  bool up() const { return agent_ != nullptr && agent_->alive(); }
+  bool running() const { return up() && !agent_->paused(); }
+  // The live ones: the agent, and all that it started.
+  std::vector<Process*> processes() const;
+  std::map<ServerId, SimDisk>& disks() { return disks_; }
+  Process* server(ServerId server) const;
+
+  // Starts the agent, unless it is up.
+  void Boot();
+  // A process that dies with the agent.
+  Process& Spawn(std::string name);
+  void LosePower();
+  // Loses power and its disks. What boots next is a new machine.
+  void Destroy();
+
+ private:
+  class Agent;
+
+  Stage& stage_;
+  const MachineId id_;
+  uint32_t generation_ = 0;
+  Process* agent_ = nullptr;
+  std::vector<Process*> processes_;
+  std::map<ServerId, SimDisk> disks_;
+  std::set<ServerId> folders_;
+  std::map<ServerId, Process*> servers_;
+};
+
+}  // namespace nightjar::sim

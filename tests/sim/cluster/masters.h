@@ -1,0 +1,47 @@
+// Runs the real master: elects one whenever the store's entry stops changing, saves its state, and
+// asks every master that is still alive, deposed or not, for the status.
+#pragma once
+
+#include <deque>
+
+#include "master/master.h"
+#include "sim/cluster/machine.h"
+
+namespace nightjar::sim {
+
+// Real time and bytes, which show where one master stops scaling. They never affect a run.
+struct MasterCost {
+  Duration busy{};
+  size_t largest_state = 0;
+};
+
+class Masters {
+ public:
+  Masters(Stage& stage, std::deque<Machine>& machines);
+
+  Process* newest() const { return hosts_.empty() ? nullptr : hosts_.back().process; }
+  pb::JobStatus SavedStatus() const;
+  const pb::JobStatus& last_answer() const { return last_answer_; }
+  const MasterCost& cost() const { return cost_; }
+
+ private:
+  class Host;
+  struct Running {
+    Process* process;
+    Host* host;
+  };
+
+  void Watch();
+  void Elect();
+
+  Stage& stage_;
+  std::deque<Machine>& machines_;
+  const Time submitted_;
+  std::vector<Running> hosts_;
+  uint64_t seen_version_ = 0;
+  Time seen_at_;
+  pb::JobStatus last_answer_;
+  MasterCost cost_;
+};
+
+}  // namespace nightjar::sim

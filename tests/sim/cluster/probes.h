@@ -1,0 +1,71 @@
+// Rare paths. A batch of seeds proves little about one that none of them reached.
+#pragma once
+
+#include <array>
+#include <bitset>
+
+#include "protocol/control.pb.h"
+
+namespace nightjar::sim {
+
+enum class Probe {
+  kStepRedone,
+  kZombiePushed,
+  kSupersededRefusal,
+  kNotPrimaryRefusal,
+  kReadParked,
+  kReadDeferred,
+  kCommitBlocked,
+  kEmptyStep,
+  kSnapshotTaken,
+  kSnapshotRestored,
+  kSnapshotStreamed,
+  kJoinerCaughtUp,
+  kShardDown,
+  kCopyFailed,
+  kCrashInDiskWork,
+  kServerMoved,
+  kMasterDeposed,
+  kPartExportedAgain,
+  kPublishedAgain,
+  kStoppedWithReason,
+  kCount,
+};
+
+constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeNames = {
+    "a half-pushed step was redone",
+    "a superseded worker pushed",
+    "a worker was refused as superseded",
+    "a worker was refused by a former primary",
+    "a read waited at the bound",
+    "a read was too large to park",
+    "a worker had too many unsaved steps",
+    "a worker ticked with nothing to read",
+    "a snapshot was taken",
+    "a snapshot was restored",
+    "a snapshot was streamed to a copy",
+    "a joiner caught up",
+    "a shard had no primary",
+    "a copy's disk failed",
+    "a server died inside disk work",
+    "a server moved to another machine",
+    "a master found itself deposed",
+    "a part was exported twice",
+    "a model was published twice",
+    "a job stopped or waited after losing saved state",
+};
+
+class Probes {
+ public:
+  void Hit(Probe probe, bool reached = true) {
+    if (reached) reached_.set(static_cast<size_t>(probe));
+  }
+  // Notes the paths that a delivered message gives away.
+  void See(const pb::Control& message);
+  bool Reached(size_t probe) const { return reached_[probe]; }
+
+ private:
+  std::bitset<kProbeNames.size()> reached_;
+};
+
+}  // namespace nightjar::sim

@@ -1,0 +1,120 @@
+#include "sim/cluster/run.h"
+
+#include <iostream>
+
+#include "sim/cluster/faults.h"
+
+namespace nightjar::sim {
+namespace {
+
+constexpr Duration kProgressLimit = 30s;
+constexpr Duration kJobLimit = 15min;
+
+class Run {
+ public:
+  Run(uint64_t seed, Scenario scenario)
+      : stage_(seed, std::move(scenario)), masters_(stage_, machines_) {
+    const uint32_t count = stage_.scenario.server_machines + stage_.scenario.worker_machines;
+    for (MachineId id = 0; id < count; ++id) machines_.emplace_back(stage_, id).Boot();
+  }
+  ~Run() { stage_.world.EndAllProcesses(); }
+
+  Outcome Play() {
+    const Time start = stage_.world.now();
+    Faults faults(stage_, machines_, masters_);
+    Await([] { return false; }, stage_.scenario.storm_time);
+    const bool beyond = stage_.scenario.weather == Weather::kBeyondPromise && !Stopped();
+    if (beyond) faults.Catastrophe();
+    faults.Heal();
+    beyond ? DemandAnEndOrAReason() : DemandSuccess();
+    outcome_.passed = violation().empty();
+    outcome_.probes = stage_.audit.probes;
+    outcome_.fingerprint = stage_.world.fingerprint();
+    outcome_.simulated = stage_.world.now() - start;
+    outcome_.master = masters_.cost();
+    return outcome_;
+  }
+
+  const std::string& violation() const { return stage_.audit.violation(); }
+
+ private:
+  const pb::JobStatus& status() const { return masters_.last_answer(); }
+  bool Stopped() const { return HasEnded(status().state()) || !violation().empty(); }
+
+  // Also true once there is nothing more to wait for.
+  bool Await(const std::function<bool()>& condition, Duration limit) {
+    const Time deadline = stage_.world.now() + limit;
+    while (!Stopped() && !condition()) {
+      if (stage_.world.now() >= deadline) return false;
+      stage_.world.RunUntil([this] { return !violation().empty(); }, 100ms);
+    }
+    return true;
+  }
+
+  // Gives a task that is neither finished nor further on within the limit, if there is one.
+  std::optional<TaskId> FindStuckTask() {
+    const Audit& audit = stage_.audit;
+    std::vector<StepNumber> before(stage_.scenario.job.workers());
+    for (TaskId task = 0; task < before.size(); ++task) before[task] = audit.SavedSteps(task);
+    TaskId task = 0;
+    const auto all_advanced = [&] {
+      while (task < before.size() &&
+             (audit.HasFinished(task) || audit.SavedSteps(task) > before[task])) {
+        ++task;
+      }
+      return task == before.size();
+    };
+    return Await(all_advanced, kProgressLimit) ? std::nullopt : std::optional(task);
+  }
+
+  bool AllFinished() const {
+    for (TaskId task = 0; task < stage_.scenario.job.workers(); ++task) {
+      if (!stage_.audit.HasFinished(task)) return false;
+    }
+    return true;
+  }
+
+  void DemandSuccess() {
+    Audit& audit = stage_.audit;
+    const Time healed = stage_.world.now();
+    while (!Stopped()) {
+      const std::optional<TaskId> stuck = FindStuckTask();
+      audit.Require(!stuck, "progress in 30 s", "task ", stuck.value_or(0),
+                    " is stuck; the master says: ", status().explanation());
+      if (outcome_.recovery == 0s) outcome_.recovery = stage_.world.now() - healed;
+      const bool moving = Await([this] { return !AllFinished(); }, 2 * kProgressLimit);
+      audit.Require(moving && stage_.world.now() - healed < kJobLimit, "job ends",
+                    "the master says: ", status().explanation());
+    }
+    audit.Require(status().state() == pb::JobStatus::SUCCEEDED && audit.published(), "job succeeds",
+                  status().explanation());
+  }
+
+  void DemandAnEndOrAReason() {
+    Await([] { return false; }, 4 * kProgressLimit);
+    if (status().state() == pb::JobStatus::SUCCEEDED) return;
+    stage_.audit.probes.Hit(Probe::kStoppedWithReason);
+    const bool moving = status().explanation().empty() && !AllFinished() && !FindStuckTask();
+    stage_.audit.Require(moving || !status().explanation().empty(), "a stopped job says why",
+                         "the status has no explanation");
+    stage_.world.Trace("the master says: ", status().explanation());
+  }
+
+  Stage stage_;
+  std::deque<Machine> machines_;
+  Masters masters_;
+  Outcome outcome_;
+};
+
+}  // namespace
+
+Outcome RunSeed(uint64_t seed, Scenario scenario) {
+  Run run(seed, std::move(scenario));
+  const Outcome outcome = run.Play();
+  if (!outcome.passed) {
+    std::cout << absl::StrCat("seed ", seed, " fails ", run.violation(), "\n") << std::flush;
+  }
+  return outcome;
+}
+
+}  // namespace nightjar::sim

@@ -1,0 +1,104 @@
+#include "sim/cluster/scenario.h"
+
+#include <absl/strings/str_format.h>
+
+#include <array>
+
+namespace nightjar::sim {
+namespace {
+
+pb::MatrixSpec& AddMatrix(pb::JobSpec& job, uint64_t rows, uint32_t width) {
+  pb::MatrixSpec& matrix = *job.add_matrices();
+  matrix.set_name(absl::StrCat("m", job.matrices_size() - 1));
+  matrix.set_rule(pb::MatrixSpec::INTEGER_SUM);
+  matrix.set_rows(rows);
+  matrix.set_width(width);
+  return matrix;
+}
+
+pb::JobSpec ChooseJob(Random& random, const Overrides& overrides) {
+  pb::JobSpec job;
+  job.set_id("simulated");
+  job.set_model(pb::JobSpec::CUSTOM);
+  job.set_seed(random.Next());
+  job.set_workers(overrides.workers.value_or(random.Between(1, 5)));
+  job.set_servers(overrides.servers.value_or(random.Between(2, 5)));
+  job.set_replicas(job.servers() == 2 || random.OneIn(3) ? 2 : 3);
+  job.set_staleness(random.OneOf({0, 0, 1, 2, 5}));
+  job.set_epochs(random.Between(1, 2));
+  job.set_step_rows(random.Between(2, 8));
+  job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
+  job.set_report_interval_ms(job.workers() > 100 ? 1000 : random.OneOf({250, 250, 1000}));
+  job.set_snapshot_log_bytes(random.OneOf({500, 4000, 20000, 1 << 30}) * (job.workers() / 8UL + 1));
+
+  AddMatrix(job, /*rows=*/0, /*width=*/1);
+  pb::MatrixSpec& floats = AddMatrix(job, uint64_t{kFloatRowsPerShard} * job.servers(), 1);
+  floats.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
+  floats.set_learning_rate(0.1F);
+  floats.set_beta(1);
+  const auto matrices = static_cast<int>(overrides.matrices.value_or(random.Between(3, 5)));
+  while (job.matrices_size() < matrices) {
+    AddMatrix(job, uint64_t{job.workers()} * job.servers(), kTallyWidth);
+  }
+  return job;
+}
+
+void AddSplit(google::protobuf::RepeatedPtrField<pb::Split>& splits, uint64_t begin, uint64_t end) {
+  pb::Piece& piece = *splits.Add()->add_pieces();
+  piece.set_url("records");
+  piece.set_begin(begin);
+  piece.set_end(end);
+}
+
+}  // namespace
+
+Scenario::Scenario(uint64_t seed, const Overrides& overrides) {
+  Random random(~seed);
+  job = ChooseJob(random, overrides);
+  for (int matrix = 0; matrix < job.matrices_size(); ++matrix) {
+    periods.push_back(matrix <= static_cast<int>(kFirstTally) ? 1 : random.Between(2, 5));
+  }
+
+  const uint64_t steps = overrides.steps.value_or(random.OneOf({1, 20, 40, 40, 80, 80}));
+  const uint32_t split_records = job.step_rows() * random.Between(1, 4);
+  while (records * job.epochs() * 2 < steps * job.workers() * job.step_rows()) {
+    const uint64_t begin = std::exchange(records, records + random.Between(0, split_records));
+    AddSplit(*plan.mutable_train(), begin, records);
+  }
+  plan.set_estimated_rows(records);
+  for (uint32_t left = random.OneOf({0, 1, 5}); left > 0; --left) {
+    AddSplit(*plan.mutable_eval(), 0, left);
+  }
+  step_time = random.OneOf<Duration>({2ms, 50ms, 200ms, 400ms});
+
+  const uint64_t draw = random.Below(20);
+  weather = overrides.weather.value_or(draw == 0  ? Weather::kCalm
+                                       : draw < 3 ? Weather::kMasterFaults
+                                       : draw < 5 ? Weather::kBeyondPromise
+                                                  : Weather::kStorm);
+  storm_time = random.Between(3s, 50s);
+  world.network_delay = random.OneOf<Duration>({100us, 1ms, 10ms});
+  world.work_delay = random.OneOf<Duration>({200us, 3ms, 20ms});
+  world.break_after = random.OneOf<Duration>({3s, 20s, 15min});
+  world.socket_bytes = random.OneOf({0, 4096, 1 << 20});
+  store_delay = random.OneOf<Duration>({1ms, 10ms, 40ms});
+
+  one_machine = job.workers() < 100 && random.OneIn(6);
+  server_machines = one_machine ? 1 : job.servers() + random.Between(0, 2);
+  const bool shared = one_machine || (job.workers() < 100 && random.OneIn(2));
+  worker_machines = shared ? 0 : random.Between(job.workers() * 3 / 4 + 1, job.workers() + 2);
+  uncommitted_bytes_limit = random.OneOf({1, 2000, 32 << 20});
+  parked_bytes_limit = random.OneOf({1, 400, 64 << 20});
+}
+
+std::string Scenario::Describe() const {
+  constexpr std::array kWeathers = {"calm", "master faults", "storm", "beyond the promise"};
+  return absl::StrFormat(
+      "%s; %d workers, %d servers, %d copies, %d matrices, staleness %d; %d+%d machines; "
+      "%d records in %d splits, %d epochs; reports every %d ms; network %d us, disk %d us",
+      kWeathers[static_cast<size_t>(weather)], job.workers(), job.servers(), job.replicas(),
+      matrices(), job.staleness(), server_machines, worker_machines, records, plan.train_size(),
+      job.epochs(), job.report_interval_ms(), world.network_delay / 1us, world.work_delay / 1us);
+}
+
+}  // namespace nightjar::sim

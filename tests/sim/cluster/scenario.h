@@ -1,0 +1,79 @@
+// What a seed decides before its run starts: the job, the machines and the kind of faults.
+#pragma once
+
+#include <optional>
+
+#include "protocol/layout.h"
+#include "sim/world/world.h"
+
+namespace nightjar::sim {
+
+enum class Weather {
+  kCalm,           // No faults. Nobody may be replaced.
+  kMasterFaults,   // Only the master and the store fail. Nobody may be replaced.
+  kStorm,          // Anything that the promises cover. The job must succeed.
+  kBeyondPromise,  // Saved state is lost. The job must not publish a wrong model.
+};
+
+// Fixes parts of the scenario; the seed chooses the rest.
+struct Overrides {
+  std::optional<uint32_t> workers;
+  std::optional<uint32_t> servers;
+  std::optional<uint32_t> matrices;
+  std::optional<uint32_t> steps;
+  std::optional<Weather> weather;
+};
+
+// Matrix 0 counts how often each input record was trained, and matrix 1 takes AdaGrad gradients.
+// The rest are tallies, with a row for each task in every shard.
+constexpr MatrixId kRecordMatrix = 0;
+constexpr MatrixId kFloatMatrix = 1;
+constexpr MatrixId kFirstTally = 2;  // Ticks in every step, like the two before it.
+constexpr uint32_t kFloatRowsPerShard = 4;
+
+// Each push adds one of these to its task's row.
+struct Tally {
+  int64_t ticks = 0;
+  int64_t stamps = 0;    // Sums Stamp(task, matrix, clock), so a repeat cannot hide a gap.
+  int64_t attempts = 0;  // Tells the versions of a redone step apart.
+  bool operator==(const Tally&) const = default;
+};
+constexpr uint32_t kTallyWidth = sizeof(Tally) / sizeof(int64_t);
+
+inline int64_t Stamp(TaskId task, MatrixId matrix, Clock clock) {
+  return static_cast<int64_t>(Mix64(Mix64(task * 1000 + matrix) + clock) >> 32);
+}
+
+inline bool IsDamaged(Key record) { return record % 11 == 5; }
+
+struct Scenario {
+  Scenario(uint64_t seed, const Overrides& overrides);
+
+  // All tasks tick on one schedule, as they must if they are not to wait for each other for ever.
+  bool Ticks(MatrixId matrix, StepNumber step) const { return step % periods[matrix] == 0; }
+  Clock ClockAt(MatrixId matrix, StepNumber step) const {
+    return (step + periods[matrix] - 1) / periods[matrix];
+  }
+  MatrixId matrices() const { return periods.size(); }
+  Key TallyKey(TaskId task, ShardId shard) const { return Key{task} * job.servers() + shard; }
+  std::string Describe() const;
+
+  pb::JobSpec job;
+  pb::InputPlan plan;  // A piece's offsets are the numbers of its records.
+  uint64_t records = 0;
+  std::vector<uint32_t> periods;  // Steps between the ticks of each matrix.
+  Duration step_time;
+
+  Weather weather;
+  Duration storm_time;
+  WorldOptions world;
+  Duration store_delay;
+
+  bool one_machine;  // A local cluster.
+  uint32_t server_machines;
+  uint32_t worker_machines;  // If none, workers share the servers' machines.
+  size_t uncommitted_bytes_limit;
+  size_t parked_bytes_limit;
+};
+
+}  // namespace nightjar::sim

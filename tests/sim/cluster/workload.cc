@@ -1,0 +1,182 @@
+#include "sim/cluster/workload.h"
+
+namespace nightjar::sim {
+namespace {
+constexpr uint32_t kMostKeysInARead = 30;
+constexpr Duration kEmptyStepTime = 200ms;
+}  // namespace
+
+Workload::Workload(const Scenario& scenario, Audit& audit, Network& network,
+                   const pb::ProcessId& id, uint64_t seed)
+    : scenario_(scenario),
+      audit_(audit),
+      task_(id.id()),
+      attempt_(id.attempt()),
+      saved_at_start_(audit.SavedSteps(task_)),
+      random_(seed),
+      session_(Session::Create({scenario.job, task_, attempt_, seed}, network)),
+      step_(scenario.job),
+      read_ahead_(random_.Below(2)),
+      blind_(random_.OneIn(6)) {}
+
+Time Workload::Poll(Time now) {
+  if (session_->joined() && !session_->end() && session_->failure().empty()) {
+    if (!std::exchange(joined_, true)) {
+      next_read_ = session_->next_step();
+      audit_.Joined(task_, attempt_, next_read_, saved_at_start_);
+    }
+    for (ShardId shard = 0; shard < scenario_.job.servers(); ++shard) {
+      audit_.Acknowledged(task_, shard, session_->SavedAt(shard));
+    }
+    while (!finished_ && Advance(now)) {
+    }
+    if (finished_) Score();
+  }
+  const bool was_joined = session_->joined();
+  const Time next = session_->Poll(now);
+  if (session_->joined() != was_joined) return now;
+  return busy_until_ > now ? std::min(next, *busy_until_) : next;
+}
+
+// Reads, computes and commits one step, as far as it can without waiting.
+bool Workload::Advance(Time now) {
+  const StepNumber step = session_->next_step();
+  const RedoStep* redo = session_->Redo(step);
+  const uint64_t split = session_->position().split;
+  if (session_->retired() || (redo == nullptr && session_->BeyondLastSplit(split))) {
+    for (const OpenRead& read : reads_) session_->AbandonRead(read.id);
+    audit_.Finished(task_);
+    session_->Finish();
+    finished_ = true;
+    return false;
+  }
+  session_->SetReadingSplit(split);
+  StartReads(step);
+  if (!FinishReads(step)) return false;
+  if (!busy_until_) {
+    const Duration time =
+        session_->Granted(split) != nullptr ? scenario_.step_time : kEmptyStepTime;
+    busy_until_ = now + random_.Between(0s, 2 * time);
+  }
+  if (*busy_until_ > now) return false;
+  if (!session_->CanCommit()) {
+    audit_.probes.Hit(Probe::kCommitBlocked);
+    session_->HurrySaves();
+    return false;
+  }
+  const std::optional<Input> input = TakeInput(redo);
+  if (!input) return false;
+  audit_.probes.Hit(Probe::kStepRedone, redo != nullptr);
+  StartReads(step + read_ahead_);
+  Commit(*input);
+  busy_until_.reset();
+  return true;
+}
+
+void Workload::StartReads(StepNumber through_step) {
+  const uint64_t rows = scenario_.job.matrices(kFirstTally).rows();
+  for (; next_read_ <= through_step && !blind_; ++next_read_) {
+    OpenRead read{.for_step = next_read_};
+    std::vector<ReadPart> parts;
+    for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
+      std::vector<Key>& keys = read.keys.emplace_back();
+      keys.resize(random_.Below(std::min<uint64_t>(2 * rows, kMostKeysInARead) + 1));
+      for (Key& key : keys) key = random_.Below(rows);
+      parts.push_back({*RouteKeys(scenario_.job, matrix, keys),
+                       scenario_.ClockAt(matrix, next_read_), Encoding::kInt64});
+    }
+    read.id = session_->StartRead(std::move(parts)).value();
+    reads_.push_back(std::move(read));
+  }
+}
+
+bool Workload::FinishReads(StepNumber through_step) {
+  for (; !reads_.empty() && reads_.front().for_step <= through_step; reads_.pop_front()) {
+    const OpenRead& open = reads_.front();
+    if (!session_->Answered(open.id)) {
+      session_->SendReads();
+      return false;
+    }
+    const Read read = session_->TakeRead(open.id);
+    audit_.probes.Hit(Probe::kReadParked, read.parked_micros() > 0);
+    for (size_t part = 0; part < open.keys.size(); ++part) {
+      std::vector<int64_t> values(open.keys[part].size() * kTallyWidth);
+      NJ_CHECK(read.Get(part, values).ok());
+      const auto tallies = AsSpan<Tally>(AsBytes<int64_t>(values));
+      for (size_t i = 0; i < tallies.size(); ++i) {
+        audit_.Read(kFirstTally + part, read.parts()[part].clock, open.keys[part][i], tallies[i]);
+      }
+    }
+  }
+  return true;
+}
+
+// Gives nothing while a step to redo needs a split that has not been granted again.
+std::optional<Workload::Input> Workload::TakeInput(const RedoStep* redo) {
+  Position at = session_->position();
+  Input input{.summary = {.cursor = {at, at}}};
+  const uint32_t quota = random_.Between(1, scenario_.job.step_rows());
+  while (redo != nullptr ? at < redo->summary.cursor.end : input.records.size() < quota) {
+    session_->SetReadingSplit(at.split);
+    const pb::Split* split = session_->Granted(at.split);
+    if (split == nullptr && redo != nullptr) return std::nullopt;
+    if (split == nullptr) break;
+    const Key record = split->pieces(0).begin() + at.record;
+    if (record >= split->pieces(0).end()) {
+      at = {at.split + 1, 0};
+      continue;
+    }
+    ++at.record;
+    if (IsDamaged(record)) {
+      ++input.summary.skipped;
+    } else {
+      input.records.push_back(record);
+    }
+  }
+  input.summary.cursor.end = at;
+  input.summary.rows = input.records.size();
+  audit_.probes.Hit(Probe::kEmptyStep, input.summary.cursor.begin == at);
+  return input;
+}
+
+template <typename Value>
+void Workload::Push(MatrixId matrix, const std::vector<Key>& keys,
+                    const std::vector<Value>& values) {
+  NJ_CHECK(step_.Push(**RouteKeys(scenario_.job, matrix, keys), std::span(values)).ok());
+}
+
+void Workload::Commit(const Input& input) {
+  const StepNumber step = session_->next_step();
+  Push(kRecordMatrix, input.records, std::vector<int64_t>(input.records.size(), 1));
+  const Key float_key = random_.Below(scenario_.job.matrices(kFloatMatrix).rows());
+  Push<float>(kFloatMatrix, {float_key}, {static_cast<float>(random_.Below(1000)) / 300 - 1});
+  for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
+    const Clock clock = scenario_.ClockAt(matrix, step);
+    audit_.Require(session_->clocks()[matrix] == clock, "exactly once", "task ", task_,
+                   " is told clock ", session_->clocks()[matrix], " at step ", step);
+    if (!scenario_.Ticks(matrix, step)) continue;
+    std::vector<Key> keys;
+    std::vector<int64_t> values;
+    for (ShardId shard = 0; shard < scenario_.job.servers(); ++shard) {
+      keys.push_back(scenario_.TallyKey(task_, shard));
+      values.insert(values.end(), {1, Stamp(task_, matrix, clock), attempt_});
+    }
+    Push(matrix, keys, values);
+  }
+  audit_.Committed(task_, attempt_);
+  const absl::Status status = session_->Commit(step_, input.summary);
+  audit_.Require(status.ok(), "commit succeeds", status.message());
+  finished_ = !status.ok();
+  if (random_.OneIn(4)) session_->HurrySaves();
+}
+
+void Workload::Score() {
+  while (const pb::EvalOrder* order = session_->NextEvalOrder()) {
+    pb::EvalResult result;
+    result.set_index(order->index());
+    result.mutable_sums()->add_totals(static_cast<double>(order->split().pieces(0).end()));
+    session_->SetEvalResult(result);
+  }
+}
+
+}  // namespace nightjar::sim

@@ -1,0 +1,63 @@
+// A worker program on the real session. It follows its grants, and pushes values that name
+// themselves, so that every read and the exported model can be checked.
+#pragma once
+
+#include <deque>
+
+#include "client/session.h"
+#include "sim/cluster/audit.h"
+
+namespace nightjar::sim {
+
+class Workload : public Node {
+ public:
+  Workload(const Scenario& scenario, Audit& audit, Network& network, const pb::ProcessId& id,
+           uint64_t seed);
+
+  Session& session() { return *session_; }
+
+  void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
+    session_->OnFrame(now, connection, type, payload);
+  }
+  void OnClosed(Time now, ConnectionId connection) override { session_->OnClosed(now, connection); }
+  Time Poll(Time now) override;
+
+ private:
+  struct OpenRead {
+    ReadId id;
+    StepNumber for_step;
+    std::vector<std::vector<Key>> keys;  // For each tally matrix.
+  };
+  struct Input {
+    StepSummary summary;
+    std::vector<Key> records;
+  };
+
+  bool Advance(Time now);
+  void StartReads(StepNumber through_step);
+  bool FinishReads(StepNumber through_step);
+  std::optional<Input> TakeInput(const RedoStep* redo);
+  void Commit(const Input& input);
+  template <typename Value>
+  void Push(MatrixId matrix, const std::vector<Key>& keys, const std::vector<Value>& values);
+  void Score();
+
+  const Scenario& scenario_;
+  Audit& audit_;
+  const TaskId task_;
+  const Attempt attempt_;
+  const StepNumber saved_at_start_;
+  Random random_;
+  const std::unique_ptr<Session> session_;
+  StepBuilder step_;
+  const uint32_t read_ahead_;  // Steps.
+  const bool blind_;           // It never reads, so only unsaved steps hold it back.
+
+  bool joined_ = false;
+  bool finished_ = false;
+  StepNumber next_read_ = 0;
+  std::deque<OpenRead> reads_;
+  std::optional<Time> busy_until_;  // Computing the open step.
+};
+
+}  // namespace nightjar::sim
