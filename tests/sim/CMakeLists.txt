@@ -1,2 +1,5 @@
 add_subdirectory(world)
 add_subdirectory(cluster)
+if(NOT NIGHTJAR_SANITIZE)
+  add_subdirectory(${PROJECT_SOURCE_DIR}/spec spec)
+endif()

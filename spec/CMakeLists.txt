@@ -1,0 +1,17 @@
+function(check_model name expected)
+  add_test(NAME spec_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${expected} ${ARGN})
+  set_tests_properties(spec_${name} PROPERTIES LABELS spec)
+endfunction()
+
+# One search with every bound raised would take too long, so each gets its own.
+check_model(failover holds)
+check_model(more_epochs holds -DEPOCHS=4 -DATTEMPTS=1)
+check_model(longer_log holds -DEPOCHS=2 -DENTRIES=3)
+
+foreach(flaw NO_FENCE NO_DUPLICATE_CHECK LAUNCH_BEFORE_FENCE REUSE_ATTEMPT)
+  check_model(${flaw} fails -D${flaw})
+endforeach()
+foreach(flaw ANNOUNCE_BEFORE_SAVE FOLLOW_OLD_REIGN COMMIT_ALONE NO_JOIN_GATE JOIN_IN_ANY_EPOCH
+        SERVE_INHERITED_TAIL)
+  check_model(${flaw} fails -D${flaw} -DEPOCHS=4 -DATTEMPTS=1)
+endforeach()

@@ -1,0 +1,316 @@
+/*
+ * One shard with three copies, one task, and a master that restarts.
+ *
+ * Each action is atomic, and any enabled one may come next. A message that is late or lost is an
+ * action that is taken late or never, so a copy that has not yet learnt the newest configuration
+ * is also a paused or partitioned one. A shard whose in-sync copies have all restarted is left to
+ * the simulator.
+ *
+ * Defining one of these breaks the rule that it names, and the check must then fail:
+ *   NO_FENCE  NO_DUPLICATE_CHECK  LAUNCH_BEFORE_FENCE  REUSE_ATTEMPT  ANNOUNCE_BEFORE_SAVE
+ *   FOLLOW_OLD_REIGN  COMMIT_ALONE  NO_JOIN_GATE  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
+ */
+#ifndef EPOCHS
+#define EPOCHS 3
+#endif
+#ifndef ENTRIES
+#define ENTRIES 2
+#endif
+#ifndef ATTEMPTS
+#define ATTEMPTS 2
+#endif
+#define COPIES 3
+#define bit_of(s) (1 << (s))
+#define has(set, s) (((set) >> (s)) & 1)
+
+/* An entry is one byte. The task has one step, which any of its attempts may push. */
+#define OPEN 0
+#define FENCE 1
+#define STEP 2
+#define entry(reign, kind, attempt) ((reign) * 16 + (kind) * 4 + (attempt))
+#define reign_of(e) ((e) / 16)
+#define kind_of(e) ((e) / 4 % 4)
+#define attempt_of(e) ((e) % 4)
+
+/* A copy that is not in sync is joining. */
+typedef Config { byte epoch = 1; byte reign = 1; byte primary = 0; byte in_sync = 3 }
+
+typedef Copy {
+  Config view;
+  byte log[ENTRIES];
+  byte length;
+  byte reign = 1;  /* The highest that it has heard of. */
+  byte born = 1;   /* The first epoch that names this process; 0 while it is dead. */
+  /* As a primary: */
+  byte synced[COPIES];
+  byte gated;      /* Joiners that commits wait for. */
+  byte gate[COPIES];
+  bool serving = true
+}
+Copy copy[COPIES];
+
+#define FENCING 0
+#define LAUNCHING 1
+typedef Plan { Config config; byte attempt = 1; bit phase = LAUNCHING }
+Plan saved;
+Plan memory;
+bool unsaved, may_launch;
+byte vouched[COPIES];  /* The epoch of a primary's last word that this joiner has caught up. */
+byte fenced = 1;       /* A primary's last word on the committed attempt. */
+
+/* What the outside world has been told. */
+byte history[ENTRIES];
+byte committed = 0;
+byte launched = bit_of(1);
+bool disk_lost;
+
+hidden byte i, s, common, highest, steps;
+
+#ifdef ANNOUNCE_BEFORE_SAVE
+#define announced memory.config
+#else
+#define announced saved.config
+#endif
+#define leads(p) (copy[p].born && copy[p].view.primary == p && copy[p].view.reign == copy[p].reign)
+
+inline assign_config(to, from) {
+  to.epoch = from.epoch; to.reign = from.reign; to.primary = from.primary; to.in_sync = from.in_sync
+}
+
+inline assign_plan(to, from) {
+  assign_config(to.config, from.config); to.attempt = from.attempt; to.phase = from.phase
+}
+
+inline end_gates(c) {
+  copy[c].gated = 0;
+  for (i : 0 .. COPIES - 1) { copy[c].gate[i] = 0 }
+}
+
+inline step_down(c) {
+  end_gates(c);
+  for (i : 0 .. COPIES - 1) { copy[c].synced[i] = 0 }
+  copy[c].serving = false
+}
+
+inline append(c, kind, who) {
+  copy[c].log[copy[c].length] = entry(copy[c].reign, kind, who);
+  copy[c].length++
+}
+
+/* Sets `highest` to the fenced attempt in a log's first entries, and `steps` to their steps. */
+inline read_ledger(c, count) {
+  highest = 1; steps = 0;
+  for (i : 0 .. count - 1) {
+    if
+    :: kind_of(copy[c].log[i]) == FENCE && attempt_of(copy[c].log[i]) > highest ->
+       highest = attempt_of(copy[c].log[i])
+    :: kind_of(copy[c].log[i]) == STEP -> steps++
+    :: else
+    fi
+  }
+}
+
+/* Acknowledges a log's first entries, and lets reads see them. Most of the checks are here. */
+inline reveal(c, count) {
+  for (i : 0 .. count - 1) {
+    if
+    :: i < committed -> assert(history[i] == copy[c].log[i])  /* Nothing shown is ever lost. */
+    :: else ->
+       history[i] = copy[c].log[i];
+       committed++;
+       /* No push lands after a later attempt has started. */
+       assert(kind_of(history[i]) != STEP || launched < bit_of(attempt_of(history[i]) + 1))
+    fi
+  }
+  read_ledger(c, count);
+  assert(steps <= 1);  /* Exactly once. */
+  fenced = (highest > fenced -> highest : fenced);
+  copy[c].serving = true
+}
+
+inline learn(c) {
+  if :: announced.reign != copy[c].view.reign -> step_down(c) :: else -> end_gates(c) fi;
+  for (s : 0 .. COPIES - 1) {  /* A restarted copy is a new member. */
+    if :: copy[s].born > copy[c].view.epoch -> copy[c].synced[s] = 0 :: else fi
+  }
+  assign_config(copy[c].view, announced);
+  if
+  :: announced.reign > copy[c].reign ->
+     copy[c].reign = announced.reign;
+     if
+     :: leads(c) && copy[c].length < ENTRIES ->
+#ifdef SERVE_INHERITED_TAIL
+        if :: copy[c].length > 0 -> reveal(c, copy[c].length) :: else fi;
+#endif
+        append(c, OPEN, 0)
+     :: else
+     fi
+  :: else
+  fi
+}
+
+#ifdef FOLLOW_OLD_REIGN
+#define follows(f, p) true
+#else
+#define follows(f, p) (copy[f].reign <= copy[p].reign)
+#endif
+/* A stream names the process that it is meant for. */
+#define reaches(p, f) (leads(p) && copy[f].born && copy[f].born <= copy[p].view.epoch && follows(f, p))
+
+inline replicate(p, f) {
+  step_down(f);
+  copy[f].reign = copy[p].reign;
+  for (i : 0 .. ENTRIES - 1) { copy[f].log[i] = copy[p].log[i] }
+  copy[f].length = copy[p].length;
+  copy[p].synced[f] = copy[p].length
+}
+
+inline commit(p) {
+  common = copy[p].length;
+  for (s : 0 .. COPIES - 1) {
+    if
+#ifdef NO_JOIN_GATE
+    :: s != p && has(copy[p].view.in_sync, s) && copy[p].synced[s] < common ->
+#else
+    :: s != p && has(copy[p].view.in_sync | copy[p].gated, s) && copy[p].synced[s] < common ->
+#endif
+       common = copy[p].synced[s]
+    :: else
+    fi
+  }
+  if
+  :: common > 0 && reign_of(copy[p].log[common - 1]) == copy[p].reign -> reveal(p, common)
+  :: else
+  fi
+}
+
+inline admit(p, attempt) {
+  read_ledger(p, copy[p].length);
+#ifdef NO_FENCE
+  highest = attempt;
+#endif
+#ifdef NO_DUPLICATE_CHECK
+  steps = 0;
+#endif
+  if :: attempt == highest && steps == 0 -> append(p, STEP, attempt) :: else fi
+}
+
+inline crash(c) {
+  step_down(c);
+  copy[c].born = 0;
+  copy[c].reign = 0;
+  copy[c].view.epoch = 0; copy[c].view.reign = 0; copy[c].view.in_sync = 0;
+  copy[c].view.primary = COPIES
+}
+
+#define joiner(p, f) (leads(p) && !has(copy[p].view.in_sync, f))
+#define with_peer(p, f) \
+  :: d_step { reaches(p, f) && copy[p].synced[f] < copy[p].length -> replicate(p, f) } \
+  :: d_step { joiner(p, f) && !has(copy[p].gated, f) -> \
+              copy[p].gated = copy[p].gated | bit_of(f); copy[p].gate[f] = copy[p].length } \
+  :: d_step { joiner(p, f) && has(copy[p].gated, f) && copy[p].synced[f] >= copy[p].gate[f] -> \
+              vouched[f] = copy[p].view.epoch }
+
+#ifdef COMMIT_ALONE
+#define has_company(p) true
+#else
+#define has_company(p) (copy[p].view.in_sync != bit_of(p))
+#endif
+#define can_append(p) (leads(p) && copy[p].length < ENTRIES)
+
+active [COPIES] proctype server() {
+end:
+  do
+  :: d_step { copy[_pid].born && copy[_pid].born <= announced.epoch &&
+              copy[_pid].view.epoch < announced.epoch -> learn(_pid) }
+  with_peer(_pid, (_pid + 1) % COPIES)
+  with_peer(_pid, (_pid + 2) % COPIES)
+  :: d_step { leads(_pid) && has_company(_pid) -> commit(_pid) }
+  :: d_step { can_append(_pid) && copy[_pid].serving -> admit(_pid, 1) }
+  :: d_step { can_append(_pid) && copy[_pid].serving && has(launched, 2) -> admit(_pid, 2) }
+  :: d_step { can_append(_pid) && saved.phase == FENCING -> append(_pid, FENCE, saved.attempt) }
+  :: d_step { copy[_pid].born && !disk_lost ->
+              for (i : 0 .. ENTRIES - 1) { copy[_pid].log[i] = 0 }
+              copy[_pid].length = 0; disk_lost = true; crash(_pid) }
+  od
+}
+
+#define next memory.config
+#define can_change (!unsaved && next.epoch < EPOCHS)
+#ifdef JOIN_IN_ANY_EPOCH
+#define may_add(c) (vouched[c] && copy[c].born && vouched[c] >= copy[c].born)
+#else
+#define may_add(c) (vouched[c] == next.epoch)
+#endif
+
+inline next_epoch() { next.epoch++; unsaved = true }
+
+#define remove(c) next.in_sync = next.in_sync & ~bit_of(c)
+
+/* A dead copy comes back as a new process, once a saved epoch names it as a joiner. */
+inline save() {
+  for (s : 0 .. COPIES - 1) {
+    if
+    :: !copy[s].born && !has(next.in_sync, s) && next.epoch > saved.config.epoch ->
+       copy[s].born = next.epoch
+    :: else
+    fi
+  }
+  assign_plan(saved, memory);
+  unsaved = false
+}
+
+inline promote(c) { next.primary = c; next.reign = next.epoch }
+
+#define about(c) \
+  :: d_step { can_change && c != next.primary && has(next.in_sync, c) -> \
+              next_epoch(); promote(c) } \
+  :: d_step { can_change && c != next.primary && has(next.in_sync, c) -> \
+              next_epoch(); remove(next.primary); promote(c) } \
+  :: d_step { can_change && c != next.primary -> next_epoch(); remove(c) } \
+  :: d_step { can_change && !has(next.in_sync, c) && may_add(c) -> \
+              next_epoch(); next.in_sync = next.in_sync | bit_of(c) }
+
+#ifdef LAUNCH_BEFORE_FENCE
+#define is_fenced true
+#else
+#define is_fenced (fenced >= memory.attempt)
+#endif
+
+active proctype master() {
+end:
+  do
+  about(0)
+  about(1)
+  about(2)
+  :: d_step { !unsaved && memory.attempt < ATTEMPTS ->
+              memory.attempt++; memory.phase = FENCING; may_launch = false; unsaved = true }
+  :: d_step { !unsaved && memory.phase == FENCING && is_fenced ->
+              memory.phase = LAUNCHING; may_launch = true; unsaved = true }
+  :: d_step { !unsaved && may_launch ->
+              assert(!has(launched, memory.attempt));  /* One number names one process. */
+              launched = launched | bit_of(memory.attempt); may_launch = false }
+  :: d_step { unsaved -> save() }
+  /* A restart, or a takeover: the old master's saves fail from here on. */
+  :: d_step { assign_plan(memory, saved); unsaved = false;
+#ifdef REUSE_ATTEMPT
+              may_launch = memory.phase == LAUNCHING
+#else
+              may_launch = false
+#endif
+            }
+  od
+}
+
+#define holds_history(c) \
+  (copy[c].length >= committed && (!committed || copy[c].log[committed - 1] == history[committed - 1]))
+#define sound(c) (!has(saved.config.in_sync, c) || !copy[c].born || holds_history(c))
+
+/* Every live in-sync copy holds all that was shown, and some disk does. */
+active proctype monitor() {
+end:
+  atomic {
+    !(sound(0) && sound(1) && sound(2) && (holds_history(0) || holds_history(1) || holds_history(2))) ->
+    assert(false)
+  }
+}
