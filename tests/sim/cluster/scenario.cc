@@ -79,7 +79,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides) {
   storm_time = random.Between(3s, 50s);
   world.network_delay = random.OneOf<Duration>({100us, 1ms, 10ms});
   world.work_delay = random.OneOf<Duration>({200us, 3ms, 20ms});
-  world.break_after = random.OneOf<Duration>({3s, 20s, 15min});
+  world.break_after = random.OneOf<Duration>({3s, 10s, 15s});
   world.socket_bytes = random.OneOf({0, 4096, 1 << 20});
   store_delay = random.OneOf<Duration>({1ms, 10ms, 40ms});
 

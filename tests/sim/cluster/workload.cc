@@ -94,7 +94,7 @@ bool Workload::FinishReads(StepNumber through_step) {
   for (; !reads_.empty() && reads_.front().for_step <= through_step; reads_.pop_front()) {
     const OpenRead& open = reads_.front();
     if (!session_->Answered(open.id)) {
-      session_->SendReads();
+      session_->SendReads(open.id);
       return false;
     }
     const Read read = session_->TakeRead(open.id);

@@ -75,6 +75,12 @@ void Connection::Leave(int side, bool silently) {
   LoseSuffix(peer);
   peer.closing |= !silently;
   Wake(1 - side);
+  if (!silently) return;
+  // The runtime's keepalives go unanswered.
+  world_.After(world_.options().break_after, [self = shared_from_this(), &peer, side] {
+    peer.closing = peer.timed_out = true;
+    self->Wake(1 - side);
+  });
 }
 
 void Connection::Reset() {

@@ -33,7 +33,7 @@ class Process : public Network, public Background {
   void Pause();
   void Resume();
   void Kill();      // Peers see its connections close.
-  void PowerOff();  // Peers see nothing. Call SimDisk::LosePower too.
+  void PowerOff();  // Peers see only silence. Call SimDisk::LosePower too.
   // Resets one connection, chosen at random. Each direction loses a suffix.
   void ResetAConnection();
 

@@ -60,10 +60,9 @@ TEST_F(WorldTest, KillClosesConnectionsAndDropsWork) {
   EXPECT_THAT(at_a.heard, ElementsAre("closed"));
 }
 
-TEST_F(WorldTest, PowerLossShowsOnlyWhenFramesTimeOut) {
+TEST_F(WorldTest, PowerLossShowsOnlyWhenTheLinkTimesOut) {
   world.RunFor(1s);
   b.PowerOff();
-  world.RunFor(60s);
   Say("anyone?");
   world.RunFor(world.options().break_after - 1s);
   EXPECT_THAT(at_a.heard, IsEmpty());
