@@ -166,7 +166,7 @@ class Machine::Agent : public Node {
     report.set_name(absl::StrCat("agent", machine_.id_, "-", machine_.generation_));
     report.set_incarnation(incarnation_);
     report.set_host(machine_.host());
-    report.set_cores(1);
+    report.set_cores(scenario.cores);
     report.set_memory_bytes(uint64_t{4} << 30);
     report.set_disk_bytes(uint64_t{100} << 30);
     report.set_runs_servers(machine_.id_ < scenario.server_machines);

@@ -21,6 +21,7 @@ pb::JobSpec ChooseJob(Random& random, const Overrides& overrides) {
   job.set_id("simulated");
   job.set_model(pb::JobSpec::CUSTOM);
   job.set_seed(random.Next());
+  job.mutable_input()->set_max_damaged_share(1);
   job.set_workers(overrides.workers.value_or(random.Between(1, 5)));
   job.set_servers(overrides.servers.value_or(random.Between(2, 5)));
   job.set_replicas(job.servers() == 2 || random.OneIn(3) ? 2 : 3);
@@ -87,6 +88,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides) {
   server_machines = one_machine ? 1 : job.servers() + random.Between(0, 2);
   const bool shared = one_machine || (job.workers() < 100 && random.OneIn(2));
   worker_machines = shared ? 0 : random.Between(job.workers() * 3 / 4 + 1, job.workers() + 2);
+  cores = job.workers() < 100 ? random.OneOf({1, 8}) : 1;
   uncommitted_bytes_limit = random.OneOf({1, 2000, 32 << 20});
   parked_bytes_limit = random.OneOf({1, 400, 64 << 20});
 }

@@ -72,6 +72,7 @@ struct Scenario {
   bool one_machine;  // A local cluster.
   uint32_t server_machines;
   uint32_t worker_machines;  // If none, workers share the servers' machines.
+  uint32_t cores;
   size_t uncommitted_bytes_limit;
   size_t parked_bytes_limit;
 };
