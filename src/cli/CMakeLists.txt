@@ -5,6 +5,8 @@ nightjar_module(cli
   nightjar_learn
   nightjar_model
   nightjar_protocol
+  nightjar_runtime
+  nightjar_shard
 )
 add_executable(nightjar main.cc)
 target_link_libraries(nightjar PRIVATE nightjar_cli)

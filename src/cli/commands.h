@@ -28,6 +28,7 @@ void SetAction(CLI::App* command, std::function<absl::Status()> action);
 
 void AddGenerateCommand(CLI::App& app);
 void AddModelCommands(CLI::App& app);
+void AddServerCommand(CLI::App& app);
 void AddWorkerCommand(CLI::App& app);
 
 }  // namespace nightjar

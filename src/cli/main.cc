@@ -18,6 +18,7 @@ int Main(int argc, char** argv) {
   AddGenerateCommand(app);
 
   // Roles that agents start.
+  AddServerCommand(app);
   AddWorkerCommand(app);
 
   try {

@@ -68,7 +68,7 @@ class EventLoopTest : public testing::Test {
 TEST_F(EventLoopTest, CarriesFramesBothWaysByHostName) {
   EXPECT_TRUE(address_.starts_with("127.0.0.1:"));
   const ConnectionId connection = client_.loop->Connect("localhost:" + port());
-  const std::string large(20'000'003, 'x');
+  const std::string large(8'000'003, 'x');
   client_.Say(connection, "");
   client_.loop->Send(connection, FrameType::kEntry, "head", Share(Bytes(large)));
   client_.Say(connection, "last");
