@@ -4,8 +4,8 @@
 
 namespace nightjar {
 
-// Call once, early: raises the open-file limit, ignores SIGPIPE, and keeps freed buffers in the
-// heap so that frames do not fault their pages in again.
+// Call once, early: sends the log to stderr, raises the open-file limit, ignores SIGPIPE, and keeps
+// freed buffers in the heap so that frames do not fault their pages in again.
 void TuneProcess();
 
 // Hex digits from the system's secure generator, for secrets and ids.
