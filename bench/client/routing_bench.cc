@@ -67,7 +67,7 @@ void WholeStep(benchmark::State& state) {
       NJ_CHECK(step.Push(*parts.back().keys, values).ok());
     }
     Read read = Read::Create(job, parts, 0).value();
-    for (ShardId shard = 0; Bytes& frame : step.Build({}, clocks)) {
+    for (ShardId shard = 0; Bytes & frame : step.Build({}, clocks)) {
       read.AppendRequest(shard, 1, frame);
       size_t bytes = 0;
       for (const ReadPart& part : parts) bytes += PadTo8(part.keys->CountIn(shard) * sizeof(float));

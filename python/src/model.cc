@@ -1,22 +1,24 @@
 // Scoring an exported model in this process.
 #include "model/model.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pybind11/stl/filesystem.h>
+
+#include <charconv>
+#include <future>
 
 #include "binding.h"
 #include "client/routing.h"
 #include "client/throwing.h"
 #include "input/feature_hash.h"
 #include "input/file_layout.h"
-#include "input/planner.h"
+#include "model/score_files.h"
 
 namespace nightjar::python {
 namespace {
 
 using namespace pybind11::literals;
 using Path = std::filesystem::path;
-
-constexpr uint64_t kRecordsAtOnce = 4096;
 
 Array<float> ToArray(std::vector<float> values) {
   auto owned = std::make_unique<std::vector<float>>(std::move(values));
@@ -35,31 +37,32 @@ Array<float> PredictRows(const Model& model, const Rows& rows) {
   return ToArray(std::move(predictions));
 }
 
-// A damaged record gets NaN, so that the predictions after it stay in line with their rows.
-void AppendInOrder(std::span<const float> predictions, std::span<const DamagedRecord> damaged,
-                   std::vector<float>& all) {
-  auto next = predictions.begin();
-  for (const DamagedRecord& record : damaged) {
-    const auto end = predictions.begin() + static_cast<ptrdiff_t>(record.before_row);
-    all.insert(all.end(), std::exchange(next, end), end);
-    all.push_back(NAN);
+// The lines are in the shortest form that reads back as the same float.
+void ParseLines(std::string_view text, std::vector<float>& numbers) {
+  for (const char* next = text.data(); next != text.data() + text.size();) {
+    next = std::from_chars(next, text.data() + text.size(), numbers.emplace_back()).ptr + 1;
   }
-  all.insert(all.end(), next, predictions.end());
 }
 
-Array<float> PredictFiles(const Model& model, const std::vector<Path>& paths) {
-  std::vector<float> all;
+// The files are read on other threads, while this one watches for Ctrl-C.
+Array<float> PredictPaths(const Model& model, const std::vector<Path>& paths) {
+  std::vector<float> predictions;
   {
     const py::gil_scoped_release gil;
-    const InputSurvey input = ValueOrThrow(
-        SurveyInput({paths.begin(), paths.end()}, model.job().input(), Labels::kIgnored));
-    SplitReader reader(input.spec, WholeFiles(input.files), Labels::kIgnored);
-    for (Rows rows; ValueOrThrow(reader.Read(kRecordsAtOnce, rows)) > 0; rows.clear()) {
-      AppendInOrder(ValueOrThrow(model.Predict(rows)), reader.damaged(), all);
+    std::atomic<bool> interrupted = false;
+    auto done = std::async(std::launch::async, [&] {
+      return PredictFiles(model, {paths.begin(), paths.end()}, [&](std::string_view lines) {
+        ParseLines(lines, predictions);
+        return interrupted ? absl::CancelledError() : absl::OkStatus();
+      });
+    });
+    const absl::Cleanup stop = [&] { interrupted = true; };
+    while (done.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
       CheckSignals();
     }
+    ThrowIfError(done.get());
   }
-  return ToArray(std::move(all));
+  return ToArray(std::move(predictions));
 }
 
 Feature HashNumeric(uint64_t seed, const std::string& column, py::handle value) {
@@ -118,14 +121,14 @@ void BindModel(py::module_& module) {
     return std::vector<std::string>(names.begin(), names.end());
   };
   const auto predict_file = [](const Model& m, const Path& path) {
-    return PredictFiles(m, {path});
+    return PredictPaths(m, {path});
   };
   py::class_<Model>(module, "Model")
       .def_property_readonly("columns", columns)
       .def("predict", PredictRows, "data"_a)
       .def("predict", PredictColumns, "data"_a)
       .def("predict", predict_file, "data"_a)
-      .def("predict", PredictFiles, "data"_a)
+      .def("predict", PredictPaths, "data"_a)
       .def("lookup", Lookup, "matrix"_a, "keys"_a);
   module.def(
       "load", [](const Path& model) { return ValueOrThrow(Model::Load(model.string())); },

@@ -59,6 +59,10 @@ void Push(Task& task, const KeySet& keys, const py::object& object, bool bfloat1
   CheckShape(given, keys.size(), matrix.width);
   if (matrix.integer) {
     const Array<int64_t> values(given);
+    if (given.dtype().kind() == 'u' &&
+        std::ranges::any_of(View(values), [](int64_t v) { return v < 0; })) {
+      throw Error("a value is too large for a signed 64-bit integer");
+    }
     const InLibrary guard;
     task.Push(keys, View(values));
   } else {

@@ -45,6 +45,7 @@ class SessionImpl final : public Session {
   Time Poll(Time now) override {
     if (end_) return Time::max();
     const Time next = failure_.empty() ? links_.Poll(now) : Time::max();
+    TimeWaits(now);
     const bool needs_master = !std::ranges::all_of(links_.all(), &ShardLink::welcomed) ||
                               !failure_.empty() || finished_ || master_.LacksGrant();
     return std::min(next, master_.Poll(now, needs_master, [&] { return MakeReport(now); }));
@@ -157,6 +158,24 @@ class SessionImpl final : public Session {
 
  private:
   bool Done() const { return joined_ && finished_ && outbox_.steps.empty() && failure_.empty(); }
+
+  bool Waiting() const {
+    const auto pending = [this](const auto& open) {
+      return open.first <= outbox_.released_read && !open.second.abandoned &&
+             !open.second.read.answered();
+    };
+    return !CanCommit() || outbox_.saved_steps < outbox_.hurried_steps ||
+           std::ranges::any_of(outbox_.reads, pending);
+  }
+
+  // A stretch of waiting also ends when the caller moves on, since reads may overlap for ever.
+  void TimeWaits(Time now) {
+    if (waiting_since_) longest_wait_ = std::max(longest_wait_, now - *waiting_since_);
+    const uint64_t calls = next_step() + last_read_;
+    if (std::exchange(calls_at_last_poll_, calls) != calls) waiting_since_.reset();
+    const bool counts = outbox_.saved_steps > 0 && Waiting();
+    waiting_since_ = counts ? std::optional(waiting_since_.value_or(now)) : std::nullopt;
+  }
 
   size_t OpenReads() const {
     return std::ranges::count_if(outbox_.reads,
@@ -287,10 +306,8 @@ class SessionImpl final : public Session {
     report.set_saved_steps(outbox_.saved_steps);
     report.mutable_clocks()->Add(saved_clocks_.begin(), saved_clocks_.end());
     master_.DescribeSplits(report);
-    report.set_waiting(!CanCommit() || outbox_.saved_steps < outbox_.hurried_steps ||
-                       std::ranges::any_of(outbox_.reads, [this](const auto& open) {
-                         return open.first <= outbox_.released_read && !open.second.read.answered();
-                       }));
+    report.set_waiting(Waiting());
+    report.set_longest_wait_ms(ToMilliseconds(longest_wait_));
     for (const ShardLink& link : links_.all()) {
       if (auto wait = link.Wait(now)) *report.add_shard_waits() = *std::move(wait);
     }
@@ -315,6 +332,10 @@ class SessionImpl final : public Session {
   Position position_;
   size_t unsaved_bytes_ = 0;
   ReadId last_read_ = 0;
+
+  std::optional<Time> waiting_since_;
+  uint64_t calls_at_last_poll_ = 0;
+  Duration longest_wait_{};
 
   std::vector<std::string> damaged_;
   bool finished_ = false;

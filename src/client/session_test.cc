@@ -197,6 +197,19 @@ TEST_F(SessionTest, RedialsOnlyAMuteServer) {
   EXPECT_TRUE(reports_.back().waiting());
 }
 
+TEST_F(SessionTest, ReportsItsLongestWait) {
+  Join(1, 1);
+  for (const Duration wait : {1s, 3s, 2s}) {
+    const ReadId read = StartRead();
+    session_->SendReads();
+    Sent(wait);
+    Reply(0, 1, read);
+    Reply(1, 1, read);
+    Sent(5s);
+  }
+  EXPECT_EQ(reports_.back().longest_wait_ms(), 3000);
+}
+
 TEST_F(SessionTest, ItsOwnPauseIsNoReasonToRedial) {
   Join();
   ASSERT_TRUE(Commit().ok());
