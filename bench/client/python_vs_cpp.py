@@ -10,10 +10,9 @@ import sys
 import tempfile
 from pathlib import Path
 
+import nightjar
 import numpy as np
 from numpy.typing import NDArray
-
-import nightjar
 
 ROWS = 1 << 22
 
