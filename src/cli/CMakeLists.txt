@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 nightjar_module(cli
   CLI11::CLI11
+  nightjar_agent
   nightjar_generate
   nightjar_learn
   nightjar_model

@@ -21,4 +21,8 @@ void SetAction(CLI::App* command, std::function<absl::Status()> action) {
   });
 }
 
+void AddProgramArgument(CLI::App* command, std::vector<std::string>& program, const char* help) {
+  command->add_option("PROGRAM", program, help);
+}
+
 }  // namespace nightjar

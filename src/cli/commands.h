@@ -26,6 +26,19 @@ constexpr int kExitInterrupted = 130;  // A Cancelled status.
 // becomes the exit code.
 void SetAction(CLI::App* command, std::function<absl::Status()> action);
 
+// Collects a program and its arguments: the words after `--`.
+void AddProgramArgument(CLI::App* command, std::vector<std::string>& program, const char* help);
+
+constexpr char kSecretFileHelp[] =
+    "The cluster's secret ($NIGHTJAR_SECRET_FILE, or ~/.config/nightjar/secret)";
+
+void AddTrainCommand(CLI::App& app);
+void AddRunCommand(CLI::App& app);
+void AddAgentCommand(CLI::App& app);
+void AddStatusCommand(CLI::App& app);
+void AddCancelCommand(CLI::App& app);
+void AddMasterCommand(CLI::App& app);
+
 void AddGenerateCommand(CLI::App& app);
 void AddModelCommands(CLI::App& app);
 void AddServerCommand(CLI::App& app);

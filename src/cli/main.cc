@@ -12,6 +12,11 @@ int Main(int argc, char** argv) {
   app.require_subcommand(1);
 
   // Running jobs.
+  AddTrainCommand(app);
+  AddRunCommand(app);
+  AddAgentCommand(app);
+  AddStatusCommand(app);
+  AddCancelCommand(app);
 
   // Models and data.
   AddModelCommands(app);
@@ -20,6 +25,7 @@ int Main(int argc, char** argv) {
   // Roles that agents start.
   AddServerCommand(app);
   AddWorkerCommand(app);
+  AddMasterCommand(app);
 
   try {
     app.parse(argc, argv);

@@ -53,8 +53,8 @@ struct JobOptions {
   std::optional<uint64_t> seed;
 
   // The quality gate: a model that fails it does not replace the one in `out`.
-  std::optional<double> max_loss;        // Held-out log loss, or RMSE.
-  std::optional<double> max_regression;  // As a share of the previous model's loss; 0: no worse.
+  std::optional<double> max_loss;  // Held-out log loss, or RMSE.
+  bool no_worse = false;           // Than the model that it would replace.
 
   std::optional<uint32_t> report_interval_ms;
   std::optional<uint64_t> snapshot_log_bytes;

@@ -1,0 +1,1 @@
+nightjar_module(agent nightjar_job absl::random_random)

@@ -1,0 +1,76 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "agent/agent.h"
+#include "cli/commands.h"
+
+namespace nightjar {
+namespace {
+
+struct AgentArguments {
+  AgentOptions options;
+  std::string ports;
+  std::vector<std::string> roles = {"master", "server", "worker"};
+};
+
+absl::Status ParsePorts(const std::string& text, pb::ListenSpec& listen) {
+  const std::pair<std::string, std::string> ends = absl::StrSplit(text, absl::MaxSplits('-', 1));
+  uint32_t first = 0, last = 0;
+  if (!absl::SimpleAtoi(ends.first, &first) || !absl::SimpleAtoi(ends.second, &last) ||
+      first == 0 || first > last || last > 65535) {
+    return absl::InvalidArgumentError("--ports must look like 7000-7009");
+  }
+  listen.set_first_port(first);
+  listen.set_last_port(last);
+  return absl::OkStatus();
+}
+
+absl::Status Run(AgentArguments arguments) {
+  AgentOptions& options = arguments.options;
+  if (!arguments.ports.empty()) NJ_RETURN_IF_ERROR(ParsePorts(arguments.ports, options.listen));
+  if (!options.whole_cluster && !options.store.starts_with("etcd://")) {
+    return absl::InvalidArgumentError("--store must look like etcd://HOST:PORT,HOST:PORT");
+  }
+  options.runs_master = std::ranges::count(arguments.roles, "master") > 0;
+  options.runs_servers = std::ranges::count(arguments.roles, "server") > 0;
+  options.runs_workers = std::ranges::count(arguments.roles, "worker") > 0;
+  return RunAgent(std::move(options));
+}
+
+}  // namespace
+
+void AddAgentCommand(CLI::App& app) {
+  auto arguments = std::make_shared<AgentArguments>();
+  AgentOptions& options = arguments->options;
+  CLI::App* command = app.add_subcommand("agent", "Offer this machine to a cluster");
+  const auto add = [&](const char* name, const char* placeholder, auto& target, const char* help) {
+    return command->add_option(name, target, help)->type_name(placeholder);
+  };
+  add("--store", "URL", options.store, "etcd://HOST:PORT,...")->required();
+  add("--state", "DIR", options.state, "A folder on a local disk, for copies and logs")->required();
+  add("--secret-file", "FILE", options.secret_file, kSecretFileHelp);
+  add("--host", "HOST", *options.listen.mutable_advertised_host(),
+      "What other machines dial (the address that reaches the store)");
+  add("--listen", "ADDRESS", *options.listen.mutable_host(), "The address to listen on");
+  add("--ports", "A-B", arguments->ports, "Ports for the master and servers (any free ones)");
+  add("--domain", "NAME", options.domain, "Its rack or zone: copies go to different ones");
+  add("--cores", "N", options.cores, "Cores to offer (all)");
+  add("--memory", "SIZE", options.memory_bytes, "Memory to offer, such as 4GiB (all)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""));
+  add("--roles", "A,B", arguments->roles, "What it may run (all)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember({"master", "server", "worker"}));
+  add("--spares", "N", options.spares, "Workers to keep warm (1)")->check(CLI::Range(0, 1000));
+  add("--drain-seconds", "N", options.drain_seconds, "The longest wait after SIGTERM (20)");
+  command->add_flag("--whole-cluster", options.whole_cluster)->group("");
+  AddProgramArgument(command, options.program, "The worker for `nightjar run`, after --");
+  command->footer(R"(Examples:
+  nightjar agent --store etcd://10.0.0.1:2379,10.0.0.2:2379 --state /var/tmp/nightjar
+  nightjar agent --store etcd://10.0.0.1:2379 --state /var/tmp/nightjar -- python3 worker.py
+
+It serves one job after another. SIGTERM moves its work elsewhere first; SIGINT ends it at once.)");
+  SetAction(command, [arguments] { return Run(*arguments); });
+}
+
+}  // namespace nightjar

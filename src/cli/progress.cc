@@ -1,0 +1,93 @@
+#include "cli/progress.h"
+
+#include <absl/strings/str_format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "blob/blob.h"
+#include "job/status_text.h"
+#include "model/metrics.h"
+
+namespace nightjar {
+namespace {
+
+constexpr char kClearLine[] = "\r\033[K";
+
+Metrics MetricsIn(const nlohmann::json& eval) {
+  const auto metric = [&](const char* name) {
+    const bool known = eval.contains(name) && eval[name].is_number();
+    return known ? std::optional(eval[name].get<double>()) : std::nullopt;
+  };
+  return {.rows = eval.value("rows", uint64_t{0}),
+          .rows_skipped = eval.value("rows_skipped", uint64_t{0}),
+          .logloss = metric("logloss"),
+          .auc = metric("auc"),
+          .calibration = metric("calibration"),
+          .rmse = metric("rmse")};
+}
+
+absl::Status PrintReport(const std::string& model) {
+  NJ_ASSIGN_OR_RETURN(const std::string text, ReadBlob(JoinUrl(model, "report.json")));
+  const auto report = nlohmann::json::parse(text);
+  const auto rows = report.value("rows_trained", uint64_t{0});
+  const double seconds = report.value("wall_seconds", 0.0);
+  absl::PrintF("Trained %d rows in %.1f s (%s rows/s, %.1f CPU-seconds). The model is in %s\n",
+               rows, seconds, Abbreviate(static_cast<double>(rows) / std::max(seconds, 1e-3)),
+               report.value("cpu_seconds", 0.0), model);
+  if (report.contains("eval") && !report["eval"].empty()) {
+    absl::PrintF("Held-out %s\n", Describe(MetricsIn(report["eval"])));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+ProgressDisplay::ProgressDisplay() : terminal_(isatty(STDERR_FILENO) != 0), next_(started_ + 1s) {}
+
+ProgressDisplay::~ProgressDisplay() {
+  if (terminal_ && shown_) std::cerr << kClearLine;
+}
+
+void ProgressDisplay::Show(std::string line) {
+  const Time now = Time::clock::now();
+  next_ = now + (terminal_ ? 500ms : std::clamp<Duration>((now - started_) / 4, 1s, 30s));
+  shown_ = true;
+  std::ranges::replace(line, '\n', ' ');
+  winsize window{};
+  if (terminal_ && ioctl(STDERR_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_col > 0) {
+    line.resize(std::min<size_t>(line.size(), window.ws_col - 1));
+  }
+  std::cerr << (terminal_ ? kClearLine + line : line + '\n');
+}
+
+void AnnounceJob(const Submission& submission) {
+  const pb::JobSpec& job = submission.job;
+  if (submission.kind == Submission::kFinished) {
+    std::cerr << "This job has already finished; --fresh trains it again.\n";
+    return;
+  }
+  const char* verb = submission.kind == Submission::kNew       ? "Starting"
+                     : submission.kind == Submission::kResumed ? "Resuming"
+                                                               : "Following";
+  absl::FPrintF(stderr, "%s job %s: workers %d, servers %d, copies %d, matrices %d, epochs %d\n",
+                verb, job.id(), job.workers(), job.servers(), job.replicas(), job.matrices_size(),
+                job.epochs());
+}
+
+absl::Status AnnounceOutcome(const pb::JobSpec& job, const pb::JobStatus& outcome) {
+  if (outcome.rows_skipped() > 0) {
+    std::cerr << "Skipped " << outcome.rows_skipped() << " damaged lines, among them:\n";
+    for (const std::string& line : outcome.damaged()) std::cerr << "  " << line << '\n';
+  }
+  if (outcome.state() == pb::JobStatus::SUCCEEDED) return PrintReport(job.out());
+  if (outcome.state() == pb::JobStatus::CANCELLED) {
+    return absl::CancelledError("the job was cancelled; the same command resumes it");
+  }
+  return absl::UnknownError("the job failed: " + outcome.explanation());
+}
+
+}  // namespace nightjar

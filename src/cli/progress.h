@@ -1,0 +1,34 @@
+// What `train` tells its user.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "job/submit.h"
+#include "protocol/status.pb.h"
+
+namespace nightjar {
+
+// On a terminal, one line that is rewritten. In a log, new lines that come ever more rarely.
+class ProgressDisplay {
+ public:
+  ProgressDisplay();
+  ~ProgressDisplay();
+
+  bool IsDue() const { return Time::clock::now() >= next_; }
+  void Show(std::string line);
+
+ private:
+  const bool terminal_;
+  const Time started_ = Time::clock::now();
+  Time next_;
+  bool shown_ = false;
+};
+
+void AnnounceJob(const Submission& submission);
+
+// Prints a published model's score, or returns why there is no model.
+absl::Status AnnounceOutcome(const pb::JobSpec& job, const pb::JobStatus& outcome);
+
+}  // namespace nightjar

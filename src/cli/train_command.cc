@@ -1,0 +1,81 @@
+#include "cli/commands.h"
+#include "cli/train.h"
+
+namespace nightjar {
+namespace {
+
+struct TrainArguments {
+  std::string job_file;
+  OptionTexts options;
+  std::vector<std::string> program;
+};
+
+void AddJobOptions(CLI::App& command, const std::shared_ptr<TrainArguments>& arguments) {
+  for (const OptionInfo& info : OptionTable()) {
+    const std::string flag = "--" + info.name;
+    const auto keep = [arguments, name = info.name](const std::vector<std::string>& words) {
+      arguments->options[name] = words;
+    };
+    if (info.kind == OptionInfo::kFlag) {
+      command
+          .add_flag_callback(
+              flag, [keep] { keep({"true"}); }, info.help)
+          ->group(info.group);
+      continue;
+    }
+    const auto keep_results = [keep](const CLI::results_t& words) {
+      keep(words);
+      return true;
+    };
+    CLI::Option* option = command.add_option(flag, keep_results, info.help);
+    option->type_name(info.placeholder)->group(info.group)->take_last();
+    if (info.kind == OptionInfo::kNames) option->take_all();
+    if (info.kind == OptionInfo::kPaths) option->expected(1, -1)->allow_extra_args()->take_all();
+  }
+}
+
+absl::Status Run(const TrainArguments& arguments, WorkerKind worker_kind) {
+  NJ_ASSIGN_OR_RETURN(JobRequest request,
+                      ParseJobRequest(arguments.job_file, arguments.options, worker_kind));
+  if (worker_kind == WorkerKind::kCustom && request.store.empty() == arguments.program.empty()) {
+    return absl::InvalidArgumentError(
+        request.store.empty() ? "name the worker: nightjar run JOB.toml -- PROGRAM..."
+                              : "with --store, name the worker to each agent instead: an agent "
+                                "never runs a command that is sent to it");
+  }
+  return Train(request, arguments.program);
+}
+
+}  // namespace
+
+void AddTrainCommand(CLI::App& app) {
+  auto arguments = std::make_shared<TrainArguments>();
+  CLI::App* command = app.add_subcommand("train", "Run a training job to its end");
+  command->add_option("JOB.toml", arguments->job_file,
+                      "A job file. Each option is also one of its keys; the command line wins");
+  AddJobOptions(*command, arguments);
+  command->footer(R"(Only --data, --format and --out are required (and --label for csv).
+
+Examples:
+  nightjar train --data logs/ --eval held-out/ --format criteo --out model
+  nightjar train --data ads.csv.gz --format csv --label click --ignore id --out model
+  nightjar train nightly.toml --store etcd://10.0.0.1:2379 --workers 800 --servers 64
+
+Run it again to resume. Exit codes: 0 done, 1 failed, 2 bad options, 130 interrupted.)");
+  SetAction(command, [arguments] { return Run(*arguments, WorkerKind::kBuiltIn); });
+}
+
+void AddRunCommand(CLI::App& app) {
+  auto arguments = std::make_shared<TrainArguments>();
+  CLI::App* command = app.add_subcommand("run", "Run a job whose worker is your own program");
+  command->add_option("JOB.toml", arguments->job_file, "A job file with [[matrix]] tables")
+      ->required();
+  AddProgramArgument(command, arguments->program, "The worker and its arguments, after --");
+  AddJobOptions(*command, arguments);
+  command->footer(R"(Examples:
+  nightjar run job.toml -- python3 worker.py
+  nightjar run job.toml --store etcd://10.0.0.1:2379    # Each agent was given -- PROGRAM)");
+  SetAction(command, [arguments] { return Run(*arguments, WorkerKind::kCustom); });
+}
+
+}  // namespace nightjar

@@ -1,0 +1,120 @@
+#include "job/state_folder.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <fcntl.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "job/files.h"
+
+namespace nightjar {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kSequenceFile[] = "store-sequence";
+constexpr size_t kOldLogsKept = 2;
+
+// Sorted. Whatever else a user keeps in the folder is left alone.
+std::vector<std::string> NamesLike(const fs::path& folder, const char* pattern) {
+  std::vector<std::string> names;
+  const std::regex wanted(pattern);
+  std::error_code ignored;
+  for (const fs::path& entry : fs::directory_iterator(folder, ignored)) {
+    if (std::regex_match(entry.filename().string(), wanted)) names.push_back(entry.filename());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::vector<std::string> JobsIn(const fs::path& folder) {
+  return NamesLike(folder, "[0-9a-f]{19}");
+}
+
+void RemoveTree(const fs::path& path) {
+  std::error_code ignored;
+  fs::remove_all(path, ignored);
+}
+
+}  // namespace
+
+std::vector<uint32_t> StateFolder::ServersOf(const std::string& job) const {
+  std::vector<uint32_t> ids;
+  for (const std::string& name : NamesLike(root_ / "servers" / job, "[0-9]{1,6}")) {
+    ids.push_back(static_cast<uint32_t>(std::stoul(name)));
+  }
+  return ids;
+}
+
+absl::Status StateFolder::PrepareServer(const std::string& job, uint32_t id) const {
+  NJ_RETURN_IF_ERROR(MakeFolders(server(job, id)));
+  const fs::path mark = server(job, id) / kSequenceFile;
+  const Descriptor file(open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  return file ? absl::OkStatus() : FileError("create", mark);
+}
+
+void StateFolder::RemoveServers(const std::string& job) const {
+  RemoveTree(root_ / "servers" / job);
+}
+
+void StateFolder::RemoveServersOfOtherJobs(const std::string& job) const {
+  for (const std::string& other : JobsIn(root_ / "servers")) {
+    if (other != job) RemoveServers(other);
+  }
+}
+
+void StateFolder::RemoveJobsBefore(const std::string& job) const {
+  for (const std::string& old : JobsIn(root_ / "servers")) {
+    if (old < job) RemoveServers(old);
+  }
+  std::vector<std::string> logged = JobsIn(root_ / "logs");
+  std::erase_if(logged, [&](const std::string& other) { return other >= job; });
+  for (size_t i = 0; i + kOldLogsKept < logged.size(); ++i) RemoveTree(logs(logged[i]));
+}
+
+void StateFolder::RemoveAll() const {
+  for (const std::string& job : JobsIn(root_ / "servers")) RemoveServers(job);
+  for (const std::string& job : JobsIn(root_ / "logs")) RemoveTree(logs(job));
+  RemoveTree(store_folder());
+  std::error_code ignored;
+  for (const Path& path : {agent_log(), root_ / "logs", root_ / "servers", name_file(),
+                           secret_file(), agent_lock(), train_lock(), root_}) {
+    fs::remove(path, ignored);
+  }
+}
+
+// The marks are not synced: one that lags after a power loss never blames a sound store.
+void StateFolder::NoteStoreSequence(const std::string& job, uint32_t servers,
+                                    uint64_t sequence) const {
+  const std::string text = absl::StrFormat("%020d\n", sequence);
+  for (uint32_t id = 0; id < servers; ++id) {
+    const Descriptor file(open((server(job, id) / kSequenceFile).c_str(), O_WRONLY | O_CLOEXEC));
+    if (file) std::ignore = write(file.get(), text.data(), text.size());
+  }
+}
+
+absl::Status StateFolder::CheckStoreIsNotOlder(const std::string& job, uint64_t sequence) const {
+  const auto older_than = [&](const fs::path& folder) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the store in ", store_folder().string(), " is older than the servers' state in ",
+        folder.string(), ", so resuming could count updates twice. Put the latest store back, or ",
+        "start over with --fresh"));
+  };
+  for (const std::string& other : JobsIn(root_ / "servers")) {
+    if (other > job) return older_than(root_ / "servers" / other);
+  }
+  if (job.empty()) return absl::OkStatus();
+  for (const uint32_t id : ServersOf(job)) {
+    uint64_t seen = 0;
+    const std::string mark = ReadWord(server(job, id) / kSequenceFile).value_or("");
+    // A server is launched only after a write, so even an empty mark proves one.
+    if (!absl::SimpleAtoi(mark, &seen)) seen = 1;
+    if (seen > sequence) return older_than(server(job, id));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,56 @@
+// An agent's state folder, which is also a local cluster's:
+//
+//   name, agent.lock
+//   servers/JOB/N/               one server's copies
+//   logs/JOB/ROLE-N.ATTEMPT.log
+//   store/, secret, train.lock, logs/agent.log    local clusters only
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace nightjar {
+
+class StateFolder {
+ public:
+  using Path = std::filesystem::path;
+  explicit StateFolder(const Path& root) : root_(std::filesystem::absolute(root)) {}
+
+  const Path& root() const { return root_; }
+  Path name_file() const { return root_ / "name"; }
+  Path agent_lock() const { return root_ / "agent.lock"; }
+  Path train_lock() const { return root_ / "train.lock"; }
+  Path secret_file() const { return root_ / "secret"; }
+  Path store_folder() const { return root_ / "store"; }
+  std::string store_url() const { return "sqlite://" + store_folder().string(); }
+  Path agent_log() const { return root_ / "logs/agent.log"; }
+  Path logs(const std::string& job) const { return root_ / "logs" / job; }
+  Path server(const std::string& job, uint32_t id) const {
+    return root_ / "servers" / job / std::to_string(id);
+  }
+
+  std::vector<uint32_t> ServersOf(const std::string& job) const;
+  // Creates the server's folder, with an empty mark for NoteStoreSequence.
+  absl::Status PrepareServer(const std::string& job, uint32_t id) const;
+
+  void RemoveServers(const std::string& job) const;
+  void RemoveServersOfOtherJobs(const std::string& job) const;
+  // Removes the servers of jobs before this one, and all but the latest of their logs.
+  void RemoveJobsBefore(const std::string& job) const;
+  // Removes only what is listed above, and then the folder if it is empty.
+  void RemoveAll() const;
+
+  // An embedded store can be restored from a backup, or deleted, behind the servers' backs. So the
+  // master marks their folders with each write's sequence number, before it acts on that write.
+  void NoteStoreSequence(const std::string& job, uint32_t servers, uint64_t sequence) const;
+  // Fails if a server here has seen more than a store whose current job is at `sequence`.
+  absl::Status CheckStoreIsNotOlder(const std::string& job, uint64_t sequence) const;
+
+ private:
+  Path root_;
+};
+
+}  // namespace nightjar
