@@ -10,7 +10,7 @@
 
 #include "blob/blob.h"
 #include "job/status_text.h"
-#include "model/metrics.h"
+#include "model/manifest.h"
 
 namespace nightjar {
 namespace {
@@ -31,7 +31,7 @@ Metrics MetricsIn(const nlohmann::json& eval) {
 }
 
 absl::Status PrintReport(const std::string& model) {
-  NJ_ASSIGN_OR_RETURN(const std::string text, ReadBlob(JoinUrl(model, "report.json")));
+  NJ_ASSIGN_OR_RETURN(const std::string text, ReadBlob(JoinUrl(model, kManifestName)));
   const auto report = nlohmann::json::parse(text);
   const auto rows = report.value("rows_trained", uint64_t{0});
   const double seconds = report.value("wall_seconds", 0.0);

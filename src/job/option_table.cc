@@ -187,17 +187,10 @@ absl::Status CheckInput(const JobOptions& job, bool has_format) {
   NJ_RETURN_IF_ERROR(Require(has_format || job.data.empty(),
                              "--format is required: criteo, csv, libsvm or ratings"));
   if (input.format() == pb::InputSpec::CSV) {
-    NJ_RETURN_IF_ERROR(Require(!input.label().empty(), "--format csv needs --label"));
-  } else {
-    NJ_RETURN_IF_ERROR(Require(input.label().empty() && input.weight().empty() &&
-                                   input.ignore().empty() && input.numeric().empty(),
-                               "--label, --ignore, --numeric and --weight are for --format csv"));
+    return Require(!input.label().empty(), "--format csv needs --label");
   }
-  const bool ratings = input.format() == pb::InputSpec::RATINGS;
-  NJ_RETURN_IF_ERROR(
-      Require(job.model != pb::JobSpec::MF || ratings, "--model mf needs --format ratings"));
-  return Require(job.model != pb::JobSpec::LR || !ratings,
-                 "--model lr predicts clicks, not ratings: use --model mf");
+  return Require(input.label().empty() && input.weight().empty() && input.ignore().empty() && input.numeric().empty(),
+                 "--label, --ignore, --numeric and --weight are for --format csv");
 }
 
 absl::Status CheckModel(const JobOptions& job) {
@@ -214,12 +207,6 @@ absl::Status CheckModel(const JobOptions& job) {
 }
 
 absl::Status CheckCluster(const JobRequest& request) {
-  const JobOptions& job = request.job;
-  NJ_RETURN_IF_ERROR(Require(job.servers.value_or(2) >= 2 && job.replicas.value_or(2) >= 2,
-                             "an update must be saved on at least two copies to survive a crash: "
-                             "--servers and --replicas must be at least 2"));
-  NJ_RETURN_IF_ERROR(Require(!job.servers || job.replicas.value_or(2) <= *job.servers,
-                             "--replicas cannot exceed --servers"));
   NJ_RETURN_IF_ERROR(Require(request.state.empty() || request.store.empty(),
                              "give --state for a local cluster or --store for agents, not both"));
   return Require(request.store.empty() || absl::StartsWith(request.store, "etcd://"),

@@ -7,6 +7,7 @@
 #include "job/offer.h"
 #include "master/master.h"
 #include "model/export.h"
+#include "model/manifest.h"
 #include "model/warm_start.h"
 
 namespace nightjar {
@@ -38,6 +39,24 @@ absl::StatusOr<Input> Survey(const JobOptions& options) {
     }
   }
   return input;
+}
+
+// A slip of the hand must not scatter a model's files among the user's own.
+absl::Status CheckOutHoldsOnlyAModel(const std::string& out) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  if (IsRemoteUrl(out) || !fs::exists(out, ignored)) return absl::OkStatus();
+  if (!fs::is_directory(out, ignored)) {
+    return absl::InvalidArgumentError(absl::StrCat("--out ", out, " is not a folder"));
+  }
+  if (fs::exists(fs::path(out) / kManifestName, ignored)) return absl::OkStatus();
+  for (const fs::path& entry : fs::directory_iterator(out, ignored)) {
+    const std::string name = entry.filename();
+    if (name.starts_with('.') || name == kPartsFolder || name == "lost+found") continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        "--out ", out, " is not a model's folder: it holds '", name, "'. Name a new or empty one"));
+  }
+  return absl::OkStatus();
 }
 
 // Empty if there is none.
@@ -141,6 +160,7 @@ class Submitter {
   }
 
   absl::StatusOr<Submission> SubmitNew() {
+    NJ_RETURN_IF_ERROR(CheckOutHoldsOnlyAModel(request_.job.out));
     if (!input_) {
       NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
     }

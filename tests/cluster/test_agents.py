@@ -1,0 +1,78 @@
+"""Jobs on several agents, with etcd as the store."""
+
+import signal
+
+import pytest
+from audit import CountedInput
+from harness import Etcd, parent_of, wait_until
+
+
+def start_agents(lab, etcd, count, **options):
+    agents = [lab.agent(etcd.url, f"machine-{i}", **options) for i in range(count)]
+    return {agent.pid: agent for agent in agents}
+
+
+def test_agents_serve_one_job_after_another(lab, etcd):
+    agents = start_agents(lab, etcd, 3)
+    for night in range(2):
+        logs = CountedInput(lab.folder / f"logs-{night}", rows=400 + night, seed=night)
+        job = lab.train(store=etcd.url, agents=3, **logs.options())
+        logs.check(job)
+        assert job.status()["state"] == "succeeded"
+    idle = {*agents, etcd.members[0].pid}
+    wait_until(lambda: set(lab.living()) == idle, "only agents to remain")
+    wait_until(lambda: not list(lab.folder.glob("machine-*/servers/*")), "copies to be removed")
+
+
+def test_job_outlives_its_terminal_its_masters_machine_and_an_etcd_member(lab, counted):
+    etcd = Etcd(lab, size=3)
+    agents = start_agents(lab, etcd, 4)
+    options = counted.slow_options(store=etcd.url, agents=4)
+    job = lab.train(**options)
+    status = job.wait_for_progress()
+    job.process.kill()
+    etcd.members[0].kill()
+    agents[parent_of(status["master"]["pid"])].kill()
+
+    job = lab.train(**options)
+    job.wait_for(lambda now: now["master"]["attempt"] > status["master"]["attempt"], "a new master")
+    counted.check(job)
+    assert "Following" in job.process.output
+
+
+@pytest.mark.parametrize("role", ["master", "servers"])
+def test_sigterm_drains_a_machine(lab, etcd, counted, role):
+    agents = start_agents(lab, etcd, 4, drain_seconds=1000)
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=4))
+    status = job.wait_for_progress()
+    process = status["master"] if role == "master" else status["servers"][0]
+    leaving = agents[parent_of(process["pid"])]
+    leaving.signal(signal.SIGTERM)
+    assert leaving.wait() == 0
+    status = job.wait_for_progress(since=status)
+    assert {entry["cause"] for entry in status["timeline"]} <= {"moved"}
+    counted.check(job)
+
+
+def test_agents_keep_to_their_roles(lab, etcd, counted):
+    masters = lab.agent(etcd.url, "boss", roles="master")
+    workers = lab.agent(etcd.url, "hands", roles="worker")
+    servers = start_agents(lab, etcd, 3, roles="server")
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=5))
+    status = job.wait_for_progress()
+    assert parent_of(status["master"]["pid"]) == masters.pid
+    assert {parent_of(task["pid"]) for task in status["tasks"]} == {workers.pid}
+    assert {parent_of(server["pid"]) for server in status["servers"]} == set(servers)
+
+    other = lab.train(store=etcd.url, **counted.options())
+    assert other.process.wait() == 1 and "unfinished job" in other.process.output
+    (lab.folder / "wrong").write_text("not the cluster's secret")
+    refused = lab.run("cancel", *job.where, "--secret-file", "wrong", check=False)
+    assert refused.returncode == 1 and "another secret" in refused.stderr
+
+    lab.run("cancel", *job.where)
+    assert job.process.wait() == 130
+    assert job.status()["state"] == "cancelled"
+    job = lab.train(**counted.slow_options(store=etcd.url))
+    counted.check(job)
+    assert "Resuming" in job.process.output

@@ -1,0 +1,196 @@
+"""A local cluster's life: exit codes, what it leaves behind, and resuming."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from audit import CountedInput
+from harness import NIGHTJAR, flags, is_alive, parent_of, wait_until
+
+
+def test_trains_scores_and_leaves_nothing_behind(lab, clicks):
+    done = lab.run("train", *flags(out="model", **clicks))
+    assert lab.living() == []
+    assert sorted(path.name for path in lab.folder.iterdir()) == ["model"]
+    assert "Trained 20000 rows" in done.stdout and "log loss" in done.stdout
+    assert "\r" not in done.stderr and "\033" not in done.stderr
+
+
+def test_report_counts_the_cpu_time_of_all_processes(lab, counted):
+    train = subprocess.Popen(
+        [NIGHTJAR, "train", *flags(out="model", **counted.slow_options())],
+        cwd=lab.folder,
+        env=lab.env,
+    )
+    _, status, usage = os.wait4(train.pid, 0)
+    assert status == 0
+    reported = json.loads((lab.folder / "model/report.json").read_text())["cpu_seconds"]
+    assert 0.5 < reported / (usage.ru_utime + usage.ru_stime) <= 1.01
+
+
+def test_status_shows_every_process_and_clock(lab, counted):
+    job = lab.train(**counted.slow_options(matrices=2))
+    job.wait_for_progress()
+    status = job.wait_for(lambda status: all(min(t["clocks"]) > 0 for t in status["tasks"]))
+    assert status["master"]["attempt"] == 1
+    assert [server["id"] for server in status["servers"]] == [0, 1, 2]
+    assert all(os.path.isdir(server["state_dir"]) for server in status["servers"])
+    assert [(len(task["clocks"]), task["finished"]) for task in status["tasks"]] == [(2, False)] * 3
+    assert "server    2" in lab.run("status", *job.where).stdout
+
+
+def test_local_cluster_keeps_to_loopback_and_keeps_its_secret(lab, counted):
+    lab.train(**counted.slow_options()).wait_for_progress()
+    secret_file = lab.folder / "state/secret"
+    secret = secret_file.read_bytes().strip()
+    assert secret_file.stat().st_mode & 0o777 == 0o600
+    sockets = set()
+    for pid in lab.living():
+        process = Path(f"/proc/{pid}")
+        with contextlib.suppress(OSError):
+            assert secret not in (process / "cmdline").read_bytes()
+            assert secret not in (process / "environ").read_bytes()
+            for fd in (process / "fd").iterdir():
+                with contextlib.suppress(OSError):
+                    sockets.add(os.readlink(fd))
+    tables = "".join(path.read_text() for path in Path("/proc/net").glob("tcp*"))
+    listening = [
+        row[1]
+        for row in map(str.split, tables.splitlines())
+        if row[3] == "0A" and f"socket:[{row[9]}]" in sockets
+    ]
+    assert len(listening) == 4 and all(address.startswith("0100007F:") for address in listening)
+    for folder in ("logs", "store"):
+        for path in (lab.folder / "state" / folder).rglob("*"):
+            with contextlib.suppress(OSError):
+                assert secret not in path.read_bytes()
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_interrupted_job_leaves_no_process_and_resumes(lab, counted, number):
+    job = lab.train(**counted.slow_options())
+    before = job.wait_for_progress()
+    os.kill(before["tasks"][0]["pid"], signal.SIGSTOP)
+    job.process.signal(number)
+    if number == signal.SIGINT:
+        assert job.process.wait() == 130
+        assert lab.living() == []
+    wait_until(lambda: not lab.living(), "every process to end")
+    assert job.status() is None
+
+    job = lab.train(**counted.slow_options())
+    after = job.wait_for(lambda status: True)
+    assert after["rows_trained"] >= before["rows_trained"]
+    assert after["master"]["attempt"] > before["master"]["attempt"]
+    counted.check(job)
+
+
+def test_counts_are_exact_with_every_role_killed(lab, counted):
+    job = lab.train(**counted.slow_options())
+    status = None
+    for victim in (
+        lambda: status["tasks"][0]["pid"],
+        lambda: status["servers"][1]["pid"],
+        lambda: status["master"]["pid"],
+        lambda: parent_of(status["master"]["pid"]),
+        lambda: status["tasks"][2]["pid"],
+    ):
+        status = job.wait_for_progress(since=status)
+        pid = victim()
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda pid=pid: not is_alive(pid), "the victim to die")
+    counted.check(job)
+    assert job.finish()["attempts_replaced"] >= 3
+    assert lab.living() == []
+
+
+def test_paused_master_is_replaced_and_exits_when_it_wakes(lab, counted):
+    job = lab.train(**counted.slow_options())
+    zombie = job.wait_for_progress()["master"]["pid"]
+    os.kill(zombie, signal.SIGSTOP)
+    assert job.status() is None
+    job.wait_for(lambda status: status["master"]["attempt"] > 1, "a new master")
+    os.kill(zombie, signal.SIGCONT)
+    wait_until(lambda: not is_alive(zombie), "the old master to exit")
+    counted.check(job)
+
+
+def test_cancel_ends_the_job_and_train_resumes_it(lab, counted):
+    job = lab.train(**counted.slow_options())
+    job.wait_for_progress()
+    lab.run("cancel", *job.where)
+    assert job.process.wait() == 130
+    assert lab.living() == [] and not (job.out / "report.json").exists()
+    job = lab.train(**counted.slow_options())
+    counted.check(job)
+    assert "Resuming" in job.process.output
+
+
+def test_failed_job_exits_with_1_and_keeps_the_old_model(lab, clicks):
+    first = lab.train(**clicks).finish()
+    job = lab.train(max_loss=0.001, **clicks)
+    assert job.process.wait() == 1
+    assert "quality gate" in job.process.output
+    assert lab.living() == []
+    assert json.loads((job.out / "report.json").read_text()) == first
+
+
+def test_one_state_folder_serves_night_after_night(lab):
+    night = CountedInput(lab.folder / "logs", rows=300)
+    night.check(lab.train(**night.options()))
+    again = lab.train(**night.options())
+    night.check(again)
+    assert "already finished" in again.process.output
+
+    shutil.rmtree(lab.folder / "model")
+    night.check(lab.train(**night.options()))
+
+    shutil.rmtree(night.folder)
+    night = CountedInput(lab.folder / "logs", rows=500, seed=2)
+    night.check(lab.train(**night.options()))
+    assert list((lab.folder / "state/servers").iterdir()) == []
+
+
+def test_unfinished_job_is_guarded(lab, counted):
+    job = lab.train(**counted.slow_options())
+    job.wait_for_progress()
+    rival = lab.train(**counted.slow_options())
+    assert rival.process.wait() == 1
+    assert "another train is using" in rival.process.output
+
+    job.process.signal(signal.SIGINT)
+    assert job.process.wait() == 130
+    other = lab.train(**counted.options())
+    assert other.process.wait() == 1
+    assert "unfinished job" in other.process.output
+    counted.check(lab.train(fresh=True, **counted.options()))
+
+
+@pytest.mark.parametrize("loss", ["restored", "deleted"])
+def test_store_older_than_the_servers_is_never_acted_on(lab, counted, loss):
+    store, backup = lab.folder / "state/store", lab.folder / "backup"
+    status = None
+    for _ in range(2):
+        shutil.rmtree(backup, ignore_errors=True)
+        if store.exists():
+            shutil.copytree(store, backup)
+        job = lab.train(**counted.slow_options())
+        status = job.wait_for_progress(since=status)
+        job.process.signal(signal.SIGINT)
+        assert job.process.wait() == 130
+    latest = store.rename(lab.folder / "latest")
+    if loss == "restored":
+        backup.rename(store)
+
+    refused = lab.train(**counted.slow_options())
+    assert refused.process.wait() == 1
+    assert "older than the servers' state" in refused.process.output
+
+    shutil.rmtree(store)
+    latest.rename(store)
+    counted.check(lab.train(**counted.slow_options()))
