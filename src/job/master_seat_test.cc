@@ -19,9 +19,9 @@ class MasterSeatTest : public testing::Test {
   }
   MasterSeat Seat(uint32_t attempt) const { return {store_, job_, attempt, folder_}; }
 
-  static pb::MasterState StateSaying(const std::string& failure) {
+  static pb::MasterState StateSaying(const std::string& word) {
     pb::MasterState state;
-    state.set_failure(failure);
+    state.set_job(word);
     return state;
   }
 
@@ -42,7 +42,7 @@ TEST_F(MasterSeatTest, TakingOverFencesTheEarlierMaster) {
   MasterSeat first = Seat(1);
   ASSERT_TRUE(first.TakeOver().ok());
   ASSERT_TRUE(first.Save(StateSaying("saved")).ok());
-  EXPECT_EQ(Seat(2).TakeOver().value().saved.value_or(pb::MasterState()).failure(), "saved");
+  EXPECT_EQ(Seat(2).TakeOver().value().saved.value_or(pb::MasterState()).job(), "saved");
   EXPECT_TRUE(absl::IsAborted(first.Save(StateSaying("late"))));
 }
 
@@ -67,7 +67,8 @@ TEST_F(MasterSeatTest, RefusesARecordOfAnUnknownVersion) {
   pb::JobRecord record;
   record.set_version(2);
   const auto raw = Store::Open(folder_.store_url()).value();
-  ASSERT_TRUE(raw->CompareAndSwap("jobs/" + job_ + "/spec", kAbsent, record.SerializeAsString()).ok());
+  ASSERT_TRUE(
+      raw->CompareAndSwap("jobs/" + job_ + "/spec", kAbsent, record.SerializeAsString()).ok());
   EXPECT_NE(Seat(1).TakeOver().status().ToString().find("version 2"), std::string::npos);
 }
 

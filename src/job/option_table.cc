@@ -189,7 +189,8 @@ absl::Status CheckInput(const JobOptions& job, bool has_format) {
   if (input.format() == pb::InputSpec::CSV) {
     return Require(!input.label().empty(), "--format csv needs --label");
   }
-  return Require(input.label().empty() && input.weight().empty() && input.ignore().empty() && input.numeric().empty(),
+  return Require(input.label().empty() && input.weight().empty() && input.ignore().empty() &&
+                     input.numeric().empty(),
                  "--label, --ignore, --numeric and --weight are for --format csv");
 }
 

@@ -39,7 +39,9 @@ TEST(OptionTable, TheCommandLineWins) {
 }
 
 TEST(OptionTable, ReadsAFileSavedOnWindows) {
-  EXPECT_TRUE(Parse("\xEF\xBB\xBF" "data = '/logs'\r\nformat = 'criteo'\r\nout = '/m'").ok());
+  EXPECT_TRUE(Parse("\xEF\xBB\xBF"
+                    "data = '/logs'\r\nformat = 'criteo'\r\nout = '/m'")
+                  .ok());
 }
 
 TEST(OptionTable, NamesMayBeAListOrSeparatedByCommas) {

@@ -113,7 +113,8 @@ class Submitter {
       return same ? Submission{Submission::kFinished, job} : SubmitNew();
     }
     NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, UnpackState(master.record));
-    if (state && HasEnded(state->state()) && state->state() != pb::JobStatus::SUCCEEDED) {
+    const pb::JobStatus::State last = state ? DescribeJob(*state).state() : pb::JobStatus::STARTING;
+    if (state && HasEnded(last) && last != pb::JobStatus::SUCCEEDED) {
       ReopenJob(*state);
       PackState(*state, master.record);
       master.record.set_sequence(master.record.sequence() + 1);
