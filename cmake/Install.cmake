@@ -12,12 +12,18 @@ endif()
 add_library(client SHARED)
 target_link_libraries(client PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,nightjar_client>)
 target_link_options(client PRIVATE LINKER:-Bsymbolic-functions)
-target_include_directories(client INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_include_directories(client INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_features(client INTERFACE cxx_std_20)
 file(CONFIGURE OUTPUT client_library.cc CONTENT "")
 target_sources(client PRIVATE ${PROJECT_BINARY_DIR}/client_library.cc)
 set_target_properties(client PROPERTIES OUTPUT_NAME nightjar VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+
+if(NIGHTJAR_TESTS)
+  add_executable(count_clicks examples/cpp_worker/count_clicks.cc)
+  target_link_libraries(count_clicks PRIVATE client)
+endif()
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Nightjar)
 write_basic_package_version_file(NightjarConfigVersion.cmake COMPATIBILITY SameMinorVersion)

@@ -1,0 +1,76 @@
+"""Uses each installed form outside the checkout. `./dev package` builds them and runs this."""
+
+import json
+import math
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+PIP_OFFLINE = ["--no-build-isolation", "--no-deps", "--no-index"]
+JOB = ["--data", "logs/train", "--workers", 2, "--servers", 3]
+
+
+@pytest.fixture(autouse=True)
+def outside_the_checkout(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    shutil.copytree(ROOT / "examples", "examples")
+
+
+def run(*words):
+    return subprocess.check_output([str(word) for word in words], text=True, timeout=3600)
+
+
+def check_main_job(nightjar):
+    """Returns the number of clicks in the training data."""
+    assert run(nightjar, "--version").startswith("nightjar ")
+    run(nightjar, "generate", "clicks", "--out", "logs", "--rows", 200_000, "--test-rows", 20_000)
+    run(nightjar, "train", *JOB, "--format", "criteo", "--eval", "logs/test", "--out", "model")
+    report = json.loads(Path("model/report.json").read_text())
+    assert report["rows_trained"] >= 200_000
+    assert report["eval"]["auc"] > 0.6 and report["eval"]["logloss"] < math.log(2)
+    files = Path("logs/train").glob("*.tsv")
+    return sum(line[0] == "1" for file in files for line in file.read_text().splitlines())
+
+
+def check_prefix(prefix):
+    nightjar = prefix / "bin/nightjar"
+    clicks = check_main_job(nightjar)
+    run("cmake", "-S", "examples/cpp_worker", "-B", "worker", f"-DCMAKE_PREFIX_PATH={prefix}")
+    run("cmake", "--build", "worker")
+    job = "examples/cpp_worker/count_clicks.toml"
+    run(nightjar, "run", job, *JOB, "--out", "counts", "--", "worker/count_clicks")
+    counts = [line.split("\t")[1:] for line in run(nightjar, "dump", "counts").splitlines()]
+    assert counts == [["0", str(200_000 - clicks)], ["1", str(clicks)]]
+
+
+def test_cmake_install(tmp_path):
+    run("cmake", "--install", ROOT / "build", "--prefix", tmp_path / "prefix")
+    check_prefix(tmp_path / "prefix")
+
+
+def test_debian_package(tmp_path):
+    (package,) = (ROOT / "dist").glob("*.deb")
+    assert "libsodium" in run("dpkg-deb", "--field", package, "Depends")
+    run("dpkg-deb", "--extract", package, "root")
+    check_prefix(tmp_path / "root/usr")
+
+
+@pytest.mark.parametrize("source", ["wheel", "git"])
+def test_pip_install(source, tmp_path):
+    pytest.importorskip("scikit_build_core")
+    what = next((ROOT / "dist").glob("*.whl")) if source == "wheel" else f"git+file://{ROOT}"
+    run(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", "venv")
+    python, nightjar = tmp_path / "venv/bin/python", tmp_path / "venv/bin/nightjar"
+    run(python, "-m", "pip", "install", *PIP_OFFLINE, what)
+    check_main_job(nightjar)
+
+    found = run(python, "-c", "import nightjar; nightjar.load('model'); print(nightjar.__file__)")
+    assert found.startswith(os.fspath(tmp_path))
+    example = "examples/factorization_machine"
+    run(nightjar, "run", f"{example}.toml", *JOB, "--out", "fm", "--", python, f"{example}.py")
+    assert json.loads(Path("fm/report.json").read_text())["rows_trained"] >= 200_000
