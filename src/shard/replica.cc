@@ -68,8 +68,7 @@ void Replica::Load() {
   OnDisk(
       [this, recovered]() -> absl::Status {
         NJ_ASSIGN_OR_RETURN(*recovered,
-                            RecoverState(context_.job(), shard_, context_.setup.initial_weights,
-                                         snapshot_file_, log_files_));
+                            RecoverState(context_.setup, shard_, snapshot_file_, log_files_));
         return absl::OkStatus();
       },
       [this, recovered] {

@@ -22,6 +22,8 @@ struct ServerSetup {
   // Both run as background work. The first gives a shard's weights before any step.
   std::function<absl::StatusOr<std::unique_ptr<Weights>>(ShardId)> initial_weights;
   std::function<absl::StatusOr<pb::ModelPart>(ShardId, const Weights&)> export_part;
+  // What a snapshot is restored into.
+  std::function<decltype(Weights::Create)> create_weights = Weights::Create;
 
   size_t uncommitted_bytes_limit = size_t{32} << 20;  // For each shard that it leads.
   size_t parked_bytes_limit = size_t{64} << 20;

@@ -8,7 +8,7 @@
 namespace nightjar {
 namespace {
 
-absl::StatusOr<std::optional<ShardState>> LoadSnapshot(const pb::JobSpec& job, ShardId shard,
+absl::StatusOr<std::optional<ShardState>> LoadSnapshot(const ServerSetup& setup, ShardId shard,
                                                        SnapshotFile& snapshot) {
   NJ_ASSIGN_OR_RETURN(const auto reader, snapshot.Open());
   if (!reader) return std::nullopt;
@@ -17,8 +17,8 @@ absl::StatusOr<std::optional<ShardState>> LoadSnapshot(const pb::JobSpec& job, S
   if (!first || !head.ParseFromString(std::string(RecordPayload(first->view())))) {
     return absl::DataLossError("it has no ledger");
   }
-  NJ_ASSIGN_OR_RETURN(Ledger ledger, Ledger::Load(job, head));
-  NJ_ASSIGN_OR_RETURN(auto weights, Weights::Create(job, shard));
+  NJ_ASSIGN_OR_RETURN(Ledger ledger, Ledger::Load(setup.job, head));
+  NJ_ASSIGN_OR_RETURN(auto weights, setup.create_weights(setup.job, shard));
   while (true) {
     NJ_ASSIGN_OR_RETURN(const auto chunk, reader->Next());
     if (!chunk) break;
@@ -74,11 +74,10 @@ Bytes ShardState::SnapshotHeadRecord() const {
   return MakeRecord(head.SerializeAsString());
 }
 
-absl::StatusOr<RecoveredState> RecoverState(const pb::JobSpec& job, ShardId shard,
-                                            const InitialWeights& initial_weights,
+absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId shard,
                                             SnapshotFile& snapshot, LogFiles& log) {
   std::string snapshot_damage;
-  auto loaded = LoadSnapshot(job, shard, snapshot);
+  auto loaded = LoadSnapshot(setup, shard, snapshot);
   if (absl::IsDataLoss(loaded.status())) {
     snapshot_damage = absl::StrCat("snapshot: ", loaded.status().message());
     NJ_RETURN_IF_ERROR(snapshot.Remove());
@@ -86,14 +85,14 @@ absl::StatusOr<RecoveredState> RecoverState(const pb::JobSpec& job, ShardId shar
   }
   NJ_ASSIGN_OR_RETURN(std::optional<ShardState> state, std::move(loaded));
   if (!state) {
-    NJ_ASSIGN_OR_RETURN(auto weights, initial_weights(shard));
-    state = ShardState{.ledger = Ledger(job), .weights = std::move(weights)};
+    NJ_ASSIGN_OR_RETURN(auto weights, setup.initial_weights(shard));
+    state = ShardState{.ledger = Ledger(setup.job), .weights = std::move(weights)};
   }
   const auto replay = [&](SharedBytes entry) {
     const LogIndex committed = HeaderOf(entry->view()).committed;
     state->Append(std::move(entry));
     // A half-played entry spoils the state, so this is no mere end of the log.
-    const absl::Status status = state->ApplyThrough(job, committed);
+    const absl::Status status = state->ApplyThrough(setup.job, committed);
     return status.ok() ? status : absl::InternalError(status.message());
   };
   NJ_ASSIGN_OR_RETURN(const std::string log_damage, log.Recover(state->last(), replay));

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "shard/ledger.h"
+#include "shard/server.h"
 #include "storage/log_files.h"
 #include "storage/snapshot_file.h"
 #include "weights/weights.h"
@@ -37,12 +38,9 @@ struct RecoveredState {
   std::string damage;  // What had to be discarded, if anything.
 };
 
-using InitialWeights = std::function<absl::StatusOr<std::unique_ptr<Weights>>(ShardId)>;
-
 // Rebuilds a copy from its files. Damage shortens its history, as an old disk would: such a copy
 // counts for nothing until it has been compared with the others.
-absl::StatusOr<RecoveredState> RecoverState(const pb::JobSpec& job, ShardId shard,
-                                            const InitialWeights& initial_weights,
+absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId shard,
                                             SnapshotFile& snapshot, LogFiles& log);
 
 }  // namespace nightjar

@@ -78,7 +78,7 @@ class AuditedWeights : public Weights {
 
 }  // namespace
 
-std::unique_ptr<Weights> CreateAuditedWeights(const pb::JobSpec& job, ShardId shard, Audit& audit) {
+std::unique_ptr<Weights> CreateAuditedWeights(Audit& audit, const pb::JobSpec& job, ShardId shard) {
   return std::make_unique<AuditedWeights>(job, shard, audit);
 }
 

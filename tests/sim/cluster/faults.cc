@@ -29,17 +29,16 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
       random_(world_.random()),
       machines_(machines),
       masters_(masters),
-      menu_({&Faults::Kill, &Faults::Pause, &Faults::ResetConnection, &Faults::StoreOutage,
-             &Faults::CutFromStore}),
+      menu_({&Faults::Kill, &Faults::Pause, &Faults::ResetConnection, &Faults::StoreOutage}),
       mean_gap_(random_.OneOf<Duration>({500ms, 2s, 5s})) {
   stage_.on_frame = std::bind_front(&Faults::OnFrame, this);
   if (stage_.scenario.weather == Weather::kCalm) return;
   if (stage_.scenario.weather != Weather::kMasterFaults) {
     menu_.insert(menu_.end(),
-                 {&Faults::Kill, &Faults::Kill, &Faults::PauseMachine, &Faults::LosePower,
-                  &Faults::LoseAllPower, &Faults::Isolate, &Faults::CutLink, &Faults::Split,
-                  &Faults::CrashInDiskWork, &Faults::FailDisk, &Faults::FlipByte, &Faults::SwapDisk,
-                  &Faults::DestroyMachine});
+                 {&Faults::Kill, &Faults::Kill, &Faults::CutFromStore, &Faults::PauseMachine,
+                  &Faults::LosePower, &Faults::LoseAllPower, &Faults::Isolate, &Faults::CutLink,
+                  &Faults::Split, &Faults::CrashInDiskWork, &Faults::FailDisk, &Faults::FlipByte,
+                  &Faults::SwapDisk, &Faults::DestroyMachine});
   }
   // Each run has a few kinds of fault, and so meets their combinations often.
   std::vector<Fault> chosen(random_.Between(1, 8));

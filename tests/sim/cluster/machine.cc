@@ -117,16 +117,15 @@ class Machine::Agent : public Node {
     if (Process* earlier = std::exchange(machine_.servers_[id.id()], &process)) earlier->Kill();
     stage_.audit.probes.Hit(Probe::kServerMoved,
                             machine_.folders_.insert(id.id()).second && id.attempt() > 1);
+    const auto create = std::bind_front(CreateAuditedWeights, std::ref(stage_.audit));
     ServerSetup setup{.job = stage_.scenario.job,
                       .id = id.id(),
                       .attempt = id.attempt(),
                       .address = process.name(),
                       .seed = stage_.world.random().Next(),
-                      .initial_weights =
-                          [&stage = stage_](ShardId shard) {
-                            return CreateAuditedWeights(stage.scenario.job, shard, stage.audit);
-                          },
+                      .initial_weights = std::bind_front(create, std::cref(stage_.scenario.job)),
                       .export_part = std::bind_front(&Audit::Export, &stage_.audit),
+                      .create_weights = create,
                       .uncommitted_bytes_limit = stage_.scenario.uncommitted_bytes_limit,
                       .parked_bytes_limit = stage_.scenario.parked_bytes_limit};
     Disk& disk = process.Mount(machine_.disks_.try_emplace(id.id(), stage_.world).first->second);
