@@ -12,7 +12,7 @@ void Copy::Configure(const pb::ShardConfig& config) {
   config_ = config;
   follower_.LearnReign(config.reign());
   if (!Appointed()) early_fences_.clear();
-  if (!config.has_primary()) context_.report_soon = true;
+  context_.report_soon = true;
   UpdateRole();
   if (primary_) primary_->replicator().Reconfigure(config);
 }

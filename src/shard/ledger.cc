@@ -169,6 +169,10 @@ pb::TaskMark Ledger::Mark(TaskId task) const {
   mark.set_attempt(lines_[task].attempt);
   mark.set_steps(lines_[task].steps);
   mark.set_retired(lines_[task].retired);
+  if (!lines_[task].recent.empty()) {
+    const Position end = lines_[task].recent.back().summary.cursor.end;
+    mark.set_splits(end.split + (end.record > 0 ? 1 : 0));
+  }
   return mark;
 }
 

@@ -238,6 +238,9 @@ void Primary::OnFence(ConnectionId connection, const pb::Fence& fence) {
   AfterCommit(replicator_.open_index(), [this, connection, fence] {
     pb::Control message;
     *message.mutable_fence() = fence;
+    for (pb::TaskMark& mark : *message.mutable_fence()->mutable_tasks()) {
+      mark.set_splits(committed().Mark(mark.task()).splits());
+    }
     context_.Send(connection, message);
     EndSupersededSessions();
     if (committed().retired_tasks() == committed().tasks()) context_.report_soon = true;
