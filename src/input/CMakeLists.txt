@@ -1,2 +1,6 @@
 pkg_check_modules(INPUT_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL libhwy libisal libzstd)
 nightjar_module(input nightjar_blob nightjar_protocol PkgConfig::INPUT_LIBRARIES)
+if(NIGHTJAR_TESTS)
+  find_package(ZLIB REQUIRED)
+  target_link_libraries(input_test PRIVATE ZLIB::ZLIB)
+endif()

@@ -1,0 +1,223 @@
+// From files to splits and back: each row exactly once.
+#include <gmock/gmock.h>
+#include <zlib.h>
+#include <zstd.h>
+
+#include <numeric>
+
+#include "input/test_files.h"
+
+namespace nightjar {
+namespace {
+
+using testing::HasSubstr;
+
+const pb::InputSpec kRatings = SpecOf(pb::InputSpec::RATINGS);
+
+std::string Gzip(std::string text) {
+  z_stream stream{};
+  deflateInit2(&stream, 1, Z_DEFLATED, 31, 8, Z_DEFAULT_STRATEGY);
+  std::string name = "a long name, so that headers straddle blocks";
+  gz_header header{.name = reinterpret_cast<Bytef*>(name.data()), .hcrc = 1};
+  deflateSetHeader(&stream, &header);
+  std::string out(deflateBound(&stream, text.size()), '\0');
+  stream.next_in = reinterpret_cast<Bytef*>(text.data());
+  stream.avail_in = text.size();
+  stream.next_out = reinterpret_cast<Bytef*>(out.data());
+  stream.avail_out = out.size();
+  deflate(&stream, Z_FINISH);
+  out.resize(stream.total_out);
+  deflateEnd(&stream);
+  return out;
+}
+
+std::string Zstd(std::string text) {
+  std::string out(ZSTD_compressBound(text.size()), '\0');
+  out.resize(ZSTD_compress(out.data(), out.size(), text.data(), text.size(), 1));
+  return out;
+}
+
+using Compress = std::string (*)(std::string);
+
+std::string InMembers(const std::string& text, size_t member_bytes, Compress compress) {
+  std::string out = compress("");
+  for (size_t at = 0; at < text.size(); at += member_bytes) {
+    out += compress(text.substr(at, member_bytes));
+  }
+  return out;
+}
+
+std::string Ratings(int first, int count) {
+  std::string text;
+  for (int i = first; i < first + count; ++i)
+    absl::StrAppend(&text, i, ",", i % 97, ",", i % 5, "\n");
+  return text;
+}
+
+class PlannerTest : public testing::Test {
+ protected:
+  static TestRecords RecordsOf(const std::string& text) {
+    const TestFolder folder;
+    return ReadInPieces(kRatings, folder.Write("plain", text), text.size(), 512).value();
+  }
+
+  absl::StatusOr<TestRecords> PlanAndRead(uint32_t workers, const pb::InputSpec& spec = kRatings) {
+    NJ_ASSIGN_OR_RETURN(survey_, SurveyInput({folder_.path()}, spec));
+    NJ_ASSIGN_OR_RETURN(plan_, PlanInput(survey_, {}, workers));
+    TestRecords records;
+    for (const pb::Split& split : plan_.train()) {
+      NJ_RETURN_IF_ERROR(ReadRecords(SplitReader(survey_.spec, split), 500, records));
+    }
+    return records;
+  }
+
+  void ExpectSkipResumes(const pb::Split& split, const pb::InputSpec& spec = kRatings) {
+    TestRecords all;
+    ASSERT_EQ(ReadRecords(SplitReader(spec, split), 512, all), absl::OkStatus());
+    for (const size_t skipped : {size_t{0}, size_t{3}, all.size() / 2, all.size()}) {
+      SplitReader reader(spec, split);
+      ASSERT_EQ(reader.Skip(skipped).value(), skipped);
+      TestRecords rest;
+      ASSERT_EQ(ReadRecords(std::move(reader), 7, rest), absl::OkStatus());
+      EXPECT_TRUE(std::ranges::equal(rest, std::span(all).subspan(skipped)));
+    }
+  }
+
+  TestFolder folder_;
+  InputSurvey survey_;
+  pb::InputPlan plan_;
+};
+
+TEST_F(PlannerTest, CutsOneFileForManyWorkers) {
+  const std::string text = Ratings(100'000, 100'000);
+  folder_.Write("all", text);
+  EXPECT_TRUE(PlanAndRead(16).value() == RecordsOf(text));
+  EXPECT_GE(plan_.train_size(), 32);
+  EXPECT_NEAR(plan_.estimated_rows(), 100'000, 1000);
+  EXPECT_FALSE(survey_.sorted_by_label);
+  ExpectSkipResumes(plan_.train(5));
+}
+
+TEST_F(PlannerTest, PacksTinyFilesOfEveryKindInOrder) {
+  for (int i = 0; i < 900; ++i) {
+    const std::string text = "user,item,rating\n" + Ratings(3 * i, 3);
+    folder_.Write(absl::StrCat("part-", i), i % 3 == 0   ? text
+                                            : i % 3 == 1 ? Gzip(text)
+                                                         : Zstd(text));
+  }
+  folder_.Write("part-900", Gzip(Ratings(2700, 100'000)));  // Large, and not named as an archive.
+  folder_.Write("empty", "");
+  folder_.Write("empty.gz", Gzip(""));
+  folder_.Write("_SUCCESS", "junk");
+  EXPECT_TRUE(PlanAndRead(2).value() == RecordsOf(Ratings(0, 102'700)));
+  EXPECT_LT(plan_.train_size(), 50);
+  ExpectSkipResumes(plan_.train(1));
+}
+
+TEST_F(PlannerTest, ReadsArchivesOfManyMembers) {
+  const std::string text = Ratings(100'000, 40'000);
+  for (const Compress compress : {Gzip, Zstd}) {
+    for (const size_t member_bytes : {37, 70'001, 1 << 30}) {
+      folder_.Write("archive", InMembers(text, member_bytes, compress));
+      EXPECT_TRUE(PlanAndRead(4).value() == RecordsOf(text)) << member_bytes;
+      EXPECT_NEAR(plan_.estimated_rows(), 40'000, 400);
+    }
+    ExpectSkipResumes(plan_.train(0));
+  }
+}
+
+TEST_F(PlannerTest, FailsOnAnArchiveCutAnywhere) {
+  for (const Compress compress : {Gzip, Zstd}) {
+    const std::string first = compress(Ratings(0, 20));
+    const std::string archive = first + compress(Ratings(20, 20));
+    for (size_t size = 4; size < archive.size(); ++size) {
+      const BlobInfo file = folder_.Write("archive", archive.substr(0, size));
+      const absl::Status status = ReadInPieces(kRatings, file, size, 100).status();
+      EXPECT_EQ(absl::IsDataLoss(status), size != first.size()) << size << status;
+    }
+  }
+}
+
+TEST_F(PlannerTest, FailsOnAWrongChecksumOrTrailingJunk) {
+  std::string archive = Gzip(Ratings(0, 20));
+  folder_.Write("archive", archive + "1,2,3\n4,5,6\n");
+  EXPECT_TRUE(absl::IsDataLoss(PlanAndRead(1).status()));
+  archive[archive.size() - 6] ^= 1;
+  folder_.Write("archive", archive);
+  EXPECT_TRUE(absl::IsDataLoss(PlanAndRead(1).status()));
+}
+
+TEST_F(PlannerTest, FailsWhenAFileChangesMidRead) {
+  const BlobInfo file = folder_.Write("all", Ratings(0, 100'000));
+  SplitReader reader(kRatings, WholeFiles({&file, 1}));
+  ASSERT_EQ(reader.Skip(10).value(), 10);
+  std::ofstream(file.url, std::ios::app) << "1,2,3\n";
+  EXPECT_THAT(reader.Skip(100'000).status().ToString(), HasSubstr("changed"));
+}
+
+TEST_F(PlannerTest, LocatesDamage) {
+  const BlobInfo file = folder_.Write("f", "u,i,r\n\n1,2,3,\"\n\"\n1,2,x\n");
+  for (const auto& [begin, place] : {std::pair(0, "line 5"), std::pair(17, "byte offset 17")}) {
+    pb::Split split;
+    *split.add_pieces() = FileText{}.Cut(file, begin, file.size);
+    SplitReader reader(kRatings, split);
+    Rows rows;
+    ASSERT_TRUE(reader.Read(9, rows).ok());
+    ASSERT_EQ(reader.damaged().size(), 1);
+    EXPECT_THAT(reader.damaged()[0].message,
+                HasSubstr(file.url + ", " + place + ": the rating 'x'"));
+  }
+}
+
+TEST_F(PlannerTest, TakesColumnsFromTheFirstHeader) {
+  folder_.Write("0", "\n");
+  folder_.Write("1", "id,b,y,a\n1,p,1,q\n");
+  folder_.Write("2", "a;y;b;id\nq;1;p;2\n");
+  pb::InputSpec spec;
+  spec.set_format(pb::InputSpec::CSV);
+  spec.set_label("y");
+  spec.add_ignore("id");
+  const TestRecords records = PlanAndRead(1, spec).value();
+  EXPECT_THAT(survey_.spec.columns(), testing::ElementsAre("b", "a"));
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_EQ(records[0], records[1]);
+  spec.add_numeric("price");
+  EXPECT_THAT(PlanAndRead(1, spec).status().ToString(), HasSubstr("no column 'price'"));
+}
+
+TEST_F(PlannerTest, RefusesTheWrongFormatBeforeTraining) {
+  folder_.Write("f", Ratings(0, 5000));
+  EXPECT_THAT(PlanAndRead(1, SpecOf(pb::InputSpec::CRITEO)).status().ToString(),
+              HasSubstr("line 1: expected 40 fields"));
+}
+
+TEST_F(PlannerTest, InterleavesInputSortedByLabel) {
+  std::string text;
+  for (int i = 0; i < 100'000; ++i) absl::StrAppend(&text, i, ",1,", i < 75'000 ? 0 : 1, "\n");
+  TestRecords expected = RecordsOf(text);
+  std::ranges::sort(expected);
+  for (const std::string& stored : {text, Gzip(text)}) {
+    folder_.Write("sorted", stored);
+    TestRecords records = PlanAndRead(4).value();
+    ASSERT_EQ(records.size(), expected.size());
+    for (auto at = records.begin(); at != records.end(); at += 5000) {
+      const auto clicks = std::count_if(at, at + 5000, [](auto& row) { return row.label == 1; });
+      EXPECT_NEAR(clicks, 1250, 500);
+    }
+    std::ranges::sort(records);
+    EXPECT_TRUE(records == expected);
+    ExpectSkipResumes(plan_.train(1));
+  }
+}
+
+TEST_F(PlannerTest, KeepsThePlanOfThreeTerabytesSmall) {
+  for (int i = 0; i < 24; ++i) {
+    survey_.files.push_back({absl::StrCat("day_", i), 125'000'000'000, "v"});
+    survey_.texts.push_back({FileText::kPlain, survey_.files.back().size});
+  }
+  EXPECT_THAT(CutSplits(survey_, 800)->size(),
+              testing::AllOf(testing::Gt(80'000), testing::Le(100'000)));
+}
+
+}  // namespace
+}  // namespace nightjar

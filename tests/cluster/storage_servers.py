@@ -1,0 +1,98 @@
+"""Real web and S3 servers on loopback. Each function returns the URL of an empty folder."""
+
+import json
+import shutil
+import subprocess
+import urllib.request
+from pathlib import Path
+
+import pytest
+from harness import Lab, Process, free_ports, wait_until
+
+NGINX = """
+daemon off; master_process off; pid {home}/pid; error_log stderr;
+events {{}}
+http {{
+  access_log off; sendfile on; client_max_body_size 0;
+  client_body_temp_path {home}/body; proxy_temp_path {home}/body; fastcgi_temp_path {home}/body;
+  scgi_temp_path {home}/body; uwsgi_temp_path {home}/body;
+  server {{
+    listen 127.0.0.1:{port}; root {root}; autoindex on;
+    dav_methods PUT DELETE; create_full_put_path on;
+  }}
+}}
+"""
+
+
+def _answers(server: Process, url: str) -> bool:
+    assert server.running(), server.output
+    try:
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=5).close()
+    except OSError:
+        return False
+    return True
+
+
+def start_nginx(lab: Lab, root: Path) -> str:
+    """Serves `root`, and takes uploads."""
+    home = lab.folder / "nginx"
+    home.mkdir()
+    root.mkdir(exist_ok=True)
+    (port,) = free_ports(1)
+    (home / "conf").write_text(NGINX.format(home=home, root=root, port=port))
+    server = lab.start("/usr/sbin/nginx", "-e", "stderr", "-c", home / "conf")
+    url = f"http://127.0.0.1:{port}"
+    wait_until(lambda: _answers(server, url), "nginx")
+    return url
+
+
+def start_s3(lab: Lab) -> str:
+    """SeaweedFS, which checks signatures. Puts its address and keys in the lab's environment."""
+    if not shutil.which("weed"):
+        pytest.skip("needs SeaweedFS")
+    home = lab.folder / "seaweedfs"
+    home.mkdir()
+    keys = {"accessKey": "nightjar", "secretKey": "only/for+tests"}
+    identity = {"name": "test", "credentials": [keys], "actions": ["Admin", "Read", "Write"]}
+    (home / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    parts = ("master", "volume", "filer", "s3")
+    names = [f"{part}.{port}" for part in parts for port in ("port", "port.grpc")]
+    ports = dict(zip(names, free_ports(len(names)), strict=True))
+    options = ports | {
+        "ip": "127.0.0.1",
+        "ip.bind": "127.0.0.1",
+        "master.telemetry": "false",
+        "master.raftHashicorp": "true",  # Elects itself sooner.
+        "master.electionTimeout": "500ms",
+        "master.heartbeatInterval": "100ms",
+        "master.volumeSizeLimitMB": 1024,
+        "volume.max": 32,
+        "dir": home,
+        "s3": "true",
+        "s3.config": home / "s3.json",
+        "s3.port.iceberg": 0,
+        "s3.localSocket": "seaweedfs/s3.sock",
+        "filer.localSocket": "seaweedfs/filer.sock",
+    }
+    lab.env = {name: value for name, value in lab.env.items() if not name.startswith("AWS_")}
+    server = lab.start("weed", "server", *(f"-{name}={value}" for name, value in options.items()))
+    endpoint = f"http://127.0.0.1:{ports['s3.port']}"
+    wait_until(lambda: _answers(server, endpoint + "/healthz"), "SeaweedFS")
+    lab.env |= {
+        "AWS_ENDPOINT_URL": endpoint,
+        "AWS_ACCESS_KEY_ID": keys["accessKey"],
+        "AWS_SECRET_ACCESS_KEY": keys["secretKey"],
+    }
+    put_s3(lab, "s3://bucket", b"")
+    wait_until(lambda: put_s3(lab, "s3://bucket/_ready", b"?" * 9999, check=False), "a volume")
+    return "s3://bucket"
+
+
+def put_s3(lab: Lab, url: str, data: bytes, check: bool = True) -> bool:
+    """Uploads without Nightjar's help."""
+    keys = f"{lab.env['AWS_ACCESS_KEY_ID']}:{lab.env['AWS_SECRET_ACCESS_KEY']}"
+    command = ["curl", "-sSf", "-X", "PUT", "--data-binary", "@-", "--user", keys]
+    command += ["--aws-sigv4", "aws:amz:us-east-1:s3"]
+    command += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    command.append(url.replace("s3:/", lab.env["AWS_ENDPOINT_URL"]))
+    return subprocess.run(command, input=data, check=check).returncode == 0
