@@ -34,7 +34,11 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   return absl::OkStatus();
 }
 
-uint32_t DefaultEpochs(pb::JobSpec::Model model) { return model == pb::JobSpec::MF ? 3 : 1; }
+// A second pass overfits a click model's rare features, while factors need several to settle.
+uint32_t DefaultEpochs(pb::JobSpec::Model model, uint64_t rows) {
+  if (model != pb::JobSpec::MF) return 1;
+  return static_cast<uint32_t>(std::clamp<uint64_t>(4'000'000 / (rows + 1), 3, 10));
+}
 
 absl::Status ChooseShape(const JobOptions& options, uint64_t rows, const Capacity& capacity,
                          pb::JobSpec& job) {
@@ -68,7 +72,8 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t rows, const Capacit
 // weights make the round trip from a read to a read that reflects it.
 uint32_t DefaultStepRows(const pb::JobSpec& job, uint64_t rows) {
   if (job.model() == pb::JobSpec::CUSTOM) return kCustomStepRows;
-  const uint64_t round_trips = job.model() == pb::JobSpec::MF ? 100 : 40;
+  // Factors grow out of noise in the first few dozen, and a single epoch cannot spare those rows.
+  const uint64_t round_trips = job.model() == pb::JobSpec::MF && job.epochs() == 1 ? 150 : 40;
   const uint64_t step_rows = rows / round_trips / job.workers() / (job.staleness() + uint64_t{1});
   return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kMaxStepRows / 2));
 }
@@ -81,7 +86,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   job.set_model(options.model);
   *job.mutable_input() = input.spec;
   job.set_seed(options.seed.value_or(1));
-  job.set_epochs(options.epochs.value_or(DefaultEpochs(options.model)));
+  job.set_epochs(options.epochs.value_or(DefaultEpochs(options.model, input.estimated_rows)));
   const uint64_t rows = input.estimated_rows * job.epochs();
   NJ_RETURN_IF_ERROR(ChooseShape(options, rows, capacity, job));
   job.set_step_rows(options.step_rows.value_or(DefaultStepRows(job, rows)));

@@ -42,22 +42,23 @@ std::span<const float> FactorizationBatch::Score() {
   scores_.resize(targets_.size());
   for (size_t i = 0; i < scores_.size(); ++i) {
     scores_[i] = PredictRating(job_, mean_row_[0], RowOf(sides_[kUserMatrix], i),
-                                   RowOf(sides_[kItemMatrix], i));
+                               RowOf(sides_[kItemMatrix], i));
   }
   return scores_;
 }
 
 // The mean is not learnt: the job's first step sets it, unless a warm start has, and the biases
-// make up for its error. Centring each step would hide a user's bias in input that is sorted by user.
+// make up for its error. Centring each step would hide a user's bias in input that is sorted by
+// user.
 double FactorizationBatch::Learn(TaskId task, StepNumber step) {
   const bool mean_unset = mean_row_[0] == 0;
   for (Side& side : sides_) side.gradients.assign(side.values.size(), 0);
   const auto view = [](Side& side) {
     return FactorRows{side.ids.data(), side.values.data(), side.gradients.data()};
   };
-  const double loss =
-      AddFactorGradients(view(sides_[kUserMatrix]), view(sides_[kItemMatrix]), width_,
-                         mean_unset ? job_.mean_rating() : mean_row_[0], job_.factor_l2(), targets_);
+  const double loss = AddFactorGradients(view(sides_[kUserMatrix]), view(sides_[kItemMatrix]),
+                                         width_, mean_unset ? job_.mean_rating() : mean_row_[0],
+                                         job_.factor_l2(), targets_);
   for (Side& side : sides_) std::ranges::copy(side.gradients, side.values.begin());
   std::ranges::fill(mean_row_, 0);
   if (mean_unset && task == 0 && step == 0) mean_row_[0] = job_.mean_rating();

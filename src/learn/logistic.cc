@@ -7,12 +7,14 @@
 namespace nightjar {
 namespace {
 
-// The bias is a running average over this many rows. They are at least all that may have read the
-// same value, or it would overshoot. Later they are more, which calms it, but it still follows drift.
+// The bias is a running average over this many rows. They are more than all that may have read the
+// same value, or it would overshoot. Later they are more, which calms it, but it still follows
+// drift.
 float BiasHorizon(const pb::JobSpec& job, StepNumber step) {
   constexpr uint64_t kCalmRows = 1'000'000;
   const uint64_t in_flight = job.window_rows() * (job.staleness() + uint64_t{1});
-  return static_cast<float>(std::max(in_flight, std::min(job.window_rows() * step / 6, kCalmRows)));
+  return static_cast<float>(
+      std::max(in_flight * 3 / 2, std::min(job.window_rows() * step / 6, kCalmRows)));
 }
 
 }  // namespace

@@ -13,8 +13,8 @@
 namespace nightjar {
 namespace {
 
-constexpr float kLogisticRate = 0.1F;
-constexpr float kLogisticBeta = 15;
+constexpr float kLogisticRate = 0.08F;
+constexpr float kLogisticBeta = 10;
 constexpr uint32_t kDefaultRank = 8;
 constexpr uint32_t kMaxMatrices = 1024;
 
@@ -117,11 +117,28 @@ absl::Status CheckEachColumnOnce(const pb::JobSpec& job) {
   return absl::OkStatus();
 }
 
-absl::Status AddFactors(const JobOptions& options, const Rows& sample, pb::JobSpec& job) {
+// Sets the job's mean rating and range of ratings, and returns their deviation.
+float DescribeRatings(std::span<const float> ratings, pb::JobSpec& job) {
+  if (ratings.empty()) return 1;
+  const auto count = static_cast<double>(ratings.size());
+  const double mean = std::reduce(ratings.begin(), ratings.end(), 0.0) / count;
+  double squares = 0;
+  for (const float rating : ratings) squares += (rating - mean) * (rating - mean);
+  job.set_mean_rating(static_cast<float>(mean));
+  job.set_lowest_rating(std::ranges::min(ratings));
+  job.set_highest_rating(std::ranges::max(ratings));
+  return squares > 0 ? static_cast<float>(std::sqrt(squares / count)) : 1;
+}
+
+// The constants suit ratings that deviate by 1. Factors scale as the root of the ratings.
+absl::Status AddFactors(const JobOptions& options, const InputSurvey& input, pb::JobSpec& job) {
   if (options.weights || options.matrices.value_or(2) != 2 || !options.matrix_tables.empty()) {
     return Invalid("--model mf has two matrices, which grow with the input: give only --rank");
   }
-  job.set_factor_l2(options.l2.value_or(0.02F));
+  const float scale = DescribeRatings(input.sample.labels, job);
+  // A small input has few ratings for each user and item, and overfits sooner.
+  const float l2 = 25 / std::sqrt(static_cast<float>(input.estimated_rows + 1));
+  job.set_factor_l2(options.l2.value_or(scale * std::clamp(l2, 0.008F, 0.1F)));
   for (const MatrixId id : {kUserMatrix, kItemMatrix}) {
     pb::MatrixSpec& matrix = *job.add_matrices();
     matrix.set_name(id == kUserMatrix ? "users" : "items");
@@ -129,12 +146,11 @@ absl::Status AddFactors(const JobOptions& options, const Rows& sample, pb::JobSp
     matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
     matrix.set_width(1 + options.rank.value_or(kDefaultRank));
     matrix.set_bias_values(1);
-    matrix.set_learning_rate(options.learning_rate.value_or(0.2F));
-    matrix.set_beta(5);
-    matrix.set_init_scale(0.1F);
+    matrix.set_learning_rate(options.learning_rate.value_or(0.2F * std::sqrt(scale)));
+    matrix.set_beta(3 * scale);
+    matrix.set_init_scale(0.05F * std::sqrt(scale));
     matrix.set_l1(options.l1.value_or(0));
   }
-  job.set_mean_rating(std::reduce(sample.labels.begin(), sample.labels.end(), 0.0) / std::max<size_t>(sample.size(), 1));
   return absl::OkStatus();
 }
 
@@ -145,7 +161,7 @@ absl::Status ChooseMatrices(const JobOptions& options, const InputSurvey& input,
                             pb::JobSpec& job) {
   job.clear_matrices();
   if (job.model() == pb::JobSpec::MF) {
-    NJ_RETURN_IF_ERROR(AddFactors(options, input.sample, job));
+    NJ_RETURN_IF_ERROR(AddFactors(options, input, job));
   } else {
     for (const MatrixOptions& table : options.matrix_tables) {
       NJ_RETURN_IF_ERROR(AddTable(options, table, job));

@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED)
+foreach(tool sequential replay)
+  add_executable(${tool} ${tool}.cc)
+  target_link_libraries(${tool} PRIVATE CLI11::CLI11 nightjar_input)
+endforeach()
+target_link_libraries(replay PRIVATE nightjar_generate nightjar_learn nightjar_weights)

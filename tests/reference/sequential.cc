@@ -1,0 +1,179 @@
+// The yardstick for quality: AdaGrad that updates after every row, with nothing stale, batched or
+// rounded. It shares only the parser with the product. Every combination of the settings is
+// trained, and the last line of output is the best one's, as JSON.
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_format.h>
+
+#include <cmath>
+#include <future>
+#include <iostream>
+#include <random>
+
+#include "data_set.h"
+
+namespace nightjar {
+namespace {
+
+struct Settings {
+  float rate = 0;
+  float beta = 0;
+  float l2 = 0;  // The last two are for factorization.
+  int rank = 0;
+};
+
+struct Weight {
+  float value = 0;
+  float squares = 0;
+
+  void Update(float gradient, const Settings& settings) {
+    squares += gradient * gradient;
+    value -= gradient / (settings.beta + std::sqrt(squares) / settings.rate);
+  }
+};
+
+class Logistic {
+ public:
+  Logistic(const Settings& settings, uint64_t rows)
+      : settings_(settings), table_(std::min<uint64_t>(std::bit_ceil(64 * rows), 1 << 26)) {}
+
+  // Returns the row's log loss.
+  double Visit(const Rows& rows, size_t row, bool learn) {
+    entries_.assign({{&bias_, 1}});
+    for (const auto& column : rows.columns) {
+      __builtin_prefetch(At(column[std::min(row + 4, rows.size() - 1)]));
+      entries_.emplace_back(At(column[row]), 1);
+    }
+    if (!rows.row_ends.empty()) {
+      for (size_t i = row == 0 ? 0 : rows.row_ends[row - 1]; i < rows.row_ends[row]; ++i) {
+        entries_.emplace_back(At(rows.features[i]), rows.values[i]);
+      }
+    }
+    double margin = 0;
+    for (const auto& [weight, x] : entries_) margin += weight->value * x;
+    if (learn) {
+      const float error = static_cast<float>(1 / (1 + std::exp(-margin))) - rows.labels[row];
+      const float importance = rows.weights.empty() ? 1 : rows.weights[row];
+      for (const auto& [weight, x] : entries_) weight->Update(importance * error * x, settings_);
+      return 0;
+    }
+    return std::log1p(std::exp(rows.labels[row] > 0 ? -margin : margin));
+  }
+
+ private:
+  Weight* At(Feature feature) { return &table_[feature & (table_.size() - 1)]; }
+
+  Settings settings_;
+  std::vector<Weight> table_;
+  Weight bias_;
+  std::vector<std::pair<Weight*, float>> entries_;
+};
+
+class Factorization {
+ public:
+  Factorization(const Settings& settings, uint64_t /*rows*/) : settings_(settings) {}
+
+  // Returns the row's squared error.
+  double Visit(const Rows& rows, size_t row, bool learn) {
+    Weight* user = At(rows.columns[0][row]);
+    Weight* item = At(rows.columns[1][row]);
+    if (learn) mean_ += (rows.labels[row] - mean_) / ++seen_;
+    float error = static_cast<float>(mean_) + user[0].value + item[0].value - rows.labels[row];
+    for (int k = 1; k <= settings_.rank; ++k) error += user[k].value * item[k].value;
+    if (!learn) return error * error;
+    user[0].Update(error, settings_);
+    item[0].Update(error, settings_);
+    for (int k = 1; k <= settings_.rank; ++k) {
+      const float user_gradient = error * item[k].value + settings_.l2 * user[k].value;
+      item[k].Update(error * user[k].value + settings_.l2 * item[k].value, settings_);
+      user[k].Update(user_gradient, settings_);
+    }
+    return 0;
+  }
+
+ private:
+  // A bias, then factors.
+  Weight* At(Feature id) {
+    std::vector<Weight>& row = rows_[id];
+    if (row.empty()) row.emplace_back();
+    while (std::ssize(row) <= settings_.rank) row.push_back({.value = noise_(random_)});
+    return row.data();
+  }
+
+  Settings settings_;
+  absl::flat_hash_map<Feature, std::vector<Weight>> rows_;
+  double mean_ = 0;
+  double seen_ = 0;
+  std::mt19937 random_;
+  std::normal_distribution<float> noise_{0, 0.1F};
+};
+
+// The mean loss on the held-out rows.
+template <typename Learner>
+double TrainAndScore(const DataSet& data, const Settings& settings, int epochs) {
+  Learner learner(settings, data.train().estimated_rows);
+  for (int epoch = 0; epoch < epochs; ++epoch) {
+    ReadAll(data.train(), [&](const Rows& rows) {
+      for (size_t row = 0; row < rows.size(); ++row) learner.Visit(rows, row, true);
+    });
+  }
+  double loss = 0;
+  double count = 0;
+  ReadAll(data.test(), [&](const Rows& rows) {
+    for (size_t row = 0; row < rows.size(); ++row) loss += learner.Visit(rows, row, false);
+    count += static_cast<double>(rows.size());
+  });
+  return loss / count;
+}
+
+void Tune(const DataSet& data, const std::vector<Settings>& grid, int epochs) {
+  const auto run = data.ratings() ? TrainAndScore<Factorization> : TrainAndScore<Logistic>;
+  std::vector<std::future<double>> losses;
+  for (const Settings& settings : grid) {
+    losses.push_back(std::async(std::launch::async, run, std::cref(data), settings, epochs));
+  }
+  std::multimap<double, std::string, std::greater<>> lines;
+  for (size_t i = 0; i < grid.size(); ++i) {
+    const double loss = data.ratings() ? std::sqrt(losses[i].get()) : losses[i].get();
+    lines.emplace(loss, absl::StrFormat(R"({"%s": %.6f, "rate": %g, "beta": %g, "l2": %g})",
+                                        data.ratings() ? "rmse" : "logloss", loss, grid[i].rate,
+                                        grid[i].beta, grid[i].l2));
+  }
+  for (const auto& [loss, line] : lines) std::cout << line << '\n';
+}
+
+int Main(int argc, char** argv) {
+  CLI::App app("Sequential AdaGrad: factorization for ratings, else logistic regression");
+  DataSet data;
+  std::vector<float> rates = {0.05F, 0.1F, 0.2F};
+  std::vector<float> betas = {5, 15};
+  std::vector<float> l2s = {0};
+  int rank = 8;
+  int epochs = 1;
+  data.AddOptions(app);
+  app.add_option("--rates", rates)->delimiter(',');
+  app.add_option("--betas", betas)->delimiter(',');
+  app.add_option("--l2s", l2s)->delimiter(',');
+  app.add_option("--rank", rank);
+  app.add_option("--epochs", epochs);
+  CLI11_PARSE(app, argc, argv);
+  data.Survey();
+  std::vector<Settings> grid;
+  for (const float rate : rates) {
+    for (const float beta : betas) {
+      for (const float l2 : l2s) grid.push_back({rate, beta, l2, rank});
+    }
+  }
+  Tune(data, grid, epochs);
+  return 0;
+}
+
+}  // namespace
+}  // namespace nightjar
+
+int main(int argc, char** argv) try {
+  return nightjar::Main(argc, argv);
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}
