@@ -50,7 +50,7 @@ std::optional<Verdict> FailedCopy(const ServerView& server) {
 bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
   return std::ranges::all_of(cluster.ShardsOf(server), [&](ShardId shard) {
     const Members& in_sync = cluster.config(shard).in_sync();
-    return in_sync.size() >= 2 && HasServer(in_sync, server);
+    return in_sync.size() >= 2 && Contains(in_sync, cluster.Newest(server));
   });
 }
 

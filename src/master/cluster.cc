@@ -28,9 +28,8 @@ const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot) {
   return slot.is_server() ? state.servers(index).attempt() : state.tasks(index).attempt();
 }
 
-bool HasServer(const Members& members, ServerId server) {
-  return std::any_of(members.begin(), members.end(),
-                     [&](const pb::Member& member) { return member.server() == server; });
+bool Contains(const Members& members, const pb::Member& member) {
+  return std::find(members.begin(), members.end(), member) != members.end();
 }
 
 Cluster::Cluster(MasterSetup setup, pb::MasterState state, Network& network, MasterHost& host)
@@ -99,6 +98,13 @@ std::string Cluster::HostOf(Slot slot) const {
 
 bool Cluster::Responsive(const Contact& contact) const {
   return contact.connection != 0 && clock.Since(contact.last_heard) <= clock.overdue();
+}
+
+pb::Member Cluster::Newest(ServerId server) const {
+  pb::Member member;
+  member.set_server(server);
+  member.set_attempt(attempt(Slot::Server(server)).number());
+  return member;
 }
 
 bool Cluster::IsCurrent(const pb::Member& member) const {

@@ -105,7 +105,7 @@ inline bool MayLaunch(const pb::AttemptState& attempt) {
 }
 
 using Members = google::protobuf::RepeatedPtrField<pb::Member>;
-bool HasServer(const Members& members, ServerId server);
+bool Contains(const Members& members, const pb::Member& member);
 
 struct Cluster {
   Cluster(MasterSetup setup, pb::MasterState state, Network& network, MasterHost& host);
@@ -140,6 +140,7 @@ struct Cluster {
 
   // Its reports are arriving on time.
   bool Responsive(const Contact& contact) const;
+  pb::Member Newest(ServerId server) const;
   // This attempt is the server's newest.
   bool IsCurrent(const pb::Member& member) const;
   // From the newest attempt of that server, or null.

@@ -89,7 +89,7 @@ bool Grants::WouldFinishLate(TaskId id, const Outlook& outlook) const {
   const double speed = (paces_[id].lately + kPrior) / mean;
   const double rounds_left = outlook.outstanding / outlook.open_tasks;
   if (mean < 2 || speed > 0.6 || rounds_left > 16) return false;
-  return (static_cast<double>(Held(id)) + 0.5) / speed > rounds_left + 1;
+  return static_cast<double>(Held(id) + 1) / speed > rounds_left;
 }
 
 void Grants::Deal() {

@@ -49,12 +49,15 @@ Duration CrowdingAllowance(const MachineView& machine) {
 void Liveness::Survey() {
   missed_tasks_.assign(cluster_.workers.size(), {});
   missed_servers_.assign(cluster_.servers.size(), {});
-  const auto gather = [&](const auto& silences, pb::ProcessId::Role role,
+  // A server that was itself out of touch is no witness to that time.
+  const auto gather = [&](const ServerView& witness, const auto& silences, pb::ProcessId::Role role,
                           std::vector<Duration>& missed) {
+    const Duration in_touch = witness.last_heard - witness.steady_since;
     for (const pb::Silence& silence : silences) {
       if (silence.id() < missed.size() &&
           cluster_.attempt({role, silence.id()}).number() == silence.attempt()) {
-        missed[silence.id()] = std::max(missed[silence.id()], Millis(silence.ms()));
+        missed[silence.id()] =
+            std::max(missed[silence.id()], std::min(Millis(silence.ms()), in_touch));
       }
     }
   };
@@ -64,8 +67,8 @@ void Liveness::Survey() {
       ++silent_servers;
       continue;
     }
-    gather(server.report.silent_tasks(), pb::ProcessId::WORKER, missed_tasks_);
-    gather(server.report.silent_servers(), pb::ProcessId::SERVER, missed_servers_);
+    gather(server, server.report.silent_tasks(), pb::ProcessId::WORKER, missed_tasks_);
+    gather(server, server.report.silent_servers(), pb::ProcessId::SERVER, missed_servers_);
   }
   if (2 * silent_servers > cluster_.servers.size()) deaf_until_ = cluster_.clock.now();
 
@@ -73,7 +76,8 @@ void Liveness::Survey() {
   for (ShardId id = 0; id < cluster_.shards.size() && nobody_trains_; ++id) {
     const pb::CopyReport* copy = cluster_.PrimaryReport(id);
     nobody_trains_ = copy != nullptr && copy->serving() && copy->parked_reads() == 0 &&
-                     cluster_.clock.Since(cluster_.shards[id].active) > cluster_.clock.overdue();
+                     cluster_.clock.Since(std::max(cluster_.shards[id].active, deaf_until_)) >
+                         cluster_.clock.overdue();
   }
 
   int balance = 0;

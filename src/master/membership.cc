@@ -14,10 +14,6 @@ bool Usable(const Cluster& cluster, ShardId shard, const pb::Member& member) {
   return copy == nullptr || copy->state() != pb::CopyReport::FAILED;
 }
 
-bool Contains(const Members& members, const pb::Member& member) {
-  return std::find(members.begin(), members.end(), member) != members.end();
-}
-
 bool SameMembers(const Members& a, const Members& b) {
   return std::equal(a.begin(), a.end(), b.begin(), b.end());
 }
@@ -35,9 +31,7 @@ pb::ShardConfig NextMembers(const Cluster& cluster, ShardId shard) {
   const std::optional<ServerId>& recovered = cluster.shards[shard].recovered;
   pb::ShardConfig next;
   for (uint32_t copy = 0; copy < cluster.job.replicas(); ++copy) {
-    pb::Member member;
-    member.set_server(ServerOfCopy(cluster.job, shard, copy));
-    member.set_attempt(cluster.attempt(Slot::Server(member.server())).number());
+    const pb::Member member = cluster.Newest(ServerOfCopy(cluster.job, shard, copy));
     if (!Usable(cluster, shard, member)) continue;
     const bool caught_up = report != nullptr && Contains(config.joining(), member) &&
                            Contains(report->caught_up(), member);
@@ -125,9 +119,17 @@ void Install(Cluster& cluster, ShardId shard, pb::ShardConfig next, bool new_pri
 void ReviewShard(Cluster& cluster, ShardId shard) {
   const pb::ShardConfig& config = cluster.config(shard);
   pb::ShardConfig next = NextMembers(cluster, shard);
-  // An outdated store would reuse epochs, so a surviving copy is heard first.
-  if (cluster.resumed && !cluster.shards[shard].heard && !next.in_sync().empty()) return;
   if (!next.in_sync().empty()) {
+    // Leaving the shard to silent copies would gain nothing, and would disqualify the others'
+    // disks. An outdated store would reuse epochs, so a resumed job also hears a survivor's first.
+    const auto reports = [&](const pb::Member& member) {
+      return cluster.Responsive(cluster.servers[member.server()]);
+    };
+    if (std::none_of(next.in_sync().begin(), next.in_sync().end(), reports) ||
+        (cluster.resumed && !cluster.shards[shard].heard)) {
+      if (SameMembers(next.in_sync(), config.in_sync())) RememberHolders(cluster, shard);
+      return;
+    }
     *next.mutable_primary() = ChoosePrimary(cluster, shard, next.in_sync());
   }
   const bool new_primary = !(next.primary() == config.primary());

@@ -58,7 +58,6 @@ std::vector<bool> TakenByPeers(const Cluster& cluster, ServerId server) {
     }
   }
   for (const pb::ShardState& shard : cluster.draft.shards()) {
-    if (shard.config().in_sync_size() >= 2) continue;
     for (const pb::Holder& holder : shard.holders()) {
       if (holder.server() != server && cluster.ShareShard(server, holder.server()) &&
           HasDisk(cluster.machines[holder.machine()], holder.server())) {

@@ -98,7 +98,7 @@ bool WitnessesHeard(const Cluster& cluster, ShardId shard) {
 bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
   const Members& in_sync = cluster.config(shard).in_sync();
   return std::any_of(in_sync.begin(), in_sync.end(), [&](const pb::Member& member) {
-    return cluster.Responsive(cluster.servers[member.server()]);
+    return cluster.IsCurrent(member) && cluster.Responsive(cluster.servers[member.server()]);
   });
 }
 
@@ -160,10 +160,10 @@ void ReviewRecovery(Cluster& cluster, ShardId shard) {
 bool AnotherHolderIsBack(const Cluster& cluster, ServerId server) {
   for (const ShardId shard : cluster.ShardsOf(server)) {
     const Members& in_sync = cluster.config(shard).in_sync();
-    if (!HasServer(in_sync, server) || AnyMemberReports(cluster, shard)) continue;
+    if (!Contains(in_sync, cluster.Newest(server)) || AnyMemberReports(cluster, shard)) continue;
     if (cluster.shard(shard).holders().empty()) return true;
     for (const pb::Holder& holder : cluster.shard(shard).holders()) {
-      if (!HasServer(in_sync, holder.server()) &&
+      if (!Contains(in_sync, cluster.Newest(holder.server())) &&
           cluster.Responsive(cluster.machines[holder.machine()])) {
         return true;
       }

@@ -218,10 +218,11 @@ void Reports::NoteCopy(ServerId server, const pb::CopyReport& copy) {
   }
   for (const pb::TaskMark& mark : copy.marks()) CheckMark(mark);
   if (IsNews(cluster_.CopyOf(copy.shard(), server), copy)) cluster_.review_wanted = true;
-  // A shard that is down is heard once its disks have been compared.
+  // A newer attempt may have an empty disk, so a shard that is down is heard only once its disks
+  // have been compared.
   if (copy.state() == pb::CopyReport::PRIMARY || copy.state() == pb::CopyReport::BACKUP ||
       copy.state() == pb::CopyReport::IDLE) {
-    cluster_.shards[copy.shard()].heard |= HasServer(saved.in_sync(), server);
+    cluster_.shards[copy.shard()].heard |= Contains(saved.in_sync(), cluster_.Newest(server));
   }
 }
 

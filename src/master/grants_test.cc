@@ -1,0 +1,50 @@
+#include <gmock/gmock.h>
+
+#include "master/fake_cluster.h"
+
+namespace nightjar {
+namespace {
+
+// The time to read every split, over the time that perfect sharing would take.
+double Slowdown(uint32_t splits, double speed, double slow_share) {
+  FakeCluster cluster({.workers = 16, .machines = 20, .splits = splits});
+  for (auto& task : cluster.tasks) task.speed = speed;
+  cluster.tasks[0].speed *= slow_share;
+  cluster.RunUntil([&] { return cluster.Running(kWorker, 0) == 1; });
+  const Duration took = cluster.RunUntil([&] { return cluster.times_read.size() == splits; }, 600s);
+  return std::chrono::duration<double>(took).count() * speed * (15 + slow_share) / splits;
+}
+
+TEST(Grants, SlowWorkerDoesNotHoldUpTheEnd) {
+  for (const auto& [splits, speed] : {std::pair(1600U, 20), {1600U, 5}, {6400U, 5}, {1600U, 1}}) {
+    const double even = Slowdown(splits, speed, 1);
+    const double uneven = Slowdown(splits, speed, 0.25);
+    RecordProperty(std::to_string(splits) + "_at_" + std::to_string(speed),
+                   testing::PrintToString(std::pair(even, uneven)));
+    EXPECT_LT(even, 1.02) << splits << " at " << speed;
+    EXPECT_LT(uneven, 1.02) << splits << " at " << speed;
+  }
+}
+
+TEST(Grants, TasksRideOutAMasterOutage) {
+  RunningCluster cluster;
+  cluster.idle = {};
+  cluster.StopMaster();
+  cluster.Run(10s);
+  cluster.StartMaster();
+  cluster.Run(20s);
+  EXPECT_EQ(cluster.idle, 0s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+}
+
+TEST(Grants, SplitsAreReadNearlyInFileOrder) {
+  FakeCluster cluster({.workers = 8, .machines = 12});
+  cluster.tasks[0].speed = 1;
+  cluster.Run(60s);
+  uint64_t first_unread = 0;
+  while (cluster.times_read.contains(first_unread)) ++first_unread;
+  EXPECT_LT(cluster.times_read.rbegin()->first - first_unread, 60);  // Two seconds' worth.
+}
+
+}  // namespace
+}  // namespace nightjar

@@ -1,0 +1,114 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "master/fake_cluster.h"
+
+namespace nightjar {
+namespace {
+
+using testing::HasSubstr;
+
+std::vector<size_t> ServerMachines(FakeCluster& cluster) {
+  return {cluster.Server(0).machine, cluster.Server(1).machine, cluster.Server(2).machine};
+}
+
+Duration TimeToBeWhole(FakeCluster& cluster) {
+  cluster.Run(100ms);
+  return cluster.RunUntil([&] { return cluster.Whole(); });
+}
+
+TEST(Membership, NewAttemptJoinsOnItsOwnDiskAndLeadsOnceCaughtUp) {
+  RunningCluster cluster;
+  const size_t machine = cluster.Server(0).machine;
+  cluster.joiners_catch_up = false;
+  cluster.Exit(cluster.Server(0), SIGKILL);
+  cluster.Run(50ms);
+  EXPECT_EQ(cluster.Config(0).primary().server(), 1);
+  EXPECT_EQ(cluster.Config(0).reign(), 2);
+  cluster.Run(5s);
+  EXPECT_EQ(cluster.Server(0).machine, machine);
+  EXPECT_EQ(cluster.Status().degraded_shards(), 3);
+  cluster.joiners_catch_up = true;
+  EXPECT_LT(TimeToBeWhole(cluster), 1s);
+}
+
+TEST(Membership, FailedDiskMovesItsServer) {
+  RunningCluster cluster;
+  const size_t machine = cluster.Server(1).machine;
+  cluster.Server(1).disk_failed = true;
+  cluster.Run(1s);
+  EXPECT_NE(cluster.Server(1).machine, machine);
+  EXPECT_TRUE(cluster.Whole());
+  EXPECT_THAT(cluster.Status().timeline(0).detail(), HasSubstr("no space left"));
+}
+
+TEST(Membership, ServerThatKeepsFailingFailsTheJob) {
+  RunningCluster cluster;
+  cluster.RunUntil([&] {
+    if (auto* server = cluster.Find(kServer, 1)) server->disk_failed = true;
+    return cluster.master->outcome().has_value();
+  });
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("no space left"));
+}
+
+TEST(Recovery, SilentLastCopiesAreKept) {
+  RunningCluster cluster({.servers = 6, .machines = 14});
+  const auto machines = ServerMachines(cluster);
+  for (const size_t machine : machines) cluster.Freeze(machine);
+  cluster.Run(60s);
+  EXPECT_EQ(cluster.Config(0).in_sync_size(), 3);
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("shard 0 cannot commit"));
+  for (const size_t machine : machines) cluster.Freeze(machine, false);
+  EXPECT_LT(TimeToBeWhole(cluster), 2s);
+}
+
+TEST(Recovery, ResumesAfterEveryMachineLosesPower) {
+  RunningCluster cluster;
+  cluster.StopMaster();
+  for (size_t id = 0; id < cluster.machines.size(); ++id) cluster.Reboot(id);
+  cluster.StartMaster();
+  EXPECT_LT(TimeToBeWhole(cluster), 1s);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Running(kWorker, 3) == 2; }), 1s);
+}
+
+TEST(Recovery, LoneDiskLeadsOnlyAfterAGracePeriod) {
+  RunningCluster cluster({.servers = 3});
+  const auto machines = ServerMachines(cluster);
+  for (const size_t machine : machines) cluster.Freeze(machine);
+  cluster.Reboot(machines[0]);
+  cluster.RunUntil([&] { return !cluster.Config(0).has_primary(); });
+  cluster.Run(2s);
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("waits for the disk of server"));
+  cluster.Run(5s);
+  EXPECT_FALSE(cluster.Config(0).has_primary());
+  EXPECT_LT(TimeToBeWhole(cluster), 3s);
+}
+
+TEST(Recovery, EmptyDisksWaitForTheOneThatHasTheData) {
+  RunningCluster cluster({.servers = 3});
+  const auto machines = ServerMachines(cluster);
+  cluster.Freeze(machines[2]);
+  cluster.Reboot(machines[0], false);
+  cluster.Reboot(machines[1], false);
+  cluster.Run(100s);
+  EXPECT_FALSE(cluster.master->outcome());
+  cluster.Reboot(machines[2]);
+  EXPECT_LT(TimeToBeWhole(cluster), 10s);
+  EXPECT_EQ(cluster.Server(2).machine, machines[2]);
+}
+
+TEST(Recovery, AllCopiesGoneFailsTheJob) {
+  for (const bool machines_return : {true, false}) {
+    RunningCluster cluster;
+    for (const size_t machine : ServerMachines(cluster)) {
+      machines_return ? cluster.Reboot(machine, false) : cluster.Freeze(machine);
+    }
+    cluster.Run(machines_return ? 1s : 305s);
+    EXPECT_THAT(cluster.Status().explanation(), HasSubstr("all copies of shard 0 are gone"));
+    EXPECT_TRUE(cluster.publications.empty());
+  }
+}
+
+}  // namespace
+}  // namespace nightjar

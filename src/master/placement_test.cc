@@ -1,0 +1,57 @@
+#include <gmock/gmock.h>
+
+#include "master/fake_cluster.h"
+
+namespace nightjar {
+namespace {
+
+using testing::HasSubstr;
+
+size_t ProcessesOn(const FakeCluster& cluster, size_t machine) {
+  return std::ranges::count(cluster.processes, machine, &FakeCluster::Process::machine);
+}
+
+TEST(Placement, WaitsForEnoughMachinesAndSaysWhy) {
+  FakeCluster cluster({.servers = 3, .machines = 2});
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("no other copy of its shards (agents: 2"));
+  cluster.AddMachine();
+  cluster.Run(1s);
+  EXPECT_EQ(cluster.processes.size(), 7);
+}
+
+TEST(Placement, RespectsMemoryDomainsAndFreeCores) {
+  FakeCluster cluster({.servers = 3, .machines = 9});
+  cluster.setup.job.mutable_matrices(0)->set_rows(uint64_t{1} << 28);
+  cluster.StartMaster();
+  for (size_t id = 0; id < 9; ++id) {
+    cluster.machines[id].report.set_domain(std::to_string(id / 3));
+    cluster.machines[id].report.set_memory_bytes(uint64_t{id % 3 == 2 ? 4U : 1U} << 30);
+  }
+  cluster.Run(1s);
+  for (ServerId id = 0; id < 3; ++id) EXPECT_EQ(cluster.Server(id).machine, 3 * id + 2);
+  for (size_t id = 0; id < 9; ++id) EXPECT_LE(ProcessesOn(cluster, id), 1);
+}
+
+TEST(Placement, DrainMovesWorkWithoutDroppingBelowTwoCopies) {
+  RunningCluster cluster({.machines = 12});
+  const std::array drained{cluster.Server(0).machine, cluster.Server(1).machine,
+                           cluster.Worker(0).machine};
+  for (const size_t machine : drained) cluster.machines[machine].report.set_draining(true);
+  const Duration took = cluster.RunUntil([&] {
+    for (ShardId shard = 0; shard < 4; ++shard) EXPECT_GE(cluster.Config(shard).in_sync_size(), 2);
+    return std::ranges::all_of(drained, [&](size_t id) { return ProcessesOn(cluster, id) == 0; });
+  });
+  EXPECT_LT(took, 1500ms);
+}
+
+TEST(Placement, LateAgentsTakeOverSharedWorkOnce) {
+  RunningCluster cluster({.workers = 6, .machines = 6});
+  for (int added = 0; added < 5; ++added) cluster.AddMachine();
+  cluster.Run(30s);
+  for (size_t id = 0; id < 11; ++id) EXPECT_LE(ProcessesOn(cluster, id), 1);
+  EXPECT_EQ(cluster.Replaced(), 4);
+}
+
+}  // namespace
+}  // namespace nightjar
