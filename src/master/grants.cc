@@ -86,9 +86,9 @@ uint64_t Grants::Wanted(TaskId id, const Outlook& outlook) const {
 // Near the end, a slow task would still be on one more split long after the others had finished.
 bool Grants::WouldFinishLate(TaskId id, const Outlook& outlook) const {
   const double mean = outlook.total_lately / outlook.open_tasks;
-  const double speed = (paces_[id].lately + kPrior) / mean;
+  const double speed = std::max(paces_[id].lately - kPrior, kPrior) / mean;
   const double rounds_left = outlook.outstanding / outlook.open_tasks;
-  if (mean < 2 || speed > 0.6 || rounds_left > 16) return false;
+  if (mean < 2 || speed > 0.6 || (Held(id) < kLeastHeld && rounds_left > 16)) return false;
   return static_cast<double>(Held(id) + 1) / speed > rounds_left;
 }
 
@@ -113,7 +113,8 @@ void Grants::Deal() {
     const TaskId id = turns.top().second;
     turns.pop();
     if (WouldFinishLate(id, outlook)) {
-      cluster_.task(id).set_last(true);
+      // A task is never left waiting for an answer.
+      if (Held(id) < kLeastHeld) cluster_.task(id).set_last(true);
       continue;
     }
     cluster_.task(id).add_splits(draft.next_split());

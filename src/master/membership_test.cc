@@ -76,6 +76,7 @@ TEST(Recovery, LoneDiskLeadsOnlyAfterAGracePeriod) {
   RunningCluster cluster({.servers = 3});
   const auto machines = ServerMachines(cluster);
   for (const size_t machine : machines) cluster.Freeze(machine);
+  cluster.Run(2s);
   cluster.Reboot(machines[0]);
   cluster.RunUntil([&] { return !cluster.Config(0).has_primary(); });
   cluster.Run(2s);
