@@ -1,6 +1,7 @@
 // The public library over real sockets, against one scripted peer.
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <filesystem>
 #include <fstream>
 
@@ -65,7 +66,8 @@ class FeedTest : public ::testing::Test, public Node {
     std::vector<int> tenths;
     EXPECT_TRUE(feed.BeginStep(max_rows));
     for (Rows rows; feed.Read(rows, 2);) {
-      for (const float label : rows.labels) tenths.push_back(static_cast<int>(label * 10 + 0.5F));
+      for (const float label : rows.labels)
+        tenths.push_back(static_cast<int>(std::lround(label * 10)));
     }
     task.Tick(kDense);
     task.WaitUntilSaved(task.Commit(feed.EndStep()));
