@@ -27,9 +27,11 @@ def run(
         (folder / "job.toml").write_text(
             f'workers = 1\nservers = 4\n[[matrix]]\nname = "m"\nsize = {ROWS}\nwidth = {args.width}'
         )
-        command = [args.build / "nightjar", "run", "job.toml", "--out", "model", "--state", "state"]
+        command = [args.build / "nightjar", "run", folder / "job.toml", "--out", folder / "model"]
         command += ["--", *worker, folder / "keys", str(args.keys), folder / "result"]
-        subprocess.run(command, cwd=folder, check=True, capture_output=True)
+        done = subprocess.run(command, capture_output=True, text=True)
+        if done.returncode != 0:
+            sys.exit(done.stderr)
         distinct, counts = np.unique(keys, return_counts=True)
         if not (nightjar.load(folder / "model").lookup(0, distinct) == counts[:, None]).all():
             sys.exit("the exported sums are wrong")

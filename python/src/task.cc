@@ -1,6 +1,7 @@
 // Tasks, pulls and feeds, over NumPy arrays.
 #include <pybind11/chrono.h>
 
+#include <cmath>
 #include <mutex>
 
 #include "binding.h"
@@ -114,6 +115,9 @@ Scores ScoreSplit(const Task& task, const py::function& score, const RowSource& 
     const py::gil_scoped_acquire gil;
     const Array<float> scores(score(py::cast(rows, py::return_value_policy::copy)));
     CheckShape(scores, rows.size(), 1);
+    if (!std::ranges::all_of(View(scores), [](float value) { return std::isfinite(value); })) {
+      throw Error("a held-out score is not finite");
+    }
     AddScores(ratings ? pb::JobSpec::MF : pb::JobSpec::LR, rows, View(scores), sums);
   }
   return {{sums.totals().begin(), sums.totals().end()},

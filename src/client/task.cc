@@ -37,7 +37,7 @@ pb::EvalResult Evaluate(Worker& worker, const pb::EvalOrder& order,
                         const std::function<Scores(const RowSource&)>& score) {
   pb::EvalResult result;
   result.set_index(order.index());
-  if (!score) return result;
+  if (!score) worker.Fail("--eval needs a worker that gives Finish a way to score rows");
   SplitReader reader(worker.job().input(), order.split());
   const Scores scores = score([&](Rows& rows, size_t max_rows) {
     rows.clear();

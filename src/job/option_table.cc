@@ -200,9 +200,8 @@ absl::Status CheckModel(const JobOptions& job) {
                              "give either [[matrix]] tables or --weights and --matrices"));
   NJ_RETURN_IF_ERROR(Require(job.model != pb::JobSpec::CUSTOM || !job.matrix_tables.empty(),
                              "a custom worker needs [[matrix]] tables in its job file"));
-  NJ_RETURN_IF_ERROR(
-      Require(job.model == pb::JobSpec::LR || job.model == pb::JobSpec::MF || job.eval.empty(),
-              "only lr and mf models can be scored: leave out --eval"));
+  NJ_RETURN_IF_ERROR(Require(job.model != pb::JobSpec::COUNT || job.eval.empty(),
+                             "counts cannot be scored: leave out --eval"));
   return Require(!(job.max_loss || job.no_worse) || !job.eval.empty(),
                  "--max-loss and --no-worse need --eval");
 }
