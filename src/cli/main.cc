@@ -1,11 +1,13 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "runtime/process.h"
 
 namespace nightjar {
 namespace {
 
 int Main(int argc, char** argv) {
+  LogToStderr();
   CLI::App app("A parameter server that keeps every update exactly once while machines fail.",
                "nightjar");
   app.set_version_flag("--version", "nightjar " NIGHTJAR_VERSION);

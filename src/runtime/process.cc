@@ -13,9 +13,13 @@
 
 namespace nightjar {
 
-void TuneProcess() {
+void LogToStderr() {
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+}
+
+void TuneProcess() {
+  LogToStderr();
   rlimit files{};
   if (getrlimit(RLIMIT_NOFILE, &files) == 0) {
     files.rlim_cur = files.rlim_max;

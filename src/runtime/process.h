@@ -4,6 +4,9 @@
 
 namespace nightjar {
 
+// Keeps warnings out of results on the standard output.
+void LogToStderr();
+
 // Call once, early: sends the log to stderr, raises the open-file limit, ignores SIGPIPE, and keeps
 // freed buffers in the heap so that frames do not fault their pages in again.
 void TuneProcess();
