@@ -14,7 +14,7 @@ endif()
 # Fused multiply-adds would make a shard's copies differ between processors.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -fno-math-errno)
 if(NIGHTJAR_SANITIZE)
-  add_compile_options(-fsanitize=${NIGHTJAR_SANITIZE} -fno-sanitize-recover=all -g1
+  add_compile_options(-fsanitize=${NIGHTJAR_SANITIZE} -fno-sanitize-recover=all -O1 -g1
                       -Wno-tsan -Wno-maybe-uninitialized)
   add_link_options(-fsanitize=${NIGHTJAR_SANITIZE})
 endif()
