@@ -54,6 +54,13 @@ bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
   });
 }
 
+bool ShardsCommitWithout(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.ShardsOf(server), [&](ShardId shard) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    return in_sync.size() - (Contains(in_sync, cluster.Newest(server)) ? 1 : 0) >= 2;
+  });
+}
+
 }  // namespace
 
 void Attempts::Replace(size_t scorers_wanted) {
@@ -179,6 +186,10 @@ bool Attempts::SpendCrash(Slot slot, const Verdict& verdict) {
   if (attempt.crashes() < (slot.is_server() && started ? kRunningServerCrashLimit : kCrashLimit)) {
     return true;
   }
+  // A bad disk costs the job one copy, and no more.
+  if (verdict.cause == pb::Replacement::DISK_FAILED && ShardsCommitWithout(cluster_, slot.id)) {
+    return true;
+  }
   cluster_.Fail(absl::StrCat(slot.Name(), " failed ", attempt.crashes(),
                              " times without progress, last on ", cluster_.HostOf(slot), ": ",
                              verdict.detail));
@@ -280,11 +291,9 @@ bool Attempts::StillGathering() {
 // A passing cause, such as a full disk, gets time to pass.
 Duration Attempts::LaunchDelay(Slot slot) const {
   const uint32_t crashes = cluster_.attempt(slot).crashes();
-  if (!slot.is_server() || crashes < 3 ||
-      cluster_.draft.summary().state() == pb::JobStatus::STARTING) {
-    return {};
-  }
-  return 1s * (1 << (crashes - 3));
+  const bool starting = cluster_.draft.summary().state() == pb::JobStatus::STARTING;
+  if (!slot.is_server() || crashes < (starting ? kCrashLimit : 3)) return {};
+  return 1s * (1 << std::min(crashes - 3, 3U));
 }
 
 void Attempts::Place() {

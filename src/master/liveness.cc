@@ -62,9 +62,11 @@ void Liveness::Survey() {
     }
   };
   size_t silent_servers = 0;
-  for (const ServerView& server : cluster_.servers) {
+  for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+    const ServerView& server = cluster_.servers[id];
     if (!cluster_.Responsive(server)) {
-      ++silent_servers;
+      // One that never started says nothing about the master's hearing.
+      silent_servers += cluster_.draft.servers(static_cast<int>(id)).address().empty() ? 0 : 1;
       continue;
     }
     gather(server, server.report.silent_tasks(), pb::ProcessId::WORKER, missed_tasks_);

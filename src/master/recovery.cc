@@ -40,7 +40,9 @@ Census CountHolders(const Cluster& cluster, ShardId shard) {
     const auto& disks = machine.report.server_disks();
     const bool has_files = std::find(disks.begin(), disks.end(), holder.server()) != disks.end();
     if (AtHome(cluster, holder) && copy != nullptr) {
-      census.with_data += copy->last().index() > 0 ? 1 : 0;
+      // Until a worker has joined, an empty log is no sign of a lost disk.
+      const bool starting = cluster.draft.summary().state() == pb::JobStatus::STARTING;
+      census.with_data += copy->last().index() > 0 || starting ? 1 : 0;
     } else if (cluster.Responsive(machine) && !has_files) {
       continue;
     } else if (AtHome(cluster, holder) && cluster.Responsive(machine) &&

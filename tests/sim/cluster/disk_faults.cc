@@ -23,7 +23,7 @@ SimDisk* Faults::DiskOf(const Process& victim) {
 
 // The promises cover one lost disk at a time: the next may go once the last one's copies are whole.
 bool Faults::MayDamage(const Process& victim, bool lasting) {
-  const pb::JobStatus status = masters_.SavedStatus();
+  const pb::JobStatus status = DescribeJob(masters_.SavedState());
   const auto is_thin = [](const pb::ShardStatus& shard) { return shard.in_sync_size() < 2; };
   if (status.shards().empty() || std::ranges::any_of(status.shards(), is_thin)) return false;
   if (damage_) {

@@ -13,6 +13,7 @@ class Masters::Host : public Node, public MasterHost {
         stage_(masters.stage_),
         self_(self),
         version_(stage_.store.version),
+        replaced_(setup.saved ? static_cast<int>(setup.saved->summary().attempts_replaced()) : 0),
         master_(Master::Create(std::move(setup), self, *this).value()) {}
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
@@ -29,6 +30,7 @@ class Masters::Host : public Node, public MasterHost {
   }
 
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
+    TraceReplacements(state.summary());
     std::string bytes = state.SerializeAsString();
     masters_.cost_.largest_state = std::max(masters_.cost_.largest_state, bytes.size());
     const auto finish = [this, done = std::move(done)](bool saved) {
@@ -63,6 +65,16 @@ class Masters::Host : public Node, public MasterHost {
     const Time start_ = std::chrono::steady_clock::now();
   };
 
+  void TraceReplacements(const pb::JobStatus& summary) {
+    const int before = std::exchange(replaced_, static_cast<int>(summary.attempts_replaced()));
+    const int size = summary.timeline_size();
+    for (int i = std::max(0, size - (replaced_ - before)); i < size; ++i) {
+      const pb::Replacement& entry = summary.timeline(i);
+      stage_.world.Trace(self_.name(), " replaces {", entry.process().ShortDebugString(),
+                         "}: ", entry.detail());
+    }
+  }
+
   // A request may land after its sender has died. A lost reply is settled by reading back, and by
   // then another master may have written over a save that did land.
   static void Swap(Stage& stage, Process& self, uint64_t expected, std::string state,
@@ -89,6 +101,7 @@ class Masters::Host : public Node, public MasterHost {
   Stage& stage_;
   Process& self_;
   uint64_t version_;
+  int replaced_;
   const std::unique_ptr<Master> master_;
 };
 
@@ -122,18 +135,17 @@ void Masters::Elect() {
                     .host = machine.host(),
                     .pid = static_cast<uint32_t>(hosts_.size() + 1),
                     .job_age = stage_.world.now() - submitted_};
-  if (store.state) NJ_CHECK(setup.saved.emplace().ParseFromString(*store.state));
+  if (store.state) setup.saved = SavedState();
   Process& process = machine.Spawn(absl::StrCat("master", setup.pid, "@", machine.id()));
   ++store.version;
   store.master_address = process.name();
   hosts_.push_back({&process, &process.Host(std::make_unique<Host>(*this, process, setup))});
 }
 
-pb::JobStatus Masters::SavedStatus() const {
+pb::MasterState Masters::SavedState() const {
   pb::MasterState state;
-  if (!stage_.store.state) return {};
-  NJ_CHECK(state.ParseFromString(*stage_.store.state));
-  return DescribeJob(state);
+  NJ_CHECK(state.ParseFromString(stage_.store.state.value_or("")));
+  return state;
 }
 
 }  // namespace nightjar::sim

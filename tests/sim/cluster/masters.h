@@ -20,7 +20,7 @@ class Masters {
   Masters(Stage& stage, std::deque<Machine>& machines);
 
   Process* newest() const { return hosts_.empty() ? nullptr : hosts_.back().process; }
-  pb::JobStatus SavedStatus() const;
+  pb::MasterState SavedState() const;
   const pb::JobStatus& last_answer() const { return last_answer_; }
   const MasterCost& cost() const { return cost_; }
 

@@ -27,6 +27,9 @@ class Run {
     if (beyond) faults.Catastrophe();
     faults.Heal();
     beyond ? DemandAnEndOrAReason() : DemandSuccess();
+    pb::MasterState saved = masters_.SavedState();
+    saved.clear_summary();
+    stage_.world.Trace("the store holds ", saved.ShortDebugString());
     outcome_.passed = violation().empty();
     outcome_.probes = stage_.audit.probes;
     outcome_.fingerprint = stage_.world.fingerprint();
@@ -74,6 +77,13 @@ class Run {
     return true;
   }
 
+  // A shard cannot commit with one copy, so a second disk that stays full rightly stops the job.
+  bool RanOutOfDisks() const {
+    const auto is_thin = [](const pb::ShardStatus& shard) { return shard.in_sync_size() < 2; };
+    return status().explanation().ends_with("No space left on device") &&
+           std::ranges::any_of(status().shards(), is_thin);
+  }
+
   void DemandSuccess() {
     Audit& audit = stage_.audit;
     const Time healed = stage_.world.now();
@@ -86,6 +96,7 @@ class Run {
       audit.Require(moving && stage_.world.now() - healed < kJobLimit, "job ends",
                     "the master says: ", status().explanation());
     }
+    if (RanOutOfDisks()) return;
     audit.Require(status().state() == pb::JobStatus::SUCCEEDED && audit.published(), "job succeeds",
                   status().explanation());
   }
