@@ -13,7 +13,7 @@ ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, bool direct)
       zeros_(row_bytes_) {}
 
 void ServedMatrix::Add(const RowBatch& rows, ShardId shard, uint32_t shards) {
-  constexpr size_t kAhead = 16;
+  constexpr size_t kAhead = 64;
   const auto key_at = [&](size_t i) {
     return sparse_ ? rows.keys[i] : rows.keys[i] * shards + shard;
   };

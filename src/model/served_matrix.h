@@ -28,7 +28,7 @@ class ServedMatrix {
     return {place < size_ ? rows_.data() + place * row_bytes_ : zeros_.data(), row_bytes_};
   }
   void Prefetch(Key key) const {
-    direct_ ? __builtin_prefetch(Row(key).data()) : index_.Prefetch(key);
+    direct_ ? PrefetchFar(Row(key).data()) : index_.Prefetch(key);
   }
   void ForEachRow(const std::function<void(Key, ByteView)>& visit) const;
 

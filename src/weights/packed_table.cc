@@ -8,6 +8,7 @@
 
 #include "weights/arithmetic.h"
 #include "weights/frozen_view.h"
+#include "weights/push_queue.h"
 #include "weights/table.h"
 
 namespace nightjar {
@@ -15,6 +16,7 @@ namespace {
 
 using Slot = uint64_t;
 constexpr uint32_t kOpen = uint32_t{1} << 31;
+constexpr size_t kBlockRows = RowsPerBlock(sizeof(Slot));
 constexpr size_t kBatch = 256;  // Keys that go through the vector arithmetic together.
 
 float LowFloat(Slot slot) { return std::bit_cast<float>(static_cast<uint32_t>(slot)); }
@@ -27,6 +29,15 @@ Slot MakeSlot(float low, uint32_t high) {
   return std::bit_cast<uint32_t>(low) | (Slot{high} << 32);
 }
 Slot MakeSlot(float low, float high) { return MakeSlot(low, std::bit_cast<uint32_t>(high)); }
+
+template <typename Use>
+void WithGradients(const Section& section, Use use) {
+  if (section.encoding == Encoding::kFloat32) {
+    use([values = AsSpan<float>(section.values)](size_t i) { return values[i]; });
+  } else {
+    use([values = AsSpan<uint16_t>(section.values)](size_t i) { return FromBfloat16(values[i]); });
+  }
+}
 
 struct Batch {
   alignas(64) float sums[kBatch];
@@ -41,24 +52,49 @@ class PackedTable final : public Table {
         rows_(slice.rows),
         summed_below_(slice.summed_below),
         matrix_(slice.matrix),
-        rule_(slice.spec) {}
+        rule_(slice.spec),
+        queue_(slice.rows) {}
 
   void Prefetch(const Section& section) const override {
     const auto rows = AsSpan<uint32_t>(section.keys);
     for (const uint32_t row : rows.first(std::min(rows.size(), kPrefetchKeys))) {
-      __builtin_prefetch(slots_ + row);
+      PrefetchFar(slots_ + row);
     }
   }
 
   void Apply(const Section& section) override {
     const auto rows = AsSpan<uint32_t>(section.keys);
-    if (section.encoding == Encoding::kFloat32) {
-      Push(rows, [values = AsSpan<float>(section.values)](size_t i) { return values[i]; });
-    } else {
-      Push(rows, [values = AsSpan<uint16_t>(section.values)](size_t i) {
-        return FromBfloat16(values[i]);
-      });
-    }
+    WithGradients(section, [&](auto gradient_at) {
+      Push(
+          rows.size(), rows.size(), [rows](size_t i) { return rows[i]; }, gradient_at);
+    });
+  }
+
+  void Defer(const Section& section) override {
+    const auto rows = AsSpan<uint32_t>(section.keys);
+    WithGradients(section, [&](auto gradient_at) {
+      for (size_t next = 0; (next = queue_.Add(rows, next, gradient_at)) < rows.size();) Settle();
+    });
+  }
+
+  void Settle() override {
+    if (queue_.empty()) return;
+    const RowGradient* primed = nullptr;
+    const auto push = [&](std::span<const RowGradient> pushes, size_t count) {
+      for (size_t i = 0; pushes.data() != primed && i < std::min(pushes.size(), kPrefetchKeys); ++i)
+        PrefetchFar(slots_ + pushes[i].row);
+      primed = pushes.data() + count;
+      Push(
+          count, pushes.size(), [pushes](size_t i) { return pushes[i].row; },
+          [pushes](size_t i) { return pushes[i].gradient; });
+    };
+    queue_.Replay(open_ > 0, push, [this] { FoldOpenRows(); });
+  }
+
+  void CloseWindow() override {
+    if (queue_.empty()) return FoldOpenRows();
+    queue_.EndWindow();
+    if (queue_.ripe()) Settle();
   }
 
   void Read(const Section& section, char* out) const override {
@@ -72,49 +108,20 @@ class PackedTable final : public Table {
     }
   }
 
-  void CloseWindow() override {
-    const uint32_t* rows = open_rows();
-    const Slot* before = before_window_.data<Slot>();
-    if (!frozen_.done()) {
-      for (size_t i = 0; i < open_; ++i) frozen_.BeforeChange(rows[i], before + i);
-    }
-    Batch batch;
-    for (size_t first = 0; first < open_; first += kBatch) {
-      const size_t count = std::min(kBatch, open_ - first);
-      for (size_t i = 0; i < count; ++i) {
-        __builtin_prefetch(slots_ + rows[std::min(first + i + kPrefetchKeys, open_ - 1)]);
-        batch.sums[i] = LowFloat(slots_[rows[first + i]]);
-        batch.values[i] = LowFloat(before[first + i]);
-        batch.squares[i] = HighFloat(before[first + i]);
-        touched_ += before[first + i] == 0 ? 1 : 0;
-      }
-      rule_.Fold(count, batch.sums, batch.values, batch.squares);
-      for (size_t i = 0; i < count; ++i) {
-        slots_[rows[first + i]] = MakeSlot(batch.values[i], batch.squares[i]);
-      }
-    }
-    open_ = 0;
-  }
-
   void BeginSnapshot() override {
     frozen_ = FrozenView(rows_, sizeof(Slot));
     for (size_t row = 0; row < summed_below_; ++row) frozen_.BeforeChange(row, slots_ + row);
-    frozen_rows_.assign(open_rows(), open_rows() + open_);
-    frozen_sums_.resize(open_);
-    for (size_t i = 0; i < open_; ++i) frozen_sums_[i] = LowFloat(slots_[frozen_rows_[i]]);
-    frozen_written_ = 0;
+    frozen_sums_.assign(rows_ / kBlockRows + 1, {});
+    for (const uint32_t row : std::span(open_rows(), open_)) {
+      frozen_sums_[row / kBlockRows].push_back({row, LowFloat(slots_[row])});
+    }
   }
 
   bool ContinueSnapshot(RowCollector& collector, Bytes& out) override {
-    if (!frozen_.done()) {
-      AppendFrozenSlots(collector, out);
-    } else if (frozen_written_ < frozen_rows_.size()) {
-      AppendFrozenSums(out);
-    } else {
-      frozen_rows_ = std::vector<uint32_t>();
-      frozen_sums_ = std::vector<float>();
-      return false;
-    }
+    if (frozen_.done()) return false;
+    std::vector<RowGradient> sums = std::move(frozen_sums_[frozen_.first() / kBlockRows]);
+    AppendFrozenSlots(collector, out);
+    if (!sums.empty()) AppendSums(std::move(sums), out);
     return true;
   }
 
@@ -126,11 +133,11 @@ class PackedTable final : public Table {
   }
 
   uint64_t SnapshotBytes() const override {
-    return std::min(touched_, rows_) * (sizeof(Slot) + 1) + open_ * (sizeof(Key) + sizeof(float));
+    return std::min(touched_, rows_) * (sizeof(Slot) + 1) + open_ * (sizeof(float) + 1);
   }
 
   absl::Status Export(Plane plane, const RowVisitor& visit) const override {
-    const size_t block_rows = std::min<size_t>(RowsPerBlock(sizeof(Slot)), rows_);
+    const size_t block_rows = std::min<size_t>(kBlockRows, rows_);
     std::vector<float> values(block_rows);
     RowCollector collector;
     for (size_t first = 0; first < rows_; first += block_rows) {
@@ -159,20 +166,21 @@ class PackedTable final : public Table {
  private:
   uint32_t* open_rows() const { return open_rows_.data<uint32_t>(); }
 
-  template <typename GradientAt>
-  void Push(std::span<const uint32_t> rows, GradientAt gradient_at) {
-    NJ_CHECK(open_ + rows.size() < kOpen);
-    open_rows_.GrowTo((open_ + rows.size()) * sizeof(uint32_t));
-    before_window_.GrowTo((open_ + rows.size()) * sizeof(Slot));
+  // Rows from `count` up to `known` are only asked for.
+  template <typename RowAt, typename GradientAt>
+  void Push(size_t count, size_t known, RowAt row_at, GradientAt gradient_at) {
+    NJ_CHECK(open_ + count < kOpen);
+    open_rows_.GrowTo((open_ + count) * sizeof(uint32_t));
+    before_window_.GrowTo((open_ + count) * sizeof(Slot));
     // Locals, as the compiler must assume that the stores below change the members.
     Slot* const slots = slots_;
     Slot* const before = before_window_.data<Slot>();
     uint32_t* const listed = open_rows();
     const uint64_t summed_below = summed_below_;
     size_t open = open_;
-    for (size_t i = 0; i < rows.size(); ++i) {
-      if (i + kPrefetchKeys < rows.size()) __builtin_prefetch(slots + rows[i + kPrefetchKeys]);
-      const uint32_t row = rows[i];
+    for (size_t i = 0; i < count; ++i) {
+      if (i + kPrefetchKeys < known) PrefetchFar(slots + row_at(i + kPrefetchKeys));
+      const uint32_t row = row_at(i);
       const Slot slot = slots[row];
       if (row < summed_below) [[unlikely]] {
         slots[row] = MakeSlot(Saturate(LowFloat(slot) + gradient_at(i)), 0U);
@@ -186,6 +194,30 @@ class PackedTable final : public Table {
       open += was_open + 1;
     }
     open_ = open;
+  }
+
+  void FoldOpenRows() {
+    const uint32_t* rows = open_rows();
+    const Slot* before = before_window_.data<Slot>();
+    if (!frozen_.done()) {
+      for (size_t i = 0; i < open_; ++i) frozen_.BeforeChange(rows[i], before + i);
+    }
+    Batch batch;
+    for (size_t first = 0; first < open_; first += kBatch) {
+      const size_t count = std::min(kBatch, open_ - first);
+      for (size_t i = 0; i < count; ++i) {
+        PrefetchFar(slots_ + rows[std::min(first + i + kPrefetchKeys, open_ - 1)]);
+        batch.sums[i] = LowFloat(slots_[rows[first + i]]);
+        batch.values[i] = LowFloat(before[first + i]);
+        batch.squares[i] = HighFloat(before[first + i]);
+        touched_ += before[first + i] == 0 ? 1 : 0;
+      }
+      rule_.Fold(count, batch.sums, batch.values, batch.squares);
+      for (size_t i = 0; i < count; ++i) {
+        slots_[rows[first + i]] = MakeSlot(batch.values[i], batch.squares[i]);
+      }
+    }
+    open_ = 0;
   }
 
   // Where a row's state as of the last closed window is.
@@ -202,10 +234,10 @@ class PackedTable final : public Table {
     const size_t count = std::min(rows.size(), kBatch);
     const Slot* closed[kBatch];
     for (size_t i = 0; i < count; ++i) {
-      if (i + kPrefetchKeys < rows.size()) __builtin_prefetch(slots_ + rows[i + kPrefetchKeys]);
+      if (i + kPrefetchKeys < rows.size()) PrefetchFar(slots_ + rows[i + kPrefetchKeys]);
       const Slot* slot = slots_ + rows[i];
       closed[i] = Closed(slot);
-      __builtin_prefetch(closed[i]);
+      PrefetchFar(closed[i]);
       batch.sums[i] = LowFloat(*slot & OpenMask(*slot));
     }
     for (size_t i = 0; i < count; ++i) {
@@ -246,20 +278,22 @@ class PackedTable final : public Table {
     AppendRowBlock({collector.Collect(matrix_, block.view(), sizeof(Slot), first), kRowState}, out);
   }
 
-  void AppendFrozenSums(Bytes& out) {
-    const size_t count = std::min(RowsPerBlock(sizeof(Key)), frozen_rows_.size() - frozen_written_);
-    const auto rows = std::span(frozen_rows_).subspan(frozen_written_, count);
-    const std::vector<Key> keys(rows.begin(), rows.end());
-    const auto sums = std::span(frozen_sums_).subspan(frozen_written_, count);
-    AppendRowBlock({{matrix_, keys, AsBytes<float>(sums)}, kWindowSums}, out);
-    frozen_written_ += count;
+  // Sorted, because the order of the open list depends on which pushes were deferred.
+  void AppendSums(std::vector<RowGradient> sums, Bytes& out) const {
+    std::ranges::sort(sums, {}, &RowGradient::row);
+    std::vector<Key> keys(sums.size());
+    std::vector<float> values(sums.size());
+    std::ranges::transform(sums, keys.begin(), &RowGradient::row);
+    std::ranges::transform(sums, values.begin(), &RowGradient::gradient);
+    AppendRowBlock({{matrix_, keys, AsBytes<float>(values)}, kWindowSums}, out);
   }
 
   bool RestoreSlots(const RowBatch& rows) {
-    if (open_ > 0 || rows.values.size() != rows.keys.size() * sizeof(Slot)) return false;
+    if (rows.values.size() != rows.keys.size() * sizeof(Slot)) return false;
     const auto slots = AsSpan<Slot>(rows.values);
     for (size_t i = 0; i < slots.size(); ++i) {
       if (!IsValue(LowFloat(slots[i])) || !IsSquares(HighFloat(slots[i]))) return false;
+      if (OpenMask(slots_[rows.keys[i]]) != 0) return false;
       slots_[rows.keys[i]] = slots[i];
     }
     touched_ += slots.size();
@@ -272,7 +306,8 @@ class PackedTable final : public Table {
     for (size_t i = 0; i < sums.size(); ++i) {
       const auto row = static_cast<uint32_t>(rows.keys[i]);
       if (row < summed_below_ || OpenMask(slots_[row]) != 0 || std::isnan(sums[i])) return false;
-      Push({&row, 1}, [&](size_t) { return sums[i]; });
+      Push(
+          1, 1, [&](size_t) { return row; }, [&](size_t) { return sums[i]; });
     }
     return true;
   }
@@ -282,17 +317,16 @@ class PackedTable final : public Table {
   const uint64_t summed_below_;
   const MatrixId matrix_;
   const Adagrad rule_;
+  PushQueue queue_;
 
   size_t open_ = 0;  // The length of the next two.
   ZeroedMemory open_rows_;
   ZeroedMemory before_window_;
   uint64_t touched_ = 0;  // Roughly.
 
-  // A snapshot: the closed state, then the window that was open when it began.
+  // A snapshot: the closed state, and the window that was open when it began.
   FrozenView frozen_;
-  std::vector<uint32_t> frozen_rows_;
-  std::vector<float> frozen_sums_;
-  size_t frozen_written_ = 0;
+  std::vector<std::vector<RowGradient>> frozen_sums_;  // For each block.
 };
 
 }  // namespace

@@ -15,7 +15,7 @@ struct RowBlock {
 // A block holds one row, or at most this much.
 constexpr size_t kBlockBytes = size_t{256} << 10;
 
-inline size_t RowsPerBlock(size_t row_bytes) {
+constexpr size_t RowsPerBlock(size_t row_bytes) {
   return std::bit_floor(std::max<size_t>(kBlockBytes / row_bytes, 1));
 }
 

@@ -154,8 +154,8 @@ class RowTable final : public Table {
 
   void PrefetchRow(size_t place) const {
     const size_t bytes = std::min<size_t>(row_bytes_, 512);
-    for (size_t offset = 0; offset < bytes; offset += 64) __builtin_prefetch(At(place) + offset);
-    __builtin_prefetch(At(place) + bytes - 1);
+    for (size_t offset = 0; offset < bytes; offset += 64) PrefetchFar(At(place) + offset);
+    PrefetchFar(At(place) + bytes - 1);
   }
   void PrefetchKey(Key key) const { indexed_ ? index_.Prefetch(key) : PrefetchRow(key); }
 

@@ -33,7 +33,7 @@ constexpr uint8_t kRowState = 16;
 constexpr uint8_t kWindowSums = 17;
 
 // How many keys ahead of its work a table asks for memory.
-constexpr size_t kPrefetchKeys = 32;
+constexpr size_t kPrefetchKeys = 128;
 
 // Callers have checked that the slice holds every key, and that pushed values are finite.
 class Table {
@@ -45,6 +45,11 @@ class Table {
   virtual void Apply(const Section& section) = 0;
   virtual void Read(const Section& section, char* out) const = 0;
   virtual void CloseWindow() = 0;
+
+  // Like Apply, but the work may wait for Settle, which must precede Apply, Read, BeginSnapshot and
+  // Export. It is cheaper if many keys come between.
+  virtual void Defer(const Section& section) { Apply(section); }
+  virtual void Settle() {}
 
   virtual void BeginSnapshot() = 0;
   // Does about kBlockBytes of work, which may add nothing to `out`. False if none was left.

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <mutex>
+
 #include "weights/arithmetic.h"
 #include "weights/table.h"
 #include "weights/zeroed_memory.h"
@@ -12,6 +14,7 @@ namespace {
 constexpr uint32_t kSnapshotVersion = 1;
 constexpr size_t kChunkBytes = size_t{1} << 20;
 constexpr int kBlocksPerChunk = 16;  // Bounds the time of a call that finds few rows to write.
+constexpr uint64_t kLeastRowsToDefer = 1 << 20;  // Fewer stay in cache anyway.
 
 struct ChunkHeader {
   uint32_t version = kSnapshotVersion;
@@ -49,6 +52,7 @@ class ShardWeights final : public Weights {
     uint64_t packed_rows = 0;
     for (const Slice& slice : slices_) packed_rows += IsPacked(slice) ? slice.rows : 0;
     packed_memory_ = ZeroedMemory(packed_rows * sizeof(uint64_t));
+    if (packed_rows >= kLeastRowsToDefer) defer_after_ = packed_rows / 64;
     auto* slots = packed_memory_.data<uint64_t>();
     if (slots == nullptr) return false;
     for (const Slice& slice : slices_) {
@@ -78,7 +82,14 @@ class ShardWeights final : public Weights {
   }
 
   void Apply(std::span<const Section> sections, uint32_t rows) override {
-    ForEachSection(sections, [](Table& table, const Section& section) { table.Apply(section); });
+    if (unread_keys_ < defer_after_) {
+      ForEachSection(sections, [](Table& table, const Section& section) { table.Apply(section); });
+    } else {
+      for (const Section& section : sections) {
+        if (section.count > 0) tables_[section.matrix]->Defer(section);
+      }
+    }
+    for (const Section& section : sections) unread_keys_ += section.count;
     window_fill_ += counts_rows_ ? rows : 1;
     if (window_fill_ < window_size_) return;
     for (const auto& table : tables_) table->CloseWindow();
@@ -86,6 +97,7 @@ class ShardWeights final : public Weights {
   }
 
   void Read(std::span<const Section> sections, Bytes& out) const override {
+    Settle();
     ForEachSection(sections, [&](const Table& table, const Section& section) {
       const size_t values = size_t{section.count} * slices_[section.matrix].spec.width();
       table.Read(section, out.ExtendPadded(values * ValueBytes(section.encoding)));
@@ -93,6 +105,7 @@ class ShardWeights final : public Weights {
   }
 
   void BeginSnapshot() override {
+    Settle();
     for (const auto& table : tables_) table->BeginSnapshot();
     snapshot_table_ = 0;
     snapshot_header_ = {.window_fill = window_fill_};
@@ -140,6 +153,7 @@ class ShardWeights final : public Weights {
   }
 
   absl::Status Export(Plane plane, const RowVisitor& visit) const override {
+    Settle();
     for (const Slice& slice : slices_) {
       if (!HasPlane(slice.spec, plane)) continue;
       NJ_RETURN_IF_ERROR(tables_[slice.matrix]->Export(plane, [&](const RowBatch& rows) {
@@ -165,6 +179,13 @@ class ShardWeights final : public Weights {
   }
 
  private:
+  // The first const call after a step does this for all the others.
+  void Settle() const {
+    const std::lock_guard lock(settling_);
+    if (std::exchange(unread_keys_, 0) <= defer_after_) return;
+    for (const auto& table : tables_) table->Settle();
+  }
+
   // Asks for memory some way ahead of the work, however many sections that spans.
   template <typename Visit>
   void ForEachSection(std::span<const Section> sections, Visit visit) const {
@@ -191,6 +212,11 @@ class ShardWeights final : public Weights {
   const bool counts_rows_;  // Else steps.
   const uint64_t window_size_;
   uint64_t window_fill_ = 0;
+
+  // Pushes are deferred once this many keys have come without a read, as they do on a backup.
+  uint64_t defer_after_ = std::numeric_limits<uint64_t>::max();
+  mutable uint64_t unread_keys_ = 0;
+  mutable std::mutex settling_;
 
   std::vector<Slice> slices_;
   ZeroedMemory packed_memory_;

@@ -223,6 +223,29 @@ TEST(Snapshot, IsTheStateAtItsBeginningWhateverFollows) {
   EXPECT_TRUE(Snapshot(*restored) == Snapshot(*live));
 }
 
+TEST(Weights, ACopyThatServesNoReadsEndsUpTheSame) {
+  for (const uint32_t window_steps : {1, 7, 1000}) {
+    Spec spec = TestMatrix(Spec::WINDOW_ADAGRAD, 1'200'000, 1);
+    spec.set_summed_rows(2);
+    spec.set_l1(0.1F);
+    pb::JobSpec job = TestJob(1, {spec, TestMatrix(Spec::WINDOW_ADAGRAD, 300, 1)});
+    job.set_workers(window_steps);
+    const auto primary = Fresh(job);
+    const auto backup = Fresh(job);
+    std::mt19937_64 random(window_steps);
+    for (int step = 1; step <= 400; ++step) {
+      const TestStep pushes = RandomStep(job, 0, step % 200 < 100 ? 2000 : step % 3, random);
+      pushes.ApplyTo(*primary);
+      pushes.ApplyTo(*backup);
+      const std::vector<float> read = ReadRows<float>(job, *primary, 0, {0, 5, 50});
+      if (step == 230) {
+        ASSERT_EQ(read, ReadRows<float>(job, *backup, 0, {0, 5, 50}));
+      }
+    }
+    EXPECT_TRUE(Snapshot(*primary) == Snapshot(*backup)) << window_steps;
+  }
+}
+
 TEST(Snapshot, UntouchedRowsTakeNoSpace) {
   EXPECT_LT(Snapshot(*Fresh(MixedJob(1, 1'000'000))).size(), 1000);
 }

@@ -7,6 +7,10 @@
 
 namespace nightjar {
 
+// Asks for memory that is needed about a hundred random accesses from now. Many more requests can
+// be under way for the second-level cache than for the first.
+inline void PrefetchFar(const void* address) { __builtin_prefetch(address, 0, 2); }
+
 class ZeroedMemory {
  public:
   ZeroedMemory() = default;
