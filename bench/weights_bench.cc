@@ -54,10 +54,13 @@ class Frames {
 
   // Copies the keys, as a frame arrives in cache.
   std::span<const Section> Next() {
+    const size_t sets = pool_.size() / count_;
     sections_.clear();
     keys_.resize(size_t{count_} * options_.matrices);
     for (uint16_t matrix = 0; matrix < options_.matrices; ++matrix) {
-      const size_t set = Mix64(++draws_) % (pool_.size() / count_);
+      // In order, but one further on each time round, so that a matrix meets new sets.
+      const size_t set = (draws_ + draws_ / sets) % sets;
+      ++draws_;
       const auto keys = std::span(keys_).subspan(size_t{matrix} * count_, count_);
       std::copy_n(pool_.data() + set * count_, count_, keys.data());
       sections_.push_back({{0, count_, matrix, Encoding::kBfloat16},
