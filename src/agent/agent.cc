@@ -215,8 +215,8 @@ class Agent : public Node {
   }
 
   void DropSession() {
+    session_.reset();  // Kills the master before its channel closes.
     master_.reset();
-    session_.reset();
   }
 
   void RetireJob() {

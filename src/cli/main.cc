@@ -11,7 +11,12 @@ int Main(int argc, char** argv) {
   CLI::App app("A parameter server that keeps every update exactly once while machines fail.",
                "nightjar");
   app.set_version_flag("--version", "nightjar " NIGHTJAR_VERSION);
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
+  app.footer(R"(Example:
+  nightjar generate clicks --out logs --rows 1000000 --test-rows 100000
+  nightjar train --data logs/train --eval logs/test --format criteo --out model
+
+`nightjar COMMAND --help` says more.)");
 
   // Running jobs.
   AddTrainCommand(app);
@@ -31,7 +36,9 @@ int Main(int argc, char** argv) {
 
   try {
     app.parse(argc, argv);
-    return 0;
+    if (!app.get_subcommands().empty()) return 0;
+    std::cerr << app.help();
+    return kExitBadUsage;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {

@@ -31,35 +31,46 @@ bool Rest(const Descriptor& signals) {
   return true;
 }
 
-// Waits for a job's end and shows its progress. `local` is null when the agents are not ours.
+// Nothing while the job runs. `local` is null when the agents are not ours.
+absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const pb::JobSpec& job,
+                                                  LocalCluster* local, ProgressDisplay& display) {
+  const bool agent_runs = local != nullptr && local->IsRunning();
+  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
+  if (current.job() != job.id()) {
+    if (!IsPublished(job)) return absl::AbortedError("another job has taken this one's place");
+    pb::JobStatus outcome;
+    outcome.set_state(pb::JobStatus::SUCCEEDED);
+    return outcome;
+  }
+  if (current.ended()) {
+    if (agent_runs) return std::nullopt;  // Its workers are finishing.
+    return view.Outcome(current);
+  }
+  if (local != nullptr && !agent_runs) {
+    NJ_RETURN_IF_ERROR(local->Start());
+  } else if (display.IsDue()) {
+    NJ_ASSIGN_OR_RETURN(const pb::JobStatus status, view.AskStatus(current));
+    display.Show(ProgressLine(status));
+  }
+  return std::nullopt;
+}
+
 absl::StatusOr<pb::JobStatus> Follow(const ClusterView& view, const pb::JobSpec& job,
                                      LocalCluster* local) {
   const Descriptor signals = CatchSignals({SIGCHLD, SIGINT, SIGTERM});
   ProgressDisplay display;
   do {
-    const bool stopped = local != nullptr && !local->IsRunning();
-    const absl::StatusOr<pb::CurrentJob> current = view.Current();
-    if (current.ok() && current->job() != job.id()) {
-      if (!IsPublished(job)) return absl::AbortedError("another job has taken this one's place");
-      pb::JobStatus outcome;
-      outcome.set_state(pb::JobStatus::SUCCEEDED);
-      return outcome;
+    const auto outcome = Look(view, job, local, display);
+    const absl::Status& error = outcome.status();
+    if (error.ok()) {
+      if (const std::optional<pb::JobStatus>& ended = *outcome) return *ended;
+      continue;
     }
-    const bool ended = current.ok() && current->ended();
-    if (ended && local != nullptr && !stopped) continue;  // Its workers are finishing.
-    if (!ended && stopped && current.ok()) NJ_RETURN_IF_ERROR(local->Start());
-    if (current.ok() && !ended && !display.IsDue()) continue;
-
-    absl::StatusOr<pb::JobStatus> status = !current.ok() ? current.status()
-                                           : ended       ? view.Outcome(*current)
-                                                         : view.AskStatus(*current);
-    if (status.ok() ? ended : !absl::IsUnavailable(status.status())) {
-      // A local master's port may since have gone to another cluster's process.
-      if (local == nullptr || !absl::IsUnauthenticated(status.status())) return status;
-    }
-    if (!display.IsDue()) continue;
-    display.Show(status.ok() ? ProgressLine(*status)
-                             : absl::StrCat("waiting: ", status.status().message()));
+    // A local master's port may since have gone to another cluster's process.
+    const bool passes =
+        absl::IsUnavailable(error) || (local != nullptr && absl::IsUnauthenticated(error));
+    if (!passes) return error;
+    if (display.IsDue()) display.Show(absl::StrCat("waiting: ", error.message()));
   } while (Rest(signals));
   return absl::CancelledError(local != nullptr
                                   ? "interrupted; the same command resumes the job"
@@ -67,7 +78,30 @@ absl::StatusOr<pb::JobStatus> Follow(const ClusterView& view, const pb::JobSpec&
                                     "`nightjar cancel` ends it");
 }
 
+bool IsWithin(const std::string& path, const std::string& folder) {
+  return absl::StartsWith(path + "/", folder + "/");
+}
+
+absl::Status CheckFoldersAreApart(const JobOptions& job, const std::string& state) {
+  if (IsWithin(state, job.out)) {
+    return absl::InvalidArgumentError("--state cannot be inside --out, which holds only the model");
+  }
+  for (const auto* inputs : {&job.data, &job.eval}) {
+    for (const std::string& input : *inputs) {
+      for (const std::string& ours : {job.out, state}) {
+        if (!IsWithin(ours, input)) continue;
+        const std::string below = ours.substr(input.size());
+        if (absl::StrContains(below, "/.") || absl::StrContains(below, "/_")) continue;  // Hidden.
+        return absl::InvalidArgumentError(absl::StrCat(
+            ours, " would be read as input, since it is inside ", input, ". Put it elsewhere"));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status TrainOnAgents(const JobRequest& request) {
+  NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, ""));
   NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(request.store));
   const std::filesystem::path secret_file = SharedSecretFile(request.secret_file);
   NJ_RETURN_IF_ERROR(ReadOrCreateSecret(secret_file).status());
@@ -88,7 +122,7 @@ absl::Status RunInFolder(const JobRequest& request, const std::vector<std::strin
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store, folder.secret_file()), submission.job, &cluster));
   if (outcome.state() == pb::JobStatus::SUCCEEDED) folder.RemoveServers(submission.job.id());
-  if (outcome.state() == pb::JobStatus::FAILED) {
+  if (outcome.state() == pb::JobStatus::FAILED || !program.empty()) {
     std::cerr << "The logs are in " << folder.logs(submission.job.id()).string() << '\n';
   }
   return AnnounceOutcome(submission.job, outcome);
@@ -98,9 +132,7 @@ absl::Status TrainLocally(const JobRequest& request, const std::vector<std::stri
   const std::string& out = request.job.out;
   const std::string beside_out = IsRemoteUrl(out) ? "nightjar.state" : out + ".state";
   const StateFolder folder(request.state.empty() ? beside_out : request.state);
-  if (absl::StartsWith(folder.root().string() + "/", out + "/")) {
-    return absl::InvalidArgumentError("--state cannot be inside --out, which holds only the model");
-  }
+  NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, folder.root()));
   if (!program.empty()) NJ_RETURN_IF_ERROR(FindProgram(program[0]).status());
   if (const absl::Status made = MakeFolders(folder.root()); !made.ok()) {
     if (!request.state.empty()) return made;
@@ -113,8 +145,10 @@ absl::Status TrainLocally(const JobRequest& request, const std::vector<std::stri
 
   absl::Status result = RunInFolder(request, program, folder);
   std::error_code ignored;
-  const bool nothing_to_resume = result.ok() || !exists(folder.agent_log(), ignored);
-  if (request.state.empty() && nothing_to_resume) folder.RemoveAll();
+  // What a custom worker printed is only in the logs.
+  const bool worth_keeping =
+      exists(folder.agent_log(), ignored) && !(result.ok() && program.empty());
+  if (request.state.empty() && !worth_keeping) folder.RemoveAll();
   return result;
 }
 

@@ -140,7 +140,8 @@ class MasterShell : public Node, public MasterHost {
     pb::CurrentJob news;
     if (master_) {
       news.set_address(address_);
-      news.set_isolated(++lonely_beats_ > kLonelyBeats);
+      const Duration report_interval = seat_.job_record().spec().report_interval_ms() * 1ms;
+      news.set_isolated(++lonely_beats_ > kLonelyBeats + report_interval / kBeatInterval);
       news.set_ended(master_->outcome().has_value());
       news.set_succeeded(news.ended() && master_->outcome()->state() == pb::JobStatus::SUCCEEDED);
     }

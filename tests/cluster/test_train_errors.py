@@ -19,6 +19,7 @@ from harness import flags
         ({"init": "no-such-model"}, 1, "no-such-model"),
         ({"weights": 10**12}, 1, "too large"),
         ({"state": "model/state"}, 2, "inside --out"),
+        ({"data": "."}, 2, "would be read as input"),
         ({"out": "notes"}, 2, "not a model's folder"),
         ({"out": "notes/todo.txt"}, 2, "not a folder"),
         ({"out": "notes/todo.txt/model"}, 1, "todo.txt"),
