@@ -64,7 +64,9 @@ Grants::Outlook Grants::Survey() const {
     if (cluster_.task(id).last()) continue;
     outlook.total_lately += paces_[id].lately + kPrior;
     outlook.outstanding += static_cast<double>(Held(id));
-    ++outlook.open_tasks;
+    if (++outlook.open_tasks == 1 || paces_[id].lately > paces_[outlook.fastest].lately) {
+      outlook.fastest = id;
+    }
   }
   return outlook;
 }
@@ -85,6 +87,7 @@ uint64_t Grants::Wanted(TaskId id, const Outlook& outlook) const {
 
 // Near the end, a slow task would still be on one more split long after the others had finished.
 bool Grants::WouldFinishLate(TaskId id, const Outlook& outlook) const {
+  if (id == outlook.fastest) return false;  // Someone must take what is left.
   const double mean = outlook.total_lately / outlook.open_tasks;
   const double speed = std::max(paces_[id].lately - kPrior, kPrior) / mean;
   const double rounds_left = outlook.outstanding / outlook.open_tasks;

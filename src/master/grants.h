@@ -30,6 +30,7 @@ class Grants {
     double total_lately = 0;
     double outstanding = 0;  // Splits not yet finished, granted or not.
     uint32_t open_tasks = 0;
+    TaskId fastest = 0;
   };
 
   uint64_t Held(TaskId id) const;

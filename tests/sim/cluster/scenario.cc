@@ -19,7 +19,7 @@ pb::MatrixSpec& AddMatrix(pb::JobSpec& job, uint64_t rows, uint32_t width) {
 pb::JobSpec ChooseJob(Random& random, const Overrides& overrides) {
   pb::JobSpec job;
   job.set_id("simulated");
-  job.set_model(pb::JobSpec::CUSTOM);
+  job.set_model(random.OneOf({pb::JobSpec::COUNT, pb::JobSpec::CUSTOM}));
   job.set_seed(random.Next());
   job.mutable_input()->set_max_damaged_share(1);
   job.set_workers(overrides.workers.value_or(random.Between(1, 5)));
