@@ -15,7 +15,8 @@ only to a shard that owes something. `ASteadyStepCostsOneRequestForEachShard` ho
 
 **Silence is counted in unanswered probes, not in seconds.** With a timeout, a worker that wakes from a 40 s pause would
 find all 64 connections overdue, and redial them before reading the answers in its sockets. Probes are sent only while the
-worker runs, so its own pause counts as one.
+worker runs, so its own pause counts as one. The first version allowed six probes whatever was in flight. A step that takes
+longer than that to cross a slow link would have been restarted for ever, so the allowance now grows by one for every 2 MiB.
 
 **A short ledger is lost data only if its reign is not older.** The plain rule was to fail the job when a Welcome shows
 fewer steps than the shard had acknowledged. But placements can arrive late: a worker may be served by a primary in reign 3, and then be

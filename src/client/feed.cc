@@ -51,11 +51,13 @@ class Feed::Impl {
     if (!redo_ && step.rows > 0 && deadline_ && std::chrono::steady_clock::now() >= *deadline_) {
       return false;
     }
+    broken_ = true;  // Unless this call returns, its rows never reach the caller.
     while (rows.size() < max_rows) {
       const uint64_t left = RecordsLeft(step.rows + step.skipped + rows.size() + rows.skipped);
       if (left == 0 || !(reader_ || OpenSplit())) break;
       ReadRecords(std::min({left, max_rows - rows.size(), kRecordsAtOnce}), rows);
     }
+    broken_ = false;
     step.rows += rows.size();
     step.skipped += rows.skipped;
     return rows.size() > 0;
@@ -82,6 +84,7 @@ class Feed::Impl {
 
  private:
   StepSummary& OpenStep() {
+    if (broken_) throw Error("an earlier read of this feed failed, so the process must exit");
     if (!open_) throw Error("no step has been begun");
     return *open_;
   }
@@ -116,11 +119,14 @@ class Feed::Impl {
     worker_->Use([sequence](Session& session) { session.SetReadingSplit(sequence); });
     worker_->Flush();
     if (redo_) {
-      worker_->Await([sequence](const Session& s) { return s.Granted(sequence) != nullptr; });
+      worker_->Await([sequence](const Session& session) { return session.Decided(sequence); });
     }
     const pb::InputSpec& spec = worker_->job().input();
     pb::Split split;
-    if (worker_->PeekGrant(sequence, split) != Grant::State::kGranted) return false;
+    if (worker_->PeekGrant(sequence, split) != Grant::State::kGranted) {
+      if (redo_) worker_->Fail("a saved step covers a split that the master never granted");
+      return false;
+    }
     reader_ = CheckInput(*worker_, next_reader_.valid() ? next_reader_.get()
                                                         : OpenAt(spec, split, position_.record));
     if (worker_->PeekGrant(sequence + 1, split) == Grant::State::kGranted) {
@@ -137,6 +143,7 @@ class Feed::Impl {
 
   std::optional<StepSummary> open_;
   std::optional<StepSummary> redo_;
+  bool broken_ = false;
   uint64_t max_records_ = 0;
   std::optional<Time> deadline_;
 };

@@ -180,6 +180,7 @@ TEST_F(FeedTest, AMissingFileFailsTheJob) {
   Task task = Join();
   Feed feed(task);
   EXPECT_THAT([&] { Step(task, feed, 100); }, ThrowsMessage<Error>(HasSubstr("1.csv")));
+  EXPECT_THAT([&] { feed.EndStep(); }, ThrowsMessage<Error>(HasSubstr("earlier read")));
 }
 
 TEST_F(FeedTest, APullThatWouldWaitForItsOwnTaskThrows) {

@@ -31,6 +31,9 @@ absl::StatusOr<Read> Read::Create(const pb::JobSpec& job, std::vector<ReadPart> 
       }
     }
   }
+  for (ShardId shard = 0; shard < job.servers(); ++shard) {
+    read.bytes_ += request_bytes[shard] + read.shards_[shard].reply_bytes;
+  }
   return read;
 }
 

@@ -32,6 +32,7 @@ class Read {
   absl::Status Get(size_t part, std::span<int64_t> values) const;
 
   const std::vector<ReadPart>& parts() const { return parts_; }
+  size_t bytes() const { return bytes_; }  // Of all its requests and replies.
   // The greatest over its replies.
   uint32_t parked_reads() const { return parked_reads_; }
   uint64_t parked_micros() const { return parked_micros_; }
@@ -54,6 +55,7 @@ class Read {
   ShardId home_;
   std::vector<Share> shards_;
   std::vector<uint32_t> offsets_;  // [part][shard]: where that part's values start in the reply.
+  size_t bytes_ = 0;
   uint32_t unanswered_ = 0;
   uint32_t parked_reads_ = 0;
   uint64_t parked_micros_ = 0;

@@ -81,6 +81,9 @@ class Session : public Node {
   virtual const pb::Split* Granted(uint64_t sequence) const = 0;
   // The master has said that this task gets no split with this number.
   virtual bool BeyondLastSplit(uint64_t sequence) const = 0;
+  bool Decided(uint64_t sequence) const {
+    return Granted(sequence) != nullptr || BeyondLastSplit(sequence);
+  }
   // False once the master has been told of enough.
   virtual bool NoteDamaged(const std::string& location) = 0;
 

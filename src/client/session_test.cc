@@ -197,6 +197,18 @@ TEST_F(SessionTest, RedialsOnlyAMuteServer) {
   EXPECT_TRUE(reports_.back().waiting());
 }
 
+TEST_F(SessionTest, GivesALargeStepTimeToArrive) {
+  Join();
+  const std::vector<Key> keys(1 << 20);
+  ASSERT_TRUE(
+      step_.Push(*RouteKeys(job_, kWide, keys).value(), std::vector<float>(3 * keys.size())).ok());
+  ASSERT_TRUE(Commit().ok());
+  Sent(11s);
+  EXPECT_EQ(dialled_.size(), 3);
+  Sent(10s);
+  EXPECT_EQ(dialled_.size(), 5);
+}
+
 TEST_F(SessionTest, ReportsItsLongestWait) {
   Join(1, 1);
   for (const Duration wait : {1s, 3s, 2s}) {

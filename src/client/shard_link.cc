@@ -10,6 +10,8 @@ constexpr Duration kProbeInterval = 1s;
 // Silence is counted in probes rather than time, so that a worker's own pause is not held against
 // the server.
 constexpr uint32_t kMuteProbes = 6;
+// A large frame on a slow link is silence too, and redialling would start it over for ever.
+constexpr size_t kBytesInOneProbe = size_t{2} << 20;
 constexpr Duration kLate = 1s;
 
 }  // namespace
@@ -17,7 +19,13 @@ constexpr Duration kLate = 1s;
 ShardLink::ShardLink(pb::Hello hello, Network& network, Outbox& outbox, Jitter& jitter)
     : hello_(std::move(hello)), network_(network), outbox_(outbox), jitter_(jitter) {}
 
-bool ShardLink::mute() const { return unanswered_probes_ >= kMuteProbes; }
+bool ShardLink::mute() const {
+  if (unanswered_probes_ < kMuteProbes) return false;
+  size_t largest = 0;
+  for (const UnsavedStep& step : outbox_.steps) largest = std::max(largest, step.bytes);
+  for (const auto& [id, open] : outbox_.reads) largest = std::max(largest, open.read.bytes());
+  return !welcomed_ || unanswered_probes_ >= kMuteProbes + largest / kBytesInOneProbe;
+}
 
 void ShardLink::Configure(Time now, const pb::ShardConfig& config) {
   if (config.epoch() <= config_.epoch()) return;

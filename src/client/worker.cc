@@ -98,9 +98,7 @@ Grant::State Worker::PeekGrant(uint64_t sequence, pb::Split& split) {
 // An idle task must tick, or it would stall the others. It must not tick faster than they do
 // either, or its first real read would wait for them to catch up. An empty read sets that pace.
 Grant::State Worker::AwaitGrant(uint64_t sequence, pb::Split& split) {
-  const auto decided = [sequence](const Session& session) {
-    return session.Granted(sequence) != nullptr || session.BeyondLastSplit(sequence);
-  };
+  const auto decided = [sequence](const Session& session) { return session.Decided(sequence); };
   const bool idle = Use([&](Session& session) {
     session.SetReadingSplit(sequence);
     if (!decided(session)) StartPacingRead(session);
