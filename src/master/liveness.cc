@@ -94,7 +94,8 @@ std::optional<Verdict> Liveness::Judge(Slot slot) const {
   if (auto verdict = JudgeExit(slot)) return verdict;
   const ProcessView& view = cluster_.view(slot);
   const MachineView& machine = *cluster_.MachineOf(slot);
-  if (view.seen && view.seen->state() == pb::ProcessReport::STOPPED &&
+  // A throttled process is often seen stopped, and still reports.
+  if (view.seen && view.seen->state() == pb::ProcessReport::STOPPED && !cluster_.Responsive(view) &&
       machine.last_heard - std::max(view.seen_since, view.last_heard) >= kStoppedLimit / 2 &&
       cluster_.clock.Since(view.seen_since) >= kStoppedLimit) {
     return Verdict{pb::Replacement::STOPPED, "its process is stopped"};

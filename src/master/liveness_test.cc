@@ -46,6 +46,17 @@ TEST(Liveness, StoppedProcessGoesWithinASecondAndAHalf) {
   EXPECT_LT(TimeToReplace(cluster, kWorker, 2), 1500ms);
 }
 
+TEST(Liveness, ThrottledProcessStays) {
+  RunningCluster cluster;
+  for (int round = 0; round < 200; ++round) {
+    cluster.Worker(2).kernel.set_state(pb::ProcessReport::STOPPED);
+    cluster.Run(90ms);
+    cluster.Worker(2).kernel.set_state(pb::ProcessReport::RUNNING);
+    cluster.Run(30ms);
+  }
+  EXPECT_EQ(cluster.Replaced(), 0);
+}
+
 TEST(Liveness, FrozenMachineGoesWithinTwoSecondsAndItsZombieIsStopped) {
   for (const auto role : {kWorker, kServer}) {
     RunningCluster cluster;
