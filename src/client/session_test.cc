@@ -41,6 +41,11 @@ class SessionTest : public ::testing::Test, public Network {
   ConnectionId To(const std::string& address) const {
     return dialled_.rend() - std::find(dialled_.rbegin(), dialled_.rend(), address);
   }
+  std::vector<std::string> ServersDialled() const {
+    std::vector<std::string> servers = dialled_;
+    std::erase(servers, "master");
+    return servers;
+  }
   // What was sent to servers since the last call, after `span` more has passed.
   std::vector<std::string> Sent(Duration span = 0s) {
     const Time end = now_ + span;
@@ -204,9 +209,9 @@ TEST_F(SessionTest, GivesALargeStepTimeToArrive) {
       step_.Push(*RouteKeys(job_, kWide, keys).value(), std::vector<float>(3 * keys.size())).ok());
   ASSERT_TRUE(Commit().ok());
   Sent(11s);
-  EXPECT_EQ(dialled_.size(), 3);
+  EXPECT_THAT(ServersDialled(), ElementsAre("s0", "s1"));
   Sent(10s);
-  EXPECT_EQ(dialled_.size(), 5);
+  EXPECT_THAT(ServersDialled(), ::testing::UnorderedElementsAre("s0", "s1", "s0", "s1"));
 }
 
 TEST_F(SessionTest, ReportsItsLongestWait) {
