@@ -57,12 +57,24 @@ class OneHotColumns : public DesignMatrix {
     });
   }
 
+  std::vector<size_t> GroupingPlaces() const override {
+    std::vector<size_t> places;
+    for (const Column& column : columns_) {
+      if (column.varies && column.distinct.features().size() == 1) {
+        places.push_back(column.first_place);
+      }
+    }
+    return places;
+  }
+
  private:
   struct Column {
     uint32_t source = 0;  // Its index in Rows::columns.
     Distinct<uint16_t> distinct;
     std::vector<uint16_t> ids;  // By row.
     size_t first_place = 0;
+    std::optional<Feature> first_seen;  // These two outlast the step.
+    bool varies = false;
   };
 
   void AssignPlaces() override {
@@ -72,6 +84,10 @@ class OneHotColumns : public DesignMatrix {
     for (const pb::MatrixSpec& matrix : job_.matrices()) {
       for (const auto end = column + matrix.columns_size(); column != end; ++column) {
         const std::span<const Feature> features = column->distinct.features();
+        if (!features.empty()) {
+          column->first_seen = column->first_seen.value_or(features[0]);
+          column->varies |= features.size() > 1 || features[0] != column->first_seen;
+        }
         column->first_place = keys_.size();
         keys_.resize(keys_.size() + features.size());
         std::ranges::transform(features, keys_.data() + column->first_place,

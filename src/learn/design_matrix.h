@@ -44,6 +44,9 @@ class DesignMatrix {
                                   std::span<float> per_place) const = 0;
   // Adds 1 for each appearance of a feature, whatever its value.
   virtual void Count(std::span<int64_t> per_place) const = 0;
+  // The places of features that are in every row of this step, but were not in every earlier one:
+  // the input is grouped by them.
+  virtual std::vector<size_t> GroupingPlaces() const { return {}; }
 
  protected:
   // Fills the two members below. Features that collide share a key, but not a place.

@@ -28,8 +28,9 @@ inline float Log1p(float x) {
 
 }  // namespace
 
-NJ_VECTORIZED Slope LogisticResiduals(std::span<const float> margins, float shift,
-                                      const Targets& targets, std::span<float> residuals) {
+NJ_VECTORIZED Slope LogisticSlopes(std::span<const float> margins, float shift,
+                                   const Targets& targets, std::span<float> residuals,
+                                   std::span<float> curvatures) {
   const float* labels = targets.labels.data();
   const float* weights = targets.weights.data();
   float gradient = 0;
@@ -39,10 +40,8 @@ NJ_VECTORIZED Slope LogisticResiduals(std::span<const float> margins, float shif
     const float margin = margins[i] + shift;
     const float likelier = 1 / (1 + Decay(margin));
     const float chance = 0.5F + std::copysign(likelier - 0.5F, margin);
-    const float residual = weights[i] * (chance - labels[i]);
-    gradient += residual;
-    curvature += weights[i] * likelier * (1 - likelier);
-    residuals[i] = residual;
+    gradient += residuals[i] = weights[i] * (chance - labels[i]);
+    curvature += curvatures[i] = weights[i] * likelier * (1 - likelier);
   }
   return {gradient, curvature};
 }

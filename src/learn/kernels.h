@@ -13,9 +13,9 @@ struct Slope {
   float curvature = 0;
 };
 
-// residuals = weights * (sigmoid(margins + shift) - labels)
-Slope LogisticResiduals(std::span<const float> margins, float shift, const Targets& targets,
-                        std::span<float> residuals);
+// Gives each row's two derivatives at margin + shift, and returns their sums.
+Slope LogisticSlopes(std::span<const float> margins, float shift, const Targets& targets,
+                     std::span<float> residuals, std::span<float> curvatures);
 
 float SumLogLoss(std::span<const float> margins, const Targets& targets);
 

@@ -2,10 +2,11 @@
 
 #include <cmath>
 
-#include "learn/kernels.h"
-
 namespace nightjar {
 namespace {
+
+// For the square of a step's summed residual, over its variance: four deviations.
+constexpr float kBeyondChance = 16;
 
 // The bias is a running average over this many rows. They are more than all that may have read the
 // same value, or it would overshoot. Later they are more, which calms it, but it still follows
@@ -41,33 +42,46 @@ std::span<const float> LogisticBatch::Score() {
 
 double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
   const double loss = SumLogLoss(Score(), targets_);
-  bias_ = Centre() * static_cast<float>(targets_.size()) / BiasHorizon(job_, step);
+  const Slope uncentred = SlopesAt(0);
+  bias_ = Centre(uncentred) * static_cast<float>(targets_.size()) / BiasHorizon(job_, step);
   std::ranges::fill(values_, 0);
   design_->MultiplyTransposed(residuals_, values_);
+  // Centring hides the effect of a feature that all of the step's rows share.
+  if (uncentred.gradient * uncentred.gradient > kBeyondChance * uncentred.curvature) {
+    for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
+  }
   return loss;
 }
 
-// Finds by Newton's method the shift of all margins that best fits the step's labels, and leaves
-// the residuals at that shift. Without it, each of a row's features would correct the whole error
-// in the click rate, in every worker at once. A unit prior keeps the shift finite.
-// Returns an estimate of how far the bias should move.
-float LogisticBatch::Centre() {
+// Returns the shift of all margins that best fits the step's labels, and leaves the residuals at
+// that shift. Without it, each of a row's features would correct the whole error in the click rate,
+// in every worker at once.
+//
+// Newton's method runs only while the error is large and beyond chance. The last step is applied to
+// the residuals as a straight line: with few clicks to a step, the exact shift is negative on
+// average, which would drag every weight down.
+float LogisticBatch::Centre(Slope slope) {
   constexpr int kMaxIterations = 8;
-  constexpr float kTolerance = 0.002F;
-  constexpr float kEnoughCurvature = 16;
-  residuals_.resize(targets_.size());
-  const Slope first = LogisticResiduals(margins_, 0, targets_, residuals_);
-  Slope slope = first;
+  constexpr float kPrior = 0.25F;  // Keeps the shift finite.
+  constexpr float kLargestStep = 10;
   float shift = 0;
-  for (int i = 0; i < kMaxIterations; ++i) {
-    const float step = std::clamp(-(slope.gradient + shift) / (slope.curvature + 1), -1.0F, 1.0F);
-    shift += step;
-    if (std::abs(step) < kTolerance) break;
-    slope = LogisticResiduals(margins_, shift, targets_, residuals_);
+  float step = 0;
+  for (int i = 0;; ++i) {
+    step = -slope.gradient / (slope.curvature + kPrior);
+    if (i == kMaxIterations || std::abs(step) < 0.25F || -step * slope.gradient < kBeyondChance)
+      break;
+    shift += std::clamp(step, -1.0F, 1.0F);
+    slope = SlopesAt(shift);
   }
-  if (first.curvature >= kEnoughCurvature) return shift;
-  // With only a few clicks to a step, the shift's mean is not 0 when the bias is right. This is.
-  return std::min(-first.gradient / (first.curvature + 0.25F), 8.0F);
+  step = std::clamp(step, -kLargestStep, kLargestStep);
+  for (size_t i = 0; i < residuals_.size(); ++i) residuals_[i] += step * curvatures_[i];
+  return shift + step;
+}
+
+Slope LogisticBatch::SlopesAt(float shift) {
+  residuals_.resize(targets_.size());
+  curvatures_.resize(targets_.size());
+  return LogisticSlopes(margins_, shift, targets_, residuals_, curvatures_);
 }
 
 }  // namespace nightjar

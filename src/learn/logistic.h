@@ -2,7 +2,7 @@
 #pragma once
 
 #include "learn/design_matrix.h"
-#include "learn/targets.h"
+#include "learn/kernels.h"
 
 namespace nightjar {
 
@@ -17,7 +17,8 @@ class LogisticBatch : public Batch {
   std::span<const float> Score() override;
 
  private:
-  float Centre();
+  float Centre(Slope slope);
+  Slope SlopesAt(float shift);
 
   const pb::JobSpec& job_;
   std::unique_ptr<DesignMatrix> design_;
@@ -26,6 +27,7 @@ class LogisticBatch : public Batch {
   float bias_ = 0;
   std::vector<float> margins_;
   std::vector<float> residuals_;
+  std::vector<float> curvatures_;
 };
 
 }  // namespace nightjar
