@@ -111,11 +111,14 @@ void RemoveParts(const std::string& folder, const std::vector<PartFile>& known,
 // Safe however late it runs: once `live` is published, nothing else up to its generation can be.
 void RemoveOlderParts(const pb::JobSpec& job, const std::vector<PartFile>& live,
                       const std::vector<PartFile>& known) {
+  // Except on a server that ignores conditional writes, where another master of this job may yet
+  // swap in its own parts. They hold the same weights, so it is enough to leave them there.
+  const uint64_t limit = job.generation() + (IsRemoteUrl(job.out()) ? 0 : 1);
   absl::flat_hash_set<std::string> keep;
   for (const PartFile& file : live) keep.insert(NameOf(file.url));
   RemoveParts(job.out(), known, [&](const std::string& name) {
     const std::optional<uint64_t> generation = GenerationOf(name);
-    return generation && *generation <= job.generation() && !keep.contains(name);
+    return generation && *generation < limit && !keep.contains(name);
   });
 }
 
@@ -160,7 +163,7 @@ absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPar
   std::optional<Manifest> current;
   const auto already_published = [&] { return current && current->index.job().id() == job.id(); };
   absl::Status refusal;
-  NJ_RETURN_IF_ERROR(SwapFile(url, text, [&](const auto& contents) -> absl::StatusOr<bool> {
+  const auto decide = [&](const std::optional<std::string>& contents) -> absl::StatusOr<bool> {
     current.reset();
     if (contents) {
       NJ_ASSIGN_OR_RETURN(current, ParseManifest(url, *contents));
@@ -172,7 +175,11 @@ absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPar
     if (!refusal.ok()) return false;
     NJ_RETURN_IF_ERROR(CheckPartsArrived(own));
     return true;
-  }));
+  };
+  absl::Status status = SwapFile(url, text, decide);
+  // Parts also go missing when another master publishes first.
+  if (absl::IsDataLoss(status)) status = SwapFile(url, text, decide);
+  NJ_RETURN_IF_ERROR(status);
 
   const auto found = current ? FilesOf(job.out(), current->index.parts()) : std::vector<PartFile>();
   if (already_published()) {

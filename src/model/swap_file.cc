@@ -31,7 +31,7 @@ absl::Status TryRemoteSwap(const std::string& url, std::string_view contents,
   const absl::StatusOr<BlobInfo> seen = StatBlob(url);
   if (!absl::IsNotFound(seen.status())) NJ_RETURN_IF_ERROR(seen.status());
   NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(url, decide));
-  return replace ? WriteBlob(url, contents) : absl::OkStatus();
+  return replace ? WriteBlobIf(url, contents, seen.ok() ? seen->version : "") : absl::OkStatus();
 }
 
 absl::Status RemoveOtherDrafts(const fs::path& draft, const std::string& prefix) {

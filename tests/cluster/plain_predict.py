@@ -1,0 +1,48 @@
+"""`plain_predict.py MODEL < FILE` predicts for Criteo-layout rows, from docs/model-format.md."""
+
+import json
+import math
+import struct
+import sys
+from itertools import accumulate
+from pathlib import Path
+
+
+def mix(x):
+    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
+        x = (x ^ x >> shift) * factor % 2**64
+    return x ^ x >> 31
+
+
+def text(seed, data):
+    seed = mix(seed ^ int.from_bytes(data[:8], "little"))
+    return text(seed, data[8:]) if data[8:] else seed
+
+
+def feature(name, field):
+    if name[0] == "C" or not field:
+        return text(text(0, name.encode()), field)
+    top = int.from_bytes(struct.pack("<d", float(field) + 0.0), "little") >> 51
+    return mix(text(0, name.encode()) ^ (top if 2 <= abs(float(field)) < 4 else top | 1))
+
+
+model, weights = json.loads(Path(sys.argv[1], "report.json").read_text())["model"], {}
+for part in model["parts"]:
+    data, at = Path(sys.argv[1], part["name"] + ".weights").read_bytes(), 16
+    while at < len(data):
+        matrix, _, gaps, count, size, _, first = struct.unpack_from("<HBBIIIQ", data, at)
+        rows = struct.unpack_from(f"<{size}B" if gaps else f"<{count}Q", data, at + 24)
+        ends = zip(rows, accumulate(gap + (gap < 255) for gap in rows), strict=True)
+        rows = [first + end - 1 for gap, end in ends if gap < 255] if gaps else rows
+        at += 24 + (size + 7) // 8 * 8
+        for row, value in zip(rows, struct.unpack_from(f"<{count}f", data, at), strict=True):
+            weights[matrix, row * len(model["parts"]) + part["shard"]] = value
+        at += (4 * count + 7) // 8 * 8
+
+for line in sys.stdin.buffer:
+    fields, margin = line.rstrip(b"\r\n").split(b"\t")[1:], weights.get((0, 0), 0)
+    for matrix, spec in enumerate(model["job"]["matrices"]):
+        for column in spec["columns"]:
+            hashed = feature(model["job"]["input"]["columns"][column], fields[column])
+            margin += weights.get((matrix, 1 + (hashed * (int(spec["rows"]) - 1) >> 64)), 0)
+    print(1 / (1 + math.exp(-margin)))
