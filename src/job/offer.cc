@@ -5,6 +5,7 @@
 
 #include <iostream>
 #include <thread>
+#include "weights/matrix_spec.h"
 
 namespace nightjar {
 namespace {
@@ -36,8 +37,7 @@ std::string Lacking(const std::vector<pb::AgentRecord>& agents, const JobRequest
 double DenseBytes(const pb::JobSpec& job) {
   double bytes = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) {
-    const int value_bytes = matrix.rule() == pb::MatrixSpec::FLOAT_SUM ? 4 : 8;
-    bytes += static_cast<double>(matrix.rows()) * matrix.width() * value_bytes;
+    bytes += static_cast<double>(matrix.rows()) * static_cast<double>(HeldRowBytes(matrix));
   }
   return bytes;
 }

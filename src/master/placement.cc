@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include "weights/matrix_spec.h"
 
 namespace nightjar {
 namespace {
@@ -134,8 +135,7 @@ std::optional<MachineId> ChooseForWorker(const Cluster& cluster, TaskId task) {
 uint64_t ServerMemoryBytes(const pb::JobSpec& job) {
   uint64_t shard_bytes = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) {
-    const uint64_t value_bytes = matrix.rule() == pb::MatrixSpec::FLOAT_SUM ? 4 : 8;
-    shard_bytes += RowsInShard(matrix, 0, job.servers()) * matrix.width() * value_bytes;
+    shard_bytes += RowsInShard(matrix, 0, job.servers()) * HeldRowBytes(matrix);
   }
   return shard_bytes * job.replicas() * 5 / 4;
 }

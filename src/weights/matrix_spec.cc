@@ -45,6 +45,16 @@ size_t RowBytes(const pb::MatrixSpec& matrix) {
   return matrix.width() * (integers ? sizeof(int64_t) : sizeof(float));
 }
 
+size_t HeldRowBytes(const pb::MatrixSpec& matrix) {
+  if (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD) return RowBytes(matrix);
+  return RowBytes(matrix) * (IsPacked(matrix) ? 2 : 3);
+}
+
+bool IsPacked(const pb::MatrixSpec& matrix) {
+  return matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD && matrix.rows() > 0 &&
+         matrix.width() == 1 && matrix.init_scale() == 0;
+}
+
 absl::Status CheckMatrices(const pb::JobSpec& job) {
   if (job.servers() == 0 || job.matrices().empty() || job.matrices_size() > kMaxMatrices) {
     return absl::InvalidArgumentError("a job needs servers, and 1 to 65536 matrices");

@@ -18,6 +18,12 @@ bool HasPlane(const pb::MatrixSpec& matrix, Plane plane);
 // Of one plane of one row.
 size_t RowBytes(const pb::MatrixSpec& matrix);
 
+// Of one row in a server's memory, optimizer state included. A sparse row's key comes on top.
+size_t HeldRowBytes(const pb::MatrixSpec& matrix);
+
+// Whether these are logistic weights, which are held at 8 bytes each.
+bool IsPacked(const pb::MatrixSpec& matrix);
+
 // Refuses shapes and learning settings that no shard could hold or compute with.
 absl::Status CheckMatrices(const pb::JobSpec& job);
 

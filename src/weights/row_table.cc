@@ -23,7 +23,7 @@ class RowTable final : public Table {
       : slice_(slice),
         width_(slice.spec.width()),
         value_bytes_(RowBytes(slice.spec)),
-        row_bytes_(value_bytes_ * (slice.adagrad() ? 3 : 1)),
+        row_bytes_(HeldRowBytes(slice.spec)),
         noisy_(slice.spec.init_scale() > 0),
         indexed_(slice.sparse || noisy_),
         memory_(indexed_ ? 0 : slice.rows * row_bytes_) {

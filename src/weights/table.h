@@ -62,11 +62,11 @@ class Table {
   virtual void Import(Plane plane, const RowBatch& rows) = 0;
 };
 
-// For logistic weights: dense, one value wide, AdaGrad, no noise. `slots` holds a zero for each
+// For a matrix that IsPacked. `slots` holds a zero for each
 // row.
 std::unique_ptr<Table> MakePackedTable(const Slice& slice, uint64_t* slots);
 
-// For any matrix. Null if the system refuses the memory.
+// For any other. Null if the system refuses the memory.
 std::unique_ptr<Table> MakeRowTable(const Slice& slice);
 
 }  // namespace nightjar

@@ -34,11 +34,6 @@ Slice SliceOf(const pb::JobSpec& job, MatrixId matrix, ShardId shard) {
   return slice;
 }
 
-bool IsPacked(const Slice& slice) {
-  return slice.adagrad() && !slice.sparse && slice.spec.width() == 1 &&
-         slice.spec.init_scale() == 0;
-}
-
 class ShardWeights final : public Weights {
  public:
   ShardWeights(const pb::JobSpec& job, ShardId shard)
@@ -50,15 +45,15 @@ class ShardWeights final : public Weights {
   bool Allocate() {
     // One allocation, so that many small matrices still fill huge pages.
     uint64_t packed_rows = 0;
-    for (const Slice& slice : slices_) packed_rows += IsPacked(slice) ? slice.rows : 0;
+    for (const Slice& slice : slices_) packed_rows += IsPacked(slice.spec) ? slice.rows : 0;
     packed_memory_ = ZeroedMemory(packed_rows * sizeof(uint64_t));
     if (packed_rows >= kLeastRowsToDefer) defer_after_ = packed_rows / 64;
     auto* slots = packed_memory_.data<uint64_t>();
     if (slots == nullptr) return false;
     for (const Slice& slice : slices_) {
-      tables_.push_back(IsPacked(slice) ? MakePackedTable(slice, slots) : MakeRowTable(slice));
+      tables_.push_back(IsPacked(slice.spec) ? MakePackedTable(slice, slots) : MakeRowTable(slice));
       if (tables_.back() == nullptr) return false;
-      if (IsPacked(slice)) slots += slice.rows;
+      if (IsPacked(slice.spec)) slots += slice.rows;
     }
     snapshot_table_ = tables_.size();
     return true;
