@@ -28,3 +28,8 @@ Keys beyond 32 bits and sparse matrices still multiply one at a time.
 
 - The hardware division was expected to be several times slower than multiplying. On this processor the difference was within the noise.
   What paid was dividing once instead of twice, in a loop that the compiler vectorizes.
+
+## Where it stands
+
+In a profile of a whole click job (24 million rows, 12 workers, 4 servers, 20 matrices, on an overloaded machine), routing, building frames
+and decoding replies took about 2.5% of all processes' samples.

@@ -1,0 +1,29 @@
+# The Python client
+
+## Problem
+
+A Python worker should be within 20% of a C++ one on large frames, with the same promises.
+
+## Decision
+
+Python binds the C++ library instead of speaking the protocol itself, so the simulator's checks of the session cover both.
+Contiguous arrays of the right type are read in place, and replies are decoded straight into the result array. Python does nothing for each key.
+
+Conversions that could change a value unnoticed are refused: float keys, fractions for an integer matrix, a transposed array,
+and 7.0 as a category, which would hash differently from the 7 in the logs.
+
+`bench/client/python_vs_cpp.py`: one worker, four servers, skewed keys, exported sums checked in every run. Median ns for each key
+over five interleaved runs. The machine was heavily overloaded (load average 230 to 680 on 32 cores), so the wall times say little.
+Both series that were run are shown.
+
+| Step | Series | Worker CPU, C++ | Python | Wall, C++ | Python |
+| --- | --- | --- | --- | --- | --- |
+| 100,000 keys, width 1 | 1 | 19.2 | 21.9 (+14%) | 90 | 111 (+23%) |
+| | 2 | 20.3 | 22.4 (+10%) | 133 | 141 (+5%) |
+| 25,000 keys, width 16 | 1 | 122 | 148 (+21%) | 1190 | 948 (−20%) |
+| | 2 | 134 | 141 (+5%) | 857 | 869 (+1%) |
+
+## Found on the way
+
+Comparing `Model.predict` with `nightjar predict` on a file with one damaged line showed that the command printed its warning on the
+standard output, among the predictions.
