@@ -4,9 +4,10 @@ nightjar run examples/factorization_machine.toml --data LOGS --eval HELD_OUT --o
     -- python3 examples/factorization_machine.py
 """
 
-import nightjar
 import numpy as np
 from numpy.typing import NDArray
+
+import nightjar
 
 Floats = NDArray[np.float32]
 task = nightjar.join()

@@ -4,8 +4,9 @@ import sys
 import time
 from pathlib import Path
 
-import nightjar
 import numpy as np
+
+import nightjar
 
 steps = np.fromfile(sys.argv[1], dtype=np.uint64).reshape(-1, int(sys.argv[2]))
 task = nightjar.join()

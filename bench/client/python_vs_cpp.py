@@ -10,9 +10,10 @@ import sys
 import tempfile
 from pathlib import Path
 
-import nightjar
 import numpy as np
 from numpy.typing import NDArray
+
+import nightjar
 
 ROWS = 1 << 22
 
