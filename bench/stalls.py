@@ -88,7 +88,7 @@ FAULTS = {
 
 
 def measure(job: Job, fault: str, draw: random.Random) -> tuple[float, int]:
-    """The stall, and how many attempts that the fault spared were replaced for anything but room."""
+    """The stall, and how many attempts that the fault spared were taken for failed."""
     status = job.wait_for_progress(job.wait_for_progress())
     victims = choose_victims(fault, status, draw)
     if fault == "master-outage":
@@ -97,11 +97,15 @@ def measure(job: Job, fault: str, draw: random.Random) -> tuple[float, int]:
     time.sleep(draw.random() / 2)
     send(victims, number)
     stall = longest_pause([t["pid"] for t in status["tasks"] if t["pid"] not in victims], watch)
-    after = job.status() if "master" not in fault else None
     send(victims, signal.SIGCONT)
-    after = after or job.wait_for_progress()
-    pairs = zip(status["tasks"] + status["servers"], after["tasks"] + after["servers"], strict=True)
-    wronged = sum(old["attempt"] != new["attempt"] and old["pid"] not in victims for old, new in pairs)
+    roles = [("worker", status["tasks"]), ("server", status["servers"])]
+    harmed = {(role, old["id"]) for role, olds in roles for old in olds if old["pid"] in victims}
+    wronged = sum(
+        entry["seconds"] > status["seconds"]
+        and entry["cause"] != "moved"
+        and (entry["role"], entry["id"]) not in harmed
+        for entry in job.wait_for_progress()["timeline"]
+    )
     time.sleep(3 if "frozen" in fault or "master" in fault else 0.5)  # Work moves back.
     return stall, wronged
 

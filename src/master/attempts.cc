@@ -205,7 +205,6 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (BlamesMachine(verdict) || (IsOwnFault(verdict) && cluster_.attempt(slot).crashes() >= 2)) {
     machine.trouble = cluster_.clock.now();
   }
-  machine.written_off |= verdict.cause == pb::Replacement::MACHINE_LOST && !verdict.certain;
   if (!finished) Record(slot, verdict);
   Release(slot);
   if (!finished) Renumber(slot);

@@ -7,8 +7,9 @@
 namespace nightjar {
 namespace {
 
+// Reports that come faster than usual make no machine more punctual.
 Duration ReportInterval(const pb::JobSpec& job) {
-  return job.report_interval_ms() == 0 ? 500ms : Millis(job.report_interval_ms());
+  return std::max<Duration>(Millis(job.report_interval_ms()), 500ms);
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ struct MachineView : Contact {
   std::vector<ServerId> servers;
   std::vector<Supersession> strays;  // Ended in the draft, and not yet stopped.
   bool hosts_master = false;
-  bool written_off = false;       // An attempt here was replaced during its present silence.
+
   std::optional<Moment> trouble;  // When an attempt here last lost its disk or its peers.
 
   uint32_t load() const { return workers + static_cast<uint32_t>(servers.size()); }
@@ -159,7 +159,8 @@ struct Cluster {
   SavedState store;
   pb::MasterState& draft;
   ListeningClock clock;
-  double seconds = 0;  // Since the job was submitted.
+  double seconds = 0;          // Since the job was submitted.
+  double rows_counted_at = 0;  // When, likewise, a report last raised the rows trained.
   bool review_wanted = true;
 
   std::vector<Slot> slots;  // Servers, then workers.

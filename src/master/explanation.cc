@@ -10,7 +10,7 @@
 namespace nightjar {
 namespace {
 
-constexpr Duration kNoticeable = 1s;
+constexpr Duration kNoticeable = 2s;
 
 std::string Where(const Cluster& cluster, Slot slot) {
   const std::string host = cluster.HostOf(slot);

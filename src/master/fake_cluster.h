@@ -101,6 +101,7 @@ class FakeCluster : private Network, private MasterHost {
   bool joiners_catch_up = true;
   uint64_t skipped = 0;
   absl::Status publish_result;
+  std::function<void(pb::Control&)> edit;  // Changes what is on its way to the master.
 
   std::map<uint64_t, int> times_read;  // By place in the plan.
   std::vector<pb::Publication> publications;
@@ -129,7 +130,7 @@ class FakeCluster : private Network, private MasterHost {
   void ReportCopy(Process& server, const pb::ShardConfig& config, pb::ServerReport& report);
   void AddSilences(const Process& server, pb::ServerReport& report) const;
   bool Due(Peer& peer);
-  void Tell(Peer& from, const pb::Control& message);
+  void Tell(Peer& from, pb::Control message);
   void HangUp(Peer& peer);
 
   FakeShape shape_;

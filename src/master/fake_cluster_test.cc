@@ -181,8 +181,9 @@ void FakeCluster::Publish(const pb::Publication& publication,
   for_master_.emplace_back([this, done = std::move(done)] { done(publish_result); });
 }
 
-void FakeCluster::Tell(Peer& from, const pb::Control& message) {
+void FakeCluster::Tell(Peer& from, pb::Control message) {
   if (from.connection == 0) return;
+  if (edit) edit(message);
   for_master_.emplace_back([this, id = from.connection, bytes = message.SerializeAsString()] {
     master->OnFrame(now, id, FrameType::kControl, bytes);
   });

@@ -26,6 +26,17 @@ TEST(Grants, SlowWorkerDoesNotHoldUpTheEnd) {
   }
 }
 
+TEST(Grants, EverySplitIsReadWhateverThePaces) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    const auto splits = static_cast<uint32_t>(Mix64(seed) % 60);
+    FakeCluster cluster({.workers = static_cast<uint32_t>(1 + seed % 4), .splits = splits});
+    uint64_t draw = seed;
+    for (auto& task : cluster.tasks) task.speed = 0.2 * (1 << (draw = Mix64(draw + 1)) % 7);
+    cluster.RunUntil([&] { return cluster.master->outcome().has_value(); }, 600s);
+    EXPECT_EQ(cluster.times_read.size(), splits) << seed;
+  }
+}
+
 TEST(Grants, TasksRideOutAMasterOutage) {
   RunningCluster cluster;
   cluster.idle = {};

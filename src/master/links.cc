@@ -55,7 +55,8 @@ std::vector<Blame> Links::BlameAmongServers() const {
       if (copy.shard() >= cluster_.shards.size() || cluster_.PrimaryReport(copy.shard()) != &copy ||
           std::min(Millis(copy.commit_wait_ms()),
                    clock.Since(cluster_.shards[copy.shard()].changed)) <
-              kHungDisk + clock.patience() ||
+              kHungDisk + clock.patience() +
+                  CrowdingAllowance(*cluster_.MachineOf(Slot::Server(id))) ||
           copy.lagging_size() != 1 || !cluster_.IsCurrent(copy.lagging(0))) {
         continue;
       }

@@ -6,6 +6,7 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kMostLateness = 3s;  // Keeps every timeout well inside the 30 s promise.
+constexpr Duration kOutage = 15s;       // A longer gap is no delay.
 constexpr int kForgetting = 20;         // A second of lateness is forgotten in this many.
 
 }  // namespace
@@ -20,7 +21,7 @@ void ListeningClock::Advance(Time now, bool able_to_act) {
 
 void ListeningClock::ObserveGap(Duration gap) {
   const Duration late = std::min(gap - report_interval_ * 5 / 4, kMostLateness);
-  if (late <= lateness()) return;
+  if (late <= lateness() || gap > kOutage) return;
   worst_lateness_ = late;
   worst_at_ = now_;
 }

@@ -103,6 +103,23 @@ TEST(Liveness, MasterThatHearsNobodySuspectsItself) {
   EXPECT_EQ(cluster.Replaced(), 0);
 }
 
+TEST(Liveness, LateReportsRaisePatienceButAnAbsentSpareDoesNot) {
+  RunningCluster cluster;
+  const auto pause = [&](size_t machine, Duration duration) {
+    cluster.Freeze(machine);
+    cluster.Run(duration);
+    cluster.Freeze(machine, false);
+    cluster.Run(1s);
+  };
+  pause(9, 10s);
+  cluster.Freeze(cluster.Worker(0).machine);
+  EXPECT_LT(TimeToReplace(cluster, kWorker, 0), 2s);
+  for (const Duration duration : {1000ms, 1500ms, 2500ms, 4000ms}) {
+    pause(cluster.Worker(1).machine, duration);
+  }
+  EXPECT_EQ(cluster.Replaced(), 1);
+}
+
 TEST(Liveness, AFifthOfTheMachinesVanishWithNoSpares) {
   RunningCluster cluster({.workers = 40, .servers = 5, .machines = 45});
   cluster.Freeze(cluster.Server(0).machine);

@@ -143,6 +143,22 @@ TEST(Master, LaunchesAScorerWhenNoWorkerIsLeft) {
   EXPECT_EQ(RunToEnd(cluster).eval().totals(0), 300);
 }
 
+TEST(Master, RatesAreSteadyAndHistoryIsBounded) {
+  RunningCluster cluster({.workers = 1, .servers = 2});
+  cluster.tasks[0].speed = 50;
+  cluster.Run(400s);
+  for (int round = 0; round < 20; ++round) {
+    cluster.Run(170ms);
+    EXPECT_NEAR(cluster.Status().rows_per_second(), 5000, 100);
+  }
+  const pb::JobStatus status = cluster.Status();
+  EXPECT_NEAR(status.seconds_left(), 1595, 40);
+  EXPECT_LE(status.history_size(), 240);
+  EXPECT_LT(status.history(0).seconds(), 1);
+  EXPECT_EQ(status.explanation(), "");
+  EXPECT_EQ(status.longest_stall_seconds(), 0);
+}
+
 TEST(Master, FullSizeStateAndCostStaySmall) {
   RunningCluster cluster({.workers = 800, .servers = 64, .machines = 900, .matrices = 20});
   for (auto& task : cluster.tasks) task.speed = 1;

@@ -33,6 +33,55 @@ TEST(Membership, NewAttemptJoinsOnItsOwnDiskAndLeadsOnceCaughtUp) {
   EXPECT_LT(TimeToBeWhole(cluster), 1s);
 }
 
+void EditCopies(FakeCluster& cluster, const std::function<void(pb::CopyReport&)>& edit) {
+  cluster.edit = [edit](pb::Control& message) {
+    if (!message.has_server_report()) return;
+    for (pb::CopyReport& copy : *message.mutable_server_report()->mutable_copies()) edit(copy);
+  };
+}
+
+TEST(Membership, CatchingUpCountsOnlyInItsEpoch) {
+  RunningCluster cluster;
+  EditCopies(cluster, [](pb::CopyReport& copy) { copy.set_epoch(1); });
+  cluster.Exit(cluster.Server(1), SIGKILL);
+  cluster.Run(3s);
+  EXPECT_EQ(cluster.Config(0).epoch(), 2);
+  EXPECT_EQ(cluster.Config(0).joining_size(), 1);
+}
+
+TEST(Membership, JoinerThatHoldsCommitsIsDroppedByANewEpoch) {
+  RunningCluster cluster;
+  cluster.joiners_catch_up = false;
+  cluster.Exit(cluster.Server(1), SIGKILL);
+  cluster.Run(3s);
+  EditCopies(cluster, [&](pb::CopyReport& copy) {
+    if (copy.shard() != 0 || copy.epoch() != 2) return;
+    copy.set_commit_wait_ms(900);
+    *copy.mutable_lagging() = cluster.Config(0).joining();
+  });
+  cluster.Run(1s);
+  EXPECT_EQ(cluster.Config(0).epoch(), 3);
+  EXPECT_EQ(cluster.Config(0).reign(), 1);
+}
+
+TEST(Recovery, OldDiskThatLacksAWitnessedStepNeverLeads) {
+  RunningCluster cluster({.servers = 3});
+  constexpr uint64_t kOnDisk = 1000000;  // More than was published.
+  EditCopies(cluster, [&](pb::CopyReport& copy) {
+    for (pb::TaskMark& mark : *copy.mutable_marks()) mark.set_steps(kOnDisk);
+  });
+  cluster.edit = [&, old_disks = cluster.edit](pb::Control& message) {
+    old_disks(message);
+    if (!message.has_worker_report()) return;
+    message.mutable_worker_report()->add_shard_waits()->set_saved_steps(kOnDisk + 1);
+  };
+  const auto machines = ServerMachines(cluster);
+  for (const size_t machine : machines) cluster.Reboot(machine, machine == machines[0]);
+  cluster.Run(2s);
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("all copies of shard 0 are gone"));
+  EXPECT_EQ(cluster.Config(0).reign(), 1);
+}
+
 TEST(Membership, FailedDiskMovesItsServer) {
   RunningCluster cluster;
   const size_t machine = cluster.Server(1).machine;

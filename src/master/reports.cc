@@ -107,7 +107,8 @@ void Reports::OnAgent(ConnectionId connection, pb::AgentReport report) {
   state.set_cpu_seconds(std::max(state.cpu_seconds(), report.cpu_seconds()));
   if (report.draining() != machine.report.draining()) cluster_.review_wanted = true;
   if (machine.connection != connection) agent_connections_[connection] = id;
-  Hear(machine, connection, !std::exchange(machine.written_off, false));
+  // A machine without work may have been away, which says nothing about delays.
+  Hear(machine, connection, machine.load() > 0);
   machine.report = std::move(report);
   CheckDisks(machine.report);
   NoteProcesses(id);
@@ -255,6 +256,7 @@ void Reports::NotePrimary(const pb::CopyReport& copy) {
   pb::JobStatus& summary = cluster_.summary();
   if (copy.rows() > summary.rows_trained()) {
     summary.set_rows_trained(copy.rows());
+    cluster_.rows_counted_at = cluster_.seconds;
     summary.set_loss_sum(std::max(summary.loss_sum(), copy.loss()));
   }
   summary.set_rows_skipped(std::max(summary.rows_skipped(), copy.skipped()));

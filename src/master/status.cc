@@ -30,22 +30,6 @@ pb::ShardStatus DescribeShard(const pb::ShardConfig& config) {
   return shard;
 }
 
-void AddRates(pb::JobStatus& status) {
-  const auto& history = status.history();
-  const auto since = std::find_if(history.rbegin(), history.rend(), [&](const pb::Sample& sample) {
-    return status.seconds() - sample.seconds() >= kRateSeconds;
-  });
-  if (history.empty()) return;
-  const pb::Sample& from = since == history.rend() ? history[0] : *since;
-  if (status.seconds() <= from.seconds()) return;
-  const auto rows = static_cast<double>(status.rows_trained());
-  status.set_rows_per_second((rows - static_cast<double>(from.rows())) /
-                             (status.seconds() - from.seconds()));
-  if (status.rows_per_second() > 0 && status.progress() > 0) {
-    status.set_seconds_left(rows * (1 / status.progress() - 1) / status.rows_per_second());
-  }
-}
-
 }  // namespace
 
 pb::JobStatus DescribeJob(const pb::MasterState& state) {
@@ -68,7 +52,6 @@ pb::JobStatus DescribeJob(const pb::MasterState& state) {
       status.set_degraded_shards(status.degraded_shards() + 1);
     }
   }
-  if (status.state() == pb::JobStatus::RUNNING) AddRates(status);
   return status;
 }
 
@@ -120,15 +103,42 @@ void Chronicle::Update(double saved_share) {
     summary.set_longest_stall_seconds(std::max(summary.longest_stall_seconds(), Seconds(stall)));
   }
   if (advanced) advanced_ = cluster_.clock.now();
-  if (summary.state() != pb::JobStatus::STARTING) AddSample();
+  if (summary.state() == pb::JobStatus::STARTING) return;
+
+  // Rows come in reports, so they are dated by the report unless one is overdue.
+  pb::Sample sample;
+  sample.set_seconds(
+      std::max(cluster_.rows_counted_at, cluster_.seconds - Seconds(cluster_.clock.overdue())));
+  sample.set_rows(summary.rows_trained());
+  sample.set_loss_sum(summary.loss_sum());
+  UpdateRates(sample);
+  AddToHistory(sample);
 }
 
-void Chronicle::AddSample() {
+void Chronicle::UpdateRates(const pb::Sample& sample) {
   pb::JobStatus& summary = cluster_.summary();
-  auto& history = *summary.mutable_history();
+  if (recent_.empty() || sample.seconds() >= recent_.back().seconds() + kLeastSampleGap) {
+    recent_.push_back(sample);
+  }
+  while (recent_.size() > 1 && sample.seconds() - recent_[1].seconds() >= kRateSeconds) {
+    recent_.pop_front();
+  }
+  const double span = sample.seconds() - recent_.front().seconds();
+  const auto rows = static_cast<double>(sample.rows() - recent_.front().rows());
+  const bool running = summary.state() == pb::JobStatus::RUNNING;
+  summary.set_rows_per_second(running && span >= kLeastSampleGap ? rows / span : 0);
+  summary.clear_seconds_left();
+  if (summary.rows_per_second() > 0 && summary.progress() > 0) {
+    const double rows_left = static_cast<double>(sample.rows()) * (1 / summary.progress() - 1);
+    summary.set_seconds_left(rows_left / summary.rows_per_second());
+  }
+}
+
+void Chronicle::AddToHistory(const pb::Sample& sample) {
+  auto& history = *cluster_.summary().mutable_history();
   if (!history.empty()) {
-    const double span = summary.seconds() - history[0].seconds();
-    const double gap = summary.seconds() - history.rbegin()->seconds();
+    const double span = sample.seconds() - history[0].seconds();
+    const double gap = sample.seconds() - history.rbegin()->seconds();
     if (gap < std::max(kLeastSampleGap, span / kMostSamples)) return;
   }
   if (history.size() == kMostSamples) {
@@ -142,10 +152,7 @@ void Chronicle::AddSample() {
     }
     history.DeleteSubrange(spare, 1);
   }
-  pb::Sample& sample = *history.Add();
-  sample.set_seconds(summary.seconds());
-  sample.set_rows(summary.rows_trained());
-  sample.set_loss_sum(summary.loss_sum());
+  *history.Add() = sample;
 }
 
 }  // namespace nightjar

@@ -1,6 +1,8 @@
 // What the master shows of a job.
 #pragma once
 
+#include <deque>
+
 #include "master/cluster.h"
 
 namespace nightjar {
@@ -14,9 +16,11 @@ class Chronicle {
   void Update(double saved_share);
 
  private:
-  void AddSample();
+  void UpdateRates(const pb::Sample& sample);
+  void AddToHistory(const pb::Sample& sample);
 
   Cluster& cluster_;
+  std::deque<pb::Sample> recent_;
   uint64_t steps_ = 0;
   std::optional<Moment> advanced_;
 };
