@@ -92,12 +92,19 @@ TEST(Membership, FailedDiskMovesItsServer) {
   EXPECT_THAT(cluster.Status().timeline(0).detail(), HasSubstr("no space left"));
 }
 
-TEST(Membership, ServerThatKeepsFailingFailsTheJob) {
+TEST(Membership, DisksThatKeepFailingFailTheJobOnceAShardCannotCommit) {
   RunningCluster cluster;
-  cluster.RunUntil([&] {
-    if (auto* server = cluster.Find(kServer, 1)) server->disk_failed = true;
-    return cluster.master->outcome().has_value();
-  });
+  const auto spoil = [&](std::initializer_list<ServerId> ids) {
+    cluster.RunUntil([&] {
+      for (const ServerId id : ids) {
+        if (auto* server = cluster.Find(kServer, id)) server->disk_failed = true;
+      }
+      return cluster.master->outcome().has_value();
+    });
+  };
+  spoil({1});
+  EXPECT_FALSE(cluster.master->outcome());
+  spoil({1, 2});
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("no space left"));
 }
 
