@@ -12,6 +12,7 @@ constexpr Duration kProbeInterval = 1s;
 constexpr uint32_t kMuteProbes = 6;
 // A large frame on a slow link is silence too, and redialling would start it over for ever.
 constexpr size_t kBytesInOneProbe = size_t{2} << 20;
+constexpr Duration kLongestStepPeriod = 2s;
 constexpr Duration kLate = 1s;
 
 }  // namespace
@@ -100,7 +101,10 @@ void ShardLink::Heard(Time now, StepNumber saved_steps) {
 }
 
 Duration ShardLink::Patience() {
-  return jitter_.Around(saved_steps_ < sent_steps_ ? kAcknowledgeAfter : kProbeInterval);
+  // The next step's reply brings the news for free. Asking sooner would double the messages just
+  // when saturated servers have made steps slow.
+  const Duration least = saved_steps_ < sent_steps_ ? kAcknowledgeAfter : kProbeInterval;
+  return jitter_.Around(std::max(least, 3 * step_period_));
 }
 
 bool ShardLink::Owed() const {
@@ -113,6 +117,10 @@ bool ShardLink::Owed() const {
 Time ShardLink::Poll(Time now) {
   if (welcomed_) {
     if (!Owed()) waiting_since_.reset();
+    if (sent_steps_ < outbox_.next_step()) {
+      const Duration period = now - std::exchange(last_step_at_, now).value_or(now);
+      step_period_ += (std::min(period, kLongestStepPeriod) - step_period_) / 4;
+    }
     SendWaiting();
   }
   if (!Owed()) return Time::max();

@@ -66,6 +66,8 @@ class ShardLink {
   std::vector<ReadId> reads_to_send_;
 
   std::optional<Time> waiting_since_;  // Absent while the shard owes nothing.
+  std::optional<Time> last_step_at_;
+  Duration step_period_{};
   Time probe_at_;
   uint32_t unanswered_probes_ = 0;
 };

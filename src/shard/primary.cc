@@ -263,6 +263,13 @@ void Primary::ResumeReading() {
   }
 }
 
+bool Primary::TipOpensGate() const {
+  for (int matrix = 0; matrix < context_.job().matrices_size(); ++matrix) {
+    if (tip_.lowest_clock(matrix) != committed().lowest_clock(matrix)) return true;
+  }
+  return false;
+}
+
 bool Primary::Poll() {
   const LogIndex before = replica_.state().applied();
   replicator_.Commit();
@@ -276,7 +283,7 @@ bool Primary::Poll() {
   if (replicator_.uncommitted_bytes() <= context_.setup.uncommitted_bytes_limit / 2) {
     ResumeReading();
   }
-  replicator_.Poll();
+  replicator_.Poll(!answers_.empty() || !throttled_.empty() || TipOpensGate());
   return gate_.has_allowed();
 }
 

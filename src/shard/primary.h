@@ -53,6 +53,7 @@ class Primary {
   void EndSession(const Session& session, const Ledger::Objection& objection, StepNumber step = 0);
   void EndSupersededSessions();
   void ResumeReading();
+  bool TipOpensGate() const;
   const Ledger& committed() const { return replica_.state().ledger; }
 
   ServerContext& context_;

@@ -5,9 +5,9 @@
 namespace nightjar {
 namespace {
 
-constexpr size_t kFullEntryBytes = size_t{2} << 20;
-// While this many are on their way, new steps gather in one entry and share its syncs.
-constexpr size_t kEntriesInFlight = 1;
+// Every entry costs each copy a sync and two messages, so steps gather while nobody needs them.
+constexpr size_t kFullEntryBytes = size_t{1} << 20;
+constexpr Duration kLongestGathering = 100ms;
 
 }  // namespace
 
@@ -48,6 +48,7 @@ Bytes& Replicator::OpenEntry() {
   if (open_.size() >= kFullEntryBytes) Seal();
   if (open_.empty()) {
     open_ = StartEntry();
+    opened_at_ = context_.now;
     open_.Reserve(usual_entry_bytes_);
   }
   return open_;
@@ -74,8 +75,9 @@ void Replicator::Commit() {
   while (sealed_at_.size() > replica_.state().tail.size()) sealed_at_.pop_front();
 }
 
-void Replicator::Poll() {
-  if (!open_.empty() && sealed_at_.size() < kEntriesInFlight) Seal();
+void Replicator::Poll(bool awaited) {
+  const bool due = awaited || context_.now - opened_at_ >= kLongestGathering;
+  if (open_.size() >= kFullEntryBytes || (!open_.empty() && due && sealed_at_.empty())) Seal();
   std::optional<LogIndex> pin;
   for (Member& member : members_) {
     member.peer->Poll();

@@ -22,8 +22,9 @@ class Replicator {
 
   // Applies what has become committed.
   void Commit();
-  // Seals the open entry if it is time, and feeds the other copies.
-  void Poll();
+  // Seals the open entry if it is time, and feeds the other copies. `awaited` says that someone
+  // gains from its commit.
+  void Poll(bool awaited);
 
   uint64_t reign() const { return reign_; }
   bool serving() const { return replica_.state().applied() >= first_index_; }
@@ -49,6 +50,7 @@ class Replicator {
   const LogIndex first_index_;
   std::vector<Member> members_;
   Bytes open_;
+  Time opened_at_;
   size_t usual_entry_bytes_ = 0;
   std::deque<Time> sealed_at_;  // Of this reign's uncommitted entries.
 };
