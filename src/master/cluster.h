@@ -96,7 +96,6 @@ struct ShardView {
   std::vector<uint64_t> witnessed;    // By task: steps that a worker says this shard acknowledged.
   std::string obstacle;               // Why it cannot be recovered yet.
   std::optional<ServerId> recovered;  // The copy that may lead it again.
-  std::optional<Moment> candidate_since;
 };
 
 const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot);

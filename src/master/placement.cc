@@ -148,7 +148,10 @@ std::optional<MachineId> ChooseMachine(const Cluster& cluster, Slot slot) {
   return slot.is_server() ? ChooseForServer(cluster, slot.id) : ChooseForWorker(cluster, slot.id);
 }
 
+// Two shards may need this server's disks on different machines. No shard recovers until all have
+// been heard, so one that has not comes first; otherwise the server finishes where it is.
 std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server) {
+  std::optional<std::tuple<bool, bool, MachineId>> best;
   for (const ShardId shard : cluster.ShardsOf(server)) {
     if (cluster.config(shard).has_primary()) continue;
     for (const pb::Holder& holder : cluster.shard(shard).holders()) {
@@ -161,11 +164,13 @@ std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server) {
         return other != server && cluster.ShareShard(server, other);
       };
       if (machine.report.whole_cluster() || std::ranges::none_of(machine.servers, clashes)) {
-        return holder.machine();
+        const bool away = cluster.MachineOf(Slot::Server(server)) != &machine;
+        const std::tuple rank(cluster.shards[shard].heard, away, holder.machine());
+        best = std::min(rank, best.value_or(rank));
       }
     }
   }
-  return std::nullopt;
+  return best ? std::optional(std::get<MachineId>(*best)) : std::nullopt;
 }
 
 std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot) {

@@ -109,14 +109,13 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
   const std::optional<ServerId> best = LongestLog(cluster, shard);
   view.recovered.reset();
   if (!best || census.coming > 0) {
-    view.candidate_since.reset();
     view.obstacle = census.coming > 0 || census.absent.empty()
                         ? "its copies are reading their disks"
                         : "it waits for the disk of " + absl::StrJoin(census.absent, " or ");
     return;
   }
-  if (!view.candidate_since) view.candidate_since = cluster.clock.now();
-  const bool grace_over = cluster.clock.Since(*view.candidate_since) >= kAbsentDiskGrace;
+  const Moment candidate_since = std::max(view.down_since, cluster.servers[*best].first_heard);
+  const bool grace_over = cluster.clock.Since(candidate_since) >= kAbsentDiskGrace;
   const auto shortfall = FindShortfall(cluster, *cluster.CopyOf(shard, *best));
   // An absent disk may hold acknowledged steps that nobody else remembers.
   const bool vouched = census.absent.empty() || (census.with_data > 0 && grace_over);
@@ -145,9 +144,7 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
 void ReviewRecovery(Cluster& cluster, ShardId shard) {
   ShardView& view = cluster.shards[shard];
   bool present = cluster.shard(shard).holders().empty() || AnyMemberReports(cluster, shard);
-  if (cluster.config(shard).has_primary()) {
-    view.candidate_since.reset();
-  } else {
+  if (!cluster.config(shard).has_primary()) {
     const Census census = CountHolders(cluster, shard);
     ChooseLeader(cluster, shard, census);
     present |= census.coming > 0;
