@@ -4,3 +4,11 @@ nightjar_module(simulation nightjar_world nightjar_master nightjar_shard nightja
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE nightjar_simulation CLI11::CLI11)
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+if(NIGHTJAR_SANITIZE)
+  add_test(NAME simulation COMMAND simulate --seeds 150)
+else()
+  add_test(NAME simulation COMMAND simulate --seeds 4000 --demand-probes)
+  add_test(NAME simulation_large COMMAND simulate --seeds 4 --workers 120 --servers 16 --matrices 20
+                                         --steps 10 --weather storm)
+endif()

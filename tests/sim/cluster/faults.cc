@@ -30,7 +30,7 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
       machines_(machines),
       masters_(masters),
       menu_({&Faults::Kill, &Faults::Pause, &Faults::ResetConnection, &Faults::StoreOutage}),
-      mean_gap_(random_.OneOf<Duration>({500ms, 2s, 5s})) {
+      mean_gap_(random_.OneOf<Duration>({200ms, 700ms, 2s, 5s})) {
   stage_.on_frame = std::bind_front(&Faults::OnFrame, this);
   if (stage_.scenario.weather == Weather::kCalm) return;
   if (stage_.scenario.weather != Weather::kMasterFaults) {
@@ -38,7 +38,8 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
                  {&Faults::Kill, &Faults::Kill, &Faults::CutFromStore, &Faults::PauseMachine,
                   &Faults::LosePower, &Faults::LoseAllPower, &Faults::Isolate, &Faults::CutLink,
                   &Faults::Split, &Faults::CrashInDiskWork, &Faults::FailDisk, &Faults::FlipByte,
-                  &Faults::SwapDisk, &Faults::DestroyMachine});
+                  &Faults::SwapDisk, &Faults::DestroyMachine, &Faults::CutFromMaster,
+                  &Faults::SlowDisk, &Faults::Drain});
   }
   // Each run has a few kinds of fault, and so meets their combinations often.
   std::vector<Fault> chosen(random_.Between(1, 8));
@@ -84,7 +85,8 @@ Process* Faults::AnyProcess() {
 
 void Faults::Strike(Process* victim) {
   if (stage_.scenario.weather == Weather::kMasterFaults) victim = masters_.newest();
-  if (active_ && victim != nullptr && victim->alive()) (this->*random_.Pick(menu_))(*victim);
+  if (!active_ || masters_.newest() == nullptr || victim == nullptr || !victim->alive()) return;
+  (this->*random_.Pick(menu_))(*victim);
 }
 
 Duration Faults::AnySpan() { return random_.Between(0s, random_.OneOf<Duration>({1s, 8s, 40s})); }
@@ -98,7 +100,11 @@ void Faults::Heal() {
   stage_.store.up = true;
   for (Machine& machine : machines_) {
     machine.Boot();
-    for (Process* process : machine.processes()) process->Resume();
+    machine.draining = false;
+    for (Process* process : machine.processes()) {
+      process->Resume();
+      process->extra_work_delay = 0s;
+    }
     for (auto& [server, disk] : machine.disks()) {
       disk.CrashBefore(0, nullptr);
       disk.SetFull(false);
@@ -186,6 +192,30 @@ void Faults::CutLink(Process& victim) {
                span / 1ms, " ms");
   Cut(victim.machine(), other, span);
   if (both_ways) Cut(other, victim.machine(), span);
+}
+
+// Its processes are replaced while they go on working: zombies that never slept.
+void Faults::CutFromMaster(Process& victim) {
+  const Duration span = AnySpan();
+  world_.Trace("== machine ", victim.machine(), " loses the master for ", span / 1ms, " ms");
+  Cut(victim.machine(), masters_.newest()->machine(), span);
+  Cut(masters_.newest()->machine(), victim.machine(), span);
+}
+
+void Faults::SlowDisk(Process& victim) {
+  victim.extra_work_delay = random_.OneOf<Duration>({30ms, 300ms, 3s});
+  world_.Trace("== disk work at ", victim.name(), " takes ", victim.extra_work_delay / 1ms, " ms");
+  Later([&victim] { victim.extra_work_delay = 0s; });
+}
+
+void Faults::Drain(Process& victim) {
+  Machine& machine = machines_[victim.machine()];
+  world_.Trace("== machine ", machine.id(), " gets notice");
+  machine.draining = true;
+  Later([this, &machine] {
+    if (active_ && machine.up()) LosePower(*machine.processes()[0]);
+    machine.draining = false;
+  });
 }
 
 void Faults::Split(Process&) {

@@ -48,6 +48,9 @@ class Faults {
   void LoseAllPower(Process& victim);
   void Isolate(Process& victim);
   void CutLink(Process& victim);
+  void CutFromMaster(Process& victim);
+  void SlowDisk(Process& victim);
+  void Drain(Process& victim);
   void Split(Process& victim);
   void CrashInDiskWork(Process& victim);
   void FailDisk(Process& victim);

@@ -170,6 +170,7 @@ class Machine::Agent : public Node {
     report.set_disk_bytes(uint64_t{100} << 30);
     report.set_runs_servers(machine_.id_ < scenario.server_machines);
     report.set_runs_workers(!report.runs_servers() || scenario.worker_machines == 0);
+    report.set_draining(machine_.draining);
     report.set_whole_cluster(scenario.one_machine);
     for (const auto& [key, child] : children_) *report.add_processes() = child.report;
     for (const ServerId server : machine_.folders_) report.add_server_disks(server);

@@ -27,6 +27,8 @@ class Machine {
   // Loses power and its disks. What boots next is a new machine.
   void Destroy();
 
+  bool draining = false;
+
  private:
   class Agent;
 

@@ -46,6 +46,7 @@ class Process : public Network, public Background {
   std::function<void(Process& sender, FrameType, ByteView)> on_frame;
   std::function<void()> after_poll;
   std::function<void()> on_death;
+  Duration extra_work_delay{};  // For each background job.
 
   ConnectionId Connect(const std::string& address) override;
   void Send(ConnectionId connection, FrameType type, ByteView head, SharedBytes body) override;
