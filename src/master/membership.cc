@@ -1,7 +1,6 @@
 #include "master/membership.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "master/placement.h"
 
@@ -42,19 +41,27 @@ pb::ShardConfig NextMembers(const Cluster& cluster, ShardId shard) {
   return next;
 }
 
-// Lower is better.
-auto Unfitness(const Cluster& cluster, const pb::Member& member) {
+// Reasons not to let a copy lead, gravest first.
+struct Doubts {
+  bool silent;
+  bool draining;
+  bool in_trouble;
+  auto operator<=>(const Doubts&) const = default;
+};
+
+Doubts DoubtsAbout(const Cluster& cluster, const pb::Member& member) {
   const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
-  return std::tuple(!cluster.Responsive(cluster.servers[member.server()]),
-                    machine == nullptr || machine->report.draining(),
-                    machine != nullptr && InTrouble(cluster, *machine));
+  return {!cluster.Responsive(cluster.servers[member.server()]),
+          machine == nullptr || machine->report.draining(),
+          machine != nullptr && InTrouble(cluster, *machine)};
 }
 
 const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Members& in_sync) {
   const pb::ShardConfig& config = cluster.config(shard);
-  const pb::Member& best = *std::min_element(
-      in_sync.begin(), in_sync.end(),
-      [&](const auto& a, const auto& b) { return Unfitness(cluster, a) < Unfitness(cluster, b); });
+  const pb::Member& best =
+      *std::min_element(in_sync.begin(), in_sync.end(), [&](const auto& a, const auto& b) {
+        return DoubtsAbout(cluster, a) < DoubtsAbout(cluster, b);
+      });
   if (!config.has_primary() || !Contains(in_sync, config.primary())) return best;
 
   // A primary that is still in sync hands over only when all is well.
@@ -62,9 +69,10 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   const pb::CopyReport* heir = cluster.CopyOf(shard, best.server());
   const bool ready = report != nullptr && report->serving() && heir != nullptr &&
                      heir->state() == pb::CopyReport::BACKUP && Contains(config.in_sync(), best) &&
-                     Unfitness(cluster, best) == std::tuple(false, false, false);
-  const bool draining = std::get<1>(Unfitness(cluster, config.primary()));
-  const bool preferred = best.server() == ServerOfCopy(cluster.job, shard, 0) &&
+                     !DoubtsAbout(cluster, best).silent && !DoubtsAbout(cluster, best).draining;
+  const bool draining = DoubtsAbout(cluster, config.primary()).draining;
+  const bool preferred = !DoubtsAbout(cluster, best).in_trouble &&
+                         best.server() == ServerOfCopy(cluster.job, shard, 0) &&
                          cluster.draft.summary().state() != pb::JobStatus::EXPORTING;
   return ready && (draining || preferred) ? best : config.primary();
 }

@@ -141,7 +141,8 @@ uint64_t ServerMemoryBytes(const pb::JobSpec& job) {
 }
 
 bool InTrouble(const Cluster& cluster, const MachineView& machine) {
-  return machine.trouble && cluster.clock.Since(*machine.trouble) < kTroubleLasts;
+  return machine.trouble && !machine.report.whole_cluster() &&
+         cluster.clock.Since(*machine.trouble) < kTroubleLasts;
 }
 
 std::optional<MachineId> ChooseMachine(const Cluster& cluster, Slot slot) {
