@@ -19,6 +19,11 @@ no lock while it talks to its parent, so pausing the caller or its process group
 locked. A test pauses a writer 20 times in the middle of its calls, and writes each time. Pausing the
 child itself still blocks writers; a pause of the whole machine blocks nobody who could run.
 
+The first version forked without `exec`, to save the program's start-up time. I judged the risk small,
+since glibc's allocator is safe across a fork. AddressSanitizer's is not: in the first sanitized run
+of 40 cluster tests, five children hung on a lock that another thread had held. Any library's lock
+could do the same, so the child now starts the program afresh.
+
 ## etcd
 
 A write whose reply is lost is sent again, to the next member, as the same transaction: compare the

@@ -1,5 +1,6 @@
 // SQLite's locks are held by a process until it runs again or dies. So SQLite runs in a small child
 // process, which finishes its statement and unlocks even if its caller is paused meanwhile.
+#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -16,19 +17,39 @@
 namespace nightjar {
 namespace {
 
-[[noreturn]] void ServeCalls(int fd, const std::filesystem::path& file) {
-  setsid();  // Out of reach of signals to the caller's process group.
-  prctl(PR_SET_NAME, "nightjar-store");
+constexpr char kChildName[] = "nightjar-store";
+
+// The child is this same program, started afresh under that name: a mere fork could inherit a lock
+// from another thread. It takes over before main, so that no program has to know about it.
+[[gnu::constructor]] void ServeCallsIfChild(int count, char** arguments) {
+  if (count != 2 || std::string_view(arguments[0]) != kChildName) return;
+  prctl(PR_SET_NAME, kChildName);
   umask(0077);
-  dup2(fd, STDIN_FILENO);
-  closefrom(STDIN_FILENO + 1);
   {
-    SqliteDatabase database(file);
+    SqliteDatabase database(arguments[1]);
     pb::StoreCall call;
     while (ReadMessage(STDIN_FILENO, call) && WriteMessage(STDIN_FILENO, database.Answer(call))) {
     }
   }
   _exit(0);
+}
+
+// Returns an errno value. A session of its own keeps the child out of reach of signals to the
+// caller's process group.
+int SpawnChild(int fd, std::string file, pid_t& child) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, fd, STDIN_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  std::string name = kChildName;
+  const std::array<char*, 3> arguments{name.data(), file.data(), nullptr};
+  const int error =
+      posix_spawn(&child, "/proc/self/exe", &actions, &attributes, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  return error;
 }
 
 class SqliteStore final : public Store {
@@ -80,14 +101,14 @@ class SqliteStore final : public Store {
 
   absl::Status StartChild() {
     std::array<int, 2> ends{-1, -1};
-    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0) child_ = fork();
-    if (child_ == 0) ServeCalls(ends[1], file_);
-    const std::string cause = std::generic_category().message(errno);
+    const bool paired = socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0;
+    const int error = paired ? SpawnChild(ends[1], file_, child_) : errno;
     close(ends[1]);
     fd_ = ends[0];
-    if (child_ > 0) return absl::OkStatus();
+    if (error == 0) return absl::OkStatus();
     close(fd_);
-    return absl::UnavailableError("cannot start the embedded store's process: " + cause);
+    return absl::UnavailableError("cannot start the embedded store's process: " +
+                                  std::generic_category().message(error));
   }
 
   void EndChild() {
