@@ -143,14 +143,23 @@ std::vector<float> Model::Margins(const Rows& rows) const {
 }
 
 std::vector<float> Model::Ratings(const Rows& rows) const {
-  const auto row_of = [&](MatrixId matrix, size_t i) {
+  const auto find_rows = [&](MatrixId matrix) {
     const uint64_t size = job_.matrices(static_cast<int>(matrix)).rows();
-    return AsSpan<float>(Row(matrix, KeyOfFeature(rows.columns[matrix][i], size)));
+    std::vector<std::span<const float>> found;
+    found.reserve(rows.size());
+    for (const Feature id : rows.columns[matrix])
+      matrices_[matrix].Prefetch(KeyOfFeature(id, size));
+    for (const Feature id : rows.columns[matrix]) {
+      PrefetchFar(found.emplace_back(AsSpan<float>(Row(matrix, KeyOfFeature(id, size)))).data());
+    }
+    return found;
   };
+  const auto users = find_rows(kUserMatrix);
+  const auto items = find_rows(kItemMatrix);
   const float mean = FirstValue(Row(kBiasMatrix, kBiasKey));
   std::vector<float> ratings(rows.size());
   for (size_t i = 0; i < rows.size(); ++i) {
-    ratings[i] = PredictRating(job_, mean, row_of(kUserMatrix, i), row_of(kItemMatrix, i));
+    ratings[i] = PredictRating(job_, mean, users[i], items[i]);
   }
   return ratings;
 }

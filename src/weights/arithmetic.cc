@@ -27,6 +27,7 @@ Adagrad::Adagrad(const pb::MatrixSpec& matrix)
       beta_(std::max(matrix.beta(), kSmallestBeta)),
       l1_(matrix.bias_values() < matrix.width() ? matrix.l1() : 0),
       l2_(matrix.l2()),
+      width_(matrix.width()),
       biases_(matrix.bias_values()) {}
 
 NJ_VECTORIZED void Adagrad::Fold(size_t count, const float* __restrict sums,
@@ -47,9 +48,12 @@ NJ_VECTORIZED void Adagrad::Fold(size_t count, const float* __restrict sums,
       squares[i] = new_squares;
     }
   };
-  const size_t plain = shrinks() ? biases_ : count;
-  fold(0, plain, std::false_type());
-  fold(plain, count, std::true_type());
+  if (!shrinks()) return fold(0, count, std::false_type());
+  const size_t run = biases_ > 0 ? width_ : count;
+  for (size_t first = 0; first < count; first += run) {
+    fold(first, first + biases_, std::false_type());
+    fold(first + biases_, first + run, std::true_type());
+  }
 }
 
 NJ_VECTORIZED void Adagrad::Shrink(size_t count, const float* __restrict squares,

@@ -27,11 +27,9 @@ class Adagrad {
   explicit Adagrad(const pb::MatrixSpec& matrix);
 
   bool shrinks() const { return l1_ > 0; }
-  // The arrays are one row, or rows of one value each.
-
-  // Takes in a window's sums. A sum of 0 changes nothing.
+  // Takes in a window's sums for whole rows, laid end to end. A sum of 0 changes nothing.
   void Fold(size_t count, const float* sums, float* unshrunk, float* squares) const;
-  // Turns unshrunk values into values, in place.
+  // Turns unshrunk values into values, in place: one row, or rows of one value each.
   void Shrink(size_t count, const float* squares, float* values) const;
 
  private:
@@ -39,6 +37,7 @@ class Adagrad {
   float beta_;
   float l1_;
   float l2_;
+  size_t width_;
   size_t biases_;
 };
 

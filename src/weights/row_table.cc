@@ -4,8 +4,6 @@
 // its own number, or at a place that an index gives out on the first push: that serves sparse
 // matrices, and also those whose untouched rows are noise instead of zeros.
 
-#include <absl/container/inlined_vector.h>
-
 #include "weights/arithmetic.h"
 #include "weights/frozen_view.h"
 #include "weights/key_index.h"
@@ -14,8 +12,41 @@
 namespace nightjar {
 namespace {
 
-using Floats = absl::InlinedVector<float, 256>;
-constexpr size_t kBatch = 64;  // Rows that are located, and asked for, before any is used.
+constexpr size_t kBatchRows = 64;
+
+// Rows that are all located, and asked for, before any is used.
+struct Batch {
+  size_t first = 0;  // In the section.
+  size_t count = 0;
+  Key keys[kBatchRows];
+  size_t places[kBatchRows];
+};
+
+// A batch's planes, each with its rows end to end: most rows are too short for vector arithmetic.
+struct Planes {
+  explicit Planes(size_t size)
+      : memory(std::make_unique_for_overwrite<float[]>(3 * size)),
+        values(memory.get()),
+        squares(values + size),
+        sums(squares + size) {}
+  std::unique_ptr<float[]> memory;
+  float* values;
+  float* squares;
+  float* sums;
+};
+
+// For short rows, a call to memcpy costs more than the copy.
+void CopyRow(const float* from, size_t width, float* to) {
+  constexpr size_t kChunk = 4;
+  if (width < kChunk) {
+    for (const size_t i : {size_t{0}, width / 2, width - 1}) to[i] = from[i];
+    return;
+  }
+  for (size_t i = 0; i < width; i += kChunk) {
+    const size_t at = std::min(i, width - kChunk);
+    std::memcpy(to + at, from + at, kChunk * sizeof(float));
+  }
+}
 
 class RowTable final : public Table {
  public:
@@ -24,6 +55,7 @@ class RowTable final : public Table {
         width_(slice.spec.width()),
         value_bytes_(RowBytes(slice.spec)),
         row_bytes_(HeldRowBytes(slice.spec)),
+        batch_rows_(std::clamp<size_t>(2048 / width_, 1, kBatchRows)),
         noisy_(slice.spec.init_scale() > 0),
         indexed_(slice.sparse || noisy_),
         memory_(indexed_ ? 0 : slice.rows * row_bytes_) {
@@ -39,47 +71,52 @@ class RowTable final : public Table {
   }
 
   void Apply(const Section& section) override {
-    Floats pushed(width_);
+    const Planes planes = MakePlanes(section.count);
     const size_t pushed_bytes = width_ * ValueBytes(section.encoding);
     const auto locate = [&](Key key) { return FindOrAdd(key); };
-    ForEachRow(section, locate, [&](size_t i, Key key, size_t place) {
-      frozen_.BeforeChange(place, At(place));
-      const char* values = section.values.data() + i * pushed_bytes;
+    ForEachBatch(section, locate, [&](const Batch& batch) {
+      RememberForSnapshot(batch);
+      const char* pushed = section.values.data() + batch.first * pushed_bytes;
       if (section.encoding == Encoding::kInt64) {
-        auto* row = reinterpret_cast<uint64_t*>(At(place));
-        for (size_t j = 0; j < width_; ++j) row[j] += reinterpret_cast<const uint64_t*>(values)[j];
+        AddIntegers(batch, reinterpret_cast<const uint64_t*>(pushed));
       } else {
-        DecodeFloats(section.encoding, values, width_, pushed.data());
-        AddFloats(key, place, pushed.data());
+        DecodeFloats(section.encoding, pushed, batch.count * width_, planes.sums);
+        AddFloats(batch, planes.sums);
       }
     });
     pushed_rows_ += section.count;
   }
 
   void Read(const Section& section, char* out) const override {
-    Floats scratch(2 * width_);
+    const Planes planes = MakePlanes(section.count);
     const size_t read_bytes = width_ * ValueBytes(section.encoding);
     const auto locate = [&](Key key) { return indexed_ ? index_.Find(key) : key; };
-    ForEachRow(section, locate, [&](size_t i, Key key, size_t place) {
-      char* values = out + i * read_bytes;
-      if (section.encoding != Encoding::kInt64) {
-        EncodeFloats(section.encoding, Compute(Plane::kValues, key, place, scratch), width_,
-                     values);
-      } else if (place == KeyIndex::kAbsent) {
-        std::memset(values, 0, read_bytes);
-      } else {
-        std::memcpy(values, At(place), read_bytes);
-      }
+    ForEachBatch(section, locate, [&](const Batch& batch) {
+      char* values = out + batch.first * read_bytes;
+      if (section.encoding == Encoding::kInt64) return ReadIntegers(batch, values);
+      EncodeFloats(section.encoding, Compute(Plane::kValues, batch, planes), batch.count * width_,
+                   values);
     });
   }
 
   void CloseWindow() override {
-    for (size_t i = 0; i < open_.size(); ++i) {
-      if (i + kPrefetchKeys < open_.size()) PrefetchRow(open_[i + kPrefetchKeys]);
-      frozen_.BeforeChange(open_[i], At(open_[i]));
-      float* row = FloatsAt(open_[i]);
-      adagrad_->Fold(width_, row + 2 * width_, row, row + width_);
-      std::fill_n(row + 2 * width_, width_, 0.0F);
+    if (open_.empty()) return;
+    const Planes planes = MakePlanes(open_.size());
+    const std::vector<float> zeros(width_);
+    for (Batch batch; batch.first < open_.size(); batch.first += batch.count) {
+      batch.count = std::min(batch_rows_, open_.size() - batch.first);
+      for (size_t i = 0; i < batch.count; ++i) {
+        PrefetchRow(open_[std::min(batch.first + batch_rows_ + i, open_.size() - 1)]);
+        batch.places[i] = open_[batch.first + i];
+      }
+      RememberForSnapshot(batch);
+      Compute(Plane::kUnshrunk, batch, planes);
+      for (size_t i = 0; i < batch.count; ++i) {
+        float* row = FloatsAt(batch.places[i]);
+        CopyRow(planes.values + i * width_, width_, row);
+        CopyRow(planes.squares + i * width_, width_, row + width_);
+        CopyRow(zeros.data(), width_, row + 2 * width_);
+      }
     }
     open_.clear();
   }
@@ -118,16 +155,11 @@ class RowTable final : public Table {
 
   absl::Status Export(Plane plane, const RowVisitor& visit) const override {
     const size_t block_rows = RowsPerBlock(std::max(value_bytes_, sizeof(Key)));
-    Floats scratch(2 * width_);
     RowCollector collector;
     Bytes computed;
     for (size_t first = 0; first < size(); first += block_rows) {
       const size_t count = std::min(block_rows, size() - first);
-      computed.Resize(0);
-      for (size_t place = first; adagrad_ && place < first + count; ++place) {
-        const Key key = indexed_ ? index_.keys()[place] : place;
-        computed.Append(AsBytes<float>({Compute(plane, key, place, scratch), width_}));
-      }
+      if (adagrad_) ComputeRange(plane, first, count, computed);
       const ByteView block = adagrad_ ? computed.view() : ByteView(At(first), count * row_bytes_);
       NJ_RETURN_IF_ERROR(visit(Collect(collector, block, value_bytes_, first, noisy_)));
     }
@@ -159,18 +191,27 @@ class RowTable final : public Table {
   }
   void PrefetchKey(Key key) const { indexed_ ? index_.Prefetch(key) : PrefetchRow(key); }
 
+  Planes MakePlanes(size_t rows) const { return Planes(std::min(rows, batch_rows_) * width_); }
+
   template <typename Locate, typename Visit>
-  void ForEachRow(const Section& section, Locate locate, Visit visit) const {
-    size_t places[kBatch];
-    for (size_t first = 0; first < section.count; first += kBatch) {
-      const size_t end = std::min<size_t>(first + kBatch, section.count);
-      for (size_t i = first; i < end; ++i) {
-        if (i + kPrefetchKeys < section.count) PrefetchKey(KeyAt(section, i + kPrefetchKeys));
-        places[i - first] = locate(KeyAt(section, i));
-        if (indexed_ && places[i - first] != KeyIndex::kAbsent) PrefetchRow(places[i - first]);
+  void ForEachBatch(const Section& section, Locate locate, Visit visit) const {
+    for (Batch batch; batch.first < section.count; batch.first += batch.count) {
+      batch.count = std::min(batch_rows_, section.count - batch.first);
+      for (size_t i = 0; i < batch.count; ++i) {
+        const size_t ahead = batch.first + i + kPrefetchKeys;
+        if (ahead < section.count) PrefetchKey(KeyAt(section, ahead));
+        batch.keys[i] = KeyAt(section, batch.first + i);
+        batch.places[i] = locate(batch.keys[i]);
+        if (indexed_ && batch.places[i] != KeyIndex::kAbsent) PrefetchRow(batch.places[i]);
       }
-      for (size_t i = first; i < end; ++i) visit(i, KeyAt(section, i), places[i - first]);
+      visit(batch);
     }
+  }
+
+  void RememberForSnapshot(const Batch& batch) {
+    if (frozen_.done()) return;
+    for (const size_t place : std::span(batch.places, batch.count))
+      frozen_.BeforeChange(place, At(place));
   }
 
   size_t FindOrAdd(Key key) {
@@ -191,35 +232,79 @@ class RowTable final : public Table {
                   std::span(zeros, width_).subspan(slice_.spec.bias_values()));
   }
 
-  void AddFloats(Key key, size_t place, const float* pushed) {
-    float* row = FloatsAt(place);
-    if (!adagrad_ || key < slice_.summed_below) {
-      for (size_t j = 0; j < width_; ++j) row[j] = Saturate(row[j] + pushed[j]);
-      return;
+  void AddIntegers(const Batch& batch, const uint64_t* pushed) {
+    const size_t width = width_;
+    for (const size_t place : std::span(batch.places, batch.count)) {
+      auto* row = reinterpret_cast<uint64_t*>(At(place));
+      for (size_t j = 0; j < width; ++j) row[j] += *pushed++;
     }
-    float* sums = row + 2 * width_;
-    // Listing a row twice is harmless: the second fold finds only zeros.
-    if (std::all_of(sums, sums + width_, [](float x) { return x == 0; })) open_.push_back(place);
-    for (size_t j = 0; j < width_; ++j) sums[j] += pushed[j];
   }
 
-  // One plane of a row of floats, as if the window closed now.
-  const float* Compute(Plane plane, Key key, size_t place, Floats& scratch) const {
-    float* values = scratch.data();
-    float* squares = values + width_;
-    if (place == KeyIndex::kAbsent) {
-      std::fill_n(values, 2 * width_, 0.0F);
-      AddNoise(key, values);
-    } else if (adagrad_) {
-      std::copy_n(FloatsAt(place), 2 * width_, values);
-      adagrad_->Fold(width_, FloatsAt(place) + 2 * width_, values, squares);
-    } else {
-      return FloatsAt(place);
+  void ReadIntegers(const Batch& batch, char* out) const {
+    std::memset(out, 0, batch.count * row_bytes_);
+    for (size_t i = 0; i < batch.count; ++i) {
+      if (batch.places[i] == KeyIndex::kAbsent) continue;
+      std::memcpy(out + i * row_bytes_, At(batch.places[i]), row_bytes_);
     }
-    if (plane == Plane::kValues && adagrad_ && adagrad_->shrinks() && key >= slice_.summed_below) {
-      adagrad_->Shrink(width_, squares, values);
+  }
+
+  void AddFloats(const Batch& batch, const float* __restrict pushed) {
+    size_t unlisted[kBatchRows];
+    size_t count = 0;
+    for (size_t i = 0; i < batch.count; ++i, pushed += width_) {
+      float* row = FloatsAt(batch.places[i]);
+      if (!adagrad_ || batch.keys[i] < slice_.summed_below) {
+        for (size_t j = 0; j < width_; ++j) row[j] = Saturate(row[j] + pushed[j]);
+        continue;
+      }
+      float* sums = row + 2 * width_;
+      // A listed row can look unlisted, but to fold a row twice changes nothing.
+      unlisted[count] = batch.places[i];
+      count += sums[0] == 0 ? 1 : 0;
+      for (size_t j = 0; j < width_; ++j) sums[j] += pushed[j];
     }
-    return plane == Plane::kSquares ? squares : values;
+    open_.insert(open_.end(), unlisted, unlisted + count);
+  }
+
+  void Gather(const Batch& batch, const Planes& planes) const {
+    for (size_t i = 0, at = 0; i < batch.count; ++i, at += width_) {
+      if (batch.places[i] == KeyIndex::kAbsent) {
+        for (float* plane : {planes.values, planes.squares, planes.sums})
+          std::fill_n(plane + at, width_, 0.0F);
+        AddNoise(batch.keys[i], planes.values + at);
+        continue;
+      }
+      const float* row = FloatsAt(batch.places[i]);
+      CopyRow(row, width_, planes.values + at);
+      if (!adagrad_) continue;
+      CopyRow(row + width_, width_, planes.squares + at);
+      CopyRow(row + 2 * width_, width_, planes.sums + at);
+    }
+  }
+
+  // One plane of some rows of floats, as if the window closed now.
+  const float* Compute(Plane plane, const Batch& batch, const Planes& planes) const {
+    Gather(batch, planes);
+    if (!adagrad_) return planes.values;
+    adagrad_->Fold(batch.count * width_, planes.sums, planes.values, planes.squares);
+    for (size_t i = 0; plane == Plane::kValues && adagrad_->shrinks() && i < batch.count; ++i) {
+      if (batch.keys[i] < slice_.summed_below) continue;
+      adagrad_->Shrink(width_, planes.squares + i * width_, planes.values + i * width_);
+    }
+    return plane == Plane::kSquares ? planes.squares : planes.values;
+  }
+
+  void ComputeRange(Plane plane, size_t first, size_t count, Bytes& out) const {
+    const Planes planes = MakePlanes(count);
+    out.Resize(0);
+    for (Batch batch; batch.first < count; batch.first += batch.count) {
+      batch.count = std::min(batch_rows_, count - batch.first);
+      for (size_t i = 0; i < batch.count; ++i) {
+        batch.places[i] = first + batch.first + i;
+        batch.keys[i] = indexed_ ? index_.keys()[batch.places[i]] : batch.places[i];
+      }
+      out.Append(AsBytes<float>({Compute(plane, batch, planes), batch.count * width_}));
+    }
   }
 
   RowBatch Collect(RowCollector& collector, ByteView block, size_t row_bytes, size_t first,
@@ -241,6 +326,7 @@ class RowTable final : public Table {
   const size_t width_;
   const size_t value_bytes_;
   const size_t row_bytes_;
+  const size_t batch_rows_;
   const bool noisy_;
   const bool indexed_;
   std::optional<Adagrad> adagrad_;
