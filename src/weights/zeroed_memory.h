@@ -9,7 +9,10 @@ namespace nightjar {
 
 // Asks for memory that is needed about a hundred random accesses from now. Many more requests can
 // be under way for the second-level cache than for the first.
-inline void PrefetchFar(const void* address) { __builtin_prefetch(address, 0, 2); }
+inline void PrefetchFar(const void* address) {
+  __builtin_prefetch(address, 0, 2);
+  asm volatile("");  // Or GCC finds that callers which only prefetch do nothing, and drops them.
+}
 
 class ZeroedMemory {
  public:
