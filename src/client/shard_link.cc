@@ -178,13 +178,16 @@ void ShardLink::SendRequest(StepShare* step, ReadId read) {
 }
 
 void ShardLink::Probe(Time now) {
-  ++unanswered_probes_;
+  if (++unanswered_probes_ == 1) first_probe_at_ = now;
   probe_at_ = now + jitter_.Around(kProbeInterval);
   if (welcomed_) SendRequest(nullptr, 0);
 }
 
 std::optional<pb::ShardWait> ShardLink::Wait(Time now) const {
-  const Duration waited = now - waiting_since_.value_or(now);
+  Duration waited = now - waiting_since_.value_or(now);
+  // A primary owes nothing while the read that rode with a step is parked, so the time in which
+  // this worker chose not to ask is not held against it.
+  if (welcomed_) waited = std::min(waited, now - first_probe_at_ + kAcknowledgeAfter);
   const bool late = waited >= kLate && unanswered_probes_ > (saved_steps_ < sent_steps_ ? 0U : 1U);
   if (welcomed_ && !late) return std::nullopt;
   pb::ShardWait wait;

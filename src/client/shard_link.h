@@ -69,6 +69,7 @@ class ShardLink {
   std::optional<Time> last_step_at_;
   Duration step_period_{};
   Time probe_at_;
+  Time first_probe_at_;  // Of those that are unanswered.
   uint32_t unanswered_probes_ = 0;
 };
 
