@@ -20,7 +20,10 @@ SAFEGUARDS = {
         ("src/shard/ledger.cc", "if (attempt == fenced) return", "if (attempt <= fenced) return"),
         ("src/shard/primary.cc", "    EndSupersededSessions();\n", ""),
     ],
-    "duplicate check": [("src/shard/primary.cc", "  if (tip_.Holds(header)) return true;\n", "")],
+    "duplicate check": [
+        ("src/shard/primary.cc", "  if (tip_.Holds(header)) return true;\n", ""),
+        ("src/shard/changes.cc", " || ledger.Holds(step.header)", ""),
+    ],
     "sync": [
         (
             "src/storage/log_files.cc",

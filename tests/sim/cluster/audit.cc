@@ -67,6 +67,16 @@ StepNumber Audit::SavedSteps(TaskId task) const {
   return std::ranges::min_element(tasks_[task].lines, {}, &Line::acknowledged)->acknowledged;
 }
 
+uint64_t Audit::StepsAppliedSomewhere() const {
+  uint64_t steps = 0;
+  for (const Task& task : tasks_) {
+    size_t most = 0;
+    for (const Line& line : task.lines) most = std::max(most, line.applied.size());
+    steps += most;
+  }
+  return steps;
+}
+
 // The row must be the sum of the task's first pushes, each in the version that the shard keeps.
 void Audit::CheckTally(TaskId task, MatrixId matrix, ShardId shard, const Tally& tally) {
   const std::vector<Attempt>& applied = tasks_[task].lines[shard].applied;

@@ -25,6 +25,7 @@ class Audit {
   const std::string& violation() const { return violation_; }
   // Saved state is about to be destroyed, so from now only the published model is checked.
   void ForgetHistory() { history_holds_ = false; }
+  bool history_holds() const { return history_holds_; }
 
   void Started(const pb::ProcessId& process);
 
@@ -47,6 +48,7 @@ class Audit {
   bool published() const { return published_; }
 
   StepNumber SavedSteps(TaskId task) const;  // Acknowledged by every shard.
+  uint64_t StepsAppliedSomewhere() const;    // Over all tasks.
   bool HasFinished(TaskId task) const { return tasks_[task].finished; }
 
   Probes probes;

@@ -8,6 +8,7 @@ namespace nightjar::sim {
 void Faults::KeepImages() {
   if (stage_.scenario.job.workers() > 100 && !old_disks_.empty()) return;
   old_store_ = stage_.store.state;
+  old_steps_ = stage_.audit.StepsAppliedSomewhere();
   for (Machine& machine : machines_) {
     for (auto& [server, disk] : machine.disks()) old_disks_[&disk] = disk.Image();
   }
@@ -21,17 +22,20 @@ SimDisk* Faults::DiskOf(const Process& victim) {
   return nullptr;
 }
 
+bool Faults::Repaired(const pb::JobStatus& status) const {
+  const auto replaced = [&](const auto& server) {
+    return status.servers(static_cast<int>(server.first)).attempt() > server.second;
+  };
+  return !damage_->lasting && status.degraded_shards() == 0 &&
+         std::ranges::all_of(damage_->servers, replaced);
+}
+
 // The promises cover one lost disk at a time: the next may go once the last one's copies are whole.
 bool Faults::MayDamage(const Process& victim, bool lasting) {
   const pb::JobStatus status = DescribeJob(masters_.SavedState());
   const auto is_thin = [](const pb::ShardStatus& shard) { return shard.in_sync_size() < 2; };
   if (status.shards().empty() || std::ranges::any_of(status.shards(), is_thin)) return false;
-  if (damage_) {
-    if (damage_->lasting || status.degraded_shards() > 0) return false;
-    for (const auto& [server, attempt] : damage_->servers) {
-      if (status.servers(static_cast<int>(server)).attempt() <= attempt) return false;
-    }
-  }
+  if (damage_ && !Repaired(status)) return false;
   Machine& machine = machines_[victim.machine()];
   damage_ = {.lasting = lasting};
   for (const pb::ProcessStatus& server : status.servers()) {
@@ -81,6 +85,26 @@ void Faults::SwapDisk(Process& victim) {
   world_.Trace("== ", victim.name(), " dies, and its disk is ", old ? "old" : "empty");
   random_.OneIn(3) ? LoseAllPower(victim) : victim.Kill();
   disk->Restore(old ? old_disks_[disk] : DiskImage());
+  uint64_t published = 0;
+  const pb::MasterState saved = masters_.SavedState();
+  for (const pb::TaskState& task : saved.tasks()) published += task.steps();
+  damage_->unprovably_old = old && published <= old_steps_;
+  WatchUnprovablyOldDisk(0);
+}
+
+// A disk that holds all that the master has saved cannot be told from a whole one. If the other
+// copies stay away for long, it leads alone, and steps that only dead workers knew of are lost.
+void Faults::WatchUnprovablyOldDisk(uint32_t seconds_down) {
+  constexpr uint32_t kLongEnough = 5;
+  if (!active_ || !damage_->unprovably_old) return;
+  if (seconds_down == kLongEnough) {
+    world_.Trace("== an old disk may lead alone, which is beyond the promise");
+    return stage_.audit.ForgetHistory();
+  }
+  const pb::JobStatus status = DescribeJob(masters_.SavedState());
+  if (Repaired(status)) return;
+  const bool down = !std::ranges::all_of(status.shards(), &pb::ShardStatus::has_primary);
+  world_.After(1s, [=, this] { WatchUnprovablyOldDisk(down ? seconds_down + 1 : 0); });
 }
 
 void Faults::DestroyMachine(Process& victim) {

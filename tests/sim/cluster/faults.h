@@ -24,7 +24,8 @@ class Faults {
   // The one machine whose disks cannot be trusted, until its servers' copies are rebuilt.
   struct Damage {
     std::map<ServerId, Attempt> servers;
-    bool lasting;
+    bool lasting = false;
+    bool unprovably_old = false;
   };
 
   void Schedule();
@@ -35,7 +36,9 @@ class Faults {
   void Cut(MachineId from, MachineId to, Duration span);
   Duration AnySpan();
   void KeepImages();
+  void WatchUnprovablyOldDisk(uint32_t seconds_down);
   SimDisk* DiskOf(const Process& victim);
+  bool Repaired(const pb::JobStatus& status) const;
   bool MayDamage(const Process& victim, bool lasting = false);
 
   void Kill(Process& victim);
@@ -70,6 +73,7 @@ class Faults {
   std::optional<Damage> damage_;
   std::map<SimDisk*, DiskImage> old_disks_;  // Only looked up: addresses differ between runs.
   std::optional<std::string> old_store_;
+  uint64_t old_steps_ = 0;  // Applied when those images were kept.
 };
 
 }  // namespace nightjar::sim
