@@ -1,0 +1,96 @@
+"""What happened in one job, as far as its records and its exported model tell."""
+
+import io
+from collections import defaultdict
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+from record import Event, read_events
+from workload import AUTHORS
+
+Dump = dict[int, np.ndarray]  # For each matrix, lines of a key and its values.
+
+
+@dataclass
+class Attempt:
+    """One worker process."""
+
+    events: list[Event]
+
+    def __post_init__(self) -> None:
+        self.pid = self.events[0]["pid"]
+        self.join = self.events[1]
+        self.task, self.number = self.join["task"], self.join["attempt"]
+        self.sends = {send["step"]: send for send in self.all("send")}
+        # Joining tells an attempt that every shard holds the steps before its first.
+        self.saved = max([self.join["step"], *(saved["steps"] for saved in self.all("saved"))])
+
+    def all(self, kind: str) -> list[Event]:
+        return [event for event in self.events if event["is"] == kind]
+
+    def __str__(self) -> str:
+        return f"task {self.task} attempt {self.number}"
+
+
+@dataclass
+class History:
+    records: list[list[Event]]
+    dump: Dump | None = None  # None if the job exported nothing.
+    calm: list[tuple[float, float]] = field(default_factory=list)  # Times without a fault.
+    skew: float = 0.2  # Seconds by which the machines' clocks may differ.
+
+    def __post_init__(self) -> None:
+        events = [event for record in self.records for event in record]
+        self.polls = sorted((e for e in events if e["is"] == "status"), key=lambda e: e["asked"])
+        self.calm = self.calm + [(e["since"], e["t"]) for e in events if e["is"] == "calm"]
+        self.end = max(event["t"] for event in events)
+        workers = [record for record in self.records if record[1:] and record[1]["is"] == "join"]
+        self.attempts = sorted(map(Attempt, workers), key=lambda a: (a.task, a.number))
+        if not self.attempts:
+            raise ValueError("there is no worker's record")
+        self.job = SimpleNamespace(**self.attempts[0].join["job"])
+        self.attempts_of: dict[int, list[Attempt]] = defaultdict(list)
+        for attempt in self.attempts:
+            self.attempts_of[attempt.task].append(attempt)
+
+    def table(self, matrix: int, size: int, width: int) -> np.ndarray:
+        """The exported matrix, with the zeros that a dump leaves out."""
+        table = np.zeros((size, width), np.int64)
+        if (lines := self.dump.get(matrix)) is not None:
+            table[lines[:, 0]] = lines[:, 1:]
+        return table
+
+    @cached_property
+    def shares(self) -> np.ndarray:
+        """[task, shard, attempt - 1] is (steps applied, the sum of their numbers)."""
+        cells = self.job.workers * self.job.servers
+        attempts = 1 + int(self.dump[AUTHORS][:, 0].max()) // cells
+        table = self.table(AUTHORS, attempts * cells, 2)
+        return table.reshape(attempts, self.job.workers, self.job.servers, 2).transpose(1, 2, 0, 3)
+
+    def steps(self, task: int, shard: int) -> int:
+        return int(self.shares[task, shard, :, 0].sum())
+
+    def authors(self, task: int, shard: int) -> np.ndarray:
+        """For each step, the attempt whose version the model holds."""
+        counts = self.shares[task, shard, :, 0]
+        return np.repeat(np.arange(1, len(counts) + 1), counts)
+
+
+def parse_dump(text: str) -> Dump:
+    lines = defaultdict(list)
+    for line in text.splitlines():
+        matrix, _, rest = line.partition("\t")
+        lines[int(matrix)].append(rest)
+    return {
+        matrix: np.loadtxt(io.StringIO("\n".join(rest)), np.int64, ndmin=2)
+        for matrix, rest in lines.items()
+    }
+
+
+def read_records(*folders: Path) -> list[list[Event]]:
+    paths = {path.name: path for folder in folders for path in folder.rglob("*.record.gz")}
+    return [read_events(path) for _, path in sorted(paths.items())]

@@ -1,0 +1,174 @@
+#!/usr/bin/python3
+"""A worker that writes down what it sends, before it does, and what it gets back.
+
+Once the file RECORDS/hurry exists, it reads the rest of the input in large steps.
+On SIGUSR1 it commits a step too large for the sockets' buffers, and stops itself in mid-push.
+"""
+
+import argparse
+import os
+import signal
+import time
+import zlib
+from pathlib import Path
+
+os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Or each of 800 workers starts a thread for each core.
+
+import numpy as np
+from record import Record
+from workload import AUTHORS, BULK, BULK_SIZE, FIRST_WITNESS, ROWS, mark, period, row_numbers
+
+import nightjar
+
+MOST_WATCHED_TASKS = 64
+HURRIED_STEP_ROWS = 2000
+LARGE_PUSH_KEYS = 4_000_000
+
+
+def place(position: nightjar.Position) -> list[int]:
+    return [position.split, position.record]
+
+
+class Recorder:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.task = task = nightjar.join()
+        self.job = job = task.job
+        self.record = Record(options.records, f"task-{task.id}.{task.attempt}", options.sync)
+        self.random = np.random.default_rng([job.seed, task.id, task.attempt])
+        self.shards = np.arange(job.servers)
+        self.saved = task.step
+        self.stop_in_next_push = False
+        signal.signal(signal.SIGUSR1, lambda *_: setattr(self, "stop_in_next_push", True))
+
+        witnesses = range(FIRST_WITNESS, len(job.matrices))
+        self.watched = self.random.permutation(job.workers)[: options.watch]
+        self.own_cells = {m: task.route(m, self.cells([task.id])) for m in witnesses}
+        self.watched_cells = {m: task.route(m, self.cells(self.watched)) for m in witnesses}
+
+    def cells(self, owners) -> np.ndarray:
+        """For each owner, one key on every shard."""
+        return np.add.outer(np.asarray(owners) * self.job.servers, self.shards).ravel()
+
+    def run(self) -> None:
+        self.note_join()
+        try:
+            if not self.task.retired:
+                self.consume_input()
+            self.record.add("finish", steps=self.task.step)
+            self.record.flush()
+            self.task.finish()
+            self.note_saved()
+        except nightjar.Superseded as refusal:
+            self.note_saved()
+            self.record.add("refused", why=str(refusal))
+        except nightjar.Error as error:
+            self.record.add("error", why=str(error))
+            raise
+        finally:
+            self.record.close()
+
+    def note_join(self) -> None:
+        task, job = self.task, self.job
+        half_saved = 0
+        while task.redo(task.step + half_saved):
+            half_saved += 1
+        shape = {"workers": job.workers, "servers": job.servers, "staleness": job.staleness}
+        shape |= {"matrices": len(job.matrices), "rows": job.matrices[ROWS].rows}
+        self.record.add(
+            "join",
+            task=task.id,
+            attempt=task.attempt,
+            step=task.step,
+            clocks=task.clocks,
+            half_saved=half_saved,
+            job=shape | {"bulk_keys": self.options.bulk_keys},
+        )
+        self.record.flush()
+
+    def note_saved(self) -> None:
+        if (saved := self.task.saved_steps) > self.saved:
+            self.saved = saved
+            self.record.add("saved", steps=saved)
+
+    def consume_input(self) -> None:
+        feed = nightjar.Feed(self.task)
+        while True:
+            hurry = (self.options.records / "hurry").exists()
+            if not feed.begin_step(HURRIED_STEP_ROWS if hurry else self.job.step_rows):
+                return
+            rows = row_numbers(feed.read().values)
+            self.take_step(rows, feed.end_step())
+            if not hurry:
+                # Uneven, so that the quick tasks press against the bound.
+                time.sleep(self.options.pace * self.random.uniform(0, 1 if self.task.id else 2))
+
+    def take_step(self, rows: np.ndarray, summary: nightjar.StepSummary) -> None:
+        task, step = self.task, self.task.step
+        ticked = [matrix for matrix in self.own_cells if step % period(matrix) == 0]
+        ahead = int(self.random.random() < 0.7)  # Otherwise the read travels alone, first.
+        clocks = task.clocks
+        read_clocks = {matrix: clocks[matrix] + ahead for matrix in ticked}
+        pull = task.pull([self.watched_cells[matrix] for matrix in ticked], ahead=ahead)
+        if not ahead:
+            self.note_read(read_clocks, pull.wait())
+        self.push(rows, {matrix: clocks[matrix] for matrix in ticked})
+        stopping, self.stop_in_next_push = self.stop_in_next_push, False
+        if stopping:
+            keys = np.arange(LARGE_PUSH_KEYS) % BULK_SIZE
+            task.push(task.route(BULK, keys), np.zeros_like(keys))
+        cursor = place(summary.begin) + place(summary.end)
+        self.record.add("send", step=step, cursor=cursor, rows=zlib.crc32(rows.tobytes()))
+        self.record.flush()
+        task.commit(summary)
+        if stopping:
+            os.kill(os.getpid(), signal.SIGSTOP)
+        if ahead:
+            self.note_read(read_clocks, pull.wait())
+        if self.random.random() < 0.2:
+            task.wait_until_saved(step)
+        self.note_saved()
+        self.record.flush()
+
+    def push(self, rows: np.ndarray, clocks: dict[int, int]) -> None:
+        task = self.task
+
+        def push_to_every_shard(keys: nightjar.KeySet, *row: int) -> None:
+            task.push(keys, np.tile(row, (self.job.servers, 1)))
+
+        task.push(task.route(ROWS, rows), np.ones_like(rows))
+        bulk = (BULK_SIZE * self.random.random(self.options.bulk_keys) ** 4).astype(np.int64)
+        task.push(task.route(BULK, bulk), np.ones_like(bulk))
+        author = (task.attempt - 1) * self.job.workers + task.id
+        push_to_every_shard(task.route(AUTHORS, self.cells([author])), 1, task.step)
+        for matrix, clock in clocks.items():
+            own_mark = mark(task.id, matrix, clock)
+            push_to_every_shard(self.own_cells[matrix], 1, own_mark, task.attempt)
+
+    def note_read(self, clocks: dict[int, int], results: list[np.ndarray]) -> None:
+        """Whole reads would be too large to keep. Of each matrix it keeps the stalest cell, one
+        cell of every task beyond the bound (a retired task may be), and one cell at random."""
+        kept = []
+        for (matrix, clock), values in zip(clocks.items(), results, strict=True):
+            ticks = values[:, 0].reshape(len(self.watched), -1)
+            stalest = ticks.argmin(axis=1) + np.arange(len(self.watched)) * self.job.servers
+            chosen = {*stalest[ticks.min(axis=1) < clock - self.job.staleness].tolist()}
+            chosen |= {int(ticks.argmin()), int(self.random.integers(ticks.size))}
+            for index in chosen:
+                owner, shard = divmod(index, self.job.servers)
+                kept.append(
+                    [matrix, clock, int(self.watched[owner]), shard, *values[index].tolist()]
+                )
+        self.record.add("read", cells=kept)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("records", type=Path, help="a folder for the record")
+    parser.add_argument("--pace", type=float, default=0.1, help="mean seconds for a step (0.1)")
+    parser.add_argument("--bulk-keys", type=int, default=5000, help="in each step (5000)")
+    parser.add_argument("--watch", type=int, default=MOST_WATCHED_TASKS, help="tasks to read (64)")
+    parser.add_argument("--sync", action="store_true", help="make the record survive power loss")
+    Recorder(parser.parse_args()).run()

@@ -1,0 +1,86 @@
+#!/usr/bin/python3
+"""Writes the input and the job file of an audited job.
+
+Every matrix holds exact integers. A dense matrix deals key k to shard k % servers, so a task can
+put a row of its own on every shard.
+
+    rows       One key for each input row, which adds 1 to it.
+    bulk       Skewed keys, for load.
+    authors    For each (attempt, task, shard): how many steps, and the sum of their numbers.
+    witness-N  For each (task, shard): how many ticks, the sum of their marks, and the sum of the
+               attempts that sent them. It ticks in every step, every second, or every third.
+"""
+
+import argparse
+from pathlib import Path
+
+import numpy as np
+
+ROWS, BULK, AUTHORS, FIRST_WITNESS = range(4)
+BULK_SIZE = 1 << 16
+ID_BASE = 4096  # A row's number is written as two digits, each exact in a float.
+INPUT_BYTES_PER_WORKER = 128 << 10  # Rows are padded until every task gets several splits.
+FILES = 4
+
+
+def period(matrix: int) -> int:
+    return 1 + max(0, matrix - FIRST_WITNESS) % 3
+
+
+def clock_at(matrix: int, step: int) -> int:
+    """How often the steps before `step` ticked the matrix."""
+    return -(-step // period(matrix))
+
+
+def mark(task, matrix, clock):
+    """20 bits that stand for one update. Takes integers or arrays."""
+    mixed = (task * 7919 + matrix * 104729 + clock * 1299709 + 1) % 2147483647
+    return 1 + (mixed * mixed % 2147483647 * mixed) % 1048573
+
+
+def row_numbers(values: np.ndarray) -> np.ndarray:
+    digits = values.astype(np.int64).reshape(-1, 2) - 1
+    return digits[:, 0] * ID_BASE + digits[:, 1]
+
+
+def write_input(folder: Path, rows: int, workers: int) -> None:
+    folder.mkdir(parents=True)
+    width = workers * INPUT_BYTES_PER_WORKER // rows
+    for part in range(FILES):
+        with (folder / f"part-{part}.svm").open("w") as file:
+            for row in range(rows * part // FILES, rows * (part + 1) // FILES):
+                file.write(f"0 1:{row // ID_BASE + 1} 2:{row % ID_BASE + 1}".ljust(width) + "\n")
+
+
+def job_file(rows: int, workers: int, servers: int, matrices: int, step_rows: int) -> str:
+    cells = workers * servers
+    most_attempts = min(1000, max(8, 500_000 // cells))
+    shapes = [("rows", rows, 1), ("bulk", BULK_SIZE, 1), ("authors", most_attempts * cells, 2)]
+    shapes += [(f"witness-{n}", cells, 3) for n in range(matrices - FIRST_WITNESS)]
+    text = f'format = "libsvm"\nworkers = {workers}\nservers = {servers}\nstep-rows = {step_rows}\n'
+    for name, size, width in shapes:
+        text += f'\n[[matrix]]\nname = "{name}"\nsize = {size}\nwidth = {width}\nrule = "count"\n'
+    return text
+
+
+def prepare(
+    folder: Path, workers: int, servers: int, steps: int, matrices: int = 6, step_rows: int = 8
+) -> None:
+    """Writes folder/input and folder/job.toml."""
+    if matrices <= FIRST_WITNESS:
+        raise ValueError(f"the workload needs more than {FIRST_WITNESS} matrices")
+    rows = workers * steps * step_rows
+    write_input(folder / "input", rows, workers)
+    (folder / "job.toml").write_text(job_file(rows, workers, servers, matrices, step_rows))
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("folder", type=Path, help="gets input/ and job.toml")
+    parser.add_argument("--workers", type=int, required=True)
+    parser.add_argument("--servers", type=int, required=True)
+    parser.add_argument("--steps", type=int, required=True, help="input for so many steps a task")
+    parser.add_argument("--matrices", type=int, default=6)
+    prepare(**vars(parser.parse_args()))
