@@ -20,12 +20,17 @@ pb::ProcessStatus DescribeAttempt(const pb::MasterState& state, Slot slot) {
   return process;
 }
 
-pb::ShardStatus DescribeShard(const pb::ShardConfig& config) {
+pb::ShardStatus DescribeShard(const pb::MasterState& state, const pb::ShardConfig& config) {
   pb::ShardStatus shard;
   shard.set_id(config.shard());
   shard.set_epoch(config.epoch());
   if (config.has_primary()) shard.set_primary(config.primary().server());
-  for (const pb::Member& member : config.in_sync()) shard.add_in_sync(member.server());
+  // A new master leaves a configuration as it is until it has heard from that shard.
+  for (const pb::Member& member : config.in_sync()) {
+    if (AttemptIn(state, Slot::Server(member.server())).number() == member.attempt()) {
+      shard.add_in_sync(member.server());
+    }
+  }
   for (const pb::Member& member : config.joining()) shard.add_joining(member.server());
   return shard;
 }
@@ -47,8 +52,8 @@ pb::JobStatus DescribeJob(const pb::MasterState& state) {
     *process.mutable_clocks() = task.clocks();
   }
   for (const pb::ShardState& shard : state.shards()) {
-    *status.add_shards() = DescribeShard(shard.config());
-    if (std::cmp_less(shard.config().in_sync_size(), state.replicas())) {
+    const pb::ShardStatus& described = *status.add_shards() = DescribeShard(state, shard.config());
+    if (std::cmp_less(described.in_sync_size(), state.replicas())) {
       status.set_degraded_shards(status.degraded_shards() + 1);
     }
   }
