@@ -1,6 +1,7 @@
 // Parsed input, as trainers see it.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 

@@ -1,4 +1,6 @@
 // LABEL [qid:N] INDEX:VALUE ... [# comment]
+#include <absl/container/flat_hash_map.h>
+
 #include <charconv>
 
 #include "input/feature_hash.h"
@@ -23,7 +25,9 @@ std::string_view TakeWord(std::string_view& text) {
 
 class LibsvmParser : public Parser {
  public:
-  explicit LibsvmParser(Labels labels) : labels_(labels) {}
+  LibsvmParser(const pb::InputSpec& spec, Labels labels) : labels_(labels) {
+    for (const auto& scale : spec.value_scales()) divisors_[scale.feature()] = scale.divisor();
+  }
 
   void Parse(std::span<const Record> records, const FileLayout& /*layout*/, Rows& rows,
              std::vector<Rejection>& rejections) override {
@@ -56,21 +60,29 @@ class LibsvmParser : public Parser {
       const std::optional<double> value = number == "1" ? 1 : ParseNumber(number, kMaxFeatureValue);
       if (!value) return BadNumber("the value", number, kMaxFeatureValue);
       rows.features.push_back(HashWord(seed_, index));
-      rows.values.push_back(static_cast<float>(*value));
+      rows.values.push_back(Scaled(rows.features.back(), static_cast<float>(*value)));
     }
     rows.labels.push_back(*label);
     rows.row_ends.push_back(rows.features.size());
     return {};
   }
 
+  float Scaled(Feature feature, float value) const {
+    if (divisors_.empty()) return value;
+    const auto found = divisors_.find(feature);
+    constexpr auto kLimit = static_cast<float>(kMaxFeatureValue);
+    return found == divisors_.end() ? value : std::clamp(value / found->second, -kLimit, kLimit);
+  }
+
+  absl::flat_hash_map<Feature, float> divisors_;
   Labels labels_;
   uint64_t seed_ = ColumnSeed(kLibsvmColumn);
 };
 
 }  // namespace
 
-std::unique_ptr<Parser> MakeLibsvmParser(Labels labels) {
-  return std::make_unique<LibsvmParser>(labels);
+std::unique_ptr<Parser> MakeLibsvmParser(const pb::InputSpec& spec, Labels labels) {
+  return std::make_unique<LibsvmParser>(spec, labels);
 }
 
 }  // namespace nightjar

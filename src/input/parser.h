@@ -24,7 +24,7 @@ class Parser {
 
 // For the formats with columns: criteo, csv and ratings.
 std::unique_ptr<Parser> MakeTableParser(const pb::InputSpec& spec);
-std::unique_ptr<Parser> MakeLibsvmParser(Labels labels);
+std::unique_ptr<Parser> MakeLibsvmParser(const pb::InputSpec& spec, Labels labels);
 
 inline constexpr const char* kOverlongLine = "the line is longer than 16 MiB";
 

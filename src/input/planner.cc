@@ -81,9 +81,10 @@ absl::StatusOr<std::vector<pb::Split>> InterleaveSplits(const InputSurvey& surve
 
 }  // namespace
 
-absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers) {
+absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers,
+                                                 uint64_t archive_pieces) {
   const uint64_t split_bytes = SplitBytes(survey, workers);
-  NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, split_bytes, 1));
+  NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, split_bytes, archive_pieces));
   std::vector<pb::Split> splits;
   uint64_t filled = 0;
   for (SizedPiece& piece : pieces) {
@@ -99,9 +100,14 @@ absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint
 }
 
 absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
-                                        uint32_t workers) {
-  NJ_ASSIGN_OR_RETURN(auto train_splits, train.sorted_by_label ? InterleaveSplits(train, workers)
-                                                               : CutSplits(train, workers));
+                                        uint32_t workers, uint32_t epochs) {
+  // With fewer splits than workers, the epochs would run side by side and count as one.
+  const uint64_t wanted =
+      DivideUp(2 * uint64_t{workers} - 1, std::max<size_t>(train.files.size(), 1));
+  const uint64_t archive_pieces = epochs > 1 ? std::min(wanted, kMaxArchivePieces) : 1;
+  NJ_ASSIGN_OR_RETURN(auto train_splits, train.sorted_by_label
+                                             ? InterleaveSplits(train, workers)
+                                             : CutSplits(train, workers, archive_pieces));
   NJ_ASSIGN_OR_RETURN(auto eval_splits, CutSplits(eval, workers));
   pb::InputPlan plan;
   for (pb::Split& split : train_splits) *plan.add_train() = std::move(split);

@@ -37,12 +37,13 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         Labels labels = Labels::kRequired);
 
 // Splits in file order, sized so that each of `workers` gets several. Small files share a split;
-// a compressed file is not cut, as each piece would have to decompress all before it.
-absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers);
+// a compressed file gets at most `archive_pieces`, as each has to decompress all before it.
+absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers,
+                                                 uint64_t archive_pieces = 1);
 
 // Cuts both inputs; `eval` may be empty. Training input that is sorted by label is interleaved.
 absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
-                                        uint32_t workers);
+                                        uint32_t workers, uint32_t epochs = 1);
 
 // One split that holds all of `files`, for a single reader.
 pb::Split WholeFiles(std::span<const BlobInfo> files);

@@ -20,8 +20,8 @@ class SplitReader::Impl {
     if (spec_.columns().empty()) {
       for (const std::string& name : FixedColumns(spec_.format())) spec_.add_columns(name);
     }
-    parser_ =
-        spec_.format() == pb::InputSpec::LIBSVM ? MakeLibsvmParser(labels) : MakeTableParser(spec_);
+    parser_ = spec_.format() == pb::InputSpec::LIBSVM ? MakeLibsvmParser(spec_, labels)
+                                                      : MakeTableParser(spec_);
   }
 
   // Parses into `rows`, unless it is null.

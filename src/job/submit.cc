@@ -169,7 +169,8 @@ class Submitter {
     NJ_ASSIGN_OR_RETURN(const pb::JobSpec job, MakeSpec(offer));
     pb::InputPlan plan;
     if (!request_.job.data.empty()) {
-      NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job.workers()));
+      NJ_ASSIGN_OR_RETURN(plan,
+                          PlanInput(input_->train, input_->eval, job.workers(), job.epochs()));
     }
     pb::JobRecord record;
     *record.mutable_spec() = job;

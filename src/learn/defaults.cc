@@ -7,6 +7,7 @@
 
 #include "learn/batch.h"
 #include "learn/matrices.h"
+#include "learn/value_scales.h"
 
 namespace nightjar {
 namespace {
@@ -40,13 +41,20 @@ uint32_t DefaultEpochs(pb::JobSpec::Model model, uint64_t rows) {
   return static_cast<uint32_t>(std::clamp<uint64_t>(4'000'000 / (rows + 1), 3, 10));
 }
 
-absl::Status ChooseShape(const JobOptions& options, uint64_t rows, const Capacity& capacity,
-                         pb::JobSpec& job) {
+uint64_t UsefulWorkers(const InputSurvey& input, uint32_t epochs) {
+  const uint64_t workers = input.estimated_rows * epochs / kRowsWorthAWorker;
+  const bool archives = std::ranges::all_of(
+      input.texts, [](const FileText& text) { return text.storage == FileText::kCompressed; });
+  return archives ? std::min<uint64_t>(workers, input.files.size()) : workers;
+}
+
+absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
+                         const Capacity& capacity, pb::JobSpec& job) {
   const bool local = capacity.server_machines == 0;
   const uint32_t cores = local ? capacity.cores : capacity.worker_cores;
   const uint32_t worker_cores = std::max(1U, cores - cores / (local ? 4 : 12));
   job.set_workers(options.workers.value_or(
-      static_cast<uint32_t>(std::clamp<uint64_t>(rows / kRowsWorthAWorker, 1, worker_cores))));
+      static_cast<uint32_t>(std::clamp<uint64_t>(useful_workers, 1, worker_cores))));
 
   // Servers beyond a few only add frames, unless they bring cores of their own.
   const uint32_t room = local ? capacity.cores / 4 : capacity.server_machines;
@@ -86,10 +94,15 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   NJ_RETURN_IF_ERROR(CheckModel(options, input.spec.format()));
   job.set_model(options.model);
   *job.mutable_input() = input.spec;
+  if (previous != nullptr) {
+    *job.mutable_input()->mutable_value_scales() = previous->input().value_scales();
+  } else if (options.model == pb::JobSpec::LR) {
+    ChooseValueScales(input.sample, *job.mutable_input());
+  }
   job.set_seed(options.seed.value_or(1));
   job.set_epochs(options.epochs.value_or(DefaultEpochs(options.model, input.estimated_rows)));
   const uint64_t rows = input.estimated_rows * job.epochs();
-  NJ_RETURN_IF_ERROR(ChooseShape(options, rows, capacity, job));
+  NJ_RETURN_IF_ERROR(ChooseShape(options, UsefulWorkers(input, job.epochs()), capacity, job));
   job.set_step_rows(options.step_rows.value_or(DefaultStepRows(job, rows)));
   if (job.epochs() == 0 || job.step_rows() == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");

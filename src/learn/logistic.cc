@@ -47,9 +47,7 @@ double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
   std::ranges::fill(values_, 0);
   design_->MultiplyTransposed(residuals_, values_);
   // Centring hides the effect of a feature that all of the step's rows share.
-  if (uncentred.gradient * uncentred.gradient > kBeyondChance * uncentred.curvature) {
-    for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
-  }
+  for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
   return loss;
 }
 

@@ -13,7 +13,6 @@
 namespace nightjar {
 namespace {
 
-constexpr float kLogisticRate = 0.08F;
 constexpr float kLogisticBeta = 10;
 constexpr uint32_t kDefaultRank = 8;
 constexpr uint32_t kMaxMatrices = 1024;
@@ -23,8 +22,19 @@ absl::Status Invalid(const Pieces&... pieces) {
   return absl::InvalidArgumentError(absl::StrCat(pieces...));
 }
 
+// A margin's spread is shared by the features of its row, so the more there are, the less each
+// moves.
+float DefaultRate(const InputSurvey& input) {
+  if (input.sample.size() == 0) return 0.1F;
+  float squares = 0;
+  for (const float value : input.sample.values) squares += std::min(value * value, 1.0F);
+  const float features = static_cast<float>(input.spec.columns_size()) +
+                         squares / static_cast<float>(input.sample.size());
+  return 0.5F / std::sqrt(std::clamp(features, 2.0F, 400.0F));
+}
+
 // What every matrix of a click model or of a custom job starts from.
-pb::MatrixSpec Prototype(const JobOptions& options) {
+pb::MatrixSpec Prototype(const JobOptions& options, const InputSurvey& input) {
   pb::MatrixSpec matrix;
   matrix.set_width(1);
   if (options.model == pb::JobSpec::COUNT) {
@@ -32,7 +42,7 @@ pb::MatrixSpec Prototype(const JobOptions& options) {
     return matrix;
   }
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
-  matrix.set_learning_rate(options.learning_rate.value_or(kLogisticRate));
+  matrix.set_learning_rate(options.learning_rate.value_or(DefaultRate(input)));
   matrix.set_beta(kLogisticBeta);
   matrix.set_l1(options.l1.value_or(0));
   matrix.set_l2(options.l2.value_or(0));
@@ -65,13 +75,12 @@ absl::Status ShareWeights(const JobOptions& options, uint64_t default_weights, p
   return absl::OkStatus();
 }
 
-absl::Status DealColumns(const JobOptions& options, pb::JobSpec& job) {
-  const uint32_t matrices = options.matrices.value_or(1);
+absl::Status DealColumns(uint32_t matrices, const pb::MatrixSpec& prototype, pb::JobSpec& job) {
   if (matrices == 0 || matrices > kMaxMatrices) {
     return Invalid("--matrices must be between 1 and ", kMaxMatrices);
   }
   for (uint32_t i = 0; i < matrices; ++i) {
-    pb::MatrixSpec& matrix = *job.add_matrices() = Prototype(options);
+    pb::MatrixSpec& matrix = *job.add_matrices() = prototype;
     matrix.set_name(absl::StrCat("m", i));
   }
   for (int column = 0; column < job.input().columns_size(); ++column) {
@@ -80,8 +89,9 @@ absl::Status DealColumns(const JobOptions& options, pb::JobSpec& job) {
   return absl::OkStatus();
 }
 
-absl::Status AddTable(const JobOptions& options, const MatrixOptions& table, pb::JobSpec& job) {
-  pb::MatrixSpec& matrix = *job.add_matrices() = Prototype(options);
+absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototype,
+                      pb::JobSpec& job) {
+  pb::MatrixSpec& matrix = *job.add_matrices() = prototype;
   matrix.set_name(table.name);
   matrix.set_rows(table.size.value_or(0));
   if (job.model() == pb::JobSpec::CUSTOM) {
@@ -154,30 +164,40 @@ absl::Status AddFactors(const JobOptions& options, const InputSurvey& input, pb:
   return absl::OkStatus();
 }
 
+absl::Status AddMatrices(const JobOptions& options, const InputSurvey& input,
+                         const Capacity& capacity, pb::JobSpec& job) {
+  const pb::MatrixSpec prototype = Prototype(options, input);
+  for (const MatrixOptions& table : options.matrix_tables) {
+    NJ_RETURN_IF_ERROR(AddTable(table, prototype, job));
+  }
+  if (job.model() == pb::JobSpec::CUSTOM) {
+    return job.matrices().empty() ? Invalid("a custom worker's job file needs a [[matrix]] table")
+                                  : absl::OkStatus();
+  }
+  if (job.matrices().empty()) {
+    NJ_RETURN_IF_ERROR(DealColumns(options.matrices.value_or(1), prototype, job));
+  }
+  NJ_RETURN_IF_ERROR(CheckEachColumnOnce(job));
+  return ShareWeights(options, DefaultWeights(input, capacity, job.replicas()), job);
+}
+
 }  // namespace
 
 absl::Status ChooseMatrices(const JobOptions& options, const InputSurvey& input,
                             const Capacity& capacity, const pb::JobSpec* previous,
                             pb::JobSpec& job) {
   job.clear_matrices();
-  if (job.model() == pb::JobSpec::MF) {
-    NJ_RETURN_IF_ERROR(AddFactors(options, input, job));
-  } else {
-    for (const MatrixOptions& table : options.matrix_tables) {
-      NJ_RETURN_IF_ERROR(AddTable(options, table, job));
-    }
-    if (job.model() == pb::JobSpec::CUSTOM) {
-      return job.matrices().empty() ? Invalid("a custom worker's job file needs a [[matrix]] table")
-                                    : absl::OkStatus();
-    }
-    if (job.matrices().empty()) NJ_RETURN_IF_ERROR(DealColumns(options, job));
-    NJ_RETURN_IF_ERROR(CheckEachColumnOnce(job));
-    NJ_RETURN_IF_ERROR(ShareWeights(options, DefaultWeights(input, capacity, job.replicas()), job));
-  }
+  NJ_RETURN_IF_ERROR(job.model() == pb::JobSpec::MF ? AddFactors(options, input, job)
+                                                    : AddMatrices(options, input, capacity, job));
+  if (job.model() == pb::JobSpec::CUSTOM) return absl::OkStatus();
   job.mutable_matrices(kBiasMatrix)->set_summed_rows(1);
+  if (previous == nullptr) return absl::OkStatus();
+
+  job.set_lowest_rating(std::min(job.lowest_rating(), previous->lowest_rating()));
+  job.set_highest_rating(std::max(job.highest_rating(), previous->highest_rating()));
   const bool shaped =
       options.weights || options.matrices || options.rank || !options.matrix_tables.empty();
-  if (previous != nullptr && !shaped) AdoptMatrices(*previous, job);
+  if (!shaped) AdoptMatrices(*previous, job);
   return absl::OkStatus();
 }
 

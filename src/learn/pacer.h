@@ -19,21 +19,22 @@ class Pacer {
   // crowded machine a step may lose the processor for several rounds.
   Duration deadline() const { return kLeastDeadline + 4 * period_; }
 
-  // Call once a step, with the time since the last call.
-  void Observe(const Pace& pace, Duration period) {
-    period_ += (period - period_) / 8;
-    const bool waited = pace.parked.count() > 0;
-    const double change = waited ? 1.25 : pace.others_parked > 0 ? 0.7 : 1.02;
+  // Call once a step, with the time since the last call and the part of it spent on the servers.
+  void Observe(const Pace& pace, Duration period, Duration waited) {
+    period_ = std::max(period, period_ - period_ / 8);
+    // When the servers are what is slow, smaller steps would only add to their work.
+    const bool own_pace = pace.parked.count() == 0 && waited < period / 4;
+    const double change = !own_pace ? 1.1 : pace.others_parked > 0 ? 0.8 : 1.02;
     share_ = std::clamp(share_ * change, kLeastShare, 1.0);
   }
 
  private:
   static constexpr double kLeastShare = 1.0 / 16;
-  static constexpr Duration kLeastDeadline = 250ms;
+  static constexpr Duration kLeastDeadline = 500ms;
 
   uint32_t step_rows_;
   double share_ = 1;
-  Duration period_{};
+  Duration period_{};  // Rises at once, and falls slowly.
 };
 
 }  // namespace nightjar

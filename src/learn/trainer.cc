@@ -32,9 +32,11 @@ class Trainer {
     if (more) Pull(now_, 0);
     for (Time last = std::chrono::steady_clock::now(); more; std::swap(now_, next_)) {
       more = Fill(feed, next_);
+      const Time filled = std::chrono::steady_clock::now();
+      now_.pulled->Wait();
+      const Time answered = std::chrono::steady_clock::now();
+      pacer_.Observe(task_.pace(), answered - std::exchange(last, answered), answered - filled);
       Receive(now_);
-      const Time time = std::chrono::steady_clock::now();
-      pacer_.Observe(task_.pace(), time - std::exchange(last, time));
       now_.summary.loss = now_.batch->Learn(task_.id(), task_.step());
       Push(now_);
       if (more) Pull(next_, 1);

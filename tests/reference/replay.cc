@@ -95,7 +95,8 @@ class Replay {
     for (const Frame& frame : in_flight) frame.Push(*weights_);
   }
 
-  Metrics Evaluate(const InputSurvey& test) const {
+  Metrics Evaluate(InputSurvey test) const {
+    test.spec = job_.input();
     pb::EvalSums sums;
     const auto batch = Batch::Create(job_);
     ReadAll(test, [&](const Rows& rows) {

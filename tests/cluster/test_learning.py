@@ -1,0 +1,161 @@
+"""The models' quality, on small data. bench/quality.py makes the full-size comparisons."""
+
+import gzip
+import json
+import subprocess
+
+import numpy as np
+import pytest
+from harness import BUILD, SANITIZED, SHARED_DATA, flags
+
+pytestmark = pytest.mark.skipif(SANITIZED, reason="quality does not depend on the build")
+
+SHAPE = {"workers": 4, "servers": 2}
+
+
+def generate(lab, kind="clicks", rows=300_000, **options):
+    lab.run("generate", kind, *flags(out="logs", rows=rows, test_rows=100_000, files=4, **options))
+    return {
+        "data": lab.folder / "logs/train",
+        "eval": lab.folder / "logs/test",
+        "format": "criteo" if kind == "clicks" else "ratings",
+    }
+
+
+def sequential(**options):
+    words = [BUILD / "tests/reference/sequential", *flags(**options)]
+    return json.loads(subprocess.check_output(words).splitlines()[-1])
+
+
+def train(lab, out="model", **options):
+    return lab.train(out=out, state=lab.folder / f"{out}.state", **options).finish()["eval"]
+
+
+def lines_of(folder):
+    return [line for part in sorted(folder.iterdir()) for line in part.read_text().splitlines(True)]
+
+
+@pytest.mark.parametrize(
+    ("data", "job"),
+    [
+        ({}, {"matrices": 20}),
+        ({}, {"staleness": 0}),
+        ({"correlation": 0.9}, {}),
+        ({"drift": 0.5}, {}),
+        ({"viral": 0.3}, {}),
+    ],
+    ids=["plain", "synchronous", "correlated", "drift", "viral"],
+)
+def test_clicks_match_sequential_training(lab, data, job):
+    files = generate(lab, **data)
+    assert train(lab, **files, **SHAPE, **job)["logloss"] < 1.003 * sequential(**files)["logloss"]
+
+
+def test_rare_clicks_in_small_steps_stay_calibrated(lab):
+    files = generate(lab, rows=600_000, click_rate=0.008)
+    scores = train(lab, **files, **SHAPE, step_rows=256)
+    assert scores["logloss"] < 1.005 * sequential(**files)["logloss"]
+    assert scores["calibration"] == pytest.approx(1, abs=0.12)  # 800 held-out clicks.
+
+
+@pytest.mark.parametrize("name", ["sorted.tsv", "sorted.tsv.gz"])
+def test_input_sorted_by_label_trains_as_well(lab, name):
+    files = generate(lab, rows=100_000)
+    text = "".join(sorted(lines_of(files["data"]), key=lambda line: line[0])).encode()
+    (lab.folder / name).write_bytes(gzip.compress(text, 1) if name.endswith("gz") else text)
+    scores = train(lab, **(files | {"data": name}), **SHAPE)
+    assert scores["logloss"] < 1.005 * sequential(**files)["logloss"]
+
+
+def test_a_column_that_groups_the_files_is_learnt(lab):
+    random = np.random.default_rng(1)
+    rates = [0.1, 0.2, 0.35]
+    for part in range(61):  # The last is held out, and holds every site.
+        sites = np.full(3000, part % 3) if part < 60 else np.arange(30_000) % 3
+        clicks = random.random(len(sites)) < np.take(rates, sites)
+        rows = (
+            f"{int(click)},s{site},{i % 7}\n"
+            for i, (click, site) in enumerate(zip(clicks, sites, strict=True))
+        )
+        folder = lab.folder / ("train" if part < 60 else "test")
+        folder.mkdir(exist_ok=True)
+        (folder / f"{part}.csv").write_text("click,site,slot\n" + "".join(rows))
+    scores = train(lab, data="train", eval="test", format="csv", label="click", **SHAPE)
+    chances = np.take(rates, sites)
+    assert scores["logloss"] < 1.003 * -np.mean(np.log(np.where(clicks, chances, 1 - chances)))
+
+
+def test_warm_start_matches_training_on_both_nights(lab):
+    files = generate(lab)
+    parts = sorted(files["data"].iterdir())
+    first = train(lab, "first", **(files | {"data": parts[:2]}), **SHAPE)
+    second = train(lab, "second", **(files | {"data": parts[2:]}), init="first", servers=3)
+    both = train(lab, "both", **files, **SHAPE)
+    assert second["logloss"] == pytest.approx(both["logloss"], rel=0.001)
+    assert second["logloss"] < 0.995 * first["logloss"]
+
+
+def test_penalties_make_the_model_smaller(lab):
+    files = generate(lab, rows=100_000)
+    runs = {"plain": {}, "l1": {"l1": 2}, "l2": {"l2": 5}}
+    loss = {name: train(lab, name, **files, **options)["logloss"] for name, options in runs.items()}
+    weights = {name: np.array([float(row[2]) for row in lab.dump(name)]) for name in runs}
+    assert len(weights["l1"]) < len(weights["plain"]) / 10
+    assert loss["l1"] < 1.005 * loss["plain"]
+    assert np.sum(weights["l2"] ** 2) < 0.8 * np.sum(weights["plain"] ** 2)
+
+
+def test_example_weights_undo_downsampling(lab):
+    files = generate(lab, click_rate=0.05)
+    header = ",".join(["weight", "click", *(f"c{i}" for i in range(26))]) + "\n"
+    for name, keep in ("data", 4), ("eval", 1):
+        with (lab.folder / f"{name}.csv").open("w") as file:
+            file.write(header)
+            for i, line in enumerate(lines_of(files[name])):
+                click, *fields = line.split("\t")
+                if click == "1" or i % keep == 0:
+                    file.write(",".join(["1" if click == "1" else str(keep), click, *fields[13:]]))
+    scores = train(
+        lab, data="data.csv", eval="eval.csv", format="csv", label="click", weight="weight"
+    )
+    assert scores["calibration"] == pytest.approx(1, abs=0.1)
+
+
+def test_real_values_of_any_scale_are_learnt(lab):
+    random = np.random.default_rng(1)
+    scales, planted = 10 ** random.uniform(-3, 4, 20), random.normal(0, 0.4, 20)
+    for name in "train", "test":
+        values = random.normal(size=(20_000, 20))
+        margins = values @ planted - 1
+        clicks = random.random(len(margins)) < 1 / (1 + np.exp(-margins))
+        with (lab.folder / name).open("w") as file:
+            for click, row in zip(clicks, (values + 1) * scales, strict=True):
+                print(int(click), *(f"{i}:{x:.5g}" for i, x in enumerate(row)), file=file)
+    best = np.mean(np.log1p(np.exp(np.where(clicks, -margins, margins))))
+    loss = train(lab, data="train", eval="test", format="libsvm")["logloss"]
+    assert loss < 1.01 * best
+    served = json.loads(lab.run("eval", "model", "--data", "test", "--json").stdout)
+    assert served["logloss"] == pytest.approx(loss, rel=1e-5)
+
+
+def test_factorization_matches_sequential_training(lab):
+    files = generate(lab, "ratings", rows=500_000)
+    best = sequential(**files, epochs=4, rates="0.15,0.25", betas="3", l2s="0.01,0.03")
+    assert train(lab, **files, **SHAPE, epochs=4, l2=0.01)["rmse"] < 1.01 * best["rmse"]
+
+
+@pytest.mark.skipif(not SHARED_DATA.exists(), reason="the public samples are absent")
+@pytest.mark.parametrize(
+    ("name", "options", "reference"),
+    [
+        ("criteo", {"format": "criteo"}, 0.4701),
+        ("avazu", {"format": "csv", "label": "click", "ignore": "id"}, 0.4063),
+        ("a9a", {"format": "libsvm"}, 0.3238),
+        ("ml-latest-small", {"format": "ratings"}, 0.874),
+        ("ml-latest-small", {"format": "ratings", "epochs": 10, "workers": 16}, 0.874),
+    ],
+)
+def test_defaults_suit_public_samples(lab, name, options, reference):
+    data, held_out = (next((SHARED_DATA / name).glob(f"{part}*")) for part in ("train", "test"))
+    scores = train(lab, data=data, eval=held_out, **options)
+    assert scores.get("logloss", scores.get("rmse")) < 1.02 * reference
