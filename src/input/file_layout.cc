@@ -5,9 +5,11 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <numeric>
 
 #include "input/quoting.h"
@@ -24,6 +26,11 @@ constexpr uint32_t kCriteoCategories = 26;
 constexpr size_t kLinesExamined = 20;
 // Where two fit equally well, the earlier is less likely to be part of a value.
 constexpr std::array<std::string_view, 6> kSeparators{"\t", "::", ";", ",", "|", " "};
+
+template <typename Range>
+bool Contains(const Range& names, const std::string& name) {
+  return std::find(names.begin(), names.end(), name) != names.end();
+}
 
 Lines FirstLines(std::string_view head) {
   Lines lines;
@@ -110,8 +117,27 @@ FileLayout CriteoLayout(std::string_view head, const Lines& lines, Labels labels
   return layout;
 }
 
+// Where a header puts the user, the item and the rating, if it names all three in the usual words.
+std::optional<std::array<uint32_t, 3>> FindRatingsFields(const Names& names) {
+  static const std::array<Names, 3> kWords{
+      Names{"user", "customer"}, Names{"item", "movie", "product", "book"}, Names{"rating"}};
+  const auto means = [](const Names& words, std::string name) {
+    absl::AsciiStrToLower(&name);
+    std::erase_if(name, std::not_fn(absl::ascii_isalnum));
+    return Contains(words, std::string(absl::StripSuffix(name, "id")));
+  };
+  std::array<uint32_t, 3> fields{};
+  for (size_t role = 0; role < fields.size(); ++role) {
+    const auto found = std::ranges::find_if(names, std::bind_front(means, kWords[role]));
+    if (found == names.end()) return std::nullopt;
+    fields[role] = found - names.begin();
+  }
+  return fields;
+}
+
 bool IsRatingsHeader(const Names& values) {
   if (values.size() < 2) return false;
+  if (FindRatingsFields(values)) return true;
   const bool worded = std::ranges::none_of(values[0] + values[1], absl::ascii_isdigit);
   if (values.size() > 2) return worded && IsName(values[2]);
   return worded && absl::StartsWithIgnoreCase(values[0], "user");
@@ -133,14 +159,14 @@ FileLayout RatingsLayout(std::string_view head, const Lines& lines, Labels label
   for (const std::string_view line : lines) {  // A title may come first.
     const Names values = ValuesOf(line, layout.separator);
     if (IsRatingsHeader(values)) TakeHeader(head, line, layout);
+    if (const auto named = FindRatingsFields(values)) {
+      layout.column_fields = {(*named)[0], (*named)[1]};
+      if (layout.label_field) layout.label_field = (*named)[2];
+      layout.fields = std::ranges::max(*named) + 1;
+    }
     if (fits(line, layout.separator, layout.fields)) break;
   }
   return layout;
-}
-
-template <typename Range>
-bool Contains(const Range& names, const std::string& name) {
-  return std::find(names.begin(), names.end(), name) != names.end();
 }
 
 absl::Status MissingColumn(const std::string& name, const Names& names) {

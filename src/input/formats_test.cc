@@ -183,6 +183,7 @@ TEST(Ratings, ReadsTheSameRowsHoweverTheyWereSaved) {
            "ann,18446744073709551615,4.5\n7,8,3",
            "userId,movieId,rating,timestamp\r\nann,18446744073709551615,4.5,1\r\n7,8,3.0,2\r\n",
            "ann::18446744073709551615::4.5::Good, bad, 1\n7::8::3::\"Ugly\n",
+           "time,Movie ID,rating,user_id\n1,18446744073709551615,4.5,ann\n2,8,3,7\n",
            "u;i;score\nann;18446744073709551615;4,5\n7;8;3\n",
            "ann  18446744073709551615 4.5 \n 7 8 3\n",
            "ann,18446744073709551615,4.5,\"says\n1,2,3\n\"\n7,8,3,a,b,c\n",

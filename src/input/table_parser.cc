@@ -42,6 +42,7 @@ class TableParser : public Parser {
     for (size_t column = 0; column < columns_.size(); ++column) {
       HashColumn(columns_[column], layout.column_fields[column], rows.columns[column]);
     }
+    if (ratings_) RequireIds(layout);
     if (rejected_ == 0) return;
     RemoveRejected(rows.labels);
     if (layout.weight_field) RemoveRejected(rows.weights);
@@ -119,8 +120,13 @@ class TableParser : public Parser {
     const std::optional<double> rating = ParseNumber(text, kMaxRating);
     label = static_cast<float>(rating.value_or(0));
     if (!rating) Reject(row, BadNumber("the rating", text, kMaxRating));
-    if (table_.field(row, 0).empty() || table_.field(row, 1).empty()) {
-      Reject(row, "the user or the item is empty");
+  }
+
+  void RequireIds(const FileLayout& layout) {
+    for (const uint32_t field : layout.column_fields) {
+      for (size_t row = 0; row < count_; ++row) {
+        if (table_.field(row, field).empty()) Reject(row, "the user or the item is empty");
+      }
     }
   }
 
