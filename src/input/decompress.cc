@@ -102,8 +102,10 @@ class GzipReader : public Decompressor {
     // Left to itself, ISA-L forgets the flags of a header that two blocks of input share.
     const int result =
         in_header_ ? isal_read_gzip_header(&state_, &header_) : isal_inflate(&state_);
+    if (result < 0 || state_.avail_in > input_.size()) {  // Bad data can make it count backwards.
+      return Damaged("is corrupt after byte " + std::to_string(consumed()));
+    }
     input_ = input_.last(state_.avail_in);
-    if (result < 0) return Damaged("is corrupt near byte " + std::to_string(consumed()));
     in_header_ = in_header_ && result != ISAL_DECOMP_OK;
     between_members_ = state_.block_state == ISAL_BLOCK_FINISH;
     return output.size() - state_.avail_out;

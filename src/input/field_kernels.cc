@@ -53,13 +53,13 @@ RowMask FindFieldsKernel(std::span<const Record> records, char separator, size_t
     uint32_t* const last = out + fields;
     *out++ = start;
     uint64_t special = 0;
-    for (size_t at = 0; at < size && out <= last; at += hn::Lanes(tag)) {
+    for (size_t at = 0; at < size; at += hn::Lanes(tag)) {
       const auto chars = hn::LoadU(tag, data + at);
       const uint64_t inside = LowBits(size - at);
       const uint64_t separators = BitsOf(tag, is(chars, separator)) & inside;
       special |= inside & BitsOf(tag, hn::Or(hn::Or(is(chars, '"'), is(chars, ' ')),
                                              hn::Or(is(chars, '\r'), is(chars, '\0'))));
-      out = AppendOffsets(separators, start + at + 1, out);
+      if (out <= last) out = AppendOffsets(separators, start + at + 1, out);
     }
     *out = start + size + 1;
     const bool regular = special == 0 && (out == last || (out > last && allows_more));

@@ -203,6 +203,11 @@ TEST(Ratings, ADamagedFirstLineIsNoHeader) {
   }
 }
 
+TEST(Ratings, SeesAHoleFarBeyondTheRating) {
+  EXPECT_THAT(Parse(kRatings, "7,8,3\n1,2,3," + std::string(200, 'a') + "\0\0004,5,1\n"s),
+              ElementsAre(Rating("7", "8", 3), kDamaged));
+}
+
 TEST(Libsvm, ReadsValuesAndSkipsComments) {
   EXPECT_THAT(Parse(kLibsvm, "# top\n+1 3:1 18446744073709551615:-.5 \r\n-1 qid:4\t0:2e1 #c\n0"),
               ElementsAre(TestRecord{1, {Index(3), Index(UINT64_MAX)}, {1, -0.5}},
