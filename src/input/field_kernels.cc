@@ -53,13 +53,13 @@ RowMask FindFieldsKernel(std::span<const Record> records, char separator, size_t
     uint32_t* const last = out + fields;
     *out++ = start;
     uint64_t special = 0;
-    for (size_t at = 0; at < size; at += hn::Lanes(tag)) {
+    for (size_t at = 0; at < size && out <= last; at += hn::Lanes(tag)) {
       const auto chars = hn::LoadU(tag, data + at);
       const uint64_t inside = LowBits(size - at);
       const uint64_t separators = BitsOf(tag, is(chars, separator)) & inside;
       special |= inside & BitsOf(tag, hn::Or(hn::Or(is(chars, '"'), is(chars, ' ')),
                                              hn::Or(is(chars, '\r'), is(chars, '\0'))));
-      if (out <= last) out = AppendOffsets(separators, start + at + 1, out);
+      out = AppendOffsets(separators, start + at + 1, out);
     }
     *out = start + size + 1;
     const bool regular = special == 0 && (out == last || (out > last && allows_more));
@@ -113,26 +113,16 @@ HWY_INLINE Word BucketIntegers(Word text, Word length, Word& faults) {
 RowMask HashShortFieldsKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
                               bool numeric, Feature* features) {
   const Words tag;
-  HWY_ALIGN uint64_t bounds[kBatchRecords];
-  HWY_ALIGN uint64_t texts[kBatchRecords];
-  const char* const text = table.text;
-  const size_t stride = table.stride;
-  const uint32_t* bound = table.bounds + field;
-  HWY_UNROLL(4)
-  for (size_t row = 0; row < count; ++row, bound += stride) {
-    std::memcpy(&bounds[row], bound, sizeof(uint64_t));
-    std::memcpy(&texts[row], text + static_cast<uint32_t>(bounds[row]), sizeof(uint64_t));
-  }
-  for (size_t row = count; row % hn::Lanes(tag) != 0; ++row) bounds[row] = texts[row] = 0;
-
+  const hn::RebindToSigned<Words> si;
   RowMask left = 0;
   for (size_t row = 0; row < count; row += hn::Lanes(tag)) {
-    const Word pair = hn::Load(tag, bounds + row);
+    const Word offs = hn::Mul(hn::IfThenElseZero(hn::FirstN(tag, count-row), hn::Iota(tag, 0)), Splat(table.stride*4));
+    const Word pair = hn::GatherOffset(tag, reinterpret_cast<const uint64_t*>(table.row(row)+field), hn::BitCast(si, offs));
     const Word length =
         hn::And(hn::Sub(hn::ShiftRight<32>(pair), hn::Add(pair, Splat(1))), Splat(UINT32_MAX));
     const auto empty = hn::Eq(length, Splat(0));
     Word faults = hn::ShiftRight<3>(hn::Sub(length, Splat(1)));
-    Word word = hn::Load(tag, texts + row);
+    Word word = hn::GatherOffset(tag, reinterpret_cast<const uint64_t*>(table.text), hn::BitCast(si, hn::And(pair, Splat(UINT32_MAX))));
     word = numeric ? BucketIntegers(word, length, faults)
                    : hn::Shr(hn::Shl(word, ShiftToKeep(length)), ShiftToKeep(length));
     hn::StoreU(Mix(hn::Xor(hn::IfThenZeroElse(empty, word), Splat(seed))), tag, features + row);

@@ -38,10 +38,9 @@ std::optional<double> ParseNumber(std::string_view text, double limit) {
   return value;
 }
 
-std::optional<float> ParseClick(std::string_view text) {
-  if (text.size() == 1 && (text[0] | 1) == '1') return text[0] & 1;
-  if (text == "-1" || EqualsLowercase(text, "false")) return 0;
-  if (text == "+1" || EqualsLowercase(text, "true")) return 1;
+std::optional<float> ParseRareClick(std::string_view text) {
+  if (EqualsLowercase(text, "false")) return 0;
+  if (EqualsLowercase(text, "true")) return 1;
   const std::optional<double> number = ParseNumber(text, 1);
   if (!number || *number != std::trunc(*number)) return std::nullopt;
   return *number > 0 ? 1 : 0;

@@ -17,8 +17,15 @@ inline constexpr double kMaxBucketedNumber = 1e20;
 // thousands separator.
 std::optional<double> ParseNumber(std::string_view text, double limit);
 
+std::optional<float> ParseRareClick(std::string_view text);
+
 // 1 for a click and 0 for none, from 0/1, -1/+1 or false/true.
-std::optional<float> ParseClick(std::string_view text);
+inline std::optional<float> ParseClick(std::string_view text) {
+  if (text.size() == 1 && (text[0] | 1) == '1') return text[0] & 1;
+  if (text == "-1") return 0;
+  if (text == "+1") return 1;
+  return ParseRareClick(text);
+}
 
 // How databases and R write an absent number.
 bool IsMissingNumber(std::string_view text);
