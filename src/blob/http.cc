@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kReadStall = 10s;
 constexpr Duration kWriteStall = 60s;  // A server may store a large body before it answers.
 constexpr long kBufferBytes = 128 << 10;
+constexpr size_t kMaxSpillBytes = 32 << 10;
 constexpr size_t kMaxResponseBytes = 256 << 20;
 constexpr size_t kMaxErrorBytes = 64 << 10;
 
@@ -108,6 +109,7 @@ HttpTransfer::HttpTransfer(HttpRequest request) : request_(std::move(request)) {
 }
 
 HttpTransfer::~HttpTransfer() {
+  if (paused_) curl_easy_pause(handles_->easy, CURLPAUSE_CONT);
   int running = 0;
   if (!done_) curl_multi_perform(handles_->multi, &running);  // Finishing saves the connection.
   curl_multi_remove_handle(handles_->multi, handles_->easy);
@@ -170,6 +172,10 @@ size_t HttpTransfer::Receive(std::string_view bytes) {
   target_ = target_.subspan(direct);
   spill_.append(bytes.substr(direct));
   received_ = true;
+  // Otherwise libcurl drains the socket: megabytes, copied twice and out of cache.
+  if (spill_.size() >= kMaxSpillBytes && !std::exchange(paused_, true)) {
+    curl_easy_pause(handles_->easy, CURLPAUSE_RECV);
+  }
   return bytes.size();
 }
 
@@ -184,7 +190,9 @@ absl::Status HttpTransfer::WaitForBody() {
   const Duration patience = IsRead(request_) ? kReadStall : kWriteStall;
   Time moved_at = std::chrono::steady_clock::now();
   uint64_t moved = BytesMoved();
-  for (received_ = false; !done_;) {
+  received_ = false;
+  if (std::exchange(paused_, false)) curl_easy_pause(handles_->easy, CURLPAUSE_CONT);
+  while (!done_) {
     int count = 0;
     NJ_CHECK(curl_multi_perform(handles_->multi, &count) == CURLM_OK);
     if (const CURLMsg* message = curl_multi_info_read(handles_->multi, &count)) {

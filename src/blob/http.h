@@ -70,6 +70,7 @@ class HttpTransfer {
   std::string spill_;       // What did not fit there.
   size_t spill_taken_ = 0;
   bool received_ = false;
+  bool paused_ = false;
 };
 
 // Waits between tries, for a random time that grows.

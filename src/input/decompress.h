@@ -15,6 +15,9 @@ struct TextStream {
 // Refuses, by name, the binary formats and encodings that get mistaken for input.
 absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end);
 
+// Each piece of an archive decompresses all that comes before it, so larger ones are never cut.
+inline constexpr uint64_t kMaxCutArchiveBytes = 256 << 20;
+
 struct FileText {
   enum Storage { kUnknown, kPlain, kCompressed };  // Small files are not looked into.
   Storage storage = kUnknown;

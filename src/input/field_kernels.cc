@@ -40,32 +40,72 @@ HWY_INLINE uint32_t* AppendOffsets(uint64_t bits, uint32_t first, uint32_t* out)
   return out;
 }
 
-RowMask FindFieldsKernel(std::span<const Record> records, char separator, size_t fields,
-                         bool allows_more, const FieldTable& table) {
+// Each bit becomes the parity of itself and those below it.
+constexpr uint64_t RunningParity(uint64_t bits) {
+  for (int shift = 1; shift < 64; shift *= 2) bits ^= bits << shift;
+  return bits;
+}
+
+struct LineScan {
+  bool plain;  // No NUL or CR, no spaces around a value, and quotes only around a whole value.
+  bool quoted;
+};
+
+// Calls `visit` with each vector's offset and its separators outside quotes, as bits.
+template <typename Visit>
+HWY_INLINE LineScan ScanLine(std::string_view line, char separator, Visit visit) {
   const Chars tag;
-  const auto is = [&](auto chars, char byte) { return hn::Eq(chars, hn::Set(tag, byte)); };
-  RowMask irregular = 0;
+  const size_t lanes = hn::Lanes(tag);
+  uint64_t oddities = 0;
+  uint64_t all_quotes = 0;
+  uint64_t open = 0;  // All ones while a quote is open.
+  for (size_t at = 0; at < line.size(); at += lanes) {
+    const auto chars = hn::LoadU(tag, reinterpret_cast<const uint8_t*>(line.data()) + at);
+    const auto is = [&](char byte) HWY_ATTR { return hn::Eq(chars, hn::Set(tag, byte)); };
+    const size_t size = std::min(line.size() - at, lanes);
+    const auto bits = [&](auto mask) HWY_ATTR { return BitsOf(tag, mask) & LowBits(size); };
+    uint64_t separators = bits(is(separator));
+    const auto control = hn::Or(is('\r'), is('\0'));
+    if (HWY_UNLIKELY((bits(hn::Or(control, hn::Or(is('"'), is(' ')))) | open) != 0)) {
+      const uint64_t quotes = bits(is('"'));
+      const uint64_t inside = RunningParity(quotes) ^ open;  // With the opening quote.
+      separators &= ~inside;
+      const uint64_t starts = at == 0 || line[at - 1] == separator;
+      const uint64_t ends = at + size == line.size() || line[at + size] == separator;
+      const uint64_t firsts = separators << 1 | starts;
+      const uint64_t lasts = separators >> 1 | ends << (size - 1);
+      oddities |= bits(control) | (quotes & inside & ~firsts) | (quotes & ~inside & ~lasts) |
+                  (bits(is(' ')) & ~inside & (firsts | lasts));
+      all_quotes |= quotes;
+      open = 0 - (inside >> 63);
+    }
+    visit(at, separators);
+  }
+  return {(oddities | open) == 0, all_quotes != 0};
+}
+
+bool IsPlainLineKernel(std::string_view line, char separator) {
+  return ScanLine(line, separator, [](size_t, uint64_t) {}).plain;
+}
+
+FoundFields FindFieldsKernel(std::span<const Record> records, char separator, size_t fields,
+                             bool allows_more, const FieldTable& table) {
+  FoundFields found;
   for (size_t index = 0; index < records.size(); ++index) {
-    const auto* data = reinterpret_cast<const uint8_t*>(records[index].data);
-    const size_t size = records[index].size;
-    const auto start = static_cast<uint32_t>(records[index].data - table.text);
+    const std::string_view line = records[index].text();
+    const auto start = static_cast<uint32_t>(line.data() - table.text);
     uint32_t* out = table.row(index);
     uint32_t* const last = out + fields;
     *out++ = start;
-    uint64_t special = 0;
-    for (size_t at = 0; at < size && out <= last; at += hn::Lanes(tag)) {
-      const auto chars = hn::LoadU(tag, data + at);
-      const uint64_t inside = LowBits(size - at);
-      const uint64_t separators = BitsOf(tag, is(chars, separator)) & inside;
-      special |= inside & BitsOf(tag, hn::Or(hn::Or(is(chars, '"'), is(chars, ' ')),
-                                             hn::Or(is(chars, '\r'), is(chars, '\0'))));
-      out = AppendOffsets(separators, start + at + 1, out);
-    }
-    *out = start + size + 1;
-    const bool regular = special == 0 && (out == last || (out > last && allows_more));
-    irregular |= RowMask{!regular} << index;
+    const LineScan scan = ScanLine(line, separator, [&](size_t at, uint64_t separators) HWY_ATTR {
+      if (out <= last) out = AppendOffsets(separators, start + at + 1, out);
+    });
+    *out = start + line.size() + 1;
+    const bool regular = scan.plain && (out == last || (out > last && allows_more));
+    found.irregular |= RowMask{!regular || line.empty()} << index;
+    found.quoted |= RowMask{regular && scan.quoted} << index;
   }
-  return irregular;
+  return found;
 }
 
 HWY_INLINE Word Splat(uint64_t value) { return hn::Set(Words(), value); }
@@ -77,11 +117,6 @@ HWY_INLINE Word Mix(Word x) {
   return hn::Xor(x, hn::ShiftRight<31>(x));
 }
 
-// Moves the first `length` bytes to the top of the word, for lengths from 1 to 8.
-HWY_INLINE Word ShiftToKeep(Word length) {
-  return hn::And(hn::Sub(Splat(64), hn::ShiftLeft<3>(length)), Splat(63));
-}
-
 // The value of 8 digits, the first in the lowest byte: pairs, then fours, then all.
 HWY_INLINE Word JoinDigits(Word digits) {
   digits =
@@ -91,14 +126,16 @@ HWY_INLINE Word JoinDigits(Word digits) {
   return hn::ShiftRight<32>(hn::Mul(digits, Splat(1 + (uint64_t{10000} << 32))));
 }
 
-// Bucket() of each integer. Sets bits of `faults` in lanes that hold something else.
-HWY_INLINE Word BucketIntegers(Word text, Word length, Word& faults) {
+// Bucket() of each integer, given the bits of `text` that are not its own. `faults` is not zero
+// in lanes that hold something else.
+HWY_INLINE Word BucketIntegers(Word text, Word spare_bits, Word& faults) {
   const auto negative =
-      hn::AndNot(hn::Eq(length, Splat(1)), hn::Eq(hn::And(text, Splat(0xff)), Splat('-')));
-  text = hn::IfThenElse(negative, hn::Xor(text, Splat('-' ^ '0')), text);
-  const Word digits = hn::Shl(hn::Xor(text, Splat(0x3030303030303030)), ShiftToKeep(length));
-  faults = hn::Or(faults, hn::And(hn::Or(hn::Add(digits, Splat(0x7676767676767676)), digits),
-                                  Splat(0x8080808080808080)));
+      hn::AndNot(hn::Eq(spare_bits, Splat(56)), hn::Eq(hn::And(text, Splat(0xff)), Splat('-')));
+  const Word zeros =
+      hn::IfThenElse(negative, Splat(0x3030303030303000 | '-'), Splat(0x3030303030303030));
+  const Word digits = hn::Shl(hn::Xor(text, zeros), spare_bits);
+  faults = hn::And(hn::Or(hn::Add(digits, Splat(0x7676767676767676)), digits),
+                   Splat(0x8080808080808080));
   const Word value = JoinDigits(digits);
   // 2^52 + value has the value as its mantissa, which converts it on any processor.
   const hn::RebindToFloat<Words> doubles;
@@ -110,25 +147,52 @@ HWY_INLINE Word BucketIntegers(Word text, Word length, Word& faults) {
   return hn::Or(hn::Or(top, sign), hn::IfThenZeroElse(hn::Eq(value, Splat(2)), Splat(1)));
 }
 
-RowMask HashShortFieldsKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
-                              bool numeric, Feature* features) {
+template <bool kNumeric>
+HWY_INLINE RowMask HashLanes(const uint64_t* bounds, const uint64_t* texts, size_t count,
+                             uint64_t seed, Feature* features) {
   const Words tag;
-  const hn::RebindToSigned<Words> si;
+  const hn::RebindToSigned<Words> signed_tag;
   RowMask left = 0;
   for (size_t row = 0; row < count; row += hn::Lanes(tag)) {
-    const Word offs = hn::Mul(hn::IfThenElseZero(hn::FirstN(tag, count-row), hn::Iota(tag, 0)), Splat(table.stride*4));
-    const Word pair = hn::GatherOffset(tag, reinterpret_cast<const uint64_t*>(table.row(row)+field), hn::BitCast(si, offs));
-    const Word length =
-        hn::And(hn::Sub(hn::ShiftRight<32>(pair), hn::Add(pair, Splat(1))), Splat(UINT32_MAX));
-    const auto empty = hn::Eq(length, Splat(0));
-    Word faults = hn::ShiftRight<3>(hn::Sub(length, Splat(1)));
-    Word word = hn::GatherOffset(tag, reinterpret_cast<const uint64_t*>(table.text), hn::BitCast(si, hn::And(pair, Splat(UINT32_MAX))));
-    word = numeric ? BucketIntegers(word, length, faults)
-                   : hn::Shr(hn::Shl(word, ShiftToKeep(length)), ShiftToKeep(length));
-    hn::StoreU(Mix(hn::Xor(hn::IfThenZeroElse(empty, word), Splat(seed))), tag, features + row);
-    left |= BitsOf(tag, hn::Not(hn::Or(empty, hn::Eq(faults, Splat(0))))) << row;
+    const Word pair = hn::Load(tag, bounds + row);
+    const Word span = hn::Sub(hn::ShiftRight<32>(pair), hn::And(pair, Splat(UINT32_MAX)));
+    const auto longer_than = [&](int64_t length) HWY_ATTR {  // A span includes the separator.
+      return hn::RebindMask(tag,
+                            hn::Gt(hn::BitCast(signed_tag, span), hn::Set(signed_tag, length + 1)));
+    };
+    const Word spare_bits = hn::And(hn::Sub(Splat(72), hn::ShiftLeft<3>(span)), Splat(63));
+    Word word = hn::Load(tag, texts + row);
+    auto unfit = longer_than(8);
+    if constexpr (kNumeric) {
+      Word faults;
+      word = BucketIntegers(word, spare_bits, faults);
+      unfit = hn::Or(unfit, hn::AndNot(hn::Eq(faults, Splat(0)), longer_than(0)));
+    } else {
+      word = hn::And(word, hn::Shr(Splat(UINT64_MAX), spare_bits));
+    }
+    hn::StoreU(Mix(hn::Xor(hn::IfThenElseZero(longer_than(0), word), Splat(seed))), tag,
+               features + row);
+    left |= BitsOf(tag, unfit) << row;
   }
   return left & LowBits(count);
+}
+
+RowMask HashShortFieldsKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                              bool numeric, Feature* features) {
+  // Plain loads fill the lanes faster than gather instructions do.
+  HWY_ALIGN uint64_t bounds[kBatchRecords];
+  HWY_ALIGN uint64_t texts[kBatchRecords];
+  const char* const text = table.text;
+  const size_t stride = table.stride;
+  const uint32_t* bound = table.bounds + field;
+  HWY_UNROLL(8)
+  for (size_t row = 0; row < count; ++row, bound += stride) {
+    std::memcpy(&bounds[row], bound, sizeof(uint64_t));
+    std::memcpy(&texts[row], text + static_cast<uint32_t>(bounds[row]), sizeof(uint64_t));
+  }
+  for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) bounds[row] = texts[row] = 0;
+  return numeric ? HashLanes<true>(bounds, texts, count, seed, features)
+                 : HashLanes<false>(bounds, texts, count, seed, features);
 }
 
 }  // namespace nightjar::HWY_NAMESPACE
@@ -137,11 +201,16 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nightjar {
 
+HWY_EXPORT(IsPlainLineKernel);
 HWY_EXPORT(FindFieldsKernel);
 HWY_EXPORT(HashShortFieldsKernel);
 
-RowMask FindFields(std::span<const Record> records, char separator, size_t fields, bool allows_more,
-                   const FieldTable& table) {
+bool IsPlainLine(std::string_view line, char separator) {
+  return HWY_DYNAMIC_DISPATCH(IsPlainLineKernel)(line, separator);
+}
+
+FoundFields FindFields(std::span<const Record> records, char separator, size_t fields,
+                       bool allows_more, const FieldTable& table) {
   return HWY_DYNAMIC_DISPATCH(FindFieldsKernel)(records, separator, fields, allows_more, table);
 }
 

@@ -1,4 +1,4 @@
-// The two loops that most of the input passes through, in the processor's widest vectors.
+// The loops that most of the input passes through, in the processor's widest vectors.
 #pragma once
 
 #include "input/parser.h"
@@ -24,10 +24,18 @@ struct FieldTable {
   }
 };
 
-// Fills in the bounds of each record's first `fields` fields. Returns the records that need more
-// care: those with the wrong number of fields, or a quote, space, CR or NUL.
-RowMask FindFields(std::span<const Record> records, char separator, size_t fields, bool allows_more,
-                   const FieldTable& table);
+// Whether the line has no NUL or CR, no spaces around a value, and quotes only in pairs around
+// whole values. kRecordPadding bytes must follow it.
+bool IsPlainLine(std::string_view line, char separator);
+
+struct FoundFields {
+  RowMask irregular = 0;  // Not plain, or with the wrong number of fields: their bounds are void.
+  RowMask quoted = 0;     // Some of their fields still have quotes around them.
+};
+
+// Fills in the bounds of each record's first `fields` fields.
+FoundFields FindFields(std::span<const Record> records, char separator, size_t fields,
+                       bool allows_more, const FieldTable& table);
 
 // Hashes one field of each of `count` records into `features`, which has room for kBatchRecords.
 // Returns the records that it left to the caller: fields over 8 bytes, and numbers that are not

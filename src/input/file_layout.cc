@@ -73,24 +73,27 @@ bool IsName(const std::string& text) {
          !absl::EqualsIgnoreCase(text, "nan") && !absl::StartsWithIgnoreCase(text, "inf");
 }
 
-// Picks the separator and the number of fields that most lines fit, so that a damaged first line
+// Picks the separator and the number of fields that several lines fit, so that a damaged first line
 // misleads nothing. `fits` is given a line, a separator and a number of fields.
 template <typename Fits>
 void ChooseShape(const Lines& lines, uint32_t labelled_fields, Labels labels, Fits fits,
                  FileLayout& layout) {
-  std::ptrdiff_t most = 0;
+  const size_t decisive = std::min<size_t>(lines.size(), 3);
+  size_t most = 0;
   layout.fields = labelled_fields;
   const uint32_t fewest = labelled_fields - (labels == Labels::kIgnored ? 1 : 0);
   for (uint32_t fields = labelled_fields; fields >= fewest; --fields) {
     for (const std::string_view separator : kSeparators) {
-      const std::ptrdiff_t votes = std::ranges::count_if(
-          lines, [&](std::string_view line) { return fits(line, separator, fields); });
+      if (most >= decisive) break;
+      size_t votes = 0;
+      for (size_t i = 0; i < lines.size() && votes < decisive; ++i) {
+        votes += fits(lines[i], separator, fields) ? 1 : 0;
+      }
       if (votes > most) {
         most = votes;
         layout.separator = separator;
         layout.fields = fields;
       }
-      if (most + 1 >= std::ssize(lines) && most > 0) break;
     }
   }
   layout.has_label = layout.fields == labelled_fields;

@@ -1,7 +1,10 @@
 // LABEL [qid:N] INDEX:VALUE ... [# comment]
 #include <absl/container/flat_hash_map.h>
+#include <fast_float/fast_float.h>
 
+#include <bit>
 #include <charconv>
+#include <cmath>
 
 #include "input/feature_hash.h"
 #include "input/parser.h"
@@ -12,15 +15,57 @@ namespace {
 
 bool IsSpace(char c) { return c == ' ' || c == '\t' || c == '\r'; }
 
-// Takes the next word off `text`. Empty at the end, or at a comment.
-std::string_view TakeWord(std::string_view& text) {
-  size_t begin = 0;
-  while (begin < text.size() && IsSpace(text[begin])) ++begin;
-  size_t end = begin;
-  while (end < text.size() && !IsSpace(text[end]) && text[end] != '#') ++end;
-  const std::string_view word(text.data() + begin, end - begin);
-  text.remove_prefix(end);
-  return word;
+bool EndsWord(std::string_view text, size_t at) {
+  return at == text.size() || IsSpace(text[at]) || text[at] == '#';
+}
+
+// False if only a comment, or nothing, is left.
+bool SkipSpaces(std::string_view& text) {
+  while (!text.empty() && IsSpace(text[0])) text.remove_prefix(1);
+  return !text.empty() && text[0] != '#';
+}
+
+// Skips spaces, and leaves the word in `text`.
+std::string_view NextWord(std::string_view& text) {
+  SkipSpaces(text);
+  size_t end = 0;
+  while (!EndsWord(text, end)) ++end;
+  return text.substr(0, end);
+}
+
+// Takes "INDEX:", or nothing.
+bool TakeIndex(std::string_view& text, uint64_t& index) {
+  constexpr size_t kSafeDigits = 19;
+  constexpr uint64_t kZeros = 0x3030303030303030;
+  // Up to 8 digits at once. The record's padding makes the load safe.
+  const uint64_t word = fast_float::read_u64(text.data());
+  const uint64_t others = ((word + 0x4646464646464646) | (word - kZeros)) & 0x8080808080808080;
+  size_t size = std::min<size_t>(std::countr_zero(others) / 8, text.size());
+  if (size == 0) return false;
+  index = fast_float::parse_eight_digits_unrolled(((word - kZeros) << (64 - 8 * size)) + kZeros);
+  for (; size < text.size() && text[size] >= '0' && text[size] <= '9'; ++size) {
+    index = 10 * index + (text[size] - '0');
+  }
+  if (size == text.size() || text[size] != ':') return false;
+  if (size > kSafeDigits && std::from_chars(text.data(), &text[size], index).ec != std::errc()) {
+    return false;
+  }
+  text.remove_prefix(size + 1);
+  return true;
+}
+
+bool TakeValue(std::string_view& text, float& value) {
+  size_t size = 1;
+  value = 1;
+  if (!text.starts_with('1') || !EndsWord(text, 1)) {
+    const char* begin = text.data() + (text.starts_with('+') && !text.starts_with("+-") ? 1 : 0);
+    const auto result = fast_float::from_chars(begin, text.data() + text.size(), value);
+    size = result.ptr - text.data();
+    if (result.ec != std::errc() || !EndsWord(text, size)) return false;
+    if (!(std::abs(value) <= kMaxFeatureValue)) return false;
+  }
+  text.remove_prefix(size);
+  return true;
 }
 
 class LibsvmParser : public Parser {
@@ -45,22 +90,20 @@ class LibsvmParser : public Parser {
   // Returns what is wrong, if anything.
   std::string ParseRow(std::string_view text, Rows& rows) const {
     if (text.empty()) return kOverlongLine;
-    std::string_view word = TakeWord(text);
-    const std::optional<float> label = labels_ == Labels::kRequired ? ParseClick(word) : 0;
-    if (!label) return BadClick(word);
-    if (word.find(':') == std::string_view::npos) word = TakeWord(text);
-    if (word.starts_with("qid:")) word = TakeWord(text);
-    for (; !word.empty(); word = TakeWord(text)) {
+    const std::string_view first = NextWord(text);
+    const std::optional<float> label = labels_ == Labels::kRequired ? ParseClick(first) : 0;
+    if (!label) return BadClick(first);
+    if (first.find(':') == std::string_view::npos) text.remove_prefix(first.size());
+    if (SkipSpaces(text) && text.starts_with("qid:")) text.remove_prefix(NextWord(text).size());
+    while (SkipSpaces(text)) {
       uint64_t index = 0;
-      const auto [colon, error] = std::from_chars(word.begin(), word.end(), index);
-      if (error != std::errc() || colon == word.end() || *colon != ':') {
-        return Excerpt(word) + " is not INDEX:VALUE";
+      float value = 0;
+      if (!TakeIndex(text, index)) return Excerpt(NextWord(text)) + " is not INDEX:VALUE";
+      if (!TakeValue(text, value)) {
+        return BadNumber("the value", text.substr(0, text.find(' ')), kMaxFeatureValue);
       }
-      const std::string_view number(colon + 1, word.end());
-      const std::optional<double> value = number == "1" ? 1 : ParseNumber(number, kMaxFeatureValue);
-      if (!value) return BadNumber("the value", number, kMaxFeatureValue);
       rows.features.push_back(HashWord(seed_, index));
-      rows.values.push_back(Scaled(rows.features.back(), static_cast<float>(*value)));
+      rows.values.push_back(Scaled(rows.features.back(), value));
     }
     rows.labels.push_back(*label);
     rows.row_ends.push_back(rows.features.size());

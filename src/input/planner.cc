@@ -17,8 +17,7 @@ constexpr uint64_t kMaxSplitBytes = 32 << 20;
 constexpr uint64_t kMaxSplits = 100'000;
 constexpr uint64_t kFileCostBytes = 4 << 10;  // Opening a file takes as long as reading this.
 constexpr uint64_t kInterleavedPieces = 16;
-// Each piece of an archive decompresses all that comes before it.
-constexpr uint64_t kMaxArchivePieces = 64;
+constexpr uint64_t kArchivePieces = 64;  // In all, when archives must be cut to be interleaved.
 
 uint64_t DivideUp(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
 
@@ -28,18 +27,14 @@ uint64_t SplitBytes(const InputSurvey& survey, uint32_t workers) {
   return std::max(std::clamp(share, kMinSplitBytes, kMaxSplitBytes), DivideUp(total, kMaxSplits));
 }
 
-struct SizedPiece {
-  pb::Piece piece;
-  uint64_t text_bytes;
-};
-
 // Cuts each file into equal pieces of about `piece_bytes`.
-absl::StatusOr<std::vector<SizedPiece>> CutPieces(const InputSurvey& survey, uint64_t piece_bytes,
-                                                  uint64_t archive_pieces) {
+absl::StatusOr<std::vector<pb::Piece>> CutPieces(const InputSurvey& survey, uint64_t piece_bytes,
+                                                 uint64_t archive_pieces) {
   std::vector<FileText> texts = survey.texts;
   const auto pieces_of = [&](const FileText& text) {
     const uint64_t count = std::max<uint64_t>((text.bytes + piece_bytes / 2) / piece_bytes, 1);
-    return text.storage == FileText::kCompressed ? std::min(count, archive_pieces) : count;
+    if (text.storage != FileText::kCompressed) return count;
+    return text.bytes > kMaxCutArchiveBytes ? 1 : std::min(count, archive_pieces);
   };
   NJ_RETURN_IF_ERROR(ForEachInParallel(texts.size(), [&](size_t index) -> absl::Status {
     FileText& text = texts[index];
@@ -49,12 +44,13 @@ absl::StatusOr<std::vector<SizedPiece>> CutPieces(const InputSurvey& survey, uin
     if (!stream.compressed) text.bytes = survey.files[index].size;
     return absl::OkStatus();
   }));
-  std::vector<SizedPiece> pieces;
+  std::vector<pb::Piece> pieces;
   for (size_t index = 0; index < texts.size(); ++index) {
     const FileText& text = texts[index];
     const uint64_t bytes = DivideUp(text.bytes, pieces_of(text));
     for (uint64_t begin = 0; begin < text.bytes; begin += bytes) {
-      pieces.push_back({text.Cut(survey.files[index], begin, begin + bytes), bytes});
+      pieces.emplace_back(text.Cut(survey.files[index], begin, begin + bytes))
+          .set_text_bytes(bytes);
     }
   }
   return pieces;
@@ -66,7 +62,8 @@ absl::StatusOr<std::vector<pb::Split>> InterleaveSplits(const InputSurvey& surve
                                                         uint32_t workers) {
   const uint64_t piece_bytes = std::max(SplitBytes(survey, workers) / kInterleavedPieces,
                                         DivideUp(survey.text_bytes(), kMaxSplits));
-  NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, piece_bytes, kMaxArchivePieces));
+  const uint64_t archive_pieces = DivideUp(kArchivePieces, survey.files.size());
+  NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, piece_bytes, archive_pieces));
   const size_t count = pieces.size();
   auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
   while (std::gcd(stride, count) != 1) ++stride;
@@ -74,7 +71,7 @@ absl::StatusOr<std::vector<pb::Split>> InterleaveSplits(const InputSurvey& surve
   for (size_t index = 0; index < count; ++index) {
     pb::Split& split = splits[index * splits.size() / count];
     split.set_interleaved(true);
-    *split.add_pieces() = std::move(pieces[index * stride % count].piece);
+    *split.add_pieces() = std::move(pieces[index * stride % count]);
   }
   return splits;
 }
@@ -87,13 +84,13 @@ absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint
   NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, split_bytes, archive_pieces));
   std::vector<pb::Split> splits;
   uint64_t filled = 0;
-  for (SizedPiece& piece : pieces) {
-    const uint64_t cost = piece.text_bytes + kFileCostBytes;
+  for (pb::Piece& piece : pieces) {
+    const uint64_t cost = piece.text_bytes() + kFileCostBytes;
     if (splits.empty() || filled + cost > split_bytes) {
       splits.emplace_back();
       filled = 0;
     }
-    *splits.back().add_pieces() = std::move(piece.piece);
+    *splits.back().add_pieces() = std::move(piece);
     filled += cost;
   }
   return splits;
@@ -104,7 +101,7 @@ absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSur
   // With fewer splits than workers, the epochs would run side by side and count as one.
   const uint64_t wanted =
       DivideUp(2 * uint64_t{workers} - 1, std::max<size_t>(train.files.size(), 1));
-  const uint64_t archive_pieces = epochs > 1 ? std::min(wanted, kMaxArchivePieces) : 1;
+  const uint64_t archive_pieces = epochs > 1 ? std::min(wanted, kArchivePieces) : 1;
   NJ_ASSIGN_OR_RETURN(auto train_splits, train.sorted_by_label
                                              ? InterleaveSplits(train, workers)
                                              : CutSplits(train, workers, archive_pieces));

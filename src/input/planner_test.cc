@@ -193,7 +193,7 @@ TEST_F(PlannerTest, RefusesTheWrongFormatBeforeTraining) {
 
 TEST_F(PlannerTest, InterleavesInputSortedByLabel) {
   std::string text;
-  for (int i = 0; i < 100'000; ++i) absl::StrAppend(&text, i, ",1,", i < 75'000 ? 0 : 1, "\n");
+  for (int i = 0; i < 200'000; ++i) absl::StrAppend(&text, i, ",1,", i < 150'000 ? 0 : 1, "\n");
   TestRecords expected = RecordsOf(text);
   std::ranges::sort(expected);
   for (const std::string& stored : {text, Gzip(text)}) {

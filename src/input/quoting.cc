@@ -6,6 +6,8 @@
 #include <cstring>
 #include <optional>
 
+#include "input/field_kernels.h"
+
 namespace nightjar {
 namespace {
 
@@ -87,8 +89,10 @@ FieldsEnd VisitFields(std::string_view text, std::string_view separator,
 }
 
 bool EndsInsideQuotes(std::string_view line, std::string_view separator) {
-  return VisitFields(WithoutByteOrderMark(line), separator, [](Field) {}).kind ==
-         FieldsEnd::kInsideQuotes;
+  line = WithoutByteOrderMark(line);
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  if (separator.size() == 1 && IsPlainLine(line, separator[0])) return false;
+  return VisitFields(line, separator, [](Field) {}).kind == FieldsEnd::kInsideQuotes;
 }
 
 size_t MultilineLength(std::string_view text, size_t line_length, std::string_view separator) {
@@ -112,8 +116,10 @@ absl::StatusOr<uint64_t> FindOffsetOutsideQuotes(const BlobInfo& blob, uint64_t 
   for (uint64_t bytes = kMaxMultilineBytes * 9 / 8; bytes < kMaxLookBehindBytes; bytes *= 2) {
     begin = back(bytes);
     NJ_ASSIGN_OR_RETURN(text, ReadBlobRange(blob, begin, offset + kMaxMultilineBytes));
+    const size_t size = text.size();
+    text.resize(size + kRecordPadding);
     const bool whole = begin == data_begin;
-    const auto found = LastUnspannedLine(text, whole ? 0 : text.find('\n') + 1,
+    const auto found = LastUnspannedLine({text.data(), size}, whole ? 0 : text.find('\n') + 1,
                                          whole ? 0 : kMaxMultilineBytes, offset - begin, separator);
     if (found) return begin + *found;
   }

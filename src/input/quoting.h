@@ -38,6 +38,7 @@ struct FieldsEnd {
 FieldsEnd VisitFields(std::string_view text, std::string_view separator,
                       absl::FunctionRef<void(Field)> visit);
 
+// kRecordPadding bytes must follow the line.
 bool EndsInsideQuotes(std::string_view line, std::string_view separator);
 
 // The length of the record whose first line, of `line_length`, ends inside quotes. `text` starts

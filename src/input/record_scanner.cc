@@ -27,7 +27,8 @@ bool HasTwoLinesOfText(std::string_view head) {
 RecordScanner::RecordScanner(const pb::Piece& piece)
     : blob_{piece.url(), piece.file_size(), piece.file_version()},
       begin_(piece.begin()),
-      end_(piece.end()) {}
+      end_(piece.end()),
+      text_bytes_(std::max<uint64_t>(piece.text_bytes(), 1)) {}
 
 absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::InputSpec& spec,
                                                                    Labels labels,
@@ -35,8 +36,7 @@ absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::Inp
   std::unique_ptr<RecordScanner> scanner(new RecordScanner(piece));
   const bool to_the_end = piece.end() >= piece.file_size();
   const bool from_the_start = piece.begin() == 0 || piece.compressed();
-  const uint64_t likely_end =
-      to_the_end || piece.compressed() ? UINT64_MAX : piece.end() + kOverhangBytes;
+  const uint64_t likely_end = to_the_end ? UINT64_MAX : piece.end() + kOverhangBytes;
   NJ_ASSIGN_OR_RETURN(
       TextStream stream,
       OpenText(scanner->blob_, from_the_start ? std::max(likely_end, kHeadBytes) : kHeadBytes));

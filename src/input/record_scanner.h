@@ -36,7 +36,11 @@ class RecordScanner {
   std::string Locate(const Record& record) const;
 
   const FileLayout& layout() const { return layout_; }
-  uint64_t offset() const { return buffer_offset_ + cursor_; }  // Of the next line.
+  // The share of the piece's `text_bytes` that lies before the next line.
+  double progress() const {
+    return static_cast<double>(std::max(offset(), begin_) - begin_) /
+           static_cast<double>(text_bytes_);
+  }
 
  private:
   enum class Step { kRecord, kNoRecord, kNeedsLine, kNeedsLookahead };
@@ -51,11 +55,13 @@ class RecordScanner {
   Step TakeRecord(Record& record);
   bool HasQuoteBefore(size_t end);
   bool IsRecord(Record& record) const;
+  uint64_t offset() const { return buffer_offset_ + cursor_; }
   std::string_view unread() const { return {buffer_.data() + cursor_, filled_ - cursor_}; }
 
   BlobInfo blob_;
   uint64_t begin_;
   uint64_t end_;
+  uint64_t text_bytes_;
   FileLayout layout_;
   bool has_comments_ = false;
   std::array<bool, 256> blank_{};  // The bytes that a blank line is made of.

@@ -1,5 +1,6 @@
 #include "input/split_reader.h"
 
+#include <algorithm>
 #include <deque>
 #include <future>
 
@@ -67,14 +68,17 @@ class SplitReader::Impl {
     return absl::OkStatus();
   }
 
+  // The next turn goes to the piece that is least far along, so that all end together.
   void MoveOn(size_t records_taken) {
     turn_taken_ += records_taken;
-    if (records_taken > 0) {
-      if (!split_.interleaved() || turn_taken_ < kTurnRecords) return;
-      open_.push_back(std::move(open_.front()));
+    if (records_taken == 0) {
+      open_.pop_front();
+    } else if (!split_.interleaved() || turn_taken_ < kTurnRecords) {
+      return;
     }
-    open_.pop_front();
     turn_taken_ = 0;
+    if (open_.empty()) return;
+    std::swap(open_.front(), *std::ranges::min_element(open_, {}, &RecordScanner::progress));
   }
 
   void Parse(std::span<const Record> records, Rows& rows) {

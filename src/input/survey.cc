@@ -1,5 +1,6 @@
 // Lists the input and learns what it can from a few small samples.
 #include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -15,9 +16,15 @@ namespace {
 
 constexpr uint64_t kSamplePlaces = 32;
 constexpr uint64_t kSampleBytes = 32 << 10;
-constexpr uint64_t kMaxSampleDepth = 32 << 20;  // How far into an archive a sample may lie.
+constexpr uint64_t kShallowBytes = kSamplePlaces * kSampleBytes;
 constexpr size_t kFilesAlwaysProbed = 64;
 constexpr size_t kArchivesMeasured = 16;  // For each file name extension.
+
+struct Sampling {
+  Labels labels;
+  uint64_t bytes;  // At each place.
+  uint64_t depth;  // An archive with more text than this is sampled only near its start.
+};
 
 struct Sample {
   Rows rows;
@@ -93,30 +100,30 @@ absl::Status FindColumns(Labels labels, InputSurvey& survey) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<Sample> ReadSample(const InputSurvey& survey, Labels labels, size_t index,
-                                  uint64_t begin, uint64_t bytes) {
+absl::StatusOr<Sample> ReadSample(const InputSurvey& survey, Sampling sampling, size_t index,
+                                  uint64_t begin) {
+  const uint64_t bytes = sampling.bytes;
   const BlobInfo& file = survey.files[index];
   FileText text = survey.texts[index];
   if (text.storage == FileText::kUnknown) {
     NJ_ASSIGN_OR_RETURN(text, MeasureText(file));
   }
-  if (text.storage == FileText::kCompressed && text.bytes > kMaxSampleDepth) {
+  if (text.storage == FileText::kCompressed && text.bytes > sampling.depth) {
     begin = begin / kSampleBytes % kSamplePlaces * kSampleBytes;
   }
   begin = std::min(begin, text.bytes - std::min(text.bytes, bytes));
   pb::Split split;
   *split.add_pieces() = text.Cut(file, begin, begin + bytes);
-  SplitReader reader(survey.spec, std::move(split), labels);
+  SplitReader reader(survey.spec, std::move(split), sampling.labels);
   Sample sample{.text_bytes = std::min(bytes, text.bytes - begin)};
   NJ_RETURN_IF_ERROR(reader.Read(bytes, sample.rows).status());
   return sample;
 }
 
 // Evenly spaced, from the very start to the very end. Small input is sampled whole.
-absl::StatusOr<std::vector<Sample>> ReadSamples(const InputSurvey& survey, Labels labels,
-                                                uint64_t sample_bytes) {
+absl::StatusOr<std::vector<Sample>> ReadSamples(const InputSurvey& survey, Sampling sampling) {
   const uint64_t total = survey.text_bytes();
-  const uint64_t bytes = std::clamp<uint64_t>(total / kSamplePlaces, 1, sample_bytes);
+  sampling.bytes = std::clamp<uint64_t>(total / kSamplePlaces, 1, sampling.bytes);
   std::vector<std::pair<size_t, uint64_t>> places;
   size_t file = 0;
   uint64_t file_begin = 0;
@@ -128,8 +135,8 @@ absl::StatusOr<std::vector<Sample>> ReadSamples(const InputSurvey& survey, Label
   }
   std::vector<Sample> samples(places.size());
   NJ_RETURN_IF_ERROR(ForEachInParallel(places.size(), [&](size_t index) -> absl::Status {
-    NJ_ASSIGN_OR_RETURN(samples[index], ReadSample(survey, labels, places[index].first,
-                                                   places[index].second, bytes));
+    NJ_ASSIGN_OR_RETURN(samples[index],
+                        ReadSample(survey, sampling, places[index].first, places[index].second));
     return absl::OkStatus();
   }));
   return samples;
@@ -167,13 +174,13 @@ bool IsSortedByLabel(const std::vector<Sample>& samples, const Rows& all) {
   return all.size() >= kFewestRowsToTell && within < SquaredDeviations(all.labels) / 2;
 }
 
-absl::Status SampleRows(Labels labels, InputSurvey& survey) {
+absl::Status SampleRows(Labels labels, uint64_t depth, InputSurvey& survey) {
   constexpr size_t kEnoughRecords = 8 * kSamplePlaces;
   std::vector<Sample> samples;
   double sampled_bytes = 0;
   // Long rows need larger samples.
   for (uint64_t bytes = kSampleBytes; bytes <= kMaxLineBytes / 8; bytes *= 8) {
-    NJ_ASSIGN_OR_RETURN(samples, ReadSamples(survey, labels, bytes));
+    NJ_ASSIGN_OR_RETURN(samples, ReadSamples(survey, {labels, bytes, depth}));
     survey.sample = {};
     sampled_bytes = 0;
     for (const Sample& sample : samples) {
@@ -188,6 +195,24 @@ absl::Status SampleRows(Labels labels, InputSurvey& survey) {
   survey.estimated_rows = std::llround(static_cast<double>(survey.sample.size()) *
                                        static_cast<double>(survey.text_bytes()) / sampled_bytes);
   survey.sorted_by_label = IsSortedByLabel(samples, survey.sample);
+  return absl::OkStatus();
+}
+
+// Archives that start with a single label may be sorted, which only costly samples can show.
+absl::Status LookIntoUniformArchives(InputSurvey& survey) {
+  const auto uniform = [&] {
+    return survey.sample.size() > 0 && SquaredDeviations(survey.sample.labels) == 0;
+  };
+  const auto is_deep = [](const FileText& text) {
+    return text.storage == FileText::kCompressed && text.bytes > kShallowBytes;
+  };
+  if (!uniform() || std::ranges::none_of(survey.texts, is_deep)) return absl::OkStatus();
+  NJ_RETURN_IF_ERROR(SampleRows(Labels::kRequired, kMaxCutArchiveBytes, survey));
+  if (uniform()) {
+    spdlog::warn(
+        "every sampled row has the same label; if the archives are sorted by label, decompress "
+        "them so that their rows can be interleaved");
+  }
   return absl::OkStatus();
 }
 
@@ -218,7 +243,8 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
   NJ_RETURN_IF_ERROR(FindColumns(labels, survey));
   if (survey.files.empty()) return survey;
   NJ_RETURN_IF_ERROR(EstimateTexts(survey));
-  NJ_RETURN_IF_ERROR(SampleRows(labels, survey));
+  NJ_RETURN_IF_ERROR(SampleRows(labels, kShallowBytes, survey));
+  if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(LookIntoUniformArchives(survey));
   if (survey.sample.size() == 0) NJ_RETURN_IF_ERROR(ReadFirstRows(labels, survey));
   return survey;
 }

@@ -70,16 +70,28 @@ class TableParser : public Parser {
     const size_t stride = layout.fields + FieldTable::kSpareBounds;
     bounds_.resize(std::max(bounds_.size(), count_ * stride));
     table_ = {records[0].data, bounds_.data(), stride};
-    const RowMask irregular = layout.separator.size() == 1
+    const FoundFields found = layout.separator.size() == 1
                                   ? FindFields(records, layout.separator[0], layout.fields,
                                                layout.allows_more_fields, table_)
-                                  : sound();
-    ForEachRow(irregular, [&](size_t row) {
+                                  : FoundFields{.irregular = sound()};
+    ForEachRow(found.quoted, [&](size_t row) { DropQuotes({table_.row(row), layout.fields + 1}); });
+    ForEachRow(found.irregular, [&](size_t row) {
       std::string fault = SplitIrregular(records[row], layout, table_.row(row));
       if (fault.empty()) return;
       Reject(row, std::move(fault));
       std::fill_n(table_.row(row), layout.fields + 1, 0);  // Keeps the kernel's loads in bounds.
     });
+  }
+
+  // Closes up a plain record in place.
+  void DropQuotes(std::span<uint32_t> bounds) const {
+    uint32_t begin = bounds[0];
+    for (size_t field = 1; field < bounds.size(); ++field) {
+      const uint32_t size = bounds[field] - begin - 1;
+      const uint32_t quote = size > 0 && table_.text[begin] == '"' ? 1 : 0;
+      std::memmove(table_.text + bounds[field - 1], table_.text + begin + quote, size - 2 * quote);
+      begin = std::exchange(bounds[field], bounds[field - 1] + size - 2 * quote + 1);
+    }
   }
 
   // Rewrites the record in place as bare values, one byte apart. Returns what is wrong, if any.
