@@ -20,7 +20,9 @@ enum Lane : uint32_t { kCurrentLane, kRegisterLane, kCleanLane };
 
 // The previous agent's servers hold its lock until the kernel has finished killing them.
 constexpr Duration kLockPatience = 5s;
-constexpr int kSeekingSpeedup = 4;
+// An agent rests this many times as long as its last read took, so that a slow store can recover.
+constexpr int kRestPerRead = 4;
+constexpr Duration kLongestRest = 2s;
 
 class Agent : public Node {
  public:
@@ -130,8 +132,12 @@ class Agent : public Node {
 
   Time NextRead() const {
     if (read_now_) return {};
-    const bool seeking = session_ && session_->seeks_master() && store_works_;
-    return last_read_ + read_interval_ / (seeking ? kSeekingSpeedup : 1);
+    const auto due = [this](Election::Need need) {
+      return last_read_ + rest_ + Election::ReadInterval(current_, need) * jitter_percent_ / 100;
+    };
+    if (!session_ || !store_works_) return due(Election::kIdle);
+    return std::clamp(session_->doubts_master_at(), due(Election::kSeeking),
+                      due(Election::kSettled));
   }
 
   void ReadCurrent() {
@@ -154,7 +160,8 @@ class Agent : public Node {
           } else {
             OnStoreError(result->status());
           }
-          read_interval_ = Jittered(Election::ReadInterval(current_));
+          rest_ = std::min(kRestPerRead * (last_read_ - asked), kLongestRest);
+          jitter_percent_ = absl::Uniform(random_, 75, 125);
         });
   }
 
@@ -252,7 +259,8 @@ class Agent : public Node {
   bool read_now_ = true;
   bool store_works_ = true;
   Time last_read_;
-  Duration read_interval_{};
+  Duration rest_{};
+  int jitter_percent_ = 100;
   bool registering_ = false;
   Time next_register_;
   Time drain_deadline_ = Time::max();

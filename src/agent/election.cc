@@ -15,9 +15,10 @@ constexpr int kOwnMasterFactor = 5;
 
 }  // namespace
 
-Duration Election::ReadInterval(const pb::CurrentJob& current) {
+Duration Election::ReadInterval(const pb::CurrentJob& current, Need need) {
   if (current.job().empty()) return 500ms;
-  return std::clamp<Duration>(current.agents() * 3ms, 200ms, 10s);
+  if (need == kSeeking) return std::max<Duration>(current.agents() * 1500us, 50ms);
+  return std::max<Duration>(current.agents() * (need == kIdle ? 3ms : 15ms), 200ms);
 }
 
 std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {
@@ -25,7 +26,8 @@ std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {
   if (seen.current.version != watched_ || seen.answered - seen.asked > kSlowRead) {
     unchanged_for_ = {};
   } else {
-    unchanged_for_ += std::min(seen.answered - last_answer_, 2 * ReadInterval(current));
+    const Duration longest_gap = kSlowRead + ReadInterval(current, kSeeking);
+    unchanged_for_ += std::min(seen.answered - last_answer_, longest_gap);
   }
   watched_ = seen.current.version;
   last_answer_ = seen.answered;

@@ -33,8 +33,10 @@ class Election {
     return current.agent() == agent_ && current.agent_boot() == boot_;
   }
 
-  // Grows with the cluster, so that the store's load does not.
-  static Duration ReadInterval(const pb::CurrentJob& current);
+  // How long to wait between reads: while the master is heard from, while it is not, and while
+  // there is no job. All grow with the cluster, so that the store's load does not.
+  enum Need { kSettled, kSeeking, kIdle };
+  static Duration ReadInterval(const pb::CurrentJob& current, Need need);
 
  private:
   bool ShouldClaim(const Observation& seen) const;

@@ -94,7 +94,7 @@ TEST_F(ElectionTest, TakesOverFromAMasterThatNoOtherAgentReaches) {
 
 TEST_F(ElectionTest, AllAgentsTogetherReadAtABoundedRate) {
   current().set_agents(900);
-  EXPECT_LT(900 * (1.0s / Election::ReadInterval(current())), 400);
+  EXPECT_LT(900 * (1.0s / Election::ReadInterval(current(), Election::kSettled)), 100);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kReconnectDelay = 300ms;
 constexpr Duration kWorkerGrace = 10s;
-constexpr Duration kSettledConnection = 1s;
+constexpr Duration kMissedBeat = 1500ms;
 constexpr size_t kMostUnsentBytes = 1 << 20;
 
 }  // namespace
@@ -31,13 +31,14 @@ JobSession::JobSession(EventLoop& loop, pb::AgentReport machine, ProcessSetup se
 }
 
 void JobSession::FollowMaster(const pb::CurrentJob& current) {
-  if (current.address().empty()) seeks_master_ = true;
+  if (current.address().empty()) doubts_master_at_ = {};
   if (current.address().empty() || current.attempt() <= master_attempt_) return;
   master_attempt_ = current.attempt();
   master_address_ = current.address();
   spdlog::info("master attempt {} is at {}", master_attempt_, master_address_);
   Disconnect();
   next_connect_ = {};
+  doubts_master_at_ = Time::clock::now() + kMissedBeat;
   processes_.SetMasterAddress(master_address_);
 }
 
@@ -49,6 +50,7 @@ void JobSession::OnFrame(Time now, ConnectionId connection, FrameType type, Byte
   if (connection != connection_) return;
   const std::optional<pb::Control> message = ParseControl(payload);
   if (type != FrameType::kControl || !message) return Disconnect();
+  if (!ended()) doubts_master_at_ = now + kMissedBeat;
   if (message->has_launch()) {
     const pb::Launch& launch = message->launch();
     const pb::ProcessId::Role role = launch.process().role();
@@ -69,7 +71,7 @@ void JobSession::OnFrame(Time now, ConnectionId connection, FrameType type, Byte
 void JobSession::OnClosed(Time /*now*/, ConnectionId connection) {
   if (connection != connection_) return;
   connection_ = 0;
-  seeks_master_ = true;
+  doubts_master_at_ = {};
   if (absl::IsUnauthenticated(loop_.close_cause())) {
     spdlog::error("the master at {} has another secret: give every agent the same secret file",
                   master_address_);
@@ -87,10 +89,9 @@ Time JobSession::Poll(Time now) {
   if (connection_ == 0) {
     if (now < next_connect_) return std::min(next_start, next_connect_);
     connection_ = loop_.Connect(master_address_);
-    connected_at_ = next_report_ = now;
+    next_report_ = now;
     next_connect_ = now + kReconnectDelay + static_cast<int>(machine_.incarnation() % 200) * 1ms;
   }
-  if (now - connected_at_ > kSettledConnection) seeks_master_ = false;
   if (processes_.has_news()) {
     // A long report is not repeated for each of hundreds of starts.
     next_report_ = std::min(next_report_,
@@ -126,7 +127,7 @@ void JobSession::Drain() {
 void JobSession::End(Time now) {
   if (ended()) return;
   kill_at_ = now + kWorkerGrace;
-  seeks_master_ = true;
+  doubts_master_at_ = {};
   processes_.Close();
 }
 

@@ -28,8 +28,8 @@ class JobSession {
 
   Processes& processes() { return processes_; }
   bool ended() const { return kill_at_ != Time::max(); }
-  // Whether it has reason to think that the master has moved.
-  bool seeks_master() const { return seeks_master_; }
+  // From when on it has reason to think that the master has moved, unless it hears from it first.
+  Time doubts_master_at() const { return doubts_master_at_; }
 
  private:
   void Disconnect();
@@ -46,8 +46,7 @@ class JobSession {
   uint32_t master_attempt_ = 0;
   std::string master_address_;
   ConnectionId connection_ = 0;
-  bool seeks_master_ = true;
-  Time connected_at_;
+  Time doubts_master_at_;
   Time next_connect_;
   Time last_report_;
   Time next_report_;

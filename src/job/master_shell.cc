@@ -133,6 +133,13 @@ class MasterShell : public Node, public MasterHost {
     last_agent_ = connection;
   }
 
+  // An agent that hears its master need not keep reading the store.
+  void ReassureAgents() {
+    for (const auto& [connection, is_agent] : is_agent_) {
+      if (is_agent) SendControl(*loop_, connection, pb::Control());
+    }
+  }
+
   void Beat(Time now) {
     beating_ = true;
     saved_since_beat_ = false;
@@ -158,6 +165,7 @@ class MasterShell : public Node, public MasterHost {
           beating_ = news.ended();
           Finish(status);
           if (news.ended()) loop_->Stop();
+          if (status.ok()) ReassureAgents();
           if (!news.address().empty() && announced_) std::exchange(announced_, nullptr)();
         });
   }

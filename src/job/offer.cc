@@ -5,7 +5,8 @@
 
 #include <iostream>
 #include <thread>
-#include "weights/matrix_spec.h"
+
+#include "master/placement.h"
 
 namespace nightjar {
 namespace {
@@ -13,6 +14,14 @@ namespace {
 constexpr Duration kAgentPatience = 20s;
 // Whoever names a number knows that they are on their way, perhaps through a scheduler's queue.
 constexpr Duration kCountedAgentPatience = 10min;
+
+// Each run of `replicas` servers in the ring holds a shard, so no two of them may share a machine.
+uint32_t ServerMachinesNeeded(const JobOptions& job) {
+  if (!job.servers) return std::max(job.replicas.value_or(2), 2U);
+  const uint32_t servers = *job.servers;
+  const uint32_t most_on_one = servers / std::min(job.replicas.value_or(3), servers);
+  return std::max((servers + most_on_one - 1) / most_on_one, 2U);
+}
 
 // Empty if nothing is lacking.
 std::string Lacking(const std::vector<pb::AgentRecord>& agents, const JobRequest& request) {
@@ -27,38 +36,31 @@ std::string Lacking(const std::vector<pb::AgentRecord>& agents, const JobRequest
     return absl::StrCat("only ", agents.size(), " of ", request.agents, " agents have registered");
   }
   if (masters == 0) return "no agent may run the master";
-  if (servers < 2) return "updates are saved on two machines, and fewer agents may run servers";
+  if (const uint32_t needed = ServerMachinesNeeded(request.job); servers < needed) {
+    return absl::StrCat("to keep a shard's copies apart, these --servers and --replicas need ",
+                        needed, " agents that may run servers, not ", servers);
+  }
   if (workers > 0) return "";
   return request.job.model == pb::JobSpec::CUSTOM
              ? "no agent that may run workers was started with `-- PROGRAM`"
              : "no agent may run workers";
 }
 
-double DenseBytes(const pb::JobSpec& job) {
-  double bytes = 0;
-  for (const pb::MatrixSpec& matrix : job.matrices()) {
-    bytes += static_cast<double>(matrix.rows()) * static_cast<double>(HeldRowBytes(matrix));
-  }
-  return bytes;
-}
-
 absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, const char* resource,
-                       uint64_t (pb::AgentReport::*room_of)() const) {
-  const double needed = DenseBytes(job) * job.replicas();
-  const double per_server = needed / job.servers();
-  double room = 0, servers_that_fit = 0;
+                       uint64_t (pb::AgentReport::*room_of)() const, uint64_t per_server) {
+  uint64_t room = 0, servers_that_fit = 0;
   for (const pb::AgentReport& machine : offer) {
-    if (!machine.runs_servers() || needed == 0) continue;
-    const auto here = static_cast<double>((machine.*room_of)());
-    room += here;
-    servers_that_fit += std::floor(here / per_server);
+    if (!machine.runs_servers()) continue;
+    room += (machine.*room_of)();
+    servers_that_fit += (machine.*room_of)() / std::max<uint64_t>(per_server, 1);
   }
-  if (needed == 0 || servers_that_fit >= job.servers()) return absl::OkStatus();
+  if (servers_that_fit >= job.servers()) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
-      "the model is too large: %d copies need %.1f GB of %s, %.1f GB for each of %d servers, and "
-      "%s %.1f GB. Lower --weights, or use more machines",
-      job.replicas(), needed / 1e9, resource, per_server / 1e9, job.servers(),
-      offer.size() == 1 ? "this machine has" : "the machines have", room / 1e9));
+      "the model is too large: with %d copies, each of %d servers needs %.1f GB of %s, and %s "
+      "%.1f GB. Lower --weights, or use more machines",
+      job.replicas(), job.servers(), static_cast<double>(per_server) / 1e9, resource,
+      offer.size() == 1 ? "this machine has" : "the machines together have",
+      static_cast<double>(room) / 1e9));
 }
 
 }  // namespace
@@ -85,7 +87,9 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
                                                         request.store,
                                                         " --state DIR` on each machine"));
     }
-    if (said.empty()) std::cerr << "Waiting for agents: " << (said = lacking) << ".\n";
+    if (!lacking.empty() && std::exchange(said, lacking) != lacking) {
+      std::cerr << "Waiting for agents: " << lacking << ".\n";
+    }
     seen = agents.size();
     std::this_thread::sleep_for(500ms);
   }
@@ -104,8 +108,10 @@ Capacity CapacityOf(const Offer& offer) {
 }
 
 absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer) {
-  NJ_RETURN_IF_ERROR(CheckRoom(job, offer, "memory", &pb::AgentReport::memory_bytes));
-  return CheckRoom(job, offer, "disk", &pb::AgentReport::disk_bytes);
+  const uint64_t bytes = ServerMemoryBytes(job);
+  NJ_RETURN_IF_ERROR(CheckRoom(job, offer, "memory", &pb::AgentReport::memory_bytes, bytes));
+  // A snapshot is written beside the one before it.
+  return CheckRoom(job, offer, "disk", &pb::AgentReport::disk_bytes, 2 * bytes);
 }
 
 }  // namespace nightjar

@@ -54,6 +54,14 @@ def test_sigterm_drains_a_machine(lab, etcd, counted, role):
     counted.check(job)
 
 
+def test_train_waits_for_enough_machines_to_keep_copies_apart(lab, etcd, counted):
+    start_agents(lab, etcd, 3)
+    job = lab.train(store=etcd.url, **counted.options(servers=4))
+    wait_until(lambda: "need 4 agents" in job.process.output, "the reason for waiting")
+    lab.agent(etcd.url, "latecomer")
+    counted.check(job)
+
+
 def test_agents_keep_to_their_roles(lab, etcd, counted):
     masters = lab.agent(etcd.url, "boss", roles="master")
     workers = lab.agent(etcd.url, "hands", roles="worker")
