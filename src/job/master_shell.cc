@@ -51,7 +51,7 @@ class MasterShell : public Node, public MasterHost {
     auto setup = std::make_shared<absl::StatusOr<MasterSetup>>();
     loop_->Run(
         kSaveLane, [this, setup] { *setup = seat_.TakeOver(); },
-        [this, setup] { Finish(setup->ok() ? Start(**std::move(setup)) : setup->status()); });
+        [this, setup] { Finish(setup->ok() ? Start(*std::move(*setup)) : setup->status()); });
     loop_->Drive(*this);
     seat_.Leave();
     loop_->StopBackground();

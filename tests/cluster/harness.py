@@ -225,7 +225,7 @@ class Etcd:
         self.url = "etcd://" + ",".join(self._clients)
         self.members = [self.start_member(index) for index in range(size)]
         for index in range(size):
-            wait_until(lambda index=index: self._healthy(index), "etcd")  # type: ignore[misc]
+            wait_until(lambda index=index: self._healthy(index), "etcd")
 
     def start_member(self, index: int) -> Process:
         client = "http://" + self._clients[index]

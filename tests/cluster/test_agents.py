@@ -1,6 +1,7 @@
 """Jobs on several agents, with etcd as the store."""
 
 import signal
+import time
 
 import pytest
 from audit import CountedInput
@@ -38,6 +39,28 @@ def test_job_outlives_its_terminal_its_masters_machine_and_an_etcd_member(lab, c
     job.wait_for(lambda now: now["master"]["attempt"] > status["master"]["attempt"], "a new master")
     counted.check(job)
     assert "Following" in job.process.output
+
+
+def test_an_outage_of_the_store_replaces_nobody(lab, etcd, counted):
+    start_agents(lab, etcd, 3)
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=3))
+    job.wait_for_progress()
+    etcd.members[0].signal(signal.SIGSTOP)
+    time.sleep(8)  # Twice the silence after which a master is replaced.
+    etcd.members[0].signal(signal.SIGCONT)
+    counted.check(job)
+    status = job.status()
+    assert (status["master"]["attempt"], status["attempts_replaced"]) == (1, 0)
+
+
+def test_job_resumes_when_every_machine_comes_back(lab, etcd, counted):
+    agents = start_agents(lab, etcd, 3)
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=3))
+    job.wait_for_progress()
+    for agent in agents.values():
+        agent.kill()
+    start_agents(lab, etcd, 3)
+    counted.check(job)
 
 
 @pytest.mark.parametrize("role", ["master", "servers"])

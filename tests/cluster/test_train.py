@@ -94,14 +94,14 @@ def test_counts_are_exact_with_every_role_killed(lab, counted):
     job = lab.train(**counted.slow_options())
     status = None
     for victim in (
-        lambda: status["tasks"][0]["pid"],
-        lambda: status["servers"][1]["pid"],
-        lambda: status["master"]["pid"],
-        lambda: parent_of(status["master"]["pid"]),
-        lambda: status["tasks"][2]["pid"],
+        lambda status: status["tasks"][0]["pid"],
+        lambda status: status["servers"][1]["pid"],
+        lambda status: status["master"]["pid"],
+        lambda status: parent_of(status["master"]["pid"]),
+        lambda status: status["tasks"][2]["pid"],
     ):
         status = job.wait_for_progress(since=status)
-        pid = victim()
+        pid = victim(status)
         os.kill(pid, signal.SIGKILL)
         wait_until(lambda pid=pid: not is_alive(pid), "the victim to die")
     counted.check(job)
