@@ -2,6 +2,7 @@
 """A worker that writes down what it sends, before it does, and what it gets back.
 
 Once the file RECORDS/hurry exists, it reads the rest of the input in large steps.
+While RECORDS/hold exists, task 0 takes no step, so that all others come to wait at the bound.
 On SIGUSR1 it commits a step too large for the sockets' buffers, and stops itself in mid-push.
 """
 
@@ -94,6 +95,8 @@ class Recorder:
     def consume_input(self) -> None:
         feed = nightjar.Feed(self.task)
         while True:
+            while self.task.id == 0 and (self.options.records / "hold").exists():
+                time.sleep(0.05)
             hurry = (self.options.records / "hurry").exists()
             if not feed.begin_step(HURRIED_STEP_ROWS if hurry else self.job.step_rows):
                 return
@@ -137,7 +140,9 @@ class Recorder:
             task.push(keys, np.tile(row, (self.job.servers, 1)))
 
         task.push(task.route(ROWS, rows), np.ones_like(rows))
-        bulk = (BULK_SIZE * self.random.random(self.options.bulk_keys) ** 4).astype(np.int64)
+        # The same in every attempt, since shards may keep different versions of a step.
+        draws = np.random.default_rng([task.id, task.step]).random(self.options.bulk_keys)
+        bulk = (BULK_SIZE * draws**4).astype(np.int64)
         task.push(task.route(BULK, bulk), np.ones_like(bulk))
         author = (task.attempt - 1) * self.job.workers + task.id
         push_to_every_shard(task.route(AUTHORS, self.cells([author])), 1, task.step)

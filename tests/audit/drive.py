@@ -1,0 +1,86 @@
+#!/usr/bin/python3
+"""Runs an audited job through seeded rounds of faults, and checks its history.
+
+A round starts a few faults, holds them, ends them, and waits for the job to recover. Every chosen
+fault leads one round before any leads a second. The seed fixes the faults, but not the timing.
+"""
+
+import argparse
+import time
+from random import Random
+
+from rig import Rig, Shape, add_folder_option, audited, laboratory  # isort: skip
+from faults import DISKS, FAULTS, GROUPS, LINKS, NEED_ROOT, PROCESSES
+from network import isolate
+
+MACHINES = 6
+SLACK_SECONDS = 20  # Of input, for each round.
+
+
+def plan_rounds(names: list[str], options: argparse.Namespace, draw: Random) -> list[list[str]]:
+    leaders: list[str] = []
+    count = options.rounds or len(names)
+    while len(leaders) < count:
+        leaders += draw.sample(names, len(names))
+    companions = [name for name in names if name not in DISKS] or ["kill-task", "kill-master"]
+    return [
+        [leader, *draw.choices(companions, k=draw.randrange(options.overlap))]
+        for leader in leaders[:count]
+    ]
+
+
+def play_round(rig: Rig, names: list[str], hold: float, draw: Random) -> None:
+    ongoing = []
+    for name in names:
+        fault = FAULTS[name](rig, Random(draw.random()))
+        rig.say(f"{name}: {next(fault)}")
+        ongoing.append(fault)
+        time.sleep(draw.choice([0, 0.02, 0.2, 1]) * draw.random())
+    time.sleep(draw.uniform(0, hold))
+    for fault in reversed(ongoing):
+        next(fault, None)
+        time.sleep(draw.choice([0, 0.5]) * draw.random())
+    rig.say("healed")
+    with rig.calm():
+        for machine in rig.machines:
+            assert machine.agent.running(), f"an agent gave up:\n{machine.agent.output[-1000:]}"
+        rig.recover()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--faults", nargs="+", choices=[*GROUPS, *FAULTS], default=list(GROUPS))
+    parser.add_argument("--seed", type=int, default=time.time_ns() % 10**6, help="(a new one)")
+    parser.add_argument("--rounds", type=int, help="(one for each fault)")
+    parser.add_argument("--overlap", type=int, default=3, help="the most faults in a round (3)")
+    parser.add_argument("--hold", type=float, default=6, help="the longest round, in seconds (6)")
+    parser.add_argument("--local", action="store_true", help="use the embedded store, not agents")
+    add_folder_option(parser)
+    options = parser.parse_args()
+    names = [name for word in options.faults for name in GROUPS.get(word, [word])]
+    if options.local and not set(names) <= set(PROCESSES):
+        parser.error("--local goes only with --faults processes")
+    if NEED_ROOT & set(names):
+        isolate()
+
+    draw = Random(options.seed)
+    rounds = plan_rounds(names, options, draw)
+    job = {"staleness": draw.choice([0, 1, 3]), "snapshot_bytes": draw.choice([1, 8]) << 20}
+    print(f"Seed {options.seed}: {job}", flush=True)
+    shape = Shape(
+        seconds=len(rounds) * (options.hold + SLACK_SECONDS),
+        machines=[] if options.local else ["master,server,worker"] * MACHINES,
+        etcd_members=3 if any("etcd" in name for name in names) else 1,
+        namespaces=bool(set(LINKS) & set(names)),
+        options=job | {"seed": options.seed},
+    )
+    with laboratory(options.folder) as lab, audited(lab, shape) as rig:
+        for faults in rounds:
+            play_round(rig, faults, options.hold, draw)
+        rig.finish()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,233 @@
+"""The faults. Each strikes, yields what it did, and then ends as far as it can be ended."""
+
+import shutil
+import subprocess
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from random import Random
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+from rig import Machine, Rig  # isort: skip
+from harness import wait_until
+from network import HUB
+
+SMALL_DISK_BYTES = 256 << 20
+
+
+def pick_process(rig: Rig, draw: Random, role: str) -> tuple[str, int | None]:
+    status = rig.poller.latest
+    process = status["master"] if role == "master" else draw.choice(status[role + "s"])
+    return f"{role} {process.get('id', 0)} attempt {process['attempt']}", process["pid"]
+
+
+def kill(role: str, rig: Rig, draw: Random):
+    name, pid = pick_process(rig, draw, role)
+    rig.signal(SIGKILL, pid)
+    yield name
+
+
+def paused(rig: Rig, what: str, *pids: int | None):
+    rig.signal(SIGSTOP, *pids)
+    yield what
+    rig.signal(SIGCONT, *pids)
+
+
+def pause(role: str, rig: Rig, draw: Random):
+    yield from paused(rig, *pick_process(rig, draw, role))
+
+
+def pause_agent(rig: Rig, draw: Random):
+    machine = draw.choice(rig.machines)
+    yield from paused(rig, f"machine {machine.index}", machine.agent.pid)
+
+
+def pause_machine(rig: Rig, draw: Random):
+    machine = draw.choice(rig.machines)
+    yield from paused(rig, f"machine {machine.index}", *machine.processes())
+
+
+def pause_etcd(rig: Rig, draw: Random):
+    index = draw.randrange(len(rig.etcd.members))
+    yield from paused(rig, f"member {index}", rig.etcd.members[index].pid)
+
+
+def restart_etcd(rig: Rig) -> None:
+    for index, member in enumerate(rig.etcd.members):
+        if not member.running():
+            rig.etcd.members[index] = rig.etcd.start_member(index)
+
+
+def kill_etcd(rig: Rig, draw: Random):
+    index = draw.randrange(len(rig.etcd.members))
+    rig.etcd.members[index].kill()
+    yield f"member {index}"
+    restart_etcd(rig)
+
+
+def end_agent(number: int, rig: Rig, draw: Random):
+    machine = draw.choice(rig.machines)
+    agent = machine.agent
+    agent.signal(number)
+    yield f"machine {machine.index}"
+    agent.kill()
+    machine.boot()
+
+
+def kill_everything(rig: Rig, draw: Random):
+    pids = [pid for machine in rig.machines for pid in machine.processes()]
+    pids += [member.pid for member in rig.etcd.members] if rig.machines else rig.lab.living()
+    rig.signal(SIGKILL, *pids, rig.job.process.pid)
+    wait_until(lambda: not set(pids) & set(rig.lab.living()), "everything to end")
+    rig.job.process.wait()
+    yield f"{len(pids)} processes"
+    if rig.machines:
+        restart_etcd(rig)
+        wait_for_etcd(rig)
+    for machine in rig.machines:
+        machine.boot()
+    if not rig.job.process.running():
+        rig.submit()
+
+
+def wait_for_etcd(rig: Rig) -> None:
+    """`run` gives up if the store does not answer as it starts."""
+    rig.signal(SIGCONT, *(member.pid for member in rig.etcd.members))
+    wait_until(lambda: rig.etcd._healthy(0), "etcd")
+
+
+def copy_files(folder: Path, pattern: str = "shard-*") -> list[Path]:
+    return sorted(folder.rglob(pattern))
+
+
+def server_machine(rig: Rig, draw: Random) -> Machine:
+    folder = Path(draw.choice(rig.poller.latest["servers"])["state_dir"])
+    return next(machine for machine in rig.machines if machine.folder in folder.parents)
+
+
+def empty_disk(rig: Rig, draw: Random):
+    machine = server_machine(rig, draw)
+    machine.kill()
+    if forgets_name := draw.random() < 0.5:
+        (machine.folder / "name").unlink()
+    shutil.rmtree(machine.folder / "servers")
+    yield f"machine {machine.index}" + (", which forgets its name" if forgets_name else "")
+    machine.boot()
+
+
+def old_disk(rig: Rig, draw: Random):
+    """Kills a machine, and later brings it back with the disk that it had before the fault."""
+    machine = server_machine(rig, draw)
+    servers, backup = machine.folder / "servers", machine.folder / "backup"
+    pids = machine.processes()
+    rig.signal(SIGSTOP, *pids)
+    shutil.copytree(servers, backup)
+    rig.signal(SIGCONT, *pids)
+    yield f"machine {machine.index}"
+    machine.kill()
+    shutil.rmtree(servers)
+    backup.rename(servers)
+    machine.boot()
+
+
+def damage_files(pattern: str, damage, rig: Rig, draw: Random):
+    machine = server_machine(rig, draw)
+    machine.kill()
+    files = [file for file in copy_files(machine.folder, pattern) if file.read_bytes().strip(b"\0")]
+    chosen = draw.sample(files, min(len(files), 3))
+    for file in chosen:
+        data = bytearray(file.read_bytes())
+        damage(data, len(data.rstrip(b"\0")), draw)  # Files end in padding.
+        file.write_bytes(data)
+    yield f"machine {machine.index}: {[file.name for file in chosen]}"
+    machine.boot()
+
+
+def flip_byte(data: bytearray, used: int, draw: Random) -> None:
+    data[draw.randrange(min(used, draw.choice([64, used, used])))] ^= 1 << draw.randrange(8)
+
+
+def tear_tail(data: bytearray, used: int, draw: Random) -> None:
+    keep = max(0, used - draw.randrange(1, draw.choice([100, 100_000])))
+    data[keep:] = draw.choice([b"", bytes(len(data) - keep), draw.randbytes(len(data) - keep)])
+
+
+def full_disk(rig: Rig, draw: Random):
+    """Restarts a machine with its copies on a small file system, which then fills up."""
+    machine = server_machine(rig, draw)
+    servers, backup = machine.folder / "servers", machine.folder / "backup"
+
+    def move_copies(*command: object) -> None:
+        machine.kill()
+        shutil.copytree(servers, backup)
+        for job in list(servers.iterdir()):
+            shutil.rmtree(job)
+        subprocess.run([*command, servers], check=True)
+        shutil.copytree(backup, servers, dirs_exist_ok=True)
+        shutil.rmtree(backup)
+        machine.boot()
+
+    move_copies("mount", "-t", "tmpfs", "-o", f"size={SMALL_DISK_BYTES}", "disk")
+    with rig.calm():
+        rig.recover()
+    filler = servers / "filler"
+    with suppress(OSError), filler.open("wb", buffering=0) as file:
+        while True:
+            file.write(bytes(1 << 20))
+    yield f"machine {machine.index}"
+    filler.unlink()
+    move_copies("umount")
+
+
+def partitioned(rig: Rig, what: str, rules: set[tuple[int, str]]):
+    rig.network.cut(rules)
+    yield what
+    rig.network.heal(rules)
+
+
+def partition(directions: list[str], rig: Rig, draw: Random):
+    """Cuts some machines off from the others, and at times from etcd."""
+    inside = draw.sample(range(len(rig.machines)), draw.choice([1, 1, 2]))
+    others = [a for index, a in enumerate(rig.network.addresses) if index not in inside]
+    others += draw.choice([[], [HUB]])
+    rules = {(m, f"{way} {other}") for m in inside for other in others for way in directions}
+    yield from partitioned(rig, f"machines {inside} from {others}", rules)
+
+
+def cut_link(rig: Rig, draw: Random):
+    one, other = draw.sample(range(len(rig.machines)), 2)
+    rules = {(one, f"{way} {rig.network.addresses[other]}") for way in ("saddr", "daddr")}
+    yield from partitioned(rig, f"machines {one} and {other}", rules)
+
+
+PROCESSES = {
+    **{f"kill-{role}": partial(kill, role) for role in ("task", "server", "master")},
+    **{f"pause-{role}": partial(pause, role) for role in ("task", "server", "master")},
+    "kill-everything": kill_everything,
+}
+MACHINES = {
+    "kill-agent": partial(end_agent, SIGKILL),
+    "drain-agent": partial(end_agent, SIGTERM),
+    "pause-agent": pause_agent,
+    "pause-machine": pause_machine,
+    "kill-etcd": kill_etcd,
+    "pause-etcd": pause_etcd,
+}
+# The promises cover the loss of one server's data at a time, so a round has at most one of these.
+DISKS = {
+    "empty-disk": empty_disk,
+    "old-disk": old_disk,
+    "flip-log": partial(damage_files, "shard-*.log-*", flip_byte),
+    "flip-snapshot": partial(damage_files, "shard-*.snapshot", flip_byte),
+    "torn-tail": partial(damage_files, "shard-*.log-*", tear_tail),
+    "full-disk": full_disk,
+}
+LINKS = {
+    "partition": partial(partition, ["saddr", "daddr"]),
+    "deafen": partial(partition, ["saddr"]),
+    "mute": partial(partition, ["daddr"]),
+    "cut-link": cut_link,
+}
+FAULTS = PROCESSES | MACHINES | DISKS | LINKS
+GROUPS = {"processes": PROCESSES, "machines": MACHINES, "disks": DISKS, "links": LINKS}
+NEED_ROOT = {"full-disk", *LINKS}

@@ -1,0 +1,202 @@
+"""Runs an audited job on this machine, for the fault driver and the scenarios to act on."""
+
+import argparse
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+sys.path.append(str(HERE.parent / "cluster"))
+
+import workload  # noqa: E402
+from checker import verdict  # noqa: E402
+from harness import BUILD, NIGHTJAR, Etcd, Lab, Status, flags, is_alive, wait_until  # noqa: E402
+from history import History, parse_dump, read_records  # noqa: E402
+from network import HubEtcd, Network  # noqa: E402
+from poller import ENDED, Poller  # noqa: E402
+from record import Record  # noqa: E402
+
+PATIENCE = 120  # Seconds. Long enough for the checker to be the judge of a stall.
+
+
+@dataclass
+class Shape:
+    workers: int = 5
+    servers: int = 4
+    matrices: int = 6
+    seconds: float = 120  # The input lasts so long.
+    pace: float = 0.02
+    bulk_keys: int = 5000
+    watch: int = 64
+    poll_interval: float = 0.1
+    machines: list[str] = field(default_factory=list)  # Each agent's roles. None: a local cluster.
+    etcd_members: int = 1
+    namespaces: bool = False
+    options: dict[str, object] = field(default_factory=dict)  # Of `nightjar run`.
+
+
+class Machine:
+    """An agent, what it starts, and its folder."""
+
+    def __init__(self, rig: "Rig", index: int, roles: str) -> None:
+        self.rig, self.index = rig, index
+        self.folder = rig.lab.folder / f"machine-{index}"
+        cores = max(2, -(-(rig.shape.workers + rig.shape.servers) // len(rig.shape.machines)))
+        options = flags(store=rig.etcd.url, state=self.folder, roles=roles, cores=cores)
+        prefix = rig.network.prefixes[index] if rig.network else []
+        self._command = [*prefix, NIGHTJAR, "agent", *options, "--", *rig.recorder]
+        self.agent = rig.lab.start(*self._command)
+
+    def boot(self) -> None:
+        if not self.agent.running():
+            self.agent = self.rig.lab.start(*self._command)
+
+    def processes(self) -> list[int]:
+        pids = [self.agent.pid] if self.agent.running() else []
+        for pid in pids:
+            for children in Path(f"/proc/{pid}/task").glob("*/children"):
+                with suppress(OSError):
+                    pids += map(int, children.read_text().split())
+        return pids
+
+    def kill(self) -> None:
+        pids = self.processes()
+        self.rig.signal(signal.SIGKILL, *pids)
+        self.agent.kill()
+        wait_until(lambda: not any(map(is_alive, pids)), "a machine's processes to end")
+
+
+class Rig:
+    def __init__(self, lab: Lab, shape: Shape) -> None:
+        self.lab, self.shape = lab, shape
+        self.records = lab.folder / "records"
+        self.record = Record(self.records, "driver")
+        self._began = time.time()
+        lab.env["PYTHONPATH"] = str(BUILD / "python")
+        self.recorder = [sys.executable, HERE / "recorder.py", self.records]
+        self.recorder += flags(pace=shape.pace, bulk_keys=shape.bulk_keys, watch=shape.watch)
+        steps = int(shape.seconds / shape.pace)
+        workload.prepare(lab.folder, shape.workers, shape.servers, steps, shape.matrices, 4)
+        self.network = Network(lab, len(shape.machines)) if shape.namespaces else None
+        if shape.machines:
+            self.etcd = (HubEtcd if self.network else Etcd)(lab, shape.etcd_members)
+        self.machines = [Machine(self, *machine) for machine in enumerate(shape.machines)]
+        self.submit()
+        secret = flags(secret_file=lab.env["NIGHTJAR_SECRET_FILE"] if self.machines else None)
+        status = [NIGHTJAR, "status", *self.job.where, *secret]
+        self.poller = Poller(status, self.records, shape.poll_interval)
+        self._polling = threading.Thread(target=self.poller.run, daemon=True)
+        self._polling.start()
+
+    def submit(self) -> None:
+        """Starts the job, or takes it up again."""
+        options = {"data": self.lab.folder / "input"} | self.shape.options
+        if self.machines:
+            options |= {"store": self.etcd.url, "agents": len(self.machines)}
+        program = [] if self.machines else ["--", *self.recorder]
+        self.job = self.lab.train("job.toml", *program, command="run", **options)
+
+    def say(self, text: str) -> None:
+        print(f"{time.time() - self._began:6.1f} s  {text}", flush=True)
+        self.record.add("note", text=text)
+
+    def signal(self, number: int, *pids: int | None) -> None:
+        """Skips any that has ended: a pid from an old status may be a stranger's by now."""
+        ours = set(self.lab.living())
+        for pid in pids:
+            if pid in ours:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, number)
+
+    def machine_of(self, pid: int) -> Machine:
+        return next(machine for machine in self.machines if pid in machine.processes())
+
+    def wait_for(self, holds: Callable[[Status], object], what: str) -> Status:
+        """The first status, asked for from now on, of which it holds."""
+        since = time.time()
+        while time.time() < since + PATIENCE:
+            status = self.poller.latest
+            if status and status["asked"] > since and holds(status):
+                return status
+            over = not self.job.process.running() or (status and status["state"] in ENDED)
+            assert not over, f"the job ended before {what}:\n{self.job.process.output[-1000:]}"
+            time.sleep(0.02)
+        raise AssertionError(f"gave up waiting for {what}: {status and status['explanation']}")
+
+    @contextmanager
+    def calm(self) -> Iterator[None]:
+        """Marks a time without faults, in which every task must advance."""
+        since = time.time()
+        try:
+            yield
+        finally:
+            self.record.add("calm", since=since)
+
+    def recover(self) -> Status:
+        """Waits until every task has advanced and every copy is in sync."""
+        before = self.wait_for(lambda status: status["state"] == "running", "a running job")
+
+        def recovered(status: Status) -> bool:
+            pairs = zip(before["tasks"], status["tasks"], strict=True)
+            moved = all(now["steps"] > then["steps"] or now["finished"] for then, now in pairs)
+            alive = all(server["pid"] and is_alive(server["pid"]) for server in status["servers"])
+            return moved and alive and status["degraded_shards"] == 0
+
+        return self.wait_for(recovered, "recovery")
+
+    def hurry(self) -> None:
+        (self.records / "hurry").touch()
+
+    def finish(self) -> None:
+        self.hurry()
+        with self.calm():
+            assert self.job.process.wait() == 0, self.job.process.output[-1000:]
+
+    def history(self) -> History:
+        """Ends the recording."""
+        self.poller.stop.set()
+        self._polling.join()
+        self.record.close()
+        dump = self.lab.run("dump", self.shape.options.get("out", "model"), check=False)
+        return History(read_records(self.records), parse_dump(dump.stdout) or None)
+
+
+def add_folder_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--folder", type=Path, help="where to make a folder, kept after a failure")
+
+
+@contextmanager
+def laboratory(parent: Path | None) -> Iterator[Lab]:
+    lab = Lab(Path(tempfile.mkdtemp(prefix="audit-", dir=parent)).resolve())
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    try:
+        yield lab
+    except BaseException:
+        print(f"The records and logs are in {lab.folder}", flush=True)
+        raise
+    finally:
+        lab.close()
+        for store in lab.folder.glob("etcd-[0-9]"):  # Each reserves over 100 MB.
+            shutil.rmtree(store, ignore_errors=True)
+    shutil.rmtree(lab.folder, ignore_errors=True)
+
+
+@contextmanager
+def audited(lab: Lab, shape: Shape) -> Iterator[Rig]:
+    """Yields a healthy job, and at the end checks its history, whatever else went wrong."""
+    rig = Rig(lab, shape)
+    try:
+        rig.recover()
+        yield rig
+    finally:
+        kept, report = verdict(rig.history())
+        print(report, flush=True)
+    assert kept, "a promise was broken"

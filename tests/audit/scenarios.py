@@ -1,0 +1,236 @@
+#!/usr/bin/python3
+"""Named failures on real processes. Each has its own assertions, and then its history is checked."""
+
+import argparse
+import os
+import shutil
+import time
+from functools import partial
+from pathlib import Path
+from random import Random
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR1
+
+from rig import Rig, Shape, add_folder_option, audited, laboratory  # isort: skip
+from faults import kill_everything
+from harness import Lab, Status, is_alive, wait_until
+from network import isolate, tcp_counter
+from record import read_events
+from storage_servers import start_nginx
+
+NORMAL_REPORT_MS = 500
+MASTER_PAUSE = 10
+HOGS = 19  # They leave the master a twentieth of their core.
+SPIN = "while :; do :; done"
+ZOMBIE_PAUSE = 40
+SEPARATE_MACHINES = ["master"] * 2 + ["server"] * 5 + ["worker"] * 3
+
+
+def crowd(full: bool, **changes: object) -> Shape:
+    """The brief's job, or one that fits two cores."""
+    size = {"workers": 800, "servers": 64, "pace": 3} if full else {"workers": 16, "pace": 0.2}
+    light = {"matrices": 20, "seconds": 600, "bulk_keys": 500, "watch": 2, "poll_interval": 0.5}
+    return Shape(**(size | light | changes))
+
+
+def stat_of(pid: int) -> list[str]:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+
+
+def cpu_share(pid: int, seconds: float) -> float:
+    def used() -> float:
+        return sum(map(int, stat_of(pid)[11:13])) / os.sysconf("SC_CLK_TCK")
+
+    before = used()
+    time.sleep(seconds)
+    return (used() - before) / seconds
+
+
+def peak_mib(pid: int) -> float:
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1024
+
+
+def assert_no_worker_was_replaced(status: Status) -> None:
+    replaced = [task["id"] for task in status["tasks"] if task["attempt"] > 1]
+    assert not replaced, f"{len(replaced)} healthy workers were replaced: {status['timeline']}"
+
+
+def report_storm(lab: Lab, full: bool) -> None:
+    """Reports come 50 times as often, to a master that is starved of CPU and then paused."""
+    shape = crowd(full, servers=4, machines=["master"] + ["server"] * 4 + ["worker"] * 4)
+    shape.options = {"report_interval_ms": NORMAL_REPORT_MS // 50}
+    with audited(lab, shape) as rig:
+        master = rig.poller.latest["master"]["pid"]
+        rig.say(f"in the storm the master uses {cpu_share(master, 2):.0%} of a core")
+        core = max(os.sched_getaffinity(0))
+        hogs = [lab.start("taskset", "-c", core, "sh", "-c", SPIN) for _ in range(HOGS)]
+        for thread in Path(f"/proc/{master}/task").iterdir():
+            os.sched_setaffinity(int(thread.name), {core})
+        rig.say(f"starved, it gets {cpu_share(master, 5):.0%}")
+        # With its agent, which would otherwise put a fresh master in its place.
+        machine = rig.machines[0].processes()
+        rig.signal(SIGSTOP, *machine)
+        time.sleep(MASTER_PAUSE)
+        rig.signal(SIGCONT, *machine)
+        time.sleep(5)
+        for hog in hogs:
+            hog.kill()
+        with rig.calm():
+            status = rig.recover()
+        rig.say(f"master attempt {status['master']['attempt']}, {status['replaced_by_cause']}")
+        rig.finish()
+        assert_no_worker_was_replaced(rig.job.status())
+
+
+def zombie(role: str, lab: Lab, full: bool) -> None:
+    """A process pauses for 40 s, and wakes after its replacement has started."""
+
+    def holder(status: Status) -> dict:
+        return status["master"] if role == "master" else status[role + "s"][index]
+
+    with audited(lab, Shape(machines=SEPARATE_MACHINES, seconds=150)) as rig:
+        status = rig.poller.latest
+        index = status["shards"][0]["primary"] if role == "server" else 1
+        old = holder(status)
+        # Its agent sleeps on, or it would kill the zombie before that could do any harm.
+        agent = rig.machine_of(old["pid"]).agent
+        agent.signal(SIGSTOP)
+        rig.signal(SIGUSR1 if role == "task" else SIGSTOP, old["pid"])
+        wait_until(lambda: stat_of(old["pid"])[0] == "T", "the pause")
+        wake_at = time.time() + ZOMBIE_PAUSE
+        with rig.calm():
+            rig.wait_for(lambda now: holder(now)["attempt"] > old["attempt"], "a replacement")
+            rig.recover()
+            rig.say("its replacement is at work")
+            time.sleep(max(0, wake_at - time.time()))
+        assert stat_of(old["pid"])[0] == "T"
+        rig.signal(SIGCONT, old["pid"])
+        with rig.calm():
+            wait_until(lambda: not is_alive(old["pid"]), "the zombie to exit by itself", 30)
+            rig.say("the zombie has exited")
+            agent.signal(SIGCONT)
+            rig.recover()
+        if role == "task":
+            (record,) = rig.records.glob(f"task-{index}.{old['attempt']}.*")
+            assert read_events(record)[-1]["is"] == "refused"
+        rig.finish()
+
+
+def clock_stall(lab: Lab, full: bool) -> None:
+    """A server restarts empty while all workers but one wait at the bound."""
+    shape = crowd(full, options={"staleness": 1})
+    with audited(lab, shape) as rig:
+        share = cpu_share(rig.poller.latest["master"]["pid"], 5)
+        rig.say(f"at the normal rate of reports the master uses {share:.1%} of a core")
+        assert share < 0.1 or not full
+        (rig.records / "hold").touch()
+
+        def all_wait(status: Status) -> bool:
+            return all(s["parked_reads"] >= shape.workers - 1 for s in status["shards"])
+
+        status = rig.wait_for(all_wait, "all to wait at the bound")
+        memory = max(peak_mib(server["pid"]) for server in status["servers"])
+        victim = status["servers"][status["shards"][0]["primary"]]
+        dials, queued = tcp_counter("ActiveOpens"), [0]
+        began = time.time()
+        rig.signal(SIGSTOP, victim["pid"])
+        for file in Path(victim["state_dir"]).glob("shard-*"):
+            file.unlink()
+        rig.signal(SIGKILL, victim["pid"])
+
+        def rebuilt(status: Status) -> bool:
+            queued.extend(server["queued_bytes"] for server in status["servers"])
+            successor = status["servers"][victim["id"]]
+            is_back = successor["attempt"] > victim["attempt"] and not status["degraded_shards"]
+            return is_back and status["shards"][0]["primary"] == victim["id"] and all_wait(status)
+
+        rig.wait_for(rebuilt, "the server to lead again, with every read parked at it")
+        rig.say(f"rebuilt in {time.time() - began:.1f} s")
+        (rig.records / "hold").unlink()
+        with rig.calm():
+            status = rig.recover()
+        # The poller and the `run` command dial too, a few times a second.
+        dials = tcp_counter("ActiveOpens") - dials
+        growth = max(peak_mib(server["pid"]) for server in status["servers"]) - memory
+        rig.say(f"{dials} dials, queues of {max(queued)} bytes, {memory:.0f}+{growth:.0f} MiB")
+        assert dials < 4 * (shape.workers + shape.servers) + 5 * (time.time() - began)
+        assert max(queued) <= (32 + 64) << 20 and growth < 32 + 64
+        assert_no_worker_was_replaced(status)
+        rig.finish()
+
+
+def assert_fails_with_no_model(rig: Rig, words: str) -> None:
+    assert rig.job.process.wait() == 1, rig.job.process.output
+    rig.say(rig.job.process.output.strip())
+    assert words in rig.job.process.output
+    assert not list(rig.job.out.rglob("*.*"))
+
+
+def all_copies_gone(lab: Lab, full: bool) -> None:
+    """Everything is killed, and one shard's files are gone from every server."""
+    with audited(lab, Shape()) as rig:
+        outage = kill_everything(rig, Random())
+        next(outage)
+        for file in list(lab.folder.glob("state/servers/*/*/shard-1.*")):
+            file.unlink()
+        next(outage, None)
+        rig.hurry()
+        assert_fails_with_no_model(rig, "shard 1")
+
+
+def old_store(lab: Lab, full: bool) -> None:
+    """The embedded store comes back from a backup. With the right one the job goes on."""
+    store, backup, latest = (lab.folder / name for name in ("state/store", "backup", "latest"))
+    with audited(lab, Shape()) as rig:
+        for _ in kill_everything(rig, Random()):
+            shutil.copytree(store, backup)
+        rig.recover()
+        for _ in kill_everything(rig, Random()):
+            store.rename(latest)
+            backup.rename(store)
+        assert_fails_with_no_model(rig, "older than the servers' state")
+        shutil.rmtree(store)
+        latest.rename(store)
+        rig.submit()
+        rig.finish()
+
+
+def kill_during_export(role: str, lab: Lab, full: bool) -> None:
+    """The storage stalls, which holds the export open until the master or a primary is killed."""
+    url = start_nginx(lab, lab.folder / "storage")
+    storage = int((lab.folder / "nginx/pid").read_text())
+    with audited(lab, Shape(options={"out": f"{url}/model"})) as rig:
+        rig.signal(SIGSTOP, storage)
+        try:
+            rig.hurry()
+            status = rig.wait_for(lambda now: now["state"] == "exporting", "the export")
+            primary = status["servers"][status["shards"][0]["primary"]]
+            rig.signal(SIGKILL, (status["master"] if role == "master" else primary)["pid"])
+            assert not (lab.folder / "storage/model/report.json").exists()
+        finally:
+            rig.signal(SIGCONT, storage)
+        rig.finish()
+
+
+SCENARIOS = {
+    "zombie-worker": partial(zombie, "task"),
+    "zombie-primary": partial(zombie, "server"),
+    "zombie-master": partial(zombie, "master"),
+    "report-storm": report_storm,
+    "clock-stall": clock_stall,
+    "all-copies-gone": all_copies_gone,
+    "old-store": old_store,
+    "master-dies-in-export": partial(kill_during_export, "master"),
+    "server-dies-in-export": partial(kill_during_export, "server"),
+}
+NEED_ROOT = {"clock-stall"}  # It counts the dials in a network of its own.
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--full", action="store_true", help="800 workers; takes 32 cores, 40 GB")
+    add_folder_option(parser)
+    options = parser.parse_args()
+    if options.scenario in NEED_ROOT:
+        isolate()
+    with laboratory(options.folder) as lab:
+        SCENARIOS[options.scenario](lab, options.full)

@@ -1,0 +1,42 @@
+"""Short runs of the fault driver, and the named scenarios at a size that fits two cores."""
+
+import subprocess
+import sys
+
+import pytest
+
+from rig import HERE  # isort: skip
+import faults
+import scenarios
+from harness import SANITIZED
+from network import can_isolate
+
+pytestmark = pytest.mark.skipif(SANITIZED, reason="Python cannot load a sanitized module")
+
+DRIVES = {
+    "local": ["--local", "--faults", "processes"],
+    "processes": ["--faults", "processes"],
+    "machines": ["--faults", "machines"],
+    "disks": ["--faults", *(name for name in faults.DISKS if name not in faults.NEED_ROOT)],
+    "full-disk": ["--faults", "full-disk"],
+    "links": ["--faults", "links", "--hold", "6"],
+}
+
+
+def run(script, words, folder, needs_root):
+    if needs_root and not can_isolate():
+        pytest.skip("needs root, for namespaces")
+    assert (
+        subprocess.run([sys.executable, HERE / script, "--folder", folder, *words]).returncode == 0
+    )
+
+
+@pytest.mark.parametrize("name", scenarios.SCENARIOS)
+def test_scenario(name, tmp_path):
+    run("scenarios.py", [name], tmp_path, name in scenarios.NEED_ROOT)
+
+
+@pytest.mark.parametrize("name", DRIVES)
+def test_seeded_faults(name, tmp_path):
+    words = ["--seed", "1", "--hold", "3", *DRIVES[name]]
+    run("drive.py", words, tmp_path, name in ("full-disk", "links"))
