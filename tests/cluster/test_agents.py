@@ -107,3 +107,14 @@ def test_agents_keep_to_their_roles(lab, etcd, counted):
     job = lab.train(**counted.slow_options(store=etcd.url))
     counted.check(job)
     assert "Resuming" in job.process.output
+
+
+def test_master_that_no_other_agent_can_reach_is_replaced(lab, etcd, counted):
+    outcast = lab.agent(etcd.url, "outcast", roles="master", secret_file="another-secret")
+    start_agents(lab, etcd, 3, roles="server,worker")
+    job = lab.train(store=etcd.url, agents=4, **counted.options())
+    assert job.process.wait() == 1 and "another secret" in job.process.output
+    lab.agent(etcd.url, "deputy", roles="master")
+    wait_until(lambda: (job.status() or {}).get("state") == "succeeded", "the job to succeed")
+    assert "started master attempt 1" in outcast.output
+    counted.check(lab.train(store=etcd.url, **counted.options()))

@@ -194,3 +194,15 @@ def test_store_older_than_the_servers_is_never_acted_on(lab, counted, loss):
     shutil.rmtree(store)
     latest.rename(store)
     counted.check(lab.train(**counted.slow_options()))
+
+
+def test_failed_export_resumes_once_the_folder_is_repaired(lab, counted):
+    job = lab.train(**counted.slow_options())
+    job.wait_for_progress()
+    (job.out / "parts").write_text("in the way")
+    assert job.process.wait() == 1
+    assert "could not be exported" in job.process.output
+    (job.out / "parts").unlink()
+    job = lab.train(**counted.slow_options())
+    counted.check(job)
+    assert "Resuming" in job.process.output
