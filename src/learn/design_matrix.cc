@@ -2,29 +2,43 @@
 
 #include <numeric>
 
+#include "base/vectorize.h"
 #include "learn/distinct.h"
 
 namespace nightjar {
 namespace {
 
+// KeyOfFeature for a matrix of fewer than 2^32 rows, in products that vector units have.
+NJ_VECTORIZED void WriteKeys(std::span<const Feature> features, uint64_t rows, uint32_t* keys) {
+  const uint64_t range = static_cast<uint32_t>(rows - 1);
+  for (const Feature feature : features) {
+    const uint64_t carry = ((feature & 0xffffffff) * range) >> 32;
+    *keys++ = 1 + static_cast<uint32_t>(((feature >> 32) * range + carry) >> 32);
+  }
+}
+
+void WriteKeys(std::span<const Feature> features, uint64_t rows, Key* keys) {
+  for (const Feature feature : features) *keys++ = KeyOfFeature(feature, rows);
+}
+
 // Formats with fixed columns: each row has one feature, of value 1, in each column.
+// A step's keys are first only stored, and then numbered a column at a time, so that one small
+// table serves all columns and stays in cache.
+template <typename StoredKey>
 class OneHotColumns : public DesignMatrix {
  public:
   explicit OneHotColumns(const pb::JobSpec& job) : job_(job) {
     for (const pb::MatrixSpec& matrix : job.matrices()) {
-      for (const uint32_t source : matrix.columns()) columns_.emplace_back().source = source;
+      for (const uint32_t source : matrix.columns()) columns_.push_back({source, matrix.rows()});
     }
   }
 
-  void Clear() override {
-    rows_ = 0;
-    for (Column& column : columns_) column.distinct.Clear();
-  }
+  void Clear() override { rows_ = 0; }
 
   void Add(const Rows& rows) override {
     for (Column& column : columns_) {
-      if (column.ids.size() < rows_ + rows.size()) column.ids.resize(rows_ + rows.size());
-      column.distinct.Add(rows.columns[column.source], column.ids.data() + rows_);
+      if (column.keys.size() < rows_ + rows.size()) column.keys.resize(rows_ + rows.size());
+      WriteKeys(rows.columns[column.source], column.matrix_rows, column.keys.data() + rows_);
     }
     rows_ += rows.size();
   }
@@ -60,7 +74,7 @@ class OneHotColumns : public DesignMatrix {
   std::vector<size_t> GroupingPlaces() const override {
     std::vector<size_t> places;
     for (const Column& column : columns_) {
-      if (column.varies && column.distinct.features().size() == 1) {
+      if (column.varies && column.places == 1) {
         places.push_back(column.first_place);
       }
     }
@@ -70,10 +84,12 @@ class OneHotColumns : public DesignMatrix {
  private:
   struct Column {
     uint32_t source = 0;  // Its index in Rows::columns.
-    Distinct<uint16_t> distinct;
-    std::vector<uint16_t> ids;  // By row.
+    uint64_t matrix_rows = 0;
+    std::vector<StoredKey> keys;  // These two by row.
+    std::vector<uint16_t> ids;
     size_t first_place = 0;
-    std::optional<Feature> first_seen;  // These two outlast the step.
+    size_t places = 0;
+    std::optional<Key> first_seen;  // These two outlast the step.
     bool varies = false;
   };
 
@@ -82,19 +98,22 @@ class OneHotColumns : public DesignMatrix {
     matrix_ends_.clear();
     auto column = columns_.begin();
     for (const pb::MatrixSpec& matrix : job_.matrices()) {
-      for (const auto end = column + matrix.columns_size(); column != end; ++column) {
-        const std::span<const Feature> features = column->distinct.features();
-        if (!features.empty()) {
-          column->first_seen = column->first_seen.value_or(features[0]);
-          column->varies |= features.size() > 1 || features[0] != column->first_seen;
-        }
-        column->first_place = keys_.size();
-        keys_.resize(keys_.size() + features.size());
-        std::ranges::transform(features, keys_.data() + column->first_place,
-                               [rows = matrix.rows()](Feature f) { return KeyOfFeature(f, rows); });
-      }
+      for (int i = 0; i < matrix.columns_size(); ++i) AssignPlaces(*column++);
       matrix_ends_.push_back(keys_.size());
     }
+  }
+
+  void AssignPlaces(Column& column) {
+    if (column.ids.size() < rows_) column.ids.resize(rows_);
+    distinct_.Clear(column.places);
+    distinct_.Add(std::span(column.keys).first(rows_), column.ids.data());
+    const std::span<const StoredKey> keys = distinct_.hashes();
+    column.first_place = keys_.size();
+    column.places = keys.size();
+    keys_.insert(keys_.end(), keys.begin(), keys.end());
+    if (keys.empty()) return;
+    column.first_seen = column.first_seen.value_or(keys[0]);
+    column.varies |= keys.size() > 1 || keys[0] != column.first_seen;
   }
 
   // Hands `pass` the ids and places of a few columns at a time. Their places fit in cache together,
@@ -113,6 +132,7 @@ class OneHotColumns : public DesignMatrix {
   const pb::JobSpec& job_;
   std::vector<Column> columns_;  // By matrix.
   size_t rows_ = 0;
+  Distinct<StoredKey, uint16_t> distinct_;
 };
 
 // libsvm: each row lists its features and their values.
@@ -158,7 +178,7 @@ class ListedFeatures : public DesignMatrix {
  private:
   // A counting sort of the distinct features by matrix.
   void AssignPlaces() override {
-    const std::span<const Feature> features = distinct_.features();
+    const std::span<const Feature> features = distinct_.hashes();
     const auto matrices = static_cast<uint32_t>(job_.matrices_size());
     matrix_ends_.assign(matrices, 0);
     for (const Feature feature : features) ++matrix_ends_[MatrixOfFeature(feature, matrices)];
@@ -175,7 +195,7 @@ class ListedFeatures : public DesignMatrix {
   }
 
   const pb::JobSpec& job_;
-  Distinct<uint32_t> distinct_;
+  Distinct<Feature, uint32_t> distinct_;
   std::vector<size_t> row_ends_;
   std::vector<uint32_t> places_;  // By entry. Until AssignPlaces they are ids.
   std::vector<float> values_;
@@ -186,7 +206,11 @@ class ListedFeatures : public DesignMatrix {
 
 std::unique_ptr<DesignMatrix> DesignMatrix::Create(const pb::JobSpec& job) {
   if (job.input().format() == pb::InputSpec::LIBSVM) return std::make_unique<ListedFeatures>(job);
-  return std::make_unique<OneHotColumns>(job);
+  const bool short_keys = std::ranges::all_of(job.matrices(), [](const pb::MatrixSpec& matrix) {
+    return matrix.rows() > 0 && matrix.rows() <= UINT32_MAX;
+  });
+  if (short_keys) return std::make_unique<OneHotColumns<uint32_t>>(job);
+  return std::make_unique<OneHotColumns<Key>>(job);
 }
 
 }  // namespace nightjar

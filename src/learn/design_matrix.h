@@ -49,7 +49,7 @@ class DesignMatrix {
   virtual std::vector<size_t> GroupingPlaces() const { return {}; }
 
  protected:
-  // Fills the two members below. Features that collide share a key, but not a place.
+  // Fills the two members below. A key may have several places.
   virtual void AssignPlaces() = 0;
 
   std::vector<Key> keys_;            // By place.

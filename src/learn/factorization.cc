@@ -28,8 +28,8 @@ std::vector<KeyedValues> FactorizationBatch::Seal() {
   for (const MatrixId matrix : {kUserMatrix, kItemMatrix}) {
     Side& side = sides_[matrix];
     const uint64_t rows = job_.matrices(static_cast<int>(matrix)).rows();
-    side.keys.resize(side.distinct.features().size());
-    std::ranges::transform(side.distinct.features(), side.keys.begin(),
+    side.keys.resize(side.distinct.hashes().size());
+    std::ranges::transform(side.distinct.hashes(), side.keys.begin(),
                            [rows](Feature feature) { return KeyOfFeature(feature, rows); });
     side.values.resize(side.keys.size() * width_);
     parts.push_back({matrix, Precision::kBfloat16, side.keys, std::span(side.values)});

@@ -20,7 +20,7 @@ class FactorizationBatch : public Batch {
  private:
   // The step's users, or its items.
   struct Side {
-    Distinct<uint16_t> distinct;
+    Distinct<Feature, uint16_t> distinct;
     std::vector<uint16_t> ids;  // By rating.
     std::vector<Key> keys;      // These three by id.
     std::vector<float> values;
