@@ -112,8 +112,10 @@ class PackedTable final : public Table {
     frozen_ = FrozenView(rows_, sizeof(Slot));
     for (size_t row = 0; row < summed_below_; ++row) frozen_.BeforeChange(row, slots_ + row);
     frozen_sums_.assign(rows_ / kBlockRows + 1, {});
-    for (const uint32_t row : std::span(open_rows(), open_)) {
-      frozen_sums_[row / kBlockRows].push_back({row, LowFloat(slots_[row])});
+    const uint32_t* rows = open_rows();
+    for (size_t i = 0; i < open_; ++i) {
+      if (i + kPrefetchKeys < open_) PrefetchFar(slots_ + rows[i + kPrefetchKeys]);
+      frozen_sums_[rows[i] / kBlockRows].push_back({rows[i], LowFloat(slots_[rows[i]])});
     }
   }
 
@@ -270,9 +272,7 @@ class PackedTable final : public Table {
     const size_t first = frozen_.first();
     Bytes block(AsBytes<Slot>({slots_ + first, frozen_.count()}));
     auto* copies = reinterpret_cast<Slot*>(block.data());
-    for (size_t i = 0, count = frozen_.count(); i < count; ++i) {
-      if (OpenMask(copies[i]) != 0) copies[i] = *Closed(copies + i);
-    }
+    for (size_t i = 0, count = frozen_.count(); i < count; ++i) copies[i] = *Closed(copies + i);
     frozen_.RewindBlock(block.data());
     if (AllZero(block.view())) return;
     AppendRowBlock({collector.Collect(matrix_, block.view(), sizeof(Slot), first), kRowState}, out);

@@ -246,6 +246,17 @@ TEST(Weights, ACopyThatServesNoReadsEndsUpTheSame) {
   }
 }
 
+// The sanitizer builds use other instructions than the optimized one, and must agree with it.
+TEST(Weights, GiveTheSameBitsOnAnyProcessor) {
+  const pb::JobSpec job = MixedJob(1, 2000);
+  const auto weights = Fresh(job);
+  std::mt19937_64 random(4);
+  for (int step = 0; step < 31; ++step) RandomStep(job, 0, 500, random).ApplyTo(*weights);
+  uint64_t hash = 0;
+  for (const char byte : Snapshot(*weights)) hash = Mix64(hash ^ static_cast<uint8_t>(byte));
+  EXPECT_EQ(hash, 9221222638110268542U);
+}
+
 TEST(Snapshot, UntouchedRowsTakeNoSpace) {
   EXPECT_LT(Snapshot(*Fresh(MixedJob(1, 1'000'000))).size(), 1000);
 }

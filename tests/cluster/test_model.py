@@ -2,11 +2,14 @@
 
 import json
 import math
+import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from harness import SANITIZED, wait_until
 from storage_servers import start_nginx, start_s3
 
 
@@ -102,6 +105,24 @@ def test_the_gate_leaves_the_folder_as_it_was(lab, clicks):
         job = lab.train(**clicks, **gate, learning_rate=1e-6, fresh=True)
         assert job.process.wait() == 1 and "quality gate" in job.process.output
         assert contents(lab.folder / "model") == before
+
+
+@pytest.mark.parametrize("victim", ["master", "server"])
+def test_a_death_during_export_costs_only_time(lab, clicks, victim):
+    # Scanning a large, nearly empty table makes the export last long enough to aim at.
+    options = {"data": clicks["eval"], "format": "criteo", "model": "count", "servers": 3}
+    options |= {"weights": 10**7 if SANITIZED else 4 * 10**7, "workers": 1}
+    lab.train(**options, out="calm", state="calm-state").finish()
+    job = lab.train(**options)
+    status = job.wait_for(lambda status: status["servers"] and status["servers"][0]["pid"])
+    wait_until((job.out / "parts").exists, "the export to begin")
+    pid = (status["master"] if victim == "master" else status["servers"][0])["pid"]
+    if (job.out / "report.json").exists():
+        pytest.skip("the export was over before the kill")
+    os.kill(pid, signal.SIGKILL)
+    job.finish()
+    assert lab.dump() == lab.dump("calm")
+    assert len(contents(job.out)) == 1 + 2 * 3
 
 
 @pytest.mark.parametrize("storage", ["http", "s3"])

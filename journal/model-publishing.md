@@ -1,0 +1,62 @@
+# Publishing a model: one file, and no lock
+
+The output folder must hold nothing, the old model or the whole new one, with a matching report.
+Any master may pause anywhere in this, and wake after another master or a later job has published.
+
+## The swap
+
+| Option | Why not |
+| --- | --- |
+| Rename a finished folder | S3 has no rename, and `--init` may be reading the same folder. |
+| A manifest beside `report.json` | Two writes: a crash between them pairs a model with another's report. |
+| Check leadership in the store, then write | The master can pause between the two. It is still done, as a first filter. |
+| `flock` around check and rename | A paused holder blocks its successor for ever. |
+
+So `report.json` is the manifest, and changes by compare-and-swap. On S3 that is `If-Match`. On a
+path, each writer leaves a draft, deletes every other draft, reads the file and renames its own
+draft. A sleeper's rename fails because its draft is gone, and it looks again.
+
+A list of the jobs published so far cannot order them: a job that paused before its first swap is
+on no list. A job therefore gets a generation when it is submitted, the larger of the clock and the
+current model's plus one. Part names start with it. Once generation g is published, nothing else up
+to g ever can be, so cleaning needs no coordination and is safe however late it runs.
+
+Two faults were found by rereading, not by tests. nginx ignores `If-Match`, so two masters of one
+job could each publish and then delete the other's parts; remote storage now keeps a job's spare
+parts until the next job. And a master whose parts had just been cleaned away by the winner failed
+the job with "part is missing"; it now reads the manifest again first.
+
+## The parts
+
+Serving weights and optimizer state are separate files, so that L1 shrinks what is served. Without
+L1 the state holds only the squares. Keys as one-byte gaps cost 5 bytes for each stored number,
+against 8 with 32-bit rows. A bitmap would cost 4.1 on a full table, but an eighth of a byte for
+each absent row, which loses below one row in eight; it was not built. With every one of 4 billion
+weights touched the model is 40 GB, not the 32 of the bare numbers.
+
+Warm starts could have read every part whenever the number of servers changes. Both layouts reduce
+the same number, so a shard needs only the parts that agree with it modulo the greatest common
+divisor of the two counts, which also covers "only its own" for equal counts.
+
+## The commands
+
+One run each on a shared 32-core machine at load 90 to 560, so wall times are upper bounds. The
+large click model has 7.6M non-zero weights.
+
+| Command | Wall s | CPU s |
+| --- | --- | --- |
+| `eval`, 2,000 rows, small model | 0.07 | 0.09 |
+| `predict`, 1 row, large model | 0.13 | 0.36 |
+| `eval`, 24M rows | 2.1 | 12.7 |
+| `predict`, 24M rows | 3.5 | 14.9 |
+| `dump`, large model | 1.3 | 1.3 |
+| `eval`, 20M ratings | 1.9, then 1.0 | 7.8, then 3.6 |
+
+Ratings were the worst gap, at 390 ns for two look-ups. Finding a whole batch's rows with
+prefetching, before any arithmetic, halved that.
+
+## Fuzzing
+
+`tests/fuzz/model_fuzzer.cc` covers manifests, parts and snapshot chunks, and checks that whatever
+is accepted trains on to a state that can itself be restored. Under ASan and UBSan it ran 1.67M
+inputs in 7 minutes, and 0.68M in 4 more after the tables were rewritten, with no finding.
