@@ -66,6 +66,14 @@ def test_factorization_scores_as_the_cluster_did(lab):
     assert predict(lab, "strangers.csv") == pytest.approx([float(lab.dump()[0][2])])
 
 
+def test_libsvm_scores_as_the_cluster_did(lab):
+    rows = (f"{int(i % 7 > 3):d} 1:{i % 7 * 900} 2:-0.5 {3 + i % 50}:1\n" for i in range(5000))
+    (lab.folder / "rows.svm").write_text("".join(rows))
+    report = lab.train(data="rows.svm", eval="rows.svm", format="libsvm", matrices=3).finish()
+    assert report["eval"]["auc"] > 0.9
+    assert evaluate(lab, "rows.svm") == pytest.approx(report["eval"], abs=1e-4)
+
+
 def test_dump_is_sorted_and_the_same_for_any_shape(lab, clicks):
     options = {"data": clicks["eval"], "format": "criteo", "model": "count", "matrices": 3}
     lab.train(**options, servers=2, workers=1, out="a", state="state-a").finish()
