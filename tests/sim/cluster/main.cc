@@ -33,7 +33,7 @@ struct Totals {
     fingerprint += outcome.fingerprint;
     simulated += outcome.simulated;
     slowest_recovery = std::max(slowest_recovery, outcome.recovery);
-    master.busy += outcome.master.busy;
+    master.busy += outcome.master.busy - outcome.master.checking;
     master.largest_state = std::max(master.largest_state, outcome.master.largest_state);
     for (size_t i = 0; i < reached.size(); ++i) reached[i] += outcome.probes.Reached(i) ? 1 : 0;
   }

@@ -49,6 +49,7 @@ class Masters::Host : public Node, public MasterHost {
 
   void Query() {
     master_->QueryStatus([this, before = stage_.audit.shown()](const pb::JobStatus& status) {
+      const Stopwatch stopwatch(masters_.cost_.checking);
       stage_.audit.Shown(status, *before);
       masters_.last_answer_ = status;
     });

@@ -12,6 +12,7 @@ namespace nightjar::sim {
 // Real time and bytes, which show where one master stops scaling. They never affect a run.
 struct MasterCost {
   Duration busy{};
+  Duration checking{};  // The part of that which the audit took.
   size_t largest_state = 0;
 };
 
