@@ -18,6 +18,7 @@ constexpr Duration kLastCopyLimit = 10s;
 constexpr Duration kSpreadEvery = 1s;
 constexpr Duration kGatherFor = 1s;
 constexpr Duration kGatherPerProcess = 5ms;
+constexpr Duration kLongestGather = 8s;
 constexpr int kTimelineLength = 200;
 constexpr size_t kDetailLength = 160;
 
@@ -282,8 +283,8 @@ bool Attempts::StillGathering() {
   const Duration quiet = cluster_.clock.Since(last_arrival);
   const auto processes = static_cast<int>(cluster_.slots.size());
   const bool enough = cores >= cluster_.slots.size() && machines >= cluster_.servers.size();
-  gathering_ =
-      machines == 0 || quiet < (enough ? kTick : kGatherFor + kGatherPerProcess * processes);
+  const Duration wait = std::min(kGatherFor + kGatherPerProcess * processes, kLongestGather);
+  gathering_ = machines == 0 || quiet < (enough ? kTick : wait);
   return gathering_;
 }
 

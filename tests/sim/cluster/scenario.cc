@@ -99,10 +99,12 @@ std::string Scenario::Describe() const {
   constexpr std::array kWeathers = {"calm", "master faults", "storm", "beyond the promise"};
   return absl::StrFormat(
       "%s; %d workers, %d servers, %d copies, %d matrices, staleness %d; %d+%d machines; "
-      "%d records in %d splits, %d epochs; reports every %d ms; network %d us, disk %d us",
+      "%d records in %d splits, %d epochs; steps of %d ms; reports every %d ms; network %d us, "
+      "disk %d us",
       kWeathers[static_cast<size_t>(weather)], job.workers(), job.servers(), job.replicas(),
       matrices(), job.staleness(), server_machines, worker_machines, records, plan.train_size(),
-      job.epochs(), job.report_interval_ms(), world.network_delay / 1us, world.work_delay / 1us);
+      job.epochs(), step_time / 1ms, job.report_interval_ms(), world.network_delay / 1us,
+      world.work_delay / 1us);
 }
 
 }  // namespace nightjar::sim
