@@ -46,7 +46,11 @@ def forms(clicks: bytes, ratings: bytes) -> Iterator[tuple[str, list[str], list[
     yield "csv-quoted", CSV, [HEADER + b"".join(quoted)]
     yield "csv-spaces", CSV, [HEADER + clicks.replace(b"\t", b",").replace(b"ab", b"a b")]
     for name, value in (("libsvm", b"1"), ("libsvm-reals", b"0.1625")):
-        yield name, LIBSVM, [b"\n".join(as_libsvm(line, value) for line in lines[: len(lines) // 4])]
+        yield (
+            name,
+            LIBSVM,
+            [b"\n".join(as_libsvm(line, value) for line in lines[: len(lines) // 4])],
+        )
     yield "ratings", RATINGS, [ratings]
     yield "ratings-colons", RATINGS, [ratings.replace(b",", b"::")]
 
@@ -68,7 +72,9 @@ def generate(lab: Lab, kind: str, rows: int) -> bytes:
 def run(lab: Lab, rows: int) -> None:
     http = start_nginx(lab, lab.folder / "forms")
     s3 = start_s3(lab) if shutil.which("weed") else None
-    for name, options, files in forms(generate(lab, "clicks", rows), generate(lab, "ratings", rows)):
+    for name, options, files in forms(
+        generate(lab, "clicks", rows), generate(lab, "ratings", rows)
+    ):
         folder = lab.folder / "forms" / name
         folder.mkdir()
         for index, data in enumerate(files):

@@ -51,7 +51,7 @@ class FeedTest : public ::testing::Test, public Node {
     grants_.set_last(true);
   }
 
-  ~FeedTest() override {
+  void TearDown() override {
     loop_->Stop();
     thread_.join();
     std::filesystem::remove_all(folder_);

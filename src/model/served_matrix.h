@@ -27,9 +27,7 @@ class ServedMatrix {
     const size_t place = direct_ ? key : index_.Find(key);
     return {place < size_ ? rows_.data() + place * row_bytes_ : zeros_.data(), row_bytes_};
   }
-  void Prefetch(Key key) const {
-    direct_ ? PrefetchFar(Row(key).data()) : index_.Prefetch(key);
-  }
+  void Prefetch(Key key) const { direct_ ? PrefetchFar(Row(key).data()) : index_.Prefetch(key); }
   void ForEachRow(const std::function<void(Key, ByteView)>& visit) const;
 
  private:

@@ -33,8 +33,16 @@ SAFEGUARDS = {
     ],
     "read gate": [("src/shard/primary.cc", "return gate_.Allows(s);", "return s.count < ~0U;")],
     "save before publish": [
-        ("src/master/saved_state.h", "saved() const { return saved_; }", "saved() const { return draft_; }"),
-        ("src/master/master.cc", "    waiting_queries_.push_back(std::move(answer));\n", "    answer(DescribeLive(cluster_));\n"),
+        (
+            "src/master/saved_state.h",
+            "saved() const { return saved_; }",
+            "saved() const { return draft_; }",
+        ),
+        (
+            "src/master/master.cc",
+            "    waiting_queries_.push_back(std::move(answer));\n",
+            "    answer(DescribeLive(cluster_));\n",
+        ),
     ],
 }
 
