@@ -15,6 +15,7 @@ constexpr uint32_t kSnapshotVersion = 1;
 constexpr size_t kChunkBytes = size_t{1} << 20;
 constexpr int kBlocksPerChunk = 16;  // Bounds the time of a call that finds few rows to write.
 constexpr uint64_t kLeastRowsToDefer = 1 << 20;  // Fewer stay in cache anyway.
+constexpr size_t kLeastBytesToTouch = size_t{64} << 20;
 
 struct ChunkHeader {
   uint32_t version = kSnapshotVersion;
@@ -50,6 +51,8 @@ class ShardWeights final : public Weights {
     if (packed_rows >= kLeastRowsToDefer) defer_after_ = packed_rows / 64;
     auto* slots = packed_memory_.data<uint64_t>();
     if (slots == nullptr) return false;
+    // Or the first steps would fault it all in, and the server would fall silent for seconds.
+    if (packed_memory_.size() >= kLeastBytesToTouch) packed_memory_.Touch();
     for (const Slice& slice : slices_) {
       tables_.push_back(IsPacked(slice.spec) ? MakePackedTable(slice, slots) : MakeRowTable(slice));
       if (tables_.back() == nullptr) return false;

@@ -27,6 +27,11 @@ ZeroedMemory::ZeroedMemory(size_t size) : size_(size) {
   madvise(data_, size, MADV_HUGEPAGE);
 }
 
+void ZeroedMemory::Touch() const {
+  constexpr size_t kPage = 4096;
+  for (size_t offset = 0; offset < size_; offset += kPage) data<volatile char>()[offset] = 0;
+}
+
 void ZeroedMemory::Release::operator()(void* allocation) const {
   if (mapped_bytes == 0) {
     std::free(allocation);

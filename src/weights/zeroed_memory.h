@@ -26,6 +26,9 @@ class ZeroedMemory {
   }
   size_t size() const { return size_; }
 
+  // Pays for all pages now.
+  void Touch() const;
+
   // Keeps the contents, but may move them. Running out of memory ends the process.
   void GrowTo(size_t size) {
     if (size > size_) Reallocate(std::max(size, 2 * size_));
