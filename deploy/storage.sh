@@ -1,10 +1,20 @@
 #!/usr/bin/env bash
 # Serves DIR/files with nginx: logs to read, and models/ to write. Anyone who can reach the port may
-# do both, so this is for a private network.
+# do both, so this is for a private network. Given other hosts that run this script, it spreads the
+# parts of models over them by redirects, so that no one machine takes a whole export.
 set -euo pipefail
-[ $# -eq 2 ] || { echo "usage: $0 DIR [HOST:]PORT" >&2; exit 2; }
+[ $# -ge 2 ] || { echo "usage: $0 DIR [HOST:]PORT [OTHER_HOST:PORT...]" >&2; exit 2; }
 mkdir -p "$1/files/models"
-dir=$(realpath "$1")
+dir=$(realpath "$1") listen=$2
+shift 2
+homes='' redirect=''
+if [ $# -gt 0 ]; then
+  for ((shard = 0; shard < 1000; shard++)); do
+    host=$((shard % $# + 1))
+    homes+="~-shard$shard- ${!host}; "
+  done
+  redirect='if ($home) { return 307 http://$home$request_uri; }'
+fi
 cat > "$dir/nginx.conf" <<END
 daemon off;
 user $(id -un);
@@ -24,11 +34,13 @@ http {
   fastcgi_temp_path $dir/unused;
   uwsgi_temp_path $dir/unused;
   scgi_temp_path $dir/unused;
+  map \$uri \$home { default ""; $homes}
   server {
-    listen $2 backlog=4096 reuseport;
+    listen $listen backlog=4096 reuseport;
     root $dir/files;
     autoindex on;
     location /models/ {
+      $redirect
       dav_methods PUT DELETE;
       create_full_put_path on;
     }

@@ -131,7 +131,7 @@ void HttpTransfer::Configure() {
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_BUFFERSIZE, kBufferBytes);
   set(CURLOPT_ERRORBUFFER, handles_->error.data());
-  set(CURLOPT_FOLLOWLOCATION, IsRead(request_) && request_.aws_scope.empty() ? 1L : 0L);
+  set(CURLOPT_FOLLOWLOCATION, request_.aws_scope.empty() ? 1L : 0L);
   set(CURLOPT_MAXREDIRS, 8L);
   if (!request_.ca_file.empty()) set(CURLOPT_CAINFO, request_.ca_file.c_str());
   if (!request_.aws_scope.empty()) {
@@ -156,6 +156,18 @@ void HttpTransfer::Configure() {
   if (!request_.body) return;
   set(CURLOPT_UPLOAD, 1L);
   set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request_.body_size));
+  set(CURLOPT_HEADERDATA, this);
+  set(
+      CURLOPT_HEADERFUNCTION, +[](char*, size_t, size_t size, void* self) {
+        // Following this one would repeat the write without its body.
+        return static_cast<HttpTransfer*>(self)->code() == 303 ? 0 : size;
+      });
+  set(CURLOPT_SEEKDATA, this);
+  set(
+      CURLOPT_SEEKFUNCTION, +[](void* self, curl_off_t offset, int) {  // After a redirect.
+        static_cast<HttpTransfer*>(self)->sent_ = offset;
+        return CURL_SEEKFUNC_OK;
+      });
   set(CURLOPT_READDATA, this);
   set(
       CURLOPT_READFUNCTION, +[](char* data, size_t, size_t size, void* pointer) -> size_t {

@@ -122,5 +122,20 @@ TEST_F(HttpTest, SendsTheWholeBodyAgain) {
   EXPECT_EQ(requests_, 3);
 }
 
+TEST_F(HttpTest, FollowsARedirectedWriteOnlyWithItsBody) {
+  server_.Put("/file", [&](const Request&, Response& response) {
+    response.set_redirect("/elsewhere", ++requests_ == 1 ? 307 : 303);
+  });
+  std::atomic<int> stored = 0;
+  server_.Put("/elsewhere", [&](const Request& request, Response&) {
+    EXPECT_TRUE(request.body == bytes_);
+    ++stored;
+  });
+  const std::string url = Start().url;
+  EXPECT_EQ(WriteBlob(url, bytes_), absl::OkStatus());
+  EXPECT_FALSE(WriteBlob(url, bytes_).ok());
+  EXPECT_EQ(stored, 1);
+}
+
 }  // namespace
 }  // namespace nightjar
