@@ -10,7 +10,7 @@ import time
 from random import Random
 
 from rig import Rig, Shape, add_folder_option, audited, laboratory  # isort: skip
-from faults import DISKS, FAULTS, GROUPS, LINKS, NEED_ROOT, PROCESSES
+from faults import DISKS, FAULTS, GROUPS, LINKS, NEED_MOUNTS, PROCESSES
 from network import isolate
 
 MACHINES = 6
@@ -62,7 +62,7 @@ def main() -> None:
     names = [name for word in options.faults for name in GROUPS.get(word, [word])]
     if options.local and not set(names) <= set(PROCESSES):
         parser.error("--local goes only with --faults processes")
-    if NEED_ROOT & set(names):
+    if (NEED_MOUNTS | set(LINKS)) & set(names):
         isolate()
 
     draw = Random(options.seed)
@@ -74,6 +74,7 @@ def main() -> None:
         machines=[] if options.local else ["master,server,worker"] * MACHINES,
         etcd_members=3 if any("etcd" in name for name in names) else 1,
         namespaces=bool(set(LINKS) & set(names)),
+        own_disks=bool(NEED_MOUNTS & set(names)),
         options=job | {"seed": options.seed},
     )
     with laboratory(options.folder) as lab, audited(lab, shape) as rig:

@@ -1,8 +1,6 @@
 """The faults. Each strikes, yields what it did, and then ends as far as it can be ended."""
 
 import shutil
-import subprocess
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -11,8 +9,6 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from rig import Machine, Rig  # isort: skip
 from harness import wait_until
 from network import HUB
-
-SMALL_DISK_BYTES = 256 << 20
 
 
 def pick_process(rig: Rig, draw: Random, role: str) -> tuple[str, int | None]:
@@ -62,6 +58,17 @@ def kill_etcd(rig: Rig, draw: Random):
     index = draw.randrange(len(rig.etcd.members))
     rig.etcd.members[index].kill()
     yield f"member {index}"
+    restart_etcd(rig)
+
+
+def store_outage(rig: Rig, draw: Random):
+    """The store hangs, and then dies together with the workers and a master that could not save."""
+    rig.signal(SIGSTOP, *(member.pid for member in rig.etcd.members))
+    yield "every etcd member"
+    status = rig.poller.latest
+    rig.signal(SIGKILL, *(process["pid"] for process in [status["master"], *status["tasks"]]))
+    for member in rig.etcd.members:
+        member.kill()
     restart_etcd(rig)
 
 
@@ -153,30 +160,25 @@ def tear_tail(data: bytearray, used: int, draw: Random) -> None:
 
 
 def full_disk(rig: Rig, draw: Random):
-    """Restarts a machine with its copies on a small file system, which then fills up."""
     machine = server_machine(rig, draw)
-    servers, backup = machine.folder / "servers", machine.folder / "backup"
-
-    def move_copies(*command: object) -> None:
-        machine.kill()
-        shutil.copytree(servers, backup)
-        for job in list(servers.iterdir()):
-            shutil.rmtree(job)
-        subprocess.run([*command, servers], check=True)
-        shutil.copytree(backup, servers, dirs_exist_ok=True)
-        shutil.rmtree(backup)
-        machine.boot()
-
-    move_copies("mount", "-t", "tmpfs", "-o", f"size={SMALL_DISK_BYTES}", "disk")
-    with rig.calm():
-        rig.recover()
-    filler = servers / "filler"
-    with suppress(OSError), filler.open("wb", buffering=0) as file:
-        while True:
-            file.write(bytes(1 << 20))
+    machine.disk.fill()
     yield f"machine {machine.index}"
-    filler.unlink()
-    move_copies("umount")
+    machine.disk.make_room()
+
+
+def power_loss(rig: Rig, draw: Random):
+    machine = server_machine(rig, draw)
+    machine.kill()
+    machine.disk.lose_power()
+    yield f"machine {machine.index}"
+    machine.boot()
+
+
+def power_loss_everywhere(rig: Rig, draw: Random):
+    for what in kill_everything(rig, draw):
+        for machine in rig.machines:
+            machine.disk.lose_power()
+        yield what
 
 
 def partitioned(rig: Rig, what: str, rules: set[tuple[int, str]]):
@@ -212,6 +214,7 @@ MACHINES = {
     "pause-machine": pause_machine,
     "kill-etcd": kill_etcd,
     "pause-etcd": pause_etcd,
+    "store-outage": store_outage,
 }
 # The promises cover the loss of one server's data at a time, so a round has at most one of these.
 DISKS = {
@@ -221,6 +224,8 @@ DISKS = {
     "flip-snapshot": partial(damage_files, "shard-*.snapshot", flip_byte),
     "torn-tail": partial(damage_files, "shard-*.log-*", tear_tail),
     "full-disk": full_disk,
+    "power-loss": power_loss,
+    "power-loss-everywhere": power_loss_everywhere,
 }
 LINKS = {
     "partition": partial(partition, ["saddr", "daddr"]),
@@ -230,4 +235,4 @@ LINKS = {
 }
 FAULTS = PROCESSES | MACHINES | DISKS | LINKS
 GROUPS = {"processes": PROCESSES, "machines": MACHINES, "disks": DISKS, "links": LINKS}
-NEED_ROOT = {"full-disk", *LINKS}
+NEED_MOUNTS = {"full-disk", "power-loss", "power-loss-everywhere"}

@@ -18,6 +18,7 @@ sys.path.append(str(HERE.parent / "cluster"))
 
 import workload  # noqa: E402
 from checker import verdict  # noqa: E402
+from disk import Disk  # noqa: E402
 from harness import BUILD, NIGHTJAR, Etcd, Lab, Status, flags, is_alive, wait_until  # noqa: E402
 from history import History, parse_dump, read_records  # noqa: E402
 from network import HubEtcd, Network  # noqa: E402
@@ -40,6 +41,7 @@ class Shape:
     machines: list[str] = field(default_factory=list)  # Each agent's roles. None: a local cluster.
     etcd_members: int = 1
     namespaces: bool = False
+    own_disks: bool = False
     options: dict[str, object] = field(default_factory=dict)  # Of `nightjar run`.
 
 
@@ -49,6 +51,7 @@ class Machine:
     def __init__(self, rig: "Rig", index: int, roles: str) -> None:
         self.rig, self.index = rig, index
         self.folder = rig.lab.folder / f"machine-{index}"
+        self.disk = Disk(self.folder) if rig.shape.own_disks else None
         cores = max(2, -(-(rig.shape.workers + rig.shape.servers) // len(rig.shape.machines)))
         options = flags(store=rig.etcd.url, state=self.folder, roles=roles, cores=cores)
         prefix = rig.network.prefixes[index] if rig.network else []
@@ -197,6 +200,8 @@ def audited(lab: Lab, shape: Shape) -> Iterator[Rig]:
         rig.recover()
         yield rig
     finally:
+        for machine in rig.machines if shape.own_disks else ():
+            machine.disk.remove()
         kept, report = verdict(rig.history())
         print(report, flush=True)
     assert kept, "a promise was broken"

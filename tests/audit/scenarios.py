@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Named failures on real processes. Each has its own assertions, and then its history is checked."""
+"""Named failures on real processes. Each has its own assertions, and a checked history."""
 
 import argparse
 import os

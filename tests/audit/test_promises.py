@@ -8,6 +8,7 @@ import pytest
 from rig import HERE  # isort: skip
 import faults
 import scenarios
+from disk import can_mount
 from harness import SANITIZED
 from network import can_isolate
 
@@ -17,8 +18,8 @@ DRIVES = {
     "local": ["--local", "--faults", "processes"],
     "processes": ["--faults", "processes"],
     "machines": ["--faults", "machines"],
-    "disks": ["--faults", *(name for name in faults.DISKS if name not in faults.NEED_ROOT)],
-    "full-disk": ["--faults", "full-disk"],
+    "disks": ["--faults", *(name for name in faults.DISKS if name not in faults.NEED_MOUNTS)],
+    "mounts": ["--faults", *sorted(faults.NEED_MOUNTS)],
     "links": ["--faults", "links", "--hold", "6"],
 }
 
@@ -38,5 +39,7 @@ def test_scenario(name, tmp_path):
 
 @pytest.mark.parametrize("name", DRIVES)
 def test_seeded_faults(name, tmp_path):
+    if name == "mounts" and not can_mount():
+        pytest.skip("needs loop devices")
     words = ["--seed", "1", "--hold", "3", *DRIVES[name]]
-    run("drive.py", words, tmp_path, name in ("full-disk", "links"))
+    run("drive.py", words, tmp_path, name in ("mounts", "links"))

@@ -1,0 +1,53 @@
+"""A small ext4 file system in a file, which can fill up and lose power."""
+
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+SIZE = 256 << 20
+
+
+def run(*words: object) -> None:
+    subprocess.run(list(map(str, words)), check=True)
+
+
+def can_mount() -> bool:
+    return subprocess.run(["losetup", "--find"], capture_output=True).returncode == 0
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._image = folder.with_suffix(".image")
+        self._written = folder.with_suffix(".written")
+        folder.mkdir()
+        run("truncate", "--size", SIZE, self._image)
+        run("mkfs.ext4", "-q", "-b", 4096, self._image)
+        self._mount()
+
+    def _mount(self) -> None:
+        # Without the periodic commit, only a sync makes a change last.
+        run("mount", "-o", "loop,commit=3600", self._image, self._folder)
+
+    def fill(self) -> None:
+        with suppress(OSError), (self._folder / "filler").open("ab", buffering=0) as file:
+            while True:
+                file.write(bytes(1 << 20))
+
+    def make_room(self) -> None:
+        (self._folder / "filler").unlink()
+
+    def lose_power(self) -> None:
+        """Keeps only what has reached the device. Its users must be dead."""
+        run("cp", "--sparse=always", self._image, self._written)
+        run("umount", self._folder)
+        self._written.replace(self._image)
+        self._mount()
+
+    def remove(self) -> None:
+        """Leaves the logs in the folder."""
+        logs = self._folder.with_suffix(".logs")
+        run("cp", "-r", self._folder / "logs", logs)
+        run("umount", "--lazy", self._folder)
+        logs.rename(self._folder / "logs")
+        self._image.unlink()
