@@ -90,7 +90,7 @@ void Attempts::ReviewServer(ServerId id) {
 
   auto verdict = liveness_.Judge(slot);
   if (verdict && verdict->certain) return Supersede(slot, *verdict);
-  const uint32_t others = CopiesWithout(cluster_, id, true);
+  const uint32_t others = CopiesWithout(cluster_, id);
   if (verdict) {
     // A shard's last copies are worth more silent than gone, unless another disk can stand in.
     const bool stand_in =
@@ -105,6 +105,10 @@ void Attempts::ReviewServer(ServerId id) {
   const auto disk = AwaitedDisk(cluster_, id);
   if (disk && &cluster_.machines[*disk] != machine) {
     return Supersede(slot, {pb::Replacement::MOVED, "a shard needs its earlier disk"});
+  }
+  if (BlocksAwaitedDisk(cluster_, id)) {
+    return Supersede(slot,
+                     {pb::Replacement::MOVED, "a peer needs its earlier disk on this machine"});
   }
   if (machine->report.draining() && others >= 2 && ChooseMachine(cluster_, slot)) {
     Supersede(slot, {pb::Replacement::MOVED, "its machine is draining"});
@@ -126,10 +130,10 @@ void Attempts::ReviewWorker(TaskId id) {
 void Attempts::MendLinks() {
   // Replacing one server voids the evidence against the others.
   for (const auto& [slot, verdict] : links_.BlameAmongServers()) {
-    if (CopiesWithout(cluster_, slot.id, true) > 0) return Supersede(slot, verdict);
+    if (CopiesWithout(cluster_, slot.id) > 0) return Supersede(slot, verdict);
   }
   for (const auto& [slot, verdict] : links_.BlameBetweenWorkersAndServers()) {
-    if (!slot.is_server() || CopiesWithout(cluster_, slot.id, true) > 0) Supersede(slot, verdict);
+    if (!slot.is_server() || CopiesWithout(cluster_, slot.id) > 0) Supersede(slot, verdict);
   }
 }
 
@@ -169,7 +173,7 @@ void Attempts::SpreadLoad() {
   });
   for (const Slot slot : crowded) {
     if (tries-- == 0) return;
-    if (slot.is_server() && !(servers_may_move && CopiesWithout(cluster_, slot.id, true) >= 2)) {
+    if (slot.is_server() && !(servers_may_move && CopiesWithout(cluster_, slot.id) >= 2)) {
       continue;
     }
     const auto target = ChooseRoomierMachine(cluster_, slot);

@@ -24,6 +24,11 @@ pb::ProcessId Slot::Process(Attempt attempt) const {
   return process;
 }
 
+bool MachineView::HasDisk(ServerId server) const {
+  const auto& disks = report.server_disks();
+  return std::find(disks.begin(), disks.end(), server) != disks.end();
+}
+
 const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot) {
   const int index = static_cast<int>(slot.id);
   return slot.is_server() ? state.servers(index).attempt() : state.tasks(index).attempt();
@@ -145,9 +150,17 @@ std::vector<ShardId> Cluster::ShardsOf(ServerId server) const {
   return held;
 }
 
-bool Cluster::ShareShard(ServerId a, ServerId b) const {
+bool Cluster::ArePeers(ServerId a, ServerId b) const {
   const uint32_t apart = a > b ? a - b : b - a;
-  return std::min(apart, job.servers() - apart) < job.replicas();
+  return a != b && std::min(apart, job.servers() - apart) < job.replicas();
+}
+
+std::vector<ServerId> Cluster::PeersOf(ServerId server) const {
+  std::vector<ServerId> peers;
+  for (ServerId other = 0; other < job.servers(); ++other) {
+    if (ArePeers(server, other)) peers.push_back(other);
+  }
+  return peers;
 }
 
 }  // namespace nightjar

@@ -53,6 +53,7 @@ struct MachineView : Contact {
   std::optional<Moment> trouble;  // When an attempt here last lost its disk or its peers.
 
   uint32_t load() const { return workers + static_cast<uint32_t>(servers.size()); }
+  bool HasDisk(ServerId server) const;
   uint32_t cores() const { return std::max(report.cores(), 1U); }
 };
 
@@ -149,7 +150,9 @@ struct Cluster {
   // The connection to the saved primary, once it has had the placement; else 0.
   ConnectionId PrimaryConnection(ShardId shard) const;
   std::vector<ShardId> ShardsOf(ServerId server) const;
-  bool ShareShard(ServerId a, ServerId b) const;
+  // Peers are different servers that share a shard.
+  bool ArePeers(ServerId a, ServerId b) const;
+  std::vector<ServerId> PeersOf(ServerId server) const;
 
   const pb::JobSpec job;
   const pb::InputPlan plan;

@@ -165,7 +165,10 @@ std::optional<Verdict> Liveness::JudgeSilence(Slot slot) const {
 Duration Liveness::LostMachineLimit(Slot slot) const {
   const MachineView& machine = *cluster_.MachineOf(slot);
   Duration limit = cluster_.clock.patience() + CrowdingAllowance(machine);
-  if (!Corroborated(slot)) limit += most_machines_silent_ ? kMassSilence : kUncorroborated;
+  if (!Corroborated(slot)) {
+    if (most_machines_silent_) return limit + kMassSilence;
+    limit += kUncorroborated;
+  }
   if (!machine.heard) limit += kFirstContact;
   if (cluster_.draft.summary().state() == pb::JobStatus::STARTING) limit += kStartingJob;
   return limit;

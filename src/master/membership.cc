@@ -148,7 +148,7 @@ void ReviewShard(Cluster& cluster, ShardId shard) {
   RememberHolders(cluster, shard);
 }
 
-uint32_t CopiesWithout(const Cluster& cluster, ServerId server, bool responsive) {
+uint32_t CopiesWithout(const Cluster& cluster, ServerId server) {
   uint32_t fewest = cluster.job.replicas();
   for (const ShardId shard : cluster.ShardsOf(server)) {
     uint32_t others = 0;
@@ -157,7 +157,7 @@ uint32_t CopiesWithout(const Cluster& cluster, ServerId server, bool responsive)
       if (!Usable(cluster, shard, member)) continue;
       if (member.server() == server) {
         counted_on = true;
-      } else if (!responsive || cluster.Responsive(cluster.servers[member.server()])) {
+      } else if (cluster.Responsive(cluster.servers[member.server()])) {
         ++others;
       }
     }

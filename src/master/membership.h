@@ -8,8 +8,8 @@ namespace nightjar {
 // Brings the shard's configuration into line with the newest attempts and their reports.
 void ReviewShard(Cluster& cluster, ShardId shard);
 
-// The fewest other in-sync copies that any shard counting on this server has. With `responsive`,
-// only copies that are reporting on time count.
-uint32_t CopiesWithout(const Cluster& cluster, ServerId server, bool responsive);
+// The fewest other in-sync copies that any shard counting on this server has. Only copies that
+// are reporting on time count.
+uint32_t CopiesWithout(const Cluster& cluster, ServerId server);
 
 }  // namespace nightjar

@@ -134,12 +134,11 @@ TEST(Recovery, LoneDiskLeadsOnlyAfterAGracePeriod) {
   for (const size_t machine : machines) cluster.Freeze(machine);
   cluster.Run(2s);
   cluster.Reboot(machines[0]);
-  cluster.RunUntil([&] { return !cluster.Config(0).has_primary(); });
-  cluster.Run(2s);
-  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("waits for the disk of server"));
-  cluster.Run(5s);
-  EXPECT_FALSE(cluster.Config(0).has_primary());
-  EXPECT_LT(TimeToBeWhole(cluster), 3s);
+  cluster.Run(7s);
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("shard 0"));
+  EXPECT_EQ(cluster.Config(0).reign(), 1);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 3s);
+  EXPECT_LT(TimeToBeWhole(cluster), 1s);
 }
 
 TEST(Recovery, EmptyDisksWaitForTheOneThatHasTheData) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <tuple>
+
+#include "master/membership.h"
 #include "weights/matrix_spec.h"
 
 namespace nightjar {
@@ -29,11 +31,6 @@ Occupancy OthersOn(const Cluster& cluster, const MachineView& machine, Slot slot
   return others;
 }
 
-bool HasDisk(const MachineView& machine, ServerId server) {
-  const auto& disks = machine.report.server_disks();
-  return std::find(disks.begin(), disks.end(), server) != disks.end();
-}
-
 // An agent that gives no size for its memory or disk sets no limit.
 bool HasRoom(const MachineView& machine, Slot slot, Occupancy others, uint64_t server_bytes) {
   const pb::AgentReport& report = machine.report;
@@ -45,28 +42,50 @@ bool HasRoom(const MachineView& machine, Slot slot, Occupancy others, uint64_t s
     return false;
   }
   // A snapshot is written beside the one before it.
-  return !slot.is_server() || report.disk_bytes() == 0 || HasDisk(machine, slot.id) ||
+  return !slot.is_server() || report.disk_bytes() == 0 || machine.HasDisk(slot.id) ||
          2 * server_bytes <= report.disk_bytes();
 }
 
-// For each machine: does it hold, or must it be kept free for, another copy of the server's shards?
-std::vector<bool> TakenByPeers(const Cluster& cluster, ServerId server) {
-  std::vector<bool> taken(cluster.machines.size());
-  for (ServerId peer = 0; peer < cluster.job.servers(); ++peer) {
-    const pb::AttemptState& attempt = cluster.attempt(Slot::Server(peer));
-    if (peer != server && attempt.has_machine() && cluster.ShareShard(server, peer)) {
-      taken[attempt.machine()] = true;
-    }
-  }
-  for (const pb::ShardState& shard : cluster.draft.shards()) {
-    for (const pb::Holder& holder : shard.holders()) {
-      if (holder.server() != server && cluster.ShareShard(server, holder.server()) &&
-          HasDisk(cluster.machines[holder.machine()], holder.server())) {
-        taken[holder.machine()] = true;
+// The machine whose copy of this server's files a shard without a primary needs, if that machine is
+// back and the server is free to be there.
+std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
+  const MachineView* present = cluster.MachineOf(Slot::Server(server));
+  for (const ShardId shard : cluster.ShardsOf(server)) {
+    if (cluster.config(shard).has_primary()) continue;
+    for (const pb::Holder& holder : cluster.shard(shard).holders()) {
+      const MachineView& machine = cluster.machines[holder.machine()];
+      if (holder.server() == server && cluster.Responsive(machine) && !machine.report.draining() &&
+          machine.HasDisk(server) && (present == &machine || CopiesWithout(cluster, server) > 0)) {
+        return holder.machine();
       }
     }
   }
+  return std::nullopt;
+}
+
+// For each machine: does a server that shares a shard with this one run there, or claim it?
+std::vector<bool> TakenByPeers(const Cluster& cluster, ServerId server) {
+  std::vector<bool> taken(cluster.machines.size());
+  for (const ServerId peer : cluster.PeersOf(server)) {
+    const pb::AttemptState& attempt = cluster.attempt(Slot::Server(peer));
+    if (attempt.has_machine()) taken[attempt.machine()] = true;
+    if (const auto claimed = ClaimedDisk(cluster, peer)) taken[*claimed] = true;
+  }
   return taken;
+}
+
+// Likewise: does it have a peer's files that a shard may yet need?
+std::vector<bool> HoldsPeersFiles(const Cluster& cluster, ServerId server) {
+  std::vector<bool> holds(cluster.machines.size());
+  for (const pb::ShardState& shard : cluster.draft.shards()) {
+    for (const pb::Holder& holder : shard.holders()) {
+      if (cluster.ArePeers(server, holder.server()) &&
+          cluster.machines[holder.machine()].HasDisk(holder.server())) {
+        holds[holder.machine()] = true;
+      }
+    }
+  }
+  return holds;
 }
 
 // How many of the server's peers are in this machine's failure domain, and on its host.
@@ -106,17 +125,19 @@ std::optional<MachineId> Cheapest(const Cluster& cluster, Slot slot, Cost cost) 
 std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server) {
   if (const auto home = AwaitedDisk(cluster, server)) return home;
   const std::vector<bool> taken = TakenByPeers(cluster, server);
+  const std::vector<bool> needed = HoldsPeersFiles(cluster, server);
   std::vector<const MachineView*> peers;
   for (MachineId id = 0; id < taken.size(); ++id) {
     if (taken[id]) peers.push_back(&cluster.machines[id]);
   }
   return Cheapest(cluster, Slot::Server(server), [&](MachineId id, Occupancy others) {
     const MachineView& machine = cluster.machines[id];
-    const bool has_disk = HasDisk(machine, server);
+    const bool has_disk = machine.HasDisk(server);
     const bool stays = has_disk && id == cluster.servers[server].former_machine;
-    const auto cost = std::tuple(
-        InTrouble(cluster, machine), !stays, !has_disk, Neighbours(peers, machine), others.full(),
-        others.servers, machine.report.runs_workers(), machine.hosts_master, others.pressure());
+    const auto cost =
+        std::tuple(needed[id], InTrouble(cluster, machine), !stays, !has_disk,
+                   Neighbours(peers, machine), others.full(), others.servers,
+                   machine.report.runs_workers(), machine.hosts_master, others.pressure());
     return taken[id] && !machine.report.whole_cluster() ? std::nullopt : std::optional(cost);
   });
 }
@@ -152,26 +173,22 @@ std::optional<MachineId> ChooseMachine(const Cluster& cluster, Slot slot) {
 // Two shards may need this server's disks on different machines. No shard recovers until all have
 // been heard, so one that has not comes first; otherwise the server finishes where it is.
 std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server) {
-  std::optional<std::tuple<bool, bool, MachineId>> best;
-  for (const ShardId shard : cluster.ShardsOf(server)) {
-    if (cluster.config(shard).has_primary()) continue;
-    for (const pb::Holder& holder : cluster.shard(shard).holders()) {
-      const MachineView& machine = cluster.machines[holder.machine()];
-      if (holder.server() != server || !cluster.Responsive(machine) || machine.report.draining() ||
-          !HasDisk(machine, server)) {
-        continue;
-      }
-      const auto clashes = [&](ServerId other) {
-        return other != server && cluster.ShareShard(server, other);
-      };
-      if (machine.report.whole_cluster() || std::ranges::none_of(machine.servers, clashes)) {
-        const bool away = cluster.MachineOf(Slot::Server(server)) != &machine;
-        const std::tuple rank(cluster.shards[shard].heard, away, holder.machine());
-        best = std::min(rank, best.value_or(rank));
-      }
-    }
+  const auto claimed = ClaimedDisk(cluster, server);
+  if (!claimed) return std::nullopt;
+  const MachineView& machine = cluster.machines[*claimed];
+  const auto clashes = [&](ServerId other) { return cluster.ArePeers(server, other); };
+  const bool free =
+      machine.report.whole_cluster() || std::ranges::none_of(machine.servers, clashes);
+  return free ? claimed : std::nullopt;
+}
+
+bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server) {
+  const MachineId here = cluster.attempt(Slot::Server(server)).machine();
+  if (cluster.machines[here].report.whole_cluster() || ClaimedDisk(cluster, server) == here) {
+    return false;
   }
-  return best ? std::optional(std::get<MachineId>(*best)) : std::nullopt;
+  return std::ranges::any_of(cluster.PeersOf(server),
+                             [&](ServerId peer) { return ClaimedDisk(cluster, peer) == here; });
 }
 
 std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot) {

@@ -15,6 +15,8 @@ std::optional<MachineId> ChooseMachine(const Cluster& cluster, Slot slot);
 // The machine whose copy of this server's files a shard without a primary is waiting for, if that
 // machine is back.
 std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server);
+// Whether this running server keeps a peer from such a machine.
+bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server);
 
 // A machine to which moving this attempt would ease an overloaded one for good.
 std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot);

@@ -30,6 +30,7 @@ struct Census {
   int with_data = 0;
   int coming = 0;  // Its machine is here, and it has not been read yet.
   std::vector<std::string> absent;
+  Duration least_absence = Duration::max();
 };
 
 Census CountHolders(const Cluster& cluster, ShardId shard) {
@@ -37,18 +38,18 @@ Census CountHolders(const Cluster& cluster, ShardId shard) {
   for (const pb::Holder& holder : cluster.shard(shard).holders()) {
     const MachineView& machine = cluster.machines[holder.machine()];
     const pb::CopyReport* copy = SettledCopy(cluster, shard, holder.server());
-    const auto& disks = machine.report.server_disks();
-    const bool has_files = std::find(disks.begin(), disks.end(), holder.server()) != disks.end();
     if (AtHome(cluster, holder) && copy != nullptr) {
       // Until a worker has joined, an empty log is no sign of a lost disk.
       const bool starting = cluster.draft.summary().state() == pb::JobStatus::STARTING;
       census.with_data += copy->last().index() > 0 || starting ? 1 : 0;
-    } else if (cluster.Responsive(machine) && !has_files) {
+    } else if (cluster.Responsive(machine) && !machine.HasDisk(holder.server())) {
       continue;
     } else if (AtHome(cluster, holder) && cluster.Responsive(machine) &&
                cluster.attempt(Slot::Server(holder.server())).crashes() == 0) {
       ++census.coming;
     } else {
+      census.least_absence =
+          std::min(census.least_absence, cluster.clock.Since(machine.last_heard));
       census.absent.push_back(
           absl::StrCat("server ", holder.server(), " on ",
                        cluster.draft.machines(static_cast<int>(holder.machine())).host()));
@@ -118,7 +119,9 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
   const bool grace_over = cluster.clock.Since(candidate_since) >= kAbsentDiskGrace;
   const auto shortfall = FindShortfall(cluster, *cluster.CopyOf(shard, *best));
   // An absent disk may hold acknowledged steps that nobody else remembers.
-  const bool vouched = census.absent.empty() || (census.with_data > 0 && grace_over);
+  const bool vouched =
+      census.absent.empty() ||
+      (census.with_data > 0 && (grace_over || census.least_absence >= kAbsentDiskGrace));
   if (!shortfall && vouched) {
     view.heard = true;
     view.obstacle = "its copies are being compared";
