@@ -134,8 +134,9 @@ TEST(Recovery, LoneDiskLeadsOnlyAfterAGracePeriod) {
   for (const size_t machine : machines) cluster.Freeze(machine);
   cluster.Run(2s);
   cluster.Reboot(machines[0]);
+  cluster.RunUntil([&] { return !cluster.Config(0).has_primary(); });
   cluster.Run(7s);
-  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("shard 0"));
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("waits for the disk of server"));
   EXPECT_EQ(cluster.Config(0).reign(), 1);
   EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 3s);
   EXPECT_LT(TimeToBeWhole(cluster), 1s);

@@ -30,7 +30,6 @@ struct Census {
   int with_data = 0;
   int coming = 0;  // Its machine is here, and it has not been read yet.
   std::vector<std::string> absent;
-  Duration least_absence = Duration::max();
 };
 
 Census CountHolders(const Cluster& cluster, ShardId shard) {
@@ -48,8 +47,6 @@ Census CountHolders(const Cluster& cluster, ShardId shard) {
                cluster.attempt(Slot::Server(holder.server())).crashes() == 0) {
       ++census.coming;
     } else {
-      census.least_absence =
-          std::min(census.least_absence, cluster.clock.Since(machine.last_heard));
       census.absent.push_back(
           absl::StrCat("server ", holder.server(), " on ",
                        cluster.draft.machines(static_cast<int>(holder.machine())).host()));
@@ -119,16 +116,15 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
   const bool grace_over = cluster.clock.Since(candidate_since) >= kAbsentDiskGrace;
   const auto shortfall = FindShortfall(cluster, *cluster.CopyOf(shard, *best));
   // An absent disk may hold acknowledged steps that nobody else remembers.
-  const bool vouched =
-      census.absent.empty() ||
-      (census.with_data > 0 && (grace_over || census.least_absence >= kAbsentDiskGrace));
+  const bool vouched = census.absent.empty() || (census.with_data > 0 && grace_over);
   if (!shortfall && vouched) {
     view.heard = true;
     view.obstacle = "its copies are being compared";
     const int holders = cluster.shard(shard).holders_size();
     const bool witnesses_matter = census.with_data < holders;
-    if (cluster.StoreIsTrusted() &&
-        (!witnesses_matter || WitnessesHeard(cluster, shard) || grace_over)) {
+    // It cannot wait for ever for the other shards: their disks may need these servers to move.
+    if (grace_over ||
+        (cluster.StoreIsTrusted() && (!witnesses_matter || WitnessesHeard(cluster, shard)))) {
       view.recovered = best;
     }
     return;
