@@ -24,7 +24,8 @@ inline bool IsHiddenName(std::string_view name) {
 }
 
 inline absl::Status BlobChanged(const std::string& url) {
-  return absl::FailedPreconditionError(url + " changed while it was in use");
+  return absl::FailedPreconditionError(
+      url + " changed while it was in use: its size, modification time or ETag differs");
 }
 
 }  // namespace nightjar

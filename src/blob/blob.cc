@@ -4,6 +4,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "blob/parallel.h"
 #include "blob/remote_backend.h"
 
 namespace nightjar {
@@ -38,6 +39,17 @@ std::string AbsoluteUrl(std::string_view url) {
 }
 
 absl::StatusOr<BlobInfo> StatBlob(const std::string& url) { return BackendOf(url).Stat(url); }
+
+absl::Status CheckUnchanged(std::span<const BlobInfo> blobs) {
+  const absl::Status status = ForEachInParallel(blobs.size(), [&](size_t index) {
+    const BlobInfo& then = blobs[index];
+    const absl::StatusOr<BlobInfo> now = StatBlob(then.url);
+    if (!now.ok()) return IsTransient(now.status()) ? now.status() : absl::OkStatus();
+    return now->size == then.size && now->version == then.version ? absl::OkStatus()
+                                                                  : BlobChanged(then.url);
+  });
+  return IsTransient(status) ? absl::OkStatus() : status;
+}
 
 absl::StatusOr<std::vector<BlobInfo>> ListBlobs(const std::string& url) {
   NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> blobs, BackendOf(url).List(url));

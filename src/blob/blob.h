@@ -50,6 +50,10 @@ std::string AbsoluteUrl(std::string_view url);
 // kNotFound if there is no such file.
 absl::StatusOr<BlobInfo> StatBlob(const std::string& url);
 
+// kFailedPrecondition if one of the files now has another version. A file that is gone or out of
+// reach proves nothing, and passes.
+absl::Status CheckUnchanged(std::span<const BlobInfo> blobs);
+
 // The file itself, or every file below a folder, in natural order (day_2 before day_10). Names
 // below the folder that start with '.' or '_' are left out. kNotFound if nothing has that name.
 absl::StatusOr<std::vector<BlobInfo>> ListBlobs(const std::string& url);

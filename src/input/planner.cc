@@ -113,6 +113,19 @@ absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSur
   return plan;
 }
 
+std::vector<BlobInfo> PlannedFiles(const pb::InputPlan& plan) {
+  std::vector<BlobInfo> files;
+  for (const auto* splits : {&plan.train(), &plan.eval()}) {
+    for (const pb::Split& split : *splits) {
+      for (const pb::Piece& piece : split.pieces()) {
+        if (piece.begin() == 0)
+          files.push_back({piece.url(), piece.file_size(), piece.file_version()});
+      }
+    }
+  }
+  return files;
+}
+
 pb::Split WholeFiles(std::span<const BlobInfo> files) {
   pb::Split split;
   for (const BlobInfo& file : files) *split.add_pieces() = FileText{}.Cut(file, 0, UINT64_MAX);

@@ -45,6 +45,9 @@ absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint
 absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
                                         uint32_t workers, uint32_t epochs = 1);
 
+// Each file that the plan reads, once.
+std::vector<BlobInfo> PlannedFiles(const pb::InputPlan& plan);
+
 // One split that holds all of `files`, for a single reader.
 pb::Split WholeFiles(std::span<const BlobInfo> files);
 

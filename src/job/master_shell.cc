@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "input/planner.h"
 #include "job/master_seat.h"
 #include "model/export.h"
 #include "protocol/control.h"
@@ -102,6 +103,7 @@ class MasterShell : public Node, public MasterHost {
 
  private:
   absl::Status Start(MasterSetup setup) {
+    input_files_ = PlannedFiles(setup.plan);
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());
     NJ_ASSIGN_OR_RETURN(master_, Master::Create(std::move(setup), *loop_, *this));
@@ -172,6 +174,8 @@ class MasterShell : public Node, public MasterHost {
 
   absl::Status PublishPatiently(const pb::Publication& publication) const {
     const pb::JobRecord& job = seat_.job_record();
+    // Readers cannot see a change to a file that they have finished with.
+    NJ_RETURN_IF_ERROR(CheckUnchanged(input_files_));
     const Time deadline = Time::clock::now() + kPublishPatience;
     while (true) {
       // A master that was deposed while it slept, or whose job was abandoned, must not publish.
@@ -188,6 +192,7 @@ class MasterShell : public Node, public MasterHost {
   const std::unique_ptr<EventLoop> loop_;
   MasterSeat seat_;
   std::unique_ptr<Master> master_;  // Null while loading.
+  std::vector<BlobInfo> input_files_;
   std::string address_;
   std::function<void()> announced_;
   absl::Status result_;
