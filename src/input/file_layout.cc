@@ -59,7 +59,7 @@ size_t CountFields(std::string_view line, std::string_view separator) {
 }
 
 void TakeHeader(std::string_view head, std::string_view line, FileLayout& layout) {
-  const FieldsEnd end = VisitFields(line, layout.separator, [](Field) {});
+  const FieldsEnd end = FindRecordEnd(line, layout.separator);
   const size_t length =
       end.kind == FieldsEnd::kRecordEnd ? end.length : std::min(line.find('\n'), line.size());
   layout.header = line.substr(0, length);

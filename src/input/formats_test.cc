@@ -159,6 +159,16 @@ TEST(Csv, FindsRowsAmongLongQuotesThatLookLikeRows) {
   EXPECT_TRUE(Parse(kCsv, text) == expected);
 }
 
+TEST(Csv, RefusesQuotesTooLongToSeeFromAnotherPiece) {
+  std::string rows;
+  while (rows.size() < 2 * kMaxMultilineBytes) rows += "1,b,2\n";
+  EXPECT_THAT(ErrorOf(kCsv, "y,a,n\n0,\"" + rows + "\",1\n"),
+              HasSubstr("line 2: a row with newlines inside quotes is longer"));
+  const TestRecords unclosed = Parse(kCsv, "y,a,n\n0,\"\n" + rows);
+  EXPECT_EQ(std::ranges::count(unclosed, kDamaged), 1);
+  EXPECT_EQ(unclosed.size(), 1 + rows.size() / 6);
+}
+
 TEST(Csv, ReadsWeights) {
   pb::InputSpec spec = kCsv;
   spec.set_weight("w");

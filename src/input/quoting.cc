@@ -44,7 +44,8 @@ std::optional<size_t> LastUnspannedLine(std::string_view text, size_t start, siz
     if (end == kNone) break;
     const std::string_view line = text.substr(start, end - start);
     if (line.find('"') != kNone && EndsInsideQuotes(line, separator)) {
-      reach = std::max(reach, start + MultilineLength(text.substr(start), line.size(), separator));
+      const FieldsEnd record = FindRecordEnd(text.substr(start, kMaxMultilineBytes), separator);
+      if (record.kind == FieldsEnd::kRecordEnd) reach = std::max(reach, start + record.length);
     }
     start = end + 1;
   }
@@ -95,12 +96,11 @@ bool EndsInsideQuotes(std::string_view line, std::string_view separator) {
   return VisitFields(line, separator, [](Field) {}).kind == FieldsEnd::kInsideQuotes;
 }
 
-size_t MultilineLength(std::string_view text, size_t line_length, std::string_view separator) {
-  text = text.substr(0, kMaxMultilineBytes);
+FieldsEnd FindRecordEnd(std::string_view text, std::string_view separator) {
   const std::string_view fields = WithoutByteOrderMark(text);
-  const FieldsEnd end = VisitFields(fields, separator, [](Field) {});
-  const size_t length = text.size() - fields.size() + end.length;
-  return end.kind == FieldsEnd::kRecordEnd && length < kMaxMultilineBytes ? length : line_length;
+  FieldsEnd end = VisitFields(fields, separator, [](Field) {});
+  end.length += text.size() - fields.size();
+  return end;
 }
 
 absl::StatusOr<uint64_t> FindOffsetOutsideQuotes(const BlobInfo& blob, uint64_t data_begin,

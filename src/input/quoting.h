@@ -2,7 +2,7 @@
 //
 // A quote opens a field only at its start, two quotes inside stand for one, and the closing quote
 // must end the field. A line that leaves a quote open starts a longer record only if that record is
-// well formed and within the limit. Otherwise the line stands alone, damaged, and hurts no other.
+// well formed. Otherwise the line stands alone, damaged, and hurts no other.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -13,6 +13,7 @@
 
 namespace nightjar {
 
+// A piece looks back this far for a record that spans its start, so a longer one is refused.
 inline constexpr size_t kMaxMultilineBytes = 1 << 20;
 inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
@@ -41,9 +42,8 @@ FieldsEnd VisitFields(std::string_view text, std::string_view separator,
 // kRecordPadding bytes must follow the line.
 bool EndsInsideQuotes(std::string_view line, std::string_view separator);
 
-// The length of the record whose first line, of `line_length`, ends inside quotes. `text` starts
-// there, and holds kMaxMultilineBytes or the rest of the file.
-size_t MultilineLength(std::string_view text, size_t line_length, std::string_view separator);
+// Where the record at the start of `text` ends, counting a byte-order mark.
+FieldsEnd FindRecordEnd(std::string_view text, std::string_view separator);
 
 // An offset from `data_begin` to `offset` such that the first line that starts at or after it is
 // certainly not the middle of a record. Reading on from there finds the same records as reading

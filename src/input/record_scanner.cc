@@ -159,6 +159,21 @@ inline bool RecordScanner::IsRecord(Record& record) const {
   return text[0] != layout_.header[0] || text != layout_.header;
 }
 
+// For a line that ends inside quotes: adds the lines up to a proper close, if there is one.
+RecordScanner::Step RecordScanner::ExtendRecord(Record& record) {
+  const std::string_view text = unread().substr(0, kMaxLineBytes);
+  const FieldsEnd end = FindRecordEnd(text, layout_.separator);
+  const bool ends = end.kind == FieldsEnd::kRecordEnd;
+  const bool undecided =
+      end.kind == FieldsEnd::kInsideQuotes || (ends && end.length == text.size());
+  if (undecided && !exhausted_ && text.size() < kMaxLineBytes) return Step::kNeedsLookahead;
+  if (!ends) return Step::kRecord;
+  if (end.length >= kMaxMultilineBytes) return Step::kOverlongQuotes;
+  record.size = end.length;
+  line_ += std::ranges::count(record.text(), '\n');
+  return Step::kRecord;
+}
+
 inline RecordScanner::Step RecordScanner::TakeRecord(Record& record) {
   const std::string_view text = unread();
   size_t length = text.find('\n');
@@ -167,9 +182,8 @@ inline RecordScanner::Step RecordScanner::TakeRecord(Record& record) {
   record = {buffer_.data() + cursor_, length, offset(), line_};
   if (layout_.multiline && HasQuoteBefore(cursor_ + length) &&
       EndsInsideQuotes(record.text(), layout_.separator)) {
-    if (text.size() < kMaxMultilineBytes && !exhausted_) return Step::kNeedsLookahead;
-    record.size = length = MultilineLength(text, length, layout_.separator);
-    line_ += std::ranges::count(record.text(), '\n');
+    if (const Step step = ExtendRecord(record); step != Step::kRecord) return step;
+    length = record.size;
   }
   cursor_ += std::min(length + 1, text.size());
   ++line_;
@@ -186,8 +200,12 @@ absl::StatusOr<size_t> RecordScanner::Next(std::span<Record> records) {
     if (step == Step::kRecord) ++count;
     if (step == Step::kRecord || step == Step::kNoRecord) continue;
     if (count > 0) break;  // Filling would move them.
+    if (step == Step::kOverlongQuotes) {
+      return absl::InvalidArgumentError(Locate(records[0]) +
+                                        ": a row with newlines inside quotes is longer than 1 MiB");
+    }
     if (step == Step::kNeedsLookahead) {
-      NJ_RETURN_IF_ERROR(Fill(2 * kMaxMultilineBytes));
+      NJ_RETURN_IF_ERROR(Fill(std::max(2 * unread().size(), kBlockBytes)));
       continue;
     }
     NJ_ASSIGN_OR_RETURN(const bool within_limit, FillLine());

@@ -43,7 +43,7 @@ class RecordScanner {
   }
 
  private:
-  enum class Step { kRecord, kNoRecord, kNeedsLine, kNeedsLookahead };
+  enum class Step { kRecord, kNoRecord, kNeedsLine, kNeedsLookahead, kOverlongQuotes };
 
   explicit RecordScanner(const pb::Piece& piece);
 
@@ -53,6 +53,7 @@ class RecordScanner {
   absl::StatusOr<bool> FillLine();
   absl::Status DiscardLine();
   Step TakeRecord(Record& record);
+  Step ExtendRecord(Record& record);
   bool HasQuoteBefore(size_t end);
   bool IsRecord(Record& record) const;
   uint64_t offset() const { return buffer_offset_ + cursor_; }
