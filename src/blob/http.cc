@@ -244,7 +244,7 @@ absl::Status HttpTransfer::Refusal() {
 
 absl::Status HttpTransfer::Start() {
   const absl::Status status = WaitForBody();
-  if (code() >= 400) return Refusal();
+  if (code() >= 400 || code() == 303) return Refusal();
   NJ_RETURN_IF_ERROR(status);
   return code() / 100 == 2 ? absl::OkStatus() : Refusal();
 }
