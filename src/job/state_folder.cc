@@ -6,7 +6,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <regex>
 
 #include "job/files.h"
 
@@ -19,19 +18,21 @@ constexpr char kSequenceFile[] = "store-sequence";
 constexpr size_t kOldLogsKept = 2;
 
 // Sorted. Whatever else a user keeps in the folder is left alone.
-std::vector<std::string> NamesLike(const fs::path& folder, const char* pattern) {
+std::vector<std::string> NamesLike(const fs::path& folder, const char* digits, size_t shortest,
+                                   size_t longest) {
   std::vector<std::string> names;
-  const std::regex wanted(pattern);
   std::error_code ignored;
   for (const fs::path& entry : fs::directory_iterator(folder, ignored)) {
-    if (std::regex_match(entry.filename().string(), wanted)) names.push_back(entry.filename());
+    const std::string name = entry.filename();
+    if (name.size() < shortest || name.size() > longest) continue;
+    if (name.find_first_not_of(digits) == std::string::npos) names.push_back(name);
   }
   std::ranges::sort(names);
   return names;
 }
 
 std::vector<std::string> JobsIn(const fs::path& folder) {
-  return NamesLike(folder, "[0-9a-f]{19}");
+  return NamesLike(folder, "0123456789abcdef", 19, 19);
 }
 
 void RemoveTree(const fs::path& path) {
@@ -43,7 +44,7 @@ void RemoveTree(const fs::path& path) {
 
 std::vector<uint32_t> StateFolder::ServersOf(const std::string& job) const {
   std::vector<uint32_t> ids;
-  for (const std::string& name : NamesLike(root_ / "servers" / job, "[0-9]{1,6}")) {
+  for (const std::string& name : NamesLike(root_ / "servers" / job, "0123456789", 1, 6)) {
     ids.push_back(static_cast<uint32_t>(std::stoul(name)));
   }
   return ids;
