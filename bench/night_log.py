@@ -1,0 +1,113 @@
+#!/usr/bin/env python3
+"""Records a running job's status once a second, and summarises or plots such a record."""
+
+import argparse
+import itertools
+import json
+import statistics
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+Sample = dict[str, Any]
+WINDOW_SECONDS = 3
+
+
+def record(args: argparse.Namespace) -> None:
+    seen: set[str] = set()
+    started = False
+    while True:
+        time.sleep(1)
+        command = ["nightjar", "status", "--json", "--store", args.store]
+        done = subprocess.run(command, capture_output=True, check=False)
+        if done.returncode != 0:
+            continue
+        status = json.loads(done.stdout)
+        ended = status["state"] in ("succeeded", "failed", "cancelled")
+        if ended and not started:
+            continue  # The store still shows the job before.
+        started = True
+        events = {json.dumps(event): event for event in status["timeline"]}
+        sample = {key: value for key, value in status.items() if not isinstance(value, list)}
+        sample["time"] = time.time()
+        sample["replaced"] = [event for key, event in events.items() if key not in seen]
+        seen.update(events)
+        print(json.dumps(sample), flush=True)
+        if ended:
+            return
+
+
+def rates(samples: list[Sample]) -> list[tuple[float, float]]:
+    """Seconds into the job, and millions of rows a second just before."""
+    points = []
+    for index, late in enumerate(samples):
+        earlier = [s for s in samples[:index] if late["seconds"] - s["seconds"] >= WINDOW_SECONDS]
+        if earlier:
+            rows = late["rows_trained"] - earlier[-1]["rows_trained"]
+            points.append(
+                (late["seconds"], rows / (late["seconds"] - earlier[-1]["seconds"]) / 1e6)
+            )
+    return points
+
+
+def plot(points: list[tuple[float, float]], events: list[Sample], path: str) -> None:
+    from matplotlib.figure import Figure  # Only this needs it.
+
+    figure = Figure(figsize=(9, 3.4), layout="constrained")
+    axes = figure.subplots()
+    axes.plot(*zip(*points, strict=True), color="#1f4e79")
+    for role, colour in (("worker", "#e69f00"), ("server", "#c0392b"), ("master", "#009e73")):
+        times = [event["seconds"] for event in events if event["role"] == role]
+        if times:
+            top = axes.get_xaxis_transform()
+            axes.vlines(times, 0, 1, colour, transform=top, lw=0.8, label=f"{role} replaced")
+    axes.set(xlabel="seconds since launch", ylabel="million rows a second", ylim=0, xlim=0)
+    figure.legend(loc="outside upper right", ncols=3, frameon=False)
+    figure.savefig(path, dpi=110)
+
+
+def report(args: argparse.Namespace) -> None:
+    samples = [json.loads(line) for line in Path(args.record).read_text().splitlines()]
+    events = [event for sample in samples for event in sample["replaced"]]
+    for before, after in itertools.pairwise(samples):
+        if after["master"]["attempt"] > before["master"]["attempt"]:
+            events.append({"role": "master", "seconds": after["seconds"], "cause": "new master"})
+    events.sort(key=lambda event: event["seconds"])
+    for (second, role, cause), group in itertools.groupby(
+        events, lambda event: (round(event["seconds"]), event["role"], event["cause"])
+    ):
+        hosts = [event.get("host", "") for event in group]
+        print(f"{second:5} s  {len(hosts):3} {role:6} {cause:12} {' '.join(hosts[:4])}")
+    training = [
+        sample for sample in samples if 0 < sample["rows_trained"] < samples[-1]["rows_trained"]
+    ]
+    span = training[-1]["seconds"] - training[0]["seconds"]
+    mean = (training[-1]["rows_trained"] - training[0]["rows_trained"]) / span / 1e6
+    median = statistics.median(rate for _, rate in rates(training))
+    print(
+        f"trained from {training[0]['seconds']:.0f} s to {training[-1]['seconds']:.0f} s,", end=" "
+    )
+    print(
+        f"ended at {samples[-1]['seconds']:.0f} s; M rows/s: mean {mean:.2f}, median {median:.2f}"
+    )
+    if args.plot:
+        plot(rates(samples), events, args.plot)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    recorder = commands.add_parser("record", help="print a line a second until the job ends")
+    recorder.add_argument("--store", required=True)
+    recorder.set_defaults(run=record)
+    reporter = commands.add_parser("report")
+    reporter.add_argument("record")
+    reporter.add_argument("--plot", metavar="PNG")
+    reporter.set_defaults(run=report)
+    args = parser.parse_args()
+    args.run(args)
+
+
+if __name__ == "__main__":
+    main()
