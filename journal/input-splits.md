@@ -1,0 +1,42 @@
+# Cutting text so that no row is misread
+
+A worker that starts in the middle of a CSV file cannot see whether it is inside quotes. If a quoted field holds newlines, and its lines
+look like rows, a wrong guess trains rows that do not exist. Cursors also count records, so skipping and reading must agree on what a
+record is, damaged ones included.
+
+## Options
+
+These were weighed on paper; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Never cut a file that has quotes | Samples can miss the quotes, and one huge file would get one worker. |
+| Count quotes in a pass before training | Reads 3 TB twice, and one stray quote flips the rest of the file. |
+| Guess from the text after the cut; the previous piece checks | A wrong guess fails a job on a valid file. |
+| **Make "record" a local rule, and look back** | Chosen. |
+
+The rule: a line that leaves a quote open starts a longer record only if the quote closes properly. Otherwise that line alone is damaged.
+Such a record may have 1 MiB. A piece reads the megabyte before its start. With no quote there, it is done. Otherwise it tries every line
+there as the start of a record, and begins at a line that none of them could span. That is exact, not a guess. The cost is one extra
+read for each piece, and none for `criteo` or `libsvm`.
+
+One class, `RecordScanner`, applies the rule for both skipping and reading. The tests read each small example in pieces of one byte.
+
+## What was wrong at first
+
+- A quoted record over 1 MiB was a damaged first line, and its inner lines were then read as rows. Now the piece that owns it looks
+  16 MiB ahead, and fails the job if the quote closes there. A field longer than that still looks like a stray quote.
+- The fuzzer compares any bytes read whole with the same bytes read in pieces on another instruction set. Within 1,000 runs it found two faults.
+  ISA-L leaves `avail_in` negative on some corrupt streams. And the scan of a ratings line stopped after the third field, so a later NUL was seen or not
+  by vector width. About 550,000 runs after the fixes found nothing more.
+- A ratings file saved with its columns in another order was read by position. A header that names all three is now followed.
+- A file that changed after its last split was read went unnoticed. The master now checks every file's version before it publishes.
+- Input sorted by label is interleaved, 16 pieces to a split. The pieces first took equal turns by records. Pieces are equal in bytes, so a split ended
+  on those with the shortest rows: one stretch of 5,000 rows had 461 clicks where 1,250 were due. The turn now goes to the piece that is least far along.
+
+## Left as it is
+
+An archive has no entry points, so a large one is one split, and resuming in it decompresses from the start. Cutting it in k pieces costs (k + 1) / 2
+times the decompression, which is already most of the cost of reading it, and a worker that is skipping holds the others at the staleness bound.
+Only archives of up to 256 MiB of text are cut, and only where the model's quality needs it. Cutting at the boundaries of gzip members or zstd frames
+would lift this for files that have them; it is not built.
