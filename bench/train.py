@@ -69,8 +69,8 @@ def run_once(args: argparse.Namespace, extra: list[str], reference: float) -> tu
     return args.rows / wall, args.rows / cpu
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+def make_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, allow_abbrev=False)
     parser.add_argument("data", type=Path, metavar="DATA", help="takes 263 bytes a row")
     parser.add_argument("--rows", type=int, default=100_000_000)
     parser.add_argument("--workers", type=int, default=12)
@@ -78,7 +78,11 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--build", type=Path, default=Path(__file__).parents[1] / "build")
     parser.add_argument("--scratch", type=Path, help="for the servers' disks; default: DATA")
-    args, extra = parser.parse_known_args()
+    return parser
+
+
+def main() -> None:
+    args, extra = make_parser(__doc__).parse_known_args()
     reference = prepare(args.build, args.data, args.rows)
     walls, cpus = zip(*(run_once(args, extra, reference) for _ in range(args.runs)), strict=True)
     print(f"{statistics.median(walls):.0f} rows/s, {statistics.median(cpus):.0f} rows/CPU-s")
