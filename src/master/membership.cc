@@ -1,6 +1,7 @@
 #include "master/membership.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "master/placement.h"
 
@@ -46,7 +47,7 @@ struct Doubts {
   bool silent;
   bool draining;
   bool in_trouble;
-  auto operator<=>(const Doubts&) const = default;
+  auto rank() const { return std::tuple(silent, draining, in_trouble); }
 };
 
 Doubts DoubtsAbout(const Cluster& cluster, const pb::Member& member) {
@@ -60,7 +61,7 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   const pb::ShardConfig& config = cluster.config(shard);
   const pb::Member& best =
       *std::min_element(in_sync.begin(), in_sync.end(), [&](const auto& a, const auto& b) {
-        return DoubtsAbout(cluster, a) < DoubtsAbout(cluster, b);
+        return DoubtsAbout(cluster, a).rank() < DoubtsAbout(cluster, b).rank();
       });
   if (!config.has_primary() || !Contains(in_sync, config.primary())) return best;
 

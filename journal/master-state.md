@@ -1,0 +1,48 @@
+# The master's state
+
+## One value, saved whole
+
+The master must never show or order anything that its successor could contradict. It keeps a draft, in
+which it decides, and the last saved copy, from which alone it builds placements, fences, launches,
+grants and status. After every save it compares that copy with what each connection has had, and sends
+the difference. A restart, a new connection and a normal step are therefore the same code, and there is no
+queue of actions to recover.
+
+A key for each task would write less, but a decision that spans a server and its three shards would need
+a transaction, and the fencing check would be repeated for each key. It was not built. The whole value is
+small enough:
+
+| 800 tasks, 64 servers, 20 matrices | State | Master's CPU |
+| --- | --- | --- |
+| Simulator, a short job with master faults | 79 KB | 7.6% of a core, start-up included |
+| Idealized cluster, 900 agents, many splits in hand | 207 KB | 0.7 to 1.3%, without sockets or store |
+| Local processes, busy machine | Not measured | 5.5% |
+
+Reports change only their sender's record. The pass over all tasks runs ten times a second and after
+events, and a large job groups urgent saves for 50 µs a task.
+
+## An outdated store
+
+Epochs and attempt numbers do not reveal a restored store if nothing failed in between. Grants do: the
+old state would give a task's sequence number to another split, and rows would be trained twice or never.
+So ledgers report how many splits each task has touched, and a resumed master grants nothing to a task
+before it has checked that number or the worker's own.
+
+## A shard's last disks
+
+The master remembers the last in-sync set of two or more, with each member's machine.
+
+- **Dropping a dead member at once was wrong** when the others were silent. It gained nothing, and it
+  disqualified the one disk that had come back. The configuration now changes only when a remaining member
+  reports.
+- **Keeping those machines free deadlocked** (simulator seed 4048, the one failure in 25,000). One shard
+  needed a machine for its second copy; all were reserved for another shard, whose servers could not move
+  until the first had two copies. A reservation is now a preference, and a server is moved off a machine
+  whose disk a peer needs.
+- **Shortening the wait for an absent disk lost data** (seed 3188). Giving up a silent server takes 10 s,
+  and a lone disk then waits 8 s more. With the two overlapped, seed 4048 recovered in 11.7 s instead of
+  19.6 s, but in seed 3188 a corrupt lone disk led just as the good one returned. The full wait stays.
+
+That last case shows a limit which no timeout removes. If a shard's only remaining disk has lost its tail,
+and neither the store nor a running worker remembers the steps in it, those steps are redone from the
+input. It takes a fault in every copy at once.
