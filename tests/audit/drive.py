@@ -56,6 +56,8 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, help="(one for each fault)")
     parser.add_argument("--overlap", type=int, default=3, help="the most faults in a round (3)")
     parser.add_argument("--hold", type=float, default=6, help="the longest round, in seconds (6)")
+    parser.add_argument("--pace", type=float, default=Shape.pace, help="seconds for a step (0.02)")
+    parser.add_argument("--bulk-keys", type=int, default=Shape.bulk_keys, help="a step (5000)")
     parser.add_argument("--local", action="store_true", help="use the embedded store, not agents")
     add_folder_option(parser)
     options = parser.parse_args()
@@ -71,6 +73,8 @@ def main() -> None:
     print(f"Seed {options.seed}: {job}", flush=True)
     shape = Shape(
         seconds=len(rounds) * (options.hold + SLACK_SECONDS),
+        pace=options.pace,
+        bulk_keys=options.bulk_keys,
         machines=[] if options.local else ["master,server,worker"] * MACHINES,
         etcd_members=3 if any("etcd" in name for name in names) else 1,
         namespaces=bool(set(LINKS) & set(names)),

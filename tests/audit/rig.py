@@ -193,11 +193,12 @@ def laboratory(parent: Path | None) -> Iterator[Lab]:
 
 
 @contextmanager
-def audited(lab: Lab, shape: Shape) -> Iterator[Rig]:
-    """Yields a healthy job, and at the end checks its history, whatever else went wrong."""
+def audited(lab: Lab, shape: Shape, healthy: bool = True) -> Iterator[Rig]:
+    """Yields a job, by default once it is healthy, and checks its history however it ends."""
     rig = Rig(lab, shape)
     try:
-        rig.recover()
+        if healthy:
+            rig.recover()
         yield rig
     finally:
         for machine in rig.machines if shape.own_disks else ():

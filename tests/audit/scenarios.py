@@ -5,6 +5,7 @@ import argparse
 import os
 import shutil
 import time
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -115,6 +116,37 @@ def zombie(role: str, lab: Lab, full: bool) -> None:
         rig.finish()
 
 
+def zombie_meets_fence(lab: Lab, full: bool) -> None:
+    """A replaced worker reaches the servers but not the master, before its successor takes a step.
+
+    Its step is then no duplicate, and nobody has dismissed it: only the fence can refuse it.
+    """
+    with audited(lab, Shape(machines=SEPARATE_MACHINES, namespaces=True)) as rig:
+        old = rig.poller.latest["tasks"][0]
+        (record,) = rig.records.glob(f"task-0.{old['attempt']}.*")
+        here = rig.machine_of(old["pid"]).index
+
+        def links_to(role: str) -> set[tuple[int, str]]:
+            machines = zip(rig.network.addresses, SEPARATE_MACHINES, strict=True)
+            peers = [address for address, roles in machines if roles == role]
+            return {(here, f"{way} {peer}") for peer in peers for way in ("saddr", "daddr")}
+
+        rig.network.cut(links_to("master") | links_to("server"))
+        time.sleep(0.5)  # By now it is inside a step, and the master's patience has not run out.
+        (rig.records / "hold").touch()
+        wait_until(lambda: list(rig.records.glob(f"task-0.{old['attempt'] + 1}.*")), "a successor")
+        rig.network.cut(links_to("master"))
+        rig.network.heal(links_to("master") | links_to("server"))
+        with suppress(AssertionError):  # The history says more about a zombie that lives on.
+            wait_until(lambda: not is_alive(old["pid"]), "the zombie to exit", 30)
+        last_event = read_events(record)[-1]
+        rig.say(f"the zombie's last event: {last_event}")
+        rig.network.heal(links_to("master"))
+        (rig.records / "hold").unlink()
+        rig.finish()
+        assert last_event["is"] == "refused"
+
+
 def clock_stall(lab: Lab, full: bool) -> None:
     """A server restarts empty while all workers but one wait at the bound."""
     shape = crowd(full, options={"staleness": 1})
@@ -215,6 +247,7 @@ SCENARIOS = {
     "zombie-worker": partial(zombie, "task"),
     "zombie-primary": partial(zombie, "server"),
     "zombie-master": partial(zombie, "master"),
+    "zombie-meets-fence": zombie_meets_fence,
     "report-storm": report_storm,
     "clock-stall": clock_stall,
     "all-copies-gone": all_copies_gone,
@@ -222,7 +255,7 @@ SCENARIOS = {
     "master-dies-in-export": partial(kill_during_export, "master"),
     "server-dies-in-export": partial(kill_during_export, "server"),
 }
-NEED_ROOT = {"clock-stall"}  # It counts the dials in a network of its own.
+NEED_ROOT = {"clock-stall", "zombie-meets-fence"}  # For networks of their own.
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

@@ -43,3 +43,7 @@ def test_seeded_faults(name, tmp_path):
         pytest.skip("needs loop devices")
     words = ["--seed", "1", "--hold", "3", *DRIVES[name]]
     run("drive.py", words, tmp_path, name in ("mounts", "links"))
+
+
+def test_hail(tmp_path):
+    run("hail.py", ["--seed", "1", "--jobs", "2"], tmp_path, needs_root=False)

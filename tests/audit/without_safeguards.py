@@ -17,6 +17,7 @@ import remove_safeguards  # noqa: E402
 
 RUNS = [
     ["scenarios.py", "zombie-worker"],
+    ["scenarios.py", "zombie-meets-fence"],
     ["drive.py", "--seed=1", "--faults", "processes", "machines"],
     ["drive.py", "--seed=2", "--faults", "links", "--rounds=8"],
     ["drive.py", "--seed=3", "--faults", "power-loss-everywhere", "--rounds=4", "--overlap=1"],
