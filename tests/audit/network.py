@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness import Etcd, Lab, wait_until
 
-HUB = "10.77.0.254"  # etcd and the commands.
+HUB = "192.168.213.254"  # etcd and the commands.
 INSIDE = "NIGHTJAR_AUDIT_UNSHARED"
 UNSHARE = ["unshare", "--net", "--mount"]
 
@@ -36,7 +36,7 @@ def tcp_counter(name: str) -> int:
 class Network:
     def __init__(self, lab: Lab, machines: int) -> None:
         assert INSIDE in os.environ, "call isolate() first"
-        self.addresses = [f"10.77.0.{index + 1}" for index in range(machines)]
+        self.addresses = [f"192.168.213.{index + 1}" for index in range(machines)]
         self.prefixes: list[list[str]] = []  # Each runs a command on one machine.
         self._cuts: list[set[tuple[int, str]]] = []
         ip([], "link add name hub type bridge", f"addr add {HUB}/24 dev hub", "link set hub up")
