@@ -193,7 +193,8 @@ bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server) {
 
 std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot) {
   const MachineView& from = *cluster.MachineOf(slot);
-  if (from.load() <= from.cores()) return std::nullopt;
+  // Until its agent reports, a machine seems to have one core.
+  if (!from.heard || from.load() <= from.cores()) return std::nullopt;
   const double pressure_here = OthersOn(cluster, from, slot).pressure();
   const std::vector<bool> taken = slot.is_server() ? TakenByPeers(cluster, slot.id)
                                                    : std::vector<bool>(cluster.machines.size());
