@@ -60,6 +60,9 @@ std::vector<Blame> Links::BlameAmongServers() const {
           copy.lagging_size() != 1 || !cluster_.IsCurrent(copy.lagging(0))) {
         continue;
       }
+      // Commits may have been waiting since long before that server started.
+      const ServerView& laggard = cluster_.servers[copy.lagging(0).server()];
+      if (!laggard.heard || clock.Since(laggard.first_heard) < kHungDisk) continue;
       blames.push_back({Slot::Server(copy.lagging(0).server()),
                         {pb::Replacement::DISK_FAILED,
                          absl::StrCat("its copy of shard ", copy.shard(), " stopped syncing")}});
