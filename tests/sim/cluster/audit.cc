@@ -45,10 +45,15 @@ void Audit::Started(const pb::ProcessId& process) {
   task.attempt = std::max(task.attempt, process.attempt());
 }
 
-void Audit::Joined(TaskId task, Attempt attempt, StepNumber next_step, StepNumber saved_at_start) {
-  Require(next_step >= saved_at_start || !history_holds_, "acknowledged survives", "task ", task,
-          " attempt ", attempt, " resumes at step ", next_step, " after ", saved_at_start,
-          " were acknowledged");
+Audit::Floor Audit::FloorOf(TaskId task) const {
+  const auto& clocks = AtOrEmpty(shown_->tasks(), static_cast<int>(task)).clocks();
+  return {SavedSteps(task), clocks.empty() ? 0 : clocks[kFirstTally]};
+}
+
+void Audit::Joined(TaskId task, Attempt attempt, StepNumber next_step, const Floor& floor) {
+  const StepNumber saved = std::max(floor.shown, history_holds_ ? floor.acknowledged : 0);
+  Require(next_step >= saved, "acknowledged survives", "task ", task, " attempt ", attempt,
+          " resumes at step ", next_step, " after ", saved, " were acknowledged");
 }
 
 void Audit::Committed(TaskId task, Attempt attempt) {
@@ -65,16 +70,6 @@ void Audit::Acknowledged(TaskId task, ShardId shard, StepNumber steps) {
 
 StepNumber Audit::SavedSteps(TaskId task) const {
   return std::ranges::min_element(tasks_[task].lines, {}, &Line::acknowledged)->acknowledged;
-}
-
-uint64_t Audit::StepsAppliedSomewhere() const {
-  uint64_t steps = 0;
-  for (const Task& task : tasks_) {
-    size_t most = 0;
-    for (const Line& line : task.lines) most = std::max(most, line.applied.size());
-    steps += most;
-  }
-  return steps;
 }
 
 // The row must be the sum of the task's first pushes, each in the version that the shard keeps.

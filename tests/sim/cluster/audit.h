@@ -13,6 +13,11 @@ namespace nightjar::sim {
 
 class Audit {
  public:
+  struct Floor {
+    StepNumber acknowledged;
+    StepNumber shown;
+  };
+
   Audit(World& world, const Scenario& scenario);
 
   // Keeps the first violation, as "check: detail".
@@ -23,14 +28,16 @@ class Audit {
     world_.Trace("VIOLATION ", violation_);
   }
   const std::string& violation() const { return violation_; }
-  // Saved state is about to be destroyed, so from now only the published model is checked.
+  // Saved state is about to be destroyed, so only what status has shown must survive.
   void ForgetHistory() { history_holds_ = false; }
+  void ForgetStatus() { shown_ = std::make_shared<pb::JobStatus>(); }  // Nor even that.
   bool history_holds() const { return history_holds_; }
 
   void Started(const pb::ProcessId& process);
 
-  // From workers. `saved_at_start` is what SavedSteps gave when the attempt started.
-  void Joined(TaskId task, Attempt attempt, StepNumber next_step, StepNumber saved_at_start);
+  // From workers. An attempt may not resume below the Floor at its start.
+  Floor FloorOf(TaskId task) const;
+  void Joined(TaskId task, Attempt attempt, StepNumber next_step, const Floor& floor);
   void Committed(TaskId task, Attempt attempt);
   void Acknowledged(TaskId task, ShardId shard, StepNumber steps);
   void Read(MatrixId matrix, Clock clock, Key key, const Tally& tally);
@@ -48,7 +55,6 @@ class Audit {
   bool published() const { return published_; }
 
   StepNumber SavedSteps(TaskId task) const;  // Acknowledged by every shard.
-  uint64_t StepsAppliedSomewhere() const;    // Over all tasks.
   bool HasFinished(TaskId task) const { return tasks_[task].finished; }
 
   Probes probes;

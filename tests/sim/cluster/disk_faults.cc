@@ -8,7 +8,6 @@ namespace nightjar::sim {
 void Faults::KeepImages() {
   if (stage_.scenario.job.workers() > 100 && !old_disks_.empty()) return;
   old_store_ = stage_.store.state;
-  old_steps_ = stage_.audit.StepsAppliedSomewhere();
   for (Machine& machine : machines_) {
     for (auto& [server, disk] : machine.disks()) old_disks_[&disk] = disk.Image();
   }
@@ -74,7 +73,7 @@ void Faults::FlipByte(Process& victim) {
   SimDisk* disk = DiskOf(victim);
   if (disk == nullptr || !MayDamage(victim, /*lasting=*/true)) return;
   world_.Trace("== the disk of ", victim.name(), " is corrupted");
-  disk->FlipAByte();
+  damage_->shortened = disk->FlipAByte();
   if (random_.OneIn(2)) victim.Kill();
 }
 
@@ -85,26 +84,27 @@ void Faults::SwapDisk(Process& victim) {
   world_.Trace("== ", victim.name(), " dies, and its disk is ", old ? "old" : "empty");
   random_.OneIn(3) ? LoseAllPower(victim) : victim.Kill();
   disk->Restore(old ? old_disks_[disk] : DiskImage());
-  uint64_t published = 0;
-  const pb::MasterState saved = masters_.SavedState();
-  for (const pb::TaskState& task : saved.tasks()) published += task.steps();
-  damage_->unprovably_old = old && published <= old_steps_;
-  WatchUnprovablyOldDisk(0);
+  damage_->shortened = old;
 }
 
-// A disk that holds all that the master has saved cannot be told from a whole one. If the other
-// copies stay away for long, it leads alone, and steps that only dead workers knew of are lost.
-void Faults::WatchUnprovablyOldDisk(uint32_t seconds_down) {
-  constexpr uint32_t kLongEnough = 5;
-  if (!active_ || !damage_->unprovably_old) return;
-  if (seconds_down == kLongEnough) {
-    world_.Trace("== an old disk may lead alone, which is beyond the promise");
-    return stage_.audit.ForgetHistory();
-  }
+// A shortened log that holds all that the master has saved cannot be told from a whole one. If the
+// other copies stay away, it leads alone, and steps that only absent workers knew of are lost.
+void Faults::OnSaved() {
+  constexpr Duration kAbsentDiskGrace = 8s;
+  if (!damage_ || !damage_->shortened) return;
   const pb::JobStatus status = DescribeJob(masters_.SavedState());
-  if (Repaired(status)) return;
-  const bool down = !std::ranges::all_of(status.shards(), &pb::ShardStatus::has_primary);
-  world_.After(1s, [=, this] { WatchUnprovablyOldDisk(down ? seconds_down + 1 : 0); });
+  if (status.shards().empty() || Repaired(status)) return;
+  for (const pb::ShardStatus& shard : status.shards()) {
+    if (!shard.has_primary()) {
+      damage_->down_since.emplace(shard.id(), world_.now());
+    } else if (const auto down = damage_->down_since.extract(shard.id());
+               down && world_.now() - down.mapped() >= kAbsentDiskGrace - 2s &&
+               damage_->servers.contains(shard.primary())) {
+      world_.Trace("== a damaged copy of shard ", shard.id(), " may be leading alone");
+      stage_.audit.probes.Hit(Probe::kDamagedCopyLed);
+      stage_.audit.ForgetHistory();
+    }
+  }
 }
 
 void Faults::DestroyMachine(Process& victim) {
@@ -120,6 +120,7 @@ void Faults::Catastrophe() {
   const bool old_store = random_.OneIn(3);
   const bool all_stop = old_store || random_.OneIn(2);
   world_.Trace("== catastrophe", old_store ? ": the store is old" : "");
+  if (old_store) stage_.audit.ForgetStatus();
   if (old_store) stage_.store = {stage_.store.version + 1, old_store_};
   for (Machine& machine : machines_) {
     if (all_stop) machine.LosePower();

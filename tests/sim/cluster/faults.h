@@ -25,7 +25,8 @@ class Faults {
   struct Damage {
     std::map<ServerId, Attempt> servers;
     bool lasting = false;
-    bool unprovably_old = false;
+    bool shortened = false;  // It lost the end of a log, and kept the start.
+    std::map<ShardId, Time> down_since;
   };
 
   void Schedule();
@@ -36,7 +37,7 @@ class Faults {
   void Cut(MachineId from, MachineId to, Duration span);
   Duration AnySpan();
   void KeepImages();
-  void WatchUnprovablyOldDisk(uint32_t seconds_down);
+  void OnSaved();
   SimDisk* DiskOf(const Process& victim);
   bool Repaired(const pb::JobStatus& status) const;
   bool MayDamage(const Process& victim, bool lasting = false);
@@ -73,7 +74,6 @@ class Faults {
   std::optional<Damage> damage_;
   std::map<SimDisk*, DiskImage> old_disks_;  // Only looked up: addresses differ between runs.
   std::optional<std::string> old_store_;
-  uint64_t old_steps_ = 0;  // Applied when those images were kept.
 };
 
 }  // namespace nightjar::sim

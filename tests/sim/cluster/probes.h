@@ -29,6 +29,7 @@ enum class Probe {
   kPartExportedAgain,
   kPublishedAgain,
   kStoppedWithReason,
+  kDamagedCopyLed,
   kCount,
 };
 
@@ -53,6 +54,7 @@ constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeName
     "a part was exported twice",
     "a model was published twice",
     "a job stopped or waited after losing saved state",
+    "a damaged copy may have led alone, so only the model was checked",
 };
 
 class Probes {

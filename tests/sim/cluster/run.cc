@@ -88,6 +88,7 @@ class Run {
     const Time healed = stage_.world.now();
     while (!Stopped()) {
       const std::optional<TaskId> stuck = FindStuckTask();
+      if (!audit.history_holds()) return DemandAnEndOrAReason();
       audit.Require(!stuck, "progress in 30 s", "task ", stuck.value_or(0),
                     " is stuck; the master says: ", status().explanation());
       if (outcome_.recovery == 0s) outcome_.recovery = stage_.world.now() - healed;
@@ -95,7 +96,7 @@ class Run {
       audit.Require(moving && stage_.world.now() - healed < kJobLimit, "job ends",
                     "the master says: ", status().explanation());
     }
-    if (RanOutOfDisks()) return;
+    if (RanOutOfDisks() || !audit.history_holds()) return;
     audit.Require(status().state() == pb::JobStatus::SUCCEEDED && audit.published(), "job succeeds",
                   status().explanation());
   }

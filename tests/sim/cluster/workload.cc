@@ -12,18 +12,18 @@ Workload::Workload(const Scenario& scenario, Audit& audit, Network& network,
       audit_(audit),
       task_(id.id()),
       attempt_(id.attempt()),
-      saved_at_start_(audit.SavedSteps(task_)),
+      floor_(audit.FloorOf(task_)),
       random_(seed),
       session_(Session::Create({scenario.job, task_, attempt_, seed}, network)),
       step_(scenario.job),
       read_ahead_(random_.Below(2)),
-      blind_(random_.OneIn(6)) {}
+      blind_(Random(scenario.job.seed() + task_).OneIn(6)) {}
 
 Time Workload::Poll(Time now) {
   if (session_->joined() && !session_->end() && session_->failure().empty()) {
     if (!std::exchange(joined_, true)) {
       next_read_ = session_->next_step();
-      audit_.Joined(task_, attempt_, next_read_, saved_at_start_);
+      audit_.Joined(task_, attempt_, next_read_, floor_);
     }
     for (ShardId shard = 0; shard < scenario_.job.servers(); ++shard) {
       audit_.Acknowledged(task_, shard, session_->SavedAt(shard));

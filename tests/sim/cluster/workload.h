@@ -46,12 +46,12 @@ class Workload : public Node {
   Audit& audit_;
   const TaskId task_;
   const Attempt attempt_;
-  const StepNumber saved_at_start_;
+  const Audit::Floor floor_;
   Random random_;
   const std::unique_ptr<Session> session_;
   StepBuilder step_;
   const uint32_t read_ahead_;  // Steps.
-  const bool blind_;           // It never reads, so only unsaved steps hold it back.
+  const bool blind_;           // No attempt of it reads, so only unsaved steps hold it back.
 
   bool joined_ = false;
   bool finished_ = false;
