@@ -25,7 +25,9 @@ def run_peer(folder: Path, target: float, rate: float) -> None:
     print(f"surprise: loading {time.process_time() - start:.1f} CPU-s", flush=True)
     test = [reader.parse_line(line)[:3] for line in test_file.read_text().splitlines()]
     for epochs in 3, 5, 8, 12, 20:
-        model = surprise.SVD(n_factors=8, n_epochs=epochs, lr_all=rate, reg_all=0.01, random_state=1)
+        model = surprise.SVD(
+            n_factors=8, n_epochs=epochs, lr_all=rate, reg_all=0.01, random_state=1
+        )
         start = time.process_time()
         model.fit(train)
         seconds = time.process_time() - start

@@ -101,6 +101,7 @@ class Pulled {
 struct Pace {
   uint32_t others_parked = 0;           // The most reads waiting at the bound on any one server.
   std::chrono::microseconds parked{0};  // How long this task's read waited there.
+  uint64_t job_rows = 0;                // In all tasks' saved steps.
 };
 
 // A step that an earlier attempt left on only some servers. It must be committed again over the

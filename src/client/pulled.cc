@@ -30,7 +30,8 @@ void Pulled::Wait() {
   if (unsent) worker.Flush();
   worker.Await([id](const Session& session) { return session.Answered(id); });
   state_->read = worker.Use([id](Session& session) { return session.TakeRead(id); });
-  *state_->pace = {state_->read->parked_reads(), state_->read->parked_micros() * 1us};
+  *state_->pace = {state_->read->parked_reads(), state_->read->parked_micros() * 1us,
+                   state_->read->job_rows()};
 }
 
 void Pulled::Get(size_t index, std::span<float> values) {

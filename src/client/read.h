@@ -36,6 +36,7 @@ class Read {
   // The greatest over its replies.
   uint32_t parked_reads() const { return parked_reads_; }
   uint64_t parked_micros() const { return parked_micros_; }
+  uint64_t job_rows() const { return job_rows_; }
 
  private:
   struct Share {
@@ -59,6 +60,7 @@ class Read {
   uint32_t unanswered_ = 0;
   uint32_t parked_reads_ = 0;
   uint64_t parked_micros_ = 0;
+  uint64_t job_rows_ = 0;
 };
 
 }  // namespace nightjar

@@ -2,39 +2,47 @@
 // the staleness bound.
 #pragma once
 
-#include <algorithm>
-#include <cmath>
-
 #include "base/time.h"
 #include "nightjar/client.h"
 
 namespace nightjar {
 
+// A task's quota is the job's, times its own speed over the average worker's. Its own speed leaves
+// out waiting and the average includes it, so steps stay whole when servers are slow, and cannot
+// shrink everywhere at once.
 class Pacer {
  public:
-  explicit Pacer(uint32_t step_rows) : step_rows_(step_rows) {}
+  struct Step {
+    uint32_t rows = 0;
+    Duration period{};  // Since the step before.
+    Duration waited{};  // The part of it spent on the servers.
+  };
 
-  size_t quota() const { return std::max<size_t>(1, std::lround(share_ * step_rows_)); }
+  Pacer(uint32_t step_rows, uint32_t workers)
+      : step_rows_(step_rows), workers_(workers), quota_(step_rows) {}
+
+  size_t quota() const { return quota_; }
   // For sudden trouble, such as input that stalls. It is far beyond a usual step, because on a
   // crowded machine a step may lose the processor for several rounds.
-  Duration deadline() const { return kLeastDeadline + 4 * period_; }
+  Duration deadline() const { return 500ms + 4 * longest_period_; }
 
-  // Call once a step, with the time since the last call and the part of it spent on the servers.
-  void Observe(const Pace& pace, Duration period, Duration waited) {
-    period_ = std::max(period, period_ - period_ / 8);
-    // When the servers are what is slow, smaller steps would only add to their work.
-    const bool own_pace = pace.parked.count() == 0 && waited < period / 4;
-    const double change = !own_pace ? 1.1 : pace.others_parked > 0 ? 0.8 : 1.02;
-    share_ = std::clamp(share_ * change, kLeastShare, 1.0);
-  }
+  void Observe(const Step& step, const Pace& pace);
 
  private:
-  static constexpr double kLeastShare = 1.0 / 16;
-  static constexpr Duration kLeastDeadline = 500ms;
+  // Rows a second, over the last few steps.
+  struct Speed {
+    double rows = 0;
+    double seconds = 0;
+    void Add(uint64_t more_rows, Duration time);
+  };
 
   uint32_t step_rows_;
-  double share_ = 1;
-  Duration period_{};  // Rises at once, and falls slowly.
+  uint32_t workers_;
+  size_t quota_;
+  Speed own_;
+  Speed job_;
+  std::optional<uint64_t> job_rows_;
+  Duration longest_period_{};  // Of late.
 };
 
 }  // namespace nightjar

@@ -5,31 +5,39 @@
 namespace nightjar {
 namespace {
 
-TEST(Pacer, ShrinksWhileOthersWaitButNeverCollapses) {
-  Pacer pacer(16000);
-  pacer.Observe({.others_parked = 3}, 1ms, 0ms);
-  EXPECT_LT(pacer.quota(), 16000);
-  for (int i = 0; i < 1000; ++i) pacer.Observe({.others_parked = 3}, 1ms, 0ms);
-  EXPECT_EQ(pacer.quota(), 1000);
+constexpr uint32_t kRows = 16000;
+constexpr uint32_t kWorkers = 16;
+
+// The other tasks take whole steps every `period`, unless this one makes them wait.
+double SettledQuota(Duration row_time, Duration period, Pace pace = {}) {
+  Pacer pacer(kRows, kWorkers);
+  for (int i = 0; i < 40; ++i) {
+    const auto rows = static_cast<uint32_t>(pacer.quota());
+    const Duration busy = rows * row_time;
+    pace.job_rows += (kWorkers - 1) * kRows + rows;
+    if (busy > period) pace.others_parked = kWorkers - 1;
+    pacer.Observe({rows, std::max(busy, period), std::max(busy, period) - busy}, pace);
+    if (busy > period) pace.others_parked = 0;
+  }
+  return static_cast<double>(pacer.quota());
 }
 
-TEST(Pacer, RecoversOnceItWaitsItself) {
-  Pacer pacer(16000);
-  for (int i = 0; i < 1000; ++i) pacer.Observe({.others_parked = 3}, 1ms, 0ms);
-  for (int i = 0; i < 40; ++i) pacer.Observe({.others_parked = 3, .parked = 50us}, 1ms, 0ms);
-  EXPECT_EQ(pacer.quota(), 16000);
+TEST(Pacer, AQuarterOfTheSpeedTakesAQuarterOfTheRows) {
+  EXPECT_NEAR(SettledQuota(4us, 16ms), 0.24 * kRows, 0.01 * kRows);
 }
 
-TEST(Pacer, KeepsItsStepsWhenTheServersAreSlow) {
-  Pacer pacer(16000);
-  for (int i = 0; i < 1000; ++i) pacer.Observe({.others_parked = 3}, 10ms, 8ms);
-  EXPECT_EQ(pacer.quota(), 16000);
+TEST(Pacer, EqualTasksKeepNearlyWholeSteps) { EXPECT_GT(SettledQuota(1us, 16ms), 0.9 * kRows); }
+
+TEST(Pacer, StepsStayWholeWhenTheServersAreSlow) {
+  EXPECT_EQ(SettledQuota(1us, 100ms, {.others_parked = kWorkers - 1}), kRows);
 }
+
+TEST(Pacer, StepsHaveAFloor) { EXPECT_EQ(SettledQuota(1ms, 16ms), kRows / 16); }
 
 TEST(Pacer, DeadlineFollowsTheUsualStep) {
-  Pacer pacer(16000);
-  for (int i = 0; i < 100; ++i) pacer.Observe({}, 2s, 0s);
-  EXPECT_GT(pacer.deadline(), 6s);
+  Pacer pacer(kRows, kWorkers);
+  pacer.Observe({kRows, 2s, 0s}, {});
+  EXPECT_GT(pacer.deadline(), 8s);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ struct Step {
 
 class Trainer {
  public:
-  explicit Trainer(Task& task) : task_(task), pacer_(task.job().step_rows) {
+  explicit Trainer(Task& task) : task_(task), pacer_(task.job().step_rows, task.job().workers) {
     if (!job_.ParseFromString(task.job().spec)) task.Fail("the job's settings are unreadable");
     now_.batch = Batch::Create(job_);
     next_.batch = Batch::Create(job_);
@@ -35,7 +35,8 @@ class Trainer {
       const Time filled = std::chrono::steady_clock::now();
       now_.pulled->Wait();
       const Time answered = std::chrono::steady_clock::now();
-      pacer_.Observe(task_.pace(), answered - std::exchange(last, answered), answered - filled);
+      const Duration period = answered - std::exchange(last, answered);
+      pacer_.Observe({next_.summary.rows, period, answered - filled}, task_.pace());
       Receive(now_);
       now_.summary.loss = now_.batch->Learn(task_.id(), task_.step());
       Push(now_);

@@ -66,6 +66,7 @@ struct ReplyHeader {
   StepNumber saved_steps = 0;  // This shard has saved the task's steps below this.
   uint64_t read = 0;           // 0 in a bare acknowledgement.
   uint64_t parked_micros = 0;  // How long this read waited at the bound.
+  uint64_t job_rows = 0;       // In all tasks' saved steps.
 };
 
 // Points into a frame or a log entry.

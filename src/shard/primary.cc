@@ -163,9 +163,12 @@ bool Primary::OnRead(Session& session, ByteView bytes) {
 
 // A read's sections are in read_sections_.
 void Primary::Reply(const Session& session, uint64_t read, Duration parked) {
-  const ReplyHeader header{replica_.shard(), static_cast<uint32_t>(gate_.waiting()),
-                           committed().steps(session.task), read,
-                           static_cast<uint64_t>(parked / 1us)};
+  const ReplyHeader header{replica_.shard(),
+                           static_cast<uint32_t>(gate_.waiting()),
+                           committed().steps(session.task),
+                           read,
+                           static_cast<uint64_t>(parked / 1us),
+                           committed().totals().rows};
   SharedBytes body;
   if (read != 0) {
     Bytes values;
