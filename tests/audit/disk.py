@@ -4,6 +4,8 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+from harness import wait_until
+
 SIZE = 256 << 20
 
 
@@ -38,9 +40,13 @@ class Disk:
         (self._folder / "filler").unlink()
 
     def lose_power(self) -> None:
-        """Keeps only what has reached the device. Its users must be dead."""
-        run("cp", "--sparse=always", self._image, self._written)
-        run("umount", self._folder)
+        """Keeps only what has reached the device. Its users must have been killed."""
+
+        def unplug() -> bool:
+            run("cp", "--sparse=always", self._image, self._written)
+            return subprocess.run(["umount", self._folder], capture_output=True).returncode == 0
+
+        wait_until(unplug, "the last thread of a killed process to let go of its disk")
         self._written.replace(self._image)
         self._mount()
 

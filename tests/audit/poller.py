@@ -50,6 +50,7 @@ class Poller:
             "status",
             asked=round(asked, 3),
             state=status["state"],
+            explanation=status["explanation"],
             rows=status["rows_trained"],
             master=[who(status["master"])],
             server=[who(server) for server in status["servers"]],

@@ -129,8 +129,8 @@ class Rig:
             status = self.poller.latest
             if status and status["asked"] > since and holds(status):
                 return status
-            over = not self.job.process.running() or (status and status["state"] in ENDED)
-            assert not over, f"the job ended before {what}:\n{self.job.process.output[-1000:]}"
+            assert self.job.process.running(), f"before {what}: {self.job.process.output[-1000:]}"
+            assert not status or status["state"] not in ENDED, f"before {what}: {status}"
             time.sleep(0.02)
         raise AssertionError(f"gave up waiting for {what}: {status and status['explanation']}")
 

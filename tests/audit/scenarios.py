@@ -209,19 +209,19 @@ def all_copies_gone(lab: Lab, full: bool) -> None:
         assert_fails_with_no_model(rig, "shard 1")
 
 
-def old_store(lab: Lab, full: bool) -> None:
-    """The embedded store comes back from a backup. With the right one the job goes on."""
-    store, backup, latest = (lab.folder / name for name in ("state/store", "backup", "latest"))
+def restored(part: str, words: str, lab: Lab, full: bool) -> None:
+    """Part of the state comes back from a backup. With the latest one the job goes on."""
+    folder, backup, latest = (lab.folder / name for name in (f"state/{part}", "backup", "latest"))
     with audited(lab, Shape()) as rig:
         for _ in kill_everything(rig, Random()):
-            shutil.copytree(store, backup)
+            shutil.copytree(folder, backup)
         rig.recover()
         for _ in kill_everything(rig, Random()):
-            store.rename(latest)
-            backup.rename(store)
-        assert_fails_with_no_model(rig, "older than the servers' state")
-        shutil.rmtree(store)
-        latest.rename(store)
+            folder.rename(latest)
+            backup.rename(folder)
+        assert_fails_with_no_model(rig, words)
+        shutil.rmtree(folder)
+        latest.rename(folder)
         rig.submit()
         rig.finish()
 
@@ -251,7 +251,8 @@ SCENARIOS = {
     "report-storm": report_storm,
     "clock-stall": clock_stall,
     "all-copies-gone": all_copies_gone,
-    "old-store": old_store,
+    "old-store": partial(restored, "store", "older than the servers' state"),
+    "all-disks-old": partial(restored, "servers", "all copies of shard"),
     "master-dies-in-export": partial(kill_during_export, "master"),
     "server-dies-in-export": partial(kill_during_export, "server"),
 }

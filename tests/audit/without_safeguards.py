@@ -24,6 +24,17 @@ RUNS = [
     ["drive.py", "--seed=4", "--faults", "store-outage", "--rounds=4", "--overlap=1"],
 ]
 
+# A client asks each new primary what it holds, so real faults almost never bring a duplicate to the
+# server's check. This client sends again whatever it has not seen acknowledged.
+RESENDING_CLIENT = [
+    (
+        "src/client/shard_link.cc",
+        "sent_steps_ = hurried_steps_ = welcome.steps();",
+        "sent_steps_ = hurried_steps_ = saved_steps_ > 0 ? saved_steps_ : welcome.steps();",
+    ),
+    ("src/client/shard_link.cc", "Heard(now, welcome.steps());", "Heard(now, sent_steps_);"),
+]
+
 
 def history_checker(source: Path, options: argparse.Namespace) -> Counter[str]:
     """In how many runs each check failed."""
@@ -43,5 +54,7 @@ def history_checker(source: Path, options: argparse.Namespace) -> Counter[str]:
 
 
 if __name__ == "__main__":
+    safeguards = remove_safeguards.SAFEGUARDS
+    safeguards["both duplicate checks"] = safeguards["duplicate check"] + RESENDING_CLIENT
     remove_safeguards.CHECKS["history"] = history_checker
     sys.exit(remove_safeguards.main())
