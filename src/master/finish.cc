@@ -35,10 +35,8 @@ void Finish::Review() {
   if (!Exporting(draft)) {
     const auto retired = [](const pb::TaskState& task) { return task.retired(); };
     if (!std::all_of(draft.tasks().begin(), draft.tasks().end(), retired)) return;
-    // Only a custom worker may choose to stop early.
     const auto splits = static_cast<uint64_t>(cluster_.plan.train_size());
-    if (cluster_.job.model() != pb::JobSpec::CUSTOM &&
-        draft.next_split() < splits * cluster_.job.epochs()) {
+    if (draft.next_split() < splits * cluster_.job.epochs()) {
       return cluster_.Fail("every task has finished, but some of the input was never granted");
     }
     cluster_.summary().set_state(pb::JobStatus::EXPORTING);

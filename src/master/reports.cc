@@ -312,6 +312,12 @@ void Reports::NoteProgress(TaskId id) {
     task.set_first_sequence(needed_from);
   }
   if (report.done() && !task.done()) {
+    // A grant is never taken back, so no other task would train these rows.
+    if (const uint64_t unread = GrantCount(task) - task.first_sequence(); unread > 0) {
+      return cluster_.Fail(
+          absl::StrCat("task ", id, " finished before the end of its input (splits left: ", unread,
+                       "). A worker must commit steps until its feed ends"));
+    }
     task.set_done(true);
     task.set_last(true);
     cluster_.store.SaveSoon();

@@ -47,6 +47,39 @@ def start_worker(lab, source, **options):
     return start(lab, "job.toml", lab.folder / "worker.py", **({"workers": 1} | options))
 
 
+COUNT_ROWS = """
+feed = nightjar.Feed(task)
+while feed.begin_step(500):
+    while rows := feed.read():
+        task.push(task.route(0, np.zeros(1, np.uint64)), np.array([len(rows)]))
+    task.commit(feed.end_step())
+    if task.id == 1 and task.step >= 2 and task.attempt == 1:
+        {leave}
+task.finish()
+"""
+
+
+def start_counter(lab, counted, leave):
+    options = counted.options(model=None, workers=2)
+    return start_worker(lab, COUNT_ROWS.format(leave=leave), **options)
+
+
+def test_finishing_with_unread_input_fails_the_job_and_a_mended_worker_resumes_it(lab, counted):
+    job = start_counter(lab, counted, "break")
+    assert job.process.wait() == 1
+    assert "task 1 finished before the end of its input" in job.process.output
+    assert not (job.out / "report.json").exists()
+    job = start_counter(lab, counted, "pass")
+    assert job.finish()["rows_trained"] == counted.rows and "Resuming" in job.process.output
+    assert lab.dump() == [["0", "0", str(counted.rows)]]
+
+
+def test_rows_of_a_worker_that_exits_without_finishing_are_trained(lab, counted):
+    report = start_counter(lab, counted, "os._exit(0)").finish()
+    assert (report["rows_trained"], report["attempts_replaced"]) == (counted.rows, 1)
+    assert lab.dump() == [["0", "0", str(counted.rows)]]
+
+
 def test_reads_obey_the_bound_and_sums_are_exact(lab):
     source = """
         counts, wide = task.route(0, [2**64 - 1]), task.route(1, np.array([99, 0, 99]))
