@@ -2,6 +2,7 @@
 
 import signal
 import time
+from pathlib import Path
 
 import pytest
 from audit import CountedInput
@@ -11,6 +12,10 @@ from harness import Etcd, parent_of, wait_until
 def start_agents(lab, etcd, count, **options):
     agents = [lab.agent(etcd.url, f"machine-{i}", **options) for i in range(count)]
     return {agent.pid: agent for agent in agents}
+
+
+def children_of(pid):
+    return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
 
 
 def test_agents_serve_one_job_after_another(lab, etcd):
@@ -74,6 +79,18 @@ def test_sigterm_drains_a_machine(lab, etcd, counted, role):
     assert leaving.wait() == 0
     status = job.wait_for_progress(since=status)
     assert {entry["cause"] for entry in status["timeline"]} <= {"moved"}
+    counted.check(job)
+
+
+def test_a_late_agent_takes_work_from_shared_machines(lab, etcd, counted):
+    start_agents(lab, etcd, 3, cores=1)
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=3))
+    job.wait_for_progress()
+    late = lab.agent(etcd.url, "latecomer", cores=3)
+    status = job.wait_for(
+        lambda now: any(task["pid"] in children_of(late.pid) for task in now["tasks"]), "a move"
+    )
+    assert {entry["cause"] for entry in status["timeline"]} == {"moved"}
     counted.check(job)
 
 
