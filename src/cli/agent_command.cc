@@ -13,13 +13,15 @@ struct AgentArguments {
   std::vector<std::string> roles = {"master", "server", "worker"};
 };
 
-absl::Status ParsePorts(const std::string& text, pb::ListenSpec& listen) {
+absl::Status ParsePorts(const std::string& text, bool runs_master, pb::ListenSpec& listen) {
   const std::pair<std::string, std::string> ends = absl::StrSplit(text, absl::MaxSplits('-', 1));
   uint32_t first = 0, last = 0;
   if (!absl::SimpleAtoi(ends.first, &first) || !absl::SimpleAtoi(ends.second, &last) ||
       first == 0 || first > last || last > 65535) {
     return absl::InvalidArgumentError("--ports must look like 7000-7009");
   }
+  // The master and a server come before the page.
+  if (runs_master && last - first >= 2) listen.set_page_port(last--);
   listen.set_first_port(first);
   listen.set_last_port(last);
   return absl::OkStatus();
@@ -27,13 +29,15 @@ absl::Status ParsePorts(const std::string& text, pb::ListenSpec& listen) {
 
 absl::Status Run(AgentArguments arguments) {
   AgentOptions& options = arguments.options;
-  if (!arguments.ports.empty()) NJ_RETURN_IF_ERROR(ParsePorts(arguments.ports, options.listen));
   if (!options.whole_cluster && !options.store.starts_with("etcd://")) {
     return absl::InvalidArgumentError("--store must look like etcd://HOST:PORT,HOST:PORT");
   }
   options.runs_master = std::ranges::count(arguments.roles, "master") > 0;
   options.runs_servers = std::ranges::count(arguments.roles, "server") > 0;
   options.runs_workers = std::ranges::count(arguments.roles, "worker") > 0;
+  if (!arguments.ports.empty()) {
+    NJ_RETURN_IF_ERROR(ParsePorts(arguments.ports, options.runs_master, options.listen));
+  }
   return RunAgent(std::move(options));
 }
 
@@ -52,7 +56,8 @@ void AddAgentCommand(CLI::App& app) {
   add("--host", "HOST", *options.listen.mutable_advertised_host(),
       "What other machines dial (the address that reaches the store)");
   add("--listen", "ADDRESS", *options.listen.mutable_host(), "The address to listen on");
-  add("--ports", "A-B", arguments->ports, "Ports for the master and servers (any free ones)");
+  add("--ports", "A-B", arguments->ports,
+      "Ports for the master, servers and, last, the page (any)");
   add("--domain", "NAME", options.domain, "Its rack or zone: copies go to different ones");
   add("--cores", "N", options.cores, "Cores to offer (all)");
   add("--memory", "SIZE", options.memory_bytes, "Memory to offer, such as 4GiB (all)")

@@ -9,8 +9,8 @@
 #include <nlohmann/json.hpp>
 
 #include "blob/blob.h"
-#include "job/status_text.h"
 #include "model/manifest.h"
+#include "watch/status_text.h"
 
 namespace nightjar {
 namespace {
@@ -62,6 +62,11 @@ void ProgressDisplay::Show(std::string line) {
     line.resize(std::min<size_t>(line.size(), window.ws_col - 1));
   }
   std::cerr << (terminal_ ? kClearLine + line : line + '\n');
+}
+
+void ProgressDisplay::ShowPage(const std::string& url) {
+  if (url.empty() || std::exchange(page_url_, url) == url) return;
+  std::cerr << (terminal_ ? kClearLine : "") << "Watch it at " << url << '\n';
 }
 
 void AnnounceJob(const Submission& submission) {

@@ -18,12 +18,15 @@ class ProgressDisplay {
 
   bool IsDue() const { return Time::clock::now() >= next_; }
   void Show(std::string line);
+  // On a line that stays, whenever the page has moved.
+  void ShowPage(const std::string& url);
 
  private:
   const bool terminal_;
   const Time started_ = Time::clock::now();
   Time next_;
   bool shown_ = false;
+  std::string page_url_;
 };
 
 void AnnounceJob(const Submission& submission);

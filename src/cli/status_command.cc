@@ -2,7 +2,8 @@
 
 #include "cli/commands.h"
 #include "job/cluster_view.h"
-#include "job/status_text.h"
+#include "watch/status_json.h"
+#include "watch/status_text.h"
 
 namespace nightjar {
 namespace {
@@ -42,7 +43,8 @@ absl::Status ShowStatus(const ClusterArguments& arguments) {
     return absl::UnavailableError("there is no master: the job has ended (" +
                                   StateName(status.state()) + ")");
   }
-  std::cout << (arguments.json ? StatusJson(status) + '\n' : StatusText(status));
+  const std::string page = view.PageUrl(current);
+  std::cout << (arguments.json ? StatusJson(status, page) + '\n' : StatusText(status, page));
   return absl::OkStatus();
 }
 

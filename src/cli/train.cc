@@ -13,8 +13,8 @@
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "job/cluster_view.h"
-#include "job/status_text.h"
 #include "runtime/process.h"
+#include "watch/status_text.h"
 
 namespace nightjar {
 namespace {
@@ -50,6 +50,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
     NJ_RETURN_IF_ERROR(local->Start());
   } else if (display.IsDue()) {
     NJ_ASSIGN_OR_RETURN(const pb::JobStatus status, view.AskStatus(current));
+    display.ShowPage(view.PageUrl(current));
     display.Show(ProgressLine(status));
   }
   return std::nullopt;

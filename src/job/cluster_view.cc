@@ -9,6 +9,7 @@
 #include "master/master.h"
 #include "protocol/control.h"
 #include "runtime/event_loop.h"
+#include "watch/access.h"
 
 namespace nightjar {
 namespace {
@@ -84,6 +85,14 @@ absl::StatusOr<pb::JobStatus> ClusterView::Ask(const pb::CurrentJob& current,
   }
   return absl::UnavailableError(
       absl::StrCat("there is no master at ", current.address(), ": ", answer.status().message()));
+}
+
+std::string ClusterView::PageUrl(const pb::CurrentJob& current) const {
+  if (current.ended() || current.address().empty() || current.page().empty()) return "";
+  std::string url = absl::StrCat("http://", current.page(), "/");
+  if (!current.page_needs_token()) return url;
+  const absl::StatusOr<std::string> secret = ReadWord(secret_file_);
+  return secret.ok() ? absl::StrCat(url, "?token=", PageToken(*secret, current.job())) : "";
 }
 
 absl::StatusOr<pb::JobStatus> ClusterView::Outcome(const pb::CurrentJob& current) const {

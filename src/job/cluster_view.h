@@ -21,6 +21,8 @@ class ClusterView {
   absl::StatusOr<pb::CurrentJob> Current() const;
   // Unavailable while there is no master.
   absl::StatusOr<pb::JobStatus> AskStatus(const pb::CurrentJob& current) const;
+  // The link to the master's page, with its token if it needs one. Empty while there is none.
+  std::string PageUrl(const pb::CurrentJob& current) const;
   // What was last saved of a job that has ended.
   absl::StatusOr<pb::JobStatus> Outcome(const pb::CurrentJob& current) const;
   // Returns the outcome, which is another one if the job ended first. Waits up to `patience` for a

@@ -11,6 +11,7 @@
 #include "model/export.h"
 #include "protocol/control.h"
 #include "runtime/event_loop.h"
+#include "watch/page_server.h"
 
 namespace nightjar {
 namespace {
@@ -42,18 +43,20 @@ std::optional<StateFolder> LocalFolder(const pb::Assignment& assignment) {
 class MasterShell : public Node, public MasterHost {
  public:
   MasterShell(const pb::Assignment& assignment, JobStore store)
-      : loop_(EventLoop::Create(assignment.secret())),
+      : assignment_(assignment),
+        loop_(EventLoop::Create(assignment.secret())),
         seat_(std::move(store), assignment.launch().job().id(),
               assignment.launch().process().attempt(), LocalFolder(assignment)) {}
 
-  absl::Status Run(const pb::ListenSpec& listen, const std::function<void()>& announced) {
-    NJ_ASSIGN_OR_RETURN(address_, loop_->Listen(listen));
+  absl::Status Run(const std::function<void()>& announced) {
+    NJ_ASSIGN_OR_RETURN(address_, loop_->Listen(assignment_.listen()));
     announced_ = announced;
     auto setup = std::make_shared<absl::StatusOr<MasterSetup>>();
     loop_->Run(
         kSaveLane, [this, setup] { *setup = seat_.TakeOver(); },
         [this, setup] { Finish(setup->ok() ? Start(*std::move(*setup)) : setup->status()); });
     loop_->Drive(*this);
+    page_.reset();
     seat_.Leave();
     loop_->StopBackground();
     if (!absl::IsAborted(result_)) return result_;
@@ -142,6 +145,24 @@ class MasterShell : public Node, public MasterHost {
     }
   }
 
+  // The job does not need its page. An earlier master may hold the port, so each beat tries again.
+  void AdvertisePage(pb::CurrentJob& news) {
+    if (!page_) {
+      auto page = PageServer::Start(assignment_.listen(), assignment_.secret(), seat_.job_record(),
+                                    [this](const PageServer::Answer& answer) {
+                                      loop_->Post([this, answer] { master_->QueryStatus(answer); });
+                                    });
+      if (!page.ok()) {
+        if (!std::exchange(page_failed_, true))
+          spdlog::warn("no page: {}", page.status().ToString());
+        return;
+      }
+      page_ = *std::move(page);
+    }
+    news.set_page(page_->address());
+    news.set_page_needs_token(page_->needs_token());
+  }
+
   void Beat(Time now) {
     beating_ = true;
     saved_since_beat_ = false;
@@ -149,6 +170,7 @@ class MasterShell : public Node, public MasterHost {
     pb::CurrentJob news;
     if (master_) {
       news.set_address(address_);
+      AdvertisePage(news);
       const Duration report_interval = seat_.job_record().spec().report_interval_ms() * 1ms;
       news.set_isolated(++lonely_beats_ > kLonelyBeats + report_interval / kBeatInterval);
       news.set_ended(master_->outcome().has_value());
@@ -159,6 +181,8 @@ class MasterShell : public Node, public MasterHost {
         [this, news, has_saved = has_saved_] {
           return seat_.Beat([&](pb::CurrentJob& current) {
             current.set_isolated(false);
+            current.clear_page();
+            current.clear_page_needs_token();
             current.MergeFrom(news);
             if (has_saved) current.set_fruitless_claims(0);
           });
@@ -189,10 +213,13 @@ class MasterShell : public Node, public MasterHost {
     }
   }
 
+  const pb::Assignment& assignment_;
   const std::unique_ptr<EventLoop> loop_;
   MasterSeat seat_;
   std::unique_ptr<Master> master_;  // Null while loading.
   std::vector<BlobInfo> input_files_;
+  std::unique_ptr<PageServer> page_;
+  bool page_failed_ = false;
   std::string address_;
   std::function<void()> announced_;
   absl::Status result_;
@@ -212,7 +239,7 @@ class MasterShell : public Node, public MasterHost {
 
 absl::Status RunMaster(const pb::Assignment& assignment, const std::function<void()>& announced) {
   NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(assignment.store_url()));
-  return MasterShell(assignment, std::move(store)).Run(assignment.listen(), announced);
+  return MasterShell(assignment, std::move(store)).Run(announced);
 }
 
 }  // namespace nightjar

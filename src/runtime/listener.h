@@ -18,6 +18,8 @@ class Listener {
 
   // Returns the address that peers should dial.
   absl::StatusOr<std::string> Open(const pb::ListenSpec& spec);
+  // Needs a successful Open.
+  bool loopback() const { return acceptor_.local_endpoint().address().is_loopback(); }
   // Accepting stops when descriptors run out, until this is called.
   void Resume();
 

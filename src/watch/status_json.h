@@ -1,0 +1,17 @@
+// A job's status, for programs.
+#pragma once
+
+#include <string>
+
+#include "protocol/records.pb.h"
+#include "protocol/status.pb.h"
+
+namespace nightjar {
+
+// What `status --json` prints. `page_url` may be empty.
+std::string StatusJson(const pb::JobStatus& status, const std::string& page_url);
+
+// The same, with the job's settings and history, which the page draws.
+std::string PageJson(const pb::JobStatus& status, const pb::JobRecord& job);
+
+}  // namespace nightjar

@@ -1,0 +1,140 @@
+"""The master's page and metrics."""
+
+import json
+import os
+import re
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+import pytest
+from browser import get, render
+from harness import BUILD, parent_of, wait_until
+from prometheus_client.parser import text_string_to_metric_families
+
+
+@pytest.fixture
+def full_size(lab):
+    server = lab.start(BUILD / "synthetic_page")
+    return wait_until(lambda: server.output.strip(), "the link")
+
+
+def connect(url):
+    return socket.create_connection(("127.0.0.1", urlsplit(url).port))
+
+
+def metrics(page):
+    code, text = get(page + "metrics")
+    assert code == 200, text
+    samples = [s for family in text_string_to_metric_families(text) for s in family.samples]
+    return {(sample.name, *sample.labels.values()): sample.value for sample in samples}
+
+
+def free_range(count):
+    """Below the ephemeral ports, so that they stay free."""
+    for first in range(19000 + os.getpid() % 90 * 10, 20000, 10):
+        try:
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first, first + count - 1
+        except OSError:
+            pass
+    raise AssertionError("no free ports")
+
+
+def test_a_full_size_job_is_drawn_whole_and_its_names_are_text(full_size):
+    page = render(full_size)
+    assert len(re.findall(r'title="task \d+,', page)) == 800
+    assert len(re.findall(r'title="shard \d+,', page)) == 64
+    assert re.findall(r'class="(bad|warn)" title="shard (\d+)', page) == [
+        ("bad", "9"),
+        ("warn", "30"),
+    ]
+    assert page.count("<polyline") == 2 and "NaN" not in page
+    assert "Stalled: task 417" in page and "Furthest behind: task 417" in page
+    assert "<b>" not in re.sub(r'title="[^"]*"', "", page)
+    for name in ("matrix19", "file0", "data0", "out0", "host417", "detail199"):
+        assert f"&lt;b&gt;{name}&lt;/b&gt;" in page
+    assert not re.search(r"https?:|\bsrc=", get(full_size)[1])
+
+
+def test_viewers_share_queries_and_slow_clients_hold_nobody_up(full_size):
+    slow = [connect(full_size) for _ in range(400)]
+    for client in slow[::2]:
+        client.sendall(b"GET /status.json HTTP/1.1\r\nHost: loc")
+
+    def queries(_=None):
+        return json.loads(get(full_size + "status.json")[1])["rows_trained"]
+
+    start = time.monotonic()
+    with ThreadPoolExecutor(100) as viewers:
+        last = max(viewers.map(queries, range(200)))
+    assert last <= 1 + 2 * (time.monotonic() - start)
+    assert queries() > last  # Never an answer from before the request.
+    for client in slow:
+        client.close()
+
+
+def test_bad_requests_are_refused(full_size):
+    assert get(full_size, "POST")[0] == 405
+    assert get(full_size + "cancel")[0] == 404
+    assert get(full_size, Host="example.com")[0] == 401
+    with pytest.raises(OSError):
+        get(full_size, Cookie="x" * 100_000)
+    assert get(full_size, Host="localhost:8080")[0] == 200
+
+
+def test_page_follows_a_real_job_through_a_kill_and_a_new_master(lab, counted):
+    job = lab.train(**counted.slow_options())
+    status = job.wait_for_progress()
+    page = status["page"]
+    os.kill(status["tasks"][1]["pid"], signal.SIGKILL)
+    job.wait_for(lambda now: now["tasks"][1]["attempt"] == 2, "a replacement")
+    os.kill(status["master"]["pid"], signal.SIGKILL)
+    status = job.wait_for(lambda now: now["master"]["attempt"] == 2, "a new master")
+    assert status["page"] == page
+    assert f"Watch it at {page}" in lab.run("status", *job.where).stdout
+    values = metrics(page)
+    assert values["nightjar_rows_trained_total",] >= status["rows_trained"] > 0
+    assert values["nightjar_attempts_replaced_total", "killed"] == 1
+    assert values["nightjar_shard_copies", "2"] == 3
+    with connect(page):  # An idle client does not keep the job from ending.
+        counted.check(job)
+
+
+def test_beyond_loopback_it_needs_the_token_and_shows_only_what_is_confirmed(lab, etcd, counted):
+    first, last = free_range(3)
+    options = {"roles": "master", "listen": "0.0.0.0", "host": "127.0.0.1"}
+    boss = lab.agent(etcd.url, "boss", ports=f"{first}-{last}", **options)
+    lab.agent(etcd.url, "hands", roles="worker")
+    servers = [lab.agent(etcd.url, f"machine-{i}", roles="server") for i in range(3)]
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=5))
+    link = job.wait_for_progress()["page"]
+    for agent in servers:  # Now the job cannot end, however slow the browser is.
+        agent.kill()
+    job.wait_for(lambda now: now["explanation"], "a stall")
+    page, token = link.split("?token=")
+    assert page == f"http://127.0.0.1:{last}/"
+    wait_until(lambda: f"Watch it at {link}" in job.process.output, "the link")
+    assert "Stalled: shard 0" in render(link)
+
+    secret = (lab.folder / "shared-secret").read_text().strip()
+    for path in ("", "status.json", "metrics"):
+        for query in ("", "?token=", f"?token={token[:-1]}", f"?token={secret}"):
+            assert get(page + path + query)[0] == 401
+        assert get(page + path, Authorization=f"Bearer {token}")[0] == 200
+    logs = [boss.output, *(log.read_text() for log in lab.folder.glob("boss/logs/*/*"))]
+    assert token not in secret and len(logs) > 1 and not any(token in log for log in logs)
+
+    etcd.members[0].signal(signal.SIGSTOP)
+    assert get(f"{page}status.json?token={token}")[0] == 503
+    etcd.members[0].signal(signal.SIGCONT)
+
+    deputy = lab.agent(etcd.url, "deputy", roles="master")
+    boss.kill()
+    status = job.wait_for(lambda now: now["master"]["attempt"] > 1, "a new master")
+    assert parent_of(status["master"]["pid"]) == deputy.pid
+    assert metrics(status["page"])["nightjar_master_attempt",] == status["master"]["attempt"]
+    wait_until(lambda: f"Watch it at {status['page']}\n" in job.process.output, "the new link")
