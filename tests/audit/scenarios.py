@@ -190,6 +190,17 @@ def clock_stall(lab: Lab, full: bool) -> None:
         rig.finish()
 
 
+def machine_lost_in_outage(lab: Lab, full: bool) -> None:
+    """Everything is killed, and a server's machine never returns: the slowest known recovery."""
+    with audited(lab, Shape(machines=["master,server,worker"] * 6)) as rig:
+        lost = rig.machine_of(rig.poller.latest["servers"][0]["pid"])
+        for _ in kill_everything(rig, Random()):
+            rig.machines.remove(lost)
+        with rig.calm():
+            rig.recover()
+        rig.finish()
+
+
 def assert_fails_with_no_model(rig: Rig, words: str) -> None:
     assert rig.job.process.wait() == 1, rig.job.process.output
     rig.say(rig.job.process.output.strip())
@@ -250,6 +261,7 @@ SCENARIOS = {
     "zombie-meets-fence": zombie_meets_fence,
     "report-storm": report_storm,
     "clock-stall": clock_stall,
+    "machine-lost-in-outage": machine_lost_in_outage,
     "all-copies-gone": all_copies_gone,
     "old-store": partial(restored, "store", "older than the servers' state"),
     "all-disks-old": partial(restored, "servers", "all copies of shard"),
