@@ -1,6 +1,7 @@
 // Times the planner and one thread's reading, splitting and hashing of any input.
 //   input_bench --format criteo --data PATH_OR_URL...
 #include <absl/strings/ascii.h>
+#include <hwy/targets.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -79,6 +80,8 @@ int main(int argc, char** argv) {
   app.add_option("--numeric", numeric)->delimiter(',');
   app.add_option("--workers", workers, "How many workers to cut the input for");
   app.add_option("--repeats", repeats);
+  app.add_flag_callback(
+      "--avx2", [] { hwy::DisableTargets(HWY_AVX2 - 1); }, "Use no wider vectors");
   CLI11_PARSE(app, argc, argv);
 
   InputSpec::Format parsed{};

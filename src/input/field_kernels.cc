@@ -26,16 +26,37 @@ HWY_INLINE uint64_t BitsOf(Tag tag, hn::Mask<Tag> mask) {
   return bits;
 }
 
+// For each byte, the places of its set bits.
+constexpr auto kBitPlaces = [] {
+  std::array<std::array<uint8_t, 8>, 256> places{};
+  for (size_t byte = 0; byte < places.size(); ++byte) {
+    for (size_t bits = byte, i = 0; bits != 0; bits &= bits - 1) {
+      places[byte][i++] = std::countr_zero(bits);
+    }
+  }
+  return places;
+}();
+
+// Highway's Compress is an instruction only with AVX-512, and elsewhere tens of times slower.
+HWY_INLINE hn::Vec<Offsets> PlacesOfBits(uint64_t bits) {
+  const Offsets tag;
+  if constexpr (hn::MaxLanes(tag) > 8) {
+    const auto mask = hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&bits));
+    return hn::Compress(hn::Iota(tag, 0), mask);
+  }
+  return hn::PromoteTo(tag, hn::LoadU(hn::Rebind<uint8_t, Offsets>(), kBitPlaces[bits].data()));
+}
+
 // Writes `first` plus the place of each set bit, without a branch for each.
 HWY_INLINE uint32_t* AppendOffsets(uint64_t bits, uint32_t first, uint32_t* out) {
   const Offsets tag;
-  auto offsets = hn::Add(hn::Iota(tag, 0), hn::Set(tag, first));
+  auto start = hn::Set(tag, first);
+  HWY_UNROLL(4)
   for (size_t lane = 0; lane < hn::Lanes(Chars()); lane += hn::Lanes(tag)) {
     const uint64_t part = (bits >> lane) & LowBits(hn::Lanes(tag));
-    const auto mask = hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&part));
-    hn::StoreU(hn::Compress(offsets, mask), tag, out);
+    hn::StoreU(hn::Add(start, PlacesOfBits(part)), tag, out);
     out += hwy::PopCount(part);
-    offsets = hn::Add(offsets, hn::Set(tag, hn::Lanes(tag)));
+    start = hn::Add(start, hn::Set(tag, hn::Lanes(tag)));
   }
   return out;
 }
