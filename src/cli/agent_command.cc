@@ -20,8 +20,8 @@ absl::Status ParsePorts(const std::string& text, bool runs_master, pb::ListenSpe
       first == 0 || first > last || last > 65535) {
     return absl::InvalidArgumentError("--ports must look like 7000-7009");
   }
-  // The master and a server come before the page.
-  if (runs_master && last - first >= 2) listen.set_page_port(last--);
+  // A server, the master and its predecessor come before the page.
+  if (runs_master && last - first >= 3) listen.set_page_port(last--);
   listen.set_first_port(first);
   listen.set_last_port(last);
   return absl::OkStatus();

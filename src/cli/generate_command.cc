@@ -102,6 +102,9 @@ void AddRatings(CLI::App& generate, const std::shared_ptr<GenerateOptions>& opti
 void AddGenerateCommand(CLI::App& app) {
   CLI::App* generate =
       app.add_subcommand("generate", "Write seeded, skewed synthetic logs with a planted model");
+  generate->footer(R"(Examples:
+  nightjar generate clicks --out logs --rows 1000000 --test-rows 100000
+  nightjar generate ratings --out ratings --rows 1000000 --test-rows 100000)");
   generate->require_subcommand(1);
   auto options = std::make_shared<GenerateOptions>();
   AddClicks(*generate, options);

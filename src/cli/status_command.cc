@@ -62,7 +62,8 @@ absl::Status Cancel(const ClusterArguments& arguments) {
 }  // namespace
 
 void AddStatusCommand(CLI::App& app) {
-  CLI::App* command = app.add_subcommand("status", "Show the master's view of a job");
+  CLI::App* command =
+      app.add_subcommand("status", "Show the master's view of a job, and the link to its page");
   auto arguments = AddClusterOptions(command);
   command->add_flag("--json", arguments->json, "Print every task, server and shard as JSON");
   command->footer(R"(Examples:
@@ -74,6 +75,9 @@ void AddStatusCommand(CLI::App& app) {
 void AddCancelCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand("cancel", "End a job; its `train` command resumes it");
   auto arguments = AddClusterOptions(command);
+  command->footer(R"(Examples:
+  nightjar cancel --state model.state
+  nightjar cancel --store etcd://10.0.0.1:2379)");
   SetAction(command, [arguments] { return Cancel(*arguments); });
 }
 

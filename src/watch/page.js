@@ -144,7 +144,8 @@ function drawTasks(status, before) {
   const lags = tasks.map((task) =>
       task.finished ? 0 : Math.max(...matrices.map((m, i) => leads[i] - task.clocks[m])));
   const worst = Math.max(...lags);
-  const scale = Math.max(worst, job.staleness + 1 + 2 * stepsPerReport(status, before));
+  const blur = 2 * stepsPerReport(status, before);
+  const scale = Math.max(worst, job.staleness + 1 + blur);
   const map = cells($("tasks"), tasks.length, 100);
   for (const task of tasks) {
     const [cell, lag] = [map[task.id], lags[task.id]];
@@ -157,7 +158,8 @@ function drawTasks(status, before) {
   const last = tasks[lags.indexOf(worst)];
   $("scale").textContent = `${scale} behind`;
   $("laggard").textContent = worst === 0 ? "No task is behind." :
-      `Furthest behind: task ${last.id} on ${last.host || "no machine"}, by ${plural(worst, "clock")}.`;
+      `Furthest behind: task ${last.id} on ${last.host || "no machine"}, by ${plural(worst, "clock")}.` +
+      (blur > 0 ? ` Report timing can add ${blur}.` : "");
 }
 
 function drawShards({shards, servers, job, state}) {

@@ -37,7 +37,7 @@ class PageServerImpl final : public PageServer {
 
   absl::Status Open(const pb::ListenSpec& listen) {
     if (listen.page_port() == 0 && listen.first_port() != 0) {
-      return absl::FailedPreconditionError("the agent's --ports has fewer than three");
+      return absl::FailedPreconditionError("the agent's --ports has fewer than four");
     }
     const auto usual = kFirstUsualPort + std::hash<std::string>()(job_.spec().id()) % kUsualPorts;
     auto address = OpenPort(listen, listen.page_port() != 0 ? listen.page_port() : usual);

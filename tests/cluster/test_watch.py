@@ -105,7 +105,7 @@ def test_page_follows_a_real_job_through_a_kill_and_a_new_master(lab, counted):
 
 
 def test_beyond_loopback_it_needs_the_token_and_shows_only_what_is_confirmed(lab, etcd, counted):
-    first, last = free_range(3)
+    first, last = free_range(4)
     options = {"roles": "master", "listen": "0.0.0.0", "host": "127.0.0.1"}
     boss = lab.agent(etcd.url, "boss", ports=f"{first}-{last}", **options)
     lab.agent(etcd.url, "hands", roles="worker")

@@ -1,0 +1,33 @@
+# Serving the page without costing the master
+
+The master's one thread judges who is alive, so time spent on a viewer could get a healthy worker
+replaced. And a status is only true once the store has confirmed, after the request, that this master
+still leads; each such check is a write.
+
+## Choices
+
+| Question | Chosen | Rejected, by reasoning and not by measurement |
+| --- | --- | --- |
+| Server | About 120 lines on Asio, on its own thread: GET only, one request a connection. | cpp-httplib holds a pool thread for each connection, so a few idle clients lock the rest out, and stopping waits for them. Debian's build would also load OpenSSL and Brotli into every process. |
+| Freshness | Requests gather, and one query answers all that came before it. At most two queries a second. | A cached status: a paused, deposed master would wake and show clocks older than its successor has shown. A query for each request: viewers would set the store's write rate. |
+| Port | Its own. With `--ports`, the agent sets the last one aside; otherwise it follows from the job's id. | Any port of the range: it could take the one that a server needs later, and Prometheus could not find it. The master's port: the handshake has the listener speak first. |
+| Metrics | Written directly, as no label holds a user's text. The test parses them with Prometheus's Python client. | prometheus-cpp: one more shared library at every start, for no fewer lines. |
+
+## Measured
+
+`build/synthetic_page` serves a made-up status of 800 tasks, 64 shards, 20 matrices and 200
+replacements: 210 KB of JSON, and 19 KB of metrics. Single runs, on 32 cores under a load of 115.
+
+| What | Result |
+| --- | --- |
+| Start and stop of the server, 201 times | 0.76 ms the first time; median 0.16, worst 5.7 |
+| 1 viewer asking without pause for 6 s | 12 answers, 70 ms of CPU |
+| 200 such viewers | 2,400 answers, 490 ms of CPU |
+| Drawing and layout in headless Chromium | 271 ms the first time, then 7 to 44 |
+
+## A wrong guess
+
+The lag map was to be scaled by the staleness bound. The first real job, with a bound of 3, showed a
+task 22 clocks behind: tasks report once a second, at different moments, and take tens of steps in
+between. The scale now adds two reports' worth of steps at the present pace, and the page says so.
+In a stall the pace is zero, and the task that holds the others back gets the full colour.
