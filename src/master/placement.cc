@@ -170,8 +170,6 @@ std::optional<MachineId> ChooseMachine(const Cluster& cluster, Slot slot) {
   return slot.is_server() ? ChooseForServer(cluster, slot.id) : ChooseForWorker(cluster, slot.id);
 }
 
-// Two shards may need this server's disks on different machines. No shard recovers until all have
-// been heard, so one that has not comes first; otherwise the server finishes where it is.
 std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server) {
   const auto claimed = ClaimedDisk(cluster, server);
   if (!claimed) return std::nullopt;

@@ -14,6 +14,7 @@ bool Follower::OnMessage(ConnectionId connection, const pb::Replication& message
       if (phase != Phase::kOutlined || message.keep_through() > replica_.state().last()) break;
       replica_.KeepThrough(message.keep_through());
       stream_->phase = Phase::kStreaming;
+      if (!replica_.ready()) Drop();
       return true;
     case pb::Replication::kSnapshot:
       if (phase != Phase::kOutlined && phase != Phase::kReceivingSnapshot) break;

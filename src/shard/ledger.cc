@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <algorithm>
 #include <cmath>
 
 namespace nightjar {
@@ -145,6 +146,10 @@ void Ledger::FindLowest(MatrixId matrix) {
     if (line.clocks[matrix] == lowest.clock) ++lowest.tasks;
   }
   lowest_[matrix] = lowest;
+}
+
+bool Ledger::HasSteps() const {
+  return std::ranges::any_of(lines_, [](const Line& line) { return line.steps > 0; });
 }
 
 pb::Welcome Ledger::Describe(TaskId task) const {

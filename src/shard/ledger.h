@@ -64,6 +64,7 @@ class Ledger {
   uint32_t retired_tasks() const { return retired_tasks_; }
   const Totals& totals() const { return totals_; }
 
+  bool HasSteps() const;
   pb::Welcome Describe(TaskId task) const;
   pb::TaskMark Mark(TaskId task) const;
 

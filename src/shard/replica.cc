@@ -85,6 +85,11 @@ void Replica::Load() {
 void Replica::KeepThrough(LogIndex index) {
   if (index >= state_->last()) return;
   if (index < state_->applied()) {
+    // Before the first step an empty disk may lead, and there is nothing to lose.
+    if (!state_->ledger.HasSteps()) {
+      Discard();
+      return Load();
+    }
     return Fail(absl::DataLossError("it holds committed updates that the primary lacks"));
   }
   state_->KeepThrough(index);
@@ -194,19 +199,23 @@ void Replica::ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_by
       [run, done = std::move(done)](bool ok) { done(ok ? std::move(*run) : SnapshotRun{}); });
 }
 
+void Replica::Discard() {
+  ++generation_;
+  state_.reset();
+  writing_through_.reset();
+  snapshot_underway_.reset();
+  snapshot_writing_ = files_damaged_ = false;
+  OnDisk([this] {
+    NJ_RETURN_IF_ERROR(log_files_.KeepThrough(0));
+    return snapshot_file_.Remove();
+  });
+}
+
 void Replica::ReceiveSnapshot(const pb::SnapshotPiece& piece, std::function<void()> written) {
   if (!receiving_) {
     receiving_ = true;
-    ++generation_;
-    state_.reset();
-    writing_through_.reset();
-    snapshot_underway_.reset();
-    snapshot_writing_ = files_damaged_ = false;
-    OnDisk([this] {
-      NJ_RETURN_IF_ERROR(log_files_.KeepThrough(0));
-      NJ_RETURN_IF_ERROR(snapshot_file_.Remove());
-      return snapshot_file_.Begin();
-    });
+    Discard();
+    OnDisk([this] { return snapshot_file_.Begin(); });
   }
   OnDisk([this, records = piece.data()] { return snapshot_file_.Write(records); },
          std::move(written));

@@ -54,6 +54,7 @@ class Replica {
   void OnDisk(std::function<absl::Status()> work, std::function<void()> done = {});
   void OnDiskToRead(std::function<absl::Status()> work, std::function<void(bool)> done);
   void Load();
+  void Discard();
   void WriteLog();
   bool SnapshotIsDue() const;
   void ContinueSnapshot();
