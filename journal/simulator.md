@@ -1,0 +1,104 @@
+# The simulator, and what it found
+
+## The problem
+
+The promises fail, if they fail, when two or three faults meet within milliseconds. Tests on real processes manage a few faults a
+second and cannot repeat one. So the master, shard and session were written against four small ports, and a seeded event queue
+implements those ports. `docs/testing.md` says what it does; this page says why, and what came of it.
+
+## Choices
+
+- **Values that name themselves, not a recorded history.** A push adds (1, a hash of task, matrix and clock, the attempt) to its
+  task's row in every shard. One read of a row then proves that the shard holds exactly the task's first n pushes, and which attempt's
+  version of each. No search is needed, and the run stops at the first wrong read, with the cause still in the trace.
+- **Watch the weights too.** A wrapper around the real weights sees each applied step. That catches a forked log or a zombie's push
+  when it happens, even if no read follows.
+- **A few kinds of fault in each run**, drawn from 19, so that one pair meets often. Half the faults wait for a kind of message,
+  since a fence or a snapshot is in flight for too little of the time to be hit by chance.
+- **Small jobs, many seeds.** A seed simulates 20 s on average and takes about 20 ms of CPU. Every bug below but the last was
+  found with at most 5 workers and 5 servers.
+- **A process for each seed.** A broken invariant aborts, and then costs one seed. The fork is under a fifth of the time.
+- **Count rare paths.** CI fails if any of 21 is never reached. The rarest are a model published twice (57 of 60,000 seeds) and a
+  push from a worker whose successor has started (275).
+
+## Bugs found
+
+All were in code that was minutes old. None was in the log or snapshot files, or in the rules for committing.
+
+| Bug | Seen in | Fix |
+| --- | --- | --- |
+| **Input lost without a word.** A more cautious estimate of pace made every task look slow, the only one too. All were told that no splits remained, and the model was published. | 30 of 5,259 seeds, minutes after the change | The fastest open task always takes splits. A built-in model is also never published with splits ungranted. |
+| **A wrong model from an old store.** After a total power loss, a store that had forgotten some grants gave the same splits out again. | 2 of 4,000 `beyond` seeds | Ledgers tell the master how many splits each task has touched. This fix was already on its way; the seeds confirmed the need. |
+| A machine destroyed before the first commit left its shards waiting for that disk: the others' empty logs looked like lost disks. | 3 of 4,000 | An empty log counts until a worker has joined. |
+| Servers that never started counted as mass silence, so the master suspected itself for ever and replaced nothing. | 1 of 4,000 | Only servers that once reported count. |
+| One full disk used up its server's retries and failed a job whose shards had other copies. | Found by reading, from a seed that rightly failed with two copies | A failed disk ends the job only if a shard cannot commit without it. |
+| One late report restarted the 8 s wait for an absent disk, and recovery took over 30 s. | 1 of 20,000 | The wait is counted from fixed moments. |
+| Two shards needed one server's disks on two machines. It went to the first, which could not recover until the second was heard: a deadlock. | 1 of 20,000 | At first, a shard that had not been heard came first. The fix for the other deadlock below replaced that. |
+| A worker with slow steps probed late, and reported the whole wait before the answer could arrive. The master replaced it as cut off. | 1 of 60,000 | Lateness counts from the first probe. |
+| Under a new master, status showed a replaced server as in sync, and no shard as degraded. The simulator believed it and destroyed the other copy, as an operator might. | 1 of 60,000 | Status lists only current attempts. |
+| A new master took a machine whose agent it had not yet heard for one core, and moved healthy workers off it. | 3 of 100,000 | Nothing moves until the agent has reported. |
+| A recovery kept the last free machine for one of its disks, and waited to hear from a shard that needed that machine to start: a deadlock. | 1 of 100,000 | After the 8 s wait, a shard recovers whether or not the others have been heard. |
+| A server was blamed for a hung disk 30 ms after it started, because commits had long been waiting for its predecessor. That was its last retry. | 1 of 100,000 | It gets the full 15 s. |
+| The fix for the destroyed machine let an emptied disk lead before the first step. The other copies held an opening entry that it lacked, refused to follow, and used up their retries. | 1 of 100,000 | A copy whose ledger has no steps starts over. |
+| The wait for more agents at the start grew with the job: 51 s at 10,000 workers. | The first such run | At most 8 s. |
+
+## A limit that it found, and that stays
+
+Seed 24046, of that day's code: with two copies, every machine lost power, one disk came back under a second old, and the other
+machine stayed unreachable for 8 s. The old disk held all that the master had saved, and the workers that knew better were dead. It
+led, and four acknowledged steps of one task were lost. Seed 101572 did the same with a flipped byte that cut a log short.
+
+Nothing at hand can tell that disk from a whole one. The only cure is never to let a lone copy lead, and then one destroyed machine
+plus a restart would end a two-copy job. With three copies it takes the old disk and two absent ones. The simulator excuses
+runs in which a server with a shortened log leads a shard that was down for 6 s or more: 16 of 4,000, nearly all of them harmless.
+It still demands that all that status showed survives, and an exact model or none.
+
+## Wrong guesses
+
+- The first storms failed 15% of the time with "all copies are gone". The wrapper's own snapshot chunk was being restored into
+  unwrapped weights. Servers now take the function that creates weights from their setup.
+- Runs with only master faults replaced healthy workers in 1% of seeds. They were planned moves to an agent that had been heard late.
+  Calm runs did the same in 4 of 100,000. Both kinds now have machines with room to spare, so that the check can stay absolute. Cutting a whole machine from the store also
+  turned out not to be a fault of the master alone: its agent cannot find the next one.
+- Six seeds had a task wait 30 s with nothing wrong. An attempt that never read had run far ahead, and its successor, which did
+  read, rightly waited at the bound. A task now reads in all of its attempts or in none.
+- Links to a machine without power first stayed open for ever. The runtime's keepalives end them in 10 s, so the simulator's do too.
+- Both of the Spin model's first counterexamples were slips in the model. With all its bounds raised at once it did not finish in a
+  minute, hence three searches.
+
+## Still open
+
+Seed 282378 (at "Check that shown clocks survive even beyond the promise"): two copies, three servers, no spare machine, and one
+machine destroyed. Shard 0's last disk belongs to server 1, on the machine that server 2 now has. The master evicts server 2, which
+makes server 1 the last copy of shard 1, so it may not move, and server 2 is put back. This repeats for ever. Nothing is lost. The
+way out is a planned swap that takes shard 1 down for a moment.
+
+## Runs
+
+All on a 32-core machine shared with other builds, at a load of 70 to 400.
+
+| Seeds | Failed | What |
+| --- | --- | --- |
+| 20,000, then 60,000 | 2, then 3 | Four bugs above, and the limit. |
+| 100,000 | 12 | Three bugs in five seeds, the limit again, and six from the workload's own slip. |
+| 100,000 more, after those fixes (6 min 36 s on 10 cores) | 6 | No broken safety promise. Four planned moves, one bug since fixed, and the open one. |
+| 30,000 `beyond` | 0 | |
+| 400 under ASan and UBSan | 0 | |
+| 14 at 800 workers, 64 servers and 20 matrices (9 storms, 4 with master faults, 1 calm) | 0 | The slowest recovery took 10.4 s. |
+
+## Where one master stops
+
+One calm run each, with 3 servers, 20 matrices, steps of 400 ms, a report from every worker and agent each second, and a split of a
+few steps. The time is the wall time inside the master's state machine for each simulated second, start-up included. It leaves out
+sockets and the store, and the busy machine inflates it.
+
+| Workers | Share of a core | Saved state |
+| --- | --- | --- |
+| 800 | 6% | 73 KB |
+| 3,000 | 11% | 302 KB |
+| 10,000 | 47% | 1,017 KB |
+
+The store binds before the processor does. The state is one value of about 100 bytes a worker, rewritten twice a second, and a value
+may have 1.4 MB: about 13,000 workers, by extrapolation. The next design would save each group of tasks under its own key, with the
+master's attempt as the condition of every write. Before that, all-to-all traffic binds: 10,000 workers and 64 servers make 640,000
+connections, and as many frames for each round of steps. That shape was not simulated.
