@@ -1,7 +1,9 @@
 """Drives the real binary as a user would. conftest.py offers a Lab to each test."""
 
+import contextlib
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -33,11 +35,13 @@ def wait_until(probe: Callable[[], T | None], what: str, patience: float = PATIE
 
 
 def free_ports(count: int) -> list[int]:
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    ports = [listener.getsockname()[1] for listener in sockets]
-    for listener in sockets:
-        listener.close()
-    return ports
+    """Below the kernel's ephemeral range, where another test's sockets would soon take them."""
+    ports: set[int] = set()
+    while len(ports) < count:
+        port = random.SystemRandom().randrange(20_000, 32_000)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            ports.add(port)
+    return list(ports)
 
 
 def flags(**options: object) -> list[str]:

@@ -64,7 +64,8 @@ def test_local_cluster_keeps_to_loopback_and_keeps_its_secret(lab, counted):
         for row in map(str.split, tables.splitlines())
         if row[3] == "0A" and f"socket:[{row[9]}]" in sockets
     ]
-    assert len(listening) == 4 and all(address.startswith("0100007F:") for address in listening)
+    # Three servers, the master and its page.
+    assert len(listening) == 5 and all(address.startswith("0100007F:") for address in listening)
     for folder in ("logs", "store"):
         for path in (lab.folder / "state" / folder).rglob("*"):
             with contextlib.suppress(OSError):
