@@ -65,9 +65,8 @@ class Machine:
     def processes(self) -> list[int]:
         pids = [self.agent.pid] if self.agent.running() else []
         for pid in pids:
-            for children in Path(f"/proc/{pid}/task").glob("*/children"):
-                with suppress(OSError):
-                    pids += map(int, children.read_text().split())
+            with suppress(OSError):  # It has just ended.
+                pids += map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
         return pids
 
     def kill(self) -> None:

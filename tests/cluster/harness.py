@@ -118,10 +118,10 @@ class Lab:
     def living(self) -> list[int]:
         """Every process that this lab started, directly or not."""
         pids = []
-        for environ in Path("/proc").glob("[0-9]*/environ"):
+        for process in Path("/proc").glob("[0-9]*"):
             try:
-                if self._tag.encode() in environ.read_bytes():
-                    pids.append(int(environ.parent.name))
+                if self._tag.encode() in (process / "environ").read_bytes():
+                    pids.append(int(process.name))
             except OSError:
                 pass
         return pids
