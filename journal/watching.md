@@ -8,7 +8,7 @@ still leads; each such check is a write.
 
 | Question | Chosen | Rejected, by reasoning and not by measurement |
 | --- | --- | --- |
-| Server | About 120 lines on Asio, on its own thread: GET only, one request a connection. | cpp-httplib holds a pool thread for each connection, so a few idle clients lock the rest out, and stopping waits for them. Debian's build would also load OpenSSL and Brotli into every process. |
+| Server | About 120 lines on Asio, on its own thread: GET only, one request a connection. | cpp-httplib holds a pool thread for each connection, so a few idle clients lock the rest out, and stopping waits for them. |
 | Freshness | Requests gather, and one query answers all that came before it. At most two queries a second. | A cached status: a paused, deposed master would wake and show clocks older than its successor has shown. A query for each request: viewers would set the store's write rate. |
 | Port | Its own. With `--ports`, the agent sets the last one aside; otherwise it follows from the job's id. | Any port of the range: it could take the one that a server needs later, and Prometheus could not find it. The master's port: the handshake has the listener speak first. |
 | Metrics | Written directly, as no label holds a user's text. The test parses them with Prometheus's Python client. | prometheus-cpp: one more shared library at every start, for no fewer lines. |
