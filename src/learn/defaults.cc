@@ -82,7 +82,7 @@ uint32_t DefaultStepRows(const pb::JobSpec& job, uint64_t rows) {
   if (job.model() == pb::JobSpec::CUSTOM) return kCustomStepRows;
   // Factors grow out of noise in the first few dozen, and a single epoch cannot spare those rows.
   const uint64_t for_factors = job.epochs() == 1 ? 150 : 40;
-  const uint64_t round_trips = job.model() == pb::JobSpec::MF ? for_factors : 64;
+  const uint64_t round_trips = job.model() == pb::JobSpec::MF ? for_factors : 80;
   const uint64_t step_rows = rows / round_trips / job.workers() / (job.staleness() + uint64_t{1});
   return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kMaxStepRows / 2));
 }

@@ -1,0 +1,46 @@
+# The worker's time, and its pace
+
+The machine was busy throughout (load 80 to 200 on 32 cores), so compare figures only within a table.
+
+## Numbering a step's keys
+
+`perf` on a real job, 12 workers, steps of 32,768 rows, nanoseconds a row:
+
+| Design | Numbering | Whole job |
+| --- | --: | --: |
+| A table for each column, filled as rows are parsed ("Add the built-in trainers and a job's defaults") | 247 | 954 |
+| Store 32-bit keys, then number one column at a time in one table | 31 + 112 | 835 |
+| The same, prefetching the next run of keys (chosen) | 29 + 90 | 794 |
+
+We expected the first to win, as it writes nothing twice. But 39 tables take over 2 MB, and each chunk
+of text pushed them out of the cache. Margins take another 22 ns and gradients 27, four columns at a time.
+
+The lookup loop has no branch, and leaves misses to a second pass. Recording them as bits instead of a
+list of indices made no difference that we could tell from the noise. Gather instructions were not tried.
+
+## Factorization beside a peer
+
+`bench/factorization.py`, 5M ratings, one run. Nightjar reached RMSE 0.5214 in 13.5 CPU-seconds, from
+launch to export with three copies. scikit-surprise 1.1.4 (rank 8, rate 0.015, not tuned further) took
+14.1 to load, then 27.7 for 0.5249 in five epochs, or 42.4 for 0.5214 in eight. LIBMF is in neither
+Debian nor conda-forge. Our worker's numbering and gradients take about 40 ns of the 620 for a rating;
+the servers' sparse tables and the copying of rows take most of the rest.
+
+## Slow workers
+
+A worker at a quarter of the speed must take a quarter of the rows, and perfect sharing still loses
+4.7% of 16. `bench/slow_worker.py` measures this, but on the busy machine its rounds ran from −76% to
++37%. So we compared rules in a throwaway timing model: 16 workers, staleness 3, a fixed cost of 3% of
+a step, and 15% jitter. Throughput is in workers.
+
+| Rule | All equal | Mean step, all equal | One slow |
+| --- | --: | --: | --: |
+| Fixed steps | 15.7 | 100% | 3.9 |
+| Shrink while others wait for this task, else grow ("Fit the defaults to the input's shape...") | 12.4 | 11% | 11.6 |
+| The same, only when half of the others wait | 13.5 | 16% | 11.1 |
+| Own speed over the job's average, times 0.95 | 15.9 | 95% | 14.0 |
+| The same, times 0.5 while half of the others wait (chosen, with 0.92) | 15.9 | 95% | 15.0 |
+
+Rules that react to waiting are a ratchet: some task is always last, so all of them shrink in turn. The
+job's saved rows, which every reply now carries, give a fixed point to compare with. The model puts the
+cost at 5.1% with 2% jitter and 5.7% with 15%, which is just over the 5% that we aim for.
