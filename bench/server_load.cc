@@ -46,6 +46,7 @@ pb::JobSpec MakeJob(const Options& options) {
   job.set_servers(options.copies);
   job.set_replicas(options.copies);
   job.set_staleness(options.staleness);
+  job.set_window_rows(options.clients);  // Each step covers one row.
   for (uint32_t i = 0; i < kMatrices; ++i) {
     pb::MatrixSpec& matrix = *job.add_matrices();
     matrix.set_rows(kRowsInMatrix * options.copies);
@@ -143,7 +144,7 @@ class Clients : public Node {
     Bytes frame;
     RequestHeader header;
     if (with_step) {
-      frame.Put(StepHeader{client.task, 1, client.steps, client.saved});
+      frame.Put(StepHeader{client.task, 1, client.steps, client.saved, {.rows = 1}});
       AddSections(frame, client, /*with_values=*/true);
       ++client.steps;
     }
@@ -291,8 +292,8 @@ int main(int argc, char** argv) try {
   app.add_option("--threads", options.threads, "That run the clients");
   app.add_option("--seconds", options.seconds);
   CLI11_PARSE(app, argc, argv);
-  spdlog::set_level(spdlog::level::warn);
   nightjar::TuneProcess();
+  spdlog::set_level(spdlog::level::warn);
   nightjar::Run(options);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

@@ -6,7 +6,7 @@ namespace nightjar {
 namespace {
 
 struct ChangeHeader {
-  enum Kind : uint32_t { kStep = 1, kFence = 2 };
+  enum Kind : uint32_t { kStep = 1, kFence = 2, kSums = 3 };
   uint32_t kind;
   uint32_t size;
 };
@@ -18,38 +18,69 @@ bool PlayFence(ByteView bytes, Ledger& ledger) {
   return true;
 }
 
+bool PlayPushes(std::span<const Section> sections, uint32_t rows, Weights* weights) {
+  if (weights == nullptr) return true;
+  if (!weights->Check(sections).ok()) return false;
+  weights->Apply(sections, rows);
+  return true;
+}
+
 bool PlayStep(const Step& step, Ledger& ledger, Weights* weights) {
   if (ledger.Judge(step.header, step.sections) || ledger.Holds(step.header)) return false;
-  if (weights != nullptr) {
-    if (!weights->Check(step.sections).ok()) return false;
-    weights->Apply(step.sections, step.header.summary.rows);
-  }
+  if (!PlayPushes(step.sections, step.header.summary.rows, weights)) return false;
   ledger.Record(step);
   return true;
 }
 
+template <typename Write>
+void AddChange(Bytes& entry, ChangeHeader::Kind kind, Write write) {
+  const size_t start = entry.size();
+  entry.Extend(sizeof(ChangeHeader));
+  write();
+  const ChangeHeader header{kind, static_cast<uint32_t>(entry.size() - start - sizeof header)};
+  std::memcpy(entry.data() + start, &header, sizeof header);
+}
+
 }  // namespace
 
-void AddChange(Bytes& entry, ByteView step) {
-  entry.Put(ChangeHeader{ChangeHeader::kStep, static_cast<uint32_t>(step.size())});
-  entry.AppendPadded(step);
+void AddChange(Bytes& entry, const Step& step) {
+  AddChange(entry, ChangeHeader::kStep, [&] {
+    entry.Put(step.header);
+    for (const Section& section : step.sections) {
+      entry.Put<SectionHeader>(section);
+      entry.AppendPadded(section.keys);
+      entry.AppendPadded(section.values);
+    }
+  });
+}
+
+void AddChange(Bytes& entry, PushMerger& sums) {
+  if (sums.bytes() > 0) AddChange(entry, ChangeHeader::kSums, [&] { sums.MoveTo(entry); });
 }
 
 void AddChange(Bytes& entry, const TaskFence& fence) {
-  entry.Put(ChangeHeader{ChangeHeader::kFence, sizeof fence});
-  entry.Put(fence);
+  AddChange(entry, ChangeHeader::kFence, [&] { entry.Put(fence); });
 }
 
 absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, Weights* weights) {
   Step step;
+  const auto play = [&](uint32_t kind, ByteView bytes) {
+    switch (kind) {
+      case ChangeHeader::kStep:
+        return ParseStep(job, bytes, step).ok() && PlayStep(step, ledger, weights);
+      case ChangeHeader::kFence:
+        return PlayFence(bytes, ledger);
+      case ChangeHeader::kSums:
+        return ParseSections(job, SectionKind::kStep, bytes, step.sections).ok() &&
+               PlayPushes(step.sections, 0, weights);
+      default:
+        return false;
+    }
+  };
   for (ByteReader reader(BodyOf(entry)); !reader.done();) {
     const auto header = reader.Take<ChangeHeader>();
     const auto bytes = header ? reader.TakePadded(header->size) : std::nullopt;
-    const bool played =
-        bytes && (header->kind == ChangeHeader::kFence
-                      ? PlayFence(*bytes, ledger)
-                      : ParseStep(job, *bytes, step).ok() && PlayStep(step, ledger, weights));
-    if (!played) {
+    if (!bytes || !play(header->kind, *bytes)) {
       return absl::DataLossError(
           absl::StrCat("entry ", HeaderOf(entry).index, " does not follow from those before it"));
     }

@@ -1,14 +1,18 @@
-// The body of a log entry: steps and fences, in the order in which they were admitted.
+// The body of a log entry: steps and fences, in the order in which they were admitted, and the sums
+// of pushes that were taken out of those steps.
 #pragma once
 
 #include "shard/ledger.h"
+#include "shard/push_merger.h"
 #include "storage/log_entry.h"
 #include "weights/weights.h"
 
 namespace nightjar {
 
-void AddChange(Bytes& entry, ByteView step);
+void AddChange(Bytes& entry, const Step& step);
 void AddChange(Bytes& entry, const TaskFence& fence);
+// Empties `sums`.
+void AddChange(Bytes& entry, PushMerger& sums);
 
 // Plays an entry into a ledger, and into weights unless they are null. DataLoss if the entry does
 // not follow from the ledger; part of it may have been played by then.

@@ -116,10 +116,9 @@ bool Primary::OnStep(Session& session, ByteView bytes) {
     Refuse(session, *objection, header.number);
     return true;
   }
-  Bytes& entry = replicator_.OpenEntry();
-  session.last_push = replicator_.open_index();
+  session.last_push = Barrier();
   if (tip_.Holds(header)) return true;
-  AddChange(entry, bytes);
+  replicator_.AddStep(step_);
   tip_.Record(step_);
   keys_ += CountKeys(step_.sections);
   // Commits depend on no worker, so this cannot lock out the push that others wait for.

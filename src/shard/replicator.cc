@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "shard/changes.h"
+
 namespace nightjar {
 namespace {
 
@@ -12,7 +14,11 @@ constexpr Duration kLongestGathering = 100ms;
 }  // namespace
 
 Replicator::Replicator(ServerContext& context, Replica& replica, const pb::ShardConfig& config)
-    : context_(context), replica_(replica), reign_(config.reign()), first_index_(open_index()) {
+    : context_(context),
+      replica_(replica),
+      reign_(config.reign()),
+      first_index_(open_index()),
+      merger_(context.job()) {
   Reconfigure(config);
   // The inherited tail is committed by committing an entry of this reign after it.
   OpenEntry();
@@ -45,7 +51,7 @@ void Replicator::OnClosed(ConnectionId connection) {
 }
 
 Bytes& Replicator::OpenEntry() {
-  if (open_.size() >= kFullEntryBytes) Seal();
+  if (open_bytes() >= kFullEntryBytes) Seal();
   if (open_.empty()) {
     open_ = StartEntry();
     opened_at_ = context_.now;
@@ -54,7 +60,23 @@ Bytes& Replicator::OpenEntry() {
   return open_;
 }
 
+void Replicator::AddStep(const Step& step) {
+  unmerged_ = step;
+  for (Section& section : unmerged_.sections) {
+    if (merger_.Take(section)) section = {{section.clock, 0, section.matrix, section.encoding}};
+  }
+  if (!window_rows_) window_rows_ = replica_.state().weights->WindowRows();
+  *window_rows_ += step.header.summary.rows;
+  // The sums belong to the window that this step closes.
+  if (*window_rows_ >= context_.job().window_rows()) {
+    AddChange(open_, merger_);
+    window_rows_ = 0;
+  }
+  AddChange(open_, unmerged_);
+}
+
 void Replicator::Seal() {
+  AddChange(open_, merger_);
   // Growing by doubling would copy every step again.
   usual_entry_bytes_ =
       std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3), 2 * kFullEntryBytes);
@@ -77,7 +99,7 @@ void Replicator::Commit() {
 
 void Replicator::Poll(bool awaited) {
   const bool due = awaited || context_.now - opened_at_ >= kLongestGathering;
-  if (open_.size() >= kFullEntryBytes || (!open_.empty() && due && sealed_at_.empty())) Seal();
+  if (open_bytes() >= kFullEntryBytes || (!open_.empty() && due && sealed_at_.empty())) Seal();
   std::optional<LogIndex> pin;
   for (Member& member : members_) {
     member.peer->Poll();

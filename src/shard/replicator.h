@@ -3,6 +3,7 @@
 #pragma once
 
 #include "shard/peer.h"
+#include "shard/push_merger.h"
 
 namespace nightjar {
 
@@ -19,6 +20,8 @@ class Replicator {
   // this primary still led after the call.
   Bytes& OpenEntry();
   LogIndex open_index() const { return replica_.state().last() + 1; }
+  // Adds a checked step to the entry that OpenEntry gave. Only while serving.
+  void AddStep(const Step& step);
 
   // Applies what has become committed.
   void Commit();
@@ -28,7 +31,7 @@ class Replicator {
 
   uint64_t reign() const { return reign_; }
   bool serving() const { return replica_.state().applied() >= first_index_; }
-  size_t uncommitted_bytes() const { return replica_.state().tail_bytes + open_.size(); }
+  size_t uncommitted_bytes() const { return replica_.state().tail_bytes + open_bytes(); }
   void Report(pb::CopyReport& copy, pb::ServerReport& report) const;
 
  private:
@@ -41,6 +44,7 @@ class Replicator {
     bool counts() const { return in_sync || gate.has_value(); }
   };
 
+  size_t open_bytes() const { return open_.size() + merger_.bytes(); }
   void Seal();
   void AdvanceJoin(Member& member);
 
@@ -50,6 +54,9 @@ class Replicator {
   const LogIndex first_index_;
   std::vector<Member> members_;
   Bytes open_;
+  PushMerger merger_;  // Holds part of the open entry.
+  Step unmerged_;
+  std::optional<uint64_t> window_rows_;  // What the weights will say once all steps are applied.
   Time opened_at_;
   size_t usual_entry_bytes_ = 0;
   std::deque<Time> sealed_at_;  // Of this reign's uncommitted entries.

@@ -5,6 +5,7 @@
 
 #include "protocol/control.h"
 #include "sim/world/process.h"
+#include "weights/testing.h"
 
 namespace nightjar {
 namespace {
@@ -53,6 +54,9 @@ class ServerTest : public testing::Test {
     matrix.set_rows(6);
     matrix.set_width(1);
     matrix.set_rule(pb::MatrixSpec::INTEGER_SUM);
+    *job_.add_matrices() = TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, 6, 1);
+    job_.mutable_matrices(1)->set_name("logistic");
+    job_.set_window_rows(4);
     for (ServerId id = 0; id < 3; ++id) Start(id);
     Place(0, {0, 1, 2});
   }
@@ -127,13 +131,17 @@ class ServerTest : public testing::Test {
   }
 
   void Request(Puppet& worker, const Bytes& step, const Bytes& read) {
+    Send(worker, step, read);
+    Settle();
+  }
+
+  static void Send(Puppet& worker, const Bytes& step, const Bytes& read) {
     Bytes frame;
     frame.Put(RequestHeader{0, read.empty() ? kAcknowledge : 0, static_cast<uint32_t>(step.size()),
                             static_cast<uint32_t>(read.size())});
     frame.Append(step.view());
     frame.Append(read.view());
     worker.process->Send(worker.connection, FrameType::kRequest, frame.view(), nullptr);
-    Settle();
   }
 
   void Push(Puppet& worker, const StepHeader& header, int64_t value, uint64_t row = 0) {
@@ -187,6 +195,32 @@ TEST_F(ServerTest, RepeatedStepIsAcknowledgedButAppliedOnce) {
   EXPECT_EQ(worker.replies.size(), 2);
   EXPECT_EQ(Saved(worker), 1);
   EXPECT_EQ(Pull(worker, 0), 5);
+}
+
+TEST_F(ServerTest, MergedPushesCountOnceAndInTheirWindowsAcrossFailovers) {
+  const std::unique_ptr<Weights> unmerged = *Weights::Create(job_, 0);
+  for (ServerId primary = 0; primary < 3; ++primary) {
+    Place(primary, {0, 1, 2});
+    Puppet& worker = Join(0);
+    for (StepNumber number = 7 * primary; number < 7 * primary + 7; ++number) {
+      const auto gradient = static_cast<float>(number);
+      TestStep(job_).Add<float>(1, {0}, {gradient}).ApplyTo(*unmerged, 1);
+      Bytes step;
+      step.Put(StepHeader{0, 1, number, 0, {.rows = 1}});
+      step.Put(SectionHeader{number, 1, 1, Encoding::kBfloat16});
+      step.Put(uint64_t{0});
+      step.Put(uint64_t{ToBfloat16(gradient)});
+      for (int repeat = 0; repeat < 2; ++repeat) Send(worker, step, {});
+    }
+    Settle();
+    Bytes read;
+    read.Put(ReadHeader{1});
+    read.Put(SectionHeader{0, 1, 1, Encoding::kFloat32});
+    read.Put(uint64_t{0});
+    Request(worker, {}, read);
+    EXPECT_EQ(ByteReader(worker.replies.back().values).Take<float>(),
+              ReadRows<float>(job_, *unmerged, 1, {0})[0]);
+  }
 }
 
 TEST_F(ServerTest, RepeatedStepOverOtherRowsIsRefused) {

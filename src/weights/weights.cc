@@ -94,6 +94,8 @@ class ShardWeights final : public Weights {
     window_fill_ = 0;
   }
 
+  uint64_t WindowRows() const override { return window_fill_; }
+
   void Read(std::span<const Section> sections, Bytes& out) const override {
     Settle();
     ForEachSection(sections, [&](const Table& table, const Section& section) {

@@ -30,6 +30,8 @@ class Weights {
   virtual absl::Status Check(std::span<const Section> sections) const = 0;
   // Applies one checked step, which covers `rows` rows of input.
   virtual void Apply(std::span<const Section> sections, uint32_t rows) = 0;
+  // How many rows the open window covers, if windows count rows.
+  virtual uint64_t WindowRows() const = 0;
   // Appends each checked section's values to `out`, padded to 8 bytes.
   virtual void Read(std::span<const Section> sections, Bytes& out) const = 0;
 

@@ -108,6 +108,7 @@ void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<co
                    " differ after ", index + 1, " steps");
   }
   digests.push_back(digest);
+  if (step.size() == 1 && step[0].matrix == kFloatMatrix) return;  // Merged pushes, not a step.
   const auto section = std::ranges::find_if(
       step, [](const Section& each) { return each.matrix == kFirstTally && each.count == 1; });
   NJ_CHECK(section != step.end());

@@ -38,6 +38,7 @@ class AuditedWeights : public Weights {
   absl::Status Check(std::span<const Section> sections) const override {
     return real_->Check(sections);
   }
+  uint64_t WindowRows() const override { return real_->WindowRows(); }
   void Read(std::span<const Section> sections, Bytes& out) const override {
     real_->Read(sections, out);
   }

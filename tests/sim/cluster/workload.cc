@@ -149,7 +149,11 @@ void Workload::Commit(const Input& input) {
   const StepNumber step = session_->next_step();
   Push(kRecordMatrix, input.records, std::vector<int64_t>(input.records.size(), 1));
   const Key float_key = random_.Below(scenario_.job.matrices(kFloatMatrix).rows());
-  Push<float>(kFloatMatrix, {float_key}, {static_cast<float>(random_.Below(1000)) / 300 - 1});
+  const float gradient = static_cast<float>(random_.Below(1000)) / 300 - 1;
+  // Primaries merge the rounded ones.
+  const Encoding encoding = step % 3 == 0 ? Encoding::kFloat32 : Encoding::kBfloat16;
+  const auto routed = *RouteKeys(scenario_.job, kFloatMatrix, {&float_key, 1});
+  NJ_CHECK(step_.Push(*routed, {&gradient, 1}, encoding).ok());
   for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
     const Clock clock = scenario_.ClockAt(matrix, step);
     audit_.Require(session_->clocks()[matrix] == clock, "exactly once", "task ", task_,

@@ -1,0 +1,91 @@
+#include "shard/push_merger.h"
+
+#include "base/vectorize.h"
+#include "weights/arithmetic.h"
+#include "weights/matrix_spec.h"
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kRun = 256;
+constexpr uint64_t kMostHints = 1 << 18;
+
+NJ_VECTORIZED void Encode(std::span<const RowGradient> sums, uint32_t* __restrict rows,
+                          uint16_t* __restrict values) {
+  for (size_t i = 0; i < sums.size(); ++i) {
+    rows[i] = sums[i].row;
+    values[i] = ToBfloat16(Saturate(sums[i].gradient));
+  }
+}
+
+}  // namespace
+
+PushMerger::PushMerger(const pb::JobSpec& job) {
+  uint64_t rows = 0;
+  for (const pb::MatrixSpec& matrix : job.matrices()) {
+    // A window that counts steps would count the sums as one more.
+    const bool allowed = IsPacked(matrix) && job.window_rows() > 0;
+    sums_.push_back({allowed});
+    if (allowed) rows += matrix.rows();
+  }
+  hints_.resize(std::bit_ceil(std::clamp<uint64_t>(rows, 2, kMostHints)));
+  hint_shift_ = 32 - std::countr_zero(hints_.size());
+}
+
+bool PushMerger::Take(const Section& section) {
+  if (!sums_[section.matrix].allowed || section.encoding != Encoding::kBfloat16) return false;
+  const auto rows = AsSpan<uint32_t>(section.keys);
+  for (size_t done = 0; done < rows.size(); done += kRun) {
+    AddRun(section.matrix, rows.subspan(done, std::min(kRun, rows.size() - done)),
+           AsSpan<uint16_t>(section.values).data() + done);
+  }
+  return true;
+}
+
+// No loop branches on the data or loads through a load of its own, so cache misses overlap.
+void PushMerger::AddRun(uint32_t matrix, std::span<const uint32_t> rows,
+                        const uint16_t* gradients) {
+  Sums& sums = sums_[matrix];
+  const uint32_t known = sums.size;
+  sums.items.GrowTo((known + rows.size()) * sizeof(RowGradient));
+  auto* const items = sums.items.data<RowGradient>();
+  std::fill_n(items + known, rows.size(), RowGradient{});
+  const auto hint = [salt = static_cast<uint32_t>(Mix64(matrix)), hints = hints_.data(),
+                     shift = hint_shift_](uint32_t row) -> uint32_t& {
+    return hints[(row + salt) * 0x9e3779b1 >> shift];
+  };
+  uint32_t places[kRun];
+  for (size_t i = 0; i < rows.size(); ++i) {
+    places[i] = std::min(hint(rows[i]), known);
+    __builtin_prefetch(items + places[i]);
+  }
+  uint32_t size = known;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const uint32_t found = uint32_t{places[i] < known} & uint32_t{items[places[i]].row == rows[i]};
+    places[i] = size ^ ((size ^ places[i]) & -found);
+    size += 1 - found;
+  }
+  for (size_t i = 0; i < rows.size(); ++i) {
+    hint(rows[i]) = places[i];
+    items[places[i]].row = rows[i];
+    items[places[i]].gradient += FromBfloat16(gradients[i]);
+  }
+  sums.size = size;
+  rows_ += size - known;
+}
+
+void PushMerger::MoveTo(Bytes& out) {
+  for (size_t matrix = 0; matrix < sums_.size(); ++matrix) {
+    const uint32_t count = std::exchange(sums_[matrix].size, 0);
+    if (count == 0) continue;
+    out.Put(SectionHeader{0, count, static_cast<uint16_t>(matrix), Encoding::kBfloat16});
+    const size_t keys_at = out.size();
+    out.ExtendPadded(count * sizeof(uint32_t));
+    auto* values = reinterpret_cast<uint16_t*>(out.ExtendPadded(count * sizeof(uint16_t)));
+    Encode({sums_[matrix].items.data<RowGradient>(), count},
+           reinterpret_cast<uint32_t*>(out.data() + keys_at), values);
+  }
+  rows_ = 0;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,42 @@
+// Adds up many steps' gradients for each logistic weight, before they are logged and copied.
+//
+// Workers push to the same frequent keys, and a window needs only their sum. Only bfloat16 pushes
+// are taken: their sender accepted rounding, and each sum is rounded once more.
+#pragma once
+
+#include <vector>
+
+#include "protocol/data_frames.h"
+#include "weights/push_queue.h"
+
+namespace nightjar {
+
+class PushMerger {
+ public:
+  explicit PushMerger(const pb::JobSpec& job);
+
+  // Takes a checked section's pushes, or says that they must stay in their step.
+  bool Take(const Section& section);
+  // Appends the sums as a step's sections, and forgets them. A key may still appear several times.
+  void MoveTo(Bytes& out);
+  // About how much that would append.
+  size_t bytes() const { return rows_ * (sizeof(uint32_t) + sizeof(uint16_t)); }
+
+ private:
+  struct Sums {
+    bool allowed = false;
+    ZeroedMemory items;  // Of RowGradient.
+    uint32_t size = 0;
+  };
+
+  void AddRun(uint32_t matrix, std::span<const uint32_t> rows, const uint16_t* gradients);
+
+  std::vector<Sums> sums_;  // By matrix.
+  // By hash: where a row may be among its matrix's sums. A wrong hint only costs a second sum, so
+  // nothing is ever probed or cleared.
+  std::vector<uint32_t> hints_;
+  int hint_shift_ = 0;
+  size_t rows_ = 0;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,79 @@
+#include "shard/push_merger.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "weights/arithmetic.h"
+#include "weights/testing.h"
+
+namespace nightjar {
+namespace {
+
+class PushMergerTest : public testing::Test {
+ protected:
+  using Totals = std::map<std::pair<uint16_t, uint32_t>, float>;
+
+  static pb::JobSpec Job(uint64_t rows) {
+    pb::JobSpec job = MixedJob(1, rows);
+    job.set_window_rows(100);
+    return job;
+  }
+
+  static bool Push(PushMerger& merger, uint16_t matrix, const std::vector<uint32_t>& rows,
+                   float gradient, Encoding encoding = Encoding::kBfloat16) {
+    const std::vector<uint16_t> values(rows.size(), ToBfloat16(gradient));
+    return merger.Take({{0, static_cast<uint32_t>(rows.size()), matrix, encoding},
+                        AsBytes<uint32_t>(rows),
+                        AsBytes<uint16_t>(values)});
+  }
+
+  static Totals Drain(const pb::JobSpec& job, PushMerger& merger) {
+    Bytes out;
+    merger.MoveTo(out);
+    std::vector<Section> sections;
+    EXPECT_TRUE(ParseSections(job, SectionKind::kStep, out.view(), sections).ok());
+    Totals totals;
+    for (const Section& section : sections) {
+      for (size_t i = 0; i < section.count; ++i) {
+        totals[{section.matrix, AsSpan<uint32_t>(section.keys)[i]}] +=
+            FromBfloat16(AsSpan<uint16_t>(section.values)[i]);
+      }
+    }
+    return totals;
+  }
+};
+
+TEST_F(PushMergerTest, EveryPushCountsOnceWhateverHintsCollideOrLinger) {
+  const pb::JobSpec job = Job(2000);
+  PushMerger merger(job);
+  std::mt19937_64 random(1);
+  for (int entry = 0; entry < 20; ++entry) {
+    Totals expected;
+    for (int step = 0; step < 40; ++step) {
+      const uint16_t matrix = random() % 2 == 0 ? 0 : 6;
+      std::vector<uint32_t> rows(random() % 700);
+      for (uint32_t& row : rows) ++expected[{matrix, row = random() % 2000}];
+      ASSERT_TRUE(Push(merger, matrix, rows, 1));
+    }
+    EXPECT_LT(merger.bytes(), 2 * 6 * expected.size());
+    EXPECT_EQ(Drain(job, merger), expected);
+  }
+}
+
+TEST_F(PushMergerTest, SumsStayFinite) {
+  const pb::JobSpec job = Job(10);
+  PushMerger merger(job);
+  for (int i = 0; i < 3; ++i) Push(merger, 0, {4}, -kLargestValue);
+  EXPECT_EQ(Drain(job, merger), (Totals{{{0, 4}, -kLargestValue}}));
+}
+
+TEST_F(PushMergerTest, LeavesExactAndWidePushesAlone) {
+  PushMerger merger(Job(10));
+  EXPECT_FALSE(Push(merger, 0, {1}, 1, Encoding::kFloat32));
+  for (const uint16_t matrix : {1, 2, 3, 4, 5}) EXPECT_FALSE(Push(merger, matrix, {1}, 1));
+  EXPECT_EQ(merger.bytes(), 0);
+}
+
+}  // namespace
+}  // namespace nightjar
