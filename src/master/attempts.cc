@@ -275,6 +275,7 @@ void Attempts::Assign(Slot slot, MachineId id) {
 bool Attempts::StillGathering() {
   if (!gathering_) return false;
   size_t cores = 0;
+  size_t worker_cores = 0;
   size_t machines = 0;
   Moment last_arrival{};
   for (const MachineView& machine : cluster_.machines) {
@@ -282,11 +283,13 @@ bool Attempts::StillGathering() {
     if (machine.report.whole_cluster()) return gathering_ = false;
     ++machines;
     cores += machine.cores();
+    if (machine.report.runs_workers()) worker_cores += machine.cores();
     last_arrival = std::max(last_arrival, machine.first_heard);
   }
   const Duration quiet = cluster_.clock.Since(last_arrival);
   const auto processes = static_cast<int>(cluster_.slots.size());
-  const bool enough = cores >= cluster_.slots.size() && machines >= cluster_.servers.size();
+  const bool enough = cores >= cluster_.slots.size() && machines >= cluster_.servers.size() &&
+                      worker_cores >= cluster_.workers.size();
   const Duration wait = std::min(kGatherFor + kGatherPerProcess * processes, kLongestGather);
   gathering_ = machines == 0 || quiet < (enough ? kTick : wait);
   return gathering_;
