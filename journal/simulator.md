@@ -40,6 +40,7 @@ All were in code that was minutes old. None was in the log or snapshot files, or
 | A recovery kept the last free machine for one of its disks, and waited to hear from a shard that needed that machine to start: a deadlock. | 1 of 100,000 | After the 8 s wait, a shard recovers whether or not the others have been heard. |
 | A server was blamed for a hung disk 30 ms after it started, because commits had long been waiting for its predecessor. That was its last retry. | 1 of 100,000 | It gets the full 15 s. |
 | The fix for the destroyed machine let an emptied disk lead before the first step. The other copies held an opening entry that it lacked, refused to follow, and used up their retries. | 1 of 100,000 | A copy whose ledger has no steps starts over. |
+| **An acknowledged step lost**, by those two fixes together: the first steps could be acknowledged while the saved state still said that no worker had joined, so an emptied disk led. | 1 of 35,000 | Workers learn where the shards are only once the store says that every shard has committed. Only before that does an empty log count. |
 | The wait for more agents at the start grew with the job: 51 s at 10,000 workers. | The first such run | At most 8 s. |
 
 ## A limit that it found, and that stays
@@ -82,9 +83,10 @@ All on a 32-core machine shared with other builds, at a load of 70 to 400.
 | 20,000, then 60,000 | 2, then 3 | Four bugs above, and the limit. |
 | 100,000 | 12 | Three bugs in five seeds, the limit again, and six from the workload's own slip. |
 | 100,000 more, after those fixes (6 min 36 s on 10 cores) | 6 | No broken safety promise. Four planned moves, one bug since fixed, and the open one. |
+| 35,000 more | 2 | The lost step, since fixed, and the open bug again. |
 | 30,000 `beyond` | 0 | |
 | 400 under ASan and UBSan | 0 | |
-| 14 at 800 workers, 64 servers and 20 matrices (9 storms, 4 with master faults, 1 calm) | 0 | The slowest recovery took 10.4 s. |
+| 17 at 800 workers, 64 servers and 20 matrices (12 storms, 4 with master faults, 1 calm) | 0 | The slowest recovery took 10.4 s. |
 
 ## Where one master stops
 

@@ -51,7 +51,7 @@ void Announcer::Announce() {
 
 // A server takes part only once the state that names its disk as a holder is saved.
 bool Announcer::Greets(Slot slot) const {
-  if (!slot.is_server()) return true;
+  if (!slot.is_server()) return cluster_.saved().opened();
   const auto& [attempt, address] = addresses_[slot.id];
   return attempt == cluster_.attempt(slot).number() && !address.empty();
 }

@@ -136,8 +136,19 @@ class MasterImpl final : public Master {
       ReviewRecovery(cluster_, shard);
       ReviewShard(cluster_, shard);
     }
+    OpenOnceAllShardsServe();
     attempts_.Place();
     finish_.Review();
+  }
+
+  void OpenOnceAllShardsServe() {
+    if (cluster_.draft.opened()) return;
+    for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {
+      const pb::CopyReport* primary = cluster_.PrimaryReport(shard);
+      if (primary == nullptr || !primary->serving()) return;
+    }
+    cluster_.draft.set_opened(true);
+    cluster_.store.SaveSoon();
   }
 
   void Announce() {

@@ -38,9 +38,8 @@ Census CountHolders(const Cluster& cluster, ShardId shard) {
     const MachineView& machine = cluster.machines[holder.machine()];
     const pb::CopyReport* copy = SettledCopy(cluster, shard, holder.server());
     if (AtHome(cluster, holder) && copy != nullptr) {
-      // Until a worker has joined, an empty log is no sign of a lost disk.
-      const bool starting = cluster.draft.summary().state() == pb::JobStatus::STARTING;
-      census.with_data += copy->last().index() > 0 || starting ? 1 : 0;
+      // An empty log is a lost disk, unless no worker has yet been let in.
+      census.with_data += copy->last().index() > 0 || !cluster.draft.opened() ? 1 : 0;
     } else if (cluster.Responsive(machine) && !machine.HasDisk(holder.server())) {
       continue;
     } else if (AtHome(cluster, holder) && cluster.Responsive(machine) &&
