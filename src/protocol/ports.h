@@ -83,6 +83,8 @@ class ReadFile {
 class Disk {
  public:
   virtual ~Disk() = default;
+  // An append writes a partly filled block again, and a power loss may then spoil all of it.
+  virtual size_t BlockBytes() const = 0;
   virtual absl::StatusOr<std::vector<std::string>> List() = 0;
   // Creates the file if need be, and cuts it to `keep_bytes`.
   virtual absl::StatusOr<std::unique_ptr<AppendFile>> OpenToAppend(const std::string& name,

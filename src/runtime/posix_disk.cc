@@ -165,6 +165,8 @@ class PosixDisk final : public Disk {
   PosixDisk(fs::path folder, OpenFile locked)
       : folder_(std::move(folder)), locked_(std::move(locked)) {}
 
+  size_t BlockBytes() const override { return kBlockBytes; }
+
   absl::StatusOr<std::vector<std::string>> List() override {
     std::vector<std::string> names;
     std::error_code error;
@@ -212,17 +214,21 @@ class PosixDisk final : public Disk {
 
 }  // namespace
 
+// Folders that cannot be read or synced are not ours, so they are not new.
+void SyncPathTo(const fs::path& path) {
+  std::error_code error;
+  for (fs::path above = fs::canonical(path, error); above.has_relative_path();) {
+    above = above.parent_path();
+    SyncFolder(above).IgnoreError();
+  }
+}
+
 absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const fs::path& folder) {
   std::error_code error;
   fs::create_directories(folder, error);
   const fs::path full = error ? folder : fs::canonical(folder, error);
   if (error) return FileError("create", folder, error.value());
-  // The agent may have just made this folder and those above it, and synced files are only as
-  // durable as the path to them. Folders that it cannot read or sync are not its own.
-  for (fs::path above = full; above.has_relative_path();) {
-    above = above.parent_path();
-    SyncFolder(above).IgnoreError();
-  }
+  SyncPathTo(full);  // The agent may have just made this folder and those above it.
   NJ_ASSIGN_OR_RETURN(OpenFile locked, OpenFile::Open(full, O_RDONLY | O_DIRECTORY));
   NJ_RETURN_IF_ERROR(locked.Check(flock(locked.fd(), LOCK_EX) == 0, "lock"));
   return std::make_unique<PosixDisk>(full, std::move(locked));

@@ -12,4 +12,7 @@ namespace nightjar {
 // write or sync, a file refuses every later one.
 absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::filesystem::path& folder);
 
+// Syncs every folder above `path`: a synced file is only as durable as the names that lead to it.
+void SyncPathTo(const std::filesystem::path& path);
+
 }  // namespace nightjar

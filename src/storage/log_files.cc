@@ -9,6 +9,18 @@
 namespace nightjar {
 namespace {
 
+// Ends a synced write at a block's end, so that no later write touches acknowledged entries. It is
+// an entry with index 0.
+Bytes MakeFiller(uint64_t offset, size_t block_bytes) {
+  if (offset % block_bytes == 0) return {};
+  const size_t beyond = (offset + kEmptyEntryBytes) % block_bytes;
+  return MakeRecord(std::string(sizeof(EntryHeader) + (block_bytes - beyond) % block_bytes, '\0'));
+}
+
+bool IsFiller(const std::optional<Bytes>& record) {
+  return record && record->size() >= kEmptyEntryBytes && HeaderOf(record->view()).index == 0;
+}
+
 absl::Status CheckEntry(const std::optional<Bytes>& record, LogIndex index) {
   if (record && record->size() >= kEmptyEntryBytes && HeaderOf(record->view()).index == index) {
     return absl::OkStatus();
@@ -51,6 +63,10 @@ absl::Status LogFiles::Scan(LogIndex first, LogIndex after,
   while (true) {
     NJ_ASSIGN_OR_RETURN(auto record, reader.Next());
     if (!record) return absl::OkStatus();
+    if (IsFiller(record)) {
+      segment.offsets.back() = reader.offset();
+      continue;
+    }
     NJ_RETURN_IF_ERROR(CheckEntry(record, segment.next()));
     if (segment.next() > after) NJ_RETURN_IF_ERROR(visit(Share(*std::move(record))));
     segment.offsets.push_back(reader.offset());
@@ -70,6 +86,8 @@ absl::StatusOr<std::string> LogFiles::Recover(
     if (!status.ok()) damage = absl::StrFormat("%s: %s", Name(firsts[i]), status.message());
   }
   if (!segments_.empty() && segments_.back().next() <= after) segments_.clear();
+  // After a mere kill, the snapshot that replaces these segments may not have its name for good.
+  if (after > 0) NJ_RETURN_IF_ERROR(disk_.SyncNames());
   for (const LogIndex first : firsts) {
     if (std::ranges::count(segments_, first, &Segment::first) == 0) {
       NJ_RETURN_IF_ERROR(disk_.Remove(Name(first)));
@@ -88,6 +106,15 @@ absl::Status LogFiles::ReopenNewest() {
   if (segments_.empty()) return absl::OkStatus();
   const Segment& segment = segments_.back();
   NJ_ASSIGN_OR_RETURN(newest_, disk_.OpenToAppend(Name(segment.first), segment.offsets.back()));
+  return WriteAndSync({});
+}
+
+absl::Status LogFiles::WriteAndSync(std::vector<ByteView> pieces) {
+  uint64_t& end = segments_.back().offsets.back();
+  const Bytes filler = MakeFiller(end, disk_.BlockBytes());
+  end += filler.size();
+  if (!filler.empty()) pieces.push_back(filler.view());
+  if (!pieces.empty()) NJ_RETURN_IF_ERROR(newest_->Append(pieces));
   return newest_->Sync();
 }
 
@@ -112,8 +139,7 @@ absl::Status LogFiles::Append(std::span<const SharedBytes> entries) {
     pieces.push_back(entry->view());
     offsets.push_back(offsets.back() + entry->size());
   }
-  NJ_RETURN_IF_ERROR(newest_->Append(pieces));
-  return newest_->Sync();
+  return WriteAndSync(std::move(pieces));
 }
 
 absl::Status LogFiles::KeepThrough(LogIndex index) {
@@ -145,9 +171,10 @@ absl::StatusOr<std::vector<SharedBytes>> LogFiles::Read(LogIndex from, size_t ma
     if (from >= segment.next() || bytes >= max_bytes) continue;
     NJ_ASSIGN_OR_RETURN(auto file, disk_.OpenToRead(Name(segment.first)));
     RecordReader reader(std::move(file), segment.offsets[from - segment.first]);
-    for (; from < segment.next() && bytes < max_bytes; ++from) {
+    while (from < segment.next() && bytes < max_bytes) {
       NJ_ASSIGN_OR_RETURN(auto record, reader.Next());
-      NJ_RETURN_IF_ERROR(CheckEntry(record, from));
+      if (IsFiller(record)) continue;
+      NJ_RETURN_IF_ERROR(CheckEntry(record, from++));
       bytes += record->size();
       entries.push_back(Share(*std::move(record)));
     }

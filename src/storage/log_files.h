@@ -37,6 +37,8 @@ class LogFiles {
                     const std::function<absl::Status(SharedBytes)>& visit);
   absl::Status StartSegment(LogIndex first);
   absl::Status ReopenNewest();
+  // `pieces` are already counted in the newest segment's offsets.
+  absl::Status WriteAndSync(std::vector<ByteView> pieces);
 
   Disk& disk_;
   FileOwner owner_;

@@ -68,6 +68,25 @@ TEST_F(StorageTest, TornTailIsCutAndWrittenOver) {
   EXPECT_THAT(Recover(), ElementsAre(101, 102, 103, 104, 205));
 }
 
+TEST_F(StorageTest, TornAppendSparesTheEntriesBeforeIt) {
+  const size_t block = world_.options().disk_block_bytes = 64;
+  const std::string name = "shard-7.log-000000000001";
+  // Every block that the next append would write holds noise.
+  const auto tear = [&](std::string& bytes) {
+    bytes.resize(bytes.size() / block * block);
+    bytes.append(2 * block, '?');
+  };
+  Fill(1, 2);
+  Edit(name, tear);
+  EXPECT_THAT(Recover(), ElementsAre(101, 102));
+  // Recovery may keep a whole entry from a torn append, and it too gets acknowledged.
+  Edit(name, [](std::string& bytes) { bytes.resize(bytes.rfind('x') + 5); });
+  EXPECT_THAT(Recover(), ElementsAre(101, 102));
+  Edit(name, tear);
+  EXPECT_THAT(Recover(), ElementsAre(101, 102));
+  EXPECT_EQ(log_.Read(1, 1000)->size(), 2);
+}
+
 TEST_F(StorageTest, TrailingZerosAreACleanEnd) {
   Fill(1, 4);
   Edit("shard-7.log-000000000001", [](std::string& bytes) { bytes.append(999, '\0'); });
@@ -104,6 +123,23 @@ TEST_F(StorageTest, TrimmedLogServesOnlyWhatItKept) {
   EXPECT_EQ(log_.Read(5, 1000)->size(), 4);
   EXPECT_THAT(Recover(5), ElementsAre(106, 107, 108));
   EXPECT_THAT(Recover(0), IsEmpty());  // Its snapshot is gone, so the rest is of no use.
+}
+
+TEST_F(StorageTest, RecoveryDropsNoSegmentForASnapshotThatMayYetVanish) {
+  Fill(1, 5);
+  const sim::DiskImage before = media_.Image();
+  for (uint32_t round = 0; round < 100; ++round) {
+    media_.Restore(before);
+    ASSERT_TRUE(disk_->OpenToAppend("snapshot", 0).ok());  // Killed before it synced the name.
+    bool alive = true;
+    const auto dying = media_.Open([&] { return alive; });
+    media_.CrashBefore(1 + round % 3, [&] { alive = false; });
+    const auto ignore = [](const auto&) { return absl::OkStatus(); };
+    ASSERT_FALSE(LogFiles(*dying, {"job", 7}, 400).Recover(3, ignore).ok());
+    media_.LosePower();
+    const sim::DiskImage after = media_.Image();
+    ASSERT_TRUE(after.contains("snapshot") || after.contains("shard-7.log-000000000001"));
+  }
 }
 
 TEST_F(StorageTest, AnotherJobsFilesAreRefusedAndLeftAlone) {

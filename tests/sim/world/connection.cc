@@ -155,10 +155,11 @@ void Connection::HoldOrBreak(int side) {
 
 void Connection::DeliverFrame(int side) {
   End& end = ends_[side];
-  const Frame frame = std::move(end.inbox.front());
+  Frame frame = std::move(end.inbox.front());
   end.inbox.pop_front();
   end.inbox_bytes -= frame.payload.size();
   end.known = true;
+  if (world_.options().tamper) world_.options().tamper(*end.process, frame.type, frame.payload);
   Process& sender = *ends_[1 - side].process;
   const ByteView payload = frame.payload.view();
   world_.AddToFingerprint(std::hash<ByteView>()(payload) + end.id);

@@ -17,6 +17,8 @@ class SimDisk::View : public Disk {
  public:
   View(SimDisk& disk, std::function<bool()> alive) : disk_(disk), alive_(std::move(alive)) {}
 
+  size_t BlockBytes() const override { return disk_.world_.options().disk_block_bytes; }
+
   absl::StatusOr<std::vector<std::string>> List() override {
     NJ_RETURN_IF_ERROR(CheckAlive());
     std::vector<std::string> names;

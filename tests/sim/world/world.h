@@ -18,6 +18,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/ports.h"
 #include "sim/world/random.h"
 
 namespace nightjar::sim {
@@ -32,6 +33,8 @@ struct WorldOptions {
   size_t socket_bytes = 4096;      // What a connection holds before bytes count as unsent.
   std::ostream* trace = nullptr;   // Gets a line for each fault and note,
   bool trace_frames = false;       // and for each frame.
+  size_t disk_block_bytes = 8;
+  std::function<void(const Process& receiver, FrameType, Bytes&)> tamper;  // For fuzzing.
 };
 
 class World {
