@@ -239,6 +239,9 @@ absl::Status HttpTransfer::Refusal() {
   if (!error.empty()) {
     absl::StrAppend(&message, ", ", error.child_value("Code"), ": ", error.child_value("Message"));
   }
+  if (code() == 403 && request_.method == "HEAD" && request_.name.starts_with("s3://")) {
+    message += ", as S3 also does for a missing object unless s3:ListBucket is granted";
+  }
   return {CodeOf(code(), error.child_value("Code")), message};
 }
 

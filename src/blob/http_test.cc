@@ -122,6 +122,21 @@ TEST_F(HttpTest, SendsTheWholeBodyAgain) {
   EXPECT_EQ(requests_, 3);
 }
 
+TEST_F(HttpTest, ReplacesAFileWhoseTagIsWeak) {
+  server_.Get("/file", [&](const Request&, Response& response) { Send(response, "W/\"v1\"", 0); });
+  server_.Put("/file", [&](const Request& request, Response& response) {
+    response.status = request.has_header("If-Match") ? 412 : 204;
+  });
+  const std::string url = Start().url;
+  EXPECT_EQ(WriteBlobIf(url, "new", StatBlob(url)->version), absl::OkStatus());
+}
+
+TEST_F(HttpTest, RemovalBeforeAConditionalWriteIsAConflict) {
+  server_.Get("/file", [&](const Request&, Response& response) { Send(response, "\"v1\"", 0); });
+  server_.Put("/file", [&](const Request&, Response& response) { response.status = 404; });
+  EXPECT_TRUE(absl::IsAborted(WriteBlobIf(Start().url, "new", "v1")));
+}
+
 TEST_F(HttpTest, FollowsARedirectedWriteOnlyWithItsBody) {
   server_.Put("/file", [&](const Request&, Response& response) {
     response.set_redirect("/elsewhere", ++requests_ == 1 ? 307 : 303);

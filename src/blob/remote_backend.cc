@@ -120,9 +120,13 @@ absl::Status RemoteBackend::WriteIf(const std::string& url, std::string_view byt
   HttpRequest request = MakeRequest(url, "PUT");
   request.SetBody(bytes);
   if (!head.ok()) request.headers.emplace_back("If-None-Match: *");
-  if (head.ok() && !head->etag.empty()) request.headers.push_back("If-Match: " + head->etag);
+  // If-Match never matches a weak tag.
+  if (head.ok() && !head->etag.empty() && !head->etag.starts_with("W/")) {
+    request.headers.push_back("If-Match: " + head->etag);
+  }
   const absl::Status status = Fetch(request).status();
-  return absl::IsFailedPrecondition(status) ? replaced : status;
+  const bool removed = head.ok() && absl::IsNotFound(status);  // S3's answer to If-Match then.
+  return absl::IsFailedPrecondition(status) || removed ? replaced : status;
 }
 
 absl::Status RemoteBackend::Remove(const std::string& url) {

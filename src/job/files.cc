@@ -12,6 +12,8 @@
 
 #include "runtime/process.h"
 
+#include "runtime/posix_disk.h"
+
 namespace nightjar {
 namespace {
 
@@ -73,6 +75,7 @@ absl::StatusOr<std::string> ReadOrCreateWord(const fs::path& path, const std::st
     const absl::Status status = made ? absl::OkStatus() : FileError("create", path);
     unlink(draft.c_str());
     NJ_RETURN_IF_ERROR(status);
+    SyncPathTo(path);
   }
   return ReadWord(path);
 }

@@ -68,8 +68,8 @@ absl::Status SqliteDatabase::Open() {
 
 absl::Status SqliteDatabase::Prepare() {
   sqlite3_busy_timeout(database_, kBusyMilliseconds);
-  // FULL syncs the write-ahead log at every commit.
-  NJ_RETURN_IF_ERROR(Query("PRAGMA synchronous = FULL").status());
+  // Syncs at every commit. FULL would fall short where SQLite declines to use a write-ahead log.
+  NJ_RETURN_IF_ERROR(Query("PRAGMA synchronous = EXTRA").status());
   NJ_ASSIGN_OR_RETURN(const pb::StoreReply reply, Query("PRAGMA user_version"));
   const uint64_t version = reply.rows(0).version();
   if (version == kSchemaVersion) return absl::OkStatus();

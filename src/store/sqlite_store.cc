@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "runtime/local_socket.h"
+#include "runtime/posix_disk.h"
 #include "store/backends.h"
 #include "store/sqlite_database.h"
 
@@ -130,6 +131,7 @@ absl::StatusOr<std::unique_ptr<Store>> OpenSqliteStore(const std::filesystem::pa
   std::error_code error;
   std::filesystem::create_directories(folder, error);
   if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + folder.string());
+  SyncPathTo(folder);  // SQLite syncs only the folder that holds its files.
   auto store = std::make_unique<SqliteStore>(std::filesystem::absolute(folder) / "store.sqlite");
   NJ_RETURN_IF_ERROR(store->Call(pb::StoreCall::OPEN).status());
   return store;

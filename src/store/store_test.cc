@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <sqlite3.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <asio/io_context.hpp>
@@ -11,10 +13,22 @@
 #include <deque>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "base/time.h"
 #include "runtime/process.h"
+
+namespace {
+thread_local std::set<ino_t> synced_files;
+}
+
+// Stands in for the C library's, to see what is synced.
+extern "C" int fsync(int fd) {
+  struct stat status {};
+  if (fstat(fd, &status) == 0) synced_files.insert(status.st_ino);
+  return static_cast<int>(syscall(SYS_fsync, fd));
+}
 
 namespace nightjar {
 namespace {
@@ -192,6 +206,17 @@ TEST(SqliteStore, PausedWriterBlocksNobody) {
     writer.Signal(SIGSTOP);
     ASSERT_TRUE(store->CompareAndSwap(std::to_string(i), kAbsent, "x").ok());
     writer.Signal(SIGCONT);
+  }
+}
+
+TEST(SqliteStore, MakesItsNewFoldersDurable) {
+  const TempFolder folder;
+  synced_files.clear();
+  ASSERT_TRUE(Store::Open("sqlite://" + folder.path + "/new/store").ok());
+  for (const std::string& path : {folder.path, folder.path + "/new"}) {
+    struct stat status {};
+    ASSERT_EQ(stat(path.c_str(), &status), 0);
+    EXPECT_TRUE(synced_files.contains(status.st_ino)) << path;
   }
 }
 
