@@ -104,7 +104,9 @@ TEST(Membership, DisksThatKeepFailingFailTheJobOnceAShardCannotCommit) {
   };
   spoil({1});
   EXPECT_FALSE(cluster.master->outcome());
+  for (ShardId shard = 0; shard < 3; ++shard) EXPECT_GE(cluster.Config(shard).in_sync_size(), 2);
   spoil({1, 2});
+  EXPECT_EQ(cluster.Status().state(), pb::JobStatus::FAILED);
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("no space left"));
 }
 
@@ -140,6 +142,20 @@ TEST(Recovery, LoneDiskLeadsOnlyAfterAGracePeriod) {
   EXPECT_EQ(cluster.Config(0).reign(), 1);
   EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 3s);
   EXPECT_LT(TimeToBeWhole(cluster), 1s);
+}
+
+// The others still looked alive when it was dropped, so they may have committed without it.
+TEST(Recovery, DroppedDiskNeverLeads) {
+  RunningCluster cluster({.servers = 3});
+  const auto machines = ServerMachines(cluster);
+  for (const size_t machine : machines) cluster.Freeze(machine);
+  cluster.Reboot(machines[0]);
+  cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; });
+  const auto leads = [&] { return cluster.Config(0).primary().server() == 0; };
+  EXPECT_EQ(cluster.RunUntil(leads, 100s), Duration::max());
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("shard 0 cannot commit"));
+  for (const size_t machine : machines) cluster.Freeze(machine, false);
+  EXPECT_LT(TimeToBeWhole(cluster), 2s);
 }
 
 TEST(Recovery, EmptyDisksWaitForTheOneThatHasTheData) {
