@@ -1,10 +1,20 @@
 # CXX=clang++ cmake -B build-fuzz -DNIGHTJAR_SANITIZE=fuzzer-no-link,address,undefined
 # cmake --build build-fuzz --target text_fuzzer && build-fuzz/tests/fuzz/text_fuzzer
-if(NIGHTJAR_SANITIZE MATCHES "fuzzer")
-  add_executable(text_fuzzer text_fuzzer.cc)
-  target_link_libraries(text_fuzzer PRIVATE nightjar_input)
-  target_link_options(text_fuzzer PRIVATE -fsanitize=fuzzer)
-  add_executable(model_fuzzer model_fuzzer.cc)
-  target_link_libraries(model_fuzzer PRIVATE nightjar_model)
-  target_link_options(model_fuzzer PRIVATE -fsanitize=fuzzer)
+if(NOT NIGHTJAR_SANITIZE MATCHES "fuzzer")
+  return()
 endif()
+
+function(nightjar_fuzzer name)
+  add_executable(${name}_fuzzer ${name}_fuzzer.cc)
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+endfunction()
+
+add_library(fuzz_edits STATIC edits.cc)
+target_link_libraries(fuzz_edits PUBLIC nightjar_protocol)
+
+nightjar_fuzzer(text nightjar_input)
+nightjar_fuzzer(model nightjar_model)
+nightjar_fuzzer(stream nightjar_runtime)
+nightjar_fuzzer(frames fuzz_edits nightjar_simulation)
+nightjar_fuzzer(recovery fuzz_edits nightjar_shard nightjar_world)

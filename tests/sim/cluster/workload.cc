@@ -4,6 +4,11 @@ namespace nightjar::sim {
 namespace {
 constexpr uint32_t kMostKeysInARead = 30;
 constexpr Duration kEmptyStepTime = 200ms;
+
+// A fuzzed split may have none.
+const pb::Piece& PieceOf(const pb::Split& split) {
+  return split.pieces().empty() ? pb::Piece::default_instance() : split.pieces(0);
+}
 }  // namespace
 
 Workload::Workload(const Scenario& scenario, Audit& audit, Network& network,
@@ -121,8 +126,8 @@ std::optional<Workload::Input> Workload::TakeInput(const RedoStep* redo) {
     const pb::Split* split = session_->Granted(at.split);
     if (split == nullptr && redo != nullptr) return std::nullopt;
     if (split == nullptr) break;
-    const Key record = split->pieces(0).begin() + at.record;
-    if (record >= split->pieces(0).end()) {
+    const Key record = PieceOf(*split).begin() + at.record;
+    if (record >= PieceOf(*split).end()) {
       at = {at.split + 1, 0};
       continue;
     }
@@ -178,7 +183,7 @@ void Workload::Score() {
   while (const pb::EvalOrder* order = session_->NextEvalOrder()) {
     pb::EvalResult result;
     result.set_index(order->index());
-    result.mutable_sums()->add_totals(static_cast<double>(order->split().pieces(0).end()));
+    result.mutable_sums()->add_totals(static_cast<double>(PieceOf(order->split()).end()));
     session_->SetEvalResult(result);
   }
 }

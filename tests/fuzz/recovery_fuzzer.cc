@@ -1,0 +1,141 @@
+// Edits a copy's snapshot and log, and recovers from them. An edit to a record gets a new checksum;
+// it may be refused, but must crash nothing. Damage that checksums can see must leave exactly the
+// state after some entry. Either way, a second recovery finds the same state and no damage.
+#include "edits.h"
+#include "shard/changes.h"
+#include "shard/shard_state.h"
+#include "sim/world/disk.h"
+#include "weights/testing.h"
+
+namespace nightjar {
+namespace {
+
+constexpr LogIndex kEntries = 9;
+constexpr LogIndex kSnapshotIndex = 4;
+
+const ServerSetup& Setup() {
+  static const ServerSetup setup{.job = MixedJob(1, 24), .initial_weights = [](ShardId shard) {
+                                   return Weights::Create(Setup().job, shard);
+                                 }};
+  return setup;
+}
+
+struct Files {
+  absl::StatusOr<RecoveredState> Recover() { return RecoverState(Setup(), 0, snapshot, log); }
+
+  sim::World world{1, {.disk_block_bytes = 64}};
+  sim::SimDisk media{world};
+  std::unique_ptr<Disk> disk = media.Open();
+  SnapshotFile snapshot{*disk, {"job", 0}};
+  LogFiles log{*disk, {"job", 0}, 2000};
+};
+
+std::vector<std::string> SnapshotRecords(ShardState& state) {
+  std::vector<std::string> records{std::string(state.SnapshotHeadRecord().view())};
+  state.weights->BeginSnapshot();
+  while (const auto chunk = state.weights->NextSnapshotChunk()) {
+    if (!chunk->empty()) records.emplace_back(MakeRecord(chunk->view()).view());
+  }
+  return records;
+}
+
+SharedBytes MakeEntry(LogIndex index, std::mt19937_64& random) {
+  const auto task = static_cast<TaskId>((index - 1) % Setup().job.workers());
+  const StepNumber number = (index - 1) / Setup().job.workers();
+  Bytes step;
+  step.Put(StepHeader{task, 1, number, number});
+  const TestStep drawn = RandomStep(Setup().job, 0, 2, random);
+  for (const Section& section : drawn.sections()) {
+    step.Put(SectionHeader{number, section.count, section.matrix, section.encoding});
+    step.AppendPadded(section.keys);
+    step.AppendPadded(section.values);
+  }
+  Bytes entry = StartEntry();
+  AddChange(entry, TaskFence{task, 1});
+  AddChange(entry, step.view());
+  return SealEntry(std::move(entry), {1 + index / 3, index, index - 1});
+}
+
+// Plays the whole log, and describes the result.
+absl::StatusOr<std::string> Digest(ShardState& state) {
+  NJ_RETURN_IF_ERROR(state.LedgerAtTip(Setup().job).status());
+  NJ_RETURN_IF_ERROR(state.ApplyThrough(Setup().job, state.last()));
+  std::string digest = SnapshotRecords(state).front();
+  NJ_RETURN_IF_ERROR(state.weights->Export(Plane::kValues, [&](const RowBatch& rows) {
+    digest.append(AsBytes(rows.keys)).append(rows.values);
+    return absl::OkStatus();
+  }));
+  return digest;
+}
+
+struct History {
+  History() {
+    Files files;
+    ShardState state = files.Recover().value().state;
+    std::mt19937_64 random(1);
+    digests.push_back(Digest(state).value());
+    for (LogIndex index = 1; index <= kEntries; ++index) {
+      const SharedBytes entry = MakeEntry(index, random);
+      NJ_CHECK(files.log.Append({&entry, 1}).ok());
+      state.Append(entry);
+      digests.push_back(Digest(state).value());
+      if (index != kSnapshotIndex) continue;
+      NJ_CHECK(files.snapshot.Begin().ok());
+      for (const auto& record : SnapshotRecords(state)) NJ_CHECK(files.snapshot.Write(record).ok());
+      NJ_CHECK(files.snapshot.Finish().ok());
+    }
+    image = files.media.Image();
+  }
+
+  sim::DiskImage image;
+  std::vector<std::string> digests;  // After each entry.
+};
+
+void EditRecord(const Edit& edit, bool snapshot, std::string& file) {
+  std::vector<std::string> payloads;
+  for (ByteReader reader(file); const auto header = reader.Take<std::array<uint64_t, 2>>();) {
+    payloads.emplace_back(reader.TakePadded((*header)[1]).value_or(""));
+  }
+  if (payloads.empty()) return;
+  const size_t nth = edit.nth % payloads.size();
+  pb::SnapshotHead head;
+  if (edit.how >= 250) {
+    std::swap(payloads[nth], payloads[edit.where % payloads.size()]);
+  } else if (snapshot && nth == 1 && head.ParseFromString(payloads[nth])) {
+    EditMessage(edit, head);
+    payloads[nth] = head.SerializeAsString();
+  } else {
+    EditBytes(edit, payloads[nth]);
+  }
+  file.clear();
+  for (const std::string& payload : payloads) file.append(MakeRecord(payload).view());
+}
+
+void Run(const std::vector<Edit>& edits) {
+  static const History history;
+  sim::DiskImage image = history.image;
+  bool forged = false;
+  for (const Edit& edit : edits) {
+    auto& [name, file] = *std::next(image.begin(), edit.kind % image.size());
+    forged |= edit.kind < 192;
+    edit.kind < 192 ? EditRecord(edit, name.ends_with("snapshot"), file) : EditBytes(edit, file);
+  }
+  Files files;
+  files.media.Restore(image);
+  auto first = files.Recover();
+  const auto digest = first.ok() ? Digest(first->state) : first.status();
+  NJ_CHECK(forged || (digest.ok() && *digest == history.digests.at(first->state.last())));
+  if (!digest.ok()) return;
+  RecoveredState second = files.Recover().value();
+  NJ_CHECK(second.damage.empty() && Digest(second.state) == digest);
+  NJ_CHECK(!absl::IsDataLoss(files.log.Read(second.state.snapshot_index + 1, SIZE_MAX).status()));
+}
+
+}  // namespace
+}  // namespace nightjar
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace nightjar;
+  Run(ReadEdits(ByteReader({reinterpret_cast<const char*>(data), size})));
+  return 0;
+}
