@@ -1,3 +1,5 @@
+#include <sys/prctl.h>
+
 #include <iostream>
 
 #include "cli/commands.h"
@@ -7,6 +9,8 @@ namespace nightjar {
 namespace {
 
 int Main(int argc, char** argv) {
+  // Roles start through /proc/self/exe, and would show in `top` as "exe".
+  prctl(PR_SET_NAME, "nightjar");
   LogToStderr();
   CLI::App app("A parameter server that keeps every update exactly once while machines fail.",
                "nightjar");
