@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kRun = 256;
 constexpr uint64_t kMostHints = 1 << 18;
 
+uint32_t HashOf(uint32_t matrix, uint32_t row) { return row * 0x9e3779b1 + matrix * 0x85ebca6b; }
+
 NJ_VECTORIZED void Encode(std::span<const RowGradient> sums, uint32_t* __restrict rows,
                           uint16_t* __restrict values) {
   for (size_t i = 0; i < sums.size(); ++i) {
@@ -35,7 +37,14 @@ PushMerger::PushMerger(const pb::JobSpec& job) {
 bool PushMerger::Take(const Section& section) {
   if (!sums_[section.matrix].allowed || section.encoding != Encoding::kBfloat16) return false;
   const auto rows = AsSpan<uint32_t>(section.keys);
+  const auto prefetch = [&](size_t first) {
+    for (size_t i = first; i < std::min(first + kRun, rows.size()); ++i) {
+      PrefetchFar(&hints_[HashOf(section.matrix, rows[i]) >> hint_shift_]);
+    }
+  };
+  prefetch(0);
   for (size_t done = 0; done < rows.size(); done += kRun) {
+    prefetch(done + kRun);
     AddRun(section.matrix, rows.subspan(done, std::min(kRun, rows.size() - done)),
            AsSpan<uint16_t>(section.values).data() + done);
   }
@@ -49,15 +58,14 @@ void PushMerger::AddRun(uint32_t matrix, std::span<const uint32_t> rows,
   const uint32_t known = sums.size;
   sums.items.GrowTo((known + rows.size()) * sizeof(RowGradient));
   auto* const items = sums.items.data<RowGradient>();
-  std::fill_n(items + known, rows.size(), RowGradient{});
-  const auto hint = [salt = static_cast<uint32_t>(Mix64(matrix)), hints = hints_.data(),
-                     shift = hint_shift_](uint32_t row) -> uint32_t& {
-    return hints[(row + salt) * 0x9e3779b1 >> shift];
+  std::memset(static_cast<void*>(items + known), 0, rows.size() * sizeof(RowGradient));
+  const auto hint = [matrix, hints = hints_.data(), shift = hint_shift_](uint32_t row) -> uint32_t& {
+    return hints[HashOf(matrix, row) >> shift];
   };
   uint32_t places[kRun];
   for (size_t i = 0; i < rows.size(); ++i) {
     places[i] = std::min(hint(rows[i]), known);
-    __builtin_prefetch(items + places[i]);
+    PrefetchFar(items + places[i]);
   }
   uint32_t size = known;
   for (size_t i = 0; i < rows.size(); ++i) {
