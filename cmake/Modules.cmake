@@ -1,3 +1,9 @@
+# Most of a file's compile time goes to the same headers, so a module is compiled as one unit, and
+# its file-local names must be unique. The modules that every row passes through are left as
+# separate files, so that an edit in one cannot change what is inlined in another.
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+set(hot_modules client input learn runtime shard storage weights)
+
 # Makes the library nightjar_<name> from this folder's sources, linked to the other arguments,
 # and the test program <name>_test from its *_test.cc files.
 function(nightjar_module name)
@@ -6,11 +12,15 @@ function(nightjar_module name)
   list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cc$")
   add_library(nightjar_${name} STATIC ${sources})
   set_target_properties(nightjar_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  if(NOT name IN_LIST hot_modules)
+    set_target_properties(nightjar_${name} PROPERTIES UNITY_BUILD ON)
+  endif()
   target_include_directories(nightjar_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                                                      ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(nightjar_${name} PUBLIC ${ARGN})
   if(NIGHTJAR_TESTS AND tests)
     add_executable(${name}_test ${tests})
+    set_target_properties(${name}_test PROPERTIES UNITY_BUILD ON)
     target_link_libraries(${name}_test PRIVATE nightjar_${name} GTest::gmock GTest::gtest_main)
     add_test(NAME ${name} COMMAND ${name}_test)
   endif()

@@ -7,7 +7,7 @@
 namespace nightjar {
 namespace {
 
-constexpr int kMostCrashes = 5;
+constexpr int kMostMasterCrashes = 5;
 constexpr Duration kHealthyLife = 30s;  // A master that lived this long wipes the slate.
 
 }  // namespace
@@ -58,7 +58,7 @@ void OwnMaster::NoteEnd(bool crashed, const std::string& cause) {
 }
 
 std::optional<std::string> OwnMaster::HopelessBecause() const {
-  if (crashes_ < kMostCrashes) return std::nullopt;
+  if (crashes_ < kMostMasterCrashes) return std::nullopt;
   return absl::StrCat("the master failed ", crashes_, " times, last with ", last_cause_);
 }
 

@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kBlockRows = 2048;  // Their text stays in cache until it is written.
+constexpr uint64_t kRowsPerWrite = 2048;  // Their text stays in cache until it is written.
 
 struct FilePlan {
   fs::path path;
@@ -58,9 +58,9 @@ absl::StatusOr<WrittenRows> WriteFile(const LogSource& source, const LogFiles& f
   Draws draws(plan.seed);
   Bytes text;
   WrittenRows written{.rows = plan.end_row - plan.first_row};
-  for (uint64_t row = plan.first_row; row < plan.end_row && file; row += kBlockRows) {
+  for (uint64_t row = plan.first_row; row < plan.end_row && file; row += kRowsPerWrite) {
     const double time = plan.test ? 1 : static_cast<double>(row) / static_cast<double>(files.rows);
-    const auto rows = static_cast<uint32_t>(std::min(kBlockRows, plan.end_row - row));
+    const auto rows = static_cast<uint32_t>(std::min(kRowsPerWrite, plan.end_row - row));
     text.Resize(0);
     written.planted_loss += source.AppendRows(rows, time, draws, text);
     written.text_bytes += text.size();

@@ -9,7 +9,7 @@ namespace {
 constexpr float kMeanRating = 3.5F;
 constexpr float kBiasDeviation = 0.3F;
 constexpr float kProductDeviation = 0.7F;
-constexpr size_t kMaxRowBytes = 48;
+constexpr size_t kMaxRatingBytes = 48;
 
 // Each hash holds eight factors, as signed bytes. The result has deviation 1.
 float FactorProduct(uint64_t user, uint64_t item) {
@@ -42,7 +42,7 @@ class Ratings : public LogSource {
   std::string_view extension() const override { return ".csv"; }
 
   double AppendRows(uint32_t rows, double /*time*/, Draws& draws, Bytes& out) const override {
-    char* end = out.Extend(rows * kMaxRowBytes);
+    char* end = out.Extend(rows * kMaxRatingBytes);
     double loss = 0;
     for (uint32_t row = 0; row < rows; ++row) {
       const uint64_t bits = draws.Next();

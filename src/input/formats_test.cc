@@ -19,7 +19,6 @@ using testing::HasSubstr;
 const pb::InputSpec kCriteo = SpecOf(pb::InputSpec::CRITEO);
 const pb::InputSpec kCsv = SpecOf(pb::InputSpec::CSV);
 const pb::InputSpec kLibsvm = SpecOf(pb::InputSpec::LIBSVM);
-const pb::InputSpec kRatings = SpecOf(pb::InputSpec::RATINGS);
 const TestRecord kDamaged;
 
 TestRecord Csv(float label, std::string_view a, std::optional<double> n) {

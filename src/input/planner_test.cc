@@ -12,8 +12,6 @@ namespace {
 
 using testing::HasSubstr;
 
-const pb::InputSpec kRatings = SpecOf(pb::InputSpec::RATINGS);
-
 std::string Gzip(std::string text) {
   z_stream stream{};
   deflateInit2(&stream, 1, Z_DEFLATED, 31, 8, Z_DEFAULT_STRATEGY);

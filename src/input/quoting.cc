@@ -11,7 +11,6 @@
 namespace nightjar {
 namespace {
 
-constexpr size_t kNone = std::string_view::npos;
 constexpr uint64_t kMaxLookBehindBytes = 64 << 20;
 
 bool IsPadding(char c) { return c == ' ' || c == '\r'; }

@@ -15,6 +15,7 @@ namespace nightjar {
 
 // A piece looks back this far for a record that spans its start, so a longer one is refused.
 inline constexpr size_t kMaxMultilineBytes = 1 << 20;
+inline constexpr size_t kNone = std::string_view::npos;
 inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 inline std::string_view WithoutByteOrderMark(std::string_view text) {

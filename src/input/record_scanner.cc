@@ -10,7 +10,6 @@
 namespace nightjar {
 namespace {
 
-constexpr size_t kNone = std::string_view::npos;
 constexpr size_t kBlockBytes = 128 << 10;  // Still in the second-level cache when it is parsed.
 constexpr size_t kCacheLine = 64;
 constexpr size_t kHeadBytes = 8 << 10;

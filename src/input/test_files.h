@@ -92,4 +92,6 @@ inline pb::InputSpec SpecOf(pb::InputSpec::Format format) {
   return spec;
 }
 
+inline const pb::InputSpec kRatings = SpecOf(pb::InputSpec::RATINGS);
+
 }  // namespace nightjar

@@ -17,7 +17,6 @@ namespace {
 constexpr Duration kStoreOutage = 1s;
 // A review looks at every task, so a large job lets events gather for a moment.
 constexpr Duration kReviewGapPerTask = 10us;
-constexpr uint32_t kTasksWithoutGap = 64;
 
 using Answer = std::function<void(const pb::JobStatus&)>;
 
@@ -123,7 +122,7 @@ class MasterImpl final : public Master {
 
   Time NextReviewTime() const {
     if (!cluster_.review_wanted) return reviewed_ + kTick;
-    const uint32_t tasks = std::max(cluster_.job.workers(), kTasksWithoutGap) - kTasksWithoutGap;
+    const int tasks = std::max(0, static_cast<int>(cluster_.job.workers()) - kTasksWithoutGap);
     return reviewed_ + std::min(kReviewGapPerTask * tasks + Duration{}, kTick);
   }
 

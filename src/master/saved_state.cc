@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kHeartbeat = 500ms;
 // A save costs time in proportion to the tasks, so a large job groups its changes for a moment.
 constexpr Duration kSaveGapPerTask = 50us;
-constexpr int kTasksWithoutGap = 64;
 
 void SetFirstAttempt(pb::AttemptState& attempt) {
   attempt.set_number(1);

@@ -6,6 +6,8 @@
 namespace nightjar {
 
 constexpr uint32_t kMasterStateVersion = 1;
+// Only the tasks beyond this many make the master space out its saves and reviews.
+constexpr int kTasksWithoutGap = 64;
 
 // The state that a new master starts from: the stored one, checked, or that of a new job.
 absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup);

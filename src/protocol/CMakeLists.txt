@@ -10,6 +10,11 @@ foreach(proto IN LISTS protos)
     OUTPUT ${outputs}
     COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} ${proto}
     DEPENDS ${protos})
-  target_sources(nightjar_protocol PRIVATE ${outputs})
+  list(APPEND protocol_sources ${outputs})
 endforeach()
+add_custom_target(protocol_sources DEPENDS ${protocol_sources})
+add_dependencies(nightjar_protocol protocol_sources)
+target_sources(nightjar_protocol PRIVATE ${protocol_sources})
 target_include_directories(nightjar_protocol SYSTEM PUBLIC ${generated})
+# Generated files share the names of their static tables.
+set_target_properties(nightjar_protocol PROPERTIES UNITY_BUILD OFF)

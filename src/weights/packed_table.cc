@@ -39,7 +39,7 @@ void WithGradients(const Section& section, Use use) {
   }
 }
 
-struct Batch {
+struct PackedBatch {
   alignas(64) float sums[kBatch];
   alignas(64) float values[kBatch];
   alignas(64) float squares[kBatch];
@@ -98,7 +98,7 @@ class PackedTable final : public Table {
   }
 
   void Read(const Section& section, char* out) const override {
-    Batch batch;
+    PackedBatch batch;
     for (auto rows = AsSpan<uint32_t>(section.keys); !rows.empty();) {
       const size_t count = Compute(rows, batch);
       Shrink(rows.first(count), batch);
@@ -204,7 +204,7 @@ class PackedTable final : public Table {
     if (!frozen_.done()) {
       for (size_t i = 0; i < open_; ++i) frozen_.BeforeChange(rows[i], before + i);
     }
-    Batch batch;
+    PackedBatch batch;
     for (size_t first = 0; first < open_; first += kBatch) {
       const size_t count = std::min(kBatch, open_ - first);
       for (size_t i = 0; i < count; ++i) {
@@ -232,7 +232,7 @@ class PackedTable final : public Table {
   }
 
   // Gives the first rows' state as if the window closed now, and says how many it took.
-  size_t Compute(std::span<const uint32_t> rows, Batch& batch) const {
+  size_t Compute(std::span<const uint32_t> rows, PackedBatch& batch) const {
     const size_t count = std::min(rows.size(), kBatch);
     const Slot* closed[kBatch];
     for (size_t i = 0; i < count; ++i) {
@@ -250,7 +250,7 @@ class PackedTable final : public Table {
     return count;
   }
 
-  void Shrink(std::span<const uint32_t> rows, Batch& batch) const {
+  void Shrink(std::span<const uint32_t> rows, PackedBatch& batch) const {
     if (!rule_.shrinks()) return;
     rule_.Shrink(rows.size(), batch.squares, batch.values);
     for (size_t i = 0; summed_below_ > 0 && i < rows.size(); ++i) {
@@ -262,7 +262,7 @@ class PackedTable final : public Table {
     uint32_t numbers[kBatch];
     const auto rows = std::span(numbers).first(out.size());
     std::iota(rows.begin(), rows.end(), first);
-    Batch batch;
+    PackedBatch batch;
     Compute(rows, batch);
     if (plane == Plane::kValues) Shrink(rows, batch);
     std::copy_n(plane == Plane::kSquares ? batch.squares : batch.values, out.size(), out.begin());

@@ -27,7 +27,7 @@ SEPARATE_MACHINES = ["master"] * 2 + ["server"] * 5 + ["worker"] * 3
 
 
 def crowd(full: bool, **changes: object) -> Shape:
-    """The brief's job, or one that fits two cores."""
+    """The full-size job, or one that fits two cores."""
     size = {"workers": 800, "servers": 64, "pace": 3} if full else {"workers": 16, "pace": 0.2}
     light = {"matrices": 20, "seconds": 600, "bulk_keys": 500, "watch": 2, "poll_interval": 0.5}
     return Shape(**(size | light | changes))
