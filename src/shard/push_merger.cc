@@ -59,9 +59,8 @@ void PushMerger::AddRun(uint32_t matrix, std::span<const uint32_t> rows,
   sums.items.GrowTo((known + rows.size()) * sizeof(RowGradient));
   auto* const items = sums.items.data<RowGradient>();
   std::memset(static_cast<void*>(items + known), 0, rows.size() * sizeof(RowGradient));
-  const auto hint = [matrix, hints = hints_.data(), shift = hint_shift_](uint32_t row) -> uint32_t& {
-    return hints[HashOf(matrix, row) >> shift];
-  };
+  const auto hint = [matrix, hints = hints_.data(), shift = hint_shift_](
+                        uint32_t row) -> uint32_t& { return hints[HashOf(matrix, row) >> shift]; };
   uint32_t places[kRun];
   for (size_t i = 0; i < rows.size(); ++i) {
     places[i] = std::min(hint(rows[i]), known);

@@ -1,7 +1,7 @@
 # CXX=clang++ cmake -B build-fuzz -DNIGHTJAR_SANITIZE=fuzzer-no-link,address,undefined
 # cmake --build build-fuzz --target text_fuzzer && build-fuzz/tests/fuzz/text_fuzzer
 if(NOT NIGHTJAR_SANITIZE MATCHES "fuzzer")
-  return()
+  set_directory_properties(PROPERTIES EXCLUDE_FROM_ALL ON) # clang-tidy still reads them.
 endif()
 
 function(nightjar_fuzzer name)
