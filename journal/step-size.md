@@ -61,5 +61,19 @@ epoch and 0.5175 after three.
 | One epoch | 0.5347 / 0.5310 | 0.5375 / 0.5345 | 0.5665 / 0.5854 |
 | Three epochs | 0.5186 / 0.5186 | 0.5188 / 0.5187 | 0.5192 / 0.5199 |
 
-Factors take some dozens of windows to grow out of their noise, which one epoch cannot spare. Hence
-600 windows for one epoch and 160 for more, and noise of 0.05.
+Factors take some dozens of windows to grow out of their noise, which one epoch cannot spare. So we
+first took 600 windows for one epoch and 160 for more, and noise of 0.05.
+
+Single runs had hidden a tail: the cluster test then scored 0.527 against 0.517. We suspected the pacer
+and the order of grants, but it happened with the pacer off, and a bad run's trace showed even progress
+and only a plateau in the loss. Replays from 80 seeds (500,000 ratings, 4 epochs, delay 4) reproduced it:
+
+| Windows | Change | Median | Worst | Runs over 1% above sequential |
+| --: | --- | --: | --: | --: |
+| 160 | | 0.5193 | 0.5492 | 12 |
+| 160 | Delay 1 | 0.5180 | 0.5268 | 1 |
+| 160 | Rate 0.25 | 0.5210 | 0.5587 | 8 |
+| 160 | Rank 12, above the planted 8 | 0.5205 | 0.5208 | 0 |
+| 640 | | 0.5182 | 0.5212 | 0 |
+
+It looks like a factor that starts late. **Chosen: 640 windows**, as a spare rank helps only when the true one is known.

@@ -80,9 +80,8 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
 // weights make the round trip from a read to a read that reflects it.
 uint32_t DefaultStepRows(const pb::JobSpec& job, uint64_t rows) {
   if (job.model() == pb::JobSpec::CUSTOM) return kCustomStepRows;
-  // Factors grow out of noise in the first few dozen, and a single epoch cannot spare those rows.
-  const uint64_t for_factors = job.epochs() == 1 ? 150 : 40;
-  const uint64_t round_trips = job.model() == pb::JobSpec::MF ? for_factors : 80;
+  // Factors grow out of noise, and with too few round trips one of them sometimes fails to.
+  const uint64_t round_trips = job.model() == pb::JobSpec::MF ? 160 : 80;
   const uint64_t step_rows = rows / round_trips / job.workers() / (job.staleness() + uint64_t{1});
   return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kMaxStepRows / 2));
 }
