@@ -15,6 +15,8 @@ namespace {
 constexpr uint32_t kDefaultStaleness = 3;
 constexpr uint32_t kDefaultReplicas = 3;
 constexpr uint64_t kRowsWorthAWorker = 250'000;
+// Enough for steps of full size. In small ones nearly every rating moves two rows over the network.
+constexpr uint64_t kRatingsWorthAWorker = 5'000'000;
 constexpr uint32_t kLeastStepRows = 16;
 constexpr uint32_t kCustomStepRows = 4096;
 
@@ -42,7 +44,9 @@ uint32_t DefaultEpochs(pb::JobSpec::Model model, uint64_t rows) {
 }
 
 uint64_t UsefulWorkers(const InputSurvey& input, uint32_t epochs) {
-  const uint64_t workers = input.estimated_rows * epochs / kRowsWorthAWorker;
+  const bool ratings = input.spec.format() == pb::InputSpec::RATINGS;
+  const uint64_t workers =
+      input.estimated_rows * epochs / (ratings ? kRatingsWorthAWorker : kRowsWorthAWorker);
   const bool archives = std::ranges::all_of(
       input.texts, [](const FileText& text) { return text.storage == FileText::kCompressed; });
   return archives ? std::min<uint64_t>(workers, input.files.size()) : workers;

@@ -35,6 +35,15 @@ TEST(CompleteJob, ShapeAndStepsFollowTheInputAndTheMachine) {
   EXPECT_EQ(Complete({}, 1'000'000'000, {.cores = 2})->workers(), 2);
 }
 
+TEST(CompleteJob, RatingsGetOnlyAsManyWorkersAsTakeLargeSteps) {
+  InputSurvey input{.estimated_rows = 20'000'000, .texts = {FileText{}}};
+  input.spec.set_format(pb::InputSpec::RATINGS);
+  pb::JobSpec job;
+  ASSERT_TRUE(CompleteJob({.model = pb::JobSpec::MF}, input, kMachine, nullptr, job).ok());
+  EXPECT_EQ(job.workers(), 12);
+  EXPECT_GT(job.step_rows(), 30'000);
+}
+
 TEST(CompleteJob, DealsColumnsAndWeightsInTurn) {
   const pb::JobSpec job = *Complete({.weights = 101, .matrices = 2}, 1000);
   EXPECT_THAT(job.matrices(0).columns(), ElementsAre(0, 2));
