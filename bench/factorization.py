@@ -25,7 +25,7 @@ from typing import NamedTuple
 from train import children_cpu_seconds, output_of
 
 SLACK = 1.002  # A peer may stop this far above Nightjar's RMSE.
-EPOCHS = 1, 2, 3, 4, 5, 6, 8, 10, 14, 20, 30
+EPOCHS = 1, 2, 3, 4, 5, 6, 8, 10, 14, 20, 30, 45
 TUNERS = 4
 
 
@@ -55,7 +55,7 @@ class Peer(NamedTuple):
 PEERS = {
     # LIBMF has no biases, so it needs a higher rank.
     "libmf": Peer("Rscript", "libmf.R", (10, 16), (0.05, 0.1, 0.2, 0.4), (0.001, 0.01, 0.03, 0.1)),
-    "surprise": Peer("python", "svd.py", (8,), (0.01, 0.02, 0.04), (0.003, 0.02, 0.1)),
+    "surprise": Peer("python", "svd.py", (8,), (0.007, 0.015, 0.03), (0.01, 0.03, 0.1)),
 }
 
 
@@ -87,7 +87,6 @@ def run_peer(command: list[Path], settings: list[Setting]) -> list[Result]:
 
 
 def tune(name: str, command: list[Path], target: float) -> Setting | None:
-    """After each round, keeps the better three quarters of the grid."""
     peer = PEERS[name]
     grid = list(itertools.product(peer.ranks, peer.rates, peer.l2s))
     for epochs in EPOCHS:
