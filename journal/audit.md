@@ -60,7 +60,8 @@ it is more than the one that would do.
 machine never came back under its name. Ten more tries took 18.5 to 22.9 s: up to 4 s to elect a master,
 10 s until the silent server is given up, and then 8 s for that same server's disk. Both other copies are
 back all that time. The model was tiny, so loading a large one could push this past 30 s.
-`machine-lost-in-outage` repeats it.
+`machine-lost-in-outage` repeats it. The last two waits now overlap when two disks are back, and three
+runs took 14.5 to 15.0 s.
 
 ## Can the checks fail?
 

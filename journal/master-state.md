@@ -41,7 +41,10 @@ The master remembers the last in-sync set of two or more, with each member's mac
   whose disk a peer needs.
 - **Shortening the wait for an absent disk lost data** (seed 3188). Giving up a silent server takes 10 s,
   and a lone disk then waits 8 s more. With the two overlapped, seed 4048 recovered in 11.7 s instead of
-  19.6 s, but in seed 3188 a corrupt lone disk led just as the good one returned. The full wait stays.
+  19.6 s, but in seed 3188 a corrupt lone disk led just as the good one returned. The full wait stays
+  for a lone disk. When two are back the waits overlap, since both would have to be bad: that took the
+  outage with one lost machine from 18.5-22.9 s to 14.5-15.0 s (three runs, busy machine), and 6,000 seeds passed.
+  Servers load their files during the 10 s, so loading costs only what it takes beyond them.
 
 That last case shows a limit which no timeout removes. If a shard's only remaining disk has lost its tail,
 and neither the store nor a running worker remembers the steps in it, those steps are redone from the

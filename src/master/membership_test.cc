@@ -158,6 +158,20 @@ TEST(Recovery, DroppedDiskNeverLeads) {
   EXPECT_LT(TimeToBeWhole(cluster), 2s);
 }
 
+TEST(Recovery, TwoDisksWaitOnlyOnceForAThirdThatNeverReturns) {
+  RunningCluster cluster({.servers = 3});
+  const auto machines = ServerMachines(cluster);
+  cluster.StopMaster();
+  for (size_t id = 0; id < cluster.machines.size(); ++id) {
+    id == machines[2] ? cluster.Freeze(id) : cluster.Reboot(id);
+  }
+  cluster.StartMaster();
+  const Duration wait = cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; });
+  EXPECT_GE(wait, 8s);
+  EXPECT_LT(wait, 11s);
+  EXPECT_LT(TimeToBeWhole(cluster), 1s);
+}
+
 TEST(Recovery, EmptyDisksWaitForTheOneThatHasTheData) {
   RunningCluster cluster({.servers = 3});
   const auto machines = ServerMachines(cluster);

@@ -30,6 +30,7 @@ struct Census {
   int with_data = 0;
   int coming = 0;  // Its machine is here, and it has not been read yet.
   std::vector<std::string> absent;
+  Duration absent_for = Duration::max();  // The shortest silence of those disks' machines.
 };
 
 Census CountHolders(const Cluster& cluster, ShardId shard) {
@@ -46,6 +47,7 @@ Census CountHolders(const Cluster& cluster, ShardId shard) {
                cluster.attempt(Slot::Server(holder.server())).crashes() == 0) {
       ++census.coming;
     } else {
+      census.absent_for = std::min(census.absent_for, cluster.clock.Since(machine.last_heard));
       census.absent.push_back(
           absl::StrCat("server ", holder.server(), " on ",
                        cluster.draft.machines(static_cast<int>(holder.machine())).host()));
@@ -115,7 +117,9 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
   const bool grace_over = cluster.clock.Since(candidate_since) >= kAbsentDiskGrace;
   const auto shortfall = FindShortfall(cluster, *cluster.CopyOf(shard, *best));
   // An absent disk may hold acknowledged steps that nobody else remembers.
-  const bool vouched = census.absent.empty() || (census.with_data > 0 && grace_over);
+  // Two disks check each other, so for them the time already spent on its silent server counts.
+  const bool vouched = census.absent.empty() || (census.with_data > 0 && grace_over) ||
+                       (census.with_data > 1 && census.absent_for >= kAbsentDiskGrace);
   if (!shortfall && vouched) {
     view.heard = true;
     view.obstacle = "its copies are being compared";
