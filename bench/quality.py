@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Compares default training on 16 workers and 4 servers with tuned sequential AdaGrad.
+"""Compares default training with tuned sequential AdaGrad.
 
+Unknown options go to `train`; without any, it gets 16 workers and 4 servers.
 Each case generates its own data in SCRATCH (263 bytes a click) and removes it.
 """
 
@@ -36,7 +37,7 @@ def sort_by_label(folder: Path) -> None:
             (folder / f"{label}-{part.name}").write_bytes(b"".join(chosen))
 
 
-def run_case(name: str, build: Path, rows: int, folder: Path) -> bool:
+def run_case(name: str, build: Path, rows: int, folder: Path, shape: list[str]) -> bool:
     nightjar = build / "nightjar"
     sizes = ["--rows", rows, "--test-rows", 2_000_000, "--seed", 2]
     output_of(nightjar, "generate", *CASES[name], "--out", folder, *sizes)
@@ -52,16 +53,18 @@ def run_case(name: str, build: Path, rows: int, folder: Path) -> bool:
     if name == "sorted":
         sort_by_label(folder / "train")
     parts = sorted((folder / "train").iterdir())
-    train = [nightjar, "train", *common, "--workers", 16, "--servers", 4]
+    train = [nightjar, "train", *common, *shape]
     if name == "warm":
         output_of(*train, "--data", *parts[: len(parts) // 2], "--out", folder / "first")
         train += ["--init", folder / "first"]
         parts = parts[len(parts) // 2 :]
     output_of(*train, "--data", *parts, "--out", folder / "model")
-    scores = json.loads((folder / "model/report.json").read_text())["eval"]
+    report = json.loads((folder / "model/report.json").read_text())
+    scores = report["eval"]
     excess = scores[metric] / reference - 1
     print(
         f"{name:<11}{metric} {scores[metric]:.5f}, sequential {reference:.5f}, {excess:+.3%}",
+        f"in {report['wall_seconds']:.0f} s, {report['attempts_replaced']} replaced",
         end="",
     )
     print("" if ratings else f", calibration {scores['calibration']:.3f}", flush=True)
@@ -74,11 +77,12 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--rows", type=int, default=20_000_000)
     parser.add_argument("--build", type=Path, default=Path(__file__).parents[1] / "build")
-    args = parser.parse_args()
+    args, shape = parser.parse_known_args()
+    shape = shape or ["--workers", "16", "--servers", "4"]
     missed = []
     for name in args.cases:
         with tempfile.TemporaryDirectory(dir=args.scratch) as folder:
-            if not run_case(name, args.build, args.rows, Path(folder)):
+            if not run_case(name, args.build, args.rows, Path(folder), shape):
                 missed.append(name)
     if missed:
         sys.exit(f"beyond the tolerance: {', '.join(missed)}")
