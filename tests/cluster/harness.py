@@ -34,14 +34,23 @@ def wait_until(probe: Callable[[], T | None], what: str, patience: float = PATIE
     return result
 
 
+_port_claims: list[socket.socket] = []
+
+
 def free_ports(count: int) -> list[int]:
-    """Below the kernel's ephemeral range, where another test's sockets would soon take them."""
-    ports: set[int] = set()
+    """Below the kernel's ephemeral range, where another test's sockets would soon take them.
+
+    A port is unbound until its server starts, and while a fault keeps that down. So each is also
+    claimed, by an abstract socket's name, until this process ends.
+    """
+    ports: list[int] = []
     while len(ports) < count:
         port = random.SystemRandom().randrange(20_000, 32_000)
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            ports.add(port)
-    return list(ports)
+            _port_claims.append(socket.socket(socket.AF_UNIX))
+            _port_claims[-1].bind(f"\0nightjar-test-port-{port}")
+            ports.append(port)
+    return ports
 
 
 def flags(**options: object) -> list[str]:
