@@ -16,7 +16,7 @@ constexpr uint32_t kDefaultStaleness = 3;
 constexpr uint32_t kDefaultReplicas = 3;
 constexpr uint64_t kRowsWorthAWorker = 250'000;
 // Enough for steps of full size. In small ones nearly every rating moves two rows over the network.
-constexpr uint64_t kRatingsWorthAWorker = 5'000'000;
+constexpr uint64_t kRatingsWorthAWorker = 20'000'000;
 constexpr uint32_t kLeastStepRows = 16;
 constexpr uint32_t kCustomStepRows = 4096;
 

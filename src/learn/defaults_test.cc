@@ -40,7 +40,7 @@ TEST(CompleteJob, RatingsGetOnlyAsManyWorkersAsTakeLargeSteps) {
   input.spec.set_format(pb::InputSpec::RATINGS);
   pb::JobSpec job;
   ASSERT_TRUE(CompleteJob({.model = pb::JobSpec::MF}, input, kMachine, nullptr, job).ok());
-  EXPECT_EQ(job.workers(), 12);
+  EXPECT_EQ(job.workers(), 3);
   EXPECT_GT(job.step_rows(), 30'000);
 }
 
