@@ -39,7 +39,7 @@ The huge page was within the noise, and would cost 2 MiB a thread. It is not use
 A sync has a floor of about 50 µs, the price of 200 KB of payload. Commit groups should be at least
 that large when CPU time matters.
 
-The partly filled last block is written again by the next append, with the same leading bytes. That
-assumes that a power loss leaves each sector old or new, which the page cache assumes too.
+The partly filled last block is written again by the next append. The log no longer leaves one
+behind (see `assumptions.md`).
 The commit "Implement the event loop, the disk, the agent channel and both stores" has plain direct
 writes; the benchmark keeps the buffered and preallocated forms.

@@ -69,7 +69,7 @@ TEST_F(StorageTest, TornTailIsCutAndWrittenOver) {
 }
 
 TEST_F(StorageTest, TornAppendSparesTheEntriesBeforeIt) {
-  const size_t block = world_.options().disk_block_bytes = 64;
+  const size_t block = world_.options().disk_block_bytes = 128;
   const std::string name = "shard-7.log-000000000001";
   // Every block that the next append would write holds noise.
   const auto tear = [&](std::string& bytes) {

@@ -1,0 +1,60 @@
+# What the code assumes of other systems
+
+Read against each system's own documentation, by someone who had not written the code. Sources:
+
+- Linux: fsync(2), open(2), rename(2) and flock(2), from Debian 12's `manpages-dev`.
+- SQLite: `psow.html`, `wal.html`, `pragma.html`, `autoinc.html` and `bind_blob.html`, from `sqlite3-doc`.
+- etcd 3.5: "etcd3 API", "System limits", and the openings of "API guarantees" and "Maintenance".
+- S3: the API's operation texts as shipped in `python3-botocore`, and the opening of the user guide's
+  "How to prevent object overwrites with conditional writes". Its sentence on 404 was seen only as
+  quoted elsewhere. Nothing here ran against Amazon's service.
+- HTTP: MDN's "If-Match", and libcurl's pages on `CURLOPT_FOLLOWLOCATION` and `CURLOPT_POSTFIELDS`.
+
+## Mismatches, all fixed
+
+| Assumed | Documented | Fix | Test |
+| --- | --- | --- | --- |
+| Writing a log block again cannot harm the acknowledged entries in it. | Linux promises nothing about a write that was cut short. | See below. | `TornAppendSparesTheEntriesBeforeIt` |
+| A snapshot that recovery can see will stay. | A name lasts only once its folder is synced. After a kill just before that sync, recovery removed the segments that the snapshot replaces. | Sync the names first. | `RecoveryDropsNoSegmentForASnapshotThatMayYetVanish` |
+| A committed SQLite write lasts. | Only if the new folders above the file do. Neither they nor the secret's name were synced. | `SyncPathTo` | `MakesItsNewFoldersDurable` (the store only) |
+| SQLite always grants `journal_mode = WAL`. | It may keep the old mode, in which `FULL` does not sync the commit's unlink. | `synchronous = EXTRA` | None |
+| Any ETag can go in `If-Match`. | A weak one never matches, so a second model could never be published to such a server. | Only compare beforehand. | `ReplacesAFileWhoseTagIsWeak` |
+| A lost conditional write gives 412 or 409. | S3 gives 404 if the object was removed meanwhile. | Treat it as a conflict. | `RemovalBeforeAConditionalWriteIsAConflict` |
+| A missing object gives 404. | Without `s3:ListBucket` it gives 403, so the first job is refused. | The message and the manual name the cause. Taking 403 for "absent" could skip the quality gate. | None |
+
+## The log's last block
+
+Each append wrote the last partial 4 KiB block again, with the same leading bytes. That is safe if a
+power loss leaves each sector old or new. SQLite assumes as much by default and calls it reasonable
+for modern disks, but its definition lets every byte in a write's range turn to noise, and it
+describes sectors that read back as all zeros. Buffered writes would have been no better. One torn
+copy is within the promise. All copies append at the same moment, though, and a local cluster keeps
+them on one disk.
+
+Each synced write now ends with a filler entry at the end of a block. It averages 2 KiB, which the
+device was already sent as zeros. The other option, skipping zeros to the next block, needs no
+filler, but ties the format to a block size and makes a zeroed sector look like padding.
+
+One case is left. Cutting the log inside a batch, after a change of primary or a torn write,
+rewrites that one block once. A second power loss just then can shorten that copy's log, which the
+master treats as an old disk.
+
+## Assumptions that hold
+
+| System | Checked |
+| --- | --- |
+| Files | `fdatasync` covers a changed size, also by `ftruncate`, and flushes the device's cache. `O_DIRECT` is never taken for a sync. 4 KiB alignment suits 512-byte and 4 KiB sectors. Servers do not `fork` during direct writes. A failed sync is never retried. Model files are synced, renamed, and their folder synced, before the manifest names them. |
+| NFS | `rename` may report a failure after it worked: the manifest's swap then reads again and finds its own job. |
+| SQLite | WAL mode persists, and `synchronous` is set on every connection. WAL syncs at each commit. `AUTOINCREMENT` never reuses a number and only rises. Empty values are bound from non-null pointers, so they are not NULL. |
+| etcd | Ranges are linearizable by default and unlimited, and completed writes are durable. A write that timed out may have landed. A comparison defaults to equality. A transaction has one revision. `mod_revision` is used, not `version`, which a deletion resets. 1.4 MB is under the 1.5 MiB request limit. Compaction drops only superseded values, and their space is used again. |
+| S3 | Parts of 16 MiB exceed the 5 MB minimum. A completion can fail inside a 200, and its repeat can find no upload. A listing has up to 1,000 keys and may be invalid XML. ETags are compared, never taken for MD5. |
+| HTTP | A redirect never turns a write into a read. Every range's version, start and total size are checked. |
+
+## Limits
+
+- WAL does not work on a network file system, so `--state` must be local. Nothing detects it.
+- A web server's 2xx for a PUT is taken as durable. One that ignores `If-Match`, or sends weak tags,
+  leaves a short race between two masters.
+- The manifest's swap on a path needs a fresh listing of its folder. NFS's caching was not checked.
+- etcd's delete does nothing if the key changes between its read and its write, and still succeeds.
+- etcd's space alarm must be cleared by hand. Until then writes are retried.
