@@ -200,7 +200,8 @@ class Task {
 
 // A task's share of the job's input, cut into steps. Each BeginStep ... EndStep stands for one
 // Commit, in the same order, and may run ahead of the commits. Steps to redo come first, with
-// exactly their records. While no split is at hand, steps are empty: commit them as any other.
+// exactly their records. While no split is at hand, or a new attempt is still finding its place in
+// one, steps are empty: commit them as any other.
 // Input that cannot be read fails the job. After Read has thrown, the feed refuses to go on.
 class Feed {
  public:

@@ -9,6 +9,7 @@ namespace nightjar {
 namespace {
 
 constexpr uint64_t kRecordsAtOnce = 4096;
+constexpr Duration kBriefSeek = 100ms;
 
 absl::StatusOr<SplitReader> OpenAt(const pb::InputSpec& spec, const pb::Split& split,
                                    uint64_t record) {
@@ -36,6 +37,7 @@ class Feed::Impl {
     if (!redo_ && !reader_) {
       pb::Split split;
       if (worker_->AwaitGrant(position_.split, split) == Grant::State::kNoMore) return false;
+      seeking_ = position_.record > 0 && StillSeeking();
     }
     open_ = StepSummary{.cursor = {position_, position_}};
     max_records_ = std::min<size_t>(max_rows, UINT32_MAX);
@@ -48,6 +50,7 @@ class Feed::Impl {
     StepSummary& step = OpenStep();
     if (max_rows == 0) throw Error("a read needs room for at least one row");
     rows.clear();
+    if (seeking_) return false;
     if (!redo_ && step.rows > 0 && deadline_ && std::chrono::steady_clock::now() >= *deadline_) {
       return false;
     }
@@ -78,6 +81,7 @@ class Feed::Impl {
     }
     step.cursor.end = position_;
     open_.reset();
+    seeking_ = false;
     ++step_;
     return step;
   }
@@ -87,6 +91,26 @@ class Feed::Impl {
     if (broken_) throw Error("an earlier read of this feed failed, so the process must exit");
     if (!open_) throw Error("no step has been begun");
     return *open_;
+  }
+
+  // Finding its place in an archive takes a new attempt seconds. Empty steps free the others.
+  bool StillSeeking() {
+    if (!next_reader_.valid()) {
+      pb::Split split;
+      if (worker_->PeekGrant(position_.split, split) != Grant::State::kGranted) return true;
+      OpenAhead(split, position_.record);
+      next_reader_.wait_for(kBriefSeek);
+    }
+    const auto found = [this] { return next_reader_.wait_for(0s) == std::future_status::ready; };
+    worker_->Idle([&](const Session&) { return found(); });
+    if (found()) return false;
+    worker_->Use([this](Session& session) { session.NoteSeekingStep(step_); });
+    return true;
+  }
+
+  void OpenAhead(const pb::Split& split, uint64_t record) {
+    next_reader_ =
+        std::async(std::launch::async, OpenAt, std::cref(worker_->job().input()), split, record);
   }
 
   // The most that may be read from the present split, when the step has `taken` so many.
@@ -129,9 +153,7 @@ class Feed::Impl {
     }
     reader_ = CheckInput(*worker_, next_reader_.valid() ? next_reader_.get()
                                                         : OpenAt(spec, split, position_.record));
-    if (worker_->PeekGrant(sequence + 1, split) == Grant::State::kGranted) {
-      next_reader_ = std::async(std::launch::async, OpenAt, std::cref(spec), split, 0);
-    }
+    if (worker_->PeekGrant(sequence + 1, split) == Grant::State::kGranted) OpenAhead(split, 0);
     return true;
   }
 
@@ -143,6 +165,7 @@ class Feed::Impl {
 
   std::optional<StepSummary> open_;
   std::optional<StepSummary> redo_;
+  bool seeking_ = false;  // The open step is empty for that reason.
   bool broken_ = false;
   uint64_t max_records_ = 0;
   std::optional<Time> deadline_;

@@ -1,9 +1,11 @@
 // The public library over real sockets, against one scripted peer.
 #include <gmock/gmock.h>
+#include <httplib.h>
 
 #include <cmath>
 #include <filesystem>
 #include <fstream>
+#include <future>
 
 #include "client/testing.h"
 #include "client/worker.h"
@@ -173,6 +175,31 @@ TEST_F(FeedTest, TicksEmptyStepsUntilItHasAGrant) {
   std::vector<int> first;
   while (first.empty()) first = Step(task, feed, 2);
   EXPECT_THAT(first, ElementsAre(1, 2));
+}
+
+TEST_F(FeedTest, TicksEmptyStepsWhileItSeeks) {
+  std::promise<void> release;
+  httplib::Server slow;
+  const std::string text = "u,i,0.1\nu,i,0.2\nu,i,0.3\n";
+  slow.Get("/file", [&, released = release.get_future().share()](auto&, auto& response) {
+    released.wait();
+    response.set_content(text, "text/plain");
+  });
+  const BlobInfo file{
+      absl::StrCat("http://127.0.0.1:", slow.bind_to_any_port("127.0.0.1"), "/file"), text.size()};
+  const std::jthread server([&] { slow.set_keep_alive_max_count(1).listen_after_bind(); });
+  *grants_.mutable_splits(0) = WholeFiles({&file, 1});
+  saved_ = {{{0, 0}, {0, 1}}};
+  saved_at_1_ = 1;
+  Task task = Join();
+  Feed feed(task);
+  for (int step = 0; step < 3; ++step) EXPECT_THAT(Step(task, feed, 3), IsEmpty());
+  EXPECT_EQ(task.clock(kDense), 4);
+  release.set_value();
+  std::vector<int> first;
+  while (first.empty()) first = Step(task, feed, 3);
+  EXPECT_THAT(first, ElementsAre(2, 3, 11));
+  slow.stop();
 }
 
 TEST_F(FeedTest, AMissingFileFailsTheJob) {

@@ -96,6 +96,7 @@ class SessionImpl final : public Session {
     return absl::OkStatus();
   }
 
+  void NoteSeekingStep(StepNumber step) override { seeking_steps_ = step + 1; }
   StepNumber saved_steps() const override { return outbox_.saved_steps; }
   StepNumber SavedAt(ShardId shard) const override { return links_.all()[shard].saved_steps(); }
   void HurrySaves() override { outbox_.hurried_steps = next_step(); }
@@ -304,6 +305,7 @@ class SessionImpl final : public Session {
     report.set_attempt(setup_.attempt);
     report.set_joined(joined_);
     report.set_saved_steps(outbox_.saved_steps);
+    report.set_seeking_steps(seeking_steps_);
     report.mutable_clocks()->Add(saved_clocks_.begin(), saved_clocks_.end());
     master_.DescribeSplits(report);
     report.set_waiting(Waiting());
@@ -325,6 +327,7 @@ class SessionImpl final : public Session {
 
   std::map<ShardId, pb::Welcome> welcomes_;  // Until every shard has sent one.
   bool joined_ = false;
+  StepNumber seeking_steps_ = 0;
   ResumePoint resume_;
 
   std::vector<Clock> clocks_;

@@ -77,6 +77,8 @@ class Session : public Node {
 
   // Tells the master how far the input is read, so that it grants splits beyond that.
   virtual void SetReadingSplit(uint64_t sequence) = 0;
+  // This step is empty only because the task has not yet found its place in the input.
+  virtual void NoteSeekingStep(StepNumber step) = 0;
   // Null until granted, and again once saved steps have passed it.
   virtual const pb::Split* Granted(uint64_t sequence) const = 0;
   // The master has said that this task gets no split with this number.

@@ -95,28 +95,31 @@ Grant::State Worker::PeekGrant(uint64_t sequence, pb::Split& split) {
   });
 }
 
+Grant::State Worker::AwaitGrant(uint64_t sequence, pb::Split& split) {
+  Use([sequence](Session& session) { session.SetReadingSplit(sequence); });
+  Idle([sequence](const Session& session) { return session.Decided(sequence); });
+  return PeekGrant(sequence, split);
+}
+
 // An idle task must tick, or it would stall the others. It must not tick faster than they do
 // either, or its first real read would wait for them to catch up. An empty read sets that pace.
-Grant::State Worker::AwaitGrant(uint64_t sequence, pb::Split& split) {
-  const auto decided = [sequence](const Session& session) { return session.Decided(sequence); };
+void Worker::Idle(const Condition& has_work) {
   const bool idle = Use([&](Session& session) {
-    session.SetReadingSplit(sequence);
-    if (!decided(session)) StartPacingRead(session);
-    return !decided(session);
+    if (has_work(session)) return false;
+    StartPacingRead(session);
+    return true;
   });
   Flush();
-  if (idle) {
-    const auto paced = [this](const Session& session) {
-      return !pacing_read_ || session.Answered(*pacing_read_);
-    };
-    Await([&](const Session& session) { return decided(session) || paced(session); });
-    const bool others_wait = Use([&](Session& session) {
-      return pacing_read_ && paced(session) &&
-             session.TakeRead(*std::exchange(pacing_read_, {})).parked_reads() > 0;
-    });
-    Await(decided, Now() + (others_wait ? kIdleGapWhileOthersWait : kIdleGap));
-  }
-  return PeekGrant(sequence, split);
+  if (!idle) return;
+  const auto paced = [this](const Session& session) {
+    return !pacing_read_ || session.Answered(*pacing_read_);
+  };
+  Await([&](const Session& session) { return has_work(session) || paced(session); });
+  const bool others_wait = Use([&](Session& session) {
+    return pacing_read_ && paced(session) &&
+           session.TakeRead(*std::exchange(pacing_read_, {})).parked_reads() > 0;
+  });
+  Await(has_work, Now() + (others_wait ? kIdleGapWhileOthersWait : kIdleGap));
 }
 
 void Worker::StartPacingRead(Session& session) {

@@ -39,6 +39,8 @@ class Worker final : private Node {
   // The state of a split's grant. `split` is filled in if it is granted.
   Grant::State PeekGrant(uint64_t sequence, pb::Split& split);
   Grant::State AwaitGrant(uint64_t sequence, pb::Split& split);
+  // Returns once there is work, or when it is time for an empty step.
+  void Idle(const Condition& has_work);
 
  private:
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override;

@@ -18,6 +18,10 @@ absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end);
 // Each piece of an archive decompresses all that comes before it, so larger ones are never cut.
 inline constexpr uint64_t kMaxCutArchiveBytes = 256 << 20;
 
+// The most text that a worker may have to pass over to resume in a split. That takes a few seconds,
+// in which the other tasks may be waiting for it.
+inline constexpr uint64_t kMaxSeekBytes = uint64_t{2} << 30;
+
 struct FileText {
   enum Storage { kUnknown, kPlain, kCompressed };  // Small files are not looked into.
   Storage storage = kUnknown;

@@ -1,5 +1,7 @@
 #include "input/planner.h"
 
+#include <absl/strings/str_format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numbers>
@@ -56,24 +58,58 @@ absl::StatusOr<std::vector<pb::Piece>> CutPieces(const InputSurvey& survey, uint
   return pieces;
 }
 
+// The most text that resuming in this split passes over.
+uint64_t SeekBytes(const pb::Split& split) {
+  uint64_t bytes = 0;
+  for (const pb::Piece& piece : split.pieces()) {
+    bytes += piece.text_bytes() + (piece.compressed() ? piece.begin() : 0);
+  }
+  return bytes;
+}
+
+absl::Status CheckArchiveSizes(const InputSurvey& survey) {
+  for (size_t index = 0; index < survey.files.size(); ++index) {
+    FileText text = survey.texts[index];
+    // A guess from other files must not refuse this one, nor let a large one through.
+    if (text.storage == FileText::kUnknown && text.bytes > kMaxSeekBytes / 2) {
+      NJ_ASSIGN_OR_RETURN(text, MeasureText(survey.files[index]));
+    }
+    if (text.storage != FileText::kCompressed || text.bytes <= kMaxSeekBytes) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the archive %s holds about %.1f GiB of text, and the limit is %d GiB, because a worker "
+        "that takes over must decompress it from its start. Decompress it, or cut it into smaller "
+        "archives: zstd -dc FILE | split -C 500M --filter 'zstd -o $FILE.zst' - part-",
+        survey.files[index].url, static_cast<double>(text.bytes) / (1 << 30), kMaxSeekBytes >> 30));
+  }
+  return absl::OkStatus();
+}
+
 // Steps through the pieces by the golden ratio, so that every stretch of the new order draws
 // evenly on the whole input.
+std::vector<pb::Split> DealPieces(const std::vector<pb::Piece>& pieces, uint64_t in_a_split) {
+  const size_t count = pieces.size();
+  auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
+  while (std::gcd(stride, count) != 1) ++stride;
+  std::vector<pb::Split> splits(DivideUp(count, in_a_split));
+  for (size_t index = 0; index < count; ++index) {
+    pb::Split& split = splits[index * splits.size() / count];
+    split.set_interleaved(true);
+    *split.add_pieces() = pieces[index * stride % count];
+  }
+  return splits;
+}
+
 absl::StatusOr<std::vector<pb::Split>> InterleaveSplits(const InputSurvey& survey,
                                                         uint32_t workers) {
   const uint64_t piece_bytes = std::max(SplitBytes(survey, workers) / kInterleavedPieces,
                                         DivideUp(survey.text_bytes(), kMaxSplits));
   const uint64_t archive_pieces = DivideUp(kArchivePieces, survey.files.size());
   NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, piece_bytes, archive_pieces));
-  const size_t count = pieces.size();
-  auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
-  while (std::gcd(stride, count) != 1) ++stride;
-  std::vector<pb::Split> splits(DivideUp(count, kInterleavedPieces));
-  for (size_t index = 0; index < count; ++index) {
-    pb::Split& split = splits[index * splits.size() / count];
-    split.set_interleaved(true);
-    *split.add_pieces() = std::move(pieces[index * stride % count]);
+  const auto too_deep = [](const pb::Split& split) { return SeekBytes(split) > kMaxSeekBytes; };
+  for (uint64_t in_a_split = kInterleavedPieces;; --in_a_split) {
+    std::vector<pb::Split> splits = DealPieces(pieces, in_a_split);
+    if (in_a_split == 1 || std::ranges::none_of(splits, too_deep)) return splits;
   }
-  return splits;
 }
 
 }  // namespace
@@ -98,6 +134,7 @@ absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint
 
 absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
                                         uint32_t workers, uint32_t epochs) {
+  NJ_RETURN_IF_ERROR(CheckArchiveSizes(train));
   // With fewer splits than workers, the epochs would run side by side and count as one.
   const uint64_t wanted =
       DivideUp(2 * uint64_t{workers} - 1, std::max<size_t>(train.files.size(), 1));

@@ -42,6 +42,7 @@ absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint
                                                  uint64_t archive_pieces = 1);
 
 // Cuts both inputs; `eval` may be empty. Training input that is sorted by label is interleaved.
+// Refuses a training archive of over kMaxSeekBytes.
 absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
                                         uint32_t workers, uint32_t epochs = 1);
 

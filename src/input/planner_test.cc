@@ -208,6 +208,29 @@ TEST_F(PlannerTest, InterleavesInputSortedByLabel) {
   }
 }
 
+TEST_F(PlannerTest, RefusesAnArchiveTooLargeToResumeIn) {
+  const std::string frame = Zstd(Ratings(0, 1) + std::string(8 << 20, '\n'));
+  std::string archive;
+  for (int i = 0; i < 400; ++i) archive += frame;
+  survey_.files = {folder_.Write("huge", archive)};
+  survey_.texts = {{FileText::kUnknown, kMaxSeekBytes}};
+  EXPECT_THAT(PlanInput(survey_, {}, 4).status().ToString(), HasSubstr("the limit is 2 GiB"));
+  EXPECT_TRUE(PlanInput({}, survey_, 4).ok());  // Scoring holds nobody up.
+  survey_.texts = {{FileText::kPlain, 100 * kMaxSeekBytes}};
+  EXPECT_TRUE(PlanInput(survey_, {}, 4).ok());
+}
+
+TEST_F(PlannerTest, InterleavesOnlyAsManyArchivesAsCanBeResumedIn) {
+  survey_.sorted_by_label = true;
+  for (int i = 0; i < 32; ++i) {
+    survey_.files.push_back({absl::StrCat("part_", i), 100'000'000, "v"});
+    survey_.texts.push_back({FileText::kCompressed, kMaxSeekBytes / 4});
+  }
+  plan_ = PlanInput(survey_, {}, 4).value();
+  ASSERT_EQ(plan_.train_size(), 8);
+  for (const pb::Split& split : plan_.train()) EXPECT_EQ(split.pieces_size(), 4);
+}
+
 TEST_F(PlannerTest, KeepsThePlanOfThreeTerabytesSmall) {
   for (int i = 0; i < 24; ++i) {
     survey_.files.push_back({absl::StrCat("day_", i), 125'000'000'000, "v"});

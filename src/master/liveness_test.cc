@@ -40,6 +40,19 @@ TEST(Liveness, CrashesFailTheJobOnlyWithoutProgress) {
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("exited with code 3: bad matrix"));
 }
 
+TEST(Liveness, StepsWhileSeekingAreNoProgress) {
+  RunningCluster cluster;
+  cluster.edit = [](pb::Control& message) {
+    if (!message.has_worker_report()) return;
+    message.mutable_worker_report()->set_seeking_steps(message.worker_report().saved_steps());
+  };
+  for (int round = 0; round < 4; ++round) {
+    cluster.Exit(cluster.Worker(1), SIGSEGV);
+    cluster.Run(1s);
+  }
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("4 times without progress"));
+}
+
 TEST(Liveness, StoppedProcessGoesWithinASecondAndAHalf) {
   RunningCluster cluster;
   cluster.Worker(2).kernel.set_state(pb::ProcessReport::STOPPED);

@@ -299,7 +299,7 @@ void Reports::NoteProgress(TaskId id) {
       std::max(summary.longest_stall_seconds(), Seconds(Millis(report.longest_wait_ms()))));
   if (report.saved_steps() > task.steps()) {
     task.set_steps(report.saved_steps());
-    task.mutable_attempt()->clear_crashes();
+    if (report.saved_steps() > report.seeking_steps()) task.mutable_attempt()->clear_crashes();
   }
   for (int matrix = 0; matrix < std::min(report.clocks_size(), task.clocks_size()); ++matrix) {
     task.set_clocks(matrix, std::max(task.clocks(matrix), report.clocks(matrix)));
