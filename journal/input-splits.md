@@ -25,7 +25,9 @@ One class, `RecordScanner`, applies the rule for both skipping and reading. The 
 ## What was wrong at first
 
 - A quoted record over 1 MiB was a damaged first line, and its inner lines were then read as rows. Now the piece that owns it looks
-  16 MiB ahead, and fails the job if the quote closes there. A field longer than that still looks like a stray quote.
+  16 MiB ahead, and fails the job if the quote closes there. A field longer than that still looked like a stray quote.
+  Failing on every quote that stays open so long would have let one stray quote end a night's job, so a second reader now goes on to
+  the next quote, or the end of the file, and decides there. It gives up, and refuses the file, after 2 GiB.
 - The fuzzer compares any bytes read whole with the same bytes read in pieces on another instruction set. Within 1,000 runs it found two faults.
   ISA-L leaves `avail_in` negative on some corrupt streams. And the scan of a ratings line stopped after the third field, so a later NUL was seen or not
   by vector width. About 550,000 runs after the fixes found nothing more.

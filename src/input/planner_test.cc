@@ -153,6 +153,30 @@ TEST_F(PlannerTest, FailsWhenAFileChangesMidRead) {
   EXPECT_THAT(reader.Skip(100'000).status().ToString(), HasSubstr("changed"));
 }
 
+TEST_F(PlannerTest, NeverTakesTheLinesOfAHugeFieldForRows) {
+  const std::string row = "1,2,3," + std::string(1017, 'x') + "\n";
+  std::string rows;
+  while (rows.size() < kMaxLineBytes + (1 << 20)) rows += row;
+  const std::string head = Ratings(0, 5) + "1,2,3,";
+  const std::string long_line(kMaxLineBytes + (1 << 20), 'x');
+  for (const Compress compress : {Zstd, +[](std::string text) { return text; }}) {
+    const auto read = [&](const std::string& text) {
+      const BlobInfo file = folder_.Write("f", compress(head + text));
+      return ReadInPieces(kRatings, file, 10 << 20, 512);
+    };
+    for (const char* close : {"\"\n4,5,1\n", "\"\"x\",more\n", "\""}) {
+      EXPECT_THAT(read("\"\n" + rows + close).status().ToString(),
+                  HasSubstr("line 6: a quote that opens here is still open after 16 MiB"));
+    }
+    EXPECT_THAT(read(long_line + ",\"\n1,2,3\n\"\n").status().ToString(),
+                HasSubstr("line 6: a line with quotes is over 16 MiB"));
+    // Stray quotes cost only their own lines.
+    const TestRecords records = read("\"\n" + rows + "1,2,3,\"x\n" + rows).value();
+    EXPECT_EQ(std::ranges::count(records, TestRecord{}), 2);
+    EXPECT_EQ(records.size(), 7 + 2 * rows.size() / row.size());
+  }
+}
+
 TEST_F(PlannerTest, LocatesDamage) {
   const BlobInfo file = folder_.Write("f", "u,i,r\n\n1,2,3,\"\n\"\n1,2,x\n");
   for (const auto& [begin, place] : {std::pair(0, "line 5"), std::pair(17, "byte offset 17")}) {

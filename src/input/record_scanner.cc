@@ -46,6 +46,7 @@ absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::Inp
     scanner->end_ = UINT64_MAX;
   }
   scanner->reader_ = std::move(stream.reader);
+  scanner->far_quotes_.emplace(scanner->blob_, stream.compressed);
   NJ_RETURN_IF_ERROR(scanner->ReadLayout(spec, labels));
 
   const FileLayout& layout = scanner->layout_;
@@ -138,6 +139,30 @@ absl::Status RecordScanner::DiscardLine() {
   return absl::OkStatus();
 }
 
+absl::Status RecordScanner::RefuseOverlong(const Record& line, const char* what) const {
+  return absl::InvalidArgumentError(absl::StrCat(Locate(line), ": ", what));
+}
+
+// Such a line is never parsed, so a quote in it might open a field that holds the next lines.
+absl::Status RecordScanner::DiscardOverlongLine(const Record& line) {
+  while (layout_.multiline) {
+    const std::string_view part = unread().substr(0, unread().find('\n'));
+    if (part.find('"') != kNone) return RefuseOverlong(line, "a line with quotes is over 16 MiB");
+    if (part.size() < unread().size() || exhausted_) break;
+    cursor_ = filled_;
+    NJ_RETURN_IF_ERROR(Fill(kBlockBytes));
+  }
+  return DiscardLine();
+}
+
+absl::Status RecordScanner::CheckQuoteIsStray(const Record& line) {
+  NJ_ASSIGN_OR_RETURN(const bool stray,
+                      far_quotes_->IsStray(line.offset + kMaxLineBytes, layout_.separator[0]));
+  if (!stray) return RefuseOverlong(line, "a quote that opens here is still open after 16 MiB");
+  stray_line_ = line.offset;
+  return absl::OkStatus();
+}
+
 bool RecordScanner::HasQuoteBefore(size_t end) {
   if (quoteless_until_ >= end) return false;
   quoteless_until_ = cursor_ + std::min(unread().find('"'), unread().size());
@@ -166,8 +191,17 @@ RecordScanner::Step RecordScanner::ExtendRecord(Record& record) {
   const bool undecided =
       end.kind == FieldsEnd::kInsideQuotes || (ends && end.length == text.size());
   if (undecided && !exhausted_ && text.size() < kMaxLineBytes) return Step::kNeedsLookahead;
+  if (text.size() == kMaxLineBytes) {
+    if (end.kind == FieldsEnd::kInsideQuotes && stray_line_ != offset()) return Step::kFarQuote;
+    // The limit may have cut a separator of two bytes in half.
+    if (end.kind == FieldsEnd::kStrayText && text.back() == layout_.separator[0] &&
+        FindRecordEnd(text.substr(0, text.size() - 1), layout_.separator).kind ==
+            FieldsEnd::kRecordEnd) {
+      return Step::kOverlong;
+    }
+  }
   if (!ends) return Step::kRecord;
-  if (end.length >= kMaxMultilineBytes) return Step::kOverlongQuotes;
+  if (end.length >= kMaxMultilineBytes) return Step::kOverlong;
   record.size = end.length;
   line_ += std::ranges::count(record.text(), '\n');
   return Step::kRecord;
@@ -178,6 +212,7 @@ inline RecordScanner::Step RecordScanner::TakeRecord(Record& record) {
   size_t length = text.find('\n');
   if (length == kNone && !exhausted_) return Step::kNeedsLine;
   length = std::min(length, text.size());
+  if (length > kMaxLineBytes) return Step::kNeedsLine;
   record = {buffer_.data() + cursor_, length, offset(), line_};
   if (layout_.multiline && HasQuoteBefore(cursor_ + length) &&
       EndsInsideQuotes(record.text(), layout_.separator)) {
@@ -187,9 +222,7 @@ inline RecordScanner::Step RecordScanner::TakeRecord(Record& record) {
   cursor_ += std::min(length + 1, text.size());
   ++line_;
   if (record.offset < begin_) return Step::kNoRecord;
-  if (length <= kMaxLineBytes) return IsRecord(record) ? Step::kRecord : Step::kNoRecord;
-  record.size = 0;
-  return Step::kRecord;
+  return IsRecord(record) ? Step::kRecord : Step::kNoRecord;
 }
 
 absl::StatusOr<size_t> RecordScanner::Next(std::span<Record> records) {
@@ -199,9 +232,12 @@ absl::StatusOr<size_t> RecordScanner::Next(std::span<Record> records) {
     if (step == Step::kRecord) ++count;
     if (step == Step::kRecord || step == Step::kNoRecord) continue;
     if (count > 0) break;  // Filling would move them.
-    if (step == Step::kOverlongQuotes) {
-      return absl::InvalidArgumentError(Locate(records[0]) +
-                                        ": a row with newlines inside quotes is longer than 1 MiB");
+    if (step == Step::kOverlong) {
+      return RefuseOverlong(records[0], "a row with newlines inside quotes is longer than 1 MiB");
+    }
+    if (step == Step::kFarQuote) {
+      NJ_RETURN_IF_ERROR(CheckQuoteIsStray(records[0]));
+      continue;
     }
     if (step == Step::kNeedsLookahead) {
       NJ_RETURN_IF_ERROR(Fill(std::max(2 * unread().size(), kBlockBytes)));
@@ -210,7 +246,7 @@ absl::StatusOr<size_t> RecordScanner::Next(std::span<Record> records) {
     NJ_ASSIGN_OR_RETURN(const bool within_limit, FillLine());
     if (within_limit) continue;
     records[0] = {nullptr, 0, offset(), line_};
-    NJ_RETURN_IF_ERROR(DiscardLine());
+    NJ_RETURN_IF_ERROR(DiscardOverlongLine(records[0]));
     records[0].data = buffer_.data();
     if (records[0].offset >= begin_) return 1;
   }

@@ -3,9 +3,11 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/bytes.h"
 #include "blob/blob.h"
+#include "input/far_quotes.h"
 #include "input/file_layout.h"
 
 namespace nightjar {
@@ -43,7 +45,7 @@ class RecordScanner {
   }
 
  private:
-  enum class Step { kRecord, kNoRecord, kNeedsLine, kNeedsLookahead, kOverlongQuotes };
+  enum class Step { kRecord, kNoRecord, kNeedsLine, kNeedsLookahead, kFarQuote, kOverlong };
 
   explicit RecordScanner(const pb::Piece& piece);
 
@@ -52,6 +54,9 @@ class RecordScanner {
   absl::Status Fill(size_t wanted);
   absl::StatusOr<bool> FillLine();
   absl::Status DiscardLine();
+  absl::Status DiscardOverlongLine(const Record& line);
+  absl::Status CheckQuoteIsStray(const Record& line);
+  absl::Status RefuseOverlong(const Record& line, const char* what) const;
   Step TakeRecord(Record& record);
   Step ExtendRecord(Record& record);
   bool HasQuoteBefore(size_t end);
@@ -74,6 +79,8 @@ class RecordScanner {
   size_t cursor_ = 0;
   size_t filled_ = 0;
   size_t quoteless_until_ = 0;  // No quote lies between the cursor and this.
+  std::optional<FarQuotes> far_quotes_;
+  std::optional<uint64_t> stray_line_;  // Its open quote never closes.
   uint64_t line_ = 1;
   bool counts_lines_ = true;  // Whether `line_` counts from the start of the file.
 };
