@@ -41,7 +41,7 @@ http {
     autoindex on;
     location /models/ {
       $redirect
-      dav_methods PUT DELETE;
+      dav_methods PUT DELETE MOVE;
       create_full_put_path on;
     }
   }

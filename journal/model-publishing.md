@@ -26,6 +26,13 @@ job could each publish and then delete the other's parts; remote storage now kee
 parts until the next job. And a master whose parts had just been cleaned away by the winner failed
 the job with "part is missing"; it now reads the manifest again first.
 
+That still let a master that slept through a whole later job put its `report.json` over the newer one
+on nginx. Looking at the ETag first did not even catch every earlier change, as nginx makes it from the
+size and the second. A deadline on the PUT would only narrow the gap. Web servers now use the same drafts
+as a path, with `MOVE` for the rename, and one that cannot is refused before training. Deleting the
+drafts' whole folder would need no index page, but must come before a writer leaves its own draft, and
+then two writers can both keep theirs.
+
 ## The parts
 
 Serving weights and optimizer state are separate files, so that L1 shrinks what is served. Without

@@ -25,9 +25,11 @@ absl::StatusOr<std::string> ReadCurrentVersion(const std::string& url) {
 
 }  // namespace
 
-bool IsRemoteUrl(std::string_view url) {
-  return url.starts_with("s3://") || url.starts_with("http://") || url.starts_with("https://");
+bool IsWebUrl(std::string_view url) {
+  return url.starts_with("http://") || url.starts_with("https://");
 }
+
+bool IsRemoteUrl(std::string_view url) { return url.starts_with("s3://") || IsWebUrl(url); }
 
 std::string JoinUrl(std::string_view folder, std::string_view name) {
   return std::string(folder).append(folder.ends_with('/') ? "" : "/").append(name);
@@ -108,6 +110,11 @@ absl::Status WriteBlobIf(const std::string& url, std::string_view bytes,
                          const std::string& version) {
   NJ_CHECK(IsRemoteUrl(url));
   return RemoteBackendOf(url).WriteIf(url, bytes, version);
+}
+
+absl::Status MoveWebBlob(const std::string& from, const std::string& to) {
+  NJ_CHECK(IsWebUrl(from) && IsWebUrl(to));
+  return HttpBackend().Move(from, to);
 }
 
 absl::Status RemoveBlob(const std::string& url) { return BackendOf(url).Remove(url); }

@@ -42,7 +42,8 @@ class BlobWriter {
 
 inline bool IsTransient(const absl::Status& status) { return absl::IsUnavailable(status); }
 
-bool IsRemoteUrl(std::string_view url);
+bool IsWebUrl(std::string_view url);     // http:// or https://
+bool IsRemoteUrl(std::string_view url);  // Those, or s3://
 std::string JoinUrl(std::string_view folder, std::string_view name);
 // Makes a path absolute, so that other processes find the same file. Leaves a URL as it is.
 std::string AbsoluteUrl(std::string_view url);
@@ -83,6 +84,10 @@ absl::Status WriteBlob(const std::string& url, std::string_view bytes);
 // read the file after kAborted, since a repeat of its own successful write also ends so.
 absl::Status WriteBlobIf(const std::string& url, std::string_view bytes,
                          const std::string& version);
+
+// Renames a file on a web server in one step, over any file of the new name. kNotFound if it is
+// gone, which a repeat of a successful move also finds.
+absl::Status MoveWebBlob(const std::string& from, const std::string& to);
 
 // Succeeds if the file is already gone.
 absl::Status RemoveBlob(const std::string& url);

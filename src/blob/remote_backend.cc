@@ -112,7 +112,7 @@ absl::StatusOr<std::unique_ptr<BlobReader>> RemoteBackend::Open(const BlobInfo& 
 absl::Status RemoteBackend::WriteIf(const std::string& url, std::string_view bytes,
                                     const std::string& version) {
   const absl::Status replaced = absl::AbortedError(url + " was replaced by another writer");
-  // Looking first narrows the race on servers that ignore the condition, such as nginx.
+  // Looking first narrows the race on servers that ignore the condition.
   const absl::StatusOr<HttpResponse> head = Fetch(MakeRequest(url, "HEAD"));
   if (!head.ok() && !absl::IsNotFound(head.status())) return head.status();
   if ((head.ok() ? head->version : "") != version) return replaced;
@@ -127,6 +127,16 @@ absl::Status RemoteBackend::WriteIf(const std::string& url, std::string_view byt
   const absl::Status status = Fetch(request).status();
   const bool removed = head.ok() && absl::IsNotFound(status);  // S3's answer to If-Match then.
   return absl::IsFailedPrecondition(status) || removed ? replaced : status;
+}
+
+absl::Status RemoteBackend::Move(const std::string& from, std::string to) {
+  const size_t host = to.find("//") + 2;
+  if (const size_t at = to.find('@', host); at < to.find('/', host)) {
+    to.erase(host, at + 1 - host);  // A user and password have no place in this header.
+  }
+  HttpRequest request = MakeRequest(from, "MOVE");
+  request.headers = {"Destination: " + to, "Overwrite: T"};
+  return Fetch(request).status();
 }
 
 absl::Status RemoteBackend::Remove(const std::string& url) {

@@ -122,6 +122,15 @@ void RemoveOlderParts(const pb::JobSpec& job, const std::vector<PartFile>& live,
   });
 }
 
+absl::Status ProbeWebServer(const std::string& url) {
+  const absl::Status status = SwapFile(url, "probe", [](const auto&) { return true; });
+  if (status.ok()) return status;
+  return {status.code(),
+          absl::StrFormat("%s; a web server for --out must take PUT, DELETE and MOVE, and list its "
+                          "folders (nginx: dav_methods PUT DELETE MOVE; autoindex on)",
+                          status.message())};
+}
+
 }  // namespace
 
 absl::Status PrepareModelFolders(pb::JobSpec& job) {
@@ -138,7 +147,7 @@ absl::Status PrepareModelFolders(pb::JobSpec& job) {
     return previous.status();
   }
   const std::string probe = JoinUrl(job.out(), ".probe-" + job.id());
-  NJ_RETURN_IF_ERROR(WriteBlob(probe, "probe"));
+  NJ_RETURN_IF_ERROR(IsWebUrl(probe) ? ProbeWebServer(probe) : WriteBlob(probe, "probe"));
   RemoveBlob(probe).IgnoreError();  // Storage that only takes writes is enough to publish.
   return absl::OkStatus();
 }

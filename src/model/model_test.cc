@@ -226,6 +226,19 @@ TEST_F(ModelTest, AWriterPausedBeforeItsSwapMustLookAgain) {
   EXPECT_EQ(ReadBlob(url).value(), "new");
 }
 
+// tests/cluster/test_storage.py also runs this against nginx, whose ETag misses such a change.
+TEST_F(ModelTest, ALateSwapNeverOverwritesANewerFile) {
+  const char* remote = std::getenv("NIGHTJAR_TEST_FOLDER");  // NOLINT(concurrency-mt-unsafe)
+  const std::string url = JoinUrl(remote != nullptr ? remote : folder_.string(), "swapped");
+  ASSERT_EQ(WriteBlob(url, "one"), absl::OkStatus());
+  const auto pause_and_replace = [&](const std::optional<std::string>& contents) {
+    if (contents == "one") NJ_CHECK(SwapFile(url, "new", [](auto) { return true; }).ok());
+    return contents == "one";
+  };
+  ASSERT_EQ(SwapFile(url, "old", pause_and_replace), absl::OkStatus());
+  EXPECT_EQ(ReadBlob(url).value(), "new");
+}
+
 TEST_F(ModelTest, AReaderAlwaysFindsAWholeModel) {
   const pb::JobSpec first = Submit(2);
   const Contents even = Publish(first, 0, 1);

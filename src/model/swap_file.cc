@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <random>
 #include <thread>
@@ -26,12 +27,17 @@ absl::StatusOr<bool> ReadAndDecide(const std::string& url, const SwapDecision& d
   return decide(*std::move(contents));
 }
 
-absl::Status TryRemoteSwap(const std::string& url, std::string_view contents,
-                           const SwapDecision& decide) {
+absl::Status TryConditionalSwap(const std::string& url, std::string_view contents,
+                                const SwapDecision& decide) {
   const absl::StatusOr<BlobInfo> seen = StatBlob(url);
   if (!absl::IsNotFound(seen.status())) NJ_RETURN_IF_ERROR(seen.status());
   NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(url, decide));
   return replace ? WriteBlobIf(url, contents, seen.ok() ? seen->version : "") : absl::OkStatus();
+}
+
+std::string Unique(const std::string& prefix) {
+  std::random_device random;
+  return absl::StrCat(prefix, random(), "-", random());
 }
 
 absl::Status RemoveOtherDrafts(const fs::path& draft, const std::string& prefix) {
@@ -51,9 +57,8 @@ absl::Status RemoveOtherDrafts(const fs::path& draft, const std::string& prefix)
 // that rename fail, or finds it renamed already and reads its result.
 absl::Status TryLocalSwap(const fs::path& path, std::string_view contents,
                           const SwapDecision& decide) {
-  std::random_device random;
   const std::string prefix = absl::StrCat(".draft-of-", path.filename().string(), "-");
-  const fs::path draft = path.parent_path() / absl::StrCat(prefix, random(), "-", random());
+  const fs::path draft = path.parent_path() / Unique(prefix);
   NJ_RETURN_IF_ERROR(WriteBlob(draft, contents));
   const absl::Cleanup discard = [&] { unlink(draft.c_str()); };
   NJ_RETURN_IF_ERROR(RemoveOtherDrafts(draft, prefix));
@@ -67,17 +72,48 @@ absl::Status TryLocalSwap(const fs::path& path, std::string_view contents,
   return folder.Sync();
 }
 
+// Likewise, since web servers ignore conditions on a PUT. Index pages omit hidden names.
+absl::Status TryWebSwap(const std::string& url, std::string_view contents,
+                        const SwapDecision& decide) {
+  const size_t name = url.rfind('/') + 1;
+  const std::string folder = url.substr(0, name) + ".drafts/";
+  const std::string prefix = absl::StrCat(folder, "of-", url.substr(name), "-");
+  const std::string draft = Unique(prefix);
+  NJ_RETURN_IF_ERROR(WriteBlob(draft, contents));
+  absl::Cleanup discard = [&] { RemoveBlob(draft).IgnoreError(); };
+  const auto unless_gone = [](const absl::Status& status) {
+    return absl::IsNotFound(status) ? absl::AbortedError(status.message()) : status;
+  };
+  const absl::StatusOr<std::vector<BlobInfo>> drafts = ListBlobs(folder);
+  NJ_RETURN_IF_ERROR(unless_gone(drafts.status()));
+  if (std::ranges::find(*drafts, draft, &BlobInfo::url) == drafts->end()) {
+    return absl::AbortedError(folder + " does not list the draft");
+  }
+  for (const BlobInfo& other : *drafts) {
+    if (other.url != draft && other.url.starts_with(prefix)) {
+      NJ_RETURN_IF_ERROR(RemoveBlob(other.url));
+    }
+  }
+  NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(url, decide));
+  if (!replace) return absl::OkStatus();
+  NJ_RETURN_IF_ERROR(unless_gone(MoveWebBlob(draft, url)));
+  std::move(discard).Cancel();
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status SwapFile(const std::string& url, std::string_view contents,
                       const SwapDecision& decide) {
+  absl::Status status;
   for (int tries = 1; tries <= kTries; ++tries) {
-    absl::Status status = IsRemoteUrl(url) ? TryRemoteSwap(url, contents, decide)
-                                           : TryLocalSwap(AbsoluteUrl(url), contents, decide);
+    status = IsWebUrl(url)      ? TryWebSwap(url, contents, decide)
+             : IsRemoteUrl(url) ? TryConditionalSwap(url, contents, decide)
+                                : TryLocalSwap(AbsoluteUrl(url), contents, decide);
     if (!absl::IsAborted(status)) return status;
     std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % (10 * tries)));
   }
-  return absl::UnavailableError("other writers keep changing " + url);
+  return absl::UnavailableError(absl::StrCat("cannot replace ", url, ": ", status.message()));
 }
 
 }  // namespace nightjar

@@ -13,7 +13,7 @@ namespace nightjar {
 using SwapDecision = std::function<absl::StatusOr<bool>(const std::optional<std::string>&)>;
 
 // Replaces the file only if it is still as `decide` last saw it, asking again after a lost race.
-// A remote server must honour If-Match and If-None-Match for that to hold.
+// S3 must honour If-Match and If-None-Match; a web server must take MOVE and list its folders.
 absl::Status SwapFile(const std::string& url, std::string_view contents,
                       const SwapDecision& decide);
 

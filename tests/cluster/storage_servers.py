@@ -18,7 +18,7 @@ http {{
   scgi_temp_path {home}/body; uwsgi_temp_path {home}/body;
   server {{
     listen 127.0.0.1:{port}; root {root}; autoindex on;
-    dav_methods PUT DELETE; create_full_put_path on;
+    dav_methods {methods}; create_full_put_path on;
   }}
 }}
 """
@@ -33,13 +33,13 @@ def _answers(server: Process, url: str) -> bool:
     return True
 
 
-def start_nginx(lab: Lab, root: Path) -> str:
+def start_nginx(lab: Lab, root: Path, methods: str = "PUT DELETE MOVE") -> str:
     """Serves `root`, and takes uploads."""
     home = lab.folder / "nginx"
     home.mkdir()
     root.mkdir(exist_ok=True)
     (port,) = free_ports(1)
-    (home / "conf").write_text(NGINX.format(home=home, root=root, port=port))
+    (home / "conf").write_text(NGINX.format(home=home, root=root, port=port, methods=methods))
     server = lab.start("/usr/sbin/nginx", "-e", "stderr", "-c", home / "conf")
     url = f"http://127.0.0.1:{port}"
     wait_until(lambda: _answers(server, url), "nginx")

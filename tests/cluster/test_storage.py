@@ -9,10 +9,11 @@ from storage_servers import put_s3, start_nginx, start_s3
 
 
 def check_blob_contract(lab, url):
-    command = [BUILD / "src/blob/blob_test", "--gtest_filter=BlobTest.*"]
     env = lab.env | {"NIGHTJAR_TEST_FOLDER": url}
-    done = subprocess.run(command, env=env, capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
+    for module, tests in ("blob", "BlobTest.*"), ("model", "*.ALateSwap*"):
+        command = [BUILD / f"src/{module}/{module}_test", f"--gtest_filter={tests}"]
+        done = subprocess.run(command, env=env, capture_output=True, text=True)
+        assert done.returncode == 0, done.stdout + done.stderr
 
 
 def test_http(lab, counted):
@@ -20,6 +21,13 @@ def test_http(lab, counted):
     check_blob_contract(lab, url)
     os.symlink(counted.folder, lab.folder / "www/logs")
     counted.check(lab.train(**counted.options(data=url + "/logs", workers=8)))
+
+
+def test_a_web_server_that_cannot_swap_is_refused_before_training(lab, counted):
+    url = start_nginx(lab, lab.folder / "www", methods="PUT DELETE")
+    job = lab.train(**counted.options(), out=url + "/model")
+    assert job.process.wait() != 0
+    assert "MOVE gave HTTP 405; a web server for --out must take" in job.process.output
 
 
 def test_s3(lab, counted):
