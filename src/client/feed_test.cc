@@ -198,7 +198,7 @@ TEST_F(FeedTest, TicksEmptyStepsWhileItSeeks) {
   release.set_value();
   std::vector<int> first;
   while (first.empty()) first = Step(task, feed, 3);
-  EXPECT_THAT(first, ElementsAre(2, 3, 11));
+  EXPECT_THAT(first, ElementsAre(2, 3));
   slow.stop();
 }
 

@@ -78,7 +78,8 @@ absl::Status CheckArchiveSizes(const InputSurvey& survey) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "the archive %s holds about %.1f GiB of text, and the limit is %d GiB, because a worker "
         "that takes over must decompress it from its start. Decompress it, or cut it into smaller "
-        "archives: zstd -dc FILE | split -C 500M --filter 'zstd -o $FILE.zst' - part-",
+        "archives. If it has no header and no newlines inside quotes: "
+        "zstd -dc ARCHIVE | split -C 500M --filter 'zstd -o $FILE.zst' - part-",
         survey.files[index].url, static_cast<double>(text.bytes) / (1 << 30), kMaxSeekBytes >> 30));
   }
   return absl::OkStatus();

@@ -157,7 +157,7 @@ TEST_F(PlannerTest, NeverTakesTheLinesOfAHugeFieldForRows) {
   const std::string row = "1,2,3," + std::string(1017, 'x') + "\n";
   std::string rows;
   while (rows.size() < kMaxLineBytes + (1 << 20)) rows += row;
-  const std::string head = Ratings(0, 5) + "1,2,3,";
+  const std::string head = Ratings(0, 5) + "1,";
   const std::string long_line(kMaxLineBytes + (1 << 20), 'x');
   for (const Compress compress : {Zstd, +[](std::string text) { return text; }}) {
     const auto read = [&](const std::string& text) {
@@ -171,7 +171,7 @@ TEST_F(PlannerTest, NeverTakesTheLinesOfAHugeFieldForRows) {
     EXPECT_THAT(read(long_line + ",\"\n1,2,3\n\"\n").status().ToString(),
                 HasSubstr("line 6: a line with quotes is over 16 MiB"));
     // Stray quotes cost only their own lines.
-    const TestRecords records = read("\"\n" + rows + "1,2,3,\"x\n" + rows).value();
+    const TestRecords records = read("\"\n" + rows + "1,\"x,3\n" + rows).value();
     EXPECT_EQ(std::ranges::count(records, TestRecord{}), 2);
     EXPECT_EQ(records.size(), 7 + 2 * rows.size() / row.size());
   }
