@@ -63,7 +63,7 @@ def plot(points: list[tuple[float, float]], events: list[Sample], path: str) -> 
             top = axes.get_xaxis_transform()
             axes.vlines(times, 0, 1, colour, transform=top, lw=0.8, label=f"{role} replaced")
     axes.set(xlabel="seconds since launch", ylabel="million rows a second", ylim=0, xlim=0)
-    figure.legend(loc="outside upper right", ncols=3, frameon=False)
+    axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=3, frameon=False)
     figure.savefig(path, dpi=110)
 
 
