@@ -131,50 +131,56 @@ FoundFields FindFieldsKernel(std::span<const Record> records, char separator, si
 
 HWY_INLINE Word Splat(uint64_t value) { return hn::Set(Words(), value); }
 
-// Mix64 in each lane.
-HWY_INLINE Word Mix(Word x) {
-  x = hn::Mul(hn::Xor(x, hn::ShiftRight<30>(x)), Splat(0xbf58476d1ce4e5b9));
-  x = hn::Mul(hn::Xor(x, hn::ShiftRight<27>(x)), Splat(0x94d049bb133111eb));
-  return hn::Xor(x, hn::ShiftRight<31>(x));
+// The work below is cut into short passes over a batch. In one long chain of multiplications, the
+// processor cannot look far enough ahead to overlap one vector with the next.
+template <typename Change>
+HWY_INLINE void ChangeEach(uint64_t* words, size_t count, Change change) {
+  for (size_t row = 0; row < count; row += hn::Lanes(Words())) {
+    hn::StoreU(change(hn::LoadU(Words(), words + row), row), Words(), words + row);
+  }
+}
+
+// Mix64 of each word with the seed.
+HWY_INLINE void MixEach(uint64_t* words, size_t count, uint64_t seed) {
+  ChangeEach(words, count, [seed](Word x, size_t) HWY_ATTR {
+    x = hn::Xor(x, Splat(seed));
+    return hn::Mul(hn::Xor(x, hn::ShiftRight<30>(x)), Splat(0xbf58476d1ce4e5b9));
+  });
+  ChangeEach(words, count, [](Word x, size_t) HWY_ATTR {
+    x = hn::Mul(hn::Xor(x, hn::ShiftRight<27>(x)), Splat(0x94d049bb133111eb));
+    return hn::Xor(x, hn::ShiftRight<31>(x));
+  });
 }
 
 // The value of 8 digits, the first in the lowest byte: pairs, then fours, then all.
 HWY_INLINE Word JoinDigits(Word digits) {
-  digits =
-      hn::And(hn::ShiftRight<8>(hn::Mul(digits, Splat(1 + (10 << 8)))), Splat(0x00ff00ff00ff00ff));
+  const Word tens = hn::Add(hn::ShiftLeft<3>(digits), hn::Add(digits, digits));
+  digits = hn::And(hn::Add(tens, hn::ShiftRight<8>(digits)), Splat(0x00ff00ff00ff00ff));
   digits = hn::And(hn::ShiftRight<16>(hn::Mul(digits, Splat(1 + (100 << 16)))),
                    Splat(0x0000ffff0000ffff));
   return hn::ShiftRight<32>(hn::Mul(digits, Splat(1 + (uint64_t{10000} << 32))));
 }
 
-// Bucket() of each integer, given the bits of `text` that are not its own. `faults` is not zero
-// in lanes that hold something else.
-HWY_INLINE Word BucketIntegers(Word text, Word spare_bits, Word& faults) {
-  const auto negative =
-      hn::AndNot(hn::Eq(spare_bits, Splat(56)), hn::Eq(hn::And(text, Splat(0xff)), Splat('-')));
-  const Word zeros =
-      hn::IfThenElse(negative, Splat(0x3030303030303000 | '-'), Splat(0x3030303030303030));
-  const Word digits = hn::Shl(hn::Xor(text, zeros), spare_bits);
-  faults = hn::And(hn::Or(hn::Add(digits, Splat(0x7676767676767676)), digits),
-                   Splat(0x8080808080808080));
-  const Word value = JoinDigits(digits);
+// Bucket() of each integer, given its size and, in `marks`, the sign bit that it would have and
+// whether there is a number at all.
+HWY_INLINE Word BucketIntegers(Word value, Word marks) {
   // 2^52 + value has the value as its mantissa, which converts it on any processor.
   const hn::RebindToFloat<Words> doubles;
   const auto magic = hn::Set(doubles, 0x1p52);
   const Word top = hn::ShiftRight<51>(
       hn::BitCast(Words(), hn::Sub(hn::Or(hn::BitCast(doubles, value), magic), magic)));
-  const Word sign =
-      hn::IfThenElseZero(hn::AndNot(hn::Eq(value, Splat(0)), negative), Splat(0x1000));
-  return hn::Or(hn::Or(top, sign), hn::IfThenZeroElse(hn::Eq(value, Splat(2)), Splat(1)));
+  const Word sign = hn::IfThenZeroElse(hn::Eq(value, Splat(0)), hn::And(marks, Splat(0x1000)));
+  return hn::Or(hn::Or(top, sign),
+                hn::IfThenZeroElse(hn::Eq(value, Splat(2)), hn::And(marks, Splat(1))));
 }
 
+// Cuts each word down to its field, or to its digits' values. For numbers, `bounds` become marks.
 template <bool kNumeric>
-HWY_INLINE RowMask HashLanes(const uint64_t* bounds, const uint64_t* texts, size_t count,
-                             uint64_t seed, Feature* features) {
+HWY_INLINE RowMask TrimEach(uint64_t* bounds, uint64_t* words, size_t count) {
   const Words tag;
   const hn::RebindToSigned<Words> signed_tag;
   RowMask left = 0;
-  for (size_t row = 0; row < count; row += hn::Lanes(tag)) {
+  ChangeEach(words, count, [&](Word word, size_t row) HWY_ATTR {
     const Word pair = hn::Load(tag, bounds + row);
     const Word span = hn::Sub(hn::ShiftRight<32>(pair), hn::And(pair, Splat(UINT32_MAX)));
     const auto longer_than = [&](int64_t length) HWY_ATTR {  // A span includes the separator.
@@ -182,19 +188,24 @@ HWY_INLINE RowMask HashLanes(const uint64_t* bounds, const uint64_t* texts, size
                             hn::Gt(hn::BitCast(signed_tag, span), hn::Set(signed_tag, length + 1)));
     };
     const Word spare_bits = hn::And(hn::Sub(Splat(72), hn::ShiftLeft<3>(span)), Splat(63));
-    Word word = hn::Load(tag, texts + row);
     auto unfit = longer_than(8);
     if constexpr (kNumeric) {
-      Word faults;
-      word = BucketIntegers(word, spare_bits, faults);
+      const auto negative = hn::And(longer_than(1), hn::Eq(hn::And(word, Splat(0xff)), Splat('-')));
+      const Word zeros =
+          hn::IfThenElse(negative, Splat(0x3030303030303000 | '-'), Splat(0x3030303030303030));
+      word = hn::Shl(hn::Xor(word, zeros), spare_bits);
+      const Word faults = hn::And(hn::Or(hn::Add(word, Splat(0x7676767676767676)), word),
+                                  Splat(0x8080808080808080));
       unfit = hn::Or(unfit, hn::AndNot(hn::Eq(faults, Splat(0)), longer_than(0)));
+      hn::Store(hn::Or(hn::IfThenElseZero(negative, Splat(0x1000)),
+                       hn::IfThenElseZero(longer_than(0), Splat(1))),
+                tag, bounds + row);
     } else {
       word = hn::And(word, hn::Shr(Splat(UINT64_MAX), spare_bits));
     }
-    hn::StoreU(Mix(hn::Xor(hn::IfThenElseZero(longer_than(0), word), Splat(seed))), tag,
-               features + row);
     left |= BitsOf(tag, unfit) << row;
-  }
+    return hn::IfThenElseZero(longer_than(0), word);
+  });
   return left & LowBits(count);
 }
 
@@ -202,18 +213,28 @@ RowMask HashShortFieldsKernel(const FieldTable& table, size_t field, size_t coun
                               bool numeric, Feature* features) {
   // Plain loads fill the lanes faster than gather instructions do.
   HWY_ALIGN uint64_t bounds[kBatchRecords];
-  HWY_ALIGN uint64_t texts[kBatchRecords];
   const char* const text = table.text;
   const size_t stride = table.stride;
   const uint32_t* bound = table.bounds + field;
   HWY_UNROLL(8)
   for (size_t row = 0; row < count; ++row, bound += stride) {
-    std::memcpy(&bounds[row], bound, sizeof(uint64_t));
-    std::memcpy(&texts[row], text + static_cast<uint32_t>(bounds[row]), sizeof(uint64_t));
+    uint64_t pair = 0;
+    std::memcpy(&pair, bound, sizeof pair);
+    asm("" : "+r"(pair));  // Or GCC moves these through vector registers, which is slower.
+    bounds[row] = pair;
+    std::memcpy(&features[row], text + static_cast<uint32_t>(pair), sizeof(uint64_t));
   }
-  for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) bounds[row] = texts[row] = 0;
-  return numeric ? HashLanes<true>(bounds, texts, count, seed, features)
-                 : HashLanes<false>(bounds, texts, count, seed, features);
+  for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) bounds[row] = features[row] = 0;
+  const RowMask left =
+      numeric ? TrimEach<true>(bounds, features, count) : TrimEach<false>(bounds, features, count);
+  if (numeric) {
+    ChangeEach(features, count, [](Word digits, size_t) HWY_ATTR { return JoinDigits(digits); });
+    ChangeEach(features, count, [&](Word value, size_t row) HWY_ATTR {
+      return BucketIntegers(value, hn::Load(Words(), bounds + row));
+    });
+  }
+  MixEach(features, count, seed);
+  return left;
 }
 
 }  // namespace nightjar::HWY_NAMESPACE

@@ -153,7 +153,8 @@ class TableParser : public Parser {
   }
 
   void HashColumn(const Column& column, uint32_t field, std::vector<Feature>& out) {
-    std::array<Feature, kBatchRecords> features;  // NOLINT(*-member-init): the kernel fills it.
+    // NOLINTNEXTLINE(*-member-init): the kernel fills it.
+    alignas(64) std::array<Feature, kBatchRecords> features;
     const RowMask left =
         HashShortFields(table_, field, count_, column.seed, column.numeric, features.data());
     ForEachRow(left & ~rejected_, [&](size_t row) {
