@@ -87,6 +87,7 @@ struct ShardView {
   bool heard = false;  // From a copy that has read its disk.
   Moment changed{};    // When its configuration last did.
   Moment down_since{};
+  Moment last_commit{};
   Moment last_present{};             // When a copy that could lead it was last at hand.
   std::optional<Moment> calm_since;  // Its primary has been committing promptly.
   Moment active{};                   // When a report last showed new steps or reads.

@@ -72,8 +72,8 @@ std::optional<ServerId> LongestLog(const Cluster& cluster, ShardId shard) {
   return best;
 }
 
-// A task of which the copy lacks something that was published or acknowledged.
-std::optional<TaskId> FindShortfall(const Cluster& cluster, const pb::CopyReport& copy) {
+// What the copy lacks of all that is known to have been committed.
+std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::CopyReport& copy) {
   std::vector<const pb::TaskMark*> marks(cluster.workers.size(), &pb::TaskMark::default_instance());
   for (const pb::TaskMark& mark : copy.marks()) {
     if (mark.task() < marks.size()) marks[mark.task()] = &mark;
@@ -84,9 +84,11 @@ std::optional<TaskId> FindShortfall(const Cluster& cluster, const pb::CopyReport
     const Attempt fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
     if (marks[id]->steps() < std::max(task.steps(), cluster.shards[copy.shard()].witnessed[id]) ||
         std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
-      return id;
+      return absl::StrCat("all saved steps of task ", id);
     }
   }
+  const uint64_t committed = cluster.shard(copy.shard()).committed();
+  if (copy.last().index() < committed) return absl::StrCat("its log through entry ", committed);
   return std::nullopt;
 }
 
@@ -132,8 +134,7 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
     }
     return;
   }
-  const std::string lack =
-      shortfall ? absl::StrCat("no copy at hand has all saved steps of task ", *shortfall) : "";
+  const std::string lack = shortfall ? absl::StrCat("no copy at hand has ", *shortfall) : "";
   if (census.absent.empty()) {
     return cluster.Fail(absl::StrCat("all copies of shard ", shard, " are gone: ", lack));
   }

@@ -218,6 +218,12 @@ void Reports::NoteCopy(ServerId server, const pb::CopyReport& copy) {
                                        std::max(copy.epoch(), copy.last().reign())));
   }
   for (const pb::TaskMark& mark : copy.marks()) CheckMark(mark);
+  // Until workers are let in, a log may start over.
+  pb::ShardState& state = cluster_.shard(copy.shard());
+  if (cluster_.draft.opened() && copy.committed() > state.committed()) {
+    state.set_committed(copy.committed());
+    cluster_.shards[copy.shard()].last_commit = cluster_.clock.now();
+  }
   if (IsNews(cluster_.CopyOf(copy.shard(), server), copy)) cluster_.review_wanted = true;
   // A newer attempt may have an empty disk, so a shard that is down is heard only once its disks
   // have been compared.

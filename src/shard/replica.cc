@@ -74,6 +74,7 @@ void Replica::Load() {
       [this, recovered] {
         state_ = std::move((*recovered)->state);
         error_ = (*recovered)->damage;
+        lost_through_ = (*recovered)->lost_through;
         synced_ = state_->last();
         dropped_through_ = state_->snapshot_index;
         context_.report_soon = true;

@@ -24,6 +24,7 @@ class Replica {
   const std::string& error() const { return error_; }
   const ShardState& state() const { return *state_; }
   LogIndex synced() const { return synced_; }
+  LogIndex lost_through() const { return lost_through_; }  // As in LogFiles.
 
   void Append(SharedBytes entry) { state_->Append(std::move(entry)); }
   void KeepThrough(LogIndex index);
@@ -76,6 +77,7 @@ class Replica {
   std::string error_;
 
   LogIndex synced_ = 0;
+  LogIndex lost_through_ = 0;
   std::optional<LogIndex> writing_through_;
   LogIndex dropped_through_ = 0;
   std::optional<LogIndex> pin_;

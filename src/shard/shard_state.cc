@@ -96,7 +96,8 @@ absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId sh
     return status.ok() ? status : absl::InternalError(status.message());
   };
   NJ_ASSIGN_OR_RETURN(const std::string log_damage, log.Recover(state->last(), replay));
-  return RecoveredState{*std::move(state), snapshot_damage.empty() ? log_damage : snapshot_damage};
+  return RecoveredState{*std::move(state), snapshot_damage.empty() ? log_damage : snapshot_damage,
+                        log.lost_through()};
 }
 
 }  // namespace nightjar

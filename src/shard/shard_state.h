@@ -35,7 +35,8 @@ struct ShardState {
 
 struct RecoveredState {
   ShardState state;
-  std::string damage;  // What had to be discarded, if anything.
+  std::string damage;         // What had to be discarded, if anything.
+  LogIndex lost_through = 0;  // As in LogFiles.
 };
 
 // Rebuilds a copy from its files. Damage shortens its history, as an old disk would: such a copy

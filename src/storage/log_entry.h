@@ -16,7 +16,7 @@ struct EntryHeader {
 
 constexpr size_t kEmptyEntryBytes = kRecordHeaderBytes + sizeof(EntryHeader);
 
-// `entry` must be an intact record of at least kEmptyEntryBytes.
+// `entry` must have at least kEmptyEntryBytes.
 inline EntryHeader HeaderOf(ByteView entry) {
   EntryHeader header;
   std::memcpy(static_cast<void*>(&header), entry.data() + kRecordHeaderBytes, sizeof header);

@@ -28,25 +28,69 @@ absl::Status CheckEntry(const std::optional<Bytes>& record, LogIndex index) {
   return absl::DataLossError(absl::StrFormat("entry %d is missing", index));
 }
 
-}  // namespace
-
-std::string LogFiles::Name(LogIndex first) const {
-  return absl::StrFormat("%slog-%012d", owner_.prefix(), first);
+// The most that any intact entry in the rest of a file says was committed. They start near `next`.
+absl::StatusOr<LogIndex> SalvageCommitted(RecordReader reader, LogIndex next) {
+  constexpr LogIndex kWidestGap = 1024;  // Spares a checksum at every offset of a damaged entry.
+  LogIndex committed = 0;
+  while (true) {
+    NJ_ASSIGN_OR_RETURN(const ByteView start, reader.Peek(kEmptyEntryBytes));
+    if (start.size() < kEmptyEntryBytes) return committed;
+    const EntryHeader header = HeaderOf(start);
+    if (header.index >= next && header.index - next <= kWidestGap &&
+        header.committed < header.index) {
+      const auto record = reader.Next();
+      if (!absl::IsDataLoss(record.status())) NJ_RETURN_IF_ERROR(record.status());
+      if (record.ok() && CheckEntry(*record, header.index).ok()) {
+        committed = std::max(committed, header.committed);
+        next = header.index + 1;
+        continue;
+      }
+    }
+    reader.Slide();
+  }
 }
 
-absl::StatusOr<std::vector<LogIndex>> LogFiles::ListSegments() {
+}  // namespace
+
+std::string LogFiles::Name(LogIndex index, const char* kind) const {
+  return absl::StrFormat("%s%s%012d", owner_.prefix(), kind, index);
+}
+
+absl::StatusOr<std::vector<LogIndex>> LogFiles::List(const char* kind) {
   NJ_ASSIGN_OR_RETURN(const auto names, disk_.List());
-  std::vector<LogIndex> firsts;
+  std::vector<LogIndex> indexes;
   for (const std::string& name : names) {
     absl::string_view rest = name;
-    LogIndex first = 0;
-    if (absl::ConsumePrefix(&rest, owner_.prefix() + "log-") && absl::SimpleAtoi(rest, &first) &&
-        name == Name(first)) {
-      firsts.push_back(first);
+    LogIndex index = 0;
+    if (absl::ConsumePrefix(&rest, owner_.prefix() + kind) && absl::SimpleAtoi(rest, &index) &&
+        name == Name(index, kind)) {
+      indexes.push_back(index);
     }
   }
-  std::ranges::sort(firsts);
-  return firsts;
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
+// A torn write loses nothing committed, but rot may, and then the entries beyond it say so. They
+// are about to be removed, so a note keeps their word.
+absl::Status LogFiles::NoteLoss(LogIndex after, const std::vector<LogIndex>& firsts) {
+  NJ_ASSIGN_OR_RETURN(const auto notes, List(kLossNote));
+  lost_through_ = notes.empty() ? 0 : notes.back();
+  const Segment end = segments_.empty() ? Segment{0, {0}} : segments_.back();
+  LogIndex committed = 0;
+  for (const LogIndex first : firsts) {
+    if (first < end.first) continue;
+    const Segment kept = first == end.first ? end : Segment{first, {0}};
+    NJ_ASSIGN_OR_RETURN(auto file, disk_.OpenToRead(Name(first)));
+    NJ_ASSIGN_OR_RETURN(
+        const LogIndex said,
+        SalvageCommitted(RecordReader(std::move(file), kept.offsets.back()), kept.next()));
+    committed = std::max(committed, said);
+  }
+  if (committed < end.next() || committed <= after) return absl::OkStatus();
+  lost_through_ = std::max(lost_through_, committed);
+  NJ_RETURN_IF_ERROR(disk_.OpenToAppend(Name(lost_through_, kLossNote), 0).status());
+  return disk_.SyncNames();
 }
 
 absl::Status LogFiles::Scan(LogIndex first, LogIndex after,
@@ -77,7 +121,7 @@ absl::StatusOr<std::string> LogFiles::Recover(
     LogIndex after, const std::function<absl::Status(SharedBytes)>& visit) {
   newest_.reset();
   segments_.clear();
-  NJ_ASSIGN_OR_RETURN(const auto firsts, ListSegments());
+  NJ_ASSIGN_OR_RETURN(const auto firsts, List(kSegment));
   std::string damage;
   for (size_t i = 0; i < firsts.size() && damage.empty(); ++i) {
     if (i + 1 < firsts.size() && firsts[i + 1] <= after + 1) continue;
@@ -85,6 +129,7 @@ absl::StatusOr<std::string> LogFiles::Recover(
     if (!absl::IsDataLoss(status)) NJ_RETURN_IF_ERROR(status);
     if (!status.ok()) damage = absl::StrFormat("%s: %s", Name(firsts[i]), status.message());
   }
+  NJ_RETURN_IF_ERROR(NoteLoss(after, firsts));
   if (!segments_.empty() && segments_.back().next() <= after) segments_.clear();
   // After a mere kill, the snapshot that replaces these segments may not have its name for good.
   if (after > 0) NJ_RETURN_IF_ERROR(disk_.SyncNames());

@@ -16,6 +16,8 @@ class LogFiles {
   // Returns a description of the damage that ended the run, if any did.
   absl::StatusOr<std::string> Recover(LogIndex after,
                                       const std::function<absl::Status(SharedBytes)>& visit);
+  // The last committed entry that any recovery of these files has found to be lost, or 0.
+  LogIndex lost_through() const { return lost_through_; }
   // Returns once they are synced.
   absl::Status Append(std::span<const SharedBytes> entries);
   absl::Status KeepThrough(LogIndex index);
@@ -31,8 +33,12 @@ class LogFiles {
     LogIndex next() const { return first + offsets.size() - 1; }
   };
 
-  std::string Name(LogIndex first) const;
-  absl::StatusOr<std::vector<LogIndex>> ListSegments();
+  static constexpr const char* kSegment = "log-";
+  static constexpr const char* kLossNote = "lost-through-";  // An empty file.
+
+  std::string Name(LogIndex index, const char* kind = kSegment) const;
+  absl::StatusOr<std::vector<LogIndex>> List(const char* kind);
+  absl::Status NoteLoss(LogIndex after, const std::vector<LogIndex>& firsts);
   absl::Status Scan(LogIndex first, LogIndex after,
                     const std::function<absl::Status(SharedBytes)>& visit);
   absl::Status StartSegment(LogIndex first);
@@ -43,6 +49,7 @@ class LogFiles {
   Disk& disk_;
   FileOwner owner_;
   uint64_t segment_bytes_;
+  LogIndex lost_through_ = 0;
   std::deque<Segment> segments_;
   std::unique_ptr<AppendFile> newest_;
 };

@@ -47,11 +47,12 @@ class RecordReader {
   absl::StatusOr<std::optional<Bytes>> Next();
   // Where the next record starts.
   uint64_t offset() const { return offset_; }
-
- private:
   // Up to `size` bytes from offset().
   absl::StatusOr<ByteView> Peek(size_t size);
+  // Moves on to the next place at which a record could start.
+  void Slide() { offset_ += 8; }
 
+ private:
   std::unique_ptr<ReadFile> file_;
   uint64_t offset_;
   Bytes buffer_;

@@ -11,10 +11,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-SharedBytes Entry(LogIndex index, uint64_t reign = 1) {
+SharedBytes Entry(LogIndex index, uint64_t reign = 1, LogIndex committed = 0) {
   Bytes entry = StartEntry();
   entry.AppendPadded(std::string(100, 'x'));
-  return SealEntry(std::move(entry), {reign, index, 0});
+  return SealEntry(std::move(entry), {reign, index, committed});
 }
 
 class StorageTest : public testing::Test {
@@ -100,6 +100,34 @@ TEST_F(StorageTest, DamageInTheMiddleEndsTheLogAndIsNamed) {
   EXPECT_THAT(Recover(), ElementsAre(101));
   EXPECT_THAT(damage_, HasSubstr("shard-7.log-000000000001"));
   EXPECT_EQ(media_.Image().size(), 1);
+}
+
+TEST_F(StorageTest, LossOfCommittedEntriesIsRememberedButATornWriteIsNone) {
+  ASSERT_TRUE(log_.Append(std::array{Entry(1)}).ok());
+  ASSERT_TRUE(log_.Append(std::array{Entry(2, 1, 1), Entry(3, 1, 1), Entry(4, 1, 1)}).ok());
+  const sim::DiskImage uncommitted = media_.Image();
+  ASSERT_TRUE(log_.Append(std::array{Entry(5, 1, 4)}).ok());
+  const auto spoil_second = [](std::string& bytes) { bytes[bytes.find('x', 250)] ^= 1; };
+  Edit("shard-7.log-000000000001", spoil_second);
+  for (int restart = 0; restart < 2; ++restart) {
+    EXPECT_THAT(Recover(), ElementsAre(101));
+    EXPECT_EQ(log_.lost_through(), 4);
+    media_.LosePower();
+  }
+  media_.Restore(uncommitted);
+  Edit("shard-7.log-000000000001", spoil_second);
+  EXPECT_THAT(Recover(), ElementsAre(101));
+  EXPECT_EQ(log_.lost_through(), 0);
+}
+
+TEST_F(StorageTest, EntriesBeyondAZeroedOneShowThatItWasCommitted) {
+  ASSERT_TRUE(log_.Append(std::array{Entry(1), Entry(2, 1, 1), Entry(3, 1, 2)}).ok());
+  Edit("shard-7.log-000000000001", [](std::string& bytes) {
+    const std::string second(Entry(2, 1, 1)->view());
+    bytes.replace(bytes.find(second), second.size(), second.size(), '\0');
+  });
+  EXPECT_THAT(Recover(), ElementsAre(101));
+  EXPECT_EQ(log_.lost_through(), 2);
 }
 
 TEST_F(StorageTest, MissingSegmentEndsTheLog) {
