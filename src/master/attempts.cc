@@ -15,6 +15,7 @@ constexpr uint32_t kCrashLimit = 4;
 constexpr uint32_t kRunningServerCrashLimit = 7;  // With delays between them: 15 s in all.
 constexpr Duration kServerProvesItself = 3s;
 constexpr Duration kLastCopyLimit = 10s;
+constexpr Duration kFailingDiskLimit = 300s;
 constexpr Duration kSpreadEvery = 1s;
 constexpr Duration kGatherFor = 1s;
 constexpr Duration kGatherPerProcess = 5ms;
@@ -55,10 +56,20 @@ bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
   });
 }
 
-bool ShardsCommitWithout(const Cluster& cluster, ServerId server) {
+// A job that has trained waits for a disk to be freed, as it would for an absent one.
+bool ShardsCanSpare(const Cluster& cluster, ServerId server) {
   return std::ranges::all_of(cluster.ShardsOf(server), [&](ShardId shard) {
     const Members& in_sync = cluster.config(shard).in_sync();
-    return in_sync.size() - (Contains(in_sync, cluster.Newest(server)) ? 1 : 0) >= 2;
+    return in_sync.size() - (Contains(in_sync, cluster.Newest(server)) ? 1 : 0) >= 2 ||
+           (cluster.draft.opened() &&
+            cluster.clock.Since(cluster.shards[shard].last_commit) < kFailingDiskLimit);
+  });
+}
+
+bool APeerCanBePlaced(const Cluster& cluster, ServerId server) {
+  return std::ranges::any_of(cluster.PeersOf(server), [&](ServerId peer) {
+    const Slot slot = Slot::Server(peer);
+    return !cluster.attempt(slot).has_machine() && ChooseMachine(cluster, slot);
   });
 }
 
@@ -100,12 +111,14 @@ void Attempts::ReviewServer(ServerId id) {
     }
     return;
   }
-  if (others == 0) return;
-  if ((verdict = FailedCopy(server))) return Supersede(slot, *verdict);
+  if (others > 0 && (verdict = FailedCopy(server))) return Supersede(slot, *verdict);
   const auto disk = AwaitedDisk(cluster_, id);
-  if (disk && &cluster_.machines[*disk] != machine) {
-    return Supersede(slot, {pb::Replacement::MOVED, "a shard needs its earlier disk"});
+  if (disk && &cluster_.machines[*disk] != machine &&
+      (others > 0 || !APeerCanBePlaced(cluster_, id))) {
+    Supersede(slot, {pb::Replacement::MOVED, "a shard needs its earlier disk"});
+    return Assign(slot, *disk);  // Its leaving may take another shard down, which wants it back.
   }
+  if (others == 0) return;
   if (BlocksAwaitedDisk(cluster_, id)) {
     return Supersede(slot,
                      {pb::Replacement::MOVED, "a peer needs its earlier disk on this machine"});
@@ -192,7 +205,7 @@ bool Attempts::SpendCrash(Slot slot, const Verdict& verdict) {
     return true;
   }
   // A bad disk costs the job one copy, and no more.
-  if (verdict.cause == pb::Replacement::DISK_FAILED && ShardsCommitWithout(cluster_, slot.id)) {
+  if (verdict.cause == pb::Replacement::DISK_FAILED && ShardsCanSpare(cluster_, slot.id)) {
     return true;
   }
   cluster_.Fail(absl::StrCat(slot.Name(), " failed ", attempt.crashes(),

@@ -32,11 +32,29 @@ std::string NeedsMachine(const Cluster& cluster, Slot slot) {
       slot.Name(), (ServerMemoryBytes(cluster.job) >> 20) + 1, agents, cluster.job.replicas());
 }
 
+// The cause, while this slot's attempts keep failing by themselves.
+std::string LastFailure(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  if (attempt.crashes() < 2) return "";
+  for (const pb::Replacement& entry : cluster.draft.summary().timeline()) {
+    const pb::ProcessId& ended = entry.process();
+    if (ended.role() == slot.role && ended.id() == slot.id &&
+        ended.attempt() + 1 == attempt.number()) {
+      return absl::StrCat(slot.Name(), " keeps failing, last on ", entry.host(), ": ",
+                          entry.detail());
+    }
+  }
+  return "";
+}
+
 // What keeps this attempt from working, if the master can see anything.
 std::string Hindrance(const Cluster& cluster, Slot slot) {
   const pb::AttemptState& attempt = cluster.attempt(slot);
   const ProcessView& view = cluster.view(slot);
-  if (!attempt.has_machine()) return NeedsMachine(cluster, slot);
+  if (!attempt.has_machine()) {
+    const std::string failure = ChooseMachine(cluster, slot) ? LastFailure(cluster, slot) : "";
+    return failure.empty() ? NeedsMachine(cluster, slot) : failure;
+  }
   if (attempt.needs_fence()) return absl::StrCat(slot.Name(), " is being replaced");
   if (cluster.Responsive(view)) return "";
   if (!view.heard && !cluster.resumed) return absl::StrCat(Where(cluster, slot), " is starting");

@@ -21,6 +21,7 @@ struct FakeShape {
   uint32_t splits = 100000;
   uint32_t eval_splits = 0;
   uint32_t matrices = 2;
+  uint32_t replicas = 3;
 };
 
 class FakeCluster : private Network, private MasterHost {

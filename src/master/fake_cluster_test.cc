@@ -28,7 +28,7 @@ FakeCluster::FakeCluster(FakeShape shape) : tasks(shape.workers), shape_(shape) 
   setup.job.set_id("job");
   setup.job.set_workers(shape.workers);
   setup.job.set_servers(shape.servers);
-  setup.job.set_replicas(std::min(shape.servers, 3U));
+  setup.job.set_replicas(std::min(shape.servers, shape.replicas));
   setup.job.mutable_input()->set_max_damaged_share(0.01);
   for (uint32_t i = 0; i < shape.matrices; ++i) setup.job.add_matrices()->set_width(1);
   for (uint32_t i = 0; i < shape.splits; ++i) setup.plan.add_train()->add_pieces()->set_begin(i);

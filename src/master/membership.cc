@@ -149,20 +149,24 @@ void ReviewShard(Cluster& cluster, ShardId shard) {
   RememberHolders(cluster, shard);
 }
 
+uint32_t CopiesWithout(const Cluster& cluster, ServerId server, ShardId shard) {
+  uint32_t others = 0;
+  bool counted_on = false;
+  for (const pb::Member& member : cluster.config(shard).in_sync()) {
+    if (!Usable(cluster, shard, member)) continue;
+    if (member.server() == server) {
+      counted_on = true;
+    } else if (cluster.Responsive(cluster.servers[member.server()])) {
+      ++others;
+    }
+  }
+  return counted_on ? others : cluster.job.replicas();
+}
+
 uint32_t CopiesWithout(const Cluster& cluster, ServerId server) {
   uint32_t fewest = cluster.job.replicas();
   for (const ShardId shard : cluster.ShardsOf(server)) {
-    uint32_t others = 0;
-    bool counted_on = false;
-    for (const pb::Member& member : cluster.config(shard).in_sync()) {
-      if (!Usable(cluster, shard, member)) continue;
-      if (member.server() == server) {
-        counted_on = true;
-      } else if (cluster.Responsive(cluster.servers[member.server()])) {
-        ++others;
-      }
-    }
-    if (counted_on) fewest = std::min(fewest, others);
+    fewest = std::min(fewest, CopiesWithout(cluster, server, shard));
   }
   return fewest;
 }

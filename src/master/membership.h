@@ -11,5 +11,7 @@ void ReviewShard(Cluster& cluster, ShardId shard);
 // The fewest other in-sync copies that any shard counting on this server has. Only copies that
 // are reporting on time count.
 uint32_t CopiesWithout(const Cluster& cluster, ServerId server);
+// The same for one of its shards.
+uint32_t CopiesWithout(const Cluster& cluster, ServerId server, ShardId shard);
 
 }  // namespace nightjar

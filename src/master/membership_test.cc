@@ -92,20 +92,25 @@ TEST(Membership, FailedDiskMovesItsServer) {
   EXPECT_THAT(cluster.Status().timeline(0).detail(), HasSubstr("no space left"));
 }
 
-TEST(Membership, DisksThatKeepFailingFailTheJobOnceAShardCannotCommit) {
+TEST(Membership, DisksThatKeepFailingFailTheJobOnceAShardHasNotCommittedForMinutes) {
   RunningCluster cluster;
-  const auto spoil = [&](std::initializer_list<ServerId> ids) {
-    cluster.RunUntil([&] {
-      for (const ServerId id : ids) {
-        if (auto* server = cluster.Find(kServer, id)) server->disk_failed = true;
-      }
-      return cluster.master->outcome().has_value();
-    });
+  const auto spoil = [&](std::initializer_list<ServerId> ids, Duration limit) {
+    cluster.RunUntil(
+        [&] {
+          for (const ServerId id : ids) {
+            if (auto* server = cluster.Find(kServer, id)) server->disk_failed = true;
+          }
+          return cluster.master->outcome().has_value();
+        },
+        limit);
   };
-  spoil({1});
+  spoil({1}, 60s);
   EXPECT_FALSE(cluster.master->outcome());
   for (ShardId shard = 0; shard < 3; ++shard) EXPECT_GE(cluster.Config(shard).in_sync_size(), 2);
-  spoil({1, 2});
+  spoil({1, 2}, 200s);
+  EXPECT_FALSE(cluster.master->outcome());
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("no space left"));
+  spoil({1, 2}, 60s);
   EXPECT_EQ(cluster.Status().state(), pb::JobStatus::FAILED);
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("no space left"));
 }
@@ -172,6 +177,33 @@ TEST(Recovery, TwoDisksWaitOnlyOnceForAThirdThatNeverReturns) {
   EXPECT_LT(TimeToBeWhole(cluster), 1s);
 }
 
+TEST(Recovery, LoneDiskThatLacksACommittedEntryWaitsForAnother) {
+  for (const bool primary_said_so : {true, false}) {
+    RunningCluster cluster({.servers = 3});
+    const auto machines = ServerMachines(cluster);
+    EditCopies(cluster, [&](pb::CopyReport& copy) {
+      if (copy.serving() == primary_said_so) copy.set_committed(2);  // Else the damaged disk does.
+    });
+    cluster.Run(2s);
+    cluster.StopMaster();
+    for (const size_t machine : machines) cluster.Freeze(machine);
+    cluster.Reboot(machines[0]);
+    cluster.StartMaster();
+    cluster.Run(100s);
+    EXPECT_THAT(cluster.Status().explanation(), HasSubstr("has its log through entry 2"));
+    EXPECT_EQ(cluster.Config(0).reign(), 1);
+    cluster.edit = [](pb::Control& message) {
+      if (message.server_report().member().server() != 1) return;
+      for (pb::CopyReport& copy : *message.mutable_server_report()->mutable_copies()) {
+        if (copy.has_last()) copy.mutable_last()->set_index(2);
+      }
+    };
+    cluster.Reboot(machines[1]);
+    EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 15s);
+    EXPECT_EQ(cluster.Config(0).primary().server(), 1);
+  }
+}
+
 TEST(Recovery, EmptyDisksWaitForTheOneThatHasTheData) {
   RunningCluster cluster({.servers = 3});
   const auto machines = ServerMachines(cluster);
@@ -183,6 +215,32 @@ TEST(Recovery, EmptyDisksWaitForTheOneThatHasTheData) {
   cluster.Reboot(machines[2]);
   EXPECT_LT(TimeToBeWhole(cluster), 10s);
   EXPECT_EQ(cluster.Server(2).machine, machines[2]);
+}
+
+// Shard 0's only disk is server 1's, on the machine that server 2 has since taken. Server 1 can go
+// back there only by leaving shard 1 without a copy for a while.
+TEST(Recovery, ServersSwapMachinesToReachTheLastDisk) {
+  RunningCluster cluster({.servers = 3, .machines = 3, .cores = 8, .replicas = 2});
+  const auto machines = ServerMachines(cluster);
+  cluster.StopMaster();
+  pb::MasterState& state = *cluster.stored;
+  state.mutable_shards(0)->mutable_holders(1)->set_machine(machines[2]);
+  state.mutable_shards(0)->mutable_config()->mutable_in_sync()->RemoveLast();
+  cluster.machines[machines[2]].disks.insert(1);
+  cluster.machines[machines[2]].disks_with_data.insert(1);
+  cluster.edit = [&](pb::Control& message) {
+    if (message.server_report().member().attempt() != 1) return;
+    for (pb::CopyReport& copy : *message.mutable_server_report()->mutable_copies()) {
+      if (copy.shard() != 0) continue;
+      copy.clear_last();
+      copy.clear_marks();
+    }
+  };
+  cluster.Reboot(machines[0], false);
+  cluster.StartMaster();
+  cluster.RunUntil([&] { return !cluster.Config(0).has_primary(); });
+  EXPECT_LT(TimeToBeWhole(cluster), 20s);
+  EXPECT_LT(cluster.Replaced(), 12);
 }
 
 TEST(Recovery, AllCopiesGoneFailsTheJob) {

@@ -46,21 +46,41 @@ bool HasRoom(const MachineView& machine, Slot slot, Occupancy others, uint64_t s
          2 * server_bytes <= report.disk_bytes();
 }
 
+// The disk is at hand, and its server may be started there.
+bool IsBack(const Cluster& cluster, const pb::Holder& holder) {
+  const MachineView& machine = cluster.machines[holder.machine()];
+  return cluster.Responsive(machine) && !machine.report.draining() &&
+         machine.HasDisk(holder.server());
+}
+
+// A shard's last copy may leave only if no other can join it, so that the shard cannot commit
+// anyway, and two disks will be there to recover from.
+bool MayLeave(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.ShardsOf(server), [&](ShardId shard) {
+    if (CopiesWithout(cluster, server, shard) > 0) return true;
+    for (uint32_t copy = 0; copy < cluster.job.replicas(); ++copy) {
+      const ServerId other = ServerOfCopy(cluster.job, shard, copy);
+      if (other != server && cluster.attempt(Slot::Server(other)).has_machine()) return false;
+    }
+    const auto is_back = [&](const pb::Holder& holder) { return IsBack(cluster, holder); };
+    return std::ranges::count_if(cluster.shard(shard).holders(), is_back) >= 2;
+  });
+}
+
 // The machine whose copy of this server's files a shard without a primary needs, if that machine is
-// back and the server is free to be there.
+// back and the server is free to be there. Of two such machines, the one that it is on comes first.
 std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
   const MachineView* present = cluster.MachineOf(Slot::Server(server));
+  std::optional<MachineId> elsewhere;
   for (const ShardId shard : cluster.ShardsOf(server)) {
     if (cluster.config(shard).has_primary()) continue;
     for (const pb::Holder& holder : cluster.shard(shard).holders()) {
-      const MachineView& machine = cluster.machines[holder.machine()];
-      if (holder.server() == server && cluster.Responsive(machine) && !machine.report.draining() &&
-          machine.HasDisk(server) && (present == &machine || CopiesWithout(cluster, server) > 0)) {
-        return holder.machine();
-      }
+      if (holder.server() != server || !IsBack(cluster, holder)) continue;
+      if (present == &cluster.machines[holder.machine()]) return holder.machine();
+      if (!elsewhere) elsewhere = holder.machine();
     }
   }
-  return std::nullopt;
+  return elsewhere && MayLeave(cluster, server) ? elsewhere : std::nullopt;
 }
 
 // For each machine: does a server that shares a shard with this one run there, or claim it?
