@@ -38,11 +38,36 @@ void Audit::Started(const pb::ProcessId& process) {
   const bool is_new = attempts.insert(process.attempt()).second;
   Require(is_new || !history_holds_, "one process an attempt", process.ShortDebugString(),
           " started twice");
-  Require(attempts.size() == 1 || scenario_.weather > Weather::kMasterFaults, "healthy replaced",
-          process.ShortDebugString(), " replaces a healthy process");
+  const bool moved = moved_.contains({process.role(), process.id(), process.attempt() - 1});
+  Require(attempts.size() == 1 || moved || scenario_.weather > Weather::kMasterFaults,
+          "healthy replaced", process.ShortDebugString(), " replaces a healthy process");
   if (process.role() != pb::ProcessId::WORKER) return;
   Task& task = tasks_[process.id()];
   task.attempt = std::max(task.attempt, process.attempt());
+}
+
+// An agent that the master hears late rightly takes work from a machine with too few cores.
+void Audit::Replaced(const pb::Replacement& entry) {
+  const pb::ProcessId& process = entry.process();
+  if (entry.cause() == pb::Replacement::MOVED && scenario_.cores == 1) {
+    moved_.emplace(process.role(), process.id(), process.attempt());
+  }
+}
+
+bool Audit::IsFarAhead(TaskId task) const {
+  for (TaskId other = 0; other < tasks_.size() && tasks_[task].ran_blind; ++other) {
+    if (!HasFinished(other) &&
+        SavedSteps(task) > SavedSteps(other) + scenario_.job.staleness() + 1) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Audit::Lacks(const pb::CopyReport& copy) const {
+  return std::ranges::any_of(copy.marks(), [&](const pb::TaskMark& mark) {
+    return mark.steps() < tasks_[mark.task()].lines[copy.shard()].applied.size();
+  });
 }
 
 Audit::Floor Audit::FloorOf(TaskId task) const {
@@ -56,7 +81,8 @@ void Audit::Joined(TaskId task, Attempt attempt, StepNumber next_step, const Flo
           " resumes at step ", next_step, " after ", saved, " were acknowledged");
 }
 
-void Audit::Committed(TaskId task, Attempt attempt) {
+void Audit::Committed(TaskId task, Attempt attempt, bool blind) {
+  tasks_[task].ran_blind |= blind;
   probes.Hit(Probe::kZombiePushed, attempt < tasks_[task].attempt);
   if (attempt == tasks_[task].attempt) tasks_[task].finished = false;
 }

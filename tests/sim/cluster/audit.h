@@ -34,11 +34,12 @@ class Audit {
   bool history_holds() const { return history_holds_; }
 
   void Started(const pb::ProcessId& process);
+  void Replaced(const pb::Replacement& entry);
 
   // From workers. An attempt may not resume below the Floor at its start.
   Floor FloorOf(TaskId task) const;
   void Joined(TaskId task, Attempt attempt, StepNumber next_step, const Floor& floor);
-  void Committed(TaskId task, Attempt attempt);
+  void Committed(TaskId task, Attempt attempt, bool blind);
   void Acknowledged(TaskId task, ShardId shard, StepNumber steps);
   void Read(MatrixId matrix, Clock clock, Key key, const Tally& tally);
   void Finished(TaskId task) { tasks_[task].finished = true; }
@@ -56,6 +57,9 @@ class Audit {
 
   StepNumber SavedSteps(TaskId task) const;  // Acknowledged by every shard.
   bool HasFinished(TaskId task) const { return tasks_[task].finished; }
+  // It has pushed without reading, and is beyond where the bound would let it read.
+  bool IsFarAhead(TaskId task) const;
+  bool Lacks(const pb::CopyReport& copy) const;  // A step that its shard has applied.
 
   Probes probes;
 
@@ -67,6 +71,7 @@ class Audit {
   struct Task {
     Attempt attempt = 0;  // The highest that has been started or shown.
     bool finished = false;
+    bool ran_blind = false;
     std::vector<Line> lines;
     std::map<MatrixId, Clock> last_clocks;  // A read went ahead as if it had retired at these.
   };
@@ -88,6 +93,7 @@ class Audit {
   std::vector<Task> tasks_;
   std::vector<std::vector<uint64_t>> digests_;  // [shard][index]
   std::map<std::pair<int, uint32_t>, std::set<Attempt>> started_;
+  std::set<std::tuple<int, uint32_t, Attempt>> moved_;
   std::map<Attempt, uint32_t> master_pids_;
   std::shared_ptr<const pb::JobStatus> shown_ = std::make_shared<pb::JobStatus>();
   std::map<std::string, Part> parts_;

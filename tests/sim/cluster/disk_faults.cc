@@ -99,8 +99,9 @@ void Faults::OnSaved() {
       damage_->down_since.emplace(shard.id(), world_.now());
     } else if (const auto down = damage_->down_since.extract(shard.id());
                down && world_.now() - down.mapped() >= kAbsentDiskGrace - 2s &&
-               damage_->servers.contains(shard.primary())) {
-      world_.Trace("== a damaged copy of shard ", shard.id(), " may be leading alone");
+               damage_->servers.contains(shard.primary()) &&
+               stage_.audit.Lacks(candidates_[{shard.id(), shard.primary()}])) {
+      world_.Trace("== a damaged copy of shard ", shard.id(), " leads alone, and lacks steps");
       stage_.audit.probes.Hit(Probe::kDamagedCopyLed);
       stage_.audit.ForgetHistory();
     }

@@ -71,6 +71,10 @@ void Faults::OnFrame(Process& sender, Process& receiver, FrameType type, ByteVie
     const pb::Control message = ParseControl(payload).value_or(pb::Control());
     stage_.audit.probes.See(message);
     kind = KindOf(message);
+    for (const pb::CopyReport& copy : message.server_report().copies()) {
+      if (copy.marks().empty()) continue;
+      candidates_[{copy.shard(), message.server_report().member().server()}] = copy;
+    }
   }
   if (kind != ambush_.kind || ambush_.frames_left == 0 || --ambush_.frames_left > 0) return;
   Process* victim = random_.OneIn(2) ? &sender : &receiver;

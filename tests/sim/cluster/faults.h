@@ -72,6 +72,7 @@ class Faults {
   Duration mean_gap_;
   Ambush ambush_;
   std::optional<Damage> damage_;
+  std::map<std::pair<ShardId, ServerId>, pb::CopyReport> candidates_;  // While it has no primary.
   std::map<SimDisk*, DiskImage> old_disks_;  // Only looked up: addresses differ between runs.
   std::optional<std::string> old_store_;
 };

@@ -71,6 +71,7 @@ class Masters::Host : public Node, public MasterHost {
     const int size = summary.timeline_size();
     for (int i = std::max(0, size - (replaced_ - before)); i < size; ++i) {
       const pb::Replacement& entry = summary.timeline(i);
+      stage_.audit.Replaced(entry);
       stage_.world.Trace(self_.name(), " replaces {", entry.process().ShortDebugString(),
                          "}: ", entry.detail());
     }

@@ -57,7 +57,10 @@ class Run {
   std::optional<TaskId> FindStuckTask() {
     const Audit& audit = stage_.audit;
     std::vector<StepNumber> before(stage_.scenario.job.workers());
-    for (TaskId task = 0; task < before.size(); ++task) before[task] = audit.SavedSteps(task);
+    // One that is far ahead may have to wait at the bound, for tasks that must advance.
+    for (TaskId task = 0; task < before.size(); ++task) {
+      before[task] = audit.IsFarAhead(task) ? 0 : audit.SavedSteps(task);
+    }
     TaskId task = 0;
     const auto all_advanced = [&] {
       while (task < before.size() &&
@@ -76,10 +79,12 @@ class Run {
     return true;
   }
 
-  // A shard cannot commit with one copy, so a second disk that stays full rightly stops the job.
-  bool RanOutOfDisks() const {
+  // A job whose shards cannot make their first commit has nothing to lose, and should say so at
+  // once.
+  bool CouldNotStart() const {
     const auto is_thin = [](const pb::ShardStatus& shard) { return shard.in_sync_size() < 2; };
-    return status().explanation().ends_with("No space left on device") &&
+    return !masters_.SavedState().opened() &&
+           status().explanation().ends_with("No space left on device") &&
            std::ranges::any_of(status().shards(), is_thin);
   }
 
@@ -96,7 +101,7 @@ class Run {
       audit.Require(moving && stage_.world.now() - healed < kJobLimit, "job ends",
                     "the master says: ", status().explanation());
     }
-    if (RanOutOfDisks() || !audit.history_holds()) return;
+    if (CouldNotStart() || !audit.history_holds()) return;
     audit.Require(status().state() == pb::JobStatus::SUCCEEDED && audit.published(), "job succeeds",
                   status().explanation());
   }

@@ -89,8 +89,6 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides) {
   const bool shared = one_machine || (job.workers() < 100 && random.OneIn(2));
   worker_machines = shared ? 0 : random.Between(job.workers() * 3 / 4 + 1, job.workers() + 2);
   cores = job.workers() < 100 ? random.OneOf({1, 8}) : 1;
-  // On full machines, an agent that the master hears late would rightly take over healthy work.
-  if (weather <= Weather::kMasterFaults && job.workers() < 100) cores = 16;
   uncommitted_bytes_limit = random.OneOf({1, 2000, 32 << 20});
   parked_bytes_limit = random.OneOf({1, 400, 64 << 20});
   world.disk_block_bytes = random.OneOf({8, 64, 512});

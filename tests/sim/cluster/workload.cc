@@ -22,7 +22,7 @@ Workload::Workload(const Scenario& scenario, Audit& audit, Network& network,
       session_(Session::Create({scenario.job, task_, attempt_, seed}, network)),
       step_(scenario.job),
       read_ahead_(random_.Below(2)),
-      blind_(Random(scenario.job.seed() + task_).OneIn(6)) {}
+      blind_(random_.OneIn(6)) {}
 
 Time Workload::Poll(Time now) {
   if (session_->joined() && !session_->end() && session_->failure().empty()) {
@@ -172,7 +172,7 @@ void Workload::Commit(const Input& input) {
     }
     Push(matrix, keys, values);
   }
-  audit_.Committed(task_, attempt_);
+  audit_.Committed(task_, attempt_, blind_);
   const absl::Status status = session_->Commit(step_, input.summary);
   audit_.Require(status.ok(), "commit succeeds", status.message());
   finished_ = !status.ok();
