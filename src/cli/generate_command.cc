@@ -14,15 +14,15 @@ namespace {
 constexpr uint64_t kDefaultFileRows = 250'000;
 
 struct GenerateOptions {
-  LogFiles files{.seed = 1,
-                 .rows = 1'000'000,
-                 .files = 0,
-                 .threads = std::max(1U, std::thread::hardware_concurrency())};
+  LogPlan files{.seed = 1,
+                .rows = 1'000'000,
+                .files = 0,
+                .threads = std::max(1U, std::thread::hardware_concurrency())};
   ClickOptions clicks;
   RatingOptions ratings{.users = 0, .items = 0};
 };
 
-void AddFileOptions(CLI::App& command, LogFiles& files) {
+void AddFileOptions(CLI::App& command, LogPlan& files) {
   command.add_option("--out", files.out, "Folder that gets train/ and test/")->required();
   command.add_option("--rows", files.rows, "Training rows in the whole data set")
       ->check(CLI::Range(int64_t{1}, int64_t{1} << 48))
@@ -41,7 +41,7 @@ void AddFileOptions(CLI::App& command, LogFiles& files) {
 }
 
 // Prints what was written, and returns the planted model's mean loss on the held-out rows.
-absl::StatusOr<std::optional<double>> Generate(const LogSource& source, LogFiles files) {
+absl::StatusOr<std::optional<double>> Generate(const LogSource& source, LogPlan files) {
   if (files.files == 0) files.files = (files.rows + kDefaultFileRows - 1) / kDefaultFileRows;
   NJ_ASSIGN_OR_RETURN(const WrittenLogs logs, WriteLogs(source, files));
   absl::PrintF("%d training rows and %d test rows in %s (%.1f MB of text)\n", logs.train.rows,

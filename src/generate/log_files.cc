@@ -47,7 +47,7 @@ class Compressor {
   std::vector<char> buffer_ = std::vector<char>(ZSTD_CStreamOutSize());
 };
 
-absl::StatusOr<WrittenRows> WriteFile(const LogSource& source, const LogFiles& files,
+absl::StatusOr<WrittenRows> WriteFile(const LogSource& source, const LogPlan& files,
                                       const FilePlan& plan) {
   const fs::path hidden =
       plan.path.parent_path() / fs::path(".").concat(plan.path.filename().string());
@@ -79,7 +79,7 @@ absl::StatusOr<WrittenRows> WriteFile(const LogSource& source, const LogFiles& f
   return written;
 }
 
-std::vector<FilePlan> PlanFiles(const LogSource& source, const LogFiles& files) {
+std::vector<FilePlan> PlanFiles(const LogSource& source, const LogPlan& files) {
   std::vector<FilePlan> plans;
   const uint64_t largest = (files.rows + files.files - 1) / files.files;
   for (const bool test : {false, true}) {
@@ -100,7 +100,7 @@ std::vector<FilePlan> PlanFiles(const LogSource& source, const LogFiles& files) 
 
 }  // namespace
 
-absl::StatusOr<WrittenLogs> WriteLogs(const LogSource& source, const LogFiles& files) {
+absl::StatusOr<WrittenLogs> WriteLogs(const LogSource& source, const LogPlan& files) {
   if (files.files == 0 || files.files > files.rows) {
     return absl::InvalidArgumentError("--files must be between 1 and the number of rows");
   }

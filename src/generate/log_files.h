@@ -10,7 +10,7 @@ namespace nightjar {
 
 // A file's text depends on its number, the seed, `rows`, `test_rows` and `files`, and on nothing
 // else, so machines can each write a range of one data set.
-struct LogFiles {
+struct LogPlan {
   std::filesystem::path out;
   uint64_t seed = 0;
   uint64_t rows = 0;
@@ -34,6 +34,6 @@ struct WrittenLogs {
 };
 
 // Each file appears whole or not at all.
-absl::StatusOr<WrittenLogs> WriteLogs(const LogSource& source, const LogFiles& files);
+absl::StatusOr<WrittenLogs> WriteLogs(const LogSource& source, const LogPlan& files);
 
 }  // namespace nightjar

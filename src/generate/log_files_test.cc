@@ -30,7 +30,7 @@ std::vector<std::vector<std::string>> Impressions(const ClickOptions& options, u
 TEST(WriteLogs, ARangeOfFilesEqualsThoseOfTheWholeSet) {
   const std::filesystem::path root = testing::TempDir() + "logs-" + std::to_string(getpid());
   const auto source = PlantClicks({.drift = 0.5}, 7);
-  LogFiles files{.out = root / "whole", .rows = 10001, .test_rows = 100, .files = 4, .threads = 3};
+  LogPlan files{.out = root / "whole", .rows = 10001, .test_rows = 100, .files = 4, .threads = 3};
   const auto whole = WriteLogs(*source, files);
   ASSERT_TRUE(whole.ok());
   EXPECT_EQ(whole->train.rows, 10001);

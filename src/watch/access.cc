@@ -34,7 +34,7 @@ std::string PageToken(const std::string& secret, const std::string& job) {
   return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), kTokenBytes});
 }
 
-bool BearsToken(const HttpRequest& request, const std::string& token) {
+bool BearsToken(const PageRequest& request, const std::string& token) {
   const auto offers = [&](absl::string_view text, absl::string_view prefix) {
     return absl::ConsumePrefix(&text, prefix) && text.size() == token.size() &&
            sodium_memcmp(text.data(), token.data(), token.size()) == 0;
@@ -45,7 +45,7 @@ bool BearsToken(const HttpRequest& request, const std::string& token) {
   return offers(request.authorization, "Bearer ");
 }
 
-bool NamesLoopback(const HttpRequest& request, const std::string& own_address) {
+bool NamesLoopback(const PageRequest& request, const std::string& own_address) {
   const absl::string_view host = WithoutPort(request.host);
   return host == "localhost" || host == "127.0.0.1" || host == "[::1]" ||
          host == WithoutPort(own_address);

@@ -11,9 +11,9 @@ namespace nightjar {
 std::string PageToken(const std::string& secret, const std::string& job);
 
 // As ?token= or as a bearer token.
-bool BearsToken(const HttpRequest& request, const std::string& token);
+bool BearsToken(const PageRequest& request, const std::string& token);
 
 // False for a web site that has pointed its own name at loopback to read the page.
-bool NamesLoopback(const HttpRequest& request, const std::string& own_address);
+bool NamesLoopback(const PageRequest& request, const std::string& own_address);
 
 }  // namespace nightjar

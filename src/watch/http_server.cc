@@ -25,13 +25,13 @@ constexpr char kHeaders[] =
     "script-src 'unsafe-inline'; style-src 'unsafe-inline'; require-trusted-types-for 'script'\r\n";
 
 // Nothing unless it is a GET.
-std::optional<HttpRequest> ParseHead(absl::string_view head) {
+std::optional<PageRequest> ParseHead(absl::string_view head) {
   const std::vector<absl::string_view> lines = absl::StrSplit(head, "\r\n");
   const std::vector<absl::string_view> words = absl::StrSplit(lines[0], ' ');
   if (words.size() != 3 || words[0] != "GET") return std::nullopt;
   using Halves = std::pair<std::string, std::string>;
   const Halves target = absl::StrSplit(words[1], absl::MaxSplits('?', 1));
-  HttpRequest request{.path = target.first, .query = target.second};
+  PageRequest request{.path = target.first, .query = target.second};
   for (const absl::string_view line : lines) {
     Halves field = absl::StrSplit(line, absl::MaxSplits(':', 1));
     absl::StripAsciiWhitespace(&field.second);
@@ -89,7 +89,7 @@ void HttpServer::Accept(int fd, const asio::ip::tcp::endpoint& peer) {
 
 void HttpServer::OnHead(const std::shared_ptr<Client>& client, size_t size) {
   if (!client->socket.is_open()) return;
-  const std::optional<HttpRequest> request = ParseHead({client->head.data(), size});
+  const std::optional<PageRequest> request = ParseHead({client->head.data(), size});
   if (!request) return Send(client, PlainResponse("405 Method Not Allowed", "Only GET is served."));
   client->awaits_handler = true;
   handler_(*request, [this, client](const HttpResponse& response) { Send(client, response); });

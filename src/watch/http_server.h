@@ -12,7 +12,7 @@
 
 namespace nightjar {
 
-struct HttpRequest {
+struct PageRequest {
   std::string path;
   std::string query;
   std::string host;
@@ -31,7 +31,7 @@ class HttpServer {
  public:
   using Reply = std::function<void(HttpResponse)>;
   // Must reply once, now or within a few seconds.
-  using Handler = std::function<void(const HttpRequest&, Reply)>;
+  using Handler = std::function<void(const PageRequest&, Reply)>;
 
   static constexpr size_t kMostClients = 256;
 

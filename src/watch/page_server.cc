@@ -64,7 +64,7 @@ class PageServerImpl final : public PageServer {
     return http_.listener().Open(listen);
   }
 
-  void OnRequest(const HttpRequest& request, HttpServer::Reply reply) {
+  void OnRequest(const PageRequest& request, HttpServer::Reply reply) {
     if (!BearsToken(request, token_) && (needs_token_ || !NamesLoopback(request, address_))) {
       return reply(
           PlainResponse("401 Unauthorized",
