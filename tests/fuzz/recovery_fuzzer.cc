@@ -42,17 +42,15 @@ std::vector<std::string> SnapshotRecords(ShardState& state) {
 SharedBytes MakeEntry(LogIndex index, std::mt19937_64& random) {
   const auto task = static_cast<TaskId>((index - 1) % Setup().job.workers());
   const StepNumber number = (index - 1) / Setup().job.workers();
-  Bytes step;
-  step.Put(StepHeader{task, 1, number, number});
   const TestStep drawn = RandomStep(Setup().job, 0, 2, random);
-  for (const Section& section : drawn.sections()) {
-    step.Put(SectionHeader{number, section.count, section.matrix, section.encoding});
-    step.AppendPadded(section.keys);
-    step.AppendPadded(section.values);
+  Step step{.header = {task, 1, number, number}};
+  for (Section section : drawn.sections()) {
+    section.clock = number;
+    step.sections.push_back(section);
   }
   Bytes entry = StartEntry();
   AddChange(entry, TaskFence{task, 1});
-  AddChange(entry, step.view());
+  AddChange(entry, step);
   return SealEntry(std::move(entry), {1 + index / 3, index, index - 1});
 }
 
