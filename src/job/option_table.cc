@@ -114,7 +114,8 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::rank, 1, 4096)},
       {"Model", "max-loss", "X", "Keep the old model if held-out log loss or RMSE is above X",
        kValue, Real(&O::max_loss, 1e-9)},
-      {"Model", "no-worse", "", "Keep the old model if its held-out loss was lower", kFlag,
+      {"Model", "no-worse", "",
+       "Keep the old model if the loss recorded for it, on its own held-out data, is lower", kFlag,
        SetNoWorse},
 
       {"Learning", "epochs", "N", "Passes over the data", kValue, Whole(&O::epochs, 1, 100'000)},
