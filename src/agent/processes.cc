@@ -225,6 +225,8 @@ void Processes::OnWaitStatus(pid_t pid, int wait_status) {
                                                : pb::ProcessReport::RUNNING);
     if (WIFEXITED(wait_status)) report.set_exit_code(WEXITSTATUS(wait_status));
     if (WIFSIGNALED(wait_status)) report.set_signal(WTERMSIG(wait_status));
+    report.set_out_of_memory((report.signal() == SIGKILL || report.exit_code() == 128 + SIGKILL) &&
+                             oom_watch_.KilledLately(Time::clock::now()));
     if (ended && Crashed(wait_status)) report.set_last_words(LastWords(living->second.child.log));
     has_news_ = true;
   }
@@ -267,6 +269,7 @@ Processes::~Processes() {
 
 void Processes::FillReport(pb::AgentReport& report) {
   has_news_ = false;
+  oom_watch_.KilledLately(Time::clock::now());  // So that old kills are not blamed later.
   for (const auto& [id, process] : listed_) *report.add_processes() = process;
   report.mutable_server_disks()->Add(server_disks_.begin(), server_disks_.end());
   double seconds = report.cpu_seconds();

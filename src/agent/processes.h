@@ -7,6 +7,7 @@
 #include <set>
 #include <tuple>
 
+#include "agent/oom_watch.h"
 #include "agent/spawn.h"
 #include "job/state_folder.h"
 #include "protocol/agent.pb.h"
@@ -83,6 +84,7 @@ class Processes {
   bool closed_ = false;
   bool has_news_ = false;
 
+  OomWatch oom_watch_;
   std::set<Id> known_;
   std::deque<pb::Launch> queue_;
   std::map<Id, pb::ProcessReport> listed_;

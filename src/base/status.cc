@@ -10,4 +10,9 @@ void FailInvariant(const char* condition, const char* file, int line) {
   std::abort();
 }
 
+void FailOutOfMemory() {
+  std::fputs("out of memory: the system refused to give more\n", stderr);
+  std::_Exit(1);
+}
+
 }  // namespace nightjar

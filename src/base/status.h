@@ -8,7 +8,8 @@
 
 namespace nightjar {
 [[noreturn]] void FailInvariant(const char* condition, const char* file, int line);
-}
+[[noreturn]] void FailOutOfMemory();
+}  // namespace nightjar
 
 #define NJ_CHECK(condition) \
   ((condition) ? void() : ::nightjar::FailInvariant(#condition, __FILE__, __LINE__))

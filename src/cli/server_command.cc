@@ -1,6 +1,7 @@
 // The server role: the shard state machines on real sockets and a real disk.
 #include <spdlog/spdlog.h>
 
+#include <new>
 #include <random>
 
 #include "cli/commands.h"
@@ -34,6 +35,7 @@ ServerSetup SetupFor(const pb::Launch& launch, std::string address) {
 
 absl::Status Serve() {
   TuneProcess();
+  std::set_new_handler(FailOutOfMemory);
   NJ_ASSIGN_OR_RETURN(const auto agent, AgentChannel::AwaitAssignment());
   const pb::Assignment& assignment = agent->assignment();
   NJ_ASSIGN_OR_RETURN(const auto disk, OpenPosixDisk(assignment.state_dir()));

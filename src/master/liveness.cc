@@ -24,12 +24,14 @@ constexpr Duration kAllowancePerProcess = 400ms;
 constexpr Duration kMostAllowance = 12s;
 
 bool IsPreemption(const pb::ProcessReport& process) {
+  if (process.out_of_memory()) return false;
   // A shell reports its child's signal as 128 plus its number.
   const int signal = process.signal() != 0 ? process.signal() : process.exit_code() - 128;
   return signal == SIGKILL || signal == SIGTERM || signal == SIGHUP || signal == SIGINT;
 }
 
 std::string DescribeExit(const pb::ProcessReport& process) {
+  if (process.out_of_memory()) return "out of memory: the kernel killed it";
   std::string text = process.signal() != 0
                          ? absl::StrFormat("ended by signal %d", process.signal())
                          : absl::StrFormat("exited with code %d", process.exit_code());

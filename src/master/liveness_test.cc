@@ -53,6 +53,19 @@ TEST(Liveness, StepsWhileSeekingAreNoProgress) {
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("4 times without progress"));
 }
 
+TEST(Liveness, RunningOutOfMemoryIsNoPreemption) {
+  RunningCluster cluster;
+  cluster.RunUntil([&] {
+    if (auto* server = cluster.Find(kServer, 1)) {
+      server->kernel.set_out_of_memory(true);
+      cluster.Exit(*server, SIGKILL);
+    }
+    return cluster.master->outcome().has_value();
+  });
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("server 1 failed 7 times"));
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("out of memory"));
+}
+
 TEST(Liveness, StoppedProcessGoesWithinASecondAndAHalf) {
   RunningCluster cluster;
   cluster.Worker(2).kernel.set_state(pb::ProcessReport::STOPPED);

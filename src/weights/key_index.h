@@ -52,7 +52,7 @@ class KeyIndex {
 
   void Grow() {
     const ZeroedMemory old = std::exchange(entries_, ZeroedMemory(2 * entries_.size()));
-    NJ_CHECK(entries_.data() != nullptr);
+    if (entries_.data() == nullptr) FailOutOfMemory();
     ++bits_;
     for (const Entry& entry : std::span(old.data<Entry>(), capacity() / 2)) {
       if (entry.ordinal != 0) Probe(entry.key) = entry;

@@ -42,7 +42,7 @@ void ZeroedMemory::Release::operator()(void* allocation) const {
 
 void ZeroedMemory::Reallocate(size_t size) {
   ZeroedMemory larger(size);
-  NJ_CHECK(larger.data_ != nullptr);
+  if (larger.data_ == nullptr) FailOutOfMemory();
   if (size_ > 0) std::memcpy(larger.data_, data_, size_);
   *this = std::move(larger);
 }
