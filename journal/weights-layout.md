@@ -89,5 +89,7 @@ pushed between chunks, load 150:
 | 25,000 | 576 MB, 0.76 CPU-s | 43.9 ms | 624 MB, 1.04 CPU-s | 10.22 |
 
 The second row is over the limit: a window of 20 million pushes has a long open list, which a
-snapshot copies. The old values have no cap either, so a snapshot that a slow disk holds up while
-new keys pour in grows further.
+snapshot copies. The old values at first had no cap either, so a snapshot that a slow disk held up could
+double the table. Giving such a snapshot up might never finish one, and the log would grow instead. So
+the copy stops writing its log, and with that applying steps, while they exceed a quarter of the
+snapshot's size, and 64 MiB. The disk then serves the snapshot alone, and each chunk releases its share.

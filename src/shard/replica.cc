@@ -106,7 +106,7 @@ void Replica::Commit(LogIndex index) {
 
 void Replica::Poll() {
   if (!ready()) return;
-  if (!writing_through_ && synced_ < state_->last()) WriteLog();
+  if (!writing_through_ && synced_ < state_->last() && !SnapshotIsBehind()) WriteLog();
   if (!snapshot_writing_ && lent_weights_.expired() && (snapshot_underway_ || SnapshotIsDue())) {
     ContinueSnapshot();
   }
@@ -127,6 +127,15 @@ bool Replica::SnapshotIsDue() const {
   const auto log_bytes = static_cast<double>(state_->bytes_since_snapshot) / snapshot_stagger_;
   return log_bytes > static_cast<double>(LeastSnapshotLog(context_.job())) &&
          log_bytes > 1.5 * static_cast<double>(state_->weights->SnapshotBytes());
+}
+
+// Only what is synced gets applied, so holding the log back stops the old rows from piling up, and
+// gives the disk to the snapshot, which releases them.
+bool Replica::SnapshotIsBehind() const {
+  if (!snapshot_underway_ || !lent_weights_.expired()) return false;
+  const Weights& weights = *state_->weights;
+  return weights.UndoBytes() >
+         std::max(weights.SnapshotBytes(), LeastSnapshotLog(context_.job())) / 4;
 }
 
 void Replica::ContinueSnapshot() {

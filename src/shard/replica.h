@@ -58,6 +58,7 @@ class Replica {
   void Discard();
   void WriteLog();
   bool SnapshotIsDue() const;
+  bool SnapshotIsBehind() const;
   void ContinueSnapshot();
   void FinishSnapshot(LogIndex index);
 

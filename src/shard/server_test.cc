@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "protocol/control.h"
 #include "sim/world/process.h"
 #include "weights/testing.h"
@@ -44,15 +46,15 @@ struct Puppet : Node {
 // Three servers, two tasks, staleness 0. Only shard 0 is placed. Each step adds to its row 0.
 class ServerTest : public testing::Test {
  protected:
-  ServerTest() {
+  explicit ServerTest(uint64_t rows = 6, uint32_t width = 1) {
     job_.set_id("job");
     job_.set_workers(2);
     job_.set_servers(3);
     job_.set_replicas(3);
     job_.set_snapshot_log_bytes(2000);
     pb::MatrixSpec& matrix = *job_.add_matrices();
-    matrix.set_rows(6);
-    matrix.set_width(1);
+    matrix.set_rows(rows);
+    matrix.set_width(width);
     matrix.set_rule(pb::MatrixSpec::INTEGER_SUM);
     *job_.add_matrices() = TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, 6, 1);
     job_.mutable_matrices(1)->set_name("logistic");
@@ -79,7 +81,11 @@ class ServerTest : public testing::Test {
     const std::string name = absl::StrCat("server", id);
     sim::Process& process = *(processes_[id] = &world_.Spawn(name, id));
     ServerSetup setup{job_, id, ++attempts_[id], name, id};
-    setup.initial_weights = [this](ShardId shard) { return Weights::Create(job_, shard); };
+    setup.initial_weights = [this, id](ShardId shard) {
+      auto weights = Weights::Create(job_, shard);
+      if (shard == 0) first_weights_[id] = weights->get();
+      return weights;
+    };
     Server& server =
         process.Host(Server::Create(setup, process, process.Mount(disks_[id]), process));
     process.Post([&server] { server.SetMasterAddress("master"); });
@@ -182,6 +188,7 @@ class ServerTest : public testing::Test {
                                      sim::SimDisk(world_)};
   std::array<sim::Process*, 3> processes_{};
   std::array<Attempt, 3> attempts_{};
+  std::array<const Weights*, 3> first_weights_{};  // Of shard 0, until it loads a snapshot.
   Puppet& master_ = NewPuppet("master");
   pb::Member primary_;
   uint64_t epoch_ = 0;
@@ -308,6 +315,41 @@ TEST_F(ServerTest, EmptyCopyCatchesUpBySnapshotAndTheLogStaysBounded) {
   ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
   Place(2, {1, 2});
   EXPECT_EQ(Pull(Join(1), 0), 200);
+}
+
+class LargeShardTest : public ServerTest {
+ protected:
+  static constexpr uint32_t kRows = 2048;  // Of 8 KiB, in each shard.
+  static constexpr uint32_t kWidth = 1024;
+  LargeShardTest() : ServerTest(3 * kRows, kWidth) {}
+};
+
+TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
+  constexpr uint32_t kRowsInStep = 256;
+  constexpr StepNumber kSteps = 40;
+  Puppet& worker = Join(0);
+  processes_[1]->extra_work_delay = 200ms;
+  const std::vector<int64_t> ones(kRowsInStep * kWidth, 1);
+  uint64_t most = 0;
+  for (StepNumber number = 0; number < kSteps; ++number) {
+    Bytes step;
+    step.Put(StepHeader{0, 1, number, number});
+    step.Put(SectionHeader{number, kRowsInStep, 0, Encoding::kInt64});
+    // From the last rows down, which the snapshot reaches last.
+    std::array<uint32_t, kRowsInStep> rows{};
+    std::iota(rows.begin(), rows.end(), kRows - kRowsInStep - number * kRowsInStep % kRows);
+    step.Append(AsBytes<uint32_t>(rows));
+    step.Append(AsBytes<int64_t>(ones));
+    Send(worker, step, {});
+    for (int turn = 0; turn < 1000 && Saved(worker) <= number; ++turn) {
+      world_.RunFor(10ms);
+      most = std::max(most, first_weights_[1]->UndoBytes());
+    }
+  }
+  EXPECT_EQ(Saved(worker), kSteps);
+  constexpr uint64_t kRowBytes = kWidth * sizeof(int64_t) + 2;
+  EXPECT_GT(most, 0);
+  EXPECT_LE(most, (kRows / 4 + kRowsInStep) * kRowBytes);
 }
 
 TEST_F(ServerTest, AcknowledgedStepSurvivesPowerLossEverywhere) {

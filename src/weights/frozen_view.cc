@@ -14,7 +14,7 @@ FrozenView::FrozenView(size_t rows, size_t row_bytes)
       block_bits_(std::countr_zero(RowsPerBlock(row_bytes))),
       changed_((rows / 64 + 1) * sizeof(uint64_t)),
       old_rows_((rows >> block_bits_) + 1) {
-  NJ_CHECK(changed_.data() != nullptr);
+  if (changed_.data() == nullptr) FailOutOfMemory();
 }
 
 void FrozenView::Remember(size_t row, ByteView contents) {
@@ -22,6 +22,7 @@ void FrozenView::Remember(size_t row, ByteView contents) {
   if (AllZero(contents)) return;
   const auto place = static_cast<Place>(row & ((size_t{1} << block_bits_) - 1));
   char* record = old_rows_[row >> block_bits_].Extend(sizeof place + row_bytes_);
+  kept_bytes_ += sizeof place + row_bytes_;
   std::memcpy(record, &place, sizeof place);
   std::memcpy(record + sizeof place, contents.data(), row_bytes_);
 }
@@ -40,6 +41,7 @@ void FrozenView::RewindBlock(char* block) {
     std::memcpy(&place, old.data() + offset, sizeof place);
     std::memcpy(block + place * row_bytes_, old.data() + offset + sizeof place, row_bytes_);
   }
+  kept_bytes_ -= old.size();
   next_ = end;
   if (done()) *this = FrozenView();
 }

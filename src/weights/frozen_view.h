@@ -15,6 +15,7 @@ class FrozenView {
   FrozenView(size_t rows, size_t row_bytes);
 
   bool done() const { return next_ == end_; }
+  size_t kept_bytes() const { return kept_bytes_; }  // In those copies.
   // The next block.
   size_t first() const { return next_; }
   size_t count() const { return std::min(size_t{1} << block_bits_, end_ - next_); }
@@ -34,6 +35,7 @@ class FrozenView {
   size_t next_ = 0;
   size_t end_ = 0;
   size_t row_bytes_ = 0;
+  size_t kept_bytes_ = 0;
   int block_bits_ = 0;
   ZeroedMemory changed_;
   std::vector<Bytes> old_rows_;  // For each block: (16-bit place in the block, contents)*.

@@ -134,6 +134,8 @@ class PackedTable final : public Table {
     return restored ? absl::OkStatus() : absl::DataLossError("impossible weights in a snapshot");
   }
 
+  uint64_t UndoBytes() const override { return frozen_.kept_bytes(); }
+
   uint64_t SnapshotBytes() const override {
     return std::min(touched_, rows_) * (sizeof(Slot) + 1) + open_ * (sizeof(float) + 1);
   }

@@ -149,6 +149,8 @@ class RowTable final : public Table {
     return absl::OkStatus();
   }
 
+  uint64_t UndoBytes() const override { return frozen_.kept_bytes(); }
+
   uint64_t SnapshotBytes() const override {
     return std::min<uint64_t>(size(), pushed_rows_) * (row_bytes_ + (indexed_ ? sizeof(Key) : 1));
   }

@@ -56,6 +56,7 @@ class Table {
   virtual bool ContinueSnapshot(RowCollector& collector, Bytes& out) = 0;
   virtual absl::Status Restore(const RowBlock& block) = 0;
   virtual uint64_t SnapshotBytes() const = 0;
+  virtual uint64_t UndoBytes() const = 0;
 
   // Called only for planes that the matrix has. Imported rows have the right size and range.
   virtual absl::Status Export(Plane plane, const RowVisitor& visit) const = 0;

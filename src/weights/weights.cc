@@ -152,6 +152,12 @@ class ShardWeights final : public Weights {
     return bytes;
   }
 
+  uint64_t UndoBytes() const override {
+    uint64_t bytes = 0;
+    for (const auto& table : tables_) bytes += table->UndoBytes();
+    return bytes;
+  }
+
   absl::Status Export(Plane plane, const RowVisitor& visit) const override {
     Settle();
     for (const Slice& slice : slices_) {

@@ -43,6 +43,8 @@ class Weights {
   virtual absl::Status Restore(ByteView chunk) = 0;
   // About how large a snapshot would be.
   virtual uint64_t SnapshotBytes() const = 0;
+  // The old rows kept for the snapshot under way. Steps add to them, and chunks release them.
+  virtual uint64_t UndoBytes() const = 0;
 
   // Visits every row that differs from a fresh one, as if the window had just closed. The snapshot
   // calls may run meanwhile.

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "weights/testing.h"
+#include "weights/zeroed_memory.h"
 
 namespace nightjar {
 namespace {
@@ -207,13 +208,17 @@ TEST(Snapshot, IsTheStateAtItsBeginningWhateverFollows) {
   const auto restored = Fresh(job);
   std::vector<TestStep> later;
   std::string streamed;
+  uint64_t most_undo_bytes = 0;
   while (const auto chunk = live->NextSnapshotChunk()) {
+    most_undo_bytes = std::max(most_undo_bytes, live->UndoBytes());
     ASSERT_TRUE(restored->Restore(chunk->view()).ok());
     streamed += chunk->view();
     for (int i = 0; i < 2; ++i)
       later.emplace_back(RandomStep(job, 0, 3'000, random)).ApplyTo(*live);
   }
   EXPECT_GE(later.size(), 10);
+  EXPECT_GT(most_undo_bytes, 10'000);
+  EXPECT_EQ(live->UndoBytes(), 0);
   EXPECT_TRUE(streamed == Snapshot(*still));
   EXPECT_TRUE(streamed == Snapshot(*restored));
   EXPECT_NEAR(static_cast<double>(still->SnapshotBytes()) / static_cast<double>(streamed.size()), 1,
@@ -255,6 +260,10 @@ TEST(Weights, GiveTheSameBitsOnAnyProcessor) {
   uint64_t hash = 0;
   for (const char byte : Snapshot(*weights)) hash = Mix64(hash ^ static_cast<uint8_t>(byte));
   EXPECT_EQ(hash, 9221222638110268542U);
+}
+
+TEST(MemoryDeathTest, GrowthThatIsRefusedNamesTheCause) {
+  EXPECT_EXIT(ZeroedMemory().GrowTo(size_t{1} << 60), testing::ExitedWithCode(1), "out of memory");
 }
 
 TEST(Snapshot, UntouchedRowsTakeNoSpace) {

@@ -34,6 +34,7 @@ class AuditedWeights : public Weights {
   }
   // Too small on purpose, so that the job's snapshot threshold alone decides.
   uint64_t SnapshotBytes() const override { return 0; }
+  uint64_t UndoBytes() const override { return real_->UndoBytes(); }
 
   absl::Status Check(std::span<const Section> sections) const override {
     return real_->Check(sections);
