@@ -1,5 +1,7 @@
 # CXX=clang++ cmake -B build-fuzz -DNIGHTJAR_SANITIZE=fuzzer-no-link,address,undefined
 # cmake --build build-fuzz --target text_fuzzer && build-fuzz/tests/fuzz/text_fuzzer
+# frames_fuzzer runs seven times as fast with -DNIGHTJAR_SANITIZE=fuzzer-no-link alone and
+# -DCMAKE_CXX_FLAGS="-D_GLIBCXX_ASSERTIONS -fno-sanitize-coverage=trace-cmp". Give it -len_control=0.
 if(NOT NIGHTJAR_SANITIZE MATCHES "fuzzer")
   set_directory_properties(PROPERTIES EXCLUDE_FROM_ALL ON) # clang-tidy still reads them.
 endif()

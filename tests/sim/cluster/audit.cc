@@ -102,7 +102,8 @@ StepNumber Audit::SavedSteps(TaskId task) const {
 void Audit::CheckTally(TaskId task, MatrixId matrix, ShardId shard, const Tally& tally) {
   const std::vector<Attempt>& applied = tasks_[task].lines[shard].applied;
   Tally expected;
-  for (; expected.ticks < tally.ticks; ++expected.ticks) {
+  constexpr int64_t kMostTicks = 100'000;  // Or a garbled row would hang the check, not fail it.
+  for (; expected.ticks < std::min(tally.ticks, kMostTicks); ++expected.ticks) {
     const StepNumber step = expected.ticks * scenario_.periods[matrix];
     expected.stamps += Stamp(task, matrix, expected.ticks);
     expected.attempts += step < applied.size() ? applied[step] : 0;
