@@ -13,8 +13,14 @@ namespace {
 constexpr LogIndex kEntries = 9;
 constexpr LogIndex kSnapshotIndex = 4;
 
+pb::JobSpec MakeJob() {
+  pb::JobSpec job = MixedJob(1, 24);
+  job.set_window_rows(3);
+  return job;
+}
+
 const ServerSetup& Setup() {
-  static const ServerSetup setup{.job = MixedJob(1, 24), .initial_weights = [](ShardId shard) {
+  static const ServerSetup setup{.job = MakeJob(), .initial_weights = [](ShardId shard) {
                                    return Weights::Create(Setup().job, shard);
                                  }};
   return setup;
@@ -43,13 +49,18 @@ SharedBytes MakeEntry(LogIndex index, std::mt19937_64& random) {
   const auto task = static_cast<TaskId>((index - 1) % Setup().job.workers());
   const StepNumber number = (index - 1) / Setup().job.workers();
   const TestStep drawn = RandomStep(Setup().job, 0, 2, random);
-  Step step{.header = {task, 1, number, number}};
-  for (Section section : drawn.sections()) {
-    section.clock = number;
-    step.sections.push_back(section);
-  }
+  Step step{{task, 1, number, number}, {drawn.sections().begin(), drawn.sections().end()}};
+  step.header.summary.rows = 1;
+  for (Section& section : step.sections) section.clock = number;
+  const std::array<uint32_t, 2> rows{1, 5};
+  const std::array<uint16_t, 2> gradients{0x3f80, 0xbe00};
+  PushMerger sums(Setup().job);
+  NJ_CHECK(sums.Take({{.count = 2, .matrix = 6, .encoding = Encoding::kBfloat16},
+                      AsBytes<uint32_t>(rows),
+                      AsBytes<uint16_t>(gradients)}));
   Bytes entry = StartEntry();
   AddChange(entry, TaskFence{task, 1});
+  AddChange(entry, sums);
   AddChange(entry, step);
   return SealEntry(std::move(entry), {1 + index / 3, index, index - 1});
 }
