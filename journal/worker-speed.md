@@ -18,14 +18,6 @@ of text pushed them out of the cache. Margins take another 22 ns and gradients 2
 The lookup loop has no branch, and leaves misses to a second pass. Recording them as bits instead of a
 list of indices made no difference that we could tell from the noise. Gather instructions were not tried.
 
-## Factorization beside a peer
-
-`bench/factorization.py`, 5M ratings, one run. Nightjar reached RMSE 0.5214 in 13.5 CPU-seconds, from
-launch to export with three copies. scikit-surprise 1.1.4 (rank 8, rate 0.015, not tuned further) took
-14.1 to load, then 27.7 for 0.5249 in five epochs, or 42.4 for 0.5214 in eight. LIBMF is in neither
-Debian nor conda-forge. Our worker's numbering and gradients take about 40 ns of the 620 for a rating;
-the servers' sparse tables and the copying of rows take most of the rest.
-
 ## Slow workers
 
 A worker at a quarter of the speed must take a quarter of the rows, and perfect sharing still loses
