@@ -36,9 +36,18 @@ One class, `RecordScanner`, applies the rule for both skipping and reading. The 
 - Input sorted by label is interleaved, 16 pieces to a split. The pieces first took equal turns by records. Pieces are equal in bytes, so a split ended
   on those with the shortest rows: one stretch of 5,000 rows had 461 clicks where 1,250 were due. The turn now goes to the piece that is least far along.
 
-## Left as it is
+## Archives
 
 An archive has no entry points, so a large one is one split, and resuming in it decompresses from the start. Cutting it in k pieces costs (k + 1) / 2
-times the decompression, which is already most of the cost of reading it, and a worker that is skipping holds the others at the staleness bound.
+times the decompression, which is already most of the cost of reading it.
 Only archives of up to 256 MiB of text are cut, and only where the model's quality needs it. Cutting at the boundaries of gzip members or zstd frames
 would lift this for files that have them; it is not built.
+
+At first a worker that was skipping held all others at the staleness bound, for as long as the archive was large, which broke the 30-second promise.
+It now ticks empty steps while another thread seeks. Those steps do not count as progress, or a worker that crashes on one row would be restarted for ever.
+A step that some shard has saved needs its own rows, though, and nothing can be ticked before it. So the seek is also bounded, at 2 GiB of text for a split,
+and larger archives are refused. Restart points would not have spared that limit: `gzip` and `zstd` write a single member by default.
+
+Reading and parsing 1.84 GiB of Criteo text took 4.6 to 5.1 s, from gzip or zstd (`input_bench`, three passes each, load 66), and a seek does less.
+With two such archives and one worker killed three quarters through, the longest wait for the servers was 0.09 s in both of two runs.
+The size is estimated from the archive's start, 6% low for that zstd file; an archive that compresses far better later on can pass the check.

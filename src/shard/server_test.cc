@@ -319,14 +319,14 @@ TEST_F(ServerTest, EmptyCopyCatchesUpBySnapshotAndTheLogStaysBounded) {
 
 class LargeShardTest : public ServerTest {
  protected:
-  static constexpr uint32_t kRows = 2048;  // Of 8 KiB, in each shard.
+  static constexpr uint32_t kRows = 8192;  // Of 8 KiB, in each shard.
   static constexpr uint32_t kWidth = 1024;
   LargeShardTest() : ServerTest(3 * kRows, kWidth) {}
 };
 
 TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
-  constexpr uint32_t kRowsInStep = 256;
-  constexpr StepNumber kSteps = 40;
+  constexpr uint32_t kRowsInStep = 512;
+  constexpr StepNumber kSteps = 64;
   Puppet& worker = Join(0);
   processes_[1]->extra_work_delay = 200ms;
   const std::vector<int64_t> ones(kRowsInStep * kWidth, 1);
@@ -348,7 +348,7 @@ TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
   }
   EXPECT_EQ(Saved(worker), kSteps);
   constexpr uint64_t kRowBytes = kWidth * sizeof(int64_t) + 2;
-  EXPECT_GT(most, 0);
+  EXPECT_GT(most, kRows / 4 * kRowBytes * 3 / 4);
   EXPECT_LE(most, (kRows / 4 + kRowsInStep) * kRowBytes);
 }
 
