@@ -243,6 +243,19 @@ TEST(Recovery, ServersSwapMachinesToReachTheLastDisk) {
   EXPECT_LT(cluster.Replaced(), 12);
 }
 
+// Server 1 has a disk of shard 0 on one machine, and of shard 1 on another, where it starts.
+TEST(Recovery, LoneDiskWaitsWhileAnotherShardHasTheServerOfItsPeer) {
+  RunningCluster cluster({.servers = 3, .replicas = 2});
+  const size_t earlier = cluster.machines.size() - 1;
+  cluster.StopMaster();
+  cluster.stored->mutable_shards(0)->mutable_holders(1)->set_machine(earlier);
+  cluster.machines[earlier].disks = cluster.machines[earlier].disks_with_data = {1};
+  for (size_t id = 0; id < cluster.machines.size(); ++id) cluster.Reboot(id);
+  cluster.StartMaster();
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 12s);
+  EXPECT_EQ(cluster.Server(1).machine, earlier);
+}
+
 TEST(Recovery, AllCopiesGoneFailsTheJob) {
   for (const bool machines_return : {true, false}) {
     RunningCluster cluster;

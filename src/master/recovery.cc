@@ -9,6 +9,8 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kAbsentDiskGrace = 8s;
+// For a disk that is back while its server is busy with another shard, which may wait as above.
+constexpr Duration kUnreadDiskGrace = 12s;
 constexpr Duration kGoneForGood = 300s;
 
 // The report of a copy that has read its disk and refuses every earlier primary.
@@ -25,12 +27,33 @@ bool AtHome(const Cluster& cluster, const pb::Holder& holder) {
   return cluster.MachineOf(Slot::Server(holder.server())) == &cluster.machines[holder.machine()];
 }
 
+// What the copy lacks of all that is known to have been committed.
+std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::CopyReport& copy) {
+  std::vector<const pb::TaskMark*> marks(cluster.workers.size(), &pb::TaskMark::default_instance());
+  for (const pb::TaskMark& mark : copy.marks()) {
+    if (mark.task() < marks.size()) marks[mark.task()] = &mark;
+  }
+  for (TaskId id = 0; id < marks.size(); ++id) {
+    const pb::TaskState& task = cluster.task(id);
+    const pb::AttemptState& attempt = task.attempt();
+    const Attempt fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
+    if (marks[id]->steps() < std::max(task.steps(), cluster.shards[copy.shard()].witnessed[id]) ||
+        std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
+      return absl::StrCat("all saved steps of task ", id);
+    }
+  }
+  const uint64_t committed = cluster.shard(copy.shard()).committed();
+  if (copy.last().index() < committed) return absl::StrCat("its log through entry ", committed);
+  return std::nullopt;
+}
+
 // What has become of the disks that held everything committed.
 struct Census {
   int with_data = 0;
   int coming = 0;  // Its machine is here, and it has not been read yet.
   std::vector<std::string> absent;
   Duration absent_for = Duration::max();  // The shortest silence of those disks' machines.
+  bool unread = false;                    // One of them is on a machine that reports.
 };
 
 Census CountHolders(const Cluster& cluster, ShardId shard) {
@@ -39,14 +62,17 @@ Census CountHolders(const Cluster& cluster, ShardId shard) {
     const MachineView& machine = cluster.machines[holder.machine()];
     const pb::CopyReport* copy = SettledCopy(cluster, shard, holder.server());
     if (AtHome(cluster, holder) && copy != nullptr) {
-      // An empty log is a lost disk, unless no worker has yet been let in.
-      census.with_data += copy->last().index() > 0 || !cluster.draft.opened() ? 1 : 0;
+      // An empty log is a lost disk, unless no worker has yet been let in. So is a short one.
+      const bool lost =
+          (copy->last().index() == 0 && cluster.draft.opened()) || FindShortfall(cluster, *copy);
+      census.with_data += lost ? 0 : 1;
     } else if (cluster.Responsive(machine) && !machine.HasDisk(holder.server())) {
       continue;
     } else if (AtHome(cluster, holder) && cluster.Responsive(machine) &&
                cluster.attempt(Slot::Server(holder.server())).crashes() == 0) {
       ++census.coming;
     } else {
+      census.unread |= cluster.Responsive(machine);
       census.absent_for = std::min(census.absent_for, cluster.clock.Since(machine.last_heard));
       census.absent.push_back(
           absl::StrCat("server ", holder.server(), " on ",
@@ -70,26 +96,6 @@ std::optional<ServerId> LongestLog(const Cluster& cluster, ShardId shard) {
     }
   }
   return best;
-}
-
-// What the copy lacks of all that is known to have been committed.
-std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::CopyReport& copy) {
-  std::vector<const pb::TaskMark*> marks(cluster.workers.size(), &pb::TaskMark::default_instance());
-  for (const pb::TaskMark& mark : copy.marks()) {
-    if (mark.task() < marks.size()) marks[mark.task()] = &mark;
-  }
-  for (TaskId id = 0; id < marks.size(); ++id) {
-    const pb::TaskState& task = cluster.task(id);
-    const pb::AttemptState& attempt = task.attempt();
-    const Attempt fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
-    if (marks[id]->steps() < std::max(task.steps(), cluster.shards[copy.shard()].witnessed[id]) ||
-        std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
-      return absl::StrCat("all saved steps of task ", id);
-    }
-  }
-  const uint64_t committed = cluster.shard(copy.shard()).committed();
-  if (copy.last().index() < committed) return absl::StrCat("its log through entry ", committed);
-  return std::nullopt;
 }
 
 bool WitnessesHeard(const Cluster& cluster, ShardId shard) {
@@ -116,7 +122,9 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
     return;
   }
   const Moment candidate_since = std::max(view.down_since, cluster.servers[*best].first_heard);
-  const bool grace_over = cluster.clock.Since(candidate_since) >= kAbsentDiskGrace;
+  const Duration grace =
+      census.unread && census.with_data == 1 ? kUnreadDiskGrace : kAbsentDiskGrace;
+  const bool grace_over = cluster.clock.Since(candidate_since) >= grace;
   const auto shortfall = FindShortfall(cluster, *cluster.CopyOf(shard, *best));
   // An absent disk may hold acknowledged steps that nobody else remembers.
   // Two disks check each other, so for them the time already spent on its silent server counts.
