@@ -23,8 +23,7 @@ void WriteKeys(std::span<const Feature> features, uint64_t rows, Key* keys) {
 
 // Formats with fixed columns: each row has one feature, of value 1, in each column.
 // A step's keys are first only stored, and then numbered a column at a time, so that one small
-// table serves all columns and stays in cache. Columns that had few keys in the last step have tiny
-// tables of their own instead, and are numbered at once.
+// table serves all columns and stays in cache.
 template <typename StoredKey>
 class OneHotColumns : public DesignMatrix {
  public:
@@ -34,33 +33,18 @@ class OneHotColumns : public DesignMatrix {
     }
   }
 
-  void Clear() override {
-    rows_ = 0;
-    for (Column& column : columns_) {
-      column.few = column.places < kFewPlaces;
-      if (column.few) column.features.Clear(column.places);
-    }
-  }
+  void Clear() override { rows_ = 0; }
 
   void Add(const Rows& rows) override {
     for (Column& column : columns_) {
-      if (column.ids.size() >= rows_ + rows.size()) continue;
-      column.ids.resize(rows_ + rows.size());
-      column.keys.resize(rows_ + rows.size());
+      if (column.keys.size() < rows_ + rows.size()) column.keys.resize(rows_ + rows.size());
     }
     for (size_t i = 0; i < columns_.size(); ++i) {
       // Stores that miss the cache wait in line, while prefetches overlap.
-      const Column& next = columns_[std::min(i + 1, columns_.size() - 1)];
-      for (size_t row = rows_; row < rows_ + rows.size(); row += 16) {
-        __builtin_prefetch(next.few ? static_cast<const void*>(&next.ids[row]) : &next.keys[row], 1,
-                           2);
-      }
+      const StoredKey* next = columns_[std::min(i + 1, columns_.size() - 1)].keys.data() + rows_;
+      for (size_t row = 0; row < rows.size(); row += 16) __builtin_prefetch(next + row, 1, 2);
       Column& column = columns_[i];
-      if (column.few) {
-        column.features.Add(rows.columns[column.source], column.ids.data() + rows_);
-      } else {
-        WriteKeys(rows.columns[column.source], column.matrix_rows, column.keys.data() + rows_);
-      }
+      WriteKeys(rows.columns[column.source], column.matrix_rows, column.keys.data() + rows_);
     }
     rows_ += rows.size();
   }
@@ -104,15 +88,11 @@ class OneHotColumns : public DesignMatrix {
   }
 
  private:
-  static constexpr size_t kFewPlaces = 768;
-
   struct Column {
     uint32_t source = 0;  // Its index in Rows::columns.
     uint64_t matrix_rows = 0;
     std::vector<StoredKey> keys;  // These two by row.
     std::vector<uint16_t> ids;
-    bool few = false;
-    Distinct<Feature, uint16_t> features;  // If few.
     size_t first_place = 0;
     size_t places = 0;
     std::optional<Key> first_seen;  // These two outlast the step.
@@ -129,19 +109,11 @@ class OneHotColumns : public DesignMatrix {
     }
   }
 
-  // By id.
-  std::span<const StoredKey> DistinctKeys(Column& column) {
-    if (column.few) {
-      WriteKeys(column.features.hashes(), column.matrix_rows, column.keys.data());
-      return std::span(column.keys).first(column.features.hashes().size());
-    }
+  void AssignPlaces(Column& column) {
+    if (column.ids.size() < rows_) column.ids.resize(rows_);
     distinct_.Clear(column.places);
     distinct_.Add(std::span(column.keys).first(rows_), column.ids.data());
-    return distinct_.hashes();
-  }
-
-  void AssignPlaces(Column& column) {
-    const std::span<const StoredKey> keys = DistinctKeys(column);
+    const std::span<const StoredKey> keys = distinct_.hashes();
     column.first_place = keys_.size();
     column.places = keys.size();
     keys_.insert(keys_.end(), keys.begin(), keys.end());
