@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "shard/packed_sums.h"
+
 namespace nightjar {
 namespace {
 
@@ -30,6 +32,13 @@ bool PlayStep(const Step& step, Ledger& ledger, Weights* weights) {
   if (!PlayPushes(step.sections, step.header.summary.rows, weights)) return false;
   ledger.Record(step);
   return true;
+}
+
+bool PlaySums(const pb::JobSpec& job, ByteView packed, Weights* weights) {
+  const std::optional<Bytes> bytes = UnpackSums(job, packed);
+  std::vector<Section> sections;
+  return bytes && ParseSections(job, SectionKind::kStep, bytes->view(), sections).ok() &&
+         PlayPushes(sections, 0, weights);
 }
 
 template <typename Write>
@@ -71,8 +80,7 @@ absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, W
       case ChangeHeader::kFence:
         return PlayFence(bytes, ledger);
       case ChangeHeader::kSums:
-        return ParseSections(job, SectionKind::kStep, bytes, step.sections).ok() &&
-               PlayPushes(step.sections, 0, weights);
+        return PlaySums(job, bytes, weights);
       default:
         return false;
     }

@@ -1,7 +1,6 @@
 #include "shard/push_merger.h"
 
-#include "base/vectorize.h"
-#include "weights/arithmetic.h"
+#include "shard/packed_sums.h"
 #include "weights/matrix_spec.h"
 
 namespace nightjar {
@@ -12,17 +11,9 @@ constexpr uint64_t kMostHints = 1 << 18;
 
 uint32_t HashOf(uint32_t matrix, uint32_t row) { return row * 0x9e3779b1 + matrix * 0x85ebca6b; }
 
-NJ_VECTORIZED void Encode(std::span<const RowGradient> sums, uint32_t* __restrict rows,
-                          uint16_t* __restrict values) {
-  for (size_t i = 0; i < sums.size(); ++i) {
-    rows[i] = sums[i].row;
-    values[i] = ToBfloat16(Saturate(sums[i].gradient));
-  }
-}
-
 }  // namespace
 
-PushMerger::PushMerger(const pb::JobSpec& job) {
+PushMerger::PushMerger(const pb::JobSpec& job) : job_(job) {
   uint64_t rows = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) {
     // A window that counts steps would count the sums as one more.
@@ -85,12 +76,8 @@ void PushMerger::MoveTo(Bytes& out) {
   for (size_t matrix = 0; matrix < sums_.size(); ++matrix) {
     const uint32_t count = std::exchange(sums_[matrix].size, 0);
     if (count == 0) continue;
-    out.Put(SectionHeader{0, count, static_cast<uint16_t>(matrix), Encoding::kBfloat16});
-    const size_t keys_at = out.size();
-    out.ExtendPadded(count * sizeof(uint32_t));
-    auto* values = reinterpret_cast<uint16_t*>(out.ExtendPadded(count * sizeof(uint16_t)));
-    Encode({sums_[matrix].items.data<RowGradient>(), count},
-           reinterpret_cast<uint32_t*>(out.data() + keys_at), values);
+    PackSums(job_, static_cast<uint16_t>(matrix), {sums_[matrix].items.data<RowGradient>(), count},
+             out);
   }
   rows_ = 0;
 }

@@ -13,14 +13,16 @@ namespace nightjar {
 
 class PushMerger {
  public:
+  // `job` must outlive it.
   explicit PushMerger(const pb::JobSpec& job);
 
   // Takes a checked section's pushes, or says that they must stay in their step.
   bool Take(const Section& section);
-  // Appends the sums as a step's sections, and forgets them. A key may still appear several times.
+  // Appends the sums as packed_sums.h describes, and forgets them. A key may still appear several
+  // times.
   void MoveTo(Bytes& out);
   // About how much that would append.
-  size_t bytes() const { return rows_ * (sizeof(uint32_t) + sizeof(uint16_t)); }
+  size_t bytes() const { return rows_ * 2 * sizeof(uint16_t); }
 
  private:
   struct Sums {
@@ -31,6 +33,7 @@ class PushMerger {
 
   void AddRun(uint32_t matrix, std::span<const uint32_t> rows, const uint16_t* gradients);
 
+  const pb::JobSpec& job_;
   std::vector<Sums> sums_;  // By matrix.
   // By hash: where a row may be among its matrix's sums. A wrong hint only costs a second sum, so
   // nothing is ever probed or cleared.

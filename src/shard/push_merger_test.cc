@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "shard/packed_sums.h"
 #include "weights/arithmetic.h"
 #include "weights/testing.h"
 
@@ -31,6 +32,7 @@ class PushMergerTest : public testing::Test {
   static Totals Drain(const pb::JobSpec& job, PushMerger& merger) {
     Bytes out;
     merger.MoveTo(out);
+    out = UnpackSums(job, out.view()).value();
     std::vector<Section> sections;
     EXPECT_TRUE(ParseSections(job, SectionKind::kStep, out.view(), sections).ok());
     Totals totals;
@@ -56,8 +58,29 @@ TEST_F(PushMergerTest, EveryPushCountsOnceWhateverHintsCollideOrLinger) {
       for (uint32_t& row : rows) ++expected[{matrix, row = random() % 2000}];
       ASSERT_TRUE(Push(merger, matrix, rows, 1));
     }
-    EXPECT_LT(merger.bytes(), 2 * 6 * expected.size());
+    EXPECT_LT(merger.bytes(), 2 * 4 * expected.size());
     EXPECT_EQ(Drain(job, merger), expected);
+  }
+}
+
+TEST_F(PushMergerTest, RowsAtTheEdgesOfRegionsSurvivePacking) {
+  const pb::JobSpec job = Job(4 * 65536 + 1);
+  PushMerger merger(job);
+  Push(merger, 0, {4 * 65536, 65535, 0, 65536, 65535}, 1);
+  EXPECT_EQ(Drain(job, merger),
+            (Totals{{{0, 0}, 1}, {{0, 65535}, 1 + 1}, {{0, 65536}, 1}, {{0, 4 * 65536}, 1}}));
+}
+
+TEST_F(PushMergerTest, CutOrMiscountedSumsAreRefused) {
+  const pb::JobSpec job = Job(10);
+  Bytes packed;
+  PackSums(job, 0, std::vector<RowGradient>{{1, 1}, {2, 1}}, packed);
+  for (size_t size = 8; size < packed.size(); size += 8) {
+    EXPECT_FALSE(UnpackSums(job, packed.view().substr(0, size)));
+  }
+  for (const char count : {1, 3}) {
+    packed.data()[sizeof(SectionHeader)] = count;
+    EXPECT_FALSE(UnpackSums(job, packed.view()));
   }
 }
 
@@ -69,7 +92,8 @@ TEST_F(PushMergerTest, SumsStayFinite) {
 }
 
 TEST_F(PushMergerTest, LeavesExactAndWidePushesAlone) {
-  PushMerger merger(Job(10));
+  const pb::JobSpec job = Job(10);
+  PushMerger merger(job);
   EXPECT_FALSE(Push(merger, 0, {1}, 1, Encoding::kFloat32));
   for (const uint16_t matrix : {1, 2, 3, 4, 5}) EXPECT_FALSE(Push(merger, matrix, {1}, 1));
   EXPECT_EQ(merger.bytes(), 0);
