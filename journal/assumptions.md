@@ -53,8 +53,9 @@ master treats as an old disk.
 ## Limits
 
 - WAL does not work on a network file system, so `--state` must be local. Nothing detects it.
-- A web server's 2xx for a PUT is taken as durable. One that ignores `If-Match`, or sends weak tags,
-  leaves a short race between two masters.
+- A web server's 2xx for a PUT is taken as durable. Publishing there has since changed from `If-Match`
+  to WebDAV's `MOVE`, which was not read against its documentation.
+- An S3 server that ignores `If-Match`, or sends weak tags, leaves a short race between two masters.
 - The manifest's swap on a path needs a fresh listing of its folder. NFS's caching was not checked.
 - etcd's delete does nothing if the key changes between its read and its write, and still succeeds.
 - etcd's space alarm must be cleared by hand. Until then writes are retried.

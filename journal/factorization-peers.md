@@ -47,7 +47,7 @@ which 640 were chosen, and the saving does not reach the aim.
 
 | Share | Where |
 | --: | --- |
-| 31% | The servers' tables: finding, adding, reading and closing windows, mostly on three copies |
+| 30% | The servers' tables: finding, adding, reading and closing windows, mostly on three copies |
 | 25% | The kernel: sockets, synced writes, page faults |
 | 15% | Parsing, once for each epoch |
 | 7% | Copying and clearing memory |
