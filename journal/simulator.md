@@ -43,36 +43,66 @@ All were in code that was minutes old. None was in the log or snapshot files, or
 | **An acknowledged step lost**, by those two fixes together: the first steps could be acknowledged while the saved state still said that no worker had joined, so an emptied disk led. | 1 of 35,000 | Workers learn where the shards are only once the store says that every shard has committed. Only before that does an empty log count. |
 | The wait for more agents at the start grew with the job: 51 s at 10,000 workers. | The first such run | At most 8 s. |
 
-## A limit that it found, and that stays
+## A limit that it found, and what remains of it
 
 Seed 24046, of that day's code: with two copies, every machine lost power, one disk came back under a second old, and the other
 machine stayed unreachable for 8 s. The old disk held all that the master had saved, and the workers that knew better were dead. It
 led, and four acknowledged steps of one task were lost. Seed 101572 did the same with a flipped byte that cut a log short.
 
-Nothing at hand can tell that disk from a whole one. The only cure is never to let a lone copy lead, and then one destroyed machine
-plus a restart would end a two-copy job. With three copies it takes the old disk and two absent ones. The simulator excuses
-runs in which a server with a shortened log leads a shard that was down for 6 s or more: 16 of 4,000, nearly all of them harmless.
-It still demands that all that status showed survives, and an exact model or none.
+The model cannot come out wrong. A new attempt starts at the fewest steps that any shard holds, and either redoes the rest from other
+shards' cursors or fails the job because they are gone. A worker that is still current fails the job when a shard welcomes it with fewer
+steps than it acknowledged. What does break is the first promise, and the third for whoever read those steps.
+
+We first thought that nothing could tell such a disk from a whole one. The options:
+
+| Option | Verdict |
+| --- | --- |
+| Never let a lone copy lead. | The only whole cure. But one destroyed machine plus a restart would end a two-copy job. |
+| Distrust a copy that discarded anything. | A torn write after a power loss reads the same, so it costs the same. The copy also forgets at its next restart. |
+| Read the entries beyond the damage. Each says what was committed when it was made. | Taken. A torn write never shows a committed entry missing, so there are no false alarms. An empty file keeps the finding. |
+| Wipe a copy with such damage. | As safe, and needs no new field, but destroys what may be the last data. |
+| Save each primary's commit index in the store. | Taken. It needs no worker's report, and covers steps that only some shards had. |
+| Ask other shards' ledgers what every shard had acknowledged. | Not built. It would turn some failures into waits. |
+
+A copy that falls short of either figure does not lead, and does not count as a disk with data. What remains is a disk rolled back to
+after the last saved report, or rot in the very last committed entries.
+
+To measure it, a scratch build had few spare machines and only old disks, flipped bytes, isolation and total power loss. Of 15,000
+storms, 2 lost steps without the new check and none with it; nor did 60,000 more. **One of the two was not this limit at all.** The whole
+disk was back, but its server was on another machine for a second shard, which was sitting out the same 8 s. A lone disk now waits
+12 s for one that is back and unread. Waiting for ever could deadlock, since shards can hold each other's servers in a ring.
+
+## The checks that were loosened, reviewed
+
+| Change after a failure | Who was wrong | Now |
+| --- | --- | --- |
+| Weaker checks whenever a damaged copy may have led: 22 of 4,000 runs. | Both. The system ignored evidence, and nearly all of those runs had lost nothing. | Only if the leader lacks a step that was applied. |
+| A full disk that leaves one copy may fail the job. | The system. It gave up after 15 s, where an absent disk gets five minutes. By reading: once one disk had used up its retries, a kill of another server could end the job. | It waits five minutes from the last commit, and status names the cause. Excused only before the first commit. |
+| Calm and master-only runs had 16 cores a machine. | The test, since a planned move is no false alarm. But the cure hid crowded machines from this check. | They are crowded again. Only a planned move on one-core machines is allowed. |
+| Master-only runs cut no machine from the store. | The test: that machine's workers cannot find the next master, so they are not healthy. | Unchanged. Storms have that fault. |
+| A task read in all of its attempts or in none. | The test, since the bound demands that wait. But the cure dropped a workload. | Attempts differ again. Only a task that ran beyond the bound without reading may wait. |
 
 ## Wrong guesses
 
 - The first storms failed 15% of the time with "all copies are gone". The wrapper's own snapshot chunk was being restored into
   unwrapped weights. Servers now take the function that creates weights from their setup.
 - Runs with only master faults replaced healthy workers in 1% of seeds. They were planned moves to an agent that had been heard late.
-  Calm runs did the same in 4 of 100,000. Both kinds now have machines with room to spare, so that the check can stay absolute. Cutting a whole machine from the store also
-  turned out not to be a fault of the master alone: its agent cannot find the next one.
+  Calm runs did the same in 4 of 100,000.
 - Six seeds had a task wait 30 s with nothing wrong. An attempt that never read had run far ahead, and its successor, which did
-  read, rightly waited at the bound. A task now reads in all of its attempts or in none.
+  read, rightly waited at the bound.
 - Links to a machine without power first stayed open for ever. The runtime's keepalives end them in 10 s, so the simulator's do too.
 - Both of the Spin model's first counterexamples were slips in the model. With all its bounds raised at once it did not finish in a
   minute, hence three searches.
 
-## Still open
+## Servers that had to swap
 
-Seed 282378 (at "Check that shown clocks survive even beyond the promise"): two copies, three servers, no spare machine, and one
-machine destroyed. Shard 0's last disk belongs to server 1, on the machine that server 2 now has. The master evicts server 2, which
-makes server 1 the last copy of shard 1, so it may not move, and server 2 is put back. This repeats for ever. Nothing is lost. The
-way out is a planned swap that takes shard 1 down for a moment.
+Seeds 282378 and 322611 (at "Describe the simulator, the model and what they found"): two copies, three servers and no spare machine.
+Shard 0's last disk belonged to server 1, on the machine that server 2 now had. The master evicted server 2, which made server 1 the last
+copy of shard 1, so it could not move, and server 2 was put back, for ever.
+
+No order of moves keeps shard 1 up, but with one copy and no machine for a second it could not commit anyway. So a last copy may now
+leave in just that case, if two of its shard's disks remain. It is sent straight to the disk and stays until that shard is up, or the
+shard that it left would call it back. Both seeds pass on that commit with this change.
 
 ## Runs
 
@@ -82,8 +112,8 @@ All on a 32-core machine shared with other builds, at a load of 70 to 400.
 | --- | --- | --- |
 | 20,000, then 60,000 | 2, then 3 | Four bugs above, and the limit. |
 | 100,000 | 12 | Three bugs in five seeds, the limit again, and six from the workload's own slip. |
-| 100,000 more, after those fixes (6 min 36 s on 10 cores) | 6 | No broken safety promise. Four planned moves, one bug since fixed, and the open one. |
-| 35,000 more | 2 | The lost step, since fixed, and the open bug again. |
+| 100,000 more, after those fixes (6 min 36 s on 10 cores) | 6 | No broken safety promise. Four planned moves, one bug since fixed, and the swap. |
+| 35,000 more | 2 | The lost step, since fixed, and the swap again. |
 | 30,000 `beyond` | 0 | |
 | 400 under ASan and UBSan | 0 | |
 | 17 at 800 workers, 64 servers and 20 matrices (12 storms, 4 with master faults, 1 calm) | 0 | The slowest recovery took 10.4 s. |
