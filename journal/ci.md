@@ -1,0 +1,42 @@
+# Fitting CI into two cores
+
+CI builds three times (optimized, ASan with UBSan, TSan) and runs clang-tidy, and must end within
+90 minutes on two cores. The first optimized build alone added up to 3,800 s of compile time over
+213 files. Nearly every file parses protobuf, Abseil and spdlog again. All figures here come from a
+32-core machine that was busy with other work (load 60 to 500).
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| One unit for each file | The 3,800 s above. Four such passes would not fit, so the run was stopped. |
+| One unit for each folder | All of lint takes 615 CPU-seconds. Each build with its tests takes 1,630 to 1,670. |
+| Precompiled headers | Not tried. They save parsing, but clang-tidy would still match every declaration in them. |
+
+Folders won. They cost a few file-local names that clashed, and one file that must stay apart
+(`<linux/tcp.h>` and Asio disagree). clang-tidy's `misc-unused-using-decls` looks only at the main
+file, so it now reports in an editor but not in `./dev lint`. The optimized build keeps the hot
+modules as separate files, as they were when their speed was measured.
+
+## Time
+
+| Run | Wall | CPU |
+| --- | --- | --- |
+| `.ci/run`, 32 cores, stages side by side, nothing cached | 442 s | 5,720 s |
+| pytest on two cores, one test at a time | 911 s | |
+| pytest on two cores, two at a time | 515 s | 648 s |
+| The same under ASan and UBSan | 374 s | 499 s |
+| The same under TSan | 579 s | 919 s |
+
+On two cores, the three pytest runs take 25 minutes, and the other 3,650 CPU-seconds take at least
+30 more. So the estimate for the whole is about an hour. It has not been run whole on two cores.
+
+## What the first whole run found
+
+Two modules each defined `nightjar::HttpRequest`. The linker kept one destructor for both, without
+a word, so a fetch from HTTP or S3 freed the wrong members. Every test passed in the optimized
+build; ASan failed four. `LogFiles` had two definitions as well. Lint now refuses a type name that
+two headers define.
+
+A fuzzer had stopped compiling, because no ordinary build holds the fuzzers. clang-tidy now reads
+them with their real flags.
