@@ -129,6 +129,8 @@ Outcome RunSeed(uint64_t seed, Scenario scenario) {
   const Outcome outcome = run.Play();
   if (!outcome.passed) {
     std::cout << absl::StrCat("seed ", seed, " fails ", run.violation(), "\n") << std::flush;
+  } else if (outcome.probes.Reached(static_cast<size_t>(Probe::kDamagedCopyLed))) {
+    std::cout << absl::StrCat("seed ", seed, " is excused: a damaged copy led\n") << std::flush;
   }
   return outcome;
 }
