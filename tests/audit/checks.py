@@ -10,7 +10,17 @@ from itertools import combinations, pairwise, product
 
 import numpy as np
 from history import History
-from workload import BULK, FIRST_WITNESS, ROWS, clock_at, mark, period
+from workload import (
+    BULK,
+    FIRST_WITNESS,
+    GRADIENTS_SIZE,
+    ROWS,
+    WEIGHT_UNIT,
+    clock_at,
+    gradient_keys,
+    mark,
+    period,
+)
 
 PROGRESS_SECONDS = 30
 ROLES = ("master", "server", "task")
@@ -81,8 +91,21 @@ def each_update_counts_once(history: History) -> Violations:
                 found = table[task, shard, :2]
                 yield f"task {task} matrix {matrix} shard {shard} holds {found}, not {wanted}"
     bulk = history.dump[BULK][:, 1].sum() if BULK in history.dump else 0
-    if bulk != sum(steps) * job.bulk_keys:
+    if not job.gradients and bulk != sum(steps) * job.bulk_keys:
         yield f"the bulk load adds up to {bulk}, not {sum(steps) * job.bulk_keys}"
+
+
+def each_gradient_counts_once(history: History) -> Violations:
+    job = history.job
+    if not (history.dump and job.gradients):
+        return
+    pushes = np.zeros(GRADIENTS_SIZE, np.int32)
+    for task in range(job.workers):
+        for step in range(history.steps(task, 0)):
+            pushes[gradient_keys(job, task, step, job.bulk_keys)] += 1
+    weights = history.table(BULK, GRADIENTS_SIZE, 1)[:, 0].astype(np.float32) / WEIGHT_UNIT
+    for key in np.flatnonzero(weights != pushes):
+        yield f"weight {key} is {weights[key]} units after {pushes[key]} pushes"
 
 
 def applied_steps_cover_the_same_rows(history: History) -> Violations:
@@ -156,6 +179,14 @@ def reads_show_only_lasting_updates(history: History) -> Violations:
                 f"{reader} read {ticks} updates of task {task} in matrix {matrix} at shard "
                 f"{shard} that are not the model's first {ticks}"
             )
+
+
+def reads_show_the_gradients_of_their_steps(history: History) -> Violations:
+    """One read takes both, so what the checks above prove of the count holds for the weight."""
+    for reader in history.attempts:
+        for read in reader.all("weight"):
+            if read["value"] != read["steps"]:
+                yield f"{reader} read a weight of {read['value']} beside {read['steps']} steps"
 
 
 def status_never_goes_backward(history: History) -> Violations:
@@ -250,11 +281,16 @@ PROMISES = {
     "exactly once": [
         each_row_counts_once,
         each_update_counts_once,
+        each_gradient_counts_once,
         applied_steps_cover_the_same_rows,
         superseded_attempts_change_nothing,
         workers_meet_no_error,
     ],
-    "bounded staleness": [reads_are_within_the_bound, reads_show_only_lasting_updates],
+    "bounded staleness": [
+        reads_are_within_the_bound,
+        reads_show_only_lasting_updates,
+        reads_show_the_gradients_of_their_steps,
+    ],
     "status never goes backward": [
         status_never_goes_backward,
         status_shows_only_saved_clocks,

@@ -9,7 +9,7 @@ import argparse
 import time
 from random import Random
 
-from rig import Rig, Shape, add_folder_option, audited, laboratory  # isort: skip
+from rig import Rig, Shape, add_folder_option, add_gradients_option, audited, laboratory  # isort: skip
 from faults import DISKS, FAULTS, GROUPS, LINKS, NEED_MOUNTS, PROCESSES
 from network import isolate
 
@@ -59,6 +59,7 @@ def main() -> None:
     parser.add_argument("--pace", type=float, default=Shape.pace, help="seconds for a step (0.02)")
     parser.add_argument("--bulk-keys", type=int, default=Shape.bulk_keys, help="a step (5000)")
     parser.add_argument("--local", action="store_true", help="use the embedded store, not agents")
+    add_gradients_option(parser)
     add_folder_option(parser)
     options = parser.parse_args()
     names = [name for word in options.faults for name in GROUPS.get(word, [word])]
@@ -75,6 +76,7 @@ def main() -> None:
         seconds=len(rounds) * (options.hold + SLACK_SECONDS),
         pace=options.pace,
         bulk_keys=options.bulk_keys,
+        gradients=options.gradients,
         machines=[] if options.local else ["master,server,worker"] * MACHINES,
         etcd_members=3 if any("etcd" in name for name in names) else 1,
         namespaces=bool(set(LINKS) & set(names)),

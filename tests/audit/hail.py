@@ -11,7 +11,7 @@ from pathlib import Path
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from rig import Rig, Shape, add_folder_option, audited, laboratory  # isort: skip
+from rig import Rig, Shape, add_folder_option, add_gradients_option, audited, laboratory  # isort: skip
 
 LONGEST_SECONDS = 20
 LONGEST_PAUSE = 3
@@ -52,6 +52,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=time.time_ns() % 10**6, help="(a new one)")
     parser.add_argument("--jobs", type=int, default=1, help="each takes the next seed (1)")
+    add_gradients_option(parser)
     add_folder_option(parser)
     options = parser.parse_args()
     for seed in range(options.seed, options.seed + options.jobs):
@@ -61,6 +62,7 @@ def main() -> None:
             servers=draw.choice([2, 3, 4]),
             seconds=draw.choice([0.2, 2]),
             pace=0.004,
+            gradients=options.gradients,
             machines=draw.choice([[], ["master,server,worker"] * 4]),
             options={"staleness": draw.choice([0, 1, 3]), "snapshot_bytes": 1 << 20},
         )

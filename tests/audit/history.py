@@ -9,9 +9,13 @@ from types import SimpleNamespace
 
 import numpy as np
 from record import Event, read_events
-from workload import AUTHORS
+from workload import AUTHORS, BULK
 
 Dump = dict[int, np.ndarray]  # For each matrix, lines of a key and its values.
+
+
+def value_type(matrix: int) -> type:
+    return np.float64 if matrix == BULK else np.int64
 
 
 @dataclass
@@ -51,16 +55,16 @@ class History:
         self.attempts = sorted(map(Attempt, workers), key=lambda a: (a.task, a.number))
         if not self.attempts:
             raise ValueError("there is no worker's record")
-        self.job = SimpleNamespace(**self.attempts[0].join["job"])
+        self.job = SimpleNamespace(**{"gradients": False} | self.attempts[0].join["job"])
         self.attempts_of: dict[int, list[Attempt]] = defaultdict(list)
         for attempt in self.attempts:
             self.attempts_of[attempt.task].append(attempt)
 
     def table(self, matrix: int, size: int, width: int) -> np.ndarray:
         """The exported matrix, with the zeros that a dump leaves out."""
-        table = np.zeros((size, width), np.int64)
+        table = np.zeros((size, width), value_type(matrix))
         if (lines := self.dump.get(matrix)) is not None:
-            table[lines[:, 0]] = lines[:, 1:]
+            table[lines[:, 0].astype(np.int64)] = lines[:, 1:]
         return table
 
     @cached_property
@@ -86,7 +90,7 @@ def parse_dump(text: str) -> Dump:
         matrix, _, rest = line.partition("\t")
         lines[int(matrix)].append(rest)
     return {
-        matrix: np.loadtxt(io.StringIO("\n".join(rest)), np.int64, ndmin=2)
+        matrix: np.loadtxt(io.StringIO("\n".join(rest)), value_type(matrix), ndmin=2)
         for matrix, rest in lines.items()
     }
 

@@ -17,7 +17,19 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Or each of 800 workers starts a thre
 
 import numpy as np
 from record import Record
-from workload import AUTHORS, BULK, BULK_SIZE, FIRST_WITNESS, ROWS, mark, period, row_numbers
+from workload import (
+    AUTHORS,
+    BULK,
+    BULK_SIZE,
+    FIRST_WITNESS,
+    GRADIENT,
+    ROWS,
+    WEIGHT_UNIT,
+    gradient_keys,
+    mark,
+    period,
+    row_numbers,
+)
 
 import nightjar
 
@@ -46,6 +58,8 @@ class Recorder:
         self.watched = self.random.permutation(job.workers)[: options.watch]
         self.own_cells = {m: task.route(m, self.cells([task.id])) for m in witnesses}
         self.watched_cells = {m: task.route(m, self.cells(self.watched)) for m in witnesses}
+        self.gradients = not job.matrices[BULK].integer
+        self.watched_weights = [task.route(BULK, self.cells(self.watched))] * self.gradients
 
     def cells(self, owners) -> np.ndarray:
         """For each owner, one key on every shard."""
@@ -83,7 +97,7 @@ class Recorder:
             step=task.step,
             clocks=task.clocks,
             half_saved=half_saved,
-            job=shape | {"bulk_keys": self.options.bulk_keys},
+            job=shape | {"bulk_keys": self.options.bulk_keys, "gradients": self.gradients},
         )
         self.record.flush()
 
@@ -112,7 +126,8 @@ class Recorder:
         ahead = int(self.random.random() < 0.7)  # Otherwise the read travels alone, first.
         clocks = task.clocks
         read_clocks = {matrix: clocks[matrix] + ahead for matrix in ticked}
-        pull = task.pull([self.watched_cells[matrix] for matrix in ticked], ahead=ahead)
+        sets = [self.watched_cells[matrix] for matrix in ticked] + self.watched_weights
+        pull = task.pull(sets, ahead=ahead)
         if not ahead:
             self.note_read(read_clocks, pull.wait())
         self.push(rows, {matrix: clocks[matrix] for matrix in ticked})
@@ -140,19 +155,31 @@ class Recorder:
             task.push(keys, np.tile(row, (self.job.servers, 1)))
 
         task.push(task.route(ROWS, rows), np.ones_like(rows))
-        # The same in every attempt, since shards may keep different versions of a step.
-        draws = np.random.default_rng([task.id, task.step]).random(self.options.bulk_keys)
-        bulk = (BULK_SIZE * draws**4).astype(np.int64)
-        task.push(task.route(BULK, bulk), np.ones_like(bulk))
+        self.push_bulk()
         author = (task.attempt - 1) * self.job.workers + task.id
         push_to_every_shard(task.route(AUTHORS, self.cells([author])), 1, task.step)
         for matrix, clock in clocks.items():
             own_mark = mark(task.id, matrix, clock)
             push_to_every_shard(self.own_cells[matrix], 1, own_mark, task.attempt)
 
+    def push_bulk(self) -> None:
+        """The same in every attempt, since shards may keep different versions of a step."""
+        task, count = self.task, self.options.bulk_keys
+        if self.gradients:
+            keys = gradient_keys(self.job, task.id, task.step, count)
+            task.push(task.route(BULK, keys), np.full(len(keys), GRADIENT), bfloat16=True)
+        else:
+            draws = np.random.default_rng([task.id, task.step]).random(count)
+            keys = (BULK_SIZE * draws**4).astype(np.int64)
+            task.push(task.route(BULK, keys), np.ones_like(keys))
+
     def note_read(self, clocks: dict[int, int], results: list[np.ndarray]) -> None:
         """Whole reads would be too large to keep. Of each matrix it keeps the stalest cell, one
         cell of every task beyond the bound (a retired task may be), and one cell at random."""
+        if self.gradients:
+            weights, steps = results.pop()[:, 0] / WEIGHT_UNIT, results[0][:, 0]
+            worst = np.abs(weights - steps).argmax()
+            self.record.add("weight", value=float(weights[worst]), steps=int(steps[worst]))
         kept = []
         for (matrix, clock), values in zip(clocks.items(), results, strict=True):
             ticks = values[:, 0].reshape(len(self.watched), -1)

@@ -36,6 +36,7 @@ class Shape:
     seconds: float = 120  # The input lasts so long.
     pace: float = 0.02
     bulk_keys: int = 5000
+    gradients: bool = False
     watch: int = 64
     poll_interval: float = 0.1
     machines: list[str] = field(default_factory=list)  # Each agent's roles. None: a local cluster.
@@ -86,7 +87,9 @@ class Rig:
         self.recorder = [sys.executable, HERE / "recorder.py", self.records]
         self.recorder += flags(pace=shape.pace, bulk_keys=shape.bulk_keys, watch=shape.watch)
         steps = int(shape.seconds / shape.pace)
-        workload.prepare(lab.folder, shape.workers, shape.servers, steps, shape.matrices, 4)
+        workload.prepare(
+            lab.folder, shape.workers, shape.servers, steps, shape.matrices, 4, shape.gradients
+        )
         self.network = Network(lab, len(shape.machines)) if shape.namespaces else None
         if shape.machines:
             self.etcd = (HubEtcd if self.network else Etcd)(lab, shape.etcd_members)
@@ -173,6 +176,10 @@ class Rig:
 
 def add_folder_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--folder", type=Path, help="where to make a folder, kept after a failure")
+
+
+def add_gradients_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--gradients", action="store_true", help="load a logistic matrix")
 
 
 @contextmanager

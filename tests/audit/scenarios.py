@@ -18,7 +18,7 @@ from network import isolate, tcp_counter
 from record import read_events
 from storage_servers import start_nginx
 
-NORMAL_REPORT_MS = 500
+STORM_REPORT_MS = 10
 MASTER_PAUSE = 10
 HOGS = 19  # They leave the master a twentieth of their core.
 SPIN = "while :; do :; done"
@@ -56,9 +56,9 @@ def assert_no_worker_was_replaced(status: Status) -> None:
 
 
 def report_storm(lab: Lab, full: bool) -> None:
-    """Reports come 50 times as often, to a master that is starved of CPU and then paused."""
+    """Reports come 100 times as often, to a master that is starved of CPU and then paused."""
     shape = crowd(full, servers=4, machines=["master"] + ["server"] * 4 + ["worker"] * 4)
-    shape.options = {"report_interval_ms": NORMAL_REPORT_MS // 50}
+    shape.options = {"report_interval_ms": STORM_REPORT_MS}
     with audited(lab, shape) as rig:
         master = rig.poller.latest["master"]["pid"]
         rig.say(f"in the storm the master uses {cpu_share(master, 2):.0%} of a core")

@@ -9,7 +9,17 @@ from checker import verdict
 from checks import PROMISES, violations
 from history import History, parse_dump
 from record import Record, read_events
-from workload import AUTHORS, BULK, FIRST_WITNESS, ROWS, clock_at, mark, period
+from workload import (
+    AUTHORS,
+    BULK,
+    FIRST_WITNESS,
+    ROWS,
+    WEIGHT_UNIT,
+    clock_at,
+    gradient_keys,
+    mark,
+    period,
+)
 
 JOB = {"workers": 2, "servers": 2, "staleness": 1, "matrices": 5, "rows": 12, "bulk_keys": 1}
 MATRICES = range(JOB["matrices"])
@@ -92,6 +102,16 @@ def with_authors(run, shard, authors):
     run.dump = model(AUTHORS_OF | {(0, shard): authors})
 
 
+def with_gradients(run, error):
+    """Gives one weight that many pushes too many."""
+    job = JOB | {"gradients": True}
+    run.first[1]["job"] = job
+    keys = [gradient_keys(SimpleNamespace(**job), t, s, 1) for t in range(2) for s in range(6)]
+    run.dump[BULK] = np.column_stack(np.unique(keys, return_counts=True)).astype(float)
+    run.dump[BULK][-1, 1] += error
+    run.dump[BULK][:, 1] *= WEIGHT_UNIT
+
+
 def delay_everything_after_step_4(run):
     for event in run.second + run.other + run.polls:
         if event["t"] > 4.5:
@@ -122,6 +142,11 @@ DOCTORS = {
             {"is": kind, "t": 7, "steps": 7} for kind in ("saved", "finish")
         ),
     ],
+    "each_gradient_counts_once": [
+        lambda run: with_gradients(run, 1),
+        lambda run: with_gradients(run, -1),
+        lambda run: with_gradients(run, 0.01),
+    ],
     "applied_steps_cover_the_same_rows": [
         lambda run: sends(run.second)[3].update(rows=99),
         lambda run: sends(run.other)[2].update(cursor=[0, 1, 0, 3]),
@@ -140,6 +165,9 @@ DOCTORS = {
     "reads_show_only_lasting_updates": [
         lambda run: run.other.append(read(4, 0, 1, [1, 1, 1, 1])),
         lambda run: run.other.append(read(6, 0, 1, [1, 1, 1, 2, 2, 2, 2])),
+    ],
+    "reads_show_the_gradients_of_their_steps": [
+        lambda run: run.other.append({"is": "weight", "t": 4, "value": 3.0, "steps": 4}),
     ],
     "status_never_goes_backward": [
         lambda run: run.polls[5].update(clocks=poll(3)["clocks"]),
@@ -186,6 +214,7 @@ def test_a_lost_or_shortened_record_is_no_violation(run, record):
 def test_what_is_allowed_passes(run):
     run.other.append(read(9, 0, 0, AUTHORS_OF[0, 0]))  # Of a task that has retired.
     run.extra.append(poll(1) | {"t": 5})  # A slow answer.
+    with_gradients(run, 0)
     delay_everything_after_step_4(run)
     run.calm = [(20, math.inf)]
     assert violations(history_of(run)) == {}

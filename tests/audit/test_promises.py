@@ -17,6 +17,7 @@ pytestmark = pytest.mark.skipif(SANITIZED, reason="Python cannot load a sanitize
 DRIVES = {
     "local": ["--local", "--faults", "processes"],
     "processes": ["--faults", "processes"],
+    "gradients": ["--local", "--gradients", "--faults", "processes"],
     "machines": ["--faults", "machines"],
     "disks": ["--faults", *(name for name in faults.DISKS if name not in faults.NEED_MOUNTS)],
     "mounts": ["--faults", *sorted(faults.NEED_MOUNTS)],

@@ -9,9 +9,14 @@ put a row of its own on every shard.
     authors    For each (attempt, task, shard): how many steps, and the sum of their numbers.
     witness-N  For each (task, shard): how many ticks, the sum of their marks, and the sum of the
                attempts that sent them. It ticks in every step, every second, or every third.
+
+With `gradients`, bulk is a logistic matrix instead and gets bfloat16 pushes, which primaries merge
+and backups defer. Its rate is so high that AdaGrad divides by beta alone, wherever windows close.
+So each push adds exactly WEIGHT_UNIT. Its first keys count each (task, shard)'s steps.
 """
 
 import argparse
+from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -21,6 +26,12 @@ BULK_SIZE = 1 << 16
 ID_BASE = 4096  # A row's number is written as two digits, each exact in a float.
 INPUT_BYTES_PER_WORKER = 128 << 10  # Rows are padded until every task gets several splits.
 FILES = 4
+GRADIENTS_SIZE = 5_000_000
+WEIGHT_UNIT = 2**-12  # Small, so that squares stay too small to change the divisor.
+# Beta is 10. Sums of up to 51 of these are exact in bfloat16, which is enough for ten workers.
+GRADIENT = (
+    -10 * WEIGHT_UNIT
+)
 
 
 def period(matrix: int) -> int:
@@ -38,6 +49,21 @@ def mark(task, matrix, clock):
     return 1 + (mixed * mixed % 2147483647 * mixed) % 1048573
 
 
+@cache
+def strata(first: int, count: int) -> tuple[np.ndarray, np.ndarray]:
+    """The starts and widths of ever wider ranges of keys."""
+    spread = (GRADIENTS_SIZE - first - count) * np.linspace(0, 1, count + 1) ** 4
+    edges = first + np.arange(count + 1) + spread.astype(np.int64)
+    return edges[:-1], np.diff(edges)
+
+
+def gradient_keys(job, task: int, step: int, count: int) -> np.ndarray:
+    """Distinct and skewed, and the same in every attempt."""
+    starts, widths = strata(job.workers * job.servers, count)
+    drawn = starts + (widths * np.random.default_rng([task, step]).random(count)).astype(np.int64)
+    return np.concatenate([drawn, task * job.servers + np.arange(job.servers)])
+
+
 def row_numbers(values: np.ndarray) -> np.ndarray:
     digits = values.astype(np.int64).reshape(-1, 2) - 1
     return digits[:, 0] * ID_BASE + digits[:, 1]
@@ -52,26 +78,40 @@ def write_input(folder: Path, rows: int, workers: int) -> None:
                 file.write(f"0 1:{row // ID_BASE + 1} 2:{row % ID_BASE + 1}".ljust(width) + "\n")
 
 
-def job_file(rows: int, workers: int, servers: int, matrices: int, step_rows: int) -> str:
+def job_file(
+    rows: int, workers: int, servers: int, matrices: int, step_rows: int, gradients: bool
+) -> str:
     cells = workers * servers
     most_attempts = min(1000, max(8, 500_000 // cells))
     shapes = [("rows", rows, 1), ("bulk", BULK_SIZE, 1), ("authors", most_attempts * cells, 2)]
     shapes += [(f"witness-{n}", cells, 3) for n in range(matrices - FIRST_WITNESS)]
     text = f'format = "libsvm"\nworkers = {workers}\nservers = {servers}\nstep-rows = {step_rows}\n'
     for name, size, width in shapes:
-        text += f'\n[[matrix]]\nname = "{name}"\nsize = {size}\nwidth = {width}\nrule = "count"\n'
+        text += f'\n[[matrix]]\nname = "{name}"\nwidth = {width}\n'
+        if gradients and name == "bulk":
+            text += f'size = {GRADIENTS_SIZE}\nrule = "adagrad"\nlearning-rate = 1e9\n'
+        else:
+            text += f'size = {size}\nrule = "count"\n'
     return text
 
 
 def prepare(
-    folder: Path, workers: int, servers: int, steps: int, matrices: int = 6, step_rows: int = 8
+    folder: Path,
+    workers: int,
+    servers: int,
+    steps: int,
+    matrices: int = 6,
+    step_rows: int = 8,
+    gradients: bool = False,
 ) -> None:
     """Writes folder/input and folder/job.toml."""
     if matrices <= FIRST_WITNESS:
         raise ValueError(f"the workload needs more than {FIRST_WITNESS} matrices")
     rows = workers * steps * step_rows
     write_input(folder / "input", rows, workers)
-    (folder / "job.toml").write_text(job_file(rows, workers, servers, matrices, step_rows))
+    (folder / "job.toml").write_text(
+        job_file(rows, workers, servers, matrices, step_rows, gradients)
+    )
 
 
 if __name__ == "__main__":
@@ -83,4 +123,5 @@ if __name__ == "__main__":
     parser.add_argument("--servers", type=int, required=True)
     parser.add_argument("--steps", type=int, required=True, help="input for so many steps a task")
     parser.add_argument("--matrices", type=int, default=6)
+    parser.add_argument("--gradients", action="store_true", help="for up to ten workers")
     prepare(**vars(parser.parse_args()))
