@@ -59,6 +59,16 @@ class Child {
   pid_t pid_;
 };
 
+// A killed writer's store process outlives it for a moment, and removes files as it closes.
+struct AwaitOrphans {
+  AwaitOrphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
+  ~AwaitOrphans() {
+    while (wait(nullptr) > 0) {
+    }
+    prctl(PR_SET_CHILD_SUBREAPER, 0);
+  }
+};
+
 class EtcdCluster {
  public:
   explicit EtcdCluster(int size, const std::string& options = "") {
@@ -195,6 +205,7 @@ TEST(Store, NamesABadUrl) {
 TEST(SqliteStore, PausedWriterBlocksNobody) {
   const TempFolder folder;
   const std::string url = "sqlite://" + folder.path;
+  const AwaitOrphans orphans;
   const Child writer([&] {
     const auto store = Store::Open(url).value();
     while (true) Increment(*store, "child").IgnoreError();
