@@ -112,7 +112,9 @@ class Recorder:
             while self.task.id == 0 and (self.options.records / "hold").exists():
                 time.sleep(0.05)
             hurry = (self.options.records / "hurry").exists()
-            if not feed.begin_step(HURRIED_STEP_ROWS if hurry else self.job.step_rows):
+            # Even steps would close a window with each round, and snapshots would find none open.
+            fewer = int(self.random.integers(2)) if self.gradients else 0
+            if not feed.begin_step(HURRIED_STEP_ROWS if hurry else self.job.step_rows - fewer):
                 return
             rows = row_numbers(feed.read().values)
             self.take_step(rows, feed.end_step())

@@ -17,7 +17,11 @@ pytestmark = pytest.mark.skipif(SANITIZED, reason="Python cannot load a sanitize
 DRIVES = {
     "local": ["--local", "--faults", "processes"],
     "processes": ["--faults", "processes"],
-    "gradients": ["--local", "--gradients", "--faults", "processes"],
+    # A backup's snapshot shows only once that copy has restarted, and then leads.
+    "gradients": [
+        *("--local", "--gradients", "--hold=1", "--rounds=12", "--overlap=2", "--pace=0.005"),
+        *("--faults", "kill-server", "kill-server", "kill-everything", "kill-task"),
+    ],
     "machines": ["--faults", "machines"],
     "disks": ["--faults", *(name for name in faults.DISKS if name not in faults.NEED_MOUNTS)],
     "mounts": ["--faults", *sorted(faults.NEED_MOUNTS)],

@@ -29,9 +29,7 @@ FILES = 4
 GRADIENTS_SIZE = 5_000_000
 WEIGHT_UNIT = 2**-12  # Small, so that squares stay too small to change the divisor.
 # Beta is 10. Sums of up to 51 of these are exact in bfloat16, which is enough for ten workers.
-GRADIENT = (
-    -10 * WEIGHT_UNIT
-)
+GRADIENT = -10 * WEIGHT_UNIT
 
 
 def period(matrix: int) -> int:
