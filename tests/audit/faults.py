@@ -125,7 +125,7 @@ def empty_disk(rig: Rig, draw: Random):
 def old_disk(rig: Rig, draw: Random):
     """Kills a machine, and later brings it back with the disk that it had before the fault."""
     machine = server_machine(rig, draw)
-    servers, backup = machine.folder / "servers", machine.folder / "backup"
+    servers, backup = machine.folder / "servers", rig.lab.folder / "backup"
     pids = machine.processes()
     rig.signal(SIGSTOP, *pids)
     shutil.copytree(servers, backup)
@@ -133,7 +133,7 @@ def old_disk(rig: Rig, draw: Random):
     yield f"machine {machine.index}"
     machine.kill()
     shutil.rmtree(servers)
-    backup.rename(servers)
+    shutil.move(backup, servers)
     machine.boot()
 
 
