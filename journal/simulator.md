@@ -117,6 +117,14 @@ All on a 32-core machine shared with other builds, at a load of 70 to 400.
 | 30,000 `beyond` | 0 | |
 | 400 under ASan and UBSan | 0 | |
 | 17 at 800 workers, 64 servers and 20 matrices (12 storms, 4 with master faults, 1 calm) | 0 | The slowest recovery took 10.4 s. |
+| 50,000 from seed 1000001, with the swap, the commit index and the narrower excuses | 0 | |
+| 100,000 from seed 2000001, at 7d880d3 | 0 | 5 lost steps to the limit. |
+| **100,000 from seed 3000001, at 5cef5b0** | **0** | 3 lost steps to the limit. The slowest recovery took 27.1 s. |
+| 8 from seed 3000001 at 800 workers, 64 servers and 20 matrices (6 storms, 2 with master faults), at 5cef5b0 | 0 | The slowest recovery took 8.6 s. |
+
+The three are seeds 3001526, 3037842 and 3072695. In each, a disk was rolled back as every machine lost power. A longer log was then
+loaded elsewhere, but its machine was out of the master's reach when the wait ended. Letting every copy report its commit index, and not
+only primaries, saves the last of them.
 
 ## Where one master stops
 
