@@ -126,7 +126,9 @@ void Copy::Report(pb::ServerReport& report) const {
   const ShardState& state = replica_.state();
   copy.mutable_last()->set_reign(LastReign(state.log));
   copy.mutable_last()->set_index(state.last());
-  copy.set_committed(std::max(replica_.lost_through(), primary_ ? state.applied() : 0));
+  // A log with no steps may belong to a start that was given up.
+  const bool lasts = primary_ || state.ledger.HasSteps();
+  copy.set_committed(std::max(replica_.lost_through(), lasts ? state.applied() : 0));
   if (!config_.has_primary()) {
     const auto tip = state.LedgerAtTip(context_.job());
     for (TaskId task = 0; tip.ok() && task < tip->tasks(); ++task) {
