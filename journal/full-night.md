@@ -40,6 +40,28 @@ The faulted run kept 83% of the speed, against a target of 90%.
 Not tried: several small shards on each server, so that a lost server's load spreads over many; and feeding a joiner from
 a backup, which has time to spare. The first multiplies frames unless shards on one server share them.
 
+## 800 workers on one machine
+
+The first try made 7.5 million rows in 200 s. The pacer shrank the steps of every late task, although the servers were what was
+slow, and every few frames became a log entry with three syncs. After both were changed, 100 million rows took 349 s and 344 s on a crowded
+machine, and 89 s when it had emptied. Quality held in all three; see the manual.
+
+- Another try was confined to 16 cores, in a scheduling group that other work starved. It stalled for 45 s and went through a master
+  election before we stopped it. The 30 s promise needs the processes to get some processor time, which that run did not.
+- At a click rate of 0.5% the model predicted 4% too few clicks. A step of 390 rows then holds two clicks, and we suspect that the average of such
+  steps' centring shifts is biased. Not investigated; steps at full size hold about 160.
+- Those runs have 320 windows, and the full night would have 458 at its default of 32,768 rows a step. Loss has followed windows rather than
+  step size (`step-size.md`), so we expect it to hold. The run with 70 workers used such steps, but has no sequential score beside it.
+
+## Why there is no full run
+
+We could not get the machines. Of 108 asked for to reach an eighth of the size, 77 came, hence 70 workers and not 100. Requests for 935,
+135, 20 and 15 machines over the next 40 minutes were all refused for lack of capacity.
+
+Still to do: the full night itself; the slowest 1% of steps during a failure (workers do not record step times); an unattended
+rehearsal (the schedule ran by itself, but set-up was by hand); and the 90%. Storage for the full night is 1.13 TB as zstd, which
+takes 56 two-core hosts about three minutes to generate, at the rate that seven of them showed.
+
 ## Beyond one master and all-to-all
 
 On paper. A step has about 3.4 distinct keys a row, and a frame costs a server as much as 20 KB of payload, or roughly 1,000 keys with
