@@ -82,6 +82,10 @@ disk was back, but its server was on another machine for a second shard, which w
 | Master-only runs cut no machine from the store. | The test: that machine's workers cannot find the next master, so they are not healthy. | Unchanged. Storms have that fault. |
 | A task read in all of its attempts or in none. | The test, since the bound demands that wait. But the cure dropped a workload. | Attempts differ again. Only a task that ran beyond the bound without reading may wait. |
 
+A second review found that merged bfloat16 sums were only compared between copies. Builds that zeroed, doubled or overwrote them each
+passed 300 seeds, although the shard's unit tests failed. The audit now balances each row's sums against the pushes of the applied steps,
+and each of those builds fails within the first ten seeds.
+
 ## Wrong guesses
 
 - The first storms failed 15% of the time with "all copies are gone". The wrapper's own snapshot chunk was being restored into

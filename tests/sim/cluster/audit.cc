@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/numbers.h"
+
 namespace nightjar::sim {
 namespace {
 
@@ -31,7 +33,8 @@ Audit::Audit(World& world, const Scenario& scenario)
     : world_(world),
       scenario_(scenario),
       tasks_(scenario.job.workers(), {.lines = std::vector<Line>(scenario.job.servers())}),
-      digests_(scenario.job.servers()) {}
+      digests_(scenario.job.servers()),
+      owed_(scenario.job.servers()) {}
 
 void Audit::Started(const pb::ProcessId& process) {
   std::set<Attempt>& attempts = started_[{process.role(), process.id()}];
@@ -81,6 +84,10 @@ void Audit::Joined(TaskId task, Attempt attempt, StepNumber next_step, const Flo
           " resumes at step ", next_step, " after ", saved, " were acknowledged");
 }
 
+void Audit::PushedRounded(TaskId task, Attempt attempt, StepNumber step, Key key, float gradient) {
+  tasks_[task].rounded[{attempt, step}] = {key, gradient};
+}
+
 void Audit::Committed(TaskId task, Attempt attempt, bool blind) {
   tasks_[task].ran_blind |= blind;
   probes.Hit(Probe::kZombiePushed, attempt < tasks_[task].attempt);
@@ -92,6 +99,11 @@ void Audit::Acknowledged(TaskId task, ShardId shard, StepNumber steps) {
   line.acknowledged = std::max(line.acknowledged, steps);
   Require(steps <= line.applied.size() || !history_holds_, "acknowledged survives", "shard ", shard,
           " acknowledged ", steps, " steps of task ", task, " and applied ", line.applied.size());
+  // Entries are applied whole, and sums lie in the entry of their steps.
+  for (const float owed : owed_[shard]) {
+    Require(owed == 0 || !history_holds_, "exactly once", "shard ", shard,
+            " applied sums that differ from its steps' pushes by ", -owed);
+  }
 }
 
 StepNumber Audit::SavedSteps(TaskId task) const {
@@ -127,6 +139,16 @@ void Audit::Read(MatrixId matrix, Clock clock, Key key, const Tally& tally) {
           " ticks of task ", writer, " at shard ", shard);
 }
 
+void Audit::NoteRounded(ShardId shard, std::span<const Section> sections) {
+  for (const Section& section : sections) {
+    if (section.matrix != kFloatMatrix || section.encoding != Encoding::kBfloat16) continue;
+    for (uint32_t i = 0; i < section.count; ++i) {
+      owed_[shard][AsSpan<uint32_t>(section.keys)[i]] -=
+          FromBfloat16(AsSpan<uint16_t>(section.values)[i]);
+    }
+  }
+}
+
 void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<const Section> step) {
   if (!history_holds_) return;
   std::vector<uint64_t>& digests = digests_[shard];
@@ -135,6 +157,7 @@ void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<co
                    " differ after ", index + 1, " steps");
   }
   digests.push_back(digest);
+  NoteRounded(shard, step);
   if (step.size() == 1 && step[0].matrix == kFloatMatrix) return;  // Merged pushes, not a step.
   const auto section = std::ranges::find_if(
       step, [](const Section& each) { return each.matrix == kFirstTally && each.count == 1; });
@@ -149,6 +172,11 @@ void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<co
           section->clock, " of task ", id, " from attempt ", attempt, " after attempt ",
           task.attempt, " took over");
   applied.push_back(attempt);
+  if (const auto push = task.rounded.find({attempt, section->clock}); push != task.rounded.end()) {
+    const auto [key, gradient] = push->second;
+    const uint32_t shards = scenario_.job.servers();
+    if (key % shards == shard) owed_[shard][key / shards] += gradient;
+  }
 }
 
 void Audit::CheckRise(const char* role, const pb::ProcessStatus& now,

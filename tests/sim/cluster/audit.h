@@ -1,6 +1,7 @@
 // Checks the promises against what workers, status queries, copies and exported parts show.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 
@@ -39,6 +40,8 @@ class Audit {
   // From workers. An attempt may not resume below the Floor at its start.
   Floor FloorOf(TaskId task) const;
   void Joined(TaskId task, Attempt attempt, StepNumber next_step, const Floor& floor);
+  // `gradient` is small and whole, so that sums of such are exact in bfloat16.
+  void PushedRounded(TaskId task, Attempt attempt, StepNumber step, Key key, float gradient);
   void Committed(TaskId task, Attempt attempt, bool blind);
   void Acknowledged(TaskId task, ShardId shard, StepNumber steps);
   void Read(MatrixId matrix, Clock clock, Key key, const Tally& tally);
@@ -73,6 +76,7 @@ class Audit {
     bool finished = false;
     bool ran_blind = false;
     std::vector<Line> lines;
+    std::map<std::pair<Attempt, StepNumber>, std::pair<Key, float>> rounded;
     std::map<MatrixId, Clock> last_clocks;  // A read went ahead as if it had retired at these.
   };
   struct Part {
@@ -80,6 +84,7 @@ class Audit {
     std::map<std::pair<MatrixId, TaskId>, Tally> tallies;
   };
 
+  void NoteRounded(ShardId shard, std::span<const Section> sections);
   void CheckTally(TaskId task, MatrixId matrix, ShardId shard, const Tally& tally);
   void CheckRise(const char* role, const pb::ProcessStatus& now, const pb::ProcessStatus& before);
   void CheckRecords(const std::vector<const Part*>& parts, const pb::JobStatus& status);
@@ -92,6 +97,8 @@ class Audit {
   bool published_ = false;
   std::vector<Task> tasks_;
   std::vector<std::vector<uint64_t>> digests_;  // [shard][index]
+  // [shard][row] The rounded pushes of applied steps, less what has reached the weights.
+  std::vector<std::array<float, kFloatRowsPerShard>> owed_;
   std::map<std::pair<int, uint32_t>, std::set<Attempt>> started_;
   std::set<std::tuple<int, uint32_t, Attempt>> moved_;
   std::map<Attempt, uint32_t> master_pids_;

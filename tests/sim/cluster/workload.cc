@@ -1,5 +1,7 @@
 #include "sim/cluster/workload.h"
 
+#include <cmath>
+
 namespace nightjar::sim {
 namespace {
 constexpr uint32_t kMostKeysInARead = 30;
@@ -154,9 +156,13 @@ void Workload::Commit(const Input& input) {
   const StepNumber step = session_->next_step();
   Push(kRecordMatrix, input.records, std::vector<int64_t>(input.records.size(), 1));
   const Key float_key = random_.Below(scenario_.job.matrices(kFloatMatrix).rows());
-  const float gradient = static_cast<float>(random_.Below(1000)) / 300 - 1;
+  float gradient = static_cast<float>(random_.Below(1000)) / 300 - 1;
   // Primaries merge the rounded ones.
   const Encoding encoding = step % 3 == 0 ? Encoding::kFloat32 : Encoding::kBfloat16;
+  if (encoding == Encoding::kBfloat16) {
+    gradient = gradient < 0 ? -1 : std::ceil(gradient);
+    audit_.PushedRounded(task_, attempt_, step, float_key, gradient);
+  }
   const auto routed = *RouteKeys(scenario_.job, kFloatMatrix, {&float_key, 1});
   NJ_CHECK(step_.Push(*routed, {&gradient, 1}, encoding).ok());
   for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
