@@ -4,6 +4,16 @@
 #include "sim/cluster/faults.h"
 
 namespace nightjar::sim {
+namespace {
+
+bool HoldsAllSaved(const pb::CopyReport& copy, const pb::MasterState& saved) {
+  return copy.last().index() >= saved.shards(static_cast<int>(copy.shard())).committed() &&
+         std::ranges::all_of(copy.marks(), [&](const pb::TaskMark& mark) {
+           return mark.steps() >= saved.tasks(static_cast<int>(mark.task())).steps();
+         });
+}
+
+}  // namespace
 
 void Faults::KeepImages() {
   if (stage_.scenario.job.workers() > 100 && !old_disks_.empty()) return;
@@ -92,7 +102,8 @@ void Faults::SwapDisk(Process& victim) {
 void Faults::OnSaved() {
   constexpr Duration kAbsentDiskGrace = 8s;
   if (!damage_ || !damage_->shortened) return;
-  const pb::JobStatus status = DescribeJob(masters_.SavedState());
+  const pb::MasterState saved = masters_.SavedState();
+  const pb::JobStatus status = DescribeJob(saved);
   if (status.shards().empty() || Repaired(status)) return;
   for (const pb::ShardStatus& shard : status.shards()) {
     if (!shard.has_primary()) {
@@ -100,6 +111,7 @@ void Faults::OnSaved() {
     } else if (const auto down = damage_->down_since.extract(shard.id());
                down && world_.now() - down.mapped() >= kAbsentDiskGrace - 2s &&
                damage_->servers.contains(shard.primary()) &&
+               HoldsAllSaved(candidates_[{shard.id(), shard.primary()}], saved) &&
                stage_.audit.Lacks(candidates_[{shard.id(), shard.primary()}])) {
       world_.Trace("== a damaged copy of shard ", shard.id(), " leads alone, and lacks steps");
       stage_.audit.probes.Hit(Probe::kDamagedCopyLed);
