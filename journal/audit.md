@@ -2,8 +2,8 @@
 
 The recorder, checker and fault drivers in `tests/audit` were written apart from the system, from its
 documents and public interfaces. They use one inside fact: a dense matrix deals key k to shard
-k % servers. Everything below ran on one shared 32-core machine, at a load of 80 to 320, between
-commits 6270248 and 0d900da.
+k % servers. Everything ran on one shared 32-core machine: the first audit at a load of 80 to 320,
+between commits 6270248 and 0d900da, and then [the closing audit](#the-closing-audit).
 
 ## What a record has to prove
 
@@ -31,8 +31,14 @@ stalest cell, which decides the third promise, and one at random. A step takes a
 | The model is whole although the master or a server dies in export | models.md | `*-dies-in-export`, `hail.py` |
 | No process is left behind; exit codes; loopback and the secret; draining; the quality gate; the same dump for any shape | operations.md, models.md | Only their authors' tests, in `tests/cluster` |
 | Input is read once or refused clearly; frame limits; versions are refused by name | input.md, network-and-store.md | Only their authors' tests |
-| Copies of AdaGrad tables are the same after a failover | architecture.md | Not from outside: the checker needs exact sums |
+| Merged and deferred gradients count once, on every copy that comes to lead | architecture.md | `--gradients`. AdaGrad's squares, and wide or sparse floats, only by unit tests and the simulator |
 | A failed `fdatasync` | network-and-store.md | Not from outside, apart from a full disk |
+| Quality near sequential training; warm starts; the model format; the page, its token and metrics; packages | learning.md, models.md, watching.md, install.md | Only their authors' tests |
+| Speed, memory and disk | performance.md, sizing.md | Benchmarks, which the audit did not repeat |
+| HTTPS input and output, with `SSL_CERT_FILE` | input.md | **No test.** Tried by hand against nginx: it trained, replaced a model, and refused an unknown certificate |
+| The Slurm script and `deploy/` | operations.md, large-runs.md | **No test**, only their authors' runs |
+| Amazon's S3 | input.md | **Nothing.** The tests use SeaweedFS |
+| 3 TB on 800 workers and 64 servers in under three hours | The goal | **Nothing.** It is extrapolated from an eighth of the servers |
 
 ## Runs
 
@@ -97,3 +103,61 @@ runs took 14.5 to 15.0 s.
 that is stricter, since it names them. It no longer implies that the master is dialled only once, which was
 wrong for a master that stays silent. It fails with the allowance for large frames removed, and with it
 made a hundred times longer.
+
+## The closing audit
+
+Made apart from the authors of both the system and the checker, on the optimized build, with new seeds.
+Each batch ran five `drive.py` jobs, two series of `hail.py` and the twelve scenarios side by side. Three
+of the five drew from all 26 kinds of fault, one from disk faults, and one ran a local cluster. Four of
+them, and half of the hail, had `--gradients`. The scenarios ran at their small size.
+
+| Commit | Seeds from | Rounds | Faults | Hail: jobs, signals | Half-saved steps met | Longest stall | Broken promises |
+| --- | --- | --: | --: | --: | --: | --: | --- |
+| 5cef5b0, load up to 560 | 810001 | 141 | 337 | 30, 756 | 68 | 14.6 s | None |
+| 5c54b68 | 820001 | 420 | 997 | 70, 3,029 | 230 | 14.5 s | None |
+| **27f0dbc**, after the last change to `src/` | 830001 | 312 | 746 | 56, 1,872 | 171 | 10.4 s | None |
+
+Seeds 810003 and 810004 ended early, with no model to check: `old-disk` kept its backup on the 256 MiB
+disk that it copied, and the larger workload filled that. With the backup elsewhere, both ran their 26
+rounds on 5c54b68 and passed. No check or limit changed.
+
+### The logistic path
+
+Merged pushes and deferred applying came after the checker, whose integer matrices take neither. AdaGrad's
+result depends on where windows close, which a client cannot see. One window that never closes would make
+it known, but would skip the folding and the replay of many windows; it was not built. Instead the rate is
+10⁹ and the gradients are tiny, so that the divisor rounds to beta and each push adds exactly 2⁻¹². The
+checker recomputes all five million weights. Each read also takes a weight that counts a task's steps, beside
+the integer that does, and the two must be equal.
+
+Three builds were broken by hand, to see the checks fail:
+
+| Broken | First version | Final version |
+| --- | --- | --- |
+| The merger keeps only a key's last gradient | Caught: 34,256 weights | Not repeated |
+| A snapshot leaves out the open window | **Passed** | Caught: 5,993 weights |
+| A snapshot leaves out deferred pushes | **Passed** | Caught: 160 reads, and no weight of the model |
+
+The likely reasons: equal steps closed a window with every round, and a backup's snapshot shows only once that
+copy has restarted and then leads. Steps are now uneven, and the test mostly kills servers; the two changes
+were not tried apart. The last row shows why the model alone is not enough: only the copy that leads at the
+end is exported.
+
+### As a new user
+
+In a fresh clone, on a machine that already had the packages, `./dev demo`, the README's commands locally and on
+three agents, the two nights of nightly.md and the Python example all worked. With default settings:
+
+| Public sample | Nightjar | Reference |
+| --- | --: | --: |
+| Criteo, log loss | 0.4695 | 0.4701 |
+| Avazu | 0.4111 | 0.4063 |
+| a9a | 0.3244 | 0.3238 |
+| MovieLens, RMSE | 0.8657 | 0.874 |
+
+The references are scikit-learn's logistic regression, cross-validated and run to convergence, and
+scikit-surprise's SVD at its defaults.
+
+The manual was wrong in these places, and was corrected. Reports come every second, not every 500 ms. `./dev build`
+does not build the Python module. The README's cluster command named input that does not exist. A missing file exits with 1,
+not 2. `wall_seconds` includes the time before a resume. Nothing said that merged gradients are rounded twice.
