@@ -24,9 +24,7 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
   // A task that holds the others back also drags the average down, so it must aim well below it.
   const bool holding = pace.parked.count() == 0 && 2 * pace.others_parked >= workers_;
   const double average = job_.rows / job_.seconds / workers_;
-  double share = (holding ? 0.5 : 0.92) * own_.rows / own_.seconds / average;
-  // A very slow task is usually sharing its core, and gets it in bursts: it needs room to spare.
-  if (share < 0.6) share *= 0.6;
+  const double share = (holding ? 0.5 : 0.92) * own_.rows / own_.seconds / average;
   quota_ = static_cast<size_t>(std::ceil(std::clamp(share, 1.0 / 16, 1.0) * step_rows_));
 }
 

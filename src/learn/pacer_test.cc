@@ -22,8 +22,8 @@ double SettledQuota(Duration row_time, Duration period, Pace pace = {}) {
   return static_cast<double>(pacer.quota());
 }
 
-TEST(Pacer, AQuarterOfTheSpeedTakesASeventhOfTheRows) {
-  EXPECT_NEAR(SettledQuota(4us, 16ms), 0.145 * kRows, 0.01 * kRows);
+TEST(Pacer, AQuarterOfTheSpeedTakesAQuarterOfTheRows) {
+  EXPECT_NEAR(SettledQuota(4us, 16ms), 0.24 * kRows, 0.01 * kRows);
 }
 
 TEST(Pacer, EqualTasksKeepNearlyWholeSteps) { EXPECT_GT(SettledQuota(1us, 16ms), 0.9 * kRows); }
