@@ -36,3 +36,18 @@ a step, and 15% jitter. Throughput is in workers.
 Rules that react to waiting are a ratchet: some task is always last, so all of them shrink in turn. The
 job's saved rows, which every reply now carries, give a fixed point to compare with. The model puts the
 cost at 5.1% with 2% jitter and 5.7% with 15%, which is just over the 5% that we aim for.
+
+The model was too kind. On a quiet machine the real cost was 15% (median of 12 rounds, −4% to 20%), and 8% on another
+(9 rounds, −3% to 12%). The model's slow worker runs evenly, while a real one gets its core in bursts. We tried giving it
+time to spare, in single 3 s rounds:
+
+| Change | Median cost of 6 rounds | Range |
+| --- | --: | --: |
+| Quota × 0.6 when below 0.6 of a step | 6.5% | −3% to 15% |
+| Quota × 0.3 | 0.8% | −3% to 17% |
+| Staleness 8 | 7.5% | 4% to 13% |
+| Quota × 0.6 and staleness 8 | 6.0% | −2% to 11% |
+
+A cost of 0.8% is below what is possible, and the undisturbed rate was lower with × 0.3, so it probably slows healthy workers too.
+We built × 0.6 (commit 2365d1c) and ran it in turn with the old rule: 5.3% (−2.0 to 6.4) against 8.1% (2.6 to 10.5), medians of three runs.
+That is within the old rule's spread, so we took it back. It deserves longer rounds.
