@@ -4,14 +4,16 @@
 import argparse
 import itertools
 import json
-import statistics
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
 Sample = dict[str, Any]
 WINDOW_SECONDS = 3
+# A fault begins before its replacement, by the time that detection takes.
+FAULT_SPAN_SECONDS = (-4, 8)
 
 
 def record(args: argparse.Namespace) -> None:
@@ -30,6 +32,7 @@ def record(args: argparse.Namespace) -> None:
         started = True
         events = {json.dumps(event): event for event in status["timeline"]}
         sample = {key: value for key, value in status.items() if not isinstance(value, list)}
+        sample["step_times"] = [list(bucket.values()) for bucket in status["step_times"]]
         sample["time"] = time.time()
         sample["replaced"] = [event for key, event in events.items() if key not in seen]
         seen.update(events)
@@ -67,6 +70,28 @@ def plot(points: list[tuple[float, float]], events: list[Sample], path: str) -> 
     figure.savefig(path, dpi=110)
 
 
+def disturbed(sample: Sample, events: list[Sample]) -> bool:
+    low, high = FAULT_SPAN_SECONDS
+    near = any(low <= sample["seconds"] - event["seconds"] <= high for event in events)
+    return near or sample["degraded_shards"] > 0
+
+
+def summarise(name: str, pairs: list[tuple[Sample, Sample]]) -> None:
+    """Prints the speed and the step times between each pair of samples, taken together."""
+    seconds = sum(after["seconds"] - before["seconds"] for before, after in pairs)
+    if seconds == 0:
+        return
+    rows = sum(after["rows_trained"] - before["rows_trained"] for before, after in pairs)
+    steps: Counter[float] = Counter()
+    for before, after in pairs:
+        if before["master"]["attempt"] == after["master"]["attempt"]:
+            steps += Counter(dict(after["step_times"])) - Counter(dict(before["step_times"]))
+    times = sorted(steps.elements())
+    shares = {"median": 0.5, "p99": 0.99, "longest": 1} if times else {}
+    line = [f"{key} {times[int(share * (len(times) - 1))]:.2f} s" for key, share in shares.items()]
+    print(f"{name:6} {seconds:4.0f} s  {rows / seconds / 1e6:6.2f}M rows/s  steps:", *line)
+
+
 def report(args: argparse.Namespace) -> None:
     samples = [json.loads(line) for line in Path(args.record).read_text().splitlines()]
     events = [event for sample in samples for event in sample["replaced"]]
@@ -82,15 +107,12 @@ def report(args: argparse.Namespace) -> None:
     training = [
         sample for sample in samples if 0 < sample["rows_trained"] < samples[-1]["rows_trained"]
     ]
-    span = training[-1]["seconds"] - training[0]["seconds"]
-    mean = (training[-1]["rows_trained"] - training[0]["rows_trained"]) / span / 1e6
-    median = statistics.median(rate for _, rate in rates(training))
-    print(
-        f"trained from {training[0]['seconds']:.0f} s to {training[-1]['seconds']:.0f} s,", end=" "
-    )
-    print(
-        f"ended at {samples[-1]['seconds']:.0f} s; M rows/s: mean {mean:.2f}, median {median:.2f}"
-    )
+    first, last, end = (sample["seconds"] for sample in (training[0], training[-1], samples[-1]))
+    print(f"trained from {first:.0f} s to {last:.0f} s, ended at {end:.0f} s")
+    pairs = list(itertools.pairwise(training))
+    summarise("all", pairs)
+    summarise("quiet", [pair for pair in pairs if not disturbed(pair[1], events)])
+    summarise("faults", [pair for pair in pairs if disturbed(pair[1], events)])
     if args.plot:
         plot(rates(samples), events, args.plot)
 

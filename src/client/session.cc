@@ -7,6 +7,7 @@
 #include "client/master_link.h"
 #include "client/resume.h"
 #include "client/shard_links.h"
+#include "protocol/step_times.h"
 
 namespace nightjar {
 namespace {
@@ -46,6 +47,7 @@ class SessionImpl final : public Session {
     if (end_) return Time::max();
     const Time next = failure_.empty() ? links_.Poll(now) : Time::max();
     TimeWaits(now);
+    TimeSteps(now);
     const bool needs_master = !std::ranges::all_of(links_.all(), &ShardLink::welcomed) ||
                               !failure_.empty() || finished_ || master_.LacksGrant();
     return std::min(next, master_.Poll(now, needs_master, [&] { return MakeReport(now); }));
@@ -91,6 +93,7 @@ class SessionImpl final : public Session {
     position_ = summary.cursor.end;
     unsaved_bytes_ += unsaved.bytes;
     outbox_.steps.push_back(std::move(unsaved));
+    ++untimed_steps_;
     SendReads(last_read_);
     if (!CanCommit()) HurrySaves();
     return absl::OkStatus();
@@ -176,6 +179,17 @@ class SessionImpl final : public Session {
     if (std::exchange(calls_at_last_poll_, calls) != calls) waiting_since_.reset();
     const bool counts = outbox_.saved_steps > 0 && Waiting();
     waiting_since_ = counts ? std::optional(waiting_since_.value_or(now)) : std::nullopt;
+  }
+
+  // A step's time runs from the commit before it, so it includes every wait.
+  void TimeSteps(Time now) {
+    for (; untimed_steps_ > 0; --untimed_steps_) {
+      const std::optional<Time> began = std::exchange(committed_at_, now);
+      if (!began) continue;
+      const size_t bucket = StepTimeBucket(now - *began);
+      step_times_.resize(std::max(step_times_.size(), bucket + 1));
+      ++step_times_[bucket];
+    }
   }
 
   size_t OpenReads() const {
@@ -309,6 +323,7 @@ class SessionImpl final : public Session {
     report.mutable_clocks()->Add(saved_clocks_.begin(), saved_clocks_.end());
     master_.DescribeSplits(report);
     report.set_waiting(Waiting());
+    report.mutable_step_times()->Add(step_times_.begin(), step_times_.end());
     report.set_longest_wait_ms(ToMilliseconds(longest_wait_));
     for (const ShardLink& link : links_.all()) {
       if (auto wait = link.Wait(now)) *report.add_shard_waits() = *std::move(wait);
@@ -339,6 +354,9 @@ class SessionImpl final : public Session {
   std::optional<Time> waiting_since_;
   uint64_t calls_at_last_poll_ = 0;
   Duration longest_wait_{};
+  uint32_t untimed_steps_ = 0;
+  std::optional<Time> committed_at_;
+  std::vector<uint32_t> step_times_;
 
   std::vector<std::string> damaged_;
   bool finished_ = false;

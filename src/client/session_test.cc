@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "client/testing.h"
+#include "protocol/step_times.h"
 
 namespace nightjar::testing {
 namespace {
@@ -119,6 +120,19 @@ TEST_F(SessionTest, ASteadyStepCostsOneRequestForEachShard) {
   Reply(0, 100);
   Reply(1, 100);
   EXPECT_THAT(Sent(60s), IsEmpty());
+}
+
+TEST_F(SessionTest, ReportsTheTimeFromEachCommitToTheNext) {
+  Join();
+  for (const Duration pause : {100ms, 100ms, 900ms, 2000ms}) {
+    ASSERT_TRUE(Commit().ok());
+    Sent(pause);
+  }
+  std::vector<uint32_t> expected(StepTimeBucket(900ms) + 1);
+  expected[StepTimeBucket(100ms)] = 2;
+  expected.back() = 1;
+  EXPECT_THAT(reports_.back().step_times(), ::testing::ElementsAreArray(expected));
+  EXPECT_NEAR(StepTimeBoundSeconds(StepTimeBucket(900ms)), 1.024, 1e-9);
 }
 
 TEST_F(SessionTest, RedoesHalfSavedStepsOnlyWhereTheyAreMissing) {

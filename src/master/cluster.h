@@ -1,6 +1,7 @@
 // What every part of the master works on: the durable state, and what it has heard since it began.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "master/saved_state.h"
 #include "protocol/control.h"
 #include "protocol/layout.h"
+#include "protocol/step_times.h"
 
 namespace nightjar {
 
@@ -164,6 +166,7 @@ struct Cluster {
   ListeningClock clock;
   double seconds = 0;          // Since the job was submitted.
   double rows_counted_at = 0;  // When, likewise, a report last raised the rows trained.
+  std::array<uint64_t, kStepTimeBuckets> step_times{};
   bool review_wanted = true;
 
   std::vector<Slot> slots;  // Servers, then workers.

@@ -23,6 +23,16 @@ bool IsNews(const pb::CopyReport* before, const pb::CopyReport& now) {
          before->has_exported() != now.has_exported() || !now.export_error().empty();
 }
 
+// An attempt's first report is only a baseline: an earlier master may have counted it.
+void AddStepTimes(const pb::WorkerReport& before, const pb::WorkerReport& after,
+                  std::span<uint64_t> totals) {
+  if (before.attempt() != after.attempt()) return;
+  for (int bucket = 0; bucket < std::min(after.step_times_size(), kStepTimeBuckets); ++bucket) {
+    const uint32_t known = bucket < before.step_times_size() ? before.step_times(bucket) : 0;
+    totals[bucket] += std::max(after.step_times(bucket), known) - known;
+  }
+}
+
 }  // namespace
 
 void SendDismissal(Network& network, ConnectionId connection, const std::string& reason,
@@ -290,6 +300,7 @@ bool Reports::OnWorker(ConnectionId connection, pb::WorkerReport report) {
   if (report.joined() && cluster_.task(id).done() && !cluster_.workers[id].report.joined()) {
     cluster_.review_wanted = true;
   }
+  AddStepTimes(cluster_.workers[id].report, report, cluster_.step_times);
   cluster_.workers[id].report = std::move(report);
   if (cluster_.workers[id].report.joined() && !cluster_.ending()) NoteProgress(id);
   return true;

@@ -64,6 +64,7 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
   pb::JobStatus status = DescribeJob(cluster.saved());
   if (HasEnded(status.state())) return status;
   status.set_explanation(ExplainStall(cluster));
+  status.mutable_step_times()->Add(cluster.step_times.begin(), cluster.step_times.end());
   for (pb::ProcessStatus& task : *status.mutable_tasks()) {
     task.set_waiting(cluster.workers[task.id()].report.waiting());
   }

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/step_times.h"
 #include "watch/status_text.h"
 
 namespace nightjar {
@@ -83,6 +84,16 @@ void AddTasks(const pb::JobStatus& status, Exposition& out) {
              steps.empty() ? 0 : std::ranges::max(steps) - std::ranges::min(steps));
 }
 
+void AddStepTimes(const pb::JobStatus& status, Exposition& out) {
+  out.Family("steps_timed_total", "Steps that took at most this many seconds, waits included.");
+  uint64_t steps = 0;
+  for (int bucket = 0; bucket < status.step_times_size(); ++bucket) {
+    steps += status.step_times(bucket);
+    out.Labelled("le", StepTimeBoundSeconds(bucket), steps);
+  }
+  out.Labelled("le", "+Inf", steps);
+}
+
 void AddShards(const pb::JobStatus& status, Exposition& out) {
   out.Single("degraded_shards", "Shards with too few in-sync copies.", status.degraded_shards());
   const auto each = [&](const char* name, const char* help, auto value) {
@@ -107,6 +118,7 @@ std::string PrometheusText(const pb::JobStatus& status) {
   Exposition out;
   AddJob(status, out);
   AddTasks(status, out);
+  AddStepTimes(status, out);
   AddShards(status, out);
   return out.Take();
 }

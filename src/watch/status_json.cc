@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "protocol/step_times.h"
 #include "watch/status_text.h"
 
 namespace nightjar {
@@ -35,6 +36,16 @@ Json ReplacementJson(const pb::Replacement& replacement) {
           {"id", replacement.process().id()}, {"attempt", replacement.process().attempt()},
           {"host", replacement.host()},       {"cause", CauseName(replacement.cause())},
           {"detail", replacement.detail()}};
+}
+
+Json StepTimesJson(const pb::JobStatus& status) {
+  Json buckets = Json::array();
+  for (int bucket = 0; bucket < status.step_times_size(); ++bucket) {
+    if (status.step_times(bucket) == 0) continue;
+    buckets.push_back(
+        {{"up_to_seconds", StepTimeBoundSeconds(bucket)}, {"steps", status.step_times(bucket)}});
+  }
+  return buckets;
 }
 
 Json CommonJson(const pb::JobStatus& status) {
@@ -69,6 +80,7 @@ Json CommonJson(const pb::JobStatus& status) {
           {"seconds_left", status.has_seconds_left() ? Json(status.seconds_left()) : Json()},
           {"cpu_seconds", status.cpu_seconds()},
           {"longest_stall_seconds", status.longest_stall_seconds()},
+          {"step_times", StepTimesJson(status)},
           {"attempts_replaced", status.attempts_replaced()},
           {"replaced_by_cause", causes},
           {"master", ProcessJson(status.master(), Json::object())},

@@ -100,6 +100,9 @@ def test_page_follows_a_real_job_through_a_kill_and_a_new_master(lab, counted):
     assert values["nightjar_rows_trained_total",] >= status["rows_trained"] > 0
     assert values["nightjar_attempts_replaced_total", "killed"] == 1
     assert values["nightjar_shard_copies", "2"] == 3
+    status = job.wait_for(lambda now: now["step_times"], "timed steps")
+    timed = sum(bucket["steps"] for bucket in status["step_times"])
+    assert 0 < timed < sum(task["steps"] for task in status["tasks"])
     with connect(page):  # An idle client does not keep the job from ending.
         counted.check(job)
 
