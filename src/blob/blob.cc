@@ -112,6 +112,11 @@ absl::Status WriteBlobIf(const std::string& url, std::string_view bytes,
   return RemoteBackendOf(url).WriteIf(url, bytes, version);
 }
 
+absl::StatusOr<std::string> LocateWebBlob(const std::string& url) {
+  NJ_CHECK(IsWebUrl(url));
+  return HttpBackend().Locate(url);
+}
+
 absl::Status MoveWebBlob(const std::string& from, const std::string& to) {
   NJ_CHECK(IsWebUrl(from) && IsWebUrl(to));
   return HttpBackend().Move(from, to);

@@ -36,7 +36,8 @@ class BlobWriter {
  public:
   virtual ~BlobWriter() = default;
   virtual absl::Status Append(std::string_view bytes) = 0;
-  // Makes the file durable, and puts it in the place of any older one in one step.
+  // Makes the file durable, and puts it in the place of any older one in one step. A web server
+  // may answer before its disk has the file, as nginx does.
   virtual absl::Status Commit() = 0;
 };
 
@@ -85,8 +86,11 @@ absl::Status WriteBlob(const std::string& url, std::string_view bytes);
 absl::Status WriteBlobIf(const std::string& url, std::string_view bytes,
                          const std::string& version);
 
-// Renames a file on a web server in one step, over any file of the new name. kNotFound if it is
-// gone, which a repeat of a successful move also finds.
+// Where a web server's redirects put this file, which need not exist.
+absl::StatusOr<std::string> LocateWebBlob(const std::string& url);
+
+// Renames a file on a web server, over any file of the new name: in one step on nginx, though
+// WebDAV does not promise that. kNotFound if it is gone, which a repeat of a move also finds.
 absl::Status MoveWebBlob(const std::string& from, const std::string& to);
 
 // Succeeds if the file is already gone.

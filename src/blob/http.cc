@@ -57,7 +57,8 @@ absl::StatusCode CodeOf(long http_code, std::string_view s3_code) {
 
 absl::StatusOr<HttpResponse> FetchOnce(const HttpRequest& request) {
   HttpTransfer transfer(request);
-  NJ_RETURN_IF_ERROR(transfer.Start());
+  const absl::Status status = transfer.Start();
+  if (!request.may_be_absent || !absl::IsNotFound(status)) NJ_RETURN_IF_ERROR(status);
   NJ_ASSIGN_OR_RETURN(std::string body, transfer.ReadAll(kMaxResponseBytes));
   return HttpResponse{std::move(body), transfer.final_url(), transfer.header("Content-Length"),
                       transfer.header("ETag"), VersionOf(transfer)};
@@ -152,16 +153,17 @@ void HttpTransfer::Configure() {
         return static_cast<HttpTransfer*>(self)->Receive({data, size});
       });
   set(CURLOPT_NOBODY, request_.method == "HEAD" ? 1L : 0L);
-  if (!IsRead(request_)) set(CURLOPT_CUSTOMREQUEST, request_.method.c_str());
-  if (!request_.body) return;
-  set(CURLOPT_UPLOAD, 1L);
-  set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request_.body_size));
+  if (IsRead(request_)) return;
+  set(CURLOPT_CUSTOMREQUEST, request_.method.c_str());
   set(CURLOPT_HEADERDATA, this);
   set(
       CURLOPT_HEADERFUNCTION, +[](char*, size_t, size_t size, void* self) {
-        // Following this one would repeat the write without its body.
+        // This one names another resource to read, and libcurl would send our write to it.
         return static_cast<HttpTransfer*>(self)->code() == 303 ? 0 : size;
       });
+  if (!request_.body) return;
+  set(CURLOPT_UPLOAD, 1L);
+  set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request_.body_size));
   set(CURLOPT_SEEKDATA, this);
   set(
       CURLOPT_SEEKFUNCTION, +[](void* self, curl_off_t offset, int) {  // After a redirect.
@@ -249,7 +251,8 @@ absl::Status HttpTransfer::Start() {
   const absl::Status status = WaitForBody();
   if (code() >= 400 || code() == 303) return Refusal();
   NJ_RETURN_IF_ERROR(status);
-  return code() / 100 == 2 ? absl::OkStatus() : Refusal();
+  // 202 only promises to try, and WebDAV's 207 lists what failed.
+  return code() / 100 == 2 && code() != 202 && code() != 207 ? absl::OkStatus() : Refusal();
 }
 
 absl::StatusOr<size_t> HttpTransfer::Read(std::span<char> buffer) {

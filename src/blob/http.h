@@ -21,6 +21,7 @@ struct HttpRequest {
   std::string aws_scope;  // "aws:amz:REGION:s3" signs the request with `aws_keys`.
   std::string aws_keys;   // "ID:SECRET"
   std::string ca_file;
+  bool may_be_absent = false;  // Fetch then takes a 404 as a response.
 
   uint64_t body_size = 0;
   // Fills a prefix of the buffer from the body at an offset, and returns its length.
@@ -38,7 +39,7 @@ class HttpTransfer {
   HttpTransfer& operator=(const HttpTransfer&) = delete;
   ~HttpTransfer();
 
-  // Waits for the response's head. Anything but 2xx is an error.
+  // Waits for the response's head. Anything but a 2xx that means "done" is an error.
   absl::Status Start();
   // 0 at the end of the body.
   absl::StatusOr<size_t> Read(std::span<char> buffer);

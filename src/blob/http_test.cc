@@ -152,5 +152,22 @@ TEST_F(HttpTest, FollowsARedirectedWriteOnlyWithItsBody) {
   EXPECT_EQ(stored, 1);
 }
 
+TEST_F(HttpTest, NeverDeletesThePageThatADeleteSaysToSee) {
+  server_.Delete("/file",
+                 [&](const Request&, Response& response) { response.set_redirect("/", 303); });
+  server_.Delete("/", [&](const Request&, Response&) { ++requests_; });
+  EXPECT_FALSE(RemoveBlob(Start().url).ok());
+  EXPECT_EQ(requests_, 0);
+}
+
+TEST_F(HttpTest, AWriteThatIsOnlyAcceptedOrPartlyDoneHasFailed) {
+  server_.Delete("/file", [&](const Request&, Response& response) {
+    response.status = ++requests_ == 1 ? 202 : 207;
+  });
+  const std::string url = Start().url;
+  EXPECT_THAT(RemoveBlob(url).ToString(), testing::HasSubstr("HTTP 202"));
+  EXPECT_THAT(RemoveBlob(url).ToString(), testing::HasSubstr("HTTP 207"));
+}
+
 }  // namespace
 }  // namespace nightjar

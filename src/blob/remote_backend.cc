@@ -129,13 +129,25 @@ absl::Status RemoteBackend::WriteIf(const std::string& url, std::string_view byt
   return absl::IsFailedPrecondition(status) || removed ? replaced : status;
 }
 
-absl::Status RemoteBackend::Move(const std::string& from, std::string to) {
-  const size_t host = to.find("//") + 2;
-  if (const size_t at = to.find('@', host); at < to.find('/', host)) {
-    to.erase(host, at + 1 - host);  // A user and password have no place in this header.
+absl::StatusOr<std::string> RemoteBackend::Locate(const std::string& url) {
+  HttpRequest request = MakeRequest(url, "HEAD");
+  request.may_be_absent = true;
+  NJ_ASSIGN_OR_RETURN(const HttpResponse head, Fetch(request));
+  return head.final_url;
+}
+
+// Redirects apply to a request's own URL, never to its Destination. That is sent as a path, which
+// also holds behind a proxy that changes the scheme or the host.
+absl::Status RemoteBackend::Move(const std::string& from, const std::string& to) {
+  NJ_ASSIGN_OR_RETURN(const std::string source, Locate(from));
+  NJ_ASSIGN_OR_RETURN(const std::string target, Locate(to));
+  const size_t path = target.find('/', target.find("//") + 2);
+  if (path == std::string::npos || !source.starts_with(target.substr(0, path + 1))) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("cannot move ", from, " to ", to, ": they redirect to different servers"));
   }
   HttpRequest request = MakeRequest(from, "MOVE");
-  request.headers = {"Destination: " + to, "Overwrite: T"};
+  request.headers = {"Destination: " + target.substr(path), "Overwrite: T"};
   return Fetch(request).status();
 }
 

@@ -13,7 +13,8 @@ class RemoteBackend : public BlobBackend {
                                                    uint64_t likely_end) final;
   absl::Status Remove(const std::string& url) final;
   absl::Status WriteIf(const std::string& url, std::string_view bytes, const std::string& version);
-  absl::Status Move(const std::string& from, std::string to);
+  absl::StatusOr<std::string> Locate(const std::string& url);
+  absl::Status Move(const std::string& from, const std::string& to);
 
  protected:
   virtual HttpRequest MakeRequest(const std::string& url, const char* method) const = 0;

@@ -19,7 +19,6 @@ namespace {
 enum Lane : uint32_t { kSaveLane, kBeatLane, kPublishLane };
 
 constexpr Duration kBeatInterval = 1s;
-constexpr Duration kPublishPatience = 5min;
 // Beats in which no other machine's agent reported, after which this master calls itself isolated.
 constexpr int kLonelyBeats = 8;
 
@@ -200,7 +199,7 @@ class MasterShell : public Node, public MasterHost {
     const pb::JobRecord& job = seat_.job_record();
     // Readers cannot see a change to a file that they have finished with.
     NJ_RETURN_IF_ERROR(CheckUnchanged(input_files_));
-    const Time deadline = Time::clock::now() + kPublishPatience;
+    const Time deadline = Time::clock::now() + kStoragePatience;
     while (true) {
       // A master that was deposed while it slept, or whose job was abandoned, must not publish.
       NJ_RETURN_IF_ERROR(seat_.Beat([](pb::CurrentJob&) {}));

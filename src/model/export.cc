@@ -7,6 +7,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <thread>
 
 #include "blob/parallel.h"
 #include "model/manifest.h"
@@ -74,12 +75,33 @@ absl::Status CheckPartsArrived(const std::vector<PartFile>& files) {
       absl::StrFormat("%s; every machine must see the same output folder", status.message()));
 }
 
+// A web server that redirects parts to other hosts does not list them, so those hosts are asked
+// too.
+std::vector<std::string> HomesOf(const std::string& folder, const std::vector<PartFile>& files) {
+  if (!IsWebUrl(folder)) return {folder};
+  std::vector<std::string> homes(files.size() + 1, JoinUrl(folder, ""));
+  ForEachInParallel(files.size(), [&](size_t i) -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(const std::string url, LocateWebBlob(files[i].url));
+    homes[i] = url.substr(0, url.rfind('/') + 1);
+    return absl::OkStatus();
+  }).IgnoreError();
+  std::ranges::sort(homes);
+  homes.erase(std::unique(homes.begin(), homes.end()), homes.end());
+  return homes;
+}
+
 // Includes the drafts of killed servers, which are hidden: ".<part's name>.draft-...".
-std::vector<std::string> ListNames(const std::string& folder) {
+std::vector<std::string> ListNames(const std::string& folder, const std::vector<PartFile>& known) {
   std::vector<std::string> names;
   if (IsRemoteUrl(folder)) {
-    for (const BlobInfo& blob : ListBlobs(folder).value_or(std::vector<BlobInfo>())) {
-      names.push_back(NameOf(blob.url));
+    const std::vector<std::string> homes = HomesOf(folder, known);
+    std::vector<std::vector<BlobInfo>> listings(homes.size());
+    ForEachInParallel(homes.size(), [&](size_t i) {
+      listings[i] = ListBlobs(homes[i]).value_or(std::vector<BlobInfo>());
+      return absl::OkStatus();
+    }).IgnoreError();
+    for (const std::vector<BlobInfo>& listing : listings) {
+      for (const BlobInfo& blob : listing) names.push_back(NameOf(blob.url));
     }
   } else {
     std::error_code error;
@@ -96,7 +118,7 @@ std::vector<std::string> ListNames(const std::string& folder) {
 void RemoveParts(const std::string& folder, const std::vector<PartFile>& known,
                  const std::function<bool(const std::string& name)>& is_dead) {
   const std::string parts_folder = JoinUrl(folder, kPartsFolder);
-  std::vector<std::string> names = ListNames(parts_folder);
+  std::vector<std::string> names = ListNames(parts_folder, known);
   for (const PartFile& file : known) names.push_back(NameOf(file.url));
   std::erase_if(names, [&](const std::string& name) {
     return !is_dead(name.substr(name.starts_with('.') ? 1 : 0));
@@ -110,24 +132,37 @@ void RemoveParts(const std::string& folder, const std::vector<PartFile>& known,
 
 // Safe however late it runs: once `live` is published, nothing else up to its generation can be.
 void RemoveOlderParts(const pb::JobSpec& job, const std::vector<PartFile>& live,
-                      const std::vector<PartFile>& known) {
+                      std::vector<PartFile> known) {
   // Except on a server that ignores conditional writes, where another master of this job may yet
   // swap in its own parts. They hold the same weights, so it is enough to leave them there.
   const uint64_t limit = job.generation() + (IsRemoteUrl(job.out()) ? 0 : 1);
   absl::flat_hash_set<std::string> keep;
   for (const PartFile& file : live) keep.insert(NameOf(file.url));
+  known.insert(known.end(), live.begin(), live.end());
   RemoveParts(job.out(), known, [&](const std::string& name) {
     const std::optional<uint64_t> generation = GenerationOf(name);
     return generation && *generation < limit && !keep.contains(name);
   });
 }
 
-absl::Status ProbeWebServer(const std::string& url) {
-  const absl::Status status = SwapFile(url, "probe", [](const auto&) { return true; });
+// Each shard's parts may be redirected to another host, whose fault must not wait for the export.
+absl::Status ProbePartHomes(const pb::JobSpec& job) {
+  return ForEachInParallel(job.servers(), [&](size_t shard) -> absl::Status {
+    const std::string url = JoinUrl(JoinUrl(job.out(), kPartsFolder),
+                                    absl::StrFormat("%s%d-probe", PartPrefix(job), shard));
+    NJ_RETURN_IF_ERROR(WriteBlob(url, "probe"));
+    return RemoveBlob(url);
+  });
+}
+
+absl::Status ProbeWebServer(const pb::JobSpec& job, const std::string& url) {
+  absl::Status status = SwapFile(url, "probe", [](const auto&) { return true; });
+  if (status.ok()) status = ProbePartHomes(job);
   if (status.ok()) return status;
   return {status.code(),
-          absl::StrFormat("%s; a web server for --out must take PUT, DELETE and MOVE, and list its "
-                          "folders (nginx: dav_methods PUT DELETE MOVE; autoindex on)",
+          absl::StrFormat("%s; a web server for --out must take PUT, DELETE and MOVE, and make and "
+                          "list folders (nginx: dav_methods PUT DELETE MOVE; "
+                          "create_full_put_path on; autoindex on)",
                           status.message())};
 }
 
@@ -147,7 +182,7 @@ absl::Status PrepareModelFolders(pb::JobSpec& job) {
     return previous.status();
   }
   const std::string probe = JoinUrl(job.out(), ".probe-" + job.id());
-  NJ_RETURN_IF_ERROR(IsWebUrl(probe) ? ProbeWebServer(probe) : WriteBlob(probe, "probe"));
+  NJ_RETURN_IF_ERROR(IsWebUrl(probe) ? ProbeWebServer(job, probe) : WriteBlob(probe, "probe"));
   RemoveBlob(probe).IgnoreError();  // Storage that only takes writes is enough to publish.
   return absl::OkStatus();
 }
@@ -158,8 +193,14 @@ absl::StatusOr<pb::ModelPart> ExportPart(const pb::JobSpec& job, ShardId shard, 
   part.set_shard(shard);
   part.set_name(absl::StrFormat("%s/%s%d-server%d-attempt%d", std::string(kPartsFolder),
                                 PartPrefix(job), shard, server, attempt));
-  NJ_RETURN_IF_ERROR(WritePart(job.out(), weights, part));
-  return part;
+  const Time deadline = Time::clock::now() + kStoragePatience;
+  while (true) {
+    const absl::Status status = WritePart(job.out(), weights, part);
+    if (status.ok()) return part;
+    if (!IsTransient(status) || Time::clock::now() > deadline) return status;
+    spdlog::warn("exporting shard {} again: {}", shard, status.ToString());
+    std::this_thread::sleep_for(1s);
+  }
 }
 
 absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,

@@ -4,10 +4,14 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "model/metrics.h"
 #include "weights/weights.h"
 
 namespace nightjar {
+
+// How long a trained model waits for storage that is out of reach.
+constexpr Duration kStoragePatience = 5min;
 
 // Call once, when a job is submitted and its matrices are final. Checks that job.out can be
 // written and that job.init suits the job, and sets job.generation and job.init_job.

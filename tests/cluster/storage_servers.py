@@ -19,6 +19,7 @@ http {{
   server {{
     listen 127.0.0.1:{port}; root {root}; autoindex on;
     dav_methods {methods}; create_full_put_path on;
+    {extra}
   }}
 }}
 """
@@ -33,13 +34,14 @@ def _answers(server: Process, url: str) -> bool:
     return True
 
 
-def start_nginx(lab: Lab, root: Path, methods: str = "PUT DELETE MOVE") -> str:
-    """Serves `root`, and takes uploads."""
-    home = lab.folder / "nginx"
+def start_nginx(lab: Lab, root: Path, methods: str = "PUT DELETE MOVE", extra: str = "") -> str:
+    """Serves `root`, and takes uploads. `extra` holds more directives for the server."""
+    (port,) = free_ports(1)
+    home = lab.folder / (f"nginx-{port}" if (lab.folder / "nginx").exists() else "nginx")
     home.mkdir()
     root.mkdir(exist_ok=True)
-    (port,) = free_ports(1)
-    (home / "conf").write_text(NGINX.format(home=home, root=root, port=port, methods=methods))
+    settings = NGINX.format(home=home, root=root, port=port, methods=methods, extra=extra)
+    (home / "conf").write_text(settings)
     server = lab.start("/usr/sbin/nginx", "-e", "stderr", "-c", home / "conf")
     url = f"http://127.0.0.1:{port}"
     wait_until(lambda: _answers(server, url), "nginx")

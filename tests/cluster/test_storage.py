@@ -1,9 +1,11 @@
 """Input and models on a real web server and a real S3 server."""
 
 import gzip
+import json
 import os
 import subprocess
 
+import pytest
 from harness import BUILD
 from storage_servers import put_s3, start_nginx, start_s3
 
@@ -28,6 +30,48 @@ def test_a_web_server_that_cannot_swap_is_refused_before_training(lab, counted):
     job = lab.train(**counted.options(), out=url + "/model")
     assert job.process.wait() != 0
     assert "MOVE gave HTTP 405; a web server for --out must take" in job.process.output
+
+
+def redirect(pattern, to):
+    return f"location ~ {pattern} {{ return 307 {to}; }}"
+
+
+@pytest.mark.parametrize("other_host", [False, True])
+def test_a_model_is_published_where_its_folder_redirects(lab, counted, other_host):
+    home = start_nginx(lab, lab.folder / "www").replace("127.0.0.1", "localhost")
+    moved = redirect("^/latest/(.*)", f"{home if other_host else ''}/v2/$1")
+    front = start_nginx(lab, lab.folder / ("front" if other_host else "www"), extra=moved)
+    job = lab.train(**counted.options(), out=front + "/latest")
+    assert job.process.wait() == 0, job.process.output
+    assert lab.dump(front + "/latest") == lab.dump("www/v2") != []
+
+
+def test_parts_that_are_redirected_to_other_hosts_are_cleaned_there(lab, counted):
+    homes = [start_nginx(lab, lab.folder / f"home{shard}") for shard in (0, 1)]
+    deal = [redirect(f"-shard{shard}-", homes[shard] + "$request_uri") for shard in (0, 1)]
+    out = start_nginx(lab, lab.folder / "front", extra="".join(deal)) + "/model"
+    for night in "first", "second":
+        # What a server that was killed in mid-export leaves.
+        stray = lab.folder / f"home1/model/parts/1-{night}-shard1-server1-attempt1.weights"
+        stray.parent.mkdir(parents=True, exist_ok=True)
+        stray.write_text("unpublished")
+        job = lab.train(**counted.options(servers=2), out=out, state=night)
+        assert job.process.wait() == 0, job.process.output
+        parts = json.loads((lab.folder / "front/model/report.json").read_text())["model"]["parts"]
+        assert {str(file.relative_to(lab.folder)) for file in lab.folder.glob("*/*/parts/*")} == {
+            f"home{part['shard']}/model/{part['name']}.{ending}"
+            for part in parts
+            for ending in ("weights", "state")
+        }
+    assert lab.dump(out)
+
+
+def test_a_host_that_refuses_its_parts_is_found_before_training(lab, counted):
+    home = start_nginx(lab, lab.folder / "home", methods="off")
+    front = start_nginx(lab, lab.folder / "www", extra=redirect("-shard1-", home + "$request_uri"))
+    job = lab.train(**counted.options(servers=2), out=front + "/model")
+    assert job.process.wait() != 0
+    assert "PUT gave HTTP 405; a web server for --out must take" in job.process.output
 
 
 def test_s3(lab, counted):
