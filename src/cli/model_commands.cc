@@ -22,13 +22,13 @@ absl::Status Print(std::string_view text) {
   return absl::ErrnoToStatus(errno, "cannot write the output");
 }
 
-absl::Status Eval(const Model& model, const ModelOptions& options) {
-  NJ_ASSIGN_OR_RETURN(const Metrics metrics, EvaluateFiles(model, options.data));
+absl::Status Eval(const ModelOptions& options) {
+  NJ_ASSIGN_OR_RETURN(const Metrics metrics, EvaluateFiles(options.model, options.data));
   return Print((options.json ? ToJson(metrics) : Describe(metrics)) + "\n");
 }
 
-absl::Status Predict(const Model& model, const ModelOptions& options) {
-  return PredictFiles(model, options.data, Print);
+absl::Status Predict(const ModelOptions& options) {
+  return PredictFiles(options.model, options.data, Print);
 }
 
 // A float gets the fewest digits that read back as the same float.
@@ -41,12 +41,13 @@ void AppendFields(std::span<const Number> numbers, std::string& text) {
   }
 }
 
-absl::Status Dump(const Model& model, const ModelOptions& /*options*/) {
+absl::Status Dump(const ModelOptions& options) {
   constexpr size_t kPrintBytes = size_t{64} << 10;
+  NJ_ASSIGN_OR_RETURN(const auto model, Model::Load(options.model));
   std::string text;
   absl::Status status;
-  for (MatrixId matrix = 0; const pb::MatrixSpec& spec : model.job().matrices()) {
-    model.ForEachRow(matrix, [&](Key key, ByteView row) {
+  for (MatrixId matrix = 0; const pb::MatrixSpec& spec : model->job().matrices()) {
+    model->ForEachRow(matrix, [&](Key key, ByteView row) {
       if (!status.ok()) return;
       AppendFields<Key>(std::array<Key, 2>{matrix, key}, text);
       spec.rule() == pb::MatrixSpec::INTEGER_SUM ? AppendFields(AsSpan<int64_t>(row), text)
@@ -70,10 +71,7 @@ void AddModelCommands(CLI::App& app) {
     CLI::App* command =
         app.add_subcommand(name, summary)->footer(std::string("Example: ") + example);
     command->add_option("MODEL", options->model, "The model's folder: a path or a URL")->required();
-    SetAction(command, [options, action]() -> absl::Status {
-      NJ_ASSIGN_OR_RETURN(const auto model, Model::Load(options->model));
-      return action(*model, *options);
-    });
+    SetAction(command, [options, action] { return action(*options); });
     return command;
   };
   CLI::App* eval = add("eval", "Score a model on labelled data",

@@ -7,6 +7,7 @@
 
 #include "blob/parallel.h"
 #include "model/features.h"
+#include "model/key_filter.h"
 #include "model/manifest.h"
 #include "model/part_file.h"
 #include "model/served_matrix.h"
@@ -17,7 +18,8 @@ namespace {
 // About what an index costs for each row, with room to grow.
 constexpr double kIndexBytes = 64;
 
-absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex& index) {
+absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex& index,
+                                                           const KeyFilter* filter) {
   double array_bytes = 0;
   for (const pb::MatrixSpec& spec : index.job().matrices()) {
     array_bytes += static_cast<double>(spec.rows()) * static_cast<double>(RowBytes(spec));
@@ -27,6 +29,11 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
   for (const pb::ModelPart& part : index.parts()) {
     file_bytes += static_cast<double>(part.bytes());
     indexed_bytes += kIndexBytes * static_cast<double>(part.nonzero_rows());
+  }
+  if (filter != nullptr) {
+    const double wanted_bytes = kIndexBytes * static_cast<double>(filter->size());
+    file_bytes *= std::min(wanted_bytes / indexed_bytes, 1.0);
+    indexed_bytes = std::min(wanted_bytes, indexed_bytes);
   }
   const bool direct = array_bytes <= indexed_bytes + file_bytes;
   const double needed = std::max(file_bytes / 2, direct ? array_bytes : indexed_bytes / 2);
@@ -43,13 +50,17 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
 }
 
 absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
-                                                       const pb::ModelIndex& index) {
-  NJ_ASSIGN_OR_RETURN(std::vector<ServedMatrix> matrices, AllocateMatrices(index));
+                                                       const pb::ModelIndex& index,
+                                                       const KeyFilter* filter) {
+  NJ_ASSIGN_OR_RETURN(std::vector<ServedMatrix> matrices, AllocateMatrices(index, filter));
   const uint32_t shards = index.job().servers();
   NJ_RETURN_IF_ERROR(ForEachInParallel(shards, [&](size_t shard) {
     const pb::ModelPart& part = index.parts(static_cast<int>(shard));
+    std::vector<Key> keys;
+    Bytes values;
     return ReadPart(url, index.job(), part, PartKind::kWeights, [&](Plane, const RowBatch& rows) {
-      matrices[rows.matrix].Add(rows, part.shard(), shards);
+      const RowBatch kept = filter != nullptr ? filter->Select(rows, shard, keys, values) : rows;
+      matrices[rows.matrix].Add(kept, part.shard(), shards);
       return absl::OkStatus();
     });
   }));
@@ -69,10 +80,24 @@ bool IsWellFormed(const Rows& rows, size_t columns) {
 
 }  // namespace
 
+absl::Status CheckPredicts(const pb::JobSpec& job) {
+  const bool factorization = job.model() == pb::JobSpec::MF && job.matrices_size() >= 2 &&
+                             job.input().columns_size() == 2 &&
+                             job.matrices(kUserMatrix).width() == job.matrices(kItemMatrix).width();
+  if (job.model() == pb::JobSpec::LR || factorization) return absl::OkStatus();
+  return absl::InvalidArgumentError("only lr and mf models predict; dump shows any model");
+}
+
 absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url) {
+  return Load(url, [](const pb::ModelIndex&) { return std::unique_ptr<KeyFilter>(); });
+}
+
+absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url,
+                                                   const ChooseRows& choose) {
   NJ_ASSIGN_OR_RETURN(Manifest manifest, ReadManifest(url));
   for (;;) {
-    absl::StatusOr<std::vector<ServedMatrix>> matrices = LoadMatrices(url, manifest.index);
+    NJ_ASSIGN_OR_RETURN(const std::unique_ptr<KeyFilter> filter, choose(manifest.index));
+    auto matrices = LoadMatrices(url, manifest.index, filter.get());
     if (matrices.ok()) {
       return std::unique_ptr<Model>(new Model(manifest.index.job(), *std::move(matrices)));
     }
@@ -89,18 +114,12 @@ Model::Model(pb::JobSpec job, std::vector<ServedMatrix> matrices)
 Model::~Model() = default;
 
 absl::StatusOr<std::vector<float>> Model::Score(const Rows& rows) const {
-  const bool factorization =
-      job_.model() == pb::JobSpec::MF && job_.matrices_size() >= 2 &&
-      job_.input().columns_size() == 2 &&
-      job_.matrices(kUserMatrix).width() == job_.matrices(kItemMatrix).width();
-  if (job_.model() != pb::JobSpec::LR && !factorization) {
-    return absl::InvalidArgumentError("only lr and mf models predict; dump shows any model");
-  }
+  NJ_RETURN_IF_ERROR(CheckPredicts(job_));
   if (rows.size() == 0) return std::vector<float>();
   if (!IsWellFormed(rows, job_.input().columns_size())) {
     return absl::InvalidArgumentError("the rows do not have the model's columns");
   }
-  return factorization ? Ratings(rows) : Margins(rows);
+  return job_.model() == pb::JobSpec::MF ? Ratings(rows) : Margins(rows);
 }
 
 absl::StatusOr<std::vector<float>> Model::Predict(const Rows& rows) const {

@@ -15,13 +15,23 @@
 
 namespace nightjar {
 
+class KeyFilter;
 class ServedMatrix;
+
+// Refuses the kinds of model that do not predict.
+absl::Status CheckPredicts(const pb::JobSpec& job);
 
 // Any number of threads may share one.
 class Model {
  public:
   // Reads only the serving weights. The error names a damaged or missing part.
   static absl::StatusOr<std::unique_ptr<Model>> Load(const std::string& url);
+  // Likewise, but the model may lack any row that the filter does not want. `choose` gives null
+  // for all rows, and is called again if the model is replaced meanwhile.
+  using ChooseRows =
+      std::function<absl::StatusOr<std::unique_ptr<KeyFilter>>(const pb::ModelIndex&)>;
+  static absl::StatusOr<std::unique_ptr<Model>> Load(const std::string& url,
+                                                     const ChooseRows& choose);
   ~Model();
 
   // job().input() says how to parse rows for this model.

@@ -74,6 +74,22 @@ def test_libsvm_scores_as_the_cluster_did(lab):
     assert evaluate(lab, "rows.svm") == pytest.approx(report["eval"], abs=1e-4)
 
 
+@pytest.mark.parametrize("kind", ["criteo", "ratings", "libsvm"])
+def test_a_few_rows_score_the_same_with_only_their_weights_loaded(lab, clicks, kind):
+    lines = {
+        "criteo": lines_of(clicks["eval"]),
+        "ratings": [f"{i % 3001},{i % 1999},{1 + i % 5}" for i in range(9000)],
+        "libsvm": [f"{i % 2} {1 + i % 7}:0.5 {9 + i}:1" for i in range(9000)],
+    }[kind]
+    for name, text in ("all", lines), ("few", lines[:20]):
+        (lab.folder / name).write_text("\n".join(text))
+    shape = {} if kind == "ratings" else {"matrices": 3, "weights": 10**6}
+    parts = lab.train(data="all", format=kind, servers=3, **shape).finish()["model"]["parts"]
+    assert 20 < sum(int(part["nonzero_rows"]) for part in parts) / 200 < len(lines) / 2
+    few = predict(lab, "few")
+    assert few == predict(lab, "all")[:20] and len(set(few)) > 10
+
+
 def test_dump_is_sorted_and_the_same_for_any_shape(lab, clicks):
     options = {"data": clicks["eval"], "format": "criteo", "model": "count", "matrices": 3}
     lab.train(**options, servers=2, workers=1, out="a", state="state-a").finish()
