@@ -43,6 +43,12 @@ Lines FirstLines(std::string_view head) {
   return lines;
 }
 
+bool IsTarArchive(std::string_view head) {
+  constexpr size_t kMagicAt = 257;
+  return head.size() > kMagicAt && head[kMagicAt - 1] == '\0' &&
+         head.substr(kMagicAt).starts_with("ustar");
+}
+
 Names ValuesOf(std::string_view line, std::string_view separator) {
   Names values;
   VisitFields(line, separator, [&](Field field) {
@@ -64,6 +70,7 @@ void TakeHeader(std::string_view head, std::string_view line, FileLayout& layout
       end.kind == FieldsEnd::kRecordEnd ? end.length : std::min(line.find('\n'), line.size());
   layout.header = line.substr(0, length);
   if (layout.header.ends_with('\r')) layout.header.pop_back();
+  layout.header_names = ValuesOf(line, layout.separator);
   layout.data_begin = std::min(head.size() - line.size() + length + 1, head.size());
 }
 
@@ -253,6 +260,7 @@ absl::StatusOr<FileLayout> CsvLayout(const pb::InputSpec& spec, Labels labels,
 
 absl::StatusOr<FileLayout> DetectLayout(const pb::InputSpec& spec, Labels labels,
                                         std::string_view head) {
+  if (IsTarArchive(head)) return absl::InvalidArgumentError("it is a tar archive; unpack it");
   const Lines lines = FirstLines(head);
   if (lines.empty()) return FileLayout{};
   const std::string_view first = lines[0];

@@ -14,6 +14,7 @@ struct FileLayout {
   bool multiline = false;   // Quoted fields may hold newlines.
   std::string header;       // Its text, since joined files repeat it.
   uint64_t data_begin = 0;  // Just after the header.
+  std::vector<std::string> header_names;
 
   uint32_t fields = 0;  // 0 for libsvm, and for a file with no text.
   bool allows_more_fields = false;

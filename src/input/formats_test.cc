@@ -187,6 +187,24 @@ TEST(Csv, NamesWhatIsWrongWithAFile) {
   EXPECT_THAT(ErrorOf(kCsv, "\xff\xfey\0,\0"s), HasSubstr("UTF-16"));
 }
 
+TEST(Csv, RefusesJoinedFilesWhoseColumnsDiffer) {
+  for (const char* header : {"y,n,a", "a,y,n", "\"y\", n, a", "y,a,other"}) {
+    EXPECT_THAT(ErrorOf(kCsv, "y,a,n\n1,x,5\n"s + header + "\n1,5,7\n"),
+                HasSubstr("line 3: this header differs"));
+  }
+  EXPECT_THAT(ErrorOf(kRatings, "user,item,rating\n1,2,3\nitem,user,rating\n2,1,3\n"),
+              HasSubstr("line 3: this header differs"));
+  EXPECT_THAT(Parse(kCsv, "y,a,n\n\"y\",\"a\",\"n\"\ny,x,5\n1,y,5\n"),
+              ElementsAre(kDamaged, kDamaged, Csv(1, "y", 5)));
+}
+
+TEST(Libsvm, RefusesATarArchive) {
+  std::string entry = "logs/day.svm";
+  entry.resize(257);
+  entry.append("ustar").resize(512);
+  EXPECT_THAT(ErrorOf(kLibsvm, entry + "1 1:1\n0 2:1\n"), HasSubstr("tar archive"));
+}
+
 TEST(Ratings, ReadsTheSameRowsHoweverTheyWereSaved) {
   for (const char* text : {
            "ann,18446744073709551615,4.5\n7,8,3",

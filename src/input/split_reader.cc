@@ -36,7 +36,7 @@ class SplitReader::Impl {
       const size_t limit = split_.interleaved() ? kTurnRecords - turn_taken_ : kBatchRecords;
       const std::span<Record> room(batch_.data(), std::min<uint64_t>(limit, wanted - consumed));
       NJ_ASSIGN_OR_RETURN(const size_t count, open_.front()->Next(room));
-      if (count > 0 && rows != nullptr) Parse(room.first(count), *rows);
+      if (count > 0 && rows != nullptr) NJ_RETURN_IF_ERROR(Parse(room.first(count), *rows));
       consumed += count;
       position += count;
       MoveOn(count);
@@ -81,16 +81,21 @@ class SplitReader::Impl {
     std::swap(open_.front(), *std::ranges::min_element(open_, {}, &RecordScanner::progress));
   }
 
-  void Parse(std::span<const Record> records, Rows& rows) {
+  absl::Status Parse(std::span<const Record> records, Rows& rows) {
     const RecordScanner& scanner = *open_.front();
     const size_t first_row = rows.size();
     rejections_.clear();
     parser_->Parse(records, scanner.layout(), rows, rejections_);
     for (size_t earlier = 0; const Rejection& rejection : rejections_) {
-      damaged.push_back({first_row + rejection.record - earlier++,
-                         scanner.Locate(records[rejection.record]) + ": " + rejection.reason});
+      const std::string place = scanner.Locate(records[rejection.record]);
+      if (rejection.is_other_header) {
+        return absl::InvalidArgumentError(
+            place + ": this header differs from the file's first; keep the joined files apart");
+      }
+      damaged.push_back({first_row + rejection.record - earlier++, place + ": " + rejection.reason});
     }
     rows.skipped += rejections_.size();
+    return absl::OkStatus();
   }
 
   pb::InputSpec spec_;

@@ -46,6 +46,26 @@ absl::Status ListFiles(const std::vector<std::string>& paths, InputSurvey& surve
   return absl::OkStatus();
 }
 
+// Overlapping folders, or a link such as `latest`, would have a file's rows counted twice.
+absl::Status RefuseRepeatedFiles(const std::vector<BlobInfo>& files) {
+  std::vector<std::string> places(files.size());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(files.size(), [&](size_t index) {
+    const std::string& url = files[index].url;
+    std::error_code error;
+    if (!IsRemoteUrl(url)) places[index] = std::filesystem::canonical(url, error);
+    if (places[index].empty()) places[index] = url;
+    return absl::OkStatus();
+  }));
+  absl::flat_hash_map<std::string_view, size_t> seen;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const auto [earlier, is_new] = seen.emplace(places[index], index);
+    if (is_new) continue;
+    return absl::InvalidArgumentError("the input names one file twice, as " +
+                                      files[earlier->second].url + " and as " + files[index].url);
+  }
+  return absl::OkStatus();
+}
+
 // Measures some files of each extension, and takes the others to be like them.
 absl::Status EstimateTexts(InputSurvey& survey) {
   const std::vector<BlobInfo>& files = survey.files;
@@ -240,6 +260,7 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         const pb::InputSpec& spec, Labels labels) {
   InputSurvey survey{.spec = spec};
   NJ_RETURN_IF_ERROR(ListFiles(paths, survey));
+  if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(RefuseRepeatedFiles(survey.files));
   NJ_RETURN_IF_ERROR(FindColumns(labels, survey));
   if (survey.files.empty()) return survey;
   NJ_RETURN_IF_ERROR(EstimateTexts(survey));

@@ -31,6 +31,7 @@ class TableParser : public Parser {
     count_ = records.size();
     rejected_ = 0;
     SplitFields(records, layout);
+    unsplit_ = rejected_;
     const size_t first = rows.size();
     rows.labels.resize(first + count_);
     if (layout.label_field) ParseLabels(*layout.label_field, &rows.labels[first]);
@@ -48,7 +49,7 @@ class TableParser : public Parser {
     if (layout.weight_field) RemoveRejected(rows.weights);
     for (std::vector<Feature>& features : rows.columns) RemoveRejected(features);
     ForEachRow(rejected_, [&](size_t row) {
-      rejections.push_back({row, std::move(reasons_[row])});
+      rejections.push_back({row, std::move(reasons_[row]), IsOtherHeader(row, layout)});
     });
   }
 
@@ -113,6 +114,23 @@ class TableParser : public Parser {
     if (fields == layout.fields) return {};
     return absl::StrCat("expected ", layout.fields, " fields separated by ",
                         Excerpt(layout.separator), ", found ", fields);
+  }
+
+  // Whether a rejected row names the label and another column, but not as the file's header does.
+  bool IsOtherHeader(size_t row, const FileLayout& layout) const {
+    const std::vector<std::string>& names = layout.header_names;
+    if (!layout.label_field || names.size() < layout.fields || (unsplit_ >> row & 1) != 0) {
+      return false;
+    }
+    std::vector<std::string_view> values;
+    for (uint32_t field = 0; field < layout.fields; ++field) {
+      values.push_back(table_.field(row, field));
+    }
+    const auto is_named = [&](const std::string& name) {
+      return !name.empty() && std::ranges::find(values, name) != values.end();
+    };
+    return is_named(names[*layout.label_field]) && std::ranges::count_if(names, is_named) > 1 &&
+           !std::equal(values.begin(), values.end(), names.begin());
   }
 
   void ParseLabels(uint32_t field, float* labels) {
@@ -190,6 +208,7 @@ class TableParser : public Parser {
   std::vector<uint32_t> bounds_;
   FieldTable table_{};
   RowMask rejected_ = 0;
+  RowMask unsplit_ = 0;  // Rejected before their fields were known.
   std::array<std::string, kBatchRecords> reasons_;
 };
 

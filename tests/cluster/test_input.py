@@ -71,6 +71,16 @@ def test_bad_input_fails_the_job(lab, spoil, message):
     assert not (job.out / "report.json").exists()
 
 
+@pytest.mark.parametrize("data", [["logs"], ["logs/monday", "logs/monday/./log"]])
+def test_a_file_that_is_reached_twice_is_refused(lab, data):
+    (lab.folder / "logs/monday").mkdir(parents=True)
+    (lab.folder / "logs/monday/log").write_bytes(ROWS)
+    (lab.folder / "logs/latest").symlink_to("monday")
+    job = lab.train(data=data, **COUNT)
+    assert job.process.wait() == 2
+    assert "names one file twice" in job.process.output
+
+
 def test_a_file_that_changes_after_it_was_read_fails_the_job(lab, counted):
     first = lab.folder / "first.csv"
     first.write_text("click,a,b,c\n1,x,y,z\n")
