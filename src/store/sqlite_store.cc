@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <mutex>
 
 #include "runtime/local_socket.h"
@@ -25,6 +26,7 @@ constexpr char kChildName[] = "nightjar-store";
 [[gnu::constructor]] void ServeCallsIfChild(int count, char** arguments) {
   if (count != 2 || std::string_view(arguments[0]) != kChildName) return;
   prctl(PR_SET_NAME, kChildName);
+  prctl(PR_SET_PDEATHSIG, SIGCONT);  // If it was stopped, it must wake to see its caller gone.
   umask(0077);
   {
     SqliteDatabase database(arguments[1]);

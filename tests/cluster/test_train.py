@@ -91,6 +91,16 @@ def test_interrupted_job_leaves_no_process_and_resumes(lab, counted, number):
     counted.check(job)
 
 
+def test_stopped_processes_do_not_outlive_a_killed_command(lab, counted):
+    job = lab.train(**counted.slow_options())
+    job.wait_for_progress()
+    for pid in lab.living():
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGSTOP)
+    job.process.kill()
+    wait_until(lambda: not lab.living(), "every process to end")
+
+
 def test_counts_are_exact_with_every_role_killed(lab, counted):
     job = lab.train(**counted.slow_options())
     status = None
