@@ -92,7 +92,8 @@ class SplitReader::Impl {
         return absl::InvalidArgumentError(
             place + ": this header differs from the file's first; keep the joined files apart");
       }
-      damaged.push_back({first_row + rejection.record - earlier++, place + ": " + rejection.reason});
+      damaged.push_back(
+          {first_row + rejection.record - earlier++, place + ": " + rejection.reason});
     }
     rows.skipped += rejections_.size();
     return absl::OkStatus();

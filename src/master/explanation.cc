@@ -11,6 +11,7 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kNoticeable = 2s;
+constexpr Duration kLongerThanAStep = 5s;
 
 std::string Where(const Cluster& cluster, Slot slot) {
   const std::string host = cluster.HostOf(slot);
@@ -116,6 +117,21 @@ std::string Straggler(const Cluster& cluster) {
   return "";
 }
 
+// No read waits at the bound when every task is held up, as by an outage of the input's storage.
+std::string Standstill(const Cluster& cluster) {
+  Duration idle = Duration::max();
+  for (const ShardView& shard : cluster.shards) {
+    idle = std::min(idle, cluster.clock.Since(shard.active));
+  }
+  for (TaskId id = 0; id < cluster.workers.size() && idle >= kLongerThanAStep; ++id) {
+    const pb::WorkerReport& report = cluster.workers[id].report;
+    if (cluster.task(id).done() || !report.joined() || report.waiting()) continue;
+    return absl::StrFormat("no task has taken a step for %.0f s; %s is reading input or computing",
+                           Seconds(idle), Where(cluster, Slot::Worker(id)));
+  }
+  return "";
+}
+
 }  // namespace
 
 std::string ExplainStall(const Cluster& cluster) {
@@ -127,7 +143,8 @@ std::string ExplainStall(const Cluster& cluster) {
   for (TaskId id = 0; id < cluster.workers.size(); ++id) {
     if (std::string problem = TaskProblem(cluster, id); !problem.empty()) return problem;
   }
-  return Straggler(cluster);
+  const std::string straggler = Straggler(cluster);
+  return straggler.empty() ? Standstill(cluster) : straggler;
 }
 
 }  // namespace nightjar

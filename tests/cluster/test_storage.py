@@ -3,10 +3,11 @@
 import gzip
 import json
 import os
+import signal
 import subprocess
 
 import pytest
-from harness import BUILD
+from harness import BUILD, free_ports
 from storage_servers import put_s3, start_nginx, start_s3
 
 
@@ -23,6 +24,44 @@ def test_http(lab, counted):
     check_blob_contract(lab, url)
     os.symlink(counted.folder, lab.folder / "www/logs")
     counted.check(lab.train(**counted.options(data=url + "/logs", workers=8)))
+
+
+def test_https_trusts_only_a_known_certificate_for_that_host(lab, counted):
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key -out cert -subj /CN=a"
+    assert lab.start(*command.split(), "-addext", "subjectAltName=IP:127.0.0.1").wait() == 0
+    (port,) = free_ports(1)
+    tls = f"listen 127.0.0.1:{port} ssl; ssl_certificate ../cert; ssl_certificate_key ../key;"
+    start_nginx(lab, lab.folder / "www", extra=tls)
+    os.symlink(counted.folder, lab.folder / "www/logs")
+
+    def train(host):
+        url = f"https://{host}:{port}"
+        job = lab.train(**counted.options(data=url + "/logs"), out=url + "/model", fresh=True)
+        job.out = lab.folder / "www/model"
+        return job
+
+    def assert_refused(job):
+        assert job.process.wait() == 2
+        assert "certificate" in job.process.output
+
+    assert_refused(train("127.0.0.1"))
+    lab.env["SSL_CERT_FILE"] = str(lab.folder / "cert")
+    assert_refused(train("localhost"))
+    for _ in range(2):  # The second replaces a model.
+        counted.check(train("127.0.0.1"))
+    assert lab.dump(f"https://127.0.0.1:{port}/model") == lab.dump("www/model")
+
+
+def test_status_explains_an_outage_of_the_input_and_the_job_rides_it_out(lab, counted):
+    url = start_nginx(lab, lab.folder / "www")
+    storage = int((lab.folder / "nginx/pid").read_text())
+    os.symlink(counted.folder, lab.folder / "www/logs")
+    job = lab.train(**counted.slow_options(data=url + "/logs", workers=1, step_rows=10))
+    job.wait_for_progress()
+    os.kill(storage, signal.SIGSTOP)
+    job.wait_for(lambda status: "reading input" in status["explanation"], "an explanation")
+    os.kill(storage, signal.SIGCONT)
+    counted.check(job)
 
 
 def test_a_web_server_that_cannot_swap_is_refused_before_training(lab, counted):
