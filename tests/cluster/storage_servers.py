@@ -25,7 +25,7 @@ http {{
 """
 
 
-def _answers(server: Process, url: str) -> bool:
+def answers(server: Process, url: str) -> bool:
     assert server.running(), server.output
     try:
         urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=5).close()
@@ -44,7 +44,7 @@ def start_nginx(lab: Lab, root: Path, methods: str = "PUT DELETE MOVE", extra: s
     (home / "conf").write_text(settings)
     server = lab.start("/usr/sbin/nginx", "-e", "stderr", "-c", home / "conf")
     url = f"http://127.0.0.1:{port}"
-    wait_until(lambda: _answers(server, url), "nginx")
+    wait_until(lambda: answers(server, url), "nginx")
     return url
 
 
@@ -79,7 +79,7 @@ def start_s3(lab: Lab) -> str:
     lab.env = {name: value for name, value in lab.env.items() if not name.startswith("AWS_")}
     server = lab.start("weed", "server", *(f"-{name}={value}" for name, value in options.items()))
     endpoint = f"http://127.0.0.1:{ports['s3.port']}"
-    wait_until(lambda: _answers(server, endpoint + "/healthz"), "SeaweedFS")
+    wait_until(lambda: answers(server, endpoint + "/healthz"), "SeaweedFS")
     lab.env |= {
         "AWS_ENDPOINT_URL": endpoint,
         "AWS_ACCESS_KEY_ID": keys["accessKey"],
