@@ -37,6 +37,8 @@ class Network {
   virtual void Close(ConnectionId connection) = 0;
   // Pushes back on the sender. Frames already received may still be delivered.
   virtual void SetReading(ConnectionId connection, bool reading) = 0;
+  // A hint: when the node cannot keep up, this connection waits its turn behind all other work.
+  virtual void LowerPriority(ConnectionId /*connection*/) {}
   virtual size_t UnsentBytes(ConnectionId connection) const = 0;
 };
 

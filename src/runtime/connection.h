@@ -30,6 +30,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void Send(FrameType type, ByteView head, SharedBytes body);
   void SetReading(bool reading);
+  void LowerPriority() { low_priority_ = true; }
   // Answer OnReadable and OnWritable.
   void Read(std::span<char> scratch, FrameReader::Deliver deliver);
   void Write();
@@ -41,6 +42,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const std::string& peer() const { return peer_; }
   size_t unsent_bytes() const { return unsent_.size(); }
   bool known_to_node() const { return known_to_node_; }
+  bool low_priority() const { return low_priority_; }
 
  private:
   enum class State { kDialling, kProving, kOpen, kClosed };
@@ -66,6 +68,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   SendQueue unsent_;
 
   bool known_to_node_ = false;
+  bool low_priority_ = false;
   bool reading_ = true;
   bool read_pending_ = false;   // A call to Read is coming.
   bool write_pending_ = false;  // A call to Write is coming.

@@ -7,6 +7,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <atomic>
+#include <deque>
 
 #include "runtime/connection.h"
 #include "runtime/lanes.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr size_t kScratchBytes = 256 << 10;
 constexpr size_t kBacklogBytes = 64 << 10;
+constexpr Duration kLowPrioritySlice = 10ms;
 
 Time Now() { return std::chrono::steady_clock::now(); }
 
@@ -102,6 +104,10 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
     if (Connection* connection = Find(id)) connection->SetReading(reading);
   }
 
+  void LowerPriority(ConnectionId id) override {
+    if (Connection* connection = Find(id)) connection->LowerPriority();
+  }
+
   size_t UnsentBytes(ConnectionId id) const override {
     const Connection* connection = Find(id);
     const size_t unsent = connection != nullptr ? connection->unsent_bytes() : 0;
@@ -116,7 +122,8 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   };
 
   void OnReadable(std::shared_ptr<Connection> connection) override {
-    readable_.push_back(std::move(connection));
+    auto& queue = connection->low_priority() ? readable_later_ : readable_;
+    queue.push_back(std::move(connection));
   }
   void OnWritable(std::shared_ptr<Connection> connection) override {
     writable_.push_back(std::move(connection));
@@ -147,8 +154,8 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
 
   void AwaitInput(Time deadline) {
     deadline = std::min(deadline, next_tick_);
-    while (readable_.empty() && writable_.empty() && failed_.empty() && tasks_.empty() &&
-           io_.run_one_until(deadline) > 0) {
+    while (readable_.empty() && readable_later_.empty() && writable_.empty() && failed_.empty() &&
+           tasks_.empty() && io_.run_one_until(deadline) > 0) {
     }
     io_.poll();
   }
@@ -156,20 +163,26 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   void DeliverInput(Node& node) {
     // A connection that became writable drains first, so the node sees the room that it has made.
     Write();
-    for (const auto& connection : readable_) {
-      const Time now = Now();
-      connection->Read({scratch_.data(), scratch_.size()}, [&](FrameType type, ByteView payload) {
-        node.OnFrame(now, connection->id(), type, payload);
-        return true;
-      });
+    while (!readable_.empty()) ReadFirst(node, readable_);
+    for (const Time end = Now() + kLowPrioritySlice; !readable_later_.empty() && Now() < end;) {
+      ReadFirst(node, readable_later_);
     }
-    readable_.clear();
     for (const auto& task : tasks_) task();
     tasks_.clear();
     if (Now() >= next_tick_) Tick();
     for (const auto& [connection, cause] : std::exchange(failed_, {})) {
       ReportFailure(node, *connection, cause);
     }
+  }
+
+  void ReadFirst(Node& node, std::deque<std::shared_ptr<Connection>>& queue) {
+    Connection& connection = *queue.front();
+    const Time now = Now();
+    connection.Read({scratch_.data(), scratch_.size()}, [&](FrameType type, ByteView payload) {
+      node.OnFrame(now, connection.id(), type, payload);
+      return true;
+    });
+    queue.pop_front();
   }
 
   void Tick() {
@@ -213,7 +226,8 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   ConnectionId last_id_ = 0;
   Bytes scratch_;
 
-  std::vector<std::shared_ptr<Connection>> readable_;
+  std::deque<std::shared_ptr<Connection>> readable_;
+  std::deque<std::shared_ptr<Connection>> readable_later_;
   std::vector<std::shared_ptr<Connection>> writable_;
   std::vector<std::pair<std::shared_ptr<Connection>, absl::Status>> failed_;
   std::vector<std::function<void()>> tasks_;

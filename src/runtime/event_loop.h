@@ -10,9 +10,10 @@
 
 namespace nightjar {
 
-// Each turn delivers all ready input, calls Node::Poll, and writes what was sent. Post and Stop
-// may be called from any thread; everything else from one thread at a time. Addresses are
-// HOST:PORT. A peer that does not know the secret is never shown to the node.
+// Each turn delivers all ready input, calls Node::Poll, and writes what was sent. Connections of
+// low priority share 10 ms of a turn, in the order in which they became ready. Post and Stop may be
+// called from any thread; everything else from one thread at a time. Addresses are HOST:PORT. A
+// peer that does not know the secret is never shown to the node.
 class EventLoop : public Network, public Background {
  public:
   static std::unique_ptr<EventLoop> Create(std::string secret);

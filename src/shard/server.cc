@@ -106,6 +106,8 @@ class ServerNode final : public Server {
       if (copy == nullptr || hello.job() != context_.job().id() || !IsTask(hello.task())) {
         return false;
       }
+      // Or a joiner would get one piece for each round of all the workers, and might never gain.
+      context_.network.LowerPriority(connection);
       copy->OnHello(connection, hello);
       return true;
     }
