@@ -27,6 +27,8 @@ struct Peer : Node {
     last = connection;
     frames.emplace_back(payload);
     if (payload == "close") loop->Close(connection);
+    if (payload == "lower") loop->LowerPriority(connection);
+    if (payload == "slow") std::this_thread::sleep_for(20ms);
   }
   void OnClosed(Time, ConnectionId) override { closed.push_back(loop->close_cause()); }
   Time Poll(Time) override { return Time::max(); }
@@ -87,6 +89,20 @@ TEST_F(EventLoopTest, NothingArrivesAfterClose) {
   client_.Say(connection, "too late");
   ASSERT_TRUE(RunUntil([&] { return !client_.closed.empty(); }));
   EXPECT_THAT(server_.frames, ElementsAre("close"));
+}
+
+TEST_F(EventLoopTest, SlowConnectionsOfLowPriorityLetOthersPass) {
+  const ConnectionId urgent = Open();
+  const std::vector<ConnectionId> crowd{Open(), Open(), Open(), Open()};
+  for (const ConnectionId connection : crowd) client_.Say(connection, "lower");
+  ASSERT_TRUE(RunUntil([&] { return server_.frames.size() == crowd.size(); }));
+  server_.frames.clear();
+  for (const ConnectionId connection : crowd) client_.Say(connection, "slow");
+  ASSERT_TRUE(RunUntil([&] { return !server_.frames.empty(); }));
+  EXPECT_THAT(server_.frames, ElementsAre("slow"));
+  client_.Say(urgent, "urgent");
+  ASSERT_TRUE(RunUntil([&] { return server_.frames.size() == crowd.size() + 1; }));
+  EXPECT_EQ(server_.frames.back(), "slow");
 }
 
 TEST_F(EventLoopTest, WrongSecretNeverReachesTheNode) {

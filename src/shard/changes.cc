@@ -20,25 +20,27 @@ bool PlayFence(ByteView bytes, Ledger& ledger) {
   return true;
 }
 
-bool PlayPushes(std::span<const Section> sections, uint32_t rows, Weights* weights) {
+bool PlayPushes(std::span<const Section> sections, uint32_t rows, Weights* weights, bool checked) {
   if (weights == nullptr) return true;
-  if (!weights->Check(sections).ok()) return false;
+  if (!checked && !weights->Check(sections).ok()) return false;
   weights->Apply(sections, rows);
   return true;
 }
 
-bool PlayStep(const Step& step, Ledger& ledger, Weights* weights) {
-  if (ledger.Judge(step.header, step.sections) || ledger.Holds(step.header)) return false;
-  if (!PlayPushes(step.sections, step.header.summary.rows, weights)) return false;
+bool PlayStep(const Step& step, Ledger& ledger, Weights* weights, bool checked) {
+  if (!checked && (ledger.Judge(step.header, step.sections) || ledger.Holds(step.header)))
+    return false;
+  if (!PlayPushes(step.sections, step.header.summary.rows, weights, checked)) return false;
   ledger.Record(step);
   return true;
 }
 
-bool PlaySums(const pb::JobSpec& job, ByteView packed, Weights* weights) {
+bool PlaySums(const pb::JobSpec& job, ByteView packed, Weights* weights, bool checked) {
+  if (weights == nullptr) return true;
   const std::optional<Bytes> bytes = UnpackSums(job, packed);
   std::vector<Section> sections;
   return bytes && ParseSections(job, SectionKind::kStep, bytes->view(), sections).ok() &&
-         PlayPushes(sections, 0, weights);
+         PlayPushes(sections, 0, weights, checked);
 }
 
 template <typename Write>
@@ -71,16 +73,17 @@ void AddChange(Bytes& entry, const TaskFence& fence) {
   AddChange(entry, ChangeHeader::kFence, [&] { entry.Put(fence); });
 }
 
-absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, Weights* weights) {
+absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, Weights* weights,
+                       bool checked) {
   Step step;
   const auto play = [&](uint32_t kind, ByteView bytes) {
     switch (kind) {
       case ChangeHeader::kStep:
-        return ParseStep(job, bytes, step).ok() && PlayStep(step, ledger, weights);
+        return ParseStep(job, bytes, step).ok() && PlayStep(step, ledger, weights, checked);
       case ChangeHeader::kFence:
         return PlayFence(bytes, ledger);
       case ChangeHeader::kSums:
-        return PlaySums(job, bytes, weights);
+        return PlaySums(job, bytes, weights, checked);
       default:
         return false;
     }

@@ -15,7 +15,9 @@ void AddChange(Bytes& entry, const TaskFence& fence);
 void AddChange(Bytes& entry, PushMerger& sums);
 
 // Plays an entry into a ledger, and into weights unless they are null. DataLoss if the entry does
-// not follow from the ledger; part of it may have been played by then.
-absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, Weights* weights);
+// not follow from the ledger; part of it may have been played by then. `checked` is for the
+// primary that admitted its steps, and skips doing so again.
+absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, Weights* weights,
+                       bool checked = false);
 
 }  // namespace nightjar

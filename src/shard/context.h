@@ -22,6 +22,7 @@ struct ServerContext {
   Time now;
   bool report_soon = false;
   size_t parked_bytes = 0;
+  bool snapshot_underway = false;  // At any of its copies.
 
   const pb::JobSpec& job() const { return setup.job; }
   void Send(ConnectionId connection, const pb::Control& message) {

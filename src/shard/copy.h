@@ -23,6 +23,7 @@ class Copy {
   // True if it has more to do at once.
   bool Poll();
   void Report(pb::ServerReport& report) const;
+  bool snapshot_underway() const { return replica_.snapshot_underway(); }
 
  private:
   bool Appointed() const;

@@ -14,11 +14,12 @@ constexpr Duration kRetryDelay = 200ms;
 
 }  // namespace
 
-Peer::Peer(ServerContext& context, Replica& replica, uint64_t reign, pb::Member member)
+Peer::Peer(ServerContext& context, Replica& replica, uint64_t reign, pb::Member member, bool joins)
     : context_(context),
       replica_(replica),
       reign_(reign),
       member_(std::move(member)),
+      wants_fresh_snapshot_(joins),
       retry_at_(context.now),
       last_heard_(context.now) {}
 
@@ -46,6 +47,8 @@ void Peer::Connect() {
     last_heard_ = context_.now;  // It has not started, so it is not silent.
     return;
   }
+  // It is written while the joiner loads, and costs less than sending and replaying a long log.
+  if (std::exchange(wants_fresh_snapshot_, false)) replica_.RefreshSnapshot();
   connection_ = context_.network.Connect(known.address());
   stream_ = context_.random();
   phase_ = Phase::kProbing;
@@ -89,7 +92,9 @@ void Peer::OnMessage(ConnectionId connection, const pb::Replication& message) {
 void Peer::OnOutline(const pb::LogOutline& outline) {
   const LogIndex common = CommonPrefix(replica_.state().log, outline);
   synced_ = 0;
-  if (common < replica_.dropped_through()) {
+  const bool empty = outline.last_index() == 0 &&
+                     (replica_.state().snapshot_index > 0 || replica_.snapshot_underway());
+  if (common < replica_.dropped_through() || empty) {
     spdlog::info("shard {}: sending a snapshot to server {}", replica_.shard(), member_.server());
     phase_ = Phase::kSendingSnapshot;
     sent_ = replica_.state().snapshot_index;
@@ -119,6 +124,10 @@ void Peer::Poll() {
 
 void Peer::SendSnapshot() {
   if (reading_ || snapshot_sent_ - snapshot_written_ >= kWindowBytes) return;
+  if (!snapshot_) {
+    if (replica_.snapshot_underway()) return replica_.RefreshSnapshot();
+    sent_ = replica_.state().snapshot_index;
+  }
   replica_.ReadSnapshot(snapshot_, kReadBytes, WhileOpen([this](Replica::SnapshotRun run) {
                           if (!run.reader) return Disconnect();
                           pb::Replication message;

@@ -8,7 +8,7 @@ namespace nightjar {
 
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
-  Peer(ServerContext& context, Replica& replica, uint64_t reign, pb::Member member);
+  Peer(ServerContext& context, Replica& replica, uint64_t reign, pb::Member member, bool joins);
   ~Peer();
   Peer(const Peer&) = delete;
   Peer& operator=(const Peer&) = delete;
@@ -44,6 +44,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   Replica& replica_;
   const uint64_t reign_;
   const pb::Member member_;
+  bool wants_fresh_snapshot_;
 
   Phase phase_ = Phase::kDisconnected;
   ConnectionId connection_ = 0;

@@ -6,6 +6,10 @@ namespace nightjar {
 namespace {
 
 constexpr size_t kSnapshotWriteBytes = size_t{2} << 20;
+// The slowest server sets the job's pace, so a snapshot is spread out: this many bytes of it for
+// each byte of log, or a piece after this long.
+constexpr uint64_t kSnapshotBytesPerLogByte = 3;
+constexpr Duration kLongestSnapshotPause = 100ms;
 
 uint64_t LeastSnapshotLog(const pb::JobSpec& job) {
   return job.snapshot_log_bytes() > 0 ? job.snapshot_log_bytes() : uint64_t{256} << 20;
@@ -66,7 +70,9 @@ void Replica::Fail(const absl::Status& status) {
 void Replica::Load() {
   auto recovered = std::make_shared<std::optional<RecoveredState>>();
   OnDisk(
-      [this, recovered]() -> absl::Status {
+      [this, recovered, discarded = std::move(discarded_weights_)]() mutable -> absl::Status {
+        // Pages freed any earlier may go back to a virtual machine's host, and be slow to return.
+        discarded.reset();
         NJ_ASSIGN_OR_RETURN(*recovered,
                             RecoverState(context_.setup, shard_, snapshot_file_, log_files_));
         return absl::OkStatus();
@@ -99,15 +105,17 @@ void Replica::KeepThrough(LogIndex index) {
   OnDisk([this, index] { return log_files_.KeepThrough(index); });
 }
 
-void Replica::Commit(LogIndex index) {
-  const absl::Status status = state_->ApplyThrough(context_.job(), std::min(index, synced_));
+void Replica::Commit(LogIndex index, std::optional<uint64_t> own_reign) {
+  const absl::Status status =
+      state_->ApplyThrough(context_.job(), std::min(index, synced_), own_reign);
   if (!status.ok()) Fail(status);
 }
 
 void Replica::Poll() {
   if (!ready()) return;
   if (!writing_through_ && synced_ < state_->last() && !SnapshotIsBehind()) WriteLog();
-  if (!snapshot_writing_ && lent_weights_.expired() && (snapshot_underway_ || SnapshotIsDue())) {
+  if (!snapshot_writing_ && lent_weights_.expired() &&
+      (snapshot_underway_ ? SnapshotPieceIsDue() : SnapshotIsDue())) {
     ContinueSnapshot();
   }
 }
@@ -123,19 +131,33 @@ void Replica::WriteLog() {
 }
 
 bool Replica::SnapshotIsDue() const {
-  if (files_damaged_) return true;
+  if (files_damaged_ || snapshot_hurried_) return true;
+  if (context_.snapshot_underway) return false;
   const auto log_bytes = static_cast<double>(state_->bytes_since_snapshot) / snapshot_stagger_;
   return log_bytes > static_cast<double>(LeastSnapshotLog(context_.job())) &&
          log_bytes > 1.5 * static_cast<double>(state_->weights->SnapshotBytes());
 }
 
+// How much log, or how many old rows, are little beside a snapshot.
+uint64_t Replica::SnapshotSlackBytes() const {
+  return std::max(state_->weights->SnapshotBytes(), LeastSnapshotLog(context_.job())) / 4;
+}
+
+void Replica::RefreshSnapshot() {
+  snapshot_hurried_ = snapshot_underway_ || state_->bytes_since_snapshot > SnapshotSlackBytes();
+}
+
+bool Replica::SnapshotPieceIsDue() const {
+  return files_damaged_ || snapshot_hurried_ || context_.now >= snapshot_piece_at_ ||
+         snapshot_pieces_ * kSnapshotWriteBytes <
+             kSnapshotBytesPerLogByte * state_->bytes_since_snapshot ||
+         state_->weights->UndoBytes() > SnapshotSlackBytes() / 2;
+}
+
 // Only what is synced gets applied, so holding the log back stops the old rows from piling up, and
 // gives the disk to the snapshot, which releases them.
 bool Replica::SnapshotIsBehind() const {
-  if (!snapshot_underway_ || !lent_weights_.expired()) return false;
-  const Weights& weights = *state_->weights;
-  return weights.UndoBytes() >
-         std::max(weights.SnapshotBytes(), LeastSnapshotLog(context_.job())) / 4;
+  return snapshot_underway() && state_->weights->UndoBytes() > SnapshotSlackBytes();
 }
 
 void Replica::ContinueSnapshot() {
@@ -144,7 +166,7 @@ void Replica::ContinueSnapshot() {
   auto records = std::make_shared<Bytes>();
   if (first) {
     snapshot_underway_ = state_->applied();
-    state_->bytes_since_snapshot = 0;
+    state_->bytes_since_snapshot = snapshot_pieces_ = 0;
     state_->weights->BeginSnapshot();
     *records = state_->SnapshotHeadRecord();
   }
@@ -158,6 +180,8 @@ void Replica::ContinueSnapshot() {
     if (!chunk->empty()) chunks->push_back(*std::move(chunk));
   }
   snapshot_writing_ = true;
+  ++snapshot_pieces_;
+  snapshot_piece_at_ = context_.now + kLongestSnapshotPause;
   OnDisk(
       [this, first, last, chunks, records] {
         if (first) NJ_RETURN_IF_ERROR(snapshot_file_.Begin());
@@ -174,7 +198,7 @@ void Replica::ContinueSnapshot() {
 void Replica::FinishSnapshot(LogIndex index) {
   const LogIndex previous = std::exchange(state_->snapshot_index, index);
   const bool spare = pin_ && !files_damaged_;
-  files_damaged_ = false;
+  files_damaged_ = snapshot_hurried_ = false;
   dropped_through_ = spare ? std::clamp(*pin_, previous, index) : index;
   OnDisk([this, through = dropped_through_] { return log_files_.DropThrough(through); });
 }
@@ -211,10 +235,11 @@ void Replica::ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_by
 
 void Replica::Discard() {
   ++generation_;
+  if (state_) discarded_weights_ = std::move(state_->weights);
   state_.reset();
   writing_through_.reset();
   snapshot_underway_.reset();
-  snapshot_writing_ = files_damaged_ = false;
+  snapshot_writing_ = snapshot_hurried_ = files_damaged_ = false;
   OnDisk([this] {
     NJ_RETURN_IF_ERROR(log_files_.KeepThrough(0));
     return snapshot_file_.Remove();

@@ -29,7 +29,7 @@ class Replica {
   void Append(SharedBytes entry) { state_->Append(std::move(entry)); }
   void KeepThrough(LogIndex index);
   // Applies as much of that as is synced here.
-  void Commit(LogIndex index);
+  void Commit(LogIndex index, std::optional<uint64_t> own_reign = {});
   void Fail(const absl::Status& status);
   void Poll();
 
@@ -38,6 +38,11 @@ class Replica {
   // A null `reader` starts at the beginning of the newest snapshot.
   void ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_bytes,
                     std::function<void(SnapshotRun)> done);
+  // Hurries the snapshot under way, or a new one unless little log follows the last.
+  void RefreshSnapshot();
+  bool snapshot_underway() const {
+    return ready() && snapshot_underway_ && lent_weights_.expired();
+  }
   // The log on disk surely holds every entry after this one.
   LogIndex dropped_through() const { return dropped_through_; }
   // Asks the next trim to spare what follows `index`. It is spared only once.
@@ -58,13 +63,15 @@ class Replica {
   void Discard();
   void WriteLog();
   bool SnapshotIsDue() const;
+  uint64_t SnapshotSlackBytes() const;
   bool SnapshotIsBehind() const;
+  bool SnapshotPieceIsDue() const;
   void ContinueSnapshot();
   void FinishSnapshot(LogIndex index);
 
   ServerContext& context_;
   const ShardId shard_;
-  const double snapshot_stagger_;  // Keeps a server's copies from all snapshotting at once.
+  const double snapshot_stagger_;  // Keeps the servers from all snapshotting at once.
 
   // Only the lane touches these.
   LogFiles log_files_;
@@ -72,6 +79,7 @@ class Replica {
   absl::Status disk_status_;
 
   std::optional<ShardState> state_;
+  std::shared_ptr<Weights> discarded_weights_;  // Until the next load.
   uint64_t generation_ = 0;
   bool failed_ = false;
   bool receiving_ = false;
@@ -85,6 +93,9 @@ class Replica {
 
   std::optional<LogIndex> snapshot_underway_;
   bool snapshot_writing_ = false;
+  bool snapshot_hurried_ = false;
+  uint64_t snapshot_pieces_ = 0;
+  Time snapshot_piece_at_;
   bool files_damaged_ = false;
   std::weak_ptr<const Weights> lent_weights_;
 };

@@ -34,7 +34,7 @@ void Replicator::Reconfigure(const pb::ShardConfig& config) {
         std::ranges::find_if(members_, [&](const Member& m) { return m.peer->member() == id; });
     members.push_back({known != members_.end()
                            ? known->peer
-                           : std::make_shared<Peer>(context_, replica_, reign_, id),
+                           : std::make_shared<Peer>(context_, replica_, reign_, id, !in_sync),
                        in_sync});
   };
   for (const pb::Member& id : config.in_sync()) add(id, true);
@@ -93,7 +93,7 @@ void Replicator::Commit() {
   }
   if (committed < first_index_) return;
   if (!serving()) context_.report_soon = true;
-  replica_.Commit(committed);
+  replica_.Commit(committed, reign_);
   while (sealed_at_.size() > replica_.state().tail.size()) sealed_at_.pop_front();
 }
 

@@ -59,7 +59,11 @@ class ServerNode final : public Server {
   Time Poll(Time now) override {
     Advance(now);
     bool more = false;
-    for (auto& [shard, copy] : copies_) more = copy.Poll() || more;
+    for (auto& [shard, copy] : copies_) {
+      context_.snapshot_underway = std::ranges::any_of(
+          copies_, [](const auto& each) { return each.second.snapshot_underway(); });
+      more = copy.Poll() || more;
+    }
     Report();
     return more ? now : now + std::clamp<Duration>(report_at_ - context_.now, 1ms, kPollInterval);
   }

@@ -317,6 +317,25 @@ TEST_F(ServerTest, EmptyCopyCatchesUpBySnapshotAndTheLogStaysBounded) {
   EXPECT_EQ(Pull(Join(1), 0), 200);
 }
 
+TEST_F(ServerTest, JoinerGetsAFreshSnapshotInsteadOfALongLog) {
+  const auto has_snapshot = [&](ServerId id) {
+    return std::ranges::count(*processes_[id]->Mount(disks_[id]).List(), "shard-0.snapshot") > 0;
+  };
+  Puppet& worker = Join(0);
+  processes_[2]->Kill();
+  Place(0, {0, 1});
+  for (StepNumber step = 0; step < 6; ++step) Push(worker, {0, 1, step, step}, 1);
+  ASSERT_FALSE(has_snapshot(0));
+  disks_[2].Restore({});
+  Start(2);
+  Place(0, {0, 1}, {2});
+  ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
+  EXPECT_TRUE(has_snapshot(2));
+  EXPECT_FALSE(has_snapshot(1));
+  Place(2, {1, 2});
+  EXPECT_EQ(Pull(Join(1), 0), 6);
+}
+
 class LargeShardTest : public ServerTest {
  protected:
   static constexpr uint32_t kRows = 8192;  // Of 8 KiB, in each shard.

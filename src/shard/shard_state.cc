@@ -47,10 +47,12 @@ void ShardState::KeepThrough(LogIndex index) {
   CutOutline(log, index);
 }
 
-absl::Status ShardState::ApplyThrough(const pb::JobSpec& job, LogIndex index) {
+absl::Status ShardState::ApplyThrough(const pb::JobSpec& job, LogIndex index,
+                                      std::optional<uint64_t> own_reign) {
   while (applied() < index && !tail.empty()) {
     const ByteView entry = tail.front()->view();
-    NJ_RETURN_IF_ERROR(PlayEntry(job, entry, ledger, weights.get()));
+    NJ_RETURN_IF_ERROR(
+        PlayEntry(job, entry, ledger, weights.get(), HeaderOf(entry).reign == own_reign));
     tail_bytes -= entry.size();
     bytes_since_snapshot += entry.size();
     tail.pop_front();
