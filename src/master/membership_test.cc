@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "master/fake_cluster.h"
+#include "master/saved_state.h"
 
 namespace nightjar {
 namespace {
@@ -135,18 +136,84 @@ TEST(Recovery, ResumesAfterEveryMachineLosesPower) {
   EXPECT_LT(cluster.RunUntil([&] { return cluster.Running(kWorker, 3) == 2; }), 1s);
 }
 
-TEST(Recovery, LoneDiskLeadsOnlyAfterAGracePeriod) {
+// Every process ends, and of these machines only the first few come back.
+void Outage(FakeCluster& cluster, const std::vector<size_t>& servers, size_t returning) {
+  cluster.StopMaster();
+  for (size_t id = 0; id < cluster.machines.size(); ++id) cluster.Reboot(id);
+  for (size_t i = returning; i < servers.size(); ++i) cluster.Freeze(servers[i]);
+  cluster.StartMaster();
+}
+
+TEST(Recovery, LoneDiskNeverLeadsAndTheJobResumesWithASecond) {
+  for (const uint32_t replicas : {2, 3}) {
+    RunningCluster cluster({.servers = replicas});
+    std::vector<size_t> machines(replicas);
+    for (ServerId id = 0; id < replicas; ++id) machines[id] = cluster.Server(id).machine;
+    Outage(cluster, machines, 1);
+    cluster.Run(290s);
+    EXPECT_THAT(cluster.Status().explanation(), HasSubstr("server 1 on host"));
+    EXPECT_FALSE(cluster.master->outcome());
+    cluster.Run(15s);
+    EXPECT_EQ(cluster.Status().state(), pb::JobStatus::FAILED);
+    EXPECT_THAT(cluster.Status().explanation(), HasSubstr("up to date: the disk of server 1"));
+    EXPECT_EQ(cluster.Config(0).reign(), 1);
+    EXPECT_TRUE(cluster.publications.empty());
+    ReopenJob(*cluster.stored);
+    Outage(cluster, machines, 2);
+    EXPECT_LT(TimeToBeWhole(cluster), 12s);
+  }
+}
+
+TEST(Recovery, SilentCopiesAreNotGivenUpForALoneDisk) {
   RunningCluster cluster({.servers = 3});
   const auto machines = ServerMachines(cluster);
   for (const size_t machine : machines) cluster.Freeze(machine);
   cluster.Run(2s);
   cluster.Reboot(machines[0]);
-  cluster.RunUntil([&] { return !cluster.Config(0).has_primary(); });
-  cluster.Run(7s);
-  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("waits for the disk of server"));
+  cluster.Run(100s);
   EXPECT_EQ(cluster.Config(0).reign(), 1);
-  EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 3s);
-  EXPECT_LT(TimeToBeWhole(cluster), 1s);
+  cluster.Freeze(machines[1], false);
+  EXPECT_LT(TimeToBeWhole(cluster), 3s);
+  EXPECT_EQ(cluster.Running(kServer, 1), 1);
+}
+
+TEST(Recovery, EmptyDiskVouchesForNoOther) {
+  RunningCluster cluster({.servers = 3});
+  const auto machines = ServerMachines(cluster);
+  cluster.machines[machines[1]].disks_with_data.clear();
+  Outage(cluster, machines, 2);
+  cluster.Run(100s);
+  EXPECT_THAT(cluster.Status().explanation(),
+              HasSubstr("one disk alone may be out of date, so it waits for the disk of server 2"));
+  EXPECT_EQ(cluster.Config(0).reign(), 1);
+  cluster.Reboot(machines[2]);
+  EXPECT_LT(TimeToBeWhole(cluster), 2s);
+}
+
+// Leaves server 0 in sync alone, with 5 entries committed, and then restarts it with `on_disk`.
+bool LastCopyLeadsAgain(uint64_t on_disk, bool had_company_since) {
+  RunningCluster cluster({.servers = 2});
+  const size_t machine = cluster.Server(0).machine;
+  EditCopies(cluster, [&](pb::CopyReport& copy) {
+    if (copy.serving()) copy.set_committed(5);
+    if (!copy.has_last()) return;
+    copy.mutable_last()->set_reign(1);
+    copy.mutable_last()->set_index(copy.state() == pb::CopyReport::IDLE ? on_disk : 6);
+  });
+  cluster.joiners_catch_up = false;
+  cluster.Freeze(cluster.Server(1).machine);
+  cluster.Run(10s);
+  cluster.joiners_catch_up = had_company_since;
+  cluster.Run(2s);
+  const uint64_t reign = cluster.Config(0).reign();
+  Outage(cluster, {machine, cluster.Server(1).machine}, 1);
+  return cluster.RunUntil([&] { return cluster.Config(0).reign() > reign; }) < 10s;
+}
+
+TEST(Recovery, LoneDiskLeadsIfNothingCanHaveBeenCommittedBeyondIt) {
+  EXPECT_TRUE(LastCopyLeadsAgain(5, false));
+  EXPECT_FALSE(LastCopyLeadsAgain(4, false));
+  EXPECT_FALSE(LastCopyLeadsAgain(6, true));
 }
 
 // The others still looked alive when it was dropped, so they may have committed without it.
@@ -177,7 +244,7 @@ TEST(Recovery, TwoDisksWaitOnlyOnceForAThirdThatNeverReturns) {
   EXPECT_LT(TimeToBeWhole(cluster), 1s);
 }
 
-TEST(Recovery, LoneDiskThatLacksACommittedEntryWaitsForAnother) {
+TEST(Recovery, DisksThatLackACommittedEntryWaitForAnother) {
   for (const bool primary_said_so : {true, false}) {
     RunningCluster cluster({.servers = 3});
     const auto machines = ServerMachines(cluster);
@@ -185,22 +252,19 @@ TEST(Recovery, LoneDiskThatLacksACommittedEntryWaitsForAnother) {
       if (copy.serving() == primary_said_so) copy.set_committed(2);  // Else the damaged disk does.
     });
     cluster.Run(2s);
-    cluster.StopMaster();
-    for (const size_t machine : machines) cluster.Freeze(machine);
-    cluster.Reboot(machines[0]);
-    cluster.StartMaster();
+    Outage(cluster, machines, 2);
     cluster.Run(100s);
     EXPECT_THAT(cluster.Status().explanation(), HasSubstr("has its log through entry 2"));
     EXPECT_EQ(cluster.Config(0).reign(), 1);
     cluster.edit = [](pb::Control& message) {
-      if (message.server_report().member().server() != 1) return;
+      if (message.server_report().member().server() != 2) return;
       for (pb::CopyReport& copy : *message.mutable_server_report()->mutable_copies()) {
         if (copy.has_last()) copy.mutable_last()->set_index(2);
       }
     };
-    cluster.Reboot(machines[1]);
+    cluster.Reboot(machines[2]);
     EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 15s);
-    EXPECT_EQ(cluster.Config(0).primary().server(), 1);
+    EXPECT_EQ(cluster.Config(0).primary().server(), 2);
   }
 }
 

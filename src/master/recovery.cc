@@ -9,8 +9,6 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kAbsentDiskGrace = 8s;
-// For a disk that is back while its server is busy with another shard, which may wait as above.
-constexpr Duration kUnreadDiskGrace = 12s;
 constexpr Duration kGoneForGood = 300s;
 
 // The report of a copy that has read its disk and refuses every earlier primary.
@@ -47,13 +45,42 @@ std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::CopyR
   return std::nullopt;
 }
 
+// A copy that is in sync alone can commit nothing, so what it holds bounds all that ever was.
+// This sees every configuration before the next replaces it, so no ceiling outlives a second copy.
+void UpdateCeiling(Cluster& cluster, ShardId shard) {
+  pb::ShardState& state = cluster.shard(shard);
+  if (state.config().in_sync_size() >= 2) {
+    state.set_shared_reign(state.config().reign());
+    return state.clear_ceiling();
+  }
+  const pb::CopyReport* copy = cluster.PrimaryReport(shard);
+  if (state.has_ceiling() || copy == nullptr || copy->epoch() != state.config().epoch()) return;
+  const uint64_t opening_entry = copy->last().reign() > state.shared_reign() ? 1 : 0;
+  state.set_ceiling(copy->serving() ? copy->committed() : copy->last().index() - opening_entry);
+  cluster.store.SaveSoon();
+}
+
+std::pair<uint64_t, uint64_t> Rank(const pb::CopyReport& copy) {
+  return {copy.last().reign(), copy.last().index()};
+}
+
+// A disk that was rolled back, or lost its last entries, looks like a whole one. It needs no other
+// to vouch for it only if nothing can have been committed beyond its end.
+bool ProvenWhole(const Cluster& cluster, const pb::CopyReport& copy) {
+  const pb::ShardState& state = cluster.shard(copy.shard());
+  return (state.has_ceiling() && Rank(copy) >= std::pair(state.shared_reign(), state.ceiling())) ||
+         std::cmp_equal(std::ranges::count_if(copy.marks(), &pb::TaskMark::retired),
+                        cluster.workers.size());
+}
+
 // What has become of the disks that held everything committed.
 struct Census {
   int with_data = 0;
   int coming = 0;  // Its machine is here, and it has not been read yet.
   std::vector<std::string> absent;
   Duration absent_for = Duration::max();  // The shortest silence of those disks' machines.
-  bool unread = false;                    // One of them is on a machine that reports.
+
+  std::string Awaited() const { return "the disk of " + absl::StrJoin(absent, " or "); }
 };
 
 Census CountHolders(const Cluster& cluster, ShardId shard) {
@@ -72,7 +99,6 @@ Census CountHolders(const Cluster& cluster, ShardId shard) {
                cluster.attempt(Slot::Server(holder.server())).crashes() == 0) {
       ++census.coming;
     } else {
-      census.unread |= cluster.Responsive(machine);
       census.absent_for = std::min(census.absent_for, cluster.clock.Since(machine.last_heard));
       census.absent.push_back(
           absl::StrCat("server ", holder.server(), " on ",
@@ -89,10 +115,9 @@ std::optional<ServerId> LongestLog(const Cluster& cluster, ShardId shard) {
     const ServerId server = ServerOfCopy(cluster.job, shard, number);
     const pb::CopyReport* copy = SettledCopy(cluster, shard, server);
     if (copy == nullptr) continue;
-    const std::pair rank(copy->last().reign(), copy->last().index());
-    if (!best || rank > longest) {
+    if (!best || Rank(*copy) > longest) {
       best = server;
-      longest = rank;
+      longest = Rank(*copy);
     }
   }
   return best;
@@ -118,18 +143,19 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
   if (!best || census.coming > 0) {
     view.obstacle = census.coming > 0 || census.absent.empty()
                         ? "its copies are reading their disks"
-                        : "it waits for the disk of " + absl::StrJoin(census.absent, " or ");
+                        : "it waits for " + census.Awaited();
     return;
   }
   const Moment candidate_since = std::max(view.down_since, cluster.servers[*best].first_heard);
-  const Duration grace =
-      census.unread && census.with_data == 1 ? kUnreadDiskGrace : kAbsentDiskGrace;
-  const bool grace_over = cluster.clock.Since(candidate_since) >= grace;
-  const auto shortfall = FindShortfall(cluster, *cluster.CopyOf(shard, *best));
-  // An absent disk may hold acknowledged steps that nobody else remembers.
-  // Two disks check each other, so for them the time already spent on its silent server counts.
-  const bool vouched = census.absent.empty() || (census.with_data > 0 && grace_over) ||
-                       (census.with_data > 1 && census.absent_for >= kAbsentDiskGrace);
+  const bool grace_over = cluster.clock.Since(candidate_since) >= kAbsentDiskGrace;
+  const pb::CopyReport& candidate = *cluster.CopyOf(shard, *best);
+  const auto shortfall = FindShortfall(cluster, candidate);
+  // An absent disk may hold acknowledged steps that nobody else remembers, and no wait disproves
+  // that. Two disks check each other. Until workers are let in, there are no steps.
+  const bool enough_disks = census.with_data >= (cluster.draft.opened() ? 2 : 1);
+  const bool waited = grace_over || (census.with_data > 1 && census.absent_for >= kAbsentDiskGrace);
+  const bool vouched =
+      census.absent.empty() || (enough_disks && waited) || ProvenWhole(cluster, candidate);
   if (!shortfall && vouched) {
     view.heard = true;
     view.obstacle = "its copies are being compared";
@@ -142,17 +168,54 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
     }
     return;
   }
-  const std::string lack = shortfall ? absl::StrCat("no copy at hand has ", *shortfall) : "";
+  const std::string lack = shortfall      ? "no copy at hand has " + *shortfall
+                           : enough_disks ? "another copy may be newer"
+                                          : "one disk alone may be out of date";
   if (census.absent.empty()) {
     return cluster.Fail(absl::StrCat("all copies of shard ", shard, " are gone: ", lack));
   }
-  view.obstacle = absl::StrCat(lack, shortfall ? ", so " : "", "it waits for the disk of ",
-                               absl::StrJoin(census.absent, " or "));
+  view.obstacle = absl::StrCat(lack, ", so it waits for ", census.Awaited());
+}
+
+int DisksAtHand(const Cluster& cluster, ShardId shard) {
+  const auto at_hand = [&](const pb::Holder& holder) {
+    const MachineView& machine = cluster.machines[holder.machine()];
+    return cluster.Responsive(machine) && machine.HasDisk(holder.server());
+  };
+  return static_cast<int>(std::ranges::count_if(cluster.shard(shard).holders(), at_hand));
+}
+
+void GiveUp(Cluster& cluster, ShardId shard) {
+  const Census census = CountHolders(cluster, shard);
+  const std::string late = absl::StrCat(" within ", Seconds(kGoneForGood), " s");
+  if (DisksAtHand(cluster, shard) == 0 || census.absent.empty()) {
+    return cluster.Fail(
+        absl::StrCat("all copies of shard ", shard, " are gone: none came back", late));
+  }
+  cluster.Fail(absl::StrCat("shard ", shard, " has no disk that is known to be up to date: ",
+                            census.Awaited(), " did not come back", late));
+}
+
+// Whether the disks at hand could lead the shard without its silent copies.
+bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard) {
+  const pb::ShardState& state = cluster.shard(shard);
+  const auto is_back = [&](const pb::Holder& holder) {
+    return cluster.Responsive(cluster.machines[holder.machine()]);
+  };
+  const auto restarted = [&](const pb::Holder& holder) {
+    return is_back(holder) && !Contains(state.config().in_sync(), cluster.Newest(holder.server()));
+  };
+  const bool one_may_do = state.has_ceiling() || !cluster.draft.opened() ||
+                          std::ranges::all_of(cluster.draft.tasks(), &pb::TaskState::done) ||
+                          std::ranges::all_of(state.holders(), is_back);
+  return std::ranges::any_of(state.holders(), restarted) &&
+         (one_may_do || DisksAtHand(cluster, shard) >= 2);
 }
 
 }  // namespace
 
 void ReviewRecovery(Cluster& cluster, ShardId shard) {
+  UpdateCeiling(cluster, shard);
   ShardView& view = cluster.shards[shard];
   bool present = cluster.shard(shard).holders().empty() || AnyMemberReports(cluster, shard);
   if (!cluster.config(shard).has_primary()) {
@@ -161,23 +224,14 @@ void ReviewRecovery(Cluster& cluster, ShardId shard) {
     present |= census.coming > 0;
   }
   if (present) view.last_present = cluster.clock.now();
-  if (cluster.clock.Since(view.last_present) >= kGoneForGood) {
-    cluster.Fail(absl::StrCat("all copies of shard ", shard, " are gone: none came back within ",
-                              Seconds(kGoneForGood), " s"));
-  }
+  if (cluster.clock.Since(view.last_present) >= kGoneForGood) GiveUp(cluster, shard);
 }
 
 bool AnotherHolderIsBack(const Cluster& cluster, ServerId server) {
   for (const ShardId shard : cluster.ShardsOf(server)) {
     const Members& in_sync = cluster.config(shard).in_sync();
     if (!Contains(in_sync, cluster.Newest(server)) || AnyMemberReports(cluster, shard)) continue;
-    if (cluster.shard(shard).holders().empty()) return true;
-    for (const pb::Holder& holder : cluster.shard(shard).holders()) {
-      if (!Contains(in_sync, cluster.Newest(holder.server())) &&
-          cluster.Responsive(cluster.machines[holder.machine()])) {
-        return true;
-      }
-    }
+    if (cluster.shard(shard).holders().empty() || EnoughDisksAreBack(cluster, shard)) return true;
   }
   return false;
 }

@@ -6,6 +6,7 @@
 namespace nightjar {
 
 // Sets the shard's `recovered` copy, or the `obstacle` to one, or fails the job if none can come.
+// Call it before each ReviewShard.
 void ReviewRecovery(Cluster& cluster, ShardId shard);
 
 // Whether giving up this silent server would let a shard recover from another holder's disk.

@@ -9,6 +9,7 @@ if(NIGHTJAR_SANITIZE)
   add_test(NAME simulation COMMAND simulate --seeds 150)
 else()
   add_test(NAME simulation COMMAND simulate --seeds 4000 --demand-probes)
+  add_test(NAME simulation_rollback COMMAND simulate --seeds 1000 --weather rollback)
   add_test(NAME simulation_large COMMAND simulate --seeds 4 --workers 120 --servers 16 --matrices 20
                                          --steps 10 --weather storm)
 endif()

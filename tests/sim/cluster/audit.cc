@@ -67,12 +67,6 @@ bool Audit::IsFarAhead(TaskId task) const {
   return false;
 }
 
-bool Audit::Lacks(const pb::CopyReport& copy) const {
-  return std::ranges::any_of(copy.marks(), [&](const pb::TaskMark& mark) {
-    return mark.steps() < tasks_[mark.task()].lines[copy.shard()].applied.size();
-  });
-}
-
 Audit::Floor Audit::FloorOf(TaskId task) const {
   const auto& clocks = AtOrEmpty(shown_->tasks(), static_cast<int>(task)).clocks();
   return {SavedSteps(task), clocks.empty() ? 0 : clocks[kFirstTally]};

@@ -62,7 +62,6 @@ class Audit {
   bool HasFinished(TaskId task) const { return tasks_[task].finished; }
   // It has pushed without reading, and is beyond where the bound would let it read.
   bool IsFarAhead(TaskId task) const;
-  bool Lacks(const pb::CopyReport& copy) const;  // A step that its shard has applied.
 
   Probes probes;
 

@@ -4,16 +4,6 @@
 #include "sim/cluster/faults.h"
 
 namespace nightjar::sim {
-namespace {
-
-bool HoldsAllSaved(const pb::CopyReport& copy, const pb::MasterState& saved) {
-  return copy.last().index() >= saved.shards(static_cast<int>(copy.shard())).committed() &&
-         std::ranges::all_of(copy.marks(), [&](const pb::TaskMark& mark) {
-           return mark.steps() >= saved.tasks(static_cast<int>(mark.task())).steps();
-         });
-}
-
-}  // namespace
 
 void Faults::KeepImages() {
   if (stage_.scenario.job.workers() > 100 && !old_disks_.empty()) return;
@@ -83,7 +73,7 @@ void Faults::FlipByte(Process& victim) {
   SimDisk* disk = DiskOf(victim);
   if (disk == nullptr || !MayDamage(victim, /*lasting=*/true)) return;
   world_.Trace("== the disk of ", victim.name(), " is corrupted");
-  damage_->shortened = disk->FlipAByte();
+  disk->FlipAByte();
   if (random_.OneIn(2)) victim.Kill();
 }
 
@@ -94,30 +84,50 @@ void Faults::SwapDisk(Process& victim) {
   world_.Trace("== ", victim.name(), " dies, and its disk is ", old ? "old" : "empty");
   random_.OneIn(3) ? LoseAllPower(victim) : victim.Kill();
   disk->Restore(old ? old_disks_[disk] : DiskImage());
-  damage_->shortened = old;
 }
 
-// A shortened log that holds all that the master has saved cannot be told from a whole one. If the
-// other copies stay away, it leads alone, and steps that only absent workers knew of are lost.
-void Faults::OnSaved() {
-  constexpr Duration kAbsentDiskGrace = 8s;
-  if (!damage_ || !damage_->shortened) return;
+// The disk loses only what no master has heard of, and its machine is the first to be back.
+void Faults::RollBackInOutage(Process& victim) {
+  SimDisk* disk = DiskOf(victim);
+  if (disk == nullptr) return;
+  world_.After(random_.Between(0s, 600ms), [this, &victim, disk, image = disk->Image()] {
+    if (!active_ || !victim.alive() || !MayDamage(victim)) return;
+    world_.Trace("== every machine loses power, and the disk of ", victim.name(), " is old");
+    for (Machine& machine : machines_) {
+      machine.LosePower();
+      const bool first = machine.id() == victim.machine();
+      world_.After(first ? 0s : random_.Between(0s, 50s), [&machine] { machine.Boot(); });
+    }
+    disk->Restore(image);
+  });
+}
+
+std::optional<ShardId> Faults::FindStrandedShard() const {
   const pb::MasterState saved = masters_.SavedState();
-  const pb::JobStatus status = DescribeJob(saved);
-  if (status.shards().empty() || Repaired(status)) return;
-  for (const pb::ShardStatus& shard : status.shards()) {
-    if (!shard.has_primary()) {
-      damage_->down_since.emplace(shard.id(), world_.now());
-    } else if (const auto down = damage_->down_since.extract(shard.id());
-               down && world_.now() - down.mapped() >= kAbsentDiskGrace - 2s &&
-               damage_->servers.contains(shard.primary()) &&
-               HoldsAllSaved(candidates_[{shard.id(), shard.primary()}], saved) &&
-               stage_.audit.Lacks(candidates_[{shard.id(), shard.primary()}])) {
-      world_.Trace("== a damaged copy of shard ", shard.id(), " leads alone, and lacks steps");
-      stage_.audit.probes.Hit(Probe::kDamagedCopyLed);
-      stage_.audit.ForgetHistory();
+  const auto destroyed = [&](const pb::Holder& holder) {
+    const std::string& name = saved.machines(static_cast<int>(holder.machine())).name();
+    return std::ranges::count(machines_, name, &Machine::name) == 0;
+  };
+  const auto survives = [&](const pb::Member& member) {
+    const pb::AttemptState& attempt = saved.servers(static_cast<int>(member.server())).attempt();
+    pb::Holder place;
+    place.set_machine(attempt.machine());
+    return attempt.number() == member.attempt() && !destroyed(place);
+  };
+  for (const pb::ShardState& shard : saved.shards()) {
+    const auto reaches_ceiling = [&](const pb::Holder& holder) {
+      const auto log = log_ends_.find({shard.config().shard(), holder.server()});
+      return !destroyed(holder) && shard.has_ceiling() && log != log_ends_.end() &&
+             log->second >= std::pair(shard.shared_reign(), shard.ceiling());
+    };
+    if (saved.opened() && shard.holders_size() == 2 &&
+        std::ranges::count_if(shard.holders(), destroyed) == 1 &&
+        std::ranges::none_of(shard.config().in_sync(), survives) &&
+        std::ranges::none_of(shard.holders(), reaches_ceiling)) {
+      return shard.config().shard();
     }
   }
+  return std::nullopt;
 }
 
 void Faults::DestroyMachine(Process& victim) {

@@ -32,7 +32,6 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
       menu_({&Faults::Kill, &Faults::Pause, &Faults::ResetConnection, &Faults::StoreOutage}),
       mean_gap_(random_.OneOf<Duration>({200ms, 700ms, 2s, 5s})) {
   stage_.on_frame = std::bind_front(&Faults::OnFrame, this);
-  stage_.on_saved = std::bind_front(&Faults::OnSaved, this);
   if (stage_.scenario.weather == Weather::kCalm) return;
   if (stage_.scenario.weather != Weather::kMasterFaults) {
     menu_.insert(menu_.end(),
@@ -46,6 +45,9 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
   std::vector<Fault> chosen(random_.Between(1, 8));
   for (Fault& fault : chosen) fault = random_.Pick(menu_);
   menu_ = chosen;
+  if (stage_.scenario.weather == Weather::kRollback) {
+    menu_.insert(menu_.end(), chosen.size(), &Faults::RollBackInOutage);
+  }
   Schedule();
 }
 
@@ -72,8 +74,8 @@ void Faults::OnFrame(Process& sender, Process& receiver, FrameType type, ByteVie
     stage_.audit.probes.See(message);
     kind = KindOf(message);
     for (const pb::CopyReport& copy : message.server_report().copies()) {
-      if (copy.marks().empty()) continue;
-      candidates_[{copy.shard(), message.server_report().member().server()}] = copy;
+      log_ends_[{copy.shard(), message.server_report().member().server()}] = {copy.last().reign(),
+                                                                              copy.last().index()};
     }
   }
   if (kind != ambush_.kind || ambush_.frames_left == 0 || --ambush_.frames_left > 0) return;

@@ -13,6 +13,9 @@ class Faults {
   void Catastrophe();
   // Ends every fault. Damaged bytes stay damaged.
   void Heal();
+  // A shard that was last in sync on two disks, of which one is destroyed and the other restarted
+  // with no proof that it is whole. It must not go on.
+  std::optional<ShardId> FindStrandedShard() const;
 
  private:
   using Fault = void (Faults::*)(Process& victim);
@@ -25,8 +28,6 @@ class Faults {
   struct Damage {
     std::map<ServerId, Attempt> servers;
     bool lasting = false;
-    bool shortened = false;  // It lost the end of a log, and kept the start.
-    std::map<ShardId, Time> down_since;
   };
 
   void Schedule();
@@ -37,7 +38,6 @@ class Faults {
   void Cut(MachineId from, MachineId to, Duration span);
   Duration AnySpan();
   void KeepImages();
-  void OnSaved();
   SimDisk* DiskOf(const Process& victim);
   bool Repaired(const pb::JobStatus& status) const;
   bool MayDamage(const Process& victim, bool lasting = false);
@@ -60,6 +60,7 @@ class Faults {
   void FailDisk(Process& victim);
   void FlipByte(Process& victim);
   void SwapDisk(Process& victim);
+  void RollBackInOutage(Process& victim);
   void DestroyMachine(Process& victim);
 
   Stage& stage_;
@@ -72,7 +73,7 @@ class Faults {
   Duration mean_gap_;
   Ambush ambush_;
   std::optional<Damage> damage_;
-  std::map<std::pair<ShardId, ServerId>, pb::CopyReport> candidates_;  // While it has no primary.
+  std::map<std::pair<ShardId, ServerId>, std::pair<uint64_t, uint64_t>> log_ends_;
   std::map<SimDisk*, DiskImage> old_disks_;  // Only looked up: addresses differ between runs.
   std::optional<std::string> old_store_;
 };

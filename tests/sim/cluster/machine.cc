@@ -162,7 +162,7 @@ class Machine::Agent : public Node {
     pb::Control message;
     pb::AgentReport& report = *message.mutable_agent_report();
     report.set_job(scenario.job.id());
-    report.set_name(absl::StrCat("agent", machine_.id_, "-", machine_.generation_));
+    report.set_name(machine_.name());
     report.set_incarnation(incarnation_);
     report.set_host(machine_.host());
     report.set_cores(scenario.cores);

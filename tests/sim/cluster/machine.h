@@ -12,6 +12,7 @@ class Machine {
 
   MachineId id() const { return id_; }
   std::string host() const { return absl::StrCat("host", id_); }
+  std::string name() const { return absl::StrCat("agent", id_, "-", generation_); }
   bool up() const { return agent_ != nullptr && agent_->alive(); }
   bool running() const { return up() && !agent_->paused(); }
   // The live ones: the agent, and all that it started.

@@ -27,12 +27,12 @@ struct Options {
 };
 
 struct Totals {
-  void Add(const Outcome& outcome) {
+  void Add(uint64_t seed, const Outcome& outcome) {
     ++seeds;
     failures += outcome.passed ? 0 : 1;
     fingerprint += outcome.fingerprint;
     simulated += outcome.simulated;
-    slowest_recovery = std::max(slowest_recovery, outcome.recovery);
+    slowest = std::max(slowest, std::pair(outcome.recovery, seed));
     master.busy += outcome.master.busy - outcome.master.checking;
     master.largest_state = std::max(master.largest_state, outcome.master.largest_state);
     for (size_t i = 0; i < reached.size(); ++i) reached[i] += outcome.probes.Reached(i) ? 1 : 0;
@@ -45,8 +45,9 @@ struct Totals {
     absl::PrintF("master: %.2f%% of a core, largest state %d bytes\n",
                  100 * Seconds(master.busy) / simulated, master.largest_state);
     absl::PrintF(
-        "%d of %d seeds failed; %.0f s simulated; slowest recovery %.1f s; fingerprint %x\n",
-        failures, seeds, Seconds(simulated).count(), Seconds(slowest_recovery).count(),
+        "%d of %d seeds failed; %.0f s simulated; slowest recovery %.1f s (seed %d); fingerprint "
+        "%x\n",
+        failures, seeds, Seconds(simulated).count(), Seconds(slowest.first).count(), slowest.second,
         fingerprint);
   }
 
@@ -54,7 +55,7 @@ struct Totals {
   uint64_t failures = 0;
   uint64_t fingerprint = 0;
   Duration simulated{};
-  Duration slowest_recovery{};
+  std::pair<Duration, uint64_t> slowest{};  // A recovery, and its seed.
   MasterCost master;
   std::array<uint64_t, kProbeNames.size()> reached{};
 };
@@ -103,7 +104,7 @@ Totals RunInParallel(const Options& options) {
       std::cout << "seed " << options.first + index << " fails invariant: it crashed\n"
                 << std::flush;
     }
-    totals.Add(outcomes[index]);
+    totals.Add(options.first + index, outcomes[index]);
   }
 }
 
@@ -123,7 +124,8 @@ int Main(int argc, char** argv) {
   const std::map<std::string, Weather> weathers = {{"calm", Weather::kCalm},
                                                    {"master", Weather::kMasterFaults},
                                                    {"storm", Weather::kStorm},
-                                                   {"beyond", Weather::kBeyondPromise}};
+                                                   {"beyond", Weather::kBeyondPromise},
+                                                   {"rollback", Weather::kRollback}};
   app.add_option("--weather", options.overrides.weather, "Which faults")
       ->transform(CLI::CheckedTransformer(weathers));
   CLI11_PARSE(app, argc, argv);
@@ -133,8 +135,7 @@ int Main(int argc, char** argv) {
   if (options.trace > 0) return RunAndReplay(options.first, options).passed ? 0 : 1;
   const Totals totals = RunInParallel(options);
   totals.Print();
-  const bool missed =
-      options.demand_probes && std::count(totals.reached.begin(), totals.reached.end() - 1, 0) > 0;
+  const bool missed = options.demand_probes && std::ranges::count(totals.reached, 0) > 0;
   return totals.failures > 0 || missed ? 1 : 0;
 }
 

@@ -91,7 +91,6 @@ class Masters::Host : public Node, public MasterHost {
       }
       const bool saved = store.version == expected;
       if (saved) store = {expected + 1, state, store.master_address};
-      if (saved) stage.on_saved();
       if (stage.scenario.weather != Weather::kCalm && random.OneIn(100)) {
         return self.Post([=, &store] { done(saved && store.version == expected + 1); },
                          random.Between(kStoreRetry, 2s));

@@ -29,7 +29,7 @@ enum class Probe {
   kPartExportedAgain,
   kPublishedAgain,
   kStoppedWithReason,
-  kDamagedCopyLed,  // Counted, but too rare to demand. It stays last.
+  kShardStranded,
   kCount,
 };
 
@@ -54,7 +54,7 @@ constexpr std::array<const char*, static_cast<size_t>(Probe::kCount)> kProbeName
     "a part was exported twice",
     "a model was published twice",
     "a job stopped or waited after losing saved state",
-    "a damaged copy led alone and lost steps, so only the model was checked",
+    "a job failed because a shard's second disk was destroyed",
 };
 
 class Probes {

@@ -1,5 +1,7 @@
 #include "sim/cluster/run.h"
 
+#include <absl/strings/match.h>
+
 #include <iostream>
 
 #include "sim/cluster/faults.h"
@@ -25,7 +27,7 @@ class Run {
     Await([] { return false; }, stage_.scenario.storm_time);
     if (stage_.scenario.weather == Weather::kBeyondPromise && !Stopped()) faults.Catastrophe();
     faults.Heal();
-    stage_.audit.history_holds() ? DemandSuccess() : DemandAnEndOrAReason();
+    stage_.audit.history_holds() ? DemandSuccess(faults) : DemandAnEndOrAReason();
     pb::MasterState saved = masters_.SavedState();
     saved.clear_summary();
     stage_.world.Trace("the store holds ", saved.ShortDebugString());
@@ -88,22 +90,33 @@ class Run {
            std::ranges::any_of(status().shards(), is_thin);
   }
 
-  void DemandSuccess() {
+  void DemandSuccess(const Faults& faults) {
     Audit& audit = stage_.audit;
     const Time healed = stage_.world.now();
     while (!Stopped()) {
       const std::optional<TaskId> stuck = FindStuckTask();
-      if (!audit.history_holds()) return DemandAnEndOrAReason();
+      if (stuck && faults.FindStrandedShard()) return DemandRefusal(faults);
       audit.Require(!stuck, "progress in 30 s", "task ", stuck.value_or(0),
                     " is stuck; the master says: ", status().explanation());
       if (outcome_.recovery == 0s) outcome_.recovery = stage_.world.now() - healed;
       const bool moving = Await([this] { return !AllFinished(); }, 2 * kProgressLimit);
+      if (!moving && faults.FindStrandedShard()) return DemandRefusal(faults);
       audit.Require(moving && stage_.world.now() - healed < kJobLimit, "job ends",
                     "the master says: ", status().explanation());
     }
-    if (CouldNotStart() || !audit.history_holds()) return;
+    if (CouldNotStart()) return;
     audit.Require(status().state() == pb::JobStatus::SUCCEEDED && audit.published(), "job succeeds",
                   status().explanation());
+  }
+
+  // Every check of the history stays in force.
+  void DemandRefusal(const Faults& faults) {
+    stage_.audit.probes.Hit(Probe::kShardStranded);
+    Await([] { return false; }, kJobLimit);
+    stage_.audit.Require(faults.FindStrandedShard() && !stage_.audit.published() &&
+                             status().state() == pb::JobStatus::FAILED &&
+                             absl::StrContains(status().explanation(), "known to be up to date"),
+                         "a stranded job fails", "the master says: ", status().explanation());
   }
 
   void DemandAnEndOrAReason() {
@@ -129,8 +142,6 @@ Outcome RunSeed(uint64_t seed, Scenario scenario) {
   const Outcome outcome = run.Play();
   if (!outcome.passed) {
     std::cout << absl::StrCat("seed ", seed, " fails ", run.violation(), "\n") << std::flush;
-  } else if (outcome.probes.Reached(static_cast<size_t>(Probe::kDamagedCopyLed))) {
-    std::cout << absl::StrCat("seed ", seed, " is excused: a damaged copy led\n") << std::flush;
   }
   return outcome;
 }

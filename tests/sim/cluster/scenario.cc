@@ -95,7 +95,8 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides) {
 }
 
 std::string Scenario::Describe() const {
-  constexpr std::array kWeathers = {"calm", "master faults", "storm", "beyond the promise"};
+  constexpr std::array kWeathers = {"calm", "master faults", "storm", "beyond the promise",
+                                    "rollback"};
   return absl::StrFormat(
       "%s; %d workers, %d servers, %d copies, %d matrices, staleness %d; %d+%d machines; "
       "%d records in %d splits, %d epochs; steps of %d ms; reports every %d ms; network %d us, "

@@ -13,6 +13,7 @@ enum class Weather {
   kMasterFaults,   // Only the master and the store fail. Nobody may be replaced.
   kStorm,          // Anything that the promises cover. The job must succeed.
   kBeyondPromise,  // Saved state is lost. The job must not publish a wrong model.
+  kRollback,  // A storm with many outages from which one old disk returns first. Only on request.
 };
 
 // Fixes parts of the scenario; the seed chooses the rest.

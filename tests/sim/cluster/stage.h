@@ -38,7 +38,6 @@ struct Stage {
   Audit audit;
   SimStore store;
   std::function<void(Process& sender, Process& receiver, FrameType, ByteView)> on_frame;
-  std::function<void()> on_saved;
 };
 
 }  // namespace nightjar::sim

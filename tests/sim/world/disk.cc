@@ -170,8 +170,8 @@ void SimDisk::CrashBefore(uint32_t nth, std::function<void()> crash) {
   crash_ = std::move(crash);
 }
 
-bool SimDisk::FlipAByte() {
-  if (UsedBytes() == 0) return false;
+void SimDisk::FlipAByte() {
+  if (UsedBytes() == 0) return;
   size_t offset = world_.random().Below(UsedBytes());
   for (auto& [name, file] : names_) {
     if (offset < file->bytes.size()) {
@@ -182,7 +182,6 @@ bool SimDisk::FlipAByte() {
     }
     offset -= file->bytes.size();
   }
-  return true;
 }
 
 DiskImage SimDisk::Image() const {

@@ -26,8 +26,8 @@ class SimDisk {
   void SetFull(bool full) { full_ = full; }
   // The next file sync fails. As on Linux, its bytes then look written but may never be.
   void FailNextSync(bool fail = true) { fail_next_sync_ = fail; }
-  // Changes one stored byte. False if there is none.
-  bool FlipAByte();
+  // Changes one stored byte, if there is one.
+  void FlipAByte();
 
   // What is there now. Restore an earlier image for an old disk, or {} for an empty one.
   DiskImage Image() const;
