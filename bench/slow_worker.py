@@ -15,8 +15,6 @@ import time
 from pathlib import Path
 from typing import Any
 
-WORKERS = 16
-
 
 def wait_for_rows(nightjar: Path, state: Path, above: int) -> dict[str, Any]:
     """Returns as soon as the count changes, so that it belongs to this moment."""
@@ -50,7 +48,7 @@ def measure(nightjar: Path, state: Path, rounds: int, seconds: float) -> None:
     for task, core in zip(status["tasks"], cores, strict=False):
         pin(task["pid"], [core])
     for server in status["servers"]:
-        pin(server["pid"], cores[WORKERS:])
+        pin(server["pid"], cores[len(status["tasks"]) :])
     costs = []
     for _ in range(rounds):
         even = rows_per_second(nightjar, state, seconds)
@@ -70,6 +68,7 @@ def measure(nightjar: Path, state: Path, rounds: int, seconds: float) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("data", type=Path, metavar="DATA", help="Criteo-layout files")
+    parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--build", type=Path, default=Path(__file__).parents[1] / "build")
@@ -79,7 +78,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=args.scratch) as name:
         state = Path(name) / "state"
         options = ["--format", "criteo", "--data", args.data, "--out", Path(name) / "model"]
-        options += ["--state", state, "--workers", WORKERS, "--servers", 8, "--epochs", 1000]
+        options += ["--state", state, "--workers", args.workers, "--servers", args.workers // 2]
+        options += ["--epochs", 1000]
         words = [str(word) for word in (nightjar, "train", *options, *extra)]
         job = subprocess.Popen(words, stderr=subprocess.DEVNULL)
         try:
