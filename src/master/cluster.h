@@ -43,6 +43,21 @@ struct Contact {
   Moment last_heard{};    // Until it is heard: when the master began to expect it.
   Moment steady_since{};  // No report has been overdue since.
   std::optional<Moment> closed;
+  Lateness lateness;
+};
+
+// The cores that a machine's processes keep busy, over the last ten seconds or so.
+class CpuUse {
+ public:
+  void Observe(Moment now, double cpu_seconds);
+  // Nothing until it has been seen at work for a few seconds.
+  std::optional<double> cores() const;
+
+ private:
+  std::optional<Moment> observed_;
+  double total_cpu_seconds_ = 0;
+  double cpu_seconds_ = 0;
+  double seconds_ = 0;
 };
 
 struct MachineView : Contact {
@@ -51,6 +66,7 @@ struct MachineView : Contact {
   std::vector<ServerId> servers;
   std::vector<Supersession> strays;  // Ended in the draft, and not yet stopped.
   bool hosts_master = false;
+  CpuUse cpu;
 
   std::optional<Moment> trouble;  // When an attempt here last lost its disk or its peers.
 

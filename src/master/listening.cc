@@ -19,15 +19,21 @@ void ListeningClock::Advance(Time now, bool able_to_act) {
   now_ += gap <= 2 * kTick ? gap : kTick / 2;
 }
 
-void ListeningClock::ObserveGap(Duration gap) {
+void ListeningClock::ObserveGap(Duration gap, Lateness& sender) {
+  if (gap > kOutage) return;
   const Duration late = std::min(gap - report_interval_ * 5 / 4, kMostLateness);
-  if (late <= lateness() || gap > kOutage) return;
-  worst_lateness_ = late;
-  worst_at_ = now_;
+  sender.Observe(now_, late);
+  lateness_.Observe(now_, late);
 }
 
-Duration ListeningClock::lateness() const {
-  return std::max(Duration{}, worst_lateness_ - Since(worst_at_) / kForgetting);
+void Lateness::Observe(Moment now, Duration late) {
+  if (late <= At(now)) return;
+  worst_ = late;
+  worst_at_ = now;
+}
+
+Duration Lateness::At(Moment now) const {
+  return std::max(Duration{}, worst_ - (now - worst_at_) / kForgetting);
 }
 
 }  // namespace nightjar

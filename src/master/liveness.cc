@@ -22,6 +22,7 @@ constexpr Duration kCustomStartUp = 300s;  // A user's program may load much bef
 
 constexpr Duration kAllowancePerProcess = 400ms;
 constexpr Duration kMostAllowance = 12s;
+constexpr size_t kMachinesPerOutlier = 16;
 
 bool IsPreemption(const pb::ProcessReport& process) {
   if (process.out_of_memory()) return false;
@@ -83,12 +84,34 @@ void Liveness::Survey() {
                      cluster_.clock.Since(std::max(cluster_.shards[id].active, deaf_until_)) >
                          cluster_.clock.overdue();
   }
+  SurveyMachines();
+}
 
+void Liveness::SurveyMachines() {
   int balance = 0;
+  size_t working = 0;
+  std::vector<Duration> late;
   for (const MachineView& machine : cluster_.machines) {
-    if (machine.load() > 0) balance += cluster_.Responsive(machine) ? 1 : -1;
+    if (machine.load() == 0) continue;
+    ++working;
+    balance += cluster_.Responsive(machine) ? 1 : -1;
+    const Duration lateness = machine.lateness.At(cluster_.clock.now());
+    if (lateness > Duration{}) late.push_back(lateness);
   }
   most_machines_silent_ = balance < 0;
+
+  // One late machine among many says nothing about the rest. Two show what can happen to any.
+  std::ranges::sort(late, std::greater());
+  const auto ranked = [&](size_t rank) { return rank < late.size() ? late[rank] : Duration{}; };
+  common_allowance_ = std::max(ranked(1), 2 * ranked(working / kMachinesPerOutlier));
+}
+
+// For a silence that the agent shares. A busy process elsewhere has no bearing on that.
+Duration Liveness::PatienceWith(Slot slot) const {
+  const Moment now = cluster_.clock.now();
+  const Duration own =
+      std::max(cluster_.view(slot).lateness.At(now), cluster_.MachineOf(slot)->lateness.At(now));
+  return cluster_.clock.least_patience() + std::max(2 * own, common_allowance_);
 }
 
 std::optional<Verdict> Liveness::Judge(Slot slot) const {
@@ -125,7 +148,7 @@ std::optional<Verdict> Liveness::JudgeExit(Slot slot) const {
 }
 
 bool Liveness::Corroborated(Slot slot) const {
-  const Duration enough = cluster_.clock.patience() * 2 / 3;
+  const Duration enough = PatienceWith(slot) / 2;
   if (slot.is_server()) return missed_servers_[slot.id] >= enough;
   // Servers also miss a worker that is still making its first connections.
   const WorkerView& worker = cluster_.workers[slot.id];
@@ -147,7 +170,7 @@ std::optional<Verdict> Liveness::JudgeSilence(Slot slot) const {
           kHungUpLimit + 2 * clock.lateness()) {
     return Verdict{pb::Replacement::MACHINE_LOST, "it hung up together with its agent"};
   }
-  if (clock.Since(view.last_heard) < clock.patience()) return std::nullopt;
+  if (clock.Since(view.last_heard) < PatienceWith(slot)) return std::nullopt;
 
   const bool corroborated = Corroborated(slot);
   const Duration silence = SilenceOf(view, corroborated);
@@ -166,8 +189,11 @@ std::optional<Verdict> Liveness::JudgeSilence(Slot slot) const {
 
 Duration Liveness::LostMachineLimit(Slot slot) const {
   const MachineView& machine = *cluster_.MachineOf(slot);
-  Duration limit = cluster_.clock.patience() + CrowdingAllowance(machine);
-  if (!Corroborated(slot)) {
+  Duration limit = CrowdingAllowance(machine);
+  if (Corroborated(slot)) {
+    limit += PatienceWith(slot);
+  } else {
+    limit += cluster_.clock.patience();
     if (most_machines_silent_) return limit + kMassSilence;
     limit += kUncorroborated;
   }

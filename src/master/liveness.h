@@ -25,6 +25,8 @@ class Liveness {
  private:
   std::optional<Verdict> JudgeExit(Slot slot) const;
   std::optional<Verdict> JudgeSilence(Slot slot) const;
+  void SurveyMachines();
+  Duration PatienceWith(Slot slot) const;
   Duration LostMachineLimit(Slot slot) const;
   Duration RunningProcessLimit(Slot slot) const;
   bool Corroborated(Slot slot) const;
@@ -34,7 +36,8 @@ class Liveness {
   // How long other processes have missed each newest attempt.
   std::vector<Duration> missed_tasks_;
   std::vector<Duration> missed_servers_;
-  bool nobody_trains_ = false;  // The shards are ready, and get neither steps nor reads.
+  bool nobody_trains_ = false;   // The shards are ready, and get neither steps nor reads.
+  Duration common_allowance_{};  // For every machine, from how late the others have been.
   bool most_machines_silent_ = false;
   Moment deaf_until_{};  // Most servers were silent, so the fault may have been the master's.
 };

@@ -15,6 +15,13 @@ Duration TimeToReplace(FakeCluster& cluster, FakeCluster::Role role, uint32_t id
   return cluster.RunUntil([&] { return cluster.Running(role, id) > before; });
 }
 
+void Pause(FakeCluster& cluster, size_t machine, Duration duration) {
+  cluster.Freeze(machine);
+  cluster.Run(duration);
+  cluster.Freeze(machine, false);
+  cluster.Run(1s);
+}
+
 TEST(Liveness, PreemptionIsRepairedAtOnceAndSpendsNoBudget) {
   RunningCluster cluster;
   for (int round = 0; round < 20; ++round) {
@@ -131,19 +138,32 @@ TEST(Liveness, MasterThatHearsNobodySuspectsItself) {
 
 TEST(Liveness, LateReportsRaisePatienceButAnAbsentSpareDoesNot) {
   RunningCluster cluster;
-  const auto pause = [&](size_t machine, Duration duration) {
-    cluster.Freeze(machine);
-    cluster.Run(duration);
-    cluster.Freeze(machine, false);
-    cluster.Run(1s);
-  };
-  pause(9, 10s);
+  Pause(cluster, 9, 10s);
   cluster.Freeze(cluster.Worker(0).machine);
   EXPECT_LT(TimeToReplace(cluster, kWorker, 0), 2s);
   for (const Duration duration : {1000ms, 1500ms, 2500ms, 4000ms}) {
-    pause(cluster.Worker(1).machine, duration);
+    Pause(cluster, cluster.Worker(1).machine, duration);
   }
   EXPECT_EQ(cluster.Replaced(), 1);
+}
+
+TEST(Liveness, OneLateMachineAmongManyDelaysOnlyItsOwnVerdict) {
+  RunningCluster cluster({.workers = 40, .machines = 50});
+  for (const Duration duration : {1000ms, 1500ms, 2500ms, 4000ms}) {
+    Pause(cluster, cluster.Worker(1).machine, duration);
+  }
+  EXPECT_EQ(cluster.Replaced(), 0);
+  cluster.Freeze(cluster.Worker(0).machine);
+  EXPECT_LT(TimeToReplace(cluster, kWorker, 0), 2s);
+}
+
+TEST(Liveness, TwoLateMachinesWinPatienceForAll) {
+  RunningCluster cluster({.workers = 40, .machines = 50});
+  for (const Duration duration : {1000ms, 1500ms, 2500ms}) {
+    for (const TaskId task : {1, 2}) Pause(cluster, cluster.Worker(task).machine, duration);
+  }
+  Pause(cluster, cluster.Worker(0).machine, 2500ms);
+  EXPECT_EQ(cluster.Replaced(), 0);
 }
 
 TEST(Liveness, AFifthOfTheMachinesVanishWithNoSpares) {

@@ -13,6 +13,10 @@ constexpr uint64_t kWorkerMemoryBytes = uint64_t{64} << 20;
 constexpr uint32_t kServerWeight = 3;  // Servers bind a job, so workers share with them last.
 constexpr Duration kTroubleLasts = 60s;
 constexpr Duration kProbation = 1s;  // Before healthy work moves to a machine.
+// Workers that mostly wait for the servers lose nothing by sharing a core.
+constexpr uint32_t kWaitingWorkersPerCore = 2;
+constexpr double kShareToJoin = 0.5;
+constexpr double kShareToStay = 0.7;
 
 // A machine's load without the slot that is being placed.
 struct Occupancy {
@@ -162,12 +166,26 @@ std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server
   });
 }
 
+// The machine runs only workers, and `workers` like them would use less than this share of it.
+bool WorkersFit(const MachineView& machine, uint32_t workers, double share) {
+  const std::optional<double> busy = machine.cpu.cores();
+  return busy && machine.workers > 0 && machine.servers.empty() &&
+         workers <= kWaitingWorkersPerCore * machine.cores() &&
+         *busy * workers / machine.workers < share * machine.cores();
+}
+
+// The whole job may be waiting for a successor. A machine that is at work has a path to every
+// server, where an idle one's first packets can take seconds. And one that has just reported did
+// not fail together with the last.
 std::optional<MachineId> ChooseForWorker(const Cluster& cluster, TaskId task) {
+  const bool successor = cluster.task(task).attempt().number() > 1;
   return Cheapest(cluster, Slot::Worker(task), [&](MachineId id, Occupancy others) {
     const MachineView& machine = cluster.machines[id];
-    return std::optional(std::tuple(InTrouble(cluster, machine), others.full(),
-                                    !others.full() && others.servers > 0, others.pressure(),
-                                    machine.hosts_master));
+    const Duration quiet = successor ? cluster.clock.Since(machine.last_heard) : Duration{};
+    return std::optional(std::tuple(InTrouble(cluster, machine),
+                                    !WorkersFit(machine, others.workers + 1, kShareToJoin),
+                                    others.full(), !others.full() && others.servers > 0,
+                                    others.pressure(), machine.hosts_master, quiet));
   });
 }
 
@@ -213,6 +231,7 @@ std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot)
   const MachineView& from = *cluster.MachineOf(slot);
   // Until its agent reports, a machine seems to have one core.
   if (!from.heard || from.load() <= from.cores()) return std::nullopt;
+  if (WorkersFit(from, from.workers, kShareToStay)) return std::nullopt;
   const double pressure_here = OthersOn(cluster, from, slot).pressure();
   const std::vector<bool> taken = slot.is_server() ? TakenByPeers(cluster, slot.id)
                                                    : std::vector<bool>(cluster.machines.size());

@@ -45,6 +45,33 @@ TEST(Placement, DrainMovesWorkWithoutDroppingBelowTwoCopies) {
   EXPECT_LT(took, 1500ms);
 }
 
+TEST(Placement, ASuccessorSharesAWorkingMachineUntilThatGetsBusy) {
+  RunningCluster cluster({.machines = 12});
+  double cores_per_worker = 0.1;
+  const auto work = [&](Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      for (const auto& process : cluster.processes) {
+        pb::AgentReport& report = cluster.machines[process.machine].report;
+        report.set_cpu_seconds(report.cpu_seconds() + cores_per_worker / 10);
+      }
+      cluster.Run(100ms);
+    }
+  };
+  work(10s);
+  cluster.Freeze(cluster.Worker(0).machine);
+  work(30s);
+  EXPECT_EQ(ProcessesOn(cluster, cluster.Worker(0).machine), 2);
+  EXPECT_EQ(cluster.Replaced(), 1);
+
+  cores_per_worker = 0.5;
+  work(30s);
+  EXPECT_EQ(ProcessesOn(cluster, cluster.Worker(0).machine), 1);
+  cluster.Freeze(cluster.Worker(3).machine);
+  work(5s);
+  EXPECT_EQ(ProcessesOn(cluster, cluster.Worker(3).machine), 1);
+  EXPECT_EQ(cluster.Replaced(), 3);
+}
+
 TEST(Placement, LateAgentsTakeOverSharedWorkOnce) {
   RunningCluster cluster({.workers = 6, .machines = 6});
   for (int added = 0; added < 5; ++added) cluster.AddMachine();

@@ -54,7 +54,7 @@ void Reports::Hear(Contact& contact, ConnectionId connection, bool typical) {
   ListeningClock& clock = cluster_.clock;
   if (!cluster_.Responsive(contact)) contact.steady_since = clock.now();
   if (contact.connection == connection) {
-    if (typical) clock.ObserveGap(clock.Since(contact.last_heard));
+    if (typical) clock.ObserveGap(clock.Since(contact.last_heard), contact.lateness);
   } else {
     if (contact.connection != 0) {
       cluster_.network.Close(contact.connection);
@@ -119,6 +119,8 @@ void Reports::OnAgent(ConnectionId connection, pb::AgentReport report) {
   if (machine.connection != connection) agent_connections_[connection] = id;
   // A machine without work may have been away, which says nothing about delays.
   Hear(machine, connection, machine.load() > 0);
+  if (machine.load() == 0 || draft.summary().state() != pb::JobStatus::RUNNING) machine.cpu = {};
+  machine.cpu.Observe(cluster_.clock.now(), report.cpu_seconds());
   machine.report = std::move(report);
   CheckDisks(machine.report);
   NoteProcesses(id);
