@@ -102,6 +102,7 @@ struct Pace {
   uint32_t others_parked = 0;           // The most reads waiting at the bound on any one server.
   std::chrono::microseconds parked{0};  // How long this task's read waited there.
   uint64_t job_rows = 0;                // In all tasks' saved steps.
+  StepNumber mean_steps = 0;            // Of the tasks that have not retired.
 };
 
 // A step that an earlier attempt left on only some servers. It must be committed again over the

@@ -70,6 +70,7 @@ class JobInfo:
 class Pace:
     others_parked: int
     parked: timedelta
+    mean_steps: int
 
 class Rows:
     """Parsed input. libsvm fills `row_ends`, `features` and `values`; other formats `columns`."""

@@ -58,7 +58,8 @@ void BindJob(py::module_& module) {
       .def_readonly("matrices", &JobInfo::matrices);
   py::class_<Pace>(module, "Pace")
       .def_readonly("others_parked", &Pace::others_parked)
-      .def_readonly("parked", &Pace::parked);
+      .def_readonly("parked", &Pace::parked)
+      .def_readonly("mean_steps", &Pace::mean_steps);
 }
 
 template <typename T>

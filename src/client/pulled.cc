@@ -31,7 +31,7 @@ void Pulled::Wait() {
   worker.Await([id](const Session& session) { return session.Answered(id); });
   state_->read = worker.Use([id](Session& session) { return session.TakeRead(id); });
   *state_->pace = {state_->read->parked_reads(), state_->read->parked_micros() * 1us,
-                   state_->read->job_rows()};
+                   state_->read->job_rows(), state_->read->mean_steps()};
 }
 
 void Pulled::Get(size_t index, std::span<float> values) {

@@ -60,6 +60,7 @@ bool Read::Accept(const ReplyHeader& header, ByteView values) {
   parked_reads_ = std::max(parked_reads_, header.parked_reads);
   parked_micros_ = std::max(parked_micros_, header.parked_micros);
   job_rows_ = std::max(job_rows_, header.job_rows);
+  mean_steps_ = std::max(mean_steps_, header.mean_steps);
   return true;
 }
 

@@ -37,6 +37,7 @@ class Read {
   uint32_t parked_reads() const { return parked_reads_; }
   uint64_t parked_micros() const { return parked_micros_; }
   uint64_t job_rows() const { return job_rows_; }
+  StepNumber mean_steps() const { return mean_steps_; }
 
  private:
   struct Share {
@@ -61,6 +62,7 @@ class Read {
   uint32_t parked_reads_ = 0;
   uint64_t parked_micros_ = 0;
   uint64_t job_rows_ = 0;
+  StepNumber mean_steps_ = 0;
 };
 
 }  // namespace nightjar

@@ -91,6 +91,10 @@ class SessionImpl final : public Session {
     }
     for (const MatrixId matrix : unsaved.ticked) ++clocks_[matrix];
     position_ = summary.cursor.end;
+    // A trainer that crashes on its next row has still ticked empty steps to get level.
+    if (setup_.job.model() != pb::JobSpec::CUSTOM && position_ == resume_.position) {
+      NoteSeekingStep(next_step());
+    }
     unsaved_bytes_ += unsaved.bytes;
     outbox_.steps.push_back(std::move(unsaved));
     ++untimed_steps_;
@@ -99,7 +103,9 @@ class SessionImpl final : public Session {
     return absl::OkStatus();
   }
 
-  void NoteSeekingStep(StepNumber step) override { seeking_steps_ = step + 1; }
+  void NoteSeekingStep(StepNumber step) override {
+    seeking_steps_ = std::max(seeking_steps_, step + 1);
+  }
   StepNumber saved_steps() const override { return outbox_.saved_steps; }
   StepNumber SavedAt(ShardId shard) const override { return links_.all()[shard].saved_steps(); }
   void HurrySaves() override { outbox_.hurried_steps = next_step(); }

@@ -122,6 +122,16 @@ TEST_F(SessionTest, ASteadyStepCostsOneRequestForEachShard) {
   EXPECT_THAT(Sent(60s), IsEmpty());
 }
 
+TEST_F(SessionTest, ATrainersEmptyStepsAreNoProgressUntilItHasTrainedARow) {
+  Join(1, 1);
+  const Position resumed = kSteps[0].end;
+  for (int step = 0; step < 2; ++step) ASSERT_TRUE(Commit({resumed, resumed}).ok());
+  ASSERT_TRUE(Commit(kSteps[1]).ok());
+  ASSERT_TRUE(Commit({kSteps[1].end, kSteps[1].end}).ok());
+  Sent(2s);
+  EXPECT_EQ(reports_.back().seeking_steps(), 3);
+}
+
 TEST_F(SessionTest, ReportsTheTimeFromEachCommitToTheNext) {
   Join();
   for (const Duration pause : {100ms, 100ms, 900ms, 2000ms}) {

@@ -28,4 +28,9 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
   quota_ = static_cast<size_t>(std::ceil(std::clamp(share, 1.0 / 16, 1.0) * step_rows_));
 }
 
+uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {
+  const StepNumber behind = pace.mean_steps - std::min(pace.mean_steps, step);
+  return static_cast<uint32_t>(std::min<StepNumber>(behind, staleness));
+}
+
 }  // namespace nightjar

@@ -45,4 +45,9 @@ class Pacer {
   Duration longest_period_{};  // Of late.
 };
 
+// How many empty steps should follow `step`, whose read the servers answered with `pace`. A task
+// that trails the others uses up the staleness that would let them work on through its next mishap,
+// and steps with rows cannot close the gap, since they queue at the servers like everyone's.
+uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness);
+
 }  // namespace nightjar

@@ -34,6 +34,14 @@ TEST(Pacer, StepsStayWholeWhenTheServersAreSlow) {
 
 TEST(Pacer, StepsHaveAFloor) { EXPECT_EQ(SettledQuota(1ms, 16ms), kRows / 16); }
 
+TEST(Pacer, OnlyATaskBelowTheMeanSkipsAndNeverBeyondTheBound) {
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 9}, 3), 0);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 10}, 3), 0);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 12}, 3), 2);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 20}, 3), 3);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 11}, 0), 0);
+}
+
 TEST(Pacer, DeadlineFollowsTheUsualStep) {
   Pacer pacer(kRows, kWorkers);
   pacer.Observe({kRows, 2s, 0s}, {});

@@ -27,6 +27,7 @@ class Trainer {
   // Each step's push takes the next step's pull along, and the step after that is parsed while the
   // servers answer. So a read follows the task's own last push, even at staleness 0.
   void Train() {
+    if (task_.step() > 0) Rejoin();
     Feed feed(task_);
     bool more = Fill(feed, now_);
     if (more) Pull(now_, 0);
@@ -40,8 +41,10 @@ class Trainer {
       Receive(now_);
       now_.summary.loss = now_.batch->Learn(task_.id(), task_.step());
       Push(now_);
-      if (more) Pull(next_, 1);
+      const uint32_t behind = more ? StepsToSkip(task_.step() + 1) : 0;
+      if (more) Pull(next_, 1 + behind);
       task_.Commit(now_.summary);
+      Skip(behind);
     }
   }
 
@@ -61,6 +64,27 @@ class Trainer {
 
  private:
   static constexpr size_t kHeldOutRows = 8192;
+
+  // The others may be waiting for this task, and need not wait while it opens its input.
+  void Rejoin() {
+    now_.batch->Clear();
+    Route(now_);
+    Pull(now_, 0);
+    now_.pulled->Wait();
+    Skip(StepsToSkip(task_.step()));
+  }
+
+  uint32_t StepsToSkip(StepNumber first) const {
+    return task_.redo(first) ? 0 : StepsBehind(task_.step(), task_.pace(), task_.job().staleness);
+  }
+
+  // They tick what an empty batch does, which is how a later attempt would redo them.
+  void Skip(uint32_t steps) {
+    for (; steps > 0; --steps) {
+      for (const KeyedValues& part : now_.parts) task_.Tick(part.matrix);
+      task_.Commit({.cursor = {task_.position(), task_.position()}});
+    }
+  }
 
   bool Fill(Feed& feed, Step& step) {
     if (!feed.BeginStep(pacer_.quota(), pacer_.deadline())) return false;

@@ -67,6 +67,7 @@ struct ReplyHeader {
   uint64_t read = 0;           // 0 in a bare acknowledgement.
   uint64_t parked_micros = 0;  // How long this read waited at the bound.
   uint64_t job_rows = 0;       // In all tasks' saved steps.
+  StepNumber mean_steps = 0;   // Of the tasks that have not retired, saved or not.
 };
 
 // Points into a frame or a log entry.

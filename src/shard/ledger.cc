@@ -53,6 +53,7 @@ absl::StatusOr<Ledger> Ledger::Load(const pb::JobSpec& job, const pb::SnapshotHe
     }
     if (line.recent.size() > line.steps) return misfit;
     ledger.retired_tasks_ += line.retired ? 1 : 0;
+    ledger.active_steps_ += line.retired ? 0 : line.steps;
   }
   for (MatrixId matrix = 0; matrix < ledger.lowest_.size(); ++matrix) ledger.FindLowest(matrix);
   ledger.totals_ = {head.rows(), head.skipped(), head.loss()};
@@ -114,6 +115,7 @@ void Ledger::Record(const Step& step) {
   const StepSummary& summary = step.header.summary;
   line.recent.push_back({summary, Ticked(step.sections)});
   ++line.steps;
+  ++active_steps_;
   for (const MatrixId matrix : line.recent.back().ticked) LeaveClock(matrix, line.clocks[matrix]++);
   // The step before the first unsaved one stays: its cursor is where a new attempt resumes.
   while (line.first_recent() + 1 < step.header.saved_steps) line.recent.pop_front();
@@ -128,6 +130,7 @@ void Ledger::Record(const TaskFence& fence) {
   if (fence.retired == 0 || line.retired) return;
   line.retired = true;
   ++retired_tasks_;
+  active_steps_ -= line.steps;
   for (MatrixId matrix = 0; matrix < lowest_.size(); ++matrix) {
     LeaveClock(matrix, line.clocks[matrix]);
   }

@@ -62,6 +62,11 @@ class Ledger {
     return !lines_[task].retired && lines_[task].clocks[matrix] < clock;
   }
   uint32_t retired_tasks() const { return retired_tasks_; }
+  // Of the tasks that have not retired, rounded down.
+  StepNumber mean_steps() const {
+    return active_steps_ / std::max<size_t>(tasks() - retired_tasks_, 1);
+  }
+  bool IsBehind(TaskId task) const { return !lines_[task].retired && steps(task) < mean_steps(); }
   const Totals& totals() const { return totals_; }
 
   bool HasSteps() const;
@@ -92,6 +97,7 @@ class Ledger {
   std::vector<Line> lines_;
   std::vector<Lowest> lowest_;
   uint32_t retired_tasks_ = 0;
+  StepNumber active_steps_ = 0;  // Summed over the others.
   Totals totals_;
 };
 

@@ -9,6 +9,7 @@ namespace {
 
 // Reads released together go out a few at a time, between other work.
 constexpr uint64_t kKeysAnsweredInOnePoll = 100'000;
+constexpr Duration kQuietTask = 750ms;
 
 Ledger::Objection Invalid(const absl::Status& status) {
   return {pb::Refusal::INVALID, std::string(status.message())};
@@ -167,7 +168,8 @@ void Primary::Reply(const Session& session, uint64_t read, Duration parked) {
                            committed().steps(session.task),
                            read,
                            static_cast<uint64_t>(parked / 1us),
-                           committed().totals().rows};
+                           committed().totals().rows,
+                           tip_.mean_steps()};
   SharedBytes body;
   if (read != 0) {
     Bytes values;
@@ -299,8 +301,12 @@ void Primary::Report(pb::CopyReport& copy, pb::ServerReport& report) const {
   copy.set_retired_tasks(committed().retired_tasks());
   copy.set_parked_reads(static_cast<uint32_t>(gate_.waiting()));
   report.set_queued_bytes(report.queued_bytes() + replicator_.uncommitted_bytes());
-  for (const TaskId task : gate_.HoldingTasks()) {
-    copy.add_holding_tasks(task);
+  const std::vector<TaskId> holding = gate_.HoldingTasks();
+  copy.mutable_holding_tasks()->Add(holding.begin(), holding.end());
+  for (TaskId task = 0; task < tip_.tasks(); ++task) {
+    // One that drops behind is named before it holds anyone, so that it can be replaced in time.
+    const bool dropping = tip_.IsBehind(task) && context_.now - last_heard_[task] >= kQuietTask;
+    if (!dropping && !std::ranges::binary_search(holding, task)) continue;
     // A task whose steps are still on their way here is not the one that is late.
     if (tip_.steps(task) != committed().steps(task) || !throttled_.empty()) continue;
     context_.AddSilence(*report.mutable_silent_tasks(), task, tip_.attempt(task),

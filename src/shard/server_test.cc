@@ -28,6 +28,10 @@ struct Puppet : Node {
     if (!last.has_server_report()) return messages.push_back(last);
     const ServerId server = last.server_report().member().server();
     servers[server] = connection;
+    silent_tasks[server].clear();
+    for (const pb::Silence& silence : last.server_report().silent_tasks()) {
+      silent_tasks[server].push_back(silence.id());
+    }
     reports[server] = last.server_report().copies(0);
   }
   void OnClosed(Time, ConnectionId) override { closed = true; }
@@ -40,6 +44,7 @@ struct Puppet : Node {
   std::vector<Answer> replies;
   std::map<ServerId, ConnectionId> servers;
   std::map<ServerId, pb::CopyReport> reports;  // Of shard 0.
+  std::map<ServerId, std::vector<TaskId>> silent_tasks;
   bool closed = false;
 };
 
@@ -202,6 +207,19 @@ TEST_F(ServerTest, RepeatedStepIsAcknowledgedButAppliedOnce) {
   EXPECT_EQ(worker.replies.size(), 2);
   EXPECT_EQ(Saved(worker), 1);
   EXPECT_EQ(Pull(worker, 0), 5);
+}
+
+TEST_F(ServerTest, ATaskBelowTheMeanIsNamedBeforeAnyReadWaitsForIt) {
+  Puppet& worker = Join(0);
+  EXPECT_THAT(master_.silent_tasks[0], testing::IsEmpty());
+  for (StepNumber number = 0; number < 4; ++number) Push(worker, {0, 1, number}, 5);
+  EXPECT_EQ(worker.replies.back().header.mean_steps, 2);
+  EXPECT_THAT(master_.silent_tasks[0], testing::ElementsAre(1));
+
+  Fence(1, 1, /*retired=*/true);
+  Push(worker, {0, 1, 4}, 5);
+  EXPECT_EQ(worker.replies.back().header.mean_steps, 5);
+  EXPECT_THAT(master_.silent_tasks[0], testing::IsEmpty());
 }
 
 TEST_F(ServerTest, MergedPushesCountOnceAndInTheirWindowsAcrossFailovers) {

@@ -101,6 +101,21 @@ def test_stopped_processes_do_not_outlive_a_killed_command(lab, counted):
     wait_until(lambda: not lab.living(), "every process to end")
 
 
+def test_counts_are_exact_when_lagging_tasks_skip_steps_and_die(lab, counted):
+    job = lab.train(**counted.slow_options(staleness=3, step_rows=2))
+    status = job.wait_for_progress()
+    for last_signal in (signal.SIGCONT, signal.SIGKILL) * 2:
+        victim = status["tasks"][0]["pid"]
+        os.kill(victim, signal.SIGSTOP)
+        job.status()  # Meanwhile the others run on to the bound.
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(victim, last_signal)
+        if last_signal == signal.SIGKILL:
+            wait_until(lambda victim=victim: not is_alive(victim), "the victim to die")
+        status = job.wait_for_progress(since=status)
+    counted.check(job)
+
+
 def test_counts_are_exact_with_every_role_killed(lab, counted):
     job = lab.train(**counted.slow_options())
     status = None
