@@ -45,9 +45,8 @@ class Pacer {
   Duration longest_period_{};  // Of late.
 };
 
-// How many empty steps should follow `step`, whose read the servers answered with `pace`. A task
-// that trails the others uses up the staleness that would let them work on through its next mishap,
-// and steps with rows cannot close the gap, since they queue at the servers like everyone's.
+// How many empty steps would bring a task at `step` level with the mean, up to `staleness`. Steps
+// with rows cannot close such a gap, since they queue at the servers like everyone's.
 uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness);
 
 }  // namespace nightjar

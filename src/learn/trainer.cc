@@ -27,7 +27,7 @@ class Trainer {
   // Each step's push takes the next step's pull along, and the step after that is parsed while the
   // servers answer. So a read follows the task's own last push, even at staleness 0.
   void Train() {
-    if (task_.step() > 0) Rejoin();
+    if (task_.step() > 0 && !task_.redo(task_.step())) Rejoin();
     Feed feed(task_);
     bool more = Fill(feed, now_);
     if (more) Pull(now_, 0);
@@ -41,10 +41,10 @@ class Trainer {
       Receive(now_);
       now_.summary.loss = now_.batch->Learn(task_.id(), task_.step());
       Push(now_);
-      const uint32_t behind = more ? StepsToSkip(task_.step() + 1) : 0;
-      if (more) Pull(next_, 1 + behind);
+      const uint32_t skipped = more && MustSkip() ? Behind() : 0;
+      if (more) Pull(next_, 1 + skipped);
       task_.Commit(now_.summary);
-      Skip(behind);
+      Skip(skipped);
     }
   }
 
@@ -71,11 +71,14 @@ class Trainer {
     Route(now_);
     Pull(now_, 0);
     now_.pulled->Wait();
-    Skip(StepsToSkip(task_.step()));
+    Skip(Behind());
   }
 
-  uint32_t StepsToSkip(StepNumber first) const {
-    return task_.redo(first) ? 0 : StepsBehind(task_.step(), task_.pace(), task_.job().staleness);
+  uint32_t Behind() const { return StepsBehind(task_.step(), task_.pace(), task_.job().staleness); }
+
+  // Skipping any sooner would speed up all clocks, and so shorten the time that the bound covers.
+  bool MustSkip() const {
+    return Behind() == task_.job().staleness && !task_.redo(task_.step() + 1);
   }
 
   // They tick what an empty batch does, which is how a later attempt would redo them.
