@@ -12,12 +12,14 @@
 namespace nightjar {
 namespace {
 
-constexpr uint32_t kDefaultStaleness = 3;
+constexpr uint32_t kLeastDefaultStaleness = 3;
+constexpr uint32_t kMostDefaultStaleness = 7;
 constexpr uint32_t kDefaultReplicas = 3;
 constexpr uint64_t kRowsWorthAWorker = 250'000;
 // Enough for steps of full size. In small ones nearly every rating moves two rows over the network.
 constexpr uint64_t kRatingsWorthAWorker = 20'000'000;
 constexpr uint32_t kLeastStepRows = 16;
+constexpr uint32_t kFullStepRows = kMaxStepRows / 2;
 constexpr uint32_t kCustomStepRows = 4096;
 
 absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format) {
@@ -66,7 +68,6 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
   if (!local) servers = std::min(servers, std::max(room, 2U));
   job.set_servers(options.servers.value_or(std::max(servers, options.replicas.value_or(0))));
   job.set_replicas(options.replicas.value_or(std::min(kDefaultReplicas, job.servers())));
-  job.set_staleness(options.staleness.value_or(kDefaultStaleness));
 
   if (job.workers() == 0) return absl::InvalidArgumentError("--workers must be at least 1");
   if (job.servers() < 2 || job.replicas() < 2) {
@@ -82,12 +83,25 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
 
 // Larger steps are cheaper by the row. What limits them is how often, over the whole job, the
 // weights make the round trip from a read to a read that reflects it.
-uint32_t DefaultStepRows(const pb::JobSpec& job, uint64_t rows) {
-  if (job.model() == pb::JobSpec::CUSTOM) return kCustomStepRows;
+uint64_t TaskRowsInRoundTrip(const pb::JobSpec& job, uint64_t rows) {
   // Factors grow out of noise, and with too few round trips one of them sometimes fails to.
   const uint64_t round_trips = job.model() == pb::JobSpec::MF ? 160 : 80;
-  const uint64_t step_rows = rows / round_trips / job.workers() / (job.staleness() + uint64_t{1});
-  return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kMaxStepRows / 2));
+  return rows / round_trips / job.workers();
+}
+
+uint32_t DefaultStepRows(const pb::JobSpec& job, uint64_t rows) {
+  if (job.model() == pb::JobSpec::CUSTOM) return kCustomStepRows;
+  const uint64_t step_rows = TaskRowsInRoundTrip(job, rows) / (job.staleness() + uint64_t{1});
+  return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kFullStepRows));
+}
+
+// A job with more round trips than it needs even at full steps spends them on a wider bound, which
+// lets the others work on while a lost worker is replaced.
+uint32_t DefaultStaleness(const JobOptions& options, const pb::JobSpec& job, uint64_t rows) {
+  if (job.model() == pb::JobSpec::CUSTOM || options.step_rows) return kLeastDefaultStaleness;
+  const uint64_t steps = TaskRowsInRoundTrip(job, rows) / kFullStepRows;
+  return static_cast<uint32_t>(
+      std::clamp<uint64_t>(steps, kLeastDefaultStaleness + 1, kMostDefaultStaleness + 1) - 1);
 }
 
 }  // namespace
@@ -106,6 +120,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   job.set_epochs(options.epochs.value_or(DefaultEpochs(options.model, input.estimated_rows)));
   const uint64_t rows = input.estimated_rows * job.epochs();
   NJ_RETURN_IF_ERROR(ChooseShape(options, UsefulWorkers(input, job.epochs()), capacity, job));
+  job.set_staleness(options.staleness.value_or(DefaultStaleness(options, job, rows)));
   job.set_step_rows(options.step_rows.value_or(DefaultStepRows(job, rows)));
   if (job.epochs() == 0 || job.step_rows() == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");

@@ -35,6 +35,15 @@ TEST(CompleteJob, ShapeAndStepsFollowTheInputAndTheMachine) {
   EXPECT_EQ(Complete({}, 1'000'000'000, {.cores = 2})->workers(), 2);
 }
 
+TEST(CompleteJob, OnlyRoundTripsThatFullStepsLeaveOverWidenTheBound) {
+  EXPECT_EQ(Complete({.workers = 800}, 100'000'000)->staleness(), 3);
+  const pb::JobSpec night = *Complete({.workers = 800}, 12'000'000'000);
+  EXPECT_EQ(night.staleness(), 4);
+  EXPECT_EQ(night.step_rows(), 32768);
+  EXPECT_EQ(Complete({.workers = 8}, 12'000'000'000)->staleness(), 7);
+  EXPECT_EQ(Complete({.workers = 8, .staleness = 1}, 12'000'000'000)->staleness(), 1);
+}
+
 TEST(CompleteJob, RatingsGetOnlyAsManyWorkersAsTakeLargeSteps) {
   InputSurvey input{.estimated_rows = 20'000'000, .texts = {FileText{}}};
   input.spec.set_format(pb::InputSpec::RATINGS);
