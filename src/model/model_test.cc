@@ -146,8 +146,13 @@ TEST_F(ModelTest, LoadingNamesADamagedOrMissingPart) {
     std::string damaged = sound;
     damaged[offset] ^= 0x10;
     ASSERT_TRUE(WriteBlob(url, damaged).ok());
-    ASSERT_THAT(error(), HasSubstr(url + " is damaged")) << offset;
+    const bool in_version = offset >= 8 && offset < 12;
+    ASSERT_THAT(error(),
+                HasSubstr(url + (in_version ? " has model format version " : " is damaged")))
+        << offset;
   }
+  ASSERT_TRUE(WriteBlob(url, std::string(sound).replace(8, 1, "\2")).ok());
+  EXPECT_THAT(error(), HasSubstr("version 2; this program reads only 1"));
   fs::resize_file(url, 16);
   EXPECT_THAT(error(), HasSubstr(url + " is damaged"));
   fs::remove(url);

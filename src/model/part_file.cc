@@ -140,9 +140,14 @@ absl::Status ParsePart(BlobReader& reader, const PartFile& file, const pb::JobSp
   };
 
   NJ_RETURN_IF_ERROR(extend_to(sizeof(PartHeader)));
-  if (ByteReader(buffer.view()).Take<PartHeader>() != PartHeader{.shard = shard}) {
-    return absl::DataLossError(
-        absl::StrCat("it does not start as shard ", shard, " in format version ", kModelVersion));
+  const PartHeader header = ByteReader(buffer.view()).Take<PartHeader>().value_or(PartHeader{});
+  if (header.magic == PartHeader{}.magic && header.version != kModelVersion) {
+    return absl::UnimplementedError(absl::StrCat(file.url, " has model format version ",
+                                                 header.version, "; this program reads only ",
+                                                 kModelVersion));
+  }
+  if (header != PartHeader{.shard = shard}) {
+    return absl::DataLossError(absl::StrCat("it does not start as shard ", shard));
   }
   for (std::vector<Key> keys; offset < file.bytes;) {
     buffer.Resize(0);
