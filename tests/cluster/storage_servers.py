@@ -1,8 +1,11 @@
 """Real web and S3 servers on loopback. Each function returns the URL of an empty folder."""
 
+import http.client
+import http.server
 import json
 import shutil
 import subprocess
+import threading
 import urllib.request
 from pathlib import Path
 
@@ -46,6 +49,37 @@ def start_nginx(lab: Lab, root: Path, methods: str = "PUT DELETE MOVE", extra: s
     url = f"http://127.0.0.1:{port}"
     wait_until(lambda: answers(server, url), "nginx")
     return url
+
+
+class LossyProxy(http.server.ThreadingHTTPServer):
+    """Passes requests on to `upstream`, but loses the first reply to each MOVE."""
+
+    def __init__(self, upstream: str) -> None:
+        super().__init__(("127.0.0.1", 0), _Relay)
+        self.upstream = upstream.removeprefix("http://")
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.lost: set[str] = set()
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
+class _Relay(http.server.BaseHTTPRequestHandler):
+    server: LossyProxy
+
+    def relay(self) -> None:
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        upstream = http.client.HTTPConnection(self.server.upstream)
+        upstream.request(self.command, self.path, body, dict(self.headers))
+        reply = upstream.getresponse()
+        if self.command == "MOVE" and self.headers["Destination"] not in self.server.lost:
+            return self.server.lost.add(self.headers["Destination"])
+        self.send_response(reply.status)
+        for name in "Content-Length", "Content-Range", "ETag", "Location":
+            if value := reply.getheader(name):
+                self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(reply.read())
+
+    do_HEAD = do_GET = do_PUT = do_DELETE = do_MOVE = relay  # noqa: N815
 
 
 def start_s3(lab: Lab) -> str:

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from harness import BUILD, free_ports
-from storage_servers import put_s3, start_nginx, start_s3
+from storage_servers import LossyProxy, put_s3, start_nginx, start_s3
 
 
 def check_blob_contract(lab, url):
@@ -103,6 +103,19 @@ def test_parts_that_are_redirected_to_other_hosts_are_cleaned_there(lab, counted
             for ending in ("weights", "state")
         }
     assert lab.dump(out)
+
+
+def test_a_lost_reply_to_the_move_leaves_just_the_new_model(lab, counted):
+    url = start_nginx(lab, lab.folder / "www")
+    assert lab.train(**counted.options(), out=url + "/model", state="first").process.wait() == 0
+    old_parts = set(lab.folder.glob("www/model/parts/*"))
+    with LossyProxy(url) as proxy:
+        job = lab.train(**counted.options(), out=proxy.url + "/model")
+        assert job.process.wait() == 0, job.process.output
+        proxy.shutdown()
+    assert "/model/report.json" in proxy.lost
+    assert old_parts and not any(file.exists() for file in old_parts)
+    assert lab.dump("www/model")
 
 
 def test_a_host_that_refuses_its_parts_is_found_before_training(lab, counted):
