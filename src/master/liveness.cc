@@ -14,6 +14,7 @@ constexpr Duration kStoppedLimit = 500ms;
 constexpr Duration kHungUpLimit = 500ms;
 constexpr Duration kUncorroborated = 2500ms;
 constexpr Duration kFirstContact = 1500ms;
+constexpr Duration kFirstContactPerMachine = 10ms;
 constexpr Duration kStartingJob = 6s;
 constexpr Duration kMassSilence = 12s;
 constexpr Duration kRunning = 4s;
@@ -57,11 +58,12 @@ void Liveness::Survey() {
                           std::vector<Duration>& missed) {
     const Duration in_touch = witness.last_heard - witness.steady_since;
     for (const pb::Silence& silence : silences) {
-      if (silence.id() < missed.size() &&
-          cluster_.attempt({role, silence.id()}).number() == silence.attempt()) {
-        missed[silence.id()] =
-            std::max(missed[silence.id()], std::min(Millis(silence.ms()), in_touch));
-      }
+      const Slot slot{role, silence.id()};
+      if (slot.id >= missed.size() || cluster_.attempt(slot).number() != silence.attempt())
+        continue;
+      // A hint is not enough against one whose first packets to a new master may just be slow.
+      if (silence.early() && !cluster_.view(slot).heard) continue;
+      missed[slot.id] = std::max(missed[slot.id], std::min(Millis(silence.ms()), in_touch));
     }
   };
   size_t silent_servers = 0;
@@ -106,11 +108,9 @@ void Liveness::SurveyMachines() {
   common_allowance_ = std::max(ranked(1), 2 * ranked(working / kMachinesPerOutlier));
 }
 
-// For a silence that the agent shares. A busy process elsewhere has no bearing on that.
+// For a silence that the agent shares. A process that is often busy has no bearing on that.
 Duration Liveness::PatienceWith(Slot slot) const {
-  const Moment now = cluster_.clock.now();
-  const Duration own =
-      std::max(cluster_.view(slot).lateness.At(now), cluster_.MachineOf(slot)->lateness.At(now));
+  const Duration own = cluster_.MachineOf(slot)->lateness.At(cluster_.clock.now());
   return cluster_.clock.least_patience() + std::max(2 * own, common_allowance_);
 }
 
@@ -148,7 +148,7 @@ std::optional<Verdict> Liveness::JudgeExit(Slot slot) const {
 }
 
 bool Liveness::Corroborated(Slot slot) const {
-  const Duration enough = PatienceWith(slot) / 2;
+  const Duration enough = PatienceWith(slot) / (cluster_.view(slot).heard ? 2 : 1);
   if (slot.is_server()) return missed_servers_[slot.id] >= enough;
   // Servers also miss a worker that is still making its first connections.
   const WorkerView& worker = cluster_.workers[slot.id];
@@ -196,6 +196,11 @@ Duration Liveness::LostMachineLimit(Slot slot) const {
     limit += cluster_.clock.patience();
     if (most_machines_silent_) return limit + kMassSilence;
     limit += kUncorroborated;
+    // All machines dial a new master at once, and this one keeps nobody waiting.
+    if (!machine.heard) {
+      limit += std::min(kFirstContactPerMachine * static_cast<int>(cluster_.machines.size()),
+                        kMassSilence - kUncorroborated - kFirstContact);
+    }
   }
   if (!machine.heard) limit += kFirstContact;
   if (cluster_.draft.summary().state() == pb::JobStatus::STARTING) limit += kStartingJob;

@@ -166,6 +166,22 @@ TEST(Liveness, TwoLateMachinesWinPatienceForAll) {
   EXPECT_EQ(cluster.Replaced(), 0);
 }
 
+TEST(Liveness, ANewMasterOfManyMachinesWaitsForSlowFirstPackets) {
+  RunningCluster cluster({.workers = 400, .machines = 410});
+  // It goes on training, so no read waits for it.
+  cluster.edit = [](pb::Control& message) {
+    if (!message.has_server_report()) return;
+    for (pb::Silence& task : *message.mutable_server_report()->mutable_silent_tasks()) {
+      task.set_early(true);
+    }
+  };
+  cluster.StartMaster();
+  Pause(cluster, cluster.Worker(0).machine, 8s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+  cluster.Freeze(cluster.Worker(1).machine);
+  EXPECT_LT(TimeToReplace(cluster, kWorker, 1), 2s);
+}
+
 TEST(Liveness, AFifthOfTheMachinesVanishWithNoSpares) {
   RunningCluster cluster({.workers = 40, .servers = 5, .machines = 45});
   cluster.Freeze(cluster.Server(0).machine);

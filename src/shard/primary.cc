@@ -306,11 +306,13 @@ void Primary::Report(pb::CopyReport& copy, pb::ServerReport& report) const {
   for (TaskId task = 0; task < tip_.tasks(); ++task) {
     // One that drops behind is named before it holds anyone, so that it can be replaced in time.
     const bool dropping = tip_.IsBehind(task) && context_.now - last_heard_[task] >= kQuietTask;
-    if (!dropping && !std::ranges::binary_search(holding, task)) continue;
+    const bool holds = std::ranges::binary_search(holding, task);
+    if (!dropping && !holds) continue;
     // A task whose steps are still on their way here is not the one that is late.
     if (tip_.steps(task) != committed().steps(task) || !throttled_.empty()) continue;
     context_.AddSilence(*report.mutable_silent_tasks(), task, tip_.attempt(task),
                         last_heard_[task]);
+    report.mutable_silent_tasks()->rbegin()->set_early(!holds);
   }
 }
 
