@@ -116,6 +116,7 @@ struct ShardView {
   std::vector<uint64_t> witnessed;    // By task: steps that a worker says this shard acknowledged.
   std::string obstacle;               // Why it cannot be recovered yet.
   std::optional<ServerId> recovered;  // The copy that may lead it again.
+  bool yields = false;                // It is down, and another shard gets its disks read first.
 };
 
 const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot);

@@ -153,7 +153,7 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
   // An absent disk may hold acknowledged steps that nobody else remembers, and no wait disproves
   // that. Two disks check each other. Until workers are let in, there are no steps.
   const bool enough_disks = census.with_data >= (cluster.draft.opened() ? 2 : 1);
-  const bool waited = grace_over || (census.with_data > 1 && census.absent_for >= kAbsentDiskGrace);
+  const bool waited = grace_over || census.absent_for >= kAbsentDiskGrace;
   const bool vouched =
       census.absent.empty() || (enough_disks && waited) || ProvenWhole(cluster, candidate);
   if (!shortfall && vouched) {
@@ -177,11 +177,36 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
   view.obstacle = absl::StrCat(lack, ", so it waits for ", census.Awaited());
 }
 
+bool AtHand(const Cluster& cluster, const pb::Holder& holder) {
+  const MachineView& machine = cluster.machines[holder.machine()];
+  return cluster.Responsive(machine) && machine.HasDisk(holder.server());
+}
+
+// The two disks cannot be read at once: they need one server in two places, or peers in one.
+bool Compete(const Cluster& cluster, const pb::Holder& a, const pb::Holder& b) {
+  const bool clash = a.machine() != b.machine()
+                         ? a.server() == b.server()
+                         : cluster.ArePeers(a.server(), b.server()) &&
+                               !cluster.machines[a.machine()].report.whole_cluster();
+  return clash && AtHand(cluster, a) && AtHand(cluster, b);
+}
+
+// Shards that each held one disk and waited for a second would wait for ever, so they take turns.
+bool MustYield(const Cluster& cluster, ShardId shard) {
+  const auto turn = [&](ShardId id) { return std::pair(cluster.shards[id].down_since, id); };
+  for (ShardId other = 0; other < cluster.shards.size(); ++other) {
+    if (cluster.config(other).has_primary() || turn(other) >= turn(shard)) continue;
+    for (const pb::Holder& mine : cluster.shard(shard).holders()) {
+      for (const pb::Holder& theirs : cluster.shard(other).holders()) {
+        if (Compete(cluster, mine, theirs)) return true;
+      }
+    }
+  }
+  return false;
+}
+
 int DisksAtHand(const Cluster& cluster, ShardId shard) {
-  const auto at_hand = [&](const pb::Holder& holder) {
-    const MachineView& machine = cluster.machines[holder.machine()];
-    return cluster.Responsive(machine) && machine.HasDisk(holder.server());
-  };
+  const auto at_hand = [&](const pb::Holder& holder) { return AtHand(cluster, holder); };
   return static_cast<int>(std::ranges::count_if(cluster.shard(shard).holders(), at_hand));
 }
 
@@ -217,6 +242,7 @@ bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard) {
 void ReviewRecovery(Cluster& cluster, ShardId shard) {
   UpdateCeiling(cluster, shard);
   ShardView& view = cluster.shards[shard];
+  view.yields = !cluster.config(shard).has_primary() && MustYield(cluster, shard);
   bool present = cluster.shard(shard).holders().empty() || AnyMemberReports(cluster, shard);
   if (!cluster.config(shard).has_primary()) {
     const Census census = CountHolders(cluster, shard);
