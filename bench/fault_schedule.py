@@ -5,6 +5,14 @@ import argparse
 import random
 
 
+def draw_faults(
+    hosts: list[str], seed: int, seconds: int, every: int
+) -> list[tuple[int, str, str]]:
+    draw = random.Random(seed)
+    times = range(every, seconds, every)
+    return [(second, draw.choice(["kill", "pause"]), draw.choice(hosts)) for second in times]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("hosts", nargs="+", help="the machines that may be preempted")
@@ -12,9 +20,8 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=600)
     parser.add_argument("--every", type=int, default=30)
     args = parser.parse_args()
-    draw = random.Random(args.seed)
-    for second in range(args.every, args.seconds, args.every):
-        print(second, draw.choice(["kill", "pause"]), draw.choice(args.hosts))
+    for fault in draw_faults(args.hosts, args.seed, args.seconds, args.every):
+        print(*fault)
 
 
 if __name__ == "__main__":

@@ -54,11 +54,14 @@ def longest_pause(pids: list[int], at_least: float) -> float:
     return longest
 
 
-def machines_of(pids: list[int]) -> list[int]:
-    """The agents of these processes, with all their children."""
-    agents = {parent_of(pid) for pid in pids}
+def with_children(agents: list[int]) -> list[int]:
     tasks = [task for agent in agents for task in Path(f"/proc/{agent}/task").iterdir()]
     return [*agents, *(int(pid) for t in tasks for pid in (t / "children").read_text().split())]
+
+
+def machines_of(pids: list[int]) -> list[int]:
+    """The agents of these processes, with all their children."""
+    return with_children(list({parent_of(pid) for pid in pids}))
 
 
 def choose_victims(fault: str, status: Status, draw: random.Random) -> list[int]:
