@@ -14,7 +14,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR1
 from rig import Rig, Shape, add_folder_option, audited, laboratory  # isort: skip
 from faults import kill_everything
 from harness import Lab, Status, is_alive, wait_until
-from network import isolate, tcp_counter
+from network import HUB, isolate, tcp_counter
 from record import read_events
 from storage_servers import start_nginx
 
@@ -23,6 +23,7 @@ MASTER_PAUSE = 10
 HOGS = 19  # They leave the master a twentieth of their core.
 SPIN = "while :; do :; done"
 ZOMBIE_PAUSE = 40
+LONE_DISK_WAIT = 35  # Longer than an election and all waits for absent servers and disks.
 SEPARATE_MACHINES = ["master"] * 2 + ["server"] * 5 + ["worker"] * 3
 
 
@@ -201,6 +202,47 @@ def machine_lost_in_outage(lab: Lab, full: bool) -> None:
         rig.finish()
 
 
+def lone_old_disk(lab: Lab, full: bool) -> None:
+    """Everything is killed. One disk of a shard returns rolled back, and the others are cut off.
+
+    The steps that the disk lacks were saved while the master was down, so nobody remembers them.
+    """
+    # With most servers silent the master would suspect itself, and decide nothing.
+    shape = Shape(servers=5, machines=["master"] + ["server"] * 7 + ["worker"], namespaces=True)
+    with audited(lab, shape) as rig:
+        status = rig.poller.latest
+        copies = [status["servers"][server] for server in status["shards"][0]["in_sync"]]
+        lone, *others = (rig.machine_of(server["pid"]) for server in copies)
+        servers, backup = lone.folder / "servers", lab.folder / "backup"
+        rig.machines[0].kill()
+        pids = lone.processes()
+        rig.signal(SIGSTOP, *pids)
+        shutil.copytree(servers, backup)
+        rig.signal(SIGCONT, *pids)
+
+        def sent() -> int:
+            records = map(read_events, rig.records.glob("task-*"))
+            return sum(event["is"] == "send" for record in records for event in record)
+
+        before = sent()
+        wait_until(lambda: sent() > before + 20 * shape.workers, "steps that the backup lacks")
+        peers = [*rig.network.addresses, HUB]
+        ways = ("saddr", "daddr")
+        cuts = {(m.index, f"{way} {peer}") for m in others for way in ways for peer in peers}
+        for _ in kill_everything(rig, Random()):
+            shutil.rmtree(servers)
+            backup.rename(servers)
+            rig.network.cut(cuts)
+        time.sleep(LONE_DISK_WAIT)
+        rig.say(f"with one disk: {rig.poller.latest['explanation']}")
+        rig.network.heal(cuts)
+        for machine in others:  # An agent that cannot reach the store at its start gives up.
+            machine.boot()
+        with rig.calm():
+            rig.recover()
+        rig.finish()
+
+
 def assert_fails_with_no_model(rig: Rig, words: str) -> None:
     assert rig.job.process.wait() == 1, rig.job.process.output
     rig.say(rig.job.process.output.strip())
@@ -262,13 +304,14 @@ SCENARIOS = {
     "report-storm": report_storm,
     "clock-stall": clock_stall,
     "machine-lost-in-outage": machine_lost_in_outage,
+    "lone-old-disk": lone_old_disk,
     "all-copies-gone": all_copies_gone,
     "old-store": partial(restored, "store", "older than the servers' state"),
     "all-disks-old": partial(restored, "servers", "all copies of shard"),
     "master-dies-in-export": partial(kill_during_export, "master"),
     "server-dies-in-export": partial(kill_during_export, "server"),
 }
-NEED_ROOT = {"clock-stall", "zombie-meets-fence"}  # For networks of their own.
+NEED_ROOT = {"clock-stall", "lone-old-disk", "zombie-meets-fence"}  # For networks of their own.
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
