@@ -40,12 +40,19 @@ std::string Unique(const std::string& prefix) {
   return absl::StrCat(prefix, random(), "-", random());
 }
 
+// Another writer may have removed the draft.
+absl::Status AbortedIfGone(const absl::Status& status) {
+  return absl::IsNotFound(status) ? absl::AbortedError(status.message()) : status;
+}
+
 absl::Status RemoveOtherDrafts(const fs::path& draft, const std::string& prefix) {
   std::error_code error;
   for (fs::directory_iterator entry(draft.parent_path(), error);
        !error && entry != fs::directory_iterator(); entry.increment(error)) {
     const fs::path& path = entry->path();
-    if (path != draft && path.filename().string().starts_with(prefix)) {
+    const std::string name = path.filename();
+    // A draft that is not yet whole has one more dot.
+    if (path != draft && (name.starts_with(prefix) || name.starts_with("." + prefix))) {
       NJ_RETURN_IF_ERROR(RemoveBlob(path));
     }
   }
@@ -59,7 +66,7 @@ absl::Status TryLocalSwap(const fs::path& path, std::string_view contents,
                           const SwapDecision& decide) {
   const std::string prefix = absl::StrCat(".draft-of-", path.filename().string(), "-");
   const fs::path draft = path.parent_path() / Unique(prefix);
-  NJ_RETURN_IF_ERROR(WriteBlob(draft, contents));
+  NJ_RETURN_IF_ERROR(AbortedIfGone(WriteBlob(draft, contents)));
   const absl::Cleanup discard = [&] { unlink(draft.c_str()); };
   NJ_RETURN_IF_ERROR(RemoveOtherDrafts(draft, prefix));
   NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(path, decide));
@@ -81,11 +88,8 @@ absl::Status TryWebSwap(const std::string& url, std::string_view contents,
   const std::string draft = Unique(prefix);
   NJ_RETURN_IF_ERROR(WriteBlob(draft, contents));
   absl::Cleanup discard = [&] { RemoveBlob(draft).IgnoreError(); };
-  const auto unless_gone = [](const absl::Status& status) {
-    return absl::IsNotFound(status) ? absl::AbortedError(status.message()) : status;
-  };
   const absl::StatusOr<std::vector<BlobInfo>> drafts = ListBlobs(folder);
-  NJ_RETURN_IF_ERROR(unless_gone(drafts.status()));
+  NJ_RETURN_IF_ERROR(AbortedIfGone(drafts.status()));
   if (std::ranges::find(*drafts, draft, &BlobInfo::url) == drafts->end()) {
     return absl::AbortedError(folder + " does not list the draft");
   }
@@ -96,7 +100,7 @@ absl::Status TryWebSwap(const std::string& url, std::string_view contents,
   }
   NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(url, decide));
   if (!replace) return absl::OkStatus();
-  NJ_RETURN_IF_ERROR(unless_gone(MoveWebBlob(draft, url)));
+  NJ_RETURN_IF_ERROR(AbortedIfGone(MoveWebBlob(draft, url)));
   std::move(discard).Cancel();
   return absl::OkStatus();
 }
