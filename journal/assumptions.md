@@ -9,6 +9,8 @@ Read against each system's own documentation, by someone who had not written the
   "How to prevent object overwrites with conditional writes". Its sentence on 404 was seen only as
   quoted elsewhere. Nothing here ran against Amazon's service.
 - HTTP: MDN's "If-Match", and libcurl's pages on `CURLOPT_FOLLOWLOCATION` and `CURLOPT_POSTFIELDS`.
+- Publishing to a web server, read later by someone else: nginx's page on its dav module, and that module's
+  source. RFC 4918 (9.7.1, 9.9.3, 10.3) and RFC 9110 (9.3.5, 15.4.4) were seen only as quoted elsewhere.
 
 ## Mismatches, all fixed
 
@@ -21,6 +23,11 @@ Read against each system's own documentation, by someone who had not written the
 | Any ETag can go in `If-Match`. | A weak one never matches, so a second model could never be published to such a server. | Only compare beforehand. | `ReplacesAFileWhoseTagIsWeak` |
 | A lost conditional write gives 412 or 409. | S3 gives 404 if the object was removed meanwhile. | Treat it as a conflict. | `RemovalBeforeAConditionalWriteIsAConflict` |
 | A missing object gives 404. | Without `s3:ListBucket` it gives 403, so the first job is refused. | The message and the manual name the cause. Taking 403 for "absent" could skip the quality gate. | None |
+| A `MOVE` follows redirects as a whole. | Its `Destination` is only a header. With the folder redirected to another path, the job put `report.json` where no reader looks; to another host, nginx gave 400. | Resolve both names first, and send a path. | `test_a_model_is_published_where_its_folder_redirects` |
+| A folder's index shows what was put in it. | Not what was redirected. The parts of killed servers and failed jobs stayed on the other hosts for ever. | List the folders to which parts redirect. | `test_parts_that_are_redirected_to_other_hosts_are_cleaned_there` |
+| One probe speaks for the whole folder. | Each shard may have another host, whose refusal came after training. | Probe for each shard. | `test_a_host_that_refuses_its_parts_is_found_before_training` |
+| Only a write with a body must refuse a 303. | A 303 names another resource, and libcurl keeps a custom method, so it would have deleted that one. | No write follows it. | `NeverDeletesThePageThatADeleteSaysToSee` |
+| Every 2xx means done. | 202 means not yet, and 207 lists failures. A draft that outlives its `DELETE` breaks the swap. | Both are errors. | `AWriteThatIsOnlyAcceptedOrPartlyDoneHasFailed` |
 
 ## The log's last block
 
@@ -49,12 +56,16 @@ master treats as an old disk.
 | etcd | Ranges are linearizable by default and unlimited, and completed writes are durable. A write that timed out may have landed. A comparison defaults to equality. A transaction has one revision. `mod_revision` is used, not `version`, which a deletion resets. 1.4 MB is under the 1.5 MiB request limit. Compaction drops only superseded values, and their space is used again. |
 | S3 | Parts of 16 MiB exceed the 5 MB minimum. A completion can fail inside a 200, and its repeat can find no upload. A listing has up to 1,000 keys and may be invalid XML. ETags are compared, never taken for MD5. |
 | HTTP | A redirect never turns a write into a read. Every range's version, start and total size are checked. |
+| nginx | `PUT` and `MOVE` of a file are each one rename, with the upload folder on the same file system. A draft that is gone gives 404, or 500 if it goes just before the rename, and then 404 on the repeat. So a late or repeated `MOVE` changes nothing, and a lost reply ends in reading the manifest again. nginx sends `100 Continue` before a 307; libcurl then stops, and sends the body again from its start. A mock that waited 50 ms between the two had received 3 of 50 MB. |
+| Later changes | Up to "Let a lone disk lead only with proof that it is whole", the etcd, S3 and SQLite calls are as they were. The note of a lost entry is named durably before the entries that prove it go, and a kill in between writes it again. It is empty and only its folder is synced, which relies on the file system's journal. |
 
 ## Limits
 
 - WAL does not work on a network file system, so `--state` must be local. Nothing detects it.
-- A web server's 2xx for a PUT is taken as durable. Publishing there has since changed from `If-Match`
-  to WebDAV's `MOVE`, which was not read against its documentation.
+- nginx's dav module never syncs, and HTTP has no way to ask. A storage host that loses power just after
+  publishing can damage the new model when the old one is gone. Checksums find it, and the manual says so.
+- WebDAV has a `PUT` into a missing folder fail, and lets `MOVE` delete its target first. We need nginx's
+  way in both. The probe refuses a server that does the first, and cannot see the second.
 - An S3 server that ignores `If-Match`, or sends weak tags, leaves a short race between two masters.
 - The manifest's swap on a path needs a fresh listing of its folder. NFS's caching was not checked.
 - etcd's delete does nothing if the key changes between its read and its write, and still succeeds.

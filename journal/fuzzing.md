@@ -17,5 +17,31 @@ see faults, we removed the bounds check on a fence's task; it crashed after abou
 
 The frames target is the weak one. Each run is a whole job with up to 255 edits, at 4 runs a second
 under the sanitizers, and its coverage was still rising. It looks only for crashes and hangs: a peer
-that has proved the secret is trusted, so a well-formed lie may spoil a job. Frames to agents are
-not covered, as the simulator's agent is a stand-in.
+that has proved the secret is trusted, so a well-formed lie may spoil a job. It leaves out frames
+to agents, as the simulator's agent is a stand-in.
+
+## Agents
+
+`agent_fuzzer` covers them. It runs the real session and process table, with `fork` and `kill` replaced at
+link time, so it starts and signals nothing. It plays the master's frames, sound, edited or raw, among changes of
+master, drains and children's exits. An agent parses nothing else from its children but the end of their
+logs, so those are random bytes too. Beyond crashes, it checks that:
+
+- every report parses, an attempt is started once, and two attempts of a server never share its folder;
+- only the agent's own children are signalled, none starts after the job's end, and none outlives the session.
+
+It found nothing in 133,000 runs (two processes, 7 minutes each). We then removed three guards in turn: the wait for a
+server's folder, the memory of launched attempts, and the check that a stopped attempt has a pid. It caught each
+within 40 s. The election, and the agent's calls to the store, are outside it.
+
+## All targets again
+
+At commit 0ca0858, 8 minutes each on four shared cores, starting from the corpus of 10 minutes just before. None found a fault.
+
+| Target | Runs |
+| --- | --: |
+| `text_fuzzer` | 111,000 |
+| `model_fuzzer` | 3,679,000 |
+| `stream_fuzzer` | 84,000 |
+| `recovery_fuzzer` | 169,000 |
+| `frames_fuzzer` | 3,400 |

@@ -33,6 +33,19 @@ as a path, with `MOVE` for the rename, and one that cannot is refused before tra
 drafts' whole folder would need no index page, but must come before a writer leaves its own draft, and
 then two writers can both keep theirs.
 
+## Through redirects
+
+`deploy/storage.sh` on loopback, one front nginx and three behind it, with 64 servers and 20 matrices: a first model,
+then a second over it while a server was killed between its two files. Both were published, but the killed server's
+file could never be removed, as the front host lists no parts. `assumptions.md` has that fault and four more. Now the next
+job removes it.
+
+A storage host that was down for 100 s failed the job after its training, as an export gave up after a minute while the
+publication waited five. Both now wait five, and the same run succeeded. That was checked by hand only, since it takes that long.
+
+We expected the export of a full share to need work, as a server spools a file, sends it, and only then starts the other.
+With 35 million non-zero weights a server, the second file (176 MB) took 0.4 and 0.6 s on loopback, so we left it.
+
 ## The parts
 
 Serving weights and optimizer state are separate files, so that L1 shrinks what is served. Without
@@ -61,6 +74,19 @@ large click model has 7.6M non-zero weights.
 
 Ratings were the worst gap, at 390 ns for two look-ups. Finding a whole batch's rows with
 prefetching, before any arithmetic, halved that.
+
+`eval` loaded the whole model for any data: 16 GB for 4 billion weights, so an 8 GiB machine refused it. When the
+model is far the larger, a first pass over the data now sets a bit for each key, and loading keeps only those rows.
+The bits lie in the order of the parts, so the test for each stored weight reads memory in sequence. Fetching only the
+wanted ranges was not built: millions of keys touch every block, and the checksum covers a whole file.
+
+2 million rows against a made-up model of a billion weights, 555 million of them non-zero, in 64 parts over HTTP on loopback.
+Two cores of a machine at load 147; two runs each, with the same scores.
+
+| | Wall s | CPU s | Peak MiB |
+| --- | --- | --- | --: |
+| Whole model | 6.0, 14.5 | 7.6, 14.5 | 3,884 |
+| Only the keys that the data uses | 5.7, 6.4 | 7.5, 7.7 | 280 |
 
 ## Fuzzing
 
