@@ -202,4 +202,14 @@ absl::StatusOr<FileText> MeasureText(const BlobInfo& blob) {
                   std::max<uint64_t>(std::llround(static_cast<double>(count) * scale), 1)};
 }
 
+absl::StatusOr<uint64_t> CountText(const BlobInfo& blob) {
+  NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(blob, UINT64_MAX));
+  std::vector<char> block(kStoredBlockBytes);
+  for (uint64_t total = 0;;) {
+    NJ_ASSIGN_OR_RETURN(const size_t count, stream.reader->Read(block));
+    if (count == 0) return total;
+    total += count;
+  }
+}
+
 }  // namespace nightjar

@@ -33,5 +33,7 @@ struct FileText {
 
 // The size of a large archive's text is estimated from its start.
 absl::StatusOr<FileText> MeasureText(const BlobInfo& blob);
+// The exact size, at the cost of reading it all.
+absl::StatusOr<uint64_t> CountText(const BlobInfo& blob);
 
 }  // namespace nightjar

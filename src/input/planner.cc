@@ -40,10 +40,15 @@ absl::StatusOr<std::vector<pb::Piece>> CutPieces(const InputSurvey& survey, uint
   };
   NJ_RETURN_IF_ERROR(ForEachInParallel(texts.size(), [&](size_t index) -> absl::Status {
     FileText& text = texts[index];
-    if (text.storage != FileText::kUnknown || pieces_of(text) == 1) return absl::OkStatus();
-    NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(survey.files[index], 0));
-    text.storage = stream.compressed ? FileText::kCompressed : FileText::kPlain;
-    if (!stream.compressed) text.bytes = survey.files[index].size;
+    if (text.storage == FileText::kUnknown && pieces_of(text) > 1) {
+      NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(survey.files[index], 0));
+      text.storage = stream.compressed ? FileText::kCompressed : FileText::kPlain;
+      if (!stream.compressed) text.bytes = survey.files[index].size;
+    }
+    // The last piece would get an estimate's whole error, and in sorted input it has one label.
+    if (text.storage == FileText::kCompressed && pieces_of(text) > 1) {
+      NJ_ASSIGN_OR_RETURN(text.bytes, CountText(survey.files[index]));
+    }
     return absl::OkStatus();
   }));
   std::vector<pb::Piece> pieces;

@@ -232,6 +232,19 @@ TEST_F(PlannerTest, InterleavesInputSortedByLabel) {
   }
 }
 
+TEST_F(PlannerTest, CutsAnArchiveByItsRealSize) {
+  const std::string text = Ratings(0, 100'000);
+  survey_.files = {folder_.Write("sorted", Gzip(text))};
+  survey_.texts = {{FileText::kCompressed, text.size() / 2}};
+  survey_.sorted_by_label = true;
+  plan_ = PlanInput(survey_, {}, 4).value();
+  uint64_t bytes = 0;
+  for (const pb::Split& split : plan_.train()) {
+    for (const pb::Piece& piece : split.pieces()) bytes += piece.text_bytes();
+  }
+  EXPECT_NEAR(bytes, text.size(), 64);
+}
+
 TEST_F(PlannerTest, RefusesAnArchiveTooLargeToResumeIn) {
   const std::string frame = Zstd(Ratings(0, 1) + std::string(8 << 20, '\n'));
   std::string archive;
