@@ -39,7 +39,9 @@ def sort_by_label(folder: Path) -> None:
 
 def run_case(name: str, build: Path, rows: int, folder: Path, shape: list[str]) -> bool:
     nightjar = build / "nightjar"
-    sizes = ["--rows", rows, "--test-rows", 2_000_000, "--seed", 2]
+    # Calibration is only known to one over the root of the held-out clicks.
+    test_rows = 20_000_000 if name == "rare" else 2_000_000
+    sizes = ["--rows", rows, "--test-rows", test_rows, "--seed", 2]
     output_of(nightjar, "generate", *CASES[name], "--out", folder, *sizes)
     ratings = name == "ratings"
     metric, tolerance = ("rmse", 0.01) if ratings else ("logloss", 0.002)
@@ -48,7 +50,8 @@ def run_case(name: str, build: Path, rows: int, folder: Path, shape: list[str]) 
     lines = output_of(
         build / "tests/reference/sequential", *common, "--data", folder / "train", *grid
     )
-    reference = json.loads(lines.splitlines()[-1])[metric]
+    best = json.loads(lines.splitlines()[-1])
+    reference = best[metric]
 
     if name == "sorted":
         sort_by_label(folder / "train")
@@ -67,7 +70,10 @@ def run_case(name: str, build: Path, rows: int, folder: Path, shape: list[str]) 
         f"in {report['wall_seconds']:.0f} s, {report['attempts_replaced']} replaced",
         end="",
     )
-    print("" if ratings else f", calibration {scores['calibration']:.3f}", flush=True)
+    if not ratings:
+        print(f", calibration {scores['calibration']:.3f}", end="")
+        print(f", sequential {best['calibration']:.3f}", end="")
+    print(flush=True)
     return bool(excess <= tolerance)
 
 

@@ -22,6 +22,21 @@ struct Settings {
   int rank = 0;
 };
 
+// Sums over held-out rows.
+struct Tally {
+  double rows = 0;
+  double loss = 0;
+  double predicted = 0;
+  double real = 0;
+
+  void Add(double row_loss, double prediction, double label) {
+    rows += 1;
+    loss += row_loss;
+    predicted += prediction;
+    real += label;
+  }
+};
+
 struct Weight {
   float value = 0;
   float squares = 0;
@@ -37,8 +52,8 @@ class Logistic {
   Logistic(const Settings& settings, uint64_t rows)
       : settings_(settings), table_(std::min<uint64_t>(std::bit_ceil(64 * rows), 1 << 26)) {}
 
-  // Returns the row's log loss.
-  double Visit(const Rows& rows, size_t row, bool learn) {
+  // Learns from the row, or adds its log loss to `held_out`.
+  void Visit(const Rows& rows, size_t row, Tally* held_out) {
     entries_.assign({{&bias_, 1}});
     for (const auto& column : rows.columns) {
       __builtin_prefetch(At(column[std::min(row + 4, rows.size() - 1)]));
@@ -51,13 +66,14 @@ class Logistic {
     }
     double margin = 0;
     for (const auto& [weight, x] : entries_) margin += weight->value * x;
-    if (learn) {
-      const float error = static_cast<float>(1 / (1 + std::exp(-margin))) - rows.labels[row];
-      const float importance = rows.weights.empty() ? 1 : rows.weights[row];
-      for (const auto& [weight, x] : entries_) weight->Update(importance * error * x, settings_);
-      return 0;
+    const double chance = 1 / (1 + std::exp(-margin));
+    const float label = rows.labels[row];
+    if (held_out != nullptr) {
+      return held_out->Add(std::log1p(std::exp(label > 0 ? -margin : margin)), chance, label);
     }
-    return std::log1p(std::exp(rows.labels[row] > 0 ? -margin : margin));
+    const float error = static_cast<float>(chance) - label;
+    const float importance = rows.weights.empty() ? 1 : rows.weights[row];
+    for (const auto& [weight, x] : entries_) weight->Update(importance * error * x, settings_);
   }
 
  private:
@@ -73,14 +89,15 @@ class Factorization {
  public:
   Factorization(const Settings& settings, uint64_t /*rows*/) : settings_(settings) {}
 
-  // Returns the row's squared error.
-  double Visit(const Rows& rows, size_t row, bool learn) {
+  // Learns from the row, or adds its squared error to `held_out`.
+  void Visit(const Rows& rows, size_t row, Tally* held_out) {
     Weight* user = At(rows.columns[0][row]);
     Weight* item = At(rows.columns[1][row]);
-    if (learn) mean_ += (rows.labels[row] - mean_) / ++seen_;
-    float error = static_cast<float>(mean_) + user[0].value + item[0].value - rows.labels[row];
+    const float label = rows.labels[row];
+    if (held_out == nullptr) mean_ += (label - mean_) / ++seen_;
+    float error = static_cast<float>(mean_) + user[0].value + item[0].value - label;
     for (int k = 1; k <= settings_.rank; ++k) error += user[k].value * item[k].value;
-    if (!learn) return error * error;
+    if (held_out != nullptr) return held_out->Add(error * error, label + error, label);
     user[0].Update(error, settings_);
     item[0].Update(error, settings_);
     for (int k = 1; k <= settings_.rank; ++k) {
@@ -88,7 +105,6 @@ class Factorization {
       item[k].Update(error * user[k].value + settings_.l2 * item[k].value, settings_);
       user[k].Update(user_gradient, settings_);
     }
-    return 0;
   }
 
  private:
@@ -108,36 +124,37 @@ class Factorization {
   std::normal_distribution<float> noise_{0, 0.1F};
 };
 
-// The mean loss on the held-out rows.
 template <typename Learner>
-double TrainAndScore(const DataSet& data, const Settings& settings, int epochs) {
+Tally TrainAndScore(const DataSet& data, const Settings& settings, int epochs) {
   Learner learner(settings, data.train().estimated_rows);
   for (int epoch = 0; epoch < epochs; ++epoch) {
     ReadAll(data.train(), [&](const Rows& rows) {
-      for (size_t row = 0; row < rows.size(); ++row) learner.Visit(rows, row, true);
+      for (size_t row = 0; row < rows.size(); ++row) learner.Visit(rows, row, nullptr);
     });
   }
-  double loss = 0;
-  double count = 0;
+  Tally tally;
   ReadAll(data.test(), [&](const Rows& rows) {
-    for (size_t row = 0; row < rows.size(); ++row) loss += learner.Visit(rows, row, false);
-    count += static_cast<double>(rows.size());
+    for (size_t row = 0; row < rows.size(); ++row) learner.Visit(rows, row, &tally);
   });
-  return loss / count;
+  return tally;
 }
 
 void Tune(const DataSet& data, const std::vector<Settings>& grid, int epochs) {
   const auto run = data.ratings() ? TrainAndScore<Factorization> : TrainAndScore<Logistic>;
-  std::vector<std::future<double>> losses;
+  std::vector<std::future<Tally>> tallies;
   for (const Settings& settings : grid) {
-    losses.push_back(std::async(std::launch::async, run, std::cref(data), settings, epochs));
+    tallies.push_back(std::async(std::launch::async, run, std::cref(data), settings, epochs));
   }
   std::multimap<double, std::string, std::greater<>> lines;
   for (size_t i = 0; i < grid.size(); ++i) {
-    const double loss = data.ratings() ? std::sqrt(losses[i].get()) : losses[i].get();
-    lines.emplace(loss, absl::StrFormat(R"({"%s": %.6f, "rate": %g, "beta": %g, "l2": %g})",
-                                        data.ratings() ? "rmse" : "logloss", loss, grid[i].rate,
-                                        grid[i].beta, grid[i].l2));
+    const Tally tally = tallies[i].get();
+    const double mean = tally.loss / tally.rows;
+    const double loss = data.ratings() ? std::sqrt(mean) : mean;
+    lines.emplace(
+        loss,
+        absl::StrFormat(R"({"%s": %.6f, "calibration": %.4f, "rate": %g, "beta": %g, "l2": %g})",
+                        data.ratings() ? "rmse" : "logloss", loss, tally.predicted / tally.real,
+                        grid[i].rate, grid[i].beta, grid[i].l2));
   }
   for (const auto& [loss, line] : lines) std::cout << line << '\n';
 }
