@@ -17,7 +17,9 @@ class LogisticBatch : public Batch {
   std::span<const float> Score() override;
 
  private:
-  float Centre(Slope slope);
+  float Centre(Slope slope, StepNumber step);
+  bool GroupStandsOut(Slope slope) const;
+  float Approach(Slope& slope);
   Slope SlopesAt(float shift);
 
   const pb::JobSpec& job_;
@@ -28,6 +30,8 @@ class LogisticBatch : public Batch {
   std::vector<float> margins_;
   std::vector<float> residuals_;
   std::vector<float> curvatures_;
+  double rows_seen_ = 0;  // These two outlast the step.
+  double curvature_seen_ = 0;
 };
 
 }  // namespace nightjar

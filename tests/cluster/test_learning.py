@@ -22,9 +22,13 @@ def generate(lab, kind="clicks", rows=300_000, **options):
     }
 
 
-def sequential(**options):
-    words = [BUILD / "tests/reference/sequential", *flags(**options)]
+def run_reference(tool, **options):
+    words = [BUILD / "tests/reference" / tool, *flags(**options)]
     return json.loads(subprocess.check_output(words).splitlines()[-1])
+
+
+def sequential(**options):
+    return run_reference("sequential", **options)
 
 
 def train(lab, out="model", **options):
@@ -58,6 +62,13 @@ def test_rare_clicks_in_small_steps_stay_calibrated(lab):
     assert scores["calibration"] == pytest.approx(1, abs=0.12)  # 800 held-out clicks.
 
 
+def test_hundreds_of_steps_with_hardly_a_click_do_not_swing_the_model(lab):
+    files = generate(lab, rows=1_000_000, click_rate=0.04)
+    scores = run_reference("replay", **files, workers=800)["eval"]  # At the greatest delay.
+    assert scores["calibration"] == pytest.approx(1, abs=0.04)  # 4,000 held-out clicks.
+    assert scores["logloss"] < 1.003 * sequential(**files, rates=0.1, betas=15)["logloss"]
+
+
 @pytest.mark.parametrize("name", ["sorted.tsv", "sorted.tsv.gz"])
 def test_input_sorted_by_label_trains_as_well(lab, name):
     files = generate(lab, rows=100_000)
@@ -83,6 +94,22 @@ def test_a_column_that_groups_the_files_is_learnt(lab):
     scores = train(lab, data="train", eval="test", format="csv", label="click", **SHAPE)
     chances = np.take(rates, sites)
     assert scores["logloss"] < 1.003 * -np.mean(np.log(np.where(clicks, chances, 1 - chances)))
+
+
+def test_one_site_after_another_trains_as_well_as_sequentially(lab):
+    random = np.random.default_rng(1)
+    planted = random.normal(0, 0.3, (10, 50))
+    for name, sites in ("train", np.arange(600_000) // 300_000), ("test", np.arange(50_000) % 2):
+        values = np.minimum(random.zipf(1.4, (len(sites), 10)) - 1, 49)
+        margins = planted[np.arange(10), values].sum(1) - 2.2 + 1.6 * sites
+        clicks = random.random(len(sites)) < 1 / (1 + np.exp(-margins))
+        header = ",".join(["click", "site", *"abcdefghij"])
+        table = np.column_stack([clicks, sites, values])
+        np.savetxt(lab.folder / name, table, "%d", ",", header=header, comments="")
+    files = {"data": lab.folder / "train", "eval": lab.folder / "test"}
+    files |= {"format": "csv", "label": "click"}
+    scores = run_reference("replay", **files, workers=4, delay=1.5)["eval"]
+    assert scores["logloss"] < 1.004 * sequential(**files)["logloss"]
 
 
 def test_warm_start_matches_training_on_both_nights(lab):
