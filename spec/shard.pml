@@ -3,12 +3,13 @@
  *
  * Each action is atomic, and any enabled one may come next. A message that is late or lost is an
  * action that is taken late or never, so a copy that has not yet learnt the newest configuration
- * is also a paused or partitioned one. A shard whose in-sync copies have all restarted is left to
- * the simulator.
+ * is also a paused or partitioned one. With RECOVERY, the lost disk loses only its last entry, and the
+ * master, which then never restarts, may give up every copy and start again from their disks.
  *
  * Defining one of these breaks the rule that it names, and the check must then fail:
  *   NO_FENCE  NO_DUPLICATE_CHECK  LAUNCH_BEFORE_FENCE  REUSE_ATTEMPT  ANNOUNCE_BEFORE_SAVE
  *   FOLLOW_OLD_REIGN  COMMIT_ALONE  NO_JOIN_GATE  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
+ *   LONE_DISK_LEADS  CEILING_IN_ANY_EPOCH
  */
 #ifndef EPOCHS
 #define EPOCHS 3
@@ -45,7 +46,8 @@ typedef Copy {
   byte synced[COPIES];
   byte gated;      /* Joiners that commits wait for. */
   byte gate[COPIES];
-  bool serving = true
+  bool serving = true;
+  byte applied
 }
 Copy copy[COPIES];
 
@@ -57,6 +59,9 @@ Plan memory;
 bool unsaved, may_launch;
 byte vouched[COPIES];  /* The epoch of a primary's last word that this joiner has caught up. */
 byte fenced = 1;       /* A primary's last word on the committed attempt. */
+
+#define UNKNOWN 255
+byte holders = 3, shared_epoch = 1, shared_reign = 1, ceiling = UNKNOWN, down_epoch;  /* All saved. */
 
 /* What the outside world has been told. */
 byte history[ENTRIES];
@@ -89,7 +94,8 @@ inline end_gates(c) {
 inline step_down(c) {
   end_gates(c);
   for (i : 0 .. COPIES - 1) { copy[c].synced[i] = 0 }
-  copy[c].serving = false
+  copy[c].serving = false;
+  copy[c].applied = 0
 }
 
 inline append(c, kind, who) {
@@ -125,6 +131,9 @@ inline reveal(c, count) {
   read_ledger(c, count);
   assert(steps <= 1);  /* Exactly once. */
   fenced = (highest > fenced -> highest : fenced);
+#ifdef RECOVERY
+  copy[c].applied = (count > copy[c].applied -> count : copy[c].applied);
+#endif
   copy[c].serving = true
 }
 
@@ -229,14 +238,23 @@ end:
   :: d_step { can_append(_pid) && copy[_pid].serving -> admit(_pid, 1) }
   :: d_step { can_append(_pid) && copy[_pid].serving && has(launched, 2) -> admit(_pid, 2) }
   :: d_step { can_append(_pid) && saved.phase == FENCING -> append(_pid, FENCE, saved.attempt) }
+#ifdef RECOVERY
+  :: d_step { !disk_lost && copy[_pid].length > 0 ->
+              copy[_pid].length--; copy[_pid].log[copy[_pid].length] = 0; disk_lost = true; crash(_pid) }
+#else
   :: d_step { copy[_pid].born && !disk_lost ->
               for (i : 0 .. ENTRIES - 1) { copy[_pid].log[i] = 0 }
               copy[_pid].length = 0; disk_lost = true; crash(_pid) }
+#endif
   od
 }
 
 #define next memory.config
+#ifdef RECOVERY  /* The last two epochs are for going down and coming back. */
+#define can_change (!unsaved && next.in_sync && next.epoch < EPOCHS - 2)
+#else
 #define can_change (!unsaved && next.epoch < EPOCHS)
+#endif
 #ifdef JOIN_IN_ANY_EPOCH
 #define may_add(c) (vouched[c] && copy[c].born && vouched[c] >= copy[c].born)
 #else
@@ -247,6 +265,8 @@ inline next_epoch() { next.epoch++; unsaved = true }
 
 #define remove(c) next.in_sync = next.in_sync & ~bit_of(c)
 
+#define is_several(set) ((set) & ((set) - 1))
+
 /* A dead copy comes back as a new process, once a saved epoch names it as a joiner. */
 inline save() {
   for (s : 0 .. COPIES - 1) {
@@ -256,6 +276,14 @@ inline save() {
     :: else
     fi
   }
+#ifdef RECOVERY
+  if
+  :: is_several(next.in_sync) ->
+     holders = next.in_sync; shared_epoch = next.epoch; shared_reign = next.reign; ceiling = UNKNOWN
+  :: !next.in_sync && saved.config.in_sync -> down_epoch = next.epoch
+  :: else
+  fi;
+#endif
   assign_plan(saved, memory);
   unsaved = false
 }
@@ -271,6 +299,34 @@ inline promote(c) { next.primary = c; next.reign = next.epoch }
   :: d_step { can_change && !has(next.in_sync, c) && may_add(c) -> \
               next_epoch(); next.in_sync = next.in_sync | bit_of(c) }
 
+#define last_reign(c) (copy[c].length -> reign_of(copy[c].log[copy[c].length - 1]) : 0)
+#define rank(c) (last_reign(c) * 16 + copy[c].length)
+/* A holder that was given up runs on as a zombie until a new process reads its disk. */
+#define zombie(c) (has(holders, c) && copy[c].born <= shared_epoch)
+#define settled(c) (copy[c].born && !zombie(c) && copy[c].view.epoch >= down_epoch)
+#define vouches(d, c) (has(holders, d) && settled(d) && rank(d) <= rank(c))
+#define reaches_ceiling(c) (ceiling != UNKNOWN && rank(c) >= shared_reign * 16 + ceiling)
+#ifdef LONE_DISK_LEADS
+#define DISKS_NEEDED 1
+#else
+#define DISKS_NEEDED 2
+#endif
+#ifdef CEILING_IN_ANY_EPOCH
+#define knows_it_is_alone(c) true
+#else
+#define knows_it_is_alone(c) (copy[c].view.epoch == next.epoch)
+#endif
+
+#define recover(c) \
+  :: d_step { !unsaved && !next.in_sync && zombie(c) -> crash(c); copy[c].born = down_epoch } \
+  :: d_step { !unsaved && next.in_sync == bit_of(c) && ceiling == UNKNOWN && leads(c) && \
+              knows_it_is_alone(c) -> \
+              ceiling = (copy[c].serving -> copy[c].applied : \
+                         copy[c].length - (last_reign(c) > shared_reign)) } \
+  :: d_step { !unsaved && !next.in_sync && settled(c) && \
+              (vouches(0, c) + vouches(1, c) + vouches(2, c) >= DISKS_NEEDED || reaches_ceiling(c)) -> \
+              next_epoch(); next.in_sync = bit_of(c); promote(c) }
+
 #ifdef LAUNCH_BEFORE_FENCE
 #define is_fenced true
 #else
@@ -283,6 +339,13 @@ end:
   about(0)
   about(1)
   about(2)
+#ifdef RECOVERY
+  recover(0)
+  recover(1)
+  recover(2)
+  :: d_step { !unsaved && next.in_sync && next.epoch < EPOCHS - 1 ->
+              next_epoch(); next.in_sync = 0; next.primary = COPIES }
+#endif
   :: d_step { !unsaved && memory.attempt < ATTEMPTS ->
               memory.attempt++; memory.phase = FENCING; may_launch = false; unsaved = true }
   :: d_step { !unsaved && memory.phase == FENCING && is_fenced ->
@@ -291,6 +354,7 @@ end:
               assert(!has(launched, memory.attempt));  /* One number names one process. */
               launched = launched | bit_of(memory.attempt); may_launch = false }
   :: d_step { unsaved -> save() }
+#ifndef RECOVERY
   /* A restart, or a takeover: the old master's saves fail from here on. */
   :: d_step { assign_plan(memory, saved); unsaved = false;
 #ifdef REUSE_ATTEMPT
@@ -299,6 +363,7 @@ end:
               may_launch = false
 #endif
             }
+#endif
   od
 }
 
