@@ -33,21 +33,6 @@ std::string NeedsMachine(const Cluster& cluster, Slot slot) {
       slot.Name(), (ServerMemoryBytes(cluster.job) >> 20) + 1, agents, cluster.job.replicas());
 }
 
-// The cause, while this slot's attempts keep failing by themselves.
-std::string LastFailure(const Cluster& cluster, Slot slot) {
-  const pb::AttemptState& attempt = cluster.attempt(slot);
-  if (attempt.crashes() < 2) return "";
-  for (const pb::Replacement& entry : cluster.draft.summary().timeline()) {
-    const pb::ProcessId& ended = entry.process();
-    if (ended.role() == slot.role && ended.id() == slot.id &&
-        ended.attempt() + 1 == attempt.number()) {
-      return absl::StrCat(slot.Name(), " keeps failing, last on ", entry.host(), ": ",
-                          entry.detail());
-    }
-  }
-  return "";
-}
-
 // What keeps this attempt from working, if the master can see anything.
 std::string Hindrance(const Cluster& cluster, Slot slot) {
   const pb::AttemptState& attempt = cluster.attempt(slot);
@@ -133,6 +118,20 @@ std::string Standstill(const Cluster& cluster) {
 }
 
 }  // namespace
+
+std::string LastFailure(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  if (attempt.crashes() < 2) return "";
+  for (const pb::Replacement& entry : cluster.draft.summary().timeline()) {
+    const pb::ProcessId& ended = entry.process();
+    if (ended.role() == slot.role && ended.id() == slot.id &&
+        ended.attempt() + 1 == attempt.number()) {
+      return absl::StrCat(slot.Name(), " keeps failing, last on ", entry.host(), ": ",
+                          entry.detail());
+    }
+  }
+  return "";
+}
 
 std::string ExplainStall(const Cluster& cluster) {
   if (cluster.draft.publishing()) return "";

@@ -155,7 +155,7 @@ TEST(Recovery, LoneDiskNeverLeadsAndTheJobResumesWithASecond) {
     EXPECT_FALSE(cluster.master->outcome());
     cluster.Run(15s);
     EXPECT_EQ(cluster.Status().state(), pb::JobStatus::FAILED);
-    EXPECT_THAT(cluster.Status().explanation(), HasSubstr("up to date: the disk of server 1"));
+    EXPECT_THAT(cluster.Status().explanation(), HasSubstr("of waiting for the disk of server 1"));
     EXPECT_EQ(cluster.Config(0).reign(), 1);
     EXPECT_TRUE(cluster.publications.empty());
     ReopenJob(*cluster.stored);
@@ -188,6 +188,20 @@ TEST(Recovery, EmptyDiskVouchesForNoOther) {
   EXPECT_EQ(cluster.Config(0).reign(), 1);
   cluster.Reboot(machines[2]);
   EXPECT_LT(TimeToBeWhole(cluster), 2s);
+}
+
+TEST(Recovery, DisksThatCannotBeReadShowTheirError) {
+  RunningCluster cluster({.servers = 3});
+  EditCopies(cluster, [](pb::CopyReport& copy) {
+    copy.set_state(pb::CopyReport::FAILED);
+    copy.set_error("format version 2");
+  });
+  Outage(cluster, {}, 0);
+  cluster.Run(10s);
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("format version 2"));
+  cluster.Run(300s);
+  EXPECT_EQ(cluster.Status().state(), pb::JobStatus::FAILED);
+  EXPECT_THAT(cluster.Status().explanation(), HasSubstr("format version 2"));
 }
 
 // Leaves server 0 in sync alone, with 5 entries committed, and then restarts it with `on_disk`.
@@ -318,6 +332,22 @@ TEST(Recovery, LoneDiskWaitsWhileAnotherShardHasTheServerOfItsPeer) {
   cluster.StartMaster();
   EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 12s);
   EXPECT_EQ(cluster.Server(1).machine, earlier);
+}
+
+// Each shard has one disk where its server starts, and the other where that server ran before.
+TEST(Recovery, ShardsThatNeedEachOthersServersTakeTurns) {
+  RunningCluster cluster({.servers = 3, .replicas = 2});
+  cluster.StopMaster();
+  for (int shard = 0; shard < 3; ++shard) {
+    pb::Holder& holder = *cluster.stored->mutable_shards(shard)->mutable_holders(1);
+    holder.set_machine(cluster.machines.size());
+    FakeCluster::Machine& earlier = cluster.AddMachine();
+    earlier.disks = earlier.disks_with_data = {holder.server()};
+    cluster.stored->add_machines()->set_name(earlier.report.name());
+  }
+  Outage(cluster, {}, 0);
+  cluster.RunUntil([&] { return !cluster.Config(0).has_primary(); });
+  EXPECT_LT(TimeToBeWhole(cluster), 20s);
 }
 
 TEST(Recovery, AllCopiesGoneFailsTheJob) {

@@ -77,7 +77,7 @@ std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
   const MachineView* present = cluster.MachineOf(Slot::Server(server));
   std::optional<MachineId> elsewhere;
   for (const ShardId shard : cluster.ShardsOf(server)) {
-    if (cluster.config(shard).has_primary()) continue;
+    if (cluster.config(shard).has_primary() || cluster.shards[shard].yields) continue;
     for (const pb::Holder& holder : cluster.shard(shard).holders()) {
       if (holder.server() != server || !IsBack(cluster, holder)) continue;
       if (present == &cluster.machines[holder.machine()]) return holder.machine();

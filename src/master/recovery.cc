@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "master/status.h"
+
 namespace nightjar {
 namespace {
 
@@ -79,8 +81,12 @@ struct Census {
   int coming = 0;  // Its machine is here, and it has not been read yet.
   std::vector<std::string> absent;
   Duration absent_for = Duration::max();  // The shortest silence of those disks' machines.
+  std::string failure;  // Why one of them, on a machine that reports, cannot be read.
 
-  std::string Awaited() const { return "the disk of " + absl::StrJoin(absent, " or "); }
+  std::string Awaited() const {
+    return absl::StrCat("the disk of ", absl::StrJoin(absent, " or "),
+                        failure.empty() ? "" : " (" + failure + ")");
+  }
 };
 
 Census CountHolders(const Cluster& cluster, ShardId shard) {
@@ -99,6 +105,9 @@ Census CountHolders(const Cluster& cluster, ShardId shard) {
                cluster.attempt(Slot::Server(holder.server())).crashes() == 0) {
       ++census.coming;
     } else {
+      if (census.failure.empty() && cluster.Responsive(machine)) {
+        census.failure = LastFailure(cluster, Slot::Server(holder.server()));
+      }
       census.absent_for = std::min(census.absent_for, cluster.clock.Since(machine.last_heard));
       census.absent.push_back(
           absl::StrCat("server ", holder.server(), " on ",
@@ -127,6 +136,12 @@ bool WitnessesHeard(const Cluster& cluster, ShardId shard) {
   return std::ranges::all_of(cluster.workers, [&](const WorkerView& worker) {
     return !cluster.Responsive(worker) || worker.last_heard > cluster.shards[shard].down_since;
   });
+}
+
+// A shard that yields cannot be heard before the one that it yields to has recovered.
+bool OtherShardsHeard(const Cluster& cluster) {
+  const auto heard = [](const ShardView& view) { return view.heard || view.yields; };
+  return cluster.StoreIsTrusted() || std::ranges::all_of(cluster.shards, heard);
 }
 
 bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
@@ -163,7 +178,7 @@ void ChooseLeader(Cluster& cluster, ShardId shard, const Census& census) {
     const bool witnesses_matter = census.with_data < holders;
     // It cannot wait for ever for the other shards: their disks may need these servers to move.
     if (grace_over ||
-        (cluster.StoreIsTrusted() && (!witnesses_matter || WitnessesHeard(cluster, shard)))) {
+        (OtherShardsHeard(cluster) && (!witnesses_matter || WitnessesHeard(cluster, shard)))) {
       view.recovered = best;
     }
     return;
@@ -212,13 +227,13 @@ int DisksAtHand(const Cluster& cluster, ShardId shard) {
 
 void GiveUp(Cluster& cluster, ShardId shard) {
   const Census census = CountHolders(cluster, shard);
-  const std::string late = absl::StrCat(" within ", Seconds(kGoneForGood), " s");
+  const std::string limit = absl::StrCat(Seconds(kGoneForGood), " s");
   if (DisksAtHand(cluster, shard) == 0 || census.absent.empty()) {
     return cluster.Fail(
-        absl::StrCat("all copies of shard ", shard, " are gone: none came back", late));
+        absl::StrCat("all copies of shard ", shard, " are gone: none came back within ", limit));
   }
-  cluster.Fail(absl::StrCat("shard ", shard, " has no disk that is known to be up to date: ",
-                            census.Awaited(), " did not come back", late));
+  cluster.Fail(absl::StrCat("shard ", shard, " has no disk that is known to be up to date, after ",
+                            limit, " of waiting for ", census.Awaited()));
 }
 
 // Whether the disks at hand could lead the shard without its silent copies.

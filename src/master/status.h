@@ -28,6 +28,9 @@ class Chronicle {
 // The saved state, with what the newest reports add to it.
 pb::JobStatus DescribeLive(const Cluster& cluster);
 
+// The cause, while this slot's attempts keep failing by themselves; else empty.
+std::string LastFailure(const Cluster& cluster, Slot slot);
+
 // Why the job is not advancing, in one sentence; empty if it is.
 std::string ExplainStall(const Cluster& cluster);
 
