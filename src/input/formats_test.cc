@@ -192,6 +192,12 @@ TEST(Csv, RefusesJoinedFilesWhoseColumnsDiffer) {
     EXPECT_THAT(ErrorOf(kCsv, "y,a,n\n1,x,5\n"s + header + "\n1,5,7\n"),
                 HasSubstr("line 3: this header differs"));
   }
+  const TestFolder folder;
+  const BlobInfo unlabelled = folder.Write("file", "n,a\n1,x\na,n\n7,5\n");
+  pb::InputSpec categories = kCsv;
+  categories.clear_numeric();
+  EXPECT_THAT(ReadInPieces(categories, unlabelled, 99, 10, Labels::kIgnored).status().ToString(),
+              HasSubstr("line 3: this header differs"));
   EXPECT_THAT(ErrorOf(kRatings, "user,item,rating\n1,2,3\nitem,user,rating\n2,1,3\n"),
               HasSubstr("line 3: this header differs"));
   EXPECT_THAT(Parse(kCsv, "y,a,n\n\"y\",\"a\",\"n\"\ny,x,5\n1,y,5\n"),

@@ -34,7 +34,11 @@ class TableParser : public Parser {
     unsplit_ = rejected_;
     const size_t first = rows.size();
     rows.labels.resize(first + count_);
-    if (layout.label_field) ParseLabels(*layout.label_field, &rows.labels[first]);
+    if (layout.label_field) {
+      ParseLabels(*layout.label_field, &rows.labels[first]);
+    } else {
+      RejectOtherHeaders(layout);
+    }
     if (layout.weight_field) {
       rows.weights.resize(first + count_, 1);
       ParseWeights(*layout.weight_field, &rows.weights[first]);
@@ -116,21 +120,34 @@ class TableParser : public Parser {
                         Excerpt(layout.separator), ", found ", fields);
   }
 
-  // Whether a rejected row names the label and another column, but not as the file's header does.
+  // Whether the row names columns, but not as the file's header does. A row with a bad label need
+  // name only that and one more; where labels are ignored, a sound row must name them all.
   bool IsOtherHeader(size_t row, const FileLayout& layout) const {
     const std::vector<std::string>& names = layout.header_names;
-    if (!layout.label_field || names.size() < layout.fields || (unsplit_ >> row & 1) != 0) {
-      return false;
-    }
-    std::vector<std::string_view> values;
-    for (uint32_t field = 0; field < layout.fields; ++field) {
-      values.push_back(table_.field(row, field));
-    }
+    if (names.size() < layout.fields || (unsplit_ >> row & 1) != 0) return false;
     const auto is_named = [&](const std::string& name) {
-      return !name.empty() && std::ranges::find(values, name) != values.end();
+      for (uint32_t field = 0; field < layout.fields; ++field) {
+        if (table_.field(row, field) == name) return true;
+      }
+      return false;
     };
-    return is_named(names[*layout.label_field]) && std::ranges::count_if(names, is_named) > 1 &&
-           !std::equal(values.begin(), values.end(), names.begin());
+    const bool is_header = layout.label_field
+                               ? is_named(names[*layout.label_field]) &&
+                                     std::ranges::count_if(names,
+                                                           [&](const std::string& name) {
+                                                             return !name.empty() && is_named(name);
+                                                           }) > 1
+                               : std::ranges::all_of(names, is_named);
+    for (uint32_t field = 0; is_header && field < layout.fields; ++field) {
+      if (table_.field(row, field) != names[field]) return true;
+    }
+    return false;
+  }
+
+  void RejectOtherHeaders(const FileLayout& layout) {
+    ForEachRow(sound(), [&](size_t row) {
+      if (IsOtherHeader(row, layout)) Reject(row, "it is a header");
+    });
   }
 
   void ParseLabels(uint32_t field, float* labels) {

@@ -236,8 +236,6 @@ def lone_old_disk(lab: Lab, full: bool) -> None:
         time.sleep(LONE_DISK_WAIT)
         rig.say(f"with one disk: {rig.poller.latest['explanation']}")
         rig.network.heal(cuts)
-        for machine in others:  # An agent that cannot reach the store at its start gives up.
-            machine.boot()
         with rig.calm():
             rig.recover()
         rig.finish()
