@@ -29,14 +29,18 @@ stalest cell, which decides the third promise, and one at random. A step takes a
 | Queues are bounded | architecture.md | `clock-stall`, which stays far below the bounds |
 | A superseded worker, primary or master exits | client.md, operations.md | `zombie-*` |
 | The model is whole although the master or a server dies in export | models.md | `*-dies-in-export`, `hail.py` |
-| No process is left behind; exit codes; loopback and the secret; draining; the quality gate; the same dump for any shape | operations.md, models.md | Only their authors' tests, in `tests/cluster` |
-| Input is read once or refused clearly; frame limits; versions are refused by name | input.md, network-and-store.md | Only their authors' tests |
+| A rolled-back disk that returns alone loses nothing | promises.md | `lone-old-disk`. It failed on the build before a lone disk needed proof |
+| No process is left behind; exit codes; cancel and resume; loopback and the secret; draining; the quality gate; the same dump for any shape; the previous model stays whole | operations.md, models.md | [As a user](#as-a-demanding-user), and `tests/cluster` |
+| Input is read once or refused clearly; versions are refused by name; a stalled job says why | input.md, network-and-store.md, liveness.md | As a user, which found most of the faults |
+| Frame and line limits; the 2 GiB archive limit; the page's limits on connections | network-and-store.md, input.md, watching.md | Only their authors' tests and the fuzzers |
 | Merged and deferred gradients count once, on every copy that comes to lead | architecture.md | `--gradients`. AdaGrad's squares, and wide or sparse floats, only by unit tests and the simulator |
 | A failed `fdatasync` | network-and-store.md | Not from outside, apart from a full disk |
-| Quality near sequential training; warm starts; the model format; the page, its token and metrics; packages | learning.md, models.md, watching.md, install.md | Only their authors' tests |
+| Warm starts; L1; the model format and the feature hash; the page's token and metrics | nightly.md, models.md, model-format.md, watching.md | As a user |
+| Quality near sequential training; the page's drawing; packages | learning.md, watching.md, install.md | Only their authors' tests, and four public samples [below](#as-a-new-user) |
 | Speed, memory and disk | performance.md, sizing.md | Benchmarks, which the audit did not repeat |
-| HTTPS input and output, with `SSL_CERT_FILE` | input.md | **No test.** Tried by hand against nginx: it trained, replaced a model, and refused an unknown certificate |
-| The Slurm script and `deploy/` | operations.md, large-runs.md | **No test**, only their authors' runs |
+| HTTPS input and output, with `SSL_CERT_FILE` | input.md | `test_storage.py`: it trains, replaces a model, and refuses an unknown certificate and one for another host |
+| `deploy/` | large-runs.md | `test_deploy.py`, on one machine that has the packages, with one etcd member |
+| The Slurm script | operations.md | **No test**, only its author's run |
 | Amazon's S3 | input.md | **Nothing.** The tests use SeaweedFS |
 | 3 TB on 800 workers and 64 servers in under three hours | The goal | **Nothing.** It is extrapolated from an eighth of the servers |
 
@@ -161,3 +165,48 @@ scikit-surprise's SVD at its defaults.
 The manual was wrong in these places, and was corrected. Reports come every second, not every 500 ms. `./dev build`
 does not build the Python module. The README's cluster command named input that does not exist. A missing file exits with 1,
 not 2. `wall_seconds` includes the time before a resume. Nothing said that merged gradients are rounded twice.
+
+## As a demanding user
+
+A third audit took the promises that only their authors had tested, and tried them on the optimized binary, from b31aa95 on,
+on a busy machine. Its oracle was `--model count`, compared key by key with counts made from the hash in input.md.
+
+| Tried | Result |
+| --- | --- |
+| 47 ways to save one CSV: BOM, CRLF, quotes, spreadsheet and pandas habits, joined files and archives, cut and flipped archives, other formats | Exact or refused, but for the faults below. Two lines run together count as one damaged line. |
+| A file appended to, cut, replaced or deleted in mid-job, on a path and over HTTP | Refused by name. Deleting a file that was already read, or adding one, changes nothing. |
+| Storage killed for 20 s and 100 s, or stopped for 25 s; 40% of replies cut short or 408, 429 and 5xx; short ranges; no ranges | Exact. After an outage it moved within 1.7 s. |
+| Five signals, `cancel`, and 25 signals at random early moments, each followed by a resume | Exact, and no process left. |
+| All five agents drained in turn and then at once; `cancel` with no agent | Exact. Only `moved` replacements, and a stall of 0.3 s. |
+| Four shapes; four warm starts onto other numbers of servers, each killed and resumed | One dump, and exact sums. Two warm nights scored 0.39085, one job over both 0.39093. |
+| A full disk under `--out` at three points; 50 kills in export under 1,214 concurrent reads; a paused older job | The previous model stayed whole, and every read gave one model or the other. |
+| Both gates; damaged models; a full standard output | Refused, and the folder unchanged. |
+| Wrong, short and CRLF secrets; absent, longer and last job's tokens | As documented. No log, store, command line or environment held the secret. |
+| Version 2 in the report, a part, shard files, SQLite, four store records and the handshake | Named, but for two cases below. |
+| A reader written from model-format.md; `--l1 1` | Within 10⁻⁷ of `predict`. None of 8,124 features seen once was kept. |
+
+| Fault | Now |
+| --- | --- |
+| **A file reached twice was trained twice**, through overlapping folders or a `latest` link. | Refused, with both names. Dropping one silently would hide a mistyped night. |
+| **Joined CSV files whose second header had another order swapped columns**, at the price of one damaged line. | Refused, with the line. |
+| A tar archive was read as text, and refused only for lacking a column. | Refused by name. |
+| A stopped `nightjar-store` outlived a killed `train`. | Its parent's death wakes it. |
+| With the input's storage down, `status` gave no reason: no read waits when no task steps. | It names a task that is reading or computing. |
+| A master killed while writing its draft left a hidden file in the model's folder for good (3 in 40 kills). | The next publication removes it. |
+| A part of version 2 was called damaged. | Named. |
+| Shard files of version 2 ended the job after 300 s with `all copies are gone`; only the servers' logs had the cause. | Status names the failure within seconds, and so does the final message. |
+
+Left as they are:
+
+- Hard links, and two URLs of one file, count as two files.
+- Ctrl-C waits while `train`'s own `nightjar-store` is stopped.
+- A secret file that gains a byte-order mark is another secret. UTF-16 without one is refused only for its header.
+- A server folder's `store-sequence` is a bare number, without a version.
+
+### Tests replaced with the lone-disk rule
+
+Two unit tests demanded that a lone disk lead, or let a short disk vouch for another. Their four successors demand the opposite, and keep the
+other assertions. The simulator lost its excuse for lost steps, so it is stricter on safety. It gained one for a stranded shard, which must
+then fail with that cause. That excuse reads the master's own holders and ceiling, so only a unit test would notice a master that never saves a ceiling.
+
+The first `lone-old-disk` passed on the unsafe build. It had three servers, and a master that misses most servers suspects itself and decides nothing. It now has five.
