@@ -8,6 +8,7 @@ The second holds up better on a machine that has other load.
 """
 
 import argparse
+import contextlib
 import os
 import random
 import signal
@@ -19,10 +20,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
-from harness import Etcd, Job, Lab, Status  # noqa: E402
+from harness import Etcd, Job, Lab, Status, parent_of  # noqa: E402
 from stalls import machines_of, send  # noqa: E402
 
-FAULTS = ["none", "worker", "fifth", "server"]
+FAULTS = ["none", "worker", "fifth", "server", "worker-after-late-report"]
 SAMPLE_SECONDS = 0.01
 
 
@@ -75,7 +76,20 @@ def watch(job: Job, start: Status, seconds: float) -> Stretch:
 
 def choose_victims(fault: str, status: Status, draw: random.Random) -> list[int]:
     pids = [entry["pid"] for entry in status["servers" if fault == "server" else "tasks"]]
-    return machines_of(draw.sample(pids, {"none": 0, "fifth": len(pids) // 5}.get(fault, 1)))
+    draw.shuffle(pids)
+    victims: set[int] = set()
+    for pid in filter(None, pids):  # One that is being moved has none.
+        if len(victims.intersection(pids)) >= {"none": 0, "fifth": len(pids) // 5}.get(fault, 1):
+            break
+        with contextlib.suppress(FileNotFoundError):
+            victims.update(machines_of([pid]))
+    return sorted(victims)
+
+
+def delay_report(agent: int) -> None:
+    send([agent], signal.SIGSTOP)
+    time.sleep(2)
+    send([agent], signal.SIGCONT)
 
 
 def inject(job: Job, fault: str, start: Status, seconds: float, draw: random.Random) -> Stretch:
@@ -84,8 +98,12 @@ def inject(job: Job, fault: str, start: Status, seconds: float, draw: random.Ran
     send(victims, signal.SIGSTOP)
     stretch = watch(job, start, seconds)
     send(victims, signal.SIGCONT)
-    verdicts = [entry["seconds"] - start["seconds"] - delay for entry in stretch.end["timeline"]]
-    spans = {"verdicts": [at for at in verdicts if at > 0], "idle": stretch.idle}
+    roles = {"worker": start["tasks"], "server": start["servers"]}
+    spans: dict[str, list[float]] = {"verdicts": [], "WRONG verdicts": [], "idle": stretch.idle}
+    for entry in stretch.end["timeline"]:
+        if (at := entry["seconds"] - start["seconds"] - delay) > 0 and entry["cause"] != "moved":
+            harmed = roles[entry["role"]][entry["id"]]["pid"] in victims
+            spans["verdicts" if harmed else "WRONG verdicts"].append(at)
     words = [f"{name} {at[0]:.2f} to {at[-1]:.2f} s" for name, at in spans.items() if at]
     print(" ", ", ".join(words), file=sys.stderr)
     return stretch
@@ -95,7 +113,9 @@ def measure(job: Job, fault: str, options: argparse.Namespace, draw: random.Rand
     calms: list[Stretch] = []
     faulted: list[Stretch] = []
     for _ in range(options.repeats):
-        job.wait_for_progress()
+        status = job.wait_for_progress()
+        if fault == "worker-after-late-report":
+            delay_report(parent_of(status["servers"][0]["pid"]))
         calms.append(watch(job, fresh_status(job), options.seconds / 2))
         faulted.append(inject(job, fault, calms[-1].end, options.seconds, draw))
     rate = sum(calm.rows for calm in calms) / sum(calm.seconds for calm in calms)
