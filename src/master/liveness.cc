@@ -153,7 +153,15 @@ bool Liveness::Corroborated(Slot slot) const {
   // Servers also miss a worker that is still making its first connections.
   const WorkerView& worker = cluster_.workers[slot.id];
   if (worker.heard ? !worker.report.joined() : !cluster_.resumed) return false;
-  return missed_tasks_[slot.id] >= enough || nobody_trains_;
+  return missed_tasks_[slot.id] >= enough || nobody_trains_ ||
+         LostWithAnother(*cluster_.MachineOf(slot));
+}
+
+// Of many workers that go at once, the servers miss those with the highest clocks only after the
+// others have been replaced.
+bool Liveness::LostWithAnother(const MachineView& machine) const {
+  return machine.heard && !cluster_.Responsive(machine) && !most_machines_silent_ &&
+         deaf_until_ < machine.last_heard && machine.last_heard < last_loss_;
 }
 
 Duration Liveness::SilenceOf(const Contact& contact, bool corroborated) const {

@@ -21,6 +21,7 @@ class Liveness {
   // Gathers what the servers say, for the calls that follow.
   void Survey();
   std::optional<Verdict> Judge(Slot slot) const;
+  void NoteLostMachine() { last_loss_ = cluster_.clock.now(); }
 
  private:
   std::optional<Verdict> JudgeExit(Slot slot) const;
@@ -30,6 +31,7 @@ class Liveness {
   Duration LostMachineLimit(Slot slot) const;
   Duration RunningProcessLimit(Slot slot) const;
   bool Corroborated(Slot slot) const;
+  bool LostWithAnother(const MachineView& machine) const;
   Duration SilenceOf(const Contact& contact, bool corroborated) const;
 
   const Cluster& cluster_;
@@ -39,6 +41,7 @@ class Liveness {
   bool nobody_trains_ = false;   // The shards are ready, and get neither steps nor reads.
   Duration common_allowance_{};  // For every machine, from how late the others have been.
   bool most_machines_silent_ = false;
+  Moment last_loss_{};
   Moment deaf_until_{};  // Most servers were silent, so the fault may have been the master's.
 };
 

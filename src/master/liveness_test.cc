@@ -182,6 +182,22 @@ TEST(Liveness, ANewMasterOfManyMachinesWaitsForSlowFirstPackets) {
   EXPECT_LT(TimeToReplace(cluster, kWorker, 1), 2s);
 }
 
+TEST(Liveness, AMachineThatNoServerMissesGoesEarlyOnlyTogetherWithAnother) {
+  RunningCluster cluster;
+  cluster.edit = [](pb::Control& message) {
+    if (!message.has_server_report()) return;
+    auto& tasks = *message.mutable_server_report()->mutable_silent_tasks();
+    tasks.erase(std::remove_if(tasks.begin(), tasks.end(),
+                               [](const pb::Silence& task) { return task.id() != 0; }),
+                tasks.end());
+  };
+  for (const TaskId task : {0, 1}) cluster.Freeze(cluster.Worker(task).machine);
+  EXPECT_LT(TimeToReplace(cluster, kWorker, 1), 2s);
+  cluster.Run(1s);
+  cluster.Freeze(cluster.Worker(2).machine);
+  EXPECT_GT(TimeToReplace(cluster, kWorker, 2), 3s);
+}
+
 TEST(Liveness, AFifthOfTheMachinesVanishWithNoSpares) {
   RunningCluster cluster({.workers = 40, .servers = 5, .machines = 45});
   cluster.Freeze(cluster.Server(0).machine);
