@@ -75,10 +75,11 @@ def watch(job: Job, start: Status, seconds: float) -> Stretch:
 
 
 def choose_victims(fault: str, status: Status, draw: random.Random) -> list[int]:
-    pids = [entry["pid"] for entry in status["servers" if fault == "server" else "tasks"]]
+    entries = status["servers" if fault == "server" else "tasks"]
+    pids: list[int] = [entry["pid"] for entry in entries if entry["pid"]]  # Some may be moving.
     draw.shuffle(pids)
     victims: set[int] = set()
-    for pid in filter(None, pids):  # One that is being moved has none.
+    for pid in pids:
         if len(victims.intersection(pids)) >= {"none": 0, "fifth": len(pids) // 5}.get(fault, 1):
             break
         with contextlib.suppress(FileNotFoundError):
