@@ -185,6 +185,9 @@ class ServerTest : public testing::Test {
     EXPECT_TRUE(worker.last.has_refusal());
     return worker.last.refusal().reason();
   }
+  bool HasFile(ServerId id, const std::string& name) {
+    return std::ranges::count(*disks_[id].Open()->List(), name) > 0;
+  }
   void Settle() { world_.RunFor(1s); }
 
   sim::World world_{1};
@@ -336,20 +339,17 @@ TEST_F(ServerTest, EmptyCopyCatchesUpBySnapshotAndTheLogStaysBounded) {
 }
 
 TEST_F(ServerTest, JoinerGetsAFreshSnapshotInsteadOfALongLog) {
-  const auto has_snapshot = [&](ServerId id) {
-    return std::ranges::count(*processes_[id]->Mount(disks_[id]).List(), "shard-0.snapshot") > 0;
-  };
   Puppet& worker = Join(0);
   processes_[2]->Kill();
   Place(0, {0, 1});
   for (StepNumber step = 0; step < 6; ++step) Push(worker, {0, 1, step, step}, 1);
-  ASSERT_FALSE(has_snapshot(0));
+  ASSERT_FALSE(HasFile(0, "shard-0.snapshot"));
   disks_[2].Restore({});
   Start(2);
   Place(0, {0, 1}, {2});
   ASSERT_EQ(master_.reports[0].caught_up_size(), 1);
-  EXPECT_TRUE(has_snapshot(2));
-  EXPECT_FALSE(has_snapshot(1));
+  EXPECT_TRUE(HasFile(2, "shard-0.snapshot"));
+  EXPECT_FALSE(HasFile(1, "shard-0.snapshot"));
   Place(2, {1, 2});
   EXPECT_EQ(Pull(Join(1), 0), 6);
 }
@@ -358,17 +358,11 @@ class LargeShardTest : public ServerTest {
  protected:
   static constexpr uint32_t kRows = 8192;  // Of 8 KiB, in each shard.
   static constexpr uint32_t kWidth = 1024;
+  static constexpr uint32_t kRowsInStep = 512;
   LargeShardTest() : ServerTest(3 * kRows, kWidth) {}
-};
 
-TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
-  constexpr uint32_t kRowsInStep = 512;
-  constexpr StepNumber kSteps = 64;
-  Puppet& worker = Join(0);
-  processes_[1]->extra_work_delay = 200ms;
-  const std::vector<int64_t> ones(kRowsInStep * kWidth, 1);
-  uint64_t most = 0;
-  for (StepNumber number = 0; number < kSteps; ++number) {
+  static void SendLargeStep(Puppet& worker, StepNumber number) {
+    const std::vector<int64_t> ones(kRowsInStep * kWidth, 1);
     Bytes step;
     step.Put(StepHeader{0, 1, number, number});
     step.Put(SectionHeader{number, kRowsInStep, 0, Encoding::kInt64});
@@ -378,6 +372,16 @@ TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
     step.Append(AsBytes<uint32_t>(rows));
     step.Append(AsBytes<int64_t>(ones));
     Send(worker, step, {});
+  }
+};
+
+TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
+  constexpr StepNumber kSteps = 64;
+  Puppet& worker = Join(0);
+  processes_[1]->extra_work_delay = 200ms;
+  uint64_t most = 0;
+  for (StepNumber number = 0; number < kSteps; ++number) {
+    SendLargeStep(worker, number);
     for (int turn = 0; turn < 1000 && Saved(worker) <= number; ++turn) {
       world_.RunFor(10ms);
       most = std::max(most, first_weights_[1]->UndoBytes());
@@ -387,6 +391,25 @@ TEST_F(LargeShardTest, SnapshotOnASlowDiskKeepsFewOldRows) {
   constexpr uint64_t kRowBytes = kWidth * sizeof(int64_t) + 2;
   EXPECT_GT(most, kRows / 4 * kRowBytes * 3 / 4);
   EXPECT_LE(most, (kRows / 4 + kRowsInStep) * kRowBytes);
+}
+
+TEST_F(LargeShardTest, SnapshotIsSpreadOutUnlessAJoinerWaitsForIt) {
+  Puppet& worker = Join(0);
+  processes_[2]->Kill();
+  Place(0, {0, 1});
+  disks_[2].Restore({});
+  Start(2);
+  const auto writing = [&](ServerId id) { return HasFile(id, "shard-0.snapshot-draft"); };
+  for (StepNumber number = 0; !writing(0); ++number) {
+    ASSERT_LT(number, 100);
+    SendLargeStep(worker, number);
+    world_.RunFor(200ms);
+  }
+  Settle();
+  EXPECT_TRUE(writing(0));
+  Place(0, {0, 1}, {2});
+  EXPECT_FALSE(writing(0));
+  EXPECT_TRUE(HasFile(2, "shard-0.snapshot"));
 }
 
 TEST_F(ServerTest, AcknowledgedStepSurvivesPowerLossEverywhere) {
