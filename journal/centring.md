@@ -15,7 +15,7 @@ For grouped files we first passed the gradient only when it was beyond four devi
 0.4385, and left a dead zone which cost small steps 0.4%, so the threshold went.
 
 Two long groups, one after the other, still score 0.46 to 0.48. By their labels they cannot be told
-from drift, where order must be kept, so we left them. Input sorted by label is different enough to
+from drift, where order must be kept, so we left them (but see `calibration.md`). Input sorted by label is different enough to
 detect, and the planner interleaves it.
 
 ## Rates

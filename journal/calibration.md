@@ -1,0 +1,75 @@
+# Calibration with few clicks in a step
+
+With 800 workers, 100M rows and a click rate of 0.5%, the model predicted 0.958 of the held-out clicks.
+We guessed that averaging the shifts of steps with two clicks was biased. That guess was mostly wrong.
+
+## Most of it was the held-out set
+
+Its 2M rows hold 10,198 clicks, where the training set's rate gives 9,938. So a perfect model scores
+0.974 on it. The `rare` case now holds out 20M rows, on which a perfect model scores 0.998.
+
+The rest is a wander, which one final figure cannot show. So we scored 30,000 fixed rows after each
+window of `tests/reference/replay`. Below, *mean* and *deviation* are over the second half of the job,
+relative to a perfect model. The losses agree within 0.05%, which is why nothing had shown the fault.
+
+| Workers × step rows, delay | Rows | Before: mean, deviation | After | Range in windows 20 to 80, before | After |
+| --- | --: | --: | --: | --: | --: |
+| 800 × 390, 2 | 100M | 0.992, 1.7% | 0.990, 1.2% | 0.84 to 1.44 | 0.95 to 1.26 |
+| 800 × 390, 4 | 100M | 0.991, 2.6% | 0.990, 1.6% | 0.22 to 22 | 0.85 to 1.06 |
+| 800 × 48, 4 | 12.5M | 0.996, 3.0% | 0.985, 1.3% | 0.25 to 6.0 | 0.86 to 1.85 |
+| 100 × 390, 1.5 | 12.5M | 0.992, 1.5% | 0.989, 1.4% | 0.93 to 1.10 | 0.94 to 1.28 |
+
+Sequential AdaGrad wanders too: stopped at four of the last files of the 12.5M rows, it scored 0.996 to
+1.030. On the 100M rows it scores 1.014 on the new held-out set. One run of 800 real workers after the
+change, on a busy machine, scored 0.990 there, and 0.967 on the old set.
+
+## The cause of the wander
+
+Centring divided by the step's curvature plus a prior of 0.25. With two clicks in a step, that left a
+ninth of the error in the click rate in the gradients. All 39 features of a row corrected it, in 800
+workers, and by our estimate more strongly than the bias did. With the delay, that rang. A million rows
+at a click rate of 4% on 800 workers ended at 0.92, and 0.5% worse in loss; they now end at 1.01.
+
+The same leak had hidden a second fault. The weights sink as rare features are learnt, and the bias, a
+running average, trails them.
+
+| Tried | Result |
+| --- | --- |
+| No leak at all | The ringing stops, but the mean falls to 0.974 (100 × 390). a9a on 16 workers ends at 1.10. |
+| A higher threshold for Newton's method (our first guess); a prior of 0.05 | The mean moves by 0.1% and 0.2%. |
+| Projecting out of the gradients what would move the mean margin | An extra pass, and the deviation doubles (800 × 48, click rate 4%). |
+| A horizon that balances lag against noise, the cube root of 6 rows² / click rate | Mean 0.987, but small jobs forget too soon: two sites in turn score 0.515 against 0.499. |
+| A leak in proportion to 1 / √(a window's curvature) | Whatever size repairs a9a makes Avazu ring on 16 workers: 1.19 or more. |
+| **A leak that corrects up to 12% in a round trip, and less at first** | a9a 1.03 and Avazu 0.98 (it was 1.22). At 24%, a9a rings: 1.15. |
+| **A horizon of at most 250,000 rows plus a fortieth of those so far** | Raises the mean from 0.981 to 0.989 (100 × 390). Jobs under 1.7M rows keep theirs. |
+| **A floor under the bias's curvature, in place of the prior** | By the arithmetic, steps of 16 rows had moved the bias a quarter as far as their rows should. |
+
+**Not fixed:** the mean is still 1% low, and up to 1.5% in the smallest steps. Lag explains about half.
+
+The public samples, with one worker, went from 0.4696, 0.4105 and 0.3243 to 0.4703, 0.4105 and 0.3243
+(Criteo, Avazu, a9a). Correlated columns on 800 workers went from 0.381233 to 0.381234.
+
+## An archive sorted by label
+
+A shorter horizon made its test fail, and showed that it had been passing with a calibration of 1.13.
+The archive's size was estimated, its last piece got the whole error, and training ended on a run of
+clicks. Archives are now measured before they are cut: 0.98. The same 100,000 rows as a plain file score
+0.91, before and after. We suspect that turns of 8 rows are too coarse for steps of 78.
+
+## Long runs of different kinds
+
+Log loss on held-out rows of both kinds, one replay each. The sites differ by 1.6 in the margin.
+
+| Input | Sequential: shuffled | In order | Nightjar: shuffled | In order, before | After |
+| --- | --: | --: | --: | --: | --: |
+| Two sites with a site column, 4 workers | 0.4954 | 0.4963 | 0.4955 | 0.4986 | 0.4974 |
+| The same, 16 workers | | | 0.4955 | 0.4969 | 0.5002 |
+| Two unrelated planted models, no such column, 8 workers | 0.3755 | 0.3822 | 0.3755 | 0.3852 | 0.3844 |
+
+So order costs sequential training up to 2%, and us up to 0.8% more. We did not reproduce the 6 to 10%
+of `centring.md`. Without the leak the sites scored 0.502 and 0.506, as the bias took the second site's
+click rate before its weight could. So when a step's rows share a value and their click rate is beyond
+chance, the bias now averages over all rows so far. The test must be strict. At two deviations the
+sites matched sequential training, but with a date column and rare clicks, chance excesses went to the
+date's weight, and a new date scored a calibration of 0.47. It now scores 0.97 to 1.04, and 1.07 to 1.15
+before all these changes.
