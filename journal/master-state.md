@@ -48,4 +48,4 @@ The master remembers the last in-sync set of two or more, with each member's mac
 
 That last case shows a limit which no timeout removes. If a shard's only remaining disk has lost its tail,
 and neither the store nor a running worker remembers the steps in it, those steps are redone from the
-input. It takes a fault in every copy at once.
+input. It takes a fault in every copy at once. A lone disk therefore [no longer leads](lone-disk.md) without proof.

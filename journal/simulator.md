@@ -43,7 +43,9 @@ All were in code that was minutes old. None was in the log or snapshot files, or
 | **An acknowledged step lost**, by those two fixes together: the first steps could be acknowledged while the saved state still said that no worker had joined, so an emptied disk led. | 1 of 35,000 | Workers learn where the shards are only once the store says that every shard has committed. Only before that does an empty log count. |
 | The wait for more agents at the start grew with the job: 51 s at 10,000 workers. | The first such run | At most 8 s. |
 
-## A limit that it found, and what remains of it
+## A limit that it found
+
+It has since been closed, and its excuse removed: see [lone-disk.md](lone-disk.md). This section tells of the first attempts.
 
 Seed 24046, of that day's code: with two copies, every machine lost power, one disk came back under a second old, and the other
 machine stayed unreachable for 8 s. The old disk held all that the master had saved, and the workers that knew better were dead. It

@@ -31,7 +31,6 @@ SAFEGUARDS = {
             "return newest_->Append(pieces);",
         )
     ],
-    "second disk": [("src/master/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
     "read gate": [("src/shard/primary.cc", "return gate_.Allows(s);", "return s.count < ~0U;")],
     "save before publish": [
         (

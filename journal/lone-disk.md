@@ -1,0 +1,64 @@
+# When one disk may lead a shard
+
+## The problem
+
+After all of a shard's copies were down, one disk used to lead once the others had been away for 8 s, if it held all that the store
+and the running workers remembered. A disk that was rolled back by a moment passes that test. Seeds 3001526 and 3037842 (at "Record
+what a slow worker costs, and factorization's wall time") lost acknowledged steps that way, and passed only because the simulator
+excused them. With the excuse gone and that rule in place, they fail "acknowledged survives" and "copies agree".
+
+No wait cures it. To the master, "this disk is whole and the other is gone for good" and "this disk is old and the other is late" look
+the same. A rule that goes on in the first case loses data in the second, so some jobs that used to finish must now stop.
+
+## Options
+
+The last column counts jobs that fail because a disk never returns, in seeds 3000001 to 3020000, with two copies and with three. Each
+is a storm that destroys a machine and, within moments, restarts the only other copy that is in sync.
+
+| Option | Verdict | Failed jobs |
+| --- | --- | --- |
+| Lead after 8 s. | Loses data: 2 of 40,000 seeds, and 14 of 2,000 in the `rollback` weather. | 0 |
+| Always demand a second disk. | Safe. But a shard that has lost a machine cannot restart its survivor for as long as a new copy takes to fill. | 188 + 36 |
+| **Also accept a ceiling.** A copy that is in sync alone commits nothing, so the master saves how far its log went. | Taken. The gain is small here because simulated copies fill at once; a full-size one takes seconds. | 169 + 29 |
+| Also accept the word of the workers, if all still run. | Not built; see below. | At best 147 + 21 |
+| Also keep a restarted copy in the set while only one of the others reports. | Tried in a scratch build: one condition in `ReviewShard`. Left out, since it makes a common failover wait for a late report to help a rare triple fault. | 169 + 20 |
+
+Workers looked like the natural witnesses, and are not enough. A read can show another task's step whose own acknowledgement is still
+on its way, so the counts that workers report do not bound what was shown. Replies would have to carry the commit index, and reports
+the epoch. Even then an entry that was committed and shown to nobody would be dropped, and the disk that applied it could never
+follow again. And the workers were all alive in at most 30 of the 198 cases: most are outages.
+
+## What counts as a second disk
+
+- **One that is empty, or known to be short, does not** while a third is away. Its damage says nothing about the first.
+- **One that is old without showing it does**, since nothing can tell. The longer log leads, so both must have lost the same steps.
+- **When no disk is away, the best one leads**, even beside empty ones. Refusing could save nothing, and would end every two-copy job
+  that loses a disk in an outage.
+- **A disk that was dropped from the set does not**, but it may lead if it reaches the ceiling.
+
+The price falls on two copies: an outage from which one machine never returns ends the job. Three copies are the default.
+
+## What went wrong on the way
+
+- **Shards deadlocked** (seed 3005036, 1 of 30,000). Two shards needed one server on two machines, and each held one disk while it
+  waited for the second. The old timeout had hidden this by letting a lone disk lead. They now take turns, the one that went down first
+  going first, so a shard that a departing server takes down cannot call it back.
+- **Giving up silent copies for a lone disk** had become pointless, and threw away whole copies in memory. They are now kept until
+  enough disks are back.
+- Spin's three counterexamples were slips in the model: a copy that was given up and not restarted counted as a disk, a restart could
+  slip between a choice and its save, and a commit index could fall. With two attempts the search takes 20.8 million states and 53 s,
+  and holds; CI runs it with one.
+
+## The slowest recoveries
+
+Of 30,000 seeds, 41 took between 19 and 26.1 s. The thirteen that we read had one shape: a machine was gone before the job had opened, its server was
+given up after 11 to 17 s, and the other disk then waited 8 s more, with no step to lose. The silence now counts towards that wait.
+With the turns, the slowest of the same seeds took 18.6 s. One later seed took 22.0 s, of which a shard spent 8 s waiting to hear from
+shards that were yielding to it; that wait is gone too.
+
+## Runs
+
+On six cores of a busy machine.
+
+| Seeds | Failed | Slowest recovery |
+| --- | --- | --- |
