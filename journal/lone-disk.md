@@ -13,7 +13,7 @@ the same. A rule that goes on in the first case loses data in the second, so som
 ## Options
 
 The last column counts jobs that fail because a disk never returns, in seeds 3000001 to 3020000, with two copies and with three. Each
-is a storm that destroys a machine and, within moments, restarts the only other copy that is in sync.
+is a storm that destroys a machine and, before the master has dropped it, restarts the only other copy that is in sync.
 
 | Option | Verdict | Failed jobs |
 | --- | --- | --- |
@@ -62,3 +62,6 @@ On six cores of a busy machine.
 
 | Seeds | Failed | Slowest recovery |
 | --- | --- | --- |
+| 50,000 storms with five servers, from seed 4000001, before that last change | 0 | 22.0 s |
+| 60,000 from seed 3000001, at 4698320. In 528 the job had to fail for want of a disk, and did. | 0 | 18.6 s |
+| 10,000 in the `rollback` weather, at 4698320 | 0 | 15.7 s |
