@@ -210,3 +210,5 @@ other assertions. The simulator lost its excuse for lost steps, so it is stricte
 then fail with that cause. That excuse reads the master's own holders and ceiling, so only a unit test would notice a master that never saves a ceiling.
 
 The first `lone-old-disk` passed on the unsafe build. It had three servers, and a master that misses most servers suspects itself and decides nothing. It now has five.
+
+After these fixes, on 4698320 and with `--gradients`, `drive.py` (seed 840202, 30 rounds, 12 half-saved steps, longest stall 3.8 s) and 8 jobs of `hail.py` (from 840300) broke no promise.
