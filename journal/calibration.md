@@ -10,7 +10,7 @@ Its 2M rows hold 10,198 clicks, where the training set's rate gives 9,938. So a 
 
 The rest is a wander, which one final figure cannot show. So we scored 30,000 fixed rows after each
 window of `tests/reference/replay`. Below, *mean* and *deviation* are over the second half of the job,
-relative to a perfect model. The losses agree within 0.05%, which is why nothing had shown the fault.
+relative to the training rows' click rate. The losses agree within 0.05%, which is why nothing had shown the fault.
 
 | Workers × step rows, delay | Rows | Before: mean, deviation | After | Range in windows 20 to 80, before | After |
 | --- | --: | --: | --: | --: | --: |
@@ -45,6 +45,7 @@ running average, trails them.
 | **A floor under the bias's curvature, in place of the prior** | By the arithmetic, steps of 16 rows had moved the bias a quarter as far as their rows should. |
 
 **Not fixed:** the mean is still 1% low, and up to 1.5% in the smallest steps. Lag explains about half.
+With the wander, one run can be 3% off: 16 workers on 20M rows ended at 0.971, and sequential training at 0.963.
 
 The public samples, with one worker, went from 0.4696, 0.4105 and 0.3243 to 0.4703, 0.4105 and 0.3243
 (Criteo, Avazu, a9a). Correlated columns on 800 workers went from 0.381233 to 0.381234.
