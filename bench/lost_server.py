@@ -52,9 +52,13 @@ class Machine:
         )
         self._tunnel.signal(signal.SIGCONT)
         words = flags(store=store, state=self.folder, host=self.host, roles="server", cores=1)
-        self._agent = lab.start(*pin, *inside, NIGHTJAR, "agent", *words)
+        self._start_agent = lambda: lab.start(*pin, *inside, NIGHTJAR, "agent", *words)
+        self.start()
 
-    def destroy(self) -> None:
+    def start(self) -> None:
+        self._agent = self._start_agent()
+
+    def kill(self) -> None:
         self._agent.kill()  # Its server ends with it, and peers see the connections close.
 
 
@@ -106,18 +110,23 @@ def measure(lab: Lab, args: argparse.Namespace) -> None:
     )
     job.wait_for_progress()
     wait_until(lambda: len(list(lab.folder.rglob("*.snapshot"))) >= 3 * args.servers, "snapshots")
-    usual, before = rate(job, args.calm)
+    usual, _ = rate(job, args.calm)
     free_core = cores[args.servers]
     for loss in range(args.losses):
-        machines.append(Machine(lab, store, len(machines) + 1, free_core))
+        if not args.away:
+            machines.append(Machine(lab, store, len(machines) + 1, free_core))
         time.sleep(1)
         before, server = job.wait_for(bool), loss % args.servers
         victim = next(m for m in machines if m.host == before["servers"][server]["host"])
-        victim.destroy()
+        victim.kill()
+        if args.away:
+            time.sleep(args.away)
+            victim.start()
         free_core = victim.core
         led, whole = follow_recovery(job, before, server)
         _, after = rate(job, 2)
-        shutil.rmtree(victim.folder)
+        if not args.away:
+            shutil.rmtree(victim.folder)
         earlier, (usual, _) = usual, rate(job, args.calm)
         rows, speed = after["rows_trained"] - before["rows_trained"], (earlier + usual) / 2
         lost = after["seconds"] - before["seconds"] - rows / speed
@@ -137,6 +146,7 @@ def main() -> None:
     parser.add_argument("--step-rows", type=int, default=300)
     parser.add_argument("--losses", type=int, default=3)
     parser.add_argument("--calm", type=float, default=8, help="seconds that give the usual rate")
+    parser.add_argument("--away", type=float, help="no spare: it is back, with its disk, so late")
     args = parser.parse_args()
     if len(Path("/proc/net/dev").read_text().splitlines()) > 3:
         sys.exit("run this under `unshare --net`: it changes addresses and routes")
