@@ -22,7 +22,6 @@ struct ServerContext {
   Time now;
   bool report_soon = false;
   size_t parked_bytes = 0;
-  bool own_shard_joins = false;
   bool snapshot_underway = false;  // At any of its copies.
 
   const pb::JobSpec& job() const { return setup.job; }

@@ -10,10 +10,6 @@ void Copy::Configure(const pb::ShardConfig& config) {
   if (config.epoch() <= config_.epoch()) return;
   if (config.reign() != config_.reign()) StepDown();
   config_ = config;
-  if (replica_.shard() == context_.setup.id) {
-    context_.own_shard_joins =
-        config.in_sync_size() > 1 && std::ranges::count(config.joining(), context_.self()) > 0;
-  }
   follower_.LearnReign(config.reign());
   if (!Appointed()) early_fences_.clear();
   context_.report_soon = true;
@@ -90,8 +86,7 @@ void Copy::OnClosed(ConnectionId connection) {
 
 bool Copy::Poll() {
   UpdateRole();
-  follower_.Poll(context_.own_shard_joins && replica_.shard() != context_.setup.id &&
-                 config_.in_sync_size() > 1);
+  follower_.Poll();
   const bool more = primary_ && primary_->Poll();
   if (export_ordered_ && !exporting_ && !exported_ && primary_ && replica_.ready() &&
       replica_.state().ledger.retired_tasks() == context_.job().workers()) {

@@ -92,11 +92,11 @@ void Follower::Drop() {
   replica_.AbandonReceiving();
 }
 
-void Follower::Poll(bool put_off_joining) {
+void Follower::Poll() {
   if (replica_.failed()) Drop();
   if (!stream_) return;
   pb::Replication message;
-  if (stream_->phase == Phase::kOwesOutline && replica_.ready() && !put_off_joining) {
+  if (stream_->phase == Phase::kOwesOutline && replica_.ready()) {
     stream_->phase = Phase::kOutlined;
     *message.mutable_outline() = replica_.state().log;
     return Reply(message);

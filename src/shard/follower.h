@@ -15,7 +15,7 @@ class Follower {
   void OnClosed(ConnectionId connection);
   // From now on, primaries of earlier reigns get no acknowledgement from this copy.
   void LearnReign(uint64_t reign);
-  void Poll(bool put_off_joining);
+  void Poll();
 
   bool following() const { return stream_.has_value(); }
   uint64_t reign() const { return reign_; }
