@@ -12,7 +12,8 @@ read scatters into the rest of that and then the shared one. Sends gather into o
 connection and turn.
 
 Handlers only note what is ready. Had they read and re-armed, `io_context::poll` would not return
-under steady input, and the state machine's `Poll` would starve.
+under steady input, and the state machine's `Poll` would starve. Workers' connections to a server
+also share a time slice; `catch-up.md` says why.
 
 `build/bench/runtime/runtime_bench --benchmark_filter=RoundTrip`, CPU microseconds of both ends for
 a request and its reply over loopback, on a busy virtual machine, before the fix below:

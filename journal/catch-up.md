@@ -1,0 +1,83 @@
+# What a lost server costs
+
+## The problem
+
+Until its successor has caught up, a lost server's neighbour leads two shards, and the bound ties the whole job
+to it. On real machines the successor's other two shards took 11–30 s, and that one 38–57 s (`full-night.md`).
+
+`bench/lost_server.py` shows the same on one host: four saturated one-core servers with 62.5 million weights a
+shard, each behind a tunnel that takes about a third of its core. Connections close at the kill, so detecting
+silence is not in these figures. The host was very busy throughout (load 50 to 750, much of it the job's own
+workers), and the calm rate moved between 0.8 and 1.4 million rows a second. Differences under a second are noise.
+
+## Three causes
+
+- **The joiner got one piece for each round of the workers.** A turn of the event loop read every ready connection,
+  and only then the next 4 MB from the disk. So the busier the primary, the slower it fed the one process that could relieve
+  it. The other two snapshots arrived in 2 s, and this one in 7 s. Workers' connections now share 10 ms of each turn.
+- **The newcomer replayed log.** With that fixed, its core was 95% busy. The log after a snapshot is up to twice the
+  snapshot's size, and has to be sent, synced and applied. A primary now writes a fresh snapshot as soon as it dials a
+  joiner, while that one is still touching its tables.
+- **It touched its tables twice**, once empty and once for the snapshot. The second time took 21% of its core, although the same
+  amount had been freed seconds before: a virtual machine gives free pages back to its host. The old tables are now freed
+  just before the new ones are made, and that share fell to 2%.
+
+No message or file format changed.
+
+## Measured
+
+Seconds, for every loss. *Before* is 223929f.
+The series with and without the changes ran alternately. The first and third rows had less of their cores to themselves.
+
+| Workers | Variant | Until the successor leads | Training lost |
+| --: | --- | --- | --- |
+| 200 | Before, first look | 15.6, 11.4 | 5.8, 4.5 |
+| 200 | Before | 10.0, 14.1, 12.8, 11.4, 7.6, 7.7 | 4.4, 5.2, 4.1, 5.6, 3.0, 2.0 |
+| 200 | The slice alone | 10.1, 5.3, 9.9 | 5.0, 0.4, 4.0 |
+| 200 | **All three** | 6.4, 6.9, 5.5, 5.7, 7.0, 6.5, 6.8, 7.5 | 3.1, 3.4, 2.4, 2.4, 3.8, 2.3, 3.3, 2.9 |
+| 800 | Before | 15.4, 18.0, 12.8, 24.4 | 5.5, 4.9, 3.8, 8.4 |
+| 800 | **All three** | 5.6, 6.4, 6.8, 5.0, 6.5, 6.5 | 1.7, 3.4, 3.6, 2.9, 3.3, 2.9 |
+| 800 | With every snapshot flat out | 6.1, 6.7 | 3.2, 2.3 |
+| 800 | With pieces of 8 MiB | 5.4, 5.2 | 2.5, 2.6 |
+| 800 | "Catch up on a server's own shard first" | 6.0, 6.0 (whole after 12.0, 11.3) | 3.6, 4.3 |
+| 800 | Before; no spare, back with its disk after 40 s | 31.2 after that | 22.7 |
+| 800 | All three; likewise | 12.1 after that | 12.2 |
+
+The time no longer grows with the number of workers. Larger pieces gain little, and hold the log up for longer.
+
+We expected the own shard first to win. It did not lead any sooner, since the neighbour bounds that. And work that the
+newcomer does before it leads slows nobody further, while the same work afterwards comes out of the job's slowest core.
+
+Without a spare machine, nothing here helps during the absence itself.
+
+## Snapshots, one server after another
+
+The long turn had paced snapshots by accident: one piece a round. With short turns they would run flat out, and among
+64 servers one would nearly always be holding the rest back. So a server now writes one at a time, in step with its log.
+Calm rates with 800 workers, alternately: 1.21 and 1.34 million rows a second, against 1.09 and 1.00 flat out. That is four servers;
+64 were not measured. The price is a longer log on the disk, and old rows kept for longer. At half their limit the snapshot hurries.
+
+## Not built
+
+| Idea | Why not |
+| --- | --- |
+| Feed the joiner from a backup | It needs a second kind of stream, which must never cut a log that a primary has counted. The newcomer's core was 73% busy, so it could finish about a quarter sooner at best. |
+| Promote the backup with the least to do | On a ring the promoted backup already feeds only one of the three shards. The choice matters only when neighbours are lost together. |
+| Several small shards a server | The only cure for the doubled load itself, but it multiplies frames. |
+| Touch a spare machine's memory in advance | At 4.2 ns a byte, three tables take 6 s on a fresh virtual machine. This may now be the largest part there. |
+| Send keys once for pull and push | See `speed.md`. It would change the workers' frames, and speeds calm and faulted runs alike. |
+
+The pause at the hand-back of the lead is inside the totals above, and was not measured apart.
+
+## Repeated work
+
+A primary no longer checks its own entries again when it applies them, and rebuilding a ledger no longer unpacks sums.
+The ledger's check was 0.35% of the profile, and the gain is within the noise. `server_load`, million keys per server CPU-second,
+before and after all the changes on this page, alternately:
+
+| Keys in a frame | Before | After |
+| --: | --- | --- |
+| 400 | 20.5, 19.3, 16.9 | 20.8, 19.1, 15.9 |
+| 1,700 | 33.3, 35.7, 34.2 | 34.0, 40.9, 36.5 |
+
+The target of 26 at 400 keys is still missed.
