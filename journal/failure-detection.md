@@ -59,7 +59,6 @@ to 750, and nobody was replaced. The master took 5.5% of a core over 10 s of tha
   a master that hears no server distrusts itself anyway. The clock stays, since a real event loop may
   read only part of the backlog first, but no measurement shows that it is needed.
 
-## Open
+## Later
 
-Lateness is one number for the cluster, so one machine that is often a second late slows every verdict.
-That errs on the safe side, and was not measured on many real machines.
+Lateness was one number for the cluster, so one late machine slowed every verdict. `fault-cost.md` has what replaced it.
