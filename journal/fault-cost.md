@@ -66,7 +66,11 @@ fastest task, and the bound covers less time. Six faults each, at 0.33 s for a w
 | 3, the staleness (chosen) | 0.32 | 0.43 |
 
 We hoped that skipping would also make a slow worker free. `bench/slow_worker.py --workers 7`, where perfect sharing loses 10.7%, gave
-medians of 15.6% and 2.8% without it and 10.4% and 15.2% with it. Single rounds ran from -22% to 36%, so this shows nothing. It needs a quiet machine.
+medians of 15.6% and 2.8% without it and 10.4% and 15.2% with it. Single rounds ran from -22% to 36%, so this shows nothing.
+Three later pairs gave 21%, 26% and 23% without and 23%, 18% and 17% with, in as much noise. It needs a quiet machine.
+
+Skipping was suspected when the test on drifting data missed its limit under load. With 15 such jobs at once on ten cores, the limit was
+missed in 17 of 129 runs of the old code, 24 of 132 of the new with skipping off, and 5 of 130 with it on. So the miss is older, and remains.
 
 ## Not built
 
