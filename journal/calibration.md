@@ -50,12 +50,32 @@ With the wander, one run can be 3% off: 16 workers on 20M rows ended at 0.971, a
 The public samples, with one worker, went from 0.4696, 0.4105 and 0.3243 to 0.4703, 0.4105 and 0.3243
 (Criteo, Avazu, a9a). Correlated columns on 800 workers went from 0.381233 to 0.381234.
 
+The Criteo sample's calibration went from 0.94 to 0.91, and we left it. Sequential training scores 0.914
+there at its best rate, and 0.87 to 0.91 at the others. The 2,000 held-out rows have 454 clicks, where the
+training rows' rate gives 432, and chance alone moves that count by 4%. Tuning to it would fit noise.
+
 ## An archive sorted by label
 
 A shorter horizon made its test fail, and showed that it had been passing with a calibration of 1.13.
 The archive's size was estimated, its last piece got the whole error, and training ended on a run of
-clicks. Archives are now measured before they are cut: 0.98. The same 100,000 rows as a plain file score
-0.91, before and after. We suspect that turns of 8 rows are too coarse for steps of 78.
+clicks. Archives are now measured before they are cut: 0.98.
+
+The same 100,000 rows as a plain file still scored 0.91, for two reasons. Turns of 8 rows left small
+steps with one label. And a split's share of clicks is off by up to one piece in 16, while the bias of
+a job with few workers averages over about three splits. Calibration and log loss, as means of six seeds
+in the replay; sequential training on the unsorted rows has 1.001 and 0.4012:
+
+| Rows in a turn | Pieces in a split | Splits, at least | 1 worker | 4 workers | 16 workers |
+| --: | --: | --: | --: | --: | --: |
+| 8 | 16 | 16 | 0.873, 0.4034 | 0.929, 0.4020 | 0.884, 0.4070 |
+| 1 | 16 | 16 | 0.876, 0.4033 | 0.943, 0.4016 | |
+| 1 | 64 | 16 | 0.943, 0.4015 | 0.997, 0.4012 | |
+| 8 | 16 | 256 | 0.988, 0.4013 | 0.975, 0.4016 | 0.884, 0.4070 |
+| 4 | 16 | 256 | 0.990, 0.4013 | 0.991, 0.4013 | 0.966, 0.4025 |
+| **2** | **16** | **256** | 0.990, 0.4013 | 0.992, 0.4013 | 0.996, 0.4015 |
+| 1 | 16 | 256 | 0.990, 0.4013 | 0.993, 0.4013 | 1.004, 0.4013 |
+
+Smaller splits do more than wider ones, and keep fewer files open.
 
 ## Long runs of different kinds
 

@@ -107,8 +107,10 @@ std::vector<pb::Split> DealPieces(const std::vector<pb::Piece>& pieces, uint64_t
 
 absl::StatusOr<std::vector<pb::Split>> InterleaveSplits(const InputSurvey& survey,
                                                         uint32_t workers) {
-  const uint64_t piece_bytes = std::max(SplitBytes(survey, workers) / kInterleavedPieces,
-                                        DivideUp(survey.text_bytes(), kMaxSplits));
+  // A split's share of clicks can be off by a whole piece, so the bias must average over many.
+  const uint64_t split_bytes = SplitBytes(survey, std::max(workers, 16U));
+  const uint64_t piece_bytes =
+      std::max(split_bytes / kInterleavedPieces, DivideUp(survey.text_bytes(), kMaxSplits));
   const uint64_t archive_pieces = DivideUp(kArchivePieces, survey.files.size());
   NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, piece_bytes, archive_pieces));
   const auto too_deep = [](const pb::Split& split) { return SeekBytes(split) > kMaxSeekBytes; };

@@ -9,7 +9,8 @@
 namespace nightjar {
 namespace {
 
-constexpr size_t kTurnRecords = 8;        // From each piece of an interleaved split.
+// From each piece of an interleaved split. With more, a small step would often hold one label only.
+constexpr size_t kTurnRecords = 2;
 constexpr size_t kRemotePiecesAhead = 8;  // Opened early, or small files would wait in turn.
 
 }  // namespace

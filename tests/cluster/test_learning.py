@@ -78,6 +78,15 @@ def test_input_sorted_by_label_trains_as_well(lab, name):
     assert scores["logloss"] < 1.005 * sequential(**files)["logloss"]
 
 
+@pytest.mark.parametrize("workers", [1, 4, 16])
+def test_input_sorted_by_label_stays_calibrated(lab, workers):
+    files = generate(lab, rows=100_000)
+    text = lab.folder / "sorted.tsv"
+    text.write_text("".join(sorted(lines_of(files["data"]), key=lambda line: line[0])))
+    scores = run_reference("replay", **(files | {"data": text}), workers=workers)["eval"]
+    assert scores["calibration"] == pytest.approx(1, abs=0.04)
+
+
 def test_a_column_that_groups_the_files_is_learnt(lab):
     random = np.random.default_rng(1)
     rates = [0.1, 0.2, 0.35]
