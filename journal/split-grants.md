@@ -21,7 +21,7 @@ at a quarter speed. The figure is the time to the end, over the time with perfec
 | **All three** | 1.001 | 1.001 | 1.001 | 1.001 | Never idle |
 
 - **Shrinking portions.** A task holds its share of 15 s, or of about 90% of the time left if that is less.
-- **Slow start.** It holds at most eight splits for each that it has finished lately. Before any pace is
+- **Slow start.** It holds at most two splits, plus the square of those it has finished lately, or eight times them if less. Before any pace is
   known, an equal share is four times too much for the slow worker.
 - **The last split.** A slow task that would finish one more split after everyone else is closed instead.
 
@@ -41,3 +41,24 @@ could then look slow, all were closed, and **the model was published without the
 simulator found it within minutes; the unit tests had tried only one slow task among many. Now the fastest
 task is never closed, and a job with ungranted splits fails instead of publishing. A rule that exists for
 speed had been trusted with correctness.
+
+## Equal workers trained out of order
+
+The test of drifting input failed now and then on a loaded machine. We guessed that a starved worker
+trained an early split late. A trace of the splits showed otherwise: all four workers kept pace. Slow start
+allowed eight splits for each one finished, so the first two to report got splits 8 to 23 of 64, and the
+other two trained 24 to 39 at the same time. Load only decided who reported before the deal.
+
+300,000 drifting rows, on 7 cores of a busy machine. The counts are runs over the test's limit, a log loss of 0.34715.
+*Disorder* is the mean distance between a split's place in the input and in training, with 12 jobs at once.
+
+| Rule | Disorder | 12 jobs at once | A worker paused for 1 s | A worker stopped 20 ms in every 21 | Worst loss |
+| --- | --: | --: | --: | --: | --: |
+| Eight for each finished | 4.3 | 5 of 96 | 0 of 18 | 2 of 16 | 0.34752 |
+| **The square of those finished** | 2.2 | 0 of 96 | 0 of 18 | 0 of 16 | 0.34675 |
+| That, and a quarter of the last seconds ahead, not half | 1.9 | 0 of 96 | 0 of 18 | 0 of 16 | 0.34677 |
+| That, and nothing ahead in the last 1.7 s | 1.4 | 0 of 96 | 0 of 18 | 1 of 16 | 0.34716 |
+
+The first change is enough, and the times in the table above stay 1.001. Its price is that a task has its full
+reserve against a master's outage a few splits later. A worker that is starved throughout still trains
+its first two splits late, since a grant is never taken back.

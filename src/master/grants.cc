@@ -10,7 +10,7 @@ constexpr double kSecondsAhead = 15;  // Enough to ride out the master's own res
 constexpr double kMemorySeconds = 10;
 constexpr double kPrior = 0.5;       // Splits credited to every task, so that no pace is zero.
 constexpr uint64_t kLeastHeld = 2;   // One to read, and one to fetch meanwhile.
-constexpr double kGrowth = 8;        // Splits that a task may hold for each that it has finished.
+constexpr double kGrowth = 8;        // The most splits to hold for each that the task has finished.
 constexpr double kMostShare = 1.25;  // Of an equal one: an early starter only looks fast.
 constexpr uint64_t kMostHeldInAll = 50000;  // Bounds the saved state.
 
@@ -80,7 +80,10 @@ uint64_t Grants::Wanted(TaskId id, const Outlook& outlook) const {
       std::min(kSecondsAhead, std::max(seconds_left / 2, 0.9 * seconds_left - 1.5));
   const double share =
       std::min((lately + kPrior) / outlook.total_lately, kMostShare / outlook.open_tasks);
-  const double splits = std::min(ahead * total_rate * share + 1, kLeastHeld + kGrowth * lately);
+  // A count of a few splits says little about pace. Whoever reported first would get a long run of
+  // them, and the others would be dealt later ones to train at the same time.
+  const double earned = kLeastHeld + std::min(kGrowth, lately) * lately;
+  const double splits = std::min(ahead * total_rate * share + 1, earned);
   return std::max(kLeastHeld,
                   std::min(static_cast<uint64_t>(splits), kMostHeldInAll / paces_.size()));
 }

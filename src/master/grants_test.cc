@@ -15,6 +15,14 @@ double Slowdown(uint32_t splits, double speed, double slow_share) {
   return std::chrono::duration<double>(took).count() * speed * (15 + slow_share) / splits;
 }
 
+// How far the furthest split that has been read is beyond the first that has not.
+int64_t Disorder(const FakeCluster& cluster) {
+  if (cluster.times_read.empty()) return 0;
+  int64_t first_unread = 0;
+  while (cluster.times_read.contains(first_unread)) ++first_unread;
+  return static_cast<int64_t>(cluster.times_read.rbegin()->first) - first_unread;
+}
+
 TEST(Grants, SlowWorkerDoesNotHoldUpTheEnd) {
   for (const auto& [splits, speed] : {std::pair(1600U, 20), {1600U, 5}, {6400U, 5}, {1600U, 1}}) {
     const double even = Slowdown(splits, speed, 1);
@@ -52,9 +60,18 @@ TEST(Grants, SplitsAreReadNearlyInFileOrder) {
   FakeCluster cluster({.workers = 8, .machines = 12});
   cluster.tasks[0].speed = 1;
   cluster.Run(60s);
-  uint64_t first_unread = 0;
-  while (cluster.times_read.contains(first_unread)) ++first_unread;
-  EXPECT_LT(cluster.times_read.rbegin()->first - first_unread, 60);  // Two seconds' worth.
+  EXPECT_LT(Disorder(cluster), 60);  // Two seconds' worth.
+}
+
+TEST(Grants, TheFirstToFinishASplitGetsNoLongRunOfThem) {
+  FakeCluster cluster({.workers = 4, .splits = 64});
+  for (double speed = 1; auto& task : cluster.tasks) task.speed = speed += 0.05;
+  int64_t worst = 0;
+  cluster.RunUntil([&] {
+    worst = std::max(worst, Disorder(cluster));
+    return cluster.times_read.size() == 64;
+  });
+  EXPECT_LT(worst, 16);
 }
 
 }  // namespace
