@@ -36,7 +36,7 @@ void CpuUse::Observe(Moment now, double cpu_seconds) {
 }
 
 std::optional<double> CpuUse::cores() const {
-  return seconds_ >= 3 && cpu_seconds_ > 0 ? std::optional(cpu_seconds_ / seconds_) : std::nullopt;
+  return measured() && cpu_seconds_ > 0 ? std::optional(cpu_seconds_ / seconds_) : std::nullopt;
 }
 
 bool MachineView::HasDisk(ServerId server) const {

@@ -52,6 +52,7 @@ class CpuUse {
   void Observe(Moment now, double cpu_seconds);
   // Nothing until it has been seen at work for a few seconds.
   std::optional<double> cores() const;
+  bool measured() const { return seconds_ >= 3; }
 
  private:
   std::optional<Moment> observed_;

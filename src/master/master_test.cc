@@ -159,6 +159,25 @@ TEST(Master, RatesAreSteadyAndHistoryIsBounded) {
   EXPECT_EQ(status.longest_stall_seconds(), 0);
 }
 
+TEST(Master, RowsTrainedDuringAnOutageAreNoBurstOfSpeed) {
+  RunningCluster cluster({.workers = 1, .servers = 2});
+  cluster.tasks[0].speed = 50;
+  cluster.Run(20s);
+  cluster.StopMaster();
+  cluster.Run(10s);
+  cluster.edit = [](pb::Control& message) {
+    if (message.has_server_report()) message.mutable_server_report()->clear_copies();
+  };
+  cluster.StartMaster();
+  cluster.Run(1s);
+  cluster.edit = nullptr;
+  for (int round = 0; round < 30; ++round) {
+    cluster.Run(170ms);
+    EXPECT_LT(cluster.Status().rows_per_second(), 7000);
+  }
+  EXPECT_GT(cluster.Status().rows_per_second(), 3000);
+}
+
 TEST(Master, FullSizeStateAndCostStaySmall) {
   RunningCluster cluster({.workers = 800, .servers = 64, .machines = 900, .matrices = 20});
   for (auto& task : cluster.tasks) task.speed = 1;

@@ -231,7 +231,8 @@ std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot)
   const MachineView& from = *cluster.MachineOf(slot);
   // Until its agent reports, a machine seems to have one core.
   if (!from.heard || from.load() <= from.cores()) return std::nullopt;
-  if (WorkersFit(from, from.workers, kShareToStay)) return std::nullopt;
+  // A new master has yet to see whether workers that share a core are mostly idle.
+  if (!from.cpu.measured() || WorkersFit(from, from.workers, kShareToStay)) return std::nullopt;
   const double pressure_here = OthersOn(cluster, from, slot).pressure();
   const std::vector<bool> taken = slot.is_server() ? TakenByPeers(cluster, slot.id)
                                                    : std::vector<bool>(cluster.machines.size());

@@ -60,6 +60,9 @@ TEST(Placement, ASuccessorSharesAWorkingMachineUntilThatGetsBusy) {
   work(10s);
   cluster.Freeze(cluster.Worker(0).machine);
   work(30s);
+  cluster.StopMaster();
+  cluster.StartMaster();
+  work(30s);
   EXPECT_EQ(ProcessesOn(cluster, cluster.Worker(0).machine), 2);
   EXPECT_EQ(cluster.Replaced(), 1);
 

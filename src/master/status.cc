@@ -110,6 +110,10 @@ void Chronicle::Update(double saved_share) {
   }
   if (advanced) advanced_ = cluster_.clock.now();
   if (summary.state() == pb::JobStatus::STARTING) return;
+  // The rows that a new master inherits lack those trained while there was none.
+  if (summary.rows_trained() > 0 && cluster_.rows_counted_at == 0) {
+    return summary.set_rows_per_second(0);
+  }
 
   // Rows come in reports, so they are dated by the report unless one is overdue.
   pb::Sample sample;
