@@ -75,7 +75,9 @@ in the replay; sequential training on the unsorted rows has 1.001 and 0.4012:
 | **2** | **16** | **256** | 0.990, 0.4013 | 0.992, 0.4013 | 0.996, 0.4015 |
 | 1 | 16 | 256 | 0.990, 0.4013 | 0.993, 0.4013 | 1.004, 0.4013 |
 
-Smaller splits do more than wider ones, and keep fewer files open.
+Smaller splits do more than wider ones, and keep fewer files open. Turns of 2 rows took 6M sorted rows from
+6.4 to 9.8 CPU-seconds, so they grow back to 8 with the size of a plain piece. That job now takes 7.3 against
+7.4 (two runs each, a busy machine), and calibrates at 0.97 and 0.99, where four earlier runs gave 0.89 to 0.94. Archives keep turns of 2.
 
 ## Long runs of different kinds
 

@@ -9,9 +9,14 @@
 namespace nightjar {
 namespace {
 
-// From each piece of an interleaved split. With more, a small step would often hold one label only.
-constexpr size_t kTurnRecords = 2;
 constexpr size_t kRemotePiecesAhead = 8;  // Opened early, or small files would wait in turn.
+
+// From each piece of an interleaved split. Long turns are cheaper, but a small job's steps would
+// often hold one label only. An archive's pieces are large even in a small job.
+size_t TurnRecords(const pb::Split& split) {
+  if (split.pieces().empty() || split.pieces(0).compressed()) return 2;
+  return std::clamp<uint64_t>(split.pieces(0).text_bytes() / (32 << 10), 2, 8);
+}
 
 }  // namespace
 
@@ -34,7 +39,7 @@ class SplitReader::Impl {
     while (true) {
       NJ_RETURN_IF_ERROR(OpenPieces());
       if (open_.empty() || consumed == wanted) break;
-      const size_t limit = split_.interleaved() ? kTurnRecords - turn_taken_ : kBatchRecords;
+      const size_t limit = split_.interleaved() ? turn_records_ - turn_taken_ : kBatchRecords;
       const std::span<Record> room(batch_.data(), std::min<uint64_t>(limit, wanted - consumed));
       NJ_ASSIGN_OR_RETURN(const size_t count, open_.front()->Next(room));
       if (count > 0 && rows != nullptr) NJ_RETURN_IF_ERROR(Parse(room.first(count), *rows));
@@ -74,7 +79,7 @@ class SplitReader::Impl {
     turn_taken_ += records_taken;
     if (records_taken == 0) {
       open_.pop_front();
-    } else if (!split_.interleaved() || turn_taken_ < kTurnRecords) {
+    } else if (!split_.interleaved() || turn_taken_ < turn_records_) {
       return;
     }
     turn_taken_ = 0;
@@ -110,6 +115,7 @@ class SplitReader::Impl {
   int next_piece_ = 0;
   std::deque<std::future<Opened>> opening_;
   std::deque<std::unique_ptr<RecordScanner>> open_;  // The front one has the turn.
+  const size_t turn_records_ = TurnRecords(split_);
   size_t turn_taken_ = 0;
 };
 
