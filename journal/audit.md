@@ -194,6 +194,7 @@ on a busy machine. Its oracle was `--model count`, compared key by key with coun
 | With the input's storage down, `status` gave no reason: no read waits when no task steps. | It names a task that is reading or computing. |
 | A master killed while writing its draft left a hidden file in the model's folder for good (3 in 40 kills). | The next publication removes it. |
 | A part of version 2 was called damaged. | Named. |
+| A server folder's `store-sequence` was a bare number. | It has a version. |
 | Shard files of version 2 ended the job after 300 s with `all copies are gone`; only the servers' logs had the cause. | Status names the failure within seconds, and so does the final message. |
 
 Left as they are:
@@ -201,7 +202,6 @@ Left as they are:
 - Hard links, and two URLs of one file, count as two files.
 - Ctrl-C waits while `train`'s own `nightjar-store` is stopped.
 - A secret file that gains a byte-order mark is another secret. UTF-16 without one is refused only for its header.
-- A server folder's `store-sequence` is a bare number, without a version.
 
 ### Tests replaced with the lone-disk rule
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "runtime/process.h"
 
 namespace nightjar {
@@ -61,6 +63,13 @@ TEST_F(MasterSeatTest, RefusesAStoreThatIsBehindTheServers) {
   folder_.NoteStoreSequence(job_, 1, 2);
   EXPECT_TRUE(absl::IsFailedPrecondition(Seat(2).TakeOver().status()));
   EXPECT_EQ(store_.ReadMaster(job_).value().record.attempt(), 1);
+}
+
+TEST_F(MasterSeatTest, RefusesAServersMarkOfAnUnknownVersion) {
+  Submit();
+  ASSERT_TRUE(folder_.PrepareServer(job_, 0).ok());
+  std::ofstream(folder_.server(job_, 0) / "store-sequence") << "2 1\n";
+  EXPECT_NE(Seat(1).TakeOver().status().ToString().find("has version 2"), std::string::npos);
 }
 
 TEST_F(MasterSeatTest, RefusesARecordOfAnUnknownVersion) {

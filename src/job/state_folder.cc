@@ -1,11 +1,11 @@
 #include "job/state_folder.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <fcntl.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "job/files.h"
 
@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kSequenceFile[] = "store-sequence";
+constexpr uint32_t kSequenceVersion = 1;
 constexpr size_t kOldLogsKept = 2;
 
 // Sorted. Whatever else a user keeps in the folder is left alone.
@@ -38,6 +39,20 @@ std::vector<std::string> JobsIn(const fs::path& folder) {
 void RemoveTree(const fs::path& path) {
   std::error_code ignored;
   fs::remove_all(path, ignored);
+}
+
+// The mark holds its version, a space and the sequence.
+absl::StatusOr<uint64_t> ReadSequence(const fs::path& mark) {
+  std::ifstream file(mark);
+  uint32_t version = 0;
+  if (file >> version && version != kSequenceVersion) {
+    return absl::FailedPreconditionError(absl::StrCat(mark.string(), " has version ", version,
+                                                      ", and this program reads only version ",
+                                                      kSequenceVersion));
+  }
+  uint64_t sequence = 0;
+  // A server is launched only after a write, so even an empty mark proves one.
+  return file >> sequence ? sequence : 1;
 }
 
 }  // namespace
@@ -90,7 +105,7 @@ void StateFolder::RemoveAll() const {
 // The marks are not synced: one that lags after a power loss never blames a sound store.
 void StateFolder::NoteStoreSequence(const std::string& job, uint32_t servers,
                                     uint64_t sequence) const {
-  const std::string text = absl::StrFormat("%020d\n", sequence);
+  const std::string text = absl::StrFormat("%d %020d\n", kSequenceVersion, sequence);
   for (uint32_t id = 0; id < servers; ++id) {
     const Descriptor file(open((server(job, id) / kSequenceFile).c_str(), O_WRONLY | O_CLOEXEC));
     if (file) std::ignore = write(file.get(), text.data(), text.size());
@@ -109,10 +124,7 @@ absl::Status StateFolder::CheckStoreIsNotOlder(const std::string& job, uint64_t 
   }
   if (job.empty()) return absl::OkStatus();
   for (const uint32_t id : ServersOf(job)) {
-    uint64_t seen = 0;
-    const std::string mark = ReadWord(server(job, id) / kSequenceFile).value_or("");
-    // A server is launched only after a write, so even an empty mark proves one.
-    if (!absl::SimpleAtoi(mark, &seen)) seen = 1;
+    NJ_ASSIGN_OR_RETURN(const uint64_t seen, ReadSequence(server(job, id) / kSequenceFile));
     if (seen > sequence) return older_than(server(job, id));
   }
   return absl::OkStatus();
