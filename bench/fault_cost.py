@@ -14,14 +14,13 @@ import random
 import signal
 import statistics
 import sys
-import tempfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
 from harness import Etcd, Job, Lab, Status, parent_of  # noqa: E402
-from stalls import machines_of, send  # noqa: E402
+from machines import machines_of, send, temporary_lab  # noqa: E402
 
 FAULTS = ["none", "worker", "fifth", "server", "worker-after-late-report"]
 SAMPLE_SECONDS = 0.01
@@ -172,16 +171,12 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     draw = random.Random(options.seed)
-    with tempfile.TemporaryDirectory() as folder:
-        lab = Lab(Path(folder))
-        try:
-            job = start_job(lab, options)
-            job.wait_for_progress()
-            time.sleep(5)
-            for fault in options.faults:
-                measure(job, fault, options, draw)
-        finally:
-            lab.close()
+    with temporary_lab() as lab:
+        job = start_job(lab, options)
+        job.wait_for_progress()
+        time.sleep(5)
+        for fault in options.faults:
+            measure(job, fault, options, draw)
 
 
 if __name__ == "__main__":

@@ -11,12 +11,12 @@ import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
 from harness import NIGHTJAR, Etcd, Job, Lab, Status, flags, wait_until  # noqa: E402
+from machines import temporary_lab  # noqa: E402
 
 HUB = "10.0.0.1"
 MTU = 9000
@@ -152,12 +152,8 @@ def main() -> None:
         sys.exit("run this under `unshare --net`: it changes addresses and routes")
     ip("link set lo up", f"address add {HUB} dev lo")
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-    with tempfile.TemporaryDirectory(dir=args.scratch) as folder:
-        lab = Lab(Path(folder))
-        try:
-            measure(lab, args)
-        finally:
-            lab.close()
+    with temporary_lab(args.scratch) as lab:
+        measure(lab, args)
 
 
 if __name__ == "__main__":

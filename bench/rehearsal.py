@@ -19,7 +19,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
 from fault_schedule import draw_faults  # noqa: E402
 from harness import NIGHTJAR, ROOT, Etcd, Job, Lab, flags, free_ports, parent_of  # noqa: E402
-from stalls import send, with_children  # noqa: E402
+from machines import send, with_children  # noqa: E402
 
 PAUSE_SECONDS = 40
 BOOT_SECONDS = 10

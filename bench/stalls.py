@@ -11,20 +11,14 @@ import random
 import signal
 import statistics
 import sys
-import tempfile
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
-from harness import Etcd, Job, Lab, Status, is_alive, parent_of  # noqa: E402
+from harness import Etcd, Job, Status  # noqa: E402
+from machines import machines_of, send, temporary_lab  # noqa: E402
 
 SETTLED = 2.0  # Seconds of progress that end a measurement.
-
-
-def send(pids: list[int], number: int) -> None:
-    for pid in pids:
-        if is_alive(pid):
-            os.kill(pid, number)
 
 
 def bytes_read(pid: int) -> int | None:
@@ -52,16 +46,6 @@ def longest_pause(pids: list[int], at_least: float) -> float:
         assert longest < 60, "the job did not recover"
         time.sleep(0.01)
     return longest
-
-
-def with_children(agents: list[int]) -> list[int]:
-    tasks = [task for agent in agents for task in Path(f"/proc/{agent}/task").iterdir()]
-    return [*agents, *(int(pid) for t in tasks for pid in (t / "children").read_text().split())]
-
-
-def machines_of(pids: list[int]) -> list[int]:
-    """The agents of these processes, with all their children."""
-    return with_children(list({parent_of(pid) for pid in pids}))
 
 
 def choose_victims(fault: str, status: Status, draw: random.Random) -> list[int]:
@@ -123,31 +107,27 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     draw = random.Random(options.seed)
-    with tempfile.TemporaryDirectory() as folder:
-        lab = Lab(Path(folder))
-        try:
-            store = Etcd(lab).url
-            lab.agent(store, "seat", roles="master")
-            for index in range(options.workers + options.servers):
-                lab.agent(store, f"machine-{index}", cores=1, roles="server,worker")
-            job = lab.train(
-                store=store,
-                data=Path(options.data).resolve(),
-                format="criteo",
-                epochs=100_000,
-                workers=options.workers,
-                servers=options.servers,
-            )
-            job.wait_for_progress()
-            time.sleep(3)
-            print(f"{'fault':24}{'median s':>10}{'worst s':>10}{'wrongly replaced':>18}{'load':>8}")
-            for fault in options.faults:
-                runs = [measure(job, fault, draw) for _ in range(options.repeats)]
-                stalls, wronged = zip(*runs, strict=True)
-                row = f"{statistics.median(stalls):10.2f}{max(stalls):10.2f}{sum(wronged):18}"
-                print(f"{fault:24}{row}{os.getloadavg()[0]:8.0f}", flush=True)
-        finally:
-            lab.close()
+    with temporary_lab() as lab:
+        store = Etcd(lab).url
+        lab.agent(store, "seat", roles="master")
+        for index in range(options.workers + options.servers):
+            lab.agent(store, f"machine-{index}", cores=1, roles="server,worker")
+        job = lab.train(
+            store=store,
+            data=Path(options.data).resolve(),
+            format="criteo",
+            epochs=100_000,
+            workers=options.workers,
+            servers=options.servers,
+        )
+        job.wait_for_progress()
+        time.sleep(3)
+        print(f"{'fault':24}{'median s':>10}{'worst s':>10}{'wrongly replaced':>18}{'load':>8}")
+        for fault in options.faults:
+            runs = [measure(job, fault, draw) for _ in range(options.repeats)]
+            stalls, wronged = zip(*runs, strict=True)
+            row = f"{statistics.median(stalls):10.2f}{max(stalls):10.2f}{sum(wronged):18}"
+            print(f"{fault:24}{row}{os.getloadavg()[0]:8.0f}", flush=True)
 
 
 if __name__ == "__main__":
