@@ -1,8 +1,6 @@
 """The Python package: custom workers under `nightjar run`, and scoring in process."""
 
 import math
-import os
-import signal
 import sys
 import textwrap
 
@@ -177,20 +175,43 @@ def test_counts_are_exact_although_workers_die_as_they_commit(lab, counted):
     assert job.finish()["attempts_replaced"] >= 4
 
 
+# Runs the example, and kills tasks 0, 1 and 0 at a random moment after they commit a chosen step.
+# The bound keeps the tasks level, so both reach these steps, of about 780, on any machine.
+DOOMED = """
+import os, random, runpy, signal, threading
+from pathlib import Path
+import nightjar
+
+commit = nightjar.Task.commit
+kill = threading.Timer(random.random() / 200, os.kill, (os.getpid(), signal.SIGKILL))
+
+def commit_and_die(task, summary):
+    commit(task, summary)
+    for number, (victim, step) in enumerate([(0, 150), (1, 350), (0, 550)]):
+        mark = Path(__file__).with_name(f"kill-{{number}}")
+        if task.id == victim and task.step >= step and not mark.exists():
+            mark.touch()
+            kill.start()
+        if kill.is_alive() and task.step == step + 50:
+            kill.join()
+
+nightjar.Task.commit = commit_and_die
+runpy.run_path({example!r})
+"""
+
+
 def test_the_example_learns_while_its_workers_are_killed(lab):
     example = ROOT / "examples/factorization_machine.py"
     assert len(example.read_text().splitlines()) < 60
     lab.run("generate", "clicks", "--out", "logs", "--rows", 200_000, "--test-rows", 20_000)
     logs = {"data": "logs/train", "eval": "logs/test"}
-    job = start(lab, example.with_suffix(".toml"), example, workers=2, step_rows=128, **logs)
-    status = None
-    for task in (0, 1, 0):
-        status = job.wait_for_progress(status)
-        os.kill(status["tasks"][task]["pid"], signal.SIGKILL)
-        killed = status["tasks"][task]["attempt"]
-        status = job.wait_for(lambda s, t=task, a=killed: s["tasks"][t]["attempt"] > a)
+    script = lab.folder / "doomed.py"
+    script.write_text(DOOMED.format(example=str(example)))
+    job = start(lab, example.with_suffix(".toml"), script, workers=2, step_rows=128, **logs)
     report = job.finish()
 
+    assert sorted(path.name for path in lab.folder.glob("kill-*")) == ["kill-0", "kill-1", "kill-2"]
+    assert report["attempts_replaced"] >= 3
     labels = [line[0] for file in (lab.folder / "logs/test").iterdir() for line in file.open()]
     rate = labels.count("1") / len(labels)
     assert report["rows_trained"] == 200_000
