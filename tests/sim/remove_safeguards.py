@@ -31,6 +31,8 @@ SAFEGUARDS = {
             "return newest_->Append(pieces);",
         )
     ],
+    "second disk": [("src/master/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
+    "ceiling": [("src/master/recovery.cc", "state.has_ceiling() || copy == nullptr", "true")],
     "read gate": [("src/shard/primary.cc", "return gate_.Allows(s);", "return s.count < ~0U;")],
     "save before publish": [
         (
@@ -53,11 +55,13 @@ def build(source: pathlib.Path, target: str, jobs: int) -> None:
     )
 
 
-def simulator(source: pathlib.Path, options: argparse.Namespace) -> collections.Counter[str]:
+def simulator(
+    source: pathlib.Path, options: argparse.Namespace, *words: str
+) -> collections.Counter[str]:
     build(source, "simulate", options.jobs)
     seeds = [f"--seeds={options.seeds}", f"--most-failures={options.seeds}"]
     run = subprocess.run(
-        [source / "build/simulate", *seeds, f"--jobs={options.jobs}"],
+        [source / "build/simulate", *seeds, *words, f"--jobs={options.jobs}"],
         capture_output=True,
         text=True,
         check=False,
@@ -70,6 +74,7 @@ def simulator(source: pathlib.Path, options: argparse.Namespace) -> collections.
 # Each builds what it needs in the copy, and counts its failures by the name of what was violated.
 CHECKS: dict[str, Callable[[pathlib.Path, argparse.Namespace], collections.Counter[str]]] = {
     "simulator": simulator,
+    "rollback weather": lambda source, options: simulator(source, options, "--weather=rollback"),
 }
 
 

@@ -1,5 +1,7 @@
 #include "sim/cluster/masters.h"
 
+#include "sim/cluster/ceiling_check.h"
+
 namespace nightjar::sim {
 namespace {
 constexpr Duration kTakeOverAfter = 4s;
@@ -17,6 +19,7 @@ class Masters::Host : public Node, public MasterHost {
         master_(Master::Create(std::move(setup), self, *this).value()) {}
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
+    if (type == FrameType::kControl) ceilings_.OnControl(now, payload);
     const Stopwatch stopwatch(masters_.cost_.busy);
     master_->OnFrame(now, connection, type, payload);
   }
@@ -31,6 +34,7 @@ class Masters::Host : public Node, public MasterHost {
 
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
     TraceReplacements(state.summary());
+    ceilings_.OnSave(stage_.world.now(), state, stage_.audit);
     std::string bytes = state.SerializeAsString();
     masters_.cost_.largest_state = std::max(masters_.cost_.largest_state, bytes.size());
     const auto finish = [this, done = std::move(done)](bool saved) {
@@ -104,6 +108,7 @@ class Masters::Host : public Node, public MasterHost {
   Process& self_;
   uint64_t version_;
   int replaced_;
+  CeilingCheck ceilings_;
   const std::unique_ptr<Master> master_;
 };
 
