@@ -207,7 +207,8 @@ Left as they are:
 
 Two unit tests demanded that a lone disk lead, or let a short disk vouch for another. Their four successors demand the opposite, and keep the
 other assertions. The simulator lost its excuse for lost steps, so it is stricter on safety. It gained one for a stranded shard, which must
-then fail with that cause. That excuse reads the master's own holders and ceiling, so only a unit test would notice a master that never saves a ceiling.
+then fail with that cause. That excuse reads the master's own holders and ceiling, so a separate check now demands the ceiling, from the reports that
+the master was sent. Without ceilings, 155 of 1,000 seeds fail it.
 
 The first `lone-old-disk` passed on the unsafe build. It had three servers, and a master that misses most servers suspects itself and decides nothing. It now has five.
 
