@@ -27,8 +27,8 @@ SAFEGUARDS = {
     "sync": [
         (
             "src/storage/log_files.cc",
-            "NJ_RETURN_IF_ERROR(newest_->Append(pieces));\n  return newest_->Sync();",
-            "return newest_->Append(pieces);",
+            "Append(pieces));\n  return newest_->Sync();",
+            "Append(pieces));\n  return absl::OkStatus();",
         )
     ],
     "second disk": [("src/master/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
