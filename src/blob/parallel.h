@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
+#include <string_view>
 #include <thread>
 #include <vector>
 
@@ -31,6 +33,17 @@ inline absl::Status ForEachInParallel(size_t count, absl::FunctionRef<absl::Stat
   }
   const auto failure = std::ranges::find_if_not(results, &absl::Status::ok);
   return failure == results.end() ? absl::OkStatus() : *failure;
+}
+
+// The same for a job on each URL, host by host. A list that takes many hosts in turn would
+// otherwise need a new connection for every request.
+inline absl::Status ForEachUrlInParallel(size_t count,
+                                         absl::FunctionRef<std::string_view(size_t)> url,
+                                         absl::FunctionRef<absl::Status(size_t)> job) {
+  std::vector<size_t> order(count);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, url);
+  return ForEachInParallel(count, [&](size_t place) { return job(order[place]); });
 }
 
 }  // namespace nightjar

@@ -33,7 +33,8 @@ struct Sample {
 
 absl::Status ListFiles(const std::vector<std::string>& paths, InputSurvey& survey) {
   std::vector<std::vector<BlobInfo>> listings(paths.size());
-  NJ_RETURN_IF_ERROR(ForEachInParallel(paths.size(), [&](size_t index) -> absl::Status {
+  const auto path = [&](size_t index) -> std::string_view { return paths[index]; };
+  NJ_RETURN_IF_ERROR(ForEachUrlInParallel(paths.size(), path, [&](size_t index) -> absl::Status {
     NJ_ASSIGN_OR_RETURN(listings[index], ListBlobs(AbsoluteUrl(paths[index])));
     return absl::OkStatus();
   }));
