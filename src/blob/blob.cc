@@ -43,7 +43,8 @@ std::string AbsoluteUrl(std::string_view url) {
 absl::StatusOr<BlobInfo> StatBlob(const std::string& url) { return BackendOf(url).Stat(url); }
 
 absl::Status CheckUnchanged(std::span<const BlobInfo> blobs) {
-  const absl::Status status = ForEachInParallel(blobs.size(), [&](size_t index) {
+  const auto url = [&](size_t index) -> std::string_view { return blobs[index].url; };
+  const absl::Status status = ForEachUrlInParallel(blobs.size(), url, [&](size_t index) {
     const BlobInfo& then = blobs[index];
     const absl::StatusOr<BlobInfo> now = StatBlob(then.url);
     if (!now.ok()) return IsTransient(now.status()) ? now.status() : absl::OkStatus();
