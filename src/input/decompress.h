@@ -25,7 +25,8 @@ inline constexpr uint64_t kMaxSeekBytes = uint64_t{2} << 30;
 struct FileText {
   enum Storage { kUnknown, kPlain, kCompressed };  // Small files are not looked into.
   Storage storage = kUnknown;
-  uint64_t bytes = 0;  // After decompression. At least 1.
+  uint64_t bytes = 0;           // After decompression. At least 1.
+  bool among_archives = false;  // Not looked into, but all like it that were are compressed.
 
   // From `begin` up to `end` of this text, or to the real end if `end` reaches `bytes`.
   pb::Piece Cut(const BlobInfo& file, uint64_t begin, uint64_t end) const;

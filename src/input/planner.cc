@@ -35,6 +35,9 @@ absl::StatusOr<std::vector<pb::Piece>> CutPieces(const InputSurvey& survey, uint
   std::vector<FileText> texts = survey.texts;
   const auto pieces_of = [&](const FileText& text) {
     const uint64_t count = std::max<uint64_t>((text.bytes + piece_bytes / 2) / piece_bytes, 1);
+    // Opening thousands of archives, only to leave each whole, would delay the start.
+    const bool unopened = text.storage == FileText::kUnknown && text.bytes <= kMaxCutArchiveBytes;
+    if (unopened && text.among_archives && archive_pieces == 1) return uint64_t{1};
     if (text.storage != FileText::kCompressed) return count;
     return text.bytes > kMaxCutArchiveBytes ? 1 : std::min(count, archive_pieces);
   };

@@ -112,6 +112,17 @@ TEST_F(PlannerTest, PacksTinyFilesOfEveryKindInOrder) {
   ExpectSkipResumes(plan_.train(1));
 }
 
+TEST_F(PlannerTest, LeavesMostOfManyArchivesUnopenedAndStillReadsEveryRow) {
+  for (int i = 0; i < 80; ++i) {
+    const std::string text = Ratings(5000 * i, 5000);
+    folder_.Write(absl::StrCat("part-", i, ".zst"), i == 1 ? text : Zstd(text));
+  }
+  EXPECT_TRUE(PlanAndRead(30).value() == RecordsOf(Ratings(0, 400'000)));
+  ExpectSkipResumes(plan_.train(2));
+  std::filesystem::remove(survey_.files[2].url);
+  EXPECT_EQ(PlanInput(survey_, {}, 30).status(), absl::OkStatus());
+}
+
 TEST_F(PlannerTest, ReadsArchivesOfManyMembers) {
   const std::string text = Ratings(100'000, 40'000);
   for (const Compress compress : {Gzip, Zstd}) {

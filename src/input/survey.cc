@@ -92,8 +92,10 @@ absl::Status EstimateTexts(InputSurvey& survey) {
   for (const auto& [extension, members] : kinds) {
     double stored = 0;
     double text = 0;
+    bool archives = true;
     for (const size_t index : members) {
       if (survey.texts[index].storage == FileText::kUnknown) continue;
+      archives &= survey.texts[index].storage == FileText::kCompressed;
       stored += static_cast<double>(files[index].size);
       text += static_cast<double>(survey.texts[index].bytes);
     }
@@ -101,6 +103,7 @@ absl::Status EstimateTexts(InputSurvey& survey) {
       if (survey.texts[index].storage != FileText::kUnknown) continue;
       survey.texts[index].bytes =
           std::ceil(static_cast<double>(files[index].size) * (text / stored));
+      survey.texts[index].among_archives = archives;
     }
   }
   return absl::OkStatus();
