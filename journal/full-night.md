@@ -1,7 +1,7 @@
 # Getting to the full night
 
 The goal is 800 workers, 64 servers and 12 billion rows in ten minutes, at 90% of the fault-free speed while
-machines fail. The figures are in `docs/large-runs.md`. This is how we got them, and what is missing.
+machines fail. The figures are in `docs/large-runs.md`. This is how we got them.
 
 ## Twenty machines first
 
@@ -24,8 +24,9 @@ Eight workers and four servers, each server with its full 62.5 million weights i
 - One `--out` URL would have taken some 20 GB on one machine. Writes now follow redirects, and the storage script deals
   the parts over all hosts.
 
-## An eighth of the servers
+## An eighth of the servers, the first time
 
+At d12df2f, 70 workers and 8 servers trained 1.05 billion rows in 180 s (6.50M rows a second), or in 221 s with faults (5.40M).
 A server was 60% busy in the fault-free run: half of that was Nightjar, and the rest the tunnel and the disk. We had expected
 all servers to be saturated. We profiled only one; with machines that differ twofold and a bound that ties everyone together, the
 slowest one probably sets the pace.
@@ -49,18 +50,55 @@ machine, and 89 s when it had emptied. Quality held in all three; see the manual
 - Another try was confined to 16 cores, in a scheduling group that other work starved. It stalled for 45 s and went through a master
   election before we stopped it. The 30 s promise needs the processes to get some processor time, which that run did not.
 - At a click rate of 0.5% the model predicted 4% too few clicks. A step of 390 rows then holds two clicks, and we suspect that the average of such
-  steps' centring shifts is biased. Not investigated; steps at full size hold about 160.
-- Those runs have 320 windows, and the full night would have 458 at its default of 32,768 rows a step. Loss has followed windows rather than
+  steps' centring shifts is biased. That guess was wrong: see `calibration.md`. The plain and correlated runs in the manual are from before
+  that page's change to centring.
+- Those runs have 320 windows, and the full night has 458 at its default of 32,768 rows a step. Loss has followed windows rather than
   step size (`step-size.md`), so we expect it to hold. The run with 70 workers used such steps, but has no sequential score beside it.
 
-## Why there is no full run
+## An eighth of the servers, again
 
-We could not get the machines. Of 108 asked for to reach an eighth of the size, 77 came, hence 70 workers and not 100. Requests for 935,
-135, 20 and 15 machines over the next 40 minutes were all refused for lack of capacity.
+After the work in `fault-cost.md` and `catch-up.md`, the faulted run kept 89%, and a lost server's shards were whole in 7 and 14 s
+rather than 38 to 57. It still misses 90%. The fault-free rate rose from 6.5M to 10.3M rows a second. Primaries had begun to merge pushes,
+but the machines were others too, so we cannot say how much is ours. The run was one plan, from launch to the last fault, with nobody steering.
 
-Still to do: the full night itself; the slowest 1% of steps during a failure (workers do not record step times); an unattended
-rehearsal (the schedule ran by itself, but set-up was by hand); and the 90%. Storage for the full night is 1.13 TB as zstd, which
-takes 56 two-core hosts about three minutes to generate, at the rate that seven of them showed.
+It showed two faults of a new master. It moved three healthy workers, because it had not yet measured that their shared machines were
+idle. And it reported 31M rows a second, the rows of its absence divided by its own short life. Both are fixed.
+
+## Getting machines
+
+Seven of nine requests for a new cluster were refused, at sizes from 4 to 935. What worked was to start with four machines and add to them:
+83 of 121 came, then none of 60, then 15 of 20 large ones, and twenty minutes later all of 855.
+
+## The full job on 102 machines
+
+Not knowing whether more would come, we ran the whole job on what we had. Each server had a one-core machine that also served logs,
+and the 800 workers had an agent each on fifteen 8-core machines. It took 519 s under faults, at 27.7M rows a second, with the log loss
+of the later runs (0.378839). The server that we meant to destroy was not hit: spare machines had arrived before placement, and it held none.
+
+| Seen | Cause | Done |
+| --- | --- | --- |
+| 31 s before the first server was placed | 24,000 `HEAD` requests, each on a new connection, since the list takes 81 hosts in turn and libcurl kept four | Ask host by host: 691 connections for 6,000 files on 40 hosts |
+| 47 s from the last row to the model | The master asks about every file again before it publishes | The same. It fell to 35 s |
+| Still 23 s at full size, and 1,500 connections a second | Our first fix was only half: the planner opened every archive to learn that it was one | An archive among archives is left unopened. **Not timed at full size**; it should save about 13 s |
+
+What remains of the end has not been broken down.
+
+## The full night
+
+We had extrapolated four minutes of training, from 0.81M rows a second for each server. It took 6.4, at 0.49M. The guess that the slowest
+machine sets the pace was right, and mattered more than expected: the median server's machine was 63% busy, and the three busiest 91 to 98%,
+of which 22 to 29 points were stolen by their hosts. On one such machine in the run before, 5,300 packets a second went with a nearly full
+core, and Nightjar's process was a fifth of it. So faster tables would gain little here. Fewer packets would, or moving a shard's lead off a slow
+machine. Neither was tried, as the target was met. Nor were steps of 46,000 rows, which the quality rule allows at a staleness of 3: we spent
+that room on a staleness of 4, so that four steps of 0.86 s cover a verdict's 2 s. Single lost workers hardly show in the plot.
+
+- Most dips are lost servers, and two more fall where a successor takes the lead back. The one at 300 s has no verdict near it, and is unexplained.
+- Two of the random pauses hit machines that had just come back empty.
+- Status lists the latest 200 replacements, so our record names 225 of the 251. All of those were on machines that we had hit. The other 26 fell
+  within the 3 s in which the 230 machines' workers were replaced.
+- The mass preemption took 29% of the workers rather than 20%, and 16 machines ran two workers from the start: we had asked for machines in
+  groups sized for a third of them not to come.
+- The two models differ by six in their count of weights. We take that for gradients that cancel exactly; it was not looked into.
 
 ## Beyond one master and all-to-all
 
@@ -68,6 +106,8 @@ On paper. A step has about 3.4 distinct keys a row, and a frame costs a server a
 their copies. At 32,768 rows a step, frames stay above that until about 100 servers; at 256 servers they hold 400 keys, and
 two thirds of a server's time goes on messages. More workers make it worse, since quality limits workers × step rows. At 10,000 workers
 and 12 billion rows, a step may have only 3,750 rows, and 64 servers would get 350 keys a frame.
+
+The full night shows that on these machines the cost arrives sooner than that paper says: eight times the servers gave three times the speed.
 
 The next design would put a combiner between them: one for a rack, which merges its workers' pushes by key and sends one frame to each
 server, as one task with a list of cursors. The master's limit (47% of a core and 1 MB of state at 10,000 simulated workers; see
