@@ -49,6 +49,9 @@ class Disk:
         wait_until(unplug, "the last thread of a killed process to let go of its disk")
         self._written.replace(self._image)
         self._mount()
+        # An earlier fault's filler returns if its removal was not synced. Syncing it then would
+        # have saved the server's changes too.
+        (self._folder / "filler").unlink(missing_ok=True)
 
     def remove(self) -> None:
         """Leaves the logs in the folder."""
