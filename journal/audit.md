@@ -213,3 +213,30 @@ the master was sent. Without ceilings, 155 of 1,000 seeds fail it.
 The first `lone-old-disk` passed on the unsafe build. It had three servers, and a master that misses most servers suspects itself and decides nothing. It now has five.
 
 After these fixes, on 4698320 and with `--gradients`, `drive.py` (seed 840202, 30 rounds, 12 half-saved steps, longest stall 3.8 s) and 8 jobs of `hail.py` (from 840300) broke no promise.
+
+## On twelve machines
+
+Unlike the runs above, this one had separate kernels, disks and clocks. It ran once, on e55442c, on twelve one-core virtual
+machines: one for storage and the poller, three for etcd and masters, six for servers and two for workers. The job had
+6 workers, 5 servers, 3 copies and `--gradients`. Its seed was 840001, and that of the drawn faults 840101. Power loss here kills a
+machine's programs without closing their connections, and drops its unsynced writes.
+
+**All five promises were kept**, and the model held each of 1,920,000 rows once. The records hold all 75 worker attempts, 67,668 steps, 6 masters,
+2,268 answers to `status` and 244,005 cells read, 56,256 of them exactly at the bound. Five attempts were refused, and one step was found
+half saved. In five stretches of 36 s without faults and in the job's last 12 s, the longest stall was 5.3 s.
+
+Five minutes of drawn faults came first, one at a time: 5 power losses, 5 two-way and 5 one-way partitions, 7 pauses, 5 kills and an emptied
+disk. Status shows that 18 of the 28 displaced a worker, a server or the master. Five hit only an etcd member and its agent, and five an idle machine.
+Logs confirm nine of those ten; the pause of an idle machine left no trace. Then came these:
+
+| Fault | What the records show |
+| --- | --- |
+| A server's disk rolled back by 8 s, and later emptied | Its server was replaced each time. Acknowledgements never paused for 1.5 s. |
+| Power loss everywhere, for 3 s | Every process was replaced, and unsynced log files came back empty. No acknowledgement for 8.4 s. |
+| The same with the masters down beforehand. Of shard 0's disks only one returned, rolled back by about 400 steps | For 45 s nothing was acknowledged, and status came to say `one disk alone may be out of date`. Training resumed 2 s after the other two returned. |
+| A worker machine paused for 40 s, and meanwhile etcd and the master cut off for 12 s | Its tasks moved in 2.7 s. Training went on while status gave no answer. |
+| The master, an etcd member, two servers and a worker machine split off for 18 s, and power lost on one of those servers | The majority trained again after 8 s. The three old workers were refused after healing, and the old master exited. |
+| A server's machine destroyed, then an etcd member's | No acknowledgement for 1.8 s, and no such pause for the second. |
+
+The load was light: about 110 steps a second, and a third of each core. The model was small, so recovery times say nothing about loading
+a large one. The last three quarters of the rows were read in large steps after the faults had ended.
