@@ -2,8 +2,9 @@
 
 The recorder, checker and fault drivers in `tests/audit` were written apart from the system, from its
 documents and public interfaces. They use one inside fact: a dense matrix deals key k to shard
-k % servers. Everything ran on one shared 32-core machine: the first audit at a load of 80 to 320,
+k % servers. All but [the last section](#on-twelve-machines) ran on one shared 32-core machine: the first audit at a load of 80 to 320,
 between commits 6270248 and 0d900da, and then [the closing audit](#the-closing-audit).
+The latest is [the second closing audit](#the-second-closing-audit), of e55442c.
 
 ## What a record has to prove
 
@@ -56,7 +57,7 @@ No run broke a promise.
 | `--rounds 30 --overlap 5 --hold 4 --pace 0.01` | 401-404 | 120 | 380 | 75 | 6.7 s |
 | `hail.py`, 115 jobs | 20 each from 1000, 2000 ... 5000; 6000-6014 | | about 2,400 | 49 | 0.9 s |
 
-| Scenario, once each at full size | Result |
+| Scenario, at full size, in the first audit | Result |
 | --- | --- |
 | Report storm: 800 tasks, 20 matrices, 4 servers, a report every 10 ms | The master used 82% of a core, was held to 5%, and paused for 10 s. Nobody was replaced. |
 | Clock stall: 800 workers, 64 servers | The empty server led again after 5.0 s. 3,365 dials in all, queues of at most 199 kB, and the largest server grew from 29 to 35 MiB. Nobody was replaced. At the normal rate of reports the master used 3.8% of a core. |
@@ -213,6 +214,62 @@ the master was sent. Without ceilings, 155 of 1,000 seeds fail it.
 The first `lone-old-disk` passed on the unsafe build. It had three servers, and a master that misses most servers suspects itself and decides nothing. It now has five.
 
 After these fixes, on 4698320 and with `--gradients`, `drive.py` (seed 840202, 30 rounds, 12 half-saved steps, longest stall 3.8 s) and 8 jobs of `hail.py` (from 840300) broke no promise.
+
+## The second closing audit
+
+Of commit **e55442c**, the last to change `src/`, on the optimized build and apart from the authors of the system and the checker.
+Seven `drive.py` jobs, three series of `hail.py` and the thirteen scenarios ran side by side, with the simulator and the fuzzers, at a load of 30 to 70. Six of the jobs
+and two of the series had `--gradients`. One job failed the fifth promise, through [a fault in the driver](#a-full-disk-that-came-back).
+
+| Runs | Seeds | Rounds | Faults | Half-saved steps met | Longest stall | Broken promises |
+| --- | --- | --: | --: | --: | --: | --- |
+| All 26 kinds, up to five at once, held for up to 15 s | 850001-850003, 850006 | 182 | 485 | 89 | 4.3 s | None |
+| Links and machines | 850007 | 40 | 102 | 18 | 4.0 s | None |
+| Processes, on a local cluster | 850005 | 104 | 205 | 26 | 1.7 s | None |
+| Disks | 850004 | 52 | 94 | 22 | **45.4 s** | **Progress** |
+| Disks, with the driver mended | 850004, 850008, 850009 | 156 | 291 | 47 | 7.0 s | None |
+| `hail.py`, 69 jobs | From 850100, 850200 and 850300 | | 2,008 signals | 56 | 0.4 s | None |
+| The scenarios, at their small size | | | | | 14.6 s | None |
+
+| With 800 workers, once each and alone | Result |
+| --- | --- |
+| Report storm | The master used 82% of a core, was held to 5%, and paused for 10 s. Nobody was replaced. The longest stall was 6.8 s, with steps of 3 s. |
+| Clock stall, 64 servers | The empty server led again after 1.7 s. 1,718 dials, queues of at most 199 kB, and the largest server grew from 27 to 34 MiB. No worker was replaced. At the normal rate of reports the master used 5.0% of a core. |
+
+| Also | Result |
+| --- | --- |
+| Simulator, 20,000 seeds from 850001 | None failed. The slowest recovery took 16.2 s. In 173 a shard was stranded, and the job failed as it must. |
+| 4,000 seeds of `rollback` weather from 871001 | None failed; 14.7 s. |
+| 800 workers and 64 servers: four storms and two of `master` weather, from 870001 | None failed; 7.6 s. |
+| The six fuzz targets, three minutes each from an empty corpus, under ASan and UBSan | Nothing, in 114,000 runs for text, 2,015,000 for models, 64,000 for streams, 135,000 for recovery, 97,000 for agents and only 997 for frames. |
+| The latest changes to input: 600,000 rows as 150 uneven `.zst` files on three web servers, two of them plain and one gzip; the same sorted by label; and one sorted file | With 26 kills among them, each `count` model had the dump of a calm job on the plain rows. A file touched after it was read failed the job by name, and nothing was published. |
+| In a fresh clone: `./dev demo`, the README's commands locally and on three agents, the two nights and the Python example | All worked. The machine already had the packages. |
+
+### A full disk that came back
+
+Twice, all tasks of seed 850004 stood still for over 30 s while the driver held no fault. Two of a shard's three servers kept
+failing with `No space left on device`, and status said so. The other four promises held, and the model was exact.
+
+My first guess was that the folders which moved servers leave behind had filled the 256 MiB disks. A second run of that seed, which
+listed each disk every 5 s, showed otherwise: two disks still held the driver's own 144 MiB filler. `full-disk` deletes it without a
+sync, so a later power loss brought it back for good. On one disk it was gone for 20 s and then there again. A few lines without
+Nightjar reproduce that. The promise needs room for two copies, and the driver had taken that room without knowing.
+
+`lose_power` now deletes a filler that returns. Syncing its removal would have worked too, but would also have saved whatever a server
+had left unsynced. No size, limit, timing or seed changed. Seed 850004 then ran once more, beside two new ones.
+
+The folders left behind are real all the same: 50 to 75 MB each here, until the job ends. An agent also measures its free disk
+only when it joins a job. So a small disk that hosts several servers in turn can fill up, which no run here showed.
+
+### Tests replaced since 9d4b81f
+
+| Test | Verdict |
+| --- | --- |
+| The Python example under kills | As strict. It has the same rows, victims and loss limit, and now demands three kills and three replacements. Its kills fall within 5 ms of a commit, no longer at any moment; `hail.py` covers those. |
+| The stranded shard's excuse | Unchanged, and narrowed by the new check that a ceiling is saved. That check trusts the master's saved in-sync set, as the excuse trusts its holders. |
+| `SplitsAreReadNearlyInFileOrder` | The same measure and limit, moved into a helper. |
+| `ASuccessorSharesAWorkingMachineUntilThatGetsBusy` | Stricter: it gained a master's restart. |
+| The removal of the sync | Read only: it now removes the sync alone, where seeds used to fail by crashing. |
 
 ## On twelve machines
 
