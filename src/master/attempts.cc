@@ -223,6 +223,7 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (BlamesMachine(verdict) || (IsOwnFault(verdict) && cluster_.attempt(slot).crashes() >= 2)) {
     machine.trouble = cluster_.clock.now();
   }
+  if (verdict.cause == pb::Replacement::DISK_FAILED) machine.disk_failed = cluster_.clock.now();
   if (verdict.cause == pb::Replacement::MACHINE_LOST) liveness_.NoteLostMachine();
   if (!finished) Record(slot, verdict);
   Release(slot);

@@ -70,6 +70,7 @@ struct MachineView : Contact {
   CpuUse cpu;
 
   std::optional<Moment> trouble;  // When an attempt here last lost its disk or its peers.
+  std::optional<Moment> disk_failed;
 
   uint32_t load() const { return workers + static_cast<uint32_t>(servers.size()); }
   bool HasDisk(ServerId server) const;

@@ -158,9 +158,11 @@ std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server
     const MachineView& machine = cluster.machines[id];
     const bool has_disk = machine.HasDisk(server);
     const bool stays = has_disk && id == cluster.servers[server].former_machine;
+    // If only such machines are left, the disk that failed longest ago may have been mended.
+    const bool in_trouble = InTrouble(cluster, machine);
     const auto cost =
-        std::tuple(needed[id], InTrouble(cluster, machine), !stays, !has_disk,
-                   Neighbours(peers, machine), others.full(), others.servers,
+        std::tuple(needed[id], in_trouble, in_trouble ? machine.disk_failed : std::nullopt, !stays,
+                   !has_disk, Neighbours(peers, machine), others.full(), others.servers,
                    machine.report.runs_workers(), machine.hosts_master, others.pressure());
     return taken[id] && !machine.report.whole_cluster() ? std::nullopt : std::optional(cost);
   });

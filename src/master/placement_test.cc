@@ -75,6 +75,19 @@ TEST(Placement, ASuccessorSharesAWorkingMachineUntilThatGetsBusy) {
   EXPECT_EQ(cluster.Replaced(), 3);
 }
 
+TEST(Placement, WhenEveryDiskHasFailedAServerTriesTheOneThatFailedLongestAgo) {
+  RunningCluster cluster({.servers = 3, .machines = 4});
+  const size_t healed = cluster.Server(1).machine;
+  cluster.Server(1).disk_failed = true;
+  const Duration took = cluster.RunUntil([&] {
+    FakeCluster::Process* server = cluster.Find(pb::ProcessId::SERVER, 1);
+    if (server == nullptr || server->kernel.process().attempt() == 1) return false;
+    server->disk_failed = server->machine != healed;
+    return !server->disk_failed;
+  });
+  EXPECT_LT(took, 10s);
+}
+
 TEST(Placement, LateAgentsTakeOverSharedWorkOnce) {
   RunningCluster cluster({.workers = 6, .machines = 6});
   for (int added = 0; added < 5; ++added) cluster.AddMachine();
