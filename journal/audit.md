@@ -260,7 +260,12 @@ Nightjar reproduce that. The promise needs room for two copies, and the driver h
 had left unsynced. No size, limit, timing or seed changed. Seed 850004 then ran once more, beside two new ones.
 
 The folders left behind are real all the same: 50 to 75 MB each here, until the job ends. An agent also measures its free disk
-only when it joins a job. So a small disk that hosts several servers in turn can fill up, which no run here showed.
+only when it joins a job. So a small disk that hosts several servers in turn can fill up.
+
+A second reader found the changed test as strict, and this account only partly right. The returned filler explains the first stall. The
+second also needed a machine that never had one, so Nightjar's own files had filled its 256 MiB; the manual asks for 2 GB. And the master
+made the first stall longer: it restarted servers on full disks for 40 s, while a mended machine sat out its minute. With only such machines
+left, it now picks the disk that failed longest ago (c56a1fc). The folders left behind remain, as a limit in the manual.
 
 ### Tests replaced since 9d4b81f
 

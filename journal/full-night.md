@@ -86,7 +86,7 @@ What remains of the end has not been broken down.
 ## The full night
 
 We had extrapolated four minutes of training, from 0.81M rows a second for each server. It took 6.4, at 0.49M. The guess that the slowest
-machine sets the pace was right, and mattered more than expected: the median server's machine was 63% busy, and the three busiest 91 to 98%,
+machine sets the pace was right, and mattered more than expected: without faults, the median server's machine was 63% busy, and the three busiest 91 to 98%,
 of which 22 to 29 points were stolen by their hosts. On one such machine in the run before, 5,300 packets a second went with a nearly full
 core, and Nightjar's process was a fifth of it. So faster tables would gain little here. Fewer packets would, or moving a shard's lead off a slow
 machine. Neither was tried, as the target was met. Nor were steps of 46,000 rows, which the quality rule allows at a staleness of 3: we spent
