@@ -18,14 +18,16 @@ class Poller:
     def __init__(self, command: list[object], records: Path, interval: float) -> None:
         self.latest: dict | None = None  # The last answer, however old.
         self.stop = threading.Event()
+        self.between_polls = threading.Lock()  # While it is held, no `status` is running.
         self._command = [*map(str, command), "--json"]
         self._interval = interval
         self._record = Record(records, "status")
 
     def run(self) -> None:
         while not self.stop.wait(self._interval):
-            asked = time.time()
-            status = self._ask()
+            with self.between_polls:
+                asked = time.time()
+                status = self._ask()
             # Until this job starts, the store shows how the one before it ended.
             if status is None or (status["state"] in ENDED and self.latest is None):
                 continue

@@ -268,11 +268,13 @@ def restored(part: str, words: str, lab: Lab, full: bool) -> None:
             shutil.copytree(folder, backup)
         rig.recover()
         for _ in kill_everything(rig, Random()):
-            folder.rename(latest)
-            backup.rename(folder)
+            with rig.poller.between_polls:  # SQLite's files must not move while they are open.
+                folder.rename(latest)
+                backup.rename(folder)
         assert_fails_with_no_model(rig, words)
-        shutil.rmtree(folder)
-        latest.rename(folder)
+        with rig.poller.between_polls:
+            shutil.rmtree(folder)
+            latest.rename(folder)
         rig.submit()
         rig.finish()
 
