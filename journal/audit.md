@@ -303,3 +303,21 @@ Logs confirm nine of those ten; the pause of an idle machine left no trace. Then
 
 The load was light: about 110 steps a second, and a third of each core. The model was small, so recovery times say nothing about loading
 a large one. The last three quarters of the rows were read in large steps after the faults had ended.
+
+## After the last change
+
+Both audits were repeated on c56a1fc, the last change to `src/`, each by an auditor who wrote none of it.
+
+| Where | Seeds | Faults | Longest stall | Five promises |
+| --- | --- | --: | --: | --- |
+| `drive.py`: disks twice, all kinds twice | 850004, 860001-860003 | 648 | 4.9 s | Kept |
+| `hail.py`, 35 jobs | 860100-860134 | 828 | 0.3 s | Kept |
+| The 13 scenarios, small | | | 14.7 s | Kept in 12; `old-store` failed |
+| Simulator | 10,000 from 880001 | | 16.6 s | Kept |
+| Twelve machines | 840102 | 38 | 5.0 s | Kept |
+
+In `old-store` the job rightly refused a store that had become empty. The test had swapped the store's folder while its own poller ran
+`status`, and SQLite removes its log by name when it closes. On synthetic stores that emptied 33 of 1,954 swaps during a `status`, and none of 518
+without one. The swaps now wait for the poller, and the manual warns users. Another reader found the test as strict; it then passed ten times of ten.
+
+On the twelve machines, the record of the lone disk's rollback went with a machine that was destroyed later. Status shows the shard refusing that disk.
