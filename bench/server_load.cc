@@ -16,10 +16,10 @@
 #include <thread>
 #include <unordered_set>
 
+#include "net/event_loop.h"
+#include "os/posix_disk.h"
+#include "os/process.h"
 #include "protocol/control.h"
-#include "runtime/event_loop.h"
-#include "runtime/posix_disk.h"
-#include "runtime/process.h"
 #include "shard/server.h"
 
 namespace nightjar {

@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <unordered_set>
 
-#include "model/export.h"
+#include "model_io/export.h"
 #include "weights/testing.h"
 
 namespace nightjar {

@@ -2,7 +2,10 @@
 # its file-local names must be unique. The modules that every row passes through are left as
 # separate files, so that an edit in one cannot change what is inlined in another.
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
-set(hot_modules client input learn runtime shard storage weights)
+set(hot_modules client input log models net os session shard train weights)
+
+add_custom_target(layers COMMAND ${CMAKE_COMMAND} -DSOURCES=${PROJECT_SOURCE_DIR}/src
+                                 -P ${PROJECT_SOURCE_DIR}/cmake/CheckLayers.cmake)
 
 # Makes the library nightjar_<name> from this folder's sources, linked to the other arguments,
 # and the test program <name>_test from its *_test.cc files.
@@ -18,6 +21,7 @@ function(nightjar_module name)
   target_include_directories(nightjar_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                                                      ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(nightjar_${name} PUBLIC ${ARGN})
+  add_dependencies(nightjar_${name} layers)
   if(NIGHTJAR_TESTS AND tests)
     add_executable(${name}_test ${tests})
     set_target_properties(${name}_test PROPERTIES UNITY_BUILD ON)

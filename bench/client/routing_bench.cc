@@ -4,9 +4,9 @@
 #include <cmath>
 #include <random>
 
-#include "client/read.h"
-#include "client/step_builder.h"
-#include "runtime/process.h"
+#include "os/process.h"
+#include "session/read.h"
+#include "session/step_builder.h"
 
 namespace nightjar {
 namespace {

@@ -1,5 +1,5 @@
 // Scoring an exported model in this process.
-#include "model/model.h"
+#include "predict/model.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <pybind11/stl/filesystem.h>
@@ -8,11 +8,11 @@
 #include <future>
 
 #include "binding.h"
-#include "client/routing.h"
 #include "client/throwing.h"
 #include "input/feature_hash.h"
 #include "input/file_layout.h"
-#include "model/score_files.h"
+#include "predict/score_files.h"
+#include "session/routing.h"
 
 namespace nightjar::python {
 namespace {

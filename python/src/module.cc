@@ -1,5 +1,5 @@
 #include "binding.h"
-#include "runtime/process.h"
+#include "os/process.h"
 
 PYBIND11_MODULE(_core, module) {
   nightjar::LogToStderr();

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "binding.h"
-#include "model/metrics.h"
+#include "model_io/metrics.h"
 #include "nightjar/client.h"
 
 namespace nightjar::python {

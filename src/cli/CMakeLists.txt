@@ -1,12 +1,12 @@
 find_package(CLI11 REQUIRED)
 nightjar_module(cli
   CLI11::CLI11
-  nightjar_agent
+  nightjar_roles
   nightjar_generate
-  nightjar_learn
-  nightjar_model
+  nightjar_train
+  nightjar_predict
   nightjar_protocol
-  nightjar_runtime
+  nightjar_net
   nightjar_shard
 )
 add_executable(nightjar main.cc)

@@ -1,8 +1,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "agent/agent.h"
 #include "cli/commands.h"
+#include "roles/agent.h"
 
 namespace nightjar {
 namespace {

@@ -3,7 +3,7 @@
 #include <iostream>
 
 #include "cli/commands.h"
-#include "runtime/process.h"
+#include "os/process.h"
 
 namespace nightjar {
 namespace {

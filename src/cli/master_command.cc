@@ -1,9 +1,9 @@
 #include <unistd.h>
 
 #include "cli/commands.h"
-#include "job/master_shell.h"
-#include "runtime/agent_channel.h"
-#include "runtime/process.h"
+#include "net/agent_channel.h"
+#include "os/process.h"
+#include "roles/master_shell.h"
 
 namespace nightjar {
 namespace {

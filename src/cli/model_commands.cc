@@ -4,7 +4,7 @@
 #include <cstdio>
 
 #include "cli/commands.h"
-#include "model/score_files.h"
+#include "predict/score_files.h"
 
 namespace nightjar {
 namespace {

@@ -9,8 +9,8 @@
 #include <nlohmann/json.hpp>
 
 #include "blob/blob.h"
-#include "model/manifest.h"
-#include "watch/status_text.h"
+#include "model_io/manifest.h"
+#include "status/status_text.h"
 
 namespace nightjar {
 namespace {

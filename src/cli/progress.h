@@ -5,8 +5,8 @@
 
 #include "base/status.h"
 #include "base/time.h"
-#include "job/submit.h"
 #include "protocol/status.pb.h"
+#include "submit/submit.h"
 
 namespace nightjar {
 

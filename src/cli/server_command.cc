@@ -5,12 +5,12 @@
 #include <random>
 
 #include "cli/commands.h"
-#include "model/export.h"
-#include "model/warm_start.h"
-#include "runtime/agent_channel.h"
-#include "runtime/event_loop.h"
-#include "runtime/posix_disk.h"
-#include "runtime/process.h"
+#include "model_io/export.h"
+#include "model_io/warm_start.h"
+#include "net/agent_channel.h"
+#include "net/event_loop.h"
+#include "os/posix_disk.h"
+#include "os/process.h"
 #include "shard/server.h"
 
 namespace nightjar {

@@ -1,9 +1,9 @@
 #include <iostream>
 
 #include "cli/commands.h"
-#include "job/cluster_view.h"
-#include "watch/status_json.h"
-#include "watch/status_text.h"
+#include "status/status_json.h"
+#include "status/status_text.h"
+#include "submit/cluster_view.h"
 
 namespace nightjar {
 namespace {

@@ -7,14 +7,14 @@
 #include <csignal>
 #include <iostream>
 
-#include "agent/local_cluster.h"
-#include "agent/spawn.h"
 #include "blob/blob.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
-#include "job/cluster_view.h"
-#include "runtime/process.h"
-#include "watch/status_text.h"
+#include "os/process.h"
+#include "roles/local_cluster.h"
+#include "roles/spawn.h"
+#include "status/status_text.h"
+#include "submit/cluster_view.h"
 
 namespace nightjar {
 namespace {

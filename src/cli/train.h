@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "job/option_table.h"
+#include "submit/option_table.h"
 
 namespace nightjar {
 

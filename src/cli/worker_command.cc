@@ -1,7 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
-#include "learn/trainer.h"
+#include "train/trainer.h"
 
 namespace nightjar {
 namespace {

@@ -7,10 +7,10 @@
 #include <fstream>
 #include <future>
 
-#include "client/testing.h"
 #include "client/worker.h"
 #include "input/planner.h"
-#include "runtime/process.h"
+#include "os/process.h"
+#include "session/testing.h"
 
 namespace nightjar::testing {
 namespace {

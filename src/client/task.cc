@@ -2,7 +2,7 @@
 
 #include "client/input.h"
 #include "client/task_state.h"
-#include "runtime/process.h"
+#include "os/process.h"
 
 namespace nightjar {
 namespace {

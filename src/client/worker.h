@@ -5,11 +5,11 @@
 #include <mutex>
 #include <thread>
 
-#include "client/session.h"
 #include "client/throwing.h"
+#include "net/agent_channel.h"
+#include "net/event_loop.h"
 #include "nightjar/client.h"
-#include "runtime/agent_channel.h"
-#include "runtime/event_loop.h"
+#include "session/session.h"
 
 namespace nightjar {
 

@@ -1,1 +1,1 @@
-nightjar_module(master nightjar_weights nightjar_model absl::str_format)
+nightjar_module(master nightjar_weights absl::str_format)

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "model/metrics.h"
+#include "protocol/eval_sums.h"
 
 namespace nightjar {
 namespace {

@@ -1,4 +1,4 @@
-nightjar_module(shard nightjar_storage nightjar_weights)
+nightjar_module(shard nightjar_log nightjar_weights)
 if(NIGHTJAR_TESTS)
   target_link_libraries(shard_test PRIVATE nightjar_world)
 endif()

@@ -2,9 +2,9 @@
 // of pushes that were taken out of those steps.
 #pragma once
 
+#include "log/log_entry.h"
 #include "shard/ledger.h"
 #include "shard/push_merger.h"
-#include "storage/log_entry.h"
 #include "weights/weights.h"
 
 namespace nightjar {

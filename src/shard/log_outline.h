@@ -2,8 +2,8 @@
 // agree on an entry's reign and index agree on everything up to it.
 #pragma once
 
+#include "log/log_entry.h"
 #include "protocol/replication.pb.h"
-#include "storage/log_entry.h"
 
 namespace nightjar {
 

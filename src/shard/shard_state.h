@@ -3,10 +3,10 @@
 
 #include <deque>
 
+#include "log/log_files.h"
+#include "log/snapshot_file.h"
 #include "shard/ledger.h"
 #include "shard/server.h"
-#include "storage/log_files.h"
-#include "storage/snapshot_file.h"
 #include "weights/weights.h"
 
 namespace nightjar {

@@ -1,4 +1,6 @@
 find_package(CURL REQUIRED)
 find_package(SQLite3 REQUIRED)
 find_package(nlohmann_json REQUIRED)
-nightjar_module(store nightjar_runtime CURL::libcurl SQLite::SQLite3 nlohmann_json::nlohmann_json)
+pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
+nightjar_module(store nightjar_os CURL::libcurl SQLite::SQLite3 nlohmann_json::nlohmann_json
+                absl::str_format PkgConfig::ZSTD)

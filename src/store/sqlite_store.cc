@@ -11,8 +11,8 @@
 #include <csignal>
 #include <mutex>
 
-#include "runtime/local_socket.h"
-#include "runtime/posix_disk.h"
+#include "os/local_socket.h"
+#include "os/posix_disk.h"
 #include "store/backends.h"
 #include "store/sqlite_database.h"
 

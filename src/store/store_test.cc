@@ -17,7 +17,7 @@
 #include <thread>
 
 #include "base/time.h"
-#include "runtime/process.h"
+#include "os/process.h"
 
 namespace {
 thread_local std::set<ino_t> synced_files;

@@ -7,9 +7,9 @@
 #include <csignal>
 #include <fstream>
 
-#include "agent/job_session.h"
 #include "edits.h"
 #include "protocol/control.h"
+#include "roles/job_session.h"
 
 namespace nightjar {
 namespace {

@@ -6,9 +6,9 @@
 #include <iostream>
 
 #include "edits.h"
+#include "log/record.h"
 #include "shard/context.h"
 #include "sim/cluster/faults.h"
-#include "storage/record.h"
 
 namespace nightjar::sim {
 namespace {

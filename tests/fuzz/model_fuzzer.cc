@@ -2,8 +2,8 @@
 // picks the reader. MODEL_FUZZER_SEEDS=DIR writes one sound input of each kind, to start from.
 #include <cstdlib>
 
-#include "model/manifest.h"
-#include "model/part_file.h"
+#include "model_io/manifest.h"
+#include "model_io/part_file.h"
 #include "weights/testing.h"
 
 namespace nightjar {

@@ -1,7 +1,7 @@
 // Any bytes must give the same frames however the stream is cut, and never pass the handshake.
 // The first eight bytes are the sizes of the reads.
-#include "runtime/framing.h"
-#include "runtime/handshake.h"
+#include "net/framing.h"
+#include "net/handshake.h"
 
 namespace nightjar {
 namespace {

@@ -1,3 +1,3 @@
 add_executable(synthetic_page synthetic_page.cc)
-target_link_libraries(synthetic_page PRIVATE nightjar_watch)
+target_link_libraries(synthetic_page PRIVATE nightjar_status)
 set_target_properties(synthetic_page PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -5,8 +5,8 @@
 
 #include <iostream>
 
-#include "runtime/process.h"
-#include "watch/page_server.h"
+#include "os/process.h"
+#include "status/page_server.h"
 
 namespace nightjar {
 namespace {

@@ -9,10 +9,10 @@
 #include <iostream>
 
 #include "data_set.h"
-#include "learn/batch.h"
-#include "learn/defaults.h"
-#include "model/metrics.h"
+#include "model_io/metrics.h"
+#include "models/batch.h"
 #include "step_sources.h"
+#include "submit/defaults.h"
 #include "weights/arithmetic.h"
 #include "weights/weights.h"
 

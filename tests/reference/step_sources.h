@@ -10,7 +10,7 @@
 
 #include "data_set.h"
 #include "generate/clicks.h"
-#include "learn/batch.h"
+#include "models/batch.h"
 
 namespace nightjar {
 

@@ -26,7 +26,7 @@ SAFEGUARDS = {
     ],
     "sync": [
         (
-            "src/storage/log_files.cc",
+            "src/log/log_files.cc",
             "Append(pieces));\n  return newest_->Sync();",
             "Append(pieces));\n  return absl::OkStatus();",
         )

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "client/session.h"
+#include "session/session.h"
 #include "sim/cluster/audit.h"
 
 namespace nightjar::sim {

@@ -1,1 +1,0 @@
-nightjar_module(agent nightjar_job absl::random_random)

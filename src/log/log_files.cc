@@ -1,0 +1,230 @@
+#include "log/log_files.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+
+namespace nightjar {
+namespace {
+
+// Ends a synced write at a block's end, so that no later write touches acknowledged entries. It is
+// an entry with index 0.
+Bytes MakeFiller(uint64_t offset, size_t block_bytes) {
+  if (offset % block_bytes == 0) return {};
+  const size_t beyond = (offset + kEmptyEntryBytes) % block_bytes;
+  return MakeRecord(std::string(sizeof(EntryHeader) + (block_bytes - beyond) % block_bytes, '\0'));
+}
+
+bool IsFiller(const std::optional<Bytes>& record) {
+  return record && record->size() >= kEmptyEntryBytes && HeaderOf(record->view()).index == 0;
+}
+
+absl::Status CheckEntry(const std::optional<Bytes>& record, LogIndex index) {
+  if (record && record->size() >= kEmptyEntryBytes && HeaderOf(record->view()).index == index) {
+    return absl::OkStatus();
+  }
+  return absl::DataLossError(absl::StrFormat("entry %d is missing", index));
+}
+
+// The most that any intact entry in the rest of a file says was committed. They start near `next`.
+absl::StatusOr<LogIndex> SalvageCommitted(RecordReader reader, LogIndex next) {
+  constexpr LogIndex kWidestGap = 1024;  // Spares a checksum at every offset of a damaged entry.
+  LogIndex committed = 0;
+  while (true) {
+    NJ_ASSIGN_OR_RETURN(const ByteView start, reader.Peek(kEmptyEntryBytes));
+    if (start.size() < kEmptyEntryBytes) return committed;
+    const EntryHeader header = HeaderOf(start);
+    if (header.index >= next && header.index - next <= kWidestGap &&
+        header.committed < header.index) {
+      const auto record = reader.Next();
+      if (!absl::IsDataLoss(record.status())) NJ_RETURN_IF_ERROR(record.status());
+      if (record.ok() && CheckEntry(*record, header.index).ok()) {
+        committed = std::max(committed, header.committed);
+        next = header.index + 1;
+        continue;
+      }
+    }
+    reader.Slide();
+  }
+}
+
+}  // namespace
+
+std::string LogFiles::Name(LogIndex index, const char* kind) const {
+  return absl::StrFormat("%s%s%012d", owner_.prefix(), kind, index);
+}
+
+absl::StatusOr<std::vector<LogIndex>> LogFiles::List(const char* kind) {
+  NJ_ASSIGN_OR_RETURN(const auto names, disk_.List());
+  std::vector<LogIndex> indexes;
+  for (const std::string& name : names) {
+    absl::string_view rest = name;
+    LogIndex index = 0;
+    if (absl::ConsumePrefix(&rest, owner_.prefix() + kind) && absl::SimpleAtoi(rest, &index) &&
+        name == Name(index, kind)) {
+      indexes.push_back(index);
+    }
+  }
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
+// A torn write loses nothing committed, but rot may, and then the entries beyond it say so. They
+// are about to be removed, so a note keeps their word.
+absl::Status LogFiles::NoteLoss(LogIndex after, const std::vector<LogIndex>& firsts) {
+  NJ_ASSIGN_OR_RETURN(const auto notes, List(kLossNote));
+  lost_through_ = notes.empty() ? 0 : notes.back();
+  const Segment end = segments_.empty() ? Segment{0, {0}} : segments_.back();
+  LogIndex committed = 0;
+  for (const LogIndex first : firsts) {
+    if (first < end.first) continue;
+    const Segment kept = first == end.first ? end : Segment{first, {0}};
+    NJ_ASSIGN_OR_RETURN(auto file, disk_.OpenToRead(Name(first)));
+    NJ_ASSIGN_OR_RETURN(
+        const LogIndex said,
+        SalvageCommitted(RecordReader(std::move(file), kept.offsets.back()), kept.next()));
+    committed = std::max(committed, said);
+  }
+  if (committed < end.next() || committed <= after) return absl::OkStatus();
+  lost_through_ = std::max(lost_through_, committed);
+  NJ_RETURN_IF_ERROR(disk_.OpenToAppend(Name(lost_through_, kLossNote), 0).status());
+  return disk_.SyncNames();
+}
+
+absl::Status LogFiles::Scan(LogIndex first, LogIndex after,
+                            const std::function<absl::Status(SharedBytes)>& visit) {
+  if (segments_.empty() ? first > after + 1 : first != segments_.back().next()) {
+    return absl::DataLossError("the entries before it are missing");
+  }
+  NJ_ASSIGN_OR_RETURN(auto file, disk_.OpenToRead(Name(first)));
+  RecordReader reader(std::move(file));
+  NJ_ASSIGN_OR_RETURN(const auto header, reader.Next());
+  if (!header) return absl::DataLossError("it is empty");
+  NJ_RETURN_IF_ERROR(owner_.CheckHeader(header->view()));
+  Segment& segment = segments_.emplace_back(Segment{first, {reader.offset()}});
+  while (true) {
+    NJ_ASSIGN_OR_RETURN(auto record, reader.Next());
+    if (!record) return absl::OkStatus();
+    if (IsFiller(record)) {
+      segment.offsets.back() = reader.offset();
+      continue;
+    }
+    NJ_RETURN_IF_ERROR(CheckEntry(record, segment.next()));
+    if (segment.next() > after) NJ_RETURN_IF_ERROR(visit(Share(*std::move(record))));
+    segment.offsets.push_back(reader.offset());
+  }
+}
+
+absl::StatusOr<std::string> LogFiles::Recover(
+    LogIndex after, const std::function<absl::Status(SharedBytes)>& visit) {
+  newest_.reset();
+  segments_.clear();
+  NJ_ASSIGN_OR_RETURN(const auto firsts, List(kSegment));
+  std::string damage;
+  for (size_t i = 0; i < firsts.size() && damage.empty(); ++i) {
+    if (i + 1 < firsts.size() && firsts[i + 1] <= after + 1) continue;
+    const absl::Status status = Scan(firsts[i], after, visit);
+    if (!absl::IsDataLoss(status)) NJ_RETURN_IF_ERROR(status);
+    if (!status.ok()) damage = absl::StrFormat("%s: %s", Name(firsts[i]), status.message());
+  }
+  NJ_RETURN_IF_ERROR(NoteLoss(after, firsts));
+  if (!segments_.empty() && segments_.back().next() <= after) segments_.clear();
+  // After a mere kill, the snapshot that replaces these segments may not have its name for good.
+  if (after > 0) NJ_RETURN_IF_ERROR(disk_.SyncNames());
+  for (const LogIndex first : firsts) {
+    if (std::ranges::count(segments_, first, &Segment::first) == 0) {
+      NJ_RETURN_IF_ERROR(disk_.Remove(Name(first)));
+    }
+  }
+  // After a mere kill, what was just read may exist only in the page cache.
+  if (!firsts.empty()) NJ_RETURN_IF_ERROR(ReopenNewest());
+  return damage;
+}
+
+// Removed names must be gone for good first, or a power loss could splice a dropped segment onto
+// entries written later.
+absl::Status LogFiles::ReopenNewest() {
+  newest_.reset();
+  NJ_RETURN_IF_ERROR(disk_.SyncNames());
+  if (segments_.empty()) return absl::OkStatus();
+  const Segment& segment = segments_.back();
+  NJ_ASSIGN_OR_RETURN(newest_, disk_.OpenToAppend(Name(segment.first), segment.offsets.back()));
+  return WriteAndSync({});
+}
+
+absl::Status LogFiles::WriteAndSync(std::vector<ByteView> pieces) {
+  uint64_t& end = segments_.back().offsets.back();
+  const Bytes filler = MakeFiller(end, disk_.BlockBytes());
+  end += filler.size();
+  if (!filler.empty()) pieces.push_back(filler.view());
+  if (!pieces.empty()) NJ_RETURN_IF_ERROR(newest_->Append(pieces));
+  return newest_->Sync();
+}
+
+absl::Status LogFiles::StartSegment(LogIndex first) {
+  NJ_ASSIGN_OR_RETURN(newest_, disk_.OpenToAppend(Name(first), 0));
+  const Bytes header = owner_.HeaderRecord();
+  segments_.push_back({first, {header.size()}});
+  NJ_RETURN_IF_ERROR(newest_->Append(std::array{header.view()}));
+  return disk_.SyncNames();
+}
+
+absl::Status LogFiles::Append(std::span<const SharedBytes> entries) {
+  const LogIndex first = HeaderOf(entries.front()->view()).index;
+  NJ_CHECK(segments_.empty() || segments_.back().next() == first);
+  if (segments_.empty() ||
+      (segments_.back().first < first && segments_.back().offsets.back() >= segment_bytes_)) {
+    NJ_RETURN_IF_ERROR(StartSegment(first));
+  }
+  std::vector<uint64_t>& offsets = segments_.back().offsets;
+  std::vector<ByteView> pieces;
+  for (const SharedBytes& entry : entries) {
+    pieces.push_back(entry->view());
+    offsets.push_back(offsets.back() + entry->size());
+  }
+  return WriteAndSync(std::move(pieces));
+}
+
+absl::Status LogFiles::KeepThrough(LogIndex index) {
+  while (!segments_.empty() && segments_.back().first > index) {
+    NJ_RETURN_IF_ERROR(disk_.Remove(Name(segments_.back().first)));
+    segments_.pop_back();
+  }
+  if (!segments_.empty() && segments_.back().next() > index) {
+    segments_.back().offsets.resize(index - segments_.back().first + 2);
+  }
+  return ReopenNewest();
+}
+
+absl::Status LogFiles::DropThrough(LogIndex index) {
+  while (segments_.size() > 1 && segments_[1].first <= index + 1) {
+    NJ_RETURN_IF_ERROR(disk_.Remove(Name(segments_.front().first)));
+    segments_.pop_front();
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<SharedBytes>> LogFiles::Read(LogIndex from, size_t max_bytes) {
+  if (segments_.empty() || from < segments_.front().first) {
+    return absl::NotFoundError("that part of the log was dropped");
+  }
+  std::vector<SharedBytes> entries;
+  size_t bytes = 0;
+  for (const Segment& segment : segments_) {
+    if (from >= segment.next() || bytes >= max_bytes) continue;
+    NJ_ASSIGN_OR_RETURN(auto file, disk_.OpenToRead(Name(segment.first)));
+    RecordReader reader(std::move(file), segment.offsets[from - segment.first]);
+    while (from < segment.next() && bytes < max_bytes) {
+      NJ_ASSIGN_OR_RETURN(auto record, reader.Next());
+      if (IsFiller(record)) continue;
+      NJ_RETURN_IF_ERROR(CheckEntry(record, from++));
+      bytes += record->size();
+      entries.push_back(Share(*std::move(record)));
+    }
+  }
+  return entries;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,57 @@
+// One copy's log on disk: segments named by their first entry. Every call blocks.
+#pragma once
+
+#include <deque>
+
+#include "log/log_entry.h"
+
+namespace nightjar {
+
+class LogFiles {
+ public:
+  LogFiles(Disk& disk, FileOwner owner, uint64_t segment_bytes)
+      : disk_(disk), owner_(std::move(owner)), segment_bytes_(segment_bytes) {}
+
+  // Visits the unbroken run of entries that follows `after`, syncs it and removes what lies beyond.
+  // Returns a description of the damage that ended the run, if any did.
+  absl::StatusOr<std::string> Recover(LogIndex after,
+                                      const std::function<absl::Status(SharedBytes)>& visit);
+  // The last committed entry that any recovery of these files has found to be lost, or 0.
+  LogIndex lost_through() const { return lost_through_; }
+  // Returns once they are synced.
+  absl::Status Append(std::span<const SharedBytes> entries);
+  absl::Status KeepThrough(LogIndex index);
+  // Removes the segments that hold nothing later than `index`, except the newest.
+  absl::Status DropThrough(LogIndex index);
+  // Entries from `from` on, until they pass `max_bytes` or the log ends. NotFound if dropped.
+  absl::StatusOr<std::vector<SharedBytes>> Read(LogIndex from, size_t max_bytes);
+
+ private:
+  struct Segment {
+    LogIndex first;
+    std::vector<uint64_t> offsets;  // Of each entry, and of the end.
+    LogIndex next() const { return first + offsets.size() - 1; }
+  };
+
+  static constexpr const char* kSegment = "log-";
+  static constexpr const char* kLossNote = "lost-through-";  // An empty file.
+
+  std::string Name(LogIndex index, const char* kind = kSegment) const;
+  absl::StatusOr<std::vector<LogIndex>> List(const char* kind);
+  absl::Status NoteLoss(LogIndex after, const std::vector<LogIndex>& firsts);
+  absl::Status Scan(LogIndex first, LogIndex after,
+                    const std::function<absl::Status(SharedBytes)>& visit);
+  absl::Status StartSegment(LogIndex first);
+  absl::Status ReopenNewest();
+  // `pieces` are already counted in the newest segment's offsets.
+  absl::Status WriteAndSync(std::vector<ByteView> pieces);
+
+  Disk& disk_;
+  FileOwner owner_;
+  uint64_t segment_bytes_;
+  LogIndex lost_through_ = 0;
+  std::deque<Segment> segments_;
+  std::unique_ptr<AppendFile> newest_;
+};
+
+}  // namespace nightjar

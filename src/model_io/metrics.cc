@@ -1,0 +1,110 @@
+#include "model_io/metrics.h"
+
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "base/status.h"
+
+namespace nightjar {
+namespace {
+
+enum Total { kRows, kSkipped, kWeight, kLoss, kPredicted, kTotals };
+
+// The histogram holds (negative, positive) weight for equal bins of the margin. Bins of the
+// probability would put every row of a rarely clicked data set into the first few.
+constexpr int kBins = 4096;
+constexpr float kMarginLimit = 16;
+
+int BinOf(float margin) {
+  const float bin = (margin + kMarginLimit) * (kBins / (2 * kMarginLimit));
+  return bin > 0 ? static_cast<int>(std::min<float>(bin, kBins - 1)) : 0;
+}
+
+void GrowTo(google::protobuf::RepeatedField<double>& field, int size) {
+  if (field.size() < size) field.Resize(size, 0);
+}
+
+void SummarizeClicks(const pb::EvalSums& sums, Metrics& metrics) {
+  double negatives = 0;
+  double positives = 0;
+  double ordered_pairs = 0;
+  for (int i = 0; i + 1 < sums.histogram_size(); i += 2) {
+    ordered_pairs += sums.histogram(i + 1) * (negatives + sums.histogram(i) / 2);
+    negatives += sums.histogram(i);
+    positives += sums.histogram(i + 1);
+  }
+  metrics.logloss = sums.totals(kLoss) / sums.totals(kWeight);
+  if (positives > 0) metrics.calibration = sums.totals(kPredicted) / positives;
+  if (positives > 0 && negatives > 0) metrics.auc = ordered_pairs / (positives * negatives);
+}
+
+}  // namespace
+
+void AddScores(pb::JobSpec::Model model, const Rows& rows, std::span<const float> scores,
+               pb::EvalSums& sums) {
+  NJ_CHECK(scores.size() == rows.size());
+  const bool clicks = model != pb::JobSpec::MF;
+  auto& totals = *sums.mutable_totals();
+  auto& histogram = *sums.mutable_histogram();
+  GrowTo(totals, kTotals);
+  if (clicks) GrowTo(histogram, 2 * kBins);
+  totals[kRows] += static_cast<double>(rows.size());
+  totals[kSkipped] += rows.skipped;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const double weight = rows.weights.empty() ? 1 : rows.weights[i];
+    const double score = scores[i];
+    totals[kWeight] += weight;
+    if (!clicks) {
+      totals[kLoss] += weight * (score - rows.labels[i]) * (score - rows.labels[i]);
+      continue;
+    }
+    const bool clicked = rows.labels[i] > 0.5F;
+    const double odds = std::exp(-std::abs(score));
+    totals[kLoss] += weight * (std::log1p(odds) + std::max(clicked ? -score : score, 0.0));
+    totals[kPredicted] += weight * (score > 0 ? 1 : odds) / (1 + odds);
+    histogram[2 * BinOf(scores[i]) + (clicked ? 1 : 0)] += weight;
+  }
+}
+
+Metrics Summarize(const pb::EvalSums& sums) {
+  Metrics metrics;
+  if (sums.totals_size() < kTotals) return metrics;
+  metrics.rows = static_cast<uint64_t>(sums.totals(kRows));
+  metrics.rows_skipped = static_cast<uint64_t>(sums.totals(kSkipped));
+  if (sums.totals(kWeight) <= 0) return metrics;
+  if (sums.histogram().empty()) {
+    metrics.rmse = std::sqrt(sums.totals(kLoss) / sums.totals(kWeight));
+  } else {
+    SummarizeClicks(sums, metrics);
+  }
+  return metrics;
+}
+
+std::string Describe(const Metrics& metrics) {
+  std::string text = metrics.loss() ? "" : "no score";
+  if (metrics.rmse) absl::StrAppendFormat(&text, "RMSE %.5f", *metrics.rmse);
+  if (metrics.logloss) absl::StrAppendFormat(&text, "log loss %.5f", *metrics.logloss);
+  if (metrics.auc) absl::StrAppendFormat(&text, ", AUC %.4f", *metrics.auc);
+  if (metrics.calibration) absl::StrAppendFormat(&text, ", calibration %.3f", *metrics.calibration);
+  absl::StrAppendFormat(&text, " on %d rows", metrics.rows);
+  if (metrics.rows_skipped > 0) {
+    absl::StrAppendFormat(&text, " (%d damaged rows skipped)", metrics.rows_skipped);
+  }
+  return text;
+}
+
+std::string ToJson(const Metrics& metrics) {
+  nlohmann::ordered_json json;
+  if (metrics.logloss) json["logloss"] = *metrics.logloss;
+  if (metrics.auc) json["auc"] = *metrics.auc;
+  if (metrics.calibration) json["calibration"] = *metrics.calibration;
+  if (metrics.rmse) json["rmse"] = *metrics.rmse;
+  json["rows"] = metrics.rows;
+  json["rows_skipped"] = metrics.rows_skipped;
+  return json.dump();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,36 @@
+// Held-out scores, from sums that merge across splits and machines.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "nightjar/rows.h"
+#include "protocol/eval_sums.h"
+
+namespace nightjar {
+
+// Scores are one for each row: the margin (log odds) for LR, the predicted rating for MF.
+void AddScores(pb::JobSpec::Model model, const Rows& rows, std::span<const float> scores,
+               pb::EvalSums& sums);
+
+// A metric is absent if it does not suit the model or the data, such as AUC with only one label.
+struct Metrics {
+  uint64_t rows = 0;
+  uint64_t rows_skipped = 0;
+  std::optional<double> logloss;
+  std::optional<double> auc;
+  std::optional<double> calibration;  // Predicted clicks over real ones.
+  std::optional<double> rmse;
+
+  std::optional<double> loss() const { return logloss ? logloss : rmse; }
+};
+
+Metrics Summarize(const pb::EvalSums& sums);
+
+// Such as "log loss 0.47012, AUC 0.7381, calibration 1.002 on 2000 rows".
+std::string Describe(const Metrics& metrics);
+// The `eval` object of report.json.
+std::string ToJson(const Metrics& metrics);
+
+}  // namespace nightjar

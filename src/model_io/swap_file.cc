@@ -1,0 +1,123 @@
+#include "model_io/swap_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <random>
+#include <thread>
+
+#include "blob/blob.h"
+#include "blob/open_file.h"
+
+namespace nightjar {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kTries = 20;
+
+absl::StatusOr<bool> ReadAndDecide(const std::string& url, const SwapDecision& decide) {
+  absl::StatusOr<std::string> contents = ReadBlob(url);
+  if (absl::IsNotFound(contents.status())) return decide(std::nullopt);
+  NJ_RETURN_IF_ERROR(contents.status());
+  return decide(*std::move(contents));
+}
+
+absl::Status TryConditionalSwap(const std::string& url, std::string_view contents,
+                                const SwapDecision& decide) {
+  const absl::StatusOr<BlobInfo> seen = StatBlob(url);
+  if (!absl::IsNotFound(seen.status())) NJ_RETURN_IF_ERROR(seen.status());
+  NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(url, decide));
+  return replace ? WriteBlobIf(url, contents, seen.ok() ? seen->version : "") : absl::OkStatus();
+}
+
+std::string Unique(const std::string& prefix) {
+  std::random_device random;
+  return absl::StrCat(prefix, random(), "-", random());
+}
+
+// Another writer may have removed the draft.
+absl::Status AbortedIfGone(const absl::Status& status) {
+  return absl::IsNotFound(status) ? absl::AbortedError(status.message()) : status;
+}
+
+absl::Status RemoveOtherDrafts(const fs::path& draft, const std::string& prefix) {
+  std::error_code error;
+  for (fs::directory_iterator entry(draft.parent_path(), error);
+       !error && entry != fs::directory_iterator(); entry.increment(error)) {
+    const fs::path& path = entry->path();
+    const std::string name = path.filename();
+    // A draft that is not yet whole has one more dot.
+    if (path != draft && (name.starts_with(prefix) || name.starts_with("." + prefix))) {
+      NJ_RETURN_IF_ERROR(RemoveBlob(path));
+    }
+  }
+  return absl::ErrnoToStatus(error.value(), "cannot list " + draft.parent_path().string());
+}
+
+// Each writer leaves a draft, removes the other drafts, reads the file, and renames its draft.
+// Of two overlapping writers, the later to leave a draft either removes the other's, which makes
+// that rename fail, or finds it renamed already and reads its result.
+absl::Status TryLocalSwap(const fs::path& path, std::string_view contents,
+                          const SwapDecision& decide) {
+  const std::string prefix = absl::StrCat(".draft-of-", path.filename().string(), "-");
+  const fs::path draft = path.parent_path() / Unique(prefix);
+  NJ_RETURN_IF_ERROR(AbortedIfGone(WriteBlob(draft, contents)));
+  const absl::Cleanup discard = [&] { unlink(draft.c_str()); };
+  NJ_RETURN_IF_ERROR(RemoveOtherDrafts(draft, prefix));
+  NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(path, decide));
+  if (replace && rename(draft.c_str(), path.c_str()) != 0) {
+    return errno == ENOENT ? absl::AbortedError("another writer came between")
+                           : absl::ErrnoToStatus(errno, "cannot replace " + path.string());
+  }
+  // Also after another writer's rename, which the caller is about to rely on.
+  NJ_ASSIGN_OR_RETURN(const OpenFile folder, OpenFile::Open(path.parent_path(), O_RDONLY));
+  return folder.Sync();
+}
+
+// Likewise, since web servers ignore conditions on a PUT. Index pages omit hidden names.
+absl::Status TryWebSwap(const std::string& url, std::string_view contents,
+                        const SwapDecision& decide) {
+  const size_t name = url.rfind('/') + 1;
+  const std::string folder = url.substr(0, name) + ".drafts/";
+  const std::string prefix = absl::StrCat(folder, "of-", url.substr(name), "-");
+  const std::string draft = Unique(prefix);
+  NJ_RETURN_IF_ERROR(WriteBlob(draft, contents));
+  absl::Cleanup discard = [&] { RemoveBlob(draft).IgnoreError(); };
+  const absl::StatusOr<std::vector<BlobInfo>> drafts = ListBlobs(folder);
+  NJ_RETURN_IF_ERROR(AbortedIfGone(drafts.status()));
+  if (std::ranges::find(*drafts, draft, &BlobInfo::url) == drafts->end()) {
+    return absl::AbortedError(folder + " does not list the draft");
+  }
+  for (const BlobInfo& other : *drafts) {
+    if (other.url != draft && other.url.starts_with(prefix)) {
+      NJ_RETURN_IF_ERROR(RemoveBlob(other.url));
+    }
+  }
+  NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(url, decide));
+  if (!replace) return absl::OkStatus();
+  NJ_RETURN_IF_ERROR(AbortedIfGone(MoveWebBlob(draft, url)));
+  std::move(discard).Cancel();
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status SwapFile(const std::string& url, std::string_view contents,
+                      const SwapDecision& decide) {
+  absl::Status status;
+  for (int tries = 1; tries <= kTries; ++tries) {
+    status = IsWebUrl(url)      ? TryWebSwap(url, contents, decide)
+             : IsRemoteUrl(url) ? TryConditionalSwap(url, contents, decide)
+                                : TryLocalSwap(AbsoluteUrl(url), contents, decide);
+    if (!absl::IsAborted(status)) return status;
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % (10 * tries)));
+  }
+  return absl::UnavailableError(absl::StrCat("cannot replace ", url, ": ", status.message()));
+}
+
+}  // namespace nightjar

@@ -1,0 +1,166 @@
+#include "model_io/warm_start.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
+
+#include <numeric>
+
+#include "model_io/manifest.h"
+#include "model_io/part_file.h"
+
+namespace nightjar {
+namespace {
+
+absl::flat_hash_map<std::string, int> MatrixOfEachColumn(const pb::JobSpec& job) {
+  absl::flat_hash_map<std::string, int> matrices;
+  for (int matrix = 0; matrix < job.matrices_size(); ++matrix) {
+    for (const uint32_t column : job.matrices(matrix).columns()) {
+      matrices[job.input().columns(static_cast<int>(column))] = matrix;
+    }
+  }
+  return matrices;
+}
+
+std::string DescribeKind(const pb::JobSpec& job) {
+  const bool libsvm = job.input().format() == pb::InputSpec::LIBSVM;
+  return absl::AsciiStrToLower(pb::JobSpec::Model_Name(job.model())) + (libsvm ? " on libsvm" : "");
+}
+
+std::string DescribeShape(const pb::MatrixSpec& matrix) {
+  return absl::StrCat(IsSparse(matrix) ? "sparse" : absl::StrCat(matrix.rows()), " rows of width ",
+                      matrix.width(), " under ",
+                      absl::AsciiStrToLower(pb::MatrixSpec::Rule_Name(matrix.rule())));
+}
+
+std::string DescribeColumn(const pb::JobSpec& job, const std::string& name, int matrix) {
+  const bool numeric = std::ranges::count(job.input().numeric(), name) > 0;
+  return absl::StrCat(numeric ? "numeric, " : "", "in matrix ", matrix);
+}
+
+absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
+  const auto same = [&](const std::string& what, const auto& there, const auto& here) {
+    if (there == here) return absl::OkStatus();
+    return absl::InvalidArgumentError(absl::StrCat("cannot start from ", job.init(), ": ", what,
+                                                   " is ", there, " there, but ", here, " here"));
+  };
+  NJ_RETURN_IF_ERROR(same("the model", DescribeKind(old), DescribeKind(job)));
+  // Without columns, a feature's matrix depends on how many there are.
+  if (job.matrices_size() < old.matrices_size() || job.input().format() == pb::InputSpec::LIBSVM) {
+    NJ_RETURN_IF_ERROR(same("the number of matrices", old.matrices_size(), job.matrices_size()));
+  }
+  for (int i = 0; i < old.matrices_size(); ++i) {
+    NJ_RETURN_IF_ERROR(same(absl::StrCat("matrix ", i), DescribeShape(old.matrices(i)),
+                            DescribeShape(job.matrices(i))));
+  }
+  const auto before = MatrixOfEachColumn(old);
+  const auto now = MatrixOfEachColumn(job);
+  for (const std::string& name : job.input().columns()) {
+    if (!before.contains(name) || !now.contains(name)) continue;
+    NJ_RETURN_IF_ERROR(same("column " + name, DescribeColumn(old, name, before.at(name)),
+                            DescribeColumn(job, name, now.at(name))));
+  }
+  return absl::OkStatus();
+}
+
+// Picks out of another job's rows those that one of this job's shards holds.
+class Resharder {
+ public:
+  Resharder(const pb::JobSpec& job, ShardId shard, uint32_t old_shards)
+      : job_(job), shard_(shard), old_shards_(old_shards) {}
+
+  // Both counts reduce the same number, so two shards share keys only if they agree modulo the
+  // counts' greatest common divisor.
+  bool Needs(ShardId old_shard) const {
+    const uint32_t divisor = std::gcd(old_shards_, job_.servers());
+    return old_shard % divisor == shard_ % divisor;
+  }
+
+  RowBatch Pick(ShardId old_shard, const RowBatch& rows) {
+    if (old_shards_ == job_.servers()) return rows;
+    const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(rows.matrix));
+    const size_t row_bytes = RowBytes(matrix);
+    keys_.clear();
+    values_.Resize(0);
+    for (size_t i = 0; i < rows.keys.size(); ++i) {
+      const Key key = IsSparse(matrix) ? rows.keys[i] : rows.keys[i] * old_shards_ + old_shard;
+      if (ShardOfKey(matrix, key, job_.servers()) != shard_) continue;
+      keys_.push_back(IsSparse(matrix) ? key : key / job_.servers());
+      values_.Append(rows.values.substr(i * row_bytes, row_bytes));
+    }
+    return {rows.matrix, keys_, values_.view()};
+  }
+
+ private:
+  const pb::JobSpec& job_;
+  const ShardId shard_;
+  const uint32_t old_shards_;
+  std::vector<Key> keys_;
+  Bytes values_;
+};
+
+}  // namespace
+
+absl::StatusOr<pb::JobSpec> ReadModelJob(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(url));
+  return manifest.index.job();
+}
+
+void AdoptMatrices(const pb::JobSpec& previous, pb::JobSpec& job) {
+  if (previous.model() != job.model() || job.matrices().empty()) return;  // Refused later.
+  const auto own = job.matrices();
+  *job.mutable_matrices() = previous.matrices();
+  for (int i = 0; i < job.matrices_size(); ++i) {
+    const pb::MatrixSpec& settings = own[std::min(i, own.size() - 1)];
+    pb::MatrixSpec& matrix = *job.mutable_matrices(i);
+    matrix.set_learning_rate(settings.learning_rate());
+    matrix.set_beta(settings.beta());
+    matrix.set_l1(settings.l1());
+    matrix.set_l2(settings.l2());
+    matrix.clear_columns();
+  }
+  const auto known = MatrixOfEachColumn(previous);
+  int turn = static_cast<int>(known.size());
+  for (int column = 0; column < job.input().columns_size(); ++column) {
+    const auto found = known.find(job.input().columns(column));
+    const int matrix = found != known.end() ? found->second : turn++ % job.matrices_size();
+    job.mutable_matrices(matrix)->add_columns(column);
+  }
+}
+
+absl::StatusOr<std::string> CheckWarmStart(const pb::JobSpec& job) {
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(job.init()));
+  NJ_RETURN_IF_ERROR(CheckSuits(manifest.index.job(), job));
+  for (const pb::ModelPart& part : manifest.index.parts()) {
+    for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
+      NJ_RETURN_IF_ERROR(FindPartFile(FileOf(job.init(), part, kind)).status());
+    }
+  }
+  return manifest.index.job().id();
+}
+
+absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, ShardId shard) {
+  NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, Weights::Create(job, shard));
+  if (job.init().empty()) return weights;
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(job.init()));
+  const pb::JobSpec& old = manifest.index.job();
+  // A copy that started from another model would differ from its peers without anyone noticing.
+  if (old.id() != job.init_job()) {
+    return absl::FailedPreconditionError("the model in " + job.init() +
+                                         " was replaced after this job started from it");
+  }
+  NJ_RETURN_IF_ERROR(CheckSuits(old, job));
+  Resharder resharder(job, shard, old.servers());
+  for (const pb::ModelPart& part : manifest.index.parts()) {
+    if (!resharder.Needs(part.shard())) continue;
+    for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
+      NJ_RETURN_IF_ERROR(
+          ReadPart(job.init(), old, part, kind, [&](Plane plane, const RowBatch& rows) {
+            return weights->Import(plane, resharder.Pick(part.shard(), rows));
+          }));
+    }
+  }
+  return weights;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,222 @@
+#include "models/design_matrix.h"
+
+#include <numeric>
+
+#include "base/vectorize.h"
+#include "models/distinct.h"
+
+namespace nightjar {
+namespace {
+
+// KeyOfFeature for a matrix of fewer than 2^32 rows, in products that vector units have.
+NJ_VECTORIZED void WriteKeys(std::span<const Feature> features, uint64_t rows, uint32_t* keys) {
+  const uint64_t range = static_cast<uint32_t>(rows - 1);
+  for (const Feature feature : features) {
+    const uint64_t carry = ((feature & 0xffffffff) * range) >> 32;
+    *keys++ = 1 + static_cast<uint32_t>(((feature >> 32) * range + carry) >> 32);
+  }
+}
+
+void WriteKeys(std::span<const Feature> features, uint64_t rows, Key* keys) {
+  for (const Feature feature : features) *keys++ = KeyOfFeature(feature, rows);
+}
+
+// Formats with fixed columns: each row has one feature, of value 1, in each column.
+// A step's keys are first only stored, and then numbered a column at a time, so that one small
+// table serves all columns and stays in cache.
+template <typename StoredKey>
+class OneHotColumns : public DesignMatrix {
+ public:
+  explicit OneHotColumns(const pb::JobSpec& job) : job_(job) {
+    for (const pb::MatrixSpec& matrix : job.matrices()) {
+      for (const uint32_t source : matrix.columns()) columns_.push_back({source, matrix.rows()});
+    }
+  }
+
+  void Clear() override { rows_ = 0; }
+
+  void Add(const Rows& rows) override {
+    for (Column& column : columns_) {
+      if (column.keys.size() < rows_ + rows.size()) column.keys.resize(rows_ + rows.size());
+    }
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      // Stores that miss the cache wait in line, while prefetches overlap.
+      const StoredKey* next = columns_[std::min(i + 1, columns_.size() - 1)].keys.data() + rows_;
+      for (size_t row = 0; row < rows.size(); row += 16) __builtin_prefetch(next + row, 1, 2);
+      Column& column = columns_[i];
+      WriteKeys(rows.columns[column.source], column.matrix_rows, column.keys.data() + rows_);
+    }
+    rows_ += rows.size();
+  }
+
+  void Multiply(std::span<const float> per_place, std::span<float> per_row) const override {
+    ForEachGroup(per_place.data(), [&](const auto group) {
+      for (size_t row = 0; row < per_row.size(); ++row) {
+        float sum = per_row[row];
+        for (const auto& [ids, values] : group) sum += values[ids[row]];
+        per_row[row] = sum;
+      }
+    });
+  }
+
+  void MultiplyTransposed(std::span<const float> per_row,
+                          std::span<float> per_place) const override {
+    ForEachGroup(per_place.data(), [&](const auto group) {
+      for (size_t row = 0; row < per_row.size(); ++row) {
+        const float term = per_row[row];
+        for (const auto& [ids, sums] : group) sums[ids[row]] += term;
+      }
+    });
+  }
+
+  void Count(std::span<int64_t> per_place) const override {
+    ForEachGroup(per_place.data(), [rows = rows_](const auto group) {
+      for (size_t row = 0; row < rows; ++row) {
+        for (const auto& [ids, counts] : group) ++counts[ids[row]];
+      }
+    });
+  }
+
+  std::vector<size_t> GroupingPlaces() const override {
+    std::vector<size_t> places;
+    for (const Column& column : columns_) {
+      if (column.varies && column.places == 1) {
+        places.push_back(column.first_place);
+      }
+    }
+    return places;
+  }
+
+ private:
+  struct Column {
+    uint32_t source = 0;  // Its index in Rows::columns.
+    uint64_t matrix_rows = 0;
+    std::vector<StoredKey> keys;  // These two by row.
+    std::vector<uint16_t> ids;
+    size_t first_place = 0;
+    size_t places = 0;
+    std::optional<Key> first_seen;  // These two outlast the step.
+    bool varies = false;
+  };
+
+  void AssignPlaces() override {
+    keys_.clear();
+    matrix_ends_.clear();
+    auto column = columns_.begin();
+    for (const pb::MatrixSpec& matrix : job_.matrices()) {
+      for (int i = 0; i < matrix.columns_size(); ++i) AssignPlaces(*column++);
+      matrix_ends_.push_back(keys_.size());
+    }
+  }
+
+  void AssignPlaces(Column& column) {
+    if (column.ids.size() < rows_) column.ids.resize(rows_);
+    distinct_.Clear(column.places);
+    distinct_.Add(std::span(column.keys).first(rows_), column.ids.data());
+    const std::span<const StoredKey> keys = distinct_.hashes();
+    column.first_place = keys_.size();
+    column.places = keys.size();
+    keys_.insert(keys_.end(), keys.begin(), keys.end());
+    if (keys.empty()) return;
+    column.first_seen = column.first_seen.value_or(keys[0]);
+    column.varies |= keys.size() > 1 || keys[0] != column.first_seen;
+  }
+
+  // Hands `pass` the ids and places of a few columns at a time. Their places fit in cache together,
+  // and one column's additions to a frequent feature no longer wait for each other.
+  template <typename Value, typename Pass>
+  void ForEachGroup(Value* per_place, Pass pass) const {
+    const auto at = [&](size_t i) {
+      return std::pair(columns_[i].ids.data(), per_place + columns_[i].first_place);
+    };
+    size_t i = 0;
+    for (; i + 4 <= columns_.size(); i += 4)
+      pass(std::array{at(i), at(i + 1), at(i + 2), at(i + 3)});
+    for (; i < columns_.size(); ++i) pass(std::array{at(i)});
+  }
+
+  const pb::JobSpec& job_;
+  std::vector<Column> columns_;  // By matrix.
+  size_t rows_ = 0;
+  Distinct<StoredKey, uint16_t> distinct_;
+};
+
+// libsvm: each row lists its features and their values.
+class ListedFeatures : public DesignMatrix {
+ public:
+  explicit ListedFeatures(const pb::JobSpec& job) : job_(job) {}
+
+  void Clear() override {
+    distinct_.Clear();
+    row_ends_.clear();
+    places_.clear();
+    values_.clear();
+  }
+
+  void Add(const Rows& rows) override {
+    const size_t before = places_.size();
+    for (const uint32_t end : rows.row_ends) row_ends_.push_back(before + end);
+    places_.resize(before + rows.features.size());
+    distinct_.Add(rows.features, places_.data() + before);
+    values_.insert(values_.end(), rows.values.begin(), rows.values.end());
+  }
+
+  void Multiply(std::span<const float> per_place, std::span<float> per_row) const override {
+    for (size_t row = 0, i = 0; row < per_row.size(); ++row) {
+      float sum = per_row[row];
+      for (; i < row_ends_[row]; ++i) sum += per_place[places_[i]] * values_[i];
+      per_row[row] = sum;
+    }
+  }
+
+  void MultiplyTransposed(std::span<const float> per_row,
+                          std::span<float> per_place) const override {
+    for (size_t row = 0, i = 0; row < per_row.size(); ++row) {
+      const float term = per_row[row];
+      for (; i < row_ends_[row]; ++i) per_place[places_[i]] += term * values_[i];
+    }
+  }
+
+  void Count(std::span<int64_t> per_place) const override {
+    for (const uint32_t place : places_) ++per_place[place];
+  }
+
+ private:
+  // A counting sort of the distinct features by matrix.
+  void AssignPlaces() override {
+    const std::span<const Feature> features = distinct_.hashes();
+    const auto matrices = static_cast<uint32_t>(job_.matrices_size());
+    matrix_ends_.assign(matrices, 0);
+    for (const Feature feature : features) ++matrix_ends_[MatrixOfFeature(feature, matrices)];
+    std::exclusive_scan(matrix_ends_.begin(), matrix_ends_.end(), matrix_ends_.begin(), size_t{0});
+    keys_.resize(features.size());
+    place_of_id_.resize(features.size());
+    for (size_t id = 0; id < features.size(); ++id) {
+      const MatrixId matrix = MatrixOfFeature(features[id], matrices);
+      const size_t place = matrix_ends_[matrix]++;
+      keys_[place] = KeyOfFeature(features[id], job_.matrices(static_cast<int>(matrix)).rows());
+      place_of_id_[id] = static_cast<uint32_t>(place);
+    }
+    for (uint32_t& id : places_) id = place_of_id_[id];
+  }
+
+  const pb::JobSpec& job_;
+  Distinct<Feature, uint32_t> distinct_;
+  std::vector<size_t> row_ends_;
+  std::vector<uint32_t> places_;  // By entry. Until AssignPlaces they are ids.
+  std::vector<float> values_;
+  std::vector<uint32_t> place_of_id_;
+};
+
+}  // namespace
+
+std::unique_ptr<DesignMatrix> DesignMatrix::Create(const pb::JobSpec& job) {
+  if (job.input().format() == pb::InputSpec::LIBSVM) return std::make_unique<ListedFeatures>(job);
+  const bool short_keys = std::ranges::all_of(job.matrices(), [](const pb::MatrixSpec& matrix) {
+    return matrix.rows() > 0 && matrix.rows() <= UINT32_MAX;
+  });
+  if (short_keys) return std::make_unique<OneHotColumns<uint32_t>>(job);
+  return std::make_unique<OneHotColumns<Key>>(job);
+}
+
+}  // namespace nightjar

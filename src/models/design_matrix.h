@@ -1,0 +1,59 @@
+// A step's rows as a sparse matrix X, with one place for each distinct feature.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "model_io/features.h"
+#include "models/batch.h"
+
+namespace nightjar {
+
+class DesignMatrix {
+ public:
+  // For the job's input format. `job` must outlive it.
+  static std::unique_ptr<DesignMatrix> Create(const pb::JobSpec& job);
+  virtual ~DesignMatrix() = default;
+
+  virtual void Clear() = 0;
+  virtual void Add(const Rows& rows) = 0;
+
+  // Ends the adding. Sizes `values` to one for each place, and divides them by matrix. The last
+  // part is `bias`.
+  template <typename Value>
+  std::vector<KeyedValues> Seal(Precision precision, std::vector<Value>& values, Value& bias) {
+    AssignPlaces();
+    values.resize(keys_.size());
+    std::vector<KeyedValues> parts;
+    size_t begin = 0;
+    for (const size_t end : matrix_ends_) {
+      parts.push_back({static_cast<MatrixId>(parts.size()), precision,
+                       std::span(keys_).subspan(begin, end - begin),
+                       std::span(values).subspan(begin, end - begin)});
+      begin = end;
+    }
+    parts.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(&bias, 1)});
+    return parts;
+  }
+
+  // per_row += X per_place
+  virtual void Multiply(std::span<const float> per_place, std::span<float> per_row) const = 0;
+  // per_place += X' per_row
+  virtual void MultiplyTransposed(std::span<const float> per_row,
+                                  std::span<float> per_place) const = 0;
+  // Adds 1 for each appearance of a feature, whatever its value.
+  virtual void Count(std::span<int64_t> per_place) const = 0;
+  // The places of features that are in every row of this step, but were not in every earlier one:
+  // the input is grouped by them.
+  virtual std::vector<size_t> GroupingPlaces() const { return {}; }
+
+ protected:
+  // Fills the two members below. A key may have several places.
+  virtual void AssignPlaces() = 0;
+
+  std::vector<Key> keys_;            // By place.
+  std::vector<size_t> matrix_ends_;  // Each matrix's places follow those of the one before.
+};
+
+}  // namespace nightjar

@@ -1,0 +1,68 @@
+#include "models/factorization.h"
+
+#include "model_io/features.h"
+#include "models/kernels.h"
+
+namespace nightjar {
+
+FactorizationBatch::FactorizationBatch(const pb::JobSpec& job)
+    : job_(job), width_(job.matrices(kUserMatrix).width()), mean_row_(width_) {}
+
+void FactorizationBatch::Clear() {
+  targets_.Clear();
+  for (Side& side : sides_) side.distinct.Clear();
+}
+
+void FactorizationBatch::Add(const Rows& rows) {
+  const size_t before = targets_.size();
+  targets_.Add(rows);
+  for (const MatrixId matrix : {kUserMatrix, kItemMatrix}) {
+    Side& side = sides_[matrix];
+    side.ids.resize(targets_.size());
+    side.distinct.Add(rows.columns[matrix], side.ids.data() + before);
+  }
+}
+
+std::vector<KeyedValues> FactorizationBatch::Seal() {
+  std::vector<KeyedValues> parts;
+  for (const MatrixId matrix : {kUserMatrix, kItemMatrix}) {
+    Side& side = sides_[matrix];
+    const uint64_t rows = job_.matrices(static_cast<int>(matrix)).rows();
+    side.keys.resize(side.distinct.hashes().size());
+    std::ranges::transform(side.distinct.hashes(), side.keys.begin(),
+                           [rows](Feature feature) { return KeyOfFeature(feature, rows); });
+    side.values.resize(side.keys.size() * width_);
+    parts.push_back({matrix, Precision::kBfloat16, side.keys, std::span(side.values)});
+  }
+  parts.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(mean_row_)});
+  return parts;
+}
+
+std::span<const float> FactorizationBatch::Score() {
+  scores_.resize(targets_.size());
+  for (size_t i = 0; i < scores_.size(); ++i) {
+    scores_[i] = PredictRating(job_, mean_row_[0], RowOf(sides_[kUserMatrix], i),
+                               RowOf(sides_[kItemMatrix], i));
+  }
+  return scores_;
+}
+
+// The mean is not learnt: the job's first step sets it, unless a warm start has, and the biases
+// make up for its error. Centring each step would hide a user's bias in input that is sorted by
+// user.
+double FactorizationBatch::Learn(TaskId task, StepNumber step) {
+  const bool mean_unset = mean_row_[0] == 0;
+  for (Side& side : sides_) side.gradients.assign(side.values.size(), 0);
+  const auto view = [](Side& side) {
+    return FactorRows{side.ids.data(), side.values.data(), side.gradients.data()};
+  };
+  const double loss = AddFactorGradients(view(sides_[kUserMatrix]), view(sides_[kItemMatrix]),
+                                         width_, mean_unset ? job_.mean_rating() : mean_row_[0],
+                                         job_.factor_l2(), targets_);
+  for (Side& side : sides_) std::ranges::copy(side.gradients, side.values.begin());
+  std::ranges::fill(mean_row_, 0);
+  if (mean_unset && task == 0 && step == 0) mean_row_[0] = job_.mean_rating();
+  return loss;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,42 @@
+// Matrix factorization's gradients: rating = mean + two biases + user factors . item factors.
+#pragma once
+
+#include "models/batch.h"
+#include "models/distinct.h"
+#include "models/targets.h"
+
+namespace nightjar {
+
+class FactorizationBatch : public Batch {
+ public:
+  explicit FactorizationBatch(const pb::JobSpec& job);
+
+  void Clear() override;
+  void Add(const Rows& rows) override;
+  std::vector<KeyedValues> Seal() override;
+  double Learn(TaskId task, StepNumber step) override;
+  std::span<const float> Score() override;
+
+ private:
+  // The step's users, or its items.
+  struct Side {
+    Distinct<Feature, uint16_t> distinct;
+    std::vector<uint16_t> ids;  // By rating.
+    std::vector<Key> keys;      // These three by id.
+    std::vector<float> values;
+    std::vector<float> gradients;
+  };
+
+  std::span<const float> RowOf(const Side& side, size_t rating) const {
+    return {&side.values[side.ids[rating] * width_], width_};
+  }
+
+  const pb::JobSpec& job_;
+  size_t width_;
+  std::array<Side, 2> sides_;  // By matrix, which is also the column.
+  Targets targets_;
+  std::vector<float> mean_row_;
+  std::vector<float> scores_;
+};
+
+}  // namespace nightjar

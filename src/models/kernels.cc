@@ -1,0 +1,94 @@
+#include "models/kernels.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/vectorize.h"
+
+namespace nightjar {
+namespace {
+
+// e^-|x|, to about six digits: a power of two, built in the exponent's bits, times a short series.
+inline float Decay(float x) {
+  const float magnitude = std::abs(x) < 80 ? std::abs(x) : 80;
+  const auto halvings = static_cast<int>(magnitude * 1.442695F + 0.5F);
+  const float r = static_cast<float>(halvings) * 0.6931472F - magnitude;
+  const float series =
+      1 + r * (1 + r * (1.F / 2 + r * (1.F / 6 + r * (1.F / 24 + r * (1.F / 120)))));
+  return series * std::bit_cast<float>((127 - halvings) << 23);
+}
+
+// log(1 + x) for x from 0 to 1, to about five digits, as 2 atanh(x / (2 + x)).
+inline float Log1p(float x) {
+  const float t = x / (2 + x);
+  const float square = t * t;
+  return t * (2 + square * (2.F / 3 + square * (2.F / 5 + square * (2.F / 7))));
+}
+
+}  // namespace
+
+NJ_VECTORIZED Slope LogisticSlopes(std::span<const float> margins, float shift,
+                                   const Targets& targets, std::span<float> residuals,
+                                   std::span<float> curvatures) {
+  const float* labels = targets.labels.data();
+  const float* weights = targets.weights.data();
+  float gradient = 0;
+  float curvature = 0;
+#pragma omp simd reduction(+ : gradient, curvature)
+  for (size_t i = 0; i < margins.size(); ++i) {
+    const float margin = margins[i] + shift;
+    const float likelier = 1 / (1 + Decay(margin));
+    const float chance = 0.5F + std::copysign(likelier - 0.5F, margin);
+    gradient += residuals[i] = weights[i] * (chance - labels[i]);
+    curvature += curvatures[i] = weights[i] * likelier * (1 - likelier);
+  }
+  return {gradient, curvature};
+}
+
+NJ_VECTORIZED float SumLogLoss(std::span<const float> margins, const Targets& targets) {
+  const float* labels = targets.labels.data();
+  const float* weights = targets.weights.data();
+  float loss = 0;
+#pragma omp simd reduction(+ : loss)
+  for (size_t i = 0; i < margins.size(); ++i) {
+    const float margin = margins[i];
+    loss +=
+        weights[i] * (Log1p(Decay(margin)) + std::abs(margin) / 2 + margin * (0.5F - labels[i]));
+  }
+  return loss;
+}
+
+NJ_VECTORIZED double AddFactorGradients(FactorRows users, FactorRows items, size_t width,
+                                        float mean, float l2, const Targets& targets) {
+  constexpr size_t kAhead = 8;
+  const size_t ratings = targets.size();
+  double loss = 0;
+  for (size_t i = 0; i < ratings; ++i) {
+    for (const FactorRows& side : {users, items}) {
+      const size_t later = side.ids[std::min(i + kAhead, ratings - 1)] * width;
+      __builtin_prefetch(side.values + later);
+      __builtin_prefetch(side.gradients + later);
+    }
+    const float* user = users.values + users.ids[i] * width;
+    const float* item = items.values + items.ids[i] * width;
+    float product = 0;
+#pragma omp simd reduction(+ : product) simdlen(8)
+    for (size_t k = 1; k < width; ++k) product += user[k] * item[k];
+    const float error = mean + user[0] + item[0] + product - targets.labels[i];
+    loss += error * error;
+
+    float* user_gradient = users.gradients + users.ids[i] * width;
+    float* item_gradient = items.gradients + items.ids[i] * width;
+    user_gradient[0] += error;
+    item_gradient[0] += error;
+#pragma omp simd simdlen(8)
+    for (size_t k = 1; k < width; ++k) {
+      user_gradient[k] += error * item[k] + l2 * user[k];
+      item_gradient[k] += error * user[k] + l2 * item[k];
+    }
+  }
+  return loss;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,126 @@
+#include "models/logistic.h"
+
+#include <cmath>
+
+namespace nightjar {
+namespace {
+
+// For the square of a step's summed residual, over its variance: four deviations.
+constexpr float kBeyondChance = 16;
+constexpr float kPrior = 0.25F;           // A curvature that keeps a shift finite.
+constexpr float kLeastCurvature = 1e-9F;  // Rows may all weigh nothing.
+
+float RowsSoFar(const pb::JobSpec& job, StepNumber step) {
+  return static_cast<float>(job.window_rows() * step);
+}
+
+// The bias is a running average over this many rows. They are more than all that may have read the
+// same value, or it would overshoot. Later they are more, which calms it, but they become a small
+// part of the job: the weights sink as rare features are learnt, and the bias must keep up.
+float BiasHorizon(const pb::JobSpec& job, StepNumber step) {
+  const auto in_flight = static_cast<float>(job.window_rows() * (job.staleness() + uint64_t{1}));
+  const float so_far = RowsSoFar(job, step);
+  return std::max(1.5F * in_flight, std::min({so_far / 6, 250e3F + so_far / 40, 1e6F}));
+}
+
+// The share of a step's error in the click rate that stays in the weights' gradients. A little
+// helps the bias keep up, but all of a row's features act on it, in all workers, and more would
+// swing the model. So it is sized by what it corrects in a round trip, which is least while the
+// start is settling. AdaGrad's effect in a window is the root of its curvature over its number.
+float WeightsShare(const pb::JobSpec& job, StepNumber step, float row_curvature) {
+  const auto windows = static_cast<float>(step);
+  const float in_round_trip = 0.12F * windows / (windows + 100);
+  const float in_window = in_round_trip / (static_cast<float>(job.staleness()) + 1);
+  const float window_curvature = static_cast<float>(job.window_rows()) * row_curvature;
+  return std::min(1.0F, in_window * std::sqrt(windows / window_curvature));
+}
+
+}  // namespace
+
+void LogisticBatch::Clear() {
+  design_->Clear();
+  targets_.Clear();
+}
+
+void LogisticBatch::Add(const Rows& rows) {
+  design_->Add(rows);
+  targets_.Add(rows);
+}
+
+std::vector<KeyedValues> LogisticBatch::Seal() {
+  return design_->Seal(Precision::kBfloat16, values_, bias_);
+}
+
+std::span<const float> LogisticBatch::Score() {
+  margins_.assign(targets_.size(), bias_);
+  design_->Multiply(values_, margins_);
+  return margins_;
+}
+
+double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
+  const double loss = SumLogLoss(Score(), targets_);
+  const Slope uncentred = SlopesAt(0);
+  bias_ = Centre(uncentred, step);
+  std::ranges::fill(values_, 0);
+  design_->MultiplyTransposed(residuals_, values_);
+  // Centring hides the effect of a feature that all of the step's rows share.
+  for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
+  return loss;
+}
+
+// Finds the shift of all margins that best fits the step's labels, leaves the residuals at that
+// shift, and returns what to add to the bias. Without it, each of a row's features would correct
+// the whole error in the click rate, in every worker at once.
+//
+// The end of the way is taken as a straight line: with few clicks to a step, the exact shift is
+// negative on average, which would drag every weight down.
+float LogisticBatch::Centre(Slope slope, StepNumber step) {
+  if (targets_.size() == 0) return 0;
+  const float horizon =
+      std::max(BiasHorizon(job_, step), GroupStandsOut(slope) ? RowsSoFar(job_, step) : 0);
+  const float shift = Approach(slope);
+  const auto rows = static_cast<float>(targets_.size());
+  const float curvature = slope.curvature + kLeastCurvature;
+
+  // Nothing would remain of a lone row.
+  const float kept = rows > 1 ? WeightsShare(job_, step, curvature / rows) : 1;
+  const float rest = (kept - 1) * slope.gradient / curvature;
+  for (size_t i = 0; i < residuals_.size(); ++i) residuals_[i] += rest * curvatures_[i];
+
+  // A floor, unlike a prior, lets a row count alike in small and large steps. It matters after a
+  // stretch without clicks, when the straight line would throw the bias far beyond its goal.
+  rows_seen_ += rows;
+  curvature_seen_ += curvature;
+  const float floor = std::min(kPrior, static_cast<float>(rows * curvature_seen_ / rows_seen_ / 2));
+  return (shift - slope.gradient / std::max(curvature, floor)) * rows / horizon;
+}
+
+// Whether the rows share a value, such as a site, and their click rate is far off. The bias must
+// then leave the error to that value's weight, or it would forget the other sites. The test is
+// strict where clicks are few, as their chance excesses must still reach the bias.
+bool LogisticBatch::GroupStandsOut(Slope slope) const {
+  return slope.gradient * slope.gradient > kBeyondChance * (slope.curvature + kBeyondChance) &&
+         !design_->GroupingPlaces().empty();
+}
+
+// Newton's method, for as long as the error is large and beyond chance. Returns the shift reached,
+// and updates `slope` to it.
+float LogisticBatch::Approach(Slope& slope) {
+  constexpr int kMaxIterations = 8;
+  float shift = 0;
+  for (int i = 0; i < kMaxIterations; ++i) {
+    const float step = -slope.gradient / (slope.curvature + kPrior);
+    if (std::abs(step) < 0.25F || -step * slope.gradient < kBeyondChance) break;
+    shift += std::clamp(step, -1.0F, 1.0F);
+    slope = SlopesAt(shift);
+  }
+  return shift;
+}
+
+Slope LogisticBatch::SlopesAt(float shift) {
+  residuals_.resize(targets_.size());
+  curvatures_.resize(targets_.size());
+  return LogisticSlopes(margins_, shift, targets_, residuals_, curvatures_);
+}
+
+}  // namespace nightjar

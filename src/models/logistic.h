@@ -1,0 +1,37 @@
+// Logistic regression's gradients, centred so that the bias alone corrects the click rate.
+#pragma once
+
+#include "models/design_matrix.h"
+#include "models/kernels.h"
+
+namespace nightjar {
+
+class LogisticBatch : public Batch {
+ public:
+  explicit LogisticBatch(const pb::JobSpec& job) : job_(job), design_(DesignMatrix::Create(job)) {}
+
+  void Clear() override;
+  void Add(const Rows& rows) override;
+  std::vector<KeyedValues> Seal() override;
+  double Learn(TaskId task, StepNumber step) override;
+  std::span<const float> Score() override;
+
+ private:
+  float Centre(Slope slope, StepNumber step);
+  bool GroupStandsOut(Slope slope) const;
+  float Approach(Slope& slope);
+  Slope SlopesAt(float shift);
+
+  const pb::JobSpec& job_;
+  std::unique_ptr<DesignMatrix> design_;
+  Targets targets_;
+  std::vector<float> values_;  // By place: weights, then gradients.
+  float bias_ = 0;
+  std::vector<float> margins_;
+  std::vector<float> residuals_;
+  std::vector<float> curvatures_;
+  double rows_seen_ = 0;  // These two outlast the step.
+  double curvature_seen_ = 0;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,1 @@
+nightjar_module(predict nightjar_models)

@@ -1,0 +1,100 @@
+#include "predict/key_filter.h"
+
+#include <bit>
+#include <utility>
+
+#include "protocol/layout.h"
+#include "weights/weights.h"
+#include "weights/zeroed_memory.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint64_t kWordBits = 64;
+constexpr uint64_t kMostFilterBits = uint64_t{1} << 33;
+constexpr uint64_t kSparseFilterBits = uint64_t{1} << 28;
+
+}  // namespace
+
+KeyFilter::KeyFilter(const pb::JobSpec& job) : job_(job) {
+  const uint64_t most_bits = kMostFilterBits / job.matrices_size();
+  for (const pb::MatrixSpec& spec : job.matrices()) {
+    const uint64_t bits = std::min(IsSparse(spec) ? kSparseFilterBits : spec.rows(), most_bits);
+    matrices_.push_back({IsSparse(spec) ? 0 : RowsInShard(spec, 0, job.servers()),
+                         std::vector<std::atomic<uint64_t>>(std::bit_ceil(bits / kWordBits))});
+  }
+  Set(kBiasMatrix, BitOfKey(kBiasMatrix, kBiasKey));
+}
+
+uint64_t KeyFilter::Matrix::Bit(Key stored, ShardId shard) const {
+  const uint64_t place = shard_rows == 0 ? Mix64(stored) : shard * shard_rows + stored;
+  return place & (words.size() * kWordBits - 1);
+}
+
+uint64_t KeyFilter::BitOfKey(MatrixId matrix, Key key) const {
+  const Matrix& bits = matrices_[matrix];
+  if (bits.shard_rows == 0) return bits.Bit(key, 0);
+  return bits.Bit(key / job_.servers(), key % job_.servers());
+}
+
+void KeyFilter::Set(MatrixId matrix, uint64_t bit) {
+  std::atomic<uint64_t>& word = matrices_[matrix].words[bit / kWordBits];
+  const uint64_t mask = uint64_t{1} << bit % kWordBits;
+  if ((word & mask) == 0) word |= mask;  // Most keys repeat, and a read is far cheaper.
+}
+
+void KeyFilter::AddColumn(MatrixId matrix, std::span<const Feature> features) {
+  const uint64_t size = job_.matrices(static_cast<int>(matrix)).rows();
+  std::vector<uint64_t> bits;
+  bits.reserve(features.size());
+  for (const Feature feature : features) {
+    bits.push_back(BitOfKey(matrix, KeyOfFeature(feature, size)));
+    PrefetchFar(&matrices_[matrix].words[bits.back() / kWordBits]);
+  }
+  for (const uint64_t bit : bits) Set(matrix, bit);
+}
+
+void KeyFilter::Add(const Rows& rows) {
+  if (std::cmp_not_equal(rows.columns.size(), job_.input().columns_size())) return;  // Unscorable.
+  if (job_.model() == pb::JobSpec::MF) {
+    for (const MatrixId matrix : {kUserMatrix, kItemMatrix})
+      AddColumn(matrix, rows.columns[matrix]);
+    return;
+  }
+  for (MatrixId matrix = 0; matrix < matrices_.size(); ++matrix) {
+    for (const uint32_t column : job_.matrices(static_cast<int>(matrix)).columns()) {
+      AddColumn(matrix, rows.columns[column]);
+    }
+  }
+  for (const Feature feature : rows.features) {
+    const MatrixId matrix = MatrixOfFeature(feature, job_.matrices_size());
+    const uint64_t size = job_.matrices(static_cast<int>(matrix)).rows();
+    Set(matrix, BitOfKey(matrix, KeyOfFeature(feature, size)));
+  }
+}
+
+uint64_t KeyFilter::size() const {
+  uint64_t count = 0;
+  for (const Matrix& matrix : matrices_) {
+    for (const std::atomic<uint64_t>& word : matrix.words) count += std::popcount(word.load());
+  }
+  return count;
+}
+
+RowBatch KeyFilter::Select(const RowBatch& rows, ShardId shard, std::vector<Key>& keys,
+                           Bytes& values) const {
+  const Matrix& matrix = matrices_[rows.matrix];
+  const size_t row_bytes = RowBytes(job_.matrices(static_cast<int>(rows.matrix)));
+  keys.clear();
+  values.Resize(0);
+  for (size_t i = 0; i < rows.keys.size(); ++i) {
+    const uint64_t bit = matrix.Bit(rows.keys[i], shard);
+    const uint64_t word = matrix.words[bit / kWordBits].load(std::memory_order_relaxed);
+    if ((word >> bit % kWordBits & 1) == 0) continue;
+    keys.push_back(rows.keys[i]);
+    rows.values.copy(values.Extend(row_bytes), row_bytes, i * row_bytes);
+  }
+  return {rows.matrix, keys, values.view()};
+}
+
+}  // namespace nightjar

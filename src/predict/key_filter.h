@@ -1,0 +1,43 @@
+// The keys that some data reads from a model, so that loading can pass over the other rows.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "model_io/features.h"
+#include "weights/row_block.h"
+
+namespace nightjar {
+
+// One bit for each row of a dense matrix, in the order of the parts. Keys of a sparse or a huge
+// matrix share bits, which only keeps more rows than were asked for. Thread-safe.
+class KeyFilter {
+ public:
+  explicit KeyFilter(const pb::JobSpec& job);
+
+  // Adds every key that scoring `rows` reads.
+  void Add(const Rows& rows);
+  // About how many different keys were added.
+  uint64_t size() const;
+
+  // The wanted ones of a part's rows. The result points into `keys` and `values`.
+  RowBatch Select(const RowBatch& rows, ShardId shard, std::vector<Key>& keys, Bytes& values) const;
+
+ private:
+  struct Matrix {
+    uint64_t shard_rows = 0;  // 0 if sparse.
+    std::vector<std::atomic<uint64_t>> words;
+
+    // `stored` is what a part holds: a sparse matrix's key, or a dense one's row in the shard.
+    uint64_t Bit(Key stored, ShardId shard) const;
+  };
+
+  uint64_t BitOfKey(MatrixId matrix, Key key) const;
+  void Set(MatrixId matrix, uint64_t bit);
+  void AddColumn(MatrixId matrix, std::span<const Feature> features);
+
+  pb::JobSpec job_;
+  std::vector<Matrix> matrices_;
+};
+
+}  // namespace nightjar

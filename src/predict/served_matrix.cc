@@ -1,0 +1,45 @@
+#include "predict/served_matrix.h"
+
+#include "weights/arithmetic.h"
+
+namespace nightjar {
+
+ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, bool direct)
+    : sparse_(IsSparse(spec)),
+      direct_(direct && !sparse_),
+      row_bytes_(RowBytes(spec)),
+      size_(direct_ ? spec.rows() : 0),
+      rows_(size_ * row_bytes_),
+      zeros_(row_bytes_) {}
+
+void ServedMatrix::Add(const RowBatch& rows, ShardId shard, uint32_t shards) {
+  constexpr size_t kAhead = 64;
+  const auto key_at = [&](size_t i) {
+    return sparse_ ? rows.keys[i] : rows.keys[i] * shards + shard;
+  };
+  std::unique_lock lock(*adding_, std::defer_lock);
+  if (!direct_) lock.lock();
+  for (size_t i = 0; i < rows.keys.size(); ++i) {
+    if (i + kAhead < rows.keys.size()) Prefetch(key_at(i + kAhead));
+    size_t place = key_at(i);
+    if (!direct_) {
+      place = index_.FindOrAdd(place);
+      size_ = index_.keys().size();
+      rows_.GrowTo(size_ * row_bytes_);
+    }
+    std::memcpy(rows_.data() + place * row_bytes_, rows.values.data() + i * row_bytes_, row_bytes_);
+  }
+}
+
+void ServedMatrix::ForEachRow(const std::function<void(Key, ByteView)>& visit) const {
+  std::vector<std::pair<Key, size_t>> order;
+  for (const Key key : index_.keys()) order.emplace_back(key, order.size());
+  std::ranges::sort(order);
+  for (size_t i = 0; i < size_; ++i) {
+    const auto [key, place] = direct_ ? std::pair<Key, size_t>(i, i) : order[i];
+    const ByteView row(rows_.data() + place * row_bytes_, row_bytes_);
+    if (!AllZero(row)) visit(key, row);
+  }
+}
+
+}  // namespace nightjar

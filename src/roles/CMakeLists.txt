@@ -1,0 +1,1 @@
+nightjar_module(roles nightjar_submit absl::random_random)

@@ -1,0 +1,59 @@
+#include "roles/election.h"
+
+#include <algorithm>
+
+#include "base/numbers.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kPatience = 4s;
+constexpr Duration kSlowRead = 1s;
+constexpr uint32_t kMostDoublings = 4;
+// The kernel says that the agent's own master lives, so it is more likely starved than hung.
+constexpr int kOwnMasterFactor = 5;
+
+}  // namespace
+
+Duration Election::ReadInterval(const pb::CurrentJob& current, Need need) {
+  if (current.job().empty()) return 500ms;
+  if (need == kSeeking) return std::max<Duration>(current.agents() * 1500us, 50ms);
+  return std::max<Duration>(current.agents() * (need == kIdle ? 3ms : 15ms), 200ms);
+}
+
+std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {
+  const pb::CurrentJob& current = seen.current.record;
+  if (seen.current.version != watched_ || seen.answered - seen.asked > kSlowRead) {
+    unchanged_for_ = {};
+  } else {
+    const Duration longest_gap = kSlowRead + ReadInterval(current, kSeeking);
+    unchanged_for_ += std::min(seen.answered - last_answer_, longest_gap);
+  }
+  watched_ = seen.current.version;
+  last_answer_ = seen.answered;
+  if (!seen.current.exists() || current.ended() || !ShouldClaim(seen)) return std::nullopt;
+
+  pb::CurrentJob claim = current;
+  claim.set_attempt(current.attempt() + 1);
+  claim.set_agent(agent_);
+  claim.set_agent_boot(boot_);
+  claim.clear_address();
+  claim.clear_isolated();
+  claim.set_fruitless_claims(current.fruitless_claims() + 1);
+  return claim;
+}
+
+bool Election::ShouldClaim(const Observation& seen) const {
+  const pb::CurrentJob& current = seen.current.record;
+  if (current.agent().empty()) return true;
+  // Masters die with their agent, so an earlier boot's is gone too.
+  if (current.agent() == agent_ && seen.own_master == Observation::kNone) return true;
+  if (current.isolated() && current.agent() != agent_) return true;
+
+  const uint32_t doublings = std::clamp(current.fruitless_claims(), 1U, kMostDoublings + 1) - 1;
+  Duration patience = kPatience * (1 << doublings) + Mix64(boot_ + current.attempt()) % 1000 * 1ms;
+  if (seen.own_master == Observation::kRunning) patience *= kOwnMasterFactor;
+  return unchanged_for_ >= patience;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,244 @@
+#include "roles/master_shell.h"
+
+#include <absl/strings/match.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <map>
+
+#include "input/planner.h"
+#include "model_io/export.h"
+#include "net/event_loop.h"
+#include "protocol/control.h"
+#include "roles/master_seat.h"
+#include "status/page_server.h"
+
+namespace nightjar {
+namespace {
+
+enum Lane : uint32_t { kSaveLane, kBeatLane, kPublishLane };
+
+constexpr Duration kBeatInterval = 1s;
+// Beats in which no other machine's agent reported, after which this master calls itself isolated.
+constexpr int kLonelyBeats = 8;
+
+Report MakeReport(const pb::JobRecord& job, const pb::Publication& publication) {
+  const pb::JobStatus& status = publication.status();
+  Report report{.rows_trained = status.rows_trained(),
+                .rows_skipped = status.rows_skipped(),
+                .wall_seconds = static_cast<double>(UnixMillis() - job.submitted_unix_ms()) / 1e3,
+                .cpu_seconds = status.cpu_seconds() + job.submit_cpu_seconds(),
+                .longest_stall_seconds = status.longest_stall_seconds(),
+                .attempts_replaced = status.attempts_replaced()};
+  if (!publication.eval().totals().empty()) report.eval = Summarize(publication.eval());
+  return report;
+}
+
+std::optional<StateFolder> LocalFolder(const pb::Assignment& assignment) {
+  if (!absl::StartsWith(assignment.store_url(), "sqlite://")) return std::nullopt;
+  return StateFolder(assignment.state_dir());
+}
+
+class MasterShell : public Node, public MasterHost {
+ public:
+  MasterShell(const pb::Assignment& assignment, JobStore store)
+      : assignment_(assignment),
+        loop_(EventLoop::Create(assignment.secret())),
+        seat_(std::move(store), assignment.launch().job().id(),
+              assignment.launch().process().attempt(), LocalFolder(assignment)) {}
+
+  absl::Status Run(const std::function<void()>& announced) {
+    NJ_ASSIGN_OR_RETURN(address_, loop_->Listen(assignment_.listen()));
+    announced_ = announced;
+    auto setup = std::make_shared<absl::StatusOr<MasterSetup>>();
+    loop_->Run(
+        kSaveLane, [this, setup] { *setup = seat_.TakeOver(); },
+        [this, setup] { Finish(setup->ok() ? Start(*std::move(*setup)) : setup->status()); });
+    loop_->Drive(*this);
+    page_.reset();
+    seat_.Leave();
+    loop_->StopBackground();
+    if (!absl::IsAborted(result_)) return result_;
+    spdlog::info("another master has taken over, or the job was ended");
+    return absl::OkStatus();
+  }
+
+  // Until the state is loaded, only peers that knew an earlier master at this address can call.
+  void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
+    if (!master_) return loop_->Close(connection);
+    NoteAgent(connection, payload);
+    master_->OnFrame(now, connection, type, payload);
+  }
+
+  void OnClosed(Time now, ConnectionId connection) override {
+    is_agent_.erase(connection);
+    if (master_) master_->OnClosed(now, connection);
+  }
+
+  Time Poll(Time now) override {
+    const Time wake = master_ ? master_->Poll(now) : Time::max();
+    const bool ended = master_ && master_->outcome();
+    // Agents judge a master by its beats, so one that has stopped saving must not beat.
+    const bool works = !master_ || saved_since_beat_;
+    if (!beating_ && result_.ok() && (ended || (works && now >= next_beat_))) Beat(now);
+    return next_beat_ > now ? std::min(wake, next_beat_) : wake;
+  }
+
+  void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
+    InBackground(
+        kSaveLane, [this, &state] { return seat_.Save(state); },
+        [this, done = std::move(done)](const absl::Status& status) {
+          saved_since_beat_ = has_saved_ = status.ok();
+          done(status.ok());
+          Finish(status);
+        });
+  }
+
+  void Publish(const pb::Publication& publication,
+               std::function<void(absl::Status)> done) override {
+    InBackground(
+        kPublishLane, [this, publication] { return PublishPatiently(publication); },
+        [this, done = std::move(done)](const absl::Status& status) {
+          absl::IsAborted(status) ? Finish(status) : done(status);
+        });
+  }
+
+ private:
+  absl::Status Start(MasterSetup setup) {
+    input_files_ = PlannedFiles(setup.plan);
+    setup.host = address_.substr(0, address_.rfind(':'));
+    setup.pid = static_cast<uint32_t>(getpid());
+    NJ_ASSIGN_OR_RETURN(master_, Master::Create(std::move(setup), *loop_, *this));
+    spdlog::info("listening on {}", address_);
+    next_beat_ = {};
+    saved_since_beat_ = true;
+    return absl::OkStatus();
+  }
+
+  void InBackground(Lane lane, std::function<absl::Status()> work,
+                    std::function<void(absl::Status)> done) {
+    auto status = std::make_shared<absl::Status>();
+    loop_->Run(
+        lane, [status, work = std::move(work)] { *status = work(); },
+        [status, done = std::move(done)] { done(*status); });
+  }
+
+  void Finish(const absl::Status& status) {
+    if (status.ok()) return;
+    result_.Update(status);
+    loop_->Stop();
+  }
+
+  void NoteAgent(ConnectionId connection, ByteView payload) {
+    const auto [peer, is_new] = is_agent_.try_emplace(connection, false);
+    if (is_new) peer->second = ParseControl(payload).value_or(pb::Control()).has_agent_report();
+    if (!peer->second) return;
+    if (connection != last_agent_ && last_agent_ != 0) lonely_beats_ = 0;
+    last_agent_ = connection;
+  }
+
+  // An agent that hears its master need not keep reading the store.
+  void ReassureAgents() {
+    for (const auto& [connection, is_agent] : is_agent_) {
+      if (is_agent) SendControl(*loop_, connection, pb::Control());
+    }
+  }
+
+  // The job does not need its page. An earlier master may hold the port, so each beat tries again.
+  void AdvertisePage(pb::CurrentJob& news) {
+    if (!page_) {
+      auto page = PageServer::Start(assignment_.listen(), assignment_.secret(), seat_.job_record(),
+                                    [this](const PageServer::Answer& answer) {
+                                      loop_->Post([this, answer] { master_->QueryStatus(answer); });
+                                    });
+      if (!page.ok()) {
+        if (!std::exchange(page_failed_, true))
+          spdlog::warn("no page: {}", page.status().ToString());
+        return;
+      }
+      page_ = *std::move(page);
+    }
+    news.set_page(page_->address());
+    news.set_page_needs_token(page_->needs_token());
+  }
+
+  void Beat(Time now) {
+    beating_ = true;
+    saved_since_beat_ = false;
+    next_beat_ = now + kBeatInterval;
+    pb::CurrentJob news;
+    if (master_) {
+      news.set_address(address_);
+      AdvertisePage(news);
+      const Duration report_interval = seat_.job_record().spec().report_interval_ms() * 1ms;
+      news.set_isolated(++lonely_beats_ > kLonelyBeats + report_interval / kBeatInterval);
+      news.set_ended(master_->outcome().has_value());
+      news.set_succeeded(news.ended() && master_->outcome()->state() == pb::JobStatus::SUCCEEDED);
+    }
+    InBackground(
+        kBeatLane,
+        [this, news, has_saved = has_saved_] {
+          return seat_.Beat([&](pb::CurrentJob& current) {
+            current.set_isolated(false);
+            current.clear_page();
+            current.clear_page_needs_token();
+            current.MergeFrom(news);
+            if (has_saved) current.set_fruitless_claims(0);
+          });
+        },
+        [this, news](const absl::Status& status) {
+          beating_ = news.ended();
+          Finish(status);
+          if (news.ended()) loop_->Stop();
+          if (status.ok()) ReassureAgents();
+          if (!news.address().empty() && announced_) std::exchange(announced_, nullptr)();
+        });
+  }
+
+  absl::Status PublishPatiently(const pb::Publication& publication) const {
+    const pb::JobRecord& job = seat_.job_record();
+    // Readers cannot see a change to a file that they have finished with.
+    NJ_RETURN_IF_ERROR(CheckUnchanged(input_files_));
+    const Time deadline = Time::clock::now() + kStoragePatience;
+    while (true) {
+      // A master that was deposed while it slept, or whose job was abandoned, must not publish.
+      NJ_RETURN_IF_ERROR(seat_.Beat([](pb::CurrentJob&) {}));
+      absl::Status status =
+          PublishModel(job.spec(), {publication.parts().begin(), publication.parts().end()},
+                       MakeReport(job, publication));
+      if (!absl::IsUnavailable(status) || Time::clock::now() > deadline) return status;
+      spdlog::warn("publishing again: {}", status.ToString());
+      sleep(1);
+    }
+  }
+
+  const pb::Assignment& assignment_;
+  const std::unique_ptr<EventLoop> loop_;
+  MasterSeat seat_;
+  std::unique_ptr<Master> master_;  // Null while loading.
+  std::vector<BlobInfo> input_files_;
+  std::unique_ptr<PageServer> page_;
+  bool page_failed_ = false;
+  std::string address_;
+  std::function<void()> announced_;
+  absl::Status result_;
+
+  // Most masters load before their first beat is due, and so spare the store one write.
+  Time next_beat_ = Time::clock::now() + kBeatInterval;
+  bool beating_ = false;
+  bool saved_since_beat_ = false;
+  bool has_saved_ = false;
+
+  std::map<ConnectionId, bool> is_agent_;
+  ConnectionId last_agent_ = 0;
+  int lonely_beats_ = 0;
+};
+
+}  // namespace
+
+absl::Status RunMaster(const pb::Assignment& assignment, const std::function<void()>& announced) {
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(assignment.store_url()));
+  return MasterShell(assignment, std::move(store)).Run(announced);
+}
+
+}  // namespace nightjar

@@ -1,6 +1,0 @@
-pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
-nightjar_module(runtime nightjar_protocol PkgConfig::sodium)
-# Asio picks its allocator by include order, so two files could otherwise disagree.
-target_compile_definitions(nightjar_runtime PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
-# <linux/tcp.h> clashes with the C library's header, which Asio includes.
-set_source_files_properties(tcp_options.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -1,0 +1,1 @@
+nightjar_module(session nightjar_protocol absl::strings)

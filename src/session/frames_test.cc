@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include <cfloat>
+#include <cmath>
+
+#include "session/testing.h"
+
+namespace nightjar::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+std::shared_ptr<const RoutedKeys> Route(const pb::JobSpec& job, MatrixId matrix,
+                                        const std::vector<Key>& keys) {
+  return RouteKeys(job, matrix, keys).value();
+}
+
+std::vector<Section> SectionsOf(const pb::JobSpec& job, const Bytes& step) {
+  std::vector<Section> sections;
+  EXPECT_TRUE(
+      ParseSections(job, SectionKind::kStep, step.view().substr(sizeof(StepHeader)), sections)
+          .ok());
+  return sections;
+}
+
+TEST(Routing, AgreesWithPlainDivision) {
+  for (const auto& [shards, long_keys] : std::vector<std::pair<uint32_t, bool>>{
+           {1, false}, {2, true}, {3, false}, {7, true}, {64, false}, {100, false}, {1000, true}}) {
+    pb::JobSpec job = TestJob(shards);
+    const uint64_t rows = uint64_t{long_keys ? shards : 1} << 32;
+    job.mutable_matrices(kDense)->set_rows(rows);
+    for (const MatrixId matrix : {kDense, kWide}) {
+      std::vector<Key> keys = {0, shards - 1, shards, matrix == kDense ? rows - 1 : UINT64_MAX};
+      for (uint64_t i = 0; i < 5000; ++i) keys.push_back(matrix == kDense ? Mix64(i) % rows : ~i);
+      const auto routed = Route(job, matrix, keys);
+      std::vector<int> seen(keys.size());
+      for (ShardId shard = 0; shard < shards; ++shard) {
+        for (size_t place = 0; const uint32_t origin : routed->OriginsIn(shard)) {
+          ++seen[origin];
+          ASSERT_EQ(ShardOfKey(job.matrices(matrix), keys[origin], shards), shard);
+          const ByteView wire = routed->KeysIn(shard);
+          ASSERT_EQ(matrix == kDense ? Key{AsSpan<uint32_t>(wire)[place]} * shards + shard
+                                     : AsSpan<Key>(wire)[place],
+                    keys[origin]);
+          ++place;
+        }
+      }
+      EXPECT_THAT(seen, ::testing::Each(1));
+    }
+  }
+}
+
+TEST(Routing, RefusesUnknownKeysAndMatrices) {
+  const pb::JobSpec job = TestJob(2);
+  const std::vector<Key> keys = {1, 1000};
+  EXPECT_THAT(RouteKeys(job, kDense, keys).status().ToString(), HasSubstr("key 1000"));
+  EXPECT_THAT(RouteKeys(job, 3, keys).status().ToString(), HasSubstr("no matrix 3"));
+}
+
+TEST(StepBuilder, OrdersSectionsAndTicksEveryShard) {
+  const pb::JobSpec job = TestJob(2);
+  StepBuilder step(job);
+  ASSERT_TRUE(step.Tick(kCounts).ok());
+  ASSERT_TRUE(step.Push(*Route(job, kDense, {5, 3}), std::vector{0.5F, 0.25F}).ok());
+  ASSERT_TRUE(step.Tick(kDense).ok());
+  const std::vector<Bytes> frames = step.Build({}, std::vector<Clock>{7, 8, 9});
+
+  const auto even = SectionsOf(job, frames[0]);
+  const auto odd = SectionsOf(job, frames[1]);
+  ASSERT_EQ(even.size(), 2);
+  ASSERT_EQ(odd.size(), 2);
+  EXPECT_EQ(std::tie(even[0].matrix, even[0].clock, even[0].count), std::tuple(kDense, 7, 0));
+  EXPECT_EQ(std::tie(odd[1].matrix, odd[1].clock, odd[1].count), std::tuple(kCounts, 9, 0));
+  EXPECT_THAT(
+      std::vector(AsSpan<uint32_t>(odd[0].keys).begin(), AsSpan<uint32_t>(odd[0].keys).end()),
+      ElementsAre(2, 1));
+  EXPECT_EQ(AsSpan<float>(odd[0].values)[1], 0.25F);
+  EXPECT_TRUE(step.Ticked().empty());
+}
+
+TEST(StepBuilder, ARefusedPushLeavesNoTrace) {
+  const pb::JobSpec job = TestJob(2);
+  StepBuilder step(job);
+  const auto keys = Route(job, kDense, {1, 2});
+  EXPECT_FALSE(step.Push(*keys, std::vector{1.F, NAN}).ok());
+  EXPECT_FALSE(step.Push(*keys, std::vector{-INFINITY, 1.F}).ok());
+  EXPECT_FALSE(step.Push(*keys, std::vector{1.F, FLT_MAX}, Encoding::kBfloat16).ok());
+  EXPECT_FALSE(step.Push(*keys, std::vector{1.F}).ok());
+  EXPECT_FALSE(step.Push(*keys, std::vector<int64_t>{1, 2}).ok());
+  EXPECT_FALSE(step.Push(*Route(job, kCounts, {1}), std::vector{1.F}).ok());
+  for (const Bytes& frame : step.Build({}, {})) EXPECT_EQ(frame.size(), sizeof(StepHeader));
+  EXPECT_TRUE(step.Push(*keys, std::vector{-FLT_MAX, FLT_MAX}).ok());
+}
+
+// Answers each shard's share of a read with the values that a step would have pushed there.
+TEST(Read, ReturnsValuesInTheOrderOfTheKeys) {
+  const pb::JobSpec job = TestJob(5);
+  const auto dense = Route(job, kDense, {9, 4, 700, 3, 9});
+  const auto wide = Route(job, kWide, {UINT64_MAX, 1});
+  const auto counts = Route(job, kCounts, {11, 12, 13});
+  const std::vector<float> dense_values = {1.1F, 2, 3, 4, 5};
+  const std::vector<float> wide_values = {1, 2, 3, -4, 0.5F, 6};
+  const std::vector<int64_t> count_values = {INT64_MAX, -1, 0};
+  StepBuilder step(job);
+  ASSERT_TRUE(step.Push(*dense, dense_values).ok());
+  ASSERT_TRUE(step.Push(*wide, wide_values, Encoding::kBfloat16).ok());
+  ASSERT_TRUE(step.Push(*counts, count_values).ok());
+  Read read =
+      Read::Create(job, {{dense}, {wide, 0, Encoding::kBfloat16}, {counts, 0, Encoding::kInt64}}, 0)
+          .value();
+
+  for (ShardId shard = 0; const Bytes& frame : step.Build({}, std::vector<Clock>(3))) {
+    Bytes reply;
+    for (const Section& section : SectionsOf(job, frame)) reply.AppendPadded(section.values);
+    EXPECT_EQ(read.Awaits(shard), !reply.empty());
+    EXPECT_FALSE(read.Accept({.shard = shard}, "wrong"));
+    EXPECT_TRUE(read.Accept({.shard = shard++}, reply.view()));
+  }
+  std::vector<float> floats(5);
+  std::vector<int64_t> integers(3);
+  ASSERT_TRUE(read.Get(0, floats).ok());
+  EXPECT_EQ(floats, dense_values);
+  EXPECT_FALSE(read.Get(1, floats).ok());
+  floats.resize(6);
+  ASSERT_TRUE(read.Get(1, floats).ok());
+  EXPECT_EQ(floats, wide_values);
+  ASSERT_TRUE(read.Get(2, integers).ok());
+  EXPECT_EQ(integers, count_values);
+  EXPECT_FALSE(read.Get(3, integers).ok());
+}
+
+}  // namespace
+}  // namespace nightjar::testing

@@ -1,0 +1,40 @@
+// What a worker has asked of the shards and may have to ask again.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "session/read.h"
+
+namespace nightjar {
+
+// One shard's share of a step. A read that rode on its first sending follows it in `frame`.
+struct StepShare {
+  std::shared_ptr<Bytes> frame;  // Null once that shard has saved the step.
+  uint32_t step_bytes = 0;
+  bool sent = false;
+};
+
+struct UnsavedStep {
+  std::vector<StepShare> shares;
+  std::vector<MatrixId> ticked;
+  Position end;
+  size_t bytes = 0;
+};
+
+struct OpenRead {
+  Read read;
+  bool abandoned = false;  // Kept until it is answered, since the servers still count it.
+};
+
+struct Outbox {
+  StepNumber saved_steps = 0;     // Acknowledged by every shard.
+  std::deque<UnsavedStep> steps;  // Those that follow them.
+  StepNumber hurried_steps = 0;   // Someone waits for the steps below this to be saved.
+  std::map<ReadId, OpenRead> reads;
+  ReadId released_read = 0;  // Later reads are held back.
+
+  StepNumber next_step() const { return saved_steps + steps.size(); }
+};
+
+}  // namespace nightjar

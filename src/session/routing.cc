@@ -1,0 +1,130 @@
+#include "session/routing.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/vectorize.h"
+
+namespace nightjar {
+namespace {
+
+// Divides by multiplying with the inverse.
+class Divider {
+ public:
+  struct Result {
+    uint64_t quotient;
+    uint32_t remainder;
+  };
+
+  explicit Divider(uint32_t divisor) : divisor_(divisor), inverse_(~uint64_t{0} / divisor) {}
+
+  Result operator()(uint64_t value) const {
+    const auto estimate = static_cast<uint64_t>((static_cast<__uint128_t>(value) * inverse_) >> 64);
+    const uint64_t rest = value - estimate * divisor_;
+    const uint64_t short_by = rest >= divisor_;  // The estimate is at most 1 too low.
+    return {estimate + short_by, static_cast<uint32_t>(rest - (-short_by & divisor_))};
+  }
+
+ private:
+  uint64_t divisor_;
+  uint64_t inverse_;
+};
+
+// Keys of 32 bits are divided several at a time.
+NJ_VECTORIZED void LocateShortKeys(std::span<const Key> keys, uint32_t shards, uint32_t* shard_of,
+                                   uint32_t* row_of) {
+  const uint32_t inverse = UINT32_MAX / shards;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const auto key = static_cast<uint32_t>(keys[i]);
+    const auto estimate = static_cast<uint32_t>(uint64_t{key} * inverse >> 32);
+    const uint32_t rest = key - estimate * shards;
+    shard_of[i] = rest >= shards ? rest - shards : rest;
+    row_of[i] = rest >= shards ? estimate + 1 : estimate;
+  }
+}
+
+NJ_VECTORIZED Key Largest(std::span<const Key> keys) {
+  Key largest = 0;
+  for (const Key key : keys) largest = std::max(largest, key);
+  return largest;
+}
+
+template <typename WireKey>
+void SortByShard(std::span<const WireKey> keys, const uint32_t* shard_of, RoutedKeys& routed) {
+  uint32_t* const counts = routed.starts.data() + 1;
+  for (size_t index = 0; index < keys.size(); ++index) ++counts[shard_of[index]];
+  std::partial_sum(routed.starts.begin(), routed.starts.end(), routed.starts.begin());
+
+  std::vector<uint32_t> next = routed.starts;
+  auto* wire = reinterpret_cast<WireKey*>(routed.wire_keys.Extend(keys.size_bytes()));
+  auto* origins = reinterpret_cast<uint32_t*>(routed.origins.Extend(keys.size() * 4));
+  for (uint32_t index = 0; index < keys.size(); ++index) {
+    const uint32_t place = next[shard_of[index]]++;
+    wire[place] = keys[index];
+    origins[place] = index;
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& job, MatrixId matrix,
+                                                            std::span<const Key> keys) {
+  NJ_RETURN_IF_ERROR(CheckMatrix(job, matrix));
+  const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
+  if (keys.size() > UINT32_MAX)
+    return absl::InvalidArgumentError("a key set holds under 2^32 keys");
+  auto routed = std::make_shared<RoutedKeys>();
+  routed->matrix = matrix;
+  routed->key_bytes = KeyBytes(spec);
+  routed->starts.resize(job.servers() + 1);
+  const Divider divide(job.servers());
+  const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
+  if (IsSparse(spec)) {
+    for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = divide(Mix64(keys[i])).remainder;
+    SortByShard(keys, shard_of.get(), *routed);
+    return routed;
+  }
+  const Key largest = Largest(keys);
+  if (largest >= spec.rows()) {
+    return absl::InvalidArgumentError(absl::StrCat("key ", largest, " is beyond the ", spec.rows(),
+                                                   " rows of matrix '", spec.name(), "'"));
+  }
+  const auto row_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
+  if (largest <= UINT32_MAX) {
+    LocateShortKeys(keys, job.servers(), shard_of.get(), row_of.get());
+  } else {
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const auto [row, shard] = divide(keys[i]);
+      shard_of[i] = shard;
+      row_of[i] = static_cast<uint32_t>(row);
+    }
+  }
+  SortByShard<uint32_t>({row_of.get(), keys.size()}, shard_of.get(), *routed);
+  return routed;
+}
+
+absl::Status CheckMatrix(const pb::JobSpec& job, MatrixId matrix) {
+  if (matrix < static_cast<MatrixId>(job.matrices_size())) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrCat("there is no matrix ", matrix, ": the job has ", job.matrices_size()));
+}
+
+absl::Status CheckShape(const pb::JobSpec& job, const RoutedKeys& keys, Encoding encoding,
+                        size_t values) {
+  const pb::MatrixSpec& spec = job.matrices(static_cast<int>(keys.matrix));
+  const bool integer = spec.rule() == pb::MatrixSpec::INTEGER_SUM;
+  if (integer != (encoding == Encoding::kInt64)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("matrix '", spec.name(), "' holds ", integer ? "64-bit integers" : "floats"));
+  }
+  if (values != keys.size() * spec.width()) {
+    return absl::InvalidArgumentError(absl::StrCat(keys.size(), " keys of matrix '", spec.name(),
+                                                   "' have ", keys.size() * spec.width(),
+                                                   " values, not ", values));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

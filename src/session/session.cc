@@ -1,0 +1,379 @@
+#include "session/session.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <cmath>
+
+#include "protocol/step_times.h"
+#include "session/master_link.h"
+#include "session/resume.h"
+#include "session/shard_links.h"
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kMaxUnsavedBytes = size_t{128} << 20;
+constexpr size_t kMaxDamagedLocations = 5;
+
+Duration ReportInterval(const pb::JobSpec& job) {
+  return job.report_interval_ms() == 0 ? 1000ms : job.report_interval_ms() * 1ms;
+}
+
+class SessionImpl final : public Session {
+ public:
+  SessionImpl(SessionSetup setup, Network& network)
+      : setup_(std::move(setup)),
+        jitter_(setup_.seed),
+        master_(network, jitter_, ReportInterval(setup_.job)),
+        links_(setup_, network, outbox_, jitter_) {}
+
+  void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
+    if (end_) return;
+    const bool understood = type == FrameType::kReply ? OnReply(now, connection, payload)
+                                                      : type == FrameType::kControl &&
+                                                            OnControl(now, connection, payload);
+    if (!understood) OnClosed(now, connection);
+  }
+
+  void OnClosed(Time now, ConnectionId connection) override {
+    if (connection == master_.connection()) {
+      master_.Retry(now);
+    } else {
+      links_.Drop(now, connection);
+    }
+  }
+
+  Time Poll(Time now) override {
+    if (end_) return Time::max();
+    const Time next = failure_.empty() ? links_.Poll(now) : Time::max();
+    TimeWaits(now);
+    TimeSteps(now);
+    const bool needs_master = !std::ranges::all_of(links_.all(), &ShardLink::welcomed) ||
+                              !failure_.empty() || finished_ || master_.LacksGrant();
+    return std::min(next, master_.Poll(now, needs_master, [&] { return MakeReport(now); }));
+  }
+
+  void SetMasterAddress(const std::string& address) override { master_.SetAddress(address); }
+  const std::optional<SessionEnd>& end() const override { return end_; }
+  const std::string& failure() const override { return failure_; }
+  void Fail(const std::string& message) override {
+    if (failure_.empty()) failure_ = message.empty() ? "the worker gave up" : message;
+    master_.ReportSoon();
+  }
+
+  bool joined() const override { return joined_; }
+  bool retired() const override { return resume_.retired; }
+  StepNumber next_step() const override { return outbox_.next_step(); }
+  const std::vector<Clock>& clocks() const override { return clocks_; }
+  Position position() const override { return position_; }
+
+  const RedoStep* Redo(StepNumber step) const override {
+    const bool within = step >= resume_.step && step - resume_.step < resume_.redo.size();
+    return within ? &resume_.redo[step - resume_.step] : nullptr;
+  }
+
+  bool CanCommit() const override {
+    return joined_ && outbox_.steps.size() < kMaxUnsavedSteps && unsaved_bytes_ < kMaxUnsavedBytes;
+  }
+
+  absl::Status Commit(StepBuilder& step, const StepSummary& summary) override {
+    NJ_CHECK(CanCommit());
+    UnsavedStep unsaved{.ticked = step.Ticked(), .end = summary.cursor.end};
+    NJ_RETURN_IF_ERROR(CheckStep(unsaved.ticked, summary));
+    // Repeating the old summary keeps every shard's totals the same.
+    const RedoStep* redo = Redo(next_step());
+    const StepHeader header{setup_.task, setup_.attempt, next_step(), outbox_.saved_steps,
+                            redo != nullptr ? redo->summary : summary};
+    for (Bytes& frame : step.Build(header, clocks_)) {
+      const auto bytes = static_cast<uint32_t>(frame.size());
+      unsaved.bytes += bytes;
+      unsaved.shares.push_back({std::make_shared<Bytes>(std::move(frame)), bytes});
+    }
+    for (const MatrixId matrix : unsaved.ticked) ++clocks_[matrix];
+    position_ = summary.cursor.end;
+    // A trainer that crashes on its next row has still ticked empty steps to get level.
+    if (setup_.job.model() != pb::JobSpec::CUSTOM && position_ == resume_.position) {
+      NoteSeekingStep(next_step());
+    }
+    unsaved_bytes_ += unsaved.bytes;
+    outbox_.steps.push_back(std::move(unsaved));
+    ++untimed_steps_;
+    SendReads(last_read_);
+    if (!CanCommit()) HurrySaves();
+    return absl::OkStatus();
+  }
+
+  void NoteSeekingStep(StepNumber step) override {
+    seeking_steps_ = std::max(seeking_steps_, step + 1);
+  }
+  StepNumber saved_steps() const override { return outbox_.saved_steps; }
+  StepNumber SavedAt(ShardId shard) const override { return links_.all()[shard].saved_steps(); }
+  void HurrySaves() override { outbox_.hurried_steps = next_step(); }
+
+  absl::StatusOr<ReadId> StartRead(std::vector<ReadPart> parts) override {
+    NJ_CHECK(joined_);
+    if (OpenReads() >= kMaxOpenReads) {
+      return absl::ResourceExhaustedError("too many pulls are unanswered");
+    }
+    const ShardId home = setup_.task % setup_.job.servers();
+    NJ_ASSIGN_OR_RETURN(Read read, Read::Create(setup_.job, std::move(parts), home));
+    outbox_.reads.emplace(++last_read_, OpenRead{std::move(read)});
+    return last_read_;
+  }
+
+  bool SendReads(ReadId last) override {
+    last = std::min(last, last_read_);
+    if (last <= outbox_.released_read) return false;
+    outbox_.released_read = last;
+    return true;
+  }
+
+  bool Answered(ReadId id) const override { return outbox_.reads.at(id).read.answered(); }
+
+  Read TakeRead(ReadId id) override {
+    NJ_CHECK(Answered(id));
+    return std::move(outbox_.reads.extract(id).mapped().read);
+  }
+
+  void AbandonRead(ReadId id) override {
+    if (id > outbox_.released_read || Answered(id)) {
+      outbox_.reads.erase(id);
+    } else {
+      outbox_.reads.at(id).abandoned = true;
+    }
+  }
+
+  void SetReadingSplit(uint64_t sequence) override { master_.SetReadingSplit(sequence); }
+  const pb::Split* Granted(uint64_t sequence) const override { return master_.Granted(sequence); }
+  bool BeyondLastSplit(uint64_t sequence) const override {
+    return resume_.retired || master_.BeyondLastSplit(sequence);
+  }
+  bool NoteDamaged(const std::string& location) override {
+    if (damaged_.size() == kMaxDamagedLocations) return false;
+    damaged_.push_back(location);
+    master_.ReportSoon();
+    return true;
+  }
+
+  void Finish() override {
+    finished_ = true;
+    if (Redo(next_step()) != nullptr) {
+      Fail(absl::StrCat("task ", setup_.task, " finished without redoing step ", next_step()));
+    }
+    HurrySaves();
+    if (Done()) master_.ReportSoon();
+  }
+  const pb::EvalOrder* NextEvalOrder() const override { return master_.NextEvalOrder(); }
+  void SetEvalResult(const pb::EvalResult& result) override { master_.SetEvalResult(result); }
+
+ private:
+  bool Done() const { return joined_ && finished_ && outbox_.steps.empty() && failure_.empty(); }
+
+  bool Waiting() const {
+    const auto pending = [this](const auto& open) {
+      return open.first <= outbox_.released_read && !open.second.abandoned &&
+             !open.second.read.answered();
+    };
+    return !CanCommit() || outbox_.saved_steps < outbox_.hurried_steps ||
+           std::ranges::any_of(outbox_.reads, pending);
+  }
+
+  // A stretch of waiting also ends when the caller moves on, since reads may overlap for ever.
+  void TimeWaits(Time now) {
+    if (waiting_since_) longest_wait_ = std::max(longest_wait_, now - *waiting_since_);
+    const uint64_t calls = next_step() + last_read_;
+    if (std::exchange(calls_at_last_poll_, calls) != calls) waiting_since_.reset();
+    const bool counts = outbox_.saved_steps > 0 && Waiting();
+    waiting_since_ = counts ? std::optional(waiting_since_.value_or(now)) : std::nullopt;
+  }
+
+  // A step's time runs from the commit before it, so it includes every wait.
+  void TimeSteps(Time now) {
+    for (; untimed_steps_ > 0; --untimed_steps_) {
+      const std::optional<Time> began = std::exchange(committed_at_, now);
+      if (!began) continue;
+      const size_t bucket = StepTimeBucket(now - *began);
+      step_times_.resize(std::max(step_times_.size(), bucket + 1));
+      ++step_times_[bucket];
+    }
+  }
+
+  size_t OpenReads() const {
+    return std::ranges::count_if(outbox_.reads,
+                                 [](const auto& open) { return !open.second.read.answered(); });
+  }
+
+  absl::Status CheckStep(const std::vector<MatrixId>& ticked, const StepSummary& summary) const {
+    const auto refuse = [this](const char* why) {
+      return absl::InvalidArgumentError(absl::StrCat("step ", next_step(), " ", why));
+    };
+    if (finished_ || resume_.retired) return refuse("comes after the task has finished");
+    if (!std::isfinite(summary.loss)) return refuse("has a loss that is not finite");
+    const Cursor& cursor = summary.cursor;
+    if (cursor.end < cursor.begin || cursor.end < position_) return refuse("moves the cursor back");
+    const RedoStep* redo = Redo(next_step());
+    if (redo != nullptr && (redo->summary.cursor != cursor || redo->ticked != ticked)) {
+      return refuse("is being redone, and must have the same cursor and ticks as before");
+    }
+    return absl::OkStatus();
+  }
+
+  bool OnReply(Time now, ConnectionId connection, ByteView payload) {
+    ByteReader reader(payload);
+    const auto header = reader.Take<ReplyHeader>();
+    if (!header) return false;
+    ShardLink* link = links_.Find(header->shard, connection);
+    if (link == nullptr) return true;
+    if (!link->OnReply(now, *header, reader.rest())) return false;
+    DropSavedSteps();
+    return true;
+  }
+
+  bool OnControl(Time now, ConnectionId connection, ByteView payload) {
+    const auto message = ParseControl(payload);
+    if (!message) return false;
+    if (connection == master_.connection()) {
+      OnMasterMessage(now, *message);
+    } else if (message->has_welcome()) {
+      OnWelcome(now, connection, message->welcome());
+    } else if (message->has_refusal()) {
+      OnRefusal(now, connection, message->refusal());
+    } else if (message->has_read_again()) {
+      ShardLink* link = links_.Find(message->read_again().shard(), connection);
+      if (link != nullptr) link->OnReadAgain(message->read_again().read());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void OnMasterMessage(Time now, const pb::Control& message) {
+    master_.OnMessage(message);
+    if (message.has_dismiss()) end_ = {message.dismiss().reason(), message.dismiss().job_ended()};
+    if (!message.has_placement()) return;
+    links_.OnPlacement(now, message.placement());
+    // The master needs every worker's word on what a shard had acknowledged before it went down.
+    const auto down = [](const pb::ShardConfig& config) { return !config.has_primary(); };
+    if (joined_ && std::ranges::any_of(message.placement().shards(), down)) master_.ReportSoon();
+  }
+
+  void OnWelcome(Time now, ConnectionId connection, const pb::Welcome& welcome) {
+    ShardLink* link = links_.Find(welcome.shard(), connection);
+    if (link == nullptr) return;
+    if (joined_ && welcome.steps() > std::max(link->saved_steps(), next_step())) {
+      return Fail(absl::StrCat("shard ", welcome.shard(), " holds steps that task ", setup_.task,
+                               " never sent"));
+    }
+    if (const auto status = link->OnWelcome(now, welcome); !status.ok()) {
+      return Fail(std::string(status.message()));
+    }
+    if (joined_) return DropSavedSteps();
+    if (!link->welcomed()) return;
+    welcomes_[welcome.shard()] = welcome;
+    if (welcomes_.size() == links_.all().size()) Join();
+  }
+
+  void Join() {
+    std::vector<pb::Welcome> welcomes;
+    for (auto& [shard, welcome] : std::exchange(welcomes_, {}))
+      welcomes.push_back(std::move(welcome));
+    auto point = FindResumePoint(setup_.job, welcomes);
+    if (!point.ok()) return Fail(std::string(point.status().message()));
+    resume_ = *std::move(point);
+    outbox_.saved_steps = resume_.step;
+    clocks_ = saved_clocks_ = resume_.clocks;
+    position_ = resume_.position;
+    master_.SetSavedSplit(position_.split);
+    joined_ = true;
+    master_.ReportSoon();
+  }
+
+  void OnRefusal(Time now, ConnectionId connection, const pb::Refusal& refusal) {
+    ShardLink* link = links_.Find(refusal.shard(), connection);
+    if (refusal.reason() == pb::Refusal::SUPERSEDED) {
+      end_ = {absl::StrCat("attempt ", setup_.attempt, " of task ", setup_.task,
+                           " has been superseded")};
+    } else if (refusal.reason() == pb::Refusal::DIFFERENT_STEP ||
+               refusal.reason() == pb::Refusal::INVALID) {
+      Fail(absl::StrCat("shard ", refusal.shard(), " refused step ", refusal.step(), " of task ",
+                        setup_.task, " as ", pb::Refusal::Reason_Name(refusal.reason()), ": ",
+                        refusal.detail()));
+    } else if (link != nullptr) {
+      link->Retry(now);  // After a gap too: the next Welcome shows whether anything was lost.
+    }
+  }
+
+  void DropSavedSteps() {
+    const auto holds_oldest = [this](const ShardLink& link) {
+      return link.saved_steps() > outbox_.saved_steps;
+    };
+    while (!outbox_.steps.empty() && std::ranges::all_of(links_.all(), holds_oldest)) {
+      const UnsavedStep& step = outbox_.steps.front();
+      for (const MatrixId matrix : step.ticked) ++saved_clocks_[matrix];
+      master_.SetSavedSplit(step.end.split);
+      unsaved_bytes_ -= step.bytes;
+      outbox_.steps.pop_front();
+      ++outbox_.saved_steps;
+      if (Done()) master_.ReportSoon();
+    }
+  }
+
+  pb::WorkerReport MakeReport(Time now) const {
+    pb::WorkerReport report;
+    report.set_job(setup_.job.id());
+    report.set_task(setup_.task);
+    report.set_attempt(setup_.attempt);
+    report.set_joined(joined_);
+    report.set_saved_steps(outbox_.saved_steps);
+    report.set_seeking_steps(seeking_steps_);
+    report.mutable_clocks()->Add(saved_clocks_.begin(), saved_clocks_.end());
+    master_.DescribeSplits(report);
+    report.set_waiting(Waiting());
+    report.mutable_step_times()->Add(step_times_.begin(), step_times_.end());
+    report.set_longest_wait_ms(ToMilliseconds(longest_wait_));
+    for (const ShardLink& link : links_.all()) {
+      if (auto wait = link.Wait(now)) *report.add_shard_waits() = *std::move(wait);
+    }
+    report.set_done(Done());
+    report.set_failure(failure_);
+    for (const std::string& location : damaged_) report.add_damaged(location);
+    return report;
+  }
+
+  const SessionSetup setup_;
+  Jitter jitter_;
+  Outbox outbox_;
+  MasterLink master_;
+  ShardLinks links_;
+
+  std::map<ShardId, pb::Welcome> welcomes_;  // Until every shard has sent one.
+  bool joined_ = false;
+  StepNumber seeking_steps_ = 0;
+  ResumePoint resume_;
+
+  std::vector<Clock> clocks_;
+  std::vector<Clock> saved_clocks_;
+  Position position_;
+  size_t unsaved_bytes_ = 0;
+  ReadId last_read_ = 0;
+
+  std::optional<Time> waiting_since_;
+  uint64_t calls_at_last_poll_ = 0;
+  Duration longest_wait_{};
+  uint32_t untimed_steps_ = 0;
+  std::optional<Time> committed_at_;
+  std::vector<uint32_t> step_times_;
+
+  std::vector<std::string> damaged_;
+  bool finished_ = false;
+  std::string failure_;
+  std::optional<SessionEnd> end_;
+};
+
+}  // namespace
+
+std::unique_ptr<Session> Session::Create(SessionSetup setup, Network& network) {
+  return std::make_unique<SessionImpl>(std::move(setup), network);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,99 @@
+// A worker attempt's state machine: its links to the shards' primaries and to the master.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/master.pb.h"
+#include "protocol/ports.h"
+#include "session/read.h"
+#include "session/step_builder.h"
+
+namespace nightjar {
+
+struct SessionSetup {
+  pb::JobSpec job;
+  TaskId task = 0;
+  Attempt attempt = 0;
+  uint64_t seed = 0;  // For jitter.
+};
+
+// A step that some shard has saved and another lacks.
+struct RedoStep {
+  StepSummary summary;
+  std::vector<MatrixId> ticked;
+};
+
+struct SessionEnd {
+  std::string reason;
+  bool job_ended = false;
+};
+
+// Nothing here blocks, and only the Node calls touch the network: after any other call that
+// changes something, call Poll.
+class Session : public Node {
+ public:
+  static std::unique_ptr<Session> Create(SessionSetup setup, Network& network);
+
+  // The agent says where the master listens, whenever that changes.
+  virtual void SetMasterAddress(const std::string& address) = 0;
+  // Set once the attempt is superseded or dismissed. The process should exit.
+  virtual const std::optional<SessionEnd>& end() const = 0;
+  // Not empty once the job cannot go on. From then the session only tells the master so.
+  virtual const std::string& failure() const = 0;
+  virtual void Fail(const std::string& message) = 0;
+
+  // Every shard has said where to resume. All that follows needs this.
+  virtual bool joined() const = 0;
+  virtual bool retired() const = 0;
+
+  // The next step to commit, the clocks in it, and where the step before it ended.
+  virtual StepNumber next_step() const = 0;
+  virtual const std::vector<Clock>& clocks() const = 0;
+  virtual Position position() const = 0;
+  // The cursor and ticks that `step` must have; null if it is free to choose.
+  virtual const RedoStep* Redo(StepNumber step) const = 0;
+  // False while too much is unsaved.
+  virtual bool CanCommit() const = 0;
+  // Needs CanCommit. Empties `step`, and takes along every read that was held back.
+  virtual absl::Status Commit(StepBuilder& step, const StepSummary& summary) = 0;
+
+  // The steps below this are acknowledged by every shard, or by one.
+  virtual StepNumber saved_steps() const = 0;
+  virtual StepNumber SavedAt(ShardId shard) const = 0;
+  // Asks for prompt acknowledgement of what has been committed.
+  virtual void HurrySaves() = 0;
+
+  // The read is held back until the next Commit or SendReads. Fails beyond kMaxOpenReads.
+  virtual absl::StatusOr<ReadId> StartRead(std::vector<ReadPart> parts) = 0;
+  // Releases the reads up to `last`, and says whether any was still held back.
+  virtual bool SendReads(ReadId last) = 0;
+  void SendReads() { SendReads(UINT64_MAX); }
+  virtual bool Answered(ReadId id) const = 0;
+  // Needs Answered. The result must not outlive the session.
+  virtual Read TakeRead(ReadId id) = 0;
+  virtual void AbandonRead(ReadId id) = 0;
+
+  // Tells the master how far the input is read, so that it grants splits beyond that.
+  virtual void SetReadingSplit(uint64_t sequence) = 0;
+  // This step is empty only because the task has not yet found its place in the input.
+  virtual void NoteSeekingStep(StepNumber step) = 0;
+  // Null until granted, and again once saved steps have passed it.
+  virtual const pb::Split* Granted(uint64_t sequence) const = 0;
+  // The master has said that this task gets no split with this number.
+  virtual bool BeyondLastSplit(uint64_t sequence) const = 0;
+  bool Decided(uint64_t sequence) const {
+    return Granted(sequence) != nullptr || BeyondLastSplit(sequence);
+  }
+  // False once the master has been told of enough.
+  virtual bool NoteDamaged(const std::string& location) = 0;
+
+  // No more commits. The master hears `done` once all are saved.
+  virtual void Finish() = 0;
+  // The oldest order that has no result yet, or null.
+  virtual const pb::EvalOrder* NextEvalOrder() const = 0;
+  virtual void SetEvalResult(const pb::EvalResult& result) = 0;
+};
+
+}  // namespace nightjar

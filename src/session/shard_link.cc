@@ -1,0 +1,201 @@
+#include "session/shard_link.h"
+
+#include <absl/strings/str_cat.h>
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kAcknowledgeAfter = 600ms;
+constexpr Duration kProbeInterval = 1s;
+// Silence is counted in probes rather than time, so that a worker's own pause is not held against
+// the server.
+constexpr uint32_t kMuteProbes = 6;
+// A large frame on a slow link is silence too, and redialling would start it over for ever.
+constexpr size_t kBytesInOneProbe = size_t{2} << 20;
+constexpr Duration kLongestStepPeriod = 2s;
+constexpr Duration kLate = 1s;
+
+}  // namespace
+
+ShardLink::ShardLink(pb::Hello hello, Network& network, Outbox& outbox, Jitter& jitter)
+    : hello_(std::move(hello)), network_(network), outbox_(outbox), jitter_(jitter) {}
+
+bool ShardLink::mute() const {
+  if (unanswered_probes_ < kMuteProbes) return false;
+  size_t largest = 0;
+  for (const UnsavedStep& step : outbox_.steps) largest = std::max(largest, step.bytes);
+  for (const auto& [id, open] : outbox_.reads) largest = std::max(largest, open.read.bytes());
+  return !welcomed_ || unanswered_probes_ >= kMuteProbes + largest / kBytesInOneProbe;
+}
+
+void ShardLink::Configure(Time now, const pb::ShardConfig& config) {
+  if (config.epoch() <= config_.epoch()) return;
+  const bool same_primary = config.primary() == config_.primary();
+  const bool same_reign =
+      config.reign() == config_.reign() || (welcomed_ && config.reign() <= welcomed_reign_);
+  config_ = config;
+  if (same_primary && same_reign) return;
+  failures_ = 0;
+  Retry(now);
+  hello_at_ = now;
+}
+
+void ShardLink::SayHello(Time now, ConnectionId connection) {
+  pb::Control message;
+  *message.mutable_hello() = hello_;
+  SendControl(network_, connection, message);
+  connection_ = connection;
+  probe_at_ = now + jitter_.Around(kProbeInterval);
+}
+
+void ShardLink::Retry(Time now) {
+  connection_ = 0;
+  welcomed_ = false;
+  unanswered_probes_ = 0;
+  hello_at_ = now + jitter_.Backoff(failures_);
+}
+
+absl::Status ShardLink::OnWelcome(Time now, const pb::Welcome& welcome) {
+  if (welcome.reign() < welcomed_reign_) {  // A deposed primary that has yet to hear of it.
+    Retry(now);
+    return absl::OkStatus();
+  }
+  if (welcome.steps() < saved_steps_) {
+    return absl::DataLossError(
+        absl::StrCat("shard ", hello_.shard(), " has lost updates: it saved ", saved_steps_,
+                     " steps of task ", hello_.task(), " and now holds ", welcome.steps()));
+  }
+  welcomed_ = true;
+  welcomed_reign_ = welcome.reign();
+  sent_steps_ = hurried_steps_ = welcome.steps();
+  last_queued_read_ = 0;
+  reads_to_send_.clear();
+  Heard(now, welcome.steps());
+  waiting_since_.reset();
+  return absl::OkStatus();
+}
+
+bool ShardLink::OnReply(Time now, const ReplyHeader& header, ByteView values) {
+  if (!welcomed_) return true;  // Left over from before the last Hello.
+  if (header.saved_steps > std::max(saved_steps_, outbox_.next_step())) return false;
+  if (const auto open = outbox_.reads.find(header.read); open != outbox_.reads.end()) {
+    Read& read = open->second.read;
+    if (!read.Accept(header, values)) return false;
+    if (read.answered() && open->second.abandoned) outbox_.reads.erase(open);
+  }
+  failures_ = 0;
+  Heard(now, header.saved_steps);
+  return true;
+}
+
+void ShardLink::Heard(Time now, StepNumber saved_steps) {
+  if (saved_steps > saved_steps_ || saved_steps >= sent_steps_) waiting_since_ = now;
+  const StepNumber held = std::min(saved_steps, outbox_.next_step());
+  for (StepNumber step = saved_steps_; step < held; ++step) {
+    outbox_.steps[step - outbox_.saved_steps].shares[hello_.shard()].frame.reset();
+  }
+  saved_steps_ = std::max(saved_steps_, saved_steps);
+  sent_steps_ = std::max(sent_steps_, saved_steps_);
+  unanswered_probes_ = 0;
+  probe_at_ = now + Patience();
+}
+
+Duration ShardLink::Patience() {
+  // The next step's reply brings the news for free. Asking sooner would double the messages just
+  // when saturated servers have made steps slow.
+  const Duration least = saved_steps_ < sent_steps_ ? kAcknowledgeAfter : kProbeInterval;
+  return jitter_.Around(std::max(least, 3 * step_period_));
+}
+
+bool ShardLink::Owed() const {
+  if (!welcomed_ || saved_steps_ < sent_steps_) return true;
+  return std::ranges::any_of(outbox_.reads, [this](const auto& open) {
+    return open.first <= last_queued_read_ && open.second.read.Awaits(hello_.shard());
+  });
+}
+
+Time ShardLink::Poll(Time now) {
+  if (welcomed_) {
+    if (!Owed()) waiting_since_.reset();
+    if (sent_steps_ < outbox_.next_step()) {
+      const Duration period = now - std::exchange(last_step_at_, now).value_or(now);
+      step_period_ += (std::min(period, kLongestStepPeriod) - step_period_) / 4;
+    }
+    SendWaiting();
+  }
+  if (!Owed()) return Time::max();
+  if (!waiting_since_) {
+    waiting_since_ = now;
+    probe_at_ = now + Patience();
+  }
+  if (connection_ == 0) return Time::max();
+  if (now >= probe_at_) Probe(now);
+  return probe_at_;
+}
+
+void ShardLink::SendWaiting() {
+  for (const auto& [id, open] : outbox_.reads) {
+    if (id > last_queued_read_ && id <= outbox_.released_read) reads_to_send_.push_back(id);
+  }
+  last_queued_read_ = outbox_.released_read;
+  std::erase_if(reads_to_send_, [this](ReadId id) {
+    const auto open = outbox_.reads.find(id);
+    return open == outbox_.reads.end() || !open->second.read.Awaits(hello_.shard());
+  });
+
+  auto read = reads_to_send_.begin();
+  while (sent_steps_ < outbox_.next_step()) {
+    StepShare& step = outbox_.steps[sent_steps_++ - outbox_.saved_steps].shares[hello_.shard()];
+    const bool ride = sent_steps_ == outbox_.next_step() && read != reads_to_send_.end();
+    SendRequest(&step, ride ? *read++ : 0);
+  }
+  for (; read != reads_to_send_.end(); ++read) SendRequest(nullptr, *read);
+  reads_to_send_.clear();
+  if (std::max(saved_steps_, hurried_steps_) < outbox_.hurried_steps) SendRequest(nullptr, 0);
+}
+
+void ShardLink::SendRequest(StepShare* step, ReadId read) {
+  RequestHeader header{.shard = hello_.shard()};
+  if (read == 0 || std::max(saved_steps_, hurried_steps_) < outbox_.hurried_steps) {
+    header.flags = kAcknowledge;
+    hurried_steps_ = sent_steps_;
+  }
+  std::shared_ptr<Bytes> body;
+  if (step != nullptr) {
+    header.step_bytes = step->step_bytes;
+    // The network may still hold a frame that was sent before, so that one must not change.
+    body = std::exchange(step->sent, true)
+               ? std::make_shared<Bytes>(step->frame->view().substr(0, step->step_bytes))
+               : step->frame;
+  }
+  if (read != 0) {
+    if (!body) body = std::make_shared<Bytes>();
+    outbox_.reads.at(read).read.AppendRequest(hello_.shard(), read, *body);
+    header.read_bytes = body->size() - header.step_bytes;
+  }
+  network_.Send(connection_, FrameType::kRequest,
+                AsBytes(std::span<const RequestHeader>(&header, 1)), std::move(body));
+}
+
+void ShardLink::Probe(Time now) {
+  if (++unanswered_probes_ == 1) first_probe_at_ = now;
+  probe_at_ = now + jitter_.Around(kProbeInterval);
+  if (welcomed_) SendRequest(nullptr, 0);
+}
+
+std::optional<pb::ShardWait> ShardLink::Wait(Time now) const {
+  Duration waited = now - waiting_since_.value_or(now);
+  // A primary owes nothing while the read that rode with a step is parked, so the time in which
+  // this worker chose not to ask is not held against it.
+  if (welcomed_) waited = std::min(waited, now - first_probe_at_ + kAcknowledgeAfter);
+  const bool late = waited >= kLate && unanswered_probes_ > (saved_steps_ < sent_steps_ ? 0U : 1U);
+  if (welcomed_ && !late) return std::nullopt;
+  pb::ShardWait wait;
+  wait.set_shard(hello_.shard());
+  wait.set_ms(ToMilliseconds(waited));
+  wait.set_connected(welcomed_);
+  wait.set_saved_steps(saved_steps_);
+  return wait;
+}
+
+}  // namespace nightjar

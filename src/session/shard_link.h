@@ -1,0 +1,76 @@
+// A worker's conversation with one shard's primary.
+#pragma once
+
+#include <optional>
+
+#include "protocol/control.h"
+#include "session/outbox.h"
+#include "session/retry.h"
+
+namespace nightjar {
+
+class ShardLink {
+ public:
+  ShardLink(pb::Hello hello, Network& network, Outbox& outbox, Jitter& jitter);
+
+  const pb::ShardConfig& config() const { return config_; }
+  ConnectionId connection() const { return connection_; }  // 0 unless it has said Hello.
+  bool welcomed() const { return welcomed_; }
+  StepNumber saved_steps() const { return saved_steps_; }
+  // It has been owed an answer through several probes: the connection may be dead.
+  bool mute() const;
+
+  // Ignores a configuration that is not newer than the one it has.
+  void Configure(Time now, const pb::ShardConfig& config);
+  Time hello_at() const { return hello_at_; }
+  void SayHello(Time now, ConnectionId connection);
+  // The connection broke or the primary refused: say Hello again after a while.
+  void Retry(Time now);
+
+  // Fails if the shard has lost steps that it acknowledged.
+  absl::Status OnWelcome(Time now, const pb::Welcome& welcome);
+  // False if the reply is malformed.
+  bool OnReply(Time now, const ReplyHeader& header, ByteView values);
+  void OnReadAgain(ReadId id) { reads_to_send_.push_back(id); }
+
+  // Sends what is due, and says when to be called again.
+  Time Poll(Time now);
+  // What to tell the master, if the shard is disconnected or late.
+  std::optional<pb::ShardWait> Wait(Time now) const;
+
+ private:
+  bool Owed() const;
+  void Heard(Time now, StepNumber saved_steps);
+  Duration Patience();
+  void SendWaiting();
+  // Either may be absent.
+  void SendRequest(StepShare* step, ReadId read);
+  void Probe(Time now);
+
+  const pb::Hello hello_;
+  Network& network_;
+  Outbox& outbox_;
+  Jitter& jitter_;
+
+  pb::ShardConfig config_;
+  ConnectionId connection_ = 0;
+  bool welcomed_ = false;
+  uint64_t welcomed_reign_ = 0;  // The highest so far.
+  Time hello_at_;
+  uint32_t failures_ = 0;
+
+  StepNumber saved_steps_ = 0;
+  StepNumber sent_steps_ = 0;     // Since the last Welcome, like the next three.
+  StepNumber hurried_steps_ = 0;  // kAcknowledge has been sent for the steps below this.
+  ReadId last_queued_read_ = 0;
+  std::vector<ReadId> reads_to_send_;
+
+  std::optional<Time> waiting_since_;  // Absent while the shard owes nothing.
+  std::optional<Time> last_step_at_;
+  Duration step_period_{};
+  Time probe_at_;
+  Time first_probe_at_;  // Of those that are unanswered.
+  uint32_t unanswered_probes_ = 0;
+};
+
+}  // namespace nightjar

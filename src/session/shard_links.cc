@@ -1,0 +1,86 @@
+#include "session/shard_links.h"
+
+namespace nightjar {
+
+ShardLinks::ShardLinks(const SessionSetup& setup, Network& network, Outbox& outbox, Jitter& jitter)
+    : network_(network), servers_(setup.job.servers()) {
+  pb::Hello hello;
+  hello.set_job(setup.job.id());
+  hello.set_task(setup.task);
+  hello.set_attempt(setup.attempt);
+  links_.reserve(setup.job.servers());
+  for (ShardId shard = 0; shard < setup.job.servers(); ++shard) {
+    hello.set_shard(shard);
+    links_.emplace_back(hello, network, outbox, jitter);
+  }
+}
+
+ShardLink* ShardLinks::Find(ShardId shard, ConnectionId connection) {
+  return shard < links_.size() && links_[shard].connection() == connection ? &links_[shard]
+                                                                           : nullptr;
+}
+
+void ShardLinks::OnPlacement(Time now, const pb::Placement& placement) {
+  for (const pb::ServerAddress& news : placement.servers()) {
+    if (news.member().server() >= servers_.size()) continue;
+    Server& server = servers_[news.member().server()];
+    if (news.member().attempt() > server.attempt) {
+      Drop(now, server.connection);
+      server = {news.member().attempt(), news.address()};
+    } else if (news.member().attempt() == server.attempt && server.address.empty()) {
+      server.address = news.address();
+    }
+  }
+  for (const pb::ShardConfig& config : placement.shards()) {
+    if (config.shard() < links_.size()) links_[config.shard()].Configure(now, config);
+  }
+  CloseUnused(now);
+}
+
+void ShardLinks::CloseUnused(Time now) {
+  std::vector<bool> leads(servers_.size());
+  for (const ShardLink& link : links_) {
+    if (PrimaryOf(link) != nullptr) leads[link.config().primary().server()] = true;
+  }
+  for (ServerId id = 0; id < servers_.size(); ++id) {
+    if (!leads[id]) Drop(now, servers_[id].connection);
+  }
+}
+
+ShardLinks::Server* ShardLinks::PrimaryOf(const ShardLink& link) {
+  const pb::Member& primary = link.config().primary();
+  if (!link.config().has_primary() || primary.server() >= servers_.size()) return nullptr;
+  Server& server = servers_[primary.server()];
+  return server.attempt == primary.attempt() && !server.address.empty() ? &server : nullptr;
+}
+
+void ShardLinks::Drop(Time now, ConnectionId connection) {
+  if (connection == 0) return;
+  network_.Close(connection);
+  for (Server& server : servers_) {
+    if (server.connection == connection) server.connection = 0;
+  }
+  for (ShardLink& link : links_) {
+    if (link.connection() == connection) link.Retry(now);
+  }
+}
+
+Time ShardLinks::Poll(Time now) {
+  for (const ShardLink& link : links_) {
+    if (link.mute()) Drop(now, link.connection());
+  }
+  Time next = Time::max();
+  for (ShardLink& link : links_) {
+    Server* server = link.connection() == 0 ? PrimaryOf(link) : nullptr;
+    if (server != nullptr && now < link.hello_at()) {
+      next = std::min(next, link.hello_at());
+    } else if (server != nullptr) {
+      if (server->connection == 0) server->connection = network_.Connect(server->address);
+      link.SayHello(now, server->connection);
+    }
+    next = std::min(next, link.Poll(now));
+  }
+  return next;
+}
+
+}  // namespace nightjar

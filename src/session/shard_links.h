@@ -1,0 +1,38 @@
+// A worker's links to all shards, over one connection to each server that leads any.
+#pragma once
+
+#include "session/session.h"
+#include "session/shard_link.h"
+
+namespace nightjar {
+
+class ShardLinks {
+ public:
+  ShardLinks(const SessionSetup& setup, Network& network, Outbox& outbox, Jitter& jitter);
+
+  const std::vector<ShardLink>& all() const { return links_; }
+  // Null unless `shard` is being spoken to over `connection`.
+  ShardLink* Find(ShardId shard, ConnectionId connection);
+
+  void OnPlacement(Time now, const pb::Placement& placement);
+  // Closes the connection, and has its links try again.
+  void Drop(Time now, ConnectionId connection);
+  Time Poll(Time now);
+
+ private:
+  struct Server {
+    Attempt attempt = 0;
+    std::string address;
+    ConnectionId connection = 0;
+  };
+
+  // Null while the link's primary or its address is unknown.
+  Server* PrimaryOf(const ShardLink& link);
+  void CloseUnused(Time now);
+
+  Network& network_;
+  std::vector<Server> servers_;
+  std::vector<ShardLink> links_;
+};
+
+}  // namespace nightjar

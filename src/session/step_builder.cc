@@ -1,0 +1,159 @@
+#include "session/step_builder.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace nightjar {
+namespace {
+
+// Compares bit patterns, so that the loop is vectorized. The largest floats round to infinity as
+// bfloat16.
+bool AllFinite(std::span<const float> values, Encoding encoding) {
+  const int32_t largest = encoding == Encoding::kBfloat16 ? 0x7f7f7fff : 0x7f7fffff;
+  int32_t beyond = 0;
+  for (const float value : values) beyond |= largest - (std::bit_cast<int32_t>(value) & INT32_MAX);
+  return beyond >= 0;
+}
+
+template <typename Value, typename Wire, typename Convert>
+void Gather(const Value* values, std::span<const uint32_t> origins, size_t width, Wire* wire,
+            Convert convert) {
+  if (width == 1) {
+    for (const uint32_t origin : origins) *wire++ = convert(values[origin]);
+    return;
+  }
+  for (const uint32_t origin : origins) {
+    wire = std::transform(values + origin * width, values + (origin + size_t{1}) * width, wire,
+                          convert);
+  }
+}
+
+}  // namespace
+
+StepBuilder::StepBuilder(const pb::JobSpec& job) : job_(job) { Restart(); }
+
+absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const float> values,
+                               Encoding encoding) {
+  NJ_CHECK(encoding != Encoding::kInt64);
+  if (!AllFinite(values, encoding)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("a value pushed to matrix '",
+                     job_.matrices(static_cast<int>(keys.matrix)).name(), "' is not finite"));
+  }
+  if (encoding == Encoding::kFloat32) return AddSections(keys, values, encoding, std::identity());
+  return AddSections(keys, values, encoding, [](float value) { return ToBfloat16(value); });
+}
+
+absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const int64_t> values) {
+  return AddSections(keys, values, Encoding::kInt64, std::identity());
+}
+
+template <typename Value, typename Convert>
+absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Value> values,
+                                      Encoding encoding, Convert convert) {
+  using Wire = std::remove_cvref_t<decltype(convert(Value()))>;
+  NJ_RETURN_IF_ERROR(CheckShape(job_, keys, encoding, values.size()));
+  const size_t width = job_.matrices(static_cast<int>(keys.matrix)).width();
+  // Leaves room for this section's header and padding, and for a tick of every matrix.
+  const size_t room = kMaxStepBytes - (ticked_.size() + 2) * sizeof(SectionHeader);
+  for (ShardId shard = 0; shard < frames_.size(); ++shard) {
+    const size_t bytes = keys.CountIn(shard) * (keys.key_bytes + width * sizeof(Wire));
+    if (frames_[shard].size() + bytes > room) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("a step may hold ", kMaxStepBytes >> 20, " MiB for each server"));
+    }
+  }
+  for (ShardId shard = 0; shard < frames_.size(); ++shard) {
+    const uint32_t count = keys.CountIn(shard);
+    Bytes& frame = frames_[shard];
+    AddHeader(shard, {0, count, static_cast<uint16_t>(keys.matrix), encoding});
+    frame.AppendPadded(keys.KeysIn(shard));
+    auto* wire = reinterpret_cast<Wire*>(frame.ExtendPadded(count * width * sizeof(Wire)));
+    Gather(values.data(), keys.OriginsIn(shard), width, wire, convert);
+  }
+  NoteSection(keys.matrix);
+  return absl::OkStatus();
+}
+
+absl::Status StepBuilder::Tick(MatrixId matrix) {
+  NJ_RETURN_IF_ERROR(CheckMatrix(job_, matrix));
+  if (ticked_[matrix]) return absl::OkStatus();
+  const Encoding encoding = ExactEncoding(job_.matrices(static_cast<int>(matrix)));
+  for (ShardId shard = 0; shard < frames_.size(); ++shard) {
+    AddHeader(shard, {0, 0, static_cast<uint16_t>(matrix), encoding});
+  }
+  NoteSection(matrix);
+  return absl::OkStatus();
+}
+
+void StepBuilder::AddHeader(ShardId shard, const SectionHeader& header) {
+  section_starts_.push_back(frames_[shard].size());
+  frames_[shard].Put(header);
+}
+
+void StepBuilder::NoteSection(MatrixId matrix) {
+  ticked_[matrix] = true;
+  sections_.push_back(matrix);
+}
+
+std::vector<MatrixId> StepBuilder::Ticked() const {
+  std::vector<MatrixId> ticked;
+  for (MatrixId matrix = 0; matrix < ticked_.size(); ++matrix) {
+    if (ticked_[matrix]) ticked.push_back(matrix);
+  }
+  return ticked;
+}
+
+std::vector<Bytes> StepBuilder::Build(const StepHeader& header, std::span<const Clock> clocks) {
+  static_assert(offsetof(SectionHeader, clock) == 0);
+  const bool ascending = std::ranges::is_sorted(sections_);
+  for (ShardId shard = 0; shard < frames_.size(); ++shard) {
+    char* frame = frames_[shard].data();
+    std::memcpy(frame, &header, sizeof header);
+    for (size_t section = 0; section < sections_.size(); ++section) {
+      std::memcpy(frame + StartOf(section, shard), &clocks[sections_[section]], sizeof(Clock));
+    }
+    if (!ascending) frames_[shard] = InMatrixOrder(shard);
+    largest_frame_ = std::max(largest_frame_, frames_[shard].size());
+  }
+  std::vector<Bytes> built = std::exchange(frames_, {});
+  Restart();
+  return built;
+}
+
+size_t StepBuilder::StartOf(size_t section, ShardId shard) const {
+  if (section == sections_.size()) return frames_[shard].size();
+  return section_starts_[section * frames_.size() + shard];
+}
+
+Bytes StepBuilder::InMatrixOrder(ShardId shard) const {
+  std::vector<size_t> order(sections_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [this](size_t section) { return sections_[section]; });
+  const ByteView frame = frames_[shard].view();
+  Bytes sorted;
+  sorted.Reserve(frame.size());
+  sorted.Append(frame.substr(0, sizeof(StepHeader)));
+  for (const size_t section : order) {
+    const size_t start = StartOf(section, shard);
+    sorted.Append(frame.substr(start, StartOf(section + 1, shard) - start));
+  }
+  return sorted;
+}
+
+void StepBuilder::Restart() {
+  frames_.resize(job_.servers());
+  for (Bytes& frame : frames_) {
+    // Steps are much alike, and a read's keys will be appended.
+    frame.Reserve(2 * largest_frame_);
+    frame.Resize(sizeof(StepHeader));
+  }
+  largest_frame_ = 0;
+  ticked_.assign(job_.matrices_size(), false);
+  sections_.clear();
+  section_starts_.clear();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,41 @@
+// Lays a step out as one frame for each shard.
+#pragma once
+
+#include "session/routing.h"
+
+namespace nightjar {
+
+class StepBuilder {
+ public:
+  // `job` must outlive the builder.
+  explicit StepBuilder(const pb::JobSpec& job);
+
+  // A push also ticks its matrix. A call that fails leaves the step as it was.
+  absl::Status Push(const RoutedKeys& keys, std::span<const float> values,
+                    Encoding encoding = Encoding::kFloat32);
+  absl::Status Push(const RoutedKeys& keys, std::span<const int64_t> values);
+  absl::Status Tick(MatrixId matrix);
+
+  std::vector<MatrixId> Ticked() const;  // Ascending.
+  // Gives each shard's step, with its matrices at `clocks`, and starts an empty one.
+  std::vector<Bytes> Build(const StepHeader& header, std::span<const Clock> clocks);
+
+ private:
+  template <typename Value, typename Convert>
+  absl::Status AddSections(const RoutedKeys& keys, std::span<const Value> values, Encoding encoding,
+                           Convert convert);
+  void AddHeader(ShardId shard, const SectionHeader& header);
+  void NoteSection(MatrixId matrix);
+  size_t StartOf(size_t section, ShardId shard) const;
+  Bytes InMatrixOrder(ShardId shard) const;
+  void Restart();
+
+  const pb::JobSpec& job_;
+  std::vector<Bytes> frames_;       // Room for the header, then sections in the order of the calls.
+  std::vector<MatrixId> sections_;  // Every frame has the same ones.
+  std::vector<size_t> section_starts_;  // [section][shard]
+  std::vector<bool> ticked_;
+  size_t largest_frame_ = 0;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,133 @@
+#include "store/state_folder.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <fcntl.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "os/files.h"
+
+namespace nightjar {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kSequenceFile[] = "store-sequence";
+constexpr uint32_t kSequenceVersion = 1;
+constexpr size_t kOldLogsKept = 2;
+
+// Sorted. Whatever else a user keeps in the folder is left alone.
+std::vector<std::string> NamesLike(const fs::path& folder, const char* digits, size_t shortest,
+                                   size_t longest) {
+  std::vector<std::string> names;
+  std::error_code ignored;
+  for (const fs::path& entry : fs::directory_iterator(folder, ignored)) {
+    const std::string name = entry.filename();
+    if (name.size() < shortest || name.size() > longest) continue;
+    if (name.find_first_not_of(digits) == std::string::npos) names.push_back(name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+std::vector<std::string> JobsIn(const fs::path& folder) {
+  return NamesLike(folder, "0123456789abcdef", 19, 19);
+}
+
+void RemoveTree(const fs::path& path) {
+  std::error_code ignored;
+  fs::remove_all(path, ignored);
+}
+
+// The mark holds its version, a space and the sequence.
+absl::StatusOr<uint64_t> ReadSequence(const fs::path& mark) {
+  std::ifstream file(mark);
+  uint32_t version = 0;
+  if (file >> version && version != kSequenceVersion) {
+    return absl::FailedPreconditionError(absl::StrCat(mark.string(), " has version ", version,
+                                                      ", and this program reads only version ",
+                                                      kSequenceVersion));
+  }
+  uint64_t sequence = 0;
+  // A server is launched only after a write, so even an empty mark proves one.
+  return file >> sequence ? sequence : 1;
+}
+
+}  // namespace
+
+std::vector<uint32_t> StateFolder::ServersOf(const std::string& job) const {
+  std::vector<uint32_t> ids;
+  for (const std::string& name : NamesLike(root_ / "servers" / job, "0123456789", 1, 6)) {
+    ids.push_back(static_cast<uint32_t>(std::stoul(name)));
+  }
+  return ids;
+}
+
+absl::Status StateFolder::PrepareServer(const std::string& job, uint32_t id) const {
+  NJ_RETURN_IF_ERROR(MakeFolders(server(job, id)));
+  const fs::path mark = server(job, id) / kSequenceFile;
+  const Descriptor file(open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  return file ? absl::OkStatus() : FileError("create", mark);
+}
+
+void StateFolder::RemoveServers(const std::string& job) const {
+  RemoveTree(root_ / "servers" / job);
+}
+
+void StateFolder::RemoveServersOfOtherJobs(const std::string& job) const {
+  for (const std::string& other : JobsIn(root_ / "servers")) {
+    if (other != job) RemoveServers(other);
+  }
+}
+
+void StateFolder::RemoveJobsBefore(const std::string& job) const {
+  for (const std::string& old : JobsIn(root_ / "servers")) {
+    if (old < job) RemoveServers(old);
+  }
+  std::vector<std::string> logged = JobsIn(root_ / "logs");
+  std::erase_if(logged, [&](const std::string& other) { return other >= job; });
+  for (size_t i = 0; i + kOldLogsKept < logged.size(); ++i) RemoveTree(logs(logged[i]));
+}
+
+void StateFolder::RemoveAll() const {
+  for (const std::string& job : JobsIn(root_ / "servers")) RemoveServers(job);
+  for (const std::string& job : JobsIn(root_ / "logs")) RemoveTree(logs(job));
+  RemoveTree(store_folder());
+  std::error_code ignored;
+  for (const Path& path : {agent_log(), root_ / "logs", root_ / "servers", name_file(),
+                           secret_file(), agent_lock(), train_lock(), root_}) {
+    fs::remove(path, ignored);
+  }
+}
+
+// The marks are not synced: one that lags after a power loss never blames a sound store.
+void StateFolder::NoteStoreSequence(const std::string& job, uint32_t servers,
+                                    uint64_t sequence) const {
+  const std::string text = absl::StrFormat("%d %020d\n", kSequenceVersion, sequence);
+  for (uint32_t id = 0; id < servers; ++id) {
+    const Descriptor file(open((server(job, id) / kSequenceFile).c_str(), O_WRONLY | O_CLOEXEC));
+    if (file) std::ignore = write(file.get(), text.data(), text.size());
+  }
+}
+
+absl::Status StateFolder::CheckStoreIsNotOlder(const std::string& job, uint64_t sequence) const {
+  const auto older_than = [&](const fs::path& folder) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the store in ", store_folder().string(), " is older than the servers' state in ",
+        folder.string(), ", so resuming could count updates twice. Put the latest store back, or ",
+        "start over with --fresh"));
+  };
+  for (const std::string& other : JobsIn(root_ / "servers")) {
+    if (other > job) return older_than(root_ / "servers" / other);
+  }
+  if (job.empty()) return absl::OkStatus();
+  for (const uint32_t id : ServersOf(job)) {
+    NJ_ASSIGN_OR_RETURN(const uint64_t seen, ReadSequence(server(job, id) / kSequenceFile));
+    if (seen > sequence) return older_than(server(job, id));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

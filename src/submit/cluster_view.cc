@@ -1,0 +1,132 @@
+#include "submit/cluster_view.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <thread>
+
+#include "master/master.h"
+#include "net/event_loop.h"
+#include "os/files.h"
+#include "protocol/control.h"
+#include "status/access.h"
+#include "store/state_folder.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kAnswerPatience = 3s;
+constexpr char kCancelledWithoutMaster[] = "it was cancelled while it had no master";
+
+class Asker : public Node {
+ public:
+  explicit Asker(EventLoop& loop) : loop_(loop) {}
+
+  void OnFrame(Time, ConnectionId, FrameType, ByteView payload) override {
+    const std::optional<pb::Control> message = ParseControl(payload);
+    if (!answer && message && message->has_status()) answer = message->status();
+  }
+  void OnClosed(Time, ConnectionId) override {
+    if (!answer)
+      answer =
+          loop_.close_cause().ok() ? absl::UnavailableError("it hung up") : loop_.close_cause();
+  }
+  Time Poll(Time) override { return Time::max(); }
+
+  std::optional<absl::StatusOr<pb::JobStatus>> answer;
+
+ private:
+  EventLoop& loop_;
+};
+
+}  // namespace
+
+absl::StatusOr<ClusterView> ClusterView::Open(const std::string& state,
+                                              const std::string& store_url,
+                                              const std::string& secret_file) {
+  if (state.empty()) {
+    NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(store_url));
+    return ClusterView(std::move(store), SharedSecretFile(secret_file));
+  }
+  const StateFolder folder(state);
+  if (std::error_code ignored; !std::filesystem::exists(folder.store_folder(), ignored)) {
+    return absl::NotFoundError(absl::StrCat("there is no master: ", state, " holds no local job"));
+  }
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(folder.store_url()));
+  return ClusterView(std::move(store), folder.secret_file());
+}
+
+absl::StatusOr<pb::CurrentJob> ClusterView::Current() const {
+  NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, store_.ReadCurrent());
+  if (!current.exists()) return absl::NotFoundError("there is no master: no job was submitted");
+  return std::move(current.record);
+}
+
+absl::StatusOr<pb::JobStatus> ClusterView::AskStatus(const pb::CurrentJob& current) const {
+  pb::Control question;
+  question.mutable_status_query();
+  return Ask(current, question);
+}
+
+absl::StatusOr<pb::JobStatus> ClusterView::Ask(const pb::CurrentJob& current,
+                                               const pb::Control& question) const {
+  if (current.address().empty()) return absl::UnavailableError("there is no master yet");
+  NJ_ASSIGN_OR_RETURN(std::string secret, ReadWord(secret_file_));
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create(std::move(secret));
+  Asker asker(*loop);
+  SendControl(*loop, loop->Connect(current.address()), question);
+  const Time deadline = Time::clock::now() + kAnswerPatience;
+  while (!asker.answer && Time::clock::now() < deadline) loop->Turn(asker, deadline);
+  const auto answer = asker.answer.value_or(absl::UnavailableError("no answer"));
+  if (answer.ok()) return answer;
+  if (absl::IsUnauthenticated(answer.status())) {
+    return absl::UnauthenticatedError(absl::StrCat("the master at ", current.address(),
+                                                   " has another secret than the one in ",
+                                                   secret_file_.string()));
+  }
+  return absl::UnavailableError(
+      absl::StrCat("there is no master at ", current.address(), ": ", answer.status().message()));
+}
+
+std::string ClusterView::PageUrl(const pb::CurrentJob& current) const {
+  if (current.ended() || current.address().empty() || current.page().empty()) return "";
+  std::string url = absl::StrCat("http://", current.page(), "/");
+  if (!current.page_needs_token()) return url;
+  const absl::StatusOr<std::string> secret = ReadWord(secret_file_);
+  return secret.ok() ? absl::StrCat(url, "?token=", PageToken(*secret, current.job())) : "";
+}
+
+absl::StatusOr<pb::JobStatus> ClusterView::Outcome(const pb::CurrentJob& current) const {
+  NJ_ASSIGN_OR_RETURN(const auto master, store_.ReadMaster(current.job()));
+  NJ_ASSIGN_OR_RETURN(const std::optional<pb::MasterState> state, UnpackState(master.record));
+  pb::JobStatus status = state ? DescribeJob(*state) : pb::JobStatus();
+  if (!HasEnded(status.state())) {
+    const bool cancelled = current.abandoned() == kCancelledWithoutMaster;
+    status.set_state(cancelled ? pb::JobStatus::CANCELLED : pb::JobStatus::FAILED);
+    status.set_explanation(current.abandoned());
+  }
+  status.mutable_master()->clear_pid();
+  for (pb::ProcessStatus& server : *status.mutable_servers()) server.clear_pid();
+  for (pb::ProcessStatus& task : *status.mutable_tasks()) task.clear_pid();
+  return status;
+}
+
+absl::StatusOr<pb::JobStatus> ClusterView::Cancel(Duration patience) const {
+  pb::Control question;
+  question.mutable_cancel();
+  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob first, Current());
+  const Time deadline = Time::clock::now() + patience;
+  while (true) {
+    NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());
+    if (current.job() != first.job()) return absl::AbortedError("another job has taken its place");
+    // Not the master's answer, but this: only now can the job be resumed or replaced.
+    if (current.ended()) return Outcome(current);
+    const absl::Status asked = Ask(current, question).status();
+    if (!asked.ok() && !absl::IsUnavailable(asked)) return asked;
+    if (!asked.ok() && Time::clock::now() >= deadline) {
+      NJ_RETURN_IF_ERROR(store_.Abandon(current.job(), kCancelledWithoutMaster));
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+}  // namespace nightjar

@@ -1,0 +1,40 @@
+// A cluster as a user's command sees it: the store, and the master that the store points to.
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/control.pb.h"
+#include "store/job_store.h"
+
+namespace nightjar {
+
+// Calls block, for a few seconds at most.
+class ClusterView {
+ public:
+  // Takes a local cluster's folder or a store's URL, and creates nothing.
+  static absl::StatusOr<ClusterView> Open(const std::string& state, const std::string& store_url,
+                                          const std::string& secret_file);
+  ClusterView(JobStore store, std::filesystem::path secret_file)
+      : store_(std::move(store)), secret_file_(std::move(secret_file)) {}
+
+  // NotFound if no job was ever submitted.
+  absl::StatusOr<pb::CurrentJob> Current() const;
+  // Unavailable while there is no master.
+  absl::StatusOr<pb::JobStatus> AskStatus(const pb::CurrentJob& current) const;
+  // The link to the master's page, with its token if it needs one. Empty while there is none.
+  std::string PageUrl(const pb::CurrentJob& current) const;
+  // What was last saved of a job that has ended.
+  absl::StatusOr<pb::JobStatus> Outcome(const pb::CurrentJob& current) const;
+  // Returns the outcome, which is another one if the job ended first. Waits up to `patience` for a
+  // master, and then ends the job without one.
+  absl::StatusOr<pb::JobStatus> Cancel(Duration patience) const;
+
+ private:
+  absl::StatusOr<pb::JobStatus> Ask(const pb::CurrentJob& current,
+                                    const pb::Control& question) const;
+
+  JobStore store_;
+  std::filesystem::path secret_file_;
+};
+
+}  // namespace nightjar

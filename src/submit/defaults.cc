@@ -1,0 +1,132 @@
+#include "submit/defaults.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "models/batch.h"
+#include "models/value_scales.h"
+#include "submit/matrices.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kLeastDefaultStaleness = 3;
+constexpr uint32_t kMostDefaultStaleness = 7;
+constexpr uint32_t kDefaultReplicas = 3;
+constexpr uint64_t kRowsWorthAWorker = 250'000;
+// Enough for steps of full size. In small ones nearly every rating moves two rows over the network.
+constexpr uint64_t kRatingsWorthAWorker = 20'000'000;
+constexpr uint32_t kLeastStepRows = 16;
+constexpr uint32_t kFullStepRows = kMaxStepRows / 2;
+constexpr uint32_t kCustomStepRows = 4096;
+
+absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format) {
+  const bool ratings = format == pb::InputSpec::RATINGS;
+  if (options.model == pb::JobSpec::MF && !ratings) {
+    return absl::InvalidArgumentError("--model mf needs --format ratings");
+  }
+  if (options.model == pb::JobSpec::LR && ratings) {
+    return absl::InvalidArgumentError("--model lr predicts clicks: use --model mf for ratings");
+  }
+  if (options.rank && options.model != pb::JobSpec::MF) {
+    return absl::InvalidArgumentError("--rank is for --model mf");
+  }
+  if (options.model != pb::JobSpec::CUSTOM && options.step_rows > kMaxStepRows) {
+    return absl::InvalidArgumentError(absl::StrCat("--step-rows is at most ", kMaxStepRows));
+  }
+  return absl::OkStatus();
+}
+
+// A second pass overfits a click model's rare features, while factors need several to settle.
+uint32_t DefaultEpochs(pb::JobSpec::Model model, uint64_t rows) {
+  if (model != pb::JobSpec::MF) return 1;
+  return static_cast<uint32_t>(std::clamp<uint64_t>(4'000'000 / (rows + 1), 3, 10));
+}
+
+uint64_t UsefulWorkers(const InputSurvey& input, uint32_t epochs) {
+  const bool ratings = input.spec.format() == pb::InputSpec::RATINGS;
+  const uint64_t workers =
+      input.estimated_rows * epochs / (ratings ? kRatingsWorthAWorker : kRowsWorthAWorker);
+  const bool archives = std::ranges::all_of(
+      input.texts, [](const FileText& text) { return text.storage == FileText::kCompressed; });
+  return archives ? std::min<uint64_t>(workers, input.files.size()) : workers;
+}
+
+absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
+                         const Capacity& capacity, pb::JobSpec& job) {
+  const bool local = capacity.server_machines == 0;
+  const uint32_t cores = local ? capacity.cores : capacity.worker_cores;
+  const uint32_t worker_cores = std::max(1U, cores - cores / (local ? 4 : 12));
+  job.set_workers(options.workers.value_or(
+      static_cast<uint32_t>(std::clamp<uint64_t>(useful_workers, 1, worker_cores))));
+
+  // Servers beyond a few only add frames, unless they bring cores of their own.
+  const uint32_t room = local ? capacity.cores / 4 : capacity.server_machines;
+  uint32_t servers = std::max(std::min(job.workers() / 3, room), kDefaultReplicas);
+  if (!local) servers = std::min(servers, std::max(room, 2U));
+  job.set_servers(options.servers.value_or(std::max(servers, options.replicas.value_or(0))));
+  job.set_replicas(options.replicas.value_or(std::min(kDefaultReplicas, job.servers())));
+
+  if (job.workers() == 0) return absl::InvalidArgumentError("--workers must be at least 1");
+  if (job.servers() < 2 || job.replicas() < 2) {
+    return absl::InvalidArgumentError(
+        "--servers and --replicas must be at least 2, or one crash would lose saved updates");
+  }
+  if (job.replicas() > job.servers()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--replicas ", job.replicas(), " needs as many servers, not ", job.servers()));
+  }
+  return absl::OkStatus();
+}
+
+// Larger steps are cheaper by the row. What limits them is how often, over the whole job, the
+// weights make the round trip from a read to a read that reflects it.
+uint64_t TaskRowsInRoundTrip(const pb::JobSpec& job, uint64_t rows) {
+  // Factors grow out of noise, and with too few round trips one of them sometimes fails to.
+  const uint64_t round_trips = job.model() == pb::JobSpec::MF ? 160 : 80;
+  return rows / round_trips / job.workers();
+}
+
+uint32_t DefaultStepRows(const pb::JobSpec& job, uint64_t rows) {
+  if (job.model() == pb::JobSpec::CUSTOM) return kCustomStepRows;
+  const uint64_t step_rows = TaskRowsInRoundTrip(job, rows) / (job.staleness() + uint64_t{1});
+  return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kFullStepRows));
+}
+
+// A job with more round trips than it needs even at full steps spends them on a wider bound, which
+// lets the others work on while a lost worker is replaced.
+uint32_t DefaultStaleness(const JobOptions& options, const pb::JobSpec& job, uint64_t rows) {
+  if (job.model() == pb::JobSpec::CUSTOM || options.step_rows) return kLeastDefaultStaleness;
+  const uint64_t steps = TaskRowsInRoundTrip(job, rows) / kFullStepRows;
+  return static_cast<uint32_t>(
+      std::clamp<uint64_t>(steps, kLeastDefaultStaleness + 1, kMostDefaultStaleness + 1) - 1);
+}
+
+}  // namespace
+
+absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
+                         const Capacity& capacity, const pb::JobSpec* previous, pb::JobSpec& job) {
+  NJ_RETURN_IF_ERROR(CheckModel(options, input.spec.format()));
+  job.set_model(options.model);
+  *job.mutable_input() = input.spec;
+  if (previous != nullptr) {
+    *job.mutable_input()->mutable_value_scales() = previous->input().value_scales();
+  } else if (options.model == pb::JobSpec::LR) {
+    ChooseValueScales(input.sample, *job.mutable_input());
+  }
+  job.set_seed(options.seed.value_or(1));
+  job.set_epochs(options.epochs.value_or(DefaultEpochs(options.model, input.estimated_rows)));
+  const uint64_t rows = input.estimated_rows * job.epochs();
+  NJ_RETURN_IF_ERROR(ChooseShape(options, UsefulWorkers(input, job.epochs()), capacity, job));
+  job.set_staleness(options.staleness.value_or(DefaultStaleness(options, job, rows)));
+  job.set_step_rows(options.step_rows.value_or(DefaultStepRows(job, rows)));
+  if (job.epochs() == 0 || job.step_rows() == 0) {
+    return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
+  }
+  job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
+  return ChooseMatrices(options, input, capacity, previous, job);
+}
+
+}  // namespace nightjar

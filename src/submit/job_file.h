@@ -1,0 +1,17 @@
+// Reads a TOML job file.
+#pragma once
+
+#include "submit/option_table.h"
+
+namespace nightjar {
+
+struct JobFile {
+  OptionTexts options;  // Keys may be spelt with '-' or '_'; here they have '-'.
+  std::vector<MatrixOptions> matrices;
+  std::string matrices_text;  // In a form that ignores layout and comments.
+};
+
+// Unknown keys are errors.
+absl::StatusOr<JobFile> ReadJobFile(const std::string& path);
+
+}  // namespace nightjar

@@ -1,0 +1,117 @@
+#include "submit/offer.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include <iostream>
+#include <thread>
+
+#include "master/placement.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kAgentPatience = 20s;
+// Whoever names a number knows that they are on their way, perhaps through a scheduler's queue.
+constexpr Duration kCountedAgentPatience = 10min;
+
+// Each run of `replicas` servers in the ring holds a shard, so no two of them may share a machine.
+uint32_t ServerMachinesNeeded(const JobOptions& job) {
+  if (!job.servers) return std::max(job.replicas.value_or(2), 2U);
+  const uint32_t servers = *job.servers;
+  const uint32_t most_on_one = servers / std::min(job.replicas.value_or(3), servers);
+  return std::max((servers + most_on_one - 1) / most_on_one, 2U);
+}
+
+// Empty if nothing is lacking.
+std::string Lacking(const std::vector<pb::AgentRecord>& agents, const JobRequest& request) {
+  uint32_t masters = 0, servers = 0, workers = 0;
+  for (const pb::AgentRecord& agent : agents) {
+    masters += agent.runs_master();
+    servers += agent.machine().runs_servers();
+    workers += agent.machine().runs_workers();
+  }
+  if (agents.empty()) return "no agent has registered";
+  if (agents.size() < request.agents) {
+    return absl::StrCat("only ", agents.size(), " of ", request.agents, " agents have registered");
+  }
+  if (masters == 0) return "no agent may run the master";
+  if (const uint32_t needed = ServerMachinesNeeded(request.job); servers < needed) {
+    return absl::StrCat("to keep a shard's copies apart, these --servers and --replicas need ",
+                        needed, " agents that may run servers, not ", servers);
+  }
+  if (workers > 0) return "";
+  return request.job.model == pb::JobSpec::CUSTOM
+             ? "no agent that may run workers was started with `-- PROGRAM`"
+             : "no agent may run workers";
+}
+
+absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, const char* resource,
+                       uint64_t (pb::AgentReport::*room_of)() const, uint64_t per_server) {
+  uint64_t room = 0, servers_that_fit = 0;
+  for (const pb::AgentReport& machine : offer) {
+    if (!machine.runs_servers()) continue;
+    room += (machine.*room_of)();
+    servers_that_fit += (machine.*room_of)() / std::max<uint64_t>(per_server, 1);
+  }
+  if (servers_that_fit >= job.servers()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the model is too large: with %d copies, each of %d servers needs %.1f GB of %s, and %s "
+      "%.1f GB. Lower --weights, or use more machines",
+      job.replicas(), job.servers(), static_cast<double>(per_server) / 1e9, resource,
+      offer.size() == 1 ? "this machine has" : "the machines together have",
+      static_cast<double>(room) / 1e9));
+}
+
+}  // namespace
+
+absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& request) {
+  const Time start = Time::clock::now();
+  const Duration patience = request.agents == 0 ? kAgentPatience : kCountedAgentPatience;
+  std::string said;
+  for (size_t seen = 0;;) {
+    NJ_ASSIGN_OR_RETURN(std::vector<pb::AgentRecord> agents, store.LiveAgents());
+    std::erase_if(agents, [](const pb::AgentRecord& agent) { return agent.machine().draining(); });
+    Offer offer;
+    for (pb::AgentRecord& agent : agents) {
+      if (request.job.model == pb::JobSpec::CUSTOM && !agent.has_program()) {
+        agent.mutable_machine()->set_runs_workers(false);
+      }
+      offer.push_back(agent.machine());
+    }
+    const std::string lacking = Lacking(agents, request);
+    // Once it has had to wait, it also waits until no more are arriving.
+    if (lacking.empty() && (said.empty() || agents.size() <= seen)) return offer;
+    if (!lacking.empty() && Time::clock::now() - start > patience) {
+      return absl::FailedPreconditionError(absl::StrCat(lacking, ". Run `nightjar agent --store ",
+                                                        request.store,
+                                                        " --state DIR` on each machine"));
+    }
+    if (!lacking.empty() && std::exchange(said, lacking) != lacking) {
+      std::cerr << "Waiting for agents: " << lacking << ".\n";
+    }
+    seen = agents.size();
+    std::this_thread::sleep_for(500ms);
+  }
+}
+
+Capacity CapacityOf(const Offer& offer) {
+  Capacity capacity{.cores = 0};
+  for (const pb::AgentReport& machine : offer) {
+    capacity.cores += machine.cores();
+    capacity.memory_bytes += machine.memory_bytes();
+    if (machine.whole_cluster()) continue;
+    if (machine.runs_servers()) ++capacity.server_machines;
+    if (machine.runs_workers()) capacity.worker_cores += machine.cores();
+  }
+  return capacity;
+}
+
+absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer) {
+  const uint64_t bytes = ServerMemoryBytes(job);
+  NJ_RETURN_IF_ERROR(CheckRoom(job, offer, "memory", &pb::AgentReport::memory_bytes, bytes));
+  // A snapshot is written beside the one before it.
+  return CheckRoom(job, offer, "disk", &pb::AgentReport::disk_bytes, 2 * bytes);
+}
+
+}  // namespace nightjar

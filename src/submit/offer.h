@@ -1,0 +1,24 @@
+// The machines that a job may use, and whether it fits on them.
+#pragma once
+
+#include <vector>
+
+#include "store/job_store.h"
+#include "submit/defaults.h"
+#include "submit/option_table.h"
+
+namespace nightjar {
+
+// A local cluster is one machine with `whole_cluster` set.
+using Offer = std::vector<pb::AgentReport>;
+
+// Agents may still be starting, so this waits a while for enough of them, and says so on stderr.
+absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& request);
+
+Capacity CapacityOf(const Offer& offer);
+
+// Refuses a job whose copies cannot fit in the servers' memory or on their disks. Sparse matrices
+// grow with the input, and are not counted.
+absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer);
+
+}  // namespace nightjar

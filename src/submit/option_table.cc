@@ -1,0 +1,265 @@
+#include "submit/option_table.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+#include <filesystem>
+#include <limits>
+
+#include "submit/job_file.h"
+#include "submit/option_values.h"
+
+namespace nightjar {
+namespace {
+
+namespace fs = std::filesystem;
+using Apply = decltype(OptionInfo::apply);
+
+// These options say where a job runs, not what it is.
+constexpr char kWhereGroup[] = "Where it runs";
+
+template <typename T>
+Apply Whole(std::optional<T> JobOptions::*field, uint64_t least, uint64_t most) {
+  return [=](const std::string& text, JobRequest& request) {
+    return Assign(request.job.*field, ParseWhole(text, least, most));
+  };
+}
+
+template <typename T>
+Apply Real(std::optional<T> JobOptions::*field, double least) {
+  return [=](const std::string& text, JobRequest& request) {
+    return Assign(request.job.*field, ParseReal(text, least, kMostRate));
+  };
+}
+
+// `place` gives the string that receives one word.
+Apply Text(std::string* (*place)(JobRequest&)) {
+  return [=](const std::string& text, JobRequest& request) {
+    *place(request) = text;
+    return absl::OkStatus();
+  };
+}
+
+absl::Status SetFormat(const std::string& text, JobRequest& request) {
+  NJ_ASSIGN_OR_RETURN(const auto format, ParseChoice<pb::InputSpec::Format>(
+                                             text, {{"criteo", pb::InputSpec::CRITEO},
+                                                    {"csv", pb::InputSpec::CSV},
+                                                    {"libsvm", pb::InputSpec::LIBSVM},
+                                                    {"ratings", pb::InputSpec::RATINGS}}));
+  request.job.input.set_format(format);
+  if (format == pb::InputSpec::RATINGS) request.job.model = pb::JobSpec::MF;
+  return absl::OkStatus();
+}
+
+absl::Status SetModel(const std::string& text, JobRequest& request) {
+  return Assign(
+      request.job.model,
+      ParseChoice<pb::JobSpec::Model>(
+          text, {{"lr", pb::JobSpec::LR}, {"mf", pb::JobSpec::MF}, {"count", pb::JobSpec::COUNT}}));
+}
+
+absl::Status SetDamagedShare(const std::string& text, JobRequest& request) {
+  NJ_ASSIGN_OR_RETURN(const double share, ParseReal(text, 0, 1));
+  request.job.input.set_max_damaged_share(share);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> ParseFlag(const std::string& text) {
+  return ParseChoice<bool>(text, {{"true", true}, {"false", false}});
+}
+
+absl::Status SetNoWorse(const std::string& text, JobRequest& request) {
+  return Assign(request.job.no_worse, ParseFlag(text));
+}
+
+absl::Status SetFresh(const std::string& text, JobRequest& request) {
+  return Assign(request.fresh, ParseFlag(text));
+}
+
+absl::Status SetAgents(const std::string& text, JobRequest& request) {
+  return Assign(request.agents, ParseWhole(text, 1, 100'000));
+}
+
+// Options are applied in this order, so --model overrides the model that --format implies.
+std::vector<OptionInfo> MakeTable() {
+  using enum OptionInfo::Kind;
+  using O = JobOptions;
+  return {
+      {"Input", "data", "PATH", "Training files, folders or URLs", kPaths,
+       Text([](JobRequest& r) { return &r.job.data.emplace_back(); })},
+      {"Input", "eval", "PATH", "Held-out files, folders or URLs", kPaths,
+       Text([](JobRequest& r) { return &r.job.eval.emplace_back(); })},
+      {"Input", "format", "NAME", "criteo, csv, libsvm or ratings", kValue, SetFormat},
+      {"Input", "label", "COL", "csv: the column to predict", kValue,
+       Text([](JobRequest& r) { return r.job.input.mutable_label(); })},
+      {"Input", "ignore", "A,B", "csv: columns to leave out", kNames,
+       Text([](JobRequest& r) { return r.job.input.add_ignore(); })},
+      {"Input", "numeric", "A,B", "csv: columns to bucket; the others are categories", kNames,
+       Text([](JobRequest& r) { return r.job.input.add_numeric(); })},
+      {"Input", "weight", "COL", "csv: the column that holds each row's weight", kValue,
+       Text([](JobRequest& r) { return r.job.input.mutable_weight(); })},
+      {"Input", "max-damaged", "SHARE", "Fail above this share of damaged lines (0.01)", kValue,
+       SetDamagedShare},
+
+      {"Model", "model", "NAME", "lr, mf or count (lr; mf for ratings)", kValue, SetModel},
+      {"Model", "out", "MODEL", "The model's folder, or s3:// URL", kPath,
+       Text([](JobRequest& r) { return &r.job.out; })},
+      {"Model", "init", "MODEL", "Warm start from this model", kPath,
+       Text([](JobRequest& r) { return &r.job.init; })},
+      {"Model", "weights", "N", "Weights in all matrices together", kValue,
+       Whole(&O::weights, 1, kMaxWeights)},
+      {"Model", "matrices", "N", "Columns are dealt to this many matrices in turn", kValue,
+       Whole(&O::matrices, 1, kMaxMatrices)},
+      {"Model", "rank", "N", "mf: factors for each user and item", kValue,
+       Whole(&O::rank, 1, 4096)},
+      {"Model", "max-loss", "X", "Keep the old model if held-out log loss or RMSE is above X",
+       kValue, Real(&O::max_loss, 1e-9)},
+      {"Model", "no-worse", "",
+       "Keep the old model if the loss recorded for it, on its own held-out data, is lower", kFlag,
+       SetNoWorse},
+
+      {"Learning", "epochs", "N", "Passes over the data", kValue, Whole(&O::epochs, 1, 100'000)},
+      {"Learning", "learning-rate", "X", "AdaGrad's rate", kValue,
+       Real(&O::learning_rate, kLeastLearningRate)},
+      {"Learning", "l1", "X", "L1 penalty; makes the model smaller", kValue, Real(&O::l1, 0)},
+      {"Learning", "l2", "X", "L2 penalty", kValue, Real(&O::l2, 0)},
+      {"Learning", "step-rows", "N", "The most rows in one worker's step", kValue,
+       Whole(&O::step_rows, 1, 1 << 20)},
+      {"Learning", "seed", "N", "For initial values", kValue,
+       Whole(&O::seed, 0, std::numeric_limits<uint64_t>::max())},
+
+      {kWhereGroup, "state", "DIR", "Where a local cluster keeps its state and logs", kPath,
+       Text([](JobRequest& r) { return &r.state; })},
+      {kWhereGroup, "store", "URL", "Use the agents registered at etcd://HOST:PORT,...", kValue,
+       Text([](JobRequest& r) { return &r.store; })},
+      {kWhereGroup, "secret-file", "FILE", "With --store: the secret that the agents share", kPath,
+       Text([](JobRequest& r) { return &r.secret_file; })},
+      {kWhereGroup, "agents", "N", "With --store: wait until this many agents have registered",
+       kValue, SetAgents},
+      {kWhereGroup, "fresh", "", "Discard an unfinished job instead of resuming it", kFlag,
+       SetFresh},
+
+      {"Shape", "workers", "N", "Worker tasks", kValue, Whole(&O::workers, 1, 65'536)},
+      {"Shape", "servers", "N", "Parameter servers; at least 2", kValue,
+       Whole(&O::servers, 1, 4096)},
+      {"Shape", "replicas", "N", "Copies of each shard (3; 2 with two servers)", kValue,
+       Whole(&O::replicas, 1, 9)},
+      {"Shape", "staleness", "N", "How many clocks a read may lag", kValue,
+       Whole(&O::staleness, 0, 1'000'000)},
+      {"Shape", "report-interval-ms", "N", "How often processes report to the master", kValue,
+       Whole(&O::report_interval_ms, 1, 10'000)},
+      {"Shape", "snapshot-bytes", "N", "The least log that is worth a snapshot", kValue,
+       Whole(&O::snapshot_log_bytes, 1, uint64_t{1} << 40)},
+  };
+}
+
+std::string Resolve(const fs::path& base, const std::string& path) {
+  if (path.empty() || absl::StrContains(path, "://")) return path;
+  fs::path whole = (base / path).lexically_normal();
+  return whole.has_filename() ? whole : whole.parent_path();
+}
+
+absl::Status ApplyOption(const OptionInfo& option, const std::vector<std::string>& words,
+                         const fs::path& base, JobRequest& request) {
+  std::vector<std::string> values;
+  for (const std::string& word : words) {
+    if (option.kind == OptionInfo::kNames) {
+      for (const auto name : absl::StrSplit(word, ',', absl::SkipEmpty()))
+        values.emplace_back(name);
+      continue;
+    }
+    if (word.empty()) return absl::InvalidArgumentError("is empty");
+    const bool is_path = option.kind == OptionInfo::kPath || option.kind == OptionInfo::kPaths;
+    values.push_back(is_path ? Resolve(base, word) : word);
+  }
+  for (const std::string& value : values) NJ_RETURN_IF_ERROR(option.apply(value, request));
+  if (option.group != kWhereGroup) request.given[option.name] = absl::StrJoin(values, " ");
+  return absl::OkStatus();
+}
+
+absl::Status Require(bool holds, const char* message) {
+  return holds ? absl::OkStatus() : absl::InvalidArgumentError(message);
+}
+
+absl::Status CheckInput(const JobOptions& job, bool has_format) {
+  const pb::InputSpec& input = job.input;
+  const bool custom = job.model == pb::JobSpec::CUSTOM;
+  NJ_RETURN_IF_ERROR(Require(custom || !job.data.empty(), "--data is required"));
+  NJ_RETURN_IF_ERROR(Require(has_format || job.data.empty(),
+                             "--format is required: criteo, csv, libsvm or ratings"));
+  if (input.format() == pb::InputSpec::CSV) {
+    return Require(!input.label().empty(), "--format csv needs --label");
+  }
+  return Require(input.label().empty() && input.weight().empty() && input.ignore().empty() &&
+                     input.numeric().empty(),
+                 "--label, --ignore, --numeric and --weight are for --format csv");
+}
+
+absl::Status CheckModel(const JobOptions& job) {
+  NJ_RETURN_IF_ERROR(Require(!job.out.empty(), "--out is required"));
+  NJ_RETURN_IF_ERROR(Require(job.matrix_tables.empty() || !(job.weights || job.matrices),
+                             "give either [[matrix]] tables or --weights and --matrices"));
+  NJ_RETURN_IF_ERROR(Require(job.model != pb::JobSpec::CUSTOM || !job.matrix_tables.empty(),
+                             "a custom worker needs [[matrix]] tables in its job file"));
+  NJ_RETURN_IF_ERROR(Require(job.model != pb::JobSpec::COUNT || job.eval.empty(),
+                             "counts cannot be scored: leave out --eval"));
+  return Require(!(job.max_loss || job.no_worse) || !job.eval.empty(),
+                 "--max-loss and --no-worse need --eval");
+}
+
+absl::Status CheckCluster(const JobRequest& request) {
+  NJ_RETURN_IF_ERROR(Require(request.state.empty() || request.store.empty(),
+                             "give --state for a local cluster or --store for agents, not both"));
+  return Require(request.store.empty() || absl::StartsWith(request.store, "etcd://"),
+                 "--store must look like etcd://HOST:PORT,HOST:PORT");
+}
+
+}  // namespace
+
+std::span<const OptionInfo> OptionTable() {
+  static const std::vector<OptionInfo> table = MakeTable();
+  return table;
+}
+
+absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTexts command_line,
+                                           WorkerKind worker_kind) {
+  JobFile file;
+  if (!job_file.empty()) {
+    NJ_ASSIGN_OR_RETURN(file, ReadJobFile(job_file));
+  }
+  // The command line also wins over the file's other way of saying the same thing.
+  if (command_line.contains("state")) file.options.erase("store");
+  if (command_line.contains("store")) file.options.erase("state");
+  if (command_line.contains("weights") || command_line.contains("matrices")) file.matrices.clear();
+
+  JobRequest request;
+  request.job.input.set_max_damaged_share(0.01);
+  request.job.matrix_tables = std::move(file.matrices);
+  if (!request.job.matrix_tables.empty()) request.given["[[matrix]]"] = file.matrices_text;
+  const fs::path here = fs::current_path();
+  for (const OptionInfo& option : OptionTable()) {
+    const bool typed = command_line.contains(option.name);
+    if (!typed && !file.options.contains(option.name)) continue;
+    const absl::Status applied = typed
+                                     ? ApplyOption(option, command_line[option.name], here, request)
+                                     : ApplyOption(option, file.options[option.name],
+                                                   (here / job_file).parent_path(), request);
+    if (!applied.ok()) {
+      return absl::InvalidArgumentError(
+          absl::StrCat(typed ? "--" : job_file + ": ", option.name, " ", applied.message()));
+    }
+  }
+  const auto given = [&](const char* name) {
+    return command_line.contains(name) || file.options.contains(name);
+  };
+  if (worker_kind == WorkerKind::kCustom) {
+    NJ_RETURN_IF_ERROR(Require(!given("model"), "a custom worker takes no --model"));
+    request.job.model = pb::JobSpec::CUSTOM;
+  }
+  NJ_RETURN_IF_ERROR(CheckInput(request.job, given("format")));
+  NJ_RETURN_IF_ERROR(CheckModel(request.job));
+  NJ_RETURN_IF_ERROR(CheckCluster(request));
+  return request;
+}
+
+}  // namespace nightjar

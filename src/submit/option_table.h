@@ -1,0 +1,54 @@
+// The options of `train`, defined once for the command line and the job file.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "submit/options.h"
+
+namespace nightjar {
+
+// A job's options, and the cluster that is to run it.
+struct JobRequest {
+  JobOptions job;
+  std::string state;
+  std::string store;
+  std::string secret_file;
+  uint32_t agents = 0;
+  bool fresh = false;
+  std::map<std::string, std::string> given;  // The options that make this job the job it is.
+};
+
+struct OptionInfo {
+  enum Kind {
+    kValue,
+    kFlag,
+    kNames,  // Comma-separated.
+    kPath,   // In a job file, relative to that file.
+    kPaths,
+  };
+  std::string group;
+  std::string name;
+  std::string placeholder;
+  std::string help;
+  Kind kind = kValue;
+  std::function<absl::Status(const std::string& text, JobRequest&)> apply;
+};
+
+std::span<const OptionInfo> OptionTable();
+
+// Each given option's words, by name.
+using OptionTexts = std::map<std::string, std::vector<std::string>>;
+
+enum class WorkerKind { kBuiltIn, kCustom };
+
+// Merges the job file, if any, under the command line. Checks all that needs no look at the input
+// or the cluster. Every error is an InvalidArgument.
+absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTexts command_line,
+                                           WorkerKind worker_kind);
+
+}  // namespace nightjar

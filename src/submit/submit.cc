@@ -1,0 +1,227 @@
+#include "submit/submit.h"
+
+#include <absl/strings/str_cat.h>
+#include <xxhash.h>
+
+#include "master/master.h"
+#include "model_io/export.h"
+#include "model_io/manifest.h"
+#include "model_io/warm_start.h"
+#include "os/machine.h"
+#include "submit/offer.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kDefaultReportIntervalMs = 1000;
+constexpr uint64_t kDefaultSnapshotLogBytes = uint64_t{256} << 20;
+
+struct Input {
+  InputSurvey train;
+  InputSurvey eval;
+  uint64_t digest = 0;
+};
+
+absl::StatusOr<Input> Survey(const JobOptions& options) {
+  Input input;
+  input.train.spec = options.input;
+  if (options.data.empty()) return input;
+  NJ_ASSIGN_OR_RETURN(input.train, SurveyInput(options.data, options.input));
+  if (input.train.estimated_rows == 0) return absl::InvalidArgumentError("--data holds no rows");
+  if (!options.eval.empty()) {
+    NJ_ASSIGN_OR_RETURN(input.eval, SurveyInput(options.eval, input.train.spec));
+    if (input.eval.estimated_rows == 0) return absl::InvalidArgumentError("--eval holds no rows");
+  }
+  for (const InputSurvey* survey : {&input.train, &input.eval}) {
+    for (const BlobInfo& file : survey->files) {
+      const std::string line = absl::StrCat(file.url, " ", file.size, " ", file.version);
+      input.digest = XXH3_64bits_withSeed(line.data(), line.size(), input.digest);
+    }
+  }
+  return input;
+}
+
+// A slip of the hand must not scatter a model's files among the user's own.
+absl::Status CheckOutHoldsOnlyAModel(const std::string& out) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  if (IsRemoteUrl(out) || !fs::exists(out, ignored)) return absl::OkStatus();
+  if (!fs::is_directory(out, ignored)) {
+    return absl::InvalidArgumentError(absl::StrCat("--out ", out, " is not a folder"));
+  }
+  if (fs::exists(fs::path(out) / kManifestName, ignored)) return absl::OkStatus();
+  for (const fs::path& entry : fs::directory_iterator(out, ignored)) {
+    const std::string name = entry.filename();
+    if (name.starts_with('.') || name == kPartsFolder || name == "lost+found") continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        "--out ", out, " is not a model's folder: it holds '", name, "'. Name a new or empty one"));
+  }
+  return absl::OkStatus();
+}
+
+// Empty if there is none.
+std::string FirstDifference(const pb::JobRecord& stored, const JobRequest& request) {
+  const std::map<std::string, std::string> before(stored.options().begin(), stored.options().end());
+  for (const auto* options : {&before, &request.given}) {
+    for (const auto& [name, value] : *options) {
+      if (!before.contains(name) || !request.given.contains(name) ||
+          before.at(name) != request.given.at(name)) {
+        return absl::StrCat("another '", name, "'");
+      }
+    }
+  }
+  const auto is_custom = [](pb::JobSpec::Model model) { return model == pb::JobSpec::CUSTOM; };
+  return is_custom(stored.spec().model()) == is_custom(request.job.model) ? "" : "another worker";
+}
+
+class Submitter {
+ public:
+  Submitter(const JobRequest& request, const JobStore& store,
+            const std::optional<StateFolder>& local)
+      : request_(request), store_(store), local_(local) {}
+
+  absl::StatusOr<Submission> Run() {
+    NJ_ASSIGN_OR_RETURN(current_, store_.ReadCurrent());
+    if (request_.fresh) return SubmitNew();
+    const pb::CurrentJob& current = current_.record;
+    NJ_ASSIGN_OR_RETURN(auto master, store_.ReadMaster(current.job()));
+    if (local_) {
+      NJ_RETURN_IF_ERROR(local_->CheckStoreIsNotOlder(current.job(), master.record.sequence()));
+    }
+    if (!current_.exists()) return SubmitNew();
+
+    NJ_ASSIGN_OR_RETURN(const pb::JobRecord stored, store_.ReadJob(current.job()));
+    std::string difference = FirstDifference(stored, request_);
+    if (difference.empty()) {
+      if (!local_ && !current.ended()) return Submission{Submission::kAttached, stored.spec()};
+      NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
+      if (input_->digest == stored.input_digest()) return Repeat(stored.spec(), std::move(master));
+      difference = "other input files";
+    }
+    const bool named_place = !request_.state.empty() || !request_.store.empty();
+    if (current.ended() || !named_place) return SubmitNew();
+    return absl::FailedPreconditionError(absl::StrCat(
+        request_.state, request_.store, " holds an unfinished job with ", difference,
+        ". Resume it with the options and files that it had, or discard it with --fresh"));
+  }
+
+ private:
+  absl::StatusOr<Submission> Repeat(const pb::JobSpec& job, Stored<pb::MasterRecord> master) {
+    if (current_.record.succeeded()) {
+      // Nothing here could tell whether a custom worker's code has changed.
+      const bool same = job.model() != pb::JobSpec::CUSTOM && IsPublished(job);
+      return same ? Submission{Submission::kFinished, job} : SubmitNew();
+    }
+    NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, UnpackState(master.record));
+    const pb::JobStatus::State last = state ? DescribeJob(*state).state() : pb::JobStatus::STARTING;
+    if (state && HasEnded(last) && last != pb::JobStatus::SUCCEEDED) {
+      ReopenJob(*state);
+      PackState(*state, master.record);
+      master.record.set_sequence(master.record.sequence() + 1);
+      NJ_RETURN_IF_ERROR(store_.SwapMaster(job.id(), master.version, master.record).status());
+    }
+    pb::CurrentJob current = current_.record;
+    current.set_run(current.run() + 1);
+    current.clear_ended();
+    current.clear_abandoned();
+    current.clear_agent();
+    current.clear_address();
+    current.clear_fruitless_claims();
+    NJ_RETURN_IF_ERROR(store_.SwapCurrent(current_.version, current).status());
+    return Submission{Submission::kResumed, job};
+  }
+
+  absl::StatusOr<Offer> FindMachines() const {
+    if (!local_) return AwaitAgents(store_, request_);
+    pb::AgentReport machine = DescribeMachine(local_->root());
+    machine.set_whole_cluster(true);
+    machine.set_runs_servers(true);
+    return Offer{machine};
+  }
+
+  absl::StatusOr<pb::JobSpec> MakeSpec(const Offer& offer) const {
+    const JobOptions& options = request_.job;
+    pb::JobSpec job;
+    job.set_id(NewJobId(current_.record.job()));
+    job.set_out(options.out);
+    job.set_init(options.init);
+    job.set_max_loss(options.max_loss.value_or(0));
+    job.set_no_worse(options.no_worse);
+    job.set_report_interval_ms(options.report_interval_ms.value_or(kDefaultReportIntervalMs));
+    job.set_snapshot_log_bytes(options.snapshot_log_bytes.value_or(kDefaultSnapshotLogBytes));
+    std::optional<pb::JobSpec> previous;
+    if (!options.init.empty()) {
+      NJ_ASSIGN_OR_RETURN(previous, ReadModelJob(options.init));
+    }
+    NJ_RETURN_IF_ERROR(CompleteJob(options, input_->train, CapacityOf(offer),
+                                   previous ? &*previous : nullptr, job));
+    NJ_RETURN_IF_ERROR(CheckFits(job, offer));
+    NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
+    return job;
+  }
+
+  absl::StatusOr<Submission> SubmitNew() {
+    NJ_RETURN_IF_ERROR(CheckOutHoldsOnlyAModel(request_.job.out));
+    if (!input_) {
+      NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
+    }
+    NJ_ASSIGN_OR_RETURN(const Offer offer, FindMachines());
+    NJ_ASSIGN_OR_RETURN(const pb::JobSpec job, MakeSpec(offer));
+    pb::InputPlan plan;
+    if (!request_.job.data.empty()) {
+      NJ_ASSIGN_OR_RETURN(plan,
+                          PlanInput(input_->train, input_->eval, job.workers(), job.epochs()));
+    }
+    pb::JobRecord record;
+    *record.mutable_spec() = job;
+    record.set_submitted_unix_ms(started_unix_ms_);
+    record.set_submit_cpu_seconds(OwnCpuSeconds());
+    record.mutable_options()->insert(request_.given.begin(), request_.given.end());
+    record.set_input_digest(input_->digest);
+    NJ_RETURN_IF_ERROR(store_.WriteJob(std::move(record), plan));
+    NJ_RETURN_IF_ERROR(MakeCurrent(job, offer.size()));
+    if (local_) local_->RemoveServersOfOtherJobs(job.id());
+    if (current_.exists())
+      store_.RemoveJobsBefore(job.id()).IgnoreError();  // Or the next job will.
+    return Submission{Submission::kNew, job};
+  }
+
+  absl::Status MakeCurrent(const pb::JobSpec& job, size_t agents) const {
+    bool landed = false;
+    const absl::Status status = store_.UpdateCurrent([&](pb::CurrentJob& current) {
+      landed = current.job() == job.id();
+      if (current.job() != current_.record.job() || current.run() != current_.record.run()) {
+        return false;
+      }
+      current.Clear();
+      current.set_job(job.id());
+      current.set_agents(static_cast<uint32_t>(agents));
+      current.set_report_interval_ms(job.report_interval_ms());
+      current.set_custom_worker(job.model() == pb::JobSpec::CUSTOM);
+      return true;
+    });
+    if (!absl::IsAborted(status)) return status;
+    return landed ? absl::OkStatus() : absl::AbortedError("another job was submitted meanwhile");
+  }
+
+  const JobRequest& request_;
+  const JobStore& store_;
+  const std::optional<StateFolder>& local_;
+  const int64_t started_unix_ms_ = UnixMillis();
+  Stored<pb::CurrentJob> current_;
+  std::optional<Input> input_;
+};
+
+}  // namespace
+
+absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
+                                  const std::optional<StateFolder>& local) {
+  return Submitter(request, store, local).Run();
+}
+
+bool IsPublished(const pb::JobSpec& job) {
+  const absl::StatusOr<pb::JobSpec> published = ReadModelJob(job.out());
+  return published.ok() && published->id() == job.id();
+}
+
+}  // namespace nightjar

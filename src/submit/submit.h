@@ -1,0 +1,32 @@
+// Turns a request into the cluster's current job, or finds that it already is.
+#pragma once
+
+#include <optional>
+
+#include "store/job_store.h"
+#include "store/state_folder.h"
+#include "submit/option_table.h"
+
+namespace nightjar {
+
+struct Submission {
+  enum Kind {
+    kNew,
+    kResumed,   // It had been interrupted or cancelled, or had failed.
+    kAttached,  // Agents are running it.
+    kFinished,  // Its model is already published.
+  };
+  Kind kind = kNew;
+  pb::JobSpec job;
+};
+
+// `local` is a local cluster's folder: the caller holds its lock, and nothing runs there.
+// An unfinished job of another description is refused, unless the request is `fresh` or names no
+// state folder or store.
+absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
+                                  const std::optional<StateFolder>& local);
+
+// Whether the model in job.out is this job's.
+bool IsPublished(const pb::JobSpec& job);
+
+}  // namespace nightjar

@@ -1,0 +1,36 @@
+#include "train/pacer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace nightjar {
+
+void Pacer::Speed::Add(uint64_t more_rows, Duration time) {
+  constexpr double kMemory = 0.75;
+  rows = kMemory * rows + static_cast<double>(more_rows);
+  seconds = kMemory * seconds + std::chrono::duration<double>(time).count();
+}
+
+void Pacer::Observe(const Step& step, const Pace& pace) {
+  longest_period_ = std::max(step.period, longest_period_ - longest_period_ / 8);
+  const uint64_t before = job_rows_.value_or(pace.job_rows);
+  const bool first = !job_rows_;
+  job_rows_ = std::max(before, pace.job_rows);
+  if (first) return;
+  job_.Add(*job_rows_ - before, step.period);
+  if (step.rows > 0) own_.Add(step.rows, step.period - step.waited);
+  if (job_.rows == 0 || own_.seconds == 0) return;
+
+  // A task that holds the others back also drags the average down, so it must aim well below it.
+  const bool holding = pace.parked.count() == 0 && 2 * pace.others_parked >= workers_;
+  const double average = job_.rows / job_.seconds / workers_;
+  const double share = (holding ? 0.5 : 0.92) * own_.rows / own_.seconds / average;
+  quota_ = static_cast<size_t>(std::ceil(std::clamp(share, 1.0 / 16, 1.0) * step_rows_));
+}
+
+uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {
+  const StepNumber behind = pace.mean_steps - std::min(pace.mean_steps, step);
+  return static_cast<uint32_t>(std::min<StepNumber>(behind, staleness));
+}
+
+}  // namespace nightjar

@@ -1,0 +1,52 @@
+#include "train/pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kRows = 16000;
+constexpr uint32_t kWorkers = 16;
+
+// The other tasks take whole steps every `period`, unless this one makes them wait.
+double SettledQuota(Duration row_time, Duration period, Pace pace = {}) {
+  Pacer pacer(kRows, kWorkers);
+  for (int i = 0; i < 40; ++i) {
+    const auto rows = static_cast<uint32_t>(pacer.quota());
+    const Duration busy = rows * row_time;
+    pace.job_rows += (kWorkers - 1) * kRows + rows;
+    if (busy > period) pace.others_parked = kWorkers - 1;
+    pacer.Observe({rows, std::max(busy, period), std::max(busy, period) - busy}, pace);
+    if (busy > period) pace.others_parked = 0;
+  }
+  return static_cast<double>(pacer.quota());
+}
+
+TEST(Pacer, AQuarterOfTheSpeedTakesAQuarterOfTheRows) {
+  EXPECT_NEAR(SettledQuota(4us, 16ms), 0.24 * kRows, 0.01 * kRows);
+}
+
+TEST(Pacer, EqualTasksKeepNearlyWholeSteps) { EXPECT_GT(SettledQuota(1us, 16ms), 0.9 * kRows); }
+
+TEST(Pacer, StepsStayWholeWhenTheServersAreSlow) {
+  EXPECT_EQ(SettledQuota(1us, 100ms, {.others_parked = kWorkers - 1}), kRows);
+}
+
+TEST(Pacer, StepsHaveAFloor) { EXPECT_EQ(SettledQuota(1ms, 16ms), kRows / 16); }
+
+TEST(Pacer, OnlyATaskBelowTheMeanSkipsAndNeverBeyondTheBound) {
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 9}, 3), 0);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 10}, 3), 0);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 12}, 3), 2);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 20}, 3), 3);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 11}, 0), 0);
+}
+
+TEST(Pacer, DeadlineFollowsTheUsualStep) {
+  Pacer pacer(kRows, kWorkers);
+  pacer.Observe({kRows, 2s, 0s}, {});
+  EXPECT_GT(pacer.deadline(), 8s);
+}
+
+}  // namespace
+}  // namespace nightjar

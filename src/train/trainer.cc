@@ -1,0 +1,148 @@
+#include "train/trainer.h"
+
+#include "model_io/metrics.h"
+#include "models/batch.h"
+#include "train/pacer.h"
+
+namespace nightjar {
+namespace {
+
+// A batch on its way from the input, through the servers' weights, to its push.
+struct Step {
+  std::unique_ptr<Batch> batch;
+  StepSummary summary;
+  std::vector<KeyedValues> parts;
+  std::vector<KeySet> keys;  // One for each part.
+  std::optional<Pulled> pulled;
+};
+
+class Trainer {
+ public:
+  explicit Trainer(Task& task) : task_(task), pacer_(task.job().step_rows, task.job().workers) {
+    if (!job_.ParseFromString(task.job().spec)) task.Fail("the job's settings are unreadable");
+    now_.batch = Batch::Create(job_);
+    next_.batch = Batch::Create(job_);
+  }
+
+  // Each step's push takes the next step's pull along, and the step after that is parsed while the
+  // servers answer. So a read follows the task's own last push, even at staleness 0.
+  void Train() {
+    if (task_.step() > 0 && !task_.redo(task_.step())) Rejoin();
+    Feed feed(task_);
+    bool more = Fill(feed, now_);
+    if (more) Pull(now_, 0);
+    for (Time last = std::chrono::steady_clock::now(); more; std::swap(now_, next_)) {
+      more = Fill(feed, next_);
+      const Time filled = std::chrono::steady_clock::now();
+      now_.pulled->Wait();
+      const Time answered = std::chrono::steady_clock::now();
+      const Duration period = answered - std::exchange(last, answered);
+      pacer_.Observe({next_.summary.rows, period, answered - filled}, task_.pace());
+      Receive(now_);
+      now_.summary.loss = now_.batch->Learn(task_.id(), task_.step());
+      Push(now_);
+      const uint32_t skipped = more && MustSkip() ? Behind() : 0;
+      if (more) Pull(next_, 1 + skipped);
+      task_.Commit(now_.summary);
+      Skip(skipped);
+    }
+  }
+
+  Scores Evaluate(const RowSource& source) {
+    pb::EvalSums sums;
+    while (job_.model() != pb::JobSpec::COUNT && source(rows_, kHeldOutRows)) {
+      now_.batch->Clear();
+      now_.batch->Add(rows_);
+      Route(now_);
+      now_.pulled = task_.Pull(now_.keys);  // In full precision, as the exported model has them.
+      Receive(now_);
+      AddScores(job_.model(), rows_, now_.batch->Score(), sums);
+    }
+    return {{sums.totals().begin(), sums.totals().end()},
+            {sums.histogram().begin(), sums.histogram().end()}};
+  }
+
+ private:
+  static constexpr size_t kHeldOutRows = 8192;
+
+  // The others may be waiting for this task, and need not wait while it opens its input.
+  void Rejoin() {
+    now_.batch->Clear();
+    Route(now_);
+    Pull(now_, 0);
+    now_.pulled->Wait();
+    Skip(Behind());
+  }
+
+  uint32_t Behind() const { return StepsBehind(task_.step(), task_.pace(), task_.job().staleness); }
+
+  // Skipping any sooner would speed up all clocks, and so shorten the time that the bound covers.
+  bool MustSkip() const {
+    return Behind() == task_.job().staleness && !task_.redo(task_.step() + 1);
+  }
+
+  // They tick what an empty batch does, which is how a later attempt would redo them.
+  void Skip(uint32_t steps) {
+    for (; steps > 0; --steps) {
+      for (const KeyedValues& part : now_.parts) task_.Tick(part.matrix);
+      task_.Commit({.cursor = {task_.position(), task_.position()}});
+    }
+  }
+
+  bool Fill(Feed& feed, Step& step) {
+    if (!feed.BeginStep(pacer_.quota(), pacer_.deadline())) return false;
+    step.batch->Clear();
+    while (feed.Read(rows_, kChunkRows)) step.batch->Add(rows_);
+    step.summary = feed.EndStep();
+    Route(step);
+    return true;
+  }
+
+  void Route(Step& step) {
+    step.parts = step.batch->Seal();
+    step.keys.clear();
+    for (const KeyedValues& part : step.parts)
+      step.keys.push_back(task_.Route(part.matrix, part.keys));
+  }
+
+  void Pull(Step& step, uint32_t ahead) {
+    PullOptions options{.ahead = ahead};
+    for (const KeyedValues& part : step.parts) options.precisions.push_back(part.precision);
+    step.pulled = task_.Pull(step.keys, options);
+  }
+
+  static void Receive(Step& step) {
+    for (size_t i = 0; i < step.parts.size(); ++i) {
+      std::visit([&](auto values) { step.pulled->Get(i, values); }, step.parts[i].values);
+    }
+    step.pulled.reset();
+  }
+
+  void Push(const Step& step) {
+    for (size_t i = 0; i < step.parts.size(); ++i) {
+      const KeyedValues& part = step.parts[i];
+      if (const auto* gradients = std::get_if<std::span<float>>(&part.values)) {
+        task_.Push(step.keys[i], *gradients, part.precision);
+      } else {
+        task_.Push(step.keys[i], std::get<std::span<int64_t>>(part.values));
+      }
+    }
+  }
+
+  Task& task_;
+  pb::JobSpec job_;
+  Pacer pacer_;
+  Rows rows_;
+  Step now_;
+  Step next_;
+};
+
+}  // namespace
+
+void RunTrainer(Task& task) {
+  Trainer trainer(task);
+  if (!task.retired()) trainer.Train();
+  task.Finish([&](const RowSource& source) { return trainer.Evaluate(source); });
+}
+
+}  // namespace nightjar
