@@ -23,10 +23,19 @@ std::span<const T> View(const Array<T>& array) {
   return {array.data(), static_cast<size_t>(array.size())};
 }
 
+// Make every array here. Before 2.12, pybind11's other constructors read an item's size from a
+// struct that NumPy 2 has rearranged, and so give the array strides of 0. Avoid py::array::itemsize
+// and nbytes for the same reason.
+template <typename T>
+Array<T> NewArray(const std::vector<size_t>& shape, const T* items = nullptr,
+                  py::handle owner = {}) {
+  return Array<T>(py::array::ShapeContainer(shape), items, owner);
+}
+
 // An array over `items`, which `owner` keeps alive.
 template <typename T>
 Array<T> Borrow(const std::vector<T>& items, py::handle owner) {
-  return Array<T>(static_cast<py::ssize_t>(items.size()), items.data(), owner);
+  return NewArray({items.size()}, items.data(), owner);
 }
 
 // `kinds` are NumPy's letters. Checking them keeps a cast from dropping fractions silently.

@@ -106,8 +106,9 @@ py::array Lookup(const Model& model, MatrixId matrix, const py::object& object) 
   ThrowIfError(CheckMatrix(model.job(), matrix));
   const pb::MatrixSpec& spec = model.job().matrices(static_cast<int>(matrix));
   const Array<Key> keys = ToKeys(object);
-  py::array values(py::dtype(ExactEncoding(spec) == Encoding::kInt64 ? "int64" : "float32"),
-                   {keys.size(), static_cast<py::ssize_t>(spec.width())});
+  const std::vector<size_t> shape{View(keys).size(), spec.width()};
+  py::array values = ExactEncoding(spec) == Encoding::kInt64 ? py::array(NewArray<int64_t>(shape))
+                                                             : py::array(NewArray<float>(shape));
   auto* out = static_cast<char*>(values.mutable_data());
   for (const Key key : View(keys)) out = std::ranges::copy(model.Row(matrix, key), out).out;
   return values;

@@ -84,7 +84,7 @@ ShapedPull Pull(Task& task, const std::vector<KeySet>& sets, uint32_t ahead, boo
 
 template <typename T>
 py::array Get(ShapedPull& pull, size_t index) {
-  Array<T> values({pull.sizes[index], size_t{pull.matrices[index].width}});
+  Array<T> values = NewArray<T>({pull.sizes[index], pull.matrices[index].width});
   const std::span<T> view(values.mutable_data(), values.size());
   {
     const InLibrary guard;

@@ -60,17 +60,23 @@ def test_debian_package(tmp_path):
     check_prefix(tmp_path / "root/usr")
 
 
-@pytest.mark.parametrize("source", ["wheel", "git"])
-def test_pip_install(source, tmp_path):
+@pytest.mark.parametrize(("source", "numpy"), [("wheel", 1), ("wheel", 2), ("git", 1)])
+def test_pip_install(source, numpy, tmp_path):
     pytest.importorskip("scikit_build_core")
+    interpreter = ROOT / ".tools/numpy2/bin/python" if numpy == 2 else Path(sys.executable)
+    if not interpreter.exists():
+        pytest.skip("NumPy 2 was not fetched")
     what = next((ROOT / "dist").glob("*.whl")) if source == "wheel" else f"git+file://{ROOT}"
-    run(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", "venv")
+    run(interpreter, "-m", "venv", "--system-site-packages", "--without-pip", "venv")
     python, nightjar = tmp_path / "venv/bin/python", tmp_path / "venv/bin/nightjar"
     run(python, "-m", "pip", "install", *PIP_OFFLINE, what)
     check_main_job(nightjar)
 
     found = run(python, "-c", "import nightjar; nightjar.load('model'); print(nightjar.__file__)")
     assert found.startswith(os.fspath(tmp_path))
-    example = "examples/factorization_machine"
-    run(nightjar, "run", f"{example}.toml", *JOB, "--out", "fm", "--", python, f"{example}.py")
-    assert json.loads(Path("fm/report.json").read_text())["rows_trained"] >= 200_000
+    assert run(python, "-c", "import numpy; print(numpy.__version__)").startswith(f"{numpy}.")
+
+    # This folder has the command, and no module that could hide the installed one.
+    installed = os.environ | {"NIGHTJAR_BUILD": str(nightjar.parent)}
+    tests = ROOT / "tests/cluster/test_python.py"
+    subprocess.run([python, "-m", "pytest", tests], env=installed, check=True)
