@@ -10,9 +10,10 @@ namespace nightjar {
 // A feature is a 64-bit hash of its column and value.
 using Feature = uint64_t;
 
-// Formats with fixed columns (criteo, csv, ratings) fill `columns`; libsvm fills the sparse part.
+// Formats with columns (criteo, csv, ratings) fill `columns`. The sparse part holds libsvm's
+// entries and the items of list columns.
 struct Rows {
-  std::vector<float> labels;   // 0 or 1, or the rating. One for each row.
+  std::vector<float> labels;   // From 0 to 1, or the rating. One for each row.
   std::vector<float> weights;  // Empty when every row weighs 1.
 
   std::vector<std::vector<Feature>> columns;  // [column][row]. Ratings: user, then item.
@@ -21,7 +22,8 @@ struct Rows {
   std::vector<Feature> features;
   std::vector<float> values;
 
-  uint32_t skipped = 0;  // Damaged records passed over.
+  uint32_t skipped = 0;         // Damaged records passed over.
+  uint32_t skipped_clicks = 0;  // Those among them whose label shows a click.
 
   size_t size() const { return labels.size(); }
 
@@ -33,7 +35,7 @@ struct Rows {
     row_ends.clear();
     features.clear();
     values.clear();
-    skipped = 0;
+    skipped = skipped_clicks = 0;
   }
 };
 
