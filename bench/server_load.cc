@@ -80,7 +80,7 @@ class Clients : public Node {
   Clients(const pb::JobSpec& job, const std::vector<KeySet>& pool, Tally& tally, Network& network)
       : job_(job), pool_(pool), tally_(tally), network_(network) {}
 
-  void Join(TaskId task, const std::string& address) {
+  void Join(TaskIndex task, const std::string& address) {
     const ConnectionId connection = network_.Connect(address);
     clients_[connection].task = task;
     pb::Control message;
@@ -111,7 +111,7 @@ class Clients : public Node {
 
  private:
   struct Client {
-    TaskId task = 0;
+    TaskIndex task = 0;
     StepNumber steps = 0;
     StepNumber saved = 0;
     Time sent;
@@ -180,7 +180,7 @@ struct Placer : Node {
     }
     if (connections.size() < copies) return;
     config.set_epoch(1);
-    config.set_reign(1);
+    config.set_term(1);
     *placement.add_shards() = config;
     for (const ConnectionId each : connections) SendControl(loop, each, message);
     loop.Stop();
@@ -239,7 +239,7 @@ void Run(const Options& options) {
   for (uint32_t i = 0; i < options.threads; ++i) {
     EventLoop& loop = *loops.emplace_back(EventLoop::Create(kSecret));
     Clients& group = groups.emplace_back(job, pool, tally, loop);
-    for (TaskId task = i; task < options.clients; task += options.threads) {
+    for (uint32_t task = i; task < options.clients; task += options.threads) {
       group.Join(task, placer.primary);
     }
     threads.emplace_back([&loop, &group] { loop.Drive(group); });

@@ -8,7 +8,7 @@
  *
  * Defining one of these breaks the rule that it names, and the check must then fail:
  *   NO_FENCE  NO_DUPLICATE_CHECK  LAUNCH_BEFORE_FENCE  REUSE_ATTEMPT  ANNOUNCE_BEFORE_SAVE
- *   FOLLOW_OLD_REIGN  COMMIT_ALONE  NO_JOIN_GATE  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
+ *   FOLLOW_OLD_TERM  COMMIT_ALONE  NO_JOIN_GATE  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
  *   LONE_DISK_LEADS  CEILING_IN_ANY_EPOCH
  */
 #ifndef EPOCHS
@@ -28,19 +28,19 @@
 #define OPEN 0
 #define FENCE 1
 #define STEP 2
-#define entry(reign, kind, attempt) ((reign) * 16 + (kind) * 4 + (attempt))
-#define reign_of(e) ((e) / 16)
+#define entry(term, kind, attempt) ((term) * 16 + (kind) * 4 + (attempt))
+#define term_of(e) ((e) / 16)
 #define kind_of(e) ((e) / 4 % 4)
 #define attempt_of(e) ((e) % 4)
 
 /* A copy that is not in sync is joining. */
-typedef Config { byte epoch = 1; byte reign = 1; byte primary = 0; byte in_sync = 3 }
+typedef Config { byte epoch = 1; byte term = 1; byte primary = 0; byte in_sync = 3 }
 
 typedef Copy {
   Config view;
   byte log[ENTRIES];
   byte length;
-  byte reign = 1;  /* The highest that it has heard of. */
+  byte term = 1;  /* The highest that it has heard of. */
   byte born = 1;   /* The first epoch that names this process; 0 while it is dead. */
   /* As a primary: */
   byte synced[COPIES];
@@ -61,7 +61,7 @@ byte vouched[COPIES];  /* The epoch of a primary's last word that this joiner ha
 byte fenced = 1;       /* A primary's last word on the committed attempt. */
 
 #define UNKNOWN 255
-byte holders = 3, shared_epoch = 1, shared_reign = 1, ceiling = UNKNOWN, down_epoch;  /* All saved. */
+byte holders = 3, shared_epoch = 1, shared_term = 1, ceiling = UNKNOWN, down_epoch;  /* All saved. */
 
 /* What the outside world has been told. */
 byte history[ENTRIES];
@@ -76,10 +76,10 @@ hidden byte i, s, common, highest, steps;
 #else
 #define announced saved.config
 #endif
-#define leads(p) (copy[p].born && copy[p].view.primary == p && copy[p].view.reign == copy[p].reign)
+#define leads(p) (copy[p].born && copy[p].view.primary == p && copy[p].view.term == copy[p].term)
 
 inline assign_config(to, from) {
-  to.epoch = from.epoch; to.reign = from.reign; to.primary = from.primary; to.in_sync = from.in_sync
+  to.epoch = from.epoch; to.term = from.term; to.primary = from.primary; to.in_sync = from.in_sync
 }
 
 inline assign_plan(to, from) {
@@ -99,7 +99,7 @@ inline step_down(c) {
 }
 
 inline append(c, kind, who) {
-  copy[c].log[copy[c].length] = entry(copy[c].reign, kind, who);
+  copy[c].log[copy[c].length] = entry(copy[c].term, kind, who);
   copy[c].length++
 }
 
@@ -138,14 +138,14 @@ inline reveal(c, count) {
 }
 
 inline learn(c) {
-  if :: announced.reign != copy[c].view.reign -> step_down(c) :: else -> end_gates(c) fi;
+  if :: announced.term != copy[c].view.term -> step_down(c) :: else -> end_gates(c) fi;
   for (s : 0 .. COPIES - 1) {  /* A restarted copy is a new member. */
     if :: copy[s].born > copy[c].view.epoch -> copy[c].synced[s] = 0 :: else fi
   }
   assign_config(copy[c].view, announced);
   if
-  :: announced.reign > copy[c].reign ->
-     copy[c].reign = announced.reign;
+  :: announced.term > copy[c].term ->
+     copy[c].term = announced.term;
      if
      :: leads(c) && copy[c].length < ENTRIES ->
 #ifdef SERVE_INHERITED_TAIL
@@ -158,17 +158,17 @@ inline learn(c) {
   fi
 }
 
-#ifdef FOLLOW_OLD_REIGN
+#ifdef FOLLOW_OLD_TERM
 #define follows(f, p) true
 #else
-#define follows(f, p) (copy[f].reign <= copy[p].reign)
+#define follows(f, p) (copy[f].term <= copy[p].term)
 #endif
 /* A stream names the process that it is meant for. */
 #define reaches(p, f) (leads(p) && copy[f].born && copy[f].born <= copy[p].view.epoch && follows(f, p))
 
 inline replicate(p, f) {
   step_down(f);
-  copy[f].reign = copy[p].reign;
+  copy[f].term = copy[p].term;
   for (i : 0 .. ENTRIES - 1) { copy[f].log[i] = copy[p].log[i] }
   copy[f].length = copy[p].length;
   copy[p].synced[f] = copy[p].length
@@ -188,7 +188,7 @@ inline commit(p) {
     fi
   }
   if
-  :: common > 0 && reign_of(copy[p].log[common - 1]) == copy[p].reign -> reveal(p, common)
+  :: common > 0 && term_of(copy[p].log[common - 1]) == copy[p].term -> reveal(p, common)
   :: else
   fi
 }
@@ -207,8 +207,8 @@ inline admit(p, attempt) {
 inline crash(c) {
   step_down(c);
   copy[c].born = 0;
-  copy[c].reign = 0;
-  copy[c].view.epoch = 0; copy[c].view.reign = 0; copy[c].view.in_sync = 0;
+  copy[c].term = 0;
+  copy[c].view.epoch = 0; copy[c].view.term = 0; copy[c].view.in_sync = 0;
   copy[c].view.primary = COPIES
 }
 
@@ -279,7 +279,7 @@ inline save() {
 #ifdef RECOVERY
   if
   :: is_several(next.in_sync) ->
-     holders = next.in_sync; shared_epoch = next.epoch; shared_reign = next.reign; ceiling = UNKNOWN
+     holders = next.in_sync; shared_epoch = next.epoch; shared_term = next.term; ceiling = UNKNOWN
   :: !next.in_sync && saved.config.in_sync -> down_epoch = next.epoch
   :: else
   fi;
@@ -288,7 +288,7 @@ inline save() {
   unsaved = false
 }
 
-inline promote(c) { next.primary = c; next.reign = next.epoch }
+inline promote(c) { next.primary = c; next.term = next.epoch }
 
 #define about(c) \
   :: d_step { can_change && c != next.primary && has(next.in_sync, c) -> \
@@ -299,13 +299,13 @@ inline promote(c) { next.primary = c; next.reign = next.epoch }
   :: d_step { can_change && !has(next.in_sync, c) && may_add(c) -> \
               next_epoch(); next.in_sync = next.in_sync | bit_of(c) }
 
-#define last_reign(c) (copy[c].length -> reign_of(copy[c].log[copy[c].length - 1]) : 0)
-#define rank(c) (last_reign(c) * 16 + copy[c].length)
+#define last_term(c) (copy[c].length -> term_of(copy[c].log[copy[c].length - 1]) : 0)
+#define rank(c) (last_term(c) * 16 + copy[c].length)
 /* A holder that was given up runs on as a zombie until a new process reads its disk. */
 #define zombie(c) (has(holders, c) && copy[c].born <= shared_epoch)
 #define settled(c) (copy[c].born && !zombie(c) && copy[c].view.epoch >= down_epoch)
 #define vouches(d, c) (has(holders, d) && settled(d) && rank(d) <= rank(c))
-#define reaches_ceiling(c) (ceiling != UNKNOWN && rank(c) >= shared_reign * 16 + ceiling)
+#define reaches_ceiling(c) (ceiling != UNKNOWN && rank(c) >= shared_term * 16 + ceiling)
 #ifdef LONE_DISK_LEADS
 #define DISKS_NEEDED 1
 #else
@@ -322,7 +322,7 @@ inline promote(c) { next.primary = c; next.reign = next.epoch }
   :: d_step { !unsaved && next.in_sync == bit_of(c) && ceiling == UNKNOWN && leads(c) && \
               knows_it_is_alone(c) -> \
               ceiling = (copy[c].serving -> copy[c].applied : \
-                         copy[c].length - (last_reign(c) > shared_reign)) } \
+                         copy[c].length - (last_term(c) > shared_term)) } \
   :: d_step { !unsaved && !next.in_sync && settled(c) && \
               (vouches(0, c) + vouches(1, c) + vouches(2, c) >= DISKS_NEEDED || reaches_ceiling(c)) -> \
               next_epoch(); next.in_sync = bit_of(c); promote(c) }

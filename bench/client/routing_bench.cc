@@ -56,7 +56,7 @@ void RouteOnly(benchmark::State& state) {
 void WholeStep(benchmark::State& state) {
   const pb::JobSpec job = MakeJob(state.range(0));
   const auto sets = SkewedKeySets();
-  const std::vector<Clock> clocks(kMatrices);
+  const std::vector<TaskClock> clocks(kMatrices);
   const std::string zeros(kMatrices * kKeysInMatrix * sizeof(float) * 2, '\0');
   std::vector<float> values(kKeysInMatrix);
   StepBuilder step(job);

@@ -9,7 +9,7 @@ namespace nightjar {
 using LogIndex = uint64_t;  // From 1.
 
 struct EntryHeader {
-  uint64_t reign = 0;
+  uint64_t term = 0;
   LogIndex index = 0;
   LogIndex committed = 0;  // When the entry was made. Recovery applies no further than this.
 };

@@ -11,10 +11,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-SharedBytes Entry(LogIndex index, uint64_t reign = 1, LogIndex committed = 0) {
+SharedBytes Entry(LogIndex index, uint64_t term = 1, LogIndex committed = 0) {
   Bytes entry = StartEntry();
   entry.AppendPadded(std::string(100, 'x'));
-  return SealEntry(std::move(entry), {reign, index, committed});
+  return SealEntry(std::move(entry), {term, index, committed});
 }
 
 class StorageTest : public testing::Test {
@@ -22,18 +22,17 @@ class StorageTest : public testing::Test {
   // Segments hold three entries.
   LogFiles OpenLog(const std::string& job = "job") { return {*disk_, {job, 7}, 400}; }
 
-  void Fill(LogIndex from, LogIndex to, uint64_t reign = 1) {
-    for (LogIndex i = from; i <= to; ++i)
-      ASSERT_TRUE(log_.Append(std::array{Entry(i, reign)}).ok());
+  void Fill(LogIndex from, LogIndex to, uint64_t term = 1) {
+    for (LogIndex i = from; i <= to; ++i) ASSERT_TRUE(log_.Append(std::array{Entry(i, term)}).ok());
   }
 
-  // Each recovered entry as 100 * reign + index.
+  // Each recovered entry as 100 * term + index.
   std::vector<uint64_t> Recover(LogIndex after = 0) {
     std::vector<uint64_t> entries;
     damage_ = log_.Recover(after,
                            [&](const SharedBytes& entry) {
                              const EntryHeader header = HeaderOf(entry->view());
-                             entries.push_back(100 * header.reign + header.index);
+                             entries.push_back(100 * header.term + header.index);
                              return absl::OkStatus();
                            })
                   .value();

@@ -7,8 +7,8 @@
 #include <optional>
 #include <string>
 
-#include "protocol/layout.h"
 #include "protocol/ports.h"
+#include "protocol/shard_map.h"
 
 namespace nightjar {
 

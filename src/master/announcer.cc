@@ -14,7 +14,7 @@ SharedBytes Serialize(pb::Placement placement) {
   return Share(Bytes(message.SerializeAsString()));
 }
 
-bool IsOver(const pb::MasterState& state, Slot slot, Attempt attempt) {
+bool IsOver(const pb::MasterState& state, Slot slot, AttemptNumber attempt) {
   const pb::AttemptState& newest = AttemptIn(state, slot);
   return attempt < newest.number() || (attempt == newest.number() && newest.vacant());
 }
@@ -73,6 +73,8 @@ pb::Placement Announcer::TakePlacementChanges() {
       address = server.address();
       AddServer(id, changes);
     }
+  }
+  for (ShardId id = 0; id < epochs_.size(); ++id) {
     const pb::ShardConfig& config = cluster_.saved_config(id);
     if (std::exchange(epochs_[id], config.epoch()) != config.epoch())
       *changes.add_shards() = config;
@@ -82,8 +84,8 @@ pb::Placement Announcer::TakePlacementChanges() {
 
 pb::Placement Announcer::WholePlacement() const {
   pb::Placement placement;
-  for (ServerId id = 0; id < addresses_.size(); ++id) {
-    AddServer(id, placement);
+  for (ServerId id = 0; id < addresses_.size(); ++id) AddServer(id, placement);
+  for (ShardId id = 0; id < epochs_.size(); ++id) {
     *placement.add_shards() = cluster_.saved_config(id);
   }
   return placement;

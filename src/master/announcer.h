@@ -26,7 +26,7 @@ class Announcer {
   Grants& grants_;
   // What greeted connections have had.
   std::vector<uint64_t> epochs_;
-  std::vector<std::pair<Attempt, std::string>> addresses_;
+  std::vector<std::pair<AttemptNumber, std::string>> addresses_;
 };
 
 }  // namespace nightjar

@@ -50,7 +50,7 @@ std::optional<Verdict> FailedCopy(const ServerView& server) {
 }
 
 bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
-  return std::ranges::all_of(cluster.ShardsOf(server), [&](ShardId shard) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
     const Members& in_sync = cluster.config(shard).in_sync();
     return in_sync.size() >= 2 && Contains(in_sync, cluster.Newest(server));
   });
@@ -58,7 +58,7 @@ bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
 
 // A job that has trained waits for a disk to be freed, as it would for an absent one.
 bool ShardsCanSpare(const Cluster& cluster, ServerId server) {
-  return std::ranges::all_of(cluster.ShardsOf(server), [&](ShardId shard) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
     const Members& in_sync = cluster.config(shard).in_sync();
     return in_sync.size() - (Contains(in_sync, cluster.Newest(server)) ? 1 : 0) >= 2 ||
            (cluster.draft.opened() &&
@@ -67,7 +67,7 @@ bool ShardsCanSpare(const Cluster& cluster, ServerId server) {
 }
 
 bool APeerCanBePlaced(const Cluster& cluster, ServerId server) {
-  return std::ranges::any_of(cluster.PeersOf(server), [&](ServerId peer) {
+  return std::ranges::any_of(cluster.map.PeersOf(server), [&](ServerId peer) {
     const Slot slot = Slot::Server(peer);
     return !cluster.attempt(slot).has_machine() && ChooseMachine(cluster, slot);
   });
@@ -79,7 +79,7 @@ void Attempts::Replace(size_t scorers_wanted) {
   liveness_.Survey();
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) ReviewServer(id);
   if (!cluster_.StoreIsTrusted()) return;
-  for (TaskId id = 0; id < cluster_.workers.size(); ++id) ReviewWorker(id);
+  for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) ReviewWorker(id);
   MendLinks();
   KeepScorers(scorers_wanted);
   SpreadLoad();
@@ -128,7 +128,7 @@ void Attempts::ReviewServer(ServerId id) {
   }
 }
 
-void Attempts::ReviewWorker(TaskId id) {
+void Attempts::ReviewWorker(TaskIndex id) {
   const Slot slot = Slot::Worker(id);
   const MachineView* machine = cluster_.MachineOf(slot);
   if (machine == nullptr) return;
@@ -154,7 +154,7 @@ void Attempts::KeepScorers(size_t wanted) {
   const auto& tasks = cluster_.draft.tasks();
   auto running = static_cast<size_t>(std::count_if(
       tasks.begin(), tasks.end(), [](const auto& task) { return !task.attempt().vacant(); }));
-  for (TaskId id = 0; id < cluster_.workers.size() && running < wanted; ++id) {
+  for (TaskIndex id = 0; id < cluster_.workers.size() && running < wanted; ++id) {
     if (!cluster_.task(id).attempt().vacant()) continue;
     Renumber(Slot::Worker(id));
     ++running;

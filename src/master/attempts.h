@@ -17,7 +17,7 @@ class Attempts {
 
  private:
   void ReviewServer(ServerId id);
-  void ReviewWorker(TaskId id);
+  void ReviewWorker(TaskIndex id);
   void MendLinks();
   void KeepScorers(size_t wanted);
   void SpreadLoad();

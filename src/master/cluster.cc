@@ -16,7 +16,7 @@ Duration ReportInterval(const pb::JobSpec& job) {
 
 std::string Slot::Name() const { return absl::StrCat(is_server() ? "server " : "task ", id); }
 
-pb::ProcessId Slot::Process(Attempt attempt) const {
+pb::ProcessId Slot::Process(AttemptNumber attempt) const {
   pb::ProcessId process;
   process.set_role(role);
   process.set_id(id);
@@ -64,9 +64,9 @@ Cluster::Cluster(MasterSetup setup, pb::MasterState state, Network& network, Mas
       machines(static_cast<size_t>(draft.machines_size())),
       workers(job.workers()),
       servers(job.servers()),
-      shards(job.servers()) {
+      shards(map.shards()) {
   for (ServerId id = 0; id < job.servers(); ++id) slots.push_back(Slot::Server(id));
-  for (TaskId id = 0; id < job.workers(); ++id) slots.push_back(Slot::Worker(id));
+  for (TaskIndex id = 0; id < job.workers(); ++id) slots.push_back(Slot::Worker(id));
   for (const Slot slot : slots) {
     if (!attempt(slot).has_machine()) continue;
     MachineView& machine = machines[attempt(slot).machine()];
@@ -145,7 +145,7 @@ const pb::CopyReport* Cluster::PrimaryReport(ShardId shard) const {
   if (!current.has_primary() || !IsCurrent(current.primary())) return nullptr;
   const pb::CopyReport* copy = CopyOf(shard, current.primary().server());
   const bool leads = copy != nullptr && copy->state() == pb::CopyReport::PRIMARY &&
-                     copy->epoch() >= current.reign();
+                     copy->epoch() >= current.term();
   return leads ? copy : nullptr;
 }
 
@@ -154,28 +154,6 @@ ConnectionId Cluster::PrimaryConnection(ShardId shard) const {
   if (!current.has_primary() || !IsCurrent(current.primary())) return 0;
   const ServerView& primary = servers[current.primary().server()];
   return primary.greeted_on == primary.connection ? primary.connection : 0;
-}
-
-std::vector<ShardId> Cluster::ShardsOf(ServerId server) const {
-  std::vector<ShardId> held;
-  held.reserve(job.replicas());
-  for (uint32_t copy = 0; copy < job.replicas(); ++copy) {
-    held.push_back((server + job.servers() - copy) % job.servers());
-  }
-  return held;
-}
-
-bool Cluster::ArePeers(ServerId a, ServerId b) const {
-  const uint32_t apart = a > b ? a - b : b - a;
-  return a != b && std::min(apart, job.servers() - apart) < job.replicas();
-}
-
-std::vector<ServerId> Cluster::PeersOf(ServerId server) const {
-  std::vector<ServerId> peers;
-  for (ServerId other = 0; other < job.servers(); ++other) {
-    if (ArePeers(server, other)) peers.push_back(other);
-  }
-  return peers;
 }
 
 }  // namespace nightjar

@@ -9,7 +9,7 @@
 #include "master/listening.h"
 #include "master/saved_state.h"
 #include "protocol/control.h"
-#include "protocol/layout.h"
+#include "protocol/shard_map.h"
 #include "protocol/step_times.h"
 
 namespace nightjar {
@@ -21,17 +21,17 @@ struct Slot {
   pb::ProcessId::Role role;
   uint32_t id;
 
-  static Slot Worker(TaskId id) { return {pb::ProcessId::WORKER, id}; }
+  static Slot Worker(TaskIndex id) { return {pb::ProcessId::WORKER, id}; }
   static Slot Server(ServerId id) { return {pb::ProcessId::SERVER, id}; }
   bool is_server() const { return role == pb::ProcessId::SERVER; }
   std::string Name() const;
-  pb::ProcessId Process(Attempt attempt) const;
+  pb::ProcessId Process(AttemptNumber attempt) const;
 };
 
 // An attempt that is to be dismissed or stopped once its end is saved.
 struct Supersession {
   Slot slot;
-  Attempt attempt;
+  AttemptNumber attempt;
   ConnectionId connection = 0;
 };
 
@@ -143,13 +143,15 @@ struct Cluster {
   // a newer store might have decided differently.
   bool StoreIsTrusted() const;
 
-  pb::TaskState& task(TaskId id) { return *draft.mutable_tasks(static_cast<int>(id)); }
-  const pb::TaskState& task(TaskId id) const { return draft.tasks(static_cast<int>(id)); }
+  pb::TaskState& task(TaskIndex id) { return *draft.mutable_tasks(static_cast<int>(id)); }
+  const pb::TaskState& task(TaskIndex id) const { return draft.tasks(static_cast<int>(id)); }
   pb::ServerState& server(ServerId id) { return *draft.mutable_servers(static_cast<int>(id)); }
   pb::ShardState& shard(ShardId id) { return *draft.mutable_shards(static_cast<int>(id)); }
   const pb::ShardState& shard(ShardId id) const { return draft.shards(static_cast<int>(id)); }
   const pb::ShardConfig& config(ShardId id) const { return shard(id).config(); }
-  const pb::TaskState& saved_task(TaskId id) const { return saved().tasks(static_cast<int>(id)); }
+  const pb::TaskState& saved_task(TaskIndex id) const {
+    return saved().tasks(static_cast<int>(id));
+  }
   const pb::ShardConfig& saved_config(ShardId id) const {
     return saved().shards(static_cast<int>(id)).config();
   }
@@ -167,16 +169,13 @@ struct Cluster {
   bool IsCurrent(const pb::Member& member) const;
   // From the newest attempt of that server, or null.
   const pb::CopyReport* CopyOf(ShardId shard, ServerId server) const;
-  // From the shard's primary, provided that it knows of its reign; else null.
+  // From the shard's primary, provided that it knows of its term; else null.
   const pb::CopyReport* PrimaryReport(ShardId shard) const;
   // The connection to the saved primary, once it has had the placement; else 0.
   ConnectionId PrimaryConnection(ShardId shard) const;
-  std::vector<ShardId> ShardsOf(ServerId server) const;
-  // Peers are different servers that share a shard.
-  bool ArePeers(ServerId a, ServerId b) const;
-  std::vector<ServerId> PeersOf(ServerId server) const;
 
   const pb::JobSpec job;
+  const ShardMap map{job};
   const pb::InputPlan plan;
   const bool resumed;
   Network& network;

@@ -76,7 +76,7 @@ std::string ShardProblem(const Cluster& cluster, ShardId shard) {
                          Where(cluster, Slot::Server(copy->lagging(0).server())));
 }
 
-std::string TaskProblem(const Cluster& cluster, TaskId id) {
+std::string TaskProblem(const Cluster& cluster, TaskIndex id) {
   if (cluster.task(id).done()) return "";
   const Slot slot = Slot::Worker(id);
   if (std::string hindrance = Hindrance(cluster, slot); !hindrance.empty()) return hindrance;
@@ -108,7 +108,7 @@ std::string Standstill(const Cluster& cluster) {
   for (const ShardView& shard : cluster.shards) {
     idle = std::min(idle, cluster.clock.Since(shard.active));
   }
-  for (TaskId id = 0; id < cluster.workers.size() && idle >= kLongerThanAStep; ++id) {
+  for (TaskIndex id = 0; id < cluster.workers.size() && idle >= kLongerThanAStep; ++id) {
     const pb::WorkerReport& report = cluster.workers[id].report;
     if (cluster.task(id).done() || !report.joined() || report.waiting()) continue;
     return absl::StrFormat("no task has taken a step for %.0f s; %s is reading input or computing",
@@ -139,7 +139,7 @@ std::string ExplainStall(const Cluster& cluster) {
     const std::string problem = ShardProblem(cluster, shard);
     if (!problem.empty()) return absl::StrCat("shard ", shard, " ", problem);
   }
-  for (TaskId id = 0; id < cluster.workers.size(); ++id) {
+  for (TaskIndex id = 0; id < cluster.workers.size(); ++id) {
     if (std::string problem = TaskProblem(cluster, id); !problem.empty()) return problem;
   }
   const std::string straggler = Straggler(cluster);

@@ -9,7 +9,7 @@
 
 #include "master/master.h"
 #include "protocol/control.h"
-#include "protocol/layout.h"
+#include "protocol/shard_map.h"
 
 namespace nightjar {
 
@@ -51,7 +51,7 @@ class FakeCluster : private Network, private MasterHost {
     bool dismissed = false;
 
     uint32_t id() const { return kernel.process().id(); }
-    Attempt attempt() const { return kernel.process().attempt(); }
+    AttemptNumber attempt() const { return kernel.process().attempt(); }
     bool is_server() const { return kernel.process().role() == pb::ProcessId::SERVER; }
   };
   struct Machine : Peer {
@@ -78,9 +78,9 @@ class FakeCluster : private Network, private MasterHost {
 
   Machine& AddMachine();
   Process* Find(Role role, uint32_t id);  // The newest running attempt.
-  Process& Worker(TaskId id) { return *Find(pb::ProcessId::WORKER, id); }
+  Process& Worker(TaskIndex id) { return *Find(pb::ProcessId::WORKER, id); }
   Process& Server(ServerId id) { return *Find(pb::ProcessId::SERVER, id); }
-  Attempt Running(Role role, uint32_t id);  // 0 if none.
+  AttemptNumber Running(Role role, uint32_t id);  // 0 if none.
   void Exit(Process& process, int signal, int code = 0, const std::string& last_words = "");
   void Freeze(size_t machine, bool frozen = true);
   void Cut(Process& process, ServerId server) const;
@@ -138,7 +138,7 @@ class FakeCluster : private Network, private MasterHost {
   std::map<ConnectionId, Peer*> connections_;
   std::vector<std::function<void()>> for_master_;
   std::function<void()> pending_save_;
-  std::set<std::tuple<Role, uint32_t, Attempt>> launched_;
+  std::set<std::tuple<Role, uint32_t, AttemptNumber>> launched_;
   std::vector<const Process*> quiet_;
   bool link_cut_ = false;
   ConnectionId next_connection_ = 1;

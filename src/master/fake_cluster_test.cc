@@ -94,9 +94,9 @@ FakeCluster::Process* FakeCluster::Find(Role role, uint32_t id) {
   return nullptr;
 }
 
-Attempt FakeCluster::Running(Role role, uint32_t id) {
+AttemptNumber FakeCluster::Running(Role role, uint32_t id) {
   const Process* process = Find(role, id);
-  return process == nullptr ? 0 : process->attempt();
+  return process == nullptr ? AttemptNumber() : process->attempt();
 }
 
 void FakeCluster::Exit(Process& process, int signal, int code, const std::string& last_words) {
@@ -385,7 +385,7 @@ void FakeCluster::ReportCopy(Process& server, const pb::ShardConfig& config,
                                                        : pb::CopyReport::IDLE);
   if (server.disk_failed) copy.set_error("no space left");
   if (server.has_data) copy.mutable_last()->set_index(1);
-  for (TaskId id = 0; id < tasks.size() && server.has_data && !config.has_primary(); ++id) {
+  for (TaskIndex id = 0; id < tasks.size() && server.has_data && !config.has_primary(); ++id) {
     pb::TaskMark& mark = *copy.add_marks() = tasks[id].marks[config.shard()];
     mark.set_task(id);
     mark.set_steps(UINT64_MAX);

@@ -11,15 +11,15 @@ constexpr Duration kRepeatEvery = 2s;
 
 bool Reminder::Due(const Cluster& cluster, ShardId shard) {
   const ConnectionId connection = cluster.PrimaryConnection(shard);
-  const uint64_t reign = cluster.saved_config(shard).reign();
+  const uint64_t term = cluster.saved_config(shard).term();
   const pb::CopyReport* report = cluster.PrimaryReport(shard);
   const bool serving = report != nullptr && report->serving();
-  if (connection == 0 || (connection == connection_ && reign == reign_ && serving <= serving_ &&
+  if (connection == 0 || (connection == connection_ && term == term_ && serving <= serving_ &&
                           cluster.clock.Since(sent_) < kRepeatEvery)) {
     return false;
   }
   connection_ = connection;
-  reign_ = reign;
+  term_ = term;
   serving_ = serving;
   sent_ = cluster.clock.now();
   return true;
@@ -43,8 +43,8 @@ void Fences::ForgetIfRecovered(ShardId shard) {
 
 void Fences::Send() {
   if (!cluster_.StoreIsTrusted()) return;
-  std::vector<std::pair<TaskId, Line>> wanted;
-  for (TaskId id = 0; id < cluster_.workers.size(); ++id) {
+  std::vector<std::pair<TaskIndex, Line>> wanted;
+  for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) {
     const pb::TaskState& task = cluster_.saved_task(id);
     if (task.attempt().needs_fence() || task.done() != task.retired()) {
       wanted.emplace_back(id, Line{task.attempt().number(), task.done()});
@@ -80,12 +80,12 @@ void Fences::OnEcho(ServerId from, const pb::Fence& fence) {
   for (const pb::TaskMark& mark : fence.tasks()) {
     if (mark.task() >= cluster_.workers.size()) continue;
     Line& line = ledgers_[shard].committed[mark.task()];
-    line = {std::max(line.attempt, mark.attempt()), line.retired || mark.retired()};
+    line = {std::max<AttemptNumber>(line.attempt, mark.attempt()), line.retired || mark.retired()};
     Complete(mark.task());
   }
 }
 
-void Fences::Complete(TaskId id) {
+void Fences::Complete(TaskIndex id) {
   pb::TaskState& task = cluster_.task(id);
   pb::AttemptState& attempt = *task.mutable_attempt();
   const auto everywhere = [&](Line line) {

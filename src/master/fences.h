@@ -12,7 +12,7 @@ class Reminder {
 
  private:
   ConnectionId connection_ = 0;
-  uint64_t reign_ = 0;
+  uint64_t term_ = 0;
   bool serving_ = false;
   Moment sent_{};
 };
@@ -26,7 +26,7 @@ class Fences {
 
  private:
   struct Line {
-    Attempt attempt = 0;
+    AttemptNumber attempt = 0;
     bool retired = false;
     bool Covers(const Line& other) const {
       return attempt >= other.attempt && retired >= other.retired;
@@ -40,7 +40,7 @@ class Fences {
   };
 
   void ForgetIfRecovered(ShardId shard);
-  void Complete(TaskId id);
+  void Complete(TaskIndex id);
 
   Cluster& cluster_;
   std::vector<Ledger> ledgers_;

@@ -123,10 +123,10 @@ void Finish::OrderScoring() {
   for (const WorkerView& worker : cluster_.workers) {
     if (worker.sent.scoring) unassigned_.erase(*worker.sent.scoring);
   }
-  for (TaskId id = 0; id < cluster_.workers.size(); ++id) OrderScore(id);
+  for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) OrderScore(id);
 }
 
-void Finish::OrderScore(TaskId id) {
+void Finish::OrderScore(TaskIndex id) {
   WorkerView& worker = cluster_.workers[id];
   if (unassigned_.empty() || worker.sent.scoring || !worker.report.joined() ||
       worker.connection == 0 || worker.greeted_on != worker.connection) {
@@ -140,7 +140,7 @@ void Finish::OrderScore(TaskId id) {
   SendControl(cluster_.network, worker.connection, message);
 }
 
-void Finish::OnEvalResult(TaskId from, const pb::EvalResult& result) {
+void Finish::OnEvalResult(TaskIndex from, const pb::EvalResult& result) {
   if (!Exporting(cluster_.saved())) return;
   if (unscored_.erase(result.index()) > 0) {
     MergeSums(result.sums(), sums_);

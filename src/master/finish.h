@@ -14,7 +14,7 @@ class Finish {
   void Review();
   // Sends the orders that the saved state allows, and publishes once that decision is saved.
   void Send();
-  void OnEvalResult(TaskId from, const pb::EvalResult& result);
+  void OnEvalResult(TaskIndex from, const pb::EvalResult& result);
 
   // How many workers there is held-out data for.
   size_t ScorersWanted() const;
@@ -25,7 +25,7 @@ class Finish {
   bool TotalsAgree();
   void OrderExports();
   void OrderScoring();
-  void OrderScore(TaskId id);
+  void OrderScore(TaskIndex id);
   void Publish();
 
   Cluster& cluster_;

@@ -20,18 +20,18 @@ Grants::Grants(Cluster& cluster)
     : cluster_(cluster),
       total_(static_cast<uint64_t>(cluster.plan.train_size()) * std::max(cluster.job.epochs(), 1U)),
       paces_(cluster.workers.size()) {
-  for (TaskId id = 0; id < paces_.size(); ++id) {
+  for (TaskIndex id = 0; id < paces_.size(); ++id) {
     paces_[id].known = !cluster.resumed;
     paces_[id].reading = cluster.task(id).first_sequence();
   }
 }
 
-uint64_t Grants::Held(TaskId id) const {
+uint64_t Grants::Held(TaskIndex id) const {
   const uint64_t granted = GrantCount(cluster_.task(id));
   return granted - std::min(granted, paces_[id].reading);
 }
 
-void Grants::OnReport(TaskId id) {
+void Grants::OnReport(TaskIndex id) {
   const pb::WorkerReport& report = cluster_.workers[id].report;
   if (!report.joined()) return;
   if (!faded_) faded_ = cluster_.clock.now();
@@ -60,7 +60,7 @@ void Grants::Fade() {
 Grants::Outlook Grants::Survey() const {
   Outlook outlook;
   outlook.outstanding = static_cast<double>(total_ - cluster_.draft.next_split());
-  for (TaskId id = 0; id < paces_.size(); ++id) {
+  for (TaskIndex id = 0; id < paces_.size(); ++id) {
     if (cluster_.task(id).last()) continue;
     outlook.total_lately += paces_[id].lately + kPrior;
     outlook.outstanding += static_cast<double>(Held(id));
@@ -71,7 +71,7 @@ Grants::Outlook Grants::Survey() const {
   return outlook;
 }
 
-uint64_t Grants::Wanted(TaskId id, const Outlook& outlook) const {
+uint64_t Grants::Wanted(TaskIndex id, const Outlook& outlook) const {
   const double lately = paces_[id].lately;
   const double total_rate = outlook.total_lately / std::max(window_seconds_, 1e-3);
   const double seconds_left = outlook.outstanding / total_rate;
@@ -89,7 +89,7 @@ uint64_t Grants::Wanted(TaskId id, const Outlook& outlook) const {
 }
 
 // Near the end, a slow task would still be on one more split long after the others had finished.
-bool Grants::WouldFinishLate(TaskId id, const Outlook& outlook) const {
+bool Grants::WouldFinishLate(TaskIndex id, const Outlook& outlook) const {
   if (id == outlook.fastest) return false;  // Someone must take what is left.
   const double mean = outlook.total_lately / outlook.open_tasks;
   const double speed = std::max(paces_[id].lately - kPrior, kPrior) / mean;
@@ -104,19 +104,19 @@ void Grants::Deal() {
   Fade();
   const Outlook outlook = Survey();
   // Each split goes to the task that will reach it soonest, which keeps training in file order.
-  using Turn = std::pair<double, TaskId>;
+  using Turn = std::pair<double, TaskIndex>;
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;
-  const auto queue = [&](TaskId id) {
+  const auto queue = [&](TaskIndex id) {
     if (Held(id) >= paces_[id].wanted) return;
     turns.emplace(static_cast<double>(Held(id)) / (paces_[id].lately + kPrior), id);
   };
-  for (TaskId id = 0; id < paces_.size(); ++id) {
+  for (TaskIndex id = 0; id < paces_.size(); ++id) {
     if (cluster_.task(id).last() || !paces_[id].known) continue;
     paces_[id].wanted = Wanted(id, outlook);
     queue(id);
   }
   while (!turns.empty() && draft.next_split() < total_) {
-    const TaskId id = turns.top().second;
+    const TaskIndex id = turns.top().second;
     turns.pop();
     if (WouldFinishLate(id, outlook)) {
       // A task is never left waiting for an answer.
@@ -131,7 +131,7 @@ void Grants::Deal() {
   for (pb::TaskState& task : *draft.mutable_tasks()) task.set_last(true);
 }
 
-void Grants::Send(TaskId id) {
+void Grants::Send(TaskIndex id) {
   WorkerView& worker = cluster_.workers[id];
   const pb::TaskState& task = cluster_.saved_task(id);
   const uint64_t count = GrantCount(task);

@@ -10,11 +10,11 @@ class Grants {
   explicit Grants(Cluster& cluster);
 
   // Notes the task's pace from its newest report, and asks for a save if it is running short.
-  void OnReport(TaskId id);
+  void OnReport(TaskIndex id);
   // Tops up every task in the draft. Called just before a save.
   void Deal();
   // Sends the saved grants that this task's connection has not had.
-  void Send(TaskId id);
+  void Send(TaskIndex id);
 
   // The share of all splits that are wholly saved.
   double SavedShare() const;
@@ -30,14 +30,14 @@ class Grants {
     double total_lately = 0;
     double outstanding = 0;  // Splits not yet finished, granted or not.
     uint32_t open_tasks = 0;
-    TaskId fastest = 0;
+    TaskIndex fastest = 0;
   };
 
-  uint64_t Held(TaskId id) const;
+  uint64_t Held(TaskIndex id) const;
   void Fade();
   Outlook Survey() const;
-  uint64_t Wanted(TaskId id, const Outlook& outlook) const;
-  bool WouldFinishLate(TaskId id, const Outlook& outlook) const;
+  uint64_t Wanted(TaskIndex id, const Outlook& outlook) const;
+  bool WouldFinishLate(TaskIndex id, const Outlook& outlook) const;
 
   Cluster& cluster_;
   const uint64_t total_;

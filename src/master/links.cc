@@ -83,7 +83,7 @@ std::vector<Blame> Links::BlameAmongServers() const {
 
 std::vector<Links::Complaint> Links::Complaints() const {
   std::vector<Complaint> complaints;
-  for (TaskId task = 0; task < cluster_.workers.size(); ++task) {
+  for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
     const WorkerView& worker = cluster_.workers[task];
     if (worker.report.shard_waits().empty() || !cluster_.Responsive(worker)) continue;
     for (const pb::ShardWait& wait : worker.report.shard_waits()) {
@@ -116,14 +116,14 @@ bool Links::Isolated(ServerId server, const std::set<MachineId>& complaining) co
 std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
   const std::vector<Complaint> complaints = Complaints();
   if (std::ranges::none_of(complaints, &Complaint::proven)) return {};
-  const auto machine_of = [&](TaskId task) { return cluster_.task(task).attempt().machine(); };
+  const auto machine_of = [&](TaskIndex task) { return cluster_.task(task).attempt().machine(); };
   std::map<ServerId, std::set<MachineId>> complaining;
-  std::map<TaskId, std::set<ServerId>> missing;
+  std::map<TaskIndex, std::set<ServerId>> missing;
   for (const Complaint& complaint : complaints) {
     complaining[complaint.server].insert(machine_of(complaint.task));
     missing[complaint.task].insert(complaint.server);
   }
-  std::map<TaskId, ServerId> cut_off;
+  std::map<TaskIndex, ServerId> cut_off;
   for (const auto& [task, server, proven] : complaints) {
     if (!proven) continue;
     History& history = history_[server];

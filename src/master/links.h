@@ -23,7 +23,7 @@ class Links {
 
  private:
   struct Complaint {
-    TaskId task;
+    TaskIndex task;
     ServerId server;
     bool proven;  // Else it only shows how widely a fault is felt.
   };

@@ -11,7 +11,7 @@ namespace {
 using testing::HasSubstr;
 
 Duration TimeToReplace(FakeCluster& cluster, FakeCluster::Role role, uint32_t id) {
-  const Attempt before = AttemptIn(*cluster.stored, {role, id}).number();
+  const AttemptNumber before = AttemptIn(*cluster.stored, {role, id}).number();
   return cluster.RunUntil([&] { return cluster.Running(role, id) > before; });
 }
 
@@ -160,7 +160,7 @@ TEST(Liveness, OneLateMachineAmongManyDelaysOnlyItsOwnVerdict) {
 TEST(Liveness, TwoLateMachinesWinPatienceForAll) {
   RunningCluster cluster({.workers = 40, .machines = 50});
   for (const Duration duration : {1000ms, 1500ms, 2500ms}) {
-    for (const TaskId task : {1, 2}) Pause(cluster, cluster.Worker(task).machine, duration);
+    for (const TaskIndex task : {1, 2}) Pause(cluster, cluster.Worker(task).machine, duration);
   }
   Pause(cluster, cluster.Worker(0).machine, 2500ms);
   EXPECT_EQ(cluster.Replaced(), 0);
@@ -191,7 +191,7 @@ TEST(Liveness, AMachineThatNoServerMissesGoesEarlyOnlyTogetherWithAnother) {
                                [](const pb::Silence& task) { return task.id() != 0; }),
                 tasks.end());
   };
-  for (const TaskId task : {0, 1}) cluster.Freeze(cluster.Worker(task).machine);
+  for (const TaskIndex task : {0, 1}) cluster.Freeze(cluster.Worker(task).machine);
   EXPECT_LT(TimeToReplace(cluster, kWorker, 1), 2s);
   cluster.Run(1s);
   cluster.Freeze(cluster.Worker(2).machine);
@@ -201,9 +201,10 @@ TEST(Liveness, AMachineThatNoServerMissesGoesEarlyOnlyTogetherWithAnother) {
 TEST(Liveness, AFifthOfTheMachinesVanishWithNoSpares) {
   RunningCluster cluster({.workers = 40, .servers = 5, .machines = 45});
   cluster.Freeze(cluster.Server(0).machine);
-  for (TaskId id = 0; id < 8; ++id) cluster.Freeze(cluster.Worker(id).machine);
+  for (TaskIndex id = 0; id < 8; ++id) cluster.Freeze(cluster.Worker(id).machine);
   const auto repaired = [&] {
-    return std::ranges::count(cluster.processes, 2U, &FakeCluster::Process::attempt) == 9;
+    return std::ranges::count(cluster.processes, AttemptNumber(2),
+                              &FakeCluster::Process::attempt) == 9;
   };
   EXPECT_LT(cluster.RunUntil(repaired), 5s);
   cluster.Run(20s);
@@ -221,7 +222,7 @@ TEST(Links, WorkerThatAloneMissesAServerMoves) {
 
 TEST(Links, ServerThatMostWorkersMissMoves) {
   RunningCluster cluster;
-  for (TaskId id = 0; id < 4; ++id) cluster.Cut(cluster.Worker(id), 2);
+  for (TaskIndex id = 0; id < 4; ++id) cluster.Cut(cluster.Worker(id), 2);
   EXPECT_LT(TimeToReplace(cluster, kServer, 2), 2500ms);
   EXPECT_EQ(cluster.Replaced(), 1);
 }

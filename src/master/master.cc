@@ -105,7 +105,7 @@ class MasterImpl final : public Master {
     } else if (message.has_server_report()) {
       reports_.OnServer(connection, std::move(*message.mutable_server_report()));
     } else {
-      const TaskId task = message.worker_report().task();
+      const TaskIndex task = message.worker_report().task();
       if (reports_.OnWorker(connection, std::move(*message.mutable_worker_report()))) {
         grants_.OnReport(task);
       }

@@ -113,7 +113,7 @@ TEST(Master, OutdatedStoreIsNeverActedOn) {
     cluster.StartMaster();
     EXPECT_THAT(RunToEnd(cluster).explanation(), HasSubstr("the store is older"));
     EXPECT_EQ(cluster.stored->next_split(), old.next_split());
-    EXPECT_EQ(cluster.Config(0).reign(), 1);
+    EXPECT_EQ(cluster.Config(0).term(), 1);
     ReopenJob(*cluster.stored);
     EXPECT_EQ(cluster.stored->summary().state(), pb::JobStatus::FAILED);
   }
@@ -139,7 +139,7 @@ TEST(Master, LaunchesAScorerWhenNoWorkerIsLeft) {
   FakeCluster cluster({.splits = 4, .eval_splits = 300});
   cluster.RunUntil([&] { return cluster.stored->summary().state() == pb::JobStatus::EXPORTING; });
   cluster.Run(100ms);
-  for (TaskId id = 0; id < 4; ++id) cluster.Exit(cluster.Worker(id), SIGKILL);
+  for (TaskIndex id = 0; id < 4; ++id) cluster.Exit(cluster.Worker(id), SIGKILL);
   EXPECT_EQ(RunToEnd(cluster).eval().totals(0), 300);
 }
 

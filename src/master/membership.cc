@@ -30,8 +30,8 @@ pb::ShardConfig NextMembers(const Cluster& cluster, ShardId shard) {
   const pb::CopyReport* report = ReportInEpoch(cluster, shard);
   const std::optional<ServerId>& recovered = cluster.shards[shard].recovered;
   pb::ShardConfig next;
-  for (uint32_t copy = 0; copy < cluster.job.replicas(); ++copy) {
-    const pb::Member member = cluster.Newest(ServerOfCopy(cluster.job, shard, copy));
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
+    const pb::Member member = cluster.Newest(server);
     if (!Usable(cluster, shard, member)) continue;
     const bool caught_up = report != nullptr && Contains(config.joining(), member) &&
                            Contains(report->caught_up(), member);
@@ -73,7 +73,7 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
                      !DoubtsAbout(cluster, best).silent && !DoubtsAbout(cluster, best).draining;
   const bool draining = DoubtsAbout(cluster, config.primary()).draining;
   const bool preferred = !DoubtsAbout(cluster, best).in_trouble &&
-                         best.server() == ServerOfCopy(cluster.job, shard, 0) &&
+                         best.server() == cluster.map.PreferredPrimary(shard) &&
                          cluster.draft.summary().state() != pb::JobStatus::EXPORTING;
   return ready && (draining || preferred) ? best : config.primary();
 }
@@ -111,7 +111,7 @@ void Install(Cluster& cluster, ShardId shard, pb::ShardConfig next, bool new_pri
   ShardView& view = cluster.shards[shard];
   next.set_shard(shard);
   next.set_epoch(state.config().epoch() + 1);
-  next.set_reign(new_primary && next.has_primary() ? next.epoch() : state.config().reign());
+  next.set_term(new_primary && next.has_primary() ? next.epoch() : state.config().term());
   if (new_primary) view.calm_since.reset();
   if (new_primary && !next.has_primary()) {
     state.set_down_epoch(next.epoch());
@@ -165,7 +165,7 @@ uint32_t CopiesWithout(const Cluster& cluster, ServerId server, ShardId shard) {
 
 uint32_t CopiesWithout(const Cluster& cluster, ServerId server) {
   uint32_t fewest = cluster.job.replicas();
-  for (const ShardId shard : cluster.ShardsOf(server)) {
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
     fewest = std::min(fewest, CopiesWithout(cluster, server, shard));
   }
   return fewest;

@@ -26,7 +26,7 @@ TEST(Membership, NewAttemptJoinsOnItsOwnDiskAndLeadsOnceCaughtUp) {
   cluster.Exit(cluster.Server(0), SIGKILL);
   cluster.Run(50ms);
   EXPECT_EQ(cluster.Config(0).primary().server(), 1);
-  EXPECT_EQ(cluster.Config(0).reign(), 2);
+  EXPECT_EQ(cluster.Config(0).term(), 2);
   cluster.Run(5s);
   EXPECT_EQ(cluster.Server(0).machine, machine);
   EXPECT_EQ(cluster.Status().degraded_shards(), 3);
@@ -62,7 +62,7 @@ TEST(Membership, JoinerThatHoldsCommitsIsDroppedByANewEpoch) {
   });
   cluster.Run(1s);
   EXPECT_EQ(cluster.Config(0).epoch(), 3);
-  EXPECT_EQ(cluster.Config(0).reign(), 1);
+  EXPECT_EQ(cluster.Config(0).term(), 1);
 }
 
 TEST(Recovery, OldDiskThatLacksAWitnessedStepNeverLeads) {
@@ -80,7 +80,7 @@ TEST(Recovery, OldDiskThatLacksAWitnessedStepNeverLeads) {
   for (const size_t machine : machines) cluster.Reboot(machine, machine == machines[0]);
   cluster.Run(2s);
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("all copies of shard 0 are gone"));
-  EXPECT_EQ(cluster.Config(0).reign(), 1);
+  EXPECT_EQ(cluster.Config(0).term(), 1);
 }
 
 TEST(Membership, FailedDiskMovesItsServer) {
@@ -156,7 +156,7 @@ TEST(Recovery, LoneDiskNeverLeadsAndTheJobResumesWithASecond) {
     cluster.Run(15s);
     EXPECT_EQ(cluster.Status().state(), pb::JobStatus::FAILED);
     EXPECT_THAT(cluster.Status().explanation(), HasSubstr("of waiting for the disk of server 1"));
-    EXPECT_EQ(cluster.Config(0).reign(), 1);
+    EXPECT_EQ(cluster.Config(0).term(), 1);
     EXPECT_TRUE(cluster.publications.empty());
     ReopenJob(*cluster.stored);
     Outage(cluster, machines, 2);
@@ -171,7 +171,7 @@ TEST(Recovery, SilentCopiesAreNotGivenUpForALoneDisk) {
   cluster.Run(2s);
   cluster.Reboot(machines[0]);
   cluster.Run(100s);
-  EXPECT_EQ(cluster.Config(0).reign(), 1);
+  EXPECT_EQ(cluster.Config(0).term(), 1);
   cluster.Freeze(machines[1], false);
   EXPECT_LT(TimeToBeWhole(cluster), 3s);
   EXPECT_EQ(cluster.Running(kServer, 1), 1);
@@ -185,7 +185,7 @@ TEST(Recovery, EmptyDiskVouchesForNoOther) {
   cluster.Run(100s);
   EXPECT_THAT(cluster.Status().explanation(),
               HasSubstr("one disk alone may be out of date, so it waits for the disk of server 2"));
-  EXPECT_EQ(cluster.Config(0).reign(), 1);
+  EXPECT_EQ(cluster.Config(0).term(), 1);
   cluster.Reboot(machines[2]);
   EXPECT_LT(TimeToBeWhole(cluster), 2s);
 }
@@ -211,7 +211,7 @@ bool LastCopyLeadsAgain(uint64_t on_disk, bool had_company_since) {
   EditCopies(cluster, [&](pb::CopyReport& copy) {
     if (copy.serving()) copy.set_committed(5);
     if (!copy.has_last()) return;
-    copy.mutable_last()->set_reign(1);
+    copy.mutable_last()->set_term(1);
     copy.mutable_last()->set_index(copy.state() == pb::CopyReport::IDLE ? on_disk : 6);
   });
   cluster.joiners_catch_up = false;
@@ -219,9 +219,9 @@ bool LastCopyLeadsAgain(uint64_t on_disk, bool had_company_since) {
   cluster.Run(10s);
   cluster.joiners_catch_up = had_company_since;
   cluster.Run(2s);
-  const uint64_t reign = cluster.Config(0).reign();
+  const uint64_t term = cluster.Config(0).term();
   Outage(cluster, {machine, cluster.Server(1).machine}, 1);
-  return cluster.RunUntil([&] { return cluster.Config(0).reign() > reign; }) < 10s;
+  return cluster.RunUntil([&] { return cluster.Config(0).term() > term; }) < 10s;
 }
 
 TEST(Recovery, LoneDiskLeadsIfNothingCanHaveBeenCommittedBeyondIt) {
@@ -236,7 +236,7 @@ TEST(Recovery, DroppedDiskNeverLeads) {
   const auto machines = ServerMachines(cluster);
   for (const size_t machine : machines) cluster.Freeze(machine);
   cluster.Reboot(machines[0]);
-  cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; });
+  cluster.RunUntil([&] { return cluster.Config(0).term() > 1; });
   const auto leads = [&] { return cluster.Config(0).primary().server() == 0; };
   EXPECT_EQ(cluster.RunUntil(leads, 100s), Duration::max());
   EXPECT_THAT(cluster.Status().explanation(), HasSubstr("shard 0 cannot commit"));
@@ -252,7 +252,7 @@ TEST(Recovery, TwoDisksWaitOnlyOnceForAThirdThatNeverReturns) {
     id == machines[2] ? cluster.Freeze(id) : cluster.Reboot(id);
   }
   cluster.StartMaster();
-  const Duration wait = cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; });
+  const Duration wait = cluster.RunUntil([&] { return cluster.Config(0).term() > 1; });
   EXPECT_GE(wait, 8s);
   EXPECT_LT(wait, 11s);
   EXPECT_LT(TimeToBeWhole(cluster), 1s);
@@ -269,7 +269,7 @@ TEST(Recovery, DisksThatLackACommittedEntryWaitForAnother) {
     Outage(cluster, machines, 2);
     cluster.Run(100s);
     EXPECT_THAT(cluster.Status().explanation(), HasSubstr("has its log through entry 2"));
-    EXPECT_EQ(cluster.Config(0).reign(), 1);
+    EXPECT_EQ(cluster.Config(0).term(), 1);
     cluster.edit = [](pb::Control& message) {
       if (message.server_report().member().server() != 2) return;
       for (pb::CopyReport& copy : *message.mutable_server_report()->mutable_copies()) {
@@ -277,7 +277,7 @@ TEST(Recovery, DisksThatLackACommittedEntryWaitForAnother) {
       }
     };
     cluster.Reboot(machines[2]);
-    EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 15s);
+    EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).term() > 1; }), 15s);
     EXPECT_EQ(cluster.Config(0).primary().server(), 2);
   }
 }
@@ -330,7 +330,7 @@ TEST(Recovery, LoneDiskWaitsWhileAnotherShardHasTheServerOfItsPeer) {
   cluster.machines[earlier].disks = cluster.machines[earlier].disks_with_data = {1};
   for (size_t id = 0; id < cluster.machines.size(); ++id) cluster.Reboot(id);
   cluster.StartMaster();
-  EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).reign() > 1; }), 12s);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).term() > 1; }), 12s);
   EXPECT_EQ(cluster.Server(1).machine, earlier);
 }
 

@@ -60,10 +60,9 @@ bool IsBack(const Cluster& cluster, const pb::Holder& holder) {
 // A shard's last copy may leave only if no other can join it, so that the shard cannot commit
 // anyway, and two disks will be there to recover from.
 bool MayLeave(const Cluster& cluster, ServerId server) {
-  return std::ranges::all_of(cluster.ShardsOf(server), [&](ShardId shard) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
     if (CopiesWithout(cluster, server, shard) > 0) return true;
-    for (uint32_t copy = 0; copy < cluster.job.replicas(); ++copy) {
-      const ServerId other = ServerOfCopy(cluster.job, shard, copy);
+    for (const ServerId other : cluster.map.ServersOf(shard)) {
       if (other != server && cluster.attempt(Slot::Server(other)).has_machine()) return false;
     }
     const auto is_back = [&](const pb::Holder& holder) { return IsBack(cluster, holder); };
@@ -76,7 +75,7 @@ bool MayLeave(const Cluster& cluster, ServerId server) {
 std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
   const MachineView* present = cluster.MachineOf(Slot::Server(server));
   std::optional<MachineId> elsewhere;
-  for (const ShardId shard : cluster.ShardsOf(server)) {
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
     if (cluster.config(shard).has_primary() || cluster.shards[shard].yields) continue;
     for (const pb::Holder& holder : cluster.shard(shard).holders()) {
       if (holder.server() != server || !IsBack(cluster, holder)) continue;
@@ -90,7 +89,7 @@ std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
 // For each machine: does a server that shares a shard with this one run there, or claim it?
 std::vector<bool> TakenByPeers(const Cluster& cluster, ServerId server) {
   std::vector<bool> taken(cluster.machines.size());
-  for (const ServerId peer : cluster.PeersOf(server)) {
+  for (const ServerId peer : cluster.map.PeersOf(server)) {
     const pb::AttemptState& attempt = cluster.attempt(Slot::Server(peer));
     if (attempt.has_machine()) taken[attempt.machine()] = true;
     if (const auto claimed = ClaimedDisk(cluster, peer)) taken[*claimed] = true;
@@ -103,7 +102,7 @@ std::vector<bool> HoldsPeersFiles(const Cluster& cluster, ServerId server) {
   std::vector<bool> holds(cluster.machines.size());
   for (const pb::ShardState& shard : cluster.draft.shards()) {
     for (const pb::Holder& holder : shard.holders()) {
-      if (cluster.ArePeers(server, holder.server()) &&
+      if (cluster.map.ArePeers(server, holder.server()) &&
           cluster.machines[holder.machine()].HasDisk(holder.server())) {
         holds[holder.machine()] = true;
       }
@@ -179,7 +178,7 @@ bool WorkersFit(const MachineView& machine, uint32_t workers, double share) {
 // The whole job may be waiting for a successor. A machine that is at work has a path to every
 // server, where an idle one's first packets can take seconds. And one that has just reported did
 // not fail together with the last.
-std::optional<MachineId> ChooseForWorker(const Cluster& cluster, TaskId task) {
+std::optional<MachineId> ChooseForWorker(const Cluster& cluster, TaskIndex task) {
   const bool successor = cluster.task(task).attempt().number() > 1;
   return Cheapest(cluster, Slot::Worker(task), [&](MachineId id, Occupancy others) {
     const MachineView& machine = cluster.machines[id];
@@ -196,7 +195,7 @@ std::optional<MachineId> ChooseForWorker(const Cluster& cluster, TaskId task) {
 uint64_t ServerMemoryBytes(const pb::JobSpec& job) {
   uint64_t shard_bytes = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) {
-    shard_bytes += RowsInShard(matrix, 0, job.servers()) * HeldRowBytes(matrix);
+    shard_bytes += ShardMap(job).RowsIn(matrix, 0) * HeldRowBytes(matrix);
   }
   return shard_bytes * job.replicas() * 5 / 4;
 }
@@ -214,7 +213,7 @@ std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server) {
   const auto claimed = ClaimedDisk(cluster, server);
   if (!claimed) return std::nullopt;
   const MachineView& machine = cluster.machines[*claimed];
-  const auto clashes = [&](ServerId other) { return cluster.ArePeers(server, other); };
+  const auto clashes = [&](ServerId other) { return cluster.map.ArePeers(server, other); };
   const bool free =
       machine.report.whole_cluster() || std::ranges::none_of(machine.servers, clashes);
   return free ? claimed : std::nullopt;
@@ -225,7 +224,7 @@ bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server) {
   if (cluster.machines[here].report.whole_cluster() || ClaimedDisk(cluster, server) == here) {
     return false;
   }
-  return std::ranges::any_of(cluster.PeersOf(server),
+  return std::ranges::any_of(cluster.map.PeersOf(server),
                              [&](ServerId peer) { return ClaimedDisk(cluster, peer) == here; });
 }
 

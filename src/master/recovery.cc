@@ -33,10 +33,10 @@ std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::CopyR
   for (const pb::TaskMark& mark : copy.marks()) {
     if (mark.task() < marks.size()) marks[mark.task()] = &mark;
   }
-  for (TaskId id = 0; id < marks.size(); ++id) {
+  for (TaskIndex id = 0; id < marks.size(); ++id) {
     const pb::TaskState& task = cluster.task(id);
     const pb::AttemptState& attempt = task.attempt();
-    const Attempt fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
+    const AttemptNumber fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
     if (marks[id]->steps() < std::max(task.steps(), cluster.shards[copy.shard()].witnessed[id]) ||
         std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
       return absl::StrCat("all saved steps of task ", id);
@@ -52,25 +52,25 @@ std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::CopyR
 void UpdateCeiling(Cluster& cluster, ShardId shard) {
   pb::ShardState& state = cluster.shard(shard);
   if (state.config().in_sync_size() >= 2) {
-    state.set_shared_reign(state.config().reign());
+    state.set_shared_term(state.config().term());
     return state.clear_ceiling();
   }
   const pb::CopyReport* copy = cluster.PrimaryReport(shard);
   if (state.has_ceiling() || copy == nullptr || copy->epoch() != state.config().epoch()) return;
-  const uint64_t opening_entry = copy->last().reign() > state.shared_reign() ? 1 : 0;
+  const uint64_t opening_entry = copy->last().term() > state.shared_term() ? 1 : 0;
   state.set_ceiling(copy->serving() ? copy->committed() : copy->last().index() - opening_entry);
   cluster.store.SaveSoon();
 }
 
 std::pair<uint64_t, uint64_t> Rank(const pb::CopyReport& copy) {
-  return {copy.last().reign(), copy.last().index()};
+  return {copy.last().term(), copy.last().index()};
 }
 
 // A disk that was rolled back, or lost its last entries, looks like a whole one. It needs no other
 // to vouch for it only if nothing can have been committed beyond its end.
 bool ProvenWhole(const Cluster& cluster, const pb::CopyReport& copy) {
   const pb::ShardState& state = cluster.shard(copy.shard());
-  return (state.has_ceiling() && Rank(copy) >= std::pair(state.shared_reign(), state.ceiling())) ||
+  return (state.has_ceiling() && Rank(copy) >= std::pair(state.shared_term(), state.ceiling())) ||
          std::cmp_equal(std::ranges::count_if(copy.marks(), &pb::TaskMark::retired),
                         cluster.workers.size());
 }
@@ -120,8 +120,7 @@ Census CountHolders(const Cluster& cluster, ShardId shard) {
 std::optional<ServerId> LongestLog(const Cluster& cluster, ShardId shard) {
   std::optional<ServerId> best;
   std::pair<uint64_t, uint64_t> longest;
-  for (uint32_t number = 0; number < cluster.job.replicas(); ++number) {
-    const ServerId server = ServerOfCopy(cluster.job, shard, number);
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
     const pb::CopyReport* copy = SettledCopy(cluster, shard, server);
     if (copy == nullptr) continue;
     if (!best || Rank(*copy) > longest) {
@@ -201,7 +200,7 @@ bool AtHand(const Cluster& cluster, const pb::Holder& holder) {
 bool Compete(const Cluster& cluster, const pb::Holder& a, const pb::Holder& b) {
   const bool clash = a.machine() != b.machine()
                          ? a.server() == b.server()
-                         : cluster.ArePeers(a.server(), b.server()) &&
+                         : cluster.map.ArePeers(a.server(), b.server()) &&
                                !cluster.machines[a.machine()].report.whole_cluster();
   return clash && AtHand(cluster, a) && AtHand(cluster, b);
 }
@@ -269,7 +268,7 @@ void ReviewRecovery(Cluster& cluster, ShardId shard) {
 }
 
 bool AnotherHolderIsBack(const Cluster& cluster, ServerId server) {
-  for (const ShardId shard : cluster.ShardsOf(server)) {
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
     const Members& in_sync = cluster.config(shard).in_sync();
     if (!Contains(in_sync, cluster.Newest(server)) || AnyMemberReports(cluster, shard)) continue;
     if (cluster.shard(shard).holders().empty() || EnoughDisksAreBack(cluster, shard)) return true;

@@ -159,7 +159,7 @@ void Reports::NoteProcesses(MachineId id) {
 void Reports::NoteProcess(MachineId id, const pb::ProcessReport& process) {
   const auto slot = SlotOf(cluster_.job, process.process().role(), process.process().id());
   if (!slot) return;
-  const Attempt number = process.process().attempt();
+  const AttemptNumber number = process.process().attempt();
   if (number > AttemptIn(cluster_.saved(), *slot).number()) {
     return cluster_.FailOutdated(absl::StrCat(slot->Name(), " runs as attempt ", number));
   }
@@ -183,7 +183,8 @@ void Reports::NoteProcess(MachineId id, const pb::ProcessReport& process) {
   if (process.state() == pb::ProcessReport::EXITED) cluster_.review_wanted = true;
 }
 
-bool Reports::Admit(ConnectionId connection, const std::string& job, Slot slot, Attempt attempt) {
+bool Reports::Admit(ConnectionId connection, const std::string& job, Slot slot,
+                    AttemptNumber attempt) {
   if (job != cluster_.job.id() || !SlotOf(cluster_.job, slot.role, slot.id)) {
     SendDismissal(cluster_.network, connection, "this master runs another job", false);
     return false;
@@ -213,10 +214,10 @@ bool Reports::OnServer(ConnectionId connection, pb::ServerReport report) {
     cluster_.store.SaveSoon();
   }
   for (const pb::CopyReport& copy : report.copies()) {
-    if (copy.shard() < cluster_.job.servers()) NoteCopy(id, copy);
+    if (copy.shard() < cluster_.map.shards()) NoteCopy(id, copy);
   }
   cluster_.servers[id].report = std::move(report);
-  for (const ShardId shard : cluster_.ShardsOf(id)) {
+  for (const ShardId shard : cluster_.map.ShardsOf(id)) {
     const pb::CopyReport* copy = cluster_.PrimaryReport(shard);
     if (copy != nullptr && cluster_.config(shard).primary().server() == id) NotePrimary(*copy);
   }
@@ -225,9 +226,9 @@ bool Reports::OnServer(ConnectionId connection, pb::ServerReport report) {
 
 void Reports::NoteCopy(ServerId server, const pb::CopyReport& copy) {
   const pb::ShardConfig& saved = cluster_.saved_config(copy.shard());
-  if (copy.epoch() > saved.epoch() || copy.last().reign() > saved.reign()) {
+  if (copy.epoch() > saved.epoch() || copy.last().term() > saved.term()) {
     cluster_.FailOutdated(absl::StrCat("shard ", copy.shard(), " has reached epoch ",
-                                       std::max(copy.epoch(), copy.last().reign())));
+                                       std::max(copy.epoch(), copy.last().term())));
   }
   for (const pb::TaskMark& mark : copy.marks()) CheckMark(mark);
   // Until workers are let in, a log may start over.
@@ -281,14 +282,14 @@ void Reports::NotePrimary(const pb::CopyReport& copy) {
 }
 
 bool Reports::OnWorker(ConnectionId connection, pb::WorkerReport report) {
-  const TaskId id = report.task();
+  const TaskIndex id = report.task();
   if (!Admit(connection, report.job(), Slot::Worker(id), report.attempt())) return false;
   if (report.known_splits() > GrantCount(cluster_.saved_task(id))) {
     cluster_.FailOutdated(absl::StrCat("task ", id, " holds splits that it was never granted"));
   }
   if (!report.failure().empty()) cluster_.Fail(absl::StrCat("task ", id, ": ", report.failure()));
   for (const pb::ShardWait& wait : report.shard_waits()) {
-    if (wait.shard() >= cluster_.job.servers()) continue;
+    if (wait.shard() >= cluster_.map.shards()) continue;
     uint64_t& witnessed = cluster_.shards[wait.shard()].witnessed[id];
     witnessed = std::max(witnessed, wait.saved_steps());
   }
@@ -308,7 +309,7 @@ bool Reports::OnWorker(ConnectionId connection, pb::WorkerReport report) {
   return true;
 }
 
-void Reports::NoteProgress(TaskId id) {
+void Reports::NoteProgress(TaskIndex id) {
   WorkerView& worker = cluster_.workers[id];
   const pb::WorkerReport& report = worker.report;
   pb::TaskState& task = cluster_.task(id);

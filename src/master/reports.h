@@ -29,8 +29,8 @@ class Reports {
   void CheckDisks(const pb::AgentReport& report);
   void NoteCopy(ServerId server, const pb::CopyReport& copy);
   void NotePrimary(const pb::CopyReport& copy);
-  void NoteProgress(TaskId id);
-  bool Admit(ConnectionId connection, const std::string& job, Slot slot, Attempt attempt);
+  void NoteProgress(TaskIndex id);
+  bool Admit(ConnectionId connection, const std::string& job, Slot slot, AttemptNumber attempt);
   void Hear(Contact& contact, ConnectionId connection, bool typical);
 
   Cluster& cluster_;

@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "protocol/layout.h"
+#include "protocol/shard_map.h"
 
 namespace nightjar {
 namespace {
@@ -22,20 +22,23 @@ pb::MasterState NewJobState(const pb::JobSpec& job) {
   state.set_job(job.id());
   state.set_replicas(job.replicas());
   state.mutable_summary()->mutable_replaced_by_cause()->Resize(pb::Replacement::Cause_ARRAYSIZE, 0);
-  for (TaskId id = 0; id < job.workers(); ++id) {
+  for (TaskIndex id = 0; id < job.workers(); ++id) {
     pb::TaskState& task = *state.add_tasks();
     SetFirstAttempt(*task.mutable_attempt());
     task.mutable_clocks()->Resize(job.matrices_size(), 0);
   }
-  for (ShardId shard = 0; shard < job.servers(); ++shard) {
+  for (ServerId server = 0; server < job.servers(); ++server) {
     SetFirstAttempt(*state.add_servers()->mutable_attempt());
+  }
+  const ShardMap map(job);
+  for (ShardId shard = 0; shard < map.shards(); ++shard) {
     pb::ShardConfig& config = *state.add_shards()->mutable_config();
     config.set_shard(shard);
     config.set_epoch(1);
-    config.set_reign(1);
-    for (uint32_t copy = 0; copy < job.replicas(); ++copy) {
+    config.set_term(1);
+    for (const ServerId server : map.ServersOf(shard)) {
       pb::Member& member = *config.add_in_sync();
-      member.set_server(ServerOfCopy(job, shard, copy));
+      member.set_server(server);
       member.set_attempt(1);
     }
     *config.mutable_primary() = config.in_sync(0);
@@ -51,7 +54,7 @@ absl::Status CheckFits(const pb::MasterState& state, const pb::JobSpec& job) {
   }
   if (state.job() != job.id() || std::cmp_not_equal(state.tasks_size(), job.workers()) ||
       std::cmp_not_equal(state.servers_size(), job.servers()) ||
-      state.shards_size() != state.servers_size()) {
+      std::cmp_not_equal(state.shards_size(), ShardMap(job).shards())) {
     return absl::FailedPreconditionError("the stored job state belongs to another job");
   }
   return absl::OkStatus();

@@ -45,7 +45,7 @@ pb::JobStatus DescribeJob(const pb::MasterState& state) {
     process.set_state_dir(server.state_dir());
   }
   for (const pb::TaskState& task : state.tasks()) {
-    const Slot slot = Slot::Worker(static_cast<TaskId>(status.tasks_size()));
+    const Slot slot = Slot::Worker(static_cast<TaskIndex>(status.tasks_size()));
     pb::ProcessStatus& process = *status.add_tasks() = DescribeAttempt(state, slot);
     process.set_finished(task.retired());
     process.set_steps(task.steps());

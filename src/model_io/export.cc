@@ -147,7 +147,7 @@ void RemoveOlderParts(const pb::JobSpec& job, const std::vector<PartFile>& live,
 
 // Each shard's parts may be redirected to another host, whose fault must not wait for the export.
 absl::Status ProbePartHomes(const pb::JobSpec& job) {
-  return ForEachInParallel(job.servers(), [&](size_t shard) -> absl::Status {
+  return ForEachInParallel(ShardMap(job).shards(), [&](size_t shard) -> absl::Status {
     const std::string url = JoinUrl(JoinUrl(job.out(), kPartsFolder),
                                     absl::StrFormat("%s%d-probe", PartPrefix(job), shard));
     NJ_RETURN_IF_ERROR(WriteBlob(url, "probe"));
@@ -188,7 +188,7 @@ absl::Status PrepareModelFolders(pb::JobSpec& job) {
 }
 
 absl::StatusOr<pb::ModelPart> ExportPart(const pb::JobSpec& job, ShardId shard, ServerId server,
-                                         Attempt attempt, const Weights& weights) {
+                                         AttemptNumber attempt, const Weights& weights) {
   pb::ModelPart part;
   part.set_shard(shard);
   part.set_name(absl::StrFormat("%s/%s%d-server%d-attempt%d", std::string(kPartsFolder),

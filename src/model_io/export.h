@@ -19,7 +19,7 @@ absl::Status PrepareModelFolders(pb::JobSpec& job);
 
 // Writes one shard's files, which mean nothing until they are published. `attempt` is the server's.
 absl::StatusOr<pb::ModelPart> ExportPart(const pb::JobSpec& job, ShardId shard, ServerId server,
-                                         Attempt attempt, const Weights& weights);
+                                         AttemptNumber attempt, const Weights& weights);
 
 struct Report {
   uint64_t rows_trained = 0;

@@ -38,7 +38,7 @@ bool IsPlainPartName(const std::string& name) {
 absl::Status CheckIndex(const pb::ModelIndex& index) {
   const pb::JobSpec& job = index.job();
   NJ_RETURN_IF_ERROR(CheckMatrices(job));
-  if (static_cast<uint32_t>(index.parts_size()) != job.servers()) {
+  if (static_cast<uint32_t>(index.parts_size()) != ShardMap(job).shards()) {
     return absl::DataLossError("it does not list one part for each shard");
   }
   for (ShardId shard = 0; const pb::ModelPart& part : index.parts()) {

@@ -64,7 +64,7 @@ absl::Status CheckBlock(const pb::JobSpec& job, ShardId shard, const RowBlock& b
   const RowBatch& rows = block.rows;
   if (rows.matrix < static_cast<MatrixId>(job.matrices_size())) {
     const pb::MatrixSpec& matrix = job.matrices(static_cast<int>(rows.matrix));
-    const uint64_t limit = RowsInShard(matrix, shard, job.servers());
+    const uint64_t limit = ShardMap(job).RowsIn(matrix, shard);
     if (HasPlane(matrix, Plane{block.content}) &&
         rows.values.size() == rows.keys.size() * RowBytes(matrix) &&
         (IsSparse(matrix) ||

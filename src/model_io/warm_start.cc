@@ -66,26 +66,26 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
 // Picks out of another job's rows those that one of this job's shards holds.
 class Resharder {
  public:
-  Resharder(const pb::JobSpec& job, ShardId shard, uint32_t old_shards)
-      : job_(job), shard_(shard), old_shards_(old_shards) {}
+  Resharder(const pb::JobSpec& job, ShardId shard, const pb::JobSpec& old)
+      : job_(job), shard_(shard), map_(job), old_map_(old) {}
 
   // Both counts reduce the same number, so two shards share keys only if they agree modulo the
   // counts' greatest common divisor.
   bool Needs(ShardId old_shard) const {
-    const uint32_t divisor = std::gcd(old_shards_, job_.servers());
+    const uint32_t divisor = std::gcd(old_map_.shards(), map_.shards());
     return old_shard % divisor == shard_ % divisor;
   }
 
   RowBatch Pick(ShardId old_shard, const RowBatch& rows) {
-    if (old_shards_ == job_.servers()) return rows;
+    if (old_map_.shards() == map_.shards()) return rows;
     const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(rows.matrix));
     const size_t row_bytes = RowBytes(matrix);
     keys_.clear();
     values_.Resize(0);
     for (size_t i = 0; i < rows.keys.size(); ++i) {
-      const Key key = IsSparse(matrix) ? rows.keys[i] : rows.keys[i] * old_shards_ + old_shard;
-      if (ShardOfKey(matrix, key, job_.servers()) != shard_) continue;
-      keys_.push_back(IsSparse(matrix) ? key : key / job_.servers());
+      const Key key = old_map_.GlobalKey(matrix, old_shard, rows.keys[i]);
+      if (map_.ShardOf(matrix, key) != shard_) continue;
+      keys_.push_back(map_.LocalKey(matrix, key));
       values_.Append(rows.values.substr(i * row_bytes, row_bytes));
     }
     return {rows.matrix, keys_, values_.view()};
@@ -94,7 +94,8 @@ class Resharder {
  private:
   const pb::JobSpec& job_;
   const ShardId shard_;
-  const uint32_t old_shards_;
+  const ShardMap map_;
+  const ShardMap old_map_;
   std::vector<Key> keys_;
   Bytes values_;
 };
@@ -150,7 +151,7 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
                                          " was replaced after this job started from it");
   }
   NJ_RETURN_IF_ERROR(CheckSuits(old, job));
-  Resharder resharder(job, shard, old.servers());
+  Resharder resharder(job, shard, old);
   for (const pb::ModelPart& part : manifest.index.parts()) {
     if (!resharder.Needs(part.shard())) continue;
     for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {

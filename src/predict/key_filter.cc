@@ -3,7 +3,7 @@
 #include <bit>
 #include <utility>
 
-#include "protocol/layout.h"
+#include "protocol/shard_map.h"
 #include "weights/weights.h"
 #include "weights/zeroed_memory.h"
 
@@ -20,7 +20,7 @@ KeyFilter::KeyFilter(const pb::JobSpec& job) : job_(job) {
   const uint64_t most_bits = kMostFilterBits / job.matrices_size();
   for (const pb::MatrixSpec& spec : job.matrices()) {
     const uint64_t bits = std::min(IsSparse(spec) ? kSparseFilterBits : spec.rows(), most_bits);
-    matrices_.push_back({IsSparse(spec) ? 0 : RowsInShard(spec, 0, job.servers()),
+    matrices_.push_back({IsSparse(spec) ? 0 : ShardMap(job).RowsIn(spec, 0),
                          std::vector<std::atomic<uint64_t>>(std::bit_ceil(bits / kWordBits))});
   }
   Set(kBiasMatrix, BitOfKey(kBiasMatrix, kBiasKey));
@@ -34,7 +34,7 @@ uint64_t KeyFilter::Matrix::Bit(Key stored, ShardId shard) const {
 uint64_t KeyFilter::BitOfKey(MatrixId matrix, Key key) const {
   const Matrix& bits = matrices_[matrix];
   if (bits.shard_rows == 0) return bits.Bit(key, 0);
-  return bits.Bit(key / job_.servers(), key % job_.servers());
+  return bits.Bit(key / ShardMap(job_).shards(), key % ShardMap(job_).shards());
 }
 
 void KeyFilter::Set(MatrixId matrix, uint64_t bit) {

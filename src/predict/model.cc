@@ -53,7 +53,7 @@ absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
                                                        const pb::ModelIndex& index,
                                                        const KeyFilter* filter) {
   NJ_ASSIGN_OR_RETURN(std::vector<ServedMatrix> matrices, AllocateMatrices(index, filter));
-  const uint32_t shards = index.job().servers();
+  const uint32_t shards = ShardMap(index.job()).shards();
   NJ_RETURN_IF_ERROR(ForEachInParallel(shards, [&](size_t shard) {
     const pb::ModelPart& part = index.parts(static_cast<int>(shard));
     std::vector<Key> keys;

@@ -43,13 +43,13 @@ class ModelTest : public testing::Test {
   static std::vector<pb::ModelPart> Train(const pb::JobSpec& job, int first = 0, int end = 4,
                                           Attempt attempt = 1) {
     std::vector<pb::ModelPart> parts;
-    for (ShardId shard = 0; shard < job.servers(); ++shard) {
+    for (ShardId shard = 0; shard < ShardMap(job).shards(); ++shard) {
       const auto weights = InitialWeights(job, shard).value();
       for (int step = first; step < end; ++step) {
         std::mt19937_64 random(step);
         RandomStep(job, shard, 200, random).ApplyTo(*weights);
       }
-      parts.push_back(ExportPart(job, shard, shard, attempt, *weights).value());
+      parts.push_back(ExportPart(job, shard, shard.value(), attempt, *weights).value());
     }
     return parts;
   }

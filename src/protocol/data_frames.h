@@ -11,7 +11,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "nightjar/types.h"
-#include "protocol/layout.h"
+#include "protocol/shard_map.h"
 
 namespace nightjar {
 
@@ -39,8 +39,8 @@ struct RequestHeader {
 };
 
 struct StepHeader {
-  TaskId task = 0;
-  Attempt attempt = 0;
+  TaskIndex task = 0;
+  AttemptNumber attempt = 0;
   StepNumber number = 0;
   StepNumber saved_steps = 0;  // Every shard has acknowledged the steps below this.
   StepSummary summary;
@@ -54,7 +54,7 @@ struct ReadHeader {
 // that has one, even an empty one. A read's section waits until every task has ticked its matrix
 // clock - staleness times; the read is answered whole.
 struct SectionHeader {
-  Clock clock = 0;
+  TaskClock clock = 0;
   uint32_t count = 0;  // Keys: 32-bit rows of the shard if the matrix is dense, else 64-bit keys.
   uint16_t matrix = 0;
   Encoding encoding = Encoding::kFloat32;

@@ -38,7 +38,7 @@ TEST(Routing, AgreesWithPlainDivision) {
       for (ShardId shard = 0; shard < shards; ++shard) {
         for (size_t place = 0; const uint32_t origin : routed->OriginsIn(shard)) {
           ++seen[origin];
-          ASSERT_EQ(ShardOfKey(job.matrices(matrix), keys[origin], shards), shard);
+          ASSERT_EQ(ShardMap(job).ShardOf(job.matrices(matrix), keys[origin]), shard);
           const ByteView wire = routed->KeysIn(shard);
           ASSERT_EQ(matrix == kDense ? Key{AsSpan<uint32_t>(wire)[place]} * shards + shard
                                      : AsSpan<Key>(wire)[place],
@@ -64,7 +64,7 @@ TEST(StepBuilder, OrdersSectionsAndTicksEveryShard) {
   ASSERT_TRUE(step.Tick(kCounts).ok());
   ASSERT_TRUE(step.Push(*Route(job, kDense, {5, 3}), std::vector{0.5F, 0.25F}).ok());
   ASSERT_TRUE(step.Tick(kDense).ok());
-  const std::vector<Bytes> frames = step.Build({}, std::vector<Clock>{7, 8, 9});
+  const std::vector<Bytes> frames = step.Build({}, std::vector<TaskClock>{7, 8, 9});
 
   const auto even = SectionsOf(job, frames[0]);
   const auto odd = SectionsOf(job, frames[1]);
@@ -110,7 +110,7 @@ TEST(Read, ReturnsValuesInTheOrderOfTheKeys) {
       Read::Create(job, {{dense}, {wide, 0, Encoding::kBfloat16}, {counts, 0, Encoding::kInt64}}, 0)
           .value();
 
-  for (ShardId shard = 0; const Bytes& frame : step.Build({}, std::vector<Clock>(3))) {
+  for (ShardId shard = 0; const Bytes& frame : step.Build({}, std::vector<TaskClock>(3))) {
     Bytes reply;
     for (const Section& section : SectionsOf(job, frame)) reply.AppendPadded(section.values);
     EXPECT_EQ(read.Awaits(shard), !reply.empty());

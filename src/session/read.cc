@@ -7,17 +7,17 @@
 namespace nightjar {
 
 Read::Read(const pb::JobSpec& job, std::vector<ReadPart> parts, ShardId home)
-    : job_(&job), parts_(std::move(parts)), home_(home), shards_(job.servers()) {}
+    : job_(&job), parts_(std::move(parts)), home_(home), shards_(ShardMap(job).shards()) {}
 
 absl::StatusOr<Read> Read::Create(const pb::JobSpec& job, std::vector<ReadPart> parts,
                                   ShardId home) {
   Read read(job, std::move(parts), home);
-  std::vector<size_t> request_bytes(job.servers(), sizeof(ReadHeader));
-  read.offsets_.reserve(read.parts_.size() * job.servers());
+  std::vector<size_t> request_bytes(ShardMap(job).shards(), sizeof(ReadHeader));
+  read.offsets_.reserve(read.parts_.size() * ShardMap(job).shards());
   for (const ReadPart& part : read.parts_) {
     const size_t width = job.matrices(static_cast<int>(part.keys->matrix)).width();
     NJ_RETURN_IF_ERROR(CheckShape(job, *part.keys, part.encoding, part.keys->size() * width));
-    for (ShardId shard = 0; shard < job.servers(); ++shard) {
+    for (ShardId shard = 0; shard < ShardMap(job).shards(); ++shard) {
       Share& share = read.shards_[shard];
       read.offsets_.push_back(share.reply_bytes);
       if (!read.GoesTo(part, shard)) continue;
@@ -31,7 +31,7 @@ absl::StatusOr<Read> Read::Create(const pb::JobSpec& job, std::vector<ReadPart> 
       }
     }
   }
-  for (ShardId shard = 0; shard < job.servers(); ++shard) {
+  for (ShardId shard = 0; shard < ShardMap(job).shards(); ++shard) {
     read.bytes_ += request_bytes[shard] + read.shards_[shard].reply_bytes;
   }
   return read;

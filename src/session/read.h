@@ -9,7 +9,7 @@ using ReadId = uint64_t;
 
 struct ReadPart {
   std::shared_ptr<const RoutedKeys> keys;
-  Clock clock = 0;
+  TaskClock clock = 0;
   Encoding encoding = Encoding::kFloat32;  // kInt64 for a matrix of integers.
 };
 

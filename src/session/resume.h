@@ -10,7 +10,7 @@ namespace nightjar {
 
 struct ResumePoint {
   StepNumber step = 0;  // Every shard has saved the steps below this.
-  std::vector<Clock> clocks;
+  std::vector<TaskClock> clocks;
   Position position;
   std::vector<RedoStep> redo;  // From `step` on.
   bool retired = false;

@@ -78,8 +78,8 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& j
   auto routed = std::make_shared<RoutedKeys>();
   routed->matrix = matrix;
   routed->key_bytes = KeyBytes(spec);
-  routed->starts.resize(job.servers() + 1);
-  const Divider divide(job.servers());
+  routed->starts.resize(ShardMap(job).shards() + 1);
+  const Divider divide(ShardMap(job).shards());
   const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
   if (IsSparse(spec)) {
     for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = divide(Mix64(keys[i])).remainder;
@@ -93,7 +93,7 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& j
   }
   const auto row_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
   if (largest <= UINT32_MAX) {
-    LocateShortKeys(keys, job.servers(), shard_of.get(), row_of.get());
+    LocateShortKeys(keys, ShardMap(job).shards(), shard_of.get(), row_of.get());
   } else {
     for (size_t i = 0; i < keys.size(); ++i) {
       const auto [row, shard] = divide(keys[i]);

@@ -64,7 +64,7 @@ class SessionImpl final : public Session {
   bool joined() const override { return joined_; }
   bool retired() const override { return resume_.retired; }
   StepNumber next_step() const override { return outbox_.next_step(); }
-  const std::vector<Clock>& clocks() const override { return clocks_; }
+  const std::vector<TaskClock>& clocks() const override { return clocks_; }
   Position position() const override { return position_; }
 
   const RedoStep* Redo(StepNumber step) const override {
@@ -115,7 +115,7 @@ class SessionImpl final : public Session {
     if (OpenReads() >= kMaxOpenReads) {
       return absl::ResourceExhaustedError("too many pulls are unanswered");
     }
-    const ShardId home = setup_.task % setup_.job.servers();
+    const ShardId home = setup_.task % ShardMap(setup_.job).shards();
     NJ_ASSIGN_OR_RETURN(Read read, Read::Create(setup_.job, std::move(parts), home));
     outbox_.reads.emplace(++last_read_, OpenRead{std::move(read)});
     return last_read_;
@@ -351,8 +351,8 @@ class SessionImpl final : public Session {
   StepNumber seeking_steps_ = 0;
   ResumePoint resume_;
 
-  std::vector<Clock> clocks_;
-  std::vector<Clock> saved_clocks_;
+  std::vector<TaskClock> clocks_;
+  std::vector<TaskClock> saved_clocks_;
   Position position_;
   size_t unsaved_bytes_ = 0;
   ReadId last_read_ = 0;

@@ -14,8 +14,8 @@ namespace nightjar {
 
 struct SessionSetup {
   pb::JobSpec job;
-  TaskId task = 0;
-  Attempt attempt = 0;
+  TaskIndex task = 0;
+  AttemptNumber attempt = 0;
   uint64_t seed = 0;  // For jitter.
 };
 
@@ -50,7 +50,7 @@ class Session : public Node {
 
   // The next step to commit, the clocks in it, and where the step before it ended.
   virtual StepNumber next_step() const = 0;
-  virtual const std::vector<Clock>& clocks() const = 0;
+  virtual const std::vector<TaskClock>& clocks() const = 0;
   virtual Position position() const = 0;
   // The cursor and ticks that `step` must have; null if it is free to choose.
   virtual const RedoStep* Redo(StepNumber step) const = 0;

@@ -31,10 +31,10 @@ bool ShardLink::mute() const {
 void ShardLink::Configure(Time now, const pb::ShardConfig& config) {
   if (config.epoch() <= config_.epoch()) return;
   const bool same_primary = config.primary() == config_.primary();
-  const bool same_reign =
-      config.reign() == config_.reign() || (welcomed_ && config.reign() <= welcomed_reign_);
+  const bool same_term =
+      config.term() == config_.term() || (welcomed_ && config.term() <= welcomed_term_);
   config_ = config;
-  if (same_primary && same_reign) return;
+  if (same_primary && same_term) return;
   failures_ = 0;
   Retry(now);
   hello_at_ = now;
@@ -56,7 +56,7 @@ void ShardLink::Retry(Time now) {
 }
 
 absl::Status ShardLink::OnWelcome(Time now, const pb::Welcome& welcome) {
-  if (welcome.reign() < welcomed_reign_) {  // A deposed primary that has yet to hear of it.
+  if (welcome.term() < welcomed_term_) {  // A deposed primary that has yet to hear of it.
     Retry(now);
     return absl::OkStatus();
   }
@@ -66,7 +66,7 @@ absl::Status ShardLink::OnWelcome(Time now, const pb::Welcome& welcome) {
                      " steps of task ", hello_.task(), " and now holds ", welcome.steps()));
   }
   welcomed_ = true;
-  welcomed_reign_ = welcome.reign();
+  welcomed_term_ = welcome.term();
   sent_steps_ = hurried_steps_ = welcome.steps();
   last_queued_read_ = 0;
   reads_to_send_.clear();

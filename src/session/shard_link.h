@@ -55,7 +55,7 @@ class ShardLink {
   pb::ShardConfig config_;
   ConnectionId connection_ = 0;
   bool welcomed_ = false;
-  uint64_t welcomed_reign_ = 0;  // The highest so far.
+  uint64_t welcomed_term_ = 0;  // The highest so far.
   Time hello_at_;
   uint32_t failures_ = 0;
 

@@ -8,8 +8,8 @@ ShardLinks::ShardLinks(const SessionSetup& setup, Network& network, Outbox& outb
   hello.set_job(setup.job.id());
   hello.set_task(setup.task);
   hello.set_attempt(setup.attempt);
-  links_.reserve(setup.job.servers());
-  for (ShardId shard = 0; shard < setup.job.servers(); ++shard) {
+  links_.reserve(ShardMap(setup.job).shards());
+  for (ShardId shard = 0; shard < ShardMap(setup.job).shards(); ++shard) {
     hello.set_shard(shard);
     links_.emplace_back(hello, network, outbox, jitter);
   }

@@ -21,7 +21,7 @@ class ShardLinks {
 
  private:
   struct Server {
-    Attempt attempt = 0;
+    AttemptNumber attempt = 0;
     std::string address;
     ConnectionId connection = 0;
   };

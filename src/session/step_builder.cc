@@ -106,14 +106,14 @@ std::vector<MatrixId> StepBuilder::Ticked() const {
   return ticked;
 }
 
-std::vector<Bytes> StepBuilder::Build(const StepHeader& header, std::span<const Clock> clocks) {
+std::vector<Bytes> StepBuilder::Build(const StepHeader& header, std::span<const TaskClock> clocks) {
   static_assert(offsetof(SectionHeader, clock) == 0);
   const bool ascending = std::ranges::is_sorted(sections_);
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
     char* frame = frames_[shard].data();
     std::memcpy(frame, &header, sizeof header);
     for (size_t section = 0; section < sections_.size(); ++section) {
-      std::memcpy(frame + StartOf(section, shard), &clocks[sections_[section]], sizeof(Clock));
+      std::memcpy(frame + StartOf(section, shard), &clocks[sections_[section]], sizeof(TaskClock));
     }
     if (!ascending) frames_[shard] = InMatrixOrder(shard);
     largest_frame_ = std::max(largest_frame_, frames_[shard].size());
@@ -144,7 +144,7 @@ Bytes StepBuilder::InMatrixOrder(ShardId shard) const {
 }
 
 void StepBuilder::Restart() {
-  frames_.resize(job_.servers());
+  frames_.resize(ShardMap(job_).shards());
   for (Bytes& frame : frames_) {
     // Steps are much alike, and a read's keys will be appended.
     frame.Reserve(2 * largest_frame_);

@@ -18,7 +18,7 @@ class StepBuilder {
 
   std::vector<MatrixId> Ticked() const;  // Ascending.
   // Gives each shard's step, with its matrices at `clocks`, and starts an empty one.
-  std::vector<Bytes> Build(const StepHeader& header, std::span<const Clock> clocks);
+  std::vector<Bytes> Build(const StepHeader& header, std::span<const TaskClock> clocks);
 
  private:
   template <typename Value, typename Convert>

@@ -38,18 +38,18 @@ inline void Place(pb::Placement& placement, ShardId shard, ServerId server, uint
   pb::ShardConfig& config = *placement.add_shards();
   config.set_shard(shard);
   config.set_epoch(epoch);
-  config.set_reign(epoch);
+  config.set_term(epoch);
   *config.mutable_primary() = located.member();
 }
 
 // The ledger line of a shard that has saved `steps`, each of which ticked kDense.
-inline pb::Control WelcomeAfter(ShardId shard, std::span<const Cursor> steps, uint64_t reign = 1) {
+inline pb::Control WelcomeAfter(ShardId shard, std::span<const Cursor> steps, uint64_t term = 1) {
   pb::Control message;
   pb::Welcome& welcome = *message.mutable_welcome();
   welcome.set_shard(shard);
   welcome.set_steps(steps.size());
-  welcome.set_reign(reign);
-  for (const Clock clock : {steps.size(), 0UL, 0UL}) welcome.add_clocks(clock);
+  welcome.set_term(term);
+  for (const TaskClock clock : {steps.size(), 0UL, 0UL}) welcome.add_clocks(clock);
   for (StepNumber number = 0; number < steps.size(); ++number) {
     const StepSummary summary{.cursor = steps[number]};
     pb::SavedStep& saved = *welcome.add_recent();

@@ -38,7 +38,7 @@ struct ServerContext {
   Time Jittered(Duration delay) { return now + delay / 2 + delay * (random() % 512) / 1024; }
   uint32_t MillisSince(Time then) const { return static_cast<uint32_t>((now - then) / 1ms); }
   void AddSilence(google::protobuf::RepeatedPtrField<pb::Silence>& list, uint32_t id,
-                  Attempt attempt, Time last_heard) const {
+                  AttemptNumber attempt, Time last_heard) const {
     pb::Silence& silence = *list.Add();
     silence.set_id(id);
     silence.set_attempt(attempt);

@@ -8,9 +8,9 @@ namespace nightjar {
 
 void Copy::Configure(const pb::ShardConfig& config) {
   if (config.epoch() <= config_.epoch()) return;
-  if (config.reign() != config_.reign()) StepDown();
+  if (config.term() != config_.term()) StepDown();
   config_ = config;
-  follower_.LearnReign(config.reign());
+  follower_.LearnTerm(config.term());
   if (!Appointed()) early_fences_.clear();
   context_.report_soon = true;
   UpdateRole();
@@ -18,7 +18,7 @@ void Copy::Configure(const pb::ShardConfig& config) {
 }
 
 bool Copy::Appointed() const {
-  return config_.primary() == context_.self() && config_.reign() == follower_.reign();
+  return config_.primary() == context_.self() && config_.term() == follower_.term();
 }
 
 void Copy::UpdateRole() {
@@ -26,7 +26,7 @@ void Copy::UpdateRole() {
   if (primary_) return;
   auto tip = replica_.state().LedgerAtTip(context_.job());
   if (!tip.ok()) return replica_.Fail(tip.status());
-  spdlog::info("shard {}: primary in reign {}", replica_.shard(), config_.reign());
+  spdlog::info("shard {}: primary in term {}", replica_.shard(), config_.term());
   primary_ = std::make_unique<Primary>(context_, replica_, config_, *std::move(tip));
   for (const auto& [connection, fence] : std::exchange(early_fences_, {})) {
     primary_->OnFence(connection, fence);
@@ -51,7 +51,7 @@ bool Copy::OnReplication(ConnectionId connection, const pb::Replication& message
     return true;
   }
   const bool well_formed = follower_.OnMessage(connection, message);
-  UpdateRole();  // A probe may have brought news of a later reign.
+  UpdateRole();  // A probe may have brought news of a later term.
   return well_formed;
 }
 
@@ -113,7 +113,7 @@ void Copy::Report(pb::ServerReport& report) const {
   pb::CopyReport& copy = *report.add_copies();
   copy.set_shard(replica_.shard());
   copy.set_error(replica_.error());
-  copy.set_epoch(std::max(config_.epoch(), follower_.reign()));
+  copy.set_epoch(std::max(config_.epoch(), follower_.term()));
   copy.set_state(replica_.failed()       ? pb::CopyReport::FAILED
                  : primary_              ? pb::CopyReport::PRIMARY
                  : follower_.following() ? pb::CopyReport::BACKUP
@@ -124,14 +124,14 @@ void Copy::Report(pb::ServerReport& report) const {
   }
   if (!replica_.ready()) return;
   const ShardState& state = replica_.state();
-  copy.mutable_last()->set_reign(LastReign(state.log));
+  copy.mutable_last()->set_term(LastTerm(state.log));
   copy.mutable_last()->set_index(state.last());
   // A log with no steps may belong to a start that was given up.
   const bool lasts = primary_ || state.ledger.HasSteps();
   copy.set_committed(std::max(replica_.lost_through(), lasts ? state.applied() : 0));
   if (!config_.has_primary()) {
     const auto tip = state.LedgerAtTip(context_.job());
-    for (TaskId task = 0; tip.ok() && task < tip->tasks(); ++task) {
+    for (TaskIndex task = 0; tip.ok() && task < tip->tasks(); ++task) {
       *copy.add_marks() = tip->Mark(task);
     }
   }

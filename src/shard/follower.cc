@@ -50,15 +50,15 @@ bool Follower::Accepts(ConnectionId connection, uint64_t stream) {
 }
 
 // A probe names the attempt that it is meant for, so a restarted copy, which has forgotten the
-// reigns that it saw, cannot be mistaken for the in-sync member that it once was.
+// terms that it saw, cannot be mistaken for the in-sync member that it once was.
 void Follower::OnProbe(ConnectionId connection, const pb::Replication& message) {
   const pb::Probe& probe = message.probe();
-  if (probe.job() != context_.job().id() || probe.to() != context_.self() ||
-      probe.reign() < reign_ || replica_.failed()) {
+  if (probe.job() != context_.job().id() || probe.to() != context_.self() || probe.term() < term_ ||
+      replica_.failed()) {
     return SendClosed(connection, message.stream());
   }
   Drop();
-  reign_ = probe.reign();
+  term_ = probe.term();
   stream_ = Stream{.connection = connection, .id = message.stream(), .last_sent = context_.now};
   last_heard_ = context_.now;
 }
@@ -78,9 +78,9 @@ void Follower::OnClosed(ConnectionId connection) {
   if (stream_ && stream_->connection == connection) Drop();
 }
 
-void Follower::LearnReign(uint64_t reign) {
-  if (reign <= reign_) return;
-  reign_ = reign;
+void Follower::LearnTerm(uint64_t term) {
+  if (term <= term_) return;
+  term_ = term;
   last_heard_.reset();
   Drop();
 }

@@ -13,12 +13,12 @@ class Follower {
   bool OnMessage(ConnectionId connection, const pb::Replication& message);
   bool OnEntry(ConnectionId connection, const EntryFrameHeader& header, ByteView entry);
   void OnClosed(ConnectionId connection);
-  // From now on, primaries of earlier reigns get no acknowledgement from this copy.
-  void LearnReign(uint64_t reign);
+  // From now on, primaries of earlier terms get no acknowledgement from this copy.
+  void LearnTerm(uint64_t term);
   void Poll();
 
   bool following() const { return stream_.has_value(); }
-  uint64_t reign() const { return reign_; }
+  uint64_t term() const { return term_; }
   std::optional<Time> last_heard() const { return last_heard_; }
 
  private:
@@ -41,7 +41,7 @@ class Follower {
 
   ServerContext& context_;
   Replica& replica_;
-  uint64_t reign_ = 0;
+  uint64_t term_ = 0;
   std::optional<Stream> stream_;
   std::optional<Time> last_heard_;
 };

@@ -30,14 +30,14 @@ absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step) {
 }
 
 Ledger::Ledger(const pb::JobSpec& job)
-    : lines_(job.workers(), Line{.clocks = std::vector<Clock>(job.matrices_size())}),
+    : lines_(job.workers(), Line{.clocks = std::vector<TaskClock>(job.matrices_size())}),
       lowest_(job.matrices_size(), Lowest{0, job.workers()}) {}
 
 absl::StatusOr<Ledger> Ledger::Load(const pb::JobSpec& job, const pb::SnapshotHead& head) {
   const absl::Status misfit = absl::DataLossError("its ledger does not fit the job");
   Ledger ledger(job);
   if (static_cast<size_t>(head.tasks_size()) != ledger.tasks()) return misfit;
-  for (TaskId task = 0; task < ledger.tasks(); ++task) {
+  for (TaskIndex task = 0; task < ledger.tasks(); ++task) {
     const pb::LedgerLine& saved = head.tasks(static_cast<int>(task));
     const pb::Welcome& progress = saved.progress();
     if (progress.clocks_size() != job.matrices_size()) return misfit;
@@ -61,7 +61,7 @@ absl::StatusOr<Ledger> Ledger::Load(const pb::JobSpec& job, const pb::SnapshotHe
 }
 
 void Ledger::Save(pb::SnapshotHead& head) const {
-  for (TaskId task = 0; task < tasks(); ++task) {
+  for (TaskIndex task = 0; task < tasks(); ++task) {
     pb::LedgerLine& saved = *head.add_tasks();
     saved.set_attempt(attempt(task));
     *saved.mutable_progress() = Describe(task);
@@ -71,8 +71,8 @@ void Ledger::Save(pb::SnapshotHead& head) const {
   head.set_loss(totals_.loss);
 }
 
-std::optional<Ledger::Objection> Ledger::JudgeAttempt(TaskId task, Attempt attempt) const {
-  const Attempt fenced = lines_[task].attempt;
+std::optional<Ledger::Objection> Ledger::JudgeAttempt(TaskIndex task, AttemptNumber attempt) const {
+  const AttemptNumber fenced = lines_[task].attempt;
   if (attempt == fenced) return std::nullopt;
   return Objection{attempt < fenced ? pb::Refusal::SUPERSEDED : pb::Refusal::GAP,
                    absl::StrCat("task ", task, " belongs to attempt ", fenced, ", not ", attempt)};
@@ -136,7 +136,7 @@ void Ledger::Record(const TaskFence& fence) {
   }
 }
 
-void Ledger::LeaveClock(MatrixId matrix, Clock clock) {
+void Ledger::LeaveClock(MatrixId matrix, TaskClock clock) {
   Lowest& lowest = lowest_[matrix];
   if (clock == lowest.clock && --lowest.tasks == 0) FindLowest(matrix);
 }
@@ -155,7 +155,7 @@ bool Ledger::HasSteps() const {
   return std::ranges::any_of(lines_, [](const Line& line) { return line.steps > 0; });
 }
 
-pb::Welcome Ledger::Describe(TaskId task) const {
+pb::Welcome Ledger::Describe(TaskIndex task) const {
   const Line& line = lines_[task];
   pb::Welcome welcome;
   welcome.set_steps(line.steps);
@@ -171,7 +171,7 @@ pb::Welcome Ledger::Describe(TaskId task) const {
   return welcome;
 }
 
-pb::TaskMark Ledger::Mark(TaskId task) const {
+pb::TaskMark Ledger::Mark(TaskIndex task) const {
   pb::TaskMark mark;
   mark.set_task(task);
   mark.set_attempt(lines_[task].attempt);

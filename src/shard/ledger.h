@@ -19,14 +19,14 @@ struct Step {
 absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step);
 
 struct TaskFence {
-  TaskId task = 0;
-  Attempt attempt = 0;
+  TaskIndex task = 0;
+  AttemptNumber attempt = 0;
   uint64_t retired = 0;
 };
 
 class Ledger {
  public:
-  static constexpr Clock kNoTaskLeft = std::numeric_limits<Clock>::max();
+  static constexpr TaskClock kNoTaskLeft = std::numeric_limits<TaskClock>::max();
 
   struct Totals {
     uint64_t rows = 0;
@@ -46,7 +46,7 @@ class Ledger {
 
   // No objection means that the step is the task's next, or repeats one that the ledger holds.
   std::optional<Objection> Judge(const StepHeader& header, std::span<const Section> sections) const;
-  std::optional<Objection> JudgeAttempt(TaskId task, Attempt attempt) const;
+  std::optional<Objection> JudgeAttempt(TaskIndex task, AttemptNumber attempt) const;
   bool Holds(const StepHeader& header) const { return header.number < steps(header.task); }
 
   // The step must be the task's next.
@@ -54,11 +54,11 @@ class Ledger {
   void Record(const TaskFence& fence);
 
   size_t tasks() const { return lines_.size(); }
-  Attempt attempt(TaskId task) const { return lines_[task].attempt; }
-  StepNumber steps(TaskId task) const { return lines_[task].steps; }
+  AttemptNumber attempt(TaskIndex task) const { return lines_[task].attempt; }
+  StepNumber steps(TaskIndex task) const { return lines_[task].steps; }
   // The lowest clock of any task that has not retired.
-  Clock lowest_clock(MatrixId matrix) const { return lowest_[matrix].clock; }
-  bool IsBelow(TaskId task, MatrixId matrix, Clock clock) const {
+  TaskClock lowest_clock(MatrixId matrix) const { return lowest_[matrix].clock; }
+  bool IsBelow(TaskIndex task, MatrixId matrix, TaskClock clock) const {
     return !lines_[task].retired && lines_[task].clocks[matrix] < clock;
   }
   uint32_t retired_tasks() const { return retired_tasks_; }
@@ -66,12 +66,14 @@ class Ledger {
   StepNumber mean_steps() const {
     return active_steps_ / std::max<size_t>(tasks() - retired_tasks_, 1);
   }
-  bool IsBehind(TaskId task) const { return !lines_[task].retired && steps(task) < mean_steps(); }
+  bool IsBehind(TaskIndex task) const {
+    return !lines_[task].retired && steps(task) < mean_steps();
+  }
   const Totals& totals() const { return totals_; }
 
   bool HasSteps() const;
-  pb::Welcome Describe(TaskId task) const;
-  pb::TaskMark Mark(TaskId task) const;
+  pb::Welcome Describe(TaskIndex task) const;
+  pb::TaskMark Mark(TaskIndex task) const;
 
  private:
   struct RecentStep {
@@ -79,20 +81,20 @@ class Ledger {
     std::vector<uint32_t> ticked;
   };
   struct Line {
-    Attempt attempt = 1;
+    AttemptNumber attempt = 1;
     bool retired = false;
     StepNumber steps = 0;
-    std::vector<Clock> clocks;
+    std::vector<TaskClock> clocks;
     std::deque<RecentStep> recent;  // The last of them is step `steps - 1`.
     StepNumber first_recent() const { return steps - recent.size(); }
   };
   struct Lowest {
-    Clock clock = 0;
+    TaskClock clock = 0;
     size_t tasks = 0;  // How many stand at it, so that a tick seldom needs a scan.
   };
 
   void FindLowest(MatrixId matrix);
-  void LeaveClock(MatrixId matrix, Clock clock);
+  void LeaveClock(MatrixId matrix, TaskClock clock);
 
   std::vector<Line> lines_;
   std::vector<Lowest> lowest_;

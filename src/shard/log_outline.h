@@ -1,5 +1,5 @@
-// Operations on a log's outline. One process writes all entries of a reign, so two logs that
-// agree on an entry's reign and index agree on everything up to it.
+// Operations on a log's outline. One process writes all entries of a term, so two logs that
+// agree on an entry's term and index agree on everything up to it.
 #pragma once
 
 #include "log/log_entry.h"
@@ -7,35 +7,35 @@
 
 namespace nightjar {
 
-inline uint64_t LastReign(const pb::LogOutline& log) {
-  return log.reigns().empty() ? 0 : log.reigns().rbegin()->reign();
+inline uint64_t LastTerm(const pb::LogOutline& log) {
+  return log.terms().empty() ? 0 : log.terms().rbegin()->term();
 }
 
 inline void ExtendOutline(pb::LogOutline& log, const EntryHeader& entry) {
-  if (entry.reign != LastReign(log)) {
-    pb::LogPosition& start = *log.add_reigns();
-    start.set_reign(entry.reign);
+  if (entry.term != LastTerm(log)) {
+    pb::LogPosition& start = *log.add_terms();
+    start.set_term(entry.term);
     start.set_index(entry.index);
   }
   log.set_last_index(entry.index);
 }
 
 inline void CutOutline(pb::LogOutline& log, LogIndex last) {
-  while (!log.reigns().empty() && log.reigns().rbegin()->index() > last) {
-    log.mutable_reigns()->RemoveLast();
+  while (!log.terms().empty() && log.terms().rbegin()->index() > last) {
+    log.mutable_terms()->RemoveLast();
   }
   log.set_last_index(last);
 }
 
 // The last entry that both logs hold.
 inline LogIndex CommonPrefix(const pb::LogOutline& a, const pb::LogOutline& b) {
-  const auto end_of_reign = [](const pb::LogOutline& log, int i) {
-    return i + 1 < log.reigns_size() ? log.reigns(i + 1).index() - 1 : log.last_index();
+  const auto end_of_term = [](const pb::LogOutline& log, int i) {
+    return i + 1 < log.terms_size() ? log.terms(i + 1).index() - 1 : log.last_index();
   };
   LogIndex common = 0;
-  for (int i = 0; i < std::min(a.reigns_size(), b.reigns_size()); ++i) {
-    if (a.reigns(i).reign() != b.reigns(i).reign()) break;
-    common = std::min(end_of_reign(a, i), end_of_reign(b, i));
+  for (int i = 0; i < std::min(a.terms_size(), b.terms_size()); ++i) {
+    if (a.terms(i).term() != b.terms(i).term()) break;
+    common = std::min(end_of_term(a, i), end_of_term(b, i));
   }
   return common;
 }

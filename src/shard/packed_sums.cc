@@ -11,7 +11,7 @@ namespace {
 constexpr int kRegionBits = 16;
 
 size_t RegionsOf(const pb::JobSpec& job, uint16_t matrix) {
-  return (RowsInShard(job.matrices(matrix), 0, job.servers()) >> kRegionBits) + 1;
+  return (ShardMap(job).RowsIn(job.matrices(matrix), 0) >> kRegionBits) + 1;
 }
 
 NJ_VECTORIZED void WidenRows(std::span<const uint16_t> rows, uint32_t first, uint32_t* out) {

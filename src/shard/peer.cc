@@ -14,10 +14,10 @@ constexpr Duration kRetryDelay = 200ms;
 
 }  // namespace
 
-Peer::Peer(ServerContext& context, Replica& replica, uint64_t reign, pb::Member member, bool joins)
+Peer::Peer(ServerContext& context, Replica& replica, uint64_t term, pb::Member member, bool joins)
     : context_(context),
       replica_(replica),
-      reign_(reign),
+      term_(term),
       member_(std::move(member)),
       wants_fresh_snapshot_(joins),
       retry_at_(context.now),
@@ -58,7 +58,7 @@ void Peer::Connect() {
   probe.set_job(context_.job().id());
   *probe.mutable_from() = context_.self();
   *probe.mutable_to() = member_;
-  probe.set_reign(reign_);
+  probe.set_term(term_);
   Send(message);
 }
 

@@ -8,7 +8,7 @@ namespace nightjar {
 
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
-  Peer(ServerContext& context, Replica& replica, uint64_t reign, pb::Member member, bool joins);
+  Peer(ServerContext& context, Replica& replica, uint64_t term, pb::Member member, bool joins);
   ~Peer();
   Peer(const Peer&) = delete;
   Peer& operator=(const Peer&) = delete;
@@ -42,7 +42,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   ServerContext& context_;
   Replica& replica_;
-  const uint64_t reign_;
+  const uint64_t term_;
   const pb::Member member_;
   bool wants_fresh_snapshot_;
 

@@ -84,7 +84,7 @@ void Primary::OnHello(ConnectionId connection, const pb::Hello& hello) {
     pb::Control message;
     *message.mutable_welcome() = committed().Describe(greeted.task);
     message.mutable_welcome()->set_shard(replica_.shard());
-    message.mutable_welcome()->set_reign(replicator_.reign());
+    message.mutable_welcome()->set_term(replicator_.term());
     context_.Send(greeted.connection, message);
   });
 }
@@ -301,9 +301,9 @@ void Primary::Report(pb::CopyReport& copy, pb::ServerReport& report) const {
   copy.set_retired_tasks(committed().retired_tasks());
   copy.set_parked_reads(static_cast<uint32_t>(gate_.waiting()));
   report.set_queued_bytes(report.queued_bytes() + replicator_.uncommitted_bytes());
-  const std::vector<TaskId> holding = gate_.HoldingTasks();
+  const std::vector<TaskIndex> holding = gate_.HoldingTasks();
   copy.mutable_holding_tasks()->Add(holding.begin(), holding.end());
-  for (TaskId task = 0; task < tip_.tasks(); ++task) {
+  for (TaskIndex task = 0; task < tip_.tasks(); ++task) {
     // One that drops behind is named before it holds anyone, so that it can be replaced in time.
     const bool dropping = tip_.IsBehind(task) && context_.now - last_heard_[task] >= kQuietTask;
     const bool holds = std::ranges::binary_search(holding, task);

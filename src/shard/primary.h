@@ -1,4 +1,4 @@
-// What a shard's primary does for workers and the master during one reign. It admits changes
+// What a shard's primary does for workers and the master during one term. It admits changes
 // against the log's tip, and answers only from what is committed.
 #pragma once
 
@@ -32,8 +32,8 @@ class Primary {
   struct Session {
     uint64_t id;
     ConnectionId connection;
-    TaskId task;
-    Attempt attempt;
+    TaskIndex task;
+    AttemptNumber attempt;
     bool welcomed = false;
     bool refused = false;
     LogIndex last_push = 0;  // The entry that its newest push waits for.

@@ -59,9 +59,9 @@ void ReadGate::Forget(uint64_t session) {
   }
 }
 
-std::vector<TaskId> ReadGate::HoldingTasks() const {
-  std::vector<TaskId> holding;
-  for (TaskId task = 0; task < ledger_.tasks() && waiting_ > 0; ++task) {
+std::vector<TaskIndex> ReadGate::HoldingTasks() const {
+  std::vector<TaskIndex> holding;
+  for (TaskIndex task = 0; task < ledger_.tasks() && waiting_ > 0; ++task) {
     for (MatrixId matrix = 0; matrix < parked_.size(); ++matrix) {
       const auto& reads = parked_[matrix];
       if (reads.empty() || !ledger_.IsBelow(task, matrix, reads.begin()->first)) continue;

@@ -38,11 +38,11 @@ class ReadGate {
   bool has_allowed() const { return !allowed_.empty(); }
   size_t waiting() const { return waiting_; }
   // The tasks that keep the next reads waiting.
-  std::vector<TaskId> HoldingTasks() const;
+  std::vector<TaskIndex> HoldingTasks() const;
 
  private:
-  Clock ClockNeeded(const SectionHeader& section) const {
-    return section.clock - std::min<Clock>(section.clock, context_.job().staleness());
+  TaskClock ClockNeeded(const SectionHeader& section) const {
+    return section.clock - std::min<TaskClock>(section.clock, context_.job().staleness());
   }
   void Place(ParkedRead read);
   void Refund(const ParkedRead& read);
@@ -50,7 +50,7 @@ class ReadGate {
   ServerContext& context_;
   const Ledger& ledger_;
   // A read waits under the first matrix that is not ready, by the clock that it needs there.
-  std::vector<std::multimap<Clock, ParkedRead>> parked_;
+  std::vector<std::multimap<TaskClock, ParkedRead>> parked_;
   size_t waiting_ = 0;
   std::deque<ParkedRead> allowed_;
 };

@@ -105,9 +105,9 @@ void Replica::KeepThrough(LogIndex index) {
   OnDisk([this, index] { return log_files_.KeepThrough(index); });
 }
 
-void Replica::Commit(LogIndex index, std::optional<uint64_t> own_reign) {
+void Replica::Commit(LogIndex index, std::optional<uint64_t> own_term) {
   const absl::Status status =
-      state_->ApplyThrough(context_.job(), std::min(index, synced_), own_reign);
+      state_->ApplyThrough(context_.job(), std::min(index, synced_), own_term);
   if (!status.ok()) Fail(status);
 }
 

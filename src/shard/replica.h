@@ -29,7 +29,7 @@ class Replica {
   void Append(SharedBytes entry) { state_->Append(std::move(entry)); }
   void KeepThrough(LogIndex index);
   // Applies as much of that as is synced here.
-  void Commit(LogIndex index, std::optional<uint64_t> own_reign = {});
+  void Commit(LogIndex index, std::optional<uint64_t> own_term = {});
   void Fail(const absl::Status& status);
   void Poll();
 

@@ -16,11 +16,11 @@ constexpr Duration kLongestGathering = 100ms;
 Replicator::Replicator(ServerContext& context, Replica& replica, const pb::ShardConfig& config)
     : context_(context),
       replica_(replica),
-      reign_(config.reign()),
+      term_(config.term()),
       first_index_(open_index()),
       merger_(context.job()) {
   Reconfigure(config);
-  // The inherited tail is committed by committing an entry of this reign after it.
+  // The inherited tail is committed by committing an entry of this term after it.
   OpenEntry();
   Seal();
 }
@@ -34,7 +34,7 @@ void Replicator::Reconfigure(const pb::ShardConfig& config) {
         std::ranges::find_if(members_, [&](const Member& m) { return m.peer->member() == id; });
     members.push_back({known != members_.end()
                            ? known->peer
-                           : std::make_shared<Peer>(context_, replica_, reign_, id, !in_sync),
+                           : std::make_shared<Peer>(context_, replica_, term_, id, !in_sync),
                        in_sync});
   };
   for (const pb::Member& id : config.in_sync()) add(id, true);
@@ -80,7 +80,7 @@ void Replicator::Seal() {
   // Growing by doubling would copy every step again.
   usual_entry_bytes_ =
       std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3), 2 * kFullEntryBytes);
-  const EntryHeader header{reign_, open_index(), replica_.state().applied()};
+  const EntryHeader header{term_, open_index(), replica_.state().applied()};
   replica_.Append(SealEntry(std::exchange(open_, Bytes()), header));
   sealed_at_.push_back(context_.now);
 }
@@ -93,7 +93,7 @@ void Replicator::Commit() {
   }
   if (committed < first_index_) return;
   if (!serving()) context_.report_soon = true;
-  replica_.Commit(committed, reign_);
+  replica_.Commit(committed, term_);
   while (sealed_at_.size() > replica_.state().tail.size()) sealed_at_.pop_front();
 }
 

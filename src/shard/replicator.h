@@ -1,4 +1,4 @@
-// The primary's side of replication for one reign: it groups changes into entries, and decides
+// The primary's side of replication for one term: it groups changes into entries, and decides
 // when they are committed and when a joiner may be added.
 #pragma once
 
@@ -11,7 +11,7 @@ class Replicator {
  public:
   Replicator(ServerContext& context, Replica& replica, const pb::ShardConfig& config);
 
-  // A later epoch of the same reign.
+  // A later epoch of the same term.
   void Reconfigure(const pb::ShardConfig& config);
   void OnMessage(ConnectionId connection, const pb::Replication& message);
   void OnClosed(ConnectionId connection);
@@ -29,7 +29,7 @@ class Replicator {
   // gains from its commit.
   void Poll(bool awaited);
 
-  uint64_t reign() const { return reign_; }
+  uint64_t term() const { return term_; }
   bool serving() const { return replica_.state().applied() >= first_index_; }
   size_t uncommitted_bytes() const { return replica_.state().tail_bytes + open_bytes(); }
   void Report(pb::CopyReport& copy, pb::ServerReport& report) const;
@@ -50,7 +50,7 @@ class Replicator {
 
   ServerContext& context_;
   Replica& replica_;
-  const uint64_t reign_;
+  const uint64_t term_;
   const LogIndex first_index_;
   std::vector<Member> members_;
   Bytes open_;
@@ -59,7 +59,7 @@ class Replicator {
   std::optional<uint64_t> window_rows_;  // What the weights will say once all steps are applied.
   Time opened_at_;
   size_t usual_entry_bytes_ = 0;
-  std::deque<Time> sealed_at_;  // Of this reign's uncommitted entries.
+  std::deque<Time> sealed_at_;  // Of this term's uncommitted entries.
 };
 
 }  // namespace nightjar

@@ -21,13 +21,9 @@ class ServerNode final : public Server {
     const pb::JobSpec& job = context_.job();
     context_.random.seed(context_.setup.seed);
     context_.servers.resize(job.servers());
-    for (ShardId shard = 0; shard < job.servers(); ++shard) {
-      for (uint32_t copy = 0; copy < job.replicas(); ++copy) {
-        if (ServerOfCopy(job, shard, copy) == context_.setup.id) {
-          copies_.try_emplace(shard, context_, shard);
-        }
-      }
-    }
+    std::vector<ShardId> held = ShardMap(job).ShardsOf(context_.setup.id);
+    std::sort(held.begin(), held.end());
+    for (const ShardId shard : held) copies_.try_emplace(shard, context_, shard);
   }
 
   void SetMasterAddress(const std::string& address) override {
@@ -139,7 +135,7 @@ class ServerNode final : public Server {
     return true;
   }
 
-  bool IsTask(TaskId task) const { return task < context_.job().workers(); }
+  bool IsTask(TaskIndex task) const { return task < context_.job().workers(); }
 
   void OnPlacement(const pb::Placement& placement) {
     for (const pb::ServerAddress& server : placement.servers()) {

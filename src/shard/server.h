@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "protocol/layout.h"
 #include "protocol/ports.h"
+#include "protocol/shard_map.h"
 #include "weights/weights.h"
 
 namespace nightjar {
@@ -15,7 +15,7 @@ namespace nightjar {
 struct ServerSetup {
   pb::JobSpec job;
   ServerId id = 0;
-  Attempt attempt = 0;
+  AttemptNumber attempt = 0;
   std::string address;  // Where it listens.
   uint64_t seed = 0;    // For jitter.
 

@@ -44,7 +44,7 @@ struct Puppet : Node {
   std::vector<Answer> replies;
   std::map<ServerId, ConnectionId> servers;
   std::map<ServerId, pb::CopyReport> reports;  // Of shard 0.
-  std::map<ServerId, std::vector<TaskId>> silent_tasks;
+  std::map<ServerId, std::vector<TaskIndex>> silent_tasks;
   bool closed = false;
 };
 
@@ -103,8 +103,8 @@ class ServerTest : public testing::Test {
     pb::Control message;
     pb::ShardConfig& config = *message.mutable_placement()->add_shards();
     config.set_epoch(++epoch_);
-    if (std::exchange(primary_, Member(primary)) != primary_) reign_ = epoch_;
-    config.set_reign(reign_);
+    if (std::exchange(primary_, Member(primary)) != primary_) term_ = epoch_;
+    config.set_term(term_);
     *config.mutable_primary() = primary_;
     for (const ServerId id : in_sync) *config.add_in_sync() = Member(id);
     for (const ServerId id : joining) *config.add_joining() = Member(id);
@@ -119,7 +119,7 @@ class ServerTest : public testing::Test {
     Settle();
   }
 
-  void Fence(TaskId task, Attempt attempt, bool retired = false) {
+  void Fence(TaskIndex task, AttemptNumber attempt, bool retired = false) {
     pb::Control message;
     pb::TaskMark& mark = *message.mutable_fence()->add_tasks();
     mark.set_task(task);
@@ -129,7 +129,7 @@ class ServerTest : public testing::Test {
     Settle();
   }
 
-  Puppet& Join(TaskId task, Attempt attempt = 1) {
+  Puppet& Join(TaskIndex task, AttemptNumber attempt = 1) {
     Puppet& worker = NewPuppet(absl::StrCat("worker", world_.NewId()));
     worker.connection = worker.process->Connect(absl::StrCat("server", primary_.server()));
     pb::Control message;
@@ -164,7 +164,7 @@ class ServerTest : public testing::Test {
     Request(worker, step, {});
   }
 
-  std::optional<int64_t> Pull(Puppet& worker, Clock clock) {
+  std::optional<int64_t> Pull(Puppet& worker, TaskClock clock) {
     Bytes read;
     read.Put(ReadHeader{world_.NewId()});
     read.Put(SectionHeader{clock, 1, 0, Encoding::kInt64});
@@ -195,12 +195,12 @@ class ServerTest : public testing::Test {
   std::array<sim::SimDisk, 3> disks_{sim::SimDisk(world_), sim::SimDisk(world_),
                                      sim::SimDisk(world_)};
   std::array<sim::Process*, 3> processes_{};
-  std::array<Attempt, 3> attempts_{};
+  std::array<AttemptNumber, 3> attempts_{};
   std::array<const Weights*, 3> first_weights_{};  // Of shard 0, until it loads a snapshot.
   Puppet& master_ = NewPuppet("master");
   pb::Member primary_;
   uint64_t epoch_ = 0;
-  uint64_t reign_ = 0;
+  uint64_t term_ = 0;
 };
 
 TEST_F(ServerTest, RepeatedStepIsAcknowledgedButAppliedOnce) {

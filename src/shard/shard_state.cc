@@ -48,11 +48,11 @@ void ShardState::KeepThrough(LogIndex index) {
 }
 
 absl::Status ShardState::ApplyThrough(const pb::JobSpec& job, LogIndex index,
-                                      std::optional<uint64_t> own_reign) {
+                                      std::optional<uint64_t> own_term) {
   while (applied() < index && !tail.empty()) {
     const ByteView entry = tail.front()->view();
     NJ_RETURN_IF_ERROR(
-        PlayEntry(job, entry, ledger, weights.get(), HeaderOf(entry).reign == own_reign));
+        PlayEntry(job, entry, ledger, weights.get(), HeaderOf(entry).term == own_term));
     tail_bytes -= entry.size();
     bytes_since_snapshot += entry.size();
     tail.pop_front();

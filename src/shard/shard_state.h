@@ -26,9 +26,9 @@ struct ShardState {
 
   void Append(SharedBytes entry);
   void KeepThrough(LogIndex index);
-  // Entries of `own_reign` were checked by this process, which admitted their steps.
+  // Entries of `own_term` were checked by this process, which admitted their steps.
   absl::Status ApplyThrough(const pb::JobSpec& job, LogIndex index,
-                            std::optional<uint64_t> own_reign = {});
+                            std::optional<uint64_t> own_term = {});
   // The ledger as it will be once the whole tail is applied.
   absl::StatusOr<Ledger> LedgerAtTip(const pb::JobSpec& job) const;
   // The first record of a snapshot of what is applied.

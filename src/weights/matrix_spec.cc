@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "protocol/shard_map.h"
+
 namespace nightjar {
 namespace {
 
@@ -60,7 +62,7 @@ absl::Status CheckMatrices(const pb::JobSpec& job) {
     return absl::InvalidArgumentError("a job needs servers, and 1 to 65536 matrices");
   }
   for (const pb::MatrixSpec& matrix : job.matrices()) {
-    if (const char* fault = FindFault(matrix, job.servers())) {
+    if (const char* fault = FindFault(matrix, ShardMap(job).shards())) {
       return absl::InvalidArgumentError(absl::StrCat("matrix ", matrix.name(), ": ", fault));
     }
   }

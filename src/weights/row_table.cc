@@ -229,7 +229,7 @@ class RowTable final : public Table {
 
   void AddNoise(Key key, float* zeros) const {
     if (!noisy_ || key < slice_.summed_below) return;
-    const Key job_key = slice_.sparse ? key : key * slice_.shards + slice_.shard;
+    const Key job_key = slice_.map.GlobalKey(slice_.spec, slice_.shard, key);
     FillWithNoise(slice_.seed, slice_.matrix, job_key, slice_.spec.init_scale(),
                   std::span(zeros, width_).subspan(slice_.spec.bias_values()));
   }

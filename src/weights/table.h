@@ -14,7 +14,7 @@ struct Slice {
   pb::MatrixSpec spec;
   MatrixId matrix = 0;
   ShardId shard = 0;
-  uint32_t shards = 1;
+  ShardMap map;
   uint64_t seed = 0;
   bool sparse = false;
   uint64_t rows = 0;          // Of a dense matrix, in this shard.
@@ -22,9 +22,8 @@ struct Slice {
 
   bool adagrad() const { return spec.rule() == pb::MatrixSpec::WINDOW_ADAGRAD; }
   bool HoldsAll(std::span<const Key> keys) const {
-    return std::ranges::all_of(keys, [this](Key key) {
-      return sparse ? ShardOfKey(spec, key, shards) == shard : key < rows;
-    });
+    return std::ranges::all_of(
+        keys, [this](Key key) { return sparse ? map.ShardOf(spec, key) == shard : key < rows; });
   }
 };
 

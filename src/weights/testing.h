@@ -105,8 +105,8 @@ inline TestStep RandomStep(const pb::JobSpec& job, ShardId shard, size_t count,
       Key key = i % 2 == 0 ? random() % 100 : random();
       if (!IsSparse(spec)) key %= spec.rows();
       const uint64_t seed = random();
-      if (ShardOfKey(spec, key, job.servers()) != shard) continue;
-      keys.push_back(IsSparse(spec) ? key : key / job.servers());
+      if (ShardMap(job).ShardOf(spec, key) != shard) continue;
+      keys.push_back(ShardMap(job).LocalKey(spec, key));
       for (uint32_t j = 0; j < spec.width(); ++j) {
         integers.push_back(static_cast<int64_t>(Mix64(seed + j)));
         floats.push_back(static_cast<float>(integers.back()) * 0x1p-63F);

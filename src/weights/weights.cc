@@ -25,12 +25,11 @@ struct ChunkHeader {
 
 Slice SliceOf(const pb::JobSpec& job, MatrixId matrix, ShardId shard) {
   const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
-  Slice slice{spec, matrix, shard, job.servers(), job.seed(), IsSparse(spec)};
+  Slice slice{spec, matrix, shard, ShardMap(job), job.seed(), IsSparse(spec)};
   slice.summed_below = spec.summed_rows();
   if (!slice.sparse) {
-    slice.rows = RowsInShard(spec, shard, slice.shards);
-    slice.summed_below =
-        std::min(slice.rows, (slice.summed_below + slice.shards - 1 - shard) / slice.shards);
+    slice.rows = slice.map.RowsIn(spec, shard);
+    slice.summed_below = std::min(slice.rows, slice.map.KeysBelow(slice.summed_below, shard));
   }
   return slice;
 }
@@ -237,7 +236,7 @@ class ShardWeights final : public Weights {
 
 absl::StatusOr<std::unique_ptr<Weights>> Weights::Create(const pb::JobSpec& job, ShardId shard) {
   NJ_RETURN_IF_ERROR(CheckMatrices(job));
-  NJ_CHECK(shard < job.servers());
+  NJ_CHECK(shard < ShardMap(job).shards());
   auto weights = std::make_unique<ShardWeights>(job, shard);
   if (!weights->Allocate()) {
     return absl::ResourceExhaustedError(absl::StrCat("not enough memory for shard ", shard));

@@ -46,7 +46,7 @@ std::vector<std::string> SnapshotRecords(ShardState& state) {
 }
 
 SharedBytes MakeEntry(LogIndex index, std::mt19937_64& random) {
-  const auto task = static_cast<TaskId>((index - 1) % Setup().job.workers());
+  const auto task = static_cast<TaskIndex>((index - 1) % Setup().job.workers());
   const StepNumber number = (index - 1) / Setup().job.workers();
   const TestStep drawn = RandomStep(Setup().job, 0, 2, random);
   Step step{{task, 1, number, number}, {drawn.sections().begin(), drawn.sections().end()}};

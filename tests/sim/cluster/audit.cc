@@ -32,12 +32,12 @@ const pb::ProcessStatus& AtOrEmpty(const Processes& processes, int index) {
 Audit::Audit(World& world, const Scenario& scenario)
     : world_(world),
       scenario_(scenario),
-      tasks_(scenario.job.workers(), {.lines = std::vector<Line>(scenario.job.servers())}),
-      digests_(scenario.job.servers()),
-      owed_(scenario.job.servers()) {}
+      tasks_(scenario.job.workers(), {.lines = std::vector<Line>(ShardMap(scenario.job).shards())}),
+      digests_(ShardMap(scenario.job).shards()),
+      owed_(ShardMap(scenario.job).shards()) {}
 
 void Audit::Started(const pb::ProcessId& process) {
-  std::set<Attempt>& attempts = started_[{process.role(), process.id()}];
+  std::set<AttemptNumber>& attempts = started_[{process.role(), process.id()}];
   const bool is_new = attempts.insert(process.attempt()).second;
   Require(is_new || !history_holds_, "one process an attempt", process.ShortDebugString(),
           " started twice");
@@ -46,7 +46,7 @@ void Audit::Started(const pb::ProcessId& process) {
           "healthy replaced", process.ShortDebugString(), " replaces a healthy process");
   if (process.role() != pb::ProcessId::WORKER) return;
   Task& task = tasks_[process.id()];
-  task.attempt = std::max(task.attempt, process.attempt());
+  task.attempt = std::max<AttemptNumber>(task.attempt, process.attempt());
 }
 
 // An agent that the master hears late rightly takes work from a machine with too few cores.
@@ -57,8 +57,8 @@ void Audit::Replaced(const pb::Replacement& entry) {
   }
 }
 
-bool Audit::IsFarAhead(TaskId task) const {
-  for (TaskId other = 0; other < tasks_.size() && tasks_[task].ran_blind; ++other) {
+bool Audit::IsFarAhead(TaskIndex task) const {
+  for (TaskIndex other = 0; other < tasks_.size() && tasks_[task].ran_blind; ++other) {
     if (!HasFinished(other) &&
         SavedSteps(task) > SavedSteps(other) + scenario_.job.staleness() + 1) {
       return true;
@@ -67,28 +67,30 @@ bool Audit::IsFarAhead(TaskId task) const {
   return false;
 }
 
-Audit::Floor Audit::FloorOf(TaskId task) const {
+Audit::Floor Audit::FloorOf(TaskIndex task) const {
   const auto& clocks = AtOrEmpty(shown_->tasks(), static_cast<int>(task)).clocks();
   return {SavedSteps(task), clocks.empty() ? 0 : clocks[kFirstTally]};
 }
 
-void Audit::Joined(TaskId task, Attempt attempt, StepNumber next_step, const Floor& floor) {
+void Audit::Joined(TaskIndex task, AttemptNumber attempt, StepNumber next_step,
+                   const Floor& floor) {
   const StepNumber saved = std::max(floor.shown, history_holds_ ? floor.acknowledged : 0);
   Require(next_step >= saved, "acknowledged survives", "task ", task, " attempt ", attempt,
           " resumes at step ", next_step, " after ", saved, " were acknowledged");
 }
 
-void Audit::PushedRounded(TaskId task, Attempt attempt, StepNumber step, Key key, float gradient) {
+void Audit::PushedRounded(TaskIndex task, AttemptNumber attempt, StepNumber step, Key key,
+                          float gradient) {
   tasks_[task].rounded[{attempt, step}] = {key, gradient};
 }
 
-void Audit::Committed(TaskId task, Attempt attempt, bool blind) {
+void Audit::Committed(TaskIndex task, AttemptNumber attempt, bool blind) {
   tasks_[task].ran_blind |= blind;
   probes.Hit(Probe::kZombiePushed, attempt < tasks_[task].attempt);
   if (attempt == tasks_[task].attempt) tasks_[task].finished = false;
 }
 
-void Audit::Acknowledged(TaskId task, ShardId shard, StepNumber steps) {
+void Audit::Acknowledged(TaskIndex task, ShardId shard, StepNumber steps) {
   Line& line = tasks_[task].lines[shard];
   line.acknowledged = std::max(line.acknowledged, steps);
   Require(steps <= line.applied.size() || !history_holds_, "acknowledged survives", "shard ", shard,
@@ -100,19 +102,19 @@ void Audit::Acknowledged(TaskId task, ShardId shard, StepNumber steps) {
   }
 }
 
-StepNumber Audit::SavedSteps(TaskId task) const {
+StepNumber Audit::SavedSteps(TaskIndex task) const {
   return std::ranges::min_element(tasks_[task].lines, {}, &Line::acknowledged)->acknowledged;
 }
 
 // The row must be the sum of the task's first pushes, each in the version that the shard keeps.
-void Audit::CheckTally(TaskId task, MatrixId matrix, ShardId shard, const Tally& tally) {
-  const std::vector<Attempt>& applied = tasks_[task].lines[shard].applied;
+void Audit::CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally) {
+  const std::vector<AttemptNumber>& applied = tasks_[task].lines[shard].applied;
   Tally expected;
   constexpr int64_t kMostTicks = 100'000;  // Or a garbled row would hang the check, not fail it.
   for (; expected.ticks < std::min(tally.ticks, kMostTicks); ++expected.ticks) {
     const StepNumber step = expected.ticks * scenario_.periods[matrix];
     expected.stamps += Stamp(task, matrix, expected.ticks);
-    expected.attempts += step < applied.size() ? applied[step] : 0;
+    expected.attempts += step < applied.size() ? applied[step] : AttemptNumber();
   }
   Require(tally.stamps == expected.stamps, "exactly once", "shard ", shard, " holds ", tally.ticks,
           " pushes of task ", task, " to matrix ", matrix, ", and not the first of each clock");
@@ -120,12 +122,12 @@ void Audit::CheckTally(TaskId task, MatrixId matrix, ShardId shard, const Tally&
           shard, " shows another version of a step of task ", task);
 }
 
-void Audit::Read(MatrixId matrix, Clock clock, Key key, const Tally& tally) {
+void Audit::Read(MatrixId matrix, TaskClock clock, Key key, const Tally& tally) {
   if (!history_holds_) return;
-  const TaskId writer = key / scenario_.job.servers();
-  const ShardId shard = key % scenario_.job.servers();
+  const TaskIndex writer = key / ShardMap(scenario_.job).shards();
+  const ShardId shard = key % ShardMap(scenario_.job).shards();
   CheckTally(writer, matrix, shard, tally);
-  const auto ticks = static_cast<Clock>(tally.ticks);
+  const auto ticks = static_cast<TaskClock>(tally.ticks);
   if (ticks + scenario_.job.staleness() >= clock) return;
   Task& task = tasks_[writer];
   Require(task.finished && task.last_clocks.emplace(matrix, ticks).first->second == ticks,
@@ -156,10 +158,10 @@ void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<co
   const auto section = std::ranges::find_if(
       step, [](const Section& each) { return each.matrix == kFirstTally && each.count == 1; });
   NJ_CHECK(section != step.end());
-  const TaskId id = AsSpan<uint32_t>(section->keys)[0];
-  const auto attempt = static_cast<Attempt>(AsSpan<Tally>(section->values)[0].attempts);
+  const TaskIndex id = AsSpan<uint32_t>(section->keys)[0];
+  const auto attempt = static_cast<AttemptNumber>(AsSpan<Tally>(section->values)[0].attempts);
   Task& task = tasks_[id];
-  std::vector<Attempt>& applied = task.lines[shard].applied;
+  std::vector<AttemptNumber>& applied = task.lines[shard].applied;
   Require(section->clock == applied.size(), "exactly once", "shard ", shard, " applied step ",
           section->clock, " of task ", id, " after ", applied.size(), " steps");
   Require(attempt >= task.attempt, "superseded is refused", "shard ", shard, " applied step ",
@@ -168,7 +170,7 @@ void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<co
   applied.push_back(attempt);
   if (const auto push = task.rounded.find({attempt, section->clock}); push != task.rounded.end()) {
     const auto [key, gradient] = push->second;
-    const uint32_t shards = scenario_.job.servers();
+    const uint32_t shards = ShardMap(scenario_.job).shards();
     if (key % shards == shard) owed_[shard][key / shards] += gradient;
   }
 }
@@ -197,8 +199,8 @@ void Audit::Shown(const pb::JobStatus& status, const pb::JobStatus& before) {
   Require(master_pids_.emplace(master.attempt(), master.pid()).first->second == master.pid(),
           "one process an attempt", "two masters are attempt ", master.attempt());
   for (const pb::ProcessStatus& task : status.tasks()) {
-    tasks_[task.id()].attempt = std::max(tasks_[task.id()].attempt, task.attempt());
-    const Clock clock = task.clocks().empty() ? 0 : task.clocks(kFirstTally);
+    tasks_[task.id()].attempt = std::max<AttemptNumber>(tasks_[task.id()].attempt, task.attempt());
+    const TaskClock clock = task.clocks().empty() ? 0 : task.clocks(kFirstTally);
     for (const Line& line : tasks_[task.id()].lines) {
       Require(clock <= line.applied.size(), "status shows saved clocks", "task ", task.id(),
               " is shown at ", clock, " and a shard has ", line.applied.size());
@@ -238,11 +240,11 @@ void Audit::Published(const pb::Publication& publication) {
     if (part.shard() != parts.size() || !parts_.contains(part.name())) break;
     parts.push_back(&parts_[part.name()]);
   }
-  if (parts.size() != scenario_.job.servers()) {
+  if (parts.size() != ShardMap(scenario_.job).shards()) {
     return Require(false, "model is exact", "shard ", parts.size(), " has no part");
   }
   CheckRecords(parts, publication.status());
-  for (TaskId task = 0; task < tasks_.size(); ++task) CheckTallies(task, parts);
+  for (TaskIndex task = 0; task < tasks_.size(); ++task) CheckTallies(task, parts);
 
   double held_out = 0;
   for (const pb::Split& split : scenario_.plan.eval()) {
@@ -256,8 +258,7 @@ void Audit::CheckRecords(const std::vector<const Part*>& parts, const pb::JobSta
   const pb::JobSpec& job = scenario_.job;
   uint64_t rows = 0;
   for (Key record = 0; record < scenario_.records; ++record) {
-    const auto& held =
-        parts[ShardOfKey(job.matrices(kRecordMatrix), record, job.servers())]->records;
+    const auto& held = parts[ShardMap(job).ShardOf(job.matrices(kRecordMatrix), record)]->records;
     const int64_t count = held.contains(record) ? held.at(record) : 0;
     const int64_t expected = IsDamaged(record) ? 0 : job.epochs();
     Require(count == expected, "model is exact", "record ", record, " was trained ", count,
@@ -270,7 +271,7 @@ void Audit::CheckRecords(const std::vector<const Part*>& parts, const pb::JobSta
           rows, "+", skipped);
 }
 
-void Audit::CheckTallies(TaskId task, const std::vector<const Part*>& parts) {
+void Audit::CheckTallies(TaskIndex task, const std::vector<const Part*>& parts) {
   const auto tally_at = [&](ShardId shard, MatrixId matrix) {
     const auto found = parts[shard]->tallies.find({matrix, task});
     return found == parts[shard]->tallies.end() ? Tally() : found->second;
@@ -280,8 +281,8 @@ void Audit::CheckTallies(TaskId task, const std::vector<const Part*>& parts) {
     for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
       const Tally tally = tally_at(shard, matrix);
       CheckTally(task, matrix, shard, tally);
-      Require(static_cast<Clock>(tally.ticks) == scenario_.ClockAt(matrix, steps), "model is exact",
-              "shards 0 and ", shard, " end task ", task, " at different steps");
+      Require(static_cast<TaskClock>(tally.ticks) == scenario_.ClockAt(matrix, steps),
+              "model is exact", "shards 0 and ", shard, " end task ", task, " at different steps");
     }
     Require(steps == tasks_[task].lines[shard].applied.size() || !history_holds_,
             "acknowledged survives", "shard ", shard, " exported only ", steps, " steps of task ",

@@ -38,14 +38,15 @@ class Audit {
   void Replaced(const pb::Replacement& entry);
 
   // From workers. An attempt may not resume below the Floor at its start.
-  Floor FloorOf(TaskId task) const;
-  void Joined(TaskId task, Attempt attempt, StepNumber next_step, const Floor& floor);
+  Floor FloorOf(TaskIndex task) const;
+  void Joined(TaskIndex task, AttemptNumber attempt, StepNumber next_step, const Floor& floor);
   // `gradient` is small and whole, so that sums of such are exact in bfloat16.
-  void PushedRounded(TaskId task, Attempt attempt, StepNumber step, Key key, float gradient);
-  void Committed(TaskId task, Attempt attempt, bool blind);
-  void Acknowledged(TaskId task, ShardId shard, StepNumber steps);
-  void Read(MatrixId matrix, Clock clock, Key key, const Tally& tally);
-  void Finished(TaskId task) { tasks_[task].finished = true; }
+  void PushedRounded(TaskIndex task, AttemptNumber attempt, StepNumber step, Key key,
+                     float gradient);
+  void Committed(TaskIndex task, AttemptNumber attempt, bool blind);
+  void Acknowledged(TaskIndex task, ShardId shard, StepNumber steps);
+  void Read(MatrixId matrix, TaskClock clock, Key key, const Tally& tally);
+  void Finished(TaskIndex task) { tasks_[task].finished = true; }
 
   // From a copy that has applied its `index`th step, and whose history and state hash to `digest`.
   void Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<const Section> step);
@@ -58,36 +59,36 @@ class Audit {
   void Published(const pb::Publication& publication);
   bool published() const { return published_; }
 
-  StepNumber SavedSteps(TaskId task) const;  // Acknowledged by every shard.
-  bool HasFinished(TaskId task) const { return tasks_[task].finished; }
+  StepNumber SavedSteps(TaskIndex task) const;  // Acknowledged by every shard.
+  bool HasFinished(TaskIndex task) const { return tasks_[task].finished; }
   // It has pushed without reading, and is beyond where the bound would let it read.
-  bool IsFarAhead(TaskId task) const;
+  bool IsFarAhead(TaskIndex task) const;
 
   Probes probes;
 
  private:
   struct Line {  // One task at one shard.
     StepNumber acknowledged = 0;
-    std::vector<Attempt> applied;  // Whose version of each step.
+    std::vector<AttemptNumber> applied;  // Whose version of each step.
   };
   struct Task {
-    Attempt attempt = 0;  // The highest that has been started or shown.
+    AttemptNumber attempt = 0;  // The highest that has been started or shown.
     bool finished = false;
     bool ran_blind = false;
     std::vector<Line> lines;
-    std::map<std::pair<Attempt, StepNumber>, std::pair<Key, float>> rounded;
-    std::map<MatrixId, Clock> last_clocks;  // A read went ahead as if it had retired at these.
+    std::map<std::pair<AttemptNumber, StepNumber>, std::pair<Key, float>> rounded;
+    std::map<MatrixId, TaskClock> last_clocks;  // A read went ahead as if it had retired at these.
   };
   struct Part {
     std::map<Key, int64_t> records;
-    std::map<std::pair<MatrixId, TaskId>, Tally> tallies;
+    std::map<std::pair<MatrixId, TaskIndex>, Tally> tallies;
   };
 
   void NoteRounded(ShardId shard, std::span<const Section> sections);
-  void CheckTally(TaskId task, MatrixId matrix, ShardId shard, const Tally& tally);
+  void CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally);
   void CheckRise(const char* role, const pb::ProcessStatus& now, const pb::ProcessStatus& before);
   void CheckRecords(const std::vector<const Part*>& parts, const pb::JobStatus& status);
-  void CheckTallies(TaskId task, const std::vector<const Part*>& parts);
+  void CheckTallies(TaskIndex task, const std::vector<const Part*>& parts);
 
   World& world_;
   const Scenario& scenario_;
@@ -98,9 +99,9 @@ class Audit {
   std::vector<std::vector<uint64_t>> digests_;  // [shard][index]
   // [shard][row] The rounded pushes of applied steps, less what has reached the weights.
   std::vector<std::array<float, kFloatRowsPerShard>> owed_;
-  std::map<std::pair<int, uint32_t>, std::set<Attempt>> started_;
-  std::set<std::tuple<int, uint32_t, Attempt>> moved_;
-  std::map<Attempt, uint32_t> master_pids_;
+  std::map<std::pair<int, uint32_t>, std::set<AttemptNumber>> started_;
+  std::set<std::tuple<int, uint32_t, AttemptNumber>> moved_;
+  std::map<AttemptNumber, uint32_t> master_pids_;
   std::shared_ptr<const pb::JobStatus> shown_ = std::make_shared<pb::JobStatus>();
   std::map<std::string, Part> parts_;
   std::set<ShardId> exported_;

@@ -118,7 +118,7 @@ std::optional<ShardId> Faults::FindStrandedShard() const {
     const auto reaches_ceiling = [&](const pb::Holder& holder) {
       const auto log = log_ends_.find({shard.config().shard(), holder.server()});
       return !destroyed(holder) && shard.has_ceiling() && log != log_ends_.end() &&
-             log->second >= std::pair(shard.shared_reign(), shard.ceiling());
+             log->second >= std::pair(shard.shared_term(), shard.ceiling());
     };
     if (saved.opened() && shard.holders_size() == 2 &&
         std::ranges::count_if(shard.holders(), destroyed) == 1 &&

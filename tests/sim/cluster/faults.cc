@@ -74,7 +74,7 @@ void Faults::OnFrame(Process& sender, Process& receiver, FrameType type, ByteVie
     stage_.audit.probes.See(message);
     kind = KindOf(message);
     for (const pb::CopyReport& copy : message.server_report().copies()) {
-      log_ends_[{copy.shard(), message.server_report().member().server()}] = {copy.last().reign(),
+      log_ends_[{copy.shard(), message.server_report().member().server()}] = {copy.last().term(),
                                                                               copy.last().index()};
     }
   }

@@ -26,7 +26,7 @@ class Faults {
   };
   // The one machine whose disks cannot be trusted, until its servers' copies are rebuilt.
   struct Damage {
-    std::map<ServerId, Attempt> servers;
+    std::map<ServerId, AttemptNumber> servers;
     bool lasting = false;
   };
 

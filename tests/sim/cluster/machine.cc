@@ -41,7 +41,7 @@ class Machine::Agent : public Node {
   }
 
  private:
-  using ChildKey = std::tuple<int, uint32_t, Attempt>;
+  using ChildKey = std::tuple<int, uint32_t, AttemptNumber>;
   struct Child {
     pb::ProcessReport report;
     Process* process = nullptr;

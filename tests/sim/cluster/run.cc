@@ -56,14 +56,14 @@ class Run {
   }
 
   // Gives a task that is neither finished nor further on within the limit, if there is one.
-  std::optional<TaskId> FindStuckTask() {
+  std::optional<TaskIndex> FindStuckTask() {
     const Audit& audit = stage_.audit;
     std::vector<StepNumber> before(stage_.scenario.job.workers());
     // One that is far ahead may have to wait at the bound, for tasks that must advance.
-    for (TaskId task = 0; task < before.size(); ++task) {
+    for (TaskIndex task = 0; task < before.size(); ++task) {
       before[task] = audit.IsFarAhead(task) ? 0 : audit.SavedSteps(task);
     }
-    TaskId task = 0;
+    TaskIndex task = 0;
     const auto all_advanced = [&] {
       while (task < before.size() &&
              (audit.HasFinished(task) || audit.SavedSteps(task) > before[task])) {
@@ -75,7 +75,7 @@ class Run {
   }
 
   bool AllFinished() const {
-    for (TaskId task = 0; task < stage_.scenario.job.workers(); ++task) {
+    for (TaskIndex task = 0; task < stage_.scenario.job.workers(); ++task) {
       if (!stage_.audit.HasFinished(task)) return false;
     }
     return true;
@@ -94,7 +94,7 @@ class Run {
     Audit& audit = stage_.audit;
     const Time healed = stage_.world.now();
     while (!Stopped()) {
-      const std::optional<TaskId> stuck = FindStuckTask();
+      const std::optional<TaskIndex> stuck = FindStuckTask();
       if (stuck && faults.FindStrandedShard()) return DemandRefusal(faults);
       audit.Require(!stuck, "progress in 30 s", "task ", stuck.value_or(0),
                     " is stuck; the master says: ", status().explanation());

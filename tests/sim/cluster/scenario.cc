@@ -33,13 +33,13 @@ pb::JobSpec ChooseJob(Random& random, const Overrides& overrides) {
   job.set_snapshot_log_bytes(random.OneOf({500, 4000, 20000, 1 << 30}) * (job.workers() / 8UL + 1));
 
   AddMatrix(job, /*rows=*/0, /*width=*/1);
-  pb::MatrixSpec& floats = AddMatrix(job, uint64_t{kFloatRowsPerShard} * job.servers(), 1);
+  pb::MatrixSpec& floats = AddMatrix(job, uint64_t{kFloatRowsPerShard} * ShardMap(job).shards(), 1);
   floats.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
   floats.set_learning_rate(0.1F);
   floats.set_beta(1);
   const auto matrices = static_cast<int>(overrides.matrices.value_or(random.Between(3, 5)));
   while (job.matrices_size() < matrices) {
-    AddMatrix(job, uint64_t{job.workers()} * job.servers(), kTallyWidth);
+    AddMatrix(job, uint64_t{job.workers()} * ShardMap(job).shards(), kTallyWidth);
   }
   return job;
 }

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "protocol/layout.h"
+#include "protocol/shard_map.h"
 #include "sim/world/world.h"
 
 namespace nightjar::sim {
@@ -41,7 +41,7 @@ struct Tally {
 };
 constexpr uint32_t kTallyWidth = sizeof(Tally) / sizeof(int64_t);
 
-inline int64_t Stamp(TaskId task, MatrixId matrix, Clock clock) {
+inline int64_t Stamp(TaskIndex task, MatrixId matrix, TaskClock clock) {
   return static_cast<int64_t>(Mix64(Mix64(task * 1000 + matrix) + clock) >> 32);
 }
 
@@ -52,11 +52,13 @@ struct Scenario {
 
   // All tasks tick on one schedule, as they must if they are not to wait for each other for ever.
   bool Ticks(MatrixId matrix, StepNumber step) const { return step % periods[matrix] == 0; }
-  Clock ClockAt(MatrixId matrix, StepNumber step) const {
+  TaskClock ClockAt(MatrixId matrix, StepNumber step) const {
     return (step + periods[matrix] - 1) / periods[matrix];
   }
   MatrixId matrices() const { return periods.size(); }
-  Key TallyKey(TaskId task, ShardId shard) const { return Key{task} * job.servers() + shard; }
+  Key TallyKey(TaskIndex task, ShardId shard) const {
+    return Key{task} * ShardMap(job).shards() + shard;
+  }
   std::string Describe() const;
 
   pb::JobSpec job;

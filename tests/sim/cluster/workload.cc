@@ -32,7 +32,7 @@ Time Workload::Poll(Time now) {
       next_read_ = session_->next_step();
       audit_.Joined(task_, attempt_, next_read_, floor_);
     }
-    for (ShardId shard = 0; shard < scenario_.job.servers(); ++shard) {
+    for (ShardId shard = 0; shard < ShardMap(scenario_.job).shards(); ++shard) {
       audit_.Acknowledged(task_, shard, session_->SavedAt(shard));
     }
     while (!finished_ && Advance(now)) {
@@ -166,13 +166,13 @@ void Workload::Commit(const Input& input) {
   const auto routed = *RouteKeys(scenario_.job, kFloatMatrix, {&float_key, 1});
   NJ_CHECK(step_.Push(*routed, {&gradient, 1}, encoding).ok());
   for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
-    const Clock clock = scenario_.ClockAt(matrix, step);
+    const TaskClock clock = scenario_.ClockAt(matrix, step);
     audit_.Require(session_->clocks()[matrix] == clock, "exactly once", "task ", task_,
                    " is told clock ", session_->clocks()[matrix], " at step ", step);
     if (!scenario_.Ticks(matrix, step)) continue;
     std::vector<Key> keys;
     std::vector<int64_t> values;
-    for (ShardId shard = 0; shard < scenario_.job.servers(); ++shard) {
+    for (ShardId shard = 0; shard < ShardMap(scenario_.job).shards(); ++shard) {
       keys.push_back(scenario_.TallyKey(task_, shard));
       values.insert(values.end(), {1, Stamp(task_, matrix, clock), attempt_});
     }

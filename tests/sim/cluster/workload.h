@@ -44,8 +44,8 @@ class Workload : public Node {
 
   const Scenario& scenario_;
   Audit& audit_;
-  const TaskId task_;
-  const Attempt attempt_;
+  const TaskIndex task_;
+  const AttemptNumber attempt_;
   const Audit::Floor floor_;
   Random random_;
   const std::unique_ptr<Session> session_;
