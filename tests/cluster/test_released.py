@@ -1,0 +1,56 @@
+"""What a release stored still opens. tests/released/make_fixtures.py describes the archives."""
+
+import json
+import tarfile
+
+import pytest
+from harness import ROOT, flags
+
+pytestmark = pytest.mark.parametrize("release", ["0.1.0"])
+
+
+def unpack(lab, release, case):
+    """Puts the case's files in the lab's folder, and returns the options that made them."""
+    with tarfile.open(ROOT / f"tests/released/{release}.tar.xz") as archive:
+        for entry in archive.getmembers():
+            if entry.name.startswith(case + "/"):
+                entry.name = entry.name.removeprefix(case + "/")
+                archive.extract(entry, lab.folder)
+    return json.loads((lab.folder / "case.json").read_text())
+
+
+def check_predictions(lab, tolerance):
+    expected = [float(line) for line in (lab.folder / "predict").read_text().split()]
+    found = [float(line) for line in lab.run("predict", "model", "--data", "test").stdout.split()]
+    assert len(set(expected)) > 20
+    assert found == pytest.approx(expected, abs=tolerance)
+
+
+@pytest.mark.parametrize("kind", ["criteo", "csv", "libsvm", "mf", "count", "custom"])
+def test_a_model_has_the_same_weights_and_predictions(lab, release, kind):
+    unpack(lab, release, f"models/{kind}")
+    assert lab.run("dump", "model").stdout == (lab.folder / "dump").read_text() != ""
+    if kind not in ("count", "custom"):
+        check_predictions(lab, 2e-6)
+
+
+@pytest.mark.parametrize("kind", ["criteo", "csv", "libsvm", "mf"])
+def test_a_warm_start_reads_the_input_as_the_model_did(lab, release, kind):
+    options = unpack(lab, release, f"models/{kind}")
+    lines = (lab.folder / "train").read_text().splitlines(keepends=True)
+    (lab.folder / "more").write_text("".join(lines[:12]))
+    lab.train(**options, data="more", init="model", epochs=1).finish()
+    assert lab.run("dump", "model").stdout != (lab.folder / "dump").read_text()
+    check_predictions(lab, 0.2 if kind == "mf" else 0.05)
+
+
+@pytest.mark.parametrize("kind", ["count", "lr", "mf"])
+def test_an_interrupted_job_resumes(lab, release, kind):
+    options = unpack(lab, release, f"jobs/{kind}")
+    assert "Resuming" in lab.run("train", *flags(**options)).stderr
+    assert json.loads((lab.folder / "model/report.json").read_text())["rows_trained"] == 6000
+    if kind == "count":
+        assert lab.run("dump", "model").stdout == (lab.folder / "dump").read_text()
+    else:
+        # The order of two workers' steps differs from run to run.
+        check_predictions(lab, 0.2 if kind == "mf" else 0.05)

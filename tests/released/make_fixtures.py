@@ -1,0 +1,121 @@
+"""Writes an archive of what a release stores, which tests/cluster/test_released.py opens.
+
+    NIGHTJAR_BUILD=the/release/build PYTHONPATH=tests/cluster \\
+        python3 tests/released/make_fixtures.py tests/released/0.1.0.tar.xz
+
+0.1.0.tar.xz was written by commit 692b20d. Add an archive for each release, and never remake one.
+All data is generated. Each folder holds a case.json, with the command that made it:
+
+    models/KIND/    train, test, model/, and the release's own `dump` and `predict` output
+    jobs/KIND/      train, test, state/ of a job killed in mid-training, and its calm result
+"""
+
+import json
+import os
+import random
+import shutil
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+from harness import BUILD, Lab, wait_until
+
+# A job's record holds absolute paths. These mean the same wherever the archive is unpacked.
+HERE = "/proc/self/cwd/"
+MODIFIED = 1_700_000_000  # A job resumes only on files of the same size and time.
+
+
+def make_line(kind: str, draw: random.Random) -> str:
+    a, b, price = int(draw.paretovariate(0.8)), draw.randrange(9), draw.lognormvariate(3, 2)
+    click = int(draw.random() < 0.05 + 0.05 * b + 0.3 * (price > 20))
+    if kind == "criteo":
+        numbers = [draw.choice(["", "-1", "0", "3", str(a), str(int(price))]) for _ in range(13)]
+        names = [draw.choice(["", f"{a * 2654435761 % 2**32:08x}", f"{b:08x}"]) for _ in range(26)]
+        return "\t".join([str(click), *numbers, *names])
+    if kind == "libsvm":
+        return f"{click} 1:{price * 100:.0f} 2:{-b / 8} {3 + a}:1"
+    if kind == "ratings":
+        return f"{a},{b},{1 + (a + b) % 4 + click}"
+    # Spellings that a later release might read differently.
+    site = draw.choice([f"{b}", f"{b}.0", f"0{b}", f'"a site, number {b}"', "NA", "None", "é", ""])
+    return f"{click},u{a},{site},{draw.choice([f'{price:.2f}'] * 5 + ['', 'NA'])},{b / 10}"
+
+
+def write_rows(file: Path, kind: str, rows: int) -> None:
+    draw = random.Random(file.name)
+    header = ["click,user,site,price,score"] if kind == "csv" else []
+    file.write_text("\n".join(header + [make_line(kind, draw) for _ in range(rows)]) + "\n")
+    os.utime(file, (MODIFIED, MODIFIED))
+
+
+def prepare(folder: Path, options: dict[str, object], rows: int) -> Lab:
+    folder.mkdir(parents=True)
+    write_rows(folder / "train", str(options["format"]), rows)
+    write_rows(folder / "test", str(options["format"]), 100)
+    (folder / "case.json").write_text(json.dumps(options))
+    return Lab(folder)
+
+
+def record_results(lab: Lab, model: str, options: dict[str, object]) -> None:
+    (lab.folder / "dump").write_text(lab.run("dump", model).stdout)
+    if options.get("model") != "count" and lab.folder.name != "custom":
+        (lab.folder / "predict").write_text(lab.run("predict", model, "--data", "test").stdout)
+
+
+def make_model(folder: Path, options: dict[str, object]) -> None:
+    lab = prepare(folder, options, 600)
+    if folder.name == "custom":
+        shutil.copy(Path(__file__).parents[2] / "examples/cpp_worker/count_clicks.toml", folder)
+        words = ["count_clicks.toml", "--", BUILD / "count_clicks"]
+        lab.train(*words, command="run", data="train", **options).finish()
+    else:
+        lab.train(data="train", **options).finish()
+    shutil.rmtree(folder / "state")
+    record_results(lab, "model", options)
+
+
+def make_job(folder: Path, options: dict[str, object]) -> None:
+    shape = {"workers": 2, "servers": 3, "staleness": 0, "step_rows": 2, "snapshot_bytes": 20_000}
+    paths = {"data": HERE + "train", "out": HERE + "model", "state": HERE + "state"}
+    options = options | shape | paths | {"report_interval_ms": 20}
+    lab = prepare(folder, options, 6000)
+    if "init" in options:
+        first = {"data": "test", "out": "model", "init": None, "state": "calm-state"}
+        lab.train(**(options | first)).finish()
+    lab.train(**(options | {"out": "calm", "state": "calm-state"})).finish()
+    record_results(lab, "calm", options)
+    job = lab.train(**options)
+    job.wait_for(lambda status: status["rows_trained"] > 2000)
+    lab.close()
+    wait_until(lambda: not lab.living(), "every process to end")
+    for name in "calm", "calm-state", "state/logs":
+        shutil.rmtree(folder / name)
+    (folder / "state/secret").unlink()
+
+
+def strip(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    entry.uname = entry.gname = ""
+    return None if Path(entry.name).name.startswith("process-") else entry
+
+
+def main() -> None:
+    csv: dict[str, object] = {"format": "csv", "label": "click", "numeric": "price,score"}
+    with tempfile.TemporaryDirectory() as name:
+        root = Path(name)
+        make_model(root / "models/criteo", {"format": "criteo", "matrices": 4, "weights": 50_000})
+        make_model(root / "models/csv", csv | {"l1": 0.5, "servers": 2})
+        make_model(root / "models/libsvm", {"format": "libsvm", "matrices": 2})
+        make_model(root / "models/mf", {"format": "ratings", "rank": 3})
+        make_model(root / "models/count", csv | {"model": "count"})
+        make_model(root / "models/custom", {"format": "criteo"})
+        make_job(root / "jobs/count", csv | {"model": "count", "matrices": 2})
+        make_job(root / "jobs/lr", csv | {"weights": 5000, "init": HERE + "model", "l1": 0.5})
+        make_job(root / "jobs/mf", {"format": "ratings", "rank": 3, "epochs": 1})
+        with tarfile.open(sys.argv[1], "w:xz") as archive:
+            for part in "models", "jobs":
+                archive.add(root / part, part, filter=strip)
+
+
+if __name__ == "__main__":
+    main()
