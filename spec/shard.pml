@@ -1,14 +1,14 @@
 /*
- * One shard with three copies, one task, and a master that restarts.
+ * One shard with three replicas, one task, and a master that restarts.
  *
  * Each action is atomic, and any enabled one may come next. A message that is late or lost is an
- * action that is taken late or never, so a copy that has not yet learnt the newest configuration
+ * action that is taken late or never, so a replica that has not yet learnt the newest configuration
  * is also a paused or partitioned one. With RECOVERY, the lost disk loses only its last entry, and the
- * master, which then never restarts, may give up every copy and start again from their disks.
+ * master, which then never restarts, may give up every replica and start again from their disks.
  *
  * Defining one of these breaks the rule that it names, and the check must then fail:
  *   NO_FENCE  NO_DUPLICATE_CHECK  LAUNCH_BEFORE_FENCE  REUSE_ATTEMPT  ANNOUNCE_BEFORE_SAVE
- *   FOLLOW_OLD_TERM  COMMIT_ALONE  NO_JOIN_GATE  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
+ *   FOLLOW_OLD_TERM  COMMIT_ALONE  IGNORE_JOINERS  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
  *   LONE_DISK_LEADS  CEILING_IN_ANY_EPOCH
  */
 #ifndef EPOCHS
@@ -20,7 +20,7 @@
 #ifndef ATTEMPTS
 #define ATTEMPTS 2
 #endif
-#define COPIES 3
+#define REPLICAS 3
 #define bit_of(s) (1 << (s))
 #define has(set, s) (((set) >> (s)) & 1)
 
@@ -33,23 +33,23 @@
 #define kind_of(e) ((e) / 4 % 4)
 #define attempt_of(e) ((e) % 4)
 
-/* A copy that is not in sync is joining. */
+/* A replica that is not in sync is joining. */
 typedef Config { byte epoch = 1; byte term = 1; byte primary = 0; byte in_sync = 3 }
 
-typedef Copy {
+typedef Replica {
   Config view;
   byte log[ENTRIES];
   byte length;
   byte term = 1;  /* The highest that it has heard of. */
   byte born = 1;   /* The first epoch that names this process; 0 while it is dead. */
   /* As a primary: */
-  byte synced[COPIES];
-  byte gated;      /* Joiners that commits wait for. */
-  byte gate[COPIES];
+  byte synced[REPLICAS];
+  byte awaited;      /* Joiners that commits wait for. */
+  byte join_index[REPLICAS];
   bool serving = true;
   byte applied
 }
-Copy copy[COPIES];
+Replica replica[REPLICAS];
 
 #define FENCING 0
 #define LAUNCHING 1
@@ -57,8 +57,8 @@ typedef Plan { Config config; byte attempt = 1; bit phase = LAUNCHING }
 Plan saved;
 Plan memory;
 bool unsaved, may_launch;
-byte vouched[COPIES];  /* The epoch of a primary's last word that this joiner has caught up. */
-byte fenced = 1;       /* A primary's last word on the committed attempt. */
+byte vouched[REPLICAS];  /* The last epoch in which a primary reported this joiner as caught up. */
+byte fenced = 1;       /* The committed attempt, as a primary last reported it. */
 
 #define UNKNOWN 255
 byte holders = 3, shared_epoch = 1, shared_term = 1, ceiling = UNKNOWN, down_epoch;  /* All saved. */
@@ -76,7 +76,7 @@ hidden byte i, s, common, highest, steps;
 #else
 #define announced saved.config
 #endif
-#define leads(p) (copy[p].born && copy[p].view.primary == p && copy[p].view.term == copy[p].term)
+#define leads(p) (replica[p].born && replica[p].view.primary == p && replica[p].view.term == replica[p].term)
 
 inline assign_config(to, from) {
   to.epoch = from.epoch; to.term = from.term; to.primary = from.primary; to.in_sync = from.in_sync
@@ -86,21 +86,21 @@ inline assign_plan(to, from) {
   assign_config(to.config, from.config); to.attempt = from.attempt; to.phase = from.phase
 }
 
-inline end_gates(c) {
-  copy[c].gated = 0;
-  for (i : 0 .. COPIES - 1) { copy[c].gate[i] = 0 }
+inline forget_joiners(c) {
+  replica[c].awaited = 0;
+  for (i : 0 .. REPLICAS - 1) { replica[c].join_index[i] = 0 }
 }
 
 inline step_down(c) {
-  end_gates(c);
-  for (i : 0 .. COPIES - 1) { copy[c].synced[i] = 0 }
-  copy[c].serving = false;
-  copy[c].applied = 0
+  forget_joiners(c);
+  for (i : 0 .. REPLICAS - 1) { replica[c].synced[i] = 0 }
+  replica[c].serving = false;
+  replica[c].applied = 0
 }
 
 inline append(c, kind, who) {
-  copy[c].log[copy[c].length] = entry(copy[c].term, kind, who);
-  copy[c].length++
+  replica[c].log[replica[c].length] = entry(replica[c].term, kind, who);
+  replica[c].length++
 }
 
 /* Sets `highest` to the fenced attempt in a log's first entries, and `steps` to their steps. */
@@ -108,9 +108,9 @@ inline read_ledger(c, count) {
   highest = 1; steps = 0;
   for (i : 0 .. count - 1) {
     if
-    :: kind_of(copy[c].log[i]) == FENCE && attempt_of(copy[c].log[i]) > highest ->
-       highest = attempt_of(copy[c].log[i])
-    :: kind_of(copy[c].log[i]) == STEP -> steps++
+    :: kind_of(replica[c].log[i]) == FENCE && attempt_of(replica[c].log[i]) > highest ->
+       highest = attempt_of(replica[c].log[i])
+    :: kind_of(replica[c].log[i]) == STEP -> steps++
     :: else
     fi
   }
@@ -120,9 +120,9 @@ inline read_ledger(c, count) {
 inline reveal(c, count) {
   for (i : 0 .. count - 1) {
     if
-    :: i < committed -> assert(history[i] == copy[c].log[i])  /* Nothing shown is ever lost. */
+    :: i < committed -> assert(history[i] == replica[c].log[i])  /* Nothing shown is ever lost. */
     :: else ->
-       history[i] = copy[c].log[i];
+       history[i] = replica[c].log[i];
        committed++;
        /* No push lands after a later attempt has started. */
        assert(kind_of(history[i]) != STEP || launched < bit_of(attempt_of(history[i]) + 1))
@@ -132,24 +132,24 @@ inline reveal(c, count) {
   assert(steps <= 1);  /* Exactly once. */
   fenced = (highest > fenced -> highest : fenced);
 #ifdef RECOVERY
-  copy[c].applied = (count > copy[c].applied -> count : copy[c].applied);
+  replica[c].applied = (count > replica[c].applied -> count : replica[c].applied);
 #endif
-  copy[c].serving = true
+  replica[c].serving = true
 }
 
 inline learn(c) {
-  if :: announced.term != copy[c].view.term -> step_down(c) :: else -> end_gates(c) fi;
-  for (s : 0 .. COPIES - 1) {  /* A restarted copy is a new member. */
-    if :: copy[s].born > copy[c].view.epoch -> copy[c].synced[s] = 0 :: else fi
+  if :: announced.term != replica[c].view.term -> step_down(c) :: else -> forget_joiners(c) fi;
+  for (s : 0 .. REPLICAS - 1) {  /* A restarted replica is a new process. */
+    if :: replica[s].born > replica[c].view.epoch -> replica[c].synced[s] = 0 :: else fi
   }
-  assign_config(copy[c].view, announced);
+  assign_config(replica[c].view, announced);
   if
-  :: announced.term > copy[c].term ->
-     copy[c].term = announced.term;
+  :: announced.term > replica[c].term ->
+     replica[c].term = announced.term;
      if
-     :: leads(c) && copy[c].length < ENTRIES ->
+     :: leads(c) && replica[c].length < ENTRIES ->
 #ifdef SERVE_INHERITED_TAIL
-        if :: copy[c].length > 0 -> reveal(c, copy[c].length) :: else fi;
+        if :: replica[c].length > 0 -> reveal(c, replica[c].length) :: else fi;
 #endif
         append(c, OPEN, 0)
      :: else
@@ -161,40 +161,40 @@ inline learn(c) {
 #ifdef FOLLOW_OLD_TERM
 #define follows(f, p) true
 #else
-#define follows(f, p) (copy[f].term <= copy[p].term)
+#define follows(f, p) (replica[f].term <= replica[p].term)
 #endif
 /* A stream names the process that it is meant for. */
-#define reaches(p, f) (leads(p) && copy[f].born && copy[f].born <= copy[p].view.epoch && follows(f, p))
+#define reaches(p, f) (leads(p) && replica[f].born && replica[f].born <= replica[p].view.epoch && follows(f, p))
 
 inline replicate(p, f) {
   step_down(f);
-  copy[f].term = copy[p].term;
-  for (i : 0 .. ENTRIES - 1) { copy[f].log[i] = copy[p].log[i] }
-  copy[f].length = copy[p].length;
-  copy[p].synced[f] = copy[p].length
+  replica[f].term = replica[p].term;
+  for (i : 0 .. ENTRIES - 1) { replica[f].log[i] = replica[p].log[i] }
+  replica[f].length = replica[p].length;
+  replica[p].synced[f] = replica[p].length
 }
 
 inline commit(p) {
-  common = copy[p].length;
-  for (s : 0 .. COPIES - 1) {
+  common = replica[p].length;
+  for (s : 0 .. REPLICAS - 1) {
     if
-#ifdef NO_JOIN_GATE
-    :: s != p && has(copy[p].view.in_sync, s) && copy[p].synced[s] < common ->
+#ifdef IGNORE_JOINERS
+    :: s != p && has(replica[p].view.in_sync, s) && replica[p].synced[s] < common ->
 #else
-    :: s != p && has(copy[p].view.in_sync | copy[p].gated, s) && copy[p].synced[s] < common ->
+    :: s != p && has(replica[p].view.in_sync | replica[p].awaited, s) && replica[p].synced[s] < common ->
 #endif
-       common = copy[p].synced[s]
+       common = replica[p].synced[s]
     :: else
     fi
   }
   if
-  :: common > 0 && term_of(copy[p].log[common - 1]) == copy[p].term -> reveal(p, common)
+  :: common > 0 && term_of(replica[p].log[common - 1]) == replica[p].term -> reveal(p, common)
   :: else
   fi
 }
 
 inline admit(p, attempt) {
-  read_ledger(p, copy[p].length);
+  read_ledger(p, replica[p].length);
 #ifdef NO_FENCE
   highest = attempt;
 #endif
@@ -206,45 +206,45 @@ inline admit(p, attempt) {
 
 inline crash(c) {
   step_down(c);
-  copy[c].born = 0;
-  copy[c].term = 0;
-  copy[c].view.epoch = 0; copy[c].view.term = 0; copy[c].view.in_sync = 0;
-  copy[c].view.primary = COPIES
+  replica[c].born = 0;
+  replica[c].term = 0;
+  replica[c].view.epoch = 0; replica[c].view.term = 0; replica[c].view.in_sync = 0;
+  replica[c].view.primary = REPLICAS
 }
 
-#define joiner(p, f) (leads(p) && !has(copy[p].view.in_sync, f))
-#define with_peer(p, f) \
-  :: d_step { reaches(p, f) && copy[p].synced[f] < copy[p].length -> replicate(p, f) } \
-  :: d_step { joiner(p, f) && !has(copy[p].gated, f) -> \
-              copy[p].gated = copy[p].gated | bit_of(f); copy[p].gate[f] = copy[p].length } \
-  :: d_step { joiner(p, f) && has(copy[p].gated, f) && copy[p].synced[f] >= copy[p].gate[f] -> \
-              vouched[f] = copy[p].view.epoch }
+#define joiner(p, f) (leads(p) && !has(replica[p].view.in_sync, f))
+#define with_backup(p, f) \
+  :: d_step { reaches(p, f) && replica[p].synced[f] < replica[p].length -> replicate(p, f) } \
+  :: d_step { joiner(p, f) && !has(replica[p].awaited, f) -> \
+              replica[p].awaited = replica[p].awaited | bit_of(f); replica[p].join_index[f] = replica[p].length } \
+  :: d_step { joiner(p, f) && has(replica[p].awaited, f) && replica[p].synced[f] >= replica[p].join_index[f] -> \
+              vouched[f] = replica[p].view.epoch }
 
 #ifdef COMMIT_ALONE
 #define has_company(p) true
 #else
-#define has_company(p) (copy[p].view.in_sync != bit_of(p))
+#define has_company(p) (replica[p].view.in_sync != bit_of(p))
 #endif
-#define can_append(p) (leads(p) && copy[p].length < ENTRIES)
+#define can_append(p) (leads(p) && replica[p].length < ENTRIES)
 
-active [COPIES] proctype server() {
+active [REPLICAS] proctype server() {
 end:
   do
-  :: d_step { copy[_pid].born && copy[_pid].born <= announced.epoch &&
-              copy[_pid].view.epoch < announced.epoch -> learn(_pid) }
-  with_peer(_pid, (_pid + 1) % COPIES)
-  with_peer(_pid, (_pid + 2) % COPIES)
+  :: d_step { replica[_pid].born && replica[_pid].born <= announced.epoch &&
+              replica[_pid].view.epoch < announced.epoch -> learn(_pid) }
+  with_backup(_pid, (_pid + 1) % REPLICAS)
+  with_backup(_pid, (_pid + 2) % REPLICAS)
   :: d_step { leads(_pid) && has_company(_pid) -> commit(_pid) }
-  :: d_step { can_append(_pid) && copy[_pid].serving -> admit(_pid, 1) }
-  :: d_step { can_append(_pid) && copy[_pid].serving && has(launched, 2) -> admit(_pid, 2) }
+  :: d_step { can_append(_pid) && replica[_pid].serving -> admit(_pid, 1) }
+  :: d_step { can_append(_pid) && replica[_pid].serving && has(launched, 2) -> admit(_pid, 2) }
   :: d_step { can_append(_pid) && saved.phase == FENCING -> append(_pid, FENCE, saved.attempt) }
 #ifdef RECOVERY
-  :: d_step { !disk_lost && copy[_pid].length > 0 ->
-              copy[_pid].length--; copy[_pid].log[copy[_pid].length] = 0; disk_lost = true; crash(_pid) }
+  :: d_step { !disk_lost && replica[_pid].length > 0 ->
+              replica[_pid].length--; replica[_pid].log[replica[_pid].length] = 0; disk_lost = true; crash(_pid) }
 #else
-  :: d_step { copy[_pid].born && !disk_lost ->
-              for (i : 0 .. ENTRIES - 1) { copy[_pid].log[i] = 0 }
-              copy[_pid].length = 0; disk_lost = true; crash(_pid) }
+  :: d_step { replica[_pid].born && !disk_lost ->
+              for (i : 0 .. ENTRIES - 1) { replica[_pid].log[i] = 0 }
+              replica[_pid].length = 0; disk_lost = true; crash(_pid) }
 #endif
   od
 }
@@ -256,7 +256,7 @@ end:
 #define can_change (!unsaved && next.epoch < EPOCHS)
 #endif
 #ifdef JOIN_IN_ANY_EPOCH
-#define may_add(c) (vouched[c] && copy[c].born && vouched[c] >= copy[c].born)
+#define may_add(c) (vouched[c] && replica[c].born && vouched[c] >= replica[c].born)
 #else
 #define may_add(c) (vouched[c] == next.epoch)
 #endif
@@ -267,12 +267,12 @@ inline next_epoch() { next.epoch++; unsaved = true }
 
 #define is_several(set) ((set) & ((set) - 1))
 
-/* A dead copy comes back as a new process, once a saved epoch names it as a joiner. */
+/* A dead replica comes back as a new process, once a saved epoch names it as a joiner. */
 inline save() {
-  for (s : 0 .. COPIES - 1) {
+  for (s : 0 .. REPLICAS - 1) {
     if
-    :: !copy[s].born && !has(next.in_sync, s) && next.epoch > saved.config.epoch ->
-       copy[s].born = next.epoch
+    :: !replica[s].born && !has(next.in_sync, s) && next.epoch > saved.config.epoch ->
+       replica[s].born = next.epoch
     :: else
     fi
   }
@@ -299,11 +299,11 @@ inline promote(c) { next.primary = c; next.term = next.epoch }
   :: d_step { can_change && !has(next.in_sync, c) && may_add(c) -> \
               next_epoch(); next.in_sync = next.in_sync | bit_of(c) }
 
-#define last_term(c) (copy[c].length -> term_of(copy[c].log[copy[c].length - 1]) : 0)
-#define rank(c) (last_term(c) * 16 + copy[c].length)
+#define last_term(c) (replica[c].length -> term_of(replica[c].log[replica[c].length - 1]) : 0)
+#define rank(c) (last_term(c) * 16 + replica[c].length)
 /* A holder that was given up runs on as a zombie until a new process reads its disk. */
-#define zombie(c) (has(holders, c) && copy[c].born <= shared_epoch)
-#define settled(c) (copy[c].born && !zombie(c) && copy[c].view.epoch >= down_epoch)
+#define zombie(c) (has(holders, c) && replica[c].born <= shared_epoch)
+#define settled(c) (replica[c].born && !zombie(c) && replica[c].view.epoch >= down_epoch)
 #define vouches(d, c) (has(holders, d) && settled(d) && rank(d) <= rank(c))
 #define reaches_ceiling(c) (ceiling != UNKNOWN && rank(c) >= shared_term * 16 + ceiling)
 #ifdef LONE_DISK_LEADS
@@ -314,15 +314,15 @@ inline promote(c) { next.primary = c; next.term = next.epoch }
 #ifdef CEILING_IN_ANY_EPOCH
 #define knows_it_is_alone(c) true
 #else
-#define knows_it_is_alone(c) (copy[c].view.epoch == next.epoch)
+#define knows_it_is_alone(c) (replica[c].view.epoch == next.epoch)
 #endif
 
 #define recover(c) \
-  :: d_step { !unsaved && !next.in_sync && zombie(c) -> crash(c); copy[c].born = down_epoch } \
+  :: d_step { !unsaved && !next.in_sync && zombie(c) -> crash(c); replica[c].born = down_epoch } \
   :: d_step { !unsaved && next.in_sync == bit_of(c) && ceiling == UNKNOWN && leads(c) && \
               knows_it_is_alone(c) -> \
-              ceiling = (copy[c].serving -> copy[c].applied : \
-                         copy[c].length - (last_term(c) > shared_term)) } \
+              ceiling = (replica[c].serving -> replica[c].applied : \
+                         replica[c].length - (last_term(c) > shared_term)) } \
   :: d_step { !unsaved && !next.in_sync && settled(c) && \
               (vouches(0, c) + vouches(1, c) + vouches(2, c) >= DISKS_NEEDED || reaches_ceiling(c)) -> \
               next_epoch(); next.in_sync = bit_of(c); promote(c) }
@@ -344,7 +344,7 @@ end:
   recover(1)
   recover(2)
   :: d_step { !unsaved && next.in_sync && next.epoch < EPOCHS - 1 ->
-              next_epoch(); next.in_sync = 0; next.primary = COPIES }
+              next_epoch(); next.in_sync = 0; next.primary = REPLICAS }
 #endif
   :: d_step { !unsaved && memory.attempt < ATTEMPTS ->
               memory.attempt++; memory.phase = FENCING; may_launch = false; unsaved = true }
@@ -368,10 +368,10 @@ end:
 }
 
 #define holds_history(c) \
-  (copy[c].length >= committed && (!committed || copy[c].log[committed - 1] == history[committed - 1]))
-#define sound(c) (!has(saved.config.in_sync, c) || !copy[c].born || holds_history(c))
+  (replica[c].length >= committed && (!committed || replica[c].log[committed - 1] == history[committed - 1]))
+#define sound(c) (!has(saved.config.in_sync, c) || !replica[c].born || holds_history(c))
 
-/* Every live in-sync copy holds all that was shown, and some disk does. */
+/* Every live in-sync replica holds all that was shown, and some disk does. */
 active proctype monitor() {
 end:
   atomic {

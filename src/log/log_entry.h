@@ -1,5 +1,5 @@
 // A log entry: one record that holds a group of steps and fences. The same bytes go to the
-// primary's disk, over the network and to the other copies' disks.
+// primary's disk, over the network and to the backups' disks.
 #pragma once
 
 #include "log/record.h"
@@ -11,7 +11,7 @@ using LogIndex = uint64_t;  // From 1.
 struct EntryHeader {
   uint64_t term = 0;
   LogIndex index = 0;
-  LogIndex committed = 0;  // When the entry was made. Recovery applies no further than this.
+  LogIndex commit_index = 0;  // When the entry was made. Recovery applies no further.
 };
 
 constexpr size_t kEmptyEntryBytes = kRecordHeaderBytes + sizeof(EntryHeader);

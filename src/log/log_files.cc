@@ -9,8 +9,8 @@
 namespace nightjar {
 namespace {
 
-// Ends a synced write at a block's end, so that no later write touches acknowledged entries. It is
-// an entry with index 0.
+// Pads a write to the end of its disk block. Otherwise the next write would rewrite that block, and
+// a power loss could tear entries that were already acknowledged. Filler is an entry with index 0.
 Bytes MakeFiller(uint64_t offset, size_t block_bytes) {
   if (offset % block_bytes == 0) return {};
   const size_t beyond = (offset + kEmptyEntryBytes) % block_bytes;
@@ -28,20 +28,21 @@ absl::Status CheckEntry(const std::optional<Bytes>& record, LogIndex index) {
   return absl::DataLossError(absl::StrFormat("entry %d is missing", index));
 }
 
-// The most that any intact entry in the rest of a file says was committed. They start near `next`.
-absl::StatusOr<LogIndex> SalvageCommitted(RecordReader reader, LogIndex next) {
-  constexpr LogIndex kWidestGap = 1024;  // Spares a checksum at every offset of a damaged entry.
-  LogIndex committed = 0;
+// Searches the rest of a damaged file for intact entries, whose indexes should start near `next`.
+// Returns the highest commit index in their headers.
+absl::StatusOr<LogIndex> SalvageCommitIndex(RecordReader reader, LogIndex next) {
+  constexpr LogIndex kWidestGap = 1024;  // Rules out most offsets without a checksum.
+  LogIndex commit_index = 0;
   while (true) {
     NJ_ASSIGN_OR_RETURN(const ByteView start, reader.Peek(kEmptyEntryBytes));
-    if (start.size() < kEmptyEntryBytes) return committed;
+    if (start.size() < kEmptyEntryBytes) return commit_index;
     const EntryHeader header = HeaderOf(start);
     if (header.index >= next && header.index - next <= kWidestGap &&
-        header.committed < header.index) {
+        header.commit_index < header.index) {
       const auto record = reader.Next();
       if (!absl::IsDataLoss(record.status())) NJ_RETURN_IF_ERROR(record.status());
       if (record.ok() && CheckEntry(*record, header.index).ok()) {
-        committed = std::max(committed, header.committed);
+        commit_index = std::max(commit_index, header.commit_index);
         next = header.index + 1;
         continue;
       }
@@ -71,24 +72,25 @@ absl::StatusOr<std::vector<LogIndex>> LogFiles::List(const char* kind) {
   return indexes;
 }
 
-// A torn write loses nothing committed, but rot may, and then the entries beyond it say so. They
-// are about to be removed, so a note keeps their word.
+// A torn write loses nothing that was committed, but a corrupted disk may. The commit index in the
+// entries beyond the damage reveals that. They are about to be removed, so it is kept in the name
+// of an empty file.
 absl::Status LogFiles::NoteLoss(LogIndex after, const std::vector<LogIndex>& firsts) {
   NJ_ASSIGN_OR_RETURN(const auto notes, List(kLossNote));
   lost_through_ = notes.empty() ? 0 : notes.back();
   const Segment end = segments_.empty() ? Segment{0, {0}} : segments_.back();
-  LogIndex committed = 0;
+  LogIndex commit_index = 0;
   for (const LogIndex first : firsts) {
     if (first < end.first) continue;
     const Segment kept = first == end.first ? end : Segment{first, {0}};
     NJ_ASSIGN_OR_RETURN(auto file, disk_.OpenToRead(Name(first)));
     NJ_ASSIGN_OR_RETURN(
         const LogIndex said,
-        SalvageCommitted(RecordReader(std::move(file), kept.offsets.back()), kept.next()));
-    committed = std::max(committed, said);
+        SalvageCommitIndex(RecordReader(std::move(file), kept.offsets.back()), kept.next()));
+    commit_index = std::max(commit_index, said);
   }
-  if (committed < end.next() || committed <= after) return absl::OkStatus();
-  lost_through_ = std::max(lost_through_, committed);
+  if (commit_index < end.next() || commit_index <= after) return absl::OkStatus();
+  lost_through_ = std::max(lost_through_, commit_index);
   NJ_RETURN_IF_ERROR(disk_.OpenToAppend(Name(lost_through_, kLossNote), 0).status());
   return disk_.SyncNames();
 }
@@ -131,20 +133,21 @@ absl::StatusOr<std::string> LogFiles::Recover(
   }
   NJ_RETURN_IF_ERROR(NoteLoss(after, firsts));
   if (!segments_.empty() && segments_.back().next() <= after) segments_.clear();
-  // After a mere kill, the snapshot that replaces these segments may not have its name for good.
+  // The last process may have been killed before it synced the snapshot's name. That must be
+  // durable before the segments that the snapshot replaces are removed.
   if (after > 0) NJ_RETURN_IF_ERROR(disk_.SyncNames());
   for (const LogIndex first : firsts) {
     if (std::ranges::count(segments_, first, &Segment::first) == 0) {
       NJ_RETURN_IF_ERROR(disk_.Remove(Name(first)));
     }
   }
-  // After a mere kill, what was just read may exist only in the page cache.
+  // Likewise, what was just read may never have been synced.
   if (!firsts.empty()) NJ_RETURN_IF_ERROR(ReopenNewest());
   return damage;
 }
 
-// Removed names must be gone for good first, or a power loss could splice a dropped segment onto
-// entries written later.
+// Removals are synced first. Otherwise a power loss could bring a removed segment back, and it
+// would seem to continue entries that were written later.
 absl::Status LogFiles::ReopenNewest() {
   newest_.reset();
   NJ_RETURN_IF_ERROR(disk_.SyncNames());

@@ -1,4 +1,4 @@
-// One copy's log on disk: segments named by their first entry. Every call blocks.
+// One replica's log on disk: segments named by their first entry. Every call blocks.
 #pragma once
 
 #include <deque>
@@ -20,6 +20,7 @@ class LogFiles {
   LogIndex lost_through() const { return lost_through_; }
   // Returns once they are synced.
   absl::Status Append(std::span<const SharedBytes> entries);
+  // Removes the entries after `index`.
   absl::Status KeepThrough(LogIndex index);
   // Removes the segments that hold nothing later than `index`, except the newest.
   absl::Status DropThrough(LogIndex index);
@@ -29,7 +30,7 @@ class LogFiles {
  private:
   struct Segment {
     LogIndex first;
-    std::vector<uint64_t> offsets;  // Of each entry, and of the end.
+    std::vector<uint64_t> offsets;  // Where each entry starts, and then where the last ends.
     LogIndex next() const { return first + offsets.size() - 1; }
   };
 

@@ -11,10 +11,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-SharedBytes Entry(LogIndex index, uint64_t term = 1, LogIndex committed = 0) {
+SharedBytes Entry(LogIndex index, uint64_t term = 1, LogIndex commit_index = 0) {
   Bytes entry = StartEntry();
   entry.AppendPadded(std::string(100, 'x'));
-  return SealEntry(std::move(entry), {term, index, committed});
+  return SealEntry(std::move(entry), {term, index, commit_index});
 }
 
 class StorageTest : public testing::Test {

@@ -22,14 +22,14 @@ bool IsIntactRecord(ByteView record);
 // `record` must be intact.
 ByteView RecordPayload(ByteView record);
 
-// Names one copy's files, and ties them to their job and shard.
+// Names one replica's files, and ties them to their job and shard.
 class FileOwner {
  public:
   FileOwner(const std::string& job, ShardId shard);
 
   const std::string& prefix() const { return prefix_; }
   Bytes HeaderRecord() const;
-  // FailedPrecondition for another job, shard or format version: such a file is not ours to drop.
+  // FailedPrecondition for another job, shard or format version: such a file must be left alone.
   absl::Status CheckHeader(ByteView record) const;
 
  private:

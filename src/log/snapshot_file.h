@@ -1,4 +1,4 @@
-// One copy's snapshot on disk: records, ended by an empty one. Every call blocks.
+// One replica's snapshot on disk: records, ended by an empty one. Every call blocks.
 #pragma once
 
 #include "log/record.h"

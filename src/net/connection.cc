@@ -11,9 +11,9 @@ namespace {
 
 using asio::ip::tcp;
 
-constexpr int kDialTicks = 5;
-constexpr int kHandshakeTicks = 15;
-constexpr int kSilentTicks = 10;
+constexpr int kDialSeconds = 5;
+constexpr int kHandshakeSeconds = 15;
+constexpr int kSilentSeconds = 10;
 constexpr int kReadsPerTurn = 4;
 
 absl::Status SystemError(int code) {
@@ -60,7 +60,8 @@ void Connection::DialNext(std::vector<tcp::endpoint> endpoints) {
                                    protocol = endpoint.protocol()](asio::error_code error) {
     if (self->state_ == State::kClosed) return;
     if (!error) {
-      // Registered afresh, or every later wait to read would also wake for room to write.
+      // Connecting leaves the socket registered with Asio for writing, which would end every
+      // later wait to read at once. Assigning it again clears that.
       self->socket_.assign(protocol, self->socket_.release());
       return self->BeginHandshake();
     }
@@ -77,14 +78,15 @@ void Connection::Adopt(int fd, const tcp::endpoint& peer, ByteView secret) {
 }
 
 void Connection::BeginHandshake() {
-  state_ = State::kProving;
-  quiet_ticks_ = 0;
+  state_ = State::kHandshaking;
+  quiet_seconds_ = 0;
   SetTcpOptions(socket_.native_handle());
   WriteHandshake();
   AwaitReadable();
 }
 
-// An empty socket always has room for these few bytes, and a broken one shows itself on reading.
+// The result of send is ignored: a new socket always has room for these few bytes, and the next
+// read reports a broken one.
 void Connection::WriteHandshake() {
   const std::string output = handshake_->TakeOutput();
   if (output.empty()) return;
@@ -101,7 +103,7 @@ void Connection::ReadHandshake(std::span<char> scratch) {
   }
   handshake_.reset();
   state_ = State::kOpen;
-  quiet_ticks_ = 0;
+  quiet_seconds_ = 0;
   RequestWrite();
 }
 
@@ -124,7 +126,7 @@ void Connection::SetReading(bool reading) {
 }
 
 void Connection::AwaitReadable() {
-  const bool wanted = state_ == State::kProving || (state_ == State::kOpen && reading_);
+  const bool wanted = state_ == State::kHandshaking || (state_ == State::kOpen && reading_);
   if (!wanted || std::exchange(read_pending_, true)) return;
   socket_.async_wait(tcp::socket::wait_read, [self = shared_from_this()](asio::error_code) {
     self->owner_.OnReadable(self);
@@ -132,12 +134,12 @@ void Connection::AwaitReadable() {
 }
 
 void Connection::Read(std::span<char> scratch, FrameReader::Deliver deliver) {
-  if (state_ == State::kProving) ReadHandshake(scratch);
+  if (state_ == State::kHandshaking) ReadHandshake(scratch);
   for (int i = 0; i < kReadsPerTurn && state_ == State::kOpen && reading_; ++i) {
     const size_t room = reader_.Gap().size() + scratch.size();
     const auto count = ReadInto(reader_.Gap(), scratch);
     if (!count) break;
-    quiet_ticks_ = 0;
+    quiet_seconds_ = 0;
     const absl::Status status =
         reader_.Received(*count, scratch.data(), [&](FrameType type, ByteView payload) {
           known_to_node_ = true;
@@ -196,7 +198,8 @@ bool Connection::WriteUntilFull() {
       continue;
     }
     if (errno == EAGAIN) return true;
-    // If the peer is gone, reading ends the connection, after the last frames that it sent.
+    // A peer that has hung up may have sent frames first. Leave it to Read to deliver those and
+    // then end the connection.
     const bool peer_gone = errno == EPIPE || errno == ECONNRESET;
     if (!peer_gone || !reading_) Fail(SystemError(errno));
     unsent_.Drop(unsent_.size());
@@ -204,16 +207,16 @@ bool Connection::WriteUntilFull() {
   return false;
 }
 
-void Connection::Tick() {
-  ++quiet_ticks_;
-  if (state_ == State::kDialling && quiet_ticks_ >= kDialTicks) {
+void Connection::CheckTimeouts() {
+  ++quiet_seconds_;
+  if (state_ == State::kDialling && quiet_seconds_ >= kDialSeconds) {
     Fail(absl::UnavailableError("no answer"));
-  } else if (state_ == State::kProving && quiet_ticks_ >= kHandshakeTicks) {
+  } else if (state_ == State::kHandshaking && quiet_seconds_ >= kHandshakeSeconds) {
     Fail(absl::UnavailableError("the handshake took too long"));
-  } else if (state_ == State::kOpen && quiet_ticks_ > 1) {
+  } else if (state_ == State::kOpen && quiet_seconds_ > 1) {
     const uint32_t packets = PacketsReceived(socket_.native_handle());
-    if (std::exchange(packets_received_, packets) != packets) quiet_ticks_ = 0;
-    if (quiet_ticks_ >= kSilentTicks) Fail(absl::UnavailableError("the link went silent"));
+    if (std::exchange(packets_received_, packets) != packets) quiet_seconds_ = 0;
+    if (quiet_seconds_ >= kSilentSeconds) Fail(absl::UnavailableError("the link went silent"));
   }
 }
 

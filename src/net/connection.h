@@ -12,7 +12,7 @@ namespace nightjar {
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  // Its calls only queue work for the loop's turn.
+  // The event loop. These calls only queue work, which it does in its next turn.
   class Owner {
    public:
     virtual ~Owner() = default;
@@ -31,30 +31,32 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Send(FrameType type, ByteView head, SharedBytes body);
   void SetReading(bool reading);
   void LowerPriority() { low_priority_ = true; }
-  // Answer OnReadable and OnWritable.
+  // The owner calls these after OnReadable and OnWritable.
   void Read(std::span<char> scratch, FrameReader::Deliver deliver);
   void Write();
   // Called once a second. Time limits count these calls, so that a pause of this process is not
   // held against the peer.
-  void Tick();
+  void CheckTimeouts();
 
   ConnectionId id() const { return id_; }
   const std::string& peer() const { return peer_; }
   size_t unsent_bytes() const { return unsent_.size(); }
+  // The node dialled it or has had a frame from it, and so must be told when it closes.
   bool known_to_node() const { return known_to_node_; }
   bool low_priority() const { return low_priority_; }
 
  private:
-  enum class State { kDialling, kProving, kOpen, kClosed };
+  enum class State { kDialling, kHandshaking, kOpen, kClosed };
 
   void DialNext(std::vector<asio::ip::tcp::endpoint> endpoints);
   void BeginHandshake();
   void ReadHandshake(std::span<char> scratch);
   void WriteHandshake();
-  // Nothing if no bytes are waiting, or if the connection has ended.
+  // Returns how many bytes it read: nothing if none are waiting, or if the connection has ended.
   std::optional<size_t> ReadInto(std::span<char> first, std::span<char> second);
   void AwaitReadable();
   void RequestWrite();
+  // Returns true if the kernel's buffer filled up before everything was written.
   bool WriteUntilFull();
   void Fail(absl::Status cause);
 
@@ -70,9 +72,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool known_to_node_ = false;
   bool low_priority_ = false;
   bool reading_ = true;
-  bool read_pending_ = false;   // A call to Read is coming.
-  bool write_pending_ = false;  // A call to Write is coming.
-  int quiet_ticks_ = 0;
+  bool read_pending_ = false;   // The owner is going to call Read.
+  bool write_pending_ = false;  // The owner is going to call Write.
+  int quiet_seconds_ = 0;
   uint32_t packets_received_ = 0;
 };
 

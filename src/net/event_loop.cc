@@ -22,8 +22,8 @@ constexpr Duration kLowPrioritySlice = 10ms;
 
 Time Now() { return std::chrono::steady_clock::now(); }
 
-// Asio's handlers only note what is ready, and a turn then acts on the notes. So a turn is bounded
-// however fast input comes, and the node is never called from inside one of its own calls.
+// Asio's handlers only queue the connections that are ready, and each turn then works through those
+// queues. So a turn ends however fast input comes, and the node is never called re-entrantly.
 class AsioLoop final : public EventLoop, public Connection::Owner {
  public:
   explicit AsioLoop(std::string secret) : secret_(std::move(secret)) {
@@ -153,7 +153,7 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   }
 
   void AwaitInput(Time deadline) {
-    deadline = std::min(deadline, next_tick_);
+    deadline = std::min(deadline, next_check_);
     while (readable_.empty() && readable_later_.empty() && writable_.empty() && failed_.empty() &&
            tasks_.empty() && io_.run_one_until(deadline) > 0) {
     }
@@ -161,7 +161,7 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   }
 
   void DeliverInput(Node& node) {
-    // A connection that became writable drains first, so the node sees the room that it has made.
+    // Write first, so that the node sees up-to-date values of UnsentBytes.
     Write();
     while (!readable_.empty()) ReadFirst(node, readable_);
     for (const Time end = Now() + kLowPrioritySlice; !readable_later_.empty() && Now() < end;) {
@@ -169,7 +169,7 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
     }
     for (const auto& task : tasks_) task();
     tasks_.clear();
-    if (Now() >= next_tick_) Tick();
+    if (Now() >= next_check_) CheckTimeouts();
     for (const auto& [connection, cause] : std::exchange(failed_, {})) {
       ReportFailure(node, *connection, cause);
     }
@@ -185,11 +185,11 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
     queue.pop_front();
   }
 
-  void Tick() {
-    next_tick_ = Now() + 1s;
+  void CheckTimeouts() {
+    next_check_ = Now() + 1s;
     may_warn_ = true;
     listener_.Resume();
-    for (const auto& [id, connection] : connections_) connection->Tick();
+    for (const auto& [id, connection] : connections_) connection->CheckTimeouts();
   }
 
   void ReportFailure(Node& node, Connection& connection, const absl::Status& cause) {
@@ -204,7 +204,8 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
 
   Time PollAndWrite(Node& node) {
     const Time wake = node.Poll(Now());
-    // A node that held back for a backlog must look again if the kernel takes it all at once.
+    // The node may have held something back because a connection had unsent bytes. If the kernel
+    // now takes them all, no event would wake the node, so it is polled again at once.
     const bool look_again = std::exchange(node_saw_backlog_, false) && !writable_.empty();
     Write();
     return look_again ? Time::min() : wake;
@@ -234,8 +235,8 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
 
   mutable bool node_saw_backlog_ = false;
   absl::Status close_cause_;
-  Time next_tick_ = Now() + 1s;
-  bool may_warn_ = true;  // Once a tick, so that strangers cannot fill the log.
+  Time next_check_ = Now() + 1s;
+  bool may_warn_ = true;  // Once a second, so that strangers cannot fill the log.
   std::atomic<bool> stopped_ = false;
   Lanes lanes_;
 };

@@ -18,7 +18,7 @@ FrameHeader HeaderOf(ByteView frame) {
   return header;
 }
 
-// As far as `start` tells.
+// The size of the frame that begins with `start`, or of its header while that is incomplete.
 size_t FrameBytes(ByteView start) {
   return sizeof(FrameHeader) +
          (start.size() < sizeof(FrameHeader) ? 0 : PadTo8(HeaderOf(start).size));

@@ -34,7 +34,7 @@ class FrameReader {
 class SendQueue {
  public:
   void Add(FrameType type, ByteView head, SharedBytes body);
-  // Describes the front of the queue, and returns how many slots it used.
+  // Points `slots` at the first unsent bytes, and returns how many slots it used.
   size_t Gather(std::span<iovec> slots) const;
   void Drop(size_t count);
   size_t size() const { return size_; }

@@ -6,7 +6,7 @@
 
 namespace nightjar {
 
-// One thread for each lane, started on first use.
+// A lane is a queue of background jobs that run in order. Each has a thread, started on first use.
 class Lanes {
  public:
   ~Lanes() { Stop(); }

@@ -20,7 +20,7 @@ class Listener {
   absl::StatusOr<std::string> Open(const pb::ListenSpec& spec);
   // Needs a successful Open.
   bool loopback() const { return acceptor_.local_endpoint().address().is_loopback(); }
-  // Accepting stops when descriptors run out, until this is called.
+  // Accepts connections again, if it had stopped because the process ran out of descriptors.
   void Resume();
 
  private:

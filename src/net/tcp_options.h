@@ -1,4 +1,4 @@
-// Apart from the rest because the kernel's TCP header clashes with the C library's.
+// These have their own file because <linux/tcp.h> clashes with the <netinet/tcp.h> that Asio uses.
 #pragma once
 
 #include <cstdint>

@@ -19,7 +19,7 @@ enum class FrameType : uint32_t {
   kControl = 1,  // A pb::Control.
   kRequest = 2,  // Worker to primary: a step, a read, or both.
   kReply = 3,    // Primary to worker.
-  kEntry = 4,    // Primary to copy: one log entry.
+  kEntry = 4,    // Primary to backup: one log entry.
 };
 
 constexpr size_t kMaxFrameBytes = size_t{256} << 20;

@@ -61,7 +61,7 @@ class MasterLink {
   uint64_t saved_split_ = 0;
   uint64_t reading_split_ = 0;
   uint64_t known_splits_ = 0;
-  uint64_t split_count_ = UINT64_MAX;  // Until the master names the last.
+  uint64_t split_count_ = UINT64_MAX;  // Unknown until the master grants the last split.
 
   std::vector<pb::EvalOrder> eval_orders_;
   std::map<uint32_t, pb::EvalResult> eval_results_;  // For a master that asks again.

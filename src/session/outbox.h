@@ -8,7 +8,7 @@
 
 namespace nightjar {
 
-// One shard's share of a step. A read that rode on its first sending follows it in `frame`.
+// One shard's share of a step. If a read was first sent with it, that follows it in `frame`.
 struct StepShare {
   std::shared_ptr<Bytes> frame;  // Null once that shard has saved the step.
   uint32_t step_bytes = 0;
@@ -29,7 +29,7 @@ struct OpenRead {
 
 struct Outbox {
   StepNumber saved_steps = 0;     // Acknowledged by every shard.
-  std::deque<UnsavedStep> steps;  // Those that follow them.
+  std::deque<UnsavedStep> steps;  // The later ones.
   StepNumber hurried_steps = 0;   // Someone waits for the steps below this to be saved.
   std::map<ReadId, OpenRead> reads;
   ReadId released_read = 0;  // Later reads are held back.

@@ -33,7 +33,7 @@ class Read {
 
   const std::vector<ReadPart>& parts() const { return parts_; }
   size_t bytes() const { return bytes_; }  // Of all its requests and replies.
-  // The greatest over its replies.
+  // Each is the greatest value in any reply's header.
   uint32_t parked_reads() const { return parked_reads_; }
   uint64_t parked_micros() const { return parked_micros_; }
   uint64_t job_rows() const { return job_rows_; }

@@ -12,9 +12,9 @@ namespace nightjar {
 struct RoutedKeys {
   MatrixId matrix = 0;
   uint32_t key_bytes = 0;
-  std::vector<uint32_t> starts;  // Shard s has the places from starts[s] up to starts[s + 1].
-  Bytes wire_keys;               // The key in each place, as a frame holds it.
-  Bytes origins;                 // For each place, a uint32_t: the key's index as it was given.
+  std::vector<uint32_t> starts;  // Shard s has the keys from starts[s] up to starts[s + 1].
+  Bytes wire_keys;               // The keys, sorted by shard, as frames hold them.
+  Bytes origins;                 // For each of them, a uint32_t: its index in the caller's order.
 
   size_t size() const { return starts.back(); }
   uint32_t CountIn(ShardId shard) const { return starts[shard + 1] - starts[shard]; }

@@ -80,7 +80,7 @@ class SessionImpl final : public Session {
     NJ_CHECK(CanCommit());
     UnsavedStep unsaved{.ticked = step.Ticked(), .end = summary.cursor.end};
     NJ_RETURN_IF_ERROR(CheckStep(unsaved.ticked, summary));
-    // Repeating the old summary keeps every shard's totals the same.
+    // A redone step carries its first summary, so that all shards add up the same totals.
     const RedoStep* redo = Redo(next_step());
     const StepHeader header{setup_.task, setup_.attempt, next_step(), outbox_.saved_steps,
                             redo != nullptr ? redo->summary : summary};
@@ -91,7 +91,8 @@ class SessionImpl final : public Session {
     }
     for (const MatrixId matrix : unsaved.ticked) ++clocks_[matrix];
     position_ = summary.cursor.end;
-    // A trainer that crashes on its next row has still ticked empty steps to get level.
+    // A new attempt of a built-in trainer commits empty steps to catch up with the other tasks. If
+    // those counted as progress, one that always crashes on its next row would restart for ever.
     if (setup_.job.model() != pb::JobSpec::CUSTOM && position_ == resume_.position) {
       NoteSeekingStep(next_step());
     }
@@ -178,7 +179,8 @@ class SessionImpl final : public Session {
            std::ranges::any_of(outbox_.reads, pending);
   }
 
-  // A stretch of waiting also ends when the caller moves on, since reads may overlap for ever.
+  // A wait also ends when the caller commits or starts a read. A worker that always has a read in
+  // flight would otherwise seem to wait for ever.
   void TimeWaits(Time now) {
     if (waiting_since_) longest_wait_ = std::max(longest_wait_, now - *waiting_since_);
     const uint64_t calls = next_step() + last_read_;
@@ -252,7 +254,7 @@ class SessionImpl final : public Session {
     if (message.has_dismiss()) end_ = {message.dismiss().reason(), message.dismiss().job_ended()};
     if (!message.has_placement()) return;
     links_.OnPlacement(now, message.placement());
-    // The master needs every worker's word on what a shard had acknowledged before it went down.
+    // To recover a shard that is down, the master needs to know which steps it had acknowledged.
     const auto down = [](const pb::ShardConfig& config) { return !config.has_primary(); };
     if (joined_ && std::ranges::any_of(message.placement().shards(), down)) master_.ReportSoon();
   }
@@ -299,7 +301,7 @@ class SessionImpl final : public Session {
                         setup_.task, " as ", pb::Refusal::Reason_Name(refusal.reason()), ": ",
                         refusal.detail()));
     } else if (link != nullptr) {
-      link->Retry(now);  // After a gap too: the next Welcome shows whether anything was lost.
+      link->Retry(now);  // Also after GAP: the next Welcome shows whether steps were lost.
     }
   }
 

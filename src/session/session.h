@@ -44,7 +44,7 @@ class Session : public Node {
   virtual const std::string& failure() const = 0;
   virtual void Fail(const std::string& message) = 0;
 
-  // Every shard has said where to resume. All that follows needs this.
+  // True once every shard has said where to resume. The calls below need this.
   virtual bool joined() const = 0;
   virtual bool retired() const = 0;
 
@@ -52,14 +52,14 @@ class Session : public Node {
   virtual StepNumber next_step() const = 0;
   virtual const std::vector<TaskClock>& clocks() const = 0;
   virtual Position position() const = 0;
-  // The cursor and ticks that `step` must have; null if it is free to choose.
+  // The cursor and ticks that `step` must have because some shard has saved it, or else null.
   virtual const RedoStep* Redo(StepNumber step) const = 0;
   // False while too much is unsaved.
   virtual bool CanCommit() const = 0;
-  // Needs CanCommit. Empties `step`, and takes along every read that was held back.
+  // Needs CanCommit. Empties `step`, and releases every read that was held back.
   virtual absl::Status Commit(StepBuilder& step, const StepSummary& summary) = 0;
 
-  // The steps below this are acknowledged by every shard, or by one.
+  // How many steps every shard has acknowledged, and how many one shard has.
   virtual StepNumber saved_steps() const = 0;
   virtual StepNumber SavedAt(ShardId shard) const = 0;
   // Asks for prompt acknowledgement of what has been committed.
@@ -77,7 +77,8 @@ class Session : public Node {
 
   // Tells the master how far the input is read, so that it grants splits beyond that.
   virtual void SetReadingSplit(uint64_t sequence) = 0;
-  // This step is empty only because the task has not yet found its place in the input.
+  // Marks a step that is empty only because the task is still seeking to its place in the input.
+  // The master does not count such a step as progress.
   virtual void NoteSeekingStep(StepNumber step) = 0;
   // Null until granted, and again once saved steps have passed it.
   virtual const pb::Split* Granted(uint64_t sequence) const = 0;
@@ -86,7 +87,7 @@ class Session : public Node {
   bool Decided(uint64_t sequence) const {
     return Granted(sequence) != nullptr || BeyondLastSplit(sequence);
   }
-  // False once the master has been told of enough.
+  // Tells the master where a damaged record is. False once it has enough examples.
   virtual bool NoteDamaged(const std::string& location) = 0;
 
   // No more commits. The master hears `done` once all are saved.

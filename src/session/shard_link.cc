@@ -101,8 +101,8 @@ void ShardLink::Heard(Time now, StepNumber saved_steps) {
 }
 
 Duration ShardLink::Patience() {
-  // The next step's reply brings the news for free. Asking sooner would double the messages just
-  // when saturated servers have made steps slow.
+  // The reply to the next step also acknowledges this one, so wait a few steps before probing.
+  // Probing sooner would double the messages just when saturated servers have made steps slow.
   const Duration least = saved_steps_ < sent_steps_ ? kAcknowledgeAfter : kProbeInterval;
   return jitter_.Around(std::max(least, 3 * step_period_));
 }
@@ -185,8 +185,8 @@ void ShardLink::Probe(Time now) {
 
 std::optional<pb::ShardWait> ShardLink::Wait(Time now) const {
   Duration waited = now - waiting_since_.value_or(now);
-  // A primary owes nothing while the read that rode with a step is parked, so the time in which
-  // this worker chose not to ask is not held against it.
+  // A healthy primary says nothing while a read is parked at the staleness bound. So its lateness
+  // counts only from about when this worker first probed it.
   if (welcomed_) waited = std::min(waited, now - first_probe_at_ + kAcknowledgeAfter);
   const bool late = waited >= kLate && unanswered_probes_ > (saved_steps_ < sent_steps_ ? 0U : 1U);
   if (welcomed_ && !late) return std::nullopt;

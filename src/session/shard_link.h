@@ -17,7 +17,7 @@ class ShardLink {
   ConnectionId connection() const { return connection_; }  // 0 unless it has said Hello.
   bool welcomed() const { return welcomed_; }
   StepNumber saved_steps() const { return saved_steps_; }
-  // It has been owed an answer through several probes: the connection may be dead.
+  // True if several probes in a row got no answer, so that the connection may be dead.
   bool mute() const;
 
   // Ignores a configuration that is not newer than the one it has.
@@ -43,8 +43,9 @@ class ShardLink {
   void Heard(Time now, StepNumber saved_steps);
   Duration Patience();
   void SendWaiting();
-  // Either may be absent.
+  // `step` may be null, and `read` may be 0.
   void SendRequest(StepShare* step, ReadId read);
+  // Sends an empty request, which a live primary answers.
   void Probe(Time now);
 
   const pb::Hello hello_;
@@ -55,12 +56,12 @@ class ShardLink {
   pb::ShardConfig config_;
   ConnectionId connection_ = 0;
   bool welcomed_ = false;
-  uint64_t welcomed_term_ = 0;  // The highest so far.
+  uint64_t welcomed_term_ = 0;  // The highest in any Welcome.
   Time hello_at_;
   uint32_t failures_ = 0;
 
   StepNumber saved_steps_ = 0;
-  StepNumber sent_steps_ = 0;     // Since the last Welcome, like the next three.
+  StepNumber sent_steps_ = 0;     // Each Welcome resets these four.
   StepNumber hurried_steps_ = 0;  // kAcknowledge has been sent for the steps below this.
   ReadId last_queued_read_ = 0;
   std::vector<ReadId> reads_to_send_;
@@ -69,7 +70,7 @@ class ShardLink {
   std::optional<Time> last_step_at_;
   Duration step_period_{};
   Time probe_at_;
-  Time first_probe_at_;  // Of those that are unanswered.
+  Time first_probe_at_;  // When the oldest unanswered probe was sent.
   uint32_t unanswered_probes_ = 0;
 };
 

@@ -146,7 +146,7 @@ Bytes StepBuilder::InMatrixOrder(ShardId shard) const {
 void StepBuilder::Restart() {
   frames_.resize(ShardMap(job_).shards());
   for (Bytes& frame : frames_) {
-    // Steps are much alike, and a read's keys will be appended.
+    // The next step will be about as large, and needs room for a read's keys after it.
     frame.Reserve(2 * largest_frame_);
     frame.Resize(sizeof(StepHeader));
   }

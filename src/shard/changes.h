@@ -14,9 +14,9 @@ void AddChange(Bytes& entry, const TaskFence& fence);
 // Empties `sums`.
 void AddChange(Bytes& entry, PushMerger& sums);
 
-// Plays an entry into a ledger, and into weights unless they are null. DataLoss if the entry does
-// not follow from the ledger; part of it may have been played by then. `checked` is for the
-// primary that admitted its steps, and skips doing so again.
+// Applies an entry to a ledger, and to weights unless they are null. Returns DataLoss if the entry
+// does not follow from the ledger; part of it may have been applied by then. The primary that
+// admitted its steps passes `checked`, to skip checking them again.
 absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, Weights* weights,
                        bool checked = false);
 

@@ -8,7 +8,7 @@
 
 namespace nightjar {
 
-// Copies of a shard hear from each other at least this often.
+// A primary and its backups hear from each other at least this often.
 constexpr Duration kHeartbeatInterval = 250ms;
 
 struct ServerContext {
@@ -18,11 +18,12 @@ struct ServerContext {
   Background& background;
   std::mt19937_64 random;
   std::vector<pb::ServerAddress> servers;
-  // Stands still while the process does, so that a server that wakes up blames no one for silence.
+  // Does not advance while the process is paused, so a server that wakes up does not report the
+  // others as silent.
   Time now;
-  bool report_soon = false;
-  size_t parked_bytes = 0;
-  bool snapshot_underway = false;  // At any of its copies.
+  bool report_soon = false;        // The master has something to act on.
+  size_t parked_bytes = 0;         // Keys of the reads that wait, over all shards.
+  bool snapshot_underway = false;  // At any of its replicas.
 
   const pb::JobSpec& job() const { return setup.job; }
   void Send(ConnectionId connection, const pb::Control& message) {
@@ -34,7 +35,7 @@ struct ServerContext {
     member.set_attempt(setup.attempt);
     return member;
   }
-  // Between half of `delay` and all of it from now.
+  // A random time between half of `delay` and all of it from now.
   Time Jittered(Duration delay) { return now + delay / 2 + delay * (random() % 512) / 1024; }
   uint32_t MillisSince(Time then) const { return static_cast<uint32_t>((now - then) / 1ms); }
   void AddSilence(google::protobuf::RepeatedPtrField<pb::Silence>& list, uint32_t id,
@@ -44,9 +45,9 @@ struct ServerContext {
     silence.set_attempt(attempt);
     silence.set_ms(MillisSince(last_heard));
   }
-  void NoteIfSilent(pb::ServerReport& report, const pb::Member& peer, Time last_heard) const {
+  void NoteIfSilent(pb::ServerReport& report, const pb::Member& server, Time last_heard) const {
     if (now - last_heard < 2 * kHeartbeatInterval) return;
-    AddSilence(*report.mutable_silent_servers(), peer.server(), peer.attempt(), last_heard);
+    AddSilence(*report.mutable_silent_servers(), server.server(), server.attempt(), last_heard);
   }
 };
 
@@ -54,7 +55,7 @@ struct ServerContext {
 struct EntryFrameHeader {
   uint64_t shard = 0;
   uint64_t stream = 0;
-  uint64_t committed = 0;
+  uint64_t commit_index = 0;
 };
 
 }  // namespace nightjar

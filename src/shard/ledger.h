@@ -1,4 +1,4 @@
-// Who owns each task, and how far it has got, as one shard knows it.
+// The ledger: which attempt owns each task, and how far the task has got, as one shard knows it.
 #pragma once
 
 #include <deque>
@@ -62,7 +62,7 @@ class Ledger {
     return !lines_[task].retired && lines_[task].clocks[matrix] < clock;
   }
   uint32_t retired_tasks() const { return retired_tasks_; }
-  // Of the tasks that have not retired, rounded down.
+  // The mean step count of the tasks that have not retired, rounded down.
   StepNumber mean_steps() const {
     return active_steps_ / std::max<size_t>(tasks() - retired_tasks_, 1);
   }
@@ -90,7 +90,7 @@ class Ledger {
   };
   struct Lowest {
     TaskClock clock = 0;
-    size_t tasks = 0;  // How many stand at it, so that a tick seldom needs a scan.
+    size_t tasks = 0;  // How many are at that clock. Only the last one's tick needs a scan.
   };
 
   void FindLowest(MatrixId matrix);
@@ -99,7 +99,7 @@ class Ledger {
   std::vector<Line> lines_;
   std::vector<Lowest> lowest_;
   uint32_t retired_tasks_ = 0;
-  StepNumber active_steps_ = 0;  // Summed over the others.
+  StepNumber active_steps_ = 0;  // Summed over the tasks that have not retired.
   Totals totals_;
 };
 

@@ -1,9 +1,9 @@
-// How merged pushes lie in a log entry, at 4 bytes each. For each matrix that has any:
+// The format of summed pushes in a log entry, at 4 bytes each. For each matrix that has any:
 //
 //   SectionHeader, a 32-bit count for each region of 65,536 rows, 16-bit rows within their region,
 //   bfloat16 values
 //
-// Going through a table region by region also spares each copy most of its address translations.
+// Applying them region by region also saves most TLB misses.
 #pragma once
 
 #include "protocol/data_frames.h"

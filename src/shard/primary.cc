@@ -7,7 +7,7 @@
 namespace nightjar {
 namespace {
 
-// Reads released together go out a few at a time, between other work.
+// Reads that become allowed together are answered a few at a time, between other work.
 constexpr uint64_t kKeysAnsweredInOnePoll = 100'000;
 constexpr Duration kQuietTask = 750ms;
 
@@ -29,11 +29,11 @@ size_t ReplyBytes(const pb::JobSpec& job, std::span<const Section> sections) {
 
 }  // namespace
 
-Primary::Primary(ServerContext& context, Replica& replica, const pb::ShardConfig& config,
+Primary::Primary(ServerContext& context, ReplicaStorage& storage, const pb::ShardConfig& config,
                  Ledger tip)
     : context_(context),
-      replica_(replica),
-      replicator_(context, replica, config),
+      storage_(storage),
+      replicator_(context, storage, config),
       tip_(std::move(tip)),
       gate_(context, committed()),
       last_heard_(tip_.tasks(), context.now) {}
@@ -83,7 +83,7 @@ void Primary::OnHello(ConnectionId connection, const pb::Hello& hello) {
     last_heard_[greeted.task] = context_.now;
     pb::Control message;
     *message.mutable_welcome() = committed().Describe(greeted.task);
-    message.mutable_welcome()->set_shard(replica_.shard());
+    message.mutable_welcome()->set_shard(storage_.shard());
     message.mutable_welcome()->set_term(replicator_.term());
     context_.Send(greeted.connection, message);
   });
@@ -110,7 +110,7 @@ bool Primary::OnStep(Session& session, ByteView bytes) {
   }
   auto objection = tip_.Judge(header, step_.sections);
   if (!objection) {
-    const absl::Status checked = replica_.state().weights->Check(step_.sections);
+    const absl::Status checked = storage_.state().weights->Check(step_.sections);
     if (!checked.ok()) objection = Invalid(checked);
   }
   if (objection) {
@@ -122,7 +122,7 @@ bool Primary::OnStep(Session& session, ByteView bytes) {
   replicator_.AddStep(step_);
   tip_.Record(step_);
   keys_ += CountKeys(step_.sections);
-  // Commits depend on no worker, so this cannot lock out the push that others wait for.
+  // Pausing the sender cannot deadlock, because committing the queued steps needs no worker.
   if (replicator_.uncommitted_bytes() > context_.setup.uncommitted_bytes_limit) {
     throttled_.insert(session.connection);
     context_.network.SetReading(session.connection, false);
@@ -137,7 +137,7 @@ bool Primary::OnRead(Session& session, ByteView bytes) {
       !ParseSections(context_.job(), SectionKind::kRead, reader.rest(), read_sections_).ok()) {
     return false;
   }
-  absl::Status checked = replica_.state().weights->Check(read_sections_);
+  absl::Status checked = storage_.state().weights->Check(read_sections_);
   if (ReplyBytes(context_.job(), read_sections_) > kMaxStepBytes + sizeof(ReplyHeader)) {
     checked = absl::InvalidArgumentError("the read is too large");
   }
@@ -161,9 +161,9 @@ bool Primary::OnRead(Session& session, ByteView bytes) {
   return true;
 }
 
-// A read's sections are in read_sections_.
+// Unless `read` is 0, its sections must be in read_sections_.
 void Primary::Reply(const Session& session, uint64_t read, Duration parked) {
-  const ReplyHeader header{replica_.shard(),
+  const ReplyHeader header{storage_.shard(),
                            static_cast<uint32_t>(gate_.waiting()),
                            committed().steps(session.task),
                            read,
@@ -174,7 +174,7 @@ void Primary::Reply(const Session& session, uint64_t read, Duration parked) {
   if (read != 0) {
     Bytes values;
     values.Reserve(ReplyBytes(context_.job(), read_sections_));
-    replica_.state().weights->Read(read_sections_, values);
+    storage_.state().weights->Read(read_sections_, values);
     keys_ += CountKeys(read_sections_);
     body = Share(std::move(values));
   }
@@ -198,13 +198,13 @@ void Primary::AnswerAllowedReads() {
       continue;
     }
     pb::Control message;
-    message.mutable_read_again()->set_shard(replica_.shard());
+    message.mutable_read_again()->set_shard(storage_.shard());
     message.mutable_read_again()->set_read(read->id);
     context_.Send(session->connection, message);
   }
 }
 
-// The objection may rest on changes that are not committed yet.
+// The refusal waits for a commit, because its reason may be a change that is not committed yet.
 void Primary::Refuse(Session& session, const Ledger::Objection& objection, StepNumber step) {
   session.refused = true;
   AfterCommit(Barrier(), session,
@@ -215,7 +215,7 @@ void Primary::EndSession(const Session& session, const Ledger::Objection& object
                          StepNumber step) {
   pb::Control message;
   pb::Refusal& refusal = *message.mutable_refusal();
-  refusal.set_shard(replica_.shard());
+  refusal.set_shard(storage_.shard());
   refusal.set_reason(objection.reason);
   refusal.set_detail(objection.detail);
   refusal.set_step(step);
@@ -275,10 +275,10 @@ bool Primary::TipOpensGate() const {
 }
 
 bool Primary::Poll() {
-  const LogIndex before = replica_.state().applied();
+  const LogIndex before = storage_.state().applied();
   replicator_.Commit();
-  if (replica_.failed()) return true;
-  const LogIndex applied = replica_.state().applied();
+  if (storage_.failed()) return true;
+  const LogIndex applied = storage_.state().applied();
   while (!answers_.empty() && answers_.begin()->first <= applied) {
     answers_.extract(answers_.begin()).mapped()();
   }
@@ -291,20 +291,21 @@ bool Primary::Poll() {
   return gate_.has_allowed();
 }
 
-void Primary::Report(pb::CopyReport& copy, pb::ServerReport& report) const {
-  replicator_.Report(copy, report);
+void Primary::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
+  replicator_.Report(replica, report);
   const Ledger::Totals& totals = committed().totals();
-  copy.set_rows(totals.rows);
-  copy.set_skipped(totals.skipped);
-  copy.set_loss(totals.loss);
-  copy.set_keys(keys_);
-  copy.set_retired_tasks(committed().retired_tasks());
-  copy.set_parked_reads(static_cast<uint32_t>(gate_.waiting()));
+  replica.set_rows(totals.rows);
+  replica.set_skipped(totals.skipped);
+  replica.set_loss(totals.loss);
+  replica.set_keys(keys_);
+  replica.set_retired_tasks(committed().retired_tasks());
+  replica.set_parked_reads(static_cast<uint32_t>(gate_.waiting()));
   report.set_queued_bytes(report.queued_bytes() + replicator_.uncommitted_bytes());
   const std::vector<TaskIndex> holding = gate_.HoldingTasks();
-  copy.mutable_holding_tasks()->Add(holding.begin(), holding.end());
+  replica.mutable_holding_tasks()->Add(holding.begin(), holding.end());
   for (TaskIndex task = 0; task < tip_.tasks(); ++task) {
-    // One that drops behind is named before it holds anyone, so that it can be replaced in time.
+    // A quiet task that has fallen behind is reported even before reads wait for it, so that the
+    // master can replace it before the job stalls.
     const bool dropping = tip_.IsBehind(task) && context_.now - last_heard_[task] >= kQuietTask;
     const bool holds = std::ranges::binary_search(holding, task);
     if (!dropping && !holds) continue;

@@ -1,5 +1,6 @@
-// What a shard's primary does for workers and the master during one term. It admits changes
-// against the log's tip, and answers only from what is committed.
+// What a shard's primary does for workers and the master during one term. It checks steps against
+// the tip (the ledger as of the last entry, committed or not), but answers only from what is
+// committed.
 #pragma once
 
 #include <map>
@@ -12,8 +13,9 @@ namespace nightjar {
 
 class Primary {
  public:
-  Primary(ServerContext& context, Replica& replica, const pb::ShardConfig& config, Ledger tip);
-  // Sends the workers elsewhere.
+  Primary(ServerContext& context, ReplicaStorage& storage, const pb::ShardConfig& config,
+          Ledger tip);
+  // Tells every worker to look for the new primary.
   void StepDown();
 
   void OnHello(ConnectionId connection, const pb::Hello& hello);
@@ -25,7 +27,7 @@ class Primary {
   bool Poll();
 
   Replicator& replicator() { return replicator_; }
-  void Report(pb::CopyReport& copy, pb::ServerReport& report) const;
+  void Report(pb::CopyReport& replica, pb::ServerReport& report) const;
 
  private:
   // One worker's use of one connection.
@@ -36,13 +38,14 @@ class Primary {
     AttemptNumber attempt;
     bool welcomed = false;
     bool refused = false;
-    LogIndex last_push = 0;  // The entry that its newest push waits for.
+    LogIndex last_push = 0;  // The entry whose commit saves its newest step.
     std::vector<uint64_t> open_reads;
   };
 
   Session* Find(ConnectionId connection, uint64_t session);
   void AfterCommit(LogIndex index, std::function<void()> answer);
   void AfterCommit(LogIndex index, const Session& session, std::function<void(Session&)> answer);
+  // Returns an entry whose commit will confirm the tip as it is now.
   LogIndex Barrier();
 
   bool OnStep(Session& session, ByteView bytes);
@@ -54,10 +57,10 @@ class Primary {
   void EndSupersededSessions();
   void ResumeReading();
   bool TipOpensGate() const;
-  const Ledger& committed() const { return replica_.state().ledger; }
+  const Ledger& committed() const { return storage_.state().ledger; }
 
   ServerContext& context_;
-  Replica& replica_;
+  ReplicaStorage& storage_;
   Replicator replicator_;
   Ledger tip_;
   ReadGate gate_;

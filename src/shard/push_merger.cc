@@ -16,7 +16,7 @@ uint32_t HashOf(uint32_t matrix, uint32_t row) { return row * 0x9e3779b1 + matri
 PushMerger::PushMerger(const pb::JobSpec& job) : job_(job) {
   uint64_t rows = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) {
-    // A window that counts steps would count the sums as one more.
+    // A window that counts steps instead of rows would count the sums as an extra step.
     const bool allowed = IsPacked(matrix) && job.window_rows() > 0;
     sums_.push_back({allowed});
     if (allowed) rows += matrix.rows();
@@ -42,7 +42,8 @@ bool PushMerger::Take(const Section& section) {
   return true;
 }
 
-// No loop branches on the data or loads through a load of its own, so cache misses overlap.
+// Split into three loops without data-dependent branches or chained loads, so that the processor
+// can overlap the cache misses.
 void PushMerger::AddRun(uint32_t matrix, std::span<const uint32_t> rows,
                         const uint16_t* gradients) {
   Sums& sums = sums_[matrix];

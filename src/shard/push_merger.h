@@ -1,4 +1,4 @@
-// Adds up many steps' gradients for each logistic weight, before they are logged and copied.
+// Adds up many steps' gradients for each logistic weight, before they are logged and replicated.
 //
 // Workers push to the same frequent keys, and a window needs only their sum. Only bfloat16 pushes
 // are taken: their sender accepted rounding, and each sum is rounded once more.
@@ -16,7 +16,7 @@ class PushMerger {
   // `job` must outlive it.
   explicit PushMerger(const pb::JobSpec& job);
 
-  // Takes a checked section's pushes, or says that they must stay in their step.
+  // Adds a checked section's pushes to the sums. False if they cannot be summed.
   bool Take(const Section& section);
   // Appends the sums as packed_sums.h describes, and forgets them. A key may still appear several
   // times.
@@ -35,8 +35,8 @@ class PushMerger {
 
   const pb::JobSpec& job_;
   std::vector<Sums> sums_;  // By matrix.
-  // By hash: where a row may be among its matrix's sums. A wrong hint only costs a second sum, so
-  // nothing is ever probed or cleared.
+  // Maps a row's hash to its likely position among its matrix's sums. A wrong hint only makes a
+  // second sum for the row, so collisions are ignored and the table is never cleared.
   std::vector<uint32_t> hints_;
   int hint_shift_ = 0;
   size_t rows_ = 0;

@@ -1,4 +1,4 @@
-// Holds reads until the committed ledger allows them.
+// Enforces the staleness bound: a read is parked until every task's committed clock is high enough.
 #pragma once
 
 #include <deque>
@@ -15,7 +15,7 @@ struct ParkedRead {
   uint64_t id = 0;
   Time arrived;
   std::vector<SectionHeader> needs;
-  std::optional<Bytes> sections;  // Dropped if the server's budget is spent: the worker resends.
+  std::optional<Bytes> sections;  // Absent if there was no room. The worker then sends it again.
 };
 
 class ReadGate {
@@ -49,7 +49,7 @@ class ReadGate {
 
   ServerContext& context_;
   const Ledger& ledger_;
-  // A read waits under the first matrix that is not ready, by the clock that it needs there.
+  // Each read is filed under the first matrix that it waits for, by the clock that it needs.
   std::vector<std::multimap<TaskClock, ParkedRead>> parked_;
   size_t waiting_ = 0;
   std::deque<ParkedRead> allowed_;

@@ -2,272 +2,144 @@
 
 #include <spdlog/spdlog.h>
 
+#include "shard/term_history.h"
+
 namespace nightjar {
-namespace {
 
-constexpr size_t kSnapshotWriteBytes = size_t{2} << 20;
-// The slowest server sets the job's pace, so a snapshot is spread out: this many bytes of it for
-// each byte of log, or a piece after this long.
-constexpr uint64_t kSnapshotBytesPerLogByte = 3;
-constexpr Duration kLongestSnapshotPause = 100ms;
-
-uint64_t LeastSnapshotLog(const pb::JobSpec& job) {
-  return job.snapshot_log_bytes() > 0 ? job.snapshot_log_bytes() : uint64_t{256} << 20;
-}
-
-}  // namespace
-
-Replica::Replica(ServerContext& context, ShardId shard)
-    : context_(context),
-      shard_(shard),
-      snapshot_stagger_(1 + static_cast<double>(context.random() % 256) / 1024),
-      log_files_(context.disk, {context.job().id(), shard}, LeastSnapshotLog(context.job()) / 4),
-      snapshot_file_(context.disk, {context.job().id(), shard}) {
-  Load();
-}
-
-void Replica::OnDisk(std::function<absl::Status()> work, std::function<void()> done) {
-  auto status = std::make_shared<absl::Status>();
-  context_.background.Run(
-      shard_ + 1,
-      [this, status, work = std::move(work)] {
-        // After a failed write or sync, nobody knows what the files hold.
-        if (disk_status_.ok()) disk_status_ = work();
-        *status = disk_status_;
-      },
-      [this, status, generation = generation_, done = std::move(done)] {
-        if (!status->ok()) Fail(*status);
-        if (!failed_ && generation == generation_ && done) done();
-      });
-}
-
-// What is in memory is still right when a file has rotted, and may be the only copy left, so the
-// cure is a new snapshot.
-void Replica::OnDiskToRead(std::function<absl::Status()> work, std::function<void(bool)> done) {
-  auto status = std::make_shared<absl::Status>();
-  OnDisk(
-      [status, work = std::move(work)] {
-        *status = work();
-        return absl::IsDataLoss(*status) || absl::IsNotFound(*status) ? absl::OkStatus() : *status;
-      },
-      [this, status, done = std::move(done)] {
-        if (!status->ok()) {
-          spdlog::warn("shard {}: reading back: {}", shard_, std::string(status->message()));
-          files_damaged_ = true;
-        }
-        done(status->ok());
-      });
-}
-
-void Replica::Fail(const absl::Status& status) {
-  if (failed_) return;
-  failed_ = true;
-  error_ = std::string(status.message());
+void Replica::Configure(const pb::ShardConfig& config) {
+  if (config.epoch() <= config_.epoch()) return;
+  if (config.term() != config_.term()) StepDown();
+  config_ = config;
+  backup_.LearnTerm(config.term());
+  if (!Appointed()) early_fences_.clear();
   context_.report_soon = true;
-  spdlog::error("shard {}: this copy is out of service: {}", shard_, error_);
+  UpdateRole();
+  if (primary_) primary_->replicator().Reconfigure(config);
 }
 
-void Replica::Load() {
-  auto recovered = std::make_shared<std::optional<RecoveredState>>();
-  OnDisk(
-      [this, recovered, discarded = std::move(discarded_weights_)]() mutable -> absl::Status {
-        // Pages freed any earlier may go back to a virtual machine's host, and be slow to return.
-        discarded.reset();
-        NJ_ASSIGN_OR_RETURN(*recovered,
-                            RecoverState(context_.setup, shard_, snapshot_file_, log_files_));
-        return absl::OkStatus();
-      },
-      [this, recovered] {
-        state_ = std::move((*recovered)->state);
-        error_ = (*recovered)->damage;
-        lost_through_ = (*recovered)->lost_through;
-        synced_ = state_->last();
-        dropped_through_ = state_->snapshot_index;
+bool Replica::Appointed() const {
+  return config_.primary() == context_.self() && config_.term() == backup_.term();
+}
+
+void Replica::UpdateRole() {
+  if (!Appointed() || !storage_.ready()) return StepDown();
+  if (primary_) return;
+  auto tip = storage_.state().LedgerAtTip(context_.job());
+  if (!tip.ok()) return storage_.Fail(tip.status());
+  spdlog::info("shard {}: primary in term {}", storage_.shard(), config_.term());
+  primary_ = std::make_unique<Primary>(context_, storage_, config_, *std::move(tip));
+  for (const auto& [connection, fence] : std::exchange(early_fences_, {})) {
+    primary_->OnFence(connection, fence);
+  }
+  for (const auto& [connection, hello] : std::exchange(early_hellos_, {})) {
+    primary_->OnHello(connection, hello);
+  }
+}
+
+void Replica::StepDown() {
+  if (!primary_) return;
+  spdlog::info("shard {}: no longer primary", storage_.shard());
+  primary_->StepDown();
+  primary_.reset();
+  storage_.Pin(std::nullopt);
+}
+
+bool Replica::OnReplication(ConnectionId connection, const pb::Replication& message) {
+  if (message.has_history() || message.has_snapshot_written() || message.has_synced() ||
+      message.has_closed()) {
+    if (primary_) primary_->replicator().OnMessage(connection, message);
+    return true;
+  }
+  const bool well_formed = backup_.OnMessage(connection, message);
+  UpdateRole();  // A probe may have brought news of a later term.
+  return well_formed;
+}
+
+bool Replica::OnEntry(ConnectionId connection, const EntryFrameHeader& header, ByteView entry) {
+  return backup_.OnEntry(connection, header, entry);
+}
+
+bool Replica::OnRequest(ConnectionId connection, uint32_t flags, ByteView step, ByteView read) {
+  return !primary_ || storage_.failed() || primary_->OnRequest(connection, flags, step, read);
+}
+
+void Replica::OnHello(ConnectionId connection, const pb::Hello& hello) {
+  if (primary_) return primary_->OnHello(connection, hello);
+  early_hellos_[connection] = hello;
+}
+
+void Replica::OnFence(ConnectionId connection, const pb::Fence& fence) {
+  if (primary_) return primary_->OnFence(connection, fence);
+  if (Appointed() && !storage_.failed()) early_fences_.emplace_back(connection, fence);
+}
+
+void Replica::OnExportOrder() {
+  if (exported_ && !exported_->ok()) exported_.reset();
+  export_ordered_ = true;
+}
+
+void Replica::OnClosed(ConnectionId connection) {
+  early_hellos_.erase(connection);
+  backup_.OnClosed(connection);
+  if (primary_) primary_->OnClosed(connection);
+}
+
+bool Replica::Poll() {
+  UpdateRole();
+  backup_.Poll();
+  const bool more = primary_ && primary_->Poll();
+  if (export_ordered_ && !exporting_ && !exported_ && primary_ && storage_.ready() &&
+      storage_.state().ledger.retired_tasks() == context_.job().workers()) {
+    Export();
+  }
+  storage_.Poll();
+  return more;
+}
+
+// Another thread can read the weights, because every task has retired and they no longer change.
+void Replica::Export() {
+  exporting_ = storage_.LendWeights();
+  auto part = std::make_shared<absl::StatusOr<pb::ModelPart>>();
+  context_.background.Run(
+      0, [this, part] { *part = context_.setup.export_part(storage_.shard(), *exporting_); },
+      [this, part] {
+        exporting_.reset();
+        exported_ = *part;
         context_.report_soon = true;
-        spdlog::info("shard {}: loaded through entry {}{}{}", shard_, synced_,
-                     error_.empty() ? "" : "; discarded ", error_);
       });
 }
 
-void Replica::KeepThrough(LogIndex index) {
-  if (index >= state_->last()) return;
-  if (index < state_->applied()) {
-    // Before the first step an empty disk may lead, and there is nothing to lose.
-    if (!state_->ledger.HasSteps()) {
-      Discard();
-      return Load();
+void Replica::Report(pb::ServerReport& report) const {
+  pb::CopyReport& replica = *report.add_copies();
+  replica.set_shard(storage_.shard());
+  replica.set_error(storage_.error());
+  replica.set_epoch(std::max(config_.epoch(), backup_.term()));
+  replica.set_state(storage_.failed()     ? pb::CopyReport::FAILED
+                    : primary_            ? pb::CopyReport::PRIMARY
+                    : backup_.following() ? pb::CopyReport::BACKUP
+                    : storage_.ready()    ? pb::CopyReport::IDLE
+                                          : pb::CopyReport::LOADING);
+  if (const auto heard = backup_.last_heard(); heard && config_.has_primary() && !primary_) {
+    context_.NoteIfSilent(report, config_.primary(), *heard);
+  }
+  if (!storage_.ready()) return;
+  const ShardState& state = storage_.state();
+  replica.mutable_last()->set_term(LastTerm(state.log));
+  replica.mutable_last()->set_index(state.last());
+  // Before the first step the master may start the shard again from an empty disk, so a backup's
+  // commit index is not binding until then.
+  const bool binding = primary_ || state.ledger.HasSteps();
+  replica.set_committed(std::max(storage_.lost_through(), binding ? state.applied() : 0));
+  if (!config_.has_primary()) {
+    const auto tip = state.LedgerAtTip(context_.job());
+    for (TaskIndex task = 0; tip.ok() && task < tip->tasks(); ++task) {
+      *replica.add_marks() = tip->Mark(task);
     }
-    return Fail(absl::DataLossError("it holds committed updates that the primary lacks"));
   }
-  state_->KeepThrough(index);
-  synced_ = std::min(synced_, index);
-  if (writing_through_) writing_through_ = std::min(*writing_through_, index);
-  OnDisk([this, index] { return log_files_.KeepThrough(index); });
-}
-
-void Replica::Commit(LogIndex index, std::optional<uint64_t> own_term) {
-  const absl::Status status =
-      state_->ApplyThrough(context_.job(), std::min(index, synced_), own_term);
-  if (!status.ok()) Fail(status);
-}
-
-void Replica::Poll() {
-  if (!ready()) return;
-  if (!writing_through_ && synced_ < state_->last() && !SnapshotIsBehind()) WriteLog();
-  if (!snapshot_writing_ && lent_weights_.expired() &&
-      (snapshot_underway_ ? SnapshotPieceIsDue() : SnapshotIsDue())) {
-    ContinueSnapshot();
-  }
-}
-
-void Replica::WriteLog() {
-  std::vector<SharedBytes> entries;
-  for (LogIndex index = synced_ + 1; index <= state_->last(); ++index) {
-    entries.push_back(state_->TailEntry(index));
-  }
-  writing_through_ = state_->last();
-  OnDisk([this, entries = std::move(entries)] { return log_files_.Append(entries); },
-         [this] { synced_ = *std::exchange(writing_through_, std::nullopt); });
-}
-
-bool Replica::SnapshotIsDue() const {
-  if (files_damaged_ || snapshot_hurried_) return true;
-  if (context_.snapshot_underway) return false;
-  const auto log_bytes = static_cast<double>(state_->bytes_since_snapshot) / snapshot_stagger_;
-  return log_bytes > static_cast<double>(LeastSnapshotLog(context_.job())) &&
-         log_bytes > 1.5 * static_cast<double>(state_->weights->SnapshotBytes());
-}
-
-// How much log, or how many old rows, are little beside a snapshot.
-uint64_t Replica::SnapshotSlackBytes() const {
-  return std::max(state_->weights->SnapshotBytes(), LeastSnapshotLog(context_.job())) / 4;
-}
-
-void Replica::RefreshSnapshot() {
-  snapshot_hurried_ = snapshot_underway_ || state_->bytes_since_snapshot > SnapshotSlackBytes();
-}
-
-bool Replica::SnapshotPieceIsDue() const {
-  return files_damaged_ || snapshot_hurried_ || context_.now >= snapshot_piece_at_ ||
-         snapshot_pieces_ * kSnapshotWriteBytes <
-             kSnapshotBytesPerLogByte * state_->bytes_since_snapshot ||
-         state_->weights->UndoBytes() > SnapshotSlackBytes() / 2;
-}
-
-// Only what is synced gets applied, so holding the log back stops the old rows from piling up, and
-// gives the disk to the snapshot, which releases them.
-bool Replica::SnapshotIsBehind() const {
-  return snapshot_underway() && state_->weights->UndoBytes() > SnapshotSlackBytes();
-}
-
-void Replica::ContinueSnapshot() {
-  const bool first = !snapshot_underway_;
-  auto chunks = std::make_shared<std::vector<Bytes>>();
-  auto records = std::make_shared<Bytes>();
-  if (first) {
-    snapshot_underway_ = state_->applied();
-    state_->bytes_since_snapshot = snapshot_pieces_ = 0;
-    state_->weights->BeginSnapshot();
-    *records = state_->SnapshotHeadRecord();
-  }
-  bool last = false;
-  for (size_t bytes = 0; bytes < kSnapshotWriteBytes && !last;) {
-    std::optional<Bytes> chunk = state_->weights->NextSnapshotChunk();
-    last = !chunk;
-    if (last) break;
-    // A chunk of untouched rows is tiny, but took as long to find.
-    bytes += std::max(chunk->size(), kSnapshotWriteBytes / 8);
-    if (!chunk->empty()) chunks->push_back(*std::move(chunk));
-  }
-  snapshot_writing_ = true;
-  ++snapshot_pieces_;
-  snapshot_piece_at_ = context_.now + kLongestSnapshotPause;
-  OnDisk(
-      [this, first, last, chunks, records] {
-        if (first) NJ_RETURN_IF_ERROR(snapshot_file_.Begin());
-        for (const Bytes& chunk : *chunks) records->Append(MakeRecord(chunk.view()).view());
-        NJ_RETURN_IF_ERROR(snapshot_file_.Write(records->view()));
-        return last ? snapshot_file_.Finish() : absl::OkStatus();
-      },
-      [this, last] {
-        snapshot_writing_ = false;
-        if (last) FinishSnapshot(*std::exchange(snapshot_underway_, std::nullopt));
-      });
-}
-
-void Replica::FinishSnapshot(LogIndex index) {
-  const LogIndex previous = std::exchange(state_->snapshot_index, index);
-  const bool spare = pin_ && !files_damaged_;
-  files_damaged_ = snapshot_hurried_ = false;
-  dropped_through_ = spare ? std::clamp(*pin_, previous, index) : index;
-  OnDisk([this, through = dropped_through_] { return log_files_.DropThrough(through); });
-}
-
-void Replica::ReadLog(LogIndex from, size_t max_bytes,
-                      std::function<void(std::vector<SharedBytes>)> done) {
-  auto entries = std::make_shared<std::vector<SharedBytes>>();
-  OnDiskToRead(
-      [this, from, max_bytes, entries]() -> absl::Status {
-        NJ_ASSIGN_OR_RETURN(*entries, log_files_.Read(from, max_bytes));
-        return absl::OkStatus();
-      },
-      [entries, done = std::move(done)](bool) { done(std::move(*entries)); });
-}
-
-void Replica::ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_bytes,
-                           std::function<void(SnapshotRun)> done) {
-  auto run = std::make_shared<SnapshotRun>(SnapshotRun{std::move(reader)});
-  OnDiskToRead(
-      [this, max_bytes, run]() -> absl::Status {
-        if (!run->reader) {
-          NJ_ASSIGN_OR_RETURN(run->reader, snapshot_file_.Open());
-          if (!run->reader) return absl::DataLossError("the snapshot is gone");
-        }
-        while (run->records.size() < max_bytes && !run->last) {
-          NJ_ASSIGN_OR_RETURN(const auto record, run->reader->Next());
-          if (record) run->records.Append(record->view());
-          run->last = !record;
-        }
-        return absl::OkStatus();
-      },
-      [run, done = std::move(done)](bool ok) { done(ok ? std::move(*run) : SnapshotRun{}); });
-}
-
-void Replica::Discard() {
-  ++generation_;
-  if (state_) discarded_weights_ = std::move(state_->weights);
-  state_.reset();
-  writing_through_.reset();
-  snapshot_underway_.reset();
-  snapshot_writing_ = snapshot_hurried_ = files_damaged_ = false;
-  OnDisk([this] {
-    NJ_RETURN_IF_ERROR(log_files_.KeepThrough(0));
-    return snapshot_file_.Remove();
-  });
-}
-
-void Replica::ReceiveSnapshot(const pb::SnapshotPiece& piece, std::function<void()> written) {
-  if (!receiving_) {
-    receiving_ = true;
-    Discard();
-    OnDisk([this] { return snapshot_file_.Begin(); });
-  }
-  OnDisk([this, records = piece.data()] { return snapshot_file_.Write(records); },
-         std::move(written));
-  if (!piece.last()) return;
-  OnDisk([this] { return snapshot_file_.Finish(); });
-  AbandonReceiving();
-}
-
-void Replica::AbandonReceiving() {
-  if (std::exchange(receiving_, false)) Load();
-}
-
-std::shared_ptr<const Weights> Replica::LendWeights() {
-  auto owner = std::make_shared<std::shared_ptr<Weights>>(state_->weights);
-  std::shared_ptr<const Weights> loan(owner, owner->get());
-  lent_weights_ = loan;
-  return loan;
+  if (!primary_) return;
+  primary_->Report(replica, report);
+  if (exported_ && exported_->ok()) *replica.mutable_exported() = **exported_;
+  if (exported_) replica.set_export_error(std::string(exported_->status().message()));
 }
 
 }  // namespace nightjar

@@ -1,103 +1,50 @@
-// One copy of a shard, in memory and on disk, whatever its role. It writes the log, takes
-// snapshots and trims. All its disk work runs in order on one lane.
+// A replica is one shard on one server. It acts as the primary or as a backup, as the master's
+// configuration says, and passes each message to that role.
 #pragma once
 
-#include "shard/context.h"
-#include "shard/shard_state.h"
+#include "shard/backup.h"
+#include "shard/primary.h"
 
 namespace nightjar {
 
 class Replica {
  public:
-  struct SnapshotRun {
-    std::shared_ptr<SnapshotReader> reader;
-    Bytes records;
-    bool last = false;
-  };
+  Replica(ServerContext& context, ShardId shard)
+      : context_(context), storage_(context, shard), backup_(context, storage_) {}
 
-  Replica(ServerContext& context, ShardId shard);
-
-  ShardId shard() const { return shard_; }
-  // Not while it loads or receives a snapshot, and never again after a failure.
-  bool ready() const { return state_.has_value() && !failed_; }
-  bool failed() const { return failed_; }
-  const std::string& error() const { return error_; }
-  const ShardState& state() const { return *state_; }
-  LogIndex synced() const { return synced_; }
-  LogIndex lost_through() const { return lost_through_; }  // As in LogFiles.
-
-  void Append(SharedBytes entry) { state_->Append(std::move(entry)); }
-  void KeepThrough(LogIndex index);
-  // Applies as much of that as is synced here.
-  void Commit(LogIndex index, std::optional<uint64_t> own_term = {});
-  void Fail(const absl::Status& status);
-  void Poll();
-
-  // For catching others up. The result is empty if the data is gone or damaged: start over.
-  void ReadLog(LogIndex from, size_t max_bytes, std::function<void(std::vector<SharedBytes>)> done);
-  // A null `reader` starts at the beginning of the newest snapshot.
-  void ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_bytes,
-                    std::function<void(SnapshotRun)> done);
-  // Hurries the snapshot under way, or a new one unless little log follows the last.
-  void RefreshSnapshot();
-  bool snapshot_underway() const {
-    return ready() && snapshot_underway_ && lent_weights_.expired();
-  }
-  // The log on disk surely holds every entry after this one.
-  LogIndex dropped_through() const { return dropped_through_; }
-  // Asks the next trim to spare what follows `index`. It is spared only once.
-  void Pin(std::optional<LogIndex> index) { pin_ = index; }
-
-  // The first piece discards all that this copy holds; after the last it loads again.
-  void ReceiveSnapshot(const pb::SnapshotPiece& piece, std::function<void()> written);
-  void AbandonReceiving();
-
-  // While the result lives, another thread may read the weights. No step may be applied.
-  std::shared_ptr<const Weights> LendWeights();
+  void Configure(const pb::ShardConfig& config);
+  // These three return false if the frame is malformed.
+  bool OnReplication(ConnectionId connection, const pb::Replication& message);
+  bool OnEntry(ConnectionId connection, const EntryFrameHeader& header, ByteView entry);
+  bool OnRequest(ConnectionId connection, uint32_t flags, ByteView step, ByteView read);
+  void OnHello(ConnectionId connection, const pb::Hello& hello);
+  void OnFence(ConnectionId connection, const pb::Fence& fence);
+  void OnExportOrder();
+  void OnClosed(ConnectionId connection);
+  // True if it has more to do at once.
+  bool Poll();
+  void Report(pb::ServerReport& report) const;
+  bool snapshot_underway() const { return storage_.snapshot_underway(); }
 
  private:
-  // `done` runs only if the work succeeded, and the copy has not been discarded meanwhile.
-  void OnDisk(std::function<absl::Status()> work, std::function<void()> done = {});
-  void OnDiskToRead(std::function<absl::Status()> work, std::function<void(bool)> done);
-  void Load();
-  void Discard();
-  void WriteLog();
-  bool SnapshotIsDue() const;
-  uint64_t SnapshotSlackBytes() const;
-  bool SnapshotIsBehind() const;
-  bool SnapshotPieceIsDue() const;
-  void ContinueSnapshot();
-  void FinishSnapshot(LogIndex index);
+  bool Appointed() const;
+  void UpdateRole();
+  void StepDown();
+  void Export();
 
   ServerContext& context_;
-  const ShardId shard_;
-  const double snapshot_stagger_;  // Keeps the servers from all snapshotting at once.
+  ReplicaStorage storage_;
+  Backup backup_;
+  pb::ShardConfig config_;
+  std::unique_ptr<Primary> primary_;
 
-  // Only the lane touches these.
-  LogFiles log_files_;
-  SnapshotFile snapshot_file_;
-  absl::Status disk_status_;
+  // Messages for the primary that arrived before the placement did, or while the replica loaded.
+  std::map<ConnectionId, pb::Hello> early_hellos_;
+  std::vector<std::pair<ConnectionId, pb::Fence>> early_fences_;
 
-  std::optional<ShardState> state_;
-  std::shared_ptr<Weights> discarded_weights_;  // Until the next load.
-  uint64_t generation_ = 0;
-  bool failed_ = false;
-  bool receiving_ = false;
-  std::string error_;
-
-  LogIndex synced_ = 0;
-  LogIndex lost_through_ = 0;
-  std::optional<LogIndex> writing_through_;
-  LogIndex dropped_through_ = 0;
-  std::optional<LogIndex> pin_;
-
-  std::optional<LogIndex> snapshot_underway_;
-  bool snapshot_writing_ = false;
-  bool snapshot_hurried_ = false;
-  uint64_t snapshot_pieces_ = 0;
-  Time snapshot_piece_at_;
-  bool files_damaged_ = false;
-  std::weak_ptr<const Weights> lent_weights_;
+  bool export_ordered_ = false;
+  std::shared_ptr<const Weights> exporting_;
+  std::optional<absl::StatusOr<pb::ModelPart>> exported_;
 };
 
 }  // namespace nightjar

@@ -7,47 +7,50 @@
 namespace nightjar {
 namespace {
 
-// Every entry costs each copy a sync and two messages, so steps gather while nobody needs them.
+// An entry costs each replica a sync and two messages. So while nobody waits for its commit, it
+// collects steps up to this size and for this long.
 constexpr size_t kFullEntryBytes = size_t{1} << 20;
 constexpr Duration kLongestGathering = 100ms;
 
 }  // namespace
 
-Replicator::Replicator(ServerContext& context, Replica& replica, const pb::ShardConfig& config)
+Replicator::Replicator(ServerContext& context, ReplicaStorage& storage,
+                       const pb::ShardConfig& config)
     : context_(context),
-      replica_(replica),
+      storage_(storage),
       term_(config.term()),
       first_index_(open_index()),
       merger_(context.job()) {
   Reconfigure(config);
-  // The inherited tail is committed by committing an entry of this term after it.
+  // As in Raft, entries of earlier terms are committed only by committing one of this term.
   OpenEntry();
   Seal();
 }
 
-// Gates end with their epoch: the master adds a joiner only in the epoch that vouched for it.
+// Commits stop waiting for joiners here. That is safe because the master adds a joiner only in the
+// epoch in which the primary reported it as caught up.
 void Replicator::Reconfigure(const pb::ShardConfig& config) {
-  std::vector<Member> members;
+  std::vector<Progress> backups;
   const auto add = [&](const pb::Member& id, bool in_sync) {
     if (id == context_.self() || id.server() >= context_.servers.size()) return;
     const auto known =
-        std::ranges::find_if(members_, [&](const Member& m) { return m.peer->member() == id; });
-    members.push_back({known != members_.end()
-                           ? known->peer
-                           : std::make_shared<Peer>(context_, replica_, term_, id, !in_sync),
+        std::ranges::find_if(backups_, [&](const Progress& b) { return b.link->backup() == id; });
+    backups.push_back({known != backups_.end()
+                           ? known->link
+                           : std::make_shared<BackupLink>(context_, storage_, term_, id, !in_sync),
                        in_sync});
   };
   for (const pb::Member& id : config.in_sync()) add(id, true);
   for (const pb::Member& id : config.joining()) add(id, false);
-  members_ = std::move(members);
+  backups_ = std::move(backups);
 }
 
 void Replicator::OnMessage(ConnectionId connection, const pb::Replication& message) {
-  for (const Member& member : members_) member.peer->OnMessage(connection, message);
+  for (const Progress& backup : backups_) backup.link->OnMessage(connection, message);
 }
 
 void Replicator::OnClosed(ConnectionId connection) {
-  for (const Member& member : members_) member.peer->OnClosed(connection);
+  for (const Progress& backup : backups_) backup.link->OnClosed(connection);
 }
 
 Bytes& Replicator::OpenEntry() {
@@ -65,9 +68,9 @@ void Replicator::AddStep(const Step& step) {
   for (Section& section : unmerged_.sections) {
     if (merger_.Take(section)) section = {{section.clock, 0, section.matrix, section.encoding}};
   }
-  if (!window_rows_) window_rows_ = replica_.state().weights->WindowRows();
+  if (!window_rows_) window_rows_ = storage_.state().weights->WindowRows();
   *window_rows_ += step.header.summary.rows;
-  // The sums belong to the window that this step closes.
+  // This step closes the optimizer's window, so the sums so far must be logged before it.
   if (*window_rows_ >= context_.job().window_rows()) {
     AddChange(open_, merger_);
     window_rows_ = 0;
@@ -77,57 +80,58 @@ void Replicator::AddStep(const Step& step) {
 
 void Replicator::Seal() {
   AddChange(open_, merger_);
-  // Growing by doubling would copy every step again.
+  // The next entry reserves this much, because growing it would copy its steps again.
   usual_entry_bytes_ =
       std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3), 2 * kFullEntryBytes);
-  const EntryHeader header{term_, open_index(), replica_.state().applied()};
-  replica_.Append(SealEntry(std::exchange(open_, Bytes()), header));
+  const EntryHeader header{term_, open_index(), storage_.state().applied()};
+  storage_.Append(SealEntry(std::exchange(open_, Bytes()), header));
   sealed_at_.push_back(context_.now);
 }
 
 void Replicator::Commit() {
-  if (std::ranges::none_of(members_, &Member::in_sync)) return;  // One machine is not enough.
-  LogIndex committed = replica_.synced();
-  for (const Member& member : members_) {
-    if (member.counts()) committed = std::min(committed, member.peer->synced());
+  if (std::ranges::none_of(backups_, &Progress::in_sync)) return;  // One machine is not enough.
+  LogIndex commit_index = storage_.synced();
+  for (const Progress& backup : backups_) {
+    if (backup.counts()) commit_index = std::min(commit_index, backup.link->synced());
   }
-  if (committed < first_index_) return;
+  if (commit_index < first_index_) return;
   if (!serving()) context_.report_soon = true;
-  replica_.Commit(committed, term_);
-  while (sealed_at_.size() > replica_.state().tail.size()) sealed_at_.pop_front();
+  storage_.Commit(commit_index, term_);
+  while (sealed_at_.size() > storage_.state().tail.size()) sealed_at_.pop_front();
 }
 
 void Replicator::Poll(bool awaited) {
   const bool due = awaited || context_.now - opened_at_ >= kLongestGathering;
   if (open_bytes() >= kFullEntryBytes || (!open_.empty() && due && sealed_at_.empty())) Seal();
   std::optional<LogIndex> pin;
-  for (Member& member : members_) {
-    member.peer->Poll();
-    if (!member.in_sync) AdvanceJoin(member);
-    if (const auto after = member.peer->needs_after()) pin = std::min(*after, pin.value_or(*after));
+  for (Progress& backup : backups_) {
+    backup.link->Poll();
+    if (!backup.in_sync) AdvanceJoin(backup);
+    if (const auto after = backup.link->needs_after()) pin = std::min(*after, pin.value_or(*after));
   }
-  replica_.Pin(pin);
+  storage_.Pin(pin);
 }
 
-void Replicator::AdvanceJoin(Member& member) {
-  if (!member.gate && member.peer->is_near()) member.gate = replica_.state().last();
-  if (member.gate && !member.caught_up && member.peer->synced() >= *member.gate) {
-    member.caught_up = true;
+void Replicator::AdvanceJoin(Progress& backup) {
+  if (!backup.join_index && backup.link->is_near()) backup.join_index = storage_.state().last();
+  if (backup.join_index && !backup.caught_up && backup.link->synced() >= *backup.join_index) {
+    backup.caught_up = true;
     context_.report_soon = true;
   }
 }
 
-void Replicator::Report(pb::CopyReport& copy, pb::ServerReport& report) const {
-  copy.set_serving(serving());
+void Replicator::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
+  replica.set_serving(serving());
   const bool waiting = !sealed_at_.empty();
   const LogIndex oldest = open_index() - sealed_at_.size();
-  if (waiting) copy.set_commit_wait_ms(context_.MillisSince(sealed_at_.front()));
-  if (waiting && replica_.synced() < oldest) *copy.add_lagging() = context_.self();
-  for (const Member& member : members_) {
-    const Peer& peer = *member.peer;
-    if (waiting && member.counts() && peer.synced() < oldest) *copy.add_lagging() = peer.member();
-    if (member.caught_up) *copy.add_caught_up() = peer.member();
-    context_.NoteIfSilent(report, peer.member(), peer.last_heard());
+  if (waiting) replica.set_commit_wait_ms(context_.MillisSince(sealed_at_.front()));
+  if (waiting && storage_.synced() < oldest) *replica.add_lagging() = context_.self();
+  for (const Progress& backup : backups_) {
+    const BackupLink& link = *backup.link;
+    if (waiting && backup.counts() && link.synced() < oldest)
+      *replica.add_lagging() = link.backup();
+    if (backup.caught_up) *replica.add_caught_up() = link.backup();
+    context_.NoteIfSilent(report, link.backup(), link.last_heard());
   }
 }
 

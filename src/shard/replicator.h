@@ -2,61 +2,63 @@
 // when they are committed and when a joiner may be added.
 #pragma once
 
-#include "shard/peer.h"
+#include "shard/backup_link.h"
 #include "shard/push_merger.h"
 
 namespace nightjar {
 
 class Replicator {
  public:
-  Replicator(ServerContext& context, Replica& replica, const pb::ShardConfig& config);
+  Replicator(ServerContext& context, ReplicaStorage& storage, const pb::ShardConfig& config);
 
-  // A later epoch of the same term.
+  // Takes the configuration of a later epoch in the same term.
   void Reconfigure(const pb::ShardConfig& config);
   void OnMessage(ConnectionId connection, const pb::Replication& message);
   void OnClosed(ConnectionId connection);
 
-  // The entry being gathered, begun if need be. Even an empty one proves, by committing, that
-  // this primary still led after the call.
+  // Returns the entry that is collecting changes, and starts one if need be. Its commit proves that
+  // this replica was still the primary after the call, so even an empty one is of use.
   Bytes& OpenEntry();
-  LogIndex open_index() const { return replica_.state().last() + 1; }
+  LogIndex open_index() const { return storage_.state().last() + 1; }
   // Adds a checked step to the entry that OpenEntry gave. Only while serving.
   void AddStep(const Step& step);
 
-  // Applies what has become committed.
+  // Advances the commit index, and applies the entries up to it.
   void Commit();
-  // Seals the open entry if it is time, and feeds the other copies. `awaited` says that someone
-  // gains from its commit.
+  // Seals the open entry if it is due, and sends to the backups. `awaited` says that someone is
+  // waiting for that entry's commit.
   void Poll(bool awaited);
 
   uint64_t term() const { return term_; }
-  bool serving() const { return replica_.state().applied() >= first_index_; }
-  size_t uncommitted_bytes() const { return replica_.state().tail_bytes + open_bytes(); }
-  void Report(pb::CopyReport& copy, pb::ServerReport& report) const;
+  // True once it has committed an entry of its own term.
+  bool serving() const { return storage_.state().applied() >= first_index_; }
+  size_t uncommitted_bytes() const { return storage_.state().tail_bytes + open_bytes(); }
+  void Report(pb::CopyReport& replica, pb::ServerReport& report) const;
 
  private:
-  struct Member {
-    std::shared_ptr<Peer> peer;
+  struct Progress {
+    std::shared_ptr<BackupLink> link;
     bool in_sync = false;
-    // Set once commits wait for a joiner. What was committed before then lies at or below it.
-    std::optional<LogIndex> gate;
+    // Set once commits wait for this joiner. It has caught up when it has synced this entry, which
+    // is at or after every entry that was committed without it.
+    std::optional<LogIndex> join_index;
     bool caught_up = false;
-    bool counts() const { return in_sync || gate.has_value(); }
+    bool counts() const { return in_sync || join_index.has_value(); }
   };
 
   size_t open_bytes() const { return open_.size() + merger_.bytes(); }
   void Seal();
-  void AdvanceJoin(Member& member);
+  void AdvanceJoin(Progress& backup);
 
   ServerContext& context_;
-  Replica& replica_;
+  ReplicaStorage& storage_;
   const uint64_t term_;
   const LogIndex first_index_;
-  std::vector<Member> members_;
+  std::vector<Progress> backups_;
   Bytes open_;
-  PushMerger merger_;  // Holds part of the open entry.
+  PushMerger merger_;  // The open entry's summed pushes, which are added when it is sealed.
   Step unmerged_;
-  std::optional<uint64_t> window_rows_;  // What the weights will say once all steps are applied.
+  std::optional<uint64_t> window_rows_;  // Weights::WindowRows() after all admitted steps.
   Time opened_at_;
   size_t usual_entry_bytes_ = 0;
   std::deque<Time> sealed_at_;  // Of this term's uncommitted entries.

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "shard/copy.h"
+#include "shard/replica.h"
 
 namespace nightjar {
 namespace {
@@ -23,7 +23,7 @@ class ServerNode final : public Server {
     context_.servers.resize(job.servers());
     std::vector<ShardId> held = ShardMap(job).ShardsOf(context_.setup.id);
     std::sort(held.begin(), held.end());
-    for (const ShardId shard : held) copies_.try_emplace(shard, context_, shard);
+    for (const ShardId shard : held) replicas_.try_emplace(shard, context_, shard);
   }
 
   void SetMasterAddress(const std::string& address) override {
@@ -49,16 +49,16 @@ class ServerNode final : public Server {
       master_ = 0;
       dial_at_ = context_.Jittered(kRedialDelay);
     }
-    for (auto& [shard, copy] : copies_) copy.OnClosed(connection);
+    for (auto& [shard, replica] : replicas_) replica.OnClosed(connection);
   }
 
   Time Poll(Time now) override {
     Advance(now);
     bool more = false;
-    for (auto& [shard, copy] : copies_) {
+    for (auto& [shard, replica] : replicas_) {
       context_.snapshot_underway = std::ranges::any_of(
-          copies_, [](const auto& each) { return each.second.snapshot_underway(); });
-      more = copy.Poll() || more;
+          replicas_, [](const auto& each) { return each.second.snapshot_underway(); });
+      more = replica.Poll() || more;
     }
     Report();
     return more ? now : now + std::clamp<Duration>(report_at_ - context_.now, 1ms, kPollInterval);
@@ -70,9 +70,9 @@ class ServerNode final : public Server {
     last_awake_ = now;
   }
 
-  Copy* Find(uint64_t shard) {
-    const auto found = copies_.find(shard);
-    return found == copies_.end() ? nullptr : &found->second;
+  Replica* Find(uint64_t shard) {
+    const auto found = replicas_.find(shard);
+    return found == replicas_.end() ? nullptr : &found->second;
   }
 
   bool Dispatch(ConnectionId connection, FrameType type, ByteView payload) {
@@ -82,14 +82,14 @@ class ServerNode final : public Server {
       if (!header || header->step_bytes > kMaxStepBytes) return false;
       const auto step = reader.TakePadded(header->step_bytes);
       const auto read = reader.TakePadded(header->read_bytes);
-      Copy* copy = Find(header->shard);
-      return step && read && reader.done() && copy != nullptr &&
-             copy->OnRequest(connection, header->flags, *step, *read);
+      Replica* replica = Find(header->shard);
+      return step && read && reader.done() && replica != nullptr &&
+             replica->OnRequest(connection, header->flags, *step, *read);
     }
     if (type == FrameType::kEntry) {
       const auto header = reader.Take<EntryFrameHeader>();
-      Copy* copy = header ? Find(header->shard) : nullptr;
-      return copy != nullptr && copy->OnEntry(connection, *header, reader.rest());
+      Replica* replica = header ? Find(header->shard) : nullptr;
+      return replica != nullptr && replica->OnEntry(connection, *header, reader.rest());
     }
     const auto message = type == FrameType::kControl ? ParseControl(payload) : std::nullopt;
     return message && OnControl(connection, *message);
@@ -97,18 +97,19 @@ class ServerNode final : public Server {
 
   bool OnControl(ConnectionId connection, const pb::Control& message) {
     if (message.has_replication()) {
-      Copy* copy = Find(message.replication().shard());
-      return copy != nullptr && copy->OnReplication(connection, message.replication());
+      Replica* replica = Find(message.replication().shard());
+      return replica != nullptr && replica->OnReplication(connection, message.replication());
     }
     if (message.has_hello()) {
       const pb::Hello& hello = message.hello();
-      Copy* copy = Find(hello.shard());
-      if (copy == nullptr || hello.job() != context_.job().id() || !IsTask(hello.task())) {
+      Replica* replica = Find(hello.shard());
+      if (replica == nullptr || hello.job() != context_.job().id() || !IsTask(hello.task())) {
         return false;
       }
-      // Or a joiner would get one piece for each round of all the workers, and might never gain.
+      // Workers get a lower priority than replicas. Otherwise a replica that is catching up is
+      // served only once for every round of all the workers, and falls behind for good.
       context_.network.LowerPriority(connection);
-      copy->OnHello(connection, hello);
+      replica->OnHello(connection, hello);
       return true;
     }
     return connection == master_ && OnOrder(message);
@@ -117,14 +118,14 @@ class ServerNode final : public Server {
   bool OnOrder(const pb::Control& message) {
     if (message.has_fence()) {
       const pb::Fence& fence = message.fence();
-      Copy* copy = Find(fence.shard());
+      Replica* replica = Find(fence.shard());
       const auto names_task = [&](const pb::TaskMark& mark) { return IsTask(mark.task()); };
-      if (copy == nullptr || !std::ranges::all_of(fence.tasks(), names_task)) return false;
-      copy->OnFence(master_, fence);
+      if (replica == nullptr || !std::ranges::all_of(fence.tasks(), names_task)) return false;
+      replica->OnFence(master_, fence);
     } else if (message.has_export_order()) {
-      Copy* copy = Find(message.export_order().shard());
-      if (copy == nullptr) return false;
-      copy->OnExportOrder();
+      Replica* replica = Find(message.export_order().shard());
+      if (replica == nullptr) return false;
+      replica->OnExportOrder();
     } else if (message.has_placement()) {
       OnPlacement(message.placement());
     } else if (message.has_dismiss()) {
@@ -147,7 +148,7 @@ class ServerNode final : public Server {
       }
     }
     for (const pb::ShardConfig& config : placement.shards()) {
-      if (Copy* copy = Find(config.shard())) copy->Configure(config);
+      if (Replica* replica = Find(config.shard())) replica->Configure(config);
     }
   }
 
@@ -171,12 +172,12 @@ class ServerNode final : public Server {
     *report.mutable_member() = context_.self();
     report.set_address(context_.setup.address);
     report.set_queued_bytes(context_.parked_bytes);
-    for (const auto& [shard, copy] : copies_) copy.Report(report);
+    for (const auto& [shard, replica] : replicas_) replica.Report(report);
     context_.Send(master_, message);
   }
 
   ServerContext context_;
-  std::map<uint64_t, Copy> copies_;
+  std::map<uint64_t, Replica> replicas_;
   std::optional<Time> last_awake_;
   std::string master_address_;
   ConnectionId master_ = 0;

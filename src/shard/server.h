@@ -1,4 +1,4 @@
-// A server process's state machine: the copies that it holds, and its link to the master.
+// A server process's state machine: the replicas that it holds, and its link to the master.
 #pragma once
 
 #include <functional>
@@ -19,10 +19,10 @@ struct ServerSetup {
   std::string address;  // Where it listens.
   uint64_t seed = 0;    // For jitter.
 
-  // Both run as background work. The first gives a shard's weights before any step.
+  // These two run as background work. The first gives a shard's weights before any step.
   std::function<absl::StatusOr<std::unique_ptr<Weights>>(ShardId)> initial_weights;
   std::function<absl::StatusOr<pb::ModelPart>(ShardId, const Weights&)> export_part;
-  // What a snapshot is restored into.
+  // Makes the empty weights into which a snapshot is restored.
   std::function<decltype(Weights::Create)> create_weights = Weights::Create;
 
   size_t uncommitted_bytes_limit = size_t{32} << 20;  // For each shard that it leads.
@@ -37,7 +37,7 @@ class Server : public Node {
 
   // The agent says where the master listens, whenever that changes.
   virtual void SetMasterAddress(const std::string& address) = 0;
-  // Why the process should exit, once the master has said so.
+  // Set, to the reason, once the master has told this process to exit.
   virtual const std::optional<std::string>& dismissal() const = 0;
 };
 

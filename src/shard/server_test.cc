@@ -293,7 +293,7 @@ TEST_F(ServerTest, ReadWaitsForTheSlowestTaskOrItsRetirement) {
   EXPECT_EQ(LastValue(fast), 13);
 }
 
-TEST_F(ServerTest, NothingIsAcknowledgedOrReadUntilEveryInSyncCopyHasIt) {
+TEST_F(ServerTest, NothingIsAcknowledgedOrReadUntilEveryInSyncReplicaHasIt) {
   Puppet& worker = Join(0);
   processes_[2]->Pause();
   Push(worker, {0, 1, 0}, 5);
@@ -304,7 +304,7 @@ TEST_F(ServerTest, NothingIsAcknowledgedOrReadUntilEveryInSyncCopyHasIt) {
   EXPECT_EQ(Saved(worker), 1);
 }
 
-TEST_F(ServerTest, OneCopyAloneCommitsNothing) {
+TEST_F(ServerTest, OneReplicaAloneCommitsNothing) {
   Puppet& worker = Join(0);
   Place(0, {0});
   Push(worker, {0, 1, 0}, 5);
@@ -324,7 +324,7 @@ TEST_F(ServerTest, DeposedPrimaryCommitsNothingAndDropsItsTailOnRejoining) {
   EXPECT_EQ(Pull(Join(1), 0), 12);
 }
 
-TEST_F(ServerTest, EmptyCopyCatchesUpBySnapshotAndTheLogStaysBounded) {
+TEST_F(ServerTest, EmptyReplicaCatchesUpBySnapshotAndTheLogStaysBounded) {
   Puppet& worker = Join(0);
   processes_[2]->Kill();
   Place(0, {0, 1});
@@ -424,7 +424,7 @@ TEST_F(ServerTest, AcknowledgedStepSurvivesPowerLossEverywhere) {
   EXPECT_EQ(Pull(Join(1), 0), 5);
 }
 
-TEST_F(ServerTest, FailedSyncTakesTheCopyOutOfService) {
+TEST_F(ServerTest, FailedSyncTakesTheReplicaOutOfService) {
   Puppet& worker = Join(0);
   disks_[1].FailNextSync();
   Push(worker, {0, 1, 0}, 5);

@@ -3,7 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "shard/changes.h"
-#include "shard/log_outline.h"
+#include "shard/term_history.h"
 
 namespace nightjar {
 namespace {
@@ -34,7 +34,7 @@ absl::StatusOr<std::optional<ShardState>> LoadSnapshot(const ServerSetup& setup,
 }  // namespace
 
 void ShardState::Append(SharedBytes entry) {
-  ExtendOutline(log, HeaderOf(entry->view()));
+  ExtendHistory(log, HeaderOf(entry->view()));
   tail_bytes += entry->size();
   tail.push_back(std::move(entry));
 }
@@ -44,7 +44,7 @@ void ShardState::KeepThrough(LogIndex index) {
     tail_bytes -= tail.back()->size();
     tail.pop_back();
   }
-  CutOutline(log, index);
+  CutHistory(log, index);
 }
 
 absl::Status ShardState::ApplyThrough(const pb::JobSpec& job, LogIndex index,
@@ -71,7 +71,7 @@ absl::StatusOr<Ledger> ShardState::LedgerAtTip(const pb::JobSpec& job) const {
 Bytes ShardState::SnapshotHeadRecord() const {
   pb::SnapshotHead head;
   *head.mutable_log() = log;
-  CutOutline(*head.mutable_log(), applied());
+  CutHistory(*head.mutable_log(), applied());
   ledger.Save(head);
   return MakeRecord(head.SerializeAsString());
 }
@@ -91,10 +91,10 @@ absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId sh
     state = ShardState{.ledger = Ledger(setup.job), .weights = std::move(weights)};
   }
   const auto replay = [&](SharedBytes entry) {
-    const LogIndex committed = HeaderOf(entry->view()).committed;
+    const LogIndex commit_index = HeaderOf(entry->view()).commit_index;
     state->Append(std::move(entry));
-    // A half-played entry spoils the state, so this is no mere end of the log.
-    const absl::Status status = state->ApplyThrough(setup.job, committed);
+    // DataLoss would be taken for the end of the log, but the entry may be half applied.
+    const absl::Status status = state->ApplyThrough(setup.job, commit_index);
     return status.ok() ? status : absl::InternalError(status.message());
   };
   NJ_ASSIGN_OR_RETURN(const std::string log_damage, log.Recover(state->last(), replay));

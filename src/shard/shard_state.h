@@ -1,4 +1,4 @@
-// A copy's state in memory: what is applied, and the log entries that may not be committed yet.
+// A replica's state in memory: what is applied, and the log entries that may not be committed yet.
 #pragma once
 
 #include <deque>
@@ -14,8 +14,8 @@ namespace nightjar {
 struct ShardState {
   Ledger ledger;
   std::shared_ptr<Weights> weights;
-  pb::LogOutline log;
-  std::deque<SharedBytes> tail;
+  pb::TermHistory log;
+  std::deque<SharedBytes> tail;  // The entries that are not applied yet.
   size_t tail_bytes = 0;
   LogIndex snapshot_index = 0;
   uint64_t bytes_since_snapshot = 0;
@@ -26,7 +26,7 @@ struct ShardState {
 
   void Append(SharedBytes entry);
   void KeepThrough(LogIndex index);
-  // Entries of `own_term` were checked by this process, which admitted their steps.
+  // Entries of `own_term` are not checked again: this process did that when it admitted them.
   absl::Status ApplyThrough(const pb::JobSpec& job, LogIndex index,
                             std::optional<uint64_t> own_term = {});
   // The ledger as it will be once the whole tail is applied.
@@ -41,8 +41,8 @@ struct RecoveredState {
   LogIndex lost_through = 0;  // As in LogFiles.
 };
 
-// Rebuilds a copy from its files. Damage shortens its history, as an old disk would: such a copy
-// counts for nothing until it has been compared with the others.
+// Rebuilds a replica from its files. Damage just shortens its log. That is safe, because a
+// restarted replica is never trusted until its log has been compared with the others.
 absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId shard,
                                             SnapshotFile& snapshot, LogFiles& log);
 

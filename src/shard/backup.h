@@ -1,19 +1,19 @@
-// A copy's side of replication: it follows one stream from one primary at a time.
+// The backup's side of replication: it follows one stream of entries from one primary at a time.
 #pragma once
 
-#include "shard/replica.h"
+#include "shard/replica_storage.h"
 
 namespace nightjar {
 
-class Follower {
+class Backup {
  public:
-  Follower(ServerContext& context, Replica& replica) : context_(context), replica_(replica) {}
+  Backup(ServerContext& context, ReplicaStorage& storage) : context_(context), storage_(storage) {}
 
   // Both return false if the frame is malformed.
   bool OnMessage(ConnectionId connection, const pb::Replication& message);
   bool OnEntry(ConnectionId connection, const EntryFrameHeader& header, ByteView entry);
   void OnClosed(ConnectionId connection);
-  // From now on, primaries of earlier terms get no acknowledgement from this copy.
+  // From now on, primaries of earlier terms get no acknowledgement from this replica.
   void LearnTerm(uint64_t term);
   void Poll();
 
@@ -22,12 +22,12 @@ class Follower {
   std::optional<Time> last_heard() const { return last_heard_; }
 
  private:
-  enum class Phase { kOwesOutline, kOutlined, kReceivingSnapshot, kStreaming };
+  enum class Phase { kOwesHistory, kSentHistory, kReceivingSnapshot, kStreaming };
   struct Stream {
     ConnectionId connection;
     uint64_t id;
-    Phase phase = Phase::kOwesOutline;
-    LogIndex committed = 0;
+    Phase phase = Phase::kOwesHistory;
+    LogIndex commit_index = 0;
     LogIndex acknowledged = 0;
     Time last_sent;
   };
@@ -40,7 +40,7 @@ class Follower {
   void Drop();
 
   ServerContext& context_;
-  Replica& replica_;
+  ReplicaStorage& storage_;
   uint64_t term_ = 0;
   std::optional<Stream> stream_;
   std::optional<Time> last_heard_;

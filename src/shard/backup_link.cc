@@ -1,68 +1,70 @@
-#include "shard/peer.h"
+#include "shard/backup_link.h"
 
 #include <spdlog/spdlog.h>
 
-#include "shard/log_outline.h"
+#include "shard/term_history.h"
 
 namespace nightjar {
 namespace {
 
-// Bounds both ends' memory, and how long a joiner can hold up commits once they wait for it.
+// How much may be sent and not yet acknowledged. This bounds the memory at both ends.
 constexpr size_t kWindowBytes = size_t{16} << 20;
 constexpr size_t kReadBytes = size_t{4} << 20;
 constexpr Duration kRetryDelay = 200ms;
 
 }  // namespace
 
-Peer::Peer(ServerContext& context, Replica& replica, uint64_t term, pb::Member member, bool joins)
+BackupLink::BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t term,
+                       pb::Member backup, bool joins)
     : context_(context),
-      replica_(replica),
+      storage_(storage),
       term_(term),
-      member_(std::move(member)),
+      backup_(std::move(backup)),
       wants_fresh_snapshot_(joins),
       retry_at_(context.now),
       last_heard_(context.now) {}
 
-Peer::~Peer() { Disconnect(); }
+BackupLink::~BackupLink() { Disconnect(); }
 
 template <typename Handler>
-auto Peer::WhileOpen(Handler handler) {
+auto BackupLink::WhileOpen(Handler handler) {
   reading_ = true;
   return [weak = weak_from_this(), connection = connection_, handler](auto result) {
-    const auto peer = weak.lock();
-    if (!peer || peer->connection_ != connection) return;
-    peer->reading_ = false;
+    const auto link = weak.lock();
+    if (!link || link->connection_ != connection) return;
+    link->reading_ = false;
     handler(std::move(result));
   };
 }
 
-std::optional<LogIndex> Peer::needs_after() const {
+std::optional<LogIndex> BackupLink::needs_after() const {
   if (phase_ == Phase::kDisconnected) return std::nullopt;
   return sent_;
 }
 
-void Peer::Connect() {
-  const pb::ServerAddress& known = context_.servers[member_.server()];
-  if (known.member() != member_ || known.address().empty()) {
+void BackupLink::Connect() {
+  const pb::ServerAddress& known = context_.servers[backup_.server()];
+  if (known.member() != backup_ || known.address().empty()) {
     last_heard_ = context_.now;  // It has not started, so it is not silent.
     return;
   }
-  // It is written while the joiner loads, and costs less than sending and replaying a long log.
-  if (std::exchange(wants_fresh_snapshot_, false)) replica_.RefreshSnapshot();
+  // A fresh snapshot costs less than sending and replaying a long log. Starting it now lets it be
+  // written while the joiner is still loading its own disk.
+  if (std::exchange(wants_fresh_snapshot_, false)) storage_.RefreshSnapshot();
   connection_ = context_.network.Connect(known.address());
   stream_ = context_.random();
   phase_ = Phase::kProbing;
-  sent_ = replica_.state().snapshot_index;
+  sent_ = storage_.state().snapshot_index;
   pb::Replication message;
   pb::Probe& probe = *message.mutable_probe();
   probe.set_job(context_.job().id());
   *probe.mutable_from() = context_.self();
-  *probe.mutable_to() = member_;
+  *probe.mutable_to() = backup_;
   probe.set_term(term_);
   Send(message);
 }
 
-void Peer::Disconnect() {
+void BackupLink::Disconnect() {
   if (connection_ != 0) context_.network.Close(std::exchange(connection_, 0));
   phase_ = Phase::kDisconnected;
   retry_at_ = context_.Jittered(kRetryDelay);
@@ -70,15 +72,15 @@ void Peer::Disconnect() {
   snapshot_.reset();
 }
 
-void Peer::OnClosed(ConnectionId connection) {
+void BackupLink::OnClosed(ConnectionId connection) {
   if (connection == connection_) Disconnect();
 }
 
-void Peer::OnMessage(ConnectionId connection, const pb::Replication& message) {
+void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& message) {
   if (connection != connection_ || message.stream() != stream_) return;
   if (message.has_closed()) return Disconnect();
   last_heard_ = context_.now;
-  if (message.has_outline() && phase_ == Phase::kProbing) OnOutline(message.outline());
+  if (message.has_history() && phase_ == Phase::kProbing) OnHistory(message.history());
   if (message.has_snapshot_written()) snapshot_written_ = message.snapshot_written();
   if (message.has_synced() && phase_ == Phase::kStreaming) {
     synced_ = std::max(synced_, std::min(message.synced(), sent_));
@@ -89,15 +91,15 @@ void Peer::OnMessage(ConnectionId connection, const pb::Replication& message) {
   }
 }
 
-void Peer::OnOutline(const pb::LogOutline& outline) {
-  const LogIndex common = CommonPrefix(replica_.state().log, outline);
+void BackupLink::OnHistory(const pb::TermHistory& history) {
+  const LogIndex common = CommonPrefix(storage_.state().log, history);
   synced_ = 0;
-  const bool empty = outline.last_index() == 0 &&
-                     (replica_.state().snapshot_index > 0 || replica_.snapshot_underway());
-  if (common < replica_.dropped_through() || empty) {
-    spdlog::info("shard {}: sending a snapshot to server {}", replica_.shard(), member_.server());
+  const bool empty = history.last_index() == 0 &&
+                     (storage_.state().snapshot_index > 0 || storage_.snapshot_underway());
+  if (common < storage_.dropped_through() || empty) {
+    spdlog::info("shard {}: sending a snapshot to server {}", storage_.shard(), backup_.server());
     phase_ = Phase::kSendingSnapshot;
-    sent_ = replica_.state().snapshot_index;
+    sent_ = storage_.state().snapshot_index;
     snapshot_sent_ = snapshot_written_ = 0;
     return;
   }
@@ -110,25 +112,25 @@ void Peer::OnOutline(const pb::LogOutline& outline) {
   Send(message);
 }
 
-void Peer::Poll() {
+void BackupLink::Poll() {
   if (phase_ == Phase::kDisconnected && context_.now >= retry_at_) Connect();
   if (phase_ == Phase::kSendingSnapshot) SendSnapshot();
   if (phase_ == Phase::kStreaming) SendEntries();
   if (phase_ != Phase::kDisconnected && context_.now - last_sent_ >= kHeartbeatInterval &&
       context_.network.UnsentBytes(connection_) == 0) {
     pb::Replication message;
-    message.set_committed(replica_.state().applied());
+    message.set_commit_index(storage_.state().applied());
     Send(message);
   }
 }
 
-void Peer::SendSnapshot() {
+void BackupLink::SendSnapshot() {
   if (reading_ || snapshot_sent_ - snapshot_written_ >= kWindowBytes) return;
   if (!snapshot_) {
-    if (replica_.snapshot_underway()) return replica_.RefreshSnapshot();
-    sent_ = replica_.state().snapshot_index;
+    if (storage_.snapshot_underway()) return storage_.RefreshSnapshot();
+    sent_ = storage_.state().snapshot_index;
   }
-  replica_.ReadSnapshot(snapshot_, kReadBytes, WhileOpen([this](Replica::SnapshotRun run) {
+  storage_.ReadSnapshot(snapshot_, kReadBytes, WhileOpen([this](ReplicaStorage::SnapshotRun run) {
                           if (!run.reader) return Disconnect();
                           pb::Replication message;
                           pb::SnapshotPiece& piece = *message.mutable_snapshot();
@@ -142,27 +144,27 @@ void Peer::SendSnapshot() {
                         }));
 }
 
-void Peer::SendEntries() {
-  const ShardState& state = replica_.state();
+void BackupLink::SendEntries() {
+  const ShardState& state = storage_.state();
   while (!reading_ && sent_ < state.last() && unsynced_bytes_ < kWindowBytes) {
     if (sent_ >= state.applied()) {
       SendEntry(state.TailEntry(sent_ + 1));
       continue;
     }
-    if (sent_ < replica_.dropped_through()) return Disconnect();
-    replica_.ReadLog(sent_ + 1, kReadBytes,
+    if (sent_ < storage_.dropped_through()) return Disconnect();
+    storage_.ReadLog(sent_ + 1, kReadBytes,
                      WhileOpen([this, wanted = state.applied()](std::vector<SharedBytes> entries) {
                        if (entries.empty()) return Disconnect();
                        for (const SharedBytes& entry : entries) SendEntry(entry);
-                       // Chasing a moving log from disk would never end.
+                       // The log grows during each read, so its end at the start counts.
                        near_ = near_ || sent_ >= wanted;
                      }));
   }
   near_ = near_ || sent_ >= state.applied();
 }
 
-void Peer::SendEntry(const SharedBytes& entry) {
-  const EntryFrameHeader header{replica_.shard(), stream_, replica_.state().applied()};
+void BackupLink::SendEntry(const SharedBytes& entry) {
+  const EntryFrameHeader header{storage_.shard(), stream_, storage_.state().applied()};
   context_.network.Send(connection_, FrameType::kEntry, AsBytes(std::span(&header, 1)), entry);
   ++sent_;
   unsynced_sizes_.push_back(entry->size());
@@ -170,9 +172,9 @@ void Peer::SendEntry(const SharedBytes& entry) {
   last_sent_ = context_.now;
 }
 
-void Peer::Send(pb::Replication message) {
+void BackupLink::Send(pb::Replication message) {
   pb::Control control;
-  message.set_shard(replica_.shard());
+  message.set_shard(storage_.shard());
   message.set_stream(stream_);
   *control.mutable_replication() = std::move(message);
   context_.Send(connection_, control);

@@ -1,4 +1,4 @@
-// Operations on a log's outline. One process writes all entries of a term, so two logs that
+// Operations on a log's term history. One process writes all entries of a term, so two logs that
 // agree on an entry's term and index agree on everything up to it.
 #pragma once
 
@@ -7,11 +7,11 @@
 
 namespace nightjar {
 
-inline uint64_t LastTerm(const pb::LogOutline& log) {
+inline uint64_t LastTerm(const pb::TermHistory& log) {
   return log.terms().empty() ? 0 : log.terms().rbegin()->term();
 }
 
-inline void ExtendOutline(pb::LogOutline& log, const EntryHeader& entry) {
+inline void ExtendHistory(pb::TermHistory& log, const EntryHeader& entry) {
   if (entry.term != LastTerm(log)) {
     pb::LogPosition& start = *log.add_terms();
     start.set_term(entry.term);
@@ -20,7 +20,7 @@ inline void ExtendOutline(pb::LogOutline& log, const EntryHeader& entry) {
   log.set_last_index(entry.index);
 }
 
-inline void CutOutline(pb::LogOutline& log, LogIndex last) {
+inline void CutHistory(pb::TermHistory& log, LogIndex last) {
   while (!log.terms().empty() && log.terms().rbegin()->index() > last) {
     log.mutable_terms()->RemoveLast();
   }
@@ -28,8 +28,8 @@ inline void CutOutline(pb::LogOutline& log, LogIndex last) {
 }
 
 // The last entry that both logs hold.
-inline LogIndex CommonPrefix(const pb::LogOutline& a, const pb::LogOutline& b) {
-  const auto end_of_term = [](const pb::LogOutline& log, int i) {
+inline LogIndex CommonPrefix(const pb::TermHistory& a, const pb::TermHistory& b) {
+  const auto end_of_term = [](const pb::TermHistory& log, int i) {
     return i + 1 < log.terms_size() ? log.terms(i + 1).index() - 1 : log.last_index();
   };
   LogIndex common = 0;

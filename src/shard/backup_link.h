@@ -1,28 +1,29 @@
-// A primary's stream to one other copy: it finds where their logs part, sends a snapshot if it
-// must, and then keeps that copy supplied with entries.
+// A primary's connection to one backup. It finds the last entry that their logs share, sends a
+// snapshot if the log after that is gone, and then streams entries.
 #pragma once
 
-#include "shard/replica.h"
+#include "shard/replica_storage.h"
 
 namespace nightjar {
 
-class Peer : public std::enable_shared_from_this<Peer> {
+class BackupLink : public std::enable_shared_from_this<BackupLink> {
  public:
-  Peer(ServerContext& context, Replica& replica, uint64_t term, pb::Member member, bool joins);
-  ~Peer();
-  Peer(const Peer&) = delete;
-  Peer& operator=(const Peer&) = delete;
+  BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t term, pb::Member backup,
+             bool joins);
+  ~BackupLink();
+  BackupLink(const BackupLink&) = delete;
+  BackupLink& operator=(const BackupLink&) = delete;
 
   void OnMessage(ConnectionId connection, const pb::Replication& message);
   void OnClosed(ConnectionId connection);
   void Poll();
 
-  const pb::Member& member() const { return member_; }
-  // That process has synced this primary's log this far.
+  const pb::Member& backup() const { return backup_; }
+  // The backup has this primary's log on its disk up to here. Raft calls this the match index.
   LogIndex synced() const { return synced_; }
-  // So little is left to send that commits can afford to wait for it.
+  // True if the backup is so close behind that commits can afford to wait for it.
   bool is_near() const { return phase_ == Phase::kStreaming && near_; }
-  // The log after this is still to be sent.
+  // The entries after this one are still to be sent. Nothing while it is disconnected.
   std::optional<LogIndex> needs_after() const;
   Time last_heard() const { return last_heard_; }
 
@@ -31,7 +32,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   void Connect();
   void Disconnect();
-  void OnOutline(const pb::LogOutline& outline);
+  void OnHistory(const pb::TermHistory& history);
   void SendSnapshot();
   void SendEntries();
   void SendEntry(const SharedBytes& entry);
@@ -41,9 +42,9 @@ class Peer : public std::enable_shared_from_this<Peer> {
   auto WhileOpen(Handler handler);
 
   ServerContext& context_;
-  Replica& replica_;
+  ReplicaStorage& storage_;
   const uint64_t term_;
-  const pb::Member member_;
+  const pb::Member backup_;
   bool wants_fresh_snapshot_;
 
   Phase phase_ = Phase::kDisconnected;
@@ -57,7 +58,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   LogIndex sent_ = 0;
   LogIndex synced_ = 0;
-  std::deque<size_t> unsynced_sizes_;  // Of the entries up to sent_.
+  std::deque<size_t> unsynced_sizes_;  // Of the unacknowledged entries, the last being sent_.
   size_t unsynced_bytes_ = 0;
 
   std::shared_ptr<SnapshotReader> snapshot_;

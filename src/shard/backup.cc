@@ -1,8 +1,8 @@
-#include "shard/follower.h"
+#include "shard/backup.h"
 
 namespace nightjar {
 
-bool Follower::OnMessage(ConnectionId connection, const pb::Replication& message) {
+bool Backup::OnMessage(ConnectionId connection, const pb::Replication& message) {
   if (message.has_probe()) {
     OnProbe(connection, message);
     return true;
@@ -11,17 +11,17 @@ bool Follower::OnMessage(ConnectionId connection, const pb::Replication& message
   const Phase phase = stream_->phase;
   switch (message.kind_case()) {
     case pb::Replication::kKeepThrough:
-      if (phase != Phase::kOutlined || message.keep_through() > replica_.state().last()) break;
-      replica_.KeepThrough(message.keep_through());
+      if (phase != Phase::kSentHistory || message.keep_through() > storage_.state().last()) break;
+      storage_.KeepThrough(message.keep_through());
       stream_->phase = Phase::kStreaming;
-      if (!replica_.ready()) Drop();
+      if (!storage_.ready()) Drop();
       return true;
     case pb::Replication::kSnapshot:
-      if (phase != Phase::kOutlined && phase != Phase::kReceivingSnapshot) break;
+      if (phase != Phase::kSentHistory && phase != Phase::kReceivingSnapshot) break;
       OnSnapshot(message.snapshot());
       return true;
-    case pb::Replication::kCommitted:
-      if (phase == Phase::kStreaming) stream_->committed = message.committed();
+    case pb::Replication::kCommitIndex:
+      if (phase == Phase::kStreaming) stream_->commit_index = message.commit_index();
       return true;
     default:
       break;
@@ -29,19 +29,19 @@ bool Follower::OnMessage(ConnectionId connection, const pb::Replication& message
   return false;
 }
 
-bool Follower::OnEntry(ConnectionId connection, const EntryFrameHeader& header, ByteView entry) {
+bool Backup::OnEntry(ConnectionId connection, const EntryFrameHeader& header, ByteView entry) {
   if (!Accepts(connection, header.stream)) return true;
   if (stream_->phase != Phase::kStreaming || entry.size() < kEmptyEntryBytes ||
-      !IsIntactRecord(entry) || HeaderOf(entry).index != replica_.state().last() + 1) {
+      !IsIntactRecord(entry) || HeaderOf(entry).index != storage_.state().last() + 1) {
     return false;
   }
-  replica_.Append(Share(Bytes(entry)));
-  stream_->committed = header.committed;
+  storage_.Append(Share(Bytes(entry)));
+  stream_->commit_index = header.commit_index;
   return true;
 }
 
-bool Follower::Accepts(ConnectionId connection, uint64_t stream) {
-  if (!stream_ || stream_->connection != connection || stream_->id != stream || replica_.failed()) {
+bool Backup::Accepts(ConnectionId connection, uint64_t stream) {
+  if (!stream_ || stream_->connection != connection || stream_->id != stream || storage_.failed()) {
     SendClosed(connection, stream);
     return false;
   }
@@ -49,12 +49,12 @@ bool Follower::Accepts(ConnectionId connection, uint64_t stream) {
   return true;
 }
 
-// A probe names the attempt that it is meant for, so a restarted copy, which has forgotten the
-// terms that it saw, cannot be mistaken for the in-sync member that it once was.
-void Follower::OnProbe(ConnectionId connection, const pb::Replication& message) {
+// A restarted server has forgotten which terms it saw, and so could follow a deposed primary. A
+// probe therefore names the attempt that it is meant for, and any other attempt refuses it.
+void Backup::OnProbe(ConnectionId connection, const pb::Replication& message) {
   const pb::Probe& probe = message.probe();
   if (probe.job() != context_.job().id() || probe.to() != context_.self() || probe.term() < term_ ||
-      replica_.failed()) {
+      storage_.failed()) {
     return SendClosed(connection, message.stream());
   }
   Drop();
@@ -63,9 +63,9 @@ void Follower::OnProbe(ConnectionId connection, const pb::Replication& message) 
   last_heard_ = context_.now;
 }
 
-void Follower::OnSnapshot(const pb::SnapshotPiece& piece) {
-  stream_->phase = piece.last() ? Phase::kOwesOutline : Phase::kReceivingSnapshot;
-  replica_.ReceiveSnapshot(piece, [this, connection = stream_->connection, id = stream_->id,
+void Backup::OnSnapshot(const pb::SnapshotPiece& piece) {
+  stream_->phase = piece.last() ? Phase::kOwesHistory : Phase::kReceivingSnapshot;
+  storage_.ReceiveSnapshot(piece, [this, connection = stream_->connection, id = stream_->id,
                                    end = piece.offset() + piece.data().size()] {
     if (!stream_ || stream_->connection != connection || stream_->id != id) return;
     pb::Replication written;
@@ -74,56 +74,56 @@ void Follower::OnSnapshot(const pb::SnapshotPiece& piece) {
   });
 }
 
-void Follower::OnClosed(ConnectionId connection) {
+void Backup::OnClosed(ConnectionId connection) {
   if (stream_ && stream_->connection == connection) Drop();
 }
 
-void Follower::LearnTerm(uint64_t term) {
+void Backup::LearnTerm(uint64_t term) {
   if (term <= term_) return;
   term_ = term;
   last_heard_.reset();
   Drop();
 }
 
-void Follower::Drop() {
+void Backup::Drop() {
   if (!stream_) return;
   SendClosed(stream_->connection, stream_->id);
   stream_.reset();
-  replica_.AbandonReceiving();
+  storage_.AbandonReceiving();
 }
 
-void Follower::Poll() {
-  if (replica_.failed()) Drop();
+void Backup::Poll() {
+  if (storage_.failed()) Drop();
   if (!stream_) return;
   pb::Replication message;
-  if (stream_->phase == Phase::kOwesOutline && replica_.ready()) {
-    stream_->phase = Phase::kOutlined;
-    *message.mutable_outline() = replica_.state().log;
+  if (stream_->phase == Phase::kOwesHistory && storage_.ready()) {
+    stream_->phase = Phase::kSentHistory;
+    *message.mutable_history() = storage_.state().log;
     return Reply(message);
   }
   const bool streaming = stream_->phase == Phase::kStreaming;
-  const LogIndex synced = streaming ? replica_.synced() : 0;
+  const LogIndex synced = streaming ? storage_.synced() : 0;
   if (synced != stream_->acknowledged || context_.now - stream_->last_sent >= kHeartbeatInterval) {
     stream_->acknowledged = synced;
     message.set_synced(synced);
     Reply(message);
   }
-  if (streaming) replica_.Commit(stream_->committed);
+  if (streaming) storage_.Commit(stream_->commit_index);
 }
 
-void Follower::Reply(pb::Replication message) {
+void Backup::Reply(pb::Replication message) {
   pb::Control control;
-  message.set_shard(replica_.shard());
+  message.set_shard(storage_.shard());
   message.set_stream(stream_->id);
   *control.mutable_replication() = std::move(message);
   context_.Send(stream_->connection, control);
   stream_->last_sent = context_.now;
 }
 
-void Follower::SendClosed(ConnectionId connection, uint64_t stream) {
+void Backup::SendClosed(ConnectionId connection, uint64_t stream) {
   pb::Control control;
   pb::Replication& message = *control.mutable_replication();
-  message.set_shard(replica_.shard());
+  message.set_shard(storage_.shard());
   message.set_stream(stream);
   message.set_closed(true);
   context_.Send(connection, control);

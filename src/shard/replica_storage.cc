@@ -1,0 +1,277 @@
+#include "shard/replica_storage.h"
+
+#include <spdlog/spdlog.h>
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kSnapshotWriteBytes = size_t{2} << 20;
+// The slowest server sets the job's pace, so a snapshot is written gradually: this many bytes of it
+// for each byte of new log, with pauses no longer than the limit below.
+constexpr uint64_t kSnapshotBytesPerLogByte = 3;
+constexpr Duration kLongestSnapshotPause = 100ms;
+
+uint64_t LeastSnapshotLog(const pb::JobSpec& job) {
+  return job.snapshot_log_bytes() > 0 ? job.snapshot_log_bytes() : uint64_t{256} << 20;
+}
+
+}  // namespace
+
+ReplicaStorage::ReplicaStorage(ServerContext& context, ShardId shard)
+    : context_(context),
+      shard_(shard),
+      snapshot_stagger_(1 + static_cast<double>(context.random() % 256) / 1024),
+      log_files_(context.disk, {context.job().id(), shard}, LeastSnapshotLog(context.job()) / 4),
+      snapshot_file_(context.disk, {context.job().id(), shard}) {
+  Load();
+}
+
+void ReplicaStorage::OnDisk(std::function<absl::Status()> work, std::function<void()> done) {
+  auto status = std::make_shared<absl::Status>();
+  context_.background.Run(
+      shard_ + 1,
+      [this, status, work = std::move(work)] {
+        // After a failed write or sync, nobody knows what the files hold.
+        if (disk_status_.ok()) disk_status_ = work();
+        *status = disk_status_;
+      },
+      [this, status, generation = generation_, done = std::move(done)] {
+        if (!status->ok()) Fail(*status);
+        if (!failed_ && generation == generation_ && done) done();
+      });
+}
+
+// A damaged file does not fail the replica. Its memory is still right, and may be the last good
+// state of the shard, so it writes a new snapshot instead.
+void ReplicaStorage::OnDiskToRead(std::function<absl::Status()> work,
+                                  std::function<void(bool)> done) {
+  auto status = std::make_shared<absl::Status>();
+  OnDisk(
+      [status, work = std::move(work)] {
+        *status = work();
+        return absl::IsDataLoss(*status) || absl::IsNotFound(*status) ? absl::OkStatus() : *status;
+      },
+      [this, status, done = std::move(done)] {
+        if (!status->ok()) {
+          spdlog::warn("shard {}: reading back: {}", shard_, std::string(status->message()));
+          files_damaged_ = true;
+        }
+        done(status->ok());
+      });
+}
+
+void ReplicaStorage::Fail(const absl::Status& status) {
+  if (failed_) return;
+  failed_ = true;
+  error_ = std::string(status.message());
+  context_.report_soon = true;
+  spdlog::error("shard {}: this replica is out of service: {}", shard_, error_);
+}
+
+void ReplicaStorage::Load() {
+  auto recovered = std::make_shared<std::optional<RecoveredState>>();
+  OnDisk(
+      [this, recovered, discarded = std::move(discarded_weights_)]() mutable -> absl::Status {
+        // The old weights are freed just before the new ones are made. A virtual machine gives idle
+        // free pages back to its host, and getting them again is slow.
+        discarded.reset();
+        NJ_ASSIGN_OR_RETURN(*recovered,
+                            RecoverState(context_.setup, shard_, snapshot_file_, log_files_));
+        return absl::OkStatus();
+      },
+      [this, recovered] {
+        state_ = std::move((*recovered)->state);
+        error_ = (*recovered)->damage;
+        lost_through_ = (*recovered)->lost_through;
+        synced_ = state_->last();
+        dropped_through_ = state_->snapshot_index;
+        context_.report_soon = true;
+        spdlog::info("shard {}: loaded through entry {}{}{}", shard_, synced_,
+                     error_.empty() ? "" : "; discarded ", error_);
+      });
+}
+
+void ReplicaStorage::KeepThrough(LogIndex index) {
+  if (index >= state_->last()) return;
+  if (index < state_->applied()) {
+    // Before the first step, the master may appoint a primary with an empty disk. What this replica
+    // has applied then holds no update, and can go.
+    if (!state_->ledger.HasSteps()) {
+      Discard();
+      return Load();
+    }
+    return Fail(absl::DataLossError("it holds committed updates that the primary lacks"));
+  }
+  state_->KeepThrough(index);
+  synced_ = std::min(synced_, index);
+  if (writing_through_) writing_through_ = std::min(*writing_through_, index);
+  OnDisk([this, index] { return log_files_.KeepThrough(index); });
+}
+
+void ReplicaStorage::Commit(LogIndex index, std::optional<uint64_t> own_term) {
+  const absl::Status status =
+      state_->ApplyThrough(context_.job(), std::min(index, synced_), own_term);
+  if (!status.ok()) Fail(status);
+}
+
+void ReplicaStorage::Poll() {
+  if (!ready()) return;
+  if (!writing_through_ && synced_ < state_->last() && !SnapshotIsBehind()) WriteLog();
+  if (!snapshot_writing_ && lent_weights_.expired() &&
+      (snapshot_underway_ ? SnapshotPieceIsDue() : SnapshotIsDue())) {
+    ContinueSnapshot();
+  }
+}
+
+void ReplicaStorage::WriteLog() {
+  std::vector<SharedBytes> entries;
+  for (LogIndex index = synced_ + 1; index <= state_->last(); ++index) {
+    entries.push_back(state_->TailEntry(index));
+  }
+  writing_through_ = state_->last();
+  OnDisk([this, entries = std::move(entries)] { return log_files_.Append(entries); },
+         [this] { synced_ = *std::exchange(writing_through_, std::nullopt); });
+}
+
+bool ReplicaStorage::SnapshotIsDue() const {
+  if (files_damaged_ || snapshot_hurried_) return true;
+  if (context_.snapshot_underway) return false;
+  const auto log_bytes = static_cast<double>(state_->bytes_since_snapshot) / snapshot_stagger_;
+  return log_bytes > static_cast<double>(LeastSnapshotLog(context_.job())) &&
+         log_bytes > 1.5 * static_cast<double>(state_->weights->SnapshotBytes());
+}
+
+// The amount of log, or of old rows kept for a snapshot, that counts as small for this shard.
+uint64_t ReplicaStorage::SnapshotSlackBytes() const {
+  return std::max(state_->weights->SnapshotBytes(), LeastSnapshotLog(context_.job())) / 4;
+}
+
+void ReplicaStorage::RefreshSnapshot() {
+  snapshot_hurried_ = snapshot_underway_ || state_->bytes_since_snapshot > SnapshotSlackBytes();
+}
+
+bool ReplicaStorage::SnapshotPieceIsDue() const {
+  return files_damaged_ || snapshot_hurried_ || context_.now >= snapshot_piece_at_ ||
+         snapshot_pieces_ * kSnapshotWriteBytes <
+             kSnapshotBytesPerLogByte * state_->bytes_since_snapshot ||
+         state_->weights->UndoBytes() > SnapshotSlackBytes() / 2;
+}
+
+// A step that changes a row before the snapshot has reached it leaves the old row in memory. When
+// too many pile up, log writes pause: no more steps get applied, and the snapshot has the disk.
+bool ReplicaStorage::SnapshotIsBehind() const {
+  return snapshot_underway() && state_->weights->UndoBytes() > SnapshotSlackBytes();
+}
+
+void ReplicaStorage::ContinueSnapshot() {
+  const bool first = !snapshot_underway_;
+  auto chunks = std::make_shared<std::vector<Bytes>>();
+  auto records = std::make_shared<Bytes>();
+  if (first) {
+    snapshot_underway_ = state_->applied();
+    state_->bytes_since_snapshot = snapshot_pieces_ = 0;
+    state_->weights->BeginSnapshot();
+    *records = state_->SnapshotHeadRecord();
+  }
+  bool last = false;
+  for (size_t bytes = 0; bytes < kSnapshotWriteBytes && !last;) {
+    std::optional<Bytes> chunk = state_->weights->NextSnapshotChunk();
+    last = !chunk;
+    if (last) break;
+    // A chunk of untouched rows is tiny but takes time to scan, so it counts as a minimum size.
+    bytes += std::max(chunk->size(), kSnapshotWriteBytes / 8);
+    if (!chunk->empty()) chunks->push_back(*std::move(chunk));
+  }
+  snapshot_writing_ = true;
+  ++snapshot_pieces_;
+  snapshot_piece_at_ = context_.now + kLongestSnapshotPause;
+  OnDisk(
+      [this, first, last, chunks, records] {
+        if (first) NJ_RETURN_IF_ERROR(snapshot_file_.Begin());
+        for (const Bytes& chunk : *chunks) records->Append(MakeRecord(chunk.view()).view());
+        NJ_RETURN_IF_ERROR(snapshot_file_.Write(records->view()));
+        return last ? snapshot_file_.Finish() : absl::OkStatus();
+      },
+      [this, last] {
+        snapshot_writing_ = false;
+        if (last) FinishSnapshot(*std::exchange(snapshot_underway_, std::nullopt));
+      });
+}
+
+void ReplicaStorage::FinishSnapshot(LogIndex index) {
+  const LogIndex previous = std::exchange(state_->snapshot_index, index);
+  const bool spare = pin_ && !files_damaged_;
+  files_damaged_ = snapshot_hurried_ = false;
+  dropped_through_ = spare ? std::clamp(*pin_, previous, index) : index;
+  OnDisk([this, through = dropped_through_] { return log_files_.DropThrough(through); });
+}
+
+void ReplicaStorage::ReadLog(LogIndex from, size_t max_bytes,
+                             std::function<void(std::vector<SharedBytes>)> done) {
+  auto entries = std::make_shared<std::vector<SharedBytes>>();
+  OnDiskToRead(
+      [this, from, max_bytes, entries]() -> absl::Status {
+        NJ_ASSIGN_OR_RETURN(*entries, log_files_.Read(from, max_bytes));
+        return absl::OkStatus();
+      },
+      [entries, done = std::move(done)](bool) { done(std::move(*entries)); });
+}
+
+void ReplicaStorage::ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_bytes,
+                                  std::function<void(SnapshotRun)> done) {
+  auto run = std::make_shared<SnapshotRun>(SnapshotRun{std::move(reader)});
+  OnDiskToRead(
+      [this, max_bytes, run]() -> absl::Status {
+        if (!run->reader) {
+          NJ_ASSIGN_OR_RETURN(run->reader, snapshot_file_.Open());
+          if (!run->reader) return absl::DataLossError("the snapshot is gone");
+        }
+        while (run->records.size() < max_bytes && !run->last) {
+          NJ_ASSIGN_OR_RETURN(const auto record, run->reader->Next());
+          if (record) run->records.Append(record->view());
+          run->last = !record;
+        }
+        return absl::OkStatus();
+      },
+      [run, done = std::move(done)](bool ok) { done(ok ? std::move(*run) : SnapshotRun{}); });
+}
+
+void ReplicaStorage::Discard() {
+  ++generation_;
+  if (state_) discarded_weights_ = std::move(state_->weights);
+  state_.reset();
+  writing_through_.reset();
+  snapshot_underway_.reset();
+  snapshot_writing_ = snapshot_hurried_ = files_damaged_ = false;
+  OnDisk([this] {
+    NJ_RETURN_IF_ERROR(log_files_.KeepThrough(0));
+    return snapshot_file_.Remove();
+  });
+}
+
+void ReplicaStorage::ReceiveSnapshot(const pb::SnapshotPiece& piece,
+                                     std::function<void()> written) {
+  if (!receiving_) {
+    receiving_ = true;
+    Discard();
+    OnDisk([this] { return snapshot_file_.Begin(); });
+  }
+  OnDisk([this, records = piece.data()] { return snapshot_file_.Write(records); },
+         std::move(written));
+  if (!piece.last()) return;
+  OnDisk([this] { return snapshot_file_.Finish(); });
+  AbandonReceiving();
+}
+
+void ReplicaStorage::AbandonReceiving() {
+  if (std::exchange(receiving_, false)) Load();
+}
+
+std::shared_ptr<const Weights> ReplicaStorage::LendWeights() {
+  auto owner = std::make_shared<std::shared_ptr<Weights>>(state_->weights);
+  std::shared_ptr<const Weights> loan(owner, owner->get());
+  lent_weights_ = loan;
+  return loan;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,105 @@
+// A replica's data, in memory and on disk, whatever its role. It writes the log, takes snapshots
+// and drops the log that they cover. All its disk work runs in order on one background lane.
+#pragma once
+
+#include "shard/context.h"
+#include "shard/shard_state.h"
+
+namespace nightjar {
+
+class ReplicaStorage {
+ public:
+  struct SnapshotRun {
+    std::shared_ptr<SnapshotReader> reader;
+    Bytes records;
+    bool last = false;
+  };
+
+  ReplicaStorage(ServerContext& context, ShardId shard);
+
+  ShardId shard() const { return shard_; }
+  // False while it loads or receives a snapshot, and for good after a failure. state() needs it.
+  bool ready() const { return state_.has_value() && !failed_; }
+  bool failed() const { return failed_; }
+  const std::string& error() const { return error_; }
+  const ShardState& state() const { return *state_; }
+  LogIndex synced() const { return synced_; }  // The last entry that is safely on the disk.
+  LogIndex lost_through() const { return lost_through_; }  // As in LogFiles.
+
+  void Append(SharedBytes entry) { state_->Append(std::move(entry)); }
+  // Drops the entries after `index`, which an earlier primary wrote and never committed.
+  void KeepThrough(LogIndex index);
+  // Applies the entries up to the commit index `index`, as far as they are synced here.
+  void Commit(LogIndex index, std::optional<uint64_t> own_term = {});
+  void Fail(const absl::Status& status);
+  void Poll();
+
+  // These two read the files back for a backup that is catching up. The result is empty if the
+  // data is gone or damaged, and the caller must then start over.
+  void ReadLog(LogIndex from, size_t max_bytes, std::function<void(std::vector<SharedBytes>)> done);
+  // A null `reader` starts at the beginning of the newest snapshot.
+  void ReadSnapshot(std::shared_ptr<SnapshotReader> reader, size_t max_bytes,
+                    std::function<void(SnapshotRun)> done);
+  // Gets a recent snapshot written at full speed, unless little log follows the last one.
+  void RefreshSnapshot();
+  bool snapshot_underway() const {
+    return ready() && snapshot_underway_ && lent_weights_.expired();
+  }
+  // The log on disk holds every entry after this one, and perhaps some before it.
+  LogIndex dropped_through() const { return dropped_through_; }
+  // Keeps the entries after `index` through the next snapshot, but not through the one after it.
+  void Pin(std::optional<LogIndex> index) { pin_ = index; }
+
+  // The first piece discards all that this replica holds. After the last, it loads the snapshot.
+  void ReceiveSnapshot(const pb::SnapshotPiece& piece, std::function<void()> written);
+  void AbandonReceiving();
+
+  // While the result lives, another thread may read the weights. No step may be applied.
+  std::shared_ptr<const Weights> LendWeights();
+
+ private:
+  // `done` runs only if the work succeeded, and Discard has not been called meanwhile.
+  void OnDisk(std::function<absl::Status()> work, std::function<void()> done = {});
+  void OnDiskToRead(std::function<absl::Status()> work, std::function<void(bool)> done);
+  void Load();
+  void Discard();
+  void WriteLog();
+  bool SnapshotIsDue() const;
+  uint64_t SnapshotSlackBytes() const;
+  bool SnapshotIsBehind() const;
+  bool SnapshotPieceIsDue() const;
+  void ContinueSnapshot();
+  void FinishSnapshot(LogIndex index);
+
+  ServerContext& context_;
+  const ShardId shard_;
+  const double snapshot_stagger_;  // Keeps the servers from all snapshotting at once.
+
+  // Only the lane touches these.
+  LogFiles log_files_;
+  SnapshotFile snapshot_file_;
+  absl::Status disk_status_;
+
+  std::optional<ShardState> state_;
+  std::shared_ptr<Weights> discarded_weights_;  // Freed by the next load.
+  uint64_t generation_ = 0;                     // Counts the calls of Discard.
+  bool failed_ = false;
+  bool receiving_ = false;
+  std::string error_;
+
+  LogIndex synced_ = 0;
+  LogIndex lost_through_ = 0;
+  std::optional<LogIndex> writing_through_;
+  LogIndex dropped_through_ = 0;
+  std::optional<LogIndex> pin_;
+
+  std::optional<LogIndex> snapshot_underway_;  // The last entry that it covers.
+  bool snapshot_writing_ = false;
+  bool snapshot_hurried_ = false;
+  uint64_t snapshot_pieces_ = 0;
+  Time snapshot_piece_at_;
+  bool files_damaged_ = false;
+  std::weak_ptr<const Weights> lent_weights_;
+};
+
+}  // namespace nightjar
