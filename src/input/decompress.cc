@@ -1,14 +1,14 @@
 #include "input/decompress.h"
 
-#include <isa-l/igzip_lib.h>
-#include <zstd.h>
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <cstring>
 
-#include "base/bytes.h"
+#include "blob/parallel.h"
+#include "input/decompressor.h"
 
 namespace nightjar {
 namespace {
@@ -16,7 +16,8 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr size_t kMagicBytes = 10;
-constexpr size_t kStoredBlockBytes = 64 << 10;
+constexpr size_t kFilesAlwaysMeasured = 64;
+constexpr size_t kMeasuredOfEachKind = 16;
 
 // Gives back the bytes that were read to recognise the file, then the rest.
 class RewoundReader : public BlobReader {
@@ -34,106 +35,6 @@ class RewoundReader : public BlobReader {
  private:
   std::string start_;
   std::unique_ptr<BlobReader> rest_;
-};
-
-// An archive is a series of members, and must end where one does.
-class Decompressor : public BlobReader {
- public:
-  Decompressor(std::unique_ptr<BlobReader> stored, const BlobInfo& blob)
-      : stored_(std::move(stored)), url_(blob.url) {
-    block_.Resize(std::min<uint64_t>(blob.size, kStoredBlockBytes));
-  }
-
-  absl::StatusOr<size_t> Read(std::span<char> buffer) final {
-    while (true) {
-      if (input_.empty()) {
-        NJ_ASSIGN_OR_RETURN(const size_t count,
-                            ReadFully(*stored_, {block_.data(), block_.size()}));
-        input_ = {block_.data(), count};
-        fetched_ += count;
-      }
-      const bool at_end = input_.empty();
-      if (at_end && between_members_) return 0;
-      NJ_ASSIGN_OR_RETURN(const size_t count, Decode(buffer));
-      if (count > 0) return count;
-      if (at_end && !between_members_) return Damaged("is truncated: it ends inside its data");
-    }
-  }
-
-  uint64_t consumed() const { return fetched_ - input_.size(); }
-
- protected:
-  // Takes bytes off `input_` and keeps `between_members_` true to them.
-  virtual absl::StatusOr<size_t> Decode(std::span<char> output) = 0;
-
-  absl::Status Damaged(const std::string& how) const {
-    return absl::DataLossError("the archive " + url_ + " " + how);
-  }
-
-  std::span<char> input_;
-  bool between_members_ = true;
-
- private:
-  std::unique_ptr<BlobReader> stored_;
-  std::string url_;
-  Bytes block_;
-  uint64_t fetched_ = 0;
-};
-
-class GzipReader : public Decompressor {
- public:
-  GzipReader(std::unique_ptr<BlobReader> stored, const BlobInfo& blob)
-      : Decompressor(std::move(stored), blob) {}
-
- private:
-  absl::StatusOr<size_t> Decode(std::span<char> output) override {
-    if (between_members_) {
-      while (!input_.empty() && input_[0] == 0) input_ = input_.subspan(1);  // Tape padding.
-      if (input_.empty()) return 0;
-      isal_inflate_init(&state_);
-      state_.crc_flag = ISAL_GZIP_NO_HDR_VER;
-      isal_gzip_header_init(&header_);
-      in_header_ = true;
-    }
-    state_.next_in = reinterpret_cast<uint8_t*>(input_.data());
-    state_.avail_in = input_.size();
-    state_.next_out = reinterpret_cast<uint8_t*>(output.data());
-    state_.avail_out = output.size();
-    // Left to itself, ISA-L forgets the flags of a header that two blocks of input share.
-    const int result =
-        in_header_ ? isal_read_gzip_header(&state_, &header_) : isal_inflate(&state_);
-    if (result < 0 || state_.avail_in > input_.size()) {  // Bad data can make it count backwards.
-      return Damaged("is corrupt after byte " + std::to_string(consumed()));
-    }
-    input_ = input_.last(state_.avail_in);
-    in_header_ = in_header_ && result != ISAL_DECOMP_OK;
-    between_members_ = state_.block_state == ISAL_BLOCK_FINISH;
-    return output.size() - state_.avail_out;
-  }
-
-  inflate_state state_;
-  isal_gzip_header header_;
-  bool in_header_ = false;
-};
-
-class ZstdReader : public Decompressor {
- public:
-  using Decompressor::Decompressor;
-
- private:
-  absl::StatusOr<size_t> Decode(std::span<char> output) override {
-    ZSTD_inBuffer in{input_.data(), input_.size(), 0};
-    ZSTD_outBuffer out{output.data(), output.size(), 0};
-    const size_t result = ZSTD_decompressStream(context_.get(), &out, &in);
-    if (ZSTD_isError(result) != 0) {
-      return Damaged(std::string("cannot be read: ") + ZSTD_getErrorName(result));
-    }
-    input_ = input_.subspan(in.pos);
-    between_members_ = result == 0;
-    return out.pos;
-  }
-
-  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };
 
 bool IsZstd(std::string_view start) {
@@ -162,6 +63,45 @@ absl::Status RefuseOtherFormats(const std::string& url, std::string_view start) 
   return absl::OkStatus();
 }
 
+absl::Status Discard(BlobReader& reader, uint64_t bytes) {
+  std::vector<char> block(std::min<uint64_t>(bytes, 128 << 10));
+  for (size_t count = 1; bytes > 0 && count > 0; bytes -= count) {
+    NJ_ASSIGN_OR_RETURN(count, reader.Read({block.data(), std::min(bytes, block.size())}));
+  }
+  return absl::OkStatus();
+}
+
+// The text from `point.text_offset`.
+absl::StatusOr<std::unique_ptr<BlobReader>> Restart(const BlobInfo& blob,
+                                                    const pb::RestartPoint& point) {
+  const pb::Piece& place = point.state();
+  const BlobInfo file{place.url(), place.file_size(), place.file_version()};
+  std::unique_ptr<BlobReader> packed;
+  if (point.has_state()) {
+    NJ_ASSIGN_OR_RETURN(packed, OpenBlob(file, place.begin(), place.end()));
+  }
+  NJ_ASSIGN_OR_RETURN(auto stored, OpenBlob(blob, point.stored_offset(), point.stored_end()));
+  auto reader = (point.zstd() ? MakeZstdReader : MakeGzipReader)(std::move(stored), blob);
+  NJ_RETURN_IF_ERROR(reader->Restart(point, *MakeZstdReader(std::move(packed), file)));
+  return reader;
+}
+
+// Files that were not looked into are taken to be like those of their kind that were.
+void EstimateFromKind(std::span<const BlobInfo> files, std::span<const size_t> kind,
+                      std::span<FileText> texts) {
+  double stored = 0;
+  double text = 0;
+  for (const size_t index : kind) {
+    if (texts[index].storage == FileText::kUnknown) continue;
+    stored += static_cast<double>(files[index].size);
+    text += static_cast<double>(texts[index].bytes);
+  }
+  for (const size_t index : kind) {
+    if (texts[index].storage != FileText::kUnknown) continue;
+    texts[index].bytes = std::ceil(static_cast<double>(files[index].size) * (text / stored));
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end) {
@@ -172,10 +112,25 @@ absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end) {
   NJ_RETURN_IF_ERROR(RefuseOtherFormats(blob.url, start));
   auto stored = std::make_unique<RewoundReader>(start, std::move(rest));
   if (start.starts_with("\x1f\x8b")) {
-    return TextStream{std::make_unique<GzipReader>(std::move(stored), blob), true};
+    return TextStream{MakeGzipReader(std::move(stored), blob), true};
   }
-  if (IsZstd(start)) return TextStream{std::make_unique<ZstdReader>(std::move(stored), blob), true};
+  if (IsZstd(start)) return TextStream{MakeZstdReader(std::move(stored), blob), true};
   return TextStream{std::move(stored), false};
+}
+
+absl::StatusOr<std::unique_ptr<BlobReader>> OpenTextAt(const BlobInfo& blob,
+                                                       const pb::RestartPoint& point) {
+  absl::StatusOr<std::unique_ptr<BlobReader>> reader = Restart(blob, point);
+  uint64_t offset = point.text_offset();
+  if (!reader.ok()) {
+    spdlog::warn("decompressing {} from its start, for want of its restart point: {}", blob.url,
+                 std::string(reader.status().message()));
+    NJ_ASSIGN_OR_RETURN(TextStream stream, OpenText(blob, 0));
+    reader = std::move(stream.reader);
+    offset = 0;
+  }
+  NJ_RETURN_IF_ERROR(Discard(**reader, point.record_offset() - offset));
+  return reader;
 }
 
 pb::Piece FileText::Cut(const BlobInfo& file, uint64_t begin, uint64_t end) const {
@@ -196,15 +151,40 @@ absl::StatusOr<FileText> MeasureText(const BlobInfo& blob) {
   Bytes text;
   NJ_ASSIGN_OR_RETURN(const size_t count,
                       ReadFully(*stream.reader, {text.Extend(kSampleBytes), kSampleBytes}));
-  const uint64_t stored = dynamic_cast<const Decompressor&>(*stream.reader).consumed();
+  const uint64_t stored = dynamic_cast<const Decompressor&>(*stream.reader).stored_offset();
   const double scale = static_cast<double>(blob.size) / static_cast<double>(stored);
   return FileText{FileText::kCompressed,
                   std::max<uint64_t>(std::llround(static_cast<double>(count) * scale), 1)};
 }
 
+absl::StatusOr<std::vector<FileText>> MeasureTexts(std::span<const BlobInfo> files) {
+  absl::flat_hash_map<std::string_view, std::vector<size_t>> kinds;  // By extension.
+  for (size_t index = 0; index < files.size(); ++index) {
+    const std::string_view url = files[index].url;
+    const std::string_view extension = url.substr(std::min(url.rfind('.'), url.size()));
+    const bool named = extension.find_first_of("/0123456789") == std::string_view::npos;
+    kinds[named ? extension : ""].push_back(index);
+  }
+  std::vector<size_t> measured;
+  for (const auto& [extension, kind] : kinds) {
+    const size_t count = files.size() <= kFilesAlwaysMeasured
+                             ? kind.size()
+                             : std::min(kind.size(), kMeasuredOfEachKind);
+    for (size_t i = 0; i < count; ++i) measured.push_back(kind[i * kind.size() / count]);
+  }
+  std::ranges::sort(measured);
+  std::vector<FileText> texts(files.size());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(measured.size(), [&](size_t index) -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(texts[measured[index]], MeasureText(files[measured[index]]));
+    return absl::OkStatus();
+  }));
+  for (const auto& [extension, kind] : kinds) EstimateFromKind(files, kind, texts);
+  return texts;
+}
+
 absl::StatusOr<uint64_t> CountText(const BlobInfo& blob) {
   NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(blob, UINT64_MAX));
-  std::vector<char> block(kStoredBlockBytes);
+  std::vector<char> block(64 << 10);
   for (uint64_t total = 0;;) {
     NJ_ASSIGN_OR_RETURN(const size_t count, stream.reader->Read(block));
     if (count == 0) return total;

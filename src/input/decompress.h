@@ -15,6 +15,10 @@ struct TextStream {
 // Refuses, by name, the binary formats and encodings that get mistaken for input.
 absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end);
 
+// An archive's text from `point.record_offset` on.
+absl::StatusOr<std::unique_ptr<BlobReader>> OpenTextAt(const BlobInfo& blob,
+                                                       const pb::RestartPoint& point);
+
 // Each piece of an archive decompresses all that comes before it, so larger ones are never cut.
 inline constexpr uint64_t kMaxCutArchiveBytes = 256 << 20;
 
@@ -25,8 +29,7 @@ inline constexpr uint64_t kMaxSeekBytes = uint64_t{2} << 30;
 struct FileText {
   enum Storage { kUnknown, kPlain, kCompressed };  // Small files are not looked into.
   Storage storage = kUnknown;
-  uint64_t bytes = 0;           // After decompression. At least 1.
-  bool among_archives = false;  // Not looked into, but all like it that were are compressed.
+  uint64_t bytes = 0;  // After decompression. At least 1.
 
   // From `begin` up to `end` of this text, or to the real end if `end` reaches `bytes`.
   pb::Piece Cut(const BlobInfo& file, uint64_t begin, uint64_t end) const;
@@ -34,6 +37,8 @@ struct FileText {
 
 // The size of a large archive's text is estimated from its start.
 absl::StatusOr<FileText> MeasureText(const BlobInfo& blob);
+// One for each file. Of many files it measures some of each extension, and estimates the rest.
+absl::StatusOr<std::vector<FileText>> MeasureTexts(std::span<const BlobInfo> files);
 // The exact size, at the cost of reading it all.
 absl::StatusOr<uint64_t> CountText(const BlobInfo& blob);
 

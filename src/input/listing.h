@@ -1,18 +1,16 @@
-// The survey's first steps: which files there are, and how much text they hold.
+// From the user's paths, folders, URLs and globs to files.
 #pragma once
 
-#include "input/planner.h"
+#include "blob/blob.h"
 
 namespace nightjar {
 
-// Fills in `survey.files` and `survey.bytes`.
-absl::Status ListFiles(const std::vector<std::string>& paths, InputSurvey& survey);
+enum class Repeats { kRefused, kAllowed };
 
-// Overlapping folders, or a link such as `latest`, would have a file's rows counted twice.
-absl::Status RefuseRepeatedFiles(const std::vector<BlobInfo>& files);
-
-// Fills in `survey.texts`. Measures some files of each extension, and takes the others to be like
-// them.
-absl::Status EstimateTexts(InputSurvey& survey);
+// The files that are not empty, with absolute names: path by path, and in natural order for each.
+// A path with `*`, `?`, `[...]`, `{a,b}` or `**` is a glob, unless something has that very name.
+// A glob that matches nothing is an error.
+absl::StatusOr<std::vector<BlobInfo>> ListInput(const std::vector<std::string>& paths,
+                                                Repeats repeats);
 
 }  // namespace nightjar

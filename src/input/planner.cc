@@ -33,23 +33,21 @@ uint64_t SplitBytes(const InputSurvey& survey, uint32_t workers) {
 absl::StatusOr<std::vector<pb::Piece>> CutPieces(const InputSurvey& survey, uint64_t piece_bytes,
                                                  uint64_t archive_pieces) {
   std::vector<FileText> texts = survey.texts;
-  const auto pieces_of = [&](const FileText& text) {
+  const auto pieces_of = [&](const BlobInfo& file, const FileText& text) {
     const uint64_t count = std::max<uint64_t>((text.bytes + piece_bytes / 2) / piece_bytes, 1);
-    // Opening thousands of archives, only to leave each whole, would delay the start.
-    const bool unopened = text.storage == FileText::kUnknown && text.bytes <= kMaxCutArchiveBytes;
-    if (unopened && text.among_archives && archive_pieces == 1) return uint64_t{1};
+    if (text.storage == FileText::kUnknown && text.bytes > file.size) return uint64_t{1};
     if (text.storage != FileText::kCompressed) return count;
     return text.bytes > kMaxCutArchiveBytes ? 1 : std::min(count, archive_pieces);
   };
   NJ_RETURN_IF_ERROR(ForEachInParallel(texts.size(), [&](size_t index) -> absl::Status {
     FileText& text = texts[index];
-    if (text.storage == FileText::kUnknown && pieces_of(text) > 1) {
+    if (text.storage == FileText::kUnknown && pieces_of(survey.files[index], text) > 1) {
       NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(survey.files[index], 0));
       text.storage = stream.compressed ? FileText::kCompressed : FileText::kPlain;
       if (!stream.compressed) text.bytes = survey.files[index].size;
     }
     // The last piece would get an estimate's whole error, and in sorted input it has one label.
-    if (text.storage == FileText::kCompressed && pieces_of(text) > 1) {
+    if (text.storage == FileText::kCompressed && pieces_of(survey.files[index], text) > 1) {
       NJ_ASSIGN_OR_RETURN(text.bytes, CountText(survey.files[index]));
     }
     return absl::OkStatus();
@@ -57,7 +55,7 @@ absl::StatusOr<std::vector<pb::Piece>> CutPieces(const InputSurvey& survey, uint
   std::vector<pb::Piece> pieces;
   for (size_t index = 0; index < texts.size(); ++index) {
     const FileText& text = texts[index];
-    const uint64_t bytes = DivideUp(text.bytes, pieces_of(text));
+    const uint64_t bytes = DivideUp(text.bytes, pieces_of(survey.files[index], text));
     for (uint64_t begin = 0; begin < text.bytes; begin += bytes) {
       pieces.emplace_back(text.Cut(survey.files[index], begin, begin + bytes))
           .set_text_bytes(bytes);

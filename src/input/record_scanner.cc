@@ -31,23 +31,27 @@ RecordScanner::RecordScanner(const pb::Piece& piece)
 
 absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::InputSpec& spec,
                                                                    Labels labels,
-                                                                   const pb::Piece& piece) {
+                                                                   const pb::Piece& piece,
+                                                                   TextStream text) {
   std::unique_ptr<RecordScanner> scanner(new RecordScanner(piece));
   const bool to_the_end = piece.end() >= piece.file_size();
   const bool from_the_start = piece.begin() == 0 || piece.compressed();
   const uint64_t likely_end = to_the_end ? UINT64_MAX : piece.end() + kOverhangBytes;
-  NJ_ASSIGN_OR_RETURN(
-      TextStream stream,
-      OpenText(scanner->blob_, from_the_start ? std::max(likely_end, kHeadBytes) : kHeadBytes));
-  if (stream.compressed && !piece.compressed()) {
+  if (!text.reader) {
+    const bool reads_on = from_the_start && !piece.has_restart();
+    NJ_ASSIGN_OR_RETURN(
+        text, OpenText(scanner->blob_, reads_on ? std::max(likely_end, kHeadBytes) : kHeadBytes));
+  }
+  if (text.compressed && !piece.compressed()) {
     if (piece.begin() > 0 || !to_the_end) {
       return absl::InvalidArgumentError(piece.url() + " is compressed, and cannot be cut by bytes");
     }
     scanner->end_ = UINT64_MAX;
   }
-  scanner->reader_ = std::move(stream.reader);
-  scanner->far_quotes_.emplace(scanner->blob_, stream.compressed);
+  scanner->reader_ = std::move(text.reader);
+  scanner->far_quotes_.emplace(scanner->blob_, text.compressed);
   NJ_RETURN_IF_ERROR(scanner->ReadLayout(spec, labels));
+  if (piece.compressed()) NJ_RETURN_IF_ERROR(scanner->SeekInArchive(piece));
 
   const FileLayout& layout = scanner->layout_;
   if (from_the_start || piece.begin() <= layout.data_begin) return scanner;
@@ -86,6 +90,19 @@ absl::Status RecordScanner::ReadLayout(const pb::InputSpec& spec, Labels labels)
   blank_['\t'] = layout_.has_label;
   for (const uint8_t byte : layout_.separator) blank_[byte] |= layout_.has_label;
   return absl::OkStatus();
+}
+
+// This can take seconds, so it is part of opening, which a worker does in the background.
+absl::Status RecordScanner::SeekInArchive(const pb::Piece& piece) {
+  if (piece.has_restart()) {
+    NJ_ASSIGN_OR_RETURN(reader_, OpenTextAt(blob_, piece.restart()));
+    buffer_offset_ = piece.restart().record_offset();
+    line_ = piece.restart().record_line();
+    cursor_ = filled_ = quoteless_until_ = 0;
+    exhausted_ = false;
+  }
+  Record none{};
+  return NextBefore(begin_, {&none, 1}).status();
 }
 
 // Starts again, with a reader at `offset`, from the line after the one that holds that byte.
@@ -225,9 +242,9 @@ inline RecordScanner::Step RecordScanner::TakeRecord(Record& record) {
   return IsRecord(record) ? Step::kRecord : Step::kNoRecord;
 }
 
-absl::StatusOr<size_t> RecordScanner::Next(std::span<Record> records) {
+absl::StatusOr<size_t> RecordScanner::NextBefore(uint64_t end, std::span<Record> records) {
   size_t count = 0;
-  while (count < records.size() && offset() < end_ && !(exhausted_ && cursor_ == filled_)) {
+  while (count < records.size() && offset() < end && !(exhausted_ && cursor_ == filled_)) {
     const Step step = TakeRecord(records[count]);
     if (step == Step::kRecord) ++count;
     if (step == Step::kRecord || step == Step::kNoRecord) continue;

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "blob/blob.h"
+#include "input/decompress.h"
 #include "input/far_quotes.h"
 #include "input/file_layout.h"
 
@@ -27,12 +28,14 @@ struct Record {
 
 class RecordScanner {
  public:
+  // `text` is the file's, from its start, if the caller has opened it.
   static absl::StatusOr<std::unique_ptr<RecordScanner>> Open(const pb::InputSpec& spec,
-                                                             Labels labels, const pb::Piece& piece);
+                                                             Labels labels, const pb::Piece& piece,
+                                                             TextStream text = {});
 
   // Fills a prefix of `records` and returns its length, which is 0 only at the end of the piece.
   // They lie in one buffer, in order, until the next call.
-  absl::StatusOr<size_t> Next(std::span<Record> records);
+  absl::StatusOr<size_t> Next(std::span<Record> records) { return NextBefore(end_, records); }
 
   // The file with the record's line or, if the piece starts mid-file, its byte offset.
   std::string Locate(const Record& record) const;
@@ -50,6 +53,8 @@ class RecordScanner {
   explicit RecordScanner(const pb::Piece& piece);
 
   absl::Status ReadLayout(const pb::InputSpec& spec, Labels labels);
+  absl::Status SeekInArchive(const pb::Piece& piece);
+  absl::StatusOr<size_t> NextBefore(uint64_t end, std::span<Record> records);
   absl::Status MoveTo(uint64_t offset);
   absl::Status Fill(size_t wanted);
   absl::StatusOr<bool> FillLine();

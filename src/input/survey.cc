@@ -182,11 +182,12 @@ uint64_t InputSurvey::text_bytes() const {
 absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         const pb::InputSpec& spec, Labels labels) {
   InputSurvey survey{.spec = spec};
-  NJ_RETURN_IF_ERROR(ListFiles(paths, survey));
-  if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(RefuseRepeatedFiles(survey.files));
+  const Repeats repeats = labels == Labels::kRequired ? Repeats::kRefused : Repeats::kAllowed;
+  NJ_ASSIGN_OR_RETURN(survey.files, ListInput(paths, repeats));
+  for (const BlobInfo& file : survey.files) survey.bytes += file.size;
   NJ_RETURN_IF_ERROR(FindColumns(labels, survey));
   if (survey.files.empty()) return survey;
-  NJ_RETURN_IF_ERROR(EstimateTexts(survey));
+  NJ_ASSIGN_OR_RETURN(survey.texts, MeasureTexts(survey.files));
   NJ_RETURN_IF_ERROR(SampleRows(labels, kShallowBytes, survey));
   if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(LookIntoUniformArchives(survey));
   if (survey.sample.size() == 0) NJ_RETURN_IF_ERROR(ReadFirstRows(labels, survey));
