@@ -36,23 +36,36 @@ Audit::Audit(World& world, const Scenario& scenario)
       digests_(ShardMap(scenario.job).shards()),
       owed_(ShardMap(scenario.job).shards()) {}
 
-void Audit::Started(const pb::ProcessId& process) {
-  std::set<AttemptNumber>& attempts = started_[{process.role(), process.id()}];
-  const bool is_new = attempts.insert(process.attempt()).second;
+bool Audit::MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt,
+                          const Place& place) const {
+  if (moved_.contains({slot.role(), slot.id(), attempt}) || !history_holds_) return true;
+  if (scenario_.weather > Weather::kMasterFaults) return true;
+  return struck_.contains(place.name) || struck_machines_.contains(place.machine) ||
+         (slot.role() == pb::ProcessId::SERVER &&
+          struck_disks_.contains({place.machine, slot.id()}));
+}
+
+void Audit::Started(const pb::ProcessId& process, const Process& host) {
+  auto& attempts = started_[{process.role(), process.id()}];
+  const auto [entry, is_new] =
+      attempts.try_emplace(process.attempt(), Place{host.name(), host.machine()});
   Require(is_new || !history_holds_, "one process an attempt", process.ShortDebugString(),
           " started twice");
-  const bool moved = moved_.contains({process.role(), process.id(), process.attempt() - 1});
-  Require(attempts.size() == 1 || moved || scenario_.weather > Weather::kMasterFaults,
-          "healthy replaced", process.ShortDebugString(), " replaces a healthy process");
+  if (is_new && entry != attempts.begin()) {
+    const auto& [attempt, place] = *std::prev(entry);
+    Require(MayBeReplaced(process, attempt, place), "healthy replaced", host.name(), " replaces ",
+            place.name, ", which no fault has touched");
+  }
   if (process.role() != pb::ProcessId::WORKER) return;
   Task& task = tasks_[process.id()];
   task.attempt = std::max<AttemptNumber>(task.attempt, process.attempt());
 }
 
-// An agent that the master hears late rightly takes work from a machine with too few cores.
+// Moves are planned: off a machine with too few cores, or to make up for other machines' faults.
 void Audit::Replaced(const pb::Replacement& entry) {
   const pb::ProcessId& process = entry.process();
-  if (entry.cause() == pb::Replacement::MOVED && scenario_.cores == 1) {
+  const bool has_reason = scenario_.cores == 1 || scenario_.weather > Weather::kMasterFaults;
+  if (entry.cause() == pb::Replacement::MOVED && has_reason) {
     moved_.emplace(process.role(), process.id(), process.attempt());
   }
 }

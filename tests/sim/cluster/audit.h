@@ -8,6 +8,7 @@
 #include "protocol/status.pb.h"
 #include "sim/cluster/probes.h"
 #include "sim/cluster/scenario.h"
+#include "sim/world/process.h"
 #include "weights/weights.h"
 
 namespace nightjar::sim {
@@ -34,7 +35,12 @@ class Audit {
   void ForgetStatus() { shown_ = std::make_shared<pb::JobStatus>(); }  // Nor even that.
   bool history_holds() const { return history_holds_; }
 
-  void Started(const pb::ProcessId& process);
+  void Started(const pb::ProcessId& process, const Process& host);
+  // A fault has touched this process, or every process of this machine, so it may be replaced.
+  void Struck(const Process& process) { struck_.insert(process.name()); }
+  void Struck(MachineId machine) { struck_machines_.insert(machine); }
+  // Likewise every attempt of this server on that machine, since they share a disk.
+  void StruckDisk(MachineId machine, ServerId server) { struck_disks_.emplace(machine, server); }
   void Replaced(const pb::Replacement& entry);
 
   // From workers. An attempt may not resume below the Floor at its start.
@@ -79,11 +85,16 @@ class Audit {
     std::map<std::pair<AttemptNumber, StepNumber>, std::pair<Key, float>> rounded;
     std::map<MatrixId, TaskClock> last_clocks;  // A read went ahead as if it had retired at these.
   };
+  struct Place {
+    std::string name;
+    MachineId machine = 0;
+  };
   struct Part {
     std::map<Key, int64_t> records;
     std::map<std::pair<MatrixId, TaskIndex>, Tally> tallies;
   };
 
+  bool MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt, const Place& place) const;
   void NoteRounded(ShardId shard, std::span<const Section> sections);
   void CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally);
   void CheckRise(const char* role, const pb::ProcessStatus& now, const pb::ProcessStatus& before);
@@ -99,7 +110,10 @@ class Audit {
   std::vector<std::vector<uint64_t>> digests_;  // [shard][index]
   // [shard][row] The rounded pushes of applied steps, less what has reached the weights.
   std::vector<std::array<float, kFloatRowsPerShard>> owed_;
-  std::map<std::pair<int, uint32_t>, std::set<AttemptNumber>> started_;
+  std::map<std::pair<int, uint32_t>, std::map<AttemptNumber, Place>> started_;
+  std::set<std::string> struck_;
+  std::set<MachineId> struck_machines_;
+  std::set<std::pair<MachineId, ServerId>> struck_disks_;
   std::set<std::tuple<int, uint32_t, AttemptNumber>> moved_;
   std::map<AttemptNumber, uint32_t> master_pids_;
   std::shared_ptr<const pb::JobStatus> shown_ = std::make_shared<pb::JobStatus>();

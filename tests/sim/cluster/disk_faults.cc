@@ -16,7 +16,9 @@ void Faults::KeepImages() {
 SimDisk* Faults::DiskOf(const Process& victim) {
   Machine& machine = machines_[victim.machine()];
   for (auto& [server, disk] : machine.disks()) {
-    if (machine.server(server) == &victim) return &disk;
+    if (machine.server(server) != &victim) continue;
+    stage_.audit.StruckDisk(machine.id(), server);
+    return &disk;
   }
   return nullptr;
 }

@@ -93,6 +93,7 @@ Process* Faults::AnyProcess() {
 void Faults::Strike(Process* victim) {
   if (stage_.scenario.weather == Weather::kMasterFaults) victim = masters_.newest();
   if (!active_ || masters_.newest() == nullptr || victim == nullptr || !victim->alive()) return;
+  stage_.audit.Struck(*victim);
   (this->*random_.Pick(menu_))(*victim);
 }
 
@@ -122,11 +123,13 @@ void Faults::Heal() {
 
 void Faults::Kill(Process& victim) {
   world_.Trace("== kill ", victim.name());
+  stage_.audit.Struck(victim);
   victim.Kill();
   Later([&machine = machines_[victim.machine()]] { machine.Boot(); });
 }
 
 void Faults::Pause(Process& victim) {
+  if (&victim == machines_[victim.machine()].processes()[0]) stage_.audit.Struck(victim.machine());
   victim.Pause();
   Later([&victim] { victim.Resume(); });
 }
@@ -144,6 +147,8 @@ void Faults::StoreOutage(Process&) {
 }
 
 void Faults::Cut(MachineId from, MachineId to, Duration span) {
+  stage_.audit.Struck(from);
+  stage_.audit.Struck(to);
   world_.Block(from, to);
   world_.After(span, [this, from, to] { world_.Unblock(from, to); });
 }
@@ -156,6 +161,7 @@ void Faults::CutFromStore(Process& victim) {
 
 void Faults::PauseMachine(Process& victim) {
   const std::vector<Process*> processes = machines_[victim.machine()].processes();
+  stage_.audit.Struck(victim.machine());
   for (Process* process : processes) process->Pause();
   Later([processes] {
     for (Process* process : processes) process->Resume();

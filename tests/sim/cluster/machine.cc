@@ -92,9 +92,9 @@ class Machine::Agent : public Node {
     const pb::ProcessId& id = child.report.process();
     const bool is_server = id.role() == pb::ProcessId::SERVER;
     const uint64_t pid = stage_.world.NewId();
-    stage_.audit.Started(id);
     child.process = &machine_.Spawn(absl::StrCat(is_server ? "server" : "worker", id.id(), ".",
                                                  id.attempt(), "@", machine_.id_));
+    stage_.audit.Started(id, *child.process);
     child.process->on_death = [&self = self_] { self.Post([] {}); };
     child.report.set_pid(pid);
     is_server ? StartServer(child) : StartWorker(child);
@@ -212,6 +212,7 @@ void Machine::Boot() {
   agent_ = &Spawn(absl::StrCat("agent@", id_));
   agent_->Host(std::make_unique<Agent>(*this, *agent_));
   agent_->on_death = [this] {
+    stage_.audit.Struck(id_);
     for (Process* process : processes()) process->Kill();
   };
 }

@@ -123,7 +123,10 @@ class Run {
     Await([] { return false; }, 4 * kProgressLimit);
     if (status().state() == pb::JobStatus::SUCCEEDED) return;
     stage_.audit.probes.Hit(Probe::kStoppedWithReason);
-    const bool moving = status().explanation().empty() && !AllFinished() && !FindStuckTask();
+    const bool advances = status().explanation().empty() && !AllFinished() && !FindStuckTask();
+    // A job that ends during that wait has not advanced, unless it has succeeded.
+    const bool moving =
+        status().state() == pb::JobStatus::SUCCEEDED || (advances && !HasEnded(status().state()));
     stage_.audit.Require(moving || !status().explanation().empty(), "a stopped job says why",
                          "the status has no explanation");
     stage_.world.Trace("the master says: ", status().explanation());
