@@ -7,11 +7,11 @@ set(hot_modules client input log models net os session shard train weights)
 add_custom_target(layers COMMAND ${CMAKE_COMMAND} -DSOURCES=${PROJECT_SOURCE_DIR}/src
                                  -P ${PROJECT_SOURCE_DIR}/cmake/CheckLayers.cmake)
 
-# Makes the library nightjar_<name> from this folder's sources, linked to the other arguments,
+# Makes the library nightjar_<name> from the sources under this folder, linked to the other arguments,
 # and the test program <name>_test from its *_test.cc files.
 function(nightjar_module name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cc$")
   add_library(nightjar_${name} STATIC ${sources})
   set_target_properties(nightjar_${name} PROPERTIES LINKER_LANGUAGE CXX)

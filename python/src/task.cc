@@ -118,7 +118,7 @@ Scores ScoreSplit(const Task& task, const py::function& score, const RowSource& 
     if (!std::ranges::all_of(View(scores), [](float value) { return std::isfinite(value); })) {
       throw Error("a held-out score is not finite");
     }
-    AddScores(ratings ? pb::JobSpec::MF : pb::JobSpec::LR, rows, View(scores), sums);
+    AddScores(ratings ? ScoreType::kRating : ScoreType::kLogOdds, rows, View(scores), sums);
   }
   return {{sums.totals().begin(), sums.totals().end()},
           {sums.histogram().begin(), sums.histogram().end()}};

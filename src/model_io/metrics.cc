@@ -43,10 +43,10 @@ void SummarizeClicks(const pb::EvalSums& sums, Metrics& metrics) {
 
 }  // namespace
 
-void AddScores(pb::JobSpec::Model model, const Rows& rows, std::span<const float> scores,
+void AddScores(ScoreType type, const Rows& rows, std::span<const float> scores,
                pb::EvalSums& sums) {
   NJ_CHECK(scores.size() == rows.size());
-  const bool clicks = model != pb::JobSpec::MF;
+  const bool clicks = type == ScoreType::kLogOdds;
   auto& totals = *sums.mutable_totals();
   auto& histogram = *sums.mutable_histogram();
   GrowTo(totals, kTotals);
@@ -67,6 +67,10 @@ void AddScores(pb::JobSpec::Model model, const Rows& rows, std::span<const float
     totals[kPredicted] += weight * (score > 0 ? 1 : odds) / (1 + odds);
     histogram[2 * BinOf(scores[i]) + (clicked ? 1 : 0)] += weight;
   }
+}
+
+float PredictionOf(ScoreType type, float score) {
+  return type == ScoreType::kLogOdds ? 1 / (1 + std::exp(-score)) : score;
 }
 
 Metrics Summarize(const pb::EvalSums& sums) {

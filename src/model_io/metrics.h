@@ -10,9 +10,13 @@
 
 namespace nightjar {
 
-// Scores are one for each row: the margin (log odds) for LR, the predicted rating for MF.
-void AddScores(pb::JobSpec::Model model, const Rows& rows, std::span<const float> scores,
-               pb::EvalSums& sums);
+// What a model gives for a row. It decides the metrics: log loss, AUC and calibration, or RMSE.
+enum class ScoreType { kLogOdds, kRating };
+
+// `scores` has one for each row.
+void AddScores(ScoreType type, const Rows& rows, std::span<const float> scores, pb::EvalSums& sums);
+// What users are shown for a score: a probability, or the rating itself.
+float PredictionOf(ScoreType type, float score);
 
 // A metric is absent if it does not suit the model or the data, such as AUC with only one label.
 struct Metrics {

@@ -9,9 +9,9 @@
 namespace nightjar {
 namespace {
 
-Metrics Score(pb::JobSpec::Model model, const Rows& rows, const std::vector<float>& scores) {
+Metrics Score(ScoreType type, const Rows& rows, const std::vector<float>& scores) {
   pb::EvalSums part;
-  AddScores(model, rows, scores, part);
+  AddScores(type, rows, scores, part);
   pb::EvalSums total;
   MergeSums(part, total);
   MergeSums(part, total);
@@ -32,11 +32,12 @@ TEST(Metrics, AucMatchesSortingWhenClicksAreRare) {
     clicked ? ordered_pairs += negatives : ++negatives;
   }
   const double exact = ordered_pairs / negatives / (200'000 - negatives);
-  EXPECT_NEAR(Score(pb::JobSpec::LR, rows, margins).auc.value_or(0), exact, 1e-4);
+  EXPECT_NEAR(Score(ScoreType::kLogOdds, rows, margins).auc.value_or(0), exact, 1e-4);
 }
 
 TEST(Metrics, ClickScoresAreWeightedAndSurviveExtremeMargins) {
-  const Metrics metrics = Score(pb::JobSpec::LR, {.labels = {1, 0}, .weights = {3, 1}}, {0, 1000});
+  const Metrics metrics =
+      Score(ScoreType::kLogOdds, {.labels = {1, 0}, .weights = {3, 1}}, {0, 1000});
   EXPECT_EQ(metrics.rows, 4);
   EXPECT_NEAR(metrics.logloss.value_or(0), (3 * std::log(2) + 1000) / 4, 1e-9);
   EXPECT_NEAR(metrics.calibration.value_or(0), 2.5 / 3, 1e-9);
@@ -44,9 +45,9 @@ TEST(Metrics, ClickScoresAreWeightedAndSurviveExtremeMargins) {
 }
 
 TEST(Metrics, LeavesOutWhatTheDataCannotShow) {
-  EXPECT_FALSE(Score(pb::JobSpec::LR, {.labels = {0, 0}}, {0, 1}).auc);
+  EXPECT_FALSE(Score(ScoreType::kLogOdds, {.labels = {0, 0}}, {0, 1}).auc);
   EXPECT_FALSE(Summarize({}).loss());
-  EXPECT_EQ(ToJson(Score(pb::JobSpec::MF, {.labels = {4, 1}}, {2, 3})),
+  EXPECT_EQ(ToJson(Score(ScoreType::kRating, {.labels = {4, 1}}, {2, 3})),
             R"({"rmse":2.0,"rows":4,"rows_skipped":0})");
 }
 

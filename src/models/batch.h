@@ -28,8 +28,6 @@ struct KeyedValues {
 // Clear for the next step. A batch keeps its memory from step to step.
 class Batch {
  public:
-  // For the job's model. `job` must outlive the batch.
-  static std::unique_ptr<Batch> Create(const pb::JobSpec& job);
   virtual ~Batch() = default;
 
   virtual void Clear() = 0;
@@ -39,7 +37,7 @@ class Batch {
   virtual std::vector<KeyedValues> Seal() = 0;
   // Replaces the parts' values with what to push, and returns the rows' summed loss.
   virtual double Learn(TaskId task, StepNumber step) = 0;
-  // What AddScores takes for each row. Leaves the parts as they are.
+  // One for each row, of the model's ScoreType. Leaves the parts as they are.
   virtual std::span<const float> Score() = 0;
 };
 

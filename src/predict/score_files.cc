@@ -9,6 +9,7 @@
 
 #include "blob/parallel.h"
 #include "input/planner.h"
+#include "models/model_kind.h"
 #include "predict/key_filter.h"
 
 namespace nightjar {
@@ -148,7 +149,7 @@ absl::StatusOr<Metrics> EvaluateFiles(const std::string& url,
     pb::EvalSums sums;
     NJ_RETURN_IF_ERROR(scan.Read(split, [&](const Rows& rows, auto) -> absl::Status {
       NJ_ASSIGN_OR_RETURN(const std::vector<float> scores, model->Score(rows));
-      AddScores(model->job().model(), rows, scores, sums);
+      AddScores(KindOf(model->job().model()).traits().score.value(), rows, scores, sums);
       return absl::OkStatus();
     }));
     NJ_RETURN_IF_ERROR(scan.AwaitTurn(split));

@@ -5,9 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "models/batch.h"
-#include "models/value_scales.h"
-#include "submit/matrices.h"
+#include "model_io/warm_start.h"
+#include "models/model_kind.h"
 
 namespace nightjar {
 namespace {
@@ -23,26 +22,15 @@ constexpr uint32_t kFullStepRows = kMaxStepRows / 2;
 constexpr uint32_t kCustomStepRows = 4096;
 
 absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format) {
-  const bool ratings = format == pb::InputSpec::RATINGS;
-  if (options.model == pb::JobSpec::MF && !ratings) {
-    return absl::InvalidArgumentError("--model mf needs --format ratings");
-  }
-  if (options.model == pb::JobSpec::LR && ratings) {
-    return absl::InvalidArgumentError("--model lr predicts clicks: use --model mf for ratings");
-  }
-  if (options.rank && options.model != pb::JobSpec::MF) {
+  const ModelKind& kind = KindOf(options.model);
+  NJ_RETURN_IF_ERROR(kind.CheckFormat(format));
+  if (options.rank && !kind.traits().takes_rank) {
     return absl::InvalidArgumentError("--rank is for --model mf");
   }
   if (options.model != pb::JobSpec::CUSTOM && options.step_rows > kMaxStepRows) {
     return absl::InvalidArgumentError(absl::StrCat("--step-rows is at most ", kMaxStepRows));
   }
   return absl::OkStatus();
-}
-
-// A second pass overfits a click model's rare features, while factors need several to settle.
-uint32_t DefaultEpochs(pb::JobSpec::Model model, uint64_t rows) {
-  if (model != pb::JobSpec::MF) return 1;
-  return static_cast<uint32_t>(std::clamp<uint64_t>(4'000'000 / (rows + 1), 3, 10));
 }
 
 uint64_t UsefulWorkers(const InputSurvey& input, uint32_t epochs) {
@@ -84,9 +72,7 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
 // Larger steps are cheaper by the row. What limits them is how often, over the whole job, the
 // weights make the round trip from a read to a read that reflects it.
 uint64_t TaskRowsInRoundTrip(const pb::JobSpec& job, uint64_t rows) {
-  // Factors grow out of noise, and with too few round trips one of them sometimes fails to.
-  const uint64_t round_trips = job.model() == pb::JobSpec::MF ? 160 : 80;
-  return rows / round_trips / job.workers();
+  return rows / KindOf(job.model()).traits().round_trips / job.workers();
 }
 
 uint32_t DefaultStepRows(const pb::JobSpec& job, uint64_t rows) {
@@ -111,13 +97,9 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   NJ_RETURN_IF_ERROR(CheckModel(options, input.spec.format()));
   job.set_model(options.model);
   *job.mutable_input() = input.spec;
-  if (previous != nullptr) {
-    *job.mutable_input()->mutable_value_scales() = previous->input().value_scales();
-  } else if (options.model == pb::JobSpec::LR) {
-    ChooseValueScales(input.sample, *job.mutable_input());
-  }
   job.set_seed(options.seed.value_or(1));
-  job.set_epochs(options.epochs.value_or(DefaultEpochs(options.model, input.estimated_rows)));
+  const ModelKind& kind = KindOf(options.model);
+  job.set_epochs(options.epochs.value_or(kind.DefaultEpochs(input.estimated_rows)));
   const uint64_t rows = input.estimated_rows * job.epochs();
   NJ_RETURN_IF_ERROR(ChooseShape(options, UsefulWorkers(input, job.epochs()), capacity, job));
   job.set_staleness(options.staleness.value_or(DefaultStaleness(options, job, rows)));
@@ -126,7 +108,10 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
   }
   job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
-  return ChooseMatrices(options, input, capacity, previous, job);
+  job.clear_matrices();
+  NJ_RETURN_IF_ERROR(kind.Configure({options, input, capacity.memory_bytes, previous}, job));
+  if (previous != nullptr && !options.gives_shape()) AdoptMatrices(*previous, job);
+  return absl::OkStatus();
 }
 
 }  // namespace nightjar

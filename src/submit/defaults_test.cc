@@ -54,7 +54,7 @@ TEST(CompleteJob, RatingsGetOnlyAsManyWorkersAsTakeLargeSteps) {
 }
 
 TEST(CompleteJob, DealsColumnsAndWeightsInTurn) {
-  const pb::JobSpec job = *Complete({.weights = 101, .matrices = 2}, 1000);
+  const pb::JobSpec job = *Complete({{.weights = 101, .matrices = 2}}, 1000);
   EXPECT_THAT(job.matrices(0).columns(), ElementsAre(0, 2));
   EXPECT_THAT(job.matrices(1).columns(), ElementsAre(1));
   EXPECT_EQ(job.matrices(0).rows() + job.matrices(1).rows(), 101);
@@ -65,8 +65,8 @@ TEST(CompleteJob, NamesWhatIsWrong) {
   EXPECT_THAT(Refusal({.servers = 1}), HasSubstr("at least 2"));
   EXPECT_THAT(Refusal({.servers = 2, .replicas = 3}), HasSubstr("as many servers"));
   EXPECT_THAT(Refusal({.step_rows = 100'000}), HasSubstr("at most 65536"));
-  EXPECT_THAT(Refusal({.matrix_tables = {{"m", {"a", "z"}}}}), HasSubstr("'z'"));
-  EXPECT_THAT(Refusal({.matrix_tables = {{"m", {"a", "b"}}}}), HasSubstr("'c'"));
+  EXPECT_THAT(Refusal({{.matrix_tables = {{"m", {"a", "z"}}}}}), HasSubstr("'z'"));
+  EXPECT_THAT(Refusal({{.matrix_tables = {{"m", {"a", "b"}}}}}), HasSubstr("'c'"));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <limits>
 
+#include "models/model_kind.h"
 #include "submit/job_file.h"
 #include "submit/option_values.h"
 
@@ -18,15 +19,15 @@ using Apply = decltype(OptionInfo::apply);
 // These options say where a job runs, not what it is.
 constexpr char kWhereGroup[] = "Where it runs";
 
-template <typename T>
-Apply Whole(std::optional<T> JobOptions::*field, uint64_t least, uint64_t most) {
+template <typename T, typename Options>
+Apply Whole(std::optional<T> Options::*field, uint64_t least, uint64_t most) {
   return [=](const std::string& text, JobRequest& request) {
     return Assign(request.job.*field, ParseWhole(text, least, most));
   };
 }
 
-template <typename T>
-Apply Real(std::optional<T> JobOptions::*field, double least) {
+template <typename T, typename Options>
+Apply Real(std::optional<T> Options::*field, double least) {
   return [=](const std::string& text, JobRequest& request) {
     return Assign(request.job.*field, ParseReal(text, least, kMostRate));
   };
@@ -52,10 +53,10 @@ absl::Status SetFormat(const std::string& text, JobRequest& request) {
 }
 
 absl::Status SetModel(const std::string& text, JobRequest& request) {
-  return Assign(
-      request.job.model,
-      ParseChoice<pb::JobSpec::Model>(
-          text, {{"lr", pb::JobSpec::LR}, {"mf", pb::JobSpec::MF}, {"count", pb::JobSpec::COUNT}}));
+  std::vector<std::pair<std::string, pb::JobSpec::Model>> choices;
+  for (const pb::JobSpec::Model model : BuiltInModels())
+    choices.emplace_back(ModelName(model), model);
+  return Assign(request.job.model, ParseChoice(text, choices));
 }
 
 absl::Status SetDamagedShare(const std::string& text, JobRequest& request) {
@@ -201,7 +202,7 @@ absl::Status CheckModel(const JobOptions& job) {
                              "give either [[matrix]] tables or --weights and --matrices"));
   NJ_RETURN_IF_ERROR(Require(job.model != pb::JobSpec::CUSTOM || !job.matrix_tables.empty(),
                              "a custom worker needs [[matrix]] tables in its job file"));
-  NJ_RETURN_IF_ERROR(Require(job.model != pb::JobSpec::COUNT || job.eval.empty(),
+  NJ_RETURN_IF_ERROR(Require(KindOf(job.model).traits().score || job.eval.empty(),
                              "counts cannot be scored: leave out --eval"));
   return Require(!(job.max_loss || job.no_worse) || !job.eval.empty(),
                  "--max-loss and --no-worse need --eval");

@@ -6,28 +6,12 @@
 #include <string>
 #include <vector>
 
+#include "models/model_options.h"
 #include "protocol/job.pb.h"
 
 namespace nightjar {
 
-// One [[matrix]] table of a job file.
-struct MatrixOptions {
-  std::string name;
-  std::vector<std::string> columns;  // Names of input columns.
-  std::optional<uint64_t> size;      // Rows. For custom workers, absent means any 64-bit key.
-
-  // For custom workers only.
-  uint32_t width = 1;
-  pb::MatrixSpec::Rule rule = pb::MatrixSpec::FLOAT_SUM;
-  float init_scale = 0;
-
-  // These override the job's values.
-  std::optional<float> learning_rate;
-  std::optional<float> l1;
-  std::optional<float> l2;
-};
-
-struct JobOptions {
+struct JobOptions : ModelOptions {
   std::vector<std::string> data;  // Absolute paths or URLs, like `eval`, `out` and `init`.
   std::vector<std::string> eval;
   pb::InputSpec input;                         // Everything but its `columns`.
@@ -40,15 +24,7 @@ struct JobOptions {
   std::optional<uint32_t> replicas;
   std::optional<uint32_t> staleness;
 
-  std::optional<uint64_t> weights;
-  std::optional<uint32_t> matrices;
-  std::vector<MatrixOptions> matrix_tables;  // If given, `weights` and `matrices` are not.
-
   std::optional<uint32_t> epochs;
-  std::optional<float> learning_rate;
-  std::optional<float> l1;
-  std::optional<float> l2;
-  std::optional<uint32_t> rank;
   std::optional<uint32_t> step_rows;
   std::optional<uint64_t> seed;
 

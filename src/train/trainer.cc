@@ -1,7 +1,7 @@
 #include "train/trainer.h"
 
 #include "model_io/metrics.h"
-#include "models/batch.h"
+#include "models/model_kind.h"
 #include "train/pacer.h"
 
 namespace nightjar {
@@ -20,8 +20,8 @@ class Trainer {
  public:
   explicit Trainer(Task& task) : task_(task), pacer_(task.job().step_rows, task.job().workers) {
     if (!job_.ParseFromString(task.job().spec)) task.Fail("the job's settings are unreadable");
-    now_.batch = Batch::Create(job_);
-    next_.batch = Batch::Create(job_);
+    now_.batch = NewBatch(job_);
+    next_.batch = NewBatch(job_);
   }
 
   // Each step's push takes the next step's pull along, and the step after that is parsed while the
@@ -50,13 +50,14 @@ class Trainer {
 
   Scores Evaluate(const RowSource& source) {
     pb::EvalSums sums;
-    while (job_.model() != pb::JobSpec::COUNT && source(rows_, kHeldOutRows)) {
+    const std::optional<ScoreType> type = KindOf(job_.model()).traits().score;
+    while (type && source(rows_, kHeldOutRows)) {
       now_.batch->Clear();
       now_.batch->Add(rows_);
       Route(now_);
       now_.pulled = task_.Pull(now_.keys);  // In full precision, as the exported model has them.
       Receive(now_);
-      AddScores(job_.model(), rows_, now_.batch->Score(), sums);
+      AddScores(*type, rows_, now_.batch->Score(), sums);
     }
     return {{sums.totals().begin(), sums.totals().end()},
             {sums.histogram().begin(), sums.histogram().end()}};

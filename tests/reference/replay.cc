@@ -10,7 +10,7 @@
 
 #include "data_set.h"
 #include "model_io/metrics.h"
-#include "models/batch.h"
+#include "models/model_kind.h"
 #include "step_sources.h"
 #include "submit/defaults.h"
 #include "weights/arithmetic.h"
@@ -77,7 +77,7 @@ class Replay {
   // `lanes` steps at a time are computed side by side, from the same weights.
   void Train(StepSource& source, size_t delay, size_t lanes) {
     std::vector<std::unique_ptr<Batch>> batches(lanes);
-    for (auto& batch : batches) batch = Batch::Create(job_);
+    for (auto& batch : batches) batch = NewBatch(job_);
     std::deque<Frame> in_flight;
     for (uint64_t step = 0, idle = 0; idle < job_.workers();) {
       std::vector<std::future<std::optional<Frame>>> frames;
@@ -98,12 +98,12 @@ class Replay {
   Metrics Evaluate(InputSurvey test) const {
     test.spec = job_.input();
     pb::EvalSums sums;
-    const auto batch = Batch::Create(job_);
+    const auto batch = NewBatch(job_);
     ReadAll(test, [&](const Rows& rows) {
       batch->Clear();
       batch->Add(rows);
       Frame(job_, batch->Seal(), true).Pull(*weights_);
-      AddScores(job_.model(), rows, batch->Score(), sums);
+      AddScores(KindOf(job_.model()).traits().score.value(), rows, batch->Score(), sums);
     });
     return Summarize(sums);
   }

@@ -1,4 +1,4 @@
-#include "models/logistic.h"
+#include "models/lr/logistic.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "models/value_scales.h"
+#include "models/lr/value_scales.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,7 +1,7 @@
-#include "models/factorization.h"
+#include "models/mf/factorization.h"
 
 #include "model_io/features.h"
-#include "models/kernels.h"
+#include "models/mf/kernels.h"
 
 namespace nightjar {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "models/design_matrix.h"
-#include "models/kernels.h"
+#include "models/lr/kernels.h"
 
 namespace nightjar {
 

@@ -1,0 +1,32 @@
+#include "models/count/kind.h"
+
+#include "models/count/counting.h"
+#include "models/feature_matrices.h"
+
+namespace nightjar {
+namespace {
+
+class Counting : public ModelKind {
+ public:
+  ModelTraits traits() const override { return {}; }
+
+  absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    pb::MatrixSpec counts;
+    counts.set_width(1);
+    counts.set_rule(pb::MatrixSpec::INTEGER_SUM);
+    return AddFeatureMatrices(request.options, counts, kEveryKey, job);
+  }
+
+  std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
+    return std::make_unique<CountingBatch>(job);
+  }
+};
+
+}  // namespace
+
+const ModelKind& CountingKind() {
+  static const Counting kind;
+  return kind;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,22 @@
+// The matrices of models that keep one row for each feature of the input.
+#pragma once
+
+#include "models/model_kind.h"
+
+namespace nightjar {
+
+// As a number of weights: sparse matrices, in which no two features collide.
+constexpr uint64_t kEveryKey = 0;
+
+// One weight in each row, with the user's learning settings or the defaults for this input.
+pb::MatrixSpec AdaGradMatrix(const ModelRequest& request);
+uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas);
+
+// Adds a copy of `prototype` with the table's name, size, columns and learning settings.
+absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototype,
+                      pb::JobSpec& job);
+// Adds the user's tables, or else deals the columns to copies of `prototype`.
+absl::Status AddFeatureMatrices(const ModelOptions& options, const pb::MatrixSpec& prototype,
+                                uint64_t default_weights, pb::JobSpec& job);
+
+}  // namespace nightjar

@@ -1,0 +1,41 @@
+#include "models/lr/kind.h"
+
+#include "models/feature_matrices.h"
+#include "models/lr/logistic.h"
+#include "models/lr/value_scales.h"
+
+namespace nightjar {
+namespace {
+
+class Logistic : public ModelKind {
+ public:
+  ModelTraits traits() const override { return {.score = ScoreType::kLogOdds}; }
+
+  absl::Status CheckFormat(pb::InputSpec::Format format) const override {
+    if (format != pb::InputSpec::RATINGS) return absl::OkStatus();
+    return absl::InvalidArgumentError("--model lr predicts clicks: use --model mf for ratings");
+  }
+
+  absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    if (request.previous != nullptr) {
+      *job.mutable_input()->mutable_value_scales() = request.previous->input().value_scales();
+    } else {
+      ChooseValueScales(request.input.sample, *job.mutable_input());
+    }
+    return AddFeatureMatrices(request.options, AdaGradMatrix(request),
+                              DefaultWeights(request, job.replicas()), job);
+  }
+
+  std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
+    return std::make_unique<LogisticBatch>(job);
+  }
+};
+
+}  // namespace
+
+const ModelKind& LogisticKind() {
+  static const Logistic kind;
+  return kind;
+}
+
+}  // namespace nightjar

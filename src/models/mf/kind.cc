@@ -1,0 +1,96 @@
+#include "models/mf/kind.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "model_io/features.h"
+#include "models/mf/factorization.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kDefaultRank = 8;
+
+// Sets the job's mean rating and range of ratings, and returns their deviation.
+float DescribeRatings(std::span<const float> ratings, pb::JobSpec& job) {
+  if (ratings.empty()) return 1;
+  const auto count = static_cast<double>(ratings.size());
+  const double mean = std::reduce(ratings.begin(), ratings.end(), 0.0) / count;
+  double squares = 0;
+  for (const float rating : ratings) squares += (rating - mean) * (rating - mean);
+  job.set_mean_rating(static_cast<float>(mean));
+  job.set_lowest_rating(std::ranges::min(ratings));
+  job.set_highest_rating(std::ranges::max(ratings));
+  return squares > 0 ? static_cast<float>(std::sqrt(squares / count)) : 1;
+}
+
+// The constants suit ratings that deviate by 1. Factors scale as the root of the ratings.
+absl::Status AddFactors(const ModelOptions& options, const InputSurvey& input, pb::JobSpec& job) {
+  if (options.weights || options.matrices.value_or(2) != 2 || !options.matrix_tables.empty()) {
+    return absl::InvalidArgumentError(
+        "--model mf has two matrices, which grow with the input: give only --rank");
+  }
+  const float scale = DescribeRatings(input.sample.labels, job);
+  // A small input has few ratings for each user and item, and overfits sooner.
+  const float l2 = 25 / std::sqrt(static_cast<float>(input.estimated_rows + 1));
+  job.set_factor_l2(options.l2.value_or(scale * std::clamp(l2, 0.008F, 0.1F)));
+  for (const MatrixId id : {kUserMatrix, kItemMatrix}) {
+    pb::MatrixSpec& matrix = *job.add_matrices();
+    matrix.set_name(id == kUserMatrix ? "users" : "items");
+    matrix.add_columns(id);
+    matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
+    matrix.set_width(1 + options.rank.value_or(kDefaultRank));
+    matrix.set_bias_values(1);
+    matrix.set_learning_rate(options.learning_rate.value_or(0.2F * std::sqrt(scale)));
+    matrix.set_beta(3 * scale);
+    matrix.set_init_scale(0.05F * std::sqrt(scale));
+    matrix.set_l1(options.l1.value_or(0));
+  }
+  return absl::OkStatus();
+}
+
+class Factorization : public ModelKind {
+ public:
+  // Factors grow out of noise, and with too few round trips one of them sometimes fails to.
+  ModelTraits traits() const override {
+    return {.score = ScoreType::kRating, .takes_rank = true, .round_trips = 160};
+  }
+
+  absl::Status CheckFormat(pb::InputSpec::Format format) const override {
+    if (format == pb::InputSpec::RATINGS) return absl::OkStatus();
+    return absl::InvalidArgumentError("--model mf needs --format ratings");
+  }
+
+  absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    NJ_RETURN_IF_ERROR(AddFactors(request.options, request.input, job));
+    job.mutable_matrices(kBiasMatrix)->set_summed_rows(1);
+    if (const pb::JobSpec* previous = request.previous) {
+      job.set_lowest_rating(std::min(job.lowest_rating(), previous->lowest_rating()));
+      job.set_highest_rating(std::max(job.highest_rating(), previous->highest_rating()));
+    }
+    return absl::OkStatus();
+  }
+
+  // Factors need several passes to settle.
+  uint32_t DefaultEpochs(uint64_t rows) const override {
+    return static_cast<uint32_t>(std::clamp<uint64_t>(4'000'000 / (rows + 1), 3, 10));
+  }
+
+  bool Accepts(const pb::JobSpec& job) const override {
+    return job.matrices_size() >= 2 && job.input().columns_size() == 2 &&
+           job.matrices(kUserMatrix).width() == job.matrices(kItemMatrix).width();
+  }
+
+  std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
+    return std::make_unique<FactorizationBatch>(job);
+  }
+};
+
+}  // namespace
+
+const ModelKind& FactorizationKind() {
+  static const Factorization kind;
+  return kind;
+}
+
+}  // namespace nightjar

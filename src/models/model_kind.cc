@@ -1,0 +1,38 @@
+#include "models/model_kind.h"
+
+#include <absl/strings/ascii.h>
+
+#include "models/count/kind.h"
+#include "models/custom/kind.h"
+#include "models/lr/kind.h"
+#include "models/mf/kind.h"
+
+namespace nightjar {
+namespace {
+
+constexpr std::pair<pb::JobSpec::Model, const ModelKind& (*)()> kBuiltIn[] = {
+    {pb::JobSpec::LR, LogisticKind},
+    {pb::JobSpec::MF, FactorizationKind},
+    {pb::JobSpec::COUNT, CountingKind},
+};
+
+}  // namespace
+
+const ModelKind& KindOf(pb::JobSpec::Model model) {
+  for (const auto& [listed, kind] : kBuiltIn) {
+    if (listed == model) return kind();
+  }
+  return CustomKind();
+}
+
+std::vector<pb::JobSpec::Model> BuiltInModels() {
+  std::vector<pb::JobSpec::Model> models;
+  for (const auto& [model, kind] : kBuiltIn) models.push_back(model);
+  return models;
+}
+
+std::string ModelName(pb::JobSpec::Model model) {
+  return absl::AsciiStrToLower(pb::JobSpec::Model_Name(model));
+}
+
+}  // namespace nightjar

@@ -1,0 +1,61 @@
+// All that the rest of the system knows about a kind of model. To add one, implement ModelKind and
+// Batch in a folder of their own, add a value to JobSpec::Model, and list it in model_kind.cc.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "input/planner.h"
+#include "model_io/metrics.h"
+#include "models/batch.h"
+#include "models/model_options.h"
+
+namespace nightjar {
+
+struct ModelTraits {
+  std::optional<ScoreType> score;  // Empty if rows cannot be scored. It also picks the metrics.
+  bool takes_rank = false;
+  // How often in a job the weights must go from a read to a read that reflects its push. The
+  // default step is the largest that allows this.
+  uint32_t round_trips = 80;
+};
+
+// What a model's settings are chosen from.
+struct ModelRequest {
+  const ModelOptions& options;
+  const InputSurvey& input;
+  uint64_t memory_bytes = 0;              // Of all machines together.
+  const pb::JobSpec* previous = nullptr;  // The job that trained the --init model.
+};
+
+// Stateless, so any thread may use it.
+class ModelKind {
+ public:
+  virtual ~ModelKind() = default;
+
+  virtual ModelTraits traits() const = 0;
+  // These two refuse in words for the user.
+  virtual absl::Status CheckFormat(pb::InputSpec::Format /*format*/) const { return {}; }
+  // Adds the matrices and the learning settings to a job that has its input and its shape.
+  virtual absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const = 0;
+  virtual uint32_t DefaultEpochs(uint64_t /*rows*/) const { return 1; }
+
+  // Whether NewBatch can work with `job`, which may come from a damaged file.
+  virtual bool Accepts(const pb::JobSpec& /*job*/) const { return true; }
+  // The keys, gradients and scores of a step's rows. `job` must outlive the batch.
+  virtual std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const = 0;
+};
+
+// A model that this program does not know counts as a custom worker's.
+const ModelKind& KindOf(pb::JobSpec::Model model);
+inline std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) {
+  return KindOf(job.model()).NewBatch(job);
+}
+
+// The choices of --model, and their spellings.
+std::vector<pb::JobSpec::Model> BuiltInModels();
+std::string ModelName(pb::JobSpec::Model model);
+
+}  // namespace nightjar

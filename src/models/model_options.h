@@ -1,0 +1,43 @@
+// What the user asked of the model. Empty means "choose for me".
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+// One [[matrix]] table of a job file.
+struct MatrixOptions {
+  std::string name;
+  std::vector<std::string> columns;  // Names of input columns.
+  std::optional<uint64_t> size;      // Rows. For custom workers, absent means any 64-bit key.
+
+  // For custom workers only.
+  uint32_t width = 1;
+  pb::MatrixSpec::Rule rule = pb::MatrixSpec::FLOAT_SUM;
+  float init_scale = 0;
+
+  // These override the job's values.
+  std::optional<float> learning_rate;
+  std::optional<float> l1;
+  std::optional<float> l2;
+};
+
+struct ModelOptions {
+  std::optional<uint64_t> weights;
+  std::optional<uint32_t> matrices;
+  std::vector<MatrixOptions> matrix_tables;  // If given, `weights` and `matrices` are not.
+  std::optional<uint32_t> rank;
+
+  std::optional<float> learning_rate;
+  std::optional<float> l1;
+  std::optional<float> l2;
+
+  bool gives_shape() const { return weights || matrices || rank || !matrix_tables.empty(); }
+};
+
+}  // namespace nightjar
