@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <span>
 
 #include "nightjar/rows.h"
 #include "nightjar/types.h"
@@ -24,22 +23,6 @@ constexpr Key KeyOfFeature(Feature feature, uint64_t rows) {
 // For libsvm, which has no columns. It uses the low bits, as the key uses the high ones.
 constexpr MatrixId MatrixOfFeature(Feature feature, uint32_t matrices) {
   return static_cast<MatrixId>(((feature & 0xffffffff) * matrices) >> 32);
-}
-
-// A factorization has two sparse matrices whose rows are a bias (bias_values = 1), then factors.
-constexpr MatrixId kUserMatrix = 0;  // Column 0.
-constexpr MatrixId kItemMatrix = 1;  // Column 1.
-
-// The rating to report, not to train on. A bias of exactly 0 marks an id that training never saw,
-// whose factors are only noise.
-inline float PredictRating(const pb::JobSpec& job, float mean, std::span<const float> user,
-                           std::span<const float> item) {
-  float rating = mean + user[0] + item[0];
-  if (user[0] != 0 && item[0] != 0) {
-    for (size_t i = 1; i < user.size(); ++i) rating += user[i] * item[i];
-  }
-  if (job.lowest_rating() >= job.highest_rating()) return rating;
-  return std::clamp(rating, job.lowest_rating(), job.highest_rating());
 }
 
 }  // namespace nightjar

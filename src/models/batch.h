@@ -39,6 +39,13 @@ class Batch {
   virtual double Learn(TaskId task, StepNumber step) = 0;
   // One for each row, of the model's ScoreType. Leaves the parts as they are.
   virtual std::span<const float> Score() = 0;
+
+  // Makes `rows` the whole batch, and seals it.
+  std::vector<KeyedValues> Hold(const Rows& rows) {
+    Clear();
+    Add(rows);
+    return Seal();
+  }
 };
 
 }  // namespace nightjar

@@ -114,7 +114,7 @@ absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototyp
   return absl::OkStatus();
 }
 
-absl::Status AddFeatureMatrices(const ModelOptions& options, const pb::MatrixSpec& prototype,
+absl::Status AddFeatureMatrices(const ModelChoices& options, const pb::MatrixSpec& prototype,
                                 uint64_t default_weights, pb::JobSpec& job) {
   for (const MatrixOptions& table : options.matrix_tables) {
     NJ_RETURN_IF_ERROR(AddTable(table, prototype, job));

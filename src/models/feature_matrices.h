@@ -16,7 +16,7 @@ uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas);
 absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototype,
                       pb::JobSpec& job);
 // Adds the user's tables, or else deals the columns to copies of `prototype`.
-absl::Status AddFeatureMatrices(const ModelOptions& options, const pb::MatrixSpec& prototype,
+absl::Status AddFeatureMatrices(const ModelChoices& options, const pb::MatrixSpec& prototype,
                                 uint64_t default_weights, pb::JobSpec& job);
 
 }  // namespace nightjar

@@ -10,7 +10,7 @@
 #include "input/planner.h"
 #include "model_io/metrics.h"
 #include "models/batch.h"
-#include "models/model_options.h"
+#include "models/model_choices.h"
 
 namespace nightjar {
 
@@ -24,7 +24,7 @@ struct ModelTraits {
 
 // What a model's settings are chosen from.
 struct ModelRequest {
-  const ModelOptions& options;
+  const ModelChoices& options;
   const InputSurvey& input;
   uint64_t memory_bytes = 0;              // Of all machines together.
   const pb::JobSpec* previous = nullptr;  // The job that trained the --init model.

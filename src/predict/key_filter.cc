@@ -23,7 +23,6 @@ KeyFilter::KeyFilter(const pb::JobSpec& job) : job_(job) {
     matrices_.push_back({IsSparse(spec) ? 0 : ShardMap(job).RowsIn(spec, 0),
                          std::vector<std::atomic<uint64_t>>(std::bit_ceil(bits / kWordBits))});
   }
-  Set(kBiasMatrix, BitOfKey(kBiasMatrix, kBiasKey));
 }
 
 uint64_t KeyFilter::Matrix::Bit(Key stored, ShardId shard) const {
@@ -43,34 +42,14 @@ void KeyFilter::Set(MatrixId matrix, uint64_t bit) {
   if ((word & mask) == 0) word |= mask;  // Most keys repeat, and a read is far cheaper.
 }
 
-void KeyFilter::AddColumn(MatrixId matrix, std::span<const Feature> features) {
-  const uint64_t size = job_.matrices(static_cast<int>(matrix)).rows();
+void KeyFilter::Add(const KeyedValues& part) {
   std::vector<uint64_t> bits;
-  bits.reserve(features.size());
-  for (const Feature feature : features) {
-    bits.push_back(BitOfKey(matrix, KeyOfFeature(feature, size)));
-    PrefetchFar(&matrices_[matrix].words[bits.back() / kWordBits]);
+  bits.reserve(part.keys.size());
+  for (const Key key : part.keys) {
+    bits.push_back(BitOfKey(part.matrix, key));
+    PrefetchFar(&matrices_[part.matrix].words[bits.back() / kWordBits]);
   }
-  for (const uint64_t bit : bits) Set(matrix, bit);
-}
-
-void KeyFilter::Add(const Rows& rows) {
-  if (std::cmp_not_equal(rows.columns.size(), job_.input().columns_size())) return;  // Unscorable.
-  if (job_.model() == pb::JobSpec::MF) {
-    for (const MatrixId matrix : {kUserMatrix, kItemMatrix})
-      AddColumn(matrix, rows.columns[matrix]);
-    return;
-  }
-  for (MatrixId matrix = 0; matrix < matrices_.size(); ++matrix) {
-    for (const uint32_t column : job_.matrices(static_cast<int>(matrix)).columns()) {
-      AddColumn(matrix, rows.columns[column]);
-    }
-  }
-  for (const Feature feature : rows.features) {
-    const MatrixId matrix = MatrixOfFeature(feature, job_.matrices_size());
-    const uint64_t size = job_.matrices(static_cast<int>(matrix)).rows();
-    Set(matrix, BitOfKey(matrix, KeyOfFeature(feature, size)));
-  }
+  for (const uint64_t bit : bits) Set(part.matrix, bit);
 }
 
 uint64_t KeyFilter::size() const {

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <vector>
 
-#include "model_io/features.h"
+#include "models/batch.h"
 #include "weights/row_block.h"
 
 namespace nightjar {
@@ -15,8 +15,7 @@ class KeyFilter {
  public:
   explicit KeyFilter(const pb::JobSpec& job);
 
-  // Adds every key that scoring `rows` reads.
-  void Add(const Rows& rows);
+  void Add(const KeyedValues& part);
   // About how many different keys were added.
   uint64_t size() const;
 
@@ -34,7 +33,6 @@ class KeyFilter {
 
   uint64_t BitOfKey(MatrixId matrix, Key key) const;
   void Set(MatrixId matrix, uint64_t bit);
-  void AddColumn(MatrixId matrix, std::span<const Feature> features);
 
   pb::JobSpec job_;
   std::vector<Matrix> matrices_;

@@ -3,13 +3,11 @@
 #include <absl/strings/str_format.h>
 #include <unistd.h>
 
-#include <cmath>
-
 #include "blob/parallel.h"
-#include "model_io/features.h"
 #include "model_io/manifest.h"
 #include "model_io/part_file.h"
 #include "predict/key_filter.h"
+#include "predict/scorer.h"
 #include "predict/served_matrix.h"
 
 namespace nightjar {
@@ -67,24 +65,11 @@ absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
   return matrices;
 }
 
-float FirstValue(ByteView row) { return AsSpan<float>(row)[0]; }
-
-// Rows may come from a user's own code.
-bool IsWellFormed(const Rows& rows, size_t columns) {
-  const auto whole = [&](const auto& column) { return column.size() == rows.size(); };
-  if (columns > 0)
-    return rows.columns.size() == columns && std::ranges::all_of(rows.columns, whole);
-  return whole(rows.row_ends) && std::ranges::is_sorted(rows.row_ends) &&
-         rows.row_ends.back() <= std::min(rows.features.size(), rows.values.size());
-}
-
 }  // namespace
 
 absl::Status CheckPredicts(const pb::JobSpec& job) {
-  const bool factorization = job.model() == pb::JobSpec::MF && job.matrices_size() >= 2 &&
-                             job.input().columns_size() == 2 &&
-                             job.matrices(kUserMatrix).width() == job.matrices(kItemMatrix).width();
-  if (job.model() == pb::JobSpec::LR || factorization) return absl::OkStatus();
+  const ModelKind& kind = KindOf(job.model());
+  if (kind.traits().score && kind.Accepts(job)) return absl::OkStatus();
   return absl::InvalidArgumentError("only lr and mf models predict; dump shows any model");
 }
 
@@ -113,21 +98,9 @@ Model::Model(pb::JobSpec job, std::vector<ServedMatrix> matrices)
 
 Model::~Model() = default;
 
-absl::StatusOr<std::vector<float>> Model::Score(const Rows& rows) const {
-  NJ_RETURN_IF_ERROR(CheckPredicts(job_));
-  if (rows.size() == 0) return std::vector<float>();
-  if (!IsWellFormed(rows, job_.input().columns_size())) {
-    return absl::InvalidArgumentError("the rows do not have the model's columns");
-  }
-  return job_.model() == pb::JobSpec::MF ? Ratings(rows) : Margins(rows);
-}
-
 absl::StatusOr<std::vector<float>> Model::Predict(const Rows& rows) const {
-  NJ_ASSIGN_OR_RETURN(std::vector<float> scores, Score(rows));
-  if (job_.model() == pb::JobSpec::LR) {
-    for (float& score : scores) score = 1 / (1 + std::exp(-score));
-  }
-  return scores;
+  NJ_RETURN_IF_ERROR(CheckPredicts(job_));
+  return Scorer(*this).Predict(rows);
 }
 
 ByteView Model::Row(MatrixId matrix, Key key) const { return matrices_.at(matrix).Row(key); }
@@ -136,51 +109,18 @@ void Model::ForEachRow(MatrixId matrix, const std::function<void(Key, ByteView)>
   matrices_.at(matrix).ForEachRow(visit);
 }
 
-std::vector<float> Model::Margins(const Rows& rows) const {
-  std::vector<float> margins(rows.size(), FirstValue(Row(kBiasMatrix, kBiasKey)));
-  for (size_t index = 0; const pb::MatrixSpec& spec : job_.matrices()) {
-    const ServedMatrix& matrix = matrices_[index++];
-    const uint64_t size = spec.rows();
-    for (const uint32_t column : spec.columns()) {
-      const std::vector<Feature>& features = rows.columns[column];
-      for (const Feature feature : features) matrix.Prefetch(KeyOfFeature(feature, size));
-      for (size_t i = 0; i < features.size(); ++i) {
-        margins[i] += FirstValue(matrix.Row(KeyOfFeature(features[i], size)));
-      }
-    }
+void Model::Fill(const KeyedValues& part) const {
+  constexpr size_t kAhead = 32;
+  const ServedMatrix& matrix = matrices_[part.matrix];
+  const auto values = std::get<std::span<float>>(part.values);
+  const size_t count = part.keys.size();
+  const size_t width = values.size() / std::max<size_t>(count, 1);
+  for (size_t i = 0; i < count; ++i) {
+    if (i + kAhead < count) matrix.Prefetch(part.keys[i + kAhead]);
+    const float* row = AsSpan<float>(matrix.Row(part.keys[i])).data();
+    values[i * width] = row[0];  // Most rows end here, and a call to copy would cost more.
+    std::copy(row + 1, row + width, &values[i * width] + 1);
   }
-  if (job_.input().columns_size() > 0) return margins;
-  for (size_t i = 0, entry = 0; i < rows.size(); ++i) {
-    for (; entry < rows.row_ends[i]; ++entry) {
-      const Feature feature = rows.features[entry];
-      const MatrixId matrix = MatrixOfFeature(feature, job_.matrices_size());
-      const Key key = KeyOfFeature(feature, job_.matrices(static_cast<int>(matrix)).rows());
-      margins[i] += rows.values[entry] * FirstValue(matrices_[matrix].Row(key));
-    }
-  }
-  return margins;
-}
-
-std::vector<float> Model::Ratings(const Rows& rows) const {
-  const auto find_rows = [&](MatrixId matrix) {
-    const uint64_t size = job_.matrices(static_cast<int>(matrix)).rows();
-    std::vector<std::span<const float>> found;
-    found.reserve(rows.size());
-    for (const Feature id : rows.columns[matrix])
-      matrices_[matrix].Prefetch(KeyOfFeature(id, size));
-    for (const Feature id : rows.columns[matrix]) {
-      PrefetchFar(found.emplace_back(AsSpan<float>(Row(matrix, KeyOfFeature(id, size)))).data());
-    }
-    return found;
-  };
-  const auto users = find_rows(kUserMatrix);
-  const auto items = find_rows(kItemMatrix);
-  const float mean = FirstValue(Row(kBiasMatrix, kBiasKey));
-  std::vector<float> ratings(rows.size());
-  for (size_t i = 0; i < rows.size(); ++i) {
-    ratings[i] = PredictRating(job_, mean, users[i], items[i]);
-  }
-  return ratings;
 }
 
 }  // namespace nightjar

@@ -17,6 +17,7 @@ namespace nightjar {
 
 class KeyFilter;
 class ServedMatrix;
+struct KeyedValues;
 
 // Refuses the kinds of model that do not predict.
 absl::Status CheckPredicts(const pb::JobSpec& job);
@@ -37,21 +38,18 @@ class Model {
   // job().input() says how to parse rows for this model.
   const pb::JobSpec& job() const { return job_; }
 
-  // One for each row: the margin for LR, the rating for MF. Refuses other kinds of model.
-  absl::StatusOr<std::vector<float>> Score(const Rows& rows) const;
-  // Likewise, but a probability for LR.
+  // Scorer::Predict, for a single call. Refuses the kinds of model that do not predict.
   absl::StatusOr<std::vector<float>> Predict(const Rows& rows) const;
 
   // A row's floats, or its integers under INTEGER_SUM. All zero if the model lacks the key.
   ByteView Row(MatrixId matrix, Key key) const;
+  // Gives a part of a batch its weights.
+  void Fill(const KeyedValues& part) const;
   // Visits the rows that are not all zero, by ascending key.
   void ForEachRow(MatrixId matrix, const std::function<void(Key, ByteView)>& visit) const;
 
  private:
   Model(pb::JobSpec job, std::vector<ServedMatrix> matrices);
-
-  std::vector<float> Margins(const Rows& rows) const;
-  std::vector<float> Ratings(const Rows& rows) const;
 
   pb::JobSpec job_;
   std::vector<ServedMatrix> matrices_;

@@ -9,8 +9,8 @@
 
 #include "blob/parallel.h"
 #include "input/planner.h"
-#include "models/model_kind.h"
 #include "predict/key_filter.h"
+#include "predict/scorer.h"
 
 namespace nightjar {
 namespace {
@@ -50,8 +50,11 @@ class OrderedScan {
           if (model_rows / kModelRowsPerDataRow <= estimated_rows_) return nullptr;
           auto filter = std::make_unique<KeyFilter>(index.job());
           NJ_RETURN_IF_ERROR(ForEachInParallel(splits_.size(), [&](size_t split) {
+            const std::unique_ptr<Batch> batch = NewBatch(index.job());
             return ReadQuietly(split, [&](const Rows& rows, auto) {
-              filter->Add(rows);
+              if (!IsWellFormed(rows, index.job()))
+                return absl::OkStatus();  // Scoring refuses them.
+              for (const KeyedValues& part : batch->Hold(rows)) filter->Add(part);
               return absl::OkStatus();
             });
           }));
@@ -124,13 +127,14 @@ void AppendLines(std::span<const float> predictions, std::span<const DamagedReco
 
 absl::Status WritePredictions(const Model& model, OrderedScan& scan, const LineWriter& write) {
   return scan.Run([&](size_t split) -> absl::Status {
+    Scorer scorer(model);
     std::string text;
     const auto flush = [&]() -> absl::Status {
       NJ_RETURN_IF_ERROR(scan.AwaitTurn(split));
       return write(std::exchange(text, {}));
     };
     NJ_RETURN_IF_ERROR(scan.Read(split, [&](const Rows& rows, auto damaged) -> absl::Status {
-      NJ_ASSIGN_OR_RETURN(const std::vector<float> predictions, model.Predict(rows));
+      NJ_ASSIGN_OR_RETURN(const std::vector<float> predictions, scorer.Predict(rows));
       AppendLines(predictions, damaged, text);
       return text.size() < kHeldTextBytes ? absl::OkStatus() : flush();
     }));
@@ -146,10 +150,11 @@ absl::StatusOr<Metrics> EvaluateFiles(const std::string& url,
   NJ_ASSIGN_OR_RETURN(const auto model, scan.PlanAndLoad(url, paths));
   pb::EvalSums total;
   NJ_RETURN_IF_ERROR(scan.Run([&](size_t split) -> absl::Status {
+    Scorer scorer(*model);
     pb::EvalSums sums;
     NJ_RETURN_IF_ERROR(scan.Read(split, [&](const Rows& rows, auto) -> absl::Status {
-      NJ_ASSIGN_OR_RETURN(const std::vector<float> scores, model->Score(rows));
-      AddScores(KindOf(model->job().model()).traits().score.value(), rows, scores, sums);
+      NJ_ASSIGN_OR_RETURN(const std::vector<float> scores, scorer.Score(rows));
+      AddScores(scorer.type(), rows, scores, sums);
       return absl::OkStatus();
     }));
     NJ_RETURN_IF_ERROR(scan.AwaitTurn(split));

@@ -6,12 +6,12 @@
 #include <string>
 #include <vector>
 
-#include "models/model_options.h"
+#include "models/model_choices.h"
 #include "protocol/job.pb.h"
 
 namespace nightjar {
 
-struct JobOptions : ModelOptions {
+struct JobOptions : ModelChoices {
   std::vector<std::string> data;  // Absolute paths or URLs, like `eval`, `out` and `init`.
   std::vector<std::string> eval;
   pb::InputSpec input;                         // Everything but its `columns`.

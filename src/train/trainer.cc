@@ -1,5 +1,7 @@
 #include "train/trainer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "model_io/metrics.h"
 #include "models/model_kind.h"
 #include "train/pacer.h"
@@ -44,6 +46,9 @@ class Trainer {
       const uint32_t skipped = more && MustSkip() ? Behind() : 0;
       if (more) Pull(next_, 1 + skipped);
       task_.Commit(now_.summary);
+      if (skipped > 0 && !std::exchange(has_lagged_, true)) {
+        spdlog::info("this task lags the others, and skips {} steps", skipped);
+      }
       Skip(skipped);
     }
   }
@@ -72,7 +77,10 @@ class Trainer {
     Route(now_);
     Pull(now_, 0);
     now_.pulled->Wait();
-    Skip(Behind());
+    const uint32_t behind = Behind();
+    if (behind > 0)
+      spdlog::info("this attempt starts behind the others, and skips {} steps", behind);
+    Skip(behind);
   }
 
   uint32_t Behind() const { return StepsBehind(task_.step(), task_.pace(), task_.job().staleness); }
@@ -133,6 +141,7 @@ class Trainer {
   Task& task_;
   pb::JobSpec job_;
   Pacer pacer_;
+  bool has_lagged_ = false;  // Only the first time is logged.
   Rows rows_;
   Step now_;
   Step next_;

@@ -102,17 +102,29 @@ def test_stopped_processes_do_not_outlive_a_killed_command(lab, counted):
 
 
 def test_counts_are_exact_when_lagging_tasks_skip_steps_and_die(lab, counted):
-    job = lab.train(**counted.slow_options(staleness=3, step_rows=2))
+    # With fewer workers, the laggard keeps their mean too close for it to skip.
+    job = lab.train(**counted.slow_options(workers=6, staleness=3, step_rows=2))
     status = job.wait_for_progress()
-    for last_signal in (signal.SIGCONT, signal.SIGKILL) * 2:
+
+    def stop_and_then(last_signal):
         victim = status["tasks"][0]["pid"]
         os.kill(victim, signal.SIGSTOP)
         job.status()  # Meanwhile the others run on to the bound.
         with contextlib.suppress(ProcessLookupError):
             os.kill(victim, last_signal)
+        return victim
+
+    def logged(text):
+        return any(text in log.read_text() for log in lab.folder.glob("state/**/worker-0.*.log"))
+
+    while not logged("lags the others, and skips"):
+        stop_and_then(signal.SIGCONT)
+    for last_signal in (signal.SIGCONT, signal.SIGKILL) * 2:
+        victim = stop_and_then(last_signal)
         if last_signal == signal.SIGKILL:
             wait_until(lambda victim=victim: not is_alive(victim), "the victim to die")
         status = job.wait_for_progress(since=status)
+    assert logged("starts behind the others, and skips")
     counted.check(job)
 
 

@@ -100,9 +100,7 @@ class Replay {
     pb::EvalSums sums;
     const auto batch = NewBatch(job_);
     ReadAll(test, [&](const Rows& rows) {
-      batch->Clear();
-      batch->Add(rows);
-      Frame(job_, batch->Seal(), true).Pull(*weights_);
+      Frame(job_, batch->Hold(rows), true).Pull(*weights_);
       AddScores(KindOf(job_.model()).traits().score.value(), rows, batch->Score(), sums);
     });
     return Summarize(sums);

@@ -4,6 +4,21 @@
 #include "models/mf/kernels.h"
 
 namespace nightjar {
+namespace {
+
+// The rating to report, not to train on. A bias of exactly 0 marks an id that training never saw,
+// whose factors are only noise.
+float PredictRating(const pb::JobSpec& job, float mean, std::span<const float> user,
+                    std::span<const float> item) {
+  float rating = mean + user[0] + item[0];
+  if (user[0] != 0 && item[0] != 0) {
+    for (size_t i = 1; i < user.size(); ++i) rating += user[i] * item[i];
+  }
+  if (job.lowest_rating() >= job.highest_rating()) return rating;
+  return std::clamp(rating, job.lowest_rating(), job.highest_rating());
+}
+
+}  // namespace
 
 FactorizationBatch::FactorizationBatch(const pb::JobSpec& job)
     : job_(job), width_(job.matrices(kUserMatrix).width()), mean_row_(width_) {}

@@ -7,6 +7,10 @@
 
 namespace nightjar {
 
+// A factorization has two sparse matrices whose rows are a bias (bias_values = 1), then factors.
+constexpr MatrixId kUserMatrix = 0;  // Column 0.
+constexpr MatrixId kItemMatrix = 1;  // Column 1.
+
 class FactorizationBatch : public Batch {
  public:
   explicit FactorizationBatch(const pb::JobSpec& job);

@@ -25,7 +25,7 @@ float DescribeRatings(std::span<const float> ratings, pb::JobSpec& job) {
 }
 
 // The constants suit ratings that deviate by 1. Factors scale as the root of the ratings.
-absl::Status AddFactors(const ModelOptions& options, const InputSurvey& input, pb::JobSpec& job) {
+absl::Status AddFactors(const ModelChoices& options, const InputSurvey& input, pb::JobSpec& job) {
   if (options.weights || options.matrices.value_or(2) != 2 || !options.matrix_tables.empty()) {
     return absl::InvalidArgumentError(
         "--model mf has two matrices, which grow with the input: give only --rank");

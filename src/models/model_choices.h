@@ -27,7 +27,7 @@ struct MatrixOptions {
   std::optional<float> l2;
 };
 
-struct ModelOptions {
+struct ModelChoices {
   std::optional<uint64_t> weights;
   std::optional<uint32_t> matrices;
   std::vector<MatrixOptions> matrix_tables;  // If given, `weights` and `matrices` are not.
