@@ -5,16 +5,12 @@
 #include <absl/strings/strip.h>
 #include <sodium.h>
 
-#include <array>
+#include "os/secret.h"
 
 namespace nightjar {
 namespace {
 
 constexpr size_t kTokenBytes = 16;
-
-const unsigned char* Unsigned(const std::string& text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
 
 absl::string_view WithoutPort(absl::string_view address) {
   return address.substr(0,
@@ -25,13 +21,7 @@ absl::string_view WithoutPort(absl::string_view address) {
 
 std::string PageToken(const std::string& secret, const std::string& job) {
   // The handshake's proofs start with other letters, so no token is ever a proof.
-  const std::string message = "page of " + job;
-  crypto_auth_hmacsha256_state state;
-  crypto_auth_hmacsha256_init(&state, Unsigned(secret), secret.size());
-  crypto_auth_hmacsha256_update(&state, Unsigned(message), message.size());
-  std::array<unsigned char, crypto_auth_hmacsha256_BYTES> digest{};
-  crypto_auth_hmacsha256_final(&state, digest.data());
-  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), kTokenBytes});
+  return absl::BytesToHexString(Sign(secret, {"page of ", job}).substr(0, kTokenBytes));
 }
 
 bool BearsToken(const PageRequest& request, const std::string& token) {
