@@ -1,6 +1,6 @@
 find_package(CURL REQUIRED)
 find_package(pugixml REQUIRED)
-nightjar_module(blob nightjar_base absl::str_format CURL::libcurl pugixml::pugixml)
+nightjar_module(blob nightjar_os absl::str_format CURL::libcurl pugixml::pugixml)
 if(NIGHTJAR_TESTS)
   pkg_check_modules(TEST_HTTP_SERVER REQUIRED IMPORTED_TARGET cpp-httplib)
   target_link_libraries(blob_test PRIVATE PkgConfig::TEST_HTTP_SERVER)

@@ -12,6 +12,7 @@
 
 #include "base/time.h"
 #include "blob/blob.h"
+#include "os/logins.h"
 
 namespace nightjar {
 namespace {
@@ -125,7 +126,7 @@ void HttpTransfer::Configure() {
   const auto set = [this](CURLoption option, auto value) {
     curl_easy_setopt(handles_->easy, option, value);
   };
-  set(CURLOPT_URL, request_.url.c_str());
+  set(CURLOPT_URL, WithLogin(request_.url).c_str());
   set(CURLOPT_PROTOCOLS_STR, "http,https");
   set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   set(CURLOPT_PATH_AS_IS, request_.aws_scope.empty() ? 0L : 1L);
@@ -297,7 +298,7 @@ std::string HttpTransfer::header(const char* name) const {
 std::string HttpTransfer::final_url() const {
   const char* url = "";
   curl_easy_getinfo(handles_->easy, CURLINFO_EFFECTIVE_URL, &url);
-  return url;
+  return WithoutLogin(url);
 }
 
 bool Backoff::Retry(const absl::Status& status) {

@@ -6,6 +6,7 @@
 #include "blob/open_file.h"
 #include "blob/parallel.h"
 #include "blob/remote_backend.h"
+#include "os/logins.h"
 
 namespace nightjar {
 namespace {
@@ -77,7 +78,10 @@ class Http : public RemoteBackend {
 
  private:
   HttpRequest MakeRequest(const std::string& url, const char* method) const override {
-    return {.name = url, .url = url, .method = method, .ca_file = Environment("SSL_CERT_FILE")};
+    return {.name = WithoutLogin(url),
+            .url = url,
+            .method = method,
+            .ca_file = Environment("SSL_CERT_FILE")};
   }
 
   absl::Status Walk(const std::string& folder, int depth, std::vector<BlobInfo>& blobs) const {

@@ -1,17 +1,29 @@
 #include <sys/prctl.h>
 
+#include <cstring>
 #include <iostream>
+#include <span>
 
 #include "cli/commands.h"
+#include "os/logins.h"
 #include "os/process.h"
 
 namespace nightjar {
 namespace {
 
+// In place, so that `ps` does not show them either. What follows "--" belongs to another program.
+void TakeLogins(std::span<char*> arguments) {
+  for (char* argument : arguments) {
+    if (std::string_view(argument) == "--") return;
+    std::strncpy(argument, TakeLogin(argument).c_str(), std::string_view(argument).size());
+  }
+}
+
 int Main(int argc, char** argv) {
   // Roles start through /proc/self/exe, and would show in `top` as "exe".
   prctl(PR_SET_NAME, "nightjar");
   LogToStderr();
+  TakeLogins({argv, argv + argc});
   CLI::App app("A parameter server that keeps every update exactly once while machines fail.",
                "nightjar");
   app.set_version_flag("--version", "nightjar " NIGHTJAR_VERSION);

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "os/local_socket.h"
+#include "os/logins.h"
 
 namespace nightjar {
 namespace {
@@ -86,6 +87,7 @@ absl::StatusOr<std::unique_ptr<AgentChannel>> AgentChannel::AwaitAssignment() {
                                                       first.version(), ", and this build ",
                                                       kChannelVersion));
   }
+  ImportLogins(first.assignment().secret(), first.assignment().logins());
   return std::make_unique<InheritedChannel>(fd, first);
 }
 

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <sstream>
 
+#include "os/logins.h"
 #include "submit/option_values.h"
 
 namespace nightjar {
@@ -22,7 +23,7 @@ std::string OptionName(const toml::key& key) {
 }
 
 absl::StatusOr<std::string> ScalarText(const toml::node& node) {
-  if (const auto* text = node.as_string()) return text->get();
+  if (const auto* text = node.as_string()) return TakeLogin(text->get());
   if (const auto* flag = node.as_boolean()) return flag->get() ? "true" : "false";
   if (const auto* whole = node.as_integer()) return absl::StrCat(whole->get());
   if (const auto* real = node.as_floating_point()) return absl::StrFormat("%.15g", real->get());
