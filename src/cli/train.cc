@@ -67,9 +67,8 @@ absl::StatusOr<pb::JobStatus> Follow(const ClusterView& view, const pb::JobSpec&
       if (const std::optional<pb::JobStatus>& ended = *outcome) return *ended;
       continue;
     }
-    // A local master's port may since have gone to another cluster's process.
-    const bool passes =
-        absl::IsUnavailable(error) || (local != nullptr && absl::IsUnauthenticated(error));
+    // The master undoes what someone without the secret does to the job's record.
+    const bool passes = absl::IsUnavailable(error) || absl::IsUnauthenticated(error);
     if (!passes) return error;
     if (display.IsDue()) display.Show(absl::StrCat("waiting: ", error.message()));
   } while (Rest(signals));
@@ -103,25 +102,25 @@ absl::Status CheckFoldersAreApart(const JobOptions& job, const std::string& stat
 
 absl::Status TrainOnAgents(const JobRequest& request) {
   NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, ""));
-  NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(request.store));
-  const std::filesystem::path secret_file = SharedSecretFile(request.secret_file);
-  NJ_RETURN_IF_ERROR(ReadOrCreateSecret(secret_file).status());
+  NJ_ASSIGN_OR_RETURN(const std::string secret,
+                      ReadOrCreateSecret(SharedSecretFile(request.secret_file)));
+  NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(request.store, secret));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, std::nullopt));
   AnnounceJob(submission);
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
-                      Follow(ClusterView(store, secret_file), submission.job, nullptr));
+                      Follow(ClusterView(store), submission.job, nullptr));
   return AnnounceOutcome(submission.job, outcome);
 }
 
 absl::Status RunInFolder(const JobRequest& request, const std::vector<std::string>& program,
                          const StateFolder& folder) {
-  NJ_RETURN_IF_ERROR(ReadOrCreateSecret(folder.secret_file()).status());
+  NJ_ASSIGN_OR_RETURN(const std::string secret, ReadOrCreateSecret(folder.secret_file()));
   LocalCluster cluster(folder, program);
-  NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(folder.store_url()));
+  NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(folder.store_url(), secret));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, folder));
   AnnounceJob(submission);
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
-                      Follow(ClusterView(store, folder.secret_file()), submission.job, &cluster));
+                      Follow(ClusterView(store), submission.job, &cluster));
   if (outcome.state() == pb::JobStatus::SUCCEEDED) folder.RemoveServers(submission.job.id());
   if (outcome.state() == pb::JobStatus::FAILED || !program.empty()) {
     std::cerr << "The logs are in " << folder.logs(submission.job.id()).string() << '\n';

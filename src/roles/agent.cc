@@ -12,6 +12,7 @@
 #include "roles/job_session.h"
 #include "roles/own_address.h"
 #include "roles/own_master.h"
+#include "store/registration.h"
 
 namespace nightjar {
 namespace {
@@ -118,10 +119,11 @@ class Agent : public Node {
         [this, record, status]() mutable {
           const uint64_t disk_bytes = DescribeMachine(setup_.folder.root()).disk_bytes();
           record.mutable_machine()->set_disk_bytes(disk_bytes);
-          *status = store_.Register(record);
+          *status = RegisterAgent(store_, setup_.folder, record);
         },
         [this, status] {
           registering_ = false;
+          if (!status->ok()) spdlog::warn("cannot register: {}", status->ToString());
           next_register_ = Time::clock::now() + Jittered(status->ok() ? kAgentRenewal : 2s);
         });
   }
@@ -216,7 +218,9 @@ class Agent : public Node {
 
   void JoinJob() {
     spdlog::info("joining job {}", current_.job());
-    session_ = std::make_unique<JobSession>(*loop_, machine_, setup_, current_);
+    ProcessSetup setup = setup_;
+    setup.common.set_logins(current_.logins());
+    session_ = std::make_unique<JobSession>(*loop_, machine_, std::move(setup), current_);
     master_ =
         std::make_unique<OwnMaster>(*loop_, session_->processes(), [this] { read_now_ = true; });
   }
@@ -289,7 +293,9 @@ absl::Status RunAgent(AgentOptions options) {
   TuneProcess();
   if (!options.program.empty()) NJ_RETURN_IF_ERROR(FindProgram(options.program[0]).status());
   options.listen = CompleteListenSpec(options.listen, options.store);
-  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(options.store));
+  NJ_ASSIGN_OR_RETURN(const std::string secret,
+                      ReadOrCreateSecret(SharedSecretFile(options.secret_file)));
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(options.store, secret));
   const StateFolder folder(options.state);
   NJ_RETURN_IF_ERROR(MakeFolders(folder.root()));
   NJ_ASSIGN_OR_RETURN(const Descriptor lock, LockFile(folder.agent_lock(), kLockPatience));
@@ -301,8 +307,7 @@ absl::Status RunAgent(AgentOptions options) {
                      .cores = machine.cores(),
                      .worker_spares = options.runs_workers ? options.spares : 0,
                      .server_spares = options.runs_servers ? std::min(options.spares, 1U) : 0};
-  NJ_ASSIGN_OR_RETURN(*setup.common.mutable_secret(),
-                      ReadOrCreateSecret(SharedSecretFile(options.secret_file)));
+  setup.common.set_secret(secret);
   *setup.common.mutable_listen() = options.listen;
   setup.common.set_store_url(options.store);
 

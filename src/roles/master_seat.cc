@@ -30,56 +30,72 @@ absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
   NJ_ASSIGN_OR_RETURN(job_record_, Retry([&] { return store_.ReadJob(job_); }));
   NJ_ASSIGN_OR_RETURN(setup.plan, Retry([&] { return store_.ReadPlan(job_record_); }));
   NJ_RETURN_IF_ERROR(Fence());
-  NJ_ASSIGN_OR_RETURN(setup.saved, UnpackState(saved_.record));
+  NJ_ASSIGN_OR_RETURN(setup.saved, log_->State());
   setup.job = job_record_.spec();
   setup.attempt = attempt_;
-  setup.job_age = std::max<int64_t>(0, UnixMillis() - job_record_.submitted_unix_ms()) * 1ms;
+  // The wall clock may have been set back since.
+  const double saved_seconds = setup.saved ? setup.saved->summary().seconds() : 0;
+  setup.job_age = std::max(UnixMillis() - job_record_.submitted_unix_ms(),
+                           static_cast<int64_t>(saved_seconds * 1000)) *
+                  1ms;
   return setup;
 }
 
 absl::Status MasterSeat::Fence() {
   while (true) {
-    NJ_ASSIGN_OR_RETURN(saved_, Retry([&] { return store_.ReadMaster(job_); }));
-    if (saved_.record.attempt() >= attempt_) return absl::AbortedError("a later master has saved");
+    NJ_ASSIGN_OR_RETURN(MasterLog log, Retry([&] { return store_.ReadMaster(job_); }));
+    if (log.attempt() >= attempt_) return absl::AbortedError("a later master has saved");
     const absl::Status fresh =
-        local_ ? local_->CheckStoreIsNotOlder(job_, saved_.record.sequence()) : absl::OkStatus();
+        local_ ? local_->CheckStoreIsNotOlder(job_, log.sequence()) : absl::OkStatus();
     if (!fresh.ok()) {
       // The previous master may just have saved, and marked the servers, since our read.
-      NJ_ASSIGN_OR_RETURN(const auto again, Retry([&] { return store_.ReadMaster(job_); }));
-      if (again.version == saved_.version) return fresh;
+      NJ_ASSIGN_OR_RETURN(const MasterLog again, Retry([&] { return store_.ReadMaster(job_); }));
+      if (again.sequence() == log.sequence()) return fresh;
       continue;
     }
-    if (absl::Status written = Write(); !absl::IsAborted(written)) return written;
+    log_ = std::move(log);
+    absl::Status fenced = Written(Retry([&] { return log_->Fence(attempt_); }));
+    if (!absl::IsAborted(fenced)) return fenced;
   }
 }
 
 absl::Status MasterSeat::Save(const pb::MasterState& state) {
-  PackState(state, saved_.record);
-  return Write();
+  return Written(Retry([&] { return log_->Save(attempt_, state); }));
 }
 
-absl::Status MasterSeat::Write() {
-  saved_.record.set_attempt(attempt_);
-  saved_.record.set_sequence(saved_.record.sequence() + 1);
-  NJ_ASSIGN_OR_RETURN(saved_.version, Retry([&] {
-                        return store_.SwapMaster(job_, saved_.version, saved_.record);
-                      }));
-  if (local_) {
-    local_->NoteStoreSequence(job_, job_record_.spec().servers(), saved_.record.sequence());
+absl::Status MasterSeat::Written(const absl::Status& status) const {
+  if (status.ok() && local_) {
+    local_->NoteStoreSequence(job_, job_record_.spec().servers(), log_->sequence());
   }
-  return absl::OkStatus();
+  return status;
 }
 
 absl::Status MasterSeat::Beat(const std::function<void(pb::CurrentJob&)>& change) const {
+  const std::lock_guard lock(mutex_);
   return Retry([&] {
-    return store_.UpdateCurrent([&](pb::CurrentJob& current) {
+    bool deleted = false;
+    absl::Status status = store_.UpdateCurrent([&](pb::CurrentJob& current) {
+      deleted = current.job().empty();
       const bool mine = current.job() == job_ && current.attempt() == attempt_;
       if (!mine || current.ended() || current.agent().empty()) return false;
       current.set_beats(current.beats() + 1);
+      last_beat_ = current;
       change(current);
       return true;
     });
+    const bool tampered = deleted || absl::IsUnauthenticated(status);
+    return tampered && !last_beat_.job().empty() ? RestoreCurrent() : status;
   });
+}
+
+// Someone without the secret has replaced the current record, which must not end the job. Returns
+// Unavailable when the beat should be tried again.
+absl::Status MasterSeat::RestoreCurrent() const {
+  NJ_ASSIGN_OR_RETURN(const MasterLog log, store_.ReadMaster(job_));
+  if (log.attempt() != attempt_) return absl::AbortedError("this master no longer leads");
+  const absl::Status restored = store_.RestoreCurrent(last_beat_);
+  if (!absl::IsAborted(restored)) NJ_RETURN_IF_ERROR(restored);
+  return absl::UnavailableError("someone without the secret changed the current job; undoing that");
 }
 
 }  // namespace nightjar

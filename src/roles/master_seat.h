@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 
 #include "master/master.h"
@@ -37,7 +38,8 @@ class MasterSeat {
   template <typename Call>
   auto Retry(Call call) const;
   absl::Status Fence();
-  absl::Status Write();
+  absl::Status Written(const absl::Status& status) const;
+  absl::Status RestoreCurrent() const;
 
   const JobStore store_;
   const std::string job_;
@@ -45,7 +47,9 @@ class MasterSeat {
   const std::optional<StateFolder> local_;
   std::atomic<bool> leaving_ = false;
   pb::JobRecord job_record_;
-  Stored<pb::MasterRecord> saved_;
+  std::optional<MasterLog> log_;
+  mutable std::mutex mutex_;          // Guards the next.
+  mutable pb::CurrentJob last_beat_;  // As it stood before that beat's change.
 };
 
 }  // namespace nightjar

@@ -28,7 +28,7 @@ class MasterSeatTest : public testing::Test {
   }
 
   const StateFolder folder_{testing::TempDir() + RandomHex(8)};
-  const JobStore store_ = JobStore::Open(folder_.store_url()).value();
+  const JobStore store_ = JobStore::Open(folder_.store_url(), "").value();
   const std::string job_ = NewJobId("");
 };
 
@@ -62,7 +62,7 @@ TEST_F(MasterSeatTest, RefusesAStoreThatIsBehindTheServers) {
   ASSERT_TRUE(folder_.PrepareServer(job_, 0).ok());
   folder_.NoteStoreSequence(job_, 1, 2);
   EXPECT_TRUE(absl::IsFailedPrecondition(Seat(2).TakeOver().status()));
-  EXPECT_EQ(store_.ReadMaster(job_).value().record.attempt(), 1);
+  EXPECT_EQ(store_.ReadMaster(job_).value().attempt(), 1);
 }
 
 TEST_F(MasterSeatTest, RefusesAServersMarkOfAnUnknownVersion) {
@@ -74,11 +74,11 @@ TEST_F(MasterSeatTest, RefusesAServersMarkOfAnUnknownVersion) {
 
 TEST_F(MasterSeatTest, RefusesARecordOfAnUnknownVersion) {
   pb::JobRecord record;
-  record.set_version(2);
+  record.set_version(3);
   const auto raw = Store::Open(folder_.store_url()).value();
   ASSERT_TRUE(
       raw->CompareAndSwap("jobs/" + job_ + "/spec", kAbsent, record.SerializeAsString()).ok());
-  EXPECT_NE(Seat(1).TakeOver().status().ToString().find("version 2"), std::string::npos);
+  EXPECT_NE(Seat(1).TakeOver().status().ToString().find("version 3"), std::string::npos);
 }
 
 }  // namespace

@@ -22,11 +22,11 @@ constexpr Duration kBeatInterval = 1s;
 // Beats in which no other machine's agent reported, after which this master calls itself isolated.
 constexpr int kLonelyBeats = 8;
 
-Report MakeReport(const pb::JobRecord& job, const pb::Publication& publication) {
+Report MakeReport(const pb::JobRecord& job, const pb::Publication& publication, Duration age) {
   const pb::JobStatus& status = publication.status();
   Report report{.rows_trained = status.rows_trained(),
                 .rows_skipped = status.rows_skipped(),
-                .wall_seconds = static_cast<double>(UnixMillis() - job.submitted_unix_ms()) / 1e3,
+                .wall_seconds = std::chrono::duration<double>(age).count(),
                 .cpu_seconds = status.cpu_seconds() + job.submit_cpu_seconds(),
                 .longest_stall_seconds = status.longest_stall_seconds(),
                 .attempts_replaced = status.attempts_replaced()};
@@ -105,6 +105,7 @@ class MasterShell : public Node, public MasterHost {
 
  private:
   absl::Status Start(MasterSetup setup) {
+    submitted_ = Time::clock::now() - setup.job_age;
     input_files_ = PlannedFiles(setup.plan);
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());
@@ -205,7 +206,7 @@ class MasterShell : public Node, public MasterHost {
       NJ_RETURN_IF_ERROR(seat_.Beat([](pb::CurrentJob&) {}));
       absl::Status status =
           PublishModel(job.spec(), {publication.parts().begin(), publication.parts().end()},
-                       MakeReport(job, publication));
+                       MakeReport(job, publication, Time::clock::now() - submitted_));
       if (!absl::IsUnavailable(status) || Time::clock::now() > deadline) return status;
       spdlog::warn("publishing again: {}", status.ToString());
       sleep(1);
@@ -216,6 +217,7 @@ class MasterShell : public Node, public MasterHost {
   const std::unique_ptr<EventLoop> loop_;
   MasterSeat seat_;
   std::unique_ptr<Master> master_;  // Null while loading.
+  Time submitted_;                  // On the steady clock, which nobody can set.
   std::vector<BlobInfo> input_files_;
   std::unique_ptr<PageServer> page_;
   bool page_failed_ = false;
@@ -237,7 +239,7 @@ class MasterShell : public Node, public MasterHost {
 }  // namespace
 
 absl::Status RunMaster(const pb::Assignment& assignment, const std::function<void()>& announced) {
-  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(assignment.store_url()));
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(assignment.store_url(), assignment.secret()));
   return MasterShell(assignment, std::move(store)).Run(announced);
 }
 

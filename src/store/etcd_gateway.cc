@@ -1,5 +1,6 @@
 #include "store/etcd_gateway.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <curl/curl.h>
 
@@ -30,6 +31,9 @@ int CountSend(void* sends, char* /*peer*/, char* /*local*/, int /*peer_port*/, i
 absl::Status RefusalIn(const json& reply) {
   const auto code = static_cast<absl::StatusCode>(reply.value("code", 2));
   const std::string message = reply.value("message", reply.dump());
+  if (absl::StrContains(message, "database space exceeded")) {
+    return absl::UnavailableError(kEtcdIsFull);
+  }
   const bool lasting =
       code == absl::StatusCode::kInvalidArgument || code == absl::StatusCode::kOutOfRange ||
       code == absl::StatusCode::kPermissionDenied || code == absl::StatusCode::kUnauthenticated;
@@ -89,6 +93,7 @@ absl::StatusOr<json> EtcdGateway::Post(const std::string& url, const std::string
   if (!reply.is_object()) {
     return absl::UnavailableError("the answer is not from the client port of etcd 3.4 or later");
   }
+  if (reply.contains("result")) reply = json(reply["result"]);  // A stream of one reply.
   if (!reply.contains("header")) return RefusalIn(reply);
   return reply;
 }

@@ -10,6 +10,10 @@
 
 namespace nightjar {
 
+inline constexpr char kEtcdIsFull[] =
+    "it has reached its quota and takes no writes. Run etcdctl compact, etcdctl defrag --cluster "
+    "and etcdctl alarm disarm";
+
 class EtcdGateway {
  public:
   struct Reply {

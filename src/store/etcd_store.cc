@@ -1,6 +1,11 @@
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+
+#include <xxhash.h>
+
+#include <set>
 
 #include "store/backends.h"
 #include "store/etcd_gateway.h"
@@ -13,7 +18,7 @@ using nlohmann::json;
 // etcd keeps every old value until told otherwise, and stops taking writes at its quota.
 constexpr uint64_t kHistoryBytes = 64 << 20;
 constexpr uint64_t kBytesBetweenChecks = 8 << 20;
-constexpr uint64_t kBytesPerRevision = 200;
+constexpr uint64_t kRevisionsBetweenChecks = 1000;
 
 // The gateway writes 64-bit numbers as strings, and leaves out zeros and empty fields.
 uint64_t Number(const json& object, const char* name) {
@@ -59,13 +64,39 @@ class EtcdStore final : public Store {
     return IfAt(key, entry.version, {{"request_delete_range", {{"key", FullKey(key)}}}}).status();
   }
 
+  absl::Status RenewLease(std::string_view key, Duration lifetime) override {
+    NJ_ASSIGN_OR_RETURN(const auto renewed,
+                        gateway_.Call("lease/keepalive", {{"ID", LeaseOf(key)}}));
+    if (Number(renewed.body, "TTL") > 0) return absl::OkStatus();
+    const json grant{{"ID", LeaseOf(key)}, {"TTL", std::to_string(lifetime / 1s)}};
+    return gateway_.Call("lease/grant", grant).status();
+  }
+
+  absl::StatusOr<std::vector<bool>> AreLeased(const std::vector<StoreEntry>& entries) override {
+    NJ_ASSIGN_OR_RETURN(auto reply, gateway_.Call("kv/lease/leases", json::object()));
+    std::set<std::string> leases;
+    for (const json& lease : reply.body["leases"]) leases.insert(lease.value("ID", ""));
+    std::vector<bool> leased;
+    for (const StoreEntry& entry : entries) leased.push_back(leases.contains(LeaseOf(entry.key)));
+    return leased;
+  }
+
+  absl::Status CheckHasRoom() override {
+    NJ_ASSIGN_OR_RETURN(auto status, gateway_.Call("maintenance/status", json::object()));
+    const bool full = absl::StrContains(status.body["errors"].dump(), "NOSPACE");
+    return full ? absl::UnavailableError(absl::StrCat("etcd: ", kEtcdIsFull)) : absl::OkStatus();
+  }
+
  private:
   absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
                                     std::string_view value) override {
-    LimitHistory(key.size() + value.size());
     const json put{{"request_put", {{"key", FullKey(key)}, {"value", Encoded(value)}}}};
     NJ_ASSIGN_OR_RETURN(auto reply, IfAt(key, expected, put));
-    if (reply.body.value("succeeded", false)) return Number(reply.body["header"], "revision");
+    if (reply.body.value("succeeded", false)) {
+      const StoreVersion revision = Number(reply.body["header"], "revision");
+      LimitHistory(revision, value.size());
+      return revision;
+    }
 
     const auto found = EntriesIn(reply.body["responses"][0]["response_range"]);
     if (!reply.repeated) return kAbsent;
@@ -86,9 +117,11 @@ class EtcdStore final : public Store {
                                     {"failure", json::array({read})}});
   }
 
-  // Asks etcd for its size, and does not rely on a count: many short jobs fill it too.
-  void LimitHistory(uint64_t bytes) {
-    if ((unchecked_bytes_ += bytes + kBytesPerRevision) < kBytesBetweenChecks) return;
+  // Asks etcd for its size after many bytes from this process, or many writes from all processes
+  // together. Each revision has one writer, who takes that turn.
+  void LimitHistory(StoreVersion revision, uint64_t bytes) {
+    const bool our_turn = revision % kRevisionsBetweenChecks == 0;
+    if ((unchecked_bytes_ += bytes) < kBytesBetweenChecks && !our_turn) return;
     unchecked_bytes_ = 0;
     const auto status = gateway_.Call("maintenance/status", json::object());
     if (!status.ok() || Number(status->body, "dbSizeInUse") < kHistoryBytes) return;
@@ -98,12 +131,20 @@ class EtcdStore final : public Store {
 
   std::string FullKey(std::string_view key) const { return Encoded(prefix_ + std::string(key)); }
 
+  // A positive 64-bit number.
+  std::string LeaseOf(std::string_view key) const {
+    const std::string name = FullKey(key);
+    return std::to_string(XXH3_64bits(name.data(), name.size()) >> 1 | 1);
+  }
+
   std::vector<StoreEntry> EntriesIn(const json& range) const {
     std::vector<StoreEntry> entries;
     if (!range.contains("kvs")) return entries;
     for (const json& entry : range["kvs"]) {
-      entries.push_back({Decoded(entry, "key").substr(prefix_.size()), Decoded(entry, "value"),
-                         Number(entry, "mod_revision")});
+      entries.push_back({.key = Decoded(entry, "key").substr(prefix_.size()),
+                         .value = Decoded(entry, "value"),
+                         .version = Number(entry, "mod_revision"),
+                         .history = {Number(entry, "create_revision"), Number(entry, "version")}});
     }
     return entries;
   }

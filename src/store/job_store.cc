@@ -3,54 +3,25 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
-#include <zstd.h>
 
 #include "os/process.h"
+#include "store/signed_store.h"
 
 namespace nightjar {
 namespace {
 
-constexpr uint32_t kRecordVersion = 1;
 constexpr size_t kPlanChunkBytes = 1'000'000;
-constexpr size_t kMaxUnpackedBytes = size_t{1} << 30;
 constexpr size_t kIdTimeDigits = 11;
 constexpr char kCurrentKey[] = "current";
 
-std::string JobKey(const std::string& job, const std::string& name) {
-  return absl::StrCat("jobs/", job, "/", name);
-}
 std::string PlanKey(const std::string& job, uint32_t chunk) {
   return JobKey(job, absl::StrCat("plan/", chunk));
-}
-std::string AgentKey(const std::string& name) { return "agents/" + name; }
-
-absl::Status Damaged(const std::string& what) {
-  return absl::DataLossError(absl::StrCat("the store's record of ", what, " is damaged"));
-}
-
-template <typename Record>
-std::string Encode(Record record) {
-  record.set_version(kRecordVersion);
-  return record.SerializeAsString();
-}
-
-template <typename Record>
-absl::StatusOr<Stored<Record>> Decode(const StoreEntry& entry) {
-  Stored<Record> stored{.version = entry.version};
-  if (!stored.exists()) return stored;
-  if (!stored.record.ParseFromString(entry.value)) return Damaged(entry.key);
-  if (stored.record.version() != kRecordVersion) {
-    return absl::FailedPreconditionError(
-        absl::StrCat("the store's record ", entry.key, " has version ", stored.record.version(),
-                     ", and this program reads only version ", kRecordVersion));
-  }
-  return stored;
 }
 
 template <typename Record>
 absl::StatusOr<Stored<Record>> Read(Store& store, const std::string& key) {
   NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store.Get(key));
-  return Decode<Record>(entry);
+  return DecodeRecord<Record>(entry);
 }
 
 template <typename Record>
@@ -60,30 +31,18 @@ absl::StatusOr<Record> ReadExisting(Store& store, const std::string& key) {
   return std::move(stored.record);
 }
 
-// For a value that only one writer could have made.
-absl::StatusOr<StoreVersion> SwapOnce(Store& store, const std::string& key, StoreVersion expected,
-                                      const std::string& value) {
-  absl::StatusOr<StoreVersion> swapped = store.CompareAndSwap(key, expected, value);
-  if (!absl::IsAborted(swapped.status())) return swapped;
-  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store.Get(key));
-  return entry.value == value ? entry.version : swapped;
+// Reads a current record whoever wrote it, to judge it.
+absl::StatusOr<Stored<pb::CurrentJob>> DecodeUnverified(StoreEntry entry) {
+  entry.signer = Signer::kUs;
+  return DecodeRecord<pb::CurrentJob>(entry);
 }
 
-std::string Pack(const google::protobuf::MessageLite& message) {
-  const std::string plain = message.SerializeAsString();
-  std::string packed(ZSTD_compressBound(plain.size()), '\0');
-  const size_t size = ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), 1);
-  NJ_CHECK(!ZSTD_isError(size));
-  packed.resize(size);
-  return packed;
-}
-
-bool Unpack(const std::string& packed, google::protobuf::MessageLite& message) {
-  const uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  if (size > kMaxUnpackedBytes) return false;
-  std::string plain(size, '\0');
-  return ZSTD_decompress(plain.data(), size, packed.data(), packed.size()) == size &&
-         message.ParseFromString(plain);
+// Free disk space wavers all the time, and only a real change is worth a write.
+bool IsMuchTheSame(const pb::AgentRecord& stored, pb::AgentRecord agent) {
+  const uint64_t before = stored.machine().disk_bytes(), now = agent.machine().disk_bytes();
+  if (std::max(before, now) - std::min(before, now) > before / 16) return false;
+  agent.mutable_machine()->set_disk_bytes(before);
+  return EncodeRecord(std::move(agent)) == stored.SerializeAsString();
 }
 
 }  // namespace
@@ -97,9 +56,10 @@ std::string NewJobId(const std::string& previous) {
                          RandomHex(4));
 }
 
-absl::StatusOr<JobStore> JobStore::Open(const std::string& url) {
+absl::StatusOr<JobStore> JobStore::Open(const std::string& url, const std::string& secret) {
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<Store> store, Store::Open(url));
-  return JobStore(std::move(store));
+  if (!url.starts_with("sqlite://")) store = SignedStore(std::move(store), secret);
+  return JobStore(std::move(store), secret);
 }
 
 absl::StatusOr<Stored<pb::CurrentJob>> JobStore::ReadCurrent() const {
@@ -108,7 +68,7 @@ absl::StatusOr<Stored<pb::CurrentJob>> JobStore::ReadCurrent() const {
 
 absl::StatusOr<StoreVersion> JobStore::SwapCurrent(StoreVersion expected,
                                                    pb::CurrentJob current) const {
-  return store_->CompareAndSwap(kCurrentKey, expected, Encode(std::move(current)));
+  return store_->CompareAndSwap(kCurrentKey, expected, EncodeRecord(std::move(current)));
 }
 
 absl::Status JobStore::UpdateCurrent(const std::function<bool(pb::CurrentJob&)>& change) const {
@@ -132,15 +92,16 @@ absl::Status JobStore::Abandon(const std::string& job, const std::string& reason
 
 absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const {
   const std::string job = record.spec().id();
-  const std::string packed = Pack(plan);
+  const std::string packed = Compress(plan.SerializeAsString());
   uint32_t chunks = 0;
   for (size_t offset = 0; offset < packed.size(); offset += kPlanChunkBytes) {
     pb::PlanChunk chunk;
     chunk.set_data(packed.substr(offset, kPlanChunkBytes));
-    NJ_RETURN_IF_ERROR(SwapOnce(*store_, PlanKey(job, chunks++), kAbsent, Encode(chunk)).status());
+    NJ_RETURN_IF_ERROR(
+        SwapOnce(*store_, PlanKey(job, chunks++), kAbsent, EncodeRecord(chunk)).status());
   }
   record.set_plan_chunks(chunks);
-  return SwapOnce(*store_, JobKey(job, "spec"), kAbsent, Encode(std::move(record))).status();
+  return SwapOnce(*store_, JobKey(job, "spec"), kAbsent, EncodeRecord(std::move(record))).status();
 }
 
 absl::StatusOr<pb::JobRecord> JobStore::ReadJob(const std::string& job) const {
@@ -155,7 +116,8 @@ absl::StatusOr<pb::InputPlan> JobStore::ReadPlan(const pb::JobRecord& record) co
     packed += chunk.data();
   }
   pb::InputPlan plan;
-  if (!Unpack(packed, plan)) return Damaged("the input's splits");
+  const std::optional<std::string> plain = Decompress(packed);
+  if (!plain || !plan.ParseFromString(*plain)) return DamagedInStore("the input's splits");
   return plan;
 }
 
@@ -167,47 +129,69 @@ absl::Status JobStore::RemoveJobsBefore(const std::string& job) const {
   return absl::OkStatus();
 }
 
-absl::StatusOr<Stored<pb::MasterRecord>> JobStore::ReadMaster(const std::string& job) const {
-  return Read<pb::MasterRecord>(*store_, JobKey(job, "master"));
+absl::Status JobStore::RestoreCurrent(const pb::CurrentJob& last) const {
+  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(kCurrentKey));
+  if (entry.version != kAbsent && entry.signer == Signer::kUs) return absl::OkStatus();
+  return SwapCurrent(entry.version, last).status();
 }
 
-absl::StatusOr<StoreVersion> JobStore::SwapMaster(const std::string& job, StoreVersion expected,
-                                                  pb::MasterRecord record) const {
-  return SwapOnce(*store_, JobKey(job, "master"), expected, Encode(std::move(record)));
+absl::Status JobStore::DiscardCurrent(bool even_unfinished) const {
+  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(kCurrentKey));
+  if (entry.signer == Signer::kUs) return absl::OkStatus();
+  const auto claimed = DecodeUnverified(entry);
+  if (even_unfinished || (claimed.ok() && claimed->record.ended()))
+    return store_->Delete(kCurrentKey);
+  return absl::UnauthenticatedError(
+      absl::StrCat(CheckSigner(entry).message(), ". To discard that job, use --fresh"));
+}
+
+absl::Status JobStore::AdoptCurrent(const std::function<bool(const std::string&)>& is_known) const {
+  NJ_ASSIGN_OR_RETURN(const StoreEntry current, store_->Get(kCurrentKey));
+  if (current.signer != Signer::kNobody) return absl::OkStatus();
+  const auto claimed = DecodeUnverified(current);
+  if (!claimed.ok() || !is_known(claimed->record.job())) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(std::vector<StoreEntry> entries,
+                      store_->List(JobKey(claimed->record.job(), "")));
+  entries.push_back(current);  // Last, since agents act as soon as it is signed.
+  for (const StoreEntry& entry : entries) {
+    if (entry.signer != Signer::kNobody) continue;
+    const absl::Status status =
+        store_->CompareAndSwap(entry.key, entry.version, entry.value).status();
+    if (!absl::IsAborted(status)) NJ_RETURN_IF_ERROR(status);  // Or another agent was first.
+  }
+  return absl::OkStatus();
 }
 
 absl::Status JobStore::Register(pb::AgentRecord agent) const {
   const std::string key = AgentKey(agent.machine().name());
-  agent.set_written_unix_ms(UnixMillis());
-  NJ_ASSIGN_OR_RETURN(const StoreEntry old, store_->Get(key));
-  return store_->CompareAndSwap(key, old.version, Encode(std::move(agent))).status();
+  NJ_RETURN_IF_ERROR(store_->RenewLease(key, 4 * kAgentRenewal));
+  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(key));
+  const auto stored = DecodeRecord<pb::AgentRecord>(entry);
+  if (stored.ok() && IsMuchTheSame(stored->record, agent)) return absl::OkStatus();
+  return store_->CompareAndSwap(key, entry.version, EncodeRecord(std::move(agent))).status();
 }
 
 absl::Status JobStore::Unregister(const std::string& name) const {
   return store_->Delete(AgentKey(name));
 }
 
-absl::StatusOr<std::vector<pb::AgentRecord>> JobStore::LiveAgents() const {
+absl::StatusOr<LiveAgentList> JobStore::LiveAgents() const {
   NJ_ASSIGN_OR_RETURN(const std::vector<StoreEntry> entries, store_->List(AgentKey("")));
-  std::vector<pb::AgentRecord> agents;
-  for (const StoreEntry& entry : entries) {
-    NJ_ASSIGN_OR_RETURN(auto agent, Decode<pb::AgentRecord>(entry));
-    const std::chrono::milliseconds age(UnixMillis() - agent.record.written_unix_ms());
-    if (age < 4 * kAgentRenewal) agents.push_back(std::move(agent.record));
-    if (age > 24h) NJ_RETURN_IF_ERROR(store_->Delete(entry.key));
+  NJ_ASSIGN_OR_RETURN(const std::vector<bool> leased, store_->AreLeased(entries));
+  LiveAgentList agents;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const StoreEntry& entry = entries[i];
+    if (entry.signer != Signer::kUs) {
+      agents.strangers += leased[i];
+    } else if (leased[i]) {
+      NJ_ASSIGN_OR_RETURN(auto agent, DecodeRecord<pb::AgentRecord>(entry));
+      agents.ours.push_back(std::move(agent.record));
+    } else {
+      // If the agent comes back, it writes its record again.
+      NJ_RETURN_IF_ERROR(store_->Delete(entry.key));
+    }
   }
   return agents;
-}
-
-void PackState(const pb::MasterState& state, pb::MasterRecord& record) {
-  record.set_state(Pack(state));
-}
-
-absl::StatusOr<std::optional<pb::MasterState>> UnpackState(const pb::MasterRecord& record) {
-  if (record.state().empty()) return std::nullopt;
-  pb::MasterState state;
-  if (!Unpack(record.state(), state)) return Damaged("the master's state");
-  return state;
 }
 
 }  // namespace nightjar

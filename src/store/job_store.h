@@ -3,7 +3,7 @@
 //   current            pb::CurrentJob; swapping it submits a job or claims its master
 //   jobs/ID/spec       pb::JobRecord
 //   jobs/ID/plan/N     pb::PlanChunk
-//   jobs/ID/master     pb::MasterRecord
+//   jobs/ID/master[/N] pb::MasterRecord
 //   agents/NAME        pb::AgentRecord
 #pragma once
 
@@ -12,21 +12,17 @@
 #include <optional>
 
 #include "base/time.h"
-#include "protocol/master_state.pb.h"
-#include "protocol/records.pb.h"
-#include "store/store.h"
+#include "store/master_log.h"
 
 namespace nightjar {
 
-template <typename Record>
-struct Stored {
-  Record record;
-  StoreVersion version = kAbsent;
-  bool exists() const { return version != kAbsent; }
-};
-
-// How often an agent renews its record. One that is several times older is ignored.
+// How often an agent renews its lease, which lasts several times as long.
 constexpr Duration kAgentRenewal = 30s;
+
+struct LiveAgentList {
+  std::vector<pb::AgentRecord> ours;
+  size_t strangers = 0;  // Those with another secret.
+};
 
 int64_t UnixMillis();
 
@@ -34,9 +30,15 @@ int64_t UnixMillis();
 std::string NewJobId(const std::string& previous);
 
 // Calls block and are thread-safe. Errors are those of Store, or a record that cannot be read.
+// Unauthenticated means that the record was not written with the secret.
 class JobStore {
  public:
-  static absl::StatusOr<JobStore> Open(const std::string& url);
+  static absl::StatusOr<JobStore> Open(const std::string& url, const std::string& secret);
+  JobStore(std::shared_ptr<Store> store, std::string secret)
+      : store_(std::move(store)), secret_(std::move(secret)) {}
+
+  const std::string& secret() const { return secret_; }
+  absl::Status CheckHasRoom() const { return store_->CheckHasRoom(); }
 
   absl::StatusOr<Stored<pb::CurrentJob>> ReadCurrent() const;
   absl::StatusOr<StoreVersion> SwapCurrent(StoreVersion expected, pb::CurrentJob current) const;
@@ -50,23 +52,26 @@ class JobStore {
   absl::StatusOr<pb::InputPlan> ReadPlan(const pb::JobRecord& record) const;
   absl::Status RemoveJobsBefore(const std::string& job) const;
 
-  absl::StatusOr<Stored<pb::MasterRecord>> ReadMaster(const std::string& job) const;
-  // After Unavailable, the same call may be repeated: it recognizes its own earlier write.
-  absl::StatusOr<StoreVersion> SwapMaster(const std::string& job, StoreVersion expected,
-                                          pb::MasterRecord record) const;
+  absl::StatusOr<MasterLog> ReadMaster(const std::string& job) const {
+    return MasterLog::Read(store_, job);
+  }
 
+  // The next three deal with a current record that is not ours, and do nothing to one that is.
+  // Puts `last` back, also if the record was deleted.
+  absl::Status RestoreCurrent(const pb::CurrentJob& last) const;
+  // Removes it. Unless `even_unfinished`, fails if it claims that its job has not ended.
+  absl::Status DiscardCurrent(bool even_unfinished) const;
+  // Signs the records of a job from a release that did not sign, if `is_known` vouches for it.
+  absl::Status AdoptCurrent(const std::function<bool(const std::string& job)>& is_known) const;
+
+  // Renews the agent's lease, and writes its record only if that has changed.
   absl::Status Register(pb::AgentRecord agent) const;
   absl::Status Unregister(const std::string& name) const;
-  absl::StatusOr<std::vector<pb::AgentRecord>> LiveAgents() const;
+  absl::StatusOr<LiveAgentList> LiveAgents() const;
 
  private:
-  explicit JobStore(std::shared_ptr<Store> store) : store_(std::move(store)) {}
-
   std::shared_ptr<Store> store_;
+  std::string secret_;
 };
-
-void PackState(const pb::MasterState& state, pb::MasterRecord& record);
-// Nothing if no master has saved yet.
-absl::StatusOr<std::optional<pb::MasterState>> UnpackState(const pb::MasterRecord& record);
 
 }  // namespace nightjar

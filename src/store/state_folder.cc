@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "os/files.h"
+#include "protocol/names.h"
 
 namespace nightjar {
 namespace {
@@ -19,21 +20,20 @@ constexpr uint32_t kSequenceVersion = 1;
 constexpr size_t kOldLogsKept = 2;
 
 // Sorted. Whatever else a user keeps in the folder is left alone.
-std::vector<std::string> NamesLike(const fs::path& folder, const char* digits, size_t shortest,
-                                   size_t longest) {
+std::vector<std::string> NamesIn(const fs::path& folder, bool (*is_ours)(std::string_view)) {
   std::vector<std::string> names;
   std::error_code ignored;
   for (const fs::path& entry : fs::directory_iterator(folder, ignored)) {
-    const std::string name = entry.filename();
-    if (name.size() < shortest || name.size() > longest) continue;
-    if (name.find_first_not_of(digits) == std::string::npos) names.push_back(name);
+    if (is_ours(entry.filename().native())) names.push_back(entry.filename());
   }
   std::ranges::sort(names);
   return names;
 }
 
-std::vector<std::string> JobsIn(const fs::path& folder) {
-  return NamesLike(folder, "0123456789abcdef", 19, 19);
+std::vector<std::string> JobsIn(const fs::path& folder) { return NamesIn(folder, IsJobId); }
+
+bool IsServerNumber(std::string_view name) {
+  return name.size() <= 6 && name.find_first_not_of("0123456789") == std::string_view::npos;
 }
 
 void RemoveTree(const fs::path& path) {
@@ -57,9 +57,15 @@ absl::StatusOr<uint64_t> ReadSequence(const fs::path& mark) {
 
 }  // namespace
 
+// The store's records are checked as they are read, so a bad id here is a bug.
+StateFolder::Path StateFolder::OfJob(const char* kind, const std::string& job) const {
+  NJ_CHECK(IsJobId(job));
+  return root_ / kind / job;
+}
+
 std::vector<uint32_t> StateFolder::ServersOf(const std::string& job) const {
   std::vector<uint32_t> ids;
-  for (const std::string& name : NamesLike(root_ / "servers" / job, "0123456789", 1, 6)) {
+  for (const std::string& name : NamesIn(OfJob("servers", job), IsServerNumber)) {
     ids.push_back(static_cast<uint32_t>(std::stoul(name)));
   }
   return ids;
@@ -72,9 +78,7 @@ absl::Status StateFolder::PrepareServer(const std::string& job, uint32_t id) con
   return file ? absl::OkStatus() : FileError("create", mark);
 }
 
-void StateFolder::RemoveServers(const std::string& job) const {
-  RemoveTree(root_ / "servers" / job);
-}
+void StateFolder::RemoveServers(const std::string& job) const { RemoveTree(OfJob("servers", job)); }
 
 void StateFolder::RemoveServersOfOtherJobs(const std::string& job) const {
   for (const std::string& other : JobsIn(root_ / "servers")) {

@@ -1,6 +1,6 @@
 // An agent's state folder, which is also a local cluster's:
 //
-//   name, agent.lock
+//   name, agent.lock, signs-records
 //   servers/JOB/N/               one server's copies
 //   logs/JOB/ROLE-N.ATTEMPT.log
 //   store/, secret, train.lock, logs/agent.log    local clusters only
@@ -21,15 +21,17 @@ class StateFolder {
 
   const Path& root() const { return root_; }
   Path name_file() const { return root_ / "name"; }
+  // Absent only until an agent that signs its records has first used this folder.
+  Path signing_mark() const { return root_ / "signs-records"; }
   Path agent_lock() const { return root_ / "agent.lock"; }
   Path train_lock() const { return root_ / "train.lock"; }
   Path secret_file() const { return root_ / "secret"; }
   Path store_folder() const { return root_ / "store"; }
   std::string store_url() const { return "sqlite://" + store_folder().string(); }
   Path agent_log() const { return root_ / "logs/agent.log"; }
-  Path logs(const std::string& job) const { return root_ / "logs" / job; }
+  Path logs(const std::string& job) const { return OfJob("logs", job); }
   Path server(const std::string& job, uint32_t id) const {
-    return root_ / "servers" / job / std::to_string(id);
+    return OfJob("servers", job) / std::to_string(id);
   }
 
   std::vector<uint32_t> ServersOf(const std::string& job) const;
@@ -50,6 +52,8 @@ class StateFolder {
   absl::Status CheckStoreIsNotOlder(const std::string& job, uint64_t sequence) const;
 
  private:
+  Path OfJob(const char* kind, const std::string& job) const;
+
   Path root_;
 };
 

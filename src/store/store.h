@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "base/time.h"
 
 namespace nightjar {
 
@@ -17,10 +18,19 @@ inline constexpr StoreVersion kAbsent = 0;
 // Below etcd's default request limit, and the same for both stores.
 inline constexpr size_t kMaxStoreValueBytes = 1'400'000;
 
+// Who wrote a value. Whoever can write to the embedded store can read the secret beside it.
+enum class Signer { kUs, kStranger, kNobody };
+
 struct StoreEntry {
   std::string key;
   std::string value;
   StoreVersion version = kAbsent;
+  Signer signer = Signer::kUs;
+  // Kept by etcd only.
+  struct {
+    StoreVersion created = kAbsent;
+    uint64_t writes = 0;  // Since then.
+  } history;
 };
 
 // Calls block, for a few seconds at most, and may come from several threads. All are linearizable,
@@ -43,6 +53,18 @@ class Store {
                                               std::string_view value);
   // Succeeds if the key is missing.
   virtual absl::Status Delete(std::string_view key) = 0;
+
+  // A key's lease says that its owner lives, and costs no write to renew. It has no effect on the
+  // value. The embedded store has one machine, so its leases never end.
+  virtual absl::Status RenewLease(std::string_view /*key*/, Duration /*lifetime*/) {
+    return absl::OkStatus();
+  }
+  virtual absl::StatusOr<std::vector<bool>> AreLeased(const std::vector<StoreEntry>& entries) {
+    return std::vector(entries.size(), true);
+  }
+
+  // Fails, with the remedy, if etcd says that it is full.
+  virtual absl::Status CheckHasRoom() { return absl::OkStatus(); }
 
  private:
   // Returns kAbsent if the key is not at `expected`.

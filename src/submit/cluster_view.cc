@@ -43,16 +43,20 @@ class Asker : public Node {
 absl::StatusOr<ClusterView> ClusterView::Open(const std::string& state,
                                               const std::string& store_url,
                                               const std::string& secret_file) {
-  if (state.empty()) {
-    NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(store_url));
-    return ClusterView(std::move(store), SharedSecretFile(secret_file));
+  std::string url = store_url;
+  std::filesystem::path secret_path = SharedSecretFile(secret_file);
+  if (!state.empty()) {
+    const StateFolder folder(state);
+    if (std::error_code ignored; !std::filesystem::exists(folder.store_folder(), ignored)) {
+      return absl::NotFoundError(
+          absl::StrCat("there is no master: ", state, " holds no local job"));
+    }
+    url = folder.store_url();
+    secret_path = folder.secret_file();
   }
-  const StateFolder folder(state);
-  if (std::error_code ignored; !std::filesystem::exists(folder.store_folder(), ignored)) {
-    return absl::NotFoundError(absl::StrCat("there is no master: ", state, " holds no local job"));
-  }
-  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(folder.store_url()));
-  return ClusterView(std::move(store), folder.secret_file());
+  NJ_ASSIGN_OR_RETURN(const std::string secret, ReadWord(secret_path));
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(url, secret));
+  return ClusterView(std::move(store));
 }
 
 absl::StatusOr<pb::CurrentJob> ClusterView::Current() const {
@@ -64,25 +68,23 @@ absl::StatusOr<pb::CurrentJob> ClusterView::Current() const {
 absl::StatusOr<pb::JobStatus> ClusterView::AskStatus(const pb::CurrentJob& current) const {
   pb::Control question;
   question.mutable_status_query();
-  return Ask(current, question);
+  absl::StatusOr<pb::JobStatus> status = Ask(current, question);
+  // A master answers only after it has saved, so a full store is the likelier cause.
+  if (!status.ok()) NJ_RETURN_IF_ERROR(store_.CheckHasRoom());
+  return status;
 }
 
 absl::StatusOr<pb::JobStatus> ClusterView::Ask(const pb::CurrentJob& current,
                                                const pb::Control& question) const {
   if (current.address().empty()) return absl::UnavailableError("there is no master yet");
-  NJ_ASSIGN_OR_RETURN(std::string secret, ReadWord(secret_file_));
-  const std::unique_ptr<EventLoop> loop = EventLoop::Create(std::move(secret));
+  const std::unique_ptr<EventLoop> loop = EventLoop::Create(store_.secret());
   Asker asker(*loop);
   SendControl(*loop, loop->Connect(current.address()), question);
   const Time deadline = Time::clock::now() + kAnswerPatience;
   while (!asker.answer && Time::clock::now() < deadline) loop->Turn(asker, deadline);
   const auto answer = asker.answer.value_or(absl::UnavailableError("no answer"));
   if (answer.ok()) return answer;
-  if (absl::IsUnauthenticated(answer.status())) {
-    return absl::UnauthenticatedError(absl::StrCat("the master at ", current.address(),
-                                                   " has another secret than the one in ",
-                                                   secret_file_.string()));
-  }
+  // The record is ours, so a peer with another secret has merely taken over the master's port.
   return absl::UnavailableError(
       absl::StrCat("there is no master at ", current.address(), ": ", answer.status().message()));
 }
@@ -91,13 +93,12 @@ std::string ClusterView::PageUrl(const pb::CurrentJob& current) const {
   if (current.ended() || current.address().empty() || current.page().empty()) return "";
   std::string url = absl::StrCat("http://", current.page(), "/");
   if (!current.page_needs_token()) return url;
-  const absl::StatusOr<std::string> secret = ReadWord(secret_file_);
-  return secret.ok() ? absl::StrCat(url, "?token=", PageToken(*secret, current.job())) : "";
+  return absl::StrCat(url, "?token=", PageToken(store_.secret(), current.job()));
 }
 
 absl::StatusOr<pb::JobStatus> ClusterView::Outcome(const pb::CurrentJob& current) const {
   NJ_ASSIGN_OR_RETURN(const auto master, store_.ReadMaster(current.job()));
-  NJ_ASSIGN_OR_RETURN(const std::optional<pb::MasterState> state, UnpackState(master.record));
+  NJ_ASSIGN_OR_RETURN(const std::optional<pb::MasterState> state, master.State());
   pb::JobStatus status = state ? DescribeJob(*state) : pb::JobStatus();
   if (!HasEnded(status.state())) {
     const bool cancelled = current.abandoned() == kCancelledWithoutMaster;
@@ -111,9 +112,9 @@ absl::StatusOr<pb::JobStatus> ClusterView::Outcome(const pb::CurrentJob& current
 }
 
 absl::StatusOr<pb::JobStatus> ClusterView::Cancel(Duration patience) const {
-  pb::Control question;
-  question.mutable_cancel();
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob first, Current());
+  pb::Control question;
+  question.mutable_cancel()->set_job(first.job());
   const Time deadline = Time::clock::now() + patience;
   while (true) {
     NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());

@@ -1,8 +1,6 @@
 // A cluster as a user's command sees it: the store, and the master that the store points to.
 #pragma once
 
-#include <filesystem>
-
 #include "protocol/control.pb.h"
 #include "store/job_store.h"
 
@@ -14,8 +12,7 @@ class ClusterView {
   // Takes a local cluster's folder or a store's URL, and creates nothing.
   static absl::StatusOr<ClusterView> Open(const std::string& state, const std::string& store_url,
                                           const std::string& secret_file);
-  ClusterView(JobStore store, std::filesystem::path secret_file)
-      : store_(std::move(store)), secret_file_(std::move(secret_file)) {}
+  explicit ClusterView(JobStore store) : store_(std::move(store)) {}
 
   // NotFound if no job was ever submitted.
   absl::StatusOr<pb::CurrentJob> Current() const;
@@ -34,7 +31,6 @@ class ClusterView {
                                     const pb::Control& question) const;
 
   JobStore store_;
-  std::filesystem::path secret_file_;
 };
 
 }  // namespace nightjar

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "master/placement.h"
+#include "os/files.h"
 
 namespace nightjar {
 namespace {
@@ -46,6 +47,12 @@ std::string Lacking(const std::vector<pb::AgentRecord>& agents, const JobRequest
              : "no agent may run workers";
 }
 
+absl::Status WrongSecret(const JobRequest& request) {
+  return absl::UnauthenticatedError(absl::StrCat("the agents of ", request.store,
+                                                 " have another secret than the one in ",
+                                                 SharedSecretFile(request.secret_file).string()));
+}
+
 absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, const char* resource,
                        uint64_t (pb::AgentReport::*room_of)() const, uint64_t per_server) {
   uint64_t room = 0, servers_that_fit = 0;
@@ -70,7 +77,9 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
   const Duration patience = request.agents == 0 ? kAgentPatience : kCountedAgentPatience;
   std::string said;
   for (size_t seen = 0;;) {
-    NJ_ASSIGN_OR_RETURN(std::vector<pb::AgentRecord> agents, store.LiveAgents());
+    NJ_ASSIGN_OR_RETURN(LiveAgentList live, store.LiveAgents());
+    if (live.ours.empty() && live.strangers > 0) return WrongSecret(request);
+    std::vector<pb::AgentRecord>& agents = live.ours;
     std::erase_if(agents, [](const pb::AgentRecord& agent) { return agent.machine().draining(); });
     Offer offer;
     for (pb::AgentRecord& agent : agents) {
@@ -83,6 +92,8 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
     // Once it has had to wait, it also waits until no more are arriving.
     if (lacking.empty() && (said.empty() || agents.size() <= seen)) return offer;
     if (!lacking.empty() && Time::clock::now() - start > patience) {
+      if (live.strangers > 0) return WrongSecret(request);
+      NJ_RETURN_IF_ERROR(store.CheckHasRoom());
       return absl::FailedPreconditionError(absl::StrCat(lacking, ". Run `nightjar agent --store ",
                                                         request.store,
                                                         " --state DIR` on each machine"));
@@ -93,6 +104,17 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
     seen = agents.size();
     std::this_thread::sleep_for(500ms);
   }
+}
+
+absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request) {
+  const auto current = store.ReadCurrent();
+  if (current.ok() && current->exists()) return absl::OkStatus();
+  if (!absl::IsUnauthenticated(current.status())) NJ_RETURN_IF_ERROR(current.status());
+  // An agent adopts an earlier release's job before it registers.
+  if (!current.ok()) NJ_RETURN_IF_ERROR(AwaitAgents(store, request).status());
+  NJ_ASSIGN_OR_RETURN(const LiveAgentList live, store.LiveAgents());
+  if (live.strangers > 0 && live.strangers >= live.ours.size()) return WrongSecret(request);
+  return store.DiscardCurrent(/*even_unfinished=*/request.fresh);
 }
 
 Capacity CapacityOf(const Offer& offer) {

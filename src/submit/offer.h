@@ -15,6 +15,10 @@ using Offer = std::vector<pb::AgentReport>;
 // Agents may still be starting, so this waits a while for enough of them, and says so on stderr.
 absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& request);
 
+// Fails, and changes nothing, unless the secret is the cluster's: that of its current job, or else
+// that of most of its agents. Then clears away a current job that was written without it.
+absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request);
+
 Capacity CapacityOf(const Offer& offer);
 
 // Refuses a job whose copies cannot fit in the servers' memory or on their disks. Sparse matrices

@@ -1,12 +1,14 @@
 #include "submit/submit.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
 #include <xxhash.h>
 
 #include "master/master.h"
 #include "model_io/export.h"
 #include "model_io/manifest.h"
 #include "model_io/warm_start.h"
+#include "os/logins.h"
 #include "os/machine.h"
 #include "submit/offer.h"
 
@@ -20,6 +22,7 @@ struct Input {
   InputSurvey train;
   InputSurvey eval;
   uint64_t digest = 0;
+  uint64_t digest_with_logins = 0;  // What a record of version 1 holds.
 };
 
 absl::StatusOr<Input> Survey(const JobOptions& options) {
@@ -34,8 +37,12 @@ absl::StatusOr<Input> Survey(const JobOptions& options) {
   }
   for (const InputSurvey* survey : {&input.train, &input.eval}) {
     for (const BlobInfo& file : survey->files) {
-      const std::string line = absl::StrCat(file.url, " ", file.size, " ", file.version);
-      input.digest = XXH3_64bits_withSeed(line.data(), line.size(), input.digest);
+      const auto add = [&](const std::string& url, uint64_t& digest) {
+        const std::string line = absl::StrCat(url, " ", file.size, " ", file.version);
+        digest = XXH3_64bits_withSeed(line.data(), line.size(), digest);
+      };
+      add(file.url, input.digest);
+      add(WithLogin(file.url), input.digest_with_logins);
     }
   }
   return input;
@@ -59,13 +66,21 @@ absl::Status CheckOutHoldsOnlyAModel(const std::string& out) {
   return absl::OkStatus();
 }
 
+// A record of version 1 may have logins in its URLs.
+bool IsSameValue(const std::string& stored, const std::string& given) {
+  const auto words = [](const std::string& text) -> std::vector<std::string> {
+    return absl::StrSplit(text, ' ');
+  };
+  return std::ranges::equal(words(stored), words(given), {}, WithoutLogin, WithoutLogin);
+}
+
 // Empty if there is none.
 std::string FirstDifference(const pb::JobRecord& stored, const JobRequest& request) {
   const std::map<std::string, std::string> before(stored.options().begin(), stored.options().end());
   for (const auto* options : {&before, &request.given}) {
     for (const auto& [name, value] : *options) {
       if (!before.contains(name) || !request.given.contains(name) ||
-          before.at(name) != request.given.at(name)) {
+          !IsSameValue(before.at(name), request.given.at(name))) {
         return absl::StrCat("another '", name, "'");
       }
     }
@@ -81,12 +96,13 @@ class Submitter {
       : request_(request), store_(store), local_(local) {}
 
   absl::StatusOr<Submission> Run() {
+    if (!local_) NJ_RETURN_IF_ERROR(CheckMaySubmit(store_, request_));
     NJ_ASSIGN_OR_RETURN(current_, store_.ReadCurrent());
     if (request_.fresh) return SubmitNew();
     const pb::CurrentJob& current = current_.record;
     NJ_ASSIGN_OR_RETURN(auto master, store_.ReadMaster(current.job()));
     if (local_) {
-      NJ_RETURN_IF_ERROR(local_->CheckStoreIsNotOlder(current.job(), master.record.sequence()));
+      NJ_RETURN_IF_ERROR(local_->CheckStoreIsNotOlder(current.job(), master.sequence()));
     }
     if (!current_.exists()) return SubmitNew();
 
@@ -95,7 +111,8 @@ class Submitter {
     if (difference.empty()) {
       if (!local_ && !current.ended()) return Submission{Submission::kAttached, stored.spec()};
       NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
-      if (input_->digest == stored.input_digest()) return Repeat(stored.spec(), std::move(master));
+      const uint64_t digest = stored.version() == 1 ? input_->digest_with_logins : input_->digest;
+      if (digest == stored.input_digest()) return Repeat(stored.spec(), std::move(master));
       difference = "other input files";
     }
     const bool named_place = !request_.state.empty() || !request_.store.empty();
@@ -106,22 +123,21 @@ class Submitter {
   }
 
  private:
-  absl::StatusOr<Submission> Repeat(const pb::JobSpec& job, Stored<pb::MasterRecord> master) {
+  absl::StatusOr<Submission> Repeat(const pb::JobSpec& job, MasterLog master) {
     if (current_.record.succeeded()) {
       // Nothing here could tell whether a custom worker's code has changed.
       const bool same = job.model() != pb::JobSpec::CUSTOM && IsPublished(job);
       return same ? Submission{Submission::kFinished, job} : SubmitNew();
     }
-    NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, UnpackState(master.record));
+    NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, master.State());
     const pb::JobStatus::State last = state ? DescribeJob(*state).state() : pb::JobStatus::STARTING;
     if (state && HasEnded(last) && last != pb::JobStatus::SUCCEEDED) {
       ReopenJob(*state);
-      PackState(*state, master.record);
-      master.record.set_sequence(master.record.sequence() + 1);
-      NJ_RETURN_IF_ERROR(store_.SwapMaster(job.id(), master.version, master.record).status());
+      NJ_RETURN_IF_ERROR(master.Save(master.attempt(), *state));
     }
     pb::CurrentJob current = current_.record;
     current.set_run(current.run() + 1);
+    current.set_logins(ExportLogins(store_.secret()));
     current.clear_ended();
     current.clear_abandoned();
     current.clear_agent();
@@ -195,6 +211,7 @@ class Submitter {
       }
       current.Clear();
       current.set_job(job.id());
+      current.set_logins(ExportLogins(store_.secret()));
       current.set_agents(static_cast<uint32_t>(agents));
       current.set_report_interval_ms(job.report_interval_ms());
       current.set_custom_worker(job.model() == pb::JobSpec::CUSTOM);

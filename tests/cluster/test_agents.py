@@ -127,11 +127,11 @@ def test_agents_keep_to_their_roles(lab, etcd, counted):
 
 
 def test_master_that_no_other_agent_can_reach_is_replaced(lab, etcd, counted):
-    outcast = lab.agent(etcd.url, "outcast", roles="master", secret_file="another-secret")
+    # It listens on one loopback address, and tells the others to dial another.
+    outcast = lab.agent(etcd.url, "outcast", roles="master", listen="127.0.0.1", host="127.0.0.2")
     start_agents(lab, etcd, 3, roles="server,worker")
     job = lab.train(store=etcd.url, agents=4, **counted.options())
-    assert job.process.wait() == 1 and "another secret" in job.process.output
+    wait_until(lambda: "started master attempt 1" in outcast.output, "the first master")
     lab.agent(etcd.url, "deputy", roles="master")
-    wait_until(lambda: (job.status() or {}).get("state") == "succeeded", "the job to succeed")
-    assert "started master attempt 1" in outcast.output
-    counted.check(lab.train(store=etcd.url, **counted.options()))
+    counted.check(job)
+    assert job.status()["master"]["attempt"] > 1
