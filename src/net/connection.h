@@ -41,6 +41,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionId id() const { return id_; }
   const std::string& peer() const { return peer_; }
   size_t unsent_bytes() const { return unsent_.size(); }
+  size_t partial_frame_bytes() const { return reader_.partial_bytes(); }
   // The node dialled it or has had a frame from it, and so must be told when it closes.
   bool known_to_node() const { return known_to_node_; }
   bool low_priority() const { return low_priority_; }

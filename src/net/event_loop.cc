@@ -115,6 +115,11 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
     return unsent;
   }
 
+  size_t PartialFrameBytes(ConnectionId id) const override {
+    const Connection* connection = Find(id);
+    return connection != nullptr ? connection->partial_frame_bytes() : 0;
+  }
+
  private:
   struct Watched {
     asio::posix::stream_descriptor descriptor;

@@ -22,6 +22,7 @@ class FrameReader {
   std::span<char> Gap() { return {unfinished_.data() + filled_, unfinished_.size() - filled_}; }
   // `count` bytes arrived, in Gap() and then in `scratch`, which is aligned to 8 bytes.
   absl::Status Received(size_t count, const char* scratch, Deliver deliver);
+  size_t partial_bytes() const { return filled_; }
 
  private:
   absl::Status Keep(ByteView start);

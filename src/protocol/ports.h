@@ -40,6 +40,9 @@ class Network {
   // A hint: when the node cannot keep up, this connection waits its turn behind all other work.
   virtual void LowerPriority(ConnectionId /*connection*/) {}
   virtual size_t UnsentBytes(ConnectionId connection) const = 0;
+  // How much has arrived of a frame that is not yet whole. On a slow link, this shows that the peer
+  // is alive long before the frame does.
+  virtual size_t PartialFrameBytes(ConnectionId /*connection*/) const { return 0; }
 };
 
 // A state machine. All calls come from one thread at a time.

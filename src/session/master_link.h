@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "base/jitter.h"
 #include "protocol/control.h"
-#include "session/retry.h"
 
 namespace nightjar {
 

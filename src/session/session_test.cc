@@ -180,7 +180,7 @@ TEST_F(SessionTest, ResendsToANewPrimaryAndIgnoresAStalePlacement) {
   EXPECT_THAT(Sent(), ElementsAre("s1 hello0"));
   Tell("s1", WelcomeAfter(0, std::span(kSteps, 1), 3));
   EXPECT_THAT(Sent(), ElementsAre("s1 step1 ack", "s1 step2 read1"));
-  EXPECT_THAT(dialled_, ElementsAre("master", "s0", "s1"));
+  EXPECT_THAT(dialled_, ElementsAre("master", "s0", "s1", "s1"));  // One for each shard.
 }
 
 TEST_F(SessionTest, ReportsLostStepsButNotADeposedPrimary) {

@@ -40,16 +40,16 @@ void ShardLink::Configure(Time now, const pb::ShardConfig& config) {
   hello_at_ = now;
 }
 
-void ShardLink::SayHello(Time now, ConnectionId connection) {
+void ShardLink::SayHello(Time now, const std::string& address) {
   pb::Control message;
   *message.mutable_hello() = hello_;
-  SendControl(network_, connection, message);
-  connection_ = connection;
+  connection_ = network_.Connect(address);
+  SendControl(network_, connection_, message);
   probe_at_ = now + jitter_.Around(kProbeInterval);
 }
 
 void ShardLink::Retry(Time now) {
-  connection_ = 0;
+  if (connection_ != 0) network_.Close(std::exchange(connection_, 0));
   welcomed_ = false;
   unanswered_probes_ = 0;
   hello_at_ = now + jitter_.Backoff(failures_);

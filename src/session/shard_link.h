@@ -1,11 +1,12 @@
-// A worker's conversation with one shard's primary.
+// A worker's conversation with one shard's primary. It has a connection of its own, even when one
+// server leads two shards, so that back-pressure from one shard never holds up the other.
 #pragma once
 
 #include <optional>
 
+#include "base/jitter.h"
 #include "protocol/control.h"
 #include "session/outbox.h"
-#include "session/retry.h"
 
 namespace nightjar {
 
@@ -23,8 +24,8 @@ class ShardLink {
   // Ignores a configuration that is not newer than the one it has.
   void Configure(Time now, const pb::ShardConfig& config);
   Time hello_at() const { return hello_at_; }
-  void SayHello(Time now, ConnectionId connection);
-  // The connection broke or the primary refused: say Hello again after a while.
+  void SayHello(Time now, const std::string& address);
+  // Closes the connection. The next Hello is due after a delay that grows with each failure.
   void Retry(Time now);
 
   // Fails if the shard has lost steps that it acknowledged.

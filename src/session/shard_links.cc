@@ -3,7 +3,7 @@
 namespace nightjar {
 
 ShardLinks::ShardLinks(const SessionSetup& setup, Network& network, Outbox& outbox, Jitter& jitter)
-    : network_(network), servers_(setup.job.servers()) {
+    : servers_(setup.job.servers()) {
   pb::Hello hello;
   hello.set_job(setup.job.id());
   hello.set_task(setup.task);
@@ -25,7 +25,6 @@ void ShardLinks::OnPlacement(Time now, const pb::Placement& placement) {
     if (news.member().server() >= servers_.size()) continue;
     Server& server = servers_[news.member().server()];
     if (news.member().attempt() > server.attempt) {
-      Drop(now, server.connection);
       server = {news.member().attempt(), news.address()};
     } else if (news.member().attempt() == server.attempt && server.address.empty()) {
       server.address = news.address();
@@ -34,16 +33,8 @@ void ShardLinks::OnPlacement(Time now, const pb::Placement& placement) {
   for (const pb::ShardConfig& config : placement.shards()) {
     if (config.shard() < links_.size()) links_[config.shard()].Configure(now, config);
   }
-  CloseUnused(now);
-}
-
-void ShardLinks::CloseUnused(Time now) {
-  std::vector<bool> leads(servers_.size());
-  for (const ShardLink& link : links_) {
-    if (PrimaryOf(link) != nullptr) leads[link.config().primary().server()] = true;
-  }
-  for (ServerId id = 0; id < servers_.size(); ++id) {
-    if (!leads[id]) Drop(now, servers_[id].connection);
+  for (ShardLink& link : links_) {
+    if (link.connection() != 0 && PrimaryOf(link) == nullptr) link.Retry(now);
   }
 }
 
@@ -56,27 +47,20 @@ ShardLinks::Server* ShardLinks::PrimaryOf(const ShardLink& link) {
 
 void ShardLinks::Drop(Time now, ConnectionId connection) {
   if (connection == 0) return;
-  network_.Close(connection);
-  for (Server& server : servers_) {
-    if (server.connection == connection) server.connection = 0;
-  }
   for (ShardLink& link : links_) {
     if (link.connection() == connection) link.Retry(now);
   }
 }
 
 Time ShardLinks::Poll(Time now) {
-  for (const ShardLink& link : links_) {
-    if (link.mute()) Drop(now, link.connection());
-  }
   Time next = Time::max();
   for (ShardLink& link : links_) {
+    if (link.mute()) link.Retry(now);
     Server* server = link.connection() == 0 ? PrimaryOf(link) : nullptr;
     if (server != nullptr && now < link.hello_at()) {
       next = std::min(next, link.hello_at());
     } else if (server != nullptr) {
-      if (server->connection == 0) server->connection = network_.Connect(server->address);
-      link.SayHello(now, server->connection);
+      link.SayHello(now, server->address);
     }
     next = std::min(next, link.Poll(now));
   }

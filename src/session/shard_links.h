@@ -1,4 +1,4 @@
-// A worker's links to all shards, over one connection to each server that leads any.
+// A worker's links to all shards, and the addresses of the servers that lead them.
 #pragma once
 
 #include "session/session.h"
@@ -15,7 +15,7 @@ class ShardLinks {
   ShardLink* Find(ShardId shard, ConnectionId connection);
 
   void OnPlacement(Time now, const pb::Placement& placement);
-  // Closes the connection, and has its links try again.
+  // Closes the connection, and has its link try again.
   void Drop(Time now, ConnectionId connection);
   Time Poll(Time now);
 
@@ -23,14 +23,11 @@ class ShardLinks {
   struct Server {
     AttemptNumber attempt = 0;
     std::string address;
-    ConnectionId connection = 0;
   };
 
   // Null while the link's primary or its address is unknown.
   Server* PrimaryOf(const ShardLink& link);
-  void CloseUnused(Time now);
 
-  Network& network_;
   std::vector<Server> servers_;
   std::vector<ShardLink> links_;
 };

@@ -95,6 +95,8 @@ void Backup::Drop() {
 void Backup::Poll() {
   if (storage_.failed()) Drop();
   if (!stream_) return;
+  const size_t partial = context_.network.PartialFrameBytes(stream_->connection);
+  if (partial > std::exchange(stream_->partial_frame_bytes, partial)) last_heard_ = context_.now;
   pb::Replication message;
   if (stream_->phase == Phase::kOwesHistory && storage_.ready()) {
     stream_->phase = Phase::kSentHistory;
@@ -103,7 +105,9 @@ void Backup::Poll() {
   }
   const bool streaming = stream_->phase == Phase::kStreaming;
   const LogIndex synced = streaming ? storage_.synced() : 0;
-  if (synced != stream_->acknowledged || context_.now - stream_->last_sent >= kHeartbeatInterval) {
+  const bool heartbeat_due = context_.now - stream_->last_sent >= kHeartbeatInterval &&
+                             context_.network.UnsentBytes(stream_->connection) == 0;
+  if (synced != stream_->acknowledged || heartbeat_due) {
     stream_->acknowledged = synced;
     message.set_synced(synced);
     Reply(message);

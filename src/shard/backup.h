@@ -30,6 +30,7 @@ class Backup {
     LogIndex commit_index = 0;
     LogIndex acknowledged = 0;
     Time last_sent;
+    size_t partial_frame_bytes = 0;
   };
 
   bool Accepts(ConnectionId connection, uint64_t stream);

@@ -10,7 +10,13 @@ namespace {
 // How much may be sent and not yet acknowledged. This bounds the memory at both ends.
 constexpr size_t kWindowBytes = size_t{16} << 20;
 constexpr size_t kReadBytes = size_t{4} << 20;
-constexpr Duration kRetryDelay = 200ms;
+// The backup acknowledges whole pieces, so on a slow link large ones would look like no progress.
+constexpr size_t kSnapshotPieceBytes = size_t{1} << 20;
+constexpr Duration kRetryDelay = 150ms;
+constexpr Duration kLogKeptFor = 10s;
+// A backup is near if what it has yet to sync was sent this recently, or is this small.
+constexpr Duration kNearTime = 250ms;
+constexpr size_t kNearBytes = size_t{256} << 10;
 
 }  // namespace
 
@@ -22,7 +28,11 @@ BackupLink::BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t
       backup_(std::move(backup)),
       wants_fresh_snapshot_(joins),
       retry_at_(context.now),
-      last_heard_(context.now) {}
+      last_heard_(context.now),
+      progressed_at_(context.now),
+      log_kept_for_(kLogKeptFor) {
+  pace_.Allow(storage.SlackBytes());
+}
 
 BackupLink::~BackupLink() { Disconnect(); }
 
@@ -37,9 +47,42 @@ auto BackupLink::WhileOpen(Handler handler) {
   };
 }
 
-std::optional<LogIndex> BackupLink::needs_after() const {
-  if (phase_ == Phase::kDisconnected) return std::nullopt;
-  return sent_;
+std::optional<LogIndex> BackupLink::NeedsAfter() const {
+  const bool hung =
+      context_.now - progressed_at_ >= log_kept_for_ && sent_ < storage_.state().applied();
+  return phase_ == Phase::kDisconnected || hung ? std::nullopt : std::optional(sent_);
+}
+
+bool BackupLink::IsNear() const {
+  return phase_ == Phase::kStreaming && reached_commit_index_ &&
+         (unsynced_bytes_ <= kNearBytes || context_.now - unsynced_.front().sent_at <= kNearTime);
+}
+
+void BackupLink::Report(pb::CatchUp& report) const {
+  *report.mutable_member() = backup_;
+  report.set_phase(phase_ == Phase::kStreaming         ? pb::CatchUp::LOG
+                   : phase_ == Phase::kSendingSnapshot ? pb::CatchUp::SNAPSHOT
+                   : phase_ == Phase::kProbing         ? pb::CatchUp::LOADING
+                                                       : pb::CatchUp::CONNECTING);
+  uint64_t left = storage_.LogBytesAfter(sent_);
+  if (phase_ == Phase::kStreaming) left += unsynced_bytes_;
+  if (phase_ == Phase::kSendingSnapshot) {
+    left += std::max(storage_.state().weights->SnapshotBytes(), snapshot_sent_) - snapshot_written_;
+  }
+  report.set_bytes_left(left);
+  report.set_bytes_done(pace_.written());
+  report.set_idle_ms(context_.MillisSince(progressed_at_));
+}
+
+void BackupLink::Enter(Phase phase) {
+  phase_ = phase;
+  progressed_at_ = context_.now;
+  pace_.Suspend();
+}
+
+void BackupLink::OnWritten(uint64_t bytes) {
+  progressed_at_ = context_.now;
+  pace_.OnWritten(context_.now, bytes);
 }
 
 void BackupLink::Connect() {
@@ -52,8 +95,8 @@ void BackupLink::Connect() {
   // written while the joiner is still loading its own disk.
   if (std::exchange(wants_fresh_snapshot_, false)) storage_.RefreshSnapshot();
   connection_ = context_.network.Connect(known.address());
-  stream_ = context_.random();
-  phase_ = Phase::kProbing;
+  stream_ = context_.jitter.Next();
+  Enter(Phase::kProbing);
   sent_ = storage_.state().snapshot_index;
   pb::Replication message;
   pb::Probe& probe = *message.mutable_probe();
@@ -67,8 +110,9 @@ void BackupLink::Connect() {
 void BackupLink::Disconnect() {
   if (connection_ != 0) context_.network.Close(std::exchange(connection_, 0));
   phase_ = Phase::kDisconnected;
-  retry_at_ = context_.Jittered(kRetryDelay);
-  reading_ = near_ = false;
+  pace_.Suspend();
+  retry_at_ = context_.now + context_.jitter.Around(kRetryDelay);
+  reading_ = reached_commit_index_ = false;
   snapshot_.reset();
 }
 
@@ -81,13 +125,21 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
   if (message.has_closed()) return Disconnect();
   last_heard_ = context_.now;
   if (message.has_history() && phase_ == Phase::kProbing) OnHistory(message.history());
-  if (message.has_snapshot_written()) snapshot_written_ = message.snapshot_written();
-  if (message.has_synced() && phase_ == Phase::kStreaming) {
-    synced_ = std::max(synced_, std::min(message.synced(), sent_));
-    while (!unsynced_sizes_.empty() && sent_ - unsynced_sizes_.size() < synced_) {
-      unsynced_bytes_ -= unsynced_sizes_.front();
-      unsynced_sizes_.pop_front();
-    }
+  if (message.snapshot_written() > snapshot_written_ &&
+      message.snapshot_written() <= snapshot_sent_) {
+    OnWritten(message.snapshot_written() - snapshot_written_);
+    snapshot_written_ = message.snapshot_written();
+    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_) pace_.Suspend();
+  }
+  if (message.has_synced() && phase_ == Phase::kStreaming) OnSynced(message.synced());
+}
+
+void BackupLink::OnSynced(LogIndex index) {
+  synced_ = std::max(synced_, std::min(index, sent_));
+  while (!unsynced_.empty() && sent_ - unsynced_.size() < synced_) {
+    OnWritten(unsynced_.front().bytes);
+    unsynced_bytes_ -= unsynced_.front().bytes;
+    unsynced_.pop_front();
   }
 }
 
@@ -98,14 +150,16 @@ void BackupLink::OnHistory(const pb::TermHistory& history) {
                      (storage_.state().snapshot_index > 0 || storage_.snapshot_underway());
   if (common < storage_.dropped_through() || empty) {
     spdlog::info("shard {}: sending a snapshot to server {}", storage_.shard(), backup_.server());
-    phase_ = Phase::kSendingSnapshot;
+    // If an earlier snapshot was in vain, the backup may just take that long to load one.
+    if (snapshot_sent_ > 0) log_kept_for_ = std::min<Duration>(2 * log_kept_for_, 1h);
+    Enter(Phase::kSendingSnapshot);
     sent_ = storage_.state().snapshot_index;
     snapshot_sent_ = snapshot_written_ = 0;
     return;
   }
-  phase_ = Phase::kStreaming;
+  Enter(Phase::kStreaming);
   sent_ = common;
-  unsynced_sizes_.clear();
+  unsynced_.clear();
   unsynced_bytes_ = 0;
   pb::Replication message;
   message.set_keep_through(common);
@@ -127,21 +181,30 @@ void BackupLink::Poll() {
 void BackupLink::SendSnapshot() {
   if (reading_ || snapshot_sent_ - snapshot_written_ >= kWindowBytes) return;
   if (!snapshot_) {
+    progressed_at_ = context_.now;  // It is the backup that is kept waiting.
     if (storage_.snapshot_underway()) return storage_.RefreshSnapshot();
     sent_ = storage_.state().snapshot_index;
   }
   storage_.ReadSnapshot(snapshot_, kReadBytes, WhileOpen([this](ReplicaStorage::SnapshotRun run) {
                           if (!run.reader) return Disconnect();
-                          pb::Replication message;
-                          pb::SnapshotPiece& piece = *message.mutable_snapshot();
-                          piece.set_offset(snapshot_sent_);
-                          piece.set_data(std::string(run.records.view()));
-                          piece.set_last(run.last);
-                          Send(std::move(message));
-                          snapshot_sent_ += run.records.size();
+                          SendSnapshotPieces(run.records.view(), run.last);
                           snapshot_ = run.last ? nullptr : std::move(run.reader);
                           if (run.last) phase_ = Phase::kProbing;
                         }));
+}
+
+void BackupLink::SendSnapshotPieces(ByteView records, bool last) {
+  do {
+    const ByteView data = records.substr(0, kSnapshotPieceBytes);
+    records.remove_prefix(data.size());
+    pb::Replication message;
+    pb::SnapshotPiece& piece = *message.mutable_snapshot();
+    piece.set_offset(snapshot_sent_);
+    piece.set_data(std::string(data));
+    piece.set_last(last && records.empty());
+    Send(std::move(message));
+    snapshot_sent_ += data.size();
+  } while (!records.empty());
 }
 
 void BackupLink::SendEntries() {
@@ -157,17 +220,21 @@ void BackupLink::SendEntries() {
                        if (entries.empty()) return Disconnect();
                        for (const SharedBytes& entry : entries) SendEntry(entry);
                        // The log grows during each read, so its end at the start counts.
-                       near_ = near_ || sent_ >= wanted;
+                       reached_commit_index_ = sent_ >= wanted;
                      }));
   }
-  near_ = near_ || sent_ >= state.applied();
+  if (sent_ >= state.applied()) {
+    reached_commit_index_ = true;
+  } else if (unsynced_bytes_ >= kWindowBytes) {
+    reached_commit_index_ = false;
+  }
 }
 
 void BackupLink::SendEntry(const SharedBytes& entry) {
   const EntryFrameHeader header{storage_.shard(), stream_, storage_.state().applied()};
   context_.network.Send(connection_, FrameType::kEntry, AsBytes(std::span(&header, 1)), entry);
   ++sent_;
-  unsynced_sizes_.push_back(entry->size());
+  unsynced_.push_back({entry->size(), context_.now});
   unsynced_bytes_ += entry->size();
   last_sent_ = context_.now;
 }

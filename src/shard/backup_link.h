@@ -2,6 +2,7 @@
 // snapshot if the log after that is gone, and then streams entries.
 #pragma once
 
+#include "shard/catch_up_pace.h"
 #include "shard/replica_storage.h"
 
 namespace nightjar {
@@ -22,18 +23,28 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   // The backup has this primary's log on its disk up to here. Raft calls this the match index.
   LogIndex synced() const { return synced_; }
   // True if the backup is so close behind that commits can afford to wait for it.
-  bool is_near() const { return phase_ == Phase::kStreaming && near_; }
-  // The entries after this one are still to be sent. Nothing while it is disconnected.
-  std::optional<LogIndex> needs_after() const;
+  bool IsNear() const;
+  // The backup still needs the log after this entry. Nothing if it is disconnected or seems hung.
+  std::optional<LogIndex> NeedsAfter() const;
+  CatchUpPace& pace() { return pace_; }
+  void Report(pb::CatchUp& report) const;
   Time last_heard() const { return last_heard_; }
 
  private:
   enum class Phase { kDisconnected, kProbing, kSendingSnapshot, kStreaming };
+  struct Unsynced {
+    size_t bytes;
+    Time sent_at;
+  };
 
   void Connect();
   void Disconnect();
+  void Enter(Phase phase);
+  void OnWritten(uint64_t bytes);
+  void OnSynced(LogIndex index);
   void OnHistory(const pb::TermHistory& history);
   void SendSnapshot();
+  void SendSnapshotPieces(ByteView records, bool last);
   void SendEntries();
   void SendEntry(const SharedBytes& entry);
   void Send(pb::Replication message);
@@ -54,11 +65,15 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   Time last_sent_;
   Time last_heard_;
   bool reading_ = false;
-  bool near_ = false;
 
+  CatchUpPace pace_;
+  Time progressed_at_;
+  Duration log_kept_for_;  // How long the log is kept for a backup that makes no progress.
+
+  bool reached_commit_index_ = false;  // It was sent all that was committed a moment ago.
   LogIndex sent_ = 0;
   LogIndex synced_ = 0;
-  std::deque<size_t> unsynced_sizes_;  // Of the unacknowledged entries, the last being sent_.
+  std::deque<Unsynced> unsynced_;  // The last of them is entry sent_.
   size_t unsynced_bytes_ = 0;
 
   std::shared_ptr<SnapshotReader> snapshot_;

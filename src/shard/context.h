@@ -1,8 +1,7 @@
 // What all parts of one server share.
 #pragma once
 
-#include <random>
-
+#include "base/jitter.h"
 #include "protocol/control.h"
 #include "shard/server.h"
 
@@ -16,7 +15,7 @@ struct ServerContext {
   Network& network;
   Disk& disk;
   Background& background;
-  std::mt19937_64 random;
+  Jitter jitter{setup.seed};
   std::vector<pb::ServerAddress> servers;
   // Does not advance while the process is paused, so a server that wakes up does not report the
   // others as silent.
@@ -35,9 +34,7 @@ struct ServerContext {
     member.set_attempt(setup.attempt);
     return member;
   }
-  // A random time between half of `delay` and all of it from now.
-  Time Jittered(Duration delay) { return now + delay / 2 + delay * (random() % 512) / 1024; }
-  uint32_t MillisSince(Time then) const { return static_cast<uint32_t>((now - then) / 1ms); }
+  uint32_t MillisSince(Time then) const { return ToMilliseconds(now - then); }
   void AddSilence(google::protobuf::RepeatedPtrField<pb::Silence>& list, uint32_t id,
                   AttemptNumber attempt, Time last_heard) const {
     pb::Silence& silence = *list.Add();

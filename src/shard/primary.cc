@@ -10,6 +10,8 @@ namespace {
 // Reads that become allowed together are answered a few at a time, between other work.
 constexpr uint64_t kKeysAnsweredInOnePoll = 100'000;
 constexpr Duration kQuietTask = 750ms;
+// Even the slowest joiner lets each worker send a step this often.
+constexpr Duration kLongestYield = 5s;
 
 Ledger::Objection Invalid(const absl::Status& status) {
   return {pb::Refusal::INVALID, std::string(status.message())};
@@ -36,6 +38,7 @@ Primary::Primary(ServerContext& context, ReplicaStorage& storage, const pb::Shar
       replicator_(context, storage, config),
       tip_(std::move(tip)),
       gate_(context, committed()),
+      replies_(context),
       last_heard_(tip_.tasks(), context.now) {}
 
 void Primary::StepDown() {
@@ -96,10 +99,18 @@ bool Primary::OnRequest(ConnectionId connection, uint32_t flags, ByteView step, 
   last_heard_[session.task] = context_.now;
   if (!step.empty() && !OnStep(session, step)) return false;
   if (!read.empty() && !session.refused && !OnRead(session, read)) return false;
-  if ((flags & kAcknowledge) != 0 || (step.empty() && read.empty())) {
-    AfterCommit(session.last_push, session, [this](Session& asking) { Reply(asking); });
-  }
+  if ((flags & kAcknowledge) != 0 || (step.empty() && read.empty())) Acknowledge(session);
   return true;
+}
+
+// One acknowledgement serves all requests that wait for the same entry, so a worker's probes do not
+// pile up while commits are stuck.
+void Primary::Acknowledge(Session& session) {
+  if (std::exchange(session.acknowledge_after, session.last_push) == session.last_push) return;
+  AfterCommit(session.last_push, session, [this](Session& asking) {
+    asking.acknowledge_after.reset();
+    Reply(asking);
+  });
 }
 
 bool Primary::OnStep(Session& session, ByteView bytes) {
@@ -122,10 +133,9 @@ bool Primary::OnStep(Session& session, ByteView bytes) {
   replicator_.AddStep(step_);
   tip_.Record(step_);
   keys_ += CountKeys(step_.sections);
-  // Pausing the sender cannot deadlock, because committing the queued steps needs no worker.
-  if (replicator_.uncommitted_bytes() > context_.setup.uncommitted_bytes_limit) {
-    throttled_.insert(session.connection);
-    context_.network.SetReading(session.connection, false);
+  if (replicator_.uncommitted_bytes() > context_.setup.uncommitted_bytes_limit ||
+      replicator_.YieldsToJoiner()) {
+    Pause(session);
   }
   return true;
 }
@@ -138,7 +148,8 @@ bool Primary::OnRead(Session& session, ByteView bytes) {
     return false;
   }
   absl::Status checked = storage_.state().weights->Check(read_sections_);
-  if (ReplyBytes(context_.job(), read_sections_) > kMaxStepBytes + sizeof(ReplyHeader)) {
+  const size_t reply_bytes = ReplyBytes(context_.job(), read_sections_);
+  if (reply_bytes > kMaxStepBytes + sizeof(ReplyHeader)) {
     checked = absl::InvalidArgumentError("the read is too large");
   }
   if (!checked.ok()) {
@@ -146,7 +157,8 @@ bool Primary::OnRead(Session& session, ByteView bytes) {
     return true;
   }
   if (std::ranges::count(session.open_reads, header->id) > 0) return true;
-  if (std::ranges::all_of(read_sections_, [&](const Section& s) { return gate_.Allows(s); })) {
+  if (std::ranges::all_of(read_sections_, [&](const Section& s) { return gate_.Allows(s); }) &&
+      replies_.HasRoom(session.connection, reply_bytes)) {
     Reply(session, header->id);
     return true;
   }
@@ -156,6 +168,7 @@ bool Primary::OnRead(Session& session, ByteView bytes) {
               session.id,
               header->id,
               context_.now,
+              reply_bytes,
               {read_sections_.begin(), read_sections_.end()}},
              reader.rest());
   return true;
@@ -176,16 +189,24 @@ void Primary::Reply(const Session& session, uint64_t read, Duration parked) {
     values.Reserve(ReplyBytes(context_.job(), read_sections_));
     storage_.state().weights->Read(read_sections_, values);
     keys_ += CountKeys(read_sections_);
+    replies_.OnSent(session.connection, values.size());
     body = Share(std::move(values));
   }
   context_.network.Send(session.connection, FrameType::kReply, AsBytes(std::span(&header, 1)),
                         std::move(body));
 }
 
-void Primary::AnswerAllowedReads() {
+bool Primary::AnswerAllowedReads() {
+  for (const ConnectionId connection : replies_.Poll()) {
+    context_.network.Close(connection);
+    OnClosed(connection);
+  }
+  const auto has_room = [this](const ParkedRead& read) {
+    return replies_.HasRoom(read.connection, read.reply_bytes);
+  };
   for (const uint64_t start = keys_; keys_ - start < kKeysAnsweredInOnePoll;) {
-    const std::optional<ParkedRead> read = gate_.TakeAllowed();
-    if (!read) return;
+    const std::optional<ParkedRead> read = gate_.TakeAllowed(has_room);
+    if (!read) return false;
     Session* session = Find(read->connection, read->session);
     if (session == nullptr) continue;
     std::erase(session->open_reads, read->id);
@@ -202,6 +223,7 @@ void Primary::AnswerAllowedReads() {
     message.mutable_read_again()->set_read(read->id);
     context_.Send(session->connection, message);
   }
+  return true;
 }
 
 // The refusal waits for a commit, because its reason may be a change that is not committed yet.
@@ -259,11 +281,41 @@ void Primary::EndSupersededSessions() {
   }
 }
 
+// This cannot deadlock, because neither commits nor joiners need anything from a worker.
+void Primary::Pause(const Session& session) {
+  if (paused_.empty()) {
+    paused_since_ = context_.now;
+    heartbeat_at_ = context_.now + kHeartbeatInterval;
+  }
+  paused_.emplace(session.connection, session.task);
+  context_.network.SetReading(session.connection, false);
+}
+
+void Primary::ReviewPause() {
+  if (paused_.empty()) return;
+  const bool yields = replicator_.YieldsToJoiner() && context_.now - paused_since_ < kLongestYield;
+  if (!yields && replicator_.uncommitted_bytes() <= context_.setup.uncommitted_bytes_limit / 2) {
+    return ResumeReading();
+  }
+  if (context_.now < heartbeat_at_) return;
+  // A paused worker's probes go unread. Without a heartbeat it would report this server as
+  // unreachable, then dial again and resend all its steps.
+  heartbeat_at_ = context_.now + kHeartbeatInterval;
+  std::erase_if(paused_, [this](const auto& paused) {
+    const auto session = sessions_.find(paused.first);
+    if (session == sessions_.end()) {
+      context_.network.SetReading(paused.first, true);  // Or its end would never be noticed.
+      return true;
+    }
+    if (context_.network.UnsentBytes(paused.first) == 0) Reply(session->second);
+    return false;
+  });
+}
+
 void Primary::ResumeReading() {
-  for (const ConnectionId connection : std::exchange(throttled_, {})) {
+  for (const auto& [connection, task] : std::exchange(paused_, {})) {
     context_.network.SetReading(connection, true);
-    const auto found = sessions_.find(connection);
-    if (found != sessions_.end()) last_heard_[found->second.task] = context_.now;
+    last_heard_[task] = context_.now;
   }
 }
 
@@ -283,12 +335,10 @@ bool Primary::Poll() {
     answers_.extract(answers_.begin()).mapped()();
   }
   if (applied != before) gate_.Recheck();
-  AnswerAllowedReads();
-  if (replicator_.uncommitted_bytes() <= context_.setup.uncommitted_bytes_limit / 2) {
-    ResumeReading();
-  }
-  replicator_.Poll(!answers_.empty() || !throttled_.empty() || TipOpensGate());
-  return gate_.has_allowed();
+  const bool more = AnswerAllowedReads();
+  ReviewPause();
+  replicator_.Poll(!answers_.empty() || !paused_.empty() || TipOpensGate());
+  return more;
 }
 
 void Primary::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
@@ -300,9 +350,13 @@ void Primary::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
   replica.set_keys(keys_);
   replica.set_retired_tasks(committed().retired_tasks());
   replica.set_parked_reads(static_cast<uint32_t>(gate_.waiting()));
-  report.set_queued_bytes(report.queued_bytes() + replicator_.uncommitted_bytes());
+  replica.set_back_pressure(!paused_.empty());
+  report.set_queued_bytes(report.queued_bytes() + replicator_.uncommitted_bytes() +
+                          replies_.unsent_bytes());
   const std::vector<TaskIndex> holding = gate_.HoldingTasks();
   replica.mutable_holding_tasks()->Add(holding.begin(), holding.end());
+  std::vector<bool> paused(tip_.tasks());
+  for (const auto& [connection, task] : paused_) paused[task] = true;
   for (TaskIndex task = 0; task < tip_.tasks(); ++task) {
     // A quiet task that has fallen behind is reported even before reads wait for it, so that the
     // master can replace it before the job stalls.
@@ -310,7 +364,7 @@ void Primary::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
     const bool holds = std::ranges::binary_search(holding, task);
     if (!dropping && !holds) continue;
     // A task whose steps are still on their way here is not the one that is late.
-    if (tip_.steps(task) != committed().steps(task) || !throttled_.empty()) continue;
+    if (tip_.steps(task) != committed().steps(task) || paused[task]) continue;
     context_.AddSilence(*report.mutable_silent_tasks(), task, tip_.attempt(task),
                         last_heard_[task]);
     report.mutable_silent_tasks()->rbegin()->set_early(!holds);

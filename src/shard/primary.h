@@ -4,10 +4,10 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "shard/read_gate.h"
 #include "shard/replicator.h"
+#include "shard/reply_budget.h"
 
 namespace nightjar {
 
@@ -38,7 +38,8 @@ class Primary {
     AttemptNumber attempt;
     bool welcomed = false;
     bool refused = false;
-    LogIndex last_push = 0;  // The entry whose commit saves its newest step.
+    LogIndex last_push = 0;                     // The entry whose commit saves its newest step.
+    std::optional<LogIndex> acknowledge_after;  // An acknowledgement waits for this entry.
     std::vector<uint64_t> open_reads;
   };
 
@@ -51,10 +52,14 @@ class Primary {
   bool OnStep(Session& session, ByteView bytes);
   bool OnRead(Session& session, ByteView bytes);
   void Reply(const Session& session, uint64_t read = 0, Duration parked = {});
-  void AnswerAllowedReads();
+  void Acknowledge(Session& session);
+  // True if it stopped early, to let other work run.
+  bool AnswerAllowedReads();
   void Refuse(Session& session, const Ledger::Objection& objection, StepNumber step = 0);
   void EndSession(const Session& session, const Ledger::Objection& objection, StepNumber step = 0);
   void EndSupersededSessions();
+  void Pause(const Session& session);
+  void ReviewPause();
   void ResumeReading();
   bool TipOpensGate() const;
   const Ledger& committed() const { return storage_.state().ledger; }
@@ -64,11 +69,15 @@ class Primary {
   Replicator replicator_;
   Ledger tip_;
   ReadGate gate_;
+  ReplyBudget replies_;
 
   std::map<ConnectionId, Session> sessions_;
   uint64_t next_session_ = 1;
   std::multimap<LogIndex, std::function<void()>> answers_;
-  std::set<ConnectionId> throttled_;
+  // Back-pressure: the connections that are not being read, with their tasks.
+  std::map<ConnectionId, TaskIndex> paused_;
+  Time paused_since_;
+  Time heartbeat_at_;
   std::vector<Time> last_heard_;  // For each task.
   uint64_t keys_ = 0;
 

@@ -42,21 +42,25 @@ void ReadGate::Recheck() {
   }
 }
 
-std::optional<ParkedRead> ReadGate::TakeAllowed() {
-  if (allowed_.empty()) return std::nullopt;
-  ParkedRead read = std::move(allowed_.front());
-  allowed_.pop_front();
+std::optional<ParkedRead> ReadGate::TakeAllowed(
+    absl::FunctionRef<bool(const ParkedRead&)> has_room) {
+  const auto found = std::ranges::find_if(allowed_, has_room);
+  if (found == allowed_.end()) return std::nullopt;
+  ParkedRead read = std::move(*found);
+  allowed_.erase(found);
   Refund(read);
   return read;
 }
 
 void ReadGate::Forget(uint64_t session) {
+  const auto forget = [&](const ParkedRead& read) {
+    if (read.session == session) Refund(read);
+    return read.session == session;
+  };
   for (auto& reads : parked_) {
-    waiting_ -= std::erase_if(reads, [&](const auto& entry) {
-      if (entry.second.session == session) Refund(entry.second);
-      return entry.second.session == session;
-    });
+    waiting_ -= std::erase_if(reads, [&](const auto& entry) { return forget(entry.second); });
   }
+  std::erase_if(allowed_, forget);
 }
 
 std::vector<TaskIndex> ReadGate::HoldingTasks() const {

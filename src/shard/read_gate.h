@@ -1,6 +1,8 @@
 // Enforces the staleness bound: a read is parked until every task's committed clock is high enough.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 
@@ -14,6 +16,7 @@ struct ParkedRead {
   uint64_t session = 0;
   uint64_t id = 0;
   Time arrived;
+  size_t reply_bytes = 0;
   std::vector<SectionHeader> needs;
   std::optional<Bytes> sections;  // Absent if there was no room. The worker then sends it again.
 };
@@ -32,10 +35,10 @@ class ReadGate {
   void Park(ParkedRead read, ByteView sections);
   // Call when the ledger has changed.
   void Recheck();
-  std::optional<ParkedRead> TakeAllowed();
+  // Takes the oldest read that the bound allows and `has_room` accepts.
+  std::optional<ParkedRead> TakeAllowed(absl::FunctionRef<bool(const ParkedRead&)> has_room);
   void Forget(uint64_t session);
 
-  bool has_allowed() const { return !allowed_.empty(); }
   size_t waiting() const { return waiting_; }
   // The tasks that keep the next reads waiting.
   std::vector<TaskIndex> HoldingTasks() const;

@@ -5,6 +5,11 @@
 #include "shard/term_history.h"
 
 namespace nightjar {
+namespace {
+
+constexpr size_t kMostEarlyFences = 64;
+
+}  // namespace
 
 void Replica::Configure(const pb::ShardConfig& config) {
   if (config.epoch() <= config_.epoch()) return;
@@ -70,7 +75,10 @@ void Replica::OnHello(ConnectionId connection, const pb::Hello& hello) {
 
 void Replica::OnFence(ConnectionId connection, const pb::Fence& fence) {
   if (primary_) return primary_->OnFence(connection, fence);
-  if (Appointed() && !storage_.failed()) early_fences_.emplace_back(connection, fence);
+  // The master repeats a fence until it is answered, so those beyond the limit are only delayed.
+  if (Appointed() && !storage_.failed() && early_fences_.size() < kMostEarlyFences) {
+    early_fences_.emplace_back(connection, fence);
+  }
 }
 
 void Replica::OnExportOrder() {

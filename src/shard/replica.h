@@ -24,7 +24,7 @@ class Replica {
   // True if it has more to do at once.
   bool Poll();
   void Report(pb::ServerReport& report) const;
-  bool snapshot_underway() const { return storage_.snapshot_underway(); }
+  const ReplicaStorage& storage() const { return storage_; }
 
  private:
   bool Appointed() const;

@@ -20,7 +20,7 @@ uint64_t LeastSnapshotLog(const pb::JobSpec& job) {
 ReplicaStorage::ReplicaStorage(ServerContext& context, ShardId shard)
     : context_(context),
       shard_(shard),
-      snapshot_stagger_(1 + static_cast<double>(context.random() % 256) / 1024),
+      snapshot_stagger_(1 + static_cast<double>(context.jitter.Next() % 256) / 1024),
       log_files_(context.disk, {context.job().id(), shard}, LeastSnapshotLog(context.job()) / 4),
       snapshot_file_(context.disk, {context.job().id(), shard}) {
   Load();
@@ -36,6 +36,7 @@ void ReplicaStorage::OnDisk(std::function<absl::Status()> work, std::function<vo
         *status = disk_status_;
       },
       [this, status, generation = generation_, done = std::move(done)] {
+        waiting_for_disk_since_.reset();
         if (!status->ok()) Fail(*status);
         if (!failed_ && generation == generation_ && done) done();
       });
@@ -91,6 +92,19 @@ void ReplicaStorage::Load() {
       });
 }
 
+void ReplicaStorage::Append(SharedBytes entry) {
+  mean_entry_bytes_ = (mean_entry_bytes_ * 31 + entry->size()) / 32;
+  state_->Append(std::move(entry));
+}
+
+uint64_t ReplicaStorage::LogBytesAfter(LogIndex index) const {
+  return (state_->last() - index) * mean_entry_bytes_;
+}
+
+Duration ReplicaStorage::DiskWait() const {
+  return ready() ? context_.now - waiting_for_disk_since_.value_or(context_.now) : Duration{};
+}
+
 void ReplicaStorage::KeepThrough(LogIndex index) {
   if (index >= state_->last()) return;
   if (index < state_->applied()) {
@@ -116,6 +130,7 @@ void ReplicaStorage::Commit(LogIndex index, std::optional<uint64_t> own_term) {
 
 void ReplicaStorage::Poll() {
   if (!ready()) return;
+  if (synced_ < state_->last() && !waiting_for_disk_since_) waiting_for_disk_since_ = context_.now;
   if (!writing_through_ && synced_ < state_->last() && !SnapshotIsBehind()) WriteLog();
   if (!snapshot_writing_ && lent_weights_.expired() &&
       (snapshot_underway_ ? SnapshotPieceIsDue() : SnapshotIsDue())) {
@@ -141,26 +156,25 @@ bool ReplicaStorage::SnapshotIsDue() const {
          log_bytes > 1.5 * static_cast<double>(state_->weights->SnapshotBytes());
 }
 
-// The amount of log, or of old rows kept for a snapshot, that counts as small for this shard.
-uint64_t ReplicaStorage::SnapshotSlackBytes() const {
+uint64_t ReplicaStorage::SlackBytes() const {
   return std::max(state_->weights->SnapshotBytes(), LeastSnapshotLog(context_.job())) / 4;
 }
 
 void ReplicaStorage::RefreshSnapshot() {
-  snapshot_hurried_ = snapshot_underway_ || state_->bytes_since_snapshot > SnapshotSlackBytes();
+  snapshot_hurried_ = snapshot_underway_ || state_->bytes_since_snapshot > SlackBytes();
 }
 
 bool ReplicaStorage::SnapshotPieceIsDue() const {
   return files_damaged_ || snapshot_hurried_ || context_.now >= snapshot_piece_at_ ||
          snapshot_pieces_ * kSnapshotWriteBytes <
              kSnapshotBytesPerLogByte * state_->bytes_since_snapshot ||
-         state_->weights->UndoBytes() > SnapshotSlackBytes() / 2;
+         state_->weights->UndoBytes() > SlackBytes() / 2;
 }
 
 // A step that changes a row before the snapshot has reached it leaves the old row in memory. When
 // too many pile up, log writes pause: no more steps get applied, and the snapshot has the disk.
 bool ReplicaStorage::SnapshotIsBehind() const {
-  return snapshot_underway() && state_->weights->UndoBytes() > SnapshotSlackBytes();
+  return snapshot_underway() && state_->weights->UndoBytes() > SlackBytes();
 }
 
 void ReplicaStorage::ContinueSnapshot() {
@@ -199,10 +213,10 @@ void ReplicaStorage::ContinueSnapshot() {
 }
 
 void ReplicaStorage::FinishSnapshot(LogIndex index) {
-  const LogIndex previous = std::exchange(state_->snapshot_index, index);
-  const bool spare = pin_ && !files_damaged_;
+  state_->snapshot_index = index;
+  const bool pinned = pin_ && !files_damaged_;
   files_damaged_ = snapshot_hurried_ = false;
-  dropped_through_ = spare ? std::clamp(*pin_, previous, index) : index;
+  dropped_through_ = pinned ? std::clamp(*pin_, dropped_through_, index) : index;
   OnDisk([this, through = dropped_through_] { return log_files_.DropThrough(through); });
 }
 

@@ -26,7 +26,7 @@ class ReplicaStorage {
   LogIndex synced() const { return synced_; }  // The last entry that is safely on the disk.
   LogIndex lost_through() const { return lost_through_; }  // As in LogFiles.
 
-  void Append(SharedBytes entry) { state_->Append(std::move(entry)); }
+  void Append(SharedBytes entry);
   // Drops the entries after `index`, which an earlier primary wrote and never committed.
   void KeepThrough(LogIndex index);
   // Applies the entries up to the commit index `index`, as far as they are synced here.
@@ -47,8 +47,16 @@ class ReplicaStorage {
   }
   // The log on disk holds every entry after this one, and perhaps some before it.
   LogIndex dropped_through() const { return dropped_through_; }
-  // Keeps the entries after `index` through the next snapshot, but not through the one after it.
+  // Keeps the entries after `index` on the disk, even once a snapshot covers them.
   void Pin(std::optional<LogIndex> index) { pin_ = index; }
+  // The amount of log, or of old rows kept for a snapshot, that counts as small for this shard.
+  uint64_t SlackBytes() const;
+  // About how many bytes the log holds after `index`.
+  uint64_t LogBytesAfter(LogIndex index) const;
+
+  bool writing_log() const { return ready() && writing_through_; }
+  // How long entries have been waiting for their sync while the disk has finished no work at all.
+  Duration DiskWait() const;
 
   // The first piece discards all that this replica holds. After the last, it loads the snapshot.
   void ReceiveSnapshot(const pb::SnapshotPiece& piece, std::function<void()> written);
@@ -65,7 +73,6 @@ class ReplicaStorage {
   void Discard();
   void WriteLog();
   bool SnapshotIsDue() const;
-  uint64_t SnapshotSlackBytes() const;
   bool SnapshotIsBehind() const;
   bool SnapshotPieceIsDue() const;
   void ContinueSnapshot();
@@ -90,6 +97,8 @@ class ReplicaStorage {
   LogIndex synced_ = 0;
   LogIndex lost_through_ = 0;
   std::optional<LogIndex> writing_through_;
+  std::optional<Time> waiting_for_disk_since_;
+  uint64_t mean_entry_bytes_ = 0;  // Of the latest entries.
   LogIndex dropped_through_ = 0;
   std::optional<LogIndex> pin_;
 

@@ -11,6 +11,8 @@ namespace {
 // collects steps up to this size and for this long.
 constexpr size_t kFullEntryBytes = size_t{1} << 20;
 constexpr Duration kLongestGathering = 100ms;
+// Training yields in short bursts. Reports smooth over the gaps between them.
+constexpr Duration kYieldReportedFor = 2s;
 
 }  // namespace
 
@@ -18,6 +20,7 @@ Replicator::Replicator(ServerContext& context, ReplicaStorage& storage,
                        const pb::ShardConfig& config)
     : context_(context),
       storage_(storage),
+      self_(context.self()),
       term_(config.term()),
       first_index_(open_index()),
       merger_(context.job()) {
@@ -32,7 +35,7 @@ Replicator::Replicator(ServerContext& context, ReplicaStorage& storage,
 void Replicator::Reconfigure(const pb::ShardConfig& config) {
   std::vector<Progress> backups;
   const auto add = [&](const pb::Member& id, bool in_sync) {
-    if (id == context_.self() || id.server() >= context_.servers.size()) return;
+    if (id == self_ || id.server() >= context_.servers.size()) return;
     const auto known =
         std::ranges::find_if(backups_, [&](const Progress& b) { return b.link->backup() == id; });
     backups.push_back({known != backups_.end()
@@ -84,6 +87,9 @@ void Replicator::Seal() {
   usual_entry_bytes_ =
       std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3), 2 * kFullEntryBytes);
   const EntryHeader header{term_, open_index(), storage_.state().applied()};
+  for (const Progress& backup : backups_) {
+    if (!backup.counts()) backup.link->pace().OnLogGrew(context_.now, open_.size());
+  }
   storage_.Append(SealEntry(std::exchange(open_, Bytes()), header));
   sealed_at_.push_back(context_.now);
 }
@@ -107,13 +113,42 @@ void Replicator::Poll(bool awaited) {
   for (Progress& backup : backups_) {
     backup.link->Poll();
     if (!backup.in_sync) AdvanceJoin(backup);
-    if (const auto after = backup.link->needs_after()) pin = std::min(*after, pin.value_or(*after));
+    if (const auto after = backup.link->NeedsAfter()) pin = std::min(*after, pin.value_or(*after));
   }
   storage_.Pin(pin);
+  TimeSoleLaggard();
+}
+
+bool Replicator::YieldsToJoiner() const {
+  return std::ranges::any_of(backups_, [this](const Progress& backup) {
+    return !backup.counts() && backup.link->pace().Exceeded(context_.now);
+  });
+}
+
+absl::InlinedVector<const pb::Member*, 3> Replicator::Lagging() const {
+  absl::InlinedVector<const pb::Member*, 3> lagging;
+  if (sealed_at_.empty()) return lagging;
+  const LogIndex oldest = open_index() - sealed_at_.size();
+  if (storage_.synced() < oldest) lagging.push_back(&self_);
+  for (const Progress& backup : backups_) {
+    if (backup.counts() && backup.link->synced() < oldest)
+      lagging.push_back(&backup.link->backup());
+  }
+  return lagging;
+}
+
+void Replicator::TimeSoleLaggard() {
+  if (sole_laggard_) waited_for_[*sole_laggard_] += context_.now - polled_at_;
+  polled_at_ = context_.now;
+  const auto lagging = Lagging();
+  sole_laggard_.reset();
+  if (lagging.size() == 1) sole_laggard_ = lagging[0]->server();
 }
 
 void Replicator::AdvanceJoin(Progress& backup) {
-  if (!backup.join_index && backup.link->is_near()) backup.join_index = storage_.state().last();
+  if (!backup.join_index && backup.link->IsNear()) backup.join_index = storage_.state().last();
+  if (!backup.join_index && backup.link->pace().Exceeded(context_.now))
+    backup.yielded_at = context_.now;
   if (backup.join_index && !backup.caught_up && backup.link->synced() >= *backup.join_index) {
     backup.caught_up = true;
     context_.report_soon = true;
@@ -122,14 +157,20 @@ void Replicator::AdvanceJoin(Progress& backup) {
 
 void Replicator::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
   replica.set_serving(serving());
-  const bool waiting = !sealed_at_.empty();
-  const LogIndex oldest = open_index() - sealed_at_.size();
-  if (waiting) replica.set_commit_wait_ms(context_.MillisSince(sealed_at_.front()));
-  if (waiting && storage_.synced() < oldest) *replica.add_lagging() = context_.self();
+  if (!sealed_at_.empty()) replica.set_commit_wait_ms(context_.MillisSince(sealed_at_.front()));
+  for (const pb::Member* member : Lagging()) *replica.add_lagging() = *member;
+  for (const ServerId server : ShardMap(context_.job()).ServersOf(storage_.shard())) {
+    const auto waited = waited_for_.find(server);
+    replica.add_waited_us(waited == waited_for_.end() ? 0 : waited->second / 1us);
+  }
   for (const Progress& backup : backups_) {
     const BackupLink& link = *backup.link;
-    if (waiting && backup.counts() && link.synced() < oldest)
-      *replica.add_lagging() = link.backup();
+    if (!backup.in_sync) {
+      pb::CatchUp& catch_up = *replica.add_catch_up();
+      link.Report(catch_up);
+      catch_up.set_slows_training(backup.yielded_at &&
+                                  context_.now - *backup.yielded_at < kYieldReportedFor);
+    }
     if (backup.caught_up) *replica.add_caught_up() = link.backup();
     context_.NoteIfSilent(report, link.backup(), link.last_heard());
   }

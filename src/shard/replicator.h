@@ -2,6 +2,10 @@
 // when they are committed and when a joiner may be added.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+
 #include "shard/backup_link.h"
 #include "shard/push_merger.h"
 
@@ -33,6 +37,8 @@ class Replicator {
   // True once it has committed an entry of its own term.
   bool serving() const { return storage_.state().applied() >= first_index_; }
   size_t uncommitted_bytes() const { return storage_.state().tail_bytes + open_bytes(); }
+  // True while a joiner needs the log to stop growing. See catch_up_pace.h.
+  bool YieldsToJoiner() const;
   void Report(pb::CopyReport& replica, pb::ServerReport& report) const;
 
  private:
@@ -43,15 +49,20 @@ class Replicator {
     // is at or after every entry that was committed without it.
     std::optional<LogIndex> join_index;
     bool caught_up = false;
+    std::optional<Time> yielded_at;  // When training last had to yield to this joiner.
     bool counts() const { return in_sync || join_index.has_value(); }
   };
 
   size_t open_bytes() const { return open_.size() + merger_.bytes(); }
   void Seal();
   void AdvanceJoin(Progress& backup);
+  // The replicas that have yet to sync the oldest uncommitted entry.
+  absl::InlinedVector<const pb::Member*, 3> Lagging() const;
+  void TimeSoleLaggard();
 
   ServerContext& context_;
   ReplicaStorage& storage_;
+  const pb::Member self_;
   const uint64_t term_;
   const LogIndex first_index_;
   std::vector<Progress> backups_;
@@ -62,6 +73,10 @@ class Replicator {
   Time opened_at_;
   size_t usual_entry_bytes_ = 0;
   std::deque<Time> sealed_at_;  // Of this term's uncommitted entries.
+
+  std::map<ServerId, Duration> waited_for_;  // How long commits waited for that server alone.
+  std::optional<ServerId> sole_laggard_;
+  Time polled_at_;
 };
 
 }  // namespace nightjar

@@ -12,14 +12,14 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kLongestWakingGap = 300ms;
-constexpr Duration kRedialDelay = 300ms;
+constexpr Duration kRedialDelay = 225ms;
+constexpr Duration kAlarmingDiskWait = 1s;
 
 class ServerNode final : public Server {
  public:
   ServerNode(ServerSetup setup, Network& network, Disk& disk, Background& background)
       : context_{std::move(setup), network, disk, background} {
     const pb::JobSpec& job = context_.job();
-    context_.random.seed(context_.setup.seed);
     context_.servers.resize(job.servers());
     std::vector<ShardId> held = ShardMap(job).ShardsOf(context_.setup.id);
     std::sort(held.begin(), held.end());
@@ -47,7 +47,7 @@ class ServerNode final : public Server {
     Advance(now);
     if (connection == master_) {
       master_ = 0;
-      dial_at_ = context_.Jittered(kRedialDelay);
+      dial_at_ = context_.now + context_.jitter.Around(kRedialDelay);
     }
     for (auto& [shard, replica] : replicas_) replica.OnClosed(connection);
   }
@@ -57,17 +57,30 @@ class ServerNode final : public Server {
     bool more = false;
     for (auto& [shard, replica] : replicas_) {
       context_.snapshot_underway = std::ranges::any_of(
-          replicas_, [](const auto& each) { return each.second.snapshot_underway(); });
+          replicas_, [](const auto& each) { return each.second.storage().snapshot_underway(); });
       more = replica.Poll() || more;
     }
+    WatchDisk();
     Report();
     return more ? now : now + std::clamp<Duration>(report_at_ - context_.now, 1ms, kPollInterval);
   }
 
  private:
   void Advance(Time now) {
-    context_.now += std::min(now - last_awake_.value_or(now), kLongestWakingGap);
+    const Duration passed = std::min(now - last_awake_.value_or(now), kLongestWakingGap);
+    context_.now += passed;
+    if (writing_log_) disk_busy_ += passed;
     last_awake_ = now;
+  }
+
+  void WatchDisk() {
+    const bool was_alarming = std::exchange(disk_wait_, {}) >= kAlarmingDiskWait;
+    writing_log_ = false;
+    for (const auto& [shard, replica] : replicas_) {
+      writing_log_ = writing_log_ || replica.storage().writing_log();
+      disk_wait_ = std::max(disk_wait_, replica.storage().DiskWait());
+    }
+    if (was_alarming != (disk_wait_ >= kAlarmingDiskWait)) context_.report_soon = true;
   }
 
   Replica* Find(uint64_t shard) {
@@ -172,6 +185,8 @@ class ServerNode final : public Server {
     *report.mutable_member() = context_.self();
     report.set_address(context_.setup.address);
     report.set_queued_bytes(context_.parked_bytes);
+    report.set_disk_wait_ms(ToMilliseconds(disk_wait_));
+    report.set_disk_busy_us(disk_busy_ / 1us);
     for (const auto& [shard, replica] : replicas_) replica.Report(report);
     context_.Send(master_, message);
   }
@@ -179,6 +194,9 @@ class ServerNode final : public Server {
   ServerContext context_;
   std::map<uint64_t, Replica> replicas_;
   std::optional<Time> last_awake_;
+  bool writing_log_ = false;
+  Duration disk_busy_{};
+  Duration disk_wait_{};
   std::string master_address_;
   ConnectionId master_ = 0;
   Time dial_at_;

@@ -25,8 +25,10 @@ struct ServerSetup {
   // Makes the empty weights into which a snapshot is restored.
   std::function<decltype(Weights::Create)> create_weights = Weights::Create;
 
-  size_t uncommitted_bytes_limit = size_t{32} << 20;  // For each shard that it leads.
-  size_t parked_bytes_limit = size_t{64} << 20;
+  // For each shard that it leads: steps that are not committed, and replies that are not sent.
+  size_t uncommitted_bytes_limit = size_t{32} << 20;
+  size_t reply_bytes_limit = size_t{128} << 20;
+  size_t parked_bytes_limit = size_t{64} << 20;  // For the keys of all reads that wait.
 };
 
 class Server : public Node {

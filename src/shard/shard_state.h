@@ -18,7 +18,7 @@ struct ShardState {
   std::deque<SharedBytes> tail;  // The entries that are not applied yet.
   size_t tail_bytes = 0;
   LogIndex snapshot_index = 0;
-  uint64_t bytes_since_snapshot = 0;
+  uint64_t bytes_since_snapshot = 0;  // Of the entries applied since the newest snapshot began.
 
   LogIndex last() const { return log.last_index(); }
   LogIndex applied() const { return last() - tail.size(); }

@@ -1,4 +1,5 @@
-// Seeded delays that keep many workers from acting in unison.
+// Random delays, which keep many processes from retrying in unison. They follow from the seed, so
+// the simulator can repeat them.
 #pragma once
 
 #include <algorithm>
@@ -12,9 +13,11 @@ class Jitter {
  public:
   explicit Jitter(uint64_t seed) : state_(Mix64(seed)) {}
 
+  uint64_t Next() { return Mix64(++state_); }
+
   // From three to five quarters of `mean`.
   Duration Around(Duration mean) {
-    const auto draw = static_cast<int64_t>(Mix64(++state_) % 512);
+    const auto draw = static_cast<int64_t>(Next() % 512);
     return mean * (768 + draw) / 1024;
   }
 
@@ -28,9 +31,5 @@ class Jitter {
  private:
   uint64_t state_;
 };
-
-inline uint32_t ToMilliseconds(Duration duration) {
-  return static_cast<uint32_t>(std::min<int64_t>(duration / 1ms, UINT32_MAX));
-}
 
 }  // namespace nightjar

@@ -1,0 +1,42 @@
+// Makes sure that a joiner gains on the log, however slow its link, disk or processor is.
+//
+// The log may grow by a fixed allowance, and then by one byte for every two that the joiner writes.
+// Beyond that, training yields. A joiner that starts B bytes behind is therefore level after it has
+// written at most 2 * (B + allowance).
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+
+namespace nightjar {
+
+class CatchUpPace {
+ public:
+  // A joiner that writes nothing for this long may be hung, so training stops yielding to it.
+  static constexpr Duration kStuckAfter = 5s;
+
+  void Allow(uint64_t bytes) { credit_ += static_cast<int64_t>(bytes); }
+  void OnWritten(Time now, uint64_t bytes) {
+    Allow(bytes / 2);
+    written_ += bytes;
+    written_at_ = now;
+  }
+  // The joiner has begun something that training cannot speed up, such as loading a snapshot.
+  void Suspend() { written_at_.reset(); }
+  void OnLogGrew(Time now, uint64_t bytes) {
+    if (Active(now)) credit_ -= static_cast<int64_t>(bytes);
+  }
+
+  bool Exceeded(Time now) const { return credit_ < 0 && Active(now); }
+  uint64_t written() const { return written_; }
+
+ private:
+  bool Active(Time now) const { return written_at_ && now - *written_at_ < kStuckAfter; }
+
+  int64_t credit_ = 0;  // How many more bytes the log may grow by.
+  uint64_t written_ = 0;
+  std::optional<Time> written_at_;
+};
+
+}  // namespace nightjar
