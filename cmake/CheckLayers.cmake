@@ -10,7 +10,7 @@ set(layers
   "shard session master agent store input status generate"
   "client model_io"
   "models"
-  "train predict"
+  "train predict gate"
   "submit"
   "roles"
   "cli"

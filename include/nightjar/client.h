@@ -173,6 +173,8 @@ class Task {
   void Push(const KeySet& keys, std::span<const int64_t> values);
   // Makes the open step tick `matrix`. A step ticks a matrix once, however often it is asked to.
   void Tick(MatrixId matrix);
+  // Optional. Gives the open step the sums of its labels, which must be finite.
+  void CountLabels(const LabelSums& sums);
   // Sends the open step, to be applied exactly once, and returns its number. Blocks only while too
   // many steps are unsaved.
   StepNumber Commit(const StepSummary& summary);
@@ -189,7 +191,9 @@ class Task {
 
   // Retires the task once its steps are saved, and returns when the master lets the process go.
   // Until then `score` is called for each held-out split that the master sends; it may Pull.
-  void Finish(const std::function<Scores(const RowSource&)>& score = nullptr);
+  // Only the built-in trainers have a `compare`, which gives a serialized pb::Comparison.
+  void Finish(const std::function<Scores(const RowSource&)>& score = nullptr,
+              const std::function<std::string()>& compare = nullptr);
   // Fails the whole job, for an error that no new attempt would escape. Throws Error(message).
   [[noreturn]] void Fail(const std::string& message);
 

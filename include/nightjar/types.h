@@ -36,6 +36,14 @@ struct StepSummary {
   double loss = 0;       // Summed over the rows.
 };
 
+// A step's labels, for the report and the gate. The servers add them exactly once.
+struct LabelSums {
+  uint32_t rows = 0;
+  uint32_t skipped_clicks = 0;  // Damaged records whose label shows a click.
+  double weight = 0;
+  double labels = 0;  // Each times its row's weight.
+};
+
 class Error : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

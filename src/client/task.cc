@@ -1,5 +1,7 @@
 #include <absl/strings/str_cat.h>
 
+#include <cmath>
+
 #include "client/input.h"
 #include "client/task_state.h"
 #include "os/process.h"
@@ -34,9 +36,16 @@ Grant ToGrant(Grant::State state, const pb::Split& split) {
 }
 
 pb::EvalResult Evaluate(Worker& worker, const pb::EvalOrder& order,
-                        const std::function<Scores(const RowSource&)>& score) {
+                        const std::function<Scores(const RowSource&)>& score,
+                        const std::function<std::string()>& compare) {
   pb::EvalResult result;
   result.set_index(order.index());
+  pb::EvalSums* sums = result.mutable_sums();
+  if (order.split().purpose() == pb::Split::COMPARISON) {
+    if (compare) sums->mutable_comparison()->ParseFromString(compare());
+    return result;
+  }
+  if (order.split().purpose() == pb::Split::TRAINING_SAMPLE) sums = sums->mutable_training_sample();
   if (!score) worker.Fail("--eval needs a worker that gives Finish a way to score rows");
   SplitReader reader(worker.job().input(), order.split());
   const Scores scores = score([&](Rows& rows, size_t max_rows) {
@@ -46,8 +55,8 @@ pb::EvalResult Evaluate(Worker& worker, const pb::EvalOrder& order,
     }
     return rows.size() > 0;
   });
-  result.mutable_sums()->mutable_totals()->Add(scores.totals.begin(), scores.totals.end());
-  result.mutable_sums()->mutable_histogram()->Add(scores.histogram.begin(), scores.histogram.end());
+  sums->mutable_totals()->Add(scores.totals.begin(), scores.totals.end());
+  sums->mutable_histogram()->Add(scores.histogram.begin(), scores.histogram.end());
   return result;
 }
 
@@ -132,6 +141,11 @@ void Task::Push(const KeySet& keys, std::span<const int64_t> values) {
 
 void Task::Tick(MatrixId matrix) { ThrowIfError(state_->step.Tick(matrix)); }
 
+void Task::CountLabels(const LabelSums& sums) {
+  if (!std::isfinite(sums.weight + sums.labels)) throw Error("a sum of labels is not finite");
+  state_->step.SetLabels(sums);
+}
+
 StepNumber Task::Commit(const StepSummary& summary) {
   Worker& worker = *state_->worker;
   worker.Await([](const Session& session) { return !session.end() && session.CanCommit(); });
@@ -163,7 +177,8 @@ Grant Task::AwaitGrant(uint64_t split) {
   return ToGrant(state, granted);
 }
 
-void Task::Finish(const std::function<Scores(const RowSource&)>& score) {
+void Task::Finish(const std::function<Scores(const RowSource&)>& score,
+                  const std::function<std::string()>& compare) {
   if (!state_->step.Ticked().empty()) throw Error("the open step must be committed before Finish");
   Worker& worker = *state_->worker;
   worker.Use(std::mem_fn(&Session::Finish));
@@ -176,7 +191,7 @@ void Task::Finish(const std::function<Scores(const RowSource&)>& score) {
     });
     if (!order) return;
     try {
-      const pb::EvalResult result = Evaluate(worker, *order, score);
+      const pb::EvalResult result = Evaluate(worker, *order, score, compare);
       worker.Use([&](Session& session) { session.SetEvalResult(result); });
       worker.Flush();
     } catch (const Superseded&) {

@@ -11,7 +11,18 @@
 namespace nightjar {
 namespace {
 
-enum Total { kRows, kSkipped, kWeight, kLoss, kPredicted, kTotals };
+// Sums that the first release saved, or that a custom worker makes, end before kLabels.
+enum Total {
+  kRows,
+  kSkipped,
+  kWeight,
+  kLoss,
+  kPredicted,
+  kLabels,
+  kSquares,
+  kSkippedClicks,
+  kTotals
+};
 
 // The histogram holds (negative, positive) weight for equal bins of the margin. Bins of the
 // probability would put every row of a rarely clicked data set into the first few.
@@ -53,20 +64,29 @@ void AddScores(ScoreType type, const Rows& rows, std::span<const float> scores,
   if (clicks) GrowTo(histogram, 2 * kBins);
   totals[kRows] += static_cast<double>(rows.size());
   totals[kSkipped] += rows.skipped;
+  totals[kSkippedClicks] += rows.skipped_clicks;
   for (size_t i = 0; i < rows.size(); ++i) {
     const double weight = rows.weights.empty() ? 1 : rows.weights[i];
     const double score = scores[i];
+    const double label = rows.labels[i];
     totals[kWeight] += weight;
-    if (!clicks) {
-      totals[kLoss] += weight * (score - rows.labels[i]) * (score - rows.labels[i]);
-      continue;
-    }
-    const bool clicked = rows.labels[i] > 0.5F;
-    const double odds = std::exp(-std::abs(score));
-    totals[kLoss] += weight * (std::log1p(odds) + std::max(clicked ? -score : score, 0.0));
-    totals[kPredicted] += weight * (score > 0 ? 1 : odds) / (1 + odds);
-    histogram[2 * BinOf(scores[i]) + (clicked ? 1 : 0)] += weight;
+    totals[kLoss] += weight * LossOf(type, score, label);
+    totals[kLabels] += weight * label;
+    totals[kSquares] += weight * label * label;
+    if (!clicks) continue;
+    totals[kPredicted] += weight / (1 + std::exp(-score));
+    histogram[2 * BinOf(scores[i])] += weight * (1 - label);
+    histogram[2 * BinOf(scores[i]) + 1] += weight * label;
   }
+}
+
+double LossOf(ScoreType type, double score, double label) {
+  if (type == ScoreType::kRating) return (score - label) * (score - label);
+  return std::log1p(std::exp(-std::abs(score))) + std::max(score, 0.0) - label * score;
+}
+
+double Entropy(double rate) {
+  return rate > 0 && rate < 1 ? -rate * std::log(rate) - (1 - rate) * std::log1p(-rate) : 0;
 }
 
 float PredictionOf(ScoreType type, float score) {
@@ -75,7 +95,7 @@ float PredictionOf(ScoreType type, float score) {
 
 Metrics Summarize(const pb::EvalSums& sums) {
   Metrics metrics;
-  if (sums.totals_size() < kTotals) return metrics;
+  if (sums.totals_size() < kLabels) return metrics;
   metrics.rows = static_cast<uint64_t>(sums.totals(kRows));
   metrics.rows_skipped = static_cast<uint64_t>(sums.totals(kSkipped));
   if (sums.totals(kWeight) <= 0) return metrics;
@@ -84,6 +104,12 @@ Metrics Summarize(const pb::EvalSums& sums) {
   } else {
     SummarizeClicks(sums, metrics);
   }
+  if (sums.totals_size() < kTotals) return metrics;
+  const double mean = sums.totals(kLabels) / sums.totals(kWeight);
+  const double variance = sums.totals(kSquares) / sums.totals(kWeight) - mean * mean;
+  metrics.clicks_skipped = static_cast<uint64_t>(sums.totals(kSkippedClicks));
+  metrics.label_mean = mean;
+  metrics.constant_loss = metrics.rmse ? std::sqrt(std::max(variance, 0.0)) : Entropy(mean);
   return metrics;
 }
 
@@ -103,6 +129,9 @@ std::string Describe(const Metrics& metrics) {
 std::string ToJson(const Metrics& metrics) {
   nlohmann::ordered_json json;
   if (metrics.logloss) json["logloss"] = *metrics.logloss;
+  if (metrics.logloss && metrics.constant_loss.value_or(0) > 0) {
+    json["normalized_entropy"] = *metrics.logloss / metrics.constant_loss.value_or(1);
+  }
   if (metrics.auc) json["auc"] = *metrics.auc;
   if (metrics.calibration) json["calibration"] = *metrics.calibration;
   if (metrics.rmse) json["rmse"] = *metrics.rmse;

@@ -15,6 +15,10 @@ enum class ScoreType { kLogOdds, kRating };
 
 // `scores` has one for each row.
 void AddScores(ScoreType type, const Rows& rows, std::span<const float> scores, pb::EvalSums& sums);
+// One row's log loss, or squared error.
+double LossOf(ScoreType type, double score, double label);
+// The log loss of the best constant prediction, for rows with this click rate.
+double Entropy(double rate);
 // What users are shown for a score: a probability, or the rating itself.
 float PredictionOf(ScoreType type, float score);
 
@@ -26,6 +30,9 @@ struct Metrics {
   std::optional<double> auc;
   std::optional<double> calibration;  // Predicted clicks over real ones.
   std::optional<double> rmse;
+  uint64_t clicks_skipped = 0;  // Among `rows_skipped`.
+  std::optional<double> label_mean;
+  std::optional<double> constant_loss;  // The loss() of predicting `label_mean` for every row.
 
   std::optional<double> loss() const { return logloss ? logloss : rmse; }
 };

@@ -1,5 +1,7 @@
 #include "protocol/data_frames.h"
 
+#include <cmath>
+
 namespace nightjar {
 namespace {
 
@@ -8,13 +10,26 @@ bool Suits(const pb::MatrixSpec& matrix, Encoding encoding) {
   return encoding == Encoding::kFloat32 || encoding == Encoding::kBfloat16;
 }
 
+absl::Status TakeLabels(ByteReader& reader, LabelSums& labels) {
+  const auto sums = reader.Take<LabelSums>();
+  if (!sums || !reader.done() || !std::isfinite(sums->weight + sums->labels)) {
+    return absl::InvalidArgumentError("a step's sums of labels are malformed");
+  }
+  labels = *sums;
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView bytes,
-                           std::vector<Section>& sections) {
+                           std::vector<Section>& sections, LabelSums* labels) {
   sections.clear();
+  if (labels != nullptr) *labels = {};
   for (ByteReader reader(bytes); !reader.done();) {
     const auto header = reader.Take<SectionHeader>();
+    if (header && header->matrix == kLabelsMatrix && labels != nullptr) {
+      return TakeLabels(reader, *labels);
+    }
     if (!header || header->matrix >= job.matrices_size()) {
       return absl::InvalidArgumentError("a section names no matrix of this job");
     }
@@ -32,6 +47,19 @@ absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView by
     sections.push_back({*header, *keys, *values});
   }
   return absl::OkStatus();
+}
+
+void AppendLabels(const LabelSums& labels, Bytes& step) {
+  if (labels.rows == 0 && labels.skipped_clicks == 0) return;
+  step.Put(SectionHeader{.matrix = kLabelsMatrix});
+  step.Put(labels);
+}
+
+void AddLabels(const LabelSums& labels, pb::LabelTotals& totals) {
+  totals.set_rows(totals.rows() + labels.rows);
+  totals.set_skipped_clicks(totals.skipped_clicks() + labels.skipped_clicks);
+  totals.set_weight(totals.weight() + labels.weight);
+  totals.set_labels(totals.labels() + labels.labels);
 }
 
 }  // namespace nightjar

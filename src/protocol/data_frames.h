@@ -1,7 +1,8 @@
 // The flat frames between workers and primaries. Every part starts on an 8-byte boundary.
 //
 //   request = RequestHeader [step] [read]
-//   step    = StepHeader (SectionHeader keys values)*     logged as it is
+//   step    = StepHeader (SectionHeader keys values)* [labels]     logged as it is
+//   labels  = SectionHeader LabelSums                     the header names kLabelsMatrix
 //   read    = ReadHeader (SectionHeader keys)*
 //   reply   = ReplyHeader values*                         one array for each section of the read
 #pragma once
@@ -86,8 +87,14 @@ inline size_t ValuesSize(const pb::JobSpec& job, const SectionHeader& section) {
 enum class SectionKind { kStep, kRead };
 
 // Replaces `sections` with those in `bytes`. Checks their layout, matrices and encodings, but not
-// their keys or values.
+// their keys or values. A step's labels go to `labels`, and are an error if that is null.
 absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView bytes,
-                           std::vector<Section>& sections);
+                           std::vector<Section>& sections, LabelSums* labels = nullptr);
+
+constexpr uint16_t kLabelsMatrix = 0xffff;
+
+// Ends a step with its labels, unless it has none.
+void AppendLabels(const LabelSums& labels, Bytes& step);
+void AddLabels(const LabelSums& labels, pb::LabelTotals& totals);
 
 }  // namespace nightjar

@@ -12,6 +12,8 @@ inline void MergeSums(const pb::EvalSums& from, pb::EvalSums& into) {
   };
   add_each(from.totals(), *into.mutable_totals());
   add_each(from.histogram(), *into.mutable_histogram());
+  if (from.has_training_sample()) *into.mutable_training_sample() = from.training_sample();
+  if (from.has_comparison()) *into.mutable_comparison() = from.comparison();
 }
 
 }  // namespace nightjar

@@ -56,8 +56,9 @@ absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Va
   using Wire = std::remove_cvref_t<decltype(convert(Value()))>;
   NJ_RETURN_IF_ERROR(CheckShape(job_, keys, encoding, values.size()));
   const size_t width = job_.matrices(static_cast<int>(keys.matrix)).width();
-  // Leaves room for this section's header and padding, and for a tick of every matrix.
-  const size_t room = kMaxStepBytes - (ticked_.size() + 2) * sizeof(SectionHeader);
+  // Leaves room for this section's header and padding, for a tick of every matrix, and for labels.
+  const size_t room =
+      kMaxStepBytes - (ticked_.size() + 3) * sizeof(SectionHeader) - sizeof(LabelSums);
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
     const size_t bytes = keys.CountIn(shard) * (keys.key_bytes + width * sizeof(Wire));
     if (frames_[shard].size() + bytes > room) {
@@ -116,6 +117,7 @@ std::vector<Bytes> StepBuilder::Build(const StepHeader& header, std::span<const 
       std::memcpy(frame + StartOf(section, shard), &clocks[sections_[section]], sizeof(TaskClock));
     }
     if (!ascending) frames_[shard] = InMatrixOrder(shard);
+    AppendLabels(labels_, frames_[shard]);
     largest_frame_ = std::max(largest_frame_, frames_[shard].size());
   }
   std::vector<Bytes> built = std::exchange(frames_, {});
@@ -152,6 +154,7 @@ void StepBuilder::Restart() {
   }
   largest_frame_ = 0;
   ticked_.assign(job_.matrices_size(), false);
+  labels_ = {};
   sections_.clear();
   section_starts_.clear();
 }

@@ -15,6 +15,7 @@ class StepBuilder {
                     Encoding encoding = Encoding::kFloat32);
   absl::Status Push(const RoutedKeys& keys, std::span<const int64_t> values);
   absl::Status Tick(MatrixId matrix);
+  void SetLabels(const LabelSums& labels) { labels_ = labels; }
 
   std::vector<MatrixId> Ticked() const;  // Ascending.
   // Gives each shard's step, with its matrices at `clocks`, and starts an empty one.
@@ -35,6 +36,7 @@ class StepBuilder {
   std::vector<MatrixId> sections_;  // Every frame has the same ones.
   std::vector<size_t> section_starts_;  // [section][shard]
   std::vector<bool> ticked_;
+  LabelSums labels_;
   size_t largest_frame_ = 0;
 };
 

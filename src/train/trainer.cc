@@ -2,8 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
+#include "blob/blob.h"
 #include "model_io/metrics.h"
 #include "models/model_kind.h"
+#include "train/baseline.h"
 #include "train/pacer.h"
 
 namespace nightjar {
@@ -56,20 +60,44 @@ class Trainer {
   Scores Evaluate(const RowSource& source) {
     pb::EvalSums sums;
     const std::optional<ScoreType> type = KindOf(job_.model()).traits().score;
-    while (type && source(rows_, kHeldOutRows)) {
-      now_.batch->Clear();
-      now_.batch->Add(rows_);
-      Route(now_);
-      now_.pulled = task_.Pull(now_.keys);  // In full precision, as the exported model has them.
-      Receive(now_);
-      AddScores(*type, rows_, now_.batch->Score(), sums);
-    }
+    if (!type) return {};
+    while (source(rows_, kHeldOutRows)) AddScores(*type, rows_, Score(rows_), sums);
+    AddScores(*type, rows_, {}, sums);  // The split may have ended with damaged lines.
     return {{sums.totals().begin(), sums.totals().end()},
             {sums.histogram().begin(), sums.histogram().end()}};
   }
 
+  // A previous model that cannot be read is no reason to fail the job that would replace it.
+  std::string Compare() {
+    auto comparison = CompareWithBaseline(job_, [this](const Rows& rows) { return Score(rows); });
+    if (comparison.ok()) return comparison->SerializeAsString();
+    if (IsTransient(comparison.status())) throw Error(comparison.status().ToString());
+    pb::Comparison failure;
+    failure.set_error(std::string(comparison.status().message()));
+    return failure.SerializeAsString();
+  }
+
+  // Works until it is done, or destroyed.
+  std::jthread StartExtracting() const {
+    if (!job_.baseline().extracts()) return {};
+    return std::jthread([this, id = task_.id()](const std::stop_token& stop) {
+      const absl::Status status = WriteExtracts(job_, id, stop);
+      if (status.ok() || stop.stop_requested()) return;
+      spdlog::warn("no extract of the previous model: {}", status.ToString());
+    });
+  }
+
  private:
   static constexpr size_t kHeldOutRows = 8192;
+
+  std::span<const float> Score(const Rows& rows) {
+    now_.batch->Clear();
+    now_.batch->Add(rows);
+    Route(now_);
+    now_.pulled = task_.Pull(now_.keys);  // In full precision, as the exported model has them.
+    Receive(now_);
+    return now_.batch->Score();
+  }
 
   // The others may be waiting for this task, and need not wait while it opens its input.
   void Rejoin() {
@@ -151,8 +179,10 @@ class Trainer {
 
 void RunTrainer(Task& task) {
   Trainer trainer(task);
+  const std::jthread extracting = trainer.StartExtracting();
   if (!task.retired()) trainer.Train();
-  task.Finish([&](const RowSource& source) { return trainer.Evaluate(source); });
+  task.Finish([&](const RowSource& source) { return trainer.Evaluate(source); },
+              [&] { return trainer.Compare(); });
 }
 
 }  // namespace nightjar

@@ -1,0 +1,265 @@
+#include "train/baseline.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "blob/parallel.h"
+#include "input/split_reader.h"
+#include "model_io/manifest.h"
+#include "model_io/part_file.h"
+#include "models/model_kind.h"
+#include "protocol/shard_map.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint64_t kComparedAtOnce = 8192;
+
+// Named like a part, so that publishing clears away any that a killed task leaves.
+std::string ExtractUrl(const pb::JobSpec& job, size_t shard) {
+  return JoinUrl(JoinUrl(job.out(), kPartsFolder),
+                 absl::StrFormat("%d-%s-shard%d-previous", job.generation(), job.id(), shard));
+}
+
+// The baseline's weights that the compared rows use.
+class BaselineWeights {
+ public:
+  explicit BaselineWeights(const pb::JobSpec& job)
+      : job_(job),
+        model_(job.baseline().model().job()),
+        batch_(NewBatch(model_)),
+        shards_(model_.servers(), std::vector<Slice>(model_.matrices_size())) {}
+
+  // Notes the keys in the shards that `wanted` picks. Their weights are then 0.
+  absl::Status FindKeys(const std::function<bool(size_t shard)>& wanted,
+                        const std::stop_token& stop) {
+    SplitReader reader(model_.input(), job_.baseline().rows());
+    for (Rows rows; !stop.stop_requested(); rows.clear()) {
+      NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kComparedAtOnce, rows));
+      if (records == 0) return absl::OkStatus();
+      ForEachKey(rows, [&](size_t shard, Slice& slice, Key stored, std::span<float> values) {
+        if (!wanted(shard) || !slice.places.emplace(stored, slice.values.size()).second) return;
+        slice.values.resize(slice.values.size() + values.size());
+      });
+    }
+    return absl::CancelledError("the task has ended");
+  }
+
+  absl::Status LoadPart(size_t shard, const std::stop_token& stop) {
+    const pb::ModelPart& part = job_.baseline().model().parts(static_cast<int>(shard));
+    const std::string& folder = job_.baseline().is_init() ? job_.init() : job_.out();
+    return ReadPart(folder, model_, part, PartKind::kWeights, [&](Plane, const RowBatch& rows) {
+      Take(shard, rows.matrix, rows.keys, AsSpan<float>(rows.values));
+      return stop.stop_requested() ? absl::CancelledError("the task has ended") : absl::OkStatus();
+    });
+  }
+
+  std::string Extract(size_t shard) const {
+    pb::Extract extract;
+    for (const Slice& slice : shards_[shard]) {
+      pb::Extract::Matrix& matrix = *extract.add_matrices();
+      std::vector<std::pair<size_t, Key>> keys;
+      for (const auto& [key, place] : slice.places) keys.emplace_back(place, key);
+      std::ranges::sort(keys);
+      for (const auto& [place, key] : keys) matrix.add_keys(key);
+      matrix.mutable_values()->Add(slice.values.begin(), slice.values.end());
+    }
+    return extract.SerializeAsString();
+  }
+
+  // False if the extract is missing or cut short.
+  bool LoadExtract(size_t shard) {
+    pb::Extract extract;
+    if (!extract.ParseFromString(ReadBlob(ExtractUrl(job_, shard)).value_or("")) ||
+        extract.matrices_size() != model_.matrices_size()) {
+      return false;
+    }
+    for (int id = 0; id < extract.matrices_size(); ++id) {
+      const pb::Extract::Matrix& matrix = extract.matrices(id);
+      const Slice& slice = shards_[shard][id];
+      if (static_cast<size_t>(matrix.keys_size()) != slice.places.size() ||
+          static_cast<size_t>(matrix.values_size()) != slice.values.size()) {
+        return false;
+      }
+      Take(shard, id, {matrix.keys().data(), slice.places.size()},
+           {matrix.values().data(), slice.values.size()});
+    }
+    return true;
+  }
+
+  // For rows whose keys were noted.
+  std::span<const float> Score(const Rows& rows) {
+    ForEachKey(rows, [](size_t, Slice& slice, Key stored, std::span<float> values) {
+      std::copy_n(&slice.values[slice.places.at(stored)], values.size(), values.begin());
+    });
+    return batch_->Score();
+  }
+
+ private:
+  // One shard's share of one matrix, by the keys that its part stores.
+  struct Slice {
+    absl::flat_hash_map<Key, size_t> places;
+    std::vector<float> values;
+  };
+
+  template <typename Visit>
+  void ForEachKey(const Rows& rows, Visit visit) {
+    if (rows.size() == 0) return;
+    const ShardMap map(model_);
+    for (const KeyedValues& part : batch_->Hold(rows)) {
+      const pb::MatrixSpec& matrix = model_.matrices(static_cast<int>(part.matrix));
+      const auto values = std::get<std::span<float>>(part.values);
+      for (size_t i = 0; i < part.keys.size(); ++i) {
+        const Key key = part.keys[i];
+        const auto shard = map.ShardOf(matrix, key).value();
+        visit(shard, shards_[shard][part.matrix], map.LocalKey(matrix, key),
+              values.subspan(i * matrix.width(), matrix.width()));
+      }
+    }
+  }
+
+  void Take(size_t shard, MatrixId matrix, std::span<const Key> keys,
+            std::span<const float> values) {
+    Slice& slice = shards_[shard][matrix];
+    const size_t width = model_.matrices(static_cast<int>(matrix)).width();
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const auto found = slice.places.find(keys[i]);
+      if (found == slice.places.end()) continue;
+      std::copy_n(&values[i * width], width, &slice.values[found->second]);
+    }
+  }
+
+  const pb::JobSpec& job_;
+  const pb::JobSpec& model_;
+  std::unique_ptr<Batch> batch_;
+  std::vector<std::vector<Slice>> shards_;  // [shard][matrix]
+};
+
+// The two models' losses on each row. Neighbours in a log are alike, such as one user's rows, so
+// the standard error treats a run of rows as one observation.
+class PairedLosses {
+ public:
+  void Add(double weight, double loss, double previous_loss) {
+    rows_.push_back({static_cast<float>(weight), static_cast<float>(loss - previous_loss)});
+    weight_ += weight;
+    loss_ += weight * loss;
+    previous_loss_ += weight * previous_loss;
+  }
+
+  pb::Comparison Result() const {
+    constexpr size_t kRuns = 200;
+    pb::Comparison result;
+    if (weight_ <= 0) return result;
+    const double mean = (loss_ - previous_loss_) / weight_;
+    std::vector<double> runs(std::min(kRuns, rows_.size()));
+    for (size_t i = 0; i < rows_.size(); ++i) {
+      runs[i * runs.size() / rows_.size()] += rows_[i].weight * (rows_[i].difference - mean);
+    }
+    double squares = 0;
+    for (const double run : runs) squares += run * run;
+    result.set_rows(rows_.size());
+    result.set_loss(loss_ / weight_);
+    result.set_previous_loss(previous_loss_ / weight_);
+    // A handful of rows would otherwise seem to have no error at all.
+    const auto count = static_cast<double>(runs.size());
+    result.set_standard_error(std::sqrt(squares) / weight_ + std::abs(mean) / std::sqrt(count) / 2);
+    return result;
+  }
+
+ private:
+  struct Row {
+    float weight;
+    float difference;
+  };
+  std::vector<Row> rows_;
+  double weight_ = 0;
+  double loss_ = 0;
+  double previous_loss_ = 0;
+};
+
+// For each record of the last read, its row, or -1 if it was damaged.
+std::vector<int64_t> RowsOfRecords(const SplitReader& reader, const Rows& rows) {
+  std::vector<int64_t> places;
+  auto damaged = reader.damaged();
+  for (size_t row = 0; row <= rows.size(); ++row) {
+    for (; !damaged.empty() && damaged[0].before_row == row; damaged = damaged.subspan(1)) {
+      places.push_back(-1);
+    }
+    if (row < rows.size()) places.push_back(static_cast<int64_t>(row));
+  }
+  return places;
+}
+
+// Each model reads the records in its own way, and may find other ones damaged.
+absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, BaselineWeights& baseline,
+                                         const RowScorer& score) {
+  const ScoreType type = KindOf(job.model()).traits().score.value();
+  SplitReader reader(job.input(), job.baseline().rows());
+  SplitReader old_reader(job.baseline().model().job().input(), job.baseline().rows());
+  PairedLosses losses;
+  for (Rows rows, old_rows;; rows.clear(), old_rows.clear()) {
+    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kComparedAtOnce, rows));
+    NJ_ASSIGN_OR_RETURN(const uint64_t old_records, old_reader.Read(kComparedAtOnce, old_rows));
+    if (records != old_records) return absl::InvalidArgumentError("it reads other records");
+    if (records == 0) return losses.Result();
+    if (rows.size() == 0 || old_rows.size() == 0) continue;
+    const std::span<const float> scores = score(rows);
+    const std::span<const float> old_scores = baseline.Score(old_rows);
+    const std::vector<int64_t> places = RowsOfRecords(reader, rows);
+    const std::vector<int64_t> old_places = RowsOfRecords(old_reader, old_rows);
+    for (size_t record = 0; record < records; ++record) {
+      const int64_t row = places.at(record);
+      const int64_t old_row = old_places.at(record);
+      if (row < 0 || old_row < 0) continue;
+      losses.Add(rows.weights.empty() ? 1 : rows.weights[row],
+                 LossOf(type, scores[row], rows.labels[row]),
+                 LossOf(type, old_scores[old_row], rows.labels[row]));
+    }
+  }
+}
+
+}  // namespace
+
+absl::Status WriteExtracts(const pb::JobSpec& job, TaskId task, const std::stop_token& stop) {
+  const size_t shards = job.baseline().model().parts_size();
+  const auto first = static_cast<size_t>(task);
+  if (!job.baseline().extracts() || first >= shards) return absl::OkStatus();
+  BaselineWeights baseline(job);
+  NJ_RETURN_IF_ERROR(
+      baseline.FindKeys([&](size_t shard) { return shard % job.workers() == first; }, stop));
+  for (size_t shard = first; shard < shards; shard += job.workers()) {
+    if (baseline.LoadExtract(shard)) continue;  // An earlier attempt wrote it.
+    NJ_RETURN_IF_ERROR(baseline.LoadPart(shard, stop));
+    NJ_RETURN_IF_ERROR(WriteBlob(ExtractUrl(job, shard), baseline.Extract(shard)));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job, const RowScorer& score) {
+  const size_t shards = job.baseline().model().parts_size();
+  const bool extracts = job.baseline().extracts();
+  BaselineWeights baseline(job);
+  NJ_RETURN_IF_ERROR(baseline.FindKeys([](size_t) { return true; }, {}));
+  std::vector<char> loaded(shards);
+  NJ_RETURN_IF_ERROR(ForEachInParallel(extracts ? shards : 0, [&](size_t shard) {
+    loaded[shard] = static_cast<char>(baseline.LoadExtract(shard));
+    return absl::OkStatus();
+  }));
+  int parts_read = 0;
+  for (size_t shard = 0; shard < shards; ++shard) {
+    // The others go on writing extracts while this task reads a part.
+    if (loaded[shard] != 0 || (extracts && baseline.LoadExtract(shard))) continue;
+    NJ_RETURN_IF_ERROR(baseline.LoadPart(shard, {}));
+    ++parts_read;
+  }
+  spdlog::info("read {} of the previous model's {} parts, and extracts of the rest", parts_read,
+               shards);
+  NJ_ASSIGN_OR_RETURN(pb::Comparison comparison, ScoreBoth(job, baseline, score));
+  comparison.set_previous_job(job.baseline().model().job().id());
+  return comparison;
+}
+
+}  // namespace nightjar
