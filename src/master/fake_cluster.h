@@ -86,7 +86,7 @@ class FakeCluster : private Network, private MasterHost {
   void Cut(Process& process, ServerId server) const;
   void Reboot(size_t machine, bool keep_disks = true);
   const pb::ShardConfig& Config(ShardId shard) const;
-  bool Whole() const;  // Every shard has all its copies, and its preferred primary.
+  bool Whole() const;  // Every shard has all its replicas, and its preferred primary.
   uint32_t Replaced() const { return stored->summary().attempts_replaced(); }
 
   MasterSetup setup;

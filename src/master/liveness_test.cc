@@ -2,8 +2,8 @@
 
 #include <csignal>
 
-#include "master/cluster.h"
 #include "master/fake_cluster.h"
+#include "master/state/cluster.h"
 
 namespace nightjar {
 namespace {

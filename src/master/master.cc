@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
-#include "master/announcer.h"
-#include "master/attempts.h"
-#include "master/finish.h"
-#include "master/membership.h"
-#include "master/recovery.h"
-#include "master/reports.h"
-#include "master/status.h"
+#include "master/reporting/status.h"
+#include "master/safety/announcer.h"
+#include "master/safety/attempts.h"
+#include "master/safety/finish.h"
+#include "master/safety/grants.h"
+#include "master/safety/membership.h"
+#include "master/safety/recovery.h"
+#include "master/state/reports.h"
 
 namespace nightjar {
 namespace {
@@ -24,15 +25,18 @@ class MasterImpl final : public Master {
  public:
   MasterImpl(MasterSetup setup, pb::MasterState state, Network& network, MasterHost& host)
       : job_age_(setup.job_age),
-        cluster_(std::move(setup), std::move(state), network, host),
-        finish_(cluster_, host) {}
+        store_(std::move(state), host),
+        observed_(setup.job, store_.draft()),
+        state_(std::move(setup), store_, observed_),
+        outbox_(network, cluster_.job, cluster_.plan, store_.saved()),
+        finish_(state_, outbox_, host) {}
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
     if (deposed()) return;
     SetTime(now);
     auto message = type == FrameType::kControl ? ParseControl(payload) : std::nullopt;
     if (message && Dispatch(connection, *message)) return;
-    cluster_.network.Close(connection);
+    outbox_.HangUp(connection);
     reports_.OnClosed(connection);
   }
 
@@ -44,31 +48,30 @@ class MasterImpl final : public Master {
   Time Poll(Time now) override {
     if (deposed()) return Time::max();
     SetTime(now);
-    SavedState& store = cluster_.store;
-    const bool saved = store.TakeCompletion();
+    const bool saved = store_.TakeCompletion();
     // Every save follows a review, so what it holds is consistent.
-    const bool review = now >= std::min(NextReviewTime(), store.NextSaveTime());
+    const bool review = now >= std::min(NextReviewTime(), store_.NextSaveTime());
     if (review) Review(now);
     if (saved || review) Announce();
     if (saved) AnswerQueries();
-    if (review && now >= store.NextSaveTime()) Save(now);
-    return std::max(now, std::min(NextReviewTime(), store.NextSaveTime()));
+    if (review && now >= store_.NextSaveTime()) Save(now);
+    return std::max(now, std::min(NextReviewTime(), store_.NextSaveTime()));
   }
 
   void QueryStatus(Answer answer) override {
     waiting_queries_.push_back(std::move(answer));
-    cluster_.store.SaveSoon();
+    store_.SaveSoon();
   }
 
-  void Cancel() override { cluster_.End(pb::JobStatus::CANCELLED, "the job was cancelled"); }
-  bool deposed() const override { return cluster_.store.deposed(); }
+  void Cancel() override { state_.End(pb::JobStatus::CANCELLED, "the job was cancelled"); }
+  bool deposed() const override { return store_.deposed(); }
   const std::optional<pb::JobStatus>& outcome() const override { return outcome_; }
 
  private:
   void SetTime(Time now) {
     if (!started_) started_ = reviewed_ = now;
-    cluster_.seconds = Seconds(now - *started_ + job_age_);
-    cluster_.clock.Advance(now, cluster_.store.Waiting(now) < kStoreOutage);
+    observed_.seconds = Seconds(now - *started_ + job_age_);
+    observed_.clock.Advance(now, store_.Waiting(now) < kStoreOutage);
   }
 
   // False for a message that no master should get.
@@ -79,9 +82,7 @@ class MasterImpl final : public Master {
         [[fallthrough]];
       case pb::Control::kStatusQuery:
         QueryStatus([this, connection](const pb::JobStatus& status) {
-          pb::Control answer;
-          *answer.mutable_status() = status;
-          SendControl(cluster_.network, connection, answer);
+          outbox_.AnswerQuery(connection, status);
         });
         return true;
       case pb::Control::kAgentReport:
@@ -99,7 +100,7 @@ class MasterImpl final : public Master {
   }
 
   void OnReport(ConnectionId connection, pb::Control& message) {
-    if (outcome_) return SendDismissal(cluster_.network, connection, "the job has ended", true);
+    if (outcome_) return outbox_.DismissAtEnd(connection);
     if (message.has_agent_report()) {
       reports_.OnAgent(connection, std::move(*message.mutable_agent_report()));
     } else if (message.has_server_report()) {
@@ -121,19 +122,19 @@ class MasterImpl final : public Master {
   }
 
   Time NextReviewTime() const {
-    if (!cluster_.review_wanted) return reviewed_ + kTick;
+    if (!state_.review_wanted()) return reviewed_ + kTick;
     const int tasks = std::max(0, static_cast<int>(cluster_.job.workers()) - kTasksWithoutGap);
     return reviewed_ + std::min(kReviewGapPerTask * tasks + Duration{}, kTick);
   }
 
   void Review(Time now) {
     reviewed_ = now;
-    cluster_.review_wanted = false;
+    state_.BeginReview();
     if (cluster_.ending() || cluster_.draft.publishing()) return;
     attempts_.Replace(finish_.ScorersWanted());
     for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {
-      ReviewRecovery(cluster_, shard);
-      ReviewShard(cluster_, shard);
+      ReviewRecovery(state_, shard);
+      ReviewShard(state_, shard);
     }
     OpenOnceAllShardsServe();
     attempts_.Place();
@@ -146,18 +147,17 @@ class MasterImpl final : public Master {
       const pb::CopyReport* primary = cluster_.PrimaryReport(shard);
       if (primary == nullptr || !primary->serving()) return;
     }
-    cluster_.draft.set_opened(true);
-    cluster_.store.SaveSoon();
+    state_.AdmitWorkers();
   }
 
   void Announce() {
-    if (!cluster_.store.ever_saved() || outcome_) return;
+    if (!store_.ever_saved() || outcome_) return;
     if (HasEnded(cluster_.saved().summary().state())) {
-      announcer_.AnnounceEnd();
+      AnnounceEnd(state_, outbox_);
       outcome_ = DescribeJob(cluster_.saved());
     }
     if (cluster_.ending()) return;
-    announcer_.Announce();
+    AnnounceChanges(state_, outbox_);
     fences_.Send();
     finish_.Send();
   }
@@ -170,18 +170,21 @@ class MasterImpl final : public Master {
 
   void Save(Time now) {
     grants_.Deal();
-    chronicle_.Update(grants_.SavedShare());
+    state_.SetFigures(chronicle_.Update(grants_.SavedShare()));
     saving_queries_ = std::exchange(waiting_queries_, {});
-    cluster_.store.StartSave(now);
+    store_.StartSave(now);
   }
 
   const Duration job_age_;
-  Cluster cluster_;
-  Reports reports_{cluster_};
-  Attempts attempts_{cluster_};
-  Fences fences_{cluster_};
-  Grants grants_{cluster_};
-  Announcer announcer_{cluster_, grants_};
+  StateStore store_;
+  Observations observed_;
+  MasterState state_;
+  const Cluster& cluster_ = state_.view();
+  Outbox outbox_;
+  Reports reports_{state_, observed_, outbox_};
+  Attempts attempts_{state_};
+  Fences fences_{state_, outbox_};
+  Grants grants_{state_};
   Chronicle chronicle_{cluster_};
   Finish finish_;
 

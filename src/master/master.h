@@ -1,5 +1,12 @@
 // The master's state machine: a job's control plane, from the first launch to the published model.
 // Agents, servers, workers and status queries connect to it; it opens no connection itself.
+//
+//   state/      What it has decided and heard, the transitions that change that, and its outbox.
+//   safety/     What may be saved, promoted, fenced, granted or published. A mistake here loses
+//   data. judgement/  Who seems dead or slow, and where work should go. A mistake here costs only
+//   time. reporting/  What users see.
+//
+// Judgement and reporting get only the constant view, Cluster, and return their conclusions.
 #pragma once
 
 #include <functional>

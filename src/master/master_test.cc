@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "master/fake_cluster.h"
-#include "master/saved_state.h"
+#include "master/state/state_store.h"
 
 namespace nightjar {
 namespace {

@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "master/fake_cluster.h"
-#include "master/saved_state.h"
+#include "master/state/state_store.h"
 
 namespace nightjar {
 namespace {
@@ -296,7 +296,7 @@ TEST(Recovery, EmptyDisksWaitForTheOneThatHasTheData) {
 }
 
 // Shard 0's only disk is server 1's, on the machine that server 2 has since taken. Server 1 can go
-// back there only by leaving shard 1 without a copy for a while.
+// back there only by leaving shard 1 without a replica for a while.
 TEST(Recovery, ServersSwapMachinesToReachTheLastDisk) {
   RunningCluster cluster({.servers = 3, .machines = 3, .cores = 8, .replicas = 2});
   const auto machines = ServerMachines(cluster);
@@ -339,10 +339,10 @@ TEST(Recovery, ShardsThatNeedEachOthersServersTakeTurns) {
   RunningCluster cluster({.servers = 3, .replicas = 2});
   cluster.StopMaster();
   for (int shard = 0; shard < 3; ++shard) {
-    pb::Holder& holder = *cluster.stored->mutable_shards(shard)->mutable_holders(1);
-    holder.set_machine(cluster.machines.size());
+    pb::Holder& disk = *cluster.stored->mutable_shards(shard)->mutable_holders(1);
+    disk.set_machine(cluster.machines.size());
     FakeCluster::Machine& earlier = cluster.AddMachine();
-    earlier.disks = earlier.disks_with_data = {holder.server()};
+    earlier.disks = earlier.disks_with_data = {disk.server()};
     cluster.stored->add_machines()->set_name(earlier.report.name());
   }
   Outage(cluster, {}, 0);

@@ -31,14 +31,14 @@ SAFEGUARDS = {
             "Append(pieces));\n  return absl::OkStatus();",
         )
     ],
-    "second disk": [("src/master/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
-    "ceiling": [("src/master/recovery.cc", "state.has_ceiling() || copy == nullptr", "true")],
+    "second disk": [("src/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
+    "commit bound": [("src/master/safety/recovery.cc", "state.has_ceiling() || copy == nullptr", "true")],
     "read gate": [("src/shard/primary.cc", "return gate_.Allows(s);", "return s.count < ~0U;")],
     "save before publish": [
         (
-            "src/master/saved_state.h",
-            "saved() const { return saved_; }",
-            "saved() const { return draft_; }",
+            "src/master/state/state_store.h",
+            "saved() const { return SavedState(saved_); }",
+            "saved() const { return SavedState(draft_); }",
         ),
         (
             "src/master/master.cc",

@@ -1,0 +1,149 @@
+#include "master/judgement/links.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kNewLink = 6s;  // The first packets between two machines can take seconds.
+constexpr Duration kHungDisk = 15s;
+constexpr Duration kHistoryLasts = 30s;
+constexpr size_t kMachinesAgainstServer = 3;
+
+}  // namespace
+
+Duration Links::Limit(Slot a, Slot b, bool ever_worked) const {
+  const MachineView* first = cluster_.MachineOf(a);
+  const MachineView* second = cluster_.MachineOf(b);
+  if (first == nullptr || second == nullptr || first == second) return Duration::max();
+  return cluster_.clock.patience() + (ever_worked ? Duration{} : kNewLink) +
+         std::max(CrowdingAllowance(*first), CrowdingAllowance(*second));
+}
+
+std::vector<Blame> Links::BlameAmongServers() const {
+  const ListeningClock& clock = cluster_.clock;
+  std::map<ServerId, std::set<ServerId>> cut_from;
+  std::map<ServerId, ServerId> suspects;
+  std::vector<Blame> blames;
+  for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+    const ServerView& server = cluster_.servers[id];
+    if (!cluster_.Responsive(server)) continue;
+    for (const pb::Silence& silence : server.report.silent_servers()) {
+      const ServerId other = silence.id();
+      if (other >= cluster_.servers.size() || !cluster_.Responsive(cluster_.servers[other]) ||
+          cluster_.attempt(Slot::Server(other)).number() != silence.attempt()) {
+        continue;
+      }
+      cut_from[id].insert(other);
+      cut_from[other].insert(id);
+      // A peer that was merely held up was silent to the master too.
+      const ServerView& peer = cluster_.servers[other];
+      const Moment began = server.last_heard - Millis(silence.ms());
+      const bool ever_worked = began > std::max(server.first_heard, peer.first_heard) + 2 * kTick;
+      const Duration lasted =
+          server.last_heard - std::max({began, peer.steady_since, server.steady_since});
+      if (lasted >= Limit(Slot::Server(id), Slot::Server(other), ever_worked) - 2 * kTick) {
+        suspects[id] = other;
+        suspects[other] = id;
+      }
+    }
+    for (const pb::CopyReport& copy : server.report.copies()) {
+      if (copy.shard() >= cluster_.shards.size() || cluster_.PrimaryReport(copy.shard()) != &copy ||
+          std::min(Millis(copy.commit_wait_ms()),
+                   clock.Since(cluster_.shards[copy.shard()].changed)) <
+              kHungDisk + clock.patience() +
+                  CrowdingAllowance(*cluster_.MachineOf(Slot::Server(id))) ||
+          copy.lagging_size() != 1 || !cluster_.IsCurrent(copy.lagging(0))) {
+        continue;
+      }
+      // Commits may have been waiting since long before that server started.
+      const ServerView& laggard = cluster_.servers[copy.lagging(0).server()];
+      if (!laggard.heard || clock.Since(laggard.first_heard) < kHungDisk) continue;
+      blames.push_back({Slot::Server(copy.lagging(0).server()),
+                        {pb::Replacement::DISK_FAILED,
+                         absl::StrCat("its copy of shard ", copy.shard(), " stopped syncing")}});
+    }
+  }
+  for (const auto& [id, other] : suspects) {
+    blames.push_back(
+        {Slot::Server(id),
+         {pb::Replacement::UNREACHABLE, absl::StrCat("it lost contact with server ", other)}});
+  }
+  // The server with the most broken links goes, and of equals the one that holds the least.
+  const auto guilt = [&](const Blame& blame) {
+    return std::tuple(cut_from[blame.slot.id].size(), !cluster_.servers[blame.slot.id].whole_since);
+  };
+  std::ranges::stable_sort(blames, std::greater(), guilt);
+  return blames;
+}
+
+std::vector<Links::Complaint> Links::Complaints() const {
+  std::vector<Complaint> complaints;
+  for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
+    const WorkerView& worker = cluster_.workers[task];
+    if (worker.report.shard_waits().empty() || !cluster_.Responsive(worker)) continue;
+    for (const pb::ShardWait& wait : worker.report.shard_waits()) {
+      if (wait.shard() >= cluster_.shards.size() || !cluster_.PrimaryReport(wait.shard())) continue;
+      const ShardView& shard = cluster_.shards[wait.shard()];
+      const ServerId server = cluster_.config(wait.shard()).primary().server();
+      const ServerView& primary = cluster_.servers[server];
+      if (!shard.calm_since || !cluster_.Responsive(primary)) continue;
+      // A busy primary is late for everyone. An idle one has no excuse.
+      const bool idle = primary.last_heard - shard.active >= cluster_.clock.overdue();
+      const Moment began = worker.last_heard - Millis(wait.ms());
+      const bool ever_worked = worker.report.joined() && began > *shard.calm_since + 2 * kTick;
+      const Duration lasted =
+          worker.last_heard -
+          std::max({began, *shard.calm_since, primary.steady_since, worker.steady_since});
+      const Duration limit = Limit(Slot::Worker(task), Slot::Server(server), ever_worked);
+      complaints.push_back({task, server, idle && lasted >= limit});
+    }
+  }
+  return complaints;
+}
+
+bool Links::Isolated(ServerId server, const std::set<MachineId>& complaining) const {
+  const auto with_workers = std::ranges::count_if(
+      cluster_.machines, [](const MachineView& machine) { return machine.workers > 0; });
+  return history_[server].machines.size() >= kMachinesAgainstServer ||
+         (complaining.size() >= 2 && std::cmp_greater(2 * complaining.size(), with_workers));
+}
+
+std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
+  const std::vector<Complaint> complaints = Complaints();
+  if (std::ranges::none_of(complaints, &Complaint::proven)) return {};
+  const auto machine_of = [&](TaskIndex task) { return cluster_.task(task).attempt().machine(); };
+  std::map<ServerId, std::set<MachineId>> complaining;
+  std::map<TaskIndex, std::set<ServerId>> missing;
+  for (const Complaint& complaint : complaints) {
+    complaining[complaint.server].insert(machine_of(complaint.task));
+    missing[complaint.task].insert(complaint.server);
+  }
+  std::map<TaskIndex, ServerId> cut_off;
+  for (const auto& [task, server, proven] : complaints) {
+    if (!proven) continue;
+    History& history = history_[server];
+    if (cluster_.clock.Since(history.last) > kHistoryLasts) history.machines.clear();
+    history.last = cluster_.clock.now();
+    if (missing[task].size() == 1) history.machines.insert(machine_of(task));
+    if (Isolated(server, complaining[server])) {
+      history.machines.clear();
+      return {{Slot::Server(server), {pb::Replacement::UNREACHABLE, "workers could not reach it"}}};
+    }
+    cut_off[task] = server;
+  }
+  std::vector<Blame> blames;
+  blames.reserve(cut_off.size());
+  for (const auto& [task, server] : cut_off) {
+    blames.push_back(
+        {Slot::Worker(task),
+         {pb::Replacement::UNREACHABLE, absl::StrCat("it could not reach server ", server)}});
+  }
+  return blames;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,227 @@
+#include "master/judgement/liveness.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+#include <csignal>
+
+namespace nightjar {
+namespace {
+
+// All but the first two are added to the clock's patience.
+constexpr Duration kStoppedLimit = 500ms;
+constexpr Duration kHungUpLimit = 500ms;
+constexpr Duration kUncorroborated = 2500ms;
+constexpr Duration kFirstContact = 1500ms;
+constexpr Duration kFirstContactPerMachine = 10ms;
+constexpr Duration kStartingJob = 6s;
+constexpr Duration kMassSilence = 12s;
+constexpr Duration kRunning = 4s;
+constexpr Duration kStartUp = 10s;
+constexpr Duration kCustomStartUp = 300s;  // A user's program may load much before it joins.
+
+constexpr Duration kAllowancePerProcess = 400ms;
+constexpr Duration kMostAllowance = 12s;
+constexpr size_t kMachinesPerOutlier = 16;
+
+bool IsPreemption(const pb::ProcessReport& process) {
+  if (process.out_of_memory()) return false;
+  // A shell reports its child's signal as 128 plus its number.
+  const int signal = process.signal() != 0 ? process.signal() : process.exit_code() - 128;
+  return signal == SIGKILL || signal == SIGTERM || signal == SIGHUP || signal == SIGINT;
+}
+
+std::string DescribeExit(const pb::ProcessReport& process) {
+  if (process.out_of_memory()) return "out of memory: the kernel killed it";
+  std::string text = process.signal() != 0
+                         ? absl::StrFormat("ended by signal %d", process.signal())
+                         : absl::StrFormat("exited with code %d", process.exit_code());
+  const auto words = absl::StripAsciiWhitespace(process.last_words());
+  if (!IsPreemption(process) && !words.empty()) absl::StrAppendFormat(&text, ": %s", words);
+  return text;
+}
+
+}  // namespace
+
+Duration CrowdingAllowance(const MachineView& machine) {
+  if (machine.load() <= machine.cores()) return {};
+  return std::min(kAllowancePerProcess * (machine.load() - machine.cores()) / machine.cores(),
+                  kMostAllowance);
+}
+
+void Liveness::Survey() {
+  missed_tasks_.assign(cluster_.workers.size(), {});
+  missed_servers_.assign(cluster_.servers.size(), {});
+  // A server that was itself out of touch is no witness to that time.
+  const auto gather = [&](const ServerView& witness, const auto& silences, pb::ProcessId::Role role,
+                          std::vector<Duration>& missed) {
+    const Duration in_touch = witness.last_heard - witness.steady_since;
+    for (const pb::Silence& silence : silences) {
+      const Slot slot{role, silence.id()};
+      if (slot.id >= missed.size() || cluster_.attempt(slot).number() != silence.attempt())
+        continue;
+      // A hint is not enough against one whose first packets to a new master may just be slow.
+      if (silence.early() && !cluster_.view(slot).heard) continue;
+      missed[slot.id] = std::max(missed[slot.id], std::min(Millis(silence.ms()), in_touch));
+    }
+  };
+  size_t silent_servers = 0;
+  for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+    const ServerView& server = cluster_.servers[id];
+    if (!cluster_.Responsive(server)) {
+      // One that never started says nothing about the master's hearing.
+      silent_servers += cluster_.draft.servers(static_cast<int>(id)).address().empty() ? 0 : 1;
+      continue;
+    }
+    gather(server, server.report.silent_tasks(), pb::ProcessId::WORKER, missed_tasks_);
+    gather(server, server.report.silent_servers(), pb::ProcessId::SERVER, missed_servers_);
+  }
+  if (2 * silent_servers > cluster_.servers.size()) deaf_until_ = cluster_.clock.now();
+
+  nobody_trains_ = true;
+  for (ShardId id = 0; id < cluster_.shards.size() && nobody_trains_; ++id) {
+    const pb::CopyReport* copy = cluster_.PrimaryReport(id);
+    nobody_trains_ = copy != nullptr && copy->serving() && copy->parked_reads() == 0 &&
+                     cluster_.clock.Since(std::max(cluster_.shards[id].active, deaf_until_)) >
+                         cluster_.clock.overdue();
+  }
+  SurveyMachines();
+}
+
+void Liveness::SurveyMachines() {
+  int balance = 0;
+  size_t working = 0;
+  std::vector<Duration> late;
+  for (const MachineView& machine : cluster_.machines) {
+    if (machine.load() == 0) continue;
+    ++working;
+    balance += cluster_.Responsive(machine) ? 1 : -1;
+    const Duration lateness = machine.lateness.At(cluster_.clock.now());
+    if (lateness > Duration{}) late.push_back(lateness);
+  }
+  most_machines_silent_ = balance < 0;
+
+  // One late machine among many says nothing about the rest. Two show what can happen to any.
+  std::ranges::sort(late, std::greater());
+  const auto ranked = [&](size_t rank) { return rank < late.size() ? late[rank] : Duration{}; };
+  common_allowance_ = std::max(ranked(1), 2 * ranked(working / kMachinesPerOutlier));
+}
+
+// For a silence that the agent shares. A process that is often busy has no bearing on that.
+Duration Liveness::PatienceWith(Slot slot) const {
+  const Duration own = cluster_.MachineOf(slot)->lateness.At(cluster_.clock.now());
+  return cluster_.clock.least_patience() + std::max(2 * own, common_allowance_);
+}
+
+std::optional<Verdict> Liveness::Judge(Slot slot) const {
+  if (!cluster_.attempt(slot).has_machine()) return std::nullopt;
+  if (auto verdict = JudgeExit(slot)) return verdict;
+  const ProcessView& view = cluster_.view(slot);
+  const MachineView& machine = *cluster_.MachineOf(slot);
+  // A throttled process is often seen stopped, and still reports.
+  if (view.seen && view.seen->state() == pb::ProcessReport::STOPPED && !cluster_.Responsive(view) &&
+      machine.last_heard - std::max(view.seen_since, view.last_heard) >= kStoppedLimit / 2 &&
+      cluster_.clock.Since(view.seen_since) >= kStoppedLimit) {
+    return Verdict{pb::Replacement::STOPPED, "its process is stopped"};
+  }
+  return JudgeSilence(slot);
+}
+
+std::optional<Verdict> Liveness::JudgeExit(Slot slot) const {
+  const ProcessView& view = cluster_.view(slot);
+  const pb::AttemptState& attempt = cluster_.attempt(slot);
+  const MachineView& machine = *cluster_.MachineOf(slot);
+  if (view.seen && view.seen->state() == pb::ProcessReport::EXITED) {
+    const bool preempted = IsPreemption(*view.seen) || machine.report.draining();
+    return Verdict{preempted ? pb::Replacement::KILLED : pb::Replacement::CRASHED,
+                   DescribeExit(*view.seen), true};
+  }
+  if (cluster_.draft.machines(static_cast<int>(attempt.machine())).incarnation() !=
+      attempt.incarnation()) {
+    return Verdict{pb::Replacement::MACHINE_LOST, "its agent restarted", true};
+  }
+  if (view.vanished || (attempt.pid() != 0 && machine.heard && !view.seen)) {
+    return Verdict{pb::Replacement::KILLED, "its agent no longer has it", true};
+  }
+  return std::nullopt;
+}
+
+bool Liveness::Corroborated(Slot slot) const {
+  const Duration enough = PatienceWith(slot) / (cluster_.view(slot).heard ? 2 : 1);
+  if (slot.is_server()) return missed_servers_[slot.id] >= enough;
+  // Servers also miss a worker that is still making its first connections.
+  const WorkerView& worker = cluster_.workers[slot.id];
+  if (worker.heard ? !worker.report.joined() : !cluster_.resumed) return false;
+  return missed_tasks_[slot.id] >= enough || nobody_trains_ ||
+         LostWithAnother(*cluster_.MachineOf(slot));
+}
+
+// Of many workers that go at once, the servers miss those with the highest clocks only after the
+// others have been replaced.
+bool Liveness::LostWithAnother(const MachineView& machine) const {
+  return machine.heard && !cluster_.Responsive(machine) && !most_machines_silent_ &&
+         deaf_until_ < machine.last_heard &&
+         machine.last_heard < cluster_.observed.last_machine_loss;
+}
+
+Duration Liveness::SilenceOf(const Contact& contact, bool corroborated) const {
+  return cluster_.clock.Since(corroborated ? contact.last_heard
+                                           : std::max(contact.last_heard, deaf_until_));
+}
+
+std::optional<Verdict> Liveness::JudgeSilence(Slot slot) const {
+  const ProcessView& view = cluster_.view(slot);
+  const MachineView& machine = *cluster_.MachineOf(slot);
+  const ListeningClock& clock = cluster_.clock;
+  if (view.closed && machine.closed && !most_machines_silent_ &&
+      clock.Since(std::max({*view.closed, *machine.closed, deaf_until_})) >=
+          kHungUpLimit + 2 * clock.lateness()) {
+    return Verdict{pb::Replacement::MACHINE_LOST, "it hung up together with its agent"};
+  }
+  if (clock.Since(view.last_heard) < PatienceWith(slot)) return std::nullopt;
+
+  const bool corroborated = Corroborated(slot);
+  const Duration silence = SilenceOf(view, corroborated);
+  const Duration machine_silence = SilenceOf(machine, corroborated);
+  const Duration lost_limit = LostMachineLimit(slot);
+  // Nothing was expected of an attempt before its launch, so only its machine's silence counts.
+  if (machine_silence >= lost_limit && (silence >= lost_limit || !view.heard)) {
+    return Verdict{pb::Replacement::MACHINE_LOST,
+                   absl::StrFormat("its machine was silent for %.1f s", Seconds(machine_silence))};
+  }
+  if (cluster_.attempt(slot).needs_fence() || silence < RunningProcessLimit(slot)) return {};
+  if (!view.seen) return Verdict{pb::Replacement::NOT_STARTED, "its launch was never confirmed"};
+  return Verdict{pb::Replacement::SILENT,
+                 absl::StrFormat("it was silent for %.1f s", Seconds(silence))};
+}
+
+Duration Liveness::LostMachineLimit(Slot slot) const {
+  const MachineView& machine = *cluster_.MachineOf(slot);
+  Duration limit = CrowdingAllowance(machine);
+  if (Corroborated(slot)) {
+    limit += PatienceWith(slot);
+  } else {
+    limit += cluster_.clock.patience();
+    if (most_machines_silent_) return limit + kMassSilence;
+    limit += kUncorroborated;
+    // All machines dial a new master at once, and this one keeps nobody waiting.
+    if (!machine.heard) {
+      limit += std::min(kFirstContactPerMachine * static_cast<int>(cluster_.machines.size()),
+                        kMassSilence - kUncorroborated - kFirstContact);
+    }
+  }
+  if (!machine.heard) limit += kFirstContact;
+  if (cluster_.draft.summary().state() == pb::JobStatus::STARTING) limit += kStartingJob;
+  return limit;
+}
+
+Duration Liveness::RunningProcessLimit(Slot slot) const {
+  const ProcessView& view = cluster_.view(slot);
+  const Duration limit = cluster_.clock.patience() + CrowdingAllowance(*cluster_.MachineOf(slot));
+  if (view.heard) return limit + (Corroborated(slot) ? kRunning : 2 * kRunning);
+  const bool custom = !slot.is_server() && cluster_.job.model() == pb::JobSpec::CUSTOM;
+  return limit + (custom && view.seen ? kCustomStartUp : kStartUp);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,186 @@
+#include "master/judgement/replacement.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+#include "master/judgement/placement.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kCrashLimit = 4;
+constexpr uint32_t kRunningServerCrashLimit = 7;  // With delays between them: 15 s in all.
+constexpr Duration kLastReplicaLimit = 10s;
+constexpr Duration kFailingDiskLimit = 300s;
+constexpr Duration kGatherFor = 1s;
+constexpr Duration kGatherPerProcess = 5ms;
+constexpr Duration kLongestGather = 8s;
+
+std::optional<Verdict> FailedReplica(const ServerView& server) {
+  for (const pb::CopyReport& copy : server.report.copies()) {
+    if (copy.state() != pb::CopyReport::FAILED) continue;
+    return Verdict{pb::Replacement::DISK_FAILED,
+                   absl::StrCat("its copy of shard ", copy.shard(), " failed: ", copy.error())};
+  }
+  return std::nullopt;
+}
+
+// A job that has trained waits for a disk to be freed, as it would for an absent one.
+bool ShardsCanSpare(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    return in_sync.size() - (Contains(in_sync, cluster.Newest(server)) ? 1 : 0) >= 2 ||
+           (cluster.draft.opened() &&
+            cluster.clock.Since(cluster.shards[shard].last_commit) < kFailingDiskLimit);
+  });
+}
+
+bool APeerCanBePlaced(const Cluster& cluster, ServerId server) {
+  return std::ranges::any_of(cluster.map.PeersOf(server), [&](ServerId peer) {
+    const Slot slot = Slot::Server(peer);
+    return !cluster.attempt(slot).has_machine() && ChooseMachine(cluster, slot);
+  });
+}
+
+// Whether the disks at hand could lead the shard without its silent replicas.
+bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard) {
+  const pb::ShardState& state = cluster.shard(shard);
+  const auto is_back = [&](const pb::Holder& disk) {
+    return cluster.Responsive(cluster.machines[disk.machine()]);
+  };
+  const auto restarted = [&](const pb::Holder& disk) {
+    return is_back(disk) && !Contains(state.config().in_sync(), cluster.Newest(disk.server()));
+  };
+  const bool one_may_do = state.has_ceiling() || !cluster.draft.opened() ||
+                          std::ranges::all_of(cluster.draft.tasks(), &pb::TaskState::done) ||
+                          std::ranges::all_of(state.holders(), is_back);
+  return std::ranges::any_of(state.holders(), restarted) &&
+         (one_may_do || DisksAtHand(cluster, shard) >= 2);
+}
+
+// Whether giving up this silent server would let a shard recover from another disk.
+bool AnotherDiskIsBack(const Cluster& cluster, ServerId server) {
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    if (!Contains(in_sync, cluster.Newest(server)) || AnyMemberReports(cluster, shard)) continue;
+    if (cluster.shard(shard).holders().empty() || EnoughDisksAreBack(cluster, shard)) return true;
+  }
+  return false;
+}
+
+Decision Move(const char* why, std::optional<MachineId> to = std::nullopt) {
+  return {{pb::Replacement::MOVED, why}, to};
+}
+
+}  // namespace
+
+std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& liveness,
+                                       ServerId id) {
+  const Slot slot = Slot::Server(id);
+  const MachineView* machine = cluster.MachineOf(slot);
+  if (machine == nullptr) return std::nullopt;
+  const ServerView& server = cluster.servers[id];
+  const uint32_t others = cluster.ReplicasWithout(id);
+  if (const auto verdict = liveness.Judge(slot)) {
+    // A shard's last replica is worth more silent than gone, unless another disk can stand in.
+    const bool dispensable = verdict->certain || others > 0 ||
+                             verdict->cause == pb::Replacement::STOPPED ||
+                             (cluster.clock.Since(server.last_heard) >= kLastReplicaLimit &&
+                              AnotherDiskIsBack(cluster, id));
+    return dispensable ? std::optional(Decision{*verdict}) : std::nullopt;
+  }
+  if (const auto verdict = FailedReplica(server); verdict && others > 0) return Decision{*verdict};
+  const auto disk = AwaitedDisk(cluster, id);
+  if (disk && &cluster.machines[*disk] != machine &&
+      (others > 0 || !APeerCanBePlaced(cluster, id))) {
+    // The machine is named now, since the move may take down another shard that wants it back.
+    return Move("a shard needs its earlier disk", disk);
+  }
+  if (others == 0) return std::nullopt;
+  if (BlocksAwaitedDisk(cluster, id)) return Move("a peer needs its earlier disk on this machine");
+  if (machine->report.draining() && others >= 2 && ChooseMachine(cluster, slot)) {
+    return Move("its machine is draining");
+  }
+  return std::nullopt;
+}
+
+std::optional<Decision> DecideOnWorker(const Cluster& cluster, const Liveness& liveness,
+                                       TaskIndex id) {
+  const Slot slot = Slot::Worker(id);
+  const MachineView* machine = cluster.MachineOf(slot);
+  if (machine == nullptr) return std::nullopt;
+  if (const auto verdict = liveness.Judge(slot)) return Decision{*verdict};
+  if (machine->report.draining() && (cluster.task(id).done() || ChooseMachine(cluster, slot))) {
+    return Move("its machine is draining");
+  }
+  return std::nullopt;
+}
+
+std::vector<Slot> CrowdedAttempts(const Cluster& cluster) {
+  // The most crowded go first, and workers before servers, which must be copied.
+  std::vector<Slot> crowded;
+  for (const Slot slot : cluster.slots) {
+    const MachineView* machine = cluster.MachineOf(slot);
+    if (machine != nullptr && machine->load() > machine->cores() &&
+        cluster.Responsive(cluster.view(slot)) &&
+        (slot.is_server() ? machine->workers == 0 : !cluster.task(slot.id).done())) {
+      crowded.push_back(slot);
+    }
+  }
+  std::ranges::stable_sort(crowded, std::greater(), [&](Slot slot) {
+    const MachineView& machine = *cluster.MachineOf(slot);
+    return std::pair(machine.servers.size(), 1.0 * machine.load() / machine.cores());
+  });
+  return crowded;
+}
+
+bool AgentsAreStillArriving(const Cluster& cluster) {
+  size_t cores = 0;
+  size_t worker_cores = 0;
+  size_t machines = 0;
+  Moment last_arrival{};
+  for (const MachineView& machine : cluster.machines) {
+    if (!machine.heard) continue;
+    if (machine.report.whole_cluster()) return false;
+    ++machines;
+    cores += machine.cores();
+    if (machine.report.runs_workers()) worker_cores += machine.cores();
+    last_arrival = std::max(last_arrival, machine.first_heard);
+  }
+  const Duration quiet = cluster.clock.Since(last_arrival);
+  const auto processes = static_cast<int>(cluster.slots.size());
+  const bool enough = cores >= cluster.slots.size() && machines >= cluster.servers.size() &&
+                      worker_cores >= cluster.workers.size();
+  const Duration wait = std::min(kGatherFor + kGatherPerProcess * processes, kLongestGather);
+  return machines == 0 || quiet < (enough ? kTick : wait);
+}
+
+Duration LaunchDelay(const Cluster& cluster, Slot slot) {
+  const uint32_t crashes = cluster.attempt(slot).crashes();
+  const bool starting = cluster.draft.summary().state() == pb::JobStatus::STARTING;
+  if (!slot.is_server() || crashes < (starting ? kCrashLimit : 3)) return {};
+  return 1s * (1 << std::min(crashes - 3, 3U));
+}
+
+bool IsOwnFault(const Verdict& verdict) {
+  return verdict.cause == pb::Replacement::CRASHED || verdict.cause == pb::Replacement::DISK_FAILED;
+}
+
+bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict) {
+  // A program that crashes twice in one place may do better in another.
+  if (verdict.cause == pb::Replacement::CRASHED) return cluster.attempt(slot).crashes() >= 2;
+  return verdict.cause == pb::Replacement::DISK_FAILED ||
+         verdict.cause == pb::Replacement::UNREACHABLE ||
+         verdict.cause == pb::Replacement::SILENT || verdict.cause == pb::Replacement::NOT_STARTED;
+}
+
+bool CrashedTooOften(const Cluster& cluster, Slot slot, const Verdict& verdict) {
+  const bool started = cluster.phase() != pb::JobStatus::STARTING;
+  const uint32_t limit = slot.is_server() && started ? kRunningServerCrashLimit : kCrashLimit;
+  // A bad disk costs the job one replica, and no more.
+  return cluster.attempt(slot).crashes() >= limit &&
+         !(verdict.cause == pb::Replacement::DISK_FAILED && ShardsCanSpare(cluster, slot.id));
+}
+
+}  // namespace nightjar

@@ -1,0 +1,33 @@
+// Decides which attempts should end, and when new ones should be placed. It weighs a verdict on a
+// server against the replicas that the server's shards would have left.
+#pragma once
+
+#include "master/judgement/liveness.h"
+
+namespace nightjar {
+
+struct Decision {
+  Verdict verdict;
+  std::optional<MachineId> move_to = std::nullopt;  // Otherwise placement chooses later.
+};
+
+std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& liveness,
+                                       ServerId id);
+std::optional<Decision> DecideOnWorker(const Cluster& cluster, const Liveness& liveness,
+                                       TaskIndex id);
+
+// Attempts on machines with more processes than cores, in the order in which they should move.
+std::vector<Slot> CrowdedAttempts(const Cluster& cluster);
+
+// Whether to wait for more agents before placing anything, lest the first get the whole job.
+bool AgentsAreStillArriving(const Cluster& cluster);
+// How long a slot that keeps crashing waits, so that a passing cause such as a full disk can pass.
+Duration LaunchDelay(const Cluster& cluster, Slot slot);
+
+bool IsOwnFault(const Verdict& verdict);
+// Whether the successor should avoid the machine.
+bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict);
+// Whether the slot has crashed so often without progress that the job should fail.
+bool CrashedTooOften(const Cluster& cluster, Slot slot, const Verdict& verdict);
+
+}  // namespace nightjar

@@ -1,0 +1,149 @@
+// Answers "why is my job stalled?", from the deepest cause outwards.
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+
+#include "master/judgement/placement.h"
+#include "master/reporting/status.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kNoticeable = 2s;
+constexpr Duration kLongerThanAStep = 5s;
+
+std::string Where(const Cluster& cluster, Slot slot) {
+  const std::string host = cluster.HostOf(slot);
+  return host.empty() ? slot.Name() : absl::StrCat(slot.Name(), " on ", host);
+}
+
+std::string NeedsMachine(const Cluster& cluster, Slot slot) {
+  const auto agents = std::ranges::count_if(cluster.machines, [&](const MachineView& machine) {
+    return cluster.Responsive(machine) && !machine.report.draining();
+  });
+  if (ChooseMachine(cluster, slot)) return absl::StrCat(slot.Name(), " is about to be placed");
+  if (!slot.is_server()) {
+    return absl::StrFormat("%s needs a machine that runs workers and has memory free (agents: %d)",
+                           slot.Name(), agents);
+  }
+  return absl::StrFormat(
+      "%s needs a machine with %d MiB of memory, twice that of disk, and no other copy of its "
+      "shards (agents: %d, copies of each shard: %d)",
+      slot.Name(), (ServerMemoryBytes(cluster.job) >> 20) + 1, agents, cluster.job.replicas());
+}
+
+// What keeps this attempt from working, if the master can see anything.
+std::string Hindrance(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  const ProcessView& view = cluster.view(slot);
+  if (!attempt.has_machine()) {
+    const std::string failure = ChooseMachine(cluster, slot) ? LastFailure(cluster, slot) : "";
+    return failure.empty() ? NeedsMachine(cluster, slot) : failure;
+  }
+  if (attempt.needs_fence()) return absl::StrCat(slot.Name(), " is being replaced");
+  if (cluster.Responsive(view)) return "";
+  if (!view.heard && !cluster.resumed) return absl::StrCat(Where(cluster, slot), " is starting");
+  return absl::StrFormat("%s has been silent for %.0f s", Where(cluster, slot),
+                         Seconds(cluster.clock.Since(view.last_heard)));
+}
+
+std::string ShardProblem(const Cluster& cluster, ShardId shard) {
+  const pb::ShardConfig& config = cluster.config(shard);
+  if (!config.has_primary()) return "has no primary: " + cluster.shards[shard].recovery.obstacle;
+  const pb::CopyReport* copy = cluster.PrimaryReport(shard);
+  const bool commits = copy != nullptr && copy->serving() && config.in_sync_size() >= 2 &&
+                       Millis(copy->commit_wait_ms()) < kNoticeable;
+  if (commits && cluster.Responsive(cluster.servers[config.primary().server()])) return "";
+  for (const pb::Member& member : config.in_sync()) {
+    const std::string hindrance = Hindrance(cluster, Slot::Server(member.server()));
+    if (!hindrance.empty()) return "cannot commit: " + hindrance;
+  }
+  if (config.in_sync_size() < 2) {
+    std::string hindrance = "no other copy is usable";
+    for (const pb::Member& member : config.joining()) {
+      const Slot slot = Slot::Server(member.server());
+      hindrance = Hindrance(cluster, slot);
+      if (hindrance.empty()) return "has one copy while " + Where(cluster, slot) + " catches up";
+    }
+    return "has only one copy: " + hindrance;
+  }
+  if (copy == nullptr || copy->lagging().empty() || !cluster.IsCurrent(copy->lagging(0))) {
+    return "is waiting for its primary to take over";
+  }
+  return absl::StrFormat("has waited %.0f s for %s to sync",
+                         Seconds(Millis(copy->commit_wait_ms())),
+                         Where(cluster, Slot::Server(copy->lagging(0).server())));
+}
+
+std::string TaskProblem(const Cluster& cluster, TaskIndex id) {
+  if (cluster.task(id).done()) return "";
+  const Slot slot = Slot::Worker(id);
+  if (std::string hindrance = Hindrance(cluster, slot); !hindrance.empty()) return hindrance;
+  for (const pb::ShardWait& wait : cluster.workers[id].report.shard_waits()) {
+    if (Millis(wait.ms()) < kNoticeable) continue;
+    return absl::StrFormat("%s has had no answer from shard %d for %.0f s", Where(cluster, slot),
+                           wait.shard(), Seconds(Millis(wait.ms())));
+  }
+  return "";
+}
+
+std::string Straggler(const Cluster& cluster) {
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    const pb::CopyReport* copy = cluster.PrimaryReport(shard);
+    const Duration idle = cluster.clock.Since(cluster.shards[shard].active);
+    if (copy == nullptr || copy->holding_tasks().empty() || idle < cluster.clock.patience() ||
+        copy->holding_tasks(0) >= cluster.workers.size()) {
+      continue;
+    }
+    return absl::StrFormat("reads have waited %.0f s at the staleness bound for %s, which is alive",
+                           Seconds(idle), Where(cluster, Slot::Worker(copy->holding_tasks(0))));
+  }
+  return "";
+}
+
+// No read waits at the bound when every task is held up, as by an outage of the input's storage.
+std::string Standstill(const Cluster& cluster) {
+  Duration idle = Duration::max();
+  for (const ShardView& shard : cluster.shards) {
+    idle = std::min(idle, cluster.clock.Since(shard.active));
+  }
+  for (TaskIndex id = 0; id < cluster.workers.size() && idle >= kLongerThanAStep; ++id) {
+    const pb::WorkerReport& report = cluster.workers[id].report;
+    if (cluster.task(id).done() || !report.joined() || report.waiting()) continue;
+    return absl::StrFormat("no task has taken a step for %.0f s; %s is reading input or computing",
+                           Seconds(idle), Where(cluster, Slot::Worker(id)));
+  }
+  return "";
+}
+
+}  // namespace
+
+std::string LastFailure(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  if (attempt.crashes() < 2) return "";
+  for (const pb::Replacement& entry : cluster.draft.summary().timeline()) {
+    const pb::ProcessId& ended = entry.process();
+    if (ended.role() == slot.role && ended.id() == slot.id &&
+        ended.attempt() + 1 == attempt.number()) {
+      return absl::StrCat(slot.Name(), " keeps failing, last on ", entry.host(), ": ",
+                          entry.detail());
+    }
+  }
+  return "";
+}
+
+std::string ExplainStall(const Cluster& cluster) {
+  if (cluster.draft.publishing()) return "";
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    const std::string problem = ShardProblem(cluster, shard);
+    if (!problem.empty()) return absl::StrCat("shard ", shard, " ", problem);
+  }
+  for (TaskIndex id = 0; id < cluster.workers.size(); ++id) {
+    if (std::string problem = TaskProblem(cluster, id); !problem.empty()) return problem;
+  }
+  const std::string straggler = Straggler(cluster);
+  return straggler.empty() ? Standstill(cluster) : straggler;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,84 @@
+#include "master/safety/announcer.h"
+
+#include <algorithm>
+
+namespace nightjar {
+namespace {
+
+// A server takes part only once the state that lists its disk as in sync is saved.
+bool MayGreet(const Cluster& cluster, Slot slot) {
+  if (!slot.is_server()) return cluster.saved().opened();
+  const pb::ServerState& saved = cluster.saved().servers(static_cast<int>(slot.id));
+  return saved.attempt().number() == cluster.attempt(slot).number() && !saved.address().empty();
+}
+
+// Repeating a launch to the same incarnation is safe, since it starts each number at most once.
+void SendLaunch(MasterState& state, Outbox& outbox, Slot slot) {
+  const Cluster& cluster = state.view();
+  const pb::AttemptState& attempt = AttemptIn(cluster.saved(), slot);
+  const pb::AttemptState& newest = cluster.attempt(slot);
+  if (!MayLaunch(attempt) || attempt.pid() != 0 || attempt.number() != newest.number() ||
+      newest.vacant()) {
+    return;
+  }
+  const MachineView& machine = cluster.machines[attempt.machine()];
+  if (machine.connection == 0 || machine.connection == cluster.view(slot).launched_on ||
+      machine.report.incarnation() != attempt.incarnation()) {
+    return;
+  }
+  state.NoteLaunchSent(slot, machine.connection);
+  outbox.Launch(machine.connection, slot);
+}
+
+void SendGrants(MasterState& state, Outbox& outbox, TaskIndex id) {
+  const WorkerView& worker = state.view().workers[id];
+  const pb::TaskState& task = state.view().saved_task(id);
+  const uint64_t count = GrantCount(task);
+  const uint64_t first = std::min(
+      count, std::max({worker.sent.grants, worker.report.known_splits(), task.first_sequence()}));
+  if (first == count && worker.sent.last == task.last()) return;
+  outbox.Grants(worker.connection, id, first);
+  state.NoteGrantsSent(id);
+}
+
+void DismissSuperseded(MasterState& state, Outbox& outbox) {
+  state.DrainDismissals([&](const Supersession& old) { return outbox.Dismiss(old); });
+}
+
+}  // namespace
+
+void AnnounceChanges(MasterState& state, Outbox& outbox) {
+  const Cluster& cluster = state.view();
+  DismissSuperseded(state, outbox);
+  // A server's successor needs its folder, so stops go before launches.
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const ConnectionId agent = cluster.machines[id].connection;
+    if (agent == 0) continue;
+    state.DrainStops(id, [&](const Supersession& old) { return outbox.Stop(agent, old); });
+  }
+  outbox.RefreshPlacement();
+  for (const Slot slot : cluster.slots) {
+    const ProcessView& view = cluster.view(slot);
+    if (!view.seen) SendLaunch(state, outbox, slot);
+    if (view.connection == 0) continue;
+    if (view.greeted_on == view.connection) {
+      outbox.SendPlacementChanges(view.connection);
+    } else if (MayGreet(cluster, slot)) {
+      outbox.SendWholePlacement(view.connection);
+      state.NoteGreeted(slot);
+    }
+    if (!slot.is_server()) SendGrants(state, outbox, slot.id);
+  }
+}
+
+void AnnounceEnd(MasterState& state, Outbox& outbox) {
+  const Cluster& cluster = state.view();
+  const auto dismiss = [&](const Contact& contact) {
+    if (contact.connection != 0) outbox.DismissAtEnd(contact.connection);
+  };
+  DismissSuperseded(state, outbox);
+  for (const Slot slot : cluster.slots) dismiss(cluster.view(slot));
+  std::ranges::for_each(cluster.machines, dismiss);
+}
+
+}  // namespace nightjar

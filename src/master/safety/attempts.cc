@@ -1,0 +1,140 @@
+#include "master/safety/attempts.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+#include "master/judgement/placement.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kServerProvesItself = 3s;
+constexpr Duration kSpreadEvery = 1s;
+
+bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    return in_sync.size() >= 2 && Contains(in_sync, cluster.Newest(server));
+  });
+}
+
+}  // namespace
+
+void Attempts::Replace(size_t scorers_wanted) {
+  liveness_.Survey();
+  for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+    TrackWholeness(id);
+    Apply(Slot::Server(id), DecideOnServer(cluster_, liveness_, id));
+  }
+  if (!cluster_.StoreIsTrusted()) return;
+  for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) {
+    Apply(Slot::Worker(id), DecideOnWorker(cluster_, liveness_, id));
+  }
+  MendLinks();
+  KeepScorers(scorers_wanted);
+  SpreadLoad();
+}
+
+void Attempts::TrackWholeness(ServerId id) {
+  if (cluster_.MachineOf(Slot::Server(id)) == nullptr) return;
+  const ServerView& server = cluster_.servers[id];
+  state_.SetWhole(id, server.heard && InSyncEverywhere(cluster_, id));
+  if (server.whole_since && cluster_.clock.Since(*server.whole_since) >= kServerProvesItself) {
+    state_.ForgiveCrashes(Slot::Server(id));
+  }
+}
+
+void Attempts::Apply(Slot slot, const std::optional<Decision>& decision) {
+  if (!decision) return;
+  Supersede(slot, decision->verdict);
+  if (decision->move_to) state_.Assign(slot, *decision->move_to);
+}
+
+void Attempts::MendLinks() {
+  // Replacing one server voids the evidence against the others.
+  for (const auto& [slot, verdict] : links_.BlameAmongServers()) {
+    if (cluster_.ReplicasWithout(slot.id) > 0) return Supersede(slot, verdict);
+  }
+  for (const auto& [slot, verdict] : links_.BlameBetweenWorkersAndServers()) {
+    if (!slot.is_server() || cluster_.ReplicasWithout(slot.id) > 0) Supersede(slot, verdict);
+  }
+}
+
+void Attempts::KeepScorers(size_t wanted) {
+  const auto& tasks = cluster_.draft.tasks();
+  auto running = static_cast<size_t>(std::count_if(
+      tasks.begin(), tasks.end(), [](const auto& task) { return !task.attempt().vacant(); }));
+  for (TaskIndex id = 0; id < cluster_.workers.size() && running < wanted; ++id) {
+    if (!cluster_.task(id).attempt().vacant()) continue;
+    state_.NumberNextAttempt(Slot::Worker(id));
+    ++running;
+  }
+}
+
+void Attempts::SpreadLoad() {
+  if (gathering_ || cluster_.clock.Since(last_spread_) < kSpreadEvery ||
+      cluster_.draft.summary().state() != pb::JobStatus::RUNNING) {
+    return;
+  }
+  last_spread_ = cluster_.clock.now();
+  size_t tries = 8 + cluster_.workers.size() / 16;
+  bool servers_may_move = std::ranges::all_of(
+      cluster_.servers, [](const ServerView& server) { return server.whole_since.has_value(); });
+  for (const Slot slot : CrowdedAttempts(cluster_)) {
+    if (tries-- == 0) return;
+    if (slot.is_server() && !(servers_may_move && cluster_.ReplicasWithout(slot.id) >= 2)) {
+      continue;
+    }
+    const auto target = ChooseRoomierMachine(cluster_, slot);
+    if (!target) continue;
+    Supersede(slot, {pb::Replacement::MOVED, "another machine has more room"});
+    state_.Assign(slot, *target);
+    servers_may_move &= !slot.is_server();
+  }
+}
+
+void Attempts::Supersede(Slot slot, const Verdict& verdict) {
+  const pb::AttemptState& attempt = cluster_.attempt(slot);
+  if (!attempt.has_machine()) return;
+  if (IsOwnFault(verdict)) {
+    state_.CountCrash(slot);
+    if (CrashedTooOften(cluster_, slot, verdict)) {
+      return state_.Fail(absl::StrCat(slot.Name(), " failed ", attempt.crashes(),
+                                      " times without progress, last on ", cluster_.HostOf(slot),
+                                      ": ", verdict.detail));
+    }
+  }
+  if (BlamesMachine(cluster_, slot, verdict)) state_.BlameMachine(attempt.machine(), verdict.cause);
+  if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();
+  const bool finished = !slot.is_server() && cluster_.task(slot.id).done();
+  if (!finished) state_.RecordReplacement(slot, verdict);
+  state_.EndAttempt(slot);
+  if (!finished) state_.NumberNextAttempt(slot);
+}
+
+void Attempts::Place() {
+  gathering_ = gathering_ && AgentsAreStillArriving(cluster_);
+  if (gathering_) return;
+  bool servers_placed = true;
+  for (const Slot slot : cluster_.slots) {
+    const pb::AttemptState& attempt = cluster_.attempt(slot);
+    if (attempt.has_machine() || attempt.vacant()) continue;
+    // At the start, workers could use up the memory that a server is still to get.
+    if (!slot.is_server() && !servers_placed && attempt.number() == 1 &&
+        cluster_.draft.shards(0).holders().empty()) {
+      return;
+    }
+    if (cluster_.clock.Since(cluster_.view(slot).last_heard) < LaunchDelay(cluster_, slot))
+      continue;
+    if (const auto machine = ChooseMachine(cluster_, slot)) {
+      state_.Assign(slot, *machine);
+    } else if (slot.is_server()) {
+      servers_placed &= attempt.number() > 1;
+    } else {
+      return;  // Workers are alike, so none of the others fits either.
+    }
+  }
+}
+
+}  // namespace nightjar

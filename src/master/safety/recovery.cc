@@ -1,0 +1,234 @@
+#include "master/safety/recovery.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "master/reporting/status.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kAbsentDiskGrace = 8s;
+constexpr Duration kGoneForGood = 300s;
+
+// The report of a replica that has read its disk and refuses every earlier primary.
+const pb::CopyReport* SettledReplica(const Cluster& cluster, ShardId shard, ServerId server) {
+  const pb::CopyReport* copy = cluster.ReplicaOf(shard, server);
+  const bool settled = copy != nullptr && cluster.Responsive(cluster.servers[server]) &&
+                       copy->state() != pb::CopyReport::LOADING &&
+                       copy->state() != pb::CopyReport::FAILED &&
+                       copy->epoch() >= cluster.shard(shard).down_epoch();
+  return settled ? copy : nullptr;
+}
+
+bool AtHome(const Cluster& cluster, const pb::Holder& disk) {
+  return cluster.MachineOf(Slot::Server(disk.server())) == &cluster.machines[disk.machine()];
+}
+
+// What the replica lacks of all that is known to have been committed.
+std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::CopyReport& copy) {
+  std::vector<const pb::TaskMark*> marks(cluster.workers.size(), &pb::TaskMark::default_instance());
+  for (const pb::TaskMark& mark : copy.marks()) {
+    if (mark.task() < marks.size()) marks[mark.task()] = &mark;
+  }
+  for (TaskIndex id = 0; id < marks.size(); ++id) {
+    const pb::TaskState& task = cluster.task(id);
+    const pb::AttemptState& attempt = task.attempt();
+    const AttemptNumber fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
+    if (marks[id]->steps() < std::max(task.steps(), cluster.shards[copy.shard()].witnessed[id]) ||
+        std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
+      return absl::StrCat("all saved steps of task ", id);
+    }
+  }
+  const uint64_t committed = cluster.shard(copy.shard()).committed();
+  if (copy.last().index() < committed) return absl::StrCat("its log through entry ", committed);
+  return std::nullopt;
+}
+
+// A replica that is in sync alone can commit nothing, so what it holds bounds all that ever was.
+// This sees every configuration before the next replaces it, so no commit bound outlives a second
+// replica.
+void UpdateCommitBound(MasterState& master, ShardId shard) {
+  const Cluster& cluster = master.view();
+  const pb::ShardState& state = cluster.shard(shard);
+  if (state.config().in_sync_size() >= 2) return master.LiftCommitBound(shard);
+  const pb::CopyReport* copy = cluster.PrimaryReport(shard);
+  if (state.has_ceiling() || copy == nullptr || copy->epoch() != state.config().epoch()) return;
+  const uint64_t opening_entry = copy->last().term() > state.shared_term() ? 1 : 0;
+  master.SetCommitBound(shard,
+                        copy->serving() ? copy->committed() : copy->last().index() - opening_entry);
+}
+
+std::pair<uint64_t, uint64_t> Rank(const pb::CopyReport& copy) {
+  return {copy.last().term(), copy.last().index()};
+}
+
+// A disk that was rolled back, or lost its last entries, looks like a whole one. It needs no other
+// to vouch for it only if nothing can have been committed beyond its end.
+bool ProvenWhole(const Cluster& cluster, const pb::CopyReport& copy) {
+  const pb::ShardState& state = cluster.shard(copy.shard());
+  return (state.has_ceiling() && Rank(copy) >= std::pair(state.shared_term(), state.ceiling())) ||
+         std::cmp_equal(std::ranges::count_if(copy.marks(), &pb::TaskMark::retired),
+                        cluster.workers.size());
+}
+
+// What has become of the disks that held everything committed.
+struct Census {
+  int with_data = 0;
+  int coming = 0;  // Its machine is here, and it has not been read yet.
+  std::vector<std::string> absent;
+  Duration absent_for = Duration::max();  // The shortest silence of those disks' machines.
+  std::string failure;  // Why one of them, on a machine that reports, cannot be read.
+
+  std::string Awaited() const {
+    return absl::StrCat("the disk of ", absl::StrJoin(absent, " or "),
+                        failure.empty() ? "" : " (" + failure + ")");
+  }
+};
+
+Census CountDisks(const Cluster& cluster, ShardId shard) {
+  Census census;
+  for (const pb::Holder& disk : cluster.shard(shard).holders()) {
+    const MachineView& machine = cluster.machines[disk.machine()];
+    const pb::CopyReport* copy = SettledReplica(cluster, shard, disk.server());
+    if (AtHome(cluster, disk) && copy != nullptr) {
+      // An empty log is a lost disk, unless no worker has yet been let in. So is a short one.
+      const bool lost =
+          (copy->last().index() == 0 && cluster.draft.opened()) || FindShortfall(cluster, *copy);
+      census.with_data += lost ? 0 : 1;
+    } else if (cluster.Responsive(machine) && !machine.HasDisk(disk.server())) {
+      continue;
+    } else if (AtHome(cluster, disk) && cluster.Responsive(machine) &&
+               cluster.attempt(Slot::Server(disk.server())).crashes() == 0) {
+      ++census.coming;
+    } else {
+      if (census.failure.empty() && cluster.Responsive(machine)) {
+        census.failure = LastFailure(cluster, Slot::Server(disk.server()));
+      }
+      census.absent_for = std::min(census.absent_for, cluster.clock.Since(machine.last_heard));
+      census.absent.push_back(
+          absl::StrCat("server ", disk.server(), " on ",
+                       cluster.draft.machines(static_cast<int>(disk.machine())).host()));
+    }
+  }
+  return census;
+}
+
+std::optional<ServerId> LongestLog(const Cluster& cluster, ShardId shard) {
+  std::optional<ServerId> best;
+  std::pair<uint64_t, uint64_t> longest;
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
+    const pb::CopyReport* copy = SettledReplica(cluster, shard, server);
+    if (copy == nullptr) continue;
+    if (!best || Rank(*copy) > longest) {
+      best = server;
+      longest = Rank(*copy);
+    }
+  }
+  return best;
+}
+
+bool WitnessesHeard(const Cluster& cluster, ShardId shard) {
+  return std::ranges::all_of(cluster.workers, [&](const WorkerView& worker) {
+    return !cluster.Responsive(worker) || worker.last_heard > cluster.shards[shard].down_since;
+  });
+}
+
+// A shard that yields cannot be heard before the one that it yields to has recovered.
+bool OtherShardsHeard(const Cluster& cluster) {
+  const auto heard = [](const ShardView& view) { return view.heard || view.yields; };
+  return cluster.StoreIsTrusted() || std::ranges::all_of(cluster.shards, heard);
+}
+
+void ChooseLeader(MasterState& state, ShardId shard, const Census& census) {
+  const Cluster& cluster = state.view();
+  const ShardView& view = cluster.shards[shard];
+  const auto wait = [&](std::string why) { state.SetRecovery(shard, {std::move(why), {}}); };
+  const std::optional<ServerId> best = LongestLog(cluster, shard);
+  if (!best || census.coming > 0) {
+    return wait(census.coming > 0 || census.absent.empty() ? "its copies are reading their disks"
+                                                           : "it waits for " + census.Awaited());
+  }
+  const Moment candidate_since = std::max(view.down_since, cluster.servers[*best].first_heard);
+  const bool grace_over = cluster.clock.Since(candidate_since) >= kAbsentDiskGrace;
+  const pb::CopyReport& candidate = *cluster.ReplicaOf(shard, *best);
+  const auto shortfall = FindShortfall(cluster, candidate);
+  // An absent disk may hold acknowledged steps that nobody else remembers, and no wait disproves
+  // that. Two disks check each other. Until workers are let in, there are no steps.
+  const bool enough_disks = census.with_data >= (cluster.draft.opened() ? 2 : 1);
+  const bool waited = grace_over || census.absent_for >= kAbsentDiskGrace;
+  const bool vouched =
+      census.absent.empty() || (enough_disks && waited) || ProvenWhole(cluster, candidate);
+  if (!shortfall && vouched) {
+    state.NoteShardHeard(shard);
+    const int disks = cluster.shard(shard).holders_size();
+    const bool witnesses_matter = census.with_data < disks;
+    // It cannot wait for ever for the other shards: their disks may need these servers to move.
+    const bool ready = grace_over || (OtherShardsHeard(cluster) &&
+                                      (!witnesses_matter || WitnessesHeard(cluster, shard)));
+    return state.SetRecovery(shard, {"its copies are being compared", ready ? best : std::nullopt});
+  }
+  const std::string lack = shortfall      ? "no copy at hand has " + *shortfall
+                           : enough_disks ? "another copy may be newer"
+                                          : "one disk alone may be out of date";
+  if (census.absent.empty()) {
+    wait(lack);
+    return state.Fail(absl::StrCat("all copies of shard ", shard, " are gone: ", lack));
+  }
+  wait(absl::StrCat(lack, ", so it waits for ", census.Awaited()));
+}
+
+// The two disks cannot be read at once: they need one server in two places, or peers in one.
+bool Compete(const Cluster& cluster, const pb::Holder& a, const pb::Holder& b) {
+  const bool clash = a.machine() != b.machine()
+                         ? a.server() == b.server()
+                         : cluster.map.ArePeers(a.server(), b.server()) &&
+                               !cluster.machines[a.machine()].report.whole_cluster();
+  return clash && AtHand(cluster, a) && AtHand(cluster, b);
+}
+
+// Shards that each held one disk and waited for a second would wait for ever, so they take turns.
+bool MustYield(const Cluster& cluster, ShardId shard) {
+  const auto turn = [&](ShardId id) { return std::pair(cluster.shards[id].down_since, id); };
+  for (ShardId other = 0; other < cluster.shards.size(); ++other) {
+    if (cluster.config(other).has_primary() || turn(other) >= turn(shard)) continue;
+    for (const pb::Holder& mine : cluster.shard(shard).holders()) {
+      for (const pb::Holder& theirs : cluster.shard(other).holders()) {
+        if (Compete(cluster, mine, theirs)) return true;
+      }
+    }
+  }
+  return false;
+}
+
+void GiveUp(MasterState& state, ShardId shard) {
+  const Cluster& cluster = state.view();
+  const Census census = CountDisks(cluster, shard);
+  const std::string limit = absl::StrCat(Seconds(kGoneForGood), " s");
+  if (DisksAtHand(cluster, shard) == 0 || census.absent.empty()) {
+    return state.Fail(
+        absl::StrCat("all copies of shard ", shard, " are gone: none came back within ", limit));
+  }
+  state.Fail(absl::StrCat("shard ", shard, " has no disk that is known to be up to date, after ",
+                          limit, " of waiting for ", census.Awaited()));
+}
+
+}  // namespace
+
+void ReviewRecovery(MasterState& state, ShardId shard) {
+  const Cluster& cluster = state.view();
+  UpdateCommitBound(state, shard);
+  state.SetYields(shard, !cluster.config(shard).has_primary() && MustYield(cluster, shard));
+  bool present = cluster.shard(shard).holders().empty() || AnyMemberReports(cluster, shard);
+  if (!cluster.config(shard).has_primary()) {
+    const Census census = CountDisks(cluster, shard);
+    ChooseLeader(state, shard, census);
+    present |= census.coming > 0;
+  }
+  if (present) state.NoteShardPresent(shard);
+  if (cluster.clock.Since(cluster.shards[shard].last_present) >= kGoneForGood) GiveUp(state, shard);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,142 @@
+#include "master/state/cluster.h"
+
+#include <algorithm>
+
+namespace nightjar {
+namespace {
+
+std::vector<Slot> AllSlots(const pb::JobSpec& job) {
+  std::vector<Slot> slots;
+  for (ServerId id = 0; id < job.servers(); ++id) slots.push_back(Slot::Server(id));
+  for (TaskIndex id = 0; id < job.workers(); ++id) slots.push_back(Slot::Worker(id));
+  return slots;
+}
+
+}  // namespace
+
+const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot) {
+  const int index = static_cast<int>(slot.id);
+  return slot.is_server() ? state.servers(index).attempt() : state.tasks(index).attempt();
+}
+
+bool Contains(const Members& members, const pb::Member& member) {
+  return std::find(members.begin(), members.end(), member) != members.end();
+}
+
+Cluster::Cluster(MasterSetup setup, StateStore& store, const Observations& observations)
+    : job(std::move(setup.job)),
+      plan(std::move(setup.plan)),
+      resumed(setup.saved.has_value()),
+      slots(AllSlots(job)),
+      saved_state(store.saved()),
+      draft(store.draft()),
+      observed(observations) {}
+
+bool Cluster::StoreIsTrusted() const {
+  return !resumed || std::ranges::all_of(shards, &ShardView::heard);
+}
+
+const ProcessView& Cluster::view(Slot slot) const {
+  if (slot.is_server()) return servers[slot.id];
+  return workers[slot.id];
+}
+
+const MachineView* Cluster::MachineOf(Slot slot) const {
+  return attempt(slot).has_machine() ? &machines[attempt(slot).machine()] : nullptr;
+}
+
+std::string Cluster::HostOf(Slot slot) const {
+  if (!attempt(slot).has_machine()) return "";
+  return draft.machines(static_cast<int>(attempt(slot).machine())).host();
+}
+
+bool Cluster::Responsive(const Contact& contact) const {
+  return contact.connection != 0 && clock.Since(contact.last_heard) <= clock.overdue();
+}
+
+pb::Member Cluster::Newest(ServerId server) const {
+  pb::Member member;
+  member.set_server(server);
+  member.set_attempt(attempt(Slot::Server(server)).number());
+  return member;
+}
+
+bool Cluster::IsCurrent(const pb::Member& member) const {
+  return member.server() < job.servers() &&
+         attempt(Slot::Server(member.server())).number() == member.attempt();
+}
+
+const pb::CopyReport* Cluster::ReplicaOf(ShardId shard, ServerId server) const {
+  for (const pb::CopyReport& copy : servers[server].report.copies()) {
+    if (copy.shard() == shard) return &copy;
+  }
+  return nullptr;
+}
+
+const pb::CopyReport* Cluster::PrimaryReport(ShardId shard) const {
+  const pb::ShardConfig& current = config(shard);
+  if (!current.has_primary() || !IsCurrent(current.primary())) return nullptr;
+  const pb::CopyReport* copy = ReplicaOf(shard, current.primary().server());
+  const bool leads = copy != nullptr && copy->state() == pb::CopyReport::PRIMARY &&
+                     copy->epoch() >= current.term();
+  return leads ? copy : nullptr;
+}
+
+ConnectionId Cluster::PrimaryConnection(ShardId shard) const {
+  const pb::ShardConfig& current = saved_config(shard);
+  if (!current.has_primary() || !IsCurrent(current.primary())) return 0;
+  const ServerView& primary = servers[current.primary().server()];
+  return primary.greeted_on == primary.connection ? primary.connection : 0;
+}
+
+bool Cluster::Usable(ShardId shard, const pb::Member& member) const {
+  if (!IsCurrent(member)) return false;
+  const pb::CopyReport* copy = ReplicaOf(shard, member.server());
+  return copy == nullptr || copy->state() != pb::CopyReport::FAILED;
+}
+
+const pb::CopyReport* Cluster::ReportInEpoch(ShardId shard) const {
+  const pb::CopyReport* report = PrimaryReport(shard);
+  return report != nullptr && report->epoch() == config(shard).epoch() ? report : nullptr;
+}
+
+uint32_t Cluster::ReplicasWithout(ServerId server, ShardId shard) const {
+  uint32_t others = 0;
+  bool counted_on = false;
+  for (const pb::Member& member : config(shard).in_sync()) {
+    if (!Usable(shard, member)) continue;
+    if (member.server() == server) {
+      counted_on = true;
+    } else if (Responsive(servers[member.server()])) {
+      ++others;
+    }
+  }
+  return counted_on ? others : job.replicas();
+}
+
+uint32_t Cluster::ReplicasWithout(ServerId server) const {
+  uint32_t fewest = job.replicas();
+  for (const ShardId shard : map.ShardsOf(server)) {
+    fewest = std::min(fewest, ReplicasWithout(server, shard));
+  }
+  return fewest;
+}
+
+bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
+  const Members& in_sync = cluster.config(shard).in_sync();
+  return std::any_of(in_sync.begin(), in_sync.end(), [&](const pb::Member& member) {
+    return cluster.IsCurrent(member) && cluster.Responsive(cluster.servers[member.server()]);
+  });
+}
+
+bool AtHand(const Cluster& cluster, const pb::Holder& disk) {
+  const MachineView& machine = cluster.machines[disk.machine()];
+  return cluster.Responsive(machine) && machine.HasDisk(disk.server());
+}
+
+int DisksAtHand(const Cluster& cluster, ShardId shard) {
+  const auto at_hand = [&](const pb::Holder& disk) { return AtHand(cluster, disk); };
+  return static_cast<int>(std::ranges::count_if(cluster.shard(shard).holders(), at_hand));
+}
+
+}  // namespace nightjar

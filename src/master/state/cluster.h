@@ -1,0 +1,99 @@
+// A constant view of all that the master knows: what it has decided, and what it has heard.
+#pragma once
+
+#include "master/state/observations.h"
+#include "master/state/state_store.h"
+#include "protocol/control.h"
+#include "protocol/shard_map.h"
+
+namespace nightjar {
+
+const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot);
+inline bool MayLaunch(const pb::AttemptState& attempt) {
+  return attempt.has_machine() && !attempt.needs_fence();
+}
+
+using Members = google::protobuf::RepeatedPtrField<pb::Member>;
+bool Contains(const Members& members, const pb::Member& member);
+
+// Why an attempt is to end.
+struct Verdict {
+  pb::Replacement::Cause cause;
+  std::string detail;
+  bool certain = false;  // The process is known to be gone.
+};
+
+// Nothing can be changed through it. MasterState has the transitions.
+struct Cluster {
+  Cluster(MasterSetup setup, StateStore& store, const Observations& observations);
+
+  const pb::MasterState& saved() const { return *saved_state; }
+  bool ending() const { return HasEnded(draft.summary().state()); }
+  pb::JobStatus::State phase() const { return draft.summary().state(); }
+  // Every shard has shown that it is no newer than the store. Until then, nothing is decided that
+  // a newer store might have decided differently.
+  bool StoreIsTrusted() const;
+
+  const pb::TaskState& task(TaskIndex id) const { return draft.tasks(static_cast<int>(id)); }
+  const pb::ServerState& server(ServerId id) const { return draft.servers(static_cast<int>(id)); }
+  const pb::ShardState& shard(ShardId id) const { return draft.shards(static_cast<int>(id)); }
+  const pb::ShardConfig& config(ShardId id) const { return shard(id).config(); }
+  const pb::TaskState& saved_task(TaskIndex id) const {
+    return saved().tasks(static_cast<int>(id));
+  }
+  const pb::ShardConfig& saved_config(ShardId id) const {
+    return saved().shards(static_cast<int>(id)).config();
+  }
+  const pb::AttemptState& attempt(Slot slot) const { return AttemptIn(draft, slot); }
+  const ProcessView& view(Slot slot) const;
+  const MachineView* MachineOf(Slot slot) const;
+  std::string HostOf(Slot slot) const;
+
+  // Its reports are arriving on time.
+  bool Responsive(const Contact& contact) const;
+  pb::Member Newest(ServerId server) const;
+  // This attempt is the server's newest.
+  bool IsCurrent(const pb::Member& member) const;
+  // From the newest attempt of that server, or null.
+  const pb::CopyReport* ReplicaOf(ShardId shard, ServerId server) const;
+  // From the shard's primary, provided that it knows of its term; else null.
+  const pb::CopyReport* PrimaryReport(ShardId shard) const;
+  // The connection to the saved primary, once it has had the placement; else 0.
+  ConnectionId PrimaryConnection(ShardId shard) const;
+  // The attempt is the newest, and its replica of the shard has not failed.
+  bool Usable(ShardId shard, const pb::Member& member) const;
+  // The primary's report, if it was made in the shard's current epoch; else null.
+  const pb::CopyReport* ReportInEpoch(ShardId shard) const;
+  // The in-sync replicas that the shard would have left without this server, counting only those
+  // that report on time.
+  uint32_t ReplicasWithout(ServerId server, ShardId shard) const;
+  // The fewest over all its shards.
+  uint32_t ReplicasWithout(ServerId server) const;
+
+  const pb::JobSpec job;
+  const ShardMap map{job};
+  const pb::InputPlan plan;
+  const bool resumed;
+  const std::vector<Slot> slots;  // Servers, then workers.
+  const SavedState saved_state;
+  const pb::MasterState& draft;
+  const Observations& observed;
+  const ListeningClock& clock = observed.clock;
+  const std::vector<MachineView>& machines = observed.machines;
+  const std::vector<WorkerView>& workers = observed.workers;
+  const std::vector<ServerView>& servers = observed.servers;
+  const std::vector<ShardView>& shards = observed.shards;
+};
+
+inline uint64_t GrantCount(const pb::TaskState& task) {
+  return task.first_sequence() + static_cast<uint64_t>(task.splits_size());
+}
+
+// Whether any in-sync replica of the shard reports on time.
+bool AnyMemberReports(const Cluster& cluster, ShardId shard);
+// The disk's machine reports, and still has the files.
+bool AtHand(const Cluster& cluster, const pb::Holder& disk);
+// How many of the shard's in-sync disks are at hand.
+int DisksAtHand(const Cluster& cluster, ShardId shard);
+
+}  // namespace nightjar

@@ -1,0 +1,68 @@
+#include "master/state/observations.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+namespace nightjar {
+namespace {
+
+// Reports that come faster than usual make no machine more punctual.
+Duration ReportInterval(const pb::JobSpec& job) {
+  return std::max<Duration>(Millis(job.report_interval_ms()), 500ms);
+}
+
+}  // namespace
+
+std::string Slot::Name() const { return absl::StrCat(is_server() ? "server " : "task ", id); }
+
+pb::ProcessId Slot::Process(AttemptNumber attempt) const {
+  pb::ProcessId process;
+  process.set_role(role);
+  process.set_id(id);
+  process.set_attempt(attempt);
+  return process;
+}
+
+void CpuUse::Observe(Moment now, double cpu_seconds) {
+  constexpr double kMemorySeconds = 10;
+  const double used = cpu_seconds - std::exchange(total_cpu_seconds_, cpu_seconds);
+  const std::optional<Moment> before = std::exchange(observed_, now);
+  if (!before) return;
+  const double elapsed = Seconds(now - *before);
+  const double kept = kMemorySeconds / (kMemorySeconds + elapsed);
+  cpu_seconds_ = (cpu_seconds_ + used) * kept;
+  seconds_ = (seconds_ + elapsed) * kept;
+}
+
+std::optional<double> CpuUse::cores() const {
+  return measured() && cpu_seconds_ > 0 ? std::optional(cpu_seconds_ / seconds_) : std::nullopt;
+}
+
+bool MachineView::HasDisk(ServerId server) const {
+  const auto& disks = report.server_disks();
+  return std::find(disks.begin(), disks.end(), server) != disks.end();
+}
+
+Observations::Observations(const pb::JobSpec& job, const pb::MasterState& state)
+    : clock(ReportInterval(job)),
+      machines(static_cast<size_t>(state.machines_size())),
+      workers(job.workers()),
+      servers(job.servers()),
+      shards(static_cast<size_t>(state.shards_size())) {
+  for (ServerId id = 0; id < job.servers(); ++id) {
+    const pb::AttemptState& attempt = state.servers(static_cast<int>(id)).attempt();
+    if (attempt.has_machine()) machines[attempt.machine()].servers.push_back(id);
+  }
+  for (const pb::TaskState& task : state.tasks()) {
+    if (task.attempt().has_machine()) ++machines[task.attempt().machine()].workers;
+  }
+  for (ShardView& shard : shards) shard.witnessed.resize(job.workers());
+}
+
+ProcessView& Observations::view(Slot slot) {
+  if (slot.is_server()) return servers[slot.id];
+  return workers[slot.id];
+}
+
+}  // namespace nightjar
