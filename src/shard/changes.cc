@@ -62,6 +62,7 @@ void AddChange(Bytes& entry, const Step& step) {
       entry.AppendPadded(section.keys);
       entry.AppendPadded(section.values);
     }
+    AppendLabels(step.labels, entry);
   });
 }
 

@@ -26,7 +26,7 @@ absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step) {
     return absl::InvalidArgumentError("a step names no task of this job");
   }
   step.header = *header;
-  return ParseSections(job, SectionKind::kStep, reader.rest(), step.sections);
+  return ParseSections(job, SectionKind::kStep, reader.rest(), step.sections, &step.labels);
 }
 
 Ledger::Ledger(const pb::JobSpec& job)
@@ -56,7 +56,7 @@ absl::StatusOr<Ledger> Ledger::Load(const pb::JobSpec& job, const pb::SnapshotHe
     ledger.active_steps_ += line.retired ? 0 : line.steps;
   }
   for (MatrixId matrix = 0; matrix < ledger.lowest_.size(); ++matrix) ledger.FindLowest(matrix);
-  ledger.totals_ = {head.rows(), head.skipped(), head.loss()};
+  ledger.totals_ = {head.rows(), head.skipped(), head.loss(), head.labels()};
   return ledger;
 }
 
@@ -69,6 +69,7 @@ void Ledger::Save(pb::SnapshotHead& head) const {
   head.set_rows(totals_.rows);
   head.set_skipped(totals_.skipped);
   head.set_loss(totals_.loss);
+  *head.mutable_labels() = totals_.labels;
 }
 
 std::optional<Ledger::Objection> Ledger::JudgeAttempt(TaskIndex task, AttemptNumber attempt) const {
@@ -122,6 +123,7 @@ void Ledger::Record(const Step& step) {
   totals_.rows += summary.rows;
   totals_.skipped += summary.skipped;
   totals_.loss += summary.loss;
+  AddLabels(step.labels, totals_.labels);
 }
 
 void Ledger::Record(const TaskFence& fence) {

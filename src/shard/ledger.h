@@ -13,6 +13,7 @@ namespace nightjar {
 struct Step {
   StepHeader header;
   std::vector<Section> sections;
+  LabelSums labels;
 };
 
 // Reuses `step`'s memory. The step points into `bytes`.
@@ -32,6 +33,7 @@ class Ledger {
     uint64_t rows = 0;
     uint64_t skipped = 0;
     double loss = 0;
+    pb::LabelTotals labels;
   };
 
   // A refusal's reason and detail.

@@ -347,6 +347,7 @@ void Primary::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
   replica.set_rows(totals.rows);
   replica.set_skipped(totals.skipped);
   replica.set_loss(totals.loss);
+  *replica.mutable_labels() = totals.labels;
   replica.set_keys(keys_);
   replica.set_retired_tasks(committed().retired_tasks());
   replica.set_parked_reads(static_cast<uint32_t>(gate_.waiting()));

@@ -17,10 +17,26 @@ namespace {
 struct Step {
   std::unique_ptr<Batch> batch;
   StepSummary summary;
+  LabelSums labels;
   std::vector<KeyedValues> parts;
   std::vector<KeySet> keys;  // One for each part.
   std::optional<Pulled> pulled;
 };
+
+void AddLabels(const Rows& rows, LabelSums& sums) {
+  double weight = 0;
+  double labels = 0;
+#pragma omp simd reduction(+ : weight, labels)
+  for (size_t row = 0; row < rows.size(); ++row) {
+    const double row_weight = rows.weights.empty() ? 1 : rows.weights[row];
+    weight += row_weight;
+    labels += row_weight * rows.labels[row];
+  }
+  sums.rows += rows.size();
+  sums.skipped_clicks += rows.skipped_clicks;
+  sums.weight += weight;
+  sums.labels += labels;
+}
 
 class Trainer {
  public:
@@ -47,6 +63,7 @@ class Trainer {
       Receive(now_);
       now_.summary.loss = now_.batch->Learn(task_.id(), task_.step());
       Push(now_);
+      task_.CountLabels(now_.labels);
       const uint32_t skipped = more && MustSkip() ? Behind() : 0;
       if (more) Pull(next_, 1 + skipped);
       task_.Commit(now_.summary);
@@ -129,7 +146,12 @@ class Trainer {
   bool Fill(Feed& feed, Step& step) {
     if (!feed.BeginStep(pacer_.quota(), pacer_.deadline())) return false;
     step.batch->Clear();
-    while (feed.Read(rows_, kChunkRows)) step.batch->Add(rows_);
+    step.labels = {};
+    while (feed.Read(rows_, kChunkRows)) {
+      step.batch->Add(rows_);
+      AddLabels(rows_, step.labels);
+    }
+    AddLabels(rows_, step.labels);  // The last read may have met only damaged lines.
     step.summary = feed.EndStep();
     Route(step);
     return true;
