@@ -281,6 +281,9 @@ void MasterState::CountRows(const pb::CopyReport& primary) {
     summary().set_loss_sum(std::max(summary().loss_sum(), primary.loss()));
   }
   summary().set_rows_skipped(std::max(summary().rows_skipped(), primary.skipped()));
+  if (primary.rows() == summary().rows_trained() && primary.skipped() == summary().rows_skipped()) {
+    *summary().mutable_labels() = primary.labels();
+  }
 }
 
 void MasterState::AddDamagedExample(const std::string& example) {
