@@ -1,5 +1,4 @@
 // LABEL [qid:N] INDEX:VALUE ... [# comment]
-#include <absl/container/flat_hash_map.h>
 #include <fast_float/fast_float.h>
 
 #include <bit>
@@ -70,9 +69,7 @@ bool TakeValue(std::string_view& text, float& value) {
 
 class LibsvmParser : public Parser {
  public:
-  LibsvmParser(const pb::InputSpec& spec, Labels labels) : labels_(labels) {
-    for (const auto& scale : spec.value_scales()) divisors_[scale.feature()] = scale.divisor();
-  }
+  explicit LibsvmParser(Labels labels) : labels_(labels) {}
 
   void Parse(std::span<const Record> records, const FileLayout& /*layout*/, Rows& rows,
              std::vector<Rejection>& rejections) override {
@@ -103,29 +100,21 @@ class LibsvmParser : public Parser {
         return BadNumber("the value", text.substr(0, text.find(' ')), kMaxFeatureValue);
       }
       rows.features.push_back(HashWord(seed_, index));
-      rows.values.push_back(Scaled(rows.features.back(), value));
+      rows.values.push_back(value);
     }
     rows.labels.push_back(*label);
     rows.row_ends.push_back(rows.features.size());
     return {};
   }
 
-  float Scaled(Feature feature, float value) const {
-    if (divisors_.empty()) return value;
-    const auto found = divisors_.find(feature);
-    constexpr auto kLimit = static_cast<float>(kMaxFeatureValue);
-    return found == divisors_.end() ? value : std::clamp(value / found->second, -kLimit, kLimit);
-  }
-
-  absl::flat_hash_map<Feature, float> divisors_;
   Labels labels_;
   uint64_t seed_ = ColumnSeed(kLibsvmColumn);
 };
 
 }  // namespace
 
-std::unique_ptr<Parser> MakeLibsvmParser(const pb::InputSpec& spec, Labels labels) {
-  return std::make_unique<LibsvmParser>(spec, labels);
+std::unique_ptr<Parser> MakeLibsvmParser(const pb::InputSpec& /*spec*/, Labels labels) {
+  return std::make_unique<LibsvmParser>(labels);
 }
 
 }  // namespace nightjar

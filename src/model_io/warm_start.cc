@@ -4,10 +4,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 
-#include <numeric>
-
 #include "model_io/manifest.h"
 #include "model_io/part_file.h"
+#include "model_io/row_importer.h"
+#include "model_io/table_size.h"
 
 namespace nightjar {
 namespace {
@@ -50,6 +50,7 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
     NJ_RETURN_IF_ERROR(same("the number of matrices", old.matrices_size(), job.matrices_size()));
   }
   for (int i = 0; i < old.matrices_size(); ++i) {
+    if (Doublings(old.matrices(i), job.matrices(i)) > 0) continue;
     NJ_RETURN_IF_ERROR(same(absl::StrCat("matrix ", i), DescribeShape(old.matrices(i)),
                             DescribeShape(job.matrices(i))));
   }
@@ -63,48 +64,13 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
   return absl::OkStatus();
 }
 
-// Picks out of another job's rows those that one of this job's shards holds.
-class Resharder {
- public:
-  Resharder(const pb::JobSpec& job, ShardId shard, const pb::JobSpec& old)
-      : job_(job), shard_(shard), map_(job), old_map_(old) {}
-
-  // Both counts reduce the same number, so two shards share keys only if they agree modulo the
-  // counts' greatest common divisor.
-  bool Needs(ShardId old_shard) const {
-    const uint32_t divisor = std::gcd(old_map_.shards(), map_.shards());
-    return old_shard % divisor == shard_ % divisor;
-  }
-
-  RowBatch Pick(ShardId old_shard, const RowBatch& rows) {
-    if (old_map_.shards() == map_.shards()) return rows;
-    const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(rows.matrix));
-    const size_t row_bytes = RowBytes(matrix);
-    keys_.clear();
-    values_.Resize(0);
-    for (size_t i = 0; i < rows.keys.size(); ++i) {
-      const Key key = old_map_.GlobalKey(matrix, old_shard, rows.keys[i]);
-      if (map_.ShardOf(matrix, key) != shard_) continue;
-      keys_.push_back(map_.LocalKey(matrix, key));
-      values_.Append(rows.values.substr(i * row_bytes, row_bytes));
-    }
-    return {rows.matrix, keys_, values_.view()};
-  }
-
- private:
-  const pb::JobSpec& job_;
-  const ShardId shard_;
-  const ShardMap map_;
-  const ShardMap old_map_;
-  std::vector<Key> keys_;
-  Bytes values_;
-};
-
 }  // namespace
 
 absl::StatusOr<pb::JobSpec> ReadModelJob(const std::string& url) {
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(url));
-  return manifest.index.job();
+  pb::JobSpec job = manifest.index.job();
+  job.set_fullness(MeasureTable(manifest.index).fullness());
+  return job;
 }
 
 void AdoptMatrices(const pb::JobSpec& previous, pb::JobSpec& job) {
@@ -151,13 +117,13 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
                                          " was replaced after this job started from it");
   }
   NJ_RETURN_IF_ERROR(CheckSuits(old, job));
-  Resharder resharder(job, shard, old);
+  RowImporter importer(old, job, shard, *weights);
   for (const pb::ModelPart& part : manifest.index.parts()) {
-    if (!resharder.Needs(part.shard())) continue;
+    if (!importer.Needs(part.shard())) continue;
     for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
       NJ_RETURN_IF_ERROR(
           ReadPart(job.init(), old, part, kind, [&](Plane plane, const RowBatch& rows) {
-            return weights->Import(plane, resharder.Pick(part.shard(), rows));
+            return importer.Import(part.shard(), plane, rows);
           }));
     }
   }

@@ -4,6 +4,7 @@
 
 #include "base/vectorize.h"
 #include "models/distinct.h"
+#include "models/value_scales.h"
 
 namespace nightjar {
 namespace {
@@ -144,7 +145,7 @@ class OneHotColumns : public DesignMatrix {
 // libsvm: each row lists its features and their values.
 class ListedFeatures : public DesignMatrix {
  public:
-  explicit ListedFeatures(const pb::JobSpec& job) : job_(job) {}
+  explicit ListedFeatures(const pb::JobSpec& job) : job_(job), scaler_(job.input()) {}
 
   void Clear() override {
     distinct_.Clear();
@@ -153,7 +154,8 @@ class ListedFeatures : public DesignMatrix {
     values_.clear();
   }
 
-  void Add(const Rows& rows) override {
+  void Add(const Rows& unscaled) override {
+    const Rows& rows = scaler_.Scale(unscaled);
     const size_t before = places_.size();
     for (const uint32_t end : rows.row_ends) row_ends_.push_back(before + end);
     places_.resize(before + rows.features.size());
@@ -201,6 +203,7 @@ class ListedFeatures : public DesignMatrix {
   }
 
   const pb::JobSpec& job_;
+  ValueScaler scaler_;
   Distinct<Feature, uint32_t> distinct_;
   std::vector<size_t> row_ends_;
   std::vector<uint32_t> places_;  // By entry. Until AssignPlaces they are ids.

@@ -3,15 +3,13 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
-#include <bit>
 #include <cmath>
 
 #include "model_io/features.h"
+#include "models/value_scales.h"
 
 namespace nightjar {
 namespace {
-
-constexpr uint32_t kMaxMatrices = 1024;
 
 template <typename... Pieces>
 absl::Status Invalid(const Pieces&... pieces) {
@@ -20,13 +18,9 @@ absl::Status Invalid(const Pieces&... pieces) {
 
 // A margin's spread is shared by the features of its row, so the more there are, the less each
 // moves.
-float DefaultRate(const InputSurvey& input) {
-  if (input.sample.size() == 0) return 0.1F;
-  float squares = 0;
-  for (const float value : input.sample.values) squares += std::min(value * value, 1.0F);
-  const float features = static_cast<float>(input.spec.columns_size()) +
-                         squares / static_cast<float>(input.sample.size());
-  return 0.5F / std::sqrt(std::clamp(features, 2.0F, 400.0F));
+float DefaultRate(const Rows& sample, const pb::InputSpec& spec) {
+  if (sample.size() == 0) return 0.1F;
+  return 0.5F / std::sqrt(std::max(FeaturesInRow(sample, spec), 2.0F));
 }
 
 absl::Status ShareWeights(uint64_t weights, pb::JobSpec& job) {
@@ -41,10 +35,7 @@ absl::Status ShareWeights(uint64_t weights, pb::JobSpec& job) {
   return absl::OkStatus();
 }
 
-absl::Status DealColumns(uint32_t matrices, const pb::MatrixSpec& prototype, pb::JobSpec& job) {
-  if (matrices == 0 || matrices > kMaxMatrices) {
-    return Invalid("--matrices must be between 1 and ", kMaxMatrices);
-  }
+void DealColumns(uint32_t matrices, const pb::MatrixSpec& prototype, pb::JobSpec& job) {
   for (uint32_t i = 0; i < matrices; ++i) {
     pb::MatrixSpec& matrix = *job.add_matrices() = prototype;
     matrix.set_name(absl::StrCat("m", i));
@@ -52,7 +43,6 @@ absl::Status DealColumns(uint32_t matrices, const pb::MatrixSpec& prototype, pb:
   for (int column = 0; column < job.input().columns_size(); ++column) {
     job.mutable_matrices(column % job.matrices_size())->add_columns(column);
   }
-  return absl::OkStatus();
 }
 
 absl::Status CheckEachColumnOnce(const pb::JobSpec& job) {
@@ -70,28 +60,25 @@ absl::Status CheckEachColumnOnce(const pb::JobSpec& job) {
 
 }  // namespace
 
-pb::MatrixSpec AdaGradMatrix(const ModelRequest& request) {
+float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec) {
+  double squares = 0;
+  ValueScaler scaler(spec);
+  for (const float value : scaler.Scale(sample).values) squares += std::min(value * value, 1.0F);
+  return static_cast<float>(spec.columns_size() +
+                            squares / static_cast<double>(std::max<size_t>(sample.size(), 1)));
+}
+
+pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input) {
   constexpr float kBeta = 10;
   pb::MatrixSpec matrix;
   matrix.set_width(1);
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
-  matrix.set_learning_rate(request.options.learning_rate.value_or(DefaultRate(request.input)));
+  matrix.set_learning_rate(
+      request.options.learning_rate.value_or(DefaultRate(request.input.sample, input)));
   matrix.set_beta(kBeta);
   matrix.set_l1(request.options.l1.value_or(0));
   matrix.set_l2(request.options.l2.value_or(0));
   return matrix;
-}
-
-// Distinct features grow about as the root of the input. Most are too rare to mind a collision.
-uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas) {
-  const InputSurvey& input = request.input;
-  constexpr uint64_t kBytesPerWeight = 10;
-  const size_t per_row = input.spec.columns_size() +
-                         input.sample.features.size() / std::max<size_t>(input.sample.size(), 1);
-  const double entries = static_cast<double>(input.estimated_rows) * static_cast<double>(per_row);
-  const uint64_t wanted = std::bit_ceil(static_cast<uint64_t>(512 * std::sqrt(entries)));
-  const uint64_t affordable = request.memory_bytes / 4 / kBytesPerWeight / replicas;
-  return std::max(std::min(wanted, affordable), uint64_t{1} << 20);
 }
 
 absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototype,
@@ -119,9 +106,7 @@ absl::Status AddFeatureMatrices(const ModelChoices& options, const pb::MatrixSpe
   for (const MatrixOptions& table : options.matrix_tables) {
     NJ_RETURN_IF_ERROR(AddTable(table, prototype, job));
   }
-  if (job.matrices().empty()) {
-    NJ_RETURN_IF_ERROR(DealColumns(options.matrices.value_or(1), prototype, job));
-  }
+  if (job.matrices().empty()) DealColumns(options.matrices.value_or(1), prototype, job);
   job.mutable_matrices(kBiasMatrix)->set_summed_rows(1);
   NJ_RETURN_IF_ERROR(CheckEachColumnOnce(job));
   return ShareWeights(options.weights.value_or(default_weights), job);

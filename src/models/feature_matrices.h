@@ -8,9 +8,11 @@ namespace nightjar {
 // As a number of weights: sparse matrices, in which no two features collide.
 constexpr uint64_t kEveryKey = 0;
 
+// On average. A value below 1, once scaled, counts as its square.
+float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec);
+
 // One weight in each row, with the user's learning settings or the defaults for this input.
-pb::MatrixSpec AdaGradMatrix(const ModelRequest& request);
-uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas);
+pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input);
 
 // Adds a copy of `prototype` with the table's name, size, columns and learning settings.
 absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototype,

@@ -17,6 +17,7 @@ namespace nightjar {
 struct ModelTraits {
   std::optional<ScoreType> score;  // Empty if rows cannot be scored. It also picks the metrics.
   bool takes_rank = false;
+  bool hashes_features = false;  // Into a table that may grow, and whose weights may expire.
   // How often in a job the weights must go from a read to a read that reflects its push. The
   // default step is the largest that allows this.
   uint32_t round_trips = 80;

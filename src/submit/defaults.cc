@@ -7,6 +7,7 @@
 
 #include "model_io/warm_start.h"
 #include "models/model_kind.h"
+#include "models/table_sizing.h"
 
 namespace nightjar {
 namespace {
@@ -26,6 +27,9 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   NJ_RETURN_IF_ERROR(kind.CheckFormat(format));
   if (options.rank && !kind.traits().takes_rank) {
     return absl::InvalidArgumentError("--rank is for --model mf");
+  }
+  if (options.expire_after && !kind.traits().hashes_features) {
+    return absl::InvalidArgumentError("--expire-after is for --model lr");
   }
   if (options.model != pb::JobSpec::CUSTOM && options.step_rows > kMaxStepRows) {
     return absl::InvalidArgumentError(absl::StrCat("--step-rows is at most ", kMaxStepRows));
@@ -109,8 +113,10 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   }
   job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
   job.clear_matrices();
-  NJ_RETURN_IF_ERROR(kind.Configure({options, input, capacity.memory_bytes, previous}, job));
+  const ModelRequest request{options, input, capacity.memory_bytes, previous};
+  NJ_RETURN_IF_ERROR(kind.Configure(request, job));
   if (previous != nullptr && !options.gives_shape()) AdoptMatrices(*previous, job);
+  if (kind.traits().hashes_features) RenewTable(request, job);
   return absl::OkStatus();
 }
 

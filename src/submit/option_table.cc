@@ -9,6 +9,8 @@
 #include "models/model_kind.h"
 #include "submit/job_file.h"
 #include "submit/option_values.h"
+#include "weights/idleness.h"
+#include "weights/matrix_spec.h"
 
 namespace nightjar {
 namespace {
@@ -111,6 +113,9 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::weights, 1, kMaxWeights)},
       {"Model", "matrices", "N", "Columns are dealt to this many matrices in turn", kValue,
        Whole(&O::matrices, 1, kMaxMatrices)},
+      {"Model", "expire-after", "N",
+       "lr: a warm start drops weights unused for N jobs (30; 255 for never)", kValue,
+       Whole(&O::expire_after, 1, kMaxIdleJobs)},
       {"Model", "rank", "N", "mf: factors for each user and item", kValue,
        Whole(&O::rank, 1, 4096)},
       {"Model", "max-loss", "X", "Keep the old model if held-out log loss or RMSE is above X",

@@ -55,7 +55,6 @@ absl::Status Assign(Target& target, const absl::StatusOr<T>& value) {
 }
 
 constexpr uint64_t kMaxWeights = uint64_t{1} << 40;
-constexpr uint64_t kMaxMatrices = 4096;
 constexpr double kLeastLearningRate = 1e-12;
 constexpr double kMostRate = 1e12;
 

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/vectorize.h"
+#include "weights/idleness.h"
 
 namespace nightjar {
 namespace {
@@ -28,7 +29,8 @@ Adagrad::Adagrad(const pb::MatrixSpec& matrix)
       l1_(matrix.bias_values() < matrix.width() ? matrix.l1() : 0),
       l2_(matrix.l2()),
       width_(matrix.width()),
-      biases_(matrix.bias_values()) {}
+      biases_(matrix.bias_values()),
+      idle_bit_(matrix.expire_after() > 0 ? kIdleBit : 0) {}
 
 NJ_VECTORIZED void Adagrad::Fold(size_t count, const float* __restrict sums,
                                  float* __restrict unshrunk, float* __restrict squares) const {
@@ -45,7 +47,8 @@ NJ_VECTORIZED void Adagrad::Fold(size_t count, const float* __restrict sums,
         pull += (divisor - old_divisor) * Saturate(unshrunk[i], rule.l1_ / old_divisor);
       }
       unshrunk[i] = Saturate(unshrunk[i] - pull / (divisor + decay));
-      squares[i] = new_squares;
+      const uint32_t cleared = sum != 0 ? rule.idle_bit_ : 0;
+      squares[i] = std::bit_cast<float>(std::bit_cast<uint32_t>(new_squares) & ~cleared);
     }
   };
   if (!shrinks()) return fold(0, count, std::false_type());

@@ -39,6 +39,7 @@ class Adagrad {
   float l2_;
   size_t width_;
   size_t biases_;
+  uint32_t idle_bit_;  // kIdleBit if rows expire, else 0.
 };
 
 // Roughly normal, with deviation `scale`.

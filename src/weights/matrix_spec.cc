@@ -7,7 +7,6 @@
 namespace nightjar {
 namespace {
 
-constexpr int kMaxMatrices = 1 << 16;
 constexpr uint32_t kMaxWidth = 1 << 20;
 constexpr uint64_t kMaxShardRows = uint64_t{1} << 32;
 constexpr float kLargestSetting = 1e9F;
@@ -32,6 +31,7 @@ const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
   if (matrix.rule() == pb::MatrixSpec::INTEGER_SUM && matrix.init_scale() > 0) {
     return "integer sums cannot start as noise";
   }
+  if (matrix.expire_after() > 0 && !IsPacked(matrix)) return "only hashed weights expire";
   return nullptr;
 }
 
@@ -59,7 +59,8 @@ bool IsPacked(const pb::MatrixSpec& matrix) {
 
 absl::Status CheckMatrices(const pb::JobSpec& job) {
   if (job.servers() == 0 || job.matrices().empty() || job.matrices_size() > kMaxMatrices) {
-    return absl::InvalidArgumentError("a job needs servers, and 1 to 65536 matrices");
+    return absl::InvalidArgumentError(
+        absl::StrCat("a job needs servers, and 1 to ", kMaxMatrices, " matrices"));
   }
   for (const pb::MatrixSpec& matrix : job.matrices()) {
     if (const char* fault = FindFault(matrix, ShardMap(job).shards())) {

@@ -6,6 +6,8 @@
 
 namespace nightjar {
 
+constexpr int kMaxMatrices = 1 << 16;  // Frames and files number them in 16 bits.
+
 // What can be exported about a row. Each is `width` floats, or integers under INTEGER_SUM.
 enum class Plane : uint8_t {
   kValues = 0,    // What a read returns.

@@ -12,7 +12,7 @@ class Custom : public ModelKind {
 
   absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
     for (const MatrixOptions& table : request.options.matrix_tables) {
-      pb::MatrixSpec matrix = AdaGradMatrix(request);
+      pb::MatrixSpec matrix = AdaGradMatrix(request, job.input());
       matrix.set_width(table.width);
       matrix.set_rule(table.rule);
       matrix.set_init_scale(table.init_scale);

@@ -2,14 +2,17 @@
 
 #include "models/feature_matrices.h"
 #include "models/lr/logistic.h"
-#include "models/lr/value_scales.h"
+#include "models/table_sizing.h"
+#include "models/value_scales.h"
 
 namespace nightjar {
 namespace {
 
 class Logistic : public ModelKind {
  public:
-  ModelTraits traits() const override { return {.score = ScoreType::kLogOdds}; }
+  ModelTraits traits() const override {
+    return {.score = ScoreType::kLogOdds, .hashes_features = true};
+  }
 
   absl::Status CheckFormat(pb::InputSpec::Format format) const override {
     if (format != pb::InputSpec::RATINGS) return absl::OkStatus();
@@ -18,11 +21,11 @@ class Logistic : public ModelKind {
 
   absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
     if (request.previous != nullptr) {
-      *job.mutable_input()->mutable_value_scales() = request.previous->input().value_scales();
+      ExtendValueScales(request.input.sample, request.previous->input(), *job.mutable_input());
     } else {
       ChooseValueScales(request.input.sample, *job.mutable_input());
     }
-    return AddFeatureMatrices(request.options, AdaGradMatrix(request),
+    return AddFeatureMatrices(request.options, AdaGradMatrix(request, job.input()),
                               DefaultWeights(request, job.replicas()), job);
   }
 

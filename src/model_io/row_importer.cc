@@ -1,0 +1,89 @@
+#include "model_io/row_importer.h"
+
+#include <numeric>
+
+#include "model_io/table_size.h"
+#include "weights/idleness.h"
+
+namespace nightjar {
+
+RowImporter::RowImporter(const pb::JobSpec& old, const pb::JobSpec& job, ShardId shard,
+                         Weights& weights)
+    : old_(old), job_(job), shard_(shard), old_map_(old), map_(job), weights_(weights) {
+  for (int i = 0; i < old.matrices_size(); ++i) {
+    doublings_.push_back(Doublings(old.matrices(i), job.matrices(i)));
+  }
+}
+
+// Both counts of shards reduce the same number, so a shard's keys are known modulo the counts'
+// greatest common divisor. Key k becomes `copies` keys in a row, the last of which is k * copies.
+bool RowImporter::Needs(ShardId old_shard) const {
+  const uint64_t divisor = std::gcd(old_map_.shards(), map_.shards());
+  return std::ranges::any_of(doublings_, [&](uint32_t doublings) {
+    const uint64_t copies = uint64_t{1} << doublings;
+    return (old_shard * copies + divisor - shard_ % divisor) % divisor < copies;
+  });
+}
+
+absl::Status RowImporter::Import(ShardId old_shard, Plane plane, const RowBatch& rows) {
+  // Growth multiplies a batch, so it is taken in pieces.
+  constexpr size_t kPickedRows = 1 << 16;
+  const size_t piece = std::max<size_t>(kPickedRows >> doublings_[rows.matrix], 1);
+  const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(rows.matrix));
+  const size_t row_bytes = RowBytes(matrix);
+  const bool ages = plane == Plane::kSquares && matrix.expire_after() > 0;
+  for (size_t first = 0; first < rows.keys.size(); first += piece) {
+    const size_t count = std::min(piece, rows.keys.size() - first);
+    const RowBatch picked =
+        Pick(old_shard, {rows.matrix, rows.keys.subspan(first, count),
+                         rows.values.substr(first * row_bytes, count * row_bytes)});
+    NJ_RETURN_IF_ERROR(ages ? ImportAged(picked) : weights_.Import(plane, picked));
+  }
+  return absl::OkStatus();
+}
+
+RowBatch RowImporter::Pick(ShardId old_shard, const RowBatch& rows) {
+  const uint32_t doublings = doublings_[rows.matrix];
+  if (doublings == 0 && old_map_.shards() == map_.shards()) return rows;
+  const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(rows.matrix));
+  const size_t row_bytes = RowBytes(matrix);
+  keys_.clear();
+  values_.Resize(0);
+  for (size_t i = 0; i < rows.keys.size(); ++i) {
+    const Key old_key = old_map_.GlobalKey(matrix, old_shard, rows.keys[i]);
+    const uint64_t copies = old_key == 0 ? 1 : uint64_t{1} << doublings;
+    for (uint64_t left = copies; left > 0; --left) {
+      const Key key = old_key * copies - (left - 1);
+      if (map_.ShardOf(matrix, key) != shard_) continue;
+      keys_.push_back(map_.LocalKey(matrix, key));
+      values_.Append(rows.values.substr(i * row_bytes, row_bytes));
+    }
+  }
+  return {rows.matrix, keys_, values_.view()};
+}
+
+absl::Status RowImporter::ImportAged(const RowBatch& squares) {
+  const auto matrix = static_cast<int>(squares.matrix);
+  const uint32_t expire_after = job_.matrices(matrix).expire_after();
+  const bool marked = old_.matrices(matrix).expire_after() > 0;
+  const auto old_sums = AsSpan<float>(squares.values);
+  if (!std::ranges::all_of(old_sums, IsSquares)) {
+    return absl::DataLossError("impossible weights for matrix " + job_.matrices(matrix).name());
+  }
+  std::vector<float> sums(old_sums.size());
+  std::vector<Key> expired;
+  for (size_t i = 0; i < sums.size(); ++i) {
+    const Idleness idle = marked ? IdlenessOf(old_sums[i]) : Idleness();
+    if (idle.jobs >= expire_after && expire_after < kMaxIdleJobs) {
+      expired.push_back(squares.keys[i]);
+    } else {
+      sums[i] = MarkIdle(old_sums[i], {idle.jobs + 1, idle.doublings + doublings_[matrix]});
+    }
+  }
+  const std::vector<float> zeros(expired.size());
+  NJ_RETURN_IF_ERROR(
+      weights_.Import(Plane::kValues, {squares.matrix, expired, AsBytes<float>(zeros)}));
+  return weights_.Import(Plane::kSquares, {squares.matrix, squares.keys, AsBytes<float>(sums)});
+}
+
+}  // namespace nightjar

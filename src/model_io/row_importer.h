@@ -1,0 +1,36 @@
+// Carries an earlier model's rows into one shard of a job. The number of shards may differ, the
+// matrices may have grown, and weights that have long been idle are left behind.
+#pragma once
+
+#include <vector>
+
+#include "protocol/shard_map.h"
+#include "weights/weights.h"
+
+namespace nightjar {
+
+class RowImporter {
+ public:
+  // `old` must suit `job`. All arguments must outlive the importer.
+  RowImporter(const pb::JobSpec& old, const pb::JobSpec& job, ShardId shard, Weights& weights);
+
+  bool Needs(ShardId old_shard) const;
+  // A row's kSquares must come after its other planes, as it does in a model's files.
+  absl::Status Import(ShardId old_shard, Plane plane, const RowBatch& rows);
+
+ private:
+  RowBatch Pick(ShardId old_shard, const RowBatch& rows);
+  absl::Status ImportAged(const RowBatch& squares);
+
+  const pb::JobSpec& old_;
+  const pb::JobSpec& job_;
+  const ShardId shard_;
+  const ShardMap old_map_;
+  const ShardMap map_;
+  Weights& weights_;
+  std::vector<uint32_t> doublings_;  // By matrix.
+  std::vector<Key> keys_;            // These two hold what Pick returns.
+  Bytes values_;
+};
+
+}  // namespace nightjar

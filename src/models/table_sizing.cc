@@ -1,0 +1,93 @@
+#include "models/table_sizing.h"
+
+#include <bit>
+#include <cmath>
+
+#include "model_io/table_size.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint64_t kLeastWeights = uint64_t{1} << 20;
+constexpr uint32_t kDefaultExpiry = 30;
+constexpr double kTooFull = 0.4;
+constexpr double kLoadAfterGrowth = 0.3;  // Features for each weight.
+constexpr uint32_t kMostDoublings = 3;    // In one night: each also doubles the model's files.
+
+uint64_t AffordableWeights(const ModelRequest& request, uint32_t replicas) {
+  constexpr uint64_t kBytesPerWeight = 10;
+  return request.memory_bytes / 4 / kBytesPerWeight / replicas;
+}
+
+uint64_t TotalWeights(const pb::JobSpec& job) {
+  uint64_t weights = 0;
+  for (const pb::MatrixSpec& matrix : job.matrices()) weights += matrix.rows();
+  return weights;
+}
+
+// Models from before growth do not say. Their default size was a power of two.
+bool HadDefaultSize(const pb::JobSpec& previous, const pb::MatrixSpec& matrix) {
+  if (matrix.expire_after() > 0) return matrix.grows();
+  const uint64_t weights = TotalWeights(previous);
+  return weights >= kLeastWeights && std::has_single_bit(weights);
+}
+
+// Enough for the features that the model holds, and within a factor of two of what a cold start on
+// tonight's input would choose.
+uint32_t NeededDoublings(const ModelRequest& request, uint32_t replicas) {
+  const uint64_t weights = TotalWeights(*request.previous);
+  const double fullness = request.previous->fullness();
+  const double load = fullness > kTooFull ? -std::log1p(-fullness) : 0;
+  uint32_t doublings = 0;
+  for (; doublings < kMostDoublings; ++doublings) {
+    const uint64_t size = weights << doublings;
+    const bool crowded = load / (1 << doublings) > kLoadAfterGrowth;
+    const bool outgrown = 3 * size < DefaultWeights(request, replicas);
+    if (!(crowded || outgrown) || 2 * size > AffordableWeights(request, replicas)) break;
+  }
+  return doublings;
+}
+
+// A size that the user names is taken for the old one or a doubling of it, if it is as good as.
+uint64_t NearestDoubling(uint64_t old_rows, uint64_t rows) {
+  const double ratio = static_cast<double>(rows) / static_cast<double>(old_rows);
+  const double doublings = std::round(std::log2(ratio));
+  const bool near = doublings >= 0 && std::abs(ratio / std::exp2(doublings) - 1) < 0.01;
+  return near ? DoubledRows(old_rows, static_cast<uint32_t>(doublings)) : rows;
+}
+
+}  // namespace
+
+// Distinct features grow about as the root of the input. Most are too rare to mind a collision.
+uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas) {
+  const InputSurvey& input = request.input;
+  const size_t per_row = input.spec.columns_size() +
+                         input.sample.features.size() / std::max<size_t>(input.sample.size(), 1);
+  const double entries = static_cast<double>(input.estimated_rows) * static_cast<double>(per_row);
+  const uint64_t wanted = std::bit_ceil(static_cast<uint64_t>(512 * std::sqrt(entries)));
+  return std::max(std::min(wanted, AffordableWeights(request, replicas)), kLeastWeights);
+}
+
+void RenewTable(const ModelRequest& request, pb::JobSpec& job) {
+  const ModelChoices& options = request.options;
+  const pb::JobSpec* previous = request.previous;
+  for (int i = 0; i < job.matrices_size(); ++i) {
+    pb::MatrixSpec& matrix = *job.mutable_matrices(i);
+    if (!IsPacked(matrix)) continue;
+    const bool sized = options.weights || (i < std::ssize(options.matrix_tables) &&
+                                           options.matrix_tables[i].size.has_value());
+    matrix.set_grows(!sized);
+    matrix.set_expire_after(options.expire_after.value_or(kDefaultExpiry));
+    if (previous == nullptr || i >= previous->matrices_size()) continue;
+    const pb::MatrixSpec& old = previous->matrices(i);
+    if (!IsPacked(old)) continue;  // Refused later.
+    if (!options.expire_after && old.expire_after() > 0)
+      matrix.set_expire_after(old.expire_after());
+    matrix.set_grows(!sized && HadDefaultSize(*previous, old));
+    const uint32_t doublings = matrix.grows() ? NeededDoublings(request, job.replicas()) : 0;
+    matrix.set_rows(sized ? NearestDoubling(old.rows(), matrix.rows())
+                          : DoubledRows(old.rows(), doublings));
+  }
+}
+
+}  // namespace nightjar

@@ -1,0 +1,35 @@
+// How long a weight has gone unused. It is kept in the lowest bits of the weight's sum of squared
+// gradients, so it takes no memory and goes wherever that sum goes. A warm start marks every weight
+// as idle, which rounds the sum by up to 0.1%, and the next gradient clears the mark.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+#include "weights/arithmetic.h"
+
+namespace nightjar {
+
+constexpr uint32_t kIdleBit = 1;
+constexpr uint32_t kMaxIdleJobs = 255;
+
+struct Idleness {
+  uint32_t jobs = 0;       // Warm starts since its last gradient.
+  uint32_t doublings = 0;  // Of the table in that time. Each made two copies of the weight.
+};
+
+// Only for matrices with `expire_after`.
+inline Idleness IdlenessOf(float squares) {
+  const auto bits = std::bit_cast<uint32_t>(squares);
+  if ((bits & kIdleBit) == 0) return {};
+  return {.jobs = bits >> 1 & 0xff, .doublings = bits >> 9 & 0xf};
+}
+
+inline float MarkIdle(float squares, Idleness idleness) {
+  const auto bits = std::bit_cast<uint32_t>(std::min(squares, kLargestSquares / 2));
+  return std::bit_cast<float>((bits & ~0x1fffU) | std::min(idleness.doublings, 0xfU) << 9 |
+                              std::min(idleness.jobs, kMaxIdleJobs) << 1 | kIdleBit);
+}
+
+}  // namespace nightjar
