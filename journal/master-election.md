@@ -59,3 +59,20 @@ each save's sequence number into every server's folder before it acts on that sa
 the next master compare the two before they write anything. The marks are not synced. One that lags
 after a power loss cannot blame a sound store, and the master's own comparison with the ledgers
 remains as the second check.
+
+## The real election in the simulator
+
+The simulator ran stand-ins for the agent and the election: a fixed four seconds of patience, and a
+random machine as the winner. `src/agent` now holds the agent, the election and the master's beats
+as state machines, and the simulator runs them against a store that loses replies.
+
+The first 40,000 seeds found a broken promise that the stand-in had hidden (seeds 14406, 16044,
+20560 and 42367). Patience doubled with each claim that yielded no working master, up to 64 s. That
+was meant for starved masters, but three or four masters that lose their machines while they load
+look the same. After the last fault the agents then waited 32 or 64 s, against a promise of 30.
+
+- Doubling only for claims that deposed a live master would be exact, but the deposed master would
+  have to write to a record that it no longer owns.
+- Chosen: patience grows by four seconds a claim and stops at twelve. A starved master beats while
+  it loads, and time in which the store is slow does not count, so a longer wait bought little.
+  The four seeds now recover in 13 to 21 s.

@@ -2,7 +2,7 @@
 #include <absl/strings/str_split.h>
 
 #include "cli/commands.h"
-#include "roles/agent.h"
+#include "roles/agent_shell.h"
 
 namespace nightjar {
 namespace {

@@ -13,6 +13,7 @@ absl::Status RunMasterRole() {
   const char* channel_name = std::getenv(kAgentFdVariable);
   const int channel_fd = channel_name == nullptr ? -1 : std::stoi(channel_name);
   NJ_ASSIGN_OR_RETURN(const auto channel, AgentChannel::AwaitAssignment());
+  OutlastSigtermWhileAgentDrains();
   // The byte sends the agent to the store at once, rather than at its next regular read.
   return RunMaster(channel->assignment(), [=] { std::ignore = write(channel_fd, "!", 1); });
 }

@@ -37,6 +37,7 @@ absl::Status Serve() {
   TuneProcess();
   std::set_new_handler(FailOutOfMemory);
   NJ_ASSIGN_OR_RETURN(const auto agent, AgentChannel::AwaitAssignment());
+  OutlastSigtermWhileAgentDrains();
   const pb::Assignment& assignment = agent->assignment();
   NJ_ASSIGN_OR_RETURN(const auto disk, OpenPosixDisk(assignment.state_dir()));
   const auto loop = EventLoop::Create(assignment.secret());

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 #include <mutex>
 #include <thread>
 
@@ -18,6 +19,17 @@ namespace nightjar {
 namespace {
 
 constexpr uint32_t kChannelVersion = 1;
+
+constexpr unsigned kSecondsToHearOfDrain = 2;
+
+std::atomic<bool> agent_winds_down = false;
+
+void Handle(int signal, void (*handler)(int)) {
+  struct sigaction action {};
+  action.sa_handler = handler;
+  action.sa_flags = SA_RESTART;
+  sigaction(signal, &action, nullptr);
+}
 
 class InheritedChannel final : public AgentChannel {
  public:
@@ -42,6 +54,7 @@ class InheritedChannel final : public AgentChannel {
   void ReadUntilClosed() {
     for (pb::AgentMessage message; ReadMessage(fd_, message);) {
       const std::lock_guard lock(mutex_);
+      agent_winds_down = message.winding_down();
       if (message.master_address().empty()) continue;
       master_address_ = message.master_address();
       if (changed_) changed_(master_address_);
@@ -72,6 +85,15 @@ absl::Status SendToChild(int fd, pb::AgentMessage message) {
   return status;
 }
 
+void OutlastSigtermWhileAgentDrains() {
+  Handle(SIGALRM, [](int) {
+    if (agent_winds_down) return;
+    Handle(SIGTERM, SIG_DFL);
+    kill(getpid(), SIGTERM);
+  });
+  Handle(SIGTERM, [](int) { alarm(kSecondsToHearOfDrain); });
+}
+
 absl::StatusOr<std::unique_ptr<AgentChannel>> AgentChannel::AwaitAssignment() {
   const char* variable = std::getenv(kAgentFdVariable);
   int fd = -1;
@@ -87,6 +109,7 @@ absl::StatusOr<std::unique_ptr<AgentChannel>> AgentChannel::AwaitAssignment() {
                                                       first.version(), ", and this build ",
                                                       kChannelVersion));
   }
+  agent_winds_down = first.winding_down();
   ImportLogins(first.assignment().secret(), first.assignment().logins());
   return std::make_unique<InheritedChannel>(fd, first);
 }

@@ -17,6 +17,10 @@ inline constexpr char kAgentFdVariable[] = "NIGHTJAR_AGENT_FD";
 // the channel is then shut, which ends the child.
 absl::Status SendToChild(int fd, pb::AgentMessage message);
 
+// For a child that holds state. A service manager sends SIGTERM to an agent and all its children
+// at once, and they must live on while it drains. One that is alone in getting it still ends.
+void OutlastSigtermWhileAgentDrains();
+
 // The child's side. The process exits as soon as the agent's end closes.
 class AgentChannel {
  public:

@@ -1,6 +1,6 @@
 #include "os/machine.h"
 
-#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -13,32 +13,45 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Containers and batch schedulers limit a process through its control group and that one's parents.
-void ApplyGroupLimits(pb::AgentReport& machine) {
-  std::ifstream groups("/proc/self/cgroup");
+// The files of both versions of control groups. No limit reads as "max" or -1.
+void ApplyLimitsOf(const fs::path& group, pb::AgentReport& machine) {
+  for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
+    if (uint64_t bytes = 0; std::ifstream(group / name) >> bytes) {
+      machine.set_memory_bytes(std::min(machine.memory_bytes(), bytes));
+    }
+  }
+  int64_t quota = 0;
+  int64_t period = 0;
+  if (!(std::ifstream(group / "cpu.max") >> quota >> period)) {
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
+  }
+  if (quota <= 0 || period <= 0) return;
+  machine.set_cores(std::min<int64_t>(machine.cores(), (quota + period - 1) / period));
+}
+
+}  // namespace
+
+// Each line is ID:CONTROLLERS:/GROUP. Version 1 mounts each set of controllers under its name, and
+// version 2 names none. The limits of a group's parents hold too.
+void ApplyGroupLimits(const fs::path& root, pb::AgentReport& machine) {
+  std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
-    if (!absl::StartsWith(line, "0::/")) continue;
-    for (fs::path group = line.substr(4);; group = group.parent_path()) {
-      const fs::path folder = "/sys/fs/cgroup" / group;
-      if (uint64_t bytes = 0; std::ifstream(folder / "memory.max") >> bytes) {
-        machine.set_memory_bytes(std::min(machine.memory_bytes(), bytes));
-      }
-      if (uint32_t quota = 0, period = 0; std::ifstream(folder / "cpu.max") >> quota >> period) {
-        machine.set_cores(std::min(machine.cores(), (quota + period - 1) / period));
-      }
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() != 3) continue;
+    for (fs::path group = fs::path(fields[2]).relative_path();; group = group.parent_path()) {
+      ApplyLimitsOf(root / "sys/fs/cgroup" / fields[1] / group, machine);
       if (group.empty()) break;
     }
   }
 }
-
-}  // namespace
 
 pb::AgentReport DescribeMachine(const fs::path& folder) {
   pb::AgentReport machine;
   cpu_set_t cpus;
   machine.set_cores(sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : 1);
   machine.set_memory_bytes(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  ApplyGroupLimits(machine);
+  ApplyGroupLimits("/", machine);
   std::error_code error;
   const fs::space_info space = fs::space(folder, error);
   machine.set_disk_bytes(error ? 0 : space.available);

@@ -11,6 +11,10 @@ namespace nightjar {
 // Fills in the cores and memory that this process may use, and the free space under `folder`.
 pb::AgentReport DescribeMachine(const std::filesystem::path& folder);
 
+// Lowers the cores and memory to what containers and batch schedulers allow this process, through
+// its control groups. `root` holds proc and sys.
+void ApplyGroupLimits(const std::filesystem::path& root, pb::AgentReport& machine);
+
 // Of this process and the children that it has waited for.
 double OwnCpuSeconds();
 

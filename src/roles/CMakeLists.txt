@@ -1,1 +1,1 @@
-nightjar_module(roles nightjar_submit absl::random_random)
+nightjar_module(roles nightjar_agent nightjar_submit absl::random_random)

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "agent/heartbeat.h"
+
 namespace nightjar {
 namespace {
 
@@ -76,9 +78,7 @@ absl::Status MasterSeat::Beat(const std::function<void(pb::CurrentJob&)>& change
     bool deleted = false;
     absl::Status status = store_.UpdateCurrent([&](pb::CurrentJob& current) {
       deleted = current.job().empty();
-      const bool mine = current.job() == job_ && current.attempt() == attempt_;
-      if (!mine || current.ended() || current.agent().empty()) return false;
-      current.set_beats(current.beats() + 1);
+      if (!RenewClaim(current, job_, attempt_)) return false;
       last_beat_ = current;
       change(current);
       return true;

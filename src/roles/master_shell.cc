@@ -4,12 +4,10 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <map>
-
+#include "agent/heartbeat.h"
 #include "input/planner.h"
 #include "model_io/export.h"
 #include "net/event_loop.h"
-#include "protocol/control.h"
 #include "roles/master_seat.h"
 #include "status/page_server.h"
 
@@ -17,10 +15,6 @@ namespace nightjar {
 namespace {
 
 enum Lane : uint32_t { kSaveLane, kBeatLane, kPublishLane };
-
-constexpr Duration kBeatInterval = 1s;
-// Beats in which no other machine's agent reported, after which this master calls itself isolated.
-constexpr int kLonelyBeats = 8;
 
 Report MakeReport(const pb::JobRecord& job, const pb::Publication& publication, Duration age) {
   const pb::JobStatus& status = publication.status();
@@ -66,29 +60,27 @@ class MasterShell : public Node, public MasterHost {
   // Until the state is loaded, only peers that knew an earlier master at this address can call.
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
     if (!master_) return loop_->Close(connection);
-    NoteAgent(connection, payload);
+    heartbeat_.OnFrame(connection, payload);
     master_->OnFrame(now, connection, type, payload);
   }
 
   void OnClosed(Time now, ConnectionId connection) override {
-    is_agent_.erase(connection);
+    heartbeat_.OnClosed(connection);
     if (master_) master_->OnClosed(now, connection);
   }
 
   Time Poll(Time now) override {
     const Time wake = master_ ? master_->Poll(now) : Time::max();
-    const bool ended = master_ && master_->outcome();
-    // Agents judge a master by its beats, so one that has stopped saving must not beat.
-    const bool works = !master_ || saved_since_beat_;
-    if (!beating_ && result_.ok() && (ended || (works && now >= next_beat_))) Beat(now);
-    return next_beat_ > now ? std::min(wake, next_beat_) : wake;
+    std::optional<Beat> beat = heartbeat_.Poll(now, master_ ? master_->outcome() : std::nullopt);
+    if (beat && result_.ok()) Write(*std::move(beat));
+    return std::min(wake, heartbeat_.wake(now));
   }
 
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
     InBackground(
         kSaveLane, [this, &state] { return seat_.Save(state); },
         [this, done = std::move(done)](const absl::Status& status) {
-          saved_since_beat_ = has_saved_ = status.ok();
+          if (status.ok()) heartbeat_.OnSaved();
           done(status.ok());
           Finish(status);
         });
@@ -111,8 +103,7 @@ class MasterShell : public Node, public MasterHost {
     setup.pid = static_cast<uint32_t>(getpid());
     NJ_ASSIGN_OR_RETURN(master_, Master::Create(std::move(setup), *loop_, *this));
     spdlog::info("listening on {}", address_);
-    next_beat_ = {};
-    saved_since_beat_ = true;
+    heartbeat_.OnLoaded(address_, seat_.job_record().spec().report_interval_ms() * 1ms);
     return absl::OkStatus();
   }
 
@@ -128,21 +119,6 @@ class MasterShell : public Node, public MasterHost {
     if (status.ok()) return;
     result_.Update(status);
     loop_->Stop();
-  }
-
-  void NoteAgent(ConnectionId connection, ByteView payload) {
-    const auto [peer, is_new] = is_agent_.try_emplace(connection, false);
-    if (is_new) peer->second = ParseControl(payload).value_or(pb::Control()).has_agent_report();
-    if (!peer->second) return;
-    if (connection != last_agent_ && last_agent_ != 0) lonely_beats_ = 0;
-    last_agent_ = connection;
-  }
-
-  // An agent that hears its master need not keep reading the store.
-  void ReassureAgents() {
-    for (const auto& [connection, is_agent] : is_agent_) {
-      if (is_agent) SendControl(*loop_, connection, pb::Control());
-    }
   }
 
   // The job does not need its page. An earlier master may hold the port, so each beat tries again.
@@ -163,35 +139,14 @@ class MasterShell : public Node, public MasterHost {
     news.set_page_needs_token(page_->needs_token());
   }
 
-  void Beat(Time now) {
-    beating_ = true;
-    saved_since_beat_ = false;
-    next_beat_ = now + kBeatInterval;
-    pb::CurrentJob news;
-    if (master_) {
-      news.set_address(address_);
-      AdvertisePage(news);
-      const Duration report_interval = seat_.job_record().spec().report_interval_ms() * 1ms;
-      news.set_isolated(++lonely_beats_ > kLonelyBeats + report_interval / kBeatInterval);
-      news.set_ended(master_->outcome().has_value());
-      news.set_succeeded(news.ended() && master_->outcome()->state() == pb::JobStatus::SUCCEEDED);
-    }
+  void Write(Beat beat) {
+    if (master_) AdvertisePage(beat.news);
     InBackground(
-        kBeatLane,
-        [this, news, has_saved = has_saved_] {
-          return seat_.Beat([&](pb::CurrentJob& current) {
-            current.set_isolated(false);
-            current.clear_page();
-            current.clear_page_needs_token();
-            current.MergeFrom(news);
-            if (has_saved) current.set_fruitless_claims(0);
-          });
-        },
-        [this, news](const absl::Status& status) {
-          beating_ = news.ended();
+        kBeatLane, [this, beat] { return seat_.Beat(std::bind_front(&Beat::ApplyTo, beat)); },
+        [this, news = beat.news](const absl::Status& status) {
           Finish(status);
           if (news.ended()) loop_->Stop();
-          if (status.ok()) ReassureAgents();
+          if (status.ok()) heartbeat_.OnWritten();
           if (!news.address().empty() && announced_) std::exchange(announced_, nullptr)();
         });
   }
@@ -224,16 +179,7 @@ class MasterShell : public Node, public MasterHost {
   std::string address_;
   std::function<void()> announced_;
   absl::Status result_;
-
-  // Most masters load before their first beat is due, and so spare the store one write.
-  Time next_beat_ = Time::clock::now() + kBeatInterval;
-  bool beating_ = false;
-  bool saved_since_beat_ = false;
-  bool has_saved_ = false;
-
-  std::map<ConnectionId, bool> is_agent_;
-  ConnectionId last_agent_ = 0;
-  int lonely_beats_ = 0;
+  Heartbeat heartbeat_{Time::clock::now(), *loop_};
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 """Jobs on several agents, with etcd as the store."""
 
+import os
 import signal
 import time
 from pathlib import Path
@@ -82,6 +83,29 @@ def test_sigterm_drains_a_machine(lab, etcd, counted, role):
     counted.check(job)
 
 
+def test_sigterm_to_an_agent_and_all_its_children_drains_too(lab, etcd, counted):
+    agents = start_agents(lab, etcd, 4, drain_seconds=1000)
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=4))
+    status = job.wait_for_progress()
+    leaving = agents[parent_of(status["servers"][0]["pid"])]
+    for pid in [*children_of(leaving.pid), leaving.pid]:
+        os.kill(pid, signal.SIGTERM)
+    assert leaving.wait() == 0
+    status = job.wait_for_progress(since=status)
+    assert {entry["cause"] for entry in status["timeline"] if entry["role"] == "server"} == {
+        "moved"
+    }
+    counted.check(job)
+
+
+def test_sigterm_to_a_server_alone_ends_it(lab, counted):
+    job = lab.train(**counted.slow_options())
+    os.kill(job.wait_for_progress()["servers"][0]["pid"], signal.SIGTERM)
+    status = job.wait_for(lambda now: now["timeline"], "a replacement")
+    assert [entry["cause"] for entry in status["timeline"]] == ["killed"]
+    counted.check(job)
+
+
 def test_a_late_agent_takes_work_from_shared_machines(lab, etcd, counted):
     start_agents(lab, etcd, 3, cores=1)
     job = lab.train(**counted.slow_options(store=etcd.url, agents=3))
@@ -131,7 +155,7 @@ def test_master_that_no_other_agent_can_reach_is_replaced(lab, etcd, counted):
     outcast = lab.agent(etcd.url, "outcast", roles="master", listen="127.0.0.1", host="127.0.0.2")
     start_agents(lab, etcd, 3, roles="server,worker")
     job = lab.train(store=etcd.url, agents=4, **counted.options())
-    wait_until(lambda: "started master attempt 1" in outcast.output, "the first master")
+    wait_until(lambda: "started master-0.1 " in outcast.output, "the first master")
     lab.agent(etcd.url, "deputy", roles="master")
     counted.check(job)
     assert job.status()["master"]["attempt"] > 1

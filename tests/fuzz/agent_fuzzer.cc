@@ -7,9 +7,10 @@
 #include <csignal>
 #include <fstream>
 
+#include "agent/job_session.h"
 #include "edits.h"
 #include "protocol/control.h"
-#include "roles/job_session.h"
+#include "roles/children.h"
 
 namespace nightjar {
 namespace {
@@ -93,11 +94,13 @@ class AgentRun {
     current_.set_address("master");
     current_.set_attempt(1);
     current_.set_custom_worker((shape & 8) != 0);
-    ProcessSetup setup{.folder = StateFolder(folder), .worker_spares = shape / 32U % 4};
+    ChildSetup setup{.folder = StateFolder(folder), .worker_spares = shape / 32U % 4};
     setup.server_spares = shape / 128;
     if ((shape & 16) != 0) setup.program = {"/proc/self/exe"};
-    session_.emplace(master_, machine, setup, current_);
-    session_->FollowMaster(current_);
+    machine.set_incarnation(shape);
+    children_.emplace(master_, setup, current_);
+    session_.emplace(now_, master_, *children_, machine, current_);
+    session_->FollowMaster(now_, current_);
     session_->Poll(now_);
   }
 
@@ -110,12 +113,12 @@ class AgentRun {
         Deliver(static_cast<FrameType>(event.status % 4), rest.substr(0, event.who));
         break;
       case 1:
-        session_->OnClosed(now_, master_.connection());
+        session_->OnClosed(master_.connection());
         break;
       case 2:
         current_.set_attempt(event.who);
         current_.set_address(std::string(event.status % 3, 'm'));
-        session_->FollowMaster(current_);
+        session_->FollowMaster(now_, current_);
         break;
       case 3:
         session_->Drain();
@@ -128,7 +131,10 @@ class AgentRun {
       default:
         Order(event);
     }
-    if (event.what < 192) session_->Poll(now_ += event.what / 16 * 200ms);
+    if (event.what < 192) {
+      session_->Poll(now_ += event.what / 16 * 200ms);
+      children_->StartSpares(now_);
+    }
     NJ_CHECK(!ended || children.size() == started);
   }
 
@@ -162,13 +168,16 @@ class AgentRun {
     const size_t index = event.who % children.size();
     FakeChild& child = children[index];
     if (child.reaped) return;
-    if (child.process) std::ofstream(session_->processes().LogOf(*child.process)) << last_words;
+    if (child.process) std::ofstream(children_->LogOf(*child.process)) << last_words;
     child.reaped = WIFEXITED(event.status) || WIFSIGNALED(event.status);
-    session_->processes().OnWaitStatus(kFirstPid + static_cast<pid_t>(index), event.status);
+    const auto change =
+        children_->OnWaitStatus(kFirstPid + static_cast<pid_t>(index), event.status);
+    if (change) session_->processes().OnProcess(*change);
   }
 
   FakeMaster master_;
   pb::CurrentJob current_;
+  std::optional<Children> children_;
   std::optional<JobSession> session_;
   Time now_ = Time::clock::now();
 };

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-nightjar_module(simulation nightjar_world nightjar_master nightjar_shard nightjar_session
+nightjar_module(simulation nightjar_world nightjar_agent nightjar_master nightjar_shard nightjar_session
                 nightjar_weights)
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE nightjar_simulation CLI11::CLI11)

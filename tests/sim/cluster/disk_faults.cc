@@ -7,7 +7,7 @@ namespace nightjar::sim {
 
 void Faults::KeepImages() {
   if (stage_.scenario.job.workers() > 100 && !old_disks_.empty()) return;
-  old_store_ = stage_.store.state;
+  old_store_ = stage_.store;
   for (Machine& machine : machines_) {
     for (auto& [server, disk] : machine.disks()) old_disks_[&disk] = disk.Image();
   }
@@ -146,7 +146,7 @@ void Faults::Catastrophe() {
   const bool all_stop = old_store || random_.OneIn(2);
   world_.Trace("== catastrophe", old_store ? ": the store is old" : "");
   if (old_store) stage_.audit.ForgetStatus();
-  if (old_store) stage_.store = {stage_.store.version + 1, old_store_};
+  if (old_store) stage_.store.Restore(old_store_);
   for (Machine& machine : machines_) {
     if (all_stop) machine.LosePower();
     for (auto& [server, disk] : machine.disks()) {

@@ -107,8 +107,8 @@ void Faults::Heal() {
   world_.Heal();
   stage_.store.up = true;
   for (Machine& machine : machines_) {
+    machine.CutNoticeShort();
     machine.Boot();
-    machine.draining = false;
     for (Process* process : machine.processes()) {
       process->Resume();
       process->extra_work_delay = 0s;
@@ -224,10 +224,9 @@ void Faults::SlowDisk(Process& victim) {
 void Faults::Drain(Process& victim) {
   Machine& machine = machines_[victim.machine()];
   world_.Trace("== machine ", machine.id(), " gets notice");
-  machine.draining = true;
+  machine.GiveNotice();
   Later([this, &machine] {
-    if (active_ && machine.up()) LosePower(*machine.processes()[0]);
-    machine.draining = false;
+    active_&& machine.up() ? LosePower(*machine.processes()[0]) : machine.Boot();
   });
 }
 

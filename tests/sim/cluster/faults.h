@@ -75,7 +75,7 @@ class Faults {
   std::optional<Damage> damage_;
   std::map<std::pair<ShardId, ServerId>, std::pair<uint64_t, uint64_t>> log_ends_;
   std::map<SimDisk*, DiskImage> old_disks_;  // Only looked up: addresses differ between runs.
-  std::optional<std::string> old_store_;
+  SimStore old_store_ = stage_.store;
 };
 
 }  // namespace nightjar::sim

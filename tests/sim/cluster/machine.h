@@ -1,7 +1,7 @@
-// One machine: its disks, and a stand-in for the agent that starts real servers and sessions.
+// One machine: its disks, its agent, and the processes that die with that agent.
 #pragma once
 
-#include "protocol/control.h"
+#include "agent/agent.h"
 #include "sim/cluster/stage.h"
 
 namespace nightjar::sim {
@@ -10,6 +10,7 @@ class Machine {
  public:
   Machine(Stage& stage, MachineId id) : stage_(stage), id_(id) {}
 
+  Stage& stage() const { return stage_; }
   MachineId id() const { return id_; }
   std::string host() const { return absl::StrCat("host", id_); }
   std::string name() const { return absl::StrCat("agent", id_, "-", generation_); }
@@ -18,25 +19,29 @@ class Machine {
   // The live ones: the agent, and all that it started.
   std::vector<Process*> processes() const;
   std::map<ServerId, SimDisk>& disks() { return disks_; }
+  const std::set<ServerId>& folders() const { return folders_; }
   Process* server(ServerId server) const;
 
   // Starts the agent, unless it is up.
   void Boot();
   // A process that dies with the agent.
   Process& Spawn(std::string name);
+  SimDisk& TakeFolder(ServerId server, AttemptNumber attempt, Process& process);
+  // Its agent drains, and then exits.
+  void GiveNotice();
+  // Ends an agent that drains, since that cannot be called off.
+  void CutNoticeShort();
   void LosePower();
   // Loses power and its disks. What boots next is a new machine.
   void Destroy();
 
-  bool draining = false;
-
  private:
-  class Agent;
-
   Stage& stage_;
   const MachineId id_;
   uint32_t generation_ = 0;
   Process* agent_ = nullptr;
+  Agent* state_machine_ = nullptr;
+  bool has_notice_ = false;
   std::vector<Process*> processes_;
   std::map<ServerId, SimDisk> disks_;
   std::set<ServerId> folders_;

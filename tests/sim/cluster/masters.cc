@@ -1,35 +1,47 @@
 #include "sim/cluster/masters.h"
 
+#include "agent/heartbeat.h"
 #include "sim/cluster/ceiling_check.h"
 
 namespace nightjar::sim {
 namespace {
-constexpr Duration kTakeOverAfter = 4s;
 constexpr Duration kStoreRetry = 300ms;
 }  // namespace
 
 class Masters::Host : public Node, public MasterHost {
  public:
-  Host(Masters& masters, Process& self, MasterSetup setup)
+  Host(Masters& masters, Process& self, AttemptNumber attempt, std::function<void()> listens)
       : masters_(masters),
         stage_(masters.stage_),
         self_(self),
-        version_(stage_.store.version),
-        replaced_(setup.saved ? static_cast<int>(setup.saved->summary().attempts_replaced()) : 0),
-        master_(Master::Create(std::move(setup), self, *this).value()) {}
+        attempt_(attempt),
+        pid_(static_cast<uint32_t>(masters.hosts_.size() + 1)),
+        listens_(std::move(listens)),
+        heartbeat_(stage_.world.now(), self) {
+    AtStore([this] { TakeOver(); });
+  }
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
+    if (!master_) return self_.Close(connection);
     if (type == FrameType::kControl) ceilings_.OnControl(now, payload);
     const Stopwatch stopwatch(masters_.cost_.busy);
+    heartbeat_.OnFrame(connection, payload);
     master_->OnFrame(now, connection, type, payload);
   }
-  void OnClosed(Time now, ConnectionId connection) override { master_->OnClosed(now, connection); }
+  void OnClosed(Time now, ConnectionId connection) override {
+    heartbeat_.OnClosed(connection);
+    if (master_) master_->OnClosed(now, connection);
+  }
   Time Poll(Time now) override {
     const Stopwatch stopwatch(masters_.cost_.busy);
-    const Time next = master_->Poll(now);
-    stage_.audit.probes.Hit(Probe::kMasterDeposed, master_->deposed());
-    if (master_->deposed()) self_.Kill();
-    return next;
+    const Time next = master_ ? master_->Poll(now) : Time::max();
+    if (master_ && master_->deposed()) Resign();
+    const auto outcome = master_ ? master_->outcome() : std::nullopt;
+    if (const std::optional<Beat> beat = heartbeat_.Poll(now, outcome)) {
+      if (outcome) Show(*outcome, *stage_.audit.shown());
+      AtStore([this, beat = *beat] { Write(beat); });
+    }
+    return std::min(next, heartbeat_.wake(now));
   }
 
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
@@ -39,6 +51,7 @@ class Masters::Host : public Node, public MasterHost {
     masters_.cost_.largest_state = std::max(masters_.cost_.largest_state, bytes.size());
     const auto finish = [this, done = std::move(done)](bool saved) {
       ++version_;
+      if (saved) heartbeat_.OnSaved();
       done(saved);
     };
     Swap(stage_, self_, version_, std::move(bytes), finish);
@@ -52,10 +65,9 @@ class Masters::Host : public Node, public MasterHost {
   }
 
   void Query() {
+    if (!master_) return;
     master_->QueryStatus([this, before = stage_.audit.shown()](const pb::JobStatus& status) {
-      const Stopwatch stopwatch(masters_.cost_.checking);
-      stage_.audit.Shown(status, *before);
-      masters_.last_answer_ = status;
+      Show(status, *before);
     });
   }
 
@@ -69,6 +81,54 @@ class Masters::Host : public Node, public MasterHost {
     Duration& total_;
     const Time start_ = std::chrono::steady_clock::now();
   };
+
+  // Waits until this machine reaches the store.
+  void AtStore(const std::function<void()>& action, Duration wait = 0s) {
+    const auto arrive = [this, action] {
+      stage_.ReachesStore(self_.machine()) ? action() : AtStore(action, kStoreRetry);
+    };
+    self_.Post(arrive, wait + stage_.world.random().Around(stage_.scenario.store_delay));
+  }
+
+  void TakeOver() {
+    SimStore& store = stage_.store;
+    if (store.attempt >= attempt_) return Resign();
+    store.attempt = attempt_;
+    version_ = ++store.version;
+    MasterSetup setup{.job = stage_.scenario.job,
+                      .plan = stage_.scenario.plan,
+                      .host = masters_.machines_[self_.machine()].host(),
+                      .pid = pid_,
+                      .attempt = attempt_,
+                      .job_age = stage_.world.now() - masters_.submitted_};
+    if (store.state) {
+      setup.saved = masters_.SavedState();
+      replaced_ = static_cast<int>(setup.saved->summary().attempts_replaced());
+    }
+    master_ = Master::Create(std::move(setup), self_, *this).value();
+    heartbeat_.OnLoaded(self_.name(), stage_.scenario.job.report_interval_ms() * 1ms);
+  }
+
+  void Write(const Beat& beat) {
+    CurrentRecord& current = stage_.store.current;
+    if (!RenewClaim(current.job, stage_.scenario.job.id(), attempt_)) return Resign();
+    beat.ApplyTo(current.job);
+    ++current.version;
+    heartbeat_.OnWritten();
+    if (beat.news.ended()) self_.Kill();
+    if (!beat.news.address().empty() && listens_) std::exchange(listens_, nullptr)();
+  }
+
+  void Resign() {
+    stage_.audit.probes.Hit(Probe::kMasterDeposed);
+    self_.Kill();
+  }
+
+  void Show(const pb::JobStatus& status, const pb::JobStatus& before) {
+    const Stopwatch stopwatch(masters_.cost_.checking);
+    stage_.audit.Shown(status, before);
+    masters_.last_answer_ = status;
+  }
 
   void TraceReplacements(const pb::JobStatus& summary) {
     const int before = std::exchange(replaced_, static_cast<int>(summary.attempts_replaced()));
@@ -94,7 +154,7 @@ class Masters::Host : public Node, public MasterHost {
                          kStoreRetry);
       }
       const bool saved = store.version == expected;
-      if (saved) store = {expected + 1, state, store.master_address};
+      if (saved) std::tie(store.version, store.state) = std::pair(expected + 1, state);
       if (stage.scenario.weather != Weather::kCalm && random.OneIn(100)) {
         return self.Post([=, &store] { done(saved && store.version == expected + 1); },
                          random.Between(kStoreRetry, 2s));
@@ -106,47 +166,37 @@ class Masters::Host : public Node, public MasterHost {
   Masters& masters_;
   Stage& stage_;
   Process& self_;
-  uint64_t version_;
-  int replaced_;
+  const AttemptNumber attempt_;
+  const uint32_t pid_;
+  std::function<void()> listens_;
+  Heartbeat heartbeat_;
+  uint64_t version_ = 0;
+  int replaced_ = 0;
   CeilingCheck ceilings_;
-  const std::unique_ptr<Master> master_;
+  std::unique_ptr<Master> master_;  // Null while loading.
 };
 
 Masters::Masters(Stage& stage, std::deque<Machine>& machines)
     : stage_(stage), machines_(machines), submitted_(stage.world.now()) {
+  CurrentRecord& current = stage_.store.current;
+  current.version = 1;
+  current.job.set_job(stage_.scenario.job.id());
+  current.job.set_agents(stage_.scenario.server_machines + stage_.scenario.worker_machines);
+  current.job.set_report_interval_ms(stage_.scenario.job.report_interval_ms());
+  stage_.host_master = [this](Process& process, AttemptNumber attempt, auto listens) {
+    auto host = std::make_unique<Host>(*this, process, attempt, std::move(listens));
+    hosts_.push_back({&process, &process.Host(std::move(host))});
+  };
   stage_.world.After(0s, [this] { Watch(); });
 }
 
 void Masters::Watch() {
   World& world = stage_.world;
-  if (std::exchange(seen_version_, stage_.store.version) != seen_version_ || !stage_.store.up) {
-    seen_at_ = world.now();
-  }
-  // An agent that sees its master exit does not wait.
-  const bool exited =
-      newest() == nullptr || (!newest()->alive() && machines_[newest()->machine()].running());
-  if ((exited && world.random().OneIn(2)) || world.now() - seen_at_ > kTakeOverAfter) Elect();
   for (const auto& [process, host] : hosts_) {
     if (process->alive()) process->Post([host = host] { host->Query(); });
   }
   const Duration gap = stage_.scenario.job.workers() > 100 ? 2s : 500ms;
   world.After(world.random().Between(0s, gap), [this] { Watch(); });
-}
-
-void Masters::Elect() {
-  Machine& machine = stage_.world.random().Pick(machines_);
-  if (!machine.running() || !stage_.ReachesStore(machine.id())) return;
-  SimStore& store = stage_.store;
-  MasterSetup setup{.job = stage_.scenario.job,
-                    .plan = stage_.scenario.plan,
-                    .host = machine.host(),
-                    .pid = static_cast<uint32_t>(hosts_.size() + 1),
-                    .job_age = stage_.world.now() - submitted_};
-  if (store.state) setup.saved = SavedState();
-  Process& process = machine.Spawn(absl::StrCat("master", setup.pid, "@", machine.id()));
-  ++store.version;
-  store.master_address = process.name();
-  hosts_.push_back({&process, &process.Host(std::make_unique<Host>(*this, process, setup))});
 }
 
 pb::MasterState Masters::SavedState() const {

@@ -1,5 +1,5 @@
-// Runs the real master: elects one whenever the store's entry stops changing, saves its state, and
-// asks every master that is still alive, deposed or not, for the status.
+// Submits the job, and runs each master that an agent starts against the simulated store. Asks
+// every master that is still alive, deposed or not, for the status.
 #pragma once
 
 #include <deque>
@@ -33,14 +33,11 @@ class Masters {
   };
 
   void Watch();
-  void Elect();
 
   Stage& stage_;
   std::deque<Machine>& machines_;
   const Time submitted_;
   std::vector<Running> hosts_;
-  uint64_t seen_version_ = 0;
-  Time seen_at_;
   pb::JobStatus last_answer_;
   MasterCost cost_;
 };

@@ -1,6 +1,7 @@
 // What every part of one run shares.
 #pragma once
 
+#include "agent/host.h"
 #include "sim/cluster/audit.h"
 #include "sim/world/process.h"
 
@@ -8,11 +9,17 @@ namespace nightjar::sim {
 
 constexpr MachineId kStoreMachine = 1'000'000;
 
-// The store's one entry. A master that takes over rewrites it, so the last one's saves fail.
 struct SimStore {
+  // Versions never repeat, even in a store that is restored from a backup.
+  void Restore(const SimStore& old) {
+    *this = {{old.current.job, current.version + 1}, version + 1, old.attempt, old.state, up};
+  }
+
+  CurrentRecord current;
+  // The master's record. One that takes over rewrites it, so the last one's saves fail.
   uint64_t version = 0;
+  AttemptNumber attempt = 0;
   std::optional<std::string> state;
-  std::string master_address;
   bool up = true;
 };
 
@@ -37,6 +44,8 @@ struct Stage {
   World world;
   Audit audit;
   SimStore store;
+  // Makes the process a master. It calls `listens` once its address is in the store.
+  std::function<void(Process&, AttemptNumber, std::function<void()> listens)> host_master;
   std::function<void(Process& sender, Process& receiver, FrameType, ByteView)> on_frame;
 };
 

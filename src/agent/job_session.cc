@@ -1,9 +1,5 @@
-#include "roles/job_session.h"
+#include "agent/job_session.h"
 
-#include <absl/random/random.h>
-#include <spdlog/spdlog.h>
-
-#include "os/machine.h"
 #include "protocol/control.h"
 
 namespace nightjar {
@@ -16,34 +12,31 @@ constexpr size_t kMostUnsentBytes = 1 << 20;
 
 }  // namespace
 
-JobSession::JobSession(EventLoop& loop, pb::AgentReport machine, ProcessSetup setup,
+JobSession::JobSession(Time now, Network& network, Launcher& launcher, pb::AgentReport machine,
                        const pb::CurrentJob& current)
-    : loop_(loop),
+    : network_(network),
+      launcher_(launcher),
       machine_(std::move(machine)),
-      processes_(setup, current.job(), current.custom_worker()),
       run_(current.run()),
+      custom_worker_(current.custom_worker()),
       report_interval_(std::max(current.report_interval_ms(), 1U) * 1ms),
-      earlier_cpu_seconds_(machine_.whole_cluster() ? 0 : OwnCpuSeconds()) {
+      started_(now) {
   machine_.set_job(current.job());
-  machine_.set_incarnation(absl::Uniform<uint64_t>(absl::BitGen()));
-  machine_.set_disk_bytes(DescribeMachine(setup.folder.root()).disk_bytes());
-  if (current.custom_worker() && setup.program.empty()) machine_.set_runs_workers(false);
 }
 
-void JobSession::FollowMaster(const pb::CurrentJob& current) {
+void JobSession::FollowMaster(Time now, const pb::CurrentJob& current) {
   if (current.address().empty()) doubts_master_at_ = {};
   if (current.address().empty() || current.attempt() <= master_attempt_) return;
   master_attempt_ = current.attempt();
   master_address_ = current.address();
-  spdlog::info("master attempt {} is at {}", master_attempt_, master_address_);
   Disconnect();
   next_connect_ = {};
-  doubts_master_at_ = Time::clock::now() + kMissedBeat;
-  processes_.SetMasterAddress(master_address_);
+  doubts_master_at_ = now + kMissedBeat;
+  launcher_.SetMasterAddress(master_address_);
 }
 
 void JobSession::Disconnect() {
-  if (connection_ != 0) loop_.Close(std::exchange(connection_, 0));
+  if (connection_ != 0) network_.Close(std::exchange(connection_, 0));
 }
 
 void JobSession::OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) {
@@ -68,27 +61,23 @@ void JobSession::OnFrame(Time now, ConnectionId connection, FrameType type, Byte
   }
 }
 
-void JobSession::OnClosed(Time /*now*/, ConnectionId connection) {
+void JobSession::OnClosed(ConnectionId connection) {
   if (connection != connection_) return;
   connection_ = 0;
   doubts_master_at_ = {};
-  if (absl::IsUnauthenticated(loop_.close_cause())) {
-    spdlog::error("the master at {} has another secret: give every agent the same secret file",
-                  master_address_);
-  }
 }
 
 Time JobSession::Poll(Time now) {
   if (ended()) {
     if (now < kill_at_) return kill_at_;
-    processes_.KillWorkers();
+    processes_.KillAll(pb::ProcessId::WORKER);
     return Time::max();
   }
-  const Time next_start = processes_.StartSome(now);
+  const Time next_start = processes_.StartSome() ? now : Time::max();
   if (master_address_.empty()) return next_start;
   if (connection_ == 0) {
     if (now < next_connect_) return std::min(next_start, next_connect_);
-    connection_ = loop_.Connect(master_address_);
+    connection_ = network_.Connect(master_address_);
     next_report_ = now;
     next_connect_ = now + kReconnectDelay + static_cast<int>(machine_.incarnation() % 200) * 1ms;
   }
@@ -105,14 +94,14 @@ void JobSession::Report(Time now) {
   pb::Control message;
   pb::AgentReport& report = *message.mutable_agent_report();
   report = machine_;
-  report.set_cpu_seconds(OwnCpuSeconds() - earlier_cpu_seconds_);
+  launcher_.Describe(report);
   processes_.FillReport(report);
-  if (loop_.UnsentBytes(connection_) < kMostUnsentBytes) SendControl(loop_, connection_, message);
+  if (network_.UnsentBytes(connection_) < kMostUnsentBytes)
+    SendControl(network_, connection_, message);
   last_report_ = now;
   next_report_ = now + report_interval_;
   if (machine_.whole_cluster()) {
-    // The model's report takes its CPU time from the last of these, so a short job needs fresh
-    // ones.
+    // The model's report takes its CPU time from the last one, so a short job needs fresh ones.
     const Duration least = 5ms + Duration(200us) * static_cast<int>(processes_.active());
     next_report_ = std::min(next_report_, now + std::max(least, (now - started_) / 100));
   }
@@ -120,15 +109,18 @@ void JobSession::Report(Time now) {
 
 void JobSession::Drain() {
   machine_.set_draining(true);
-  processes_.DropSpares();
+  launcher_.WindDown();
   next_report_ = {};
 }
 
 void JobSession::End(Time now) {
   if (ended()) return;
-  kill_at_ = now + kWorkerGrace;
+  // A server has nothing left to save, while a custom worker may have last things to do.
+  kill_at_ = custom_worker_ ? now + kWorkerGrace : now;
   doubts_master_at_ = {};
+  launcher_.WindDown();
   processes_.Close();
+  processes_.KillAll(pb::ProcessId::SERVER);
 }
 
 }  // namespace nightjar

@@ -1,4 +1,4 @@
-#include "roles/election.h"
+#include "agent/election.h"
 
 #include <algorithm>
 
@@ -9,9 +9,11 @@ namespace {
 
 constexpr Duration kPatience = 4s;
 constexpr Duration kSlowRead = 1s;
-constexpr uint32_t kMostDoublings = 4;
+// Patience grows while claims yield no working master, in case masters are starved. But they may
+// have been preempted in a row, and then the wait and the recovery must still fit in 30 s.
+constexpr uint32_t kMostPatiences = 3;
 // The kernel says that the agent's own master lives, so it is more likely starved than hung.
-constexpr int kOwnMasterFactor = 5;
+constexpr uint32_t kOwnMasterPatiences = 5;
 
 }  // namespace
 
@@ -22,7 +24,7 @@ Duration Election::ReadInterval(const pb::CurrentJob& current, Need need) {
 }
 
 std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {
-  const pb::CurrentJob& current = seen.current.record;
+  const pb::CurrentJob& current = seen.current.job;
   if (seen.current.version != watched_ || seen.answered - seen.asked > kSlowRead) {
     unchanged_for_ = {};
   } else {
@@ -31,7 +33,7 @@ std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {
   }
   watched_ = seen.current.version;
   last_answer_ = seen.answered;
-  if (!seen.current.exists() || current.ended() || !ShouldClaim(seen)) return std::nullopt;
+  if (seen.current.version == 0 || current.ended() || !ShouldClaim(seen)) return std::nullopt;
 
   pb::CurrentJob claim = current;
   claim.set_attempt(current.attempt() + 1);
@@ -44,16 +46,16 @@ std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {
 }
 
 bool Election::ShouldClaim(const Observation& seen) const {
-  const pb::CurrentJob& current = seen.current.record;
+  const pb::CurrentJob& current = seen.current.job;
   if (current.agent().empty()) return true;
   // Masters die with their agent, so an earlier boot's is gone too.
   if (current.agent() == agent_ && seen.own_master == Observation::kNone) return true;
   if (current.isolated() && current.agent() != agent_) return true;
 
-  const uint32_t doublings = std::clamp(current.fruitless_claims(), 1U, kMostDoublings + 1) - 1;
-  Duration patience = kPatience * (1 << doublings) + Mix64(boot_ + current.attempt()) % 1000 * 1ms;
-  if (seen.own_master == Observation::kRunning) patience *= kOwnMasterFactor;
-  return unchanged_for_ >= patience;
+  const uint32_t patiences = seen.own_master == Observation::kRunning
+                                 ? kOwnMasterPatiences
+                                 : std::clamp(current.fruitless_claims(), 1U, kMostPatiences);
+  return unchanged_for_ >= kPatience * patiences + Mix64(boot_ + current.attempt()) % 1000 * 1ms;
 }
 
 }  // namespace nightjar

@@ -1,11 +1,11 @@
-// When an agent claims the next master attempt. Free of I/O.
+// When an agent claims the next master attempt.
 #pragma once
 
 #include <optional>
 #include <string>
 
+#include "agent/host.h"
 #include "base/time.h"
-#include "store/job_store.h"
 
 namespace nightjar {
 
@@ -13,7 +13,7 @@ namespace nightjar {
 struct Observation {
   Time asked;
   Time answered;
-  Stored<pb::CurrentJob> current;
+  CurrentRecord current;
   enum OwnMaster { kNone, kRunning, kStopped } own_master = kNone;  // Of the attempt in `current`.
 };
 
@@ -27,7 +27,7 @@ class Election {
   // Returns the record to swap in, if it is time to claim.
   std::optional<pb::CurrentJob> Observe(const Observation& seen);
   // A master cannot beat while the store is down, so that time does not count against it.
-  void StoreFailed() { watched_ = kAbsent; }
+  void StoreFailed() { watched_ = 0; }
 
   bool IsMine(const pb::CurrentJob& current) const {
     return current.agent() == agent_ && current.agent_boot() == boot_;
@@ -43,7 +43,7 @@ class Election {
 
   const std::string agent_;
   const uint64_t boot_;
-  StoreVersion watched_ = kAbsent;
+  uint64_t watched_ = 0;
   Time last_answer_;
   Duration unchanged_for_{};  // Only time in which this agent ran and the store answered.
 };

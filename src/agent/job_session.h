@@ -1,32 +1,34 @@
 // An agent's part in one run of one job: its processes, and its link to the master.
 #pragma once
 
-#include "net/event_loop.h"
-#include "protocol/records.pb.h"
-#include "roles/processes.h"
+#include "agent/own_master.h"
+#include "agent/process_table.h"
+#include "protocol/ports.h"
 
 namespace nightjar {
 
 class JobSession {
  public:
-  JobSession(EventLoop& loop, pb::AgentReport machine, ProcessSetup setup,
+  // `machine` holds an incarnation that no other session has had.
+  JobSession(Time now, Network& network, Launcher& launcher, pb::AgentReport machine,
              const pb::CurrentJob& current);
   ~JobSession() { Disconnect(); }
 
   bool IsFor(const pb::CurrentJob& current) const {
     return current.job() == machine_.job() && current.run() == run_;
   }
-  void FollowMaster(const pb::CurrentJob& current);
+  void FollowMaster(Time now, const pb::CurrentJob& current);
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload);
-  void OnClosed(Time now, ConnectionId connection);
+  void OnClosed(ConnectionId connection);
   Time Poll(Time now);
 
   // Asks the master to move everything off this machine.
   void Drain();
-  // Lets the workers finish for a moment, then kills them.
+  // Lets custom workers finish for a moment, and kills the other workers and the servers.
   void End(Time now);
 
-  Processes& processes() { return processes_; }
+  ProcessTable& processes() { return processes_; }
+  OwnMaster& own_master() { return own_master_; }
   bool ended() const { return kill_at_ != Time::max(); }
   // From when on it has reason to think that the master has moved, unless it hears from it first.
   Time doubts_master_at() const { return doubts_master_at_; }
@@ -35,13 +37,15 @@ class JobSession {
   void Disconnect();
   void Report(Time now);
 
-  EventLoop& loop_;
+  Network& network_;
+  Launcher& launcher_;
   pb::AgentReport machine_;
-  Processes processes_;
+  ProcessTable processes_{launcher_};
+  OwnMaster own_master_{launcher_};
   const uint32_t run_;
+  const bool custom_worker_;
   const Duration report_interval_;
-  const Time started_ = Time::clock::now();
-  const double earlier_cpu_seconds_;
+  const Time started_;
 
   uint32_t master_attempt_ = 0;
   std::string master_address_;

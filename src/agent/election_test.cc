@@ -1,4 +1,4 @@
-#include "roles/election.h"
+#include "agent/election.h"
 
 #include <gtest/gtest.h>
 
@@ -14,7 +14,7 @@ class ElectionTest : public testing::Test {
     current().set_agent("other");
   }
 
-  pb::CurrentJob& current() { return seen_.current.record; }
+  pb::CurrentJob& current() { return seen_.current.job; }
 
   std::optional<pb::CurrentJob> ReadAfter(Duration gap, Duration read_time = 1ms) {
     seen_.asked = seen_.answered + gap;
@@ -84,7 +84,12 @@ TEST_F(ElectionTest, ASlowOrFailingStoreDoesNotCountAgainstTheMaster) {
 
 TEST_F(ElectionTest, BacksOffWhileClaimsYieldNoWorkingMaster) {
   current().set_fruitless_claims(3);
-  EXPECT_GT(TimeUntilClaim(), 16s);
+  EXPECT_GT(TimeUntilClaim(), 12s);
+}
+
+TEST_F(ElectionTest, BackingOffLeavesHalfOfThePromisedThirtySecondsForRecovery) {
+  current().set_fruitless_claims(1000);
+  EXPECT_LT(TimeUntilClaim(), 15s);
 }
 
 TEST_F(ElectionTest, TakesOverFromAMasterThatNoOtherAgentReaches) {

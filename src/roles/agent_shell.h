@@ -1,4 +1,4 @@
-// The agent: offers one machine to a cluster, job after job.
+// The process around the agent's state machine: its signals, its children and the store.
 #pragma once
 
 #include <string>

@@ -1,0 +1,1 @@
+nightjar_module(agent nightjar_protocol)

@@ -1,0 +1,186 @@
+#include "agent/agent.h"
+
+#include <algorithm>
+
+#include "base/numbers.h"
+
+namespace nightjar {
+namespace {
+
+enum AgentLane : uint32_t { kCurrentLane, kRegisterLane, kCleanLane };
+
+// An agent rests this many times as long as its last read took, so that a slow store can recover.
+constexpr int kRestPerRead = 4;
+constexpr Duration kLongestRest = 2s;
+constexpr Duration kRegisterRetry = 2s;
+
+}  // namespace
+
+Agent::Agent(AgentSetup setup, Network& network, Background& background, AgentHost& host)
+    : offer_(std::move(setup.offer)),
+      renewal_(setup.renewal),
+      drain_time_(setup.drain_time),
+      seed_(setup.seed),
+      network_(network),
+      background_(background),
+      host_(host),
+      election_(machine().name(), Draw()) {}
+
+uint64_t Agent::Draw() { return seed_ = Mix64(seed_ + 1); }
+
+void Agent::OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) {
+  if (session_) session_->OnFrame(now, connection, type, payload);
+}
+
+void Agent::OnClosed(Time /*now*/, ConnectionId connection) {
+  if (session_) session_->OnClosed(connection);
+}
+
+void Agent::OnProcess(Time now, const pb::ProcessReport& change) {
+  if (!session_) return;
+  session_->processes().OnProcess(change);
+  read_now_ |= session_->own_master().OnProcess(now, change);
+}
+
+Time Agent::Poll(Time now) {
+  if (answer_) OnAnswer(now, *std::exchange(answer_, std::nullopt));
+  const Time wake = session_ ? session_->Poll(now) : Time::max();
+  const bool idle = !session_ || session_->processes().active() == 0;
+  if (machine().draining() && (idle || now >= drain_deadline_)) exit_.emplace();
+  if (idle && current_.ended()) RetireJob();
+  if (exit_) return Time::max();
+  if (now >= NextRead()) UseStore(now);
+  if (now >= NextRegistration()) Register(now);
+  return std::min({wake, drain_deadline_, NextRead(), NextRegistration()});
+}
+
+void Agent::Drain(Time now) {
+  // A local cluster has nowhere to move its work, and a second notice means "now".
+  if (machine().whole_cluster() || machine().draining()) exit_.emplace();
+  offer_.mutable_machine()->set_draining(true);
+  drain_deadline_ = now + drain_time_;
+  register_after_ = {};
+  if (session_) session_->Drain();
+}
+
+bool Agent::ReleaseClaim(pb::CurrentJob& current) const {
+  if (!election_.IsMine(current) || current.ended()) return false;
+  current.clear_agent();
+  current.clear_address();
+  return true;
+}
+
+Time Agent::NextRegistration() const {
+  return machine().whole_cluster() || registering_ ? Time::max() : registered_ + register_after_;
+}
+
+void Agent::Register(Time now) {
+  registering_ = true;
+  registered_ = now;
+  auto status = std::make_shared<absl::Status>();
+  background_.Run(
+      kRegisterLane, [&host = host_, offer = offer_, status] { *status = host.Register(offer); },
+      [this, status] {
+        registering_ = false;
+        register_after_ = (status->ok() ? renewal_ : kRegisterRetry) * jitter_percent_ / 100;
+      });
+}
+
+Time Agent::NextRead() const {
+  if (reading_) return Time::max();
+  if (read_now_) return {};
+  const Duration rest = std::min(kRestPerRead * (answered_ - asked_), kLongestRest);
+  const auto due = [&](Election::Need need) {
+    return answered_ + rest + Election::ReadInterval(current_, need) * jitter_percent_ / 100;
+  };
+  if (!session_ || !store_works_) return due(Election::kIdle);
+  return std::clamp(session_->doubts_master_at(), due(Election::kSeeking), due(Election::kSettled));
+}
+
+// Reads the current record, after trying to swap it if asked. The read shows who won.
+void Agent::UseStore(Time now, std::optional<CurrentRecord> swap) {
+  reading_ = true;
+  read_now_ = false;
+  asked_ = now;
+  auto answer = std::make_shared<absl::StatusOr<CurrentRecord>>();
+  background_.Run(
+      kCurrentLane,
+      [&host = host_, answer, swap = std::move(swap)] {
+        const absl::Status status =
+            swap ? host.SwapCurrent(swap->version, swap->job) : absl::OkStatus();
+        *answer = status.ok() || absl::IsAborted(status) ? host.ReadCurrent() : status;
+      },
+      [this, answer] { answer_ = std::move(*answer); });
+}
+
+void Agent::OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer) {
+  reading_ = false;
+  answered_ = now;
+  store_works_ = answer.ok();
+  jitter_percent_ = 75 + static_cast<int>(Draw() % 50);
+  if (answer.ok()) return OnCurrent({.asked = asked_, .answered = now, .current = *answer});
+  election_.StoreFailed();
+  if (machine().whole_cluster() && !absl::IsUnavailable(answer.status())) exit_ = answer.status();
+}
+
+void Agent::OnCurrent(Observation seen) {
+  const Time now = seen.answered;
+  current_ = seen.current.job;
+  if (session_ && !session_->IsFor(current_)) LeaveJob();
+  if (seen.current.version == 0) {
+    if (machine().whole_cluster()) exit_.emplace();
+    return;
+  }
+  if (std::exchange(cleaned_before_, current_.job()) != current_.job()) {
+    background_.Run(
+        kCleanLane, [&host = host_, job = current_.job()] { host.RemoveJobsBefore(job); }, [] {});
+  }
+  if (current_.ended()) {
+    if (session_) session_->End(now);
+    return;
+  }
+  JobSession& session = session_ ? *session_ : JoinJob(now);
+  session.FollowMaster(now, current_);
+  if (!offer_.runs_master()) return;
+  if (election_.IsMine(current_)) session.own_master().Ensure(now, current_);
+  seen.own_master = session.own_master().StateOf(current_.attempt());
+  std::optional<pb::CurrentJob> claim = election_.Observe(seen);
+  if (!claim) return;
+  if (machine().draining()) {
+    // Nobody can move this machine's processes while it holds a claim that it does not use.
+    if (election_.IsMine(current_)) exit_.emplace();
+    return;
+  }
+  if (const auto reason = session.own_master().HopelessBecause()) {
+    claim = current_;
+    claim->set_ended(true);
+    claim->set_abandoned(*reason);
+  }
+  UseStore(now, CurrentRecord{*std::move(claim), seen.current.version});
+}
+
+JobSession& Agent::JoinJob(Time now) {
+  pb::AgentReport report = machine();
+  report.set_incarnation(Draw());
+  if (current_.custom_worker() && !offer_.has_program()) report.set_runs_workers(false);
+  return session_.emplace(now, network_, host_.JoinJob(current_), std::move(report), current_);
+}
+
+void Agent::LeaveJob() {
+  if (!session_) return;
+  session_.reset();
+  host_.LeaveJob();
+}
+
+void Agent::RetireJob() {
+  LeaveJob();
+  if (machine().whole_cluster()) {
+    exit_.emplace();
+  } else if (current_.succeeded() && std::exchange(retired_, current_.job()) != current_.job()) {
+    // A job that failed or was cancelled keeps its servers' folders, to be resumed.
+    background_.Run(
+        kCleanLane, [&host = host_, job = retired_] { host.RemoveServers(job); }, [] {});
+  }
+}
+
+}  // namespace nightjar

@@ -1,0 +1,81 @@
+// The agent's state machine: offers one machine to a cluster, job after job. It follows the store's
+// current job, runs what that job's master asks for, and stands for election as the next master.
+#pragma once
+
+#include "agent/job_session.h"
+
+namespace nightjar {
+
+struct AgentSetup {
+  pb::AgentRecord offer;
+  Duration renewal{};  // How often to register again.
+  Duration drain_time{};
+  uint64_t seed = 0;  // New at every start.
+};
+
+class Agent : public Node {
+ public:
+  // The ports must outlive the agent.
+  Agent(AgentSetup setup, Network& network, Background& background, AgentHost& host);
+
+  void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override;
+  void OnClosed(Time now, ConnectionId connection) override;
+  Time Poll(Time now) override;
+
+  // A process has stopped, continued or exited. `change` names it by its pid alone, and has last
+  // words if it crashed.
+  void OnProcess(Time now, const pb::ProcessReport& change);
+  // This agent's master has written its address to the store.
+  void OnMasterListens() { read_now_ = true; }
+  // Has the machine's work moved elsewhere, and then exits.
+  void Drain(Time now);
+
+  // Set when the agent's process should exit.
+  const std::optional<absl::Status>& exit() const { return exit_; }
+  // Before exiting, the host applies this to the store's record, if it returns true. That spares
+  // the other agents the wait for a master that will not beat again.
+  bool ReleaseClaim(pb::CurrentJob& current) const;
+
+ private:
+  const pb::AgentReport& machine() const { return offer_.machine(); }
+  uint64_t Draw();
+  Time NextRead() const;
+  Time NextRegistration() const;
+  void Register(Time now);
+  void UseStore(Time now, std::optional<CurrentRecord> swap = std::nullopt);
+  void OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer);
+  void OnCurrent(Observation seen);
+  JobSession& JoinJob(Time now);
+  void LeaveJob();
+  void RetireJob();
+
+  pb::AgentRecord offer_;
+  const Duration renewal_;
+  const Duration drain_time_;
+  uint64_t seed_;
+  Network& network_;
+  Background& background_;
+  AgentHost& host_;
+  Election election_;
+  std::optional<absl::Status> exit_;
+  Time drain_deadline_ = Time::max();
+
+  pb::CurrentJob current_;
+  std::optional<JobSession> session_;
+  std::string cleaned_before_;
+  std::string retired_;
+
+  bool reading_ = false;
+  bool read_now_ = true;
+  bool store_works_ = true;
+  std::optional<absl::StatusOr<CurrentRecord>> answer_;  // Waits for the next Poll.
+  Time asked_;
+  Time answered_;
+  int jitter_percent_ = 100;
+
+  bool registering_ = false;
+  Time registered_;
+  Duration register_after_{};
+};
+
+}  // namespace nightjar

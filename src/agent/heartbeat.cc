@@ -1,0 +1,74 @@
+#include "agent/heartbeat.h"
+
+#include "protocol/control.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kBeatInterval = 1s;
+// Beats in which no other machine's agent reported, after which the master calls itself isolated.
+constexpr int kLonelyBeats = 8;
+
+}  // namespace
+
+bool RenewClaim(pb::CurrentJob& current, const std::string& job, uint32_t attempt) {
+  const bool mine = current.job() == job && current.attempt() == attempt;
+  if (!mine || current.ended() || current.agent().empty()) return false;
+  current.set_beats(current.beats() + 1);
+  return true;
+}
+
+void Beat::ApplyTo(pb::CurrentJob& current) const {
+  current.clear_isolated();
+  current.clear_page();
+  current.clear_page_needs_token();
+  current.MergeFrom(news);
+  if (has_saved) current.clear_fruitless_claims();
+}
+
+// Most masters load before their first beat is due, and so spare the store one write.
+Heartbeat::Heartbeat(Time now, Network& network)
+    : network_(network), next_beat_(now + kBeatInterval) {}
+
+void Heartbeat::OnLoaded(std::string address, Duration report_interval) {
+  address_ = std::move(address);
+  report_interval_ = report_interval;
+  next_beat_ = {};
+  saved_since_beat_ = true;
+}
+
+void Heartbeat::OnFrame(ConnectionId connection, ByteView payload) {
+  const auto [peer, is_new] = is_agent_.try_emplace(connection, false);
+  if (is_new) peer->second = ParseControl(payload).value_or(pb::Control()).has_agent_report();
+  if (!peer->second) return;
+  if (connection != last_agent_ && last_agent_ != 0) lonely_beats_ = 0;
+  last_agent_ = connection;
+}
+
+std::optional<Beat> Heartbeat::Poll(Time now, const std::optional<pb::JobStatus>& outcome) {
+  // Agents judge a master by its beats, so one that has stopped saving must not beat.
+  const bool works = address_.empty() || saved_since_beat_;
+  const bool is_due = outcome || (works && now >= next_beat_);
+  if (writing_ || said_ended_ || !is_due) return std::nullopt;
+  writing_ = true;
+  said_ended_ = outcome.has_value();
+  saved_since_beat_ = false;
+  next_beat_ = now + kBeatInterval;
+  Beat beat{.has_saved = has_saved_};
+  if (address_.empty()) return beat;
+  beat.news.set_address(address_);
+  beat.news.set_isolated(++lonely_beats_ > kLonelyBeats + report_interval_ / kBeatInterval);
+  beat.news.set_ended(said_ended_);
+  beat.news.set_succeeded(outcome && outcome->state() == pb::JobStatus::SUCCEEDED);
+  return beat;
+}
+
+// An agent that hears its master need not keep reading the store.
+void Heartbeat::OnWritten() {
+  writing_ = false;
+  for (const auto& [connection, is_agent] : is_agent_) {
+    if (is_agent) SendControl(network_, connection, pb::Control());
+  }
+}
+
+}  // namespace nightjar

@@ -1,0 +1,53 @@
+// What an agent needs besides the network. The runtime provides processes and a real store; the
+// simulator provides its own.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "protocol/records.pb.h"
+
+namespace nightjar {
+
+using Pid = uint32_t;
+
+// Starts and kills one job's processes. Their stops and exits come back through Agent::OnProcess.
+class Launcher {
+ public:
+  virtual ~Launcher() = default;
+  // Returns its pid, and a server's folder. The job has `neighbours` other processes here.
+  virtual absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t neighbours) = 0;
+  // The process may run on for a moment.
+  virtual void Kill(Pid pid) = 0;
+  // For every process, including those yet to start.
+  virtual void SetMasterAddress(const std::string& address) = 0;
+  // No more launches are expected, and what runs should go on until it is killed.
+  virtual void WindDown() = 0;
+  // Adds the free space, the servers that have a folder here, and the CPU time spent on the job.
+  virtual void Describe(pb::AgentReport& report) = 0;
+};
+
+// The store's record of the cluster's job, with the version that a swap must name.
+struct CurrentRecord {
+  pb::CurrentJob job;
+  uint64_t version = 0;  // 0: there is none.
+};
+
+class AgentHost {
+ public:
+  virtual ~AgentHost() = default;
+
+  // The launcher lasts until LeaveJob, which kills all that it started.
+  virtual Launcher& JoinJob(const pb::CurrentJob& job) = 0;
+  virtual void LeaveJob() = 0;
+
+  // The rest block, so they belong in background work. Different lanes may call at once.
+  virtual absl::StatusOr<CurrentRecord> ReadCurrent() = 0;
+  // Aborted if the record has changed. After any other error, the swap may have happened.
+  virtual absl::Status SwapCurrent(uint64_t expected, const pb::CurrentJob& job) = 0;
+  virtual absl::Status Register(pb::AgentRecord agent) = 0;
+  virtual void RemoveJobsBefore(const std::string& job) = 0;
+  virtual void RemoveServers(const std::string& job) = 0;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,36 @@
+// The master process that an agent runs while it holds the claim.
+#pragma once
+
+#include "agent/election.h"
+
+namespace nightjar {
+
+class OwnMaster {
+ public:
+  explicit OwnMaster(Launcher& launcher) : launcher_(launcher) {}
+
+  // Starts the record's attempt, unless it has been started before. An earlier master that still
+  // lives exits by itself when it next uses the store.
+  void Ensure(Time now, const pb::CurrentJob& current);
+  // Returns whether this was the master's exit.
+  bool OnProcess(Time now, const pb::ProcessReport& change);
+
+  Observation::OwnMaster StateOf(uint32_t attempt) const {
+    return attempt == attempt_ ? state_ : Observation::kNone;
+  }
+  // Why restarting is no use, once master after master has crashed here.
+  std::optional<std::string> HopelessBecause() const;
+
+ private:
+  void NoteEnd(Time now, std::string_view last_words);
+
+  Launcher& launcher_;
+  uint32_t attempt_ = 0;
+  Pid pid_ = 0;
+  Observation::OwnMaster state_ = Observation::kNone;
+  Time started_;
+  int crashes_ = 0;
+  std::string last_words_;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,73 @@
+// Runs one job's processes as children of the agent, with their logs, channels and warm spares.
+#pragma once
+
+#include <map>
+
+#include "agent/host.h"
+#include "net/event_loop.h"
+#include "roles/oom_watch.h"
+#include "roles/spawn.h"
+#include "store/state_folder.h"
+
+namespace nightjar {
+
+struct ChildSetup {
+  StateFolder folder;
+  pb::Assignment common;             // The secret, where to listen, and the store.
+  std::vector<std::string> program;  // The custom worker, if any.
+  int folder_lock = -1;  // Servers hold it too, so the next agent waits until they are gone.
+  uint32_t cores = 1;
+  uint32_t worker_spares = 0;
+  uint32_t server_spares = 0;
+  double earlier_cpu_seconds = 0;  // What the agent had used before this job.
+  std::function<void()> on_master_listens;
+};
+
+class Children : public Launcher {
+ public:
+  Children(EventLoop& loop, ChildSetup setup, const pb::CurrentJob& job);
+  ~Children() override;
+
+  absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t neighbours) override;
+  void Kill(Pid pid) override;
+  void SetMasterAddress(const std::string& address) override;
+  void WindDown() override;
+  void Describe(pb::AgentReport& report) override;
+
+  // Returns when to call it again.
+  Time StartSpares(Time now);
+  // Takes what waitpid found. Returns the change, if the child is one that Start returned.
+  std::optional<pb::ProcessReport> OnWaitStatus(pid_t pid, int wait_status);
+  std::filesystem::path LogOf(const pb::ProcessId& process) const;
+
+ private:
+  using Role = pb::ProcessId::Role;
+  struct Child {
+    pid_t pid = 0;
+    Descriptor channel;
+    std::filesystem::path log;
+    pb::ProcessId process;
+  };
+
+  absl::StatusOr<pb::ProcessReport> TryStart(const pb::Launch& launch, size_t neighbours);
+  absl::StatusOr<Child> SpawnRole(Role role, std::filesystem::path log);
+  absl::StatusOr<Child> SpareOrNew(const pb::ProcessId& process);
+  void TellAll() const;
+  void DropSpares();
+
+  EventLoop& loop_;
+  ChildSetup setup_;
+  const std::string job_;
+  const bool custom_worker_;
+  const uint64_t disk_bytes_;
+  pb::AgentMessage news_;  // What every child should know.
+
+  OomWatch oom_watch_;
+  std::map<pid_t, Child> living_;
+  std::map<Role, std::vector<Child>> spares_;
+  Time spares_due_ = Time::max();
+  uint32_t spares_made_ = 0;
+  std::vector<uint32_t> server_disks_;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,209 @@
+#include "sim/cluster/sim_agent.h"
+
+#include <csignal>
+
+#include "shard/server.h"
+#include "sim/cluster/audited_weights.h"
+#include "sim/cluster/workload.h"
+
+namespace nightjar::sim {
+namespace {
+
+AgentSetup SetupFor(Machine& machine) {
+  const Scenario& scenario = machine.stage().scenario;
+  AgentSetup setup{
+      .renewal = 30s, .drain_time = 20s, .seed = machine.stage().world.random().Next()};
+  setup.offer.set_runs_master(true);
+  pb::AgentReport& report = *setup.offer.mutable_machine();
+  report.set_name(machine.name());
+  report.set_host(machine.host());
+  report.set_cores(scenario.cores);
+  report.set_memory_bytes(uint64_t{4} << 30);
+  report.set_runs_servers(machine.id() < scenario.server_machines);
+  report.set_runs_workers(!report.runs_servers() || scenario.worker_machines == 0);
+  report.set_whole_cluster(scenario.one_machine);
+  return setup;
+}
+
+class SimAgent : public Node, public AgentHost, public Launcher {
+ public:
+  SimAgent(Machine& machine, Process& self)
+      : machine_(machine),
+        stage_(machine.stage()),
+        self_(self),
+        agent_(SetupFor(machine), self, self, *this) {}
+
+  Agent& agent() { return agent_; }
+
+  void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
+    agent_.OnFrame(now, connection, type, payload);
+  }
+  void OnClosed(Time now, ConnectionId connection) override { agent_.OnClosed(now, connection); }
+  Time Poll(Time now) override {
+    Reap(now);
+    const Time wake = agent_.Poll(now);
+    if (agent_.exit()) {
+      CurrentRecord& current = stage_.store.current;
+      if (stage_.ReachesStore(machine_.id()) && agent_.ReleaseClaim(current.job)) ++current.version;
+      self_.Kill();
+    }
+    return wake;
+  }
+
+  Launcher& JoinJob(const pb::CurrentJob&) override { return *this; }
+  void LeaveJob() override {
+    for (const auto& [pid, child] : children_) child->process->Kill();
+  }
+  absl::StatusOr<CurrentRecord> ReadCurrent() override {
+    NJ_RETURN_IF_ERROR(ReachStore());
+    return stage_.store.current;
+  }
+  absl::Status SwapCurrent(uint64_t expected, const pb::CurrentJob& job) override {
+    NJ_RETURN_IF_ERROR(ReachStore());
+    if (stage_.store.current.version != expected) return absl::AbortedError("lost the race");
+    stage_.store.current = {job, expected + 1};
+    const bool loses_reply =
+        stage_.scenario.weather != Weather::kCalm && stage_.world.random().OneIn(10);
+    return loses_reply ? absl::UnavailableError("the reply was lost") : absl::OkStatus();
+  }
+  absl::Status Register(pb::AgentRecord) override { return ReachStore(); }
+  // A run has one job, and ends with it.
+  void RemoveJobsBefore(const std::string&) override {}
+  void RemoveServers(const std::string&) override {}
+
+  absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t) override {
+    const pb::ProcessId& id = launch.process();
+    const auto pid = static_cast<Pid>(stage_.world.NewId());
+    const auto child = children_[pid] = std::make_shared<Child>();
+    const std::string slot = id.role() == pb::ProcessId::MASTER   ? "master"
+                             : id.role() == pb::ProcessId::SERVER ? absl::StrCat("server", id.id())
+                                                                  : absl::StrCat("worker", id.id());
+    Process& process = machine_.Spawn(absl::StrCat(slot, ".", id.attempt(), "@", machine_.id()));
+    child->process = &process;
+    process.on_death = [&self = self_] { self.Post([] {}); };
+    if (id.role() == pb::ProcessId::MASTER) {
+      stage_.host_master(process, id.attempt(), [this, &self = self_] {
+        self.Post([this] { agent_.OnMasterListens(); });
+      });
+    } else {
+      stage_.audit.Started(id, process);
+      SimDisk* disk = id.role() == pb::ProcessId::SERVER
+                          ? &machine_.TakeFolder(id.id(), id.attempt(), process)
+                          : nullptr;
+      const auto run = [this, child, id, disk] {
+        disk != nullptr ? RunServer(*child, id, *disk) : RunWorker(*child, id);
+        TellMasterAddress(*child);
+      };
+      process.Post(run, stage_.world.random().Around(10ms));
+    }
+    pb::ProcessReport report;
+    report.set_pid(pid);
+    return report;
+  }
+
+  // A signal takes a while to land, and the process goes on until then.
+  void Kill(Pid pid) override {
+    stage_.world.After(stage_.world.random().Around(20ms),
+                       [process = children_.at(pid)->process] { process->Kill(); });
+  }
+
+  void SetMasterAddress(const std::string& address) override {
+    master_address_ = address;
+    for (const auto& [pid, child] : children_) TellMasterAddress(*child);
+  }
+
+  void WindDown() override {}
+
+  void Describe(pb::AgentReport& report) override {
+    report.set_disk_bytes(uint64_t{100} << 30);
+    for (const ServerId server : machine_.folders()) report.add_server_disks(server);
+  }
+
+ private:
+  struct Child {
+    Process* process = nullptr;
+    pb::ProcessReport::State state = pb::ProcessReport::RUNNING;
+    std::function<void(const std::string&)> set_master_address;
+    bool dismissed = false;
+  };
+
+  absl::Status ReachStore() const {
+    return stage_.ReachesStore(machine_.id()) ? absl::OkStatus()
+                                              : absl::UnavailableError("no answer");
+  }
+
+  void TellMasterAddress(const Child& child) {
+    if (!child.set_master_address || master_address_.empty()) return;
+    child.process->Post(
+        [set = child.set_master_address, address = master_address_] { set(address); });
+  }
+
+  template <typename Condition>
+  static void ExitWhen(Child& child, Condition is_dismissed) {
+    child.process->after_poll = [is_dismissed, &child] {
+      child.dismissed = is_dismissed();
+      if (child.dismissed) child.process->Kill();
+    };
+  }
+
+  void RunServer(Child& child, const pb::ProcessId& id, SimDisk& disk) {
+    Process& process = *child.process;
+    const auto create = std::bind_front(CreateAuditedWeights, std::ref(stage_.audit));
+    ServerSetup setup{.job = stage_.scenario.job,
+                      .id = id.id(),
+                      .attempt = id.attempt(),
+                      .address = process.name(),
+                      .seed = stage_.world.random().Next(),
+                      .initial_weights = std::bind_front(create, std::cref(stage_.scenario.job)),
+                      .export_part = std::bind_front(&Audit::Export, &stage_.audit),
+                      .create_weights = create,
+                      .uncommitted_bytes_limit = stage_.scenario.uncommitted_bytes_limit,
+                      .parked_bytes_limit = stage_.scenario.parked_bytes_limit};
+    Server& server =
+        process.Host(Server::Create(std::move(setup), process, process.Mount(disk), process));
+    child.set_master_address = std::bind_front(&Server::SetMasterAddress, &server);
+    ExitWhen(child, [&server] { return server.dismissal().has_value(); });
+  }
+
+  void RunWorker(Child& child, const pb::ProcessId& id) {
+    Process& process = *child.process;
+    auto workload = std::make_unique<Workload>(stage_.scenario, stage_.audit, process, id,
+                                               stage_.world.random().Next());
+    Session& session = process.Host(std::move(workload)).session();
+    child.set_master_address = std::bind_front(&Session::SetMasterAddress, &session);
+    ExitWhen(child, [&session] { return session.end().has_value(); });
+  }
+
+  // Half of the pauses show as stopped, like SIGSTOP. The rest do not, like a hung process.
+  void Reap(Time now) {
+    for (auto next = children_.begin(); next != children_.end();) {
+      const auto [pid, child] = *next++;
+      const bool alive = child->process->alive();
+      const bool stopped = child->process->paused() && Mix64(pid) % 2 == 0;
+      pb::ProcessReport change;
+      change.set_pid(pid);
+      change.set_state(!alive    ? pb::ProcessReport::EXITED
+                       : stopped ? pb::ProcessReport::STOPPED
+                                 : pb::ProcessReport::RUNNING);
+      if (std::exchange(child->state, change.state()) == change.state()) continue;
+      if (!alive && !child->dismissed) change.set_signal(SIGKILL);
+      if (!alive) children_.erase(pid);
+      agent_.OnProcess(now, change);
+    }
+  }
+
+  Machine& machine_;
+  Stage& stage_;
+  Process& self_;
+  std::string master_address_;
+  std::map<Pid, std::shared_ptr<Child>> children_;
+  Agent agent_;
+};
+
+}  // namespace
+
+Agent& HostAgent(Machine& machine, Process& process) {
+  return process.Host(std::make_unique<SimAgent>(machine, process)).agent();
+}
+
+}  // namespace nightjar::sim
