@@ -178,6 +178,11 @@ void ShardLink::SendRequest(StepShare* step, ReadId read) {
 }
 
 void ShardLink::Probe(Time now) {
+  // A large reply that is still arriving shows that the primary is alive.
+  const size_t partial = network_.PartialFrameBytes(connection_);
+  if (std::exchange(partial_frame_bytes_, partial) != partial && partial > 0) {
+    return Heard(now, saved_steps_);
+  }
   if (++unanswered_probes_ == 1) first_probe_at_ = now;
   probe_at_ = now + jitter_.Around(kProbeInterval);
   if (welcomed_) SendRequest(nullptr, 0);

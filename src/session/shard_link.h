@@ -73,6 +73,7 @@ class ShardLink {
   Time probe_at_;
   Time first_probe_at_;  // When the oldest unanswered probe was sent.
   uint32_t unanswered_probes_ = 0;
+  size_t partial_frame_bytes_ = 0;  // At the last probe.
 };
 
 }  // namespace nightjar

@@ -14,7 +14,8 @@ constexpr size_t kReadBytes = size_t{4} << 20;
 constexpr size_t kSnapshotPieceBytes = size_t{1} << 20;
 constexpr Duration kRetryDelay = 150ms;
 constexpr Duration kLogKeptFor = 10s;
-// A backup is near if what it has yet to sync was sent this recently, or is this small.
+// A backup is near if it has no more left to sync than it has just written in this time, or than
+// this size.
 constexpr Duration kNearTime = 250ms;
 constexpr size_t kNearBytes = size_t{256} << 10;
 
@@ -55,18 +56,19 @@ std::optional<LogIndex> BackupLink::NeedsAfter() const {
 
 bool BackupLink::IsNear() const {
   return phase_ == Phase::kStreaming && reached_commit_index_ &&
-         (unsynced_bytes_ <= kNearBytes || context_.now - unsynced_.front().sent_at <= kNearTime);
+         unsynced_bytes_ <= std::max<uint64_t>(kNearBytes, sample_bytes_);
 }
 
 void BackupLink::Report(pb::CatchUp& report) const {
   *report.mutable_member() = backup_;
-  report.set_phase(phase_ == Phase::kStreaming         ? pb::CatchUp::LOG
-                   : phase_ == Phase::kSendingSnapshot ? pb::CatchUp::SNAPSHOT
-                   : phase_ == Phase::kProbing         ? pb::CatchUp::LOADING
-                                                       : pb::CatchUp::CONNECTING);
+  const bool in_snapshot = phase_ == Phase::kSendingSnapshot || snapshot_written_ < snapshot_sent_;
+  report.set_phase(phase_ == Phase::kStreaming ? pb::CatchUp::LOG
+                   : in_snapshot               ? pb::CatchUp::SNAPSHOT
+                   : phase_ == Phase::kProbing ? pb::CatchUp::LOADING
+                                               : pb::CatchUp::CONNECTING);
   uint64_t left = storage_.LogBytesAfter(sent_);
   if (phase_ == Phase::kStreaming) left += unsynced_bytes_;
-  if (phase_ == Phase::kSendingSnapshot) {
+  if (in_snapshot) {
     left += std::max(storage_.state().weights->SnapshotBytes(), snapshot_sent_) - snapshot_written_;
   }
   report.set_bytes_left(left);
@@ -83,6 +85,7 @@ void BackupLink::Enter(Phase phase) {
 void BackupLink::OnWritten(uint64_t bytes) {
   progressed_at_ = context_.now;
   pace_.OnWritten(context_.now, bytes);
+  sample_bytes_ += bytes;
 }
 
 void BackupLink::Connect() {
@@ -114,6 +117,7 @@ void BackupLink::Disconnect() {
   retry_at_ = context_.now + context_.jitter.Around(kRetryDelay);
   reading_ = reached_commit_index_ = false;
   snapshot_.reset();
+  snapshot_written_ = snapshot_sent_;
 }
 
 void BackupLink::OnClosed(ConnectionId connection) {
@@ -136,10 +140,10 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
 
 void BackupLink::OnSynced(LogIndex index) {
   synced_ = std::max(synced_, std::min(index, sent_));
-  while (!unsynced_.empty() && sent_ - unsynced_.size() < synced_) {
-    OnWritten(unsynced_.front().bytes);
-    unsynced_bytes_ -= unsynced_.front().bytes;
-    unsynced_.pop_front();
+  while (!unsynced_sizes_.empty() && sent_ - unsynced_sizes_.size() < synced_) {
+    OnWritten(unsynced_sizes_.front());
+    unsynced_bytes_ -= unsynced_sizes_.front();
+    unsynced_sizes_.pop_front();
   }
 }
 
@@ -159,7 +163,7 @@ void BackupLink::OnHistory(const pb::TermHistory& history) {
   }
   Enter(Phase::kStreaming);
   sent_ = common;
-  unsynced_.clear();
+  unsynced_sizes_.clear();
   unsynced_bytes_ = 0;
   pb::Replication message;
   message.set_keep_through(common);
@@ -167,6 +171,10 @@ void BackupLink::OnHistory(const pb::TermHistory& history) {
 }
 
 void BackupLink::Poll() {
+  if (context_.now - sample_began_ > kNearTime) {
+    sample_began_ = context_.now;
+    sample_bytes_ = 0;
+  }
   if (phase_ == Phase::kDisconnected && context_.now >= retry_at_) Connect();
   if (phase_ == Phase::kSendingSnapshot) SendSnapshot();
   if (phase_ == Phase::kStreaming) SendEntries();
@@ -234,7 +242,7 @@ void BackupLink::SendEntry(const SharedBytes& entry) {
   const EntryFrameHeader header{storage_.shard(), stream_, storage_.state().applied()};
   context_.network.Send(connection_, FrameType::kEntry, AsBytes(std::span(&header, 1)), entry);
   ++sent_;
-  unsynced_.push_back({entry->size(), context_.now});
+  unsynced_sizes_.push_back(entry->size());
   unsynced_bytes_ += entry->size();
   last_sent_ = context_.now;
 }

@@ -32,10 +32,6 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
 
  private:
   enum class Phase { kDisconnected, kProbing, kSendingSnapshot, kStreaming };
-  struct Unsynced {
-    size_t bytes;
-    Time sent_at;
-  };
 
   void Connect();
   void Disconnect();
@@ -68,12 +64,14 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
 
   CatchUpPace pace_;
   Time progressed_at_;
-  Duration log_kept_for_;  // How long the log is kept for a backup that makes no progress.
+  Time sample_began_;          // Its speed is sampled over short spans.
+  uint64_t sample_bytes_ = 0;  // What it has written in the latest.
+  Duration log_kept_for_;      // How long the log is kept for a backup that makes no progress.
 
   bool reached_commit_index_ = false;  // It was sent all that was committed a moment ago.
   LogIndex sent_ = 0;
   LogIndex synced_ = 0;
-  std::deque<Unsynced> unsynced_;  // The last of them is entry sent_.
+  std::deque<size_t> unsynced_sizes_;  // Of the unacknowledged entries, the last being sent_.
   size_t unsynced_bytes_ = 0;
 
   std::shared_ptr<SnapshotReader> snapshot_;

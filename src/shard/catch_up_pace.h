@@ -5,6 +5,7 @@
 // written at most 2 * (B + allowance).
 #pragma once
 
+#include <limits>
 #include <optional>
 
 #include "base/time.h"
@@ -15,6 +16,7 @@ class CatchUpPace {
  public:
   // A joiner that writes nothing for this long may be hung, so training stops yielding to it.
   static constexpr Duration kStuckAfter = 5s;
+  static constexpr int64_t kNoLimit = std::numeric_limits<int64_t>::max();
 
   void Allow(uint64_t bytes) { credit_ += static_cast<int64_t>(bytes); }
   void OnWritten(Time now, uint64_t bytes) {
@@ -28,13 +30,14 @@ class CatchUpPace {
     if (Active(now)) credit_ -= static_cast<int64_t>(bytes);
   }
 
-  bool Exceeded(Time now) const { return credit_ < 0 && Active(now); }
+  // How many more bytes the log may grow by. Negative once it has grown too much.
+  int64_t Headroom(Time now) const { return Active(now) ? credit_ : kNoLimit; }
   uint64_t written() const { return written_; }
 
  private:
   bool Active(Time now) const { return written_at_ && now - *written_at_ < kStuckAfter; }
 
-  int64_t credit_ = 0;  // How many more bytes the log may grow by.
+  int64_t credit_ = 0;
   uint64_t written_ = 0;
   std::optional<Time> written_at_;
 };

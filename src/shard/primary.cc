@@ -11,7 +11,7 @@ namespace {
 constexpr uint64_t kKeysAnsweredInOnePoll = 100'000;
 constexpr Duration kQuietTask = 750ms;
 // Even the slowest joiner lets each worker send a step this often.
-constexpr Duration kLongestYield = 5s;
+constexpr Duration kLongestYield = 15s;
 
 Ledger::Objection Invalid(const absl::Status& status) {
   return {pb::Refusal::INVALID, std::string(status.message())};
@@ -43,7 +43,6 @@ Primary::Primary(ServerContext& context, ReplicaStorage& storage, const pb::Shar
 
 void Primary::StepDown() {
   while (!sessions_.empty()) EndSession(sessions_.begin()->second, {pb::Refusal::NOT_PRIMARY, ""});
-  ResumeReading();
 }
 
 Primary::Session* Primary::Find(ConnectionId connection, uint64_t session) {
@@ -133,9 +132,9 @@ bool Primary::OnStep(Session& session, ByteView bytes) {
   replicator_.AddStep(step_);
   tip_.Record(step_);
   keys_ += CountKeys(step_.sections);
-  if (replicator_.uncommitted_bytes() > context_.setup.uncommitted_bytes_limit ||
-      replicator_.YieldsToJoiner()) {
-    Pause(session);
+  expected_bytes_ -= std::exchange(session.expected_bytes, 0);
+  if (replicator_.uncommitted_bytes() > context_.setup.uncommitted_bytes_limit || LacksHeadroom()) {
+    Pause(session, bytes.size());
   }
   return true;
 }
@@ -250,6 +249,11 @@ void Primary::OnClosed(ConnectionId connection) {
   const auto found = sessions_.find(connection);
   if (found == sessions_.end()) return;
   if (!found->second.open_reads.empty()) gate_.Forget(found->second.id);
+  if (found->second.paused) {
+    std::erase_if(paused_, [&](const Paused& each) { return each.connection == connection; });
+    context_.network.SetReading(connection, true);  // Or its end would never be noticed.
+  }
+  expected_bytes_ -= found->second.expected_bytes;
   sessions_.erase(found);
 }
 
@@ -282,40 +286,51 @@ void Primary::EndSupersededSessions() {
 }
 
 // This cannot deadlock, because neither commits nor joiners need anything from a worker.
-void Primary::Pause(const Session& session) {
-  if (paused_.empty()) {
-    paused_since_ = context_.now;
-    heartbeat_at_ = context_.now + kHeartbeatInterval;
-  }
-  paused_.emplace(session.connection, session.task);
+void Primary::Pause(Session& session, size_t step_bytes) {
+  if (std::exchange(session.paused, true)) return;
+  paused_.push_back({session.connection, context_.now, static_cast<int64_t>(step_bytes)});
   context_.network.SetReading(session.connection, false);
 }
 
-void Primary::ReviewPause() {
-  if (paused_.empty()) return;
-  const bool yields = replicator_.YieldsToJoiner() && context_.now - paused_since_ < kLongestYield;
-  if (!yields && replicator_.uncommitted_bytes() <= context_.setup.uncommitted_bytes_limit / 2) {
-    return ResumeReading();
-  }
-  if (context_.now < heartbeat_at_) return;
-  // A paused worker's probes go unread. Without a heartbeat it would report this server as
-  // unreachable, then dial again and resend all its steps.
-  heartbeat_at_ = context_.now + kHeartbeatInterval;
-  std::erase_if(paused_, [this](const auto& paused) {
-    const auto session = sessions_.find(paused.first);
-    if (session == sessions_.end()) {
-      context_.network.SetReading(paused.first, true);  // Or its end would never be noticed.
-      return true;
-    }
-    if (context_.network.UnsentBytes(paused.first) == 0) Reply(session->second);
-    return false;
-  });
+void Primary::ResumeFirst() {
+  Session& session = sessions_.at(paused_.front().connection);
+  session.paused = false;
+  expected_bytes_ -= std::exchange(session.expected_bytes, paused_.front().step_bytes);
+  expected_bytes_ += session.expected_bytes;
+  paused_.pop_front();
+  context_.network.SetReading(session.connection, true);
+  last_heard_[session.task] = context_.now;
 }
 
-void Primary::ResumeReading() {
-  for (const auto& [connection, task] : std::exchange(paused_, {})) {
-    context_.network.SetReading(connection, true);
-    last_heard_[task] = context_.now;
+// While training yields to a joiner, workers are resumed in turn, as the headroom allows. Resuming
+// all at once would let in a burst of steps, and then stop the job until the joiner had them.
+void Primary::ReviewPauses() {
+  if (replicator_.uncommitted_bytes() <= context_.setup.uncommitted_bytes_limit / 2) {
+    while (!paused_.empty() &&
+           (!LacksHeadroom() || context_.now - paused_.front().since >= kLongestYield)) {
+      ResumeFirst();
+    }
+  }
+  if (!paused_.empty() && LacksHeadroom()) replicator_.NoteYield();
+}
+
+// A worker's probes go unanswered while it is paused, while a large frame of its is still arriving,
+// and while its step is in a long queue. Without a heartbeat it would report this server as
+// unreachable, then dial again and resend all its steps.
+void Primary::SendHeartbeats() {
+  heartbeat_at_ = context_.now + kHeartbeatInterval;
+  const LogIndex applied = storage_.state().applied();
+  const bool committing = std::exchange(applied_at_heartbeat_, applied) != applied;
+  for (auto& [connection, session] : sessions_) {
+    if (!session.welcomed || context_.now - last_heard_[session.task] < kHeartbeatInterval)
+      continue;
+    const size_t partial = context_.network.PartialFrameBytes(connection);
+    const bool arriving = partial > std::exchange(session.partial_frame_bytes, partial);
+    if (arriving) last_heard_[session.task] = context_.now;
+    if ((session.paused || arriving || (committing && session.acknowledge_after)) &&
+        context_.network.UnsentBytes(connection) == 0) {
+      Reply(session);
+    }
   }
 }
 
@@ -336,7 +351,8 @@ bool Primary::Poll() {
   }
   if (applied != before) gate_.Recheck();
   const bool more = AnswerAllowedReads();
-  ReviewPause();
+  ReviewPauses();
+  if (context_.now >= heartbeat_at_) SendHeartbeats();
   replicator_.Poll(!answers_.empty() || !paused_.empty() || TipOpensGate());
   return more;
 }
@@ -357,7 +373,7 @@ void Primary::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
   const std::vector<TaskIndex> holding = gate_.HoldingTasks();
   replica.mutable_holding_tasks()->Add(holding.begin(), holding.end());
   std::vector<bool> paused(tip_.tasks());
-  for (const auto& [connection, task] : paused_) paused[task] = true;
+  for (const Paused& each : paused_) paused[sessions_.at(each.connection).task] = true;
   for (TaskIndex task = 0; task < tip_.tasks(); ++task) {
     // A quiet task that has fallen behind is reported even before reads wait for it, so that the
     // master can replace it before the job stalls.

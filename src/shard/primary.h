@@ -41,6 +41,17 @@ class Primary {
     LogIndex last_push = 0;                     // The entry whose commit saves its newest step.
     std::optional<LogIndex> acknowledge_after;  // An acknowledgement waits for this entry.
     std::vector<uint64_t> open_reads;
+    bool paused = false;
+    size_t partial_frame_bytes = 0;  // At the last round of heartbeats.
+    // If it was resumed and has sent no step since: the likely size of that step.
+    int64_t expected_bytes = 0;
+  };
+
+  // Back-pressure: a connection that is not being read.
+  struct Paused {
+    ConnectionId connection;
+    Time since;
+    int64_t step_bytes;  // Of its last step.
   };
 
   Session* Find(ConnectionId connection, uint64_t session);
@@ -58,9 +69,11 @@ class Primary {
   void Refuse(Session& session, const Ledger::Objection& objection, StepNumber step = 0);
   void EndSession(const Session& session, const Ledger::Objection& objection, StepNumber step = 0);
   void EndSupersededSessions();
-  void Pause(const Session& session);
-  void ReviewPause();
-  void ResumeReading();
+  bool LacksHeadroom() const { return replicator_.Headroom() < expected_bytes_; }
+  void Pause(Session& session, size_t step_bytes);
+  void ResumeFirst();
+  void ReviewPauses();
+  void SendHeartbeats();
   bool TipOpensGate() const;
   const Ledger& committed() const { return storage_.state().ledger; }
 
@@ -74,10 +87,10 @@ class Primary {
   std::map<ConnectionId, Session> sessions_;
   uint64_t next_session_ = 1;
   std::multimap<LogIndex, std::function<void()>> answers_;
-  // Back-pressure: the connections that are not being read, with their tasks.
-  std::map<ConnectionId, TaskIndex> paused_;
-  Time paused_since_;
+  std::deque<Paused> paused_;   // Longest paused first.
+  int64_t expected_bytes_ = 0;  // The sum of the sessions' expected_bytes.
   Time heartbeat_at_;
+  LogIndex applied_at_heartbeat_ = 0;
   std::vector<Time> last_heard_;  // For each task.
   uint64_t keys_ = 0;
 

@@ -102,6 +102,7 @@ void Replicator::Commit() {
   }
   if (commit_index < first_index_) return;
   if (!serving()) context_.report_soon = true;
+  if (commit_index > storage_.state().applied()) committed_at_ = context_.now;
   storage_.Commit(commit_index, term_);
   while (sealed_at_.size() > storage_.state().tail.size()) sealed_at_.pop_front();
 }
@@ -119,10 +120,16 @@ void Replicator::Poll(bool awaited) {
   TimeSoleLaggard();
 }
 
-bool Replicator::YieldsToJoiner() const {
-  return std::ranges::any_of(backups_, [this](const Progress& backup) {
-    return !backup.counts() && backup.link->pace().Exceeded(context_.now);
-  });
+void Replicator::NoteYield() {
+  const auto headroom = [this](const Progress& backup) { return backup.Headroom(context_.now); };
+  std::ranges::min_element(backups_, {}, headroom)->yielded_at = context_.now;
+}
+
+int64_t Replicator::Headroom() const {
+  int64_t headroom = CatchUpPace::kNoLimit;
+  for (const Progress& backup : backups_)
+    headroom = std::min(headroom, backup.Headroom(context_.now));
+  return headroom - static_cast<int64_t>(open_bytes());
 }
 
 absl::InlinedVector<const pb::Member*, 3> Replicator::Lagging() const {
@@ -147,8 +154,6 @@ void Replicator::TimeSoleLaggard() {
 
 void Replicator::AdvanceJoin(Progress& backup) {
   if (!backup.join_index && backup.link->IsNear()) backup.join_index = storage_.state().last();
-  if (!backup.join_index && backup.link->pace().Exceeded(context_.now))
-    backup.yielded_at = context_.now;
   if (backup.join_index && !backup.caught_up && backup.link->synced() >= *backup.join_index) {
     backup.caught_up = true;
     context_.report_soon = true;
@@ -157,7 +162,9 @@ void Replicator::AdvanceJoin(Progress& backup) {
 
 void Replicator::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
   replica.set_serving(serving());
-  if (!sealed_at_.empty()) replica.set_commit_wait_ms(context_.MillisSince(sealed_at_.front()));
+  if (!sealed_at_.empty()) {
+    replica.set_commit_wait_ms(context_.MillisSince(std::max(sealed_at_.front(), committed_at_)));
+  }
   for (const pb::Member* member : Lagging()) *replica.add_lagging() = *member;
   for (const ServerId server : ShardMap(context_.job()).ServersOf(storage_.shard())) {
     const auto waited = waited_for_.find(server);

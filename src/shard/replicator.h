@@ -37,8 +37,10 @@ class Replicator {
   // True once it has committed an entry of its own term.
   bool serving() const { return storage_.state().applied() >= first_index_; }
   size_t uncommitted_bytes() const { return storage_.state().tail_bytes + open_bytes(); }
-  // True while a joiner needs the log to stop growing. See catch_up_pace.h.
-  bool YieldsToJoiner() const;
+  // How many more bytes of steps the slowest joiner allows for now. See catch_up_pace.h.
+  int64_t Headroom() const;
+  // Call while a worker is paused for lack of headroom, so that reports can name the joiner.
+  void NoteYield();
   void Report(pb::CopyReport& replica, pb::ServerReport& report) const;
 
  private:
@@ -51,6 +53,9 @@ class Replicator {
     bool caught_up = false;
     std::optional<Time> yielded_at;  // When training last had to yield to this joiner.
     bool counts() const { return in_sync || join_index.has_value(); }
+    int64_t Headroom(Time now) const {
+      return counts() ? CatchUpPace::kNoLimit : link->pace().Headroom(now);
+    }
   };
 
   size_t open_bytes() const { return open_.size() + merger_.bytes(); }
@@ -73,6 +78,7 @@ class Replicator {
   Time opened_at_;
   size_t usual_entry_bytes_ = 0;
   std::deque<Time> sealed_at_;  // Of this term's uncommitted entries.
+  Time committed_at_;           // When the commit index last advanced.
 
   std::map<ServerId, Duration> waited_for_;  // How long commits waited for that server alone.
   std::optional<ServerId> sole_laggard_;

@@ -32,6 +32,8 @@ struct Puppet : Node {
     for (const pb::Silence& silence : last.server_report().silent_tasks()) {
       silent_tasks[server].push_back(silence.id());
     }
+    silent_servers += last.server_report().silent_servers_size();
+    most_queued_bytes = std::max(most_queued_bytes, last.server_report().queued_bytes());
     reports[server] = last.server_report().copies(0);
   }
   void OnClosed(Time, ConnectionId) override { closed = true; }
@@ -45,12 +47,16 @@ struct Puppet : Node {
   std::map<ServerId, ConnectionId> servers;
   std::map<ServerId, pb::CopyReport> reports;  // Of shard 0.
   std::map<ServerId, std::vector<TaskIndex>> silent_tasks;
+  int silent_servers = 0;  // Summed over all reports.
+  uint64_t most_queued_bytes = 0;
   bool closed = false;
 };
 
 // Three servers, two tasks, staleness 0. Only shard 0 is placed. Each step adds to its row 0.
 class ServerTest : public testing::Test {
  protected:
+  static constexpr size_t kQueueBytes = 8 << 20;
+
   explicit ServerTest(uint64_t rows = 6, uint32_t width = 1) {
     job_.set_id("job");
     job_.set_workers(2);
@@ -86,6 +92,8 @@ class ServerTest : public testing::Test {
     const std::string name = absl::StrCat("server", id);
     sim::Process& process = *(processes_[id] = &world_.Spawn(name, id));
     ServerSetup setup{job_, id, ++attempts_[id], name, id};
+    setup.uncommitted_bytes_limit = kQueueBytes;
+    setup.reply_bytes_limit = kQueueBytes;
     setup.initial_weights = [this, id](ShardId shard) {
       auto weights = Weights::Create(job_, shard);
       if (shard == 0) first_weights_[id] = weights->get();
@@ -410,6 +418,135 @@ TEST_F(LargeShardTest, SnapshotIsSpreadOutUnlessAJoinerWaitsForIt) {
   Place(0, {0, 1}, {2});
   EXPECT_FALSE(writing(0));
   EXPECT_TRUE(HasFile(2, "shard-0.snapshot"));
+}
+
+// A shard of 4 MiB, and a worker, a link or a backup that cannot keep up with the others.
+class OverloadTest : public ServerTest {
+ protected:
+  static constexpr uint32_t kRows = 512;
+  static constexpr uint32_t kWidth = 1024;
+  static constexpr uint64_t kShardBytes = sizeof(int64_t) * kRows * kWidth;
+  OverloadTest() : ServerTest(uint64_t{3} * kRows, kWidth) {}
+
+  static void PutRows(Bytes& out, TaskClock clock, uint32_t first, uint32_t count) {
+    out.Put(SectionHeader{clock, count, 0, Encoding::kInt64});
+    std::vector<uint32_t> rows(count);
+    std::iota(rows.begin(), rows.end(), first);
+    out.Append(AsBytes<uint32_t>(rows));
+  }
+
+  void SendStep(Puppet& worker, uint32_t rows) {
+    Bytes step;
+    step.Put(StepHeader{0, 1, sent_, Saved(worker)});
+    PutRows(step, sent_, sent_ * rows % kRows, rows);
+    step.Append(AsBytes<int64_t>(std::vector<int64_t>(size_t{rows} * kWidth, 1)));
+    Send(worker, step, {});
+    ++sent_;
+  }
+
+  // Offers 2.5 MiB of steps a second, until `done`. False if that takes longer than `limit`.
+  bool Train(Puppet& worker, Duration limit, const std::function<bool()>& done) {
+    for (const Time end = world_.now() + limit; world_.now() < end; world_.RunFor(50ms)) {
+      if (done()) return true;
+      if (sent_ < Saved(worker) + 4) SendStep(worker, 16);
+    }
+    return false;
+  }
+
+  void AddJoinerBehindSlowLink(Puppet& worker) {
+    processes_[2]->Kill();
+    Place(0, {0, 1});
+    Train(worker, 4s, [] { return false; });
+    disks_[2].Restore({});
+    Start(2);
+    processes_[2]->link_bytes_per_second = 1 << 20;
+    Place(0, {0, 1}, {2});
+  }
+
+  void AskForEverything(Puppet& worker) {
+    Bytes read;
+    read.Put(ReadHeader{world_.NewId()});
+    PutRows(read, 0, 0, kRows);
+    Send(worker, {}, read);
+  }
+
+  StepNumber sent_ = 0;
+};
+
+TEST_F(OverloadTest, JoinerSlowerThanTheLogCatchesUpWhileTrainingGoesOn) {
+  Puppet& worker = Join(0);
+  AddJoinerBehindSlowLink(worker);
+  const pb::CopyReport& report = master_.reports[0];
+  ASSERT_TRUE(Train(worker, 5s, [&] { return report.catch_up(0).slows_training(); }));
+  EXPECT_GT(report.catch_up(0).bytes_left(), 0);
+  const StepNumber before = Saved(worker);
+  ASSERT_TRUE(Train(worker, 30s, [&] { return report.caught_up_size() == 1; }));
+  EXPECT_GT(Saved(worker), before + 10);
+  // It was sent one snapshot, and what the log grew by meanwhile.
+  EXPECT_LT(report.catch_up(0).bytes_done(), 6 * kShardBytes);
+}
+
+TEST_F(OverloadTest, HungJoinerNeitherHoldsTrainingBackNorFillsTheDisk) {
+  Puppet& worker = Join(0);
+  AddJoinerBehindSlowLink(worker);
+  const pb::CopyReport& report = master_.reports[0];
+  ASSERT_TRUE(Train(worker, 5s, [&] { return report.catch_up(0).slows_training(); }));
+  processes_[2]->Pause();
+  const StepNumber before = Saved(worker);
+  EXPECT_TRUE(Train(worker, 8s, [&] { return Saved(worker) > before + 30; }));
+  Train(worker, 15s, [] { return false; });
+  EXPECT_LT(disks_[0].UsedBytes(), 5 * kShardBytes);
+  EXPECT_GT(report.catch_up(0).idle_ms(), 15'000);
+}
+
+TEST_F(OverloadTest, LargeFrameOnASlowLinkIsNotSilence) {
+  Puppet& worker = Join(0);
+  master_.silent_servers = 0;
+  processes_[0]->link_bytes_per_second = processes_[2]->link_bytes_per_second = 1 << 20;
+  SendStep(worker, kRows);
+  world_.RunFor(3s);
+  EXPECT_GE(worker.replies.size(), 3);
+  ASSERT_TRUE(world_.RunUntil([&] { return Saved(worker) == 1; }, 10s));
+  EXPECT_EQ(master_.silent_servers, 0);
+}
+
+TEST_F(OverloadTest, PausedWorkerGetsHeartbeatsAndIsReadAgain) {
+  Puppet& worker = Join(0);
+  processes_[2]->Pause();
+  while (sent_ < 6) SendStep(worker, kRows);
+  world_.RunFor(3s);
+  EXPECT_TRUE(master_.reports[0].back_pressure());
+  EXPECT_LT(master_.most_queued_bytes, kQueueBytes + kShardBytes);
+  EXPECT_GE(worker.replies.size(), 6);
+  EXPECT_EQ(Saved(worker), 0);
+  processes_[2]->Resume();
+  Settle();
+  EXPECT_EQ(Saved(worker), 6);
+}
+
+TEST_F(OverloadTest, ReadersThatStopHoldLittleMemoryAndDoNotStarveTheOthers) {
+  std::vector<Puppet*> stopped(4);
+  for (Puppet*& reader : stopped) reader = &Join(1);
+  for (Puppet* reader : stopped) {
+    for (size_t i = 0; i < kMaxOpenReads; ++i) AskForEverything(*reader);
+    reader->process->Pause();
+  }
+  Puppet& healthy = Join(0);
+  for (int i = 0; i < 3; ++i) AskForEverything(healthy);
+  EXPECT_TRUE(world_.RunUntil([&] { return healthy.replies.size() == 3; }, 6s));
+  EXPECT_GT(master_.most_queued_bytes, kShardBytes);
+  constexpr size_t kParkedKeyBytes = 4 * kMaxOpenReads * kRows * sizeof(uint32_t);
+  EXPECT_LT(master_.most_queued_bytes, kQueueBytes + kShardBytes + kParkedKeyBytes);
+}
+
+TEST_F(ServerTest, ReportsWhichDiskCommitsWaitFor) {
+  Puppet& worker = Join(0);
+  processes_[1]->extra_work_delay = 3s;
+  Push(worker, {0, 1, 0}, 5);
+  world_.RunFor(4s);
+  EXPECT_THAT(
+      master_.reports[0].waited_us(),
+      testing::ElementsAre(testing::Lt(100'000), testing::Gt(2'900'000), testing::Lt(100'000)));
 }
 
 TEST_F(ServerTest, AcknowledgedStepSurvivesPowerLossEverywhere) {

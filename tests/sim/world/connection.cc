@@ -54,7 +54,13 @@ void Connection::Send(int side, FrameType type, Bytes payload) {
   if (peer.closing || (!peer.open && !peer.vanished)) return;
   const Duration delay = world_.random().Around(world_.options().network_delay);
   peer.inbox_bytes += payload.size();
-  peer.inbox.push_back({world_.now() + delay, type, std::move(payload)});
+  Time first_byte = world_.now() + delay;
+  Duration transfer{};
+  if (const uint64_t rate = peer.process->link_bytes_per_second; rate > 0) {
+    if (!peer.inbox.empty()) first_byte = std::max(first_byte, peer.inbox.back().arrival);
+    transfer = 1us * (payload.size() * 1'000'000 / rate);
+  }
+  peer.inbox.push_back({first_byte, first_byte + transfer, type, std::move(payload)});
   Schedule(1 - side, delay);
 }
 
@@ -66,6 +72,15 @@ void Connection::SetReading(int side, bool reading) {
 size_t Connection::UnsentBytes(int side) const {
   const size_t bytes = ends_[1 - side].inbox_bytes;
   return bytes - std::min(bytes, world_.options().socket_bytes);
+}
+
+size_t Connection::PartialFrameBytes(int side) const {
+  const End& end = ends_[side];
+  if (end.inbox.empty() || !end.reading || !GetsThrough(side)) return 0;
+  const Frame& frame = end.inbox.front();
+  if (world_.now() <= frame.first_byte || world_.now() >= frame.arrival) return 0;
+  return frame.payload.size() * (world_.now() - frame.first_byte) /
+         (frame.arrival - frame.first_byte);
 }
 
 void Connection::Leave(int side, bool silently) {

@@ -19,6 +19,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Send(int side, FrameType type, Bytes payload);
   void SetReading(int side, bool reading);
   size_t UnsentBytes(int side) const;
+  size_t PartialFrameBytes(int side) const;
   // That side closed it, or died.
   void Leave(int side, bool silently);
   void Reset();
@@ -27,6 +28,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   struct Frame {
+    Time first_byte;
     Time arrival;
     FrameType type;
     Bytes payload;

@@ -129,6 +129,11 @@ size_t Process::UnsentBytes(ConnectionId connection) const {
   return socket == nullptr ? 0 : socket->connection->UnsentBytes(socket->side);
 }
 
+size_t Process::PartialFrameBytes(ConnectionId connection) const {
+  const Socket* socket = Find(connection);
+  return socket == nullptr ? 0 : socket->connection->PartialFrameBytes(socket->side);
+}
+
 void Process::Run(uint32_t lane, std::function<void()> work, std::function<void()> done) {
   if (!alive()) return;
   Lane& queue = lanes_[lane];

@@ -46,13 +46,15 @@ class Process : public Network, public Background {
   std::function<void(Process& sender, FrameType, ByteView)> on_frame;
   std::function<void()> after_poll;
   std::function<void()> on_death;
-  Duration extra_work_delay{};  // For each background job.
+  Duration extra_work_delay{};         // For each background job.
+  uint64_t link_bytes_per_second = 0;  // What each connection can bring it. 0 is unlimited.
 
   ConnectionId Connect(const std::string& address) override;
   void Send(ConnectionId connection, FrameType type, ByteView head, SharedBytes body) override;
   void Close(ConnectionId connection) override;
   void SetReading(ConnectionId connection, bool reading) override;
   size_t UnsentBytes(ConnectionId connection) const override;
+  size_t PartialFrameBytes(ConnectionId connection) const override;
   void Run(uint32_t lane, std::function<void()> work, std::function<void()> done) override;
 
  private:
