@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/numbers.h"
-
 namespace nightjar {
 namespace {
 
@@ -20,13 +18,11 @@ Agent::Agent(AgentSetup setup, Network& network, Background& background, AgentHo
     : offer_(std::move(setup.offer)),
       renewal_(setup.renewal),
       drain_time_(setup.drain_time),
-      seed_(setup.seed),
+      jitter_(setup.seed),
       network_(network),
       background_(background),
       host_(host),
-      election_(machine().name(), Draw()) {}
-
-uint64_t Agent::Draw() { return seed_ = Mix64(seed_ + 1); }
+      election_(machine().name(), jitter_.Next()) {}
 
 void Agent::OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) {
   if (session_) session_->OnFrame(now, connection, type, payload);
@@ -82,7 +78,7 @@ void Agent::Register(Time now) {
       kRegisterLane, [&host = host_, offer = offer_, status] { *status = host.Register(offer); },
       [this, status] {
         registering_ = false;
-        register_after_ = (status->ok() ? renewal_ : kRegisterRetry) * jitter_percent_ / 100;
+        register_after_ = jitter_.Around(status->ok() ? renewal_ : kRegisterRetry);
       });
 }
 
@@ -91,7 +87,7 @@ Time Agent::NextRead() const {
   if (read_now_) return {};
   const Duration rest = std::min(kRestPerRead * (answered_ - asked_), kLongestRest);
   const auto due = [&](Election::Need need) {
-    return answered_ + rest + Election::ReadInterval(current_, need) * jitter_percent_ / 100;
+    return answered_ + rest + Jitter(read_seed_).Around(Election::ReadInterval(current_, need));
   };
   if (!session_ || !store_works_) return due(Election::kIdle);
   return std::clamp(session_->doubts_master_at(), due(Election::kSeeking), due(Election::kSettled));
@@ -117,7 +113,7 @@ void Agent::OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer) {
   reading_ = false;
   answered_ = now;
   store_works_ = answer.ok();
-  jitter_percent_ = 75 + static_cast<int>(Draw() % 50);
+  read_seed_ = jitter_.Next();
   if (answer.ok()) return OnCurrent({.asked = asked_, .answered = now, .current = *answer});
   election_.StoreFailed();
   if (machine().whole_cluster() && !absl::IsUnavailable(answer.status())) exit_ = answer.status();
@@ -161,7 +157,7 @@ void Agent::OnCurrent(Observation seen) {
 
 JobSession& Agent::JoinJob(Time now) {
   pb::AgentReport report = machine();
-  report.set_incarnation(Draw());
+  report.set_incarnation(jitter_.Next());
   if (current_.custom_worker() && !offer_.has_program()) report.set_runs_workers(false);
   return session_.emplace(now, network_, host_.JoinJob(current_), std::move(report), current_);
 }

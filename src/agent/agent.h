@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agent/job_session.h"
+#include "base/jitter.h"
 
 namespace nightjar {
 
@@ -38,7 +39,6 @@ class Agent : public Node {
 
  private:
   const pb::AgentReport& machine() const { return offer_.machine(); }
-  uint64_t Draw();
   Time NextRead() const;
   Time NextRegistration() const;
   void Register(Time now);
@@ -52,7 +52,7 @@ class Agent : public Node {
   pb::AgentRecord offer_;
   const Duration renewal_;
   const Duration drain_time_;
-  uint64_t seed_;
+  Jitter jitter_;
   Network& network_;
   Background& background_;
   AgentHost& host_;
@@ -71,7 +71,7 @@ class Agent : public Node {
   std::optional<absl::StatusOr<CurrentRecord>> answer_;  // Waits for the next Poll.
   Time asked_;
   Time answered_;
-  int jitter_percent_ = 100;
+  uint64_t read_seed_ = 0;  // Drawn once for each read, so that its time does not wander.
 
   bool registering_ = false;
   Time registered_;
