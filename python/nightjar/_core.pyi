@@ -1,7 +1,7 @@
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 from os import PathLike
-from typing import Any, NoReturn
+from typing import Any, Protocol, NoReturn
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -151,6 +151,12 @@ class Feed:
     def redoing(self) -> bool: ...
     def end_step(self) -> StepSummary: ...
 
+class _Columns(Protocol):
+    """A dict of columns, or a data frame."""
+
+    def keys(self) -> Any: ...
+    def __getitem__(self, name: str, /) -> Any: ...
+
 class Model:
     """An exported model. Threads may share one."""
 
@@ -158,7 +164,7 @@ class Model:
     def columns(self) -> list[str]: ...
     def predict(
         self,
-        data: str | PathLike[str] | Sequence[str | PathLike[str]] | dict[str, Any] | Rows,
+        data: str | PathLike[str] | Sequence[str | PathLike[str]] | _Columns | Rows,
     ) -> NDArray[np.float32]:
         """One prediction for each row of some files, or of columns given by name."""
     def lookup(self, matrix: int, keys: ArrayLike) -> NDArray[Any]:

@@ -9,8 +9,7 @@
 
 #include "binding.h"
 #include "client/throwing.h"
-#include "input/feature_hash.h"
-#include "input/file_layout.h"
+#include "named_values.h"
 #include "predict/score_files.h"
 #include "session/routing.h"
 
@@ -51,10 +50,11 @@ Array<float> PredictPaths(const Model& model, const std::vector<Path>& paths) {
     const py::gil_scoped_release gil;
     std::atomic<bool> interrupted = false;
     auto done = std::async(std::launch::async, [&] {
-      return PredictFiles(model, {paths.begin(), paths.end()}, [&](std::string_view lines) {
-        ParseLines(lines, predictions);
-        return interrupted ? absl::CancelledError() : absl::OkStatus();
-      });
+      return PredictFiles(model, {.paths = {paths.begin(), paths.end()}},
+                          [&](std::string_view lines) {
+                            ParseLines(lines, predictions);
+                            return interrupted ? absl::CancelledError() : absl::OkStatus();
+                          });
     });
     const absl::Cleanup stop = [&] { interrupted = true; };
     while (done.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
@@ -65,41 +65,17 @@ Array<float> PredictPaths(const Model& model, const std::vector<Path>& paths) {
   return ToArray(std::move(predictions));
 }
 
-Feature HashNumeric(uint64_t seed, const std::string& column, py::handle value) {
-  const bool empty = value.is_none() || (py::isinstance<py::str>(value) && py::len(value) == 0);
-  const double number = empty ? NAN : double{py::float_(py::reinterpret_borrow<py::object>(value))};
-  if (!empty && !std::isfinite(number)) {
-    throw Error("column " + column + " has a number that is not finite; None marks a missing one");
+Array<float> Predict(const Model& model, const py::object& data) {
+  if (py::isinstance<Rows>(data)) return PredictRows(model, data.cast<const Rows&>());
+  if (py::hasattr(data, "keys"))
+    return PredictRows(model, EncodeColumns(model.job().input(), data));
+  try {
+    const bool is_one = py::isinstance<py::str>(data) || !py::isinstance<py::sequence>(data);
+    return PredictPaths(model,
+                        is_one ? std::vector{data.cast<Path>()} : data.cast<std::vector<Path>>());
+  } catch (const py::cast_error&) {
+    throw py::type_error("predict takes paths, a dict or a data frame of columns, or Rows");
   }
-  return empty ? HashText(seed, "") : HashNumber(seed, number);
-}
-
-Feature HashCategory(uint64_t seed, const std::string& column, py::handle value) {
-  if (value.is_none()) return HashText(seed, "");
-  if (py::isinstance<py::bytes>(value)) return HashText(seed, value.cast<std::string>());
-  // 7.0 would silently name another category than the 7 in the training files.
-  if (!py::isinstance<py::str>(value) && PyIndex_Check(value.ptr()) == 0) {
-    throw py::type_error("column " + column + " takes strings, integers or None");
-  }
-  return HashText(seed, std::string(py::str(value)));
-}
-
-Array<float> PredictColumns(const Model& model, const py::dict& columns) {
-  const pb::InputSpec& spec = model.job().input();
-  if (spec.columns().empty()) throw Error("this model's input has no columns: give it files");
-  Rows rows;
-  for (const std::string& name : spec.columns()) {
-    if (!columns.contains(name)) throw Error("the column " + name + " is missing");
-    const py::object values = columns[name.c_str()];
-    if (py::isinstance<py::str>(values)) throw py::type_error("a column is a sequence of values");
-    const auto hash = IsNumericColumn(spec, rows.columns.size()) ? HashNumeric : HashCategory;
-    const uint64_t seed = ColumnSeed(name);
-    std::vector<Feature>& features = rows.columns.emplace_back();
-    for (const py::handle value : values) features.push_back(hash(seed, name, value));
-    if (features.size() != rows.columns[0].size()) throw Error("the columns differ in length");
-  }
-  rows.labels.resize(rows.columns[0].size());
-  return PredictRows(model, rows);
 }
 
 py::array Lookup(const Model& model, MatrixId matrix, const py::object& object) {
@@ -117,19 +93,10 @@ py::array Lookup(const Model& model, MatrixId matrix, const py::object& object) 
 }  // namespace
 
 void BindModel(py::module_& module) {
-  const auto columns = [](const Model& model) {
-    const auto& names = model.job().input().columns();
-    return std::vector<std::string>(names.begin(), names.end());
-  };
-  const auto predict_file = [](const Model& m, const Path& path) {
-    return PredictPaths(m, {path});
-  };
+  const auto columns = [](const Model& model) { return SourceColumns(model.job().input()); };
   py::class_<Model>(module, "Model")
       .def_property_readonly("columns", columns)
-      .def("predict", PredictRows, "data"_a)
-      .def("predict", PredictColumns, "data"_a)
-      .def("predict", predict_file, "data"_a)
-      .def("predict", PredictPaths, "data"_a)
+      .def("predict", Predict, "data"_a)
       .def("lookup", Lookup, "matrix"_a, "keys"_a);
   module.def(
       "load", [](const Path& model) { return ValueOrThrow(Model::Load(model.string())); },

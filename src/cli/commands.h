@@ -33,6 +33,7 @@ constexpr char kSecretFileHelp[] =
     "The cluster's secret ($NIGHTJAR_SECRET_FILE, or ~/.config/nightjar/secret)";
 
 void AddTrainCommand(CLI::App& app);
+void AddInspectCommand(CLI::App& app);
 void AddRunCommand(CLI::App& app);
 void AddAgentCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);

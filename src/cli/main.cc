@@ -43,6 +43,7 @@ int Main(int argc, char** argv) {
 
   // Models and data.
   AddModelCommands(app);
+  AddInspectCommand(app);
   AddGenerateCommand(app);
 
   // Roles that agents start.

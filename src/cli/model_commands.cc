@@ -1,10 +1,13 @@
 // The commands that read an exported model: eval, predict and dump.
 
+#include <absl/strings/str_cat.h>
+
 #include <charconv>
 #include <cstdio>
 
 #include "cli/commands.h"
 #include "predict/score_files.h"
+#include "submit/input_options.h"
 
 namespace nightjar {
 namespace {
@@ -12,6 +15,7 @@ namespace {
 struct ModelOptions {
   std::string model;
   std::vector<std::string> data;
+  OptionTexts reading;
   bool json = false;
 };
 
@@ -22,13 +26,26 @@ absl::Status Print(std::string_view text) {
   return absl::ErrnoToStatus(errno, "cannot write the output");
 }
 
+absl::StatusOr<ScoredFiles> FilesOf(const ModelOptions& options) {
+  JobRequest request;
+  for (const OptionInfo& option : InputOptions()) {
+    if (!options.reading.contains(option.name)) continue;
+    const absl::Status applied = option.apply(options.reading.at(option.name)[0], request);
+    if (applied.ok()) continue;
+    return absl::InvalidArgumentError(absl::StrCat("--", option.name, " ", applied.message()));
+  }
+  return ScoredFiles{options.data, request.job.input};
+}
+
 absl::Status Eval(const ModelOptions& options) {
-  NJ_ASSIGN_OR_RETURN(const Metrics metrics, EvaluateFiles(options.model, options.data));
+  NJ_ASSIGN_OR_RETURN(const ScoredFiles files, FilesOf(options));
+  NJ_ASSIGN_OR_RETURN(const Metrics metrics, EvaluateFiles(options.model, files));
   return Print((options.json ? ToJson(metrics) : Describe(metrics)) + "\n");
 }
 
 absl::Status Predict(const ModelOptions& options) {
-  return PredictFiles(options.model, options.data, Print);
+  NJ_ASSIGN_OR_RETURN(const ScoredFiles files, FilesOf(options));
+  return PredictFiles(options.model, files, Print);
 }
 
 // A float gets the fewest digits that read back as the same float.
@@ -84,6 +101,14 @@ void AddModelCommands(CLI::App& app) {
     command->add_option("--data", options->data, "Files, folders or URLs, in the model's format")
         ->type_name("PATH")
         ->required();
+    for (const OptionInfo& info : InputOptions()) {
+      if (info.name != "columns" && info.name != "separator" && info.name != "quote") continue;
+      const auto keep = [options, name = info.name](const std::string& text) {
+        options->reading[name] = {text};
+      };
+      command->add_option_function<std::string>("--" + info.name, keep, info.help)
+          ->type_name(info.placeholder);
+    }
   }
   eval->add_flag("--json", options->json, "Print the scores as JSON");
 }

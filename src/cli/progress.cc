@@ -75,6 +75,7 @@ void AnnounceJob(const Submission& submission) {
     std::cerr << "This job has already finished; --fresh trains it again.\n";
     return;
   }
+  std::cerr << submission.input_summary;
   const char* verb = submission.kind == Submission::kNew       ? "Starting"
                      : submission.kind == Submission::kResumed ? "Resuming"
                                                                : "Following";

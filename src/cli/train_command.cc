@@ -1,5 +1,10 @@
+#include <iostream>
+
 #include "cli/commands.h"
 #include "cli/train.h"
+#include "input/column_names.h"
+#include "input/summary.h"
+#include "submit/input_options.h"
 
 namespace nightjar {
 namespace {
@@ -29,7 +34,7 @@ void AddJobOptions(CLI::App& command, const std::shared_ptr<TrainArguments>& arg
     };
     CLI::Option* option = command.add_option(flag, keep_results, info.help);
     option->type_name(info.placeholder)->group(info.group)->take_last();
-    if (info.kind == OptionInfo::kNames) option->take_all();
+    if (info.kind == OptionInfo::kNames || info.kind == OptionInfo::kRepeated) option->take_all();
     if (info.kind == OptionInfo::kPaths) option->expected(1, -1)->allow_extra_args()->take_all();
   }
 }
@@ -46,7 +51,28 @@ absl::Status Run(const TrainArguments& arguments, WorkerKind worker_kind) {
   return Train(request, arguments.program);
 }
 
+absl::Status Inspect(TrainArguments arguments) {
+  arguments.options.try_emplace("out", Names{"model"});  // Nothing is written, so any will do.
+  NJ_ASSIGN_OR_RETURN(const JobRequest request,
+                      ParseJobRequest(arguments.job_file, arguments.options, WorkerKind::kBuiltIn));
+  InputSurvey train;
+  InputSurvey eval;
+  NJ_RETURN_IF_ERROR(SurveyJobInput(request.job, train, eval));
+  std::cout << DescribeInput(train);
+  if (!eval.files.empty()) std::cout << '\n' << DescribeInput(eval);
+  return absl::OkStatus();
+}
+
 }  // namespace
+
+void AddInspectCommand(CLI::App& app) {
+  auto arguments = std::make_shared<TrainArguments>();
+  CLI::App* command = app.add_subcommand("inspect", "Show how `train` would read the input");
+  command->add_option("JOB.toml", arguments->job_file, "A job file, as for `train`");
+  AddJobOptions(*command, arguments);
+  command->footer("Example: nightjar inspect --data ads.csv.gz --format csv --label click");
+  SetAction(command, [arguments] { return Inspect(*arguments); });
+}
 
 void AddTrainCommand(CLI::App& app) {
   auto arguments = std::make_shared<TrainArguments>();

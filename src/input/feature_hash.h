@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <span>
 #include <string_view>
 
 #include "base/numbers.h"
@@ -18,11 +19,15 @@ constexpr Feature HashWord(uint64_t seed, uint64_t word) { return Mix64(seed ^ w
 // Folds in the text 8 bytes at a time, padded with zeros. Empty text is one word of zeros.
 inline Feature HashText(uint64_t seed, std::string_view text) {
   uint64_t word = 0;
+  const bool is_long = text.size() >= sizeof word;
   for (; text.size() > sizeof word; text.remove_prefix(sizeof word)) {
     std::memcpy(&word, text.data(), sizeof word);
     seed = HashWord(seed, word);
   }
-  word = 0;
+  if (is_long) {  // One load that overlaps the word before.
+    std::memcpy(&word, text.data() + text.size() - sizeof word, sizeof word);
+    return HashWord(seed, word >> (64 - 8 * text.size()));
+  }
   for (size_t i = text.size(); i-- > 0;) word = word << 8 | static_cast<uint8_t>(text[i]);
   return HashWord(seed, word);
 }
@@ -35,7 +40,18 @@ inline uint64_t Bucket(double value) {
   return std::abs(value) >= 2 && std::abs(value) < 4 ? top : top | 1;
 }
 
-inline Feature HashNumber(uint64_t seed, double value) { return HashWord(seed, Bucket(value)); }
+// A bucket's bits end here. Above them is the number of the column's cuts that the value reaches.
+inline constexpr int kCutsShift = 13;
+
+inline Feature HashNumber(uint64_t seed, double value, std::span<const double> cuts = {}) {
+  // A binary search without branches, which would be mispredicted half of the time.
+  size_t reached = 0;
+  size_t size = cuts.size();
+  for (; size > 1; size -= size / 2)
+    reached += cuts[reached + size / 2 - 1] <= value ? size / 2 : 0;
+  if (size == 1) reached += cuts[reached] <= value ? 1 : 0;
+  return HashWord(seed, Bucket(value) | reached << kCutsShift);
+}
 
 inline constexpr std::string_view kLibsvmColumn = "libsvm";  // Its words are the indices.
 

@@ -1,5 +1,7 @@
 #include "input/field_kernels.h"
 
+#include "input/feature_hash.h"
+
 // Highway compiles this file once for each instruction set.
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "input/field_kernels.cc"
@@ -209,10 +211,10 @@ HWY_INLINE RowMask TrimEach(uint64_t* bounds, uint64_t* words, size_t count) {
   return left & LowBits(count);
 }
 
-RowMask HashShortFieldsKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
-                              bool numeric, Feature* features) {
-  // Plain loads fill the lanes faster than gather instructions do.
-  HWY_ALIGN uint64_t bounds[kBatchRecords];
+// Loads each field's two bounds and its first 8 bytes. Plain loads fill the lanes faster than
+// gather instructions do.
+HWY_INLINE void LoadEach(const FieldTable& table, size_t field, size_t count, uint64_t* bounds,
+                         Feature* features) {
   const char* const text = table.text;
   const size_t stride = table.stride;
   const uint32_t* bound = table.bounds + field;
@@ -225,12 +227,63 @@ RowMask HashShortFieldsKernel(const FieldTable& table, size_t field, size_t coun
     std::memcpy(&features[row], text + static_cast<uint32_t>(pair), sizeof(uint64_t));
   }
   for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) bounds[row] = features[row] = 0;
-  const RowMask left =
-      numeric ? TrimEach<true>(bounds, features, count) : TrimEach<false>(bounds, features, count);
-  if (numeric) {
-    ChangeEach(features, count, [](Word digits, size_t) HWY_ATTR { return JoinDigits(digits); });
+}
+
+HWY_INLINE RowMask FindRespelt(const uint64_t* words, size_t count) {
+  const Words tag;
+  RowMask found = 0;
+  for (size_t row = 0; row < count; row += hn::Lanes(tag)) {
+    const Word word = hn::LoadU(tag, words + row);
+    // A point becomes a zero byte, and only that borrows when 1 is taken from each.
+    const Word other = hn::Xor(word, Splat(0x2e2e2e2e2e2e2e2e));
+    const Word points = hn::And(hn::AndNot(other, hn::Sub(other, Splat(0x0101010101010101))),
+                                Splat(0x8080808080808080));
+    const auto no_letter = hn::Eq(hn::And(word, Splat(0xc0)), Splat(0));
+    const auto backslash = hn::Eq(hn::And(word, Splat(0xff)), Splat('\\'));
+    found |= BitsOf(tag, hn::Or(hn::AndNot(hn::Eq(points, Splat(0)), no_letter), backslash)) << row;
+  }
+  return found & LowBits(count);
+}
+
+RowMask HashShortTextsKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                             bool respelt, Feature* features) {
+  HWY_ALIGN uint64_t bounds[kBatchRecords];
+  LoadEach(table, field, count, bounds, features);
+  RowMask left = TrimEach<false>(bounds, features, count);
+  if (respelt) left |= FindRespelt(features, count);
+  MixEach(features, count, seed);
+  return left;
+}
+
+// How many of the cuts each integer reaches, in its place above the bucket. 0 for an empty field.
+HWY_INLINE Word CountCuts(Word value, Word marks, std::span<const double> cuts) {
+  const hn::RebindToFloat<Words> doubles;
+  const auto magic = hn::Set(doubles, 0x1p52);
+  const auto size = hn::Sub(hn::Or(hn::BitCast(doubles, value), magic), magic);
+  const Word sign = hn::ShiftLeft<51>(hn::And(marks, Splat(0x1000)));
+  const auto number = hn::Or(size, hn::BitCast(doubles, sign));
+  Word reached = Splat(0);
+  for (const double cut : cuts) {
+    const auto all_ones = hn::VecFromMask(doubles, hn::Ge(number, hn::Set(doubles, cut)));
+    reached = hn::Sub(reached, hn::BitCast(Words(), all_ones));
+  }
+  return hn::IfThenZeroElse(hn::Eq(marks, Splat(0)), hn::ShiftLeft<kCutsShift>(reached));
+}
+
+RowMask HashShortIntegersKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                                std::span<const double> cuts, Feature* features) {
+  HWY_ALIGN uint64_t bounds[kBatchRecords];
+  LoadEach(table, field, count, bounds, features);
+  const RowMask left = TrimEach<true>(bounds, features, count);
+  ChangeEach(features, count, [](Word digits, size_t) HWY_ATTR { return JoinDigits(digits); });
+  if (cuts.empty()) {
     ChangeEach(features, count, [&](Word value, size_t row) HWY_ATTR {
       return BucketIntegers(value, hn::Load(Words(), bounds + row));
+    });
+  } else {
+    ChangeEach(features, count, [&](Word value, size_t row) HWY_ATTR {
+      const Word marks = hn::Load(Words(), bounds + row);
+      return hn::Or(BucketIntegers(value, marks), CountCuts(value, marks, cuts));
     });
   }
   MixEach(features, count, seed);
@@ -245,7 +298,8 @@ namespace nightjar {
 
 HWY_EXPORT(IsPlainLineKernel);
 HWY_EXPORT(FindFieldsKernel);
-HWY_EXPORT(HashShortFieldsKernel);
+HWY_EXPORT(HashShortTextsKernel);
+HWY_EXPORT(HashShortIntegersKernel);
 
 bool IsPlainLine(std::string_view line, char separator) {
   return HWY_DYNAMIC_DISPATCH(IsPlainLineKernel)(line, separator);
@@ -256,9 +310,14 @@ FoundFields FindFields(std::span<const Record> records, char separator, size_t f
   return HWY_DYNAMIC_DISPATCH(FindFieldsKernel)(records, separator, fields, allows_more, table);
 }
 
-RowMask HashShortFields(const FieldTable& table, size_t field, size_t count, uint64_t seed,
-                        bool numeric, Feature* features) {
-  return HWY_DYNAMIC_DISPATCH(HashShortFieldsKernel)(table, field, count, seed, numeric, features);
+RowMask HashShortTexts(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                       bool respelt, Feature* features) {
+  return HWY_DYNAMIC_DISPATCH(HashShortTextsKernel)(table, field, count, seed, respelt, features);
+}
+
+RowMask HashShortIntegers(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                          std::span<const double> cuts, Feature* features) {
+  return HWY_DYNAMIC_DISPATCH(HashShortIntegersKernel)(table, field, count, seed, cuts, features);
 }
 
 }  // namespace nightjar

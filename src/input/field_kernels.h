@@ -37,10 +37,16 @@ struct FoundFields {
 FoundFields FindFields(std::span<const Record> records, char separator, size_t fields,
                        bool allows_more, const FieldTable& table);
 
-// Hashes one field of each of `count` records into `features`, which has room for kBatchRecords.
-// Returns the records that it left to the caller: fields over 8 bytes, and numbers that are not
-// plain integers.
-RowMask HashShortFields(const FieldTable& table, size_t field, size_t count, uint64_t seed,
-                        bool numeric, Feature* features);
+// Each of these hashes one field of each of `count` records into `features`, which has room for
+// kBatchRecords, and returns the records that it left to the caller.
+
+// Leaves fields over 8 bytes. With `respelt`, also those that may be another spelling of a value:
+// the ones that begin with a backslash, or begin like a number and hold a point.
+RowMask HashShortTexts(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                       bool respelt, Feature* features);
+
+// Leaves all but empty fields and plain integers of up to 8 bytes.
+RowMask HashShortIntegers(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                          std::span<const double> cuts, Feature* features);
 
 }  // namespace nightjar

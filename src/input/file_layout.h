@@ -1,37 +1,48 @@
-// What the first lines of a file say about the rest: its separator, header and order of columns.
+// Where one file keeps the values that the schema asks for: what its first lines and its folders
+// say about its separator, its header and the order of its columns.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "input/column_names.h"
+#include "input/quoting.h"
 #include "input/split_reader.h"
 
 namespace nightjar {
 
+// A field of each record, or one value for the whole file.
+struct ValueSource {
+  std::optional<uint32_t> field;
+  std::string constant;  // A folder's value, or empty for an optional column that the file lacks.
+};
+
 struct FileLayout {
-  std::string separator;    // Empty for libsvm.
-  bool multiline = false;   // Quoted fields may hold newlines.
-  std::string header;       // Its text, since joined files repeat it.
-  uint64_t data_begin = 0;  // Just after the header.
-  std::vector<std::string> header_names;
+  Syntax syntax;
+  bool multiline = false;    // Quoted fields may hold newlines.
+  bool quote_given = false;  // So a quoted field may hold even lines that look like rows.
+  std::string header;        // Its text, since joined files repeat it.
+  uint64_t data_begin = 0;   // Just after the header.
+  Names header_names;        // From the header, or from --columns.
 
   uint32_t fields = 0;  // 0 for libsvm, and for a file with no text.
   bool allows_more_fields = false;
-  bool has_label = true;
-  std::optional<uint32_t> label_field;  // Unset where labels are ignored.
-  std::optional<uint32_t> weight_field;
-  std::vector<std::string> columns;  // The spec's or, if it has none yet, the file's own.
-  std::vector<uint32_t> column_fields;
+  bool has_label = true;             // Among its fields.
+  std::optional<ValueSource> label;  // These three are unset where labels are ignored.
+  std::optional<ValueSource> weight;
+  std::optional<ValueSource> trials;
+  std::vector<ValueSource> columns;  // One for each encoding, or for each of FixedColumns.
 };
 
-// `head` is the first few whole lines of a file. The error does not name the file.
-absl::StatusOr<FileLayout> DetectLayout(const pb::InputSpec& spec, Labels labels,
-                                        std::string_view head);
+// `head` is the first few whole lines of the file at `url`. The error does not name the file.
+absl::StatusOr<FileLayout> DetectLayout(const pb::InputSpec& spec, const pb::Dialect& dialect,
+                                        Labels labels, std::string_view url, std::string_view head);
+
+// Whether a record of several lines could as well be rows between two stray quotes.
+bool MayBeSeveralRows(std::string_view record, const FileLayout& layout);
 
 // The columns of a format that fixes them.
-std::vector<std::string> FixedColumns(pb::InputSpec::Format format);
-
-bool IsNumericColumn(const pb::InputSpec& spec, size_t column);
+Names FixedColumns(pb::InputSpec::Format format);
 
 }  // namespace nightjar

@@ -17,7 +17,11 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 const pb::InputSpec kCriteo = SpecOf(pb::InputSpec::CRITEO);
-const pb::InputSpec kCsv = SpecOf(pb::InputSpec::CSV);
+const pb::InputSpec kCsv = [] {
+  pb::InputSpec spec = SpecOf(pb::InputSpec::CSV);
+  spec.mutable_dialect()->set_quote_given(true);
+  return spec;
+}();
 const pb::InputSpec kLibsvm = SpecOf(pb::InputSpec::LIBSVM);
 const TestRecord kDamaged;
 
@@ -93,7 +97,7 @@ TEST(Criteo, EveryInstructionSetMatchesThePlainHash) {
 TEST(Criteo, RefusesWrongFieldCountsAndNumbers) {
   const std::string rest(38, '\t');
   std::string text = "1\t5" + rest + "\t\n1" + rest + "\n";
-  for (const char* number : {"nan", "inf", "1e30", "-", "5-", "--5", "1x", "\xb1", ":", "/"}) {
+  for (const char* number : {"x", "inf", "1e30", "-", "5-", "--5", "1x", "\xb1", ":", "/"}) {
     absl::StrAppend(&text, "1\t", number, rest, "\n");
   }
   const TestRecords records = Parse(kCriteo, text + "0\t5" + rest);
@@ -129,7 +133,7 @@ TEST(Csv, KeepsWhatIsInsideQuotes) {
 
 TEST(Csv, ADamagedLineHurtsNoOther) {
   for (const std::string& line : {"1,\"open,1"s, "1,\"a\"b,1"s, "1,a"s, "1,a,1,"s, "2,a,1"s,
-                                  "0.5,a,1"s, ",a,1"s, "nan,a,1"s, "1,a,-inf"s, "1,a,\"1,234\""s,
+                                  "-0.5,a,1"s, ",a,1"s, "nan,a,1"s, "1,a,-inf"s, "1,a,\"1,234\""s,
                                   "1,a\0,1"s, "1,"s + std::string(kMaxLineBytes, 'a') + ",1"}) {
     EXPECT_THAT(Parse(kCsv, "y,a,n\n" + line + "\n0,b,2\n1,\"c\",3\n" + line),
                 ElementsAre(kDamaged, Csv(0, "b", 2), Csv(1, "c", 3), kDamaged))
@@ -195,7 +199,7 @@ TEST(Csv, RefusesJoinedFilesWhoseColumnsDiffer) {
   const TestFolder folder;
   const BlobInfo unlabelled = folder.Write("file", "n,a\n1,x\na,n\n7,5\n");
   pb::InputSpec categories = kCsv;
-  categories.clear_numeric();
+  categories.mutable_encodings(1)->set_type(pb::ColumnEncoding::CATEGORY);
   EXPECT_THAT(ReadInPieces(categories, unlabelled, 99, 10, Labels::kIgnored).status().ToString(),
               HasSubstr("line 3: this header differs"));
   EXPECT_THAT(ErrorOf(kRatings, "user,item,rating\n1,2,3\nitem,user,rating\n2,1,3\n"),

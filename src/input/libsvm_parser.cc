@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "input/feature_hash.h"
+#include "input/labels.h"
 #include "input/parser.h"
 #include "input/values.h"
 
@@ -69,7 +70,7 @@ bool TakeValue(std::string_view& text, float& value) {
 
 class LibsvmParser : public Parser {
  public:
-  explicit LibsvmParser(Labels labels) : labels_(labels) {}
+  LibsvmParser(const pb::InputSpec& spec, Labels labels) : labels_(labels), clicks_(spec) {}
 
   void Parse(std::span<const Record> records, const FileLayout& /*layout*/, Rows& rows,
              std::vector<Rejection>& rejections) override {
@@ -79,6 +80,9 @@ class LibsvmParser : public Parser {
       if (fault.empty()) continue;
       rows.features.resize(entries);
       rows.values.resize(entries);
+      std::string_view text = records[index].text();
+      rows.skipped_clicks +=
+          labels_ == Labels::kRequired && clicks_.Read(NextWord(text)) > 0 ? 1 : 0;
       rejections.push_back({index, std::move(fault)});
     }
   }
@@ -88,8 +92,8 @@ class LibsvmParser : public Parser {
   std::string ParseRow(std::string_view text, Rows& rows) const {
     if (text.empty()) return kOverlongLine;
     const std::string_view first = NextWord(text);
-    const std::optional<float> label = labels_ == Labels::kRequired ? ParseClick(first) : 0;
-    if (!label) return BadClick(first);
+    const std::optional<float> label = labels_ == Labels::kRequired ? clicks_.Read(first) : 0;
+    if (!label) return clicks_.Fault(first);
     if (first.find(':') == std::string_view::npos) text.remove_prefix(first.size());
     if (SkipSpaces(text) && text.starts_with("qid:")) text.remove_prefix(NextWord(text).size());
     while (SkipSpaces(text)) {
@@ -108,13 +112,14 @@ class LibsvmParser : public Parser {
   }
 
   Labels labels_;
+  ClickReader clicks_;
   uint64_t seed_ = ColumnSeed(kLibsvmColumn);
 };
 
 }  // namespace
 
-std::unique_ptr<Parser> MakeLibsvmParser(const pb::InputSpec& /*spec*/, Labels labels) {
-  return std::make_unique<LibsvmParser>(labels);
+std::unique_ptr<Parser> MakeLibsvmParser(const pb::InputSpec& spec, Labels labels) {
+  return std::make_unique<LibsvmParser>(spec, labels);
 }
 
 }  // namespace nightjar

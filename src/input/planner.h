@@ -11,30 +11,33 @@
 
 #include "blob/blob.h"
 #include "input/decompress.h"
+#include "input/schema.h"
 #include "input/split_reader.h"
 
 namespace nightjar {
 
 struct InputSurvey {
-  pb::InputSpec spec;           // With `columns` filled in. libsvm has none.
+  pb::InputSpec spec;           // With the schema resolved. libsvm has no columns.
   std::vector<BlobInfo> files;  // In reading order, with absolute names. None is empty.
   uint64_t bytes = 0;           // As stored.
   uint64_t estimated_rows = 0;
-  std::vector<FileText> texts;  // One for each file.
-  Rows sample;                  // Some thousands of rows, from places all over the input.
+  std::vector<FileText> texts;         // One for each file.
+  Rows sample;                         // Some thousands of rows, from places all over the input.
+  std::vector<ColumnProfile> columns;  // One for each of the spec's.
   // The sampled places differ so much in their labels that file order would spoil training.
   bool sorted_by_label = false;
 
   uint64_t text_bytes() const;
 };
 
-// Lists `paths` (files, folders or URLs) and samples them. If `spec.columns` is already filled in,
-// the files must have those columns. Fails, with a message for the user, on a missing path, a
-// missing column, or input in which no sampled record fits the format.
+// Lists `paths` (files, folders or URLs) and samples them. Resolves the schema, unless `spec` has
+// one: then the files are held-out data, and must have its columns. Fails, with a message for the
+// user, on a missing path, a missing column, or input in which no sampled record fits the format.
 // Input with no rows is no error: `estimated_rows` is then 0.
 absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         const pb::InputSpec& spec,
-                                        Labels labels = Labels::kRequired);
+                                        Labels labels = Labels::kRequired,
+                                        const SchemaHints& hints = {});
 
 // Splits in file order, sized so that each of `workers` gets several. Small files share a split;
 // a compressed file gets at most `archive_pieces`, as each has to decompress all before it.

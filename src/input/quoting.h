@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "blob/blob.h"
+#include "protocol/schema.pb.h"
 
 namespace nightjar {
 
@@ -22,12 +23,28 @@ inline std::string_view WithoutByteOrderMark(std::string_view text) {
   return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
 }
 
+// How one file's records divide into fields.
+struct Syntax {
+  std::string separator;  // " " means a run of spaces. Empty for libsvm.
+  pb::Dialect::Quote quote = pb::Dialect::DOUBLE;
+
+  bool has_quotes() const {
+    return quote == pb::Dialect::DOUBLE || quote == pb::Dialect::BACKSLASH;
+  }
+  bool has_backslashes() const {
+    return quote == pb::Dialect::BACKSLASH || quote == pb::Dialect::ESCAPED;
+  }
+  // A line without this character ends its record.
+  char opener() const { return quote == pb::Dialect::ESCAPED ? '\\' : '"'; }
+};
+
 struct Field {
   std::string_view text;  // Without the spaces or quotes around it.
   bool quoted = false;
+  char escape = 0;  // In `text`, this character stands for the one after it. 0 for none.
 
   // Copies the value to `out`, which may be at or before the text, and returns its end.
-  // Inside quotes, "" becomes " and CRLF becomes LF.
+  // Escapes are resolved, and inside quotes CRLF becomes LF.
   char* CopyValue(char* out) const;
 };
 
@@ -36,20 +53,23 @@ struct FieldsEnd {
   size_t length;  // For kRecordEnd: up to the newline, or all of the text.
 };
 
-// Visits the fields of the record at the start of `text`. A separator of " " means a run of spaces.
-FieldsEnd VisitFields(std::string_view text, std::string_view separator,
+// Visits the fields of the record at the start of `text`.
+FieldsEnd VisitFields(std::string_view text, const Syntax& syntax,
                       absl::FunctionRef<void(Field)> visit);
 
+// The values of the record at the start of `text`, as far as it is well formed.
+std::vector<std::string> ValuesOf(std::string_view text, const Syntax& syntax);
+
 // kRecordPadding bytes must follow the line.
-bool EndsInsideQuotes(std::string_view line, std::string_view separator);
+bool EndsInsideQuotes(std::string_view line, const Syntax& syntax);
 
 // Where the record at the start of `text` ends, counting a byte-order mark.
-FieldsEnd FindRecordEnd(std::string_view text, std::string_view separator);
+FieldsEnd FindRecordEnd(std::string_view text, const Syntax& syntax);
 
 // An offset from `data_begin` to `offset` such that the first line that starts at or after it is
 // certainly not the middle of a record. Reading on from there finds the same records as reading
 // the whole file does.
 absl::StatusOr<uint64_t> FindOffsetOutsideQuotes(const BlobInfo& blob, uint64_t data_begin,
-                                                 uint64_t offset, std::string_view separator);
+                                                 uint64_t offset, const Syntax& syntax);
 
 }  // namespace nightjar

@@ -50,7 +50,8 @@ absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::Inp
   }
   scanner->reader_ = std::move(text.reader);
   scanner->far_quotes_.emplace(scanner->blob_, text.compressed);
-  NJ_RETURN_IF_ERROR(scanner->ReadLayout(spec, labels));
+  NJ_RETURN_IF_ERROR(scanner->ReadLayout(
+      spec, piece.has_held_out_dialect() ? piece.held_out_dialect() : spec.dialect(), labels));
   if (piece.compressed()) NJ_RETURN_IF_ERROR(scanner->SeekInArchive(piece));
 
   const FileLayout& layout = scanner->layout_;
@@ -58,7 +59,7 @@ absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::Inp
   uint64_t start = piece.begin();
   if (layout.multiline) {
     NJ_ASSIGN_OR_RETURN(
-        start, FindOffsetOutsideQuotes(scanner->blob_, layout.data_begin, start, layout.separator));
+        start, FindOffsetOutsideQuotes(scanner->blob_, layout.data_begin, start, layout.syntax));
   }
   if (start == layout.data_begin) return scanner;
   NJ_ASSIGN_OR_RETURN(scanner->reader_, OpenBlob(scanner->blob_, start - 1, likely_end));
@@ -67,7 +68,8 @@ absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::Inp
 }
 
 // The head depends on the file alone, so that all of its pieces see one layout.
-absl::Status RecordScanner::ReadLayout(const pb::InputSpec& spec, Labels labels) {
+absl::Status RecordScanner::ReadLayout(const pb::InputSpec& spec, const pb::Dialect& dialect,
+                                       Labels labels) {
   std::string_view head;
   for (size_t size = kHeadBytes;; size *= 2) {
     NJ_RETURN_IF_ERROR(Fill(size));
@@ -77,7 +79,7 @@ absl::Status RecordScanner::ReadLayout(const pb::InputSpec& spec, Labels labels)
     head = head.substr(0, head.rfind('\n') + 1);
     break;
   }
-  absl::StatusOr<FileLayout> layout = DetectLayout(spec, labels, head);
+  absl::StatusOr<FileLayout> layout = DetectLayout(spec, dialect, labels, blob_.url, head);
   if (!layout.ok()) {
     return absl::InvalidArgumentError(absl::StrCat(blob_.url, ": ", layout.status().message()));
   }
@@ -88,7 +90,7 @@ absl::Status RecordScanner::ReadLayout(const pb::InputSpec& spec, Labels labels)
   for (const uint8_t byte : std::string_view(" \r\x1a")) blank_[byte] = true;
   // A spreadsheet's empty row is all separators; without a label, so is a row of empty fields.
   blank_['\t'] = layout_.has_label;
-  for (const uint8_t byte : layout_.separator) blank_[byte] |= layout_.has_label;
+  for (const uint8_t byte : layout_.syntax.separator) blank_[byte] |= layout_.has_label;
   return absl::OkStatus();
 }
 
@@ -156,7 +158,7 @@ absl::Status RecordScanner::DiscardLine() {
   return absl::OkStatus();
 }
 
-absl::Status RecordScanner::RefuseOverlong(const Record& line, const char* what) const {
+absl::Status RecordScanner::Refuse(const Record& line, const char* what) const {
   return absl::InvalidArgumentError(absl::StrCat(Locate(line), ": ", what));
 }
 
@@ -164,7 +166,8 @@ absl::Status RecordScanner::RefuseOverlong(const Record& line, const char* what)
 absl::Status RecordScanner::DiscardOverlongLine(const Record& line) {
   while (layout_.multiline) {
     const std::string_view part = unread().substr(0, unread().find('\n'));
-    if (part.find('"') != kNone) return RefuseOverlong(line, "a line with quotes is over 16 MiB");
+    if (part.find(layout_.syntax.opener()) != kNone)
+      return Refuse(line, "a line with quotes is over 16 MiB");
     if (part.size() < unread().size() || exhausted_) break;
     cursor_ = filled_;
     NJ_RETURN_IF_ERROR(Fill(kBlockBytes));
@@ -173,16 +176,16 @@ absl::Status RecordScanner::DiscardOverlongLine(const Record& line) {
 }
 
 absl::Status RecordScanner::CheckQuoteIsStray(const Record& line) {
-  NJ_ASSIGN_OR_RETURN(const bool stray,
-                      far_quotes_->IsStray(line.offset + kMaxLineBytes, layout_.separator[0]));
-  if (!stray) return RefuseOverlong(line, "a quote that opens here is still open after 16 MiB");
+  NJ_ASSIGN_OR_RETURN(const bool stray, far_quotes_->IsStray(line.offset + kMaxLineBytes,
+                                                             layout_.syntax.separator[0]));
+  if (!stray) return Refuse(line, "a quote that opens here is still open after 16 MiB");
   stray_line_ = line.offset;
   return absl::OkStatus();
 }
 
 bool RecordScanner::HasQuoteBefore(size_t end) {
   if (quoteless_until_ >= end) return false;
-  quoteless_until_ = cursor_ + std::min(unread().find('"'), unread().size());
+  quoteless_until_ = cursor_ + std::min(unread().find(layout_.syntax.opener()), unread().size());
   return quoteless_until_ < end;
 }
 
@@ -203,7 +206,7 @@ inline bool RecordScanner::IsRecord(Record& record) const {
 // For a line that ends inside quotes: adds the lines up to a proper close, if there is one.
 RecordScanner::Step RecordScanner::ExtendRecord(Record& record) {
   const std::string_view text = unread().substr(0, kMaxLineBytes);
-  const FieldsEnd end = FindRecordEnd(text, layout_.separator);
+  const FieldsEnd end = FindRecordEnd(text, layout_.syntax);
   const bool ends = end.kind == FieldsEnd::kRecordEnd;
   const bool undecided =
       end.kind == FieldsEnd::kInsideQuotes || (ends && end.length == text.size());
@@ -211,14 +214,15 @@ RecordScanner::Step RecordScanner::ExtendRecord(Record& record) {
   if (text.size() == kMaxLineBytes) {
     if (end.kind == FieldsEnd::kInsideQuotes && stray_line_ != offset()) return Step::kFarQuote;
     // The limit may have cut a separator of two bytes in half.
-    if (end.kind == FieldsEnd::kStrayText && text.back() == layout_.separator[0] &&
-        FindRecordEnd(text.substr(0, text.size() - 1), layout_.separator).kind ==
+    if (end.kind == FieldsEnd::kStrayText && text.back() == layout_.syntax.separator[0] &&
+        FindRecordEnd(text.substr(0, text.size() - 1), layout_.syntax).kind ==
             FieldsEnd::kRecordEnd) {
       return Step::kOverlong;
     }
   }
   if (!ends) return Step::kRecord;
   if (end.length >= kMaxMultilineBytes) return Step::kOverlong;
+  if (MayBeSeveralRows(text.substr(0, end.length), layout_)) return Step::kTwoReadings;
   record.size = end.length;
   line_ += std::ranges::count(record.text(), '\n');
   return Step::kRecord;
@@ -232,7 +236,7 @@ inline RecordScanner::Step RecordScanner::TakeRecord(Record& record) {
   if (length > kMaxLineBytes) return Step::kNeedsLine;
   record = {buffer_.data() + cursor_, length, offset(), line_};
   if (layout_.multiline && HasQuoteBefore(cursor_ + length) &&
-      EndsInsideQuotes(record.text(), layout_.separator)) {
+      EndsInsideQuotes(record.text(), layout_.syntax)) {
     if (const Step step = ExtendRecord(record); step != Step::kRecord) return step;
     length = record.size;
   }
@@ -250,7 +254,12 @@ absl::StatusOr<size_t> RecordScanner::NextBefore(uint64_t end, std::span<Record>
     if (step == Step::kRecord || step == Step::kNoRecord) continue;
     if (count > 0) break;  // Filling would move them.
     if (step == Step::kOverlong) {
-      return RefuseOverlong(records[0], "a row with newlines inside quotes is longer than 1 MiB");
+      return Refuse(records[0], "a row with newlines inside quotes is longer than 1 MiB");
+    }
+    if (step == Step::kTwoReadings) {
+      return Refuse(records[0],
+                    "a quote that opens here encloses lines that look like rows. Give "
+                    "--quote none if they are rows, or --quote double if they are text");
     }
     if (step == Step::kFarQuote) {
       NJ_RETURN_IF_ERROR(CheckQuoteIsStray(records[0]));

@@ -48,11 +48,19 @@ class RecordScanner {
   }
 
  private:
-  enum class Step { kRecord, kNoRecord, kNeedsLine, kNeedsLookahead, kFarQuote, kOverlong };
+  enum class Step {
+    kRecord,
+    kNoRecord,
+    kNeedsLine,
+    kNeedsLookahead,
+    kFarQuote,
+    kOverlong,
+    kTwoReadings
+  };
 
   explicit RecordScanner(const pb::Piece& piece);
 
-  absl::Status ReadLayout(const pb::InputSpec& spec, Labels labels);
+  absl::Status ReadLayout(const pb::InputSpec& spec, const pb::Dialect& dialect, Labels labels);
   absl::Status SeekInArchive(const pb::Piece& piece);
   absl::StatusOr<size_t> NextBefore(uint64_t end, std::span<Record> records);
   absl::Status MoveTo(uint64_t offset);
@@ -61,7 +69,7 @@ class RecordScanner {
   absl::Status DiscardLine();
   absl::Status DiscardOverlongLine(const Record& line);
   absl::Status CheckQuoteIsStray(const Record& line);
-  absl::Status RefuseOverlong(const Record& line, const char* what) const;
+  absl::Status Refuse(const Record& line, const char* what) const;
   Step TakeRecord(Record& record);
   Step ExtendRecord(Record& record);
   bool HasQuoteBefore(size_t end);

@@ -24,9 +24,6 @@ class SplitReader::Impl {
  public:
   Impl(pb::InputSpec spec, pb::Split split, Labels labels)
       : spec_(std::move(spec)), split_(std::move(split)), labels_(labels) {
-    if (spec_.columns().empty()) {
-      for (const std::string& name : FixedColumns(spec_.format())) spec_.add_columns(name);
-    }
     parser_ = spec_.format() == pb::InputSpec::LIBSVM ? MakeLibsvmParser(spec_, labels)
                                                       : MakeTableParser(spec_);
   }

@@ -3,12 +3,14 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "blob/parallel.h"
 #include "input/decompress.h"
 #include "input/listing.h"
 #include "input/parser.h"
 #include "input/planner.h"
+#include "input/schema.h"
 
 namespace nightjar {
 namespace {
@@ -16,6 +18,7 @@ namespace {
 constexpr uint64_t kSamplePlaces = 32;
 constexpr uint64_t kSampleBytes = 32 << 10;
 constexpr uint64_t kShallowBytes = kSamplePlaces * kSampleBytes;
+constexpr size_t kEnoughRecords = 8 * kSamplePlaces;
 
 struct Sampling {
   Labels labels;
@@ -28,23 +31,13 @@ struct Sample {
   uint64_t text_bytes = 0;
 };
 
-// Takes the columns from the first file that has any.
-absl::Status FindColumns(Labels labels, InputSurvey& survey) {
-  pb::InputSpec& spec = survey.spec;
-  if (!spec.columns().empty()) return absl::OkStatus();
-  std::vector<std::string> columns = FixedColumns(spec.format());
-  for (const BlobInfo& file : survey.files) {
-    if (spec.format() != pb::InputSpec::CSV || !columns.empty()) break;
-    NJ_ASSIGN_OR_RETURN(const auto scanner,
-                        RecordScanner::Open(spec, labels, WholeFiles({&file, 1}).pieces(0)));
-    columns = scanner->layout().columns;
-  }
-  spec.mutable_columns()->Assign(columns.begin(), columns.end());
-  return absl::OkStatus();
-}
+struct Place {
+  pb::Piece piece;
+  uint64_t text_bytes = 0;
+};
 
-absl::StatusOr<Sample> ReadSample(const InputSurvey& survey, Sampling sampling, size_t index,
-                                  uint64_t begin) {
+absl::StatusOr<Place> CutPlace(const InputSurvey& survey, Sampling sampling, size_t index,
+                               uint64_t begin) {
   const uint64_t bytes = sampling.bytes;
   const BlobInfo& file = survey.files[index];
   FileText text = survey.texts[index];
@@ -55,34 +48,69 @@ absl::StatusOr<Sample> ReadSample(const InputSurvey& survey, Sampling sampling, 
     begin = begin / kSampleBytes % kSamplePlaces * kSampleBytes;
   }
   begin = std::min(begin, text.bytes - std::min(text.bytes, bytes));
-  pb::Split split;
-  *split.add_pieces() = text.Cut(file, begin, begin + bytes);
-  SplitReader reader(survey.spec, std::move(split), sampling.labels);
-  Sample sample{.text_bytes = std::min(bytes, text.bytes - begin)};
-  NJ_RETURN_IF_ERROR(reader.Read(bytes, sample.rows).status());
-  return sample;
+  return Place{text.Cut(file, begin, begin + bytes), std::min(bytes, text.bytes - begin)};
 }
 
 // Evenly spaced, from the very start to the very end. Small input is sampled whole.
-absl::StatusOr<std::vector<Sample>> ReadSamples(const InputSurvey& survey, Sampling sampling) {
+absl::StatusOr<std::vector<Place>> ChoosePlaces(const InputSurvey& survey, Sampling sampling) {
   const uint64_t total = survey.text_bytes();
   sampling.bytes = std::clamp<uint64_t>(total / kSamplePlaces, 1, sampling.bytes);
-  std::vector<std::pair<size_t, uint64_t>> places;
+  std::vector<std::pair<size_t, uint64_t>> starts;
   size_t file = 0;
   uint64_t file_begin = 0;
   for (uint64_t place = 0; place < kSamplePlaces; ++place) {
     const uint64_t offset = place + 1 == kSamplePlaces ? total - 1 : total * place / kSamplePlaces;
     while (offset >= file_begin + survey.texts[file].bytes)
       file_begin += survey.texts[file++].bytes;
-    places.emplace_back(file, offset - file_begin);
+    starts.emplace_back(file, offset - file_begin);
   }
-  std::vector<Sample> samples(places.size());
+  std::vector<Place> places(starts.size());
   NJ_RETURN_IF_ERROR(ForEachInParallel(places.size(), [&](size_t index) -> absl::Status {
-    NJ_ASSIGN_OR_RETURN(samples[index],
-                        ReadSample(survey, sampling, places[index].first, places[index].second));
+    NJ_ASSIGN_OR_RETURN(places[index],
+                        CutPlace(survey, sampling, starts[index].first, starts[index].second));
     return absl::OkStatus();
   }));
+  return places;
+}
+
+absl::StatusOr<std::vector<Sample>> ReadSamples(const InputSurvey& survey, Sampling sampling) {
+  NJ_ASSIGN_OR_RETURN(const std::vector<Place> places, ChoosePlaces(survey, sampling));
+  std::vector<Sample> samples(places.size());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(places.size(), [&](size_t index) {
+    pb::Split split;
+    *split.add_pieces() = places[index].piece;
+    samples[index].text_bytes = places[index].text_bytes;
+    SplitReader reader(survey.spec, std::move(split), sampling.labels);
+    return reader.Read(sampling.bytes, samples[index].rows).status();
+  }));
   return samples;
+}
+
+// Samples the text of the values, and settles how it is quoted on the way.
+absl::StatusOr<TextSample> SampleText(Labels labels, InputSurvey& survey) {
+  const uint64_t total = survey.text_bytes();
+  // Long rows need larger samples.
+  for (uint64_t bytes = kSampleBytes;; bytes *= 8) {
+    const bool whole = total <= bytes * kSamplePlaces && survey.files.size() <= kSamplePlaces;
+    pb::Split split;
+    if (whole) {
+      split = WholeFiles(survey.files);
+    } else {
+      NJ_ASSIGN_OR_RETURN(const auto places, ChoosePlaces(survey, {labels, bytes, kShallowBytes}));
+      // Places in a deep archive may coincide, and a value would then seem to repeat.
+      std::set<std::pair<std::string, uint64_t>> taken;
+      for (const Place& place : places) {
+        if (!taken.emplace(place.piece.url(), place.piece.begin()).second) continue;
+        *split.add_pieces() = place.piece;
+      }
+    }
+    NJ_ASSIGN_OR_RETURN(TextSample sample, SampleAndChooseQuote(split, labels, survey.spec));
+    if (whole || sample.labels.size() + sample.damaged >= kEnoughRecords ||
+        bytes * kSamplePlaces >= total || bytes * 8 > kMaxLineBytes / 8) {
+      sample.share = std::min(1.0, static_cast<double>(sample.bytes) / static_cast<double>(total));
+      return sample;
+    }
+  }
 }
 
 template <typename T>
@@ -99,6 +127,7 @@ void Append(const Rows& from, Rows& to) {
   Append(from.features, to.features);
   Append(from.values, to.values);
   to.skipped += from.skipped;
+  to.skipped_clicks += from.skipped_clicks;
 }
 
 double SquaredDeviations(const std::vector<float>& labels) {
@@ -118,7 +147,6 @@ bool IsSortedByLabel(const std::vector<Sample>& samples, const Rows& all) {
 }
 
 absl::Status SampleRows(Labels labels, uint64_t depth, InputSurvey& survey) {
-  constexpr size_t kEnoughRecords = 8 * kSamplePlaces;
   std::vector<Sample> samples;
   double sampled_bytes = 0;
   // Long rows need larger samples.
@@ -180,14 +208,21 @@ uint64_t InputSurvey::text_bytes() const {
 }
 
 absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
-                                        const pb::InputSpec& spec, Labels labels) {
+                                        const pb::InputSpec& spec, Labels labels,
+                                        const SchemaHints& hints) {
   InputSurvey survey{.spec = spec};
   const Repeats repeats = labels == Labels::kRequired ? Repeats::kRefused : Repeats::kAllowed;
   NJ_ASSIGN_OR_RETURN(survey.files, ListInput(paths, repeats));
   for (const BlobInfo& file : survey.files) survey.bytes += file.size;
-  NJ_RETURN_IF_ERROR(FindColumns(labels, survey));
+  const bool held_out = !spec.columns().empty();
+  survey.spec.mutable_dialect()->set_held_out(held_out);
+  if (!held_out) NJ_RETURN_IF_ERROR(FindColumns(survey.files, hints, survey.spec));
   if (survey.files.empty()) return survey;
   NJ_ASSIGN_OR_RETURN(survey.texts, MeasureTexts(survey.files));
+  NJ_ASSIGN_OR_RETURN(const TextSample text, SampleText(labels, survey));
+  if (!held_out) NJ_RETURN_IF_ERROR(ChooseEncodings(text, hints, survey.spec));
+  if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(ResolveLabels(text, survey.spec));
+  survey.columns = ProfileColumns(text, survey.spec);
   NJ_RETURN_IF_ERROR(SampleRows(labels, kShallowBytes, survey));
   if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(LookIntoUniformArchives(survey));
   if (survey.sample.size() == 0) NJ_RETURN_IF_ERROR(ReadFirstRows(labels, survey));

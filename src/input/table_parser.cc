@@ -4,8 +4,9 @@
 
 #include <algorithm>
 
-#include "input/feature_hash.h"
+#include "input/column_encoder.h"
 #include "input/field_kernels.h"
+#include "input/labels.h"
 #include "input/quoting.h"
 #include "input/values.h"
 
@@ -20,9 +21,12 @@ void ForEachRow(RowMask rows, Visit visit) {
 class TableParser : public Parser {
  public:
   explicit TableParser(const pb::InputSpec& spec)
-      : ratings_(spec.format() == pb::InputSpec::RATINGS) {
-    for (const std::string& name : spec.columns()) {
-      columns_.push_back({name, ColumnSeed(name), IsNumericColumn(spec, columns_.size())});
+      : ratings_(spec.format() == pb::InputSpec::RATINGS),
+        weighted_(!spec.weight().empty() || !spec.trials().empty()),
+        clicks_(spec),
+        encoders_(MakeEncoders(spec)) {
+    for (size_t column = 0; column < encoders_.size(); ++column) {
+      if (encoders_[column].type() == pb::ColumnEncoding::LIST) lists_.push_back(column);
     }
   }
 
@@ -30,39 +34,42 @@ class TableParser : public Parser {
              std::vector<Rejection>& rejections) override {
     count_ = records.size();
     rejected_ = 0;
-    SplitFields(records, layout);
+    SplitFields(records, layout, rows);
     unsplit_ = rejected_;
     const size_t first = rows.size();
+    const bool weighted = weighted_ && layout.label;
     rows.labels.resize(first + count_);
-    if (layout.label_field) {
-      ParseLabels(*layout.label_field, &rows.labels[first]);
-    } else {
+    if (weighted) rows.weights.resize(first + count_, 1);
+    if (!layout.label) {
       RejectOtherHeaders(layout);
+    } else if (ratings_) {
+      ParseRatings(*layout.label, &rows.labels[first]);
+    } else if (layout.trials) {
+      ParseCounts(layout, &rows.labels[first], &rows.weights[first]);
+    } else {
+      ParseClicks(*layout.label, &rows.labels[first]);
     }
-    if (layout.weight_field) {
-      rows.weights.resize(first + count_, 1);
-      ParseWeights(*layout.weight_field, &rows.weights[first]);
-    }
-    rows.columns.resize(columns_.size());
-    for (size_t column = 0; column < columns_.size(); ++column) {
-      HashColumn(columns_[column], layout.column_fields[column], rows.columns[column]);
+    if (layout.weight) ParseWeights(*layout.weight, &rows.weights[first]);
+    rows.columns.resize(encoders_.size());
+    for (size_t column = 0; column < encoders_.size(); ++column) {
+      EncodeColumn(encoders_[column], layout.columns[column], rows.columns[column]);
     }
     if (ratings_) RequireIds(layout);
+    if (!lists_.empty()) AppendItems(layout, rows);
     if (rejected_ == 0) return;
-    RemoveRejected(rows.labels);
-    if (layout.weight_field) RemoveRejected(rows.weights);
-    for (std::vector<Feature>& features : rows.columns) RemoveRejected(features);
     ForEachRow(rejected_, [&](size_t row) {
+      rows.skipped_clicks += !ratings_ && rows.labels[first + row] > 0 ? 1 : 0;
       rejections.push_back({row, std::move(reasons_[row]), IsOtherHeader(row, layout)});
     });
+    RemoveRejected(rows.labels);
+    if (weighted) RemoveRejected(rows.weights);
+    for (std::vector<Feature>& features : rows.columns) RemoveRejected(features);
   }
 
  private:
-  struct Column {
-    std::string name;
-    uint64_t seed;
-    bool numeric;
-  };
+  std::string_view Text(size_t row, const ValueSource& source) const {
+    return source.field ? table_.field(row, *source.field) : source.constant;
+  }
 
   RowMask sound() const { return ~RowMask{0} >> (64 - count_) & ~rejected_; }
 
@@ -71,18 +78,32 @@ class TableParser : public Parser {
     rejected_ |= RowMask{1} << row;
   }
 
-  void SplitFields(std::span<const Record> records, const FileLayout& layout) {
+  void SplitFields(std::span<const Record> records, const FileLayout& layout, Rows& rows) {
+    const Syntax& syntax = layout.syntax;
     const size_t stride = layout.fields + FieldTable::kSpareBounds;
     bounds_.resize(std::max(bounds_.size(), count_ * stride));
     table_ = {records[0].data, bounds_.data(), stride};
-    const FoundFields found = layout.separator.size() == 1
-                                  ? FindFields(records, layout.separator[0], layout.fields,
-                                               layout.allows_more_fields, table_)
-                                  : FoundFields{.irregular = sound()};
+    const std::string_view text(records[0].data, records.back().data + records.back().size);
+    const bool backslashes = text.find('\\') != kNone;
+    respelt_ = backslashes || text.find('.') != kNone;
+    FoundFields found = syntax.separator.size() == 1
+                            ? FindFields(records, syntax.separator[0], layout.fields,
+                                         layout.allows_more_fields, table_)
+                            : FoundFields{.irregular = sound()};
+    // The kernel knows only of doubled quotes.
+    if (!syntax.has_quotes()) found.irregular |= found.quoted;
+    for (size_t row = 0; backslashes && syntax.has_backslashes() && row < count_; ++row) {
+      found.irregular |= RowMask{records[row].text().find('\\') != kNone} << row;
+    }
+    found.quoted &= ~found.irregular;
     ForEachRow(found.quoted, [&](size_t row) { DropQuotes({table_.row(row), layout.fields + 1}); });
     ForEachRow(found.irregular, [&](size_t row) {
-      std::string fault = SplitIrregular(records[row], layout, table_.row(row));
+      size_t fields = 0;
+      std::string fault = SplitIrregular(records[row], layout, table_.row(row), fields);
       if (fault.empty()) return;
+      if (!ratings_ && layout.label && (!layout.label->field || *layout.label->field < fields)) {
+        rows.skipped_clicks += clicks_.Read(Text(row, *layout.label)) > 0 ? 1 : 0;
+      }
       Reject(row, std::move(fault));
       std::fill_n(table_.row(row), layout.fields + 1, 0);  // Keeps the kernel's loads in bounds.
     });
@@ -100,24 +121,23 @@ class TableParser : public Parser {
   }
 
   // Rewrites the record in place as bare values, one byte apart. Returns what is wrong, if any.
-  std::string SplitIrregular(const Record& record, const FileLayout& layout,
-                             uint32_t* bounds) const {
+  std::string SplitIrregular(const Record& record, const FileLayout& layout, uint32_t* bounds,
+                             size_t& fields) const {
     if (record.size == 0) return kOverlongLine;
     if (record.text().find('\0') != std::string_view::npos) return "the line holds NUL bytes";
     char* out = record.data;
-    size_t fields = 0;
     bounds[0] = out - table_.text;
-    const FieldsEnd end = VisitFields(record.text(), layout.separator, [&](Field field) {
+    const FieldsEnd end = VisitFields(record.text(), layout.syntax, [&](Field field) {
       if (++fields > layout.fields) return;
       out = field.CopyValue(out) + 1;
       bounds[fields] = out - table_.text;
     });
     if (layout.allows_more_fields && fields >= layout.fields) return {};
-    if (end.kind == FieldsEnd::kInsideQuotes) return "a quote is not closed";
-    if (end.kind == FieldsEnd::kStrayText) return "text follows a closing quote";
+    if (end.kind == FieldsEnd::kInsideQuotes) return "a quote is not closed (see --quote)";
+    if (end.kind == FieldsEnd::kStrayText) return "text follows a closing quote (see --quote)";
     if (fields == layout.fields) return {};
     return absl::StrCat("expected ", layout.fields, " fields separated by ",
-                        Excerpt(layout.separator), ", found ", fields);
+                        Excerpt(layout.syntax.separator), ", found ", fields);
   }
 
   // Whether the row names columns, but not as the file's header does. A row with a bad label need
@@ -131,8 +151,8 @@ class TableParser : public Parser {
       }
       return false;
     };
-    const bool is_header = layout.label_field
-                               ? is_named(names[*layout.label_field]) &&
+    const bool is_header = layout.label && layout.label->field
+                               ? is_named(names[*layout.label->field]) &&
                                      std::ranges::count_if(names,
                                                            [&](const std::string& name) {
                                                              return !name.empty() && is_named(name);
@@ -150,61 +170,111 @@ class TableParser : public Parser {
     });
   }
 
-  void ParseLabels(uint32_t field, float* labels) {
+  void ParseClicks(const ValueSource& source, float* labels) {
     ForEachRow(sound(), [&](size_t row) {
-      const std::string_view text = table_.field(row, field);
-      if (ratings_) {
-        ParseRating(row, text, labels[row]);
-      } else if (const std::optional<float> click = ParseClick(text)) {
-        labels[row] = *click;
-      } else {
-        Reject(row, BadClick(text));
+      const std::string_view text = Text(row, source);
+      const std::optional<float> click = clicks_.Read(text);
+      labels[row] = click.value_or(0);
+      if (!click) Reject(row, clicks_.Fault(text));
+    });
+  }
+
+  // A row that sums several trials has their click rate as its label, and weighs as much as they.
+  void ParseCounts(const FileLayout& layout, float* labels, float* weights) {
+    ParseWeights(*layout.trials, weights);
+    ForEachRow(~RowMask{0} >> (64 - count_) & ~unsplit_, [&](size_t row) {
+      const std::string_view text = Text(row, *layout.label);
+      const std::optional<float> rate = clicks_.ReadRate(text, weights[row]);
+      labels[row] = rate.value_or(ParseNumber(text, kMaxRowWeight) > 0 ? 1 : 0);
+      if (!rate) {
+        Reject(row, absl::StrCat("the label ", Excerpt(text), " is not a number of clicks out of ",
+                                 weights[row], " trials"));
       }
     });
   }
 
-  void ParseRating(size_t row, std::string_view text, float& label) {
-    const std::optional<double> rating = ParseNumber(text, kMaxRating);
-    label = static_cast<float>(rating.value_or(0));
-    if (!rating) Reject(row, BadNumber("the rating", text, kMaxRating));
+  void ParseRatings(const ValueSource& source, float* labels) {
+    ForEachRow(sound(), [&](size_t row) {
+      const std::string_view text = table_.field(row, *source.field);
+      const std::optional<double> rating = ParseNumber(text, kMaxRating);
+      labels[row] = static_cast<float>(rating.value_or(0));
+      if (!rating) Reject(row, BadNumber("the rating", text, kMaxRating));
+    });
   }
 
   void RequireIds(const FileLayout& layout) {
-    for (const uint32_t field : layout.column_fields) {
+    for (const ValueSource& source : layout.columns) {
+      const uint32_t field = *source.field;
       for (size_t row = 0; row < count_; ++row) {
         if (table_.field(row, field).empty()) Reject(row, "the user or the item is empty");
       }
     }
   }
 
-  void ParseWeights(uint32_t field, float* weights) {
+  // Multiplies `weights` by the column.
+  void ParseWeights(const ValueSource& source, float* weights) {
     ForEachRow(sound(), [&](size_t row) {
-      const std::string_view text = table_.field(row, field);
+      const std::string_view text = Text(row, source);
       const std::optional<double> weight = ParseNumber(text, kMaxRowWeight);
-      weights[row] = static_cast<float>(weight.value_or(0));
+      weights[row] *= static_cast<float>(weight.value_or(0));
       if (!weight) Reject(row, BadNumber("the weight", text, kMaxRowWeight));
-      if (weights[row] < 0) Reject(row, "the weight " + Excerpt(text) + " is negative");
+      if (weight && *weight < 0) Reject(row, "the weight " + Excerpt(text) + " is negative");
     });
   }
 
-  void HashColumn(const Column& column, uint32_t field, std::vector<Feature>& out) {
-    // NOLINTNEXTLINE(*-member-init): the kernel fills it.
+  // The kernels give what the encoder would, for the common values of the common types.
+  void EncodeColumn(const ColumnEncoder& encoder, const ValueSource& source,
+                    std::vector<Feature>& out) {
+    if (!source.field) {
+      const std::optional<Feature> feature = encoder.Encode(source.constant);
+      out.insert(out.end(), count_, feature.value_or(0));
+      if (feature) return;
+      ForEachRow(sound(), [&](size_t row) { Reject(row, encoder.Fault(source.constant)); });
+      return;
+    }
+    const uint32_t field = *source.field;
+    const uint64_t seed = encoder.seed();
+    // NOLINTNEXTLINE(*-member-init): every sound row's is filled in.
     alignas(64) std::array<Feature, kBatchRecords> features;
-    const RowMask left =
-        HashShortFields(table_, field, count_, column.seed, column.numeric, features.data());
-    ForEachRow(left & ~rejected_, [&](size_t row) {
+    const auto encode = [&](size_t row) {
       const std::string_view text = table_.field(row, field);
-      if (!column.numeric) {
-        features[row] = HashText(column.seed, text);
-      } else if (const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber)) {
-        features[row] = HashNumber(column.seed, *number);
-      } else if (IsMissingNumber(text)) {
-        features[row] = HashText(column.seed, "");
-      } else {
-        Reject(row, BadNumber("in column " + column.name + ",", text, kMaxBucketedNumber));
-      }
-    });
+      const std::optional<Feature> feature = encoder.Encode(text);
+      features[row] = feature.value_or(0);
+      if (!feature) Reject(row, encoder.Fault(text));
+    };
+    if (encoder.type() == pb::ColumnEncoding::CATEGORY) {
+      const RowMask left = HashShortTexts(table_, field, count_, seed, respelt_, features.data());
+      ForEachRow(left & ~rejected_, [&](size_t row) {
+        const std::string_view text = table_.field(row, field);
+        features[row] = respelt_ ? encoder.EncodeCategory(text) : HashText(seed, text);
+      });
+      encoder.MergeEmpty(std::span(features).first(count_));
+    } else if (encoder.type() == pb::ColumnEncoding::NUMBER) {
+      const RowMask left =
+          HashShortIntegers(table_, field, count_, seed, encoder.cuts(), features.data());
+      ForEachRow(left & ~rejected_, encode);
+    } else {
+      features.fill(0);
+      std::optional<size_t> last;  // Neighbours often share a timestamp.
+      ForEachRow(sound(), [&](size_t row) {
+        if (last && table_.field(row, field) == table_.field(*last, field)) {
+          features[row] = features[*last];
+          return;
+        }
+        encode(row);
+        if ((rejected_ >> row & 1) == 0) last = row;
+      });
+    }
     out.insert(out.end(), features.begin(), features.begin() + count_);
+  }
+
+  void AppendItems(const FileLayout& layout, Rows& rows) const {
+    ForEachRow(sound(), [&](size_t row) {
+      for (const size_t column : lists_) {
+        encoders_[column].AppendItems(Text(row, layout.columns[column]), rows);
+      }
+      rows.row_ends.push_back(rows.features.size());
+    });
   }
 
   template <typename T>
@@ -218,12 +288,16 @@ class TableParser : public Parser {
   }
 
   bool ratings_;
-  std::vector<Column> columns_;
+  bool weighted_;
+  ClickReader clicks_;
+  std::vector<ColumnEncoder> encoders_;
+  std::vector<size_t> lists_;  // The columns that hold several values.
 
   // The batch in hand.
   size_t count_ = 0;
   std::vector<uint32_t> bounds_;
   FieldTable table_{};
+  bool respelt_ = false;  // It holds a point or a backslash.
   RowMask rejected_ = 0;
   RowMask unsplit_ = 0;  // Rejected before their fields were known.
   std::array<std::string, kBatchRecords> reasons_;

@@ -8,6 +8,7 @@
 #include <optional>
 #include <random>
 
+#include "input/file_layout.h"
 #include "input/planner.h"
 
 namespace nightjar {
@@ -88,6 +89,13 @@ inline pb::InputSpec SpecOf(pb::InputSpec::Format format) {
     spec.add_columns("a");
     spec.add_columns("n");
     spec.add_numeric("n");
+  }
+  for (const std::string& name : FixedColumns(format)) spec.add_columns(name);
+  for (const std::string& name : spec.columns()) {
+    pb::ColumnEncoding& encoding = *spec.add_encodings();
+    encoding.set_source(name);
+    encoding.set_declared(true);
+    if (name == "n" || name[0] == 'I') encoding.set_type(pb::ColumnEncoding::NUMBER);
   }
   return spec;
 }

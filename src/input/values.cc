@@ -4,9 +4,13 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <fast_float/fast_float.h>
+#include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
+#include <array>
+#include <charconv>
 #include <cmath>
+#include <functional>
 
 namespace nightjar {
 namespace {
@@ -48,26 +52,45 @@ std::optional<double> ParseNumber(std::string_view text, double limit) {
   return value;
 }
 
-std::optional<float> ParseRareClick(std::string_view text) {
-  if (EqualsLowercase(text, "false")) return 0;
-  if (EqualsLowercase(text, "true")) return 1;
-  const std::optional<double> number = ParseNumber(text, 1);
-  if (!number || *number != std::trunc(*number)) return std::nullopt;
-  return *number > 0 ? 1 : 0;
+bool IsMissingNumber(std::string_view text) {
+  constexpr std::array<std::string_view, 9> kSpellings{"na",  "n/a",  "#n/a", "<na>", "nan",
+                                                       "nat", "none", "null", "?"};
+  return text.empty() || IsNullMarker(text) ||
+         std::ranges::any_of(kSpellings, std::bind_front(EqualsLowercase, text));
 }
 
-bool IsMissingNumber(std::string_view text) {
-  return text.empty() || text == "NA" || text == "\\N" || EqualsLowercase(text, "null");
+std::optional<bool> ParseTruth(std::string_view text) {
+  if (EqualsLowercase(text, "true")) return true;
+  if (EqualsLowercase(text, "false")) return false;
+  return std::nullopt;
+}
+
+std::string_view AsWholeNumber(std::string_view text, std::span<char, 24> buffer) {
+  const size_t first = text.starts_with('-') ? 1 : 0;
+  size_t point = first;
+  while (point < text.size() && absl::ascii_isdigit(text[point])) ++point;
+  if (point == first || point + 1 >= text.size() || text[point] != '.') return text;
+  if (text[first] == '0' && point > first + 1) return text;
+  if (text.find_first_not_of('0', point + 1) == std::string_view::npos) {
+    return text[first] == '0' ? "0" : text.substr(0, point);
+  }
+  // Java writes doubles from ten million on with an exponent. Up to 2^53 they are exact.
+  if (point > first + 1 || text.find_first_of("eE", point) == std::string_view::npos) return text;
+  const std::optional<double> number = ParseNumber(text, 0x1p53);
+  if (!number || *number != std::trunc(*number)) return text;
+  char* const out = buffer.data();
+  return {out, std::to_chars(out, out + buffer.size(), static_cast<int64_t>(*number)).ptr};
 }
 
 std::string Excerpt(std::string_view text) {
   constexpr size_t kMaxBytes = 60;
-  return absl::StrCat("'", absl::CHexEscape(std::string(text.substr(0, kMaxBytes))),
-                      text.size() > kMaxBytes ? "...'" : "'");
-}
-
-std::string BadClick(std::string_view text) {
-  return "the label " + Excerpt(text) + " is not 0, 1 or -1";
+  size_t size = std::min(text.size(), kMaxBytes);
+  while (size > 0 && size < text.size() && (text[size] & 0xc0) == 0x80) --size;  // Mid-character.
+  const std::string shown(text.substr(0, size));
+  // Messages travel in protocol buffers, whose strings must be UTF-8.
+  const bool utf8 = google::protobuf::internal::IsStructurallyValidUTF8(shown);
+  return absl::StrCat("'", utf8 ? absl::Utf8SafeCHexEscape(shown) : absl::CHexEscape(shown),
+                      size < text.size() ? "...'" : "'");
 }
 
 std::string BadNumber(const std::string& subject, std::string_view text, double limit) {

@@ -1,7 +1,8 @@
-// Labels and numbers, as every format spells them. Each function gives nothing for damage.
+// Numbers and absent values, as every format spells them. Each function gives nothing for damage.
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,22 +18,21 @@ inline constexpr double kMaxBucketedNumber = 1e20;
 // thousands separator.
 std::optional<double> ParseNumber(std::string_view text, double limit);
 
-std::optional<float> ParseRareClick(std::string_view text);
-
-// 1 for a click and 0 for none, from 0/1, -1/+1 or false/true.
-inline std::optional<float> ParseClick(std::string_view text) {
-  if (text.size() == 1 && (text[0] | 1) == '1') return text[0] & 1;
-  if (text == "-1") return 0;
-  if (text == "+1") return 1;
-  return ParseRareClick(text);
-}
-
-// How databases and R write an absent number.
+// How databases, R, Python and spreadsheets write an absent number.
 bool IsMissingNumber(std::string_view text);
+
+// How Hive and Snowflake write an absent value of any type.
+inline bool IsNullMarker(std::string_view text) { return text == "\\N" || text == "\\\\N"; }
+
+// From true or false in any case.
+std::optional<bool> ParseTruth(std::string_view text);
+
+// The digits of a whole number that was written as a float, such as 7.0 or 1.2345678E7. Any other
+// text is returned as it is. The result may lie in `buffer`.
+std::string_view AsWholeNumber(std::string_view text, std::span<char, 24> buffer);
 
 // For messages: short, printable and in quotes.
 std::string Excerpt(std::string_view text);
-std::string BadClick(std::string_view text);
 std::string BadNumber(const std::string& subject, std::string_view text, double limit);
 
 }  // namespace nightjar

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "blob/blob.h"
+#include "protocol/schema_upgrade.h"
 
 namespace nightjar {
 namespace {
@@ -45,6 +46,9 @@ absl::Status CheckIndex(const pb::ModelIndex& index) {
     if (part.shard() != shard++ || !IsPlainPartName(part.name())) {
       return absl::DataLossError("it lists a part wrongly");
     }
+  }
+  if (job.input().encodings_size() != job.input().columns_size()) {
+    return absl::DataLossError("it does not list one encoding for each column");
   }
   for (const pb::MatrixSpec& matrix : job.matrices()) {
     for (const uint32_t column : matrix.columns()) {
@@ -100,6 +104,7 @@ absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view 
   const auto parsed =
       google::protobuf::util::JsonStringToMessage(model.dump(), &manifest.index, options);
   if (!parsed.ok()) return damaged(parsed.message().as_string());
+  if (version == 1) UpgradeInputSpec(*manifest.index.mutable_job()->mutable_input());
   if (const absl::Status sound = CheckIndex(manifest.index); !sound.ok()) {
     return damaged(sound.message());
   }

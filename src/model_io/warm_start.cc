@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 
+#include "input/column_encoder.h"
 #include "model_io/manifest.h"
 #include "model_io/part_file.h"
 #include "model_io/row_importer.h"
@@ -33,11 +34,6 @@ std::string DescribeShape(const pb::MatrixSpec& matrix) {
                       absl::AsciiStrToLower(pb::MatrixSpec::Rule_Name(matrix.rule())));
 }
 
-std::string DescribeColumn(const pb::JobSpec& job, const std::string& name, int matrix) {
-  const bool numeric = std::ranges::count(job.input().numeric(), name) > 0;
-  return absl::StrCat(numeric ? "numeric, " : "", "in matrix ", matrix);
-}
-
 absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
   const auto same = [&](const std::string& what, const auto& there, const auto& here) {
     if (there == here) return absl::OkStatus();
@@ -45,8 +41,9 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
                                                    " is ", there, " there, but ", here, " here"));
   };
   NJ_RETURN_IF_ERROR(same("the model", DescribeKind(old), DescribeKind(job)));
-  // Without columns, a feature's matrix depends on how many there are.
-  if (job.matrices_size() < old.matrices_size() || job.input().format() == pb::InputSpec::LIBSVM) {
+  // The matrix of a libsvm feature or of a list's item depends on how many there are.
+  if (job.matrices_size() < old.matrices_size() || job.input().format() == pb::InputSpec::LIBSVM ||
+      HasLists(old.input())) {
     NJ_RETURN_IF_ERROR(same("the number of matrices", old.matrices_size(), job.matrices_size()));
   }
   for (int i = 0; i < old.matrices_size(); ++i) {
@@ -58,8 +55,7 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
   const auto now = MatrixOfEachColumn(job);
   for (const std::string& name : job.input().columns()) {
     if (!before.contains(name) || !now.contains(name)) continue;
-    NJ_RETURN_IF_ERROR(same("column " + name, DescribeColumn(old, name, before.at(name)),
-                            DescribeColumn(job, name, now.at(name))));
+    NJ_RETURN_IF_ERROR(same("the matrix of column " + name, before.at(name), now.at(name)));
   }
   return absl::OkStatus();
 }

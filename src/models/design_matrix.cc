@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/vectorize.h"
+#include "input/column_encoder.h"
 #include "models/distinct.h"
 #include "models/value_scales.h"
 
@@ -211,15 +212,72 @@ class ListedFeatures : public DesignMatrix {
   std::vector<uint32_t> place_of_id_;
 };
 
-}  // namespace
-
-std::unique_ptr<DesignMatrix> DesignMatrix::Create(const pb::JobSpec& job) {
-  if (job.input().format() == pb::InputSpec::LIBSVM) return std::make_unique<ListedFeatures>(job);
+std::unique_ptr<DesignMatrix> MakeColumns(const pb::JobSpec& job) {
   const bool short_keys = std::ranges::all_of(job.matrices(), [](const pb::MatrixSpec& matrix) {
     return matrix.rows() > 0 && matrix.rows() <= UINT32_MAX;
   });
   if (short_keys) return std::make_unique<OneHotColumns<uint32_t>>(job);
   return std::make_unique<OneHotColumns<Key>>(job);
+}
+
+}  // namespace
+
+// Input with list columns: the places of the columns, and then those of the lists' items.
+class ColumnsAndLists : public DesignMatrix {
+ public:
+  explicit ColumnsAndLists(const pb::JobSpec& job)
+      : columns_(MakeColumns(job)), items_(std::make_unique<ListedFeatures>(job)) {
+    rounds_ = 2;
+  }
+
+  void Clear() override {
+    columns_->Clear();
+    items_->Clear();
+  }
+
+  void Add(const Rows& rows) override {
+    columns_->Add(rows);
+    items_->Add(rows);
+  }
+
+  void Multiply(std::span<const float> per_place, std::span<float> per_row) const override {
+    columns_->Multiply(per_place, per_row);
+    items_->Multiply(per_place.subspan(first_item()), per_row);
+  }
+
+  void MultiplyTransposed(std::span<const float> per_row,
+                          std::span<float> per_place) const override {
+    columns_->MultiplyTransposed(per_row, per_place);
+    items_->MultiplyTransposed(per_row, per_place.subspan(first_item()));
+  }
+
+  void Count(std::span<int64_t> per_place) const override {
+    columns_->Count(per_place);
+    items_->Count(per_place.subspan(first_item()));
+  }
+
+  std::vector<size_t> GroupingPlaces() const override { return columns_->GroupingPlaces(); }
+
+ private:
+  size_t first_item() const { return columns_->keys_.size(); }
+
+  void AssignPlaces() override {
+    columns_->AssignPlaces();
+    items_->AssignPlaces();
+    keys_ = columns_->keys_;
+    keys_.insert(keys_.end(), items_->keys_.begin(), items_->keys_.end());
+    matrix_ends_ = columns_->matrix_ends_;
+    for (const size_t end : items_->matrix_ends_) matrix_ends_.push_back(first_item() + end);
+  }
+
+  std::unique_ptr<DesignMatrix> columns_;
+  std::unique_ptr<DesignMatrix> items_;
+};
+
+std::unique_ptr<DesignMatrix> DesignMatrix::Create(const pb::JobSpec& job) {
+  if (job.input().format() == pb::InputSpec::LIBSVM) return std::make_unique<ListedFeatures>(job);
+  if (HasLists(job.input())) return std::make_unique<ColumnsAndLists>(job);
+  return MakeColumns(job);
 }
 
 }  // namespace nightjar

@@ -26,9 +26,10 @@ class DesignMatrix {
     AssignPlaces();
     values.resize(keys_.size());
     std::vector<KeyedValues> parts;
+    const size_t matrices = matrix_ends_.size() / rounds_;
     size_t begin = 0;
     for (const size_t end : matrix_ends_) {
-      parts.push_back({static_cast<MatrixId>(parts.size()), precision,
+      parts.push_back({static_cast<MatrixId>(parts.size() % matrices), precision,
                        std::span(keys_).subspan(begin, end - begin),
                        std::span(values).subspan(begin, end - begin)});
       begin = end;
@@ -54,6 +55,9 @@ class DesignMatrix {
 
   std::vector<Key> keys_;            // By place.
   std::vector<size_t> matrix_ends_;  // Each matrix's places follow those of the one before.
+  size_t rounds_ = 1;                // How many times `matrix_ends_` goes through the matrices.
+
+  friend class ColumnsAndLists;
 };
 
 }  // namespace nightjar

@@ -96,7 +96,12 @@ absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototyp
       return Invalid("matrix ", table.name, " names the column '", name,
                      "', but the input's features are: ", absl::StrJoin(names, ", "));
     }
-    matrix.add_columns(static_cast<uint32_t>(found - names.begin()));
+    // A column that gives two features, as a timestamp does, brings both.
+    const auto& encodings = job.input().encodings();
+    const std::string& source = encodings[static_cast<int>(found - names.begin())].source();
+    for (int column = 0; column < encodings.size(); ++column) {
+      if (encodings[column].source() == source) matrix.add_columns(column);
+    }
   }
   return absl::OkStatus();
 }

@@ -29,9 +29,13 @@ class OrderedScan {
 
   explicit OrderedScan(Labels labels) : labels_(labels) {}
 
-  absl::Status Plan(const pb::JobSpec& job, const std::vector<std::string>& paths) {
+  absl::Status Plan(const pb::JobSpec& job, const ScoredFiles& files) {
     NJ_RETURN_IF_ERROR(CheckPredicts(job));
-    NJ_ASSIGN_OR_RETURN(const InputSurvey survey, SurveyInput(paths, job.input(), labels_));
+    pb::InputSpec spec = job.input();
+    if (!files.reading.field_names().empty()) spec.clear_field_names();
+    if (files.reading.dialect().quote_given()) spec.mutable_dialect()->clear_quote();
+    spec.MergeFrom(files.reading);
+    NJ_ASSIGN_OR_RETURN(const InputSurvey survey, SurveyInput(files.paths, spec, labels_));
     spec_ = survey.spec;
     estimated_rows_ = survey.estimated_rows;
     NJ_ASSIGN_OR_RETURN(splits_, CutSplits(survey, kReaders));
@@ -41,10 +45,10 @@ class OrderedScan {
   // Plans the scan and loads what it needs of the model. Both passes read the same splits, so a
   // file that changes between them is an error.
   absl::StatusOr<std::unique_ptr<Model>> PlanAndLoad(const std::string& url,
-                                                     const std::vector<std::string>& paths) {
+                                                     const ScoredFiles& files) {
     return Model::Load(
         url, [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
-          NJ_RETURN_IF_ERROR(Plan(index.job(), paths));
+          NJ_RETURN_IF_ERROR(Plan(index.job(), files));
           uint64_t model_rows = 0;
           for (const pb::ModelPart& part : index.parts()) model_rows += part.nonzero_rows();
           if (model_rows / kModelRowsPerDataRow <= estimated_rows_) return nullptr;
@@ -144,10 +148,9 @@ absl::Status WritePredictions(const Model& model, OrderedScan& scan, const LineW
 
 }  // namespace
 
-absl::StatusOr<Metrics> EvaluateFiles(const std::string& url,
-                                      const std::vector<std::string>& paths) {
+absl::StatusOr<Metrics> EvaluateFiles(const std::string& url, const ScoredFiles& files) {
   OrderedScan scan(Labels::kRequired);
-  NJ_ASSIGN_OR_RETURN(const auto model, scan.PlanAndLoad(url, paths));
+  NJ_ASSIGN_OR_RETURN(const auto model, scan.PlanAndLoad(url, files));
   pb::EvalSums total;
   NJ_RETURN_IF_ERROR(scan.Run([&](size_t split) -> absl::Status {
     Scorer scorer(*model);
@@ -166,17 +169,16 @@ absl::StatusOr<Metrics> EvaluateFiles(const std::string& url,
   return metrics;
 }
 
-absl::Status PredictFiles(const std::string& url, const std::vector<std::string>& paths,
+absl::Status PredictFiles(const std::string& url, const ScoredFiles& files,
                           const LineWriter& write) {
   OrderedScan scan(Labels::kIgnored);
-  NJ_ASSIGN_OR_RETURN(const auto model, scan.PlanAndLoad(url, paths));
+  NJ_ASSIGN_OR_RETURN(const auto model, scan.PlanAndLoad(url, files));
   return WritePredictions(*model, scan, write);
 }
 
-absl::Status PredictFiles(const Model& model, const std::vector<std::string>& paths,
-                          const LineWriter& write) {
+absl::Status PredictFiles(const Model& model, const ScoredFiles& files, const LineWriter& write) {
   OrderedScan scan(Labels::kIgnored);
-  NJ_RETURN_IF_ERROR(scan.Plan(model.job(), paths));
+  NJ_RETURN_IF_ERROR(scan.Plan(model.job(), files));
   return WritePredictions(model, scan, write);
 }
 

@@ -11,18 +11,20 @@
 
 namespace nightjar {
 
-// `paths` are files, folders or URLs in the model's own input format. The first damaged records
-// are logged.
-absl::StatusOr<Metrics> EvaluateFiles(const std::string& url,
-                                      const std::vector<std::string>& paths);
+struct ScoredFiles {
+  std::vector<std::string> paths;  // Files, folders or URLs, in the model's own input format.
+  pb::InputSpec reading;           // Its dialect and field names, if any, replace the model's.
+};
+
+// The first damaged records are logged.
+absl::StatusOr<Metrics> EvaluateFiles(const std::string& url, const ScoredFiles& files);
 
 using LineWriter = std::function<absl::Status(std::string_view)>;
 
 // Gives `write` one line for each record, in input order: "nan" for a damaged one, so that the
 // lines stay paired with the input's.
-absl::Status PredictFiles(const Model& model, const std::vector<std::string>& paths,
-                          const LineWriter& write);
-absl::Status PredictFiles(const std::string& url, const std::vector<std::string>& paths,
+absl::Status PredictFiles(const Model& model, const ScoredFiles& files, const LineWriter& write);
+absl::Status PredictFiles(const std::string& url, const ScoredFiles& files,
                           const LineWriter& write);
 
 }  // namespace nightjar

@@ -1,5 +1,7 @@
 #include "predict/scorer.h"
 
+#include "input/column_encoder.h"
+
 namespace nightjar {
 namespace {
 
@@ -14,7 +16,7 @@ std::vector<T> Between(const std::vector<T>& all, size_t begin, size_t end) {
 Rows RowsBetween(const Rows& rows, size_t begin, size_t end) {
   Rows some{.labels = Between(rows.labels, begin, end)};
   for (const auto& column : rows.columns) some.columns.push_back(Between(column, begin, end));
-  if (!rows.columns.empty()) return some;
+  if (rows.row_ends.empty()) return some;
   const uint32_t first = begin == 0 ? 0 : rows.row_ends[begin - 1];
   for (size_t row = begin; row < end; ++row) some.row_ends.push_back(rows.row_ends[row] - first);
   some.features = Between(rows.features, first, rows.row_ends[end - 1]);
@@ -28,7 +30,8 @@ bool IsWellFormed(const Rows& rows, const pb::JobSpec& job) {
   const auto whole = [&](const auto& column) { return column.size() == rows.size(); };
   if (std::cmp_not_equal(rows.columns.size(), job.input().columns_size())) return false;
   if (job.input().format() != pb::InputSpec::LIBSVM) {
-    return !rows.columns.empty() && std::ranges::all_of(rows.columns, whole);
+    if (rows.columns.empty() || !std::ranges::all_of(rows.columns, whole)) return false;
+    if (!HasLists(job.input())) return rows.row_ends.empty();
   }
   return whole(rows.row_ends) && std::ranges::is_sorted(rows.row_ends) &&
          (rows.size() == 0 ||

@@ -5,6 +5,7 @@
 #include <absl/strings/str_format.h>
 
 #include "os/process.h"
+#include "protocol/schema_upgrade.h"
 #include "store/signed_store.h"
 
 namespace nightjar {
@@ -105,7 +106,9 @@ absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan)
 }
 
 absl::StatusOr<pb::JobRecord> JobStore::ReadJob(const std::string& job) const {
-  return ReadExisting<pb::JobRecord>(*store_, JobKey(job, "spec"));
+  NJ_ASSIGN_OR_RETURN(auto record, ReadExisting<pb::JobRecord>(*store_, JobKey(job, "spec")));
+  if (record.spec().has_input()) UpgradeInputSpec(*record.mutable_spec()->mutable_input());
+  return record;
 }
 
 absl::StatusOr<pb::InputPlan> JobStore::ReadPlan(const pb::JobRecord& record) const {

@@ -13,7 +13,10 @@ constexpr Capacity kMachine{.cores = 32, .memory_bytes = uint64_t{128} << 30};
 absl::StatusOr<pb::JobSpec> Complete(const JobOptions& options, uint64_t rows,
                                      const Capacity& capacity = kMachine) {
   InputSurvey input{.estimated_rows = rows, .texts = {FileText{}}};
-  for (const char* name : {"a", "b", "c"}) input.spec.add_columns(name);
+  for (const char* name : {"a", "b", "c"}) {
+    input.spec.add_columns(name);
+    input.spec.add_encodings()->set_source(name);
+  }
   pb::JobSpec job;
   NJ_RETURN_IF_ERROR(CompleteJob(options, input, capacity, nullptr, job));
   return job;

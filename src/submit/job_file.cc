@@ -122,7 +122,9 @@ absl::StatusOr<JobFile> ReadJobFile(const std::string& path) {
     if (file.options.contains(name)) {
       return ErrorAt(key.source(), absl::StrCat("'", name, "' is given twice"));
     }
-    const bool is_list = option->kind == OptionInfo::kNames || option->kind == OptionInfo::kPaths;
+    const bool is_list = option->kind == OptionInfo::kNames ||
+                         option->kind == OptionInfo::kRepeated ||
+                         option->kind == OptionInfo::kPaths;
     NJ_ASSIGN_OR_RETURN(file.options[name], Texts(node, is_list));
   }
   return file;

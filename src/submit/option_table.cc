@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "models/model_kind.h"
+#include "submit/input_options.h"
 #include "submit/job_file.h"
 #include "submit/option_values.h"
 #include "weights/idleness.h"
@@ -61,12 +62,6 @@ absl::Status SetModel(const std::string& text, JobRequest& request) {
   return Assign(request.job.model, ParseChoice(text, choices));
 }
 
-absl::Status SetDamagedShare(const std::string& text, JobRequest& request) {
-  NJ_ASSIGN_OR_RETURN(const double share, ParseReal(text, 0, 1));
-  request.job.input.set_max_damaged_share(share);
-  return absl::OkStatus();
-}
-
 absl::StatusOr<bool> ParseFlag(const std::string& text) {
   return ParseChoice<bool>(text, {{"true", true}, {"false", false}});
 }
@@ -87,22 +82,12 @@ absl::Status SetAgents(const std::string& text, JobRequest& request) {
 std::vector<OptionInfo> MakeTable() {
   using enum OptionInfo::Kind;
   using O = JobOptions;
-  return {
+  std::vector<OptionInfo> table{
       {"Input", "data", "PATH", "Training files, folders or URLs", kPaths,
        Text([](JobRequest& r) { return &r.job.data.emplace_back(); })},
       {"Input", "eval", "PATH", "Held-out files, folders or URLs", kPaths,
        Text([](JobRequest& r) { return &r.job.eval.emplace_back(); })},
       {"Input", "format", "NAME", "criteo, csv, libsvm or ratings", kValue, SetFormat},
-      {"Input", "label", "COL", "csv: the column to predict", kValue,
-       Text([](JobRequest& r) { return r.job.input.mutable_label(); })},
-      {"Input", "ignore", "A,B", "csv: columns to leave out", kNames,
-       Text([](JobRequest& r) { return r.job.input.add_ignore(); })},
-      {"Input", "numeric", "A,B", "csv: columns to bucket; the others are categories", kNames,
-       Text([](JobRequest& r) { return r.job.input.add_numeric(); })},
-      {"Input", "weight", "COL", "csv: the column that holds each row's weight", kValue,
-       Text([](JobRequest& r) { return r.job.input.mutable_weight(); })},
-      {"Input", "max-damaged", "SHARE", "Fail above this share of damaged lines (0.01)", kValue,
-       SetDamagedShare},
 
       {"Model", "model", "NAME", "lr, mf or count (lr; mf for ratings)", kValue, SetModel},
       {"Model", "out", "MODEL", "The model's folder, or s3:// URL", kPath,
@@ -157,6 +142,9 @@ std::vector<OptionInfo> MakeTable() {
       {"Shape", "snapshot-bytes", "N", "The least log that is worth a snapshot", kValue,
        Whole(&O::snapshot_log_bytes, 1, uint64_t{1} << 40)},
   };
+  const auto after_format = std::ranges::find(table, "format", &OptionInfo::name) + 1;
+  std::ranges::move(InputOptions(), std::inserter(table, after_format));
+  return table;
 }
 
 std::string Resolve(const fs::path& base, const std::string& path) {
@@ -188,17 +176,11 @@ absl::Status Require(bool holds, const char* message) {
 }
 
 absl::Status CheckInput(const JobOptions& job, bool has_format) {
-  const pb::InputSpec& input = job.input;
   const bool custom = job.model == pb::JobSpec::CUSTOM;
   NJ_RETURN_IF_ERROR(Require(custom || !job.data.empty(), "--data is required"));
   NJ_RETURN_IF_ERROR(Require(has_format || job.data.empty(),
                              "--format is required: criteo, csv, libsvm or ratings"));
-  if (input.format() == pb::InputSpec::CSV) {
-    return Require(!input.label().empty(), "--format csv needs --label");
-  }
-  return Require(input.label().empty() && input.weight().empty() && input.ignore().empty() &&
-                     input.numeric().empty(),
-                 "--label, --ignore, --numeric and --weight are for --format csv");
+  return CheckInputOptions(job.input);
 }
 
 absl::Status CheckModel(const JobOptions& job) {

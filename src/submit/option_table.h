@@ -27,8 +27,9 @@ struct OptionInfo {
   enum Kind {
     kValue,
     kFlag,
-    kNames,  // Comma-separated.
-    kPath,   // In a job file, relative to that file.
+    kNames,     // Comma-separated.
+    kRepeated,  // May be given several times. Commas are part of the value.
+    kPath,      // In a job file, relative to that file.
     kPaths,
   };
   std::string group;

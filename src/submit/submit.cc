@@ -4,12 +4,14 @@
 #include <absl/strings/str_split.h>
 #include <xxhash.h>
 
+#include "input/summary.h"
 #include "master/master.h"
 #include "model_io/export.h"
 #include "model_io/manifest.h"
 #include "model_io/warm_start.h"
 #include "os/logins.h"
 #include "os/machine.h"
+#include "submit/input_options.h"
 #include "submit/offer.h"
 
 namespace nightjar {
@@ -29,12 +31,7 @@ absl::StatusOr<Input> Survey(const JobOptions& options) {
   Input input;
   input.train.spec = options.input;
   if (options.data.empty()) return input;
-  NJ_ASSIGN_OR_RETURN(input.train, SurveyInput(options.data, options.input));
-  if (input.train.estimated_rows == 0) return absl::InvalidArgumentError("--data holds no rows");
-  if (!options.eval.empty()) {
-    NJ_ASSIGN_OR_RETURN(input.eval, SurveyInput(options.eval, input.train.spec));
-    if (input.eval.estimated_rows == 0) return absl::InvalidArgumentError("--eval holds no rows");
-  }
+  NJ_RETURN_IF_ERROR(SurveyJobInput(options, input.train, input.eval));
   for (const InputSurvey* survey : {&input.train, &input.eval}) {
     for (const BlobInfo& file : survey->files) {
       const auto add = [&](const std::string& url, uint64_t& digest) {
@@ -199,7 +196,8 @@ class Submitter {
     if (local_) local_->RemoveServersOfOtherJobs(job.id());
     if (current_.exists())
       store_.RemoveJobsBefore(job.id()).IgnoreError();  // Or the next job will.
-    return Submission{Submission::kNew, job};
+    return Submission{Submission::kNew, job,
+                      request_.job.data.empty() ? "" : SummarizeInput(input_->train)};
   }
 
   absl::Status MakeCurrent(const pb::JobSpec& job, size_t agents) const {

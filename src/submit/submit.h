@@ -18,6 +18,7 @@ struct Submission {
   };
   Kind kind = kNew;
   pb::JobSpec job;
+  std::string input_summary;  // For the user, of a new job.
 };
 
 // `local` is a local cluster's folder: the caller holds its lock, and nothing runs there.

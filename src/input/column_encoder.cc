@@ -1,0 +1,147 @@
+#include "input/column_encoder.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "input/timestamps.h"
+#include "input/values.h"
+
+namespace nightjar {
+namespace {
+
+using Encoding = pb::ColumnEncoding;
+
+// Keeps a list's items apart from the feature of its length, and a misfit apart from any bucket.
+constexpr uint64_t kOtherValues = UINT64_MAX;
+
+// Takes off the spaces, and then one pair of any of the `opening` and `closing` characters.
+std::string_view Unwrap(std::string_view text, std::string_view opening, std::string_view closing) {
+  constexpr std::string_view kSpaces = " \t\r\n";
+  text.remove_prefix(std::min(text.find_first_not_of(kSpaces), text.size()));
+  text = text.substr(0, text.find_last_not_of(kSpaces) + 1);
+  const size_t pair = text.size() < 2 ? std::string_view::npos : opening.find(text[0]);
+  const bool wrapped = pair != std::string_view::npos && text.back() == closing[pair];
+  return wrapped ? text.substr(1, text.size() - 2) : text;
+}
+
+}  // namespace
+
+ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding)
+    : encoding_(encoding),
+      seed_(ColumnSeed(name)),
+      verbatim_(encoding.verbatim()),
+      empty_(HashText(seed_, "")),
+      spelt_empty_(HashText(seed_, encoding.empty_spelling())) {}
+
+std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
+  switch (type()) {
+    case Encoding::NUMBER: {
+      const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber);
+      return number ? HashNumber(seed_, *number, cuts()) : EncodeMisfit(text);
+    }
+    case Encoding::FLAG: {
+      const std::optional<bool> truth = ParseTruth(text);
+      if (truth) return HashText(seed_, *truth ? "1" : "0");
+      return IsMissingNumber(text) ? empty_ : EncodeCategory(text);
+    }
+    case Encoding::HOUR:
+    case Encoding::WEEKDAY: {
+      const std::optional<Moment> moment = ParseTimestamp(text, encoding_.digits());
+      if (!moment) return EncodeMisfit(text);
+      // Word 0 is the empty value, which is also the hour of a date.
+      return HashWord(seed_,
+                      1 + (type() == Encoding::HOUR ? moment->hour.value_or(-1) : moment->weekday));
+    }
+    case Encoding::LIST: {
+      double items = 0;
+      VisitItems(text, [&](std::string_view) { ++items; });
+      return items == 0 ? empty_ : HashNumber(seed_, items);
+    }
+    default: {
+      Feature feature = EncodeCategory(text);
+      MergeEmpty({&feature, 1});
+      return feature;
+    }
+  }
+}
+
+void ColumnEncoder::MergeEmpty(std::span<Feature> features) const {
+  if (spelt_empty_ != empty_) std::ranges::replace(features, spelt_empty_, empty_);
+}
+
+Feature ColumnEncoder::EncodeRespelt(std::string_view text) const {
+  std::array<char, 24> buffer;  // NOLINT(*-member-init)
+  return HashText(seed_, IsNullMarker(text) ? "" : AsWholeNumber(text, buffer));
+}
+
+std::optional<Feature> ColumnEncoder::EncodeMisfit(std::string_view text) const {
+  if (IsMissingNumber(text)) return empty_;
+  if (encoding_.declared()) return std::nullopt;
+  return HashText(HashWord(seed_, kOtherValues), text);
+}
+
+// Python, JSON and Postgres put brackets around a list, and quotes around its strings.
+void ColumnEncoder::VisitItems(std::string_view text,
+                               absl::FunctionRef<void(std::string_view)> visit) const {
+  const std::string& separator = encoding_.list_separator();
+  if (IsNullMarker(text)) return;
+  for (text = Unwrap(text, "[{(", "]})"); !text.empty();) {
+    const size_t end =
+        separator.empty() ? text.size() : std::min(text.find(separator), text.size());
+    const std::string_view item = Unwrap(text.substr(0, end), "'\"", "'\"");
+    if (!item.empty()) visit(item);
+    text.remove_prefix(std::min(end + separator.size(), text.size()));
+  }
+}
+
+void ColumnEncoder::AppendItems(std::string_view text, Rows& rows) const {
+  const uint64_t seed = HashWord(seed_, kOtherValues);
+  VisitItems(text, [&](std::string_view item) {
+    std::array<char, 24> buffer;  // NOLINT(*-member-init)
+    rows.features.push_back(HashText(seed, AsWholeNumber(item, buffer)));
+    rows.values.push_back(1);
+  });
+}
+
+std::string ColumnEncoder::Fault(std::string_view text) const {
+  const std::string place = absl::StrCat("in column ", source(), ",");
+  if (type() == Encoding::NUMBER) return BadNumber(place, text, kMaxBucketedNumber);
+  return absl::StrCat(place, " ", Excerpt(text), " is not a time like 2024-01-31 18:30:00");
+}
+
+std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec) {
+  NJ_CHECK(spec.encodings_size() == spec.columns_size());
+  std::vector<ColumnEncoder> encoders;
+  encoders.reserve(spec.columns_size());
+  for (int i = 0; i < spec.columns_size(); ++i) {
+    encoders.emplace_back(spec.columns(i), spec.encodings(i));
+  }
+  return encoders;
+}
+
+bool HasLists(const pb::InputSpec& spec) {
+  return std::ranges::count(spec.encodings(), Encoding::LIST, &Encoding::type) > 0;
+}
+
+absl::Status EncodeRow(std::span<const ColumnEncoder> encoders,
+                       absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows) {
+  rows.columns.resize(encoders.size());
+  bool has_lists = false;
+  for (size_t column = 0; column < encoders.size(); ++column) {
+    const ColumnEncoder& encoder = encoders[column];
+    const std::string_view text = value_of(column);
+    const std::optional<Feature> feature = encoder.Encode(text);
+    if (!feature) return absl::InvalidArgumentError(encoder.Fault(text));
+    rows.columns[column].push_back(*feature);
+    if (encoder.type() != Encoding::LIST) continue;
+    encoder.AppendItems(text, rows);
+    has_lists = true;
+  }
+  if (has_lists) rows.row_ends.push_back(rows.features.size());
+  rows.labels.push_back(0);
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,70 @@
+// The step from a column's value to its feature. It knows nothing of files, so that training,
+// scoring and callers with values in memory all get the same features.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "input/feature_hash.h"
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+// Immutable, so threads may share one.
+class ColumnEncoder {
+ public:
+  ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding);
+
+  // The feature of a value, without the file's quotes. An empty or absent value of any type gives
+  // HashText(seed(), ""). Nothing if the value does not fit a declared type.
+  std::optional<Feature> Encode(std::string_view text) const;
+
+  // Encode for a CATEGORY column, in two steps that a batch can take one after the other.
+  Feature EncodeCategory(std::string_view text) const {
+    const bool plain = verbatim_ || text.empty() || (text[0] > '9' && text[0] != '\\');
+    return plain ? HashText(seed_, text) : EncodeRespelt(text);
+  }
+  void MergeEmpty(std::span<Feature> features) const;
+
+  // For a LIST column: appends its items to the sparse part of `rows`, but does not end the row.
+  void AppendItems(std::string_view text, Rows& rows) const;
+
+  // Why Encode gave nothing.
+  std::string Fault(std::string_view text) const;
+
+  // The column of the input that it reads. Several encoders may read one.
+  const std::string& source() const { return encoding_.source(); }
+  pb::ColumnEncoding::Type type() const { return encoding_.type(); }
+  uint64_t seed() const { return seed_; }
+  std::span<const double> cuts() const {
+    return {encoding_.cuts().data(), static_cast<size_t>(encoding_.cuts_size())};
+  }
+
+ private:
+  Feature EncodeRespelt(std::string_view text) const;
+  std::optional<Feature> EncodeMisfit(std::string_view text) const;
+  void VisitItems(std::string_view text, absl::FunctionRef<void(std::string_view)> visit) const;
+
+  pb::ColumnEncoding encoding_;
+  uint64_t seed_;
+  bool verbatim_;
+  Feature empty_;
+  Feature spelt_empty_;
+};
+
+// One for each of the spec's columns.
+std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec);
+
+// Whether rows have a sparse part beside their columns.
+bool HasLists(const pb::InputSpec& spec);
+
+// Appends one row with label 0. `value_of` gives the value that an encoder reads, by its index.
+// After an error, `rows` is of no further use.
+absl::Status EncodeRow(std::span<const ColumnEncoder> encoders,
+                       absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows);
+
+}  // namespace nightjar

@@ -1,0 +1,29 @@
+// The first lines of a file, and the layout that each format finds in them.
+#pragma once
+
+#include "input/file_layout.h"
+
+namespace nightjar {
+
+struct FileHead {
+  const pb::InputSpec& spec;
+  const pb::Dialect& dialect;
+  Labels labels;
+  std::string_view url;
+  std::string_view text;
+  std::vector<std::string_view> lines;  // None is blank. Each runs on to the end of `text`.
+
+  // The ones to try. Where two fit, the earlier is less likely to be part of a value.
+  std::vector<Syntax> Syntaxes() const;
+  // Makes `line` the header, under the layout's syntax.
+  void TakeHeader(std::string_view line, FileLayout& layout) const;
+};
+
+// A word such as "rating", as opposed to a number, sound or not.
+bool IsName(const std::string& text);
+
+absl::StatusOr<FileLayout> CsvLayout(const FileHead& head);
+absl::StatusOr<FileLayout> CriteoLayout(const FileHead& head);
+absl::StatusOr<FileLayout> RatingsLayout(const FileHead& head);
+
+}  // namespace nightjar

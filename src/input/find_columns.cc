@@ -1,0 +1,175 @@
+// Collects the feature columns from the headers and the folders of the training files.
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <mutex>
+#include <set>
+
+#include "blob/parallel.h"
+#include "input/planner.h"
+#include "input/record_scanner.h"
+#include "input/schema.h"
+#include "input/values.h"
+
+namespace nightjar {
+namespace {
+
+absl::StatusOr<FileLayout> LayoutOf(const pb::InputSpec& spec, const BlobInfo& file) {
+  NJ_ASSIGN_OR_RETURN(const auto scanner, RecordScanner::Open(spec, Labels::kRequired,
+                                                              WholeFiles({&file, 1}).pieces(0)));
+  return scanner->layout();
+}
+
+absl::Status InFile(const BlobInfo& file, const absl::Status& status) {
+  if (status.ok()) return status;
+  return absl::InvalidArgumentError(absl::StrCat(file.url, ": ", status.message()));
+}
+
+void AddColumn(const std::string& name, const std::string& source, bool optional,
+               pb::InputSpec& spec) {
+  spec.add_columns(name);
+  pb::ColumnEncoding& encoding = *spec.add_encodings();
+  encoding.set_source(source);
+  encoding.set_optional(optional);
+}
+
+// Remembers what the first file calls the format's columns, so that later files are found by them.
+absl::Status FindFixedColumns(std::span<const BlobInfo> files, pb::InputSpec& spec) {
+  FileLayout layout;
+  for (size_t file = 0; file < files.size() && layout.fields == 0; ++file) {
+    NJ_ASSIGN_OR_RETURN(layout, LayoutOf(spec, files[file]));
+    if (layout.header_names.empty()) continue;
+    const NameIndex header(layout.header_names);
+    Names given(spec.features().begin(), spec.features().end());
+    if (!spec.label().empty()) given.push_back(spec.label());
+    for (const std::string& name : given) {
+      NJ_RETURN_IF_ERROR(InFile(files[file], header.Require(name).status()));
+    }
+  }
+  const Names& header = layout.header_names;
+  if (!header.empty()) spec.set_label(header[*layout.label->field]);
+  for (size_t column = 0; const std::string& name : FixedColumns(spec.format())) {
+    AddColumn(name, header.empty() ? name : header[*layout.columns[column++].field], false, spec);
+  }
+  return absl::OkStatus();
+}
+
+// Each different list of the names that a file offers, in the order in which they first appear.
+// A folder's key ends in '='. Every file is opened: a column that only one of them has must not be
+// lost.
+absl::StatusOr<std::vector<NameIndex>> ReadHeaders(std::span<const BlobInfo> files,
+                                                   const pb::InputSpec& spec) {
+  std::mutex mutex;
+  std::map<Names, size_t> first_files;
+  const auto url = [&](size_t file) -> std::string_view { return files[file].url; };
+  NJ_RETURN_IF_ERROR(ForEachUrlInParallel(files.size(), url, [&](size_t file) -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(const FileLayout layout, LayoutOf(spec, files[file]));
+    if (layout.fields == 0) return absl::OkStatus();
+    const NameIndex header(layout.header_names);
+    if (!spec.weight().empty() && !layout.weight) {
+      return InFile(files[file], header.Require(spec.weight()).status());
+    }
+    if (!spec.trials().empty() && !layout.trials) {
+      return InFile(files[file], header.Require(spec.trials()).status());
+    }
+    Names names = layout.header_names;
+    for (const std::string& key : FolderValues(files[file].url).keys) {
+      if (!header.Find(key)) names.push_back(key + '=');
+    }
+    const std::lock_guard lock(mutex);
+    size_t& first = first_files.try_emplace(std::move(names), file).first->second;
+    first = std::min(first, file);
+    return absl::OkStatus();
+  }));
+  std::map<size_t, const Names*> in_order;
+  for (const auto& [names, file] : first_files) in_order[file] = &names;
+  std::vector<NameIndex> headers;
+  headers.reserve(in_order.size());
+  for (const auto& [file, names] : in_order) headers.emplace_back(*names);
+  return headers;
+}
+
+Names UnionOf(const std::vector<NameIndex>& headers) {
+  Names all;
+  for (const NameIndex& header : headers) {
+    const NameIndex known(all);
+    std::ranges::copy_if(header.names(), std::back_inserter(all), [&](const std::string& name) {
+      return !IsRowNumberName(name) && !known.Find(name);
+    });
+  }
+  return all;
+}
+
+std::set<std::string> KeysThatVary(std::span<const BlobInfo> files) {
+  std::map<std::string, std::string> first;
+  std::set<std::string> keys;
+  for (const BlobInfo& file : files) {
+    const FolderValues folders(file.url);
+    for (size_t i = 0; i < folders.keys.size(); ++i) {
+      const auto& [key, value] = *first.try_emplace(folders.keys[i], folders.values[i]).first;
+      if (value != folders.values[i]) keys.insert(key);
+    }
+  }
+  return keys;
+}
+
+absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& hints,
+                            pb::InputSpec& spec) {
+  NJ_ASSIGN_OR_RETURN(const std::vector<NameIndex> headers, ReadHeaders(files, spec));
+  if (headers.empty()) return absl::OkStatus();
+  const NameIndex all(UnionOf(headers));
+  const auto places_of = [&](const auto& names, std::set<uint32_t>& places) -> absl::Status {
+    for (const std::string& name : names) {
+      if (IsRowNumberName(name)) continue;
+      NJ_RETURN_IF_ERROR(InFile(files[0], all.Require(name).status()));
+      places.insert(*all.Find(name));
+    }
+    return absl::OkStatus();
+  };
+  std::set<uint32_t> left_out;
+  std::set<uint32_t> chosen;
+  std::set<uint32_t> typed;
+  NJ_RETURN_IF_ERROR(places_of(Names{spec.label(), spec.weight(), spec.trials()}, left_out));
+  for (const std::string& name : spec.ignore()) {
+    if (!all.Find(name)) NJ_RETURN_IF_ERROR(places_of(Names{name}, left_out));
+    for (uint32_t place = 0; place < all.names().size(); ++place) {  // It may be there twice.
+      if (all.names()[place] == name || all.Find(name) == place) left_out.insert(place);
+    }
+  }
+  NJ_RETURN_IF_ERROR(places_of(spec.features(), chosen));
+  for (const auto* names : {&spec.numeric(), &spec.categorical(), &spec.timestamps()}) {
+    NJ_RETURN_IF_ERROR(places_of(*names, typed));
+  }
+  for (const auto& list : spec.lists()) NJ_RETURN_IF_ERROR(places_of(Names{list.first}, typed));
+
+  const std::set<std::string> varying = KeysThatVary(files);
+  for (uint32_t place = 0; place < all.names().size(); ++place) {
+    if (left_out.contains(place) || (!chosen.empty() && !chosen.contains(place))) continue;
+    std::string name = all.names()[place];
+    bool optional =
+        std::ranges::any_of(headers, [&](const NameIndex& header) { return !header.Find(name); });
+    if (name.ends_with('=')) {
+      name.pop_back();
+      // A folder that holds all of the input says nothing of a row.
+      const bool known = hints.previous && std::ranges::count(hints.previous->columns(), name) > 0;
+      if (!varying.contains(name) && !known && !chosen.contains(place) && !typed.contains(place)) {
+        continue;
+      }
+      optional |= IsTimeName(name);  // Logs are filed by time, but what is scored seldom is.
+    }
+    AddColumn(name, name, optional, spec);
+  }
+  return spec.columns().empty() ? absl::InvalidArgumentError("no column is left as a feature")
+                                : absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status FindColumns(std::span<const BlobInfo> files, const SchemaHints& hints,
+                         pb::InputSpec& spec) {
+  if (spec.format() == pb::InputSpec::LIBSVM) return absl::OkStatus();
+  if (spec.format() == pb::InputSpec::CSV) return FindCsvColumns(files, hints, spec);
+  return FindFixedColumns(files, spec);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,135 @@
+#include "input/summary.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "input/column_names.h"
+#include "input/values.h"
+
+namespace nightjar {
+namespace {
+
+// Without its quotes, but still harmless to a terminal.
+std::string Printable(std::string_view name) {
+  const std::string quoted = Excerpt(name);
+  return quoted.substr(1, quoted.size() - 2);
+}
+
+std::string FirstFew(Names names) {
+  constexpr size_t kShown = 5;
+  if (names.size() > kShown) {
+    names.resize(kShown);
+    names.emplace_back("...");
+  }
+  return absl::StrJoin(names, ", ");
+}
+
+std::string FormatLine(const InputSurvey& survey) {
+  const pb::InputSpec& spec = survey.spec;
+  const auto lower = [](const std::string& name) { return absl::AsciiStrToLower(name); };
+  std::string line = absl::StrFormat(
+      "%s: about %d rows of %s in %d file%s", spec.dialect().held_out() ? "Held out" : "Input",
+      survey.estimated_rows, lower(pb::InputSpec::Format_Name(spec.format())), survey.files.size(),
+      survey.files.size() == 1 ? "" : "s");
+  if (spec.format() != pb::InputSpec::LIBSVM) {
+    absl::StrAppend(&line, ", separator ", Excerpt(spec.dialect().separator()), ", quote ",
+                    lower(pb::Dialect::Quote_Name(spec.dialect().quote())));
+  }
+  const Rows& sample = survey.sample;
+  double sum = 0;
+  double weight = 0;
+  for (size_t row = 0; row < sample.size(); ++row) {
+    const double own = sample.weights.empty() ? 1 : sample.weights[row];
+    sum += own * sample.labels[row];
+    weight += own;
+  }
+  if (!spec.label().empty()) absl::StrAppend(&line, ", label ", Printable(spec.label()));
+  if (weight > 0 && spec.format() == pb::InputSpec::RATINGS) {
+    absl::StrAppendFormat(&line, ", mean rating %.3g", sum / weight);
+  } else if (weight > 0) {
+    absl::StrAppendFormat(&line, ", %.3g%% clicks", 100 * sum / weight);
+  }
+  return line + "\n";
+}
+
+std::string TypesLine(const pb::InputSpec& spec) {
+  std::map<pb::ColumnEncoding::Type, Names> of_type;
+  for (const pb::ColumnEncoding& encoding : spec.encodings()) {
+    of_type[encoding.type()].push_back(Printable(encoding.source()));
+  }
+  Names parts;
+  for (const auto& [type, names] : of_type) {
+    parts.push_back(absl::StrFormat("%d %s (%s)", names.size(), TypeName(type), FirstFew(names)));
+  }
+  return parts.empty() ? "" : "Columns: " + absl::StrJoin(parts, "; ") + "\n";
+}
+
+// What the user may want to change.
+std::string Notes(const InputSurvey& survey) {
+  constexpr uint64_t kFewestRowsToTell = 100;
+  Names unique;
+  Names lacking;
+  for (int column = 0; column < std::ssize(survey.columns); ++column) {
+    const pb::ColumnEncoding& encoding = survey.spec.encodings(column);
+    const ColumnProfile& profile = survey.columns[column];
+    const uint64_t present = profile.rows - profile.empty;
+    if (encoding.optional() && profile.empty > 0) lacking.push_back(Printable(encoding.source()));
+    if (survey.spec.format() == pb::InputSpec::CSV &&
+        encoding.type() == pb::ColumnEncoding::CATEGORY && present >= kFewestRowsToTell &&
+        10 * profile.distinct > 9 * present) {
+      unique.push_back(Printable(encoding.source()));
+    }
+  }
+  std::string notes;
+  if (!unique.empty()) {
+    absl::StrAppend(&notes, "The values of ", FirstFew(unique),
+                    " hardly repeat in the sample, and a value seen once teaches nothing. "
+                    "See --list, --numeric and --ignore.\n");
+  }
+  if (!lacking.empty()) {
+    absl::StrAppend(&notes, "Some files lack ", FirstFew(lacking), ", read there as empty.\n");
+  }
+  if (survey.sample.skipped > 0) {
+    absl::StrAppendFormat(&notes, "%d of %d sampled lines are damaged.\n", survey.sample.skipped,
+                          survey.sample.skipped + survey.sample.size());
+  }
+  return notes;
+}
+
+}  // namespace
+
+std::string SummarizeInput(const InputSurvey& survey) {
+  return FormatLine(survey) + TypesLine(survey.spec) + Notes(survey);
+}
+
+std::string DescribeInput(const InputSurvey& survey) {
+  const pb::InputSpec& spec = survey.spec;
+  if (survey.columns.empty()) return SummarizeInput(survey);
+  Names names;
+  size_t width = std::string_view("column").size();
+  for (int column = 0; column < spec.columns_size(); ++column) {
+    std::string& name = names.emplace_back(Printable(spec.columns(column)));
+    const std::string& source = spec.encodings(column).source();
+    if (!spec.columns(column).starts_with(source)) name += " (" + Printable(source) + ")";
+    width = std::max(width, name.size());
+  }
+  std::string text = FormatLine(survey);
+  absl::StrAppendFormat(&text, "In a sample of %d rows:\n  %-*s  %-8s  %8s  %6s  %s\n",
+                        survey.columns[0].rows, width, "column", "type", "distinct", "empty",
+                        "example");
+  for (int column = 0; const ColumnProfile& profile : survey.columns) {
+    const auto rows = static_cast<double>(std::max<uint64_t>(profile.rows, 1));
+    absl::StrAppendFormat(&text, "  %-*s  %-8s  %8d  %5.1f%%  %s\n", width, names[column],
+                          TypeName(spec.encodings(column).type()), profile.distinct,
+                          100 * static_cast<double>(profile.empty) / rows,
+                          Printable(profile.example));
+    ++column;
+  }
+  return text + Notes(survey);
+}
+
+}  // namespace nightjar
