@@ -47,23 +47,16 @@ absl::StatusOr<OpenFile> OpenFile::Open(const std::string& path, int flags) {
   return OpenFile(descriptor, path);
 }
 
-OpenFile::OpenFile(OpenFile&& other) noexcept
-    : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
-
-OpenFile::~OpenFile() {
-  if (descriptor_ >= 0) close(descriptor_);
-}
-
 absl::StatusOr<size_t> OpenFile::ReadAt(uint64_t offset, std::span<char> buffer) const {
   const ssize_t count = TEMP_FAILURE_RETRY(
-      pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset)));
+      pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset)));
   if (count < 0) return FileError("read", path_);
   return count;
 }
 
 absl::Status OpenFile::Write(std::string_view bytes) const {
   while (!bytes.empty()) {
-    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor_, bytes.data(), bytes.size()));
+    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor(), bytes.data(), bytes.size()));
     if (count < 0) return FileError("write", path_);
     bytes.remove_prefix(count);
   }
@@ -71,12 +64,12 @@ absl::Status OpenFile::Write(std::string_view bytes) const {
 }
 
 absl::Status OpenFile::Sync() const {
-  return fsync(descriptor_) == 0 ? absl::OkStatus() : FileError("sync", path_);
+  return fsync(descriptor()) == 0 ? absl::OkStatus() : FileError("sync", path_);
 }
 
 absl::StatusOr<struct stat> OpenFile::Stat() const {
   struct stat status {};
-  if (fstat(descriptor_, &status) != 0) return FileError("read", path_);
+  if (fstat(descriptor(), &status) != 0) return FileError("read", path_);
   return status;
 }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "os/descriptor.h"
 
 namespace nightjar {
 
@@ -18,22 +19,18 @@ class OpenFile {
  public:
   static absl::StatusOr<OpenFile> Open(const std::string& path, int flags);
 
-  OpenFile(OpenFile&& other) noexcept;
-  OpenFile& operator=(OpenFile&&) = delete;
-  ~OpenFile();
-
   absl::StatusOr<size_t> ReadAt(uint64_t offset, std::span<char> buffer) const;
   absl::Status Write(std::string_view bytes) const;
   absl::Status Sync() const;
   absl::StatusOr<struct stat> Stat() const;
 
-  int descriptor() const { return descriptor_; }
+  int descriptor() const { return descriptor_.get(); }
   const std::string& path() const { return path_; }
 
  private:
   OpenFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
 
-  int descriptor_;
+  Descriptor descriptor_;
   std::string path_;
 };
 

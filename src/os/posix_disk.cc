@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "os/descriptor.h"
+
 namespace nightjar {
 namespace {
 
@@ -32,29 +34,24 @@ absl::Status FileError(const char* action, const fs::path& path, int code = errn
   return absl::ErrnoToStatus(code, absl::StrCat("cannot ", action, " ", path.string()));
 }
 
-class OpenFile {
+class DirectFile {
  public:
-  static absl::StatusOr<OpenFile> Open(const fs::path& path, int flags) {
+  static absl::StatusOr<DirectFile> Open(const fs::path& path, int flags) {
     const int fd = open(path.c_str(), flags | O_CLOEXEC, 0600);
     if (fd < 0) return FileError("open", path);
     // A file system that refuses this runs the same aligned calls through its cache.
     if ((flags & O_DIRECTORY) == 0) fcntl(fd, F_SETFL, O_DIRECT);
-    return OpenFile(fd, path);
-  }
-  OpenFile(OpenFile&& other) noexcept
-      : fd_(std::exchange(other.fd_, -1)), path_(std::move(other.path_)) {}
-  ~OpenFile() {
-    if (fd_ >= 0) close(fd_);
+    return DirectFile(fd, path);
   }
 
-  int fd() const { return fd_; }
+  int fd() const { return fd_.get(); }
   absl::Status Check(bool ok, const char* action) const {
     return ok ? absl::OkStatus() : FileError(action, path_);
   }
 
   absl::StatusOr<Bytes> Read(uint64_t offset, size_t size) const {
     struct stat info {};
-    NJ_RETURN_IF_ERROR(Check(fstat(fd_, &info) == 0, "read"));
+    NJ_RETURN_IF_ERROR(Check(fstat(fd(), &info) == 0, "read"));
     const auto file_bytes = static_cast<uint64_t>(info.st_size);
     size = std::min(size, file_bytes - std::min(offset, file_bytes));
     Bytes out;
@@ -63,7 +60,7 @@ class OpenFile {
       const uint64_t at = offset + out.size();
       const size_t skip = at % kBlockBytes;
       const size_t wanted = std::min(kStagingBytes, CeilToBlock(skip + size - out.size()));
-      const ssize_t count = pread(fd_, Staging(), wanted, static_cast<off_t>(at - skip));
+      const ssize_t count = pread(fd(), Staging(), wanted, static_cast<off_t>(at - skip));
       NJ_RETURN_IF_ERROR(Check(count >= 0, "read"));
       if (static_cast<size_t>(count) <= skip) break;
       out.Append(ByteView(Staging(), count).substr(skip, size - out.size()));
@@ -73,7 +70,7 @@ class OpenFile {
 
   absl::Status Write(uint64_t offset, ByteView bytes) const {
     while (!bytes.empty()) {
-      const ssize_t count = pwrite(fd_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      const ssize_t count = pwrite(fd(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
       NJ_RETURN_IF_ERROR(Check(count > 0, "write"));
       offset += count;
       bytes.remove_prefix(count);
@@ -82,27 +79,27 @@ class OpenFile {
   }
 
  private:
-  OpenFile(int fd, fs::path path) : fd_(fd), path_(std::move(path)) {}
+  DirectFile(int fd, fs::path path) : fd_(fd), path_(std::move(path)) {}
 
-  int fd_;
+  Descriptor fd_;
   fs::path path_;
 };
 
 class PosixReadFile final : public ReadFile {
  public:
-  explicit PosixReadFile(OpenFile file) : file_(std::move(file)) {}
+  explicit PosixReadFile(DirectFile file) : file_(std::move(file)) {}
   absl::StatusOr<Bytes> Read(uint64_t offset, size_t size) override {
     return file_.Read(offset, size);
   }
 
  private:
-  OpenFile file_;
+  DirectFile file_;
 };
 
 // Writes whole blocks: the last is padded with zeros, and written again by the next append.
 class PosixAppendFile final : public AppendFile {
  public:
-  PosixAppendFile(OpenFile file, uint64_t tail_offset, Bytes tail)
+  PosixAppendFile(DirectFile file, uint64_t tail_offset, Bytes tail)
       : file_(std::move(file)), tail_offset_(tail_offset), tail_(std::move(tail)) {}
 
   absl::Status Append(std::span<const ByteView> pieces) override {
@@ -148,7 +145,7 @@ class PosixAppendFile final : public AppendFile {
     return CeilToBlock(grows && small ? std::clamp(tail_offset_, staged, kStagingBytes) : staged);
   }
 
-  OpenFile file_;
+  DirectFile file_;
   uint64_t file_bytes_ = 0;
   uint64_t tail_offset_;
   Bytes tail_;  // The part of the last block that is in use.
@@ -156,13 +153,13 @@ class PosixAppendFile final : public AppendFile {
 };
 
 absl::Status SyncFolder(const fs::path& folder) {
-  NJ_ASSIGN_OR_RETURN(const OpenFile file, OpenFile::Open(folder, O_RDONLY | O_DIRECTORY));
+  NJ_ASSIGN_OR_RETURN(const DirectFile file, DirectFile::Open(folder, O_RDONLY | O_DIRECTORY));
   return file.Check(fsync(file.fd()) == 0, "sync");
 }
 
 class PosixDisk final : public Disk {
  public:
-  PosixDisk(fs::path folder, OpenFile locked)
+  PosixDisk(fs::path folder, DirectFile locked)
       : folder_(std::move(folder)), locked_(std::move(locked)) {}
 
   size_t BlockBytes() const override { return kBlockBytes; }
@@ -180,7 +177,7 @@ class PosixDisk final : public Disk {
 
   absl::StatusOr<std::unique_ptr<AppendFile>> OpenToAppend(const std::string& name,
                                                            uint64_t keep_bytes) override {
-    NJ_ASSIGN_OR_RETURN(OpenFile file, OpenFile::Open(folder_ / name, O_RDWR | O_CREAT));
+    NJ_ASSIGN_OR_RETURN(DirectFile file, DirectFile::Open(folder_ / name, O_RDWR | O_CREAT));
     NJ_RETURN_IF_ERROR(
         file.Check(ftruncate(file.fd(), static_cast<off_t>(keep_bytes)) == 0, "cut"));
     NJ_ASSIGN_OR_RETURN(Bytes tail, file.Read(FloorToBlock(keep_bytes), keep_bytes % kBlockBytes));
@@ -189,7 +186,7 @@ class PosixDisk final : public Disk {
   }
 
   absl::StatusOr<std::unique_ptr<ReadFile>> OpenToRead(const std::string& name) override {
-    NJ_ASSIGN_OR_RETURN(OpenFile file, OpenFile::Open(folder_ / name, O_RDONLY));
+    NJ_ASSIGN_OR_RETURN(DirectFile file, DirectFile::Open(folder_ / name, O_RDONLY));
     return std::make_unique<PosixReadFile>(std::move(file));
   }
 
@@ -209,7 +206,7 @@ class PosixDisk final : public Disk {
 
  private:
   fs::path folder_;
-  OpenFile locked_;
+  DirectFile locked_;
 };
 
 }  // namespace
@@ -229,7 +226,7 @@ absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const fs::path& folder) {
   const fs::path full = error ? folder : fs::canonical(folder, error);
   if (error) return FileError("create", folder, error.value());
   SyncPathTo(full);  // The agent may have just made this folder and those above it.
-  NJ_ASSIGN_OR_RETURN(OpenFile locked, OpenFile::Open(full, O_RDONLY | O_DIRECTORY));
+  NJ_ASSIGN_OR_RETURN(DirectFile locked, DirectFile::Open(full, O_RDONLY | O_DIRECTORY));
   NJ_RETURN_IF_ERROR(locked.Check(flock(locked.fd(), LOCK_EX) == 0, "lock"));
   return std::make_unique<PosixDisk>(full, std::move(locked));
 }

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <mutex>
 
+#include "os/descriptor.h"
 #include "os/local_socket.h"
 #include "os/posix_disk.h"
 #include "store/backends.h"
@@ -85,7 +86,7 @@ class SqliteStore final : public Store {
     const std::lock_guard lock(mutex_);
     if (child_ < 0) NJ_RETURN_IF_ERROR(StartChild());
     pb::StoreReply reply;
-    if (!WriteMessage(fd_, call) || !ReadMessage(fd_, reply)) {
+    if (!WriteMessage(channel_.get(), call) || !ReadMessage(channel_.get(), reply)) {
       EndChild();
       return absl::UnavailableError("the embedded store's process ended");
     }
@@ -106,25 +107,23 @@ class SqliteStore final : public Store {
     std::array<int, 2> ends{-1, -1};
     const bool paired = socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0;
     const int error = paired ? SpawnChild(ends[1], file_, child_) : errno;
-    close(ends[1]);
-    fd_ = ends[0];
+    const Descriptor childs_end(ends[1]);
+    channel_ = Descriptor(ends[0]);
     if (error == 0) return absl::OkStatus();
-    close(fd_);
     return absl::UnavailableError("cannot start the embedded store's process: " +
                                   std::generic_category().message(error));
   }
 
   void EndChild() {
     if (child_ < 0) return;
-    shutdown(fd_, SHUT_RDWR);
-    close(fd_);
+    shutdown(channel_.get(), SHUT_RDWR);
     waitpid(std::exchange(child_, -1), nullptr, 0);
   }
 
   std::filesystem::path file_;
   std::mutex mutex_;
   pid_t child_ = -1;
-  int fd_ = -1;
+  Descriptor channel_;
 };
 
 }  // namespace
