@@ -10,6 +10,7 @@
 #include "blob/blob.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
+#include "os/open_file_limit.h"
 #include "os/process.h"
 #include "roles/local_cluster.h"
 #include "roles/spawn.h"
@@ -35,6 +36,7 @@ bool Rest(const Descriptor& signals) {
 absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const pb::JobSpec& job,
                                                   LocalCluster* local, ProgressDisplay& display) {
   const bool agent_runs = local != nullptr && local->IsRunning();
+  if (local != nullptr) NJ_RETURN_IF_ERROR(local->WatchDisk());
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
   if (current.job() != job.id()) {
     if (!IsPublished(job)) return absl::AbortedError("another job has taken this one's place");
@@ -47,6 +49,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
     return view.Outcome(current);
   }
   if (local != nullptr && !agent_runs) {
+    NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job));  // A resumed job was checked under another.
     NJ_RETURN_IF_ERROR(local->Start());
   } else if (display.IsDue()) {
     NJ_ASSIGN_OR_RETURN(const pb::JobStatus status, view.AskStatus(current));
@@ -114,6 +117,7 @@ absl::Status TrainOnAgents(const JobRequest& request) {
 
 absl::Status RunInFolder(const JobRequest& request, const std::vector<std::string>& program,
                          const StateFolder& folder) {
+  NJ_RETURN_IF_ERROR(CheckDiskIsNotFull(folder.root()));
   NJ_ASSIGN_OR_RETURN(const std::string secret, ReadOrCreateSecret(folder.secret_file()));
   LocalCluster cluster(folder, program);
   NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(folder.store_url(), secret));

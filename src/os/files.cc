@@ -10,9 +10,8 @@
 #include <sstream>
 #include <thread>
 
-#include "os/process.h"
-
 #include "os/posix_disk.h"
+#include "os/process.h"
 
 namespace nightjar {
 namespace {
@@ -20,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kLeastSecretBytes = 16;
+constexpr uint64_t kLeastFreeBytes = 1 << 20;
 constexpr std::streamoff kLastWordsBytes = 600;
 
 std::string RestOf(std::ifstream& file) {
@@ -41,6 +41,16 @@ absl::Status MakeFolders(const fs::path& folder) {
   fs::create_directories(folder, error);
   errno = error.value();
   return error ? FileError("create", folder) : absl::OkStatus();
+}
+
+absl::Status CheckDiskIsNotFull(const fs::path& folder) {
+  std::error_code error;
+  const fs::space_info space = fs::space(folder, error);
+  // Only root may use the blocks that a file system reserves.
+  const uint64_t room = geteuid() == 0 ? space.free : space.available;
+  if (error || space.capacity == 0 || room >= kLeastFreeBytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      absl::StrCat("the disk under ", folder.string(), " is full. Make room there"));
 }
 
 absl::StatusOr<Descriptor> LockFile(const fs::path& path, Duration patience) {

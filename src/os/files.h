@@ -1,42 +1,22 @@
 // Small files on this machine: locks, secrets and names.
 #pragma once
 
-#include <unistd.h>
-
 #include <filesystem>
 #include <string>
-#include <utility>
 
 #include "base/status.h"
 #include "base/time.h"
+#include "os/descriptor.h"
 
 namespace nightjar {
-
-// Owns a file descriptor.
-class Descriptor {
- public:
-  Descriptor() = default;
-  explicit Descriptor(int fd) : fd_(fd) {}
-  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~Descriptor() {
-    if (fd_ >= 0) close(fd_);
-  }
-
-  int get() const { return fd_; }
-  explicit operator bool() const { return fd_ >= 0; }
-
- private:
-  int fd_ = -1;
-};
 
 // "cannot <action> <path>: <errno's text>".
 absl::Status FileError(const char* action, const std::filesystem::path& path);
 
 absl::Status MakeFolders(const std::filesystem::path& folder);
+
+// ResourceExhausted if next to nothing more can be written under `folder`.
+absl::Status CheckDiskIsNotFull(const std::filesystem::path& folder);
 
 // The lock lasts until every copy of the descriptor is closed. AlreadyExists if it is still held
 // by another after `patience`.

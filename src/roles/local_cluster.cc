@@ -12,6 +12,9 @@ namespace nightjar {
 namespace {
 
 constexpr int kMostCrashes = 3;
+constexpr Duration kFullDiskPatience = 3s;
+// A server that fails frees a little, so a full disk does not look full all the time.
+constexpr Duration kDiskRecovery = 10s;
 constexpr timespec kExitPatience{.tv_sec = 10};
 
 }  // namespace
@@ -53,6 +56,15 @@ absl::Status LocalCluster::Start() {
   NJ_RETURN_IF_ERROR(MakeFolders(spec.log.parent_path()));
   NJ_ASSIGN_OR_RETURN(agent_, Spawn(spec));
   return absl::OkStatus();
+}
+
+absl::Status LocalCluster::WatchDisk() {
+  absl::Status status = CheckDiskIsNotFull(folder_.root());
+  if (status.ok()) return status;
+  const Time now = Time::clock::now();
+  if (now - std::exchange(disk_last_full_, now) > kDiskRecovery) disk_full_since_ = now;
+  if (now - disk_full_since_ < kFullDiskPatience) return absl::OkStatus();
+  return {status.code(), absl::StrCat(status.message(), "; the same command then resumes the job")};
 }
 
 // Gives up on a descendant that was never ours to kill, such as a daemon that a worker started.

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "store/state_folder.h"
 
 namespace nightjar {
@@ -20,6 +21,9 @@ class LocalCluster {
   bool IsRunning();
   // Fails if the agent keeps crashing.
   absl::Status Start();
+  // Call it often. Fails once the disk has been full for some seconds: the store, the logs and
+  // every copy share it, so no process of the cluster could record that cause.
+  absl::Status WatchDisk();
 
  private:
   static void AwaitDescendants();
@@ -28,6 +32,8 @@ class LocalCluster {
   const std::vector<std::string> program_;
   pid_t agent_ = 0;
   int crashes_ = 0;
+  Time disk_full_since_;
+  Time disk_last_full_;
 };
 
 }  // namespace nightjar

@@ -8,6 +8,7 @@
 
 #include "master/placement.h"
 #include "os/files.h"
+#include "os/open_file_limit.h"
 
 namespace nightjar {
 namespace {
@@ -130,6 +131,11 @@ Capacity CapacityOf(const Offer& offer) {
 }
 
 absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer) {
+  for (const pb::AgentReport& machine : offer) {
+    if (machine.whole_cluster()) NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job));
+    if (machine.open_files() == 0) continue;
+    NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job, machine.open_files(), "agent " + machine.name()));
+  }
   const uint64_t bytes = ServerMemoryBytes(job);
   NJ_RETURN_IF_ERROR(CheckRoom(job, offer, "memory", &pb::AgentReport::memory_bytes, bytes));
   // A snapshot is written beside the one before it.
