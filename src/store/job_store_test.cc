@@ -1,0 +1,136 @@
+#include "store/job_store.h"
+
+#include <gmock/gmock.h>
+
+#include "os/files.h"
+#include "os/process.h"
+#include "store/memory_store.h"
+#include "store/registration.h"
+#include "store/signed_store.h"
+
+namespace nightjar {
+namespace {
+
+class JobStoreTest : public testing::Test {
+ protected:
+  ~JobStoreTest() override { std::filesystem::remove_all(folder_.root()); }
+
+  JobStore With(const std::string& secret) {
+    return {SignedStore(std::make_unique<MemoryStore>(contents_), secret), secret};
+  }
+
+  // As someone without the secret can.
+  void Put(const std::string& key, const std::string& value) {
+    MemoryStore raw(contents_);
+    ASSERT_TRUE(raw.CompareAndSwap(key, raw.Get(key)->version, value).ok());
+  }
+
+  pb::CurrentJob Current(uint32_t version = kRecordVersion) const {
+    pb::CurrentJob current;
+    current.set_version(version);
+    current.set_job(job_);
+    return current;
+  }
+
+  pb::MasterState StateAt(uint64_t rows) const {
+    pb::MasterState state;
+    state.mutable_summary()->set_explanation(filling_);
+    state.mutable_summary()->set_rows_trained(rows);
+    return state;
+  }
+
+  uint64_t SavedRows() const {
+    return store_.ReadMaster(job_)->State().value()->summary().rows_trained();
+  }
+
+  MemoryStoreContents contents_;
+  const JobStore store_ = With("ours");
+  const std::string job_ = NewJobId("");
+  const std::string filling_ = RandomHex(20'000);
+  const StateFolder folder_{testing::TempDir() + RandomHex(8)};
+};
+
+TEST_F(JobStoreTest, RefusesRecordsOfOthersAndOldRecordsPutBack) {
+  const StoreVersion first = store_.SwapCurrent(kAbsent, Current()).value();
+  const std::string old = contents_.entries["current"].value;
+  EXPECT_TRUE(absl::IsUnauthenticated(With("theirs").ReadCurrent().status()));
+  ASSERT_TRUE(store_.SwapCurrent(first, Current()).ok());
+  ASSERT_TRUE(store_.ReadCurrent().ok());
+
+  Put("current", old);
+  EXPECT_TRUE(absl::IsUnauthenticated(store_.ReadCurrent().status()));
+  contents_.entries.clear();
+  Put("current", "");
+  Put("current", old);
+  EXPECT_TRUE(absl::IsUnauthenticated(store_.ReadCurrent().status()));
+}
+
+TEST_F(JobStoreTest, RefusesAJobIdThatIsAPathEvenIfItIsSigned) {
+  for (const char* id : {"/some/folder", "../../../../../../a", ""}) {
+    contents_.entries.clear();
+    pb::CurrentJob current;
+    current.set_job(id);
+    ASSERT_TRUE(store_.SwapCurrent(kAbsent, current).ok());
+    EXPECT_TRUE(absl::IsDataLoss(store_.ReadCurrent().status())) << id;
+  }
+}
+
+TEST_F(JobStoreTest, AnAgentAdoptsAnUnsignedJobOnlyOnceAndOnlyIfItHoldsAServerOfIt) {
+  Put("current", Current(1).SerializeAsString());
+  const StateFolder unrelated(folder_.root() / "unrelated");
+  ASSERT_TRUE(RegisterAgent(store_, unrelated, {}).ok());
+  EXPECT_FALSE(store_.ReadCurrent().ok());
+
+  ASSERT_TRUE(folder_.PrepareServer(job_, 0).ok());
+  ASSERT_TRUE(RegisterAgent(store_, folder_, {}).ok());
+  EXPECT_EQ(store_.ReadCurrent().value().record.job(), job_);
+
+  Put("current", Current(1).SerializeAsString());
+  ASSERT_TRUE(RegisterAgent(store_, folder_, {}).ok());
+  EXPECT_FALSE(store_.ReadCurrent().ok());
+}
+
+TEST_F(JobStoreTest, AnIdleAgentWritesNothing) {
+  pb::AgentRecord agent;
+  agent.mutable_machine()->set_name("a");
+  agent.mutable_machine()->set_disk_bytes(1'000'000);
+  ASSERT_TRUE(store_.Register(agent).ok());
+  const StoreVersion revision = contents_.revision;
+  agent.mutable_machine()->set_disk_bytes(999'000);
+  ASSERT_TRUE(store_.Register(agent).ok());
+  EXPECT_EQ(contents_.revision, revision);
+  agent.mutable_machine()->set_disk_bytes(500'000);
+  ASSERT_TRUE(store_.Register(agent).ok());
+  EXPECT_EQ(store_.LiveAgents().value().ours.at(0).machine().disk_bytes(), 500'000);
+}
+
+TEST_F(JobStoreTest, TheMasterWritesLittleMoreThanWhatChanged) {
+  MasterLog log = store_.ReadMaster(job_).value();
+  constexpr size_t kSaves = 2 * MasterLog::kSlots;
+  for (size_t rows = 1; rows <= kSaves; ++rows) ASSERT_TRUE(log.Save(1, StateAt(rows)).ok());
+  EXPECT_EQ(SavedRows(), kSaves);
+  EXPECT_LT(contents_.bytes_written / kSaves, filling_.size() / 100);
+}
+
+TEST_F(JobStoreTest, ANewMasterFencesTheOldAtEverySlot) {
+  MasterLog old = store_.ReadMaster(job_).value();
+  // Three writes a turn, so the fences fall on either side of the ring's end too.
+  for (uint32_t attempt = 1; attempt <= MasterLog::kSlots; ++attempt) {
+    ASSERT_TRUE(old.Save(attempt, StateAt(0)).ok() && old.Save(attempt, StateAt(attempt)).ok());
+    MasterLog next = store_.ReadMaster(job_).value();
+    ASSERT_TRUE(next.Fence(attempt + 1).ok());
+    ASSERT_TRUE(absl::IsAborted(old.Save(attempt, StateAt(0))));
+    ASSERT_EQ(SavedRows(), attempt);
+    old = next;
+  }
+}
+
+TEST_F(JobStoreTest, AGapInTheMastersRecordsIsDamage) {
+  MasterLog log = store_.ReadMaster(job_).value();
+  for (int rows = 0; rows < 4; ++rows) ASSERT_TRUE(log.Save(1, StateAt(rows)).ok());
+  contents_.entries.erase(JobKey(job_, "master/2"));
+  EXPECT_TRUE(absl::IsDataLoss(store_.ReadMaster(job_).status()));
+}
+
+}  // namespace
+}  // namespace nightjar
