@@ -1,5 +1,5 @@
 // Feeds any bytes to the readers of snapshot chunks, model parts and manifests. The first byte
-// picks the reader. MODEL_FUZZER_SEEDS=DIR writes one sound input of each kind, to start from.
+// picks the reader. FUZZER_SEEDS=DIR writes one sound input of each kind, to start from.
 #include <cstdlib>
 
 #include "model_io/manifest.h"
@@ -76,7 +76,7 @@ void WriteSeeds(const std::string& folder) {
 }  // namespace nightjar
 
 extern "C" int LLVMFuzzerInitialize(int* /*argc*/, char*** /*argv*/) {
-  if (const char* folder = std::getenv("MODEL_FUZZER_SEEDS")) nightjar::WriteSeeds(folder);
+  if (const char* folder = std::getenv("FUZZER_SEEDS")) nightjar::WriteSeeds(folder);
   return 0;
 }
 
