@@ -78,6 +78,7 @@ class MasterImpl final : public Master {
   bool Dispatch(ConnectionId connection, pb::Control& message) {
     switch (message.message_case()) {
       case pb::Control::kCancel:
+        if (message.cancel().job() != cluster_.job.id()) return false;
         Cancel();
         [[fallthrough]];
       case pb::Control::kStatusQuery:

@@ -3,8 +3,11 @@
 import base64
 import hashlib
 import json
+import re
 import signal
+import sqlite3
 import urllib.request
+from contextlib import closing
 
 import pytest
 from harness import flags, wait_until
@@ -123,3 +126,28 @@ def test_passwords_in_urls_work_and_are_kept_nowhere(lab, etcd, counted, way):
     for path in lab.folder.rglob("*"):  # The store, the logs, the model and all that was printed.
         if path.is_file() and path.name != "job.toml":
             assert b"sesame" not in path.read_bytes(), path
+
+
+def test_cancel_spares_another_jobs_master_at_the_same_address(lab, counted):
+    for state in "old", "state":
+        (lab.folder / state).mkdir()
+        (lab.folder / state / "secret").write_text("the same secret for both")
+    old = lab.train(**counted.slow_options(), state="old", out="old-model")
+    old.wait_for_progress()
+    old.process.signal(signal.SIGINT)
+    old.process.wait()
+
+    job = lab.train(**counted.slow_options())
+    job.wait_for_progress()
+    (log,) = lab.folder.glob("state/logs/*/master-*")
+    address = re.search(rb"listening on (\S+)", log.read_bytes())[1]
+    with closing(sqlite3.connect(lab.folder / "old/store/store.sqlite")) as store, store:
+        where = "WHERE key = CAST('current' AS BLOB)"
+        (current,) = store.execute(f"SELECT value FROM entries {where}").fetchone()
+        # Sets CurrentJob.address, as if the new master had been given the old one's port.
+        store.execute(
+            f"UPDATE entries SET value = ? {where}",
+            [current + b"\x6a" + bytes([len(address)]) + address],
+        )
+    lab.run("cancel", *old.where)
+    counted.check(job)
