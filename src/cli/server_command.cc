@@ -9,6 +9,7 @@
 #include "model_io/warm_start.h"
 #include "net/agent_channel.h"
 #include "net/event_loop.h"
+#include "os/open_file_limit.h"
 #include "os/posix_disk.h"
 #include "os/process.h"
 #include "shard/server.h"
@@ -39,6 +40,7 @@ absl::Status Serve() {
   NJ_ASSIGN_OR_RETURN(const auto agent, AgentChannel::AwaitAssignment());
   OutlastSigtermWhileAgentDrains();
   const pb::Assignment& assignment = agent->assignment();
+  NJ_RETURN_IF_ERROR(CheckOpenFileLimit(assignment.launch().job()));
   NJ_ASSIGN_OR_RETURN(const auto disk, OpenPosixDisk(assignment.state_dir()));
   const auto loop = EventLoop::Create(assignment.secret());
   NJ_ASSIGN_OR_RETURN(const std::string address, loop->Listen(assignment.listen()));

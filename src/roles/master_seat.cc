@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "os/open_file_limit.h"
+
 #include "agent/heartbeat.h"
 
 namespace nightjar {
@@ -30,6 +32,7 @@ auto MasterSeat::Retry(Call call) const {
 absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
   MasterSetup setup;
   NJ_ASSIGN_OR_RETURN(job_record_, Retry([&] { return store_.ReadJob(job_); }));
+  NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job_record_.spec()));  // This agent may have joined late.
   NJ_ASSIGN_OR_RETURN(setup.plan, Retry([&] { return store_.ReadPlan(job_record_); }));
   NJ_RETURN_IF_ERROR(Fence());
   NJ_ASSIGN_OR_RETURN(setup.saved, log_->State());
