@@ -47,6 +47,11 @@ absl::Status FindFixedColumns(std::span<const BlobInfo> files, pb::InputSpec& sp
     }
   }
   const Names& header = layout.header_names;
+  if (header.empty() && layout.fields > 0 && !(spec.label().empty() && spec.features().empty())) {
+    return absl::InvalidArgumentError(
+        "--label and --features name columns, but the input has no header. Name its columns with "
+        "--columns, or leave these options out");
+  }
   if (!header.empty()) spec.set_label(header[*layout.label->field]);
   for (size_t column = 0; const std::string& name : FixedColumns(spec.format())) {
     AddColumn(name, header.empty() ? name : header[*layout.columns[column++].field], false, spec);

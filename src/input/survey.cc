@@ -107,7 +107,8 @@ absl::StatusOr<TextSample> SampleText(Labels labels, InputSurvey& survey) {
     NJ_ASSIGN_OR_RETURN(TextSample sample, SampleAndChooseQuote(split, labels, survey.spec));
     if (whole || sample.labels.size() + sample.damaged >= kEnoughRecords ||
         bytes * kSamplePlaces >= total || bytes * 8 > kMaxLineBytes / 8) {
-      sample.share = std::min(1.0, static_cast<double>(sample.bytes) / static_cast<double>(total));
+      sample.share =
+          whole ? 1 : std::min(1.0, static_cast<double>(sample.bytes) / static_cast<double>(total));
       return sample;
     }
   }
@@ -226,6 +227,10 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
   NJ_RETURN_IF_ERROR(SampleRows(labels, kShallowBytes, survey));
   if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(LookIntoUniformArchives(survey));
   if (survey.sample.size() == 0) NJ_RETURN_IF_ERROR(ReadFirstRows(labels, survey));
+  if (text.share == 1 && survey.sample.size() > 0 && survey.text_bytes() <= kShallowBytes &&
+      survey.files.size() <= kSamplePlaces) {
+    survey.estimated_rows = text.labels.size();  // All of it was read.
+  }
   return survey;
 }
 

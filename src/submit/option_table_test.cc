@@ -73,7 +73,7 @@ TEST(OptionTable, NamesEachMistake) {
   EXPECT_THAT(ErrorOf("workers = 2.5"), HasSubstr("workers must be a whole number"));
   EXPECT_THAT(ErrorOf("workers = [1]"), HasSubstr("one string or number"));
   EXPECT_THAT(ErrorOf("step-rows = 1\nstep_rows = 2"), HasSubstr("given twice"));
-  EXPECT_THAT(ErrorOf("label = 'y'"), HasSubstr("for --format csv"));
+  EXPECT_THAT(ErrorOf("weight = 'w'"), HasSubstr("for --format csv"));
   EXPECT_THAT(ErrorOf("max-loss = 0.5"), HasSubstr("need --eval"));
   EXPECT_THAT(ErrorOf("[[matrix]]\nsize = 1"), HasSubstr("needs a name"));
   EXPECT_THAT(ErrorOf("[[matrix]]\nname = 'a'\nworkers = 1"), HasSubstr("not a key of [[matrix]]"));
