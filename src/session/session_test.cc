@@ -213,6 +213,16 @@ TEST_F(SessionTest, BacksOffFromARefusingServer) {
   EXPECT_FALSE(reports_.back().shard_waits(0).connected());
 }
 
+TEST_F(SessionTest, WaitingForThePlacementIsNotHeldAgainstAServer) {
+  session_->SetMasterAddress("master");
+  Sent(20s);
+  Appoint(0, 0, 1);
+  Sent(2s);
+  EXPECT_THAT(reports_.back().shard_waits(0).ms(),
+              ::testing::AllOf(::testing::Gt(0), ::testing::Le(2000)));
+  EXPECT_EQ(reports_.back().shard_waits(1).ms(), 0);
+}
+
 TEST_F(SessionTest, RedialsOnlyAMuteServer) {
   Join();
   StartRead();

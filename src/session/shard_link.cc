@@ -123,7 +123,8 @@ Time ShardLink::Poll(Time now) {
     }
     SendWaiting();
   }
-  if (!Owed()) return Time::max();
+  // Until the master has placed the shard, no server can be late.
+  if (!Owed() || config_.epoch() == 0) return Time::max();
   if (!waiting_since_) {
     waiting_since_ = now;
     probe_at_ = now + Patience();

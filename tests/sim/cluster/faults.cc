@@ -39,7 +39,7 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
                   &Faults::LosePower, &Faults::LoseAllPower, &Faults::Isolate, &Faults::CutLink,
                   &Faults::Split, &Faults::CrashInDiskWork, &Faults::FailDisk, &Faults::FlipByte,
                   &Faults::SwapDisk, &Faults::DestroyMachine, &Faults::CutFromMaster,
-                  &Faults::SlowDisk, &Faults::Drain});
+                  &Faults::SlowDisk, &Faults::SlowLink, &Faults::Drain});
   }
   // Each run has a few kinds of fault, and so meets their combinations often.
   std::vector<Fault> chosen(random_.Between(1, 8));
@@ -112,6 +112,7 @@ void Faults::Heal() {
     for (Process* process : machine.processes()) {
       process->Resume();
       process->extra_work_delay = 0s;
+      process->link_bytes_per_second = 0;
     }
     for (auto& [server, disk] : machine.disks()) {
       disk.CrashBefore(0, nullptr);
@@ -219,6 +220,13 @@ void Faults::SlowDisk(Process& victim) {
   victim.extra_work_delay = random_.OneOf<Duration>({30ms, 300ms, 3s});
   world_.Trace("== disk work at ", victim.name(), " takes ", victim.extra_work_delay / 1ms, " ms");
   Later([&victim] { victim.extra_work_delay = 0s; });
+}
+
+void Faults::SlowLink(Process& victim) {
+  victim.link_bytes_per_second = random_.OneOf({3'000, 30'000});
+  world_.Trace("== links to ", victim.name(), " carry ", victim.link_bytes_per_second,
+               " bytes a second");
+  Later([&victim] { victim.link_bytes_per_second = 0; });
 }
 
 void Faults::Drain(Process& victim) {

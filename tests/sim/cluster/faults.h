@@ -54,6 +54,7 @@ class Faults {
   void CutLink(Process& victim);
   void CutFromMaster(Process& victim);
   void SlowDisk(Process& victim);
+  void SlowLink(Process& victim);
   void Drain(Process& victim);
   void Split(Process& victim);
   void CrashInDiskWork(Process& victim);

@@ -158,6 +158,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
                       .export_part = std::bind_front(&Audit::Export, &stage_.audit),
                       .create_weights = create,
                       .uncommitted_bytes_limit = stage_.scenario.uncommitted_bytes_limit,
+                      .reply_bytes_limit = stage_.scenario.reply_bytes_limit,
                       .parked_bytes_limit = stage_.scenario.parked_bytes_limit};
     Server& server =
         process.Host(Server::Create(std::move(setup), process, process.Mount(disk), process));
