@@ -11,10 +11,15 @@ class BlobBackend {
   virtual absl::StatusOr<BlobInfo> Stat(const std::string& url) = 0;
   // In any order.
   virtual absl::StatusOr<std::vector<BlobInfo>> List(const std::string& url) = 0;
+  virtual absl::StatusOr<std::vector<std::string>> Names(const std::string& folder) = 0;
   virtual absl::StatusOr<std::unique_ptr<BlobReader>> Open(const BlobInfo& blob, uint64_t begin,
                                                            uint64_t likely_end) = 0;
   virtual absl::StatusOr<std::unique_ptr<BlobWriter>> Create(const std::string& url) = 0;
   virtual absl::Status Remove(const std::string& url) = 0;
+  virtual absl::Status AbortUploads(const std::string& /*folder*/,
+                                    absl::FunctionRef<bool(const std::string&)> /*is_dead*/) {
+    return absl::OkStatus();
+  }
 };
 
 BlobBackend& LocalBackend();

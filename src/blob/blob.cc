@@ -62,6 +62,12 @@ absl::StatusOr<std::vector<BlobInfo>> ListBlobs(const std::string& url) {
   return blobs;
 }
 
+absl::StatusOr<std::vector<std::string>> ListNames(const std::string& folder) {
+  absl::StatusOr<std::vector<std::string>> names = BackendOf(folder).Names(JoinUrl(folder, ""));
+  if (absl::IsNotFound(names.status())) return std::vector<std::string>();
+  return names;
+}
+
 absl::StatusOr<std::unique_ptr<BlobReader>> OpenBlob(const BlobInfo& blob, uint64_t begin,
                                                      uint64_t likely_end) {
   return BackendOf(blob.url).Open(blob, std::min(begin, blob.size),
@@ -121,6 +127,16 @@ absl::StatusOr<std::string> LocateWebBlob(const std::string& url) {
 absl::Status MoveWebBlob(const std::string& from, const std::string& to) {
   NJ_CHECK(IsWebUrl(from) && IsWebUrl(to));
   return HttpBackend().Move(from, to);
+}
+
+absl::Status OfferWebBlob(const std::string& url, uint64_t size) {
+  NJ_CHECK(IsWebUrl(url));
+  return HttpBackend().Offer(url, size);
+}
+
+absl::Status AbortUploads(const std::string& folder,
+                          absl::FunctionRef<bool(const std::string&)> is_dead) {
+  return BackendOf(folder).AbortUploads(JoinUrl(folder, ""), is_dead);
 }
 
 absl::Status RemoveBlob(const std::string& url) { return BackendOf(url).Remove(url); }

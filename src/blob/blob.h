@@ -4,6 +4,8 @@
 // again later or from another machine may work, or permanent: see IsTransient.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -60,6 +62,10 @@ absl::Status CheckUnchanged(std::span<const BlobInfo> blobs);
 // below the folder that start with '.' or '_' are left out. kNotFound if nothing has that name.
 absl::StatusOr<std::vector<BlobInfo>> ListBlobs(const std::string& url);
 
+// The names directly in a folder, in any order, and none if it is absent. Unlike ListBlobs, it is
+// not upset by files that go meanwhile. Only a path shows hidden names.
+absl::StatusOr<std::vector<std::string>> ListNames(const std::string& folder);
+
 // Reads from `begin` to the end of the file. Bytes before `likely_end` are fetched while the
 // caller computes; later ones only when it asks for them.
 absl::StatusOr<std::unique_ptr<BlobReader>> OpenBlob(const BlobInfo& blob, uint64_t begin = 0,
@@ -92,6 +98,14 @@ absl::StatusOr<std::string> LocateWebBlob(const std::string& url);
 // Renames a file on a web server, over any file of the new name: in one step on nginx, though
 // WebDAV does not promise that. kNotFound if it is gone, which a repeat of a move also finds.
 absl::Status MoveWebBlob(const std::string& from, const std::string& to);
+
+// Asks a web server whether it would take a file of this size, without sending one.
+absl::Status OfferWebBlob(const std::string& url, uint64_t size);
+
+// Discards the unfinished multipart uploads below an S3 folder whose URLs `is_dead` picks. Other
+// storage has none.
+absl::Status AbortUploads(const std::string& folder,
+                          absl::FunctionRef<bool(const std::string&)> is_dead);
 
 // Succeeds if the file is already gone.
 absl::Status RemoveBlob(const std::string& url);

@@ -28,6 +28,12 @@ bool IsRead(const HttpRequest& request) {
   return request.method == "GET" || request.method == "HEAD";
 }
 
+// It becomes part of a host's name.
+bool IsRegionName(std::string_view name) {
+  return !name.empty() &&
+         name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string_view::npos;
+}
+
 absl::StatusCode CodeOf(CURLcode result) {
   switch (result) {
     case CURLE_URL_MALFORMAT:
@@ -56,8 +62,7 @@ absl::StatusCode CodeOf(long http_code, std::string_view s3_code) {
   return absl::StatusCode::kInvalidArgument;
 }
 
-absl::StatusOr<HttpResponse> FetchOnce(const HttpRequest& request) {
-  HttpTransfer transfer(request);
+absl::StatusOr<HttpResponse> FetchOnce(const HttpRequest& request, HttpTransfer& transfer) {
   const absl::Status status = transfer.Start();
   if (!request.may_be_absent || !absl::IsNotFound(status)) NJ_RETURN_IF_ERROR(status);
   NJ_ASSIGN_OR_RETURN(std::string body, transfer.ReadAll(kMaxResponseBytes));
@@ -106,6 +111,7 @@ HttpTransfer::HttpTransfer(HttpRequest request) : request_(std::move(request)) {
     pool.idle.pop_back();
   }
   if (!handles_) handles_ = std::make_unique<Handles>();
+  if (request_.bucket != nullptr) request_.bucket->Aim(request_);
   Configure();
   curl_multi_add_handle(handles_->multi, handles_->easy);
 }
@@ -129,15 +135,15 @@ void HttpTransfer::Configure() {
   set(CURLOPT_URL, WithLogin(request_.url).c_str());
   set(CURLOPT_PROTOCOLS_STR, "http,https");
   set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-  set(CURLOPT_PATH_AS_IS, request_.aws_scope.empty() ? 0L : 1L);
+  set(CURLOPT_PATH_AS_IS, request_.aws_keys.empty() ? 0L : 1L);
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_BUFFERSIZE, kBufferBytes);
   set(CURLOPT_ERRORBUFFER, handles_->error.data());
-  set(CURLOPT_FOLLOWLOCATION, request_.aws_scope.empty() ? 1L : 0L);
+  set(CURLOPT_FOLLOWLOCATION, request_.aws_keys.empty() ? 1L : 0L);
   set(CURLOPT_MAXREDIRS, 8L);
   if (!request_.ca_file.empty()) set(CURLOPT_CAINFO, request_.ca_file.c_str());
-  if (!request_.aws_scope.empty()) {
-    set(CURLOPT_AWS_SIGV4, request_.aws_scope.c_str());
+  if (!request_.aws_keys.empty()) {
+    set(CURLOPT_AWS_SIGV4, ("aws:amz:" + request_.aws_region + ":s3").c_str());
     set(CURLOPT_USERPWD, request_.aws_keys.c_str());
   }
   for (const std::string& line : request_.headers) {
@@ -245,6 +251,16 @@ absl::Status HttpTransfer::Refusal() {
   if (code() == 403 && request_.method == "HEAD" && request_.name.starts_with("s3://")) {
     message += ", as S3 also does for a missing object unless s3:ListBucket is granted";
   }
+  std::string region = header("x-amz-bucket-region");
+  if (region.empty()) region = error.child_value("Region");
+  const bool misdirected = code() / 100 == 3 || code() == 400;
+  if (request_.bucket != nullptr && misdirected && IsRegionName(region)) {
+    absl::StrAppend(&message, "; the bucket is in the region ", region);
+    if (region != request_.aws_region) {
+      request_.bucket->MoveTo(region);
+      return absl::UnavailableError(message);
+    }
+  }
   return {CodeOf(code(), error.child_value("Code")), message};
 }
 
@@ -301,19 +317,34 @@ std::string HttpTransfer::final_url() const {
   return WithoutLogin(url);
 }
 
-bool Backoff::Retry(const absl::Status& status) {
-  if (!IsTransient(status) || ++failures_ >= tries_) return false;
-  const std::chrono::duration<double> longest = std::min(25ms * (1 << failures_), 5000ms);
+bool Backoff::Retry(const absl::Status& status, Duration patience) {
+  if (!IsTransient(status) || slept_ >= patience) return false;
+  longest_ = std::min<Duration>(2 * longest_, 5s);
   std::random_device random;
-  std::this_thread::sleep_for(longest * std::uniform_real_distribution(0.5, 1.0)(random));
+  const auto pause = std::chrono::duration_cast<Duration>(
+      longest_ * std::uniform_real_distribution(0.5, 1.0)(random));
+  std::this_thread::sleep_for(pause);
+  slept_ += pause;
   return true;
 }
 
-absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request) {
-  Backoff backoff(IsRead(request) ? Backoff::kBriefTries : Backoff::kPatientTries);
-  while (true) {
-    absl::StatusOr<HttpResponse> response = FetchOnce(request);
-    if (!backoff.Retry(response.status())) return response;
+absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,
+                                   const std::function<absl::Status(const HttpResponse&)>& check) {
+  // A server that has answered at all, if only with 503, is at the right address.
+  bool patient = !IsRead(request);
+  for (Backoff backoff;;) {
+    absl::StatusOr<HttpResponse> response;
+    {
+      HttpTransfer transfer(request);
+      response = FetchOnce(request, transfer);
+      patient |= transfer.code() != 0;
+    }
+    if (response.ok() && check) {
+      if (absl::Status failure = check(*response); !failure.ok()) response = std::move(failure);
+    }
+    if (!backoff.Retry(response.status(), patient ? Backoff::kPatient : Backoff::kBrief)) {
+      return response;
+    }
   }
 }
 

@@ -10,16 +10,29 @@
 #include <vector>
 
 #include "base/status.h"
+#include "base/time.h"
 
 namespace nightjar {
+
+struct HttpRequest;
+
+// An S3 bucket, whose region may be learnt only from a refusal.
+class RegionalHost {
+ public:
+  virtual ~RegionalHost() = default;
+  // Before each try: puts the host in front of request.url, and sets the region.
+  virtual void Aim(HttpRequest& request) = 0;
+  virtual void MoveTo(const std::string& region) = 0;
+};
 
 struct HttpRequest {
   std::string name;  // What messages call the file.
   std::string url;
   std::string method = "GET";
   std::vector<std::string> headers;
-  std::string aws_scope;  // "aws:amz:REGION:s3" signs the request with `aws_keys`.
-  std::string aws_keys;   // "ID:SECRET"
+  RegionalHost* bucket = nullptr;
+  std::string aws_region;
+  std::string aws_keys;  // "ID:SECRET" signs the request.
   std::string ca_file;
   bool may_be_absent = false;  // Fetch then takes a 404 as a response.
 
@@ -77,16 +90,16 @@ class HttpTransfer {
 // Waits between tries, for a random time that grows.
 class Backoff {
  public:
-  static constexpr int kBriefTries = 8;     // About 5 s: a wrong address should fail soon.
-  static constexpr int kPatientTries = 20;  // About a minute: rides out a server's restart.
+  static constexpr Duration kBrief = 4s;      // A wrong address should fail soon.
+  static constexpr Duration kPatient = 1min;  // Rides out a server's restart or overload.
 
-  explicit Backoff(int tries) : tries_(tries) {}
-  // Sleeps and returns true if `status` deserves another try.
-  bool Retry(const absl::Status& status);
+  // Sleeps and returns true if `status` deserves another try. Only the sleeps use up `patience`,
+  // so a process that was paused still has its tries.
+  bool Retry(const absl::Status& status, Duration patience);
 
  private:
-  int tries_;
-  int failures_ = 0;
+  Duration longest_ = 25ms;
+  Duration slept_{};
 };
 
 struct HttpResponse {
@@ -97,8 +110,10 @@ struct HttpResponse {
   std::string version;
 };
 
-// A whole request with a small response, tried again while it fails transiently.
-absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request);
+// A whole request with a small response, tried again while it fails transiently. `check`
+// may find such a failure in a response that claims success.
+absl::StatusOr<HttpResponse> Fetch(
+    const HttpRequest& request, const std::function<absl::Status(const HttpResponse&)>& check = {});
 
 // An ETag or, without one, a date, as BlobInfo::version holds it.
 std::string VersionOf(const HttpTransfer& transfer);

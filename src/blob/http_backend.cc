@@ -69,6 +69,11 @@ class Http : public RemoteBackend {
     return blobs;
   }
 
+  absl::StatusOr<std::vector<std::string>> Names(const std::string& folder) override {
+    NJ_ASSIGN_OR_RETURN(const HttpResponse page, Fetch(MakeRequest(folder, "GET")));
+    return EntriesOf(page.body);
+  }
+
   absl::StatusOr<std::unique_ptr<BlobWriter>> Create(const std::string& url) override {
     const std::string folder = Environment("TMPDIR");
     NJ_ASSIGN_OR_RETURN(OpenFile spool,

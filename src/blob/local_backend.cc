@@ -94,6 +94,17 @@ class Local : public BlobBackend {
     return blobs;
   }
 
+  absl::StatusOr<std::vector<std::string>> Names(const std::string& folder) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    errno = error.value();
+    if (error) return FileError("list", folder);
+    return names;
+  }
+
   absl::StatusOr<std::unique_ptr<BlobReader>> Open(const BlobInfo& blob, uint64_t begin,
                                                    uint64_t /*likely_end*/) override {
     NJ_ASSIGN_OR_RETURN(OpenFile file, OpenFile::Open(blob.url, O_RDONLY));

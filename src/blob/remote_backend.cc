@@ -20,12 +20,12 @@ class RangeReader : public BlobReader {
 
   absl::StatusOr<size_t> Read(std::span<char> buffer) override {
     if (offset_ == blob_.size) return 0;
-    Backoff backoff(Backoff::kPatientTries);
+    Backoff backoff;
     while (true) {
       absl::StatusOr<size_t> count = TryRead(buffer);
       if (count.ok()) return count;
       transfer_.reset();
-      if (!backoff.Retry(count.status())) return count;
+      if (!backoff.Retry(count.status(), Backoff::kPatient)) return count;
     }
   }
 
@@ -149,6 +149,16 @@ absl::Status RemoteBackend::Move(const std::string& from, const std::string& to)
   HttpRequest request = MakeRequest(from, "MOVE");
   request.headers = {"Destination: " + target.substr(path), "Overwrite: T"};
   return Fetch(request).status();
+}
+
+// The body is asked for only once the server has accepted the head, or has kept silent about it.
+absl::Status RemoteBackend::Offer(const std::string& url, uint64_t size) {
+  HttpRequest request = MakeRequest(url, "PUT");
+  request.headers.emplace_back("Expect: 100-continue");
+  request.body_size = size;
+  request.body = [](uint64_t, std::span<char>) { return absl::CancelledError(); };
+  const absl::Status status = Fetch(request).status();
+  return absl::IsCancelled(status) ? absl::OkStatus() : status;
 }
 
 absl::Status RemoteBackend::Remove(const std::string& url) {

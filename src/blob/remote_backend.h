@@ -15,6 +15,7 @@ class RemoteBackend : public BlobBackend {
   absl::Status WriteIf(const std::string& url, std::string_view bytes, const std::string& version);
   absl::StatusOr<std::string> Locate(const std::string& url);
   absl::Status Move(const std::string& from, const std::string& to);
+  absl::Status Offer(const std::string& url, uint64_t size);
 
  protected:
   virtual HttpRequest MakeRequest(const std::string& url, const char* method) const = 0;

@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 #include <pugixml.hpp>
 
 #include "blob/remote_backend.h"
@@ -39,17 +41,52 @@ std::string Escape(std::string_view text, std::string_view also_safe = "") {
 // The reply's `root` element. S3 can report a passing failure in the body of a 200.
 absl::StatusOr<pugi::xml_node> FetchXml(const HttpRequest& request, const char* root,
                                         pugi::xml_document& document) {
-  Backoff backoff(Backoff::kBriefTries);
-  while (true) {
-    NJ_ASSIGN_OR_RETURN(const HttpResponse response, Fetch(request));
+  const auto parse = [&](const HttpResponse& response) {
     const bool parsed = document.load_buffer(response.body.data(), response.body.size());
-    if (parsed && !document.child(root).empty()) return document.child(root);
-    const absl::Status failure =
-        absl::UnavailableError(absl::StrCat(request.name, ": the server sent no ", root, " ",
-                                            document.child("Error").child_value("Code")));
-    if (!backoff.Retry(failure)) return failure;
-  }
+    if (parsed && !document.child(root).empty()) return absl::OkStatus();
+    return absl::UnavailableError(absl::StrCat(request.name, ": the server sent no ", root, " ",
+                                               document.child("Error").child_value("Code")));
+  };
+  NJ_RETURN_IF_ERROR(Fetch(request, parse).status());
+  return document.child(root);
 }
+
+// Another process may abort an upload, and a repeat of a completion whose reply was lost finds
+// none. Writing the object again settles both.
+absl::Status TransientIfGone(const absl::Status& status) {
+  return absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status;
+}
+
+class Bucket : public RegionalHost {
+ public:
+  Bucket(std::string name, std::string endpoint, std::string region)
+      : name_(std::move(name)), endpoint_(std::move(endpoint)), region_(std::move(region)) {}
+
+  void Aim(HttpRequest& request) override {
+    const std::lock_guard lock(mutex_);
+    request.aws_region = region_;
+    request.url.insert(0, Url());
+  }
+
+  void MoveTo(const std::string& region) override {
+    const std::lock_guard lock(mutex_);
+    region_ = region;
+  }
+
+ private:
+  std::string Url() const {
+    if (!endpoint_.empty()) return JoinUrl(endpoint_, name_);
+    const std::string host = "s3." + region_ + ".amazonaws.com";
+    // Amazon's certificates do not cover a bucket name with dots.
+    return name_.find('.') == std::string::npos ? absl::StrCat("https://", name_, ".", host)
+                                                : absl::StrCat("https://", host, "/", name_);
+  }
+
+  const std::string name_;
+  const std::string endpoint_;
+  std::mutex mutex_;
+  std::string region_;
+};
 
 // One PUT for a small object, and a multipart upload for a large one.
 class S3Writer : public BlobWriter {
@@ -79,8 +116,7 @@ class S3Writer : public BlobWriter {
     const absl::Status status =
         FetchXml(Request("POST", upload_, list), "CompleteMultipartUploadResult", reply).status();
     if (status.ok()) upload_.clear();
-    // A repeat of a completion whose reply was lost finds no upload; writing again settles it.
-    return absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status;
+    return TransientIfGone(status);
   }
 
  private:
@@ -102,9 +138,10 @@ class S3Writer : public BlobWriter {
       upload_ = absl::StrCat("uploadId=", Escape(result.child_value("UploadId")));
     }
     const std::string query = absl::StrCat("partNumber=", ++parts_, "&", upload_);
-    NJ_ASSIGN_OR_RETURN(const HttpResponse response, Fetch(Request("PUT", query, part_)));
+    const absl::StatusOr<HttpResponse> response = Fetch(Request("PUT", query, part_));
+    NJ_RETURN_IF_ERROR(TransientIfGone(response.status()));
     absl::StrAppend(&sent_parts_, "<Part><PartNumber>", parts_, "</PartNumber><ETag>",
-                    response.etag, "</ETag></Part>");
+                    response->etag, "</ETag></Part>");
     part_.clear();
     return absl::OkStatus();
   }
@@ -135,6 +172,38 @@ class S3 : public RemoteBackend {
     return blobs;
   }
 
+  absl::StatusOr<std::vector<std::string>> Names(const std::string& folder) override {
+    std::vector<BlobInfo> blobs;
+    NJ_RETURN_IF_ERROR(ListFolder(folder, blobs).status());
+    std::vector<std::string> names;
+    for (const BlobInfo& blob : blobs) {
+      if (blob.url.rfind('/') < folder.size()) names.push_back(blob.url.substr(folder.size()));
+    }
+    return names;
+  }
+
+  absl::Status AbortUploads(const std::string& url,
+                            absl::FunctionRef<bool(const std::string&)> is_dead) override {
+    const Location folder(url);
+    const std::string bucket = "s3://" + folder.bucket + "/";
+    // The next call finds whatever lies beyond the first page, of 1,000.
+    HttpRequest list = MakeRequest(bucket, "GET");
+    list.name = url;
+    absl::StrAppend(&list.url, "?prefix=", Escape(folder.key), "&uploads=");
+    pugi::xml_document reply;
+    NJ_ASSIGN_OR_RETURN(const pugi::xml_node page,
+                        FetchXml(list, "ListMultipartUploadsResult", reply));
+    for (const pugi::xml_node upload : page.children("Upload")) {
+      const std::string object = bucket + upload.child_value("Key");
+      if (!object.starts_with(url) || !is_dead(object)) continue;
+      HttpRequest abort = MakeRequest(object, "DELETE");
+      absl::StrAppend(&abort.url, "?uploadId=", Escape(upload.child_value("UploadId")));
+      abort.may_be_absent = true;
+      NJ_RETURN_IF_ERROR(Fetch(abort).status());
+    }
+    return absl::OkStatus();
+  }
+
   absl::StatusOr<std::unique_ptr<BlobWriter>> Create(const std::string& url) override {
     return std::make_unique<S3Writer>(MakeRequest(url, "PUT"));
   }
@@ -147,26 +216,25 @@ class S3 : public RemoteBackend {
     return otherwise;
   }
 
-  static std::string BucketUrl(const std::string& bucket, const std::string& region) {
+  static Bucket& BucketNamed(const std::string& name) {
+    static std::mutex mutex;
+    // Never freed: other threads may outlive static destructors.
+    static auto* const buckets = new std::map<std::pair<std::string, std::string>, Bucket>;
     const std::string endpoint = FirstSet({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}, "");
-    if (!endpoint.empty()) return JoinUrl(endpoint, bucket);
-    const std::string host = "s3." + region + ".amazonaws.com";
-    // Amazon's certificates do not cover a bucket name with dots.
-    return bucket.find('.') == std::string::npos ? absl::StrCat("https://", bucket, ".", host)
-                                                 : absl::StrCat("https://", host, "/", bucket);
+    const std::string region = FirstSet({"AWS_REGION", "AWS_DEFAULT_REGION"}, "us-east-1");
+    const std::lock_guard lock(mutex);
+    return buckets->try_emplace({endpoint, name}, Escape(name), endpoint, region).first->second;
   }
 
   HttpRequest MakeRequest(const std::string& url, const char* method) const override {
     const Location location(url);
-    const std::string region = FirstSet({"AWS_REGION", "AWS_DEFAULT_REGION"}, "us-east-1");
-    HttpRequest request{
-        .name = url,
-        .url = JoinUrl(BucketUrl(Escape(location.bucket), region), Escape(location.key, "/")),
-        .method = method,
-        .ca_file = FirstSet({"AWS_CA_BUNDLE", "SSL_CERT_FILE"}, "")};
+    HttpRequest request{.name = url,
+                        .url = "/" + Escape(location.key, "/"),
+                        .method = method,
+                        .bucket = &BucketNamed(location.bucket),
+                        .ca_file = FirstSet({"AWS_CA_BUNDLE", "SSL_CERT_FILE"}, "")};
     const std::string id = Environment("AWS_ACCESS_KEY_ID");
     if (id.empty()) return request;  // A public bucket.
-    request.aws_scope = "aws:amz:" + region + ":s3";
     request.aws_keys = id + ":" + Environment("AWS_SECRET_ACCESS_KEY");
     request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
     if (const std::string token = Environment("AWS_SESSION_TOKEN"); !token.empty()) {

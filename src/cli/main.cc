@@ -44,6 +44,7 @@ int Main(int argc, char** argv) {
   // Models and data.
   AddModelCommands(app);
   AddInspectCommand(app);
+  AddVersionCommands(app);
   AddGenerateCommand(app);
 
   // Roles that agents start.

@@ -1,12 +1,16 @@
 #include "model_io/manifest.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/time/clock.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <nlohmann/json.hpp>
 
 #include "blob/blob.h"
+#include "protocol/names.h"
 #include "protocol/schema_upgrade.h"
+#include "weights/weights.h"
 
 namespace nightjar {
 namespace {
@@ -24,7 +28,7 @@ Json IndexToJson(const pb::ModelIndex& index) {
   Json& job = json["job"];
   Json kept;
   for (const char* field : {"id", "generation", "model", "servers", "seed", "lowest_rating",
-                            "highest_rating", "input", "matrices"}) {
+                            "highest_rating", "factor_l2", "input", "matrices"}) {
     kept[field] = job[field];
   }
   job = kept;
@@ -33,12 +37,13 @@ Json IndexToJson(const pb::ModelIndex& index) {
 
 bool IsPlainPartName(const std::string& name) {
   const std::string folder = absl::StrCat(std::string(kPartsFolder), "/");
-  return name.starts_with(folder) && name.find('/', folder.size()) == std::string::npos;
+  return name.starts_with(folder) && IsPlainName(name.substr(folder.size()));
 }
 
 absl::Status CheckIndex(const pb::ModelIndex& index) {
   const pb::JobSpec& job = index.job();
   NJ_RETURN_IF_ERROR(CheckMatrices(job));
+  if (!IsPlainName("job" + job.id())) return absl::DataLossError("its job's id is not a name");
   if (static_cast<uint32_t>(index.parts_size()) != ShardMap(job).shards()) {
     return absl::DataLossError("it does not list one part for each shard");
   }
@@ -66,6 +71,67 @@ const Json& Member(const Json& json, const char* name) {
   return json.contains(name) ? json[name] : kNull;
 }
 
+// File names need not be UTF-8.
+std::string Dump(const Json& json) {
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+Json ParseShallow(std::string_view text) {
+  const auto shallow = [](int depth, Json::parse_event_t, const Json&) { return depth < 16; };
+  return Json::parse(text, shallow, /*allow_exceptions=*/false);
+}
+
+Json RefusalsToJson(const std::vector<Refusal>& refusals) {
+  Json json = Json::array();
+  for (const Refusal& refusal : refusals) {
+    json.push_back({{"check", refusal.check}, {"reason", refusal.reason}});
+  }
+  return json;
+}
+
+Json ParentToJson(const pb::JobSpec& job) {
+  if (job.init_job().empty()) return nullptr;
+  return {{"model", PublicUrl(job.init())},
+          {"version", std::max(job.init_version(), 1U)},
+          {"job", job.init_job()}};
+}
+
+Json InputsToJson(const pb::InputSummary& inputs) {
+  return {{"data", inputs.data()},
+          {"eval", inputs.eval()},
+          {"files", inputs.files()},
+          {"bytes", inputs.bytes()},
+          {"history_checksum", absl::StrCat(inputs.history_checksum())}};
+}
+
+// 64-bit integers are strings, as many JSON readers would round them.
+uint64_t ParseDecimal(const Json& json) {
+  uint64_t value = 0;
+  if (absl::SimpleAtoi(json.get<std::string>(), &value)) return value;
+  throw std::invalid_argument("a number is not decimal");
+}
+
+// Throws if a member has the wrong type.
+void ParseVersionFields(const Json& json, Manifest& manifest) {
+  manifest.number = json.value("version", 0U);
+  manifest.promoted = json.value("promoted", false);
+  for (const Json& refusal : Member(json, "refusals")) {
+    manifest.refusals.push_back({refusal.at("check"), refusal.at("reason")});
+  }
+  if (const Json& parent = Member(json, "parent"); !parent.is_null()) {
+    manifest.parent_number = parent.at("version");
+  }
+  if (const Json& sum = Member(Member(json, "inputs"), "history_checksum"); !sum.is_null()) {
+    manifest.inputs_checksum = ParseDecimal(sum);
+  }
+  if (const Json& history = Member(json, "history"); !history.is_null()) {
+    manifest.history = {.generation = ParseDecimal(history.at("generation")),
+                        .keep = history.at("keep"),
+                        .earlier = history.at("earlier"),
+                        .set_aside = history.at("set_aside")};
+  }
+}
+
 }  // namespace
 
 std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
@@ -74,23 +140,43 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
   index.set_version(kModelVersion);
   *index.mutable_job() = job;
   index.mutable_parts()->Add(parts.begin(), parts.end());
-  const Json json = {{"rows_trained", report.rows_trained},
-                     {"rows_skipped", report.rows_skipped},
-                     {"wall_seconds", report.wall_seconds},
-                     {"cpu_seconds", report.cpu_seconds},
-                     {"longest_stall_seconds", report.longest_stall_seconds},
-                     {"attempts_replaced", report.attempts_replaced},
-                     {"eval", report.eval ? Json::parse(ToJson(*report.eval)) : Json()},
-                     {"model", IndexToJson(index)}};
-  return json.dump(2) + "\n";
+  Json json = {{"version", 0},
+               {"finished", absl::FormatTime("%FT%TZ", absl::Now(), absl::UTCTimeZone())},
+               {"parent", ParentToJson(job)},
+               {"inputs", InputsToJson(job.inputs())},
+               {"refusals", RefusalsToJson(report.refusals)},
+               {"rows_trained", report.rows_trained},
+               {"rows_skipped", report.rows_skipped},
+               {"wall_seconds", report.wall_seconds},
+               {"cpu_seconds", report.cpu_seconds},
+               {"longest_stall_seconds", report.longest_stall_seconds},
+               {"attempts_replaced", report.attempts_replaced},
+               {"eval", report.eval ? Json::parse(ToJson(*report.eval)) : Json()}};
+  if (!report.details.empty()) json.update(Json::parse(report.details), /*merge_objects=*/true);
+  json["model"] = IndexToJson(index);
+  return Dump(json);
+}
+
+std::string Reformat(const Manifest& manifest) {
+  Json json = ParseShallow(manifest.text);
+  json["version"] = manifest.number;
+  json["refusals"] = RefusalsToJson(manifest.refusals);
+  if (manifest.promoted) json["promoted"] = true;
+  json.erase("history");
+  if (const std::optional<History>& history = manifest.history) {
+    json["history"] = {{"generation", absl::StrCat(history->generation)},
+                       {"keep", history->keep},
+                       {"earlier", history->earlier},
+                       {"set_aside", history->set_aside}};
+  }
+  return Dump(json);
 }
 
 absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view text) {
   const auto damaged = [&](const auto& why) {
     return absl::DataLossError(absl::StrCat(url, " does not describe a Nightjar model: ", why));
   };
-  const auto shallow = [](int depth, Json::parse_event_t, const Json&) { return depth < 16; };
-  const Json json = Json::parse(text, shallow, /*allow_exceptions=*/false);
+  const Json json = ParseShallow(text);
   const Json& model = Member(json, "model");
   const Json& version = Member(model, "version");
   if (!version.is_number()) return damaged("it is not JSON with a model.version");
@@ -112,17 +198,47 @@ absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view 
     const Json& loss = Member(Member(json, "eval"), name);
     if (loss.is_number()) manifest.loss = loss.get<double>();
   }
+  try {
+    ParseVersionFields(json, manifest);
+  } catch (const std::exception& error) {
+    return damaged(error.what());
+  }
+  manifest.text = text;
   return manifest;
 }
 
-absl::StatusOr<Manifest> ReadManifest(const std::string& folder) {
-  const std::string url = JoinUrl(folder, kManifestName);
+std::string VersionUrl(const std::string& folder, uint32_t number) {
+  return JoinUrl(JoinUrl(folder, kVersionsFolder), absl::StrCat(number, ".json"));
+}
+
+std::string FolderOf(const std::string& model) {
+  const std::string marker = absl::StrCat("/", std::string(kVersionsFolder), "/");
+  const size_t at = model.rfind(marker);
+  const bool is_version = at != std::string::npos && model.ends_with(".json") &&
+                          model.rfind('/') == at + marker.size() - 1;
+  return is_version ? model.substr(0, at) : model;
+}
+
+absl::StatusOr<Manifest> ReadManifest(const std::string& model) {
+  const std::string url = FolderOf(model) == model ? JoinUrl(model, kManifestName) : model;
   const absl::StatusOr<std::string> text = ReadBlob(url);
   if (absl::IsNotFound(text.status())) {
-    return absl::NotFoundError(absl::StrCat("no model in ", folder, ": ", url, " does not exist"));
+    return absl::NotFoundError(absl::StrCat("no model in ", model, ": ", url, " does not exist"));
   }
   NJ_RETURN_IF_ERROR(text.status());
-  return ParseManifest(url, *text);
+  absl::StatusOr<Manifest> manifest = ParseManifest(url, *text);
+  if (!manifest.ok()) return SuggestRollback(manifest.status(), model);
+  return manifest;
+}
+
+std::string PublicUrl(const std::string& url) {
+  return IsWebUrl(url) ? url.substr(0, url.find('?')) : url;
+}
+
+absl::Status SuggestRollback(const absl::Status& status, const std::string& folder) {
+  if (!absl::IsDataLoss(status) || FolderOf(folder) != folder) return status;
+  return absl::DataLossError(absl::StrCat(status.message(), ". If the folder keeps an earlier ",
+                                          "version, `nightjar rollback` returns to it"));
 }
 
 }  // namespace nightjar

@@ -4,27 +4,83 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
-#include "model_io/export.h"
+#include "base/status.h"
+#include "model_io/metrics.h"
+#include "protocol/job.pb.h"
 
 namespace nightjar {
 
 constexpr uint32_t kModelVersion = 1;
 inline constexpr std::string_view kManifestName = "report.json";
 inline constexpr std::string_view kPartsFolder = "parts";
+inline constexpr std::string_view kVersionsFolder = "versions";
+
+// Why a model was not published.
+struct Refusal {
+  std::string check;
+  std::string reason;
+};
+
+struct Report {
+  uint64_t rows_trained = 0;
+  uint64_t rows_skipped = 0;
+  double wall_seconds = 0;
+  double cpu_seconds = 0;
+  double longest_stall_seconds = 0;
+  uint32_t attempts_replaced = 0;
+  std::optional<Metrics> eval;
+  std::vector<Refusal> refusals;
+  std::string details;  // If not empty, a JSON object whose members join the report's own.
+};
+
+// Which versions a folder keeps beside the current one. It is part of report.json, so it changes
+// in the same swap as the current model.
+struct History {
+  // The highest of any version that has been current. It never falls, not even in a rollback. A
+  // version of this generation or a lower one that is not listed here is gone for good.
+  uint64_t generation = 0;
+  uint32_t keep = 2;
+  std::vector<uint32_t> earlier;    // The next to roll back to comes first.
+  std::vector<uint32_t> set_aside;  // Refused, or rolled back from.
+};
 
 struct Manifest {
   pb::ModelIndex index;
   std::optional<double> loss;  // Held-out log loss or RMSE.
+  std::string text;            // The whole file.
+  uint32_t number = 0;         // Of the version. 0 if it was written before folders had versions.
+  uint32_t parent_number = 0;  // 0 if it started from nothing.
+  std::vector<Refusal> refusals;
+  bool promoted = false;  // A user asked to publish it despite its refusals.
+  std::optional<History> history;
+  uint64_t inputs_checksum = 0;  // See pb::InputSummary.
+
+  const pb::JobSpec& job() const { return index.job(); }
 };
 
 std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
                            const Report& report);
 
+// manifest.text, brought up to date with its number, refusals, promotion and history.
+std::string Reformat(const Manifest& manifest);
+
 // `text` is untrusted; errors name `url`.
 absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view text);
 
-// NotFound if the folder holds no model.
-absl::StatusOr<Manifest> ReadManifest(const std::string& folder);
+// MODEL/versions/N.json, which holds a version's report and is also its name as a model.
+std::string VersionUrl(const std::string& folder, uint32_t number);
+// The folder of `model`, which is a folder or a version's URL.
+std::string FolderOf(const std::string& model);
+
+// `model` is a folder or a version's URL. NotFound if there is no model.
+absl::StatusOr<Manifest> ReadManifest(const std::string& model);
+
+// Without its query, which may hold a token.
+std::string PublicUrl(const std::string& url);
+
+// Adds to a DataLoss error how to get back to an earlier version.
+absl::Status SuggestRollback(const absl::Status& status, const std::string& folder);
 
 }  // namespace nightjar

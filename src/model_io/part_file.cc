@@ -82,7 +82,7 @@ absl::Status Damaged(const PartFile& file, const std::string& why) {
 }  // namespace
 
 PartFile FileOf(const std::string& folder, const pb::ModelPart& part, PartKind kind) {
-  const std::string stem = JoinUrl(folder, part.name());
+  const std::string stem = JoinUrl(FolderOf(folder), part.name());
   if (kind == PartKind::kWeights) return {stem + ".weights", part.bytes(), part.checksum()};
   return {stem + ".state", part.state_bytes(), part.state_checksum()};
 }

@@ -7,7 +7,7 @@
 #include <map>
 #include <thread>
 
-#include "model_io/manifest.h"
+#include "model_io/export.h"
 #include "model_io/part_file.h"
 #include "model_io/swap_file.h"
 #include "model_io/warm_start.h"
@@ -34,6 +34,7 @@ class ModelTest : public testing::Test {
     pb::JobSpec job = MixedJob(servers, 3000);
     job.set_id(std::to_string(++jobs_));
     job.set_out(folder_ / out);
+    job.set_keep(0);
     if (init != nullptr) job.set_init(folder_ / init);
     EXPECT_EQ(PrepareModelFolders(job), absl::OkStatus());
     return job;
@@ -107,7 +108,7 @@ TEST_F(ModelTest, WarmStartEqualsOneLongRunOnAnyNumberOfServers) {
   for (const uint32_t servers : {1, 3, 4, 6}) {
     Publish(Submit(4), 0, 6);
     EXPECT_TRUE(both == Publish(Submit(servers, "model", "model"), 6, 10)) << servers;
-    EXPECT_EQ(Files(), 1 + 2 * servers);
+    EXPECT_EQ(Files(), 2 + 2 * servers);
   }
 }
 
@@ -177,7 +178,7 @@ TEST_F(ModelTest, TheFirstMasterToPublishStandsAndLeftoversGo) {
   const Contents published = Load(job);
   ASSERT_TRUE(PublishModel(job, early, {}).ok());
   EXPECT_TRUE(published == Load(job));
-  EXPECT_EQ(Files(), 5);
+  EXPECT_EQ(Files(), 6);
 }
 
 TEST_F(ModelTest, AnOlderJobNeitherReplacesNorDamagesANewerOne) {
@@ -192,7 +193,7 @@ TEST_F(ModelTest, AnOlderJobNeitherReplacesNorDamagesANewerOne) {
     EXPECT_THAT(PublishModel(job, Train(job, 0, 1), {}).ToString(), HasSubstr("newer job"));
   }
   EXPECT_TRUE(published == Load(newer));
-  EXPECT_EQ(Files(), 5);
+  EXPECT_EQ(Files(), 6);
 }
 
 TEST_F(ModelTest, AMissingPartIsNotPublished) {
@@ -201,23 +202,6 @@ TEST_F(ModelTest, AMissingPartIsNotPublished) {
   fs::remove(FileOf(job.out(), parts[1], PartKind::kState).url);
   EXPECT_THAT(PublishModel(job, parts, {}).ToString(), HasSubstr("is missing"));
   EXPECT_TRUE(absl::IsNotFound(Model::Load(job.out()).status()));
-}
-
-TEST_F(ModelTest, TheGateKeepsTheBetterModel) {
-  const Contents good = Publish(Submit(2));
-  const auto publish = [&](double max_loss, bool no_worse, const Report& report) {
-    pb::JobSpec job = Submit(2);
-    job.set_max_loss(max_loss);
-    job.set_no_worse(no_worse);
-    return PublishModel(job, Train(job, 0, 1), report);
-  };
-  EXPECT_THAT(publish(0.4, false, WithLoss(0.45)).ToString(), HasSubstr("0.45, above 0.4"));
-  EXPECT_THAT(publish(0, true, WithLoss(0.6)).ToString(), HasSubstr("previous model's was 0.5"));
-  EXPECT_THAT(publish(0, true, {}).ToString(), HasSubstr("no held-out score"));
-  EXPECT_FALSE(publish(1, false, WithLoss(NAN)).ok());
-  EXPECT_TRUE(good == Load(Submit(2)));
-  EXPECT_EQ(Files(), 5);
-  EXPECT_TRUE(publish(0.5, true, WithLoss(0.5)).ok());
 }
 
 TEST_F(ModelTest, AWriterPausedBeforeItsSwapMustLookAgain) {

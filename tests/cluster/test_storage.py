@@ -13,7 +13,11 @@ from storage_servers import LossyProxy, put_s3, start_nginx, start_s3
 
 def check_blob_contract(lab, url):
     env = lab.env | {"NIGHTJAR_TEST_FOLDER": url}
-    for module, tests in ("blob", "BlobTest.*"), ("model", "*.ALateSwap*"):
+    for module, tests in {
+        "blob": "BlobTest.*",
+        "predict": "*.ALateSwap*",
+        "model_io": "Vers*",
+    }.items():
         command = [BUILD / f"src/{module}/{module}_test", f"--gtest_filter={tests}"]
         done = subprocess.run(command, env=env, capture_output=True, text=True)
         assert done.returncode == 0, done.stdout + done.stderr

@@ -2,7 +2,7 @@
 // picks the reader. FUZZER_SEEDS=DIR writes one sound input of each kind, to start from.
 #include <cstdlib>
 
-#include "model_io/manifest.h"
+#include "model_io/export.h"
 #include "model_io/part_file.h"
 #include "weights/testing.h"
 

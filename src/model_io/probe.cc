@@ -1,0 +1,74 @@
+#include "model_io/probe.h"
+
+#include <absl/strings/str_format.h>
+
+#include "blob/parallel.h"
+#include "model_io/cleaning.h"
+#include "model_io/swap_file.h"
+#include "weights/weights.h"
+
+namespace nightjar {
+namespace {
+
+// Enough for a multipart upload. A web server is only told of a larger size.
+constexpr uint64_t kMostProbeBytes = 17 << 20;
+
+// A small input cannot fill a large table: it takes roughly this much to touch one more row.
+constexpr uint64_t kInputBytesPerRow = 50;
+
+uint64_t LikelyPartBytes(const pb::JobSpec& job, uint64_t parent_bytes) {
+  const uint64_t touched = job.inputs().bytes() / kInputBytesPerRow / job.matrices_size();
+  uint64_t bytes = 0;
+  for (const pb::MatrixSpec& matrix : job.matrices()) {
+    bytes += IsSparse(matrix) ? touched * (sizeof(Key) + RowBytes(matrix))
+                              : std::min(touched, matrix.rows()) * (1 + RowBytes(matrix));
+  }
+  return std::max(bytes, parent_bytes) / ShardMap(job).shards();
+}
+
+// Creating a file and replacing one send different conditions.
+absl::Status ProbeSwap(const pb::JobSpec& job) {
+  const std::string url = JoinUrl(job.out(), ".probe-" + job.id());
+  const auto always = [](const auto&) { return true; };
+  NJ_RETURN_IF_ERROR(SwapFile(url, "new", always));
+  absl::Status status = SwapFile(url, "replaced", always);
+  RemoveBlob(url).IgnoreError();  // Storage that only takes writes is enough to publish.
+  return status;
+}
+
+absl::Status ProbePart(const pb::JobSpec& job, size_t shard, uint64_t bytes) {
+  const std::string url = JoinUrl(JoinUrl(job.out(), kPartsFolder),
+                                  absl::StrFormat("%sshard%d-probe", JobPrefix(job), shard));
+  const uint64_t sent = std::clamp<uint64_t>(bytes, 1, shard == 0 ? kMostProbeBytes : 1024);
+  absl::Status status = WriteBlob(url, std::string(sent, '\0'));
+  if (status.ok() && IsWebUrl(url) && bytes > sent) status = OfferWebBlob(url, bytes);
+  if (!status.ok()) {
+    return {status.code(), absl::StrFormat("%s (the model's files will be about %.1f MB each)",
+                                           status.message(), static_cast<double>(bytes) / 1e6)};
+  }
+  status = RemoveBlob(url);
+  return IsWebUrl(url) ? status : absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ProbeOutput(const pb::JobSpec& job, uint64_t parent_bytes) {
+  absl::Status status = ProbeSwap(job);
+  if (!IsRemoteUrl(job.out())) return status;
+  const bool web = IsWebUrl(job.out());
+  if (status.ok()) {
+    // A web server may redirect each shard's parts to another host.
+    status = ForEachInParallel(web ? ShardMap(job).shards() : 1, [&](size_t shard) {
+      return ProbePart(job, shard, LikelyPartBytes(job, parent_bytes));
+    });
+  }
+  if (status.ok()) return status;
+  const char* needs =
+      web ? "a web server for --out must take PUT, DELETE and MOVE, and make and "
+            "list folders (nginx: dav_methods PUT DELETE MOVE; "
+            "create_full_put_path on; autoindex on; client_max_body_size 0)"
+          : "S3 storage for --out must take conditional writes and multipart uploads";
+  return {status.code(), absl::StrFormat("%s; %s", status.message(), needs)};
+}
+
+}  // namespace nightjar

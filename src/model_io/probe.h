@@ -1,0 +1,14 @@
+// Tries on job.out what the export and the publication will do, so that a refusal comes before the
+// training.
+#pragma once
+
+#include "base/status.h"
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+// `parent_bytes` is the size of the model that the job starts from, counting each part's larger
+// file.
+absl::Status ProbeOutput(const pb::JobSpec& job, uint64_t parent_bytes);
+
+}  // namespace nightjar

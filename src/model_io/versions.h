@@ -1,0 +1,31 @@
+// Publishing, rolling back and promoting the versions in a model's folder. Each takes effect in one
+// swap of report.json, so its caller may die or pause at any point. Every call blocks on storage.
+#pragma once
+
+#include "model_io/model_folder.h"
+
+namespace nightjar {
+
+// Makes a version of the job's model, given one part for each shard. Unless the report has
+// refusals, it becomes current, and the versions beyond job.keep are removed.
+// Any master of the job may call it, at any time, any number of times: the first version stands.
+// FailedPrecondition is final: the model was refused, or a newer job has published.
+absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
+                          const Report& report);
+
+// The version that a job made, even a refused one. NotFound if the folder does not keep it.
+absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::string& job_id);
+
+struct VersionChange {
+  uint32_t from = 0;  // 0 if there was no current model, or its report.json was damaged.
+  uint32_t to = 0;
+};
+
+// Makes a version current that has been so before: by default, the latest earlier one that is
+// whole.
+absl::StatusOr<VersionChange> RollBack(const std::string& folder, std::optional<uint32_t> number);
+
+// Makes a version current despite its refusals: by default, the latest that was refused.
+absl::StatusOr<VersionChange> Promote(const std::string& folder, std::optional<uint32_t> number);
+
+}  // namespace nightjar
