@@ -4,6 +4,7 @@ runs every check on the result, and prints a table of what each one caught."""
 
 import argparse
 import collections
+import os
 import pathlib
 import re
 import shutil
@@ -32,7 +33,9 @@ SAFEGUARDS = {
         )
     ],
     "second disk": [("src/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
-    "commit bound": [("src/master/safety/recovery.cc", "state.has_ceiling() || copy == nullptr", "true")],
+    "commit bound": [
+        ("src/master/safety/recovery.cc", "state.has_ceiling() || copy == nullptr", "true")
+    ],
     "read gate": [("src/shard/primary.cc", "return gate_.Allows(s);", "return s.count < ~0U;")],
     "save before publish": [
         (
@@ -50,16 +53,17 @@ SAFEGUARDS = {
 
 
 def build(source: pathlib.Path, target: str, jobs: int) -> None:
-    subprocess.run(
-        ["ninja", "-C", source / "build", f"-j{jobs}", target], check=True, stdout=sys.stderr
-    )
+    # Relative paths let the copy use what ccache holds from the checkout's own build.
+    env = os.environ | {"CCACHE_BASEDIR": str(source)}
+    command = ["ninja", "--quiet", "-C", source / "build", f"-j{jobs}", target]
+    subprocess.run(command, env=env, check=True, stdout=sys.stderr)
 
 
 def simulator(
     source: pathlib.Path, options: argparse.Namespace, *words: str
 ) -> collections.Counter[str]:
     build(source, "simulate", options.jobs)
-    seeds = [f"--seeds={options.seeds}", f"--most-failures={options.seeds}"]
+    seeds = [f"--seeds={options.seeds}", f"--most-failures={1 if options.quick else options.seeds}"]
     run = subprocess.run(
         [source / "build/simulate", *seeds, *words, f"--jobs={options.jobs}"],
         capture_output=True,
@@ -83,23 +87,35 @@ def copy_source(source: pathlib.Path) -> None:
     for name in listed.decode().splitlines():
         (source / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(ROOT / name, source / name)
-    subprocess.run(
-        ["cmake", "-S", source, "-B", source / "build", "-GNinja"], check=True, stdout=sys.stderr
-    )
+    command = ["cmake", "-S", source, "-B", source / "build", "-GNinja", "--log-level=WARNING"]
+    tools = ["-DCMAKE_CXX_COMPILER_LAUNCHER=ccache", "-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold"]
+    subprocess.run([*command, *tools], check=True, stdout=sys.stderr)
+
+
+def stale_edits() -> list[str]:
+    return [
+        f"To remove the {name}, {file} must hold this exactly once: {text!r}"
+        for name, edits in SAFEGUARDS.items()
+        for file, text, _ in edits
+        if not (ROOT / file).exists() or (ROOT / file).read_text().count(text) != 1
+    ]
 
 
 def try_without(name: str, source: pathlib.Path, options: argparse.Namespace) -> bool:
     """Prints one row of the table, and says whether any check failed."""
     edits = SAFEGUARDS.get(name, [])
+    originals = {file: (source / file).read_text() for file, _, _ in edits}
     for file, text, replacement in edits:
-        code = (source / file).read_text()
-        if code.count(text) != 1:
-            sys.exit(f"{file} has changed: say anew how to remove the {name}")
-        (source / file).write_text(code.replace(text, replacement))
-    results = [CHECKS[check](source, options) for check in options.checks]
-    for file, _, _ in edits:
-        shutil.copy(ROOT / file, source / file)
+        (source / file).write_text((source / file).read_text().replace(text, replacement))
+    results = []
+    for check in options.checks:
+        results.append(CHECKS[check](source, options))
+        if options.quick and results[-1]:
+            break
+    for file, code in originals.items():
+        (source / file).write_text(code)
     cells = [", ".join(f"{what} ({n})" for what, n in r.most_common()) or "passes" for r in results]
+    cells += ["not run"] * (len(options.checks) - len(cells))
     print("|", " | ".join([name, *cells]), "|", flush=True)
     return any(results)
 
@@ -110,15 +126,24 @@ def main() -> int:
     parser.add_argument("--checks", nargs="+", choices=CHECKS, default=list(CHECKS))
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=10)
+    parser.add_argument("--quick", action="store_true", help="stop each row at its first failure")
+    parser.add_argument("--dry-run", action="store_true", help="only check that the edits apply")
     options = parser.parse_args()
+    if stale := stale_edits():
+        sys.exit("\n".join([*stale, f"The source has changed. Update the edits in {sys.argv[0]}."]))
+    if options.dry_run:
+        return 0
     with tempfile.TemporaryDirectory() as folder:
         source = pathlib.Path(folder)
         copy_source(source)
         print("| Removed |", " | ".join(options.checks), "|")
         print("|" + " --- |" * (len(options.checks) + 1))
-        fails_as_it_is = try_without("nothing", source, options)
-        caught = [try_without(name, source, options) for name in options.remove]
-    return 0 if all(caught) and not fails_as_it_is else 1
+        if try_without("nothing", source, options):
+            sys.exit("The checks fail with every safeguard in place.")
+        missed = [name for name in options.remove if not try_without(name, source, options)]
+    if missed:
+        sys.exit(f"No check failed without: {', '.join(missed)}.")
+    return 0
 
 
 if __name__ == "__main__":
