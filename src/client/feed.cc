@@ -4,6 +4,7 @@
 
 #include "client/input.h"
 #include "client/task_state.h"
+#include "session/feed_state.h"
 
 namespace nightjar {
 namespace {
@@ -22,114 +23,120 @@ absl::StatusOr<SplitReader> OpenAt(const pb::InputSpec& spec, const pb::Split& s
 
 }  // namespace
 
+// Carries out the orders of a FeedState, with real files and real waits.
 class Feed::Impl {
  public:
   explicit Impl(const Task& task)
-      : worker_(task.state_->worker), step_(task.step()), position_(task.position()) {}
+      : worker_(task.state_->worker), state_(task.step(), task.position()) {}
 
   bool BeginStep(size_t max_rows, std::optional<std::chrono::nanoseconds> max_time) {
-    if (open_) throw Error("the step before has not been ended");
+    if (state_.in_step()) throw Error("the step before has not been ended");
     if (max_rows == 0) throw Error("a step needs room for at least one row");
-    redo_ = worker_->Use([this](Session& session) {
-      const RedoStep* redo = session.Redo(step_);
-      return redo == nullptr ? std::nullopt : std::optional(redo->summary);
-    });
-    if (!redo_ && !reader_) {
+    if (worker_->Use([this](Session& session) { return state_.NeedsSplit(session); })) {
       pb::Split split;
-      if (worker_->AwaitGrant(position_.split, split) == Grant::State::kNoMore) return false;
-      seeking_ = position_.record > 0 && StillSeeking();
+      worker_->AwaitGrant(state_.position().split, split);
+      if (worker_->Use([this](Session& session) { return state_.HasEnded(session); })) return false;
+      if (worker_->Use([this](Session& session) { return state_.MustSeek(session); })) Seek();
     }
-    open_ = StepSummary{.cursor = {position_, position_}};
-    max_records_ = std::min<size_t>(max_rows, UINT32_MAX);
+    worker_->Use([&](Session& session) {
+      state_.BeginStep(session, std::min<size_t>(max_rows, UINT32_MAX));
+    });
     deadline_ =
         max_time ? std::optional(std::chrono::steady_clock::now() + *max_time) : std::nullopt;
     return true;
   }
 
   bool Read(Rows& rows, size_t max_rows) {
-    StepSummary& step = OpenStep();
+    CheckInStep();
     if (max_rows == 0) throw Error("a read needs room for at least one row");
     rows.clear();
-    if (seeking_) return false;
-    if (!redo_ && step.rows > 0 && deadline_ && std::chrono::steady_clock::now() >= *deadline_) {
-      return false;
-    }
+    const bool may_end = !state_.redo() && state_.summary().rows > 0;
+    if (may_end && deadline_ && std::chrono::steady_clock::now() >= *deadline_) return false;
     broken_ = true;  // Unless this call returns, its rows never reach the caller.
-    while (rows.size() < max_rows) {
-      const uint64_t left = RecordsLeft(step.rows + step.skipped + rows.size() + rows.skipped);
-      if (left == 0 || !(reader_ || OpenSplit())) break;
-      ReadRecords(std::min({left, max_rows - rows.size(), kRecordsAtOnce}), rows);
+    while (rows.size() < max_rows && FollowOrder(rows, max_rows - rows.size())) {
     }
     broken_ = false;
-    step.rows += rows.size();
-    step.skipped += rows.skipped;
     return rows.size() > 0;
   }
 
-  bool redoing() const { return open_ && redo_; }
+  bool redoing() const { return state_.redo().has_value(); }
 
   StepSummary EndStep() {
-    StepSummary step = OpenStep();
-    if (redo_ && position_ != redo_->cursor.end) {
-      if (step.rows != redo_->rows) {
+    CheckInStep();
+    if (const auto& redo = state_.redo(); redo && state_.position() != redo->cursor.end) {
+      if (state_.summary().rows != redo->rows) {
         throw Error("a step that is redone must be read to its end");
       }
       // The caller has every row: only damaged records and the ends of splits are left.
       Rows none;
       if (Read(none, 1)) worker_->Fail("a step has more rows than before: the input has changed");
-      step = *open_;
     }
-    step.cursor.end = position_;
-    open_.reset();
-    seeking_ = false;
-    ++step_;
-    return step;
+    return state_.EndStep();
   }
 
  private:
-  StepSummary& OpenStep() {
+  void CheckInStep() const {
     if (broken_) throw Error("an earlier read of this feed failed, so the process must exit");
-    if (!open_) throw Error("no step has been begun");
-    return *open_;
+    if (!state_.in_step()) throw Error("no step has been begun");
   }
 
-  // Finding its place in an archive takes a new attempt seconds. Empty steps free the others.
-  bool StillSeeking() {
+  // False at the end of the step.
+  bool FollowOrder(Rows& rows, uint64_t room) {
+    const FeedOrder order = CheckInput(
+        *worker_, worker_->Use([this](Session& session) { return state_.NextOrder(session); }));
+    if (!state_.split_is_open()) worker_->Flush();  // The master grants more when it hears that.
+    const uint64_t split = state_.position().split;
+    switch (order.kind) {
+      case FeedOrder::kEndStep:
+        return false;
+      case FeedOrder::kOpen:
+        OpenSplit();
+        break;
+      case FeedOrder::kRead:
+        ReadRecords(std::min({order.records, room, kRecordsAtOnce}), rows);
+        break;
+      case FeedOrder::kAwaitGrant:
+        worker_->Await([split](const Session& session) { return session.Decided(split); });
+    }
+    return true;
+  }
+
+  // Returns when the place is found, or when it is time for an empty step.
+  void Seek() {
     if (!next_reader_.valid()) {
-      pb::Split split;
-      if (worker_->PeekGrant(position_.split, split) != Grant::State::kGranted) return true;
-      OpenAhead(split, position_.record);
+      OpenAhead(state_.position());
       next_reader_.wait_for(kBriefSeek);
     }
     const auto found = [this] { return next_reader_.wait_for(0s) == std::future_status::ready; };
     worker_->Idle([&](const Session&) { return found(); });
-    if (found()) return false;
-    worker_->Use([this](Session& session) { session.NoteSeekingStep(step_); });
-    return true;
+    if (!found()) return;
+    broken_ = true;
+    OpenSplit();
+    broken_ = false;
   }
 
-  void OpenAhead(const pb::Split& split, uint64_t record) {
-    next_reader_ =
-        std::async(std::launch::async, OpenAt, std::cref(worker_->job().input()), split, record);
+  void OpenSplit() {
+    if (!next_reader_.valid()) OpenAhead(state_.position(), std::launch::deferred);
+    reader_ = CheckInput(*worker_, next_reader_.get());
+    state_.Opened();
+    OpenAhead({state_.position().split + 1, 0});
   }
 
-  // The most that may be read from the present split, when the step has `taken` so many.
-  uint64_t RecordsLeft(uint64_t taken) const {
-    if (!redo_) return max_records_ - taken;
-    return position_.split < redo_->cursor.end.split ? UINT64_MAX
-                                                     : redo_->cursor.end.record - position_.record;
+  // Does nothing if that split has not been granted.
+  void OpenAhead(Position position, std::launch launch = std::launch::async) {
+    pb::Split split;
+    if (worker_->PeekGrant(position.split, split) != Grant::State::kGranted) return;
+    next_reader_ = std::async(launch, OpenAt, std::cref(worker_->job().input()), std::move(split),
+                              position.record);
   }
 
   void ReadRecords(uint64_t wanted, Rows& rows) {
     const uint64_t read = CheckInput(*worker_, reader_->Read(wanted, rows));
-    position_.record += read;
-    for (const DamagedRecord& damaged : reader_->damaged()) NoteDamaged(damaged.message);
-    if (read == wanted) return;
-    if (redo_ && position_.split == redo_->cursor.end.split) {
-      worker_->Fail("a split is shorter than when it was first read: the input has changed");
-    }
-    reader_.reset();
-    position_ = {position_.split + 1, 0};
+    const std::span<const DamagedRecord> damaged = reader_->damaged();
+    for (const DamagedRecord& record : damaged) NoteDamaged(record.message);
+    const absl::Status status = state_.DidRead(wanted, read - damaged.size(), damaged.size());
+    if (!status.ok()) worker_->Fail(std::string(status.message()));
+    if (!state_.split_is_open()) reader_.reset();
   }
 
   void NoteDamaged(const std::string& message) {
@@ -137,37 +144,11 @@ class Feed::Impl {
     worker_->Flush();
   }
 
-  // False if the present split is not at hand. A step that is redone cannot do without it.
-  bool OpenSplit() {
-    const uint64_t sequence = position_.split;
-    worker_->Use([sequence](Session& session) { session.SetReadingSplit(sequence); });
-    worker_->Flush();
-    if (redo_) {
-      worker_->Await([sequence](const Session& session) { return session.Decided(sequence); });
-    }
-    const pb::InputSpec& spec = worker_->job().input();
-    pb::Split split;
-    if (worker_->PeekGrant(sequence, split) != Grant::State::kGranted) {
-      if (redo_) worker_->Fail("a saved step covers a split that the master never granted");
-      return false;
-    }
-    reader_ = CheckInput(*worker_, next_reader_.valid() ? next_reader_.get()
-                                                        : OpenAt(spec, split, position_.record));
-    if (worker_->PeekGrant(sequence + 1, split) == Grant::State::kGranted) OpenAhead(split, 0);
-    return true;
-  }
-
   const std::shared_ptr<Worker> worker_;
-  StepNumber step_;
-  Position position_;
-  std::optional<SplitReader> reader_;  // At position_.
+  FeedState state_;
+  std::optional<SplitReader> reader_;  // At the state's position.
   std::future<absl::StatusOr<SplitReader>> next_reader_;
-
-  std::optional<StepSummary> open_;
-  std::optional<StepSummary> redo_;
-  bool seeking_ = false;  // The open step is empty for that reason.
   bool broken_ = false;
-  uint64_t max_records_ = 0;
   std::optional<Time> deadline_;
 };
 

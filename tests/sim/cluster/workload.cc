@@ -6,6 +6,7 @@ namespace nightjar::sim {
 namespace {
 constexpr uint32_t kMostKeysInARead = 30;
 constexpr Duration kEmptyStepTime = 200ms;
+constexpr Duration kLongestSeek = 1s;
 
 // A fuzzed split may have none.
 const pb::Piece& PieceOf(const pb::Split& split) {
@@ -30,6 +31,7 @@ Time Workload::Poll(Time now) {
   if (session_->joined() && !session_->end() && session_->failure().empty()) {
     if (!std::exchange(joined_, true)) {
       next_read_ = session_->next_step();
+      feed_.emplace(next_read_, session_->position());
       audit_.Joined(task_, attempt_, next_read_, floor_);
     }
     for (ShardId shard = 0; shard < ShardMap(scenario_.job).shards(); ++shard) {
@@ -50,7 +52,7 @@ bool Workload::Advance(Time now) {
   const StepNumber step = session_->next_step();
   const RedoStep* redo = session_->Redo(step);
   const uint64_t split = session_->position().split;
-  if (session_->retired() || (redo == nullptr && session_->BeyondLastSplit(split))) {
+  if (session_->retired() || feed_->HasEnded(*session_)) {
     for (const OpenRead& read : reads_) session_->AbandonRead(read.id);
     audit_.Finished(task_);
     session_->Finish();
@@ -61,8 +63,8 @@ bool Workload::Advance(Time now) {
   StartReads(step);
   if (!FinishReads(step)) return false;
   if (!busy_until_) {
-    const Duration time =
-        session_->Granted(split) != nullptr ? scenario_.step_time : kEmptyStepTime;
+    const bool idle = session_->Granted(split) == nullptr || feed_->MustSeek(*session_);
+    const Duration time = idle ? kEmptyStepTime : scenario_.step_time;
     busy_until_ = now + random_.Between(0s, 2 * time);
   }
   if (*busy_until_ > now) return false;
@@ -71,11 +73,10 @@ bool Workload::Advance(Time now) {
     session_->HurrySaves();
     return false;
   }
-  const std::optional<Input> input = TakeInput(redo);
-  if (!input) return false;
+  if (!TakeInput(now)) return false;
   audit_.probes.Hit(Probe::kStepRedone, redo != nullptr);
   StartReads(step + read_ahead_);
-  Commit(*input);
+  Commit();
   busy_until_.reset();
   return true;
 }
@@ -118,32 +119,47 @@ bool Workload::FinishReads(StepNumber through_step) {
   return true;
 }
 
-// Gives nothing while a step to redo needs a split that has not been granted again.
-std::optional<Workload::Input> Workload::TakeInput(const RedoStep* redo) {
-  Position at = session_->position();
-  Input input{.summary = {.cursor = {at, at}}};
-  const uint32_t quota = random_.Between(1, scenario_.job.step_rows());
-  while (redo != nullptr ? at < redo->summary.cursor.end : input.records.size() < quota) {
-    session_->SetReadingSplit(at.split);
-    const pb::Split* split = session_->Granted(at.split);
-    if (split == nullptr && redo != nullptr) return std::nullopt;
-    if (split == nullptr) break;
-    const Key record = PieceOf(*split).begin() + at.record;
-    if (record >= PieceOf(*split).end()) {
-      at = {at.split + 1, 0};
-      continue;
+// False while a step to redo needs a split that has not been granted again.
+bool Workload::TakeInput(Time now) {
+  if (!feed_->in_step()) {
+    if (feed_->MustSeek(*session_)) {
+      if (!seek_ends_)
+        seek_ends_ = random_.OneIn(2) ? now : now + random_.Between(0s, kLongestSeek);
+      if (now >= *seek_ends_) OpenSplit();
+      audit_.probes.Hit(Probe::kSeekingStep, now < *seek_ends_);
     }
-    ++at.record;
-    if (IsDamaged(record)) {
-      ++input.summary.skipped;
-    } else {
-      input.records.push_back(record);
+    feed_->BeginStep(*session_, random_.Between(1, scenario_.job.step_rows()));
+  }
+  absl::Status status;
+  while (status.ok()) {
+    const absl::StatusOr<FeedOrder> order = feed_->NextOrder(*session_);
+    status = order.status();
+    if (!order.ok()) break;
+    if (order->kind == FeedOrder::kEndStep) return true;
+    if (order->kind == FeedOrder::kAwaitGrant) return false;
+    if (order->kind == FeedOrder::kOpen) OpenSplit();
+    if (order->kind == FeedOrder::kRead) {
+      status = ReadRecords(std::min<uint64_t>(order->records, scenario_.job.step_rows()));
     }
   }
-  input.summary.cursor.end = at;
-  input.summary.rows = input.records.size();
-  audit_.probes.Hit(Probe::kEmptyStep, input.summary.cursor.begin == at);
-  return input;
+  session_->Fail(std::string(status.message()));
+  return false;
+}
+
+void Workload::OpenSplit() {
+  piece_ = PieceOf(*session_->Granted(feed_->position().split));
+  feed_->Opened();
+}
+
+absl::Status Workload::ReadRecords(uint64_t wanted) {
+  uint64_t rows = 0;
+  uint64_t damaged = 0;
+  for (Key record = piece_.begin() + feed_->position().record;
+       record < piece_.end() && rows + damaged < wanted; ++record) {
+    ++(IsDamaged(record) ? damaged : rows);
+    if (!IsDamaged(record)) records_.push_back(record);
+  }
+  return feed_->DidRead(wanted, rows, damaged);
 }
 
 template <typename Value>
@@ -152,9 +168,12 @@ void Workload::Push(MatrixId matrix, const std::vector<Key>& keys,
   NJ_CHECK(step_.Push(**RouteKeys(scenario_.job, matrix, keys), std::span(values)).ok());
 }
 
-void Workload::Commit(const Input& input) {
+void Workload::Commit() {
+  const StepSummary summary = feed_->EndStep();
+  audit_.probes.Hit(Probe::kEmptyStep, summary.cursor.begin == summary.cursor.end);
   const StepNumber step = session_->next_step();
-  Push(kRecordMatrix, input.records, std::vector<int64_t>(input.records.size(), 1));
+  Push(kRecordMatrix, records_, std::vector<int64_t>(records_.size(), 1));
+  records_.clear();
   const Key float_key = random_.Below(scenario_.job.matrices(kFloatMatrix).rows());
   float gradient = static_cast<float>(random_.Below(1000)) / 300 - 1;
   // Primaries merge the rounded ones.
@@ -179,7 +198,7 @@ void Workload::Commit(const Input& input) {
     Push(matrix, keys, values);
   }
   audit_.Committed(task_, attempt_, blind_);
-  const absl::Status status = session_->Commit(step_, input.summary);
+  const absl::Status status = session_->Commit(step_, summary);
   audit_.Require(status.ok(), "commit succeeds", status.message());
   finished_ = !status.ok();
   if (random_.OneIn(4)) session_->HurrySaves();

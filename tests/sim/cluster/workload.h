@@ -1,10 +1,10 @@
-// A worker program on the real session. It follows its grants, and pushes values that name
-// themselves, so that every read and the exported model can be checked.
+// A worker program on the real session and feed. Its input is a range of numbers, and it pushes
+// values that name themselves, so that every read and the exported model can be checked.
 #pragma once
 
 #include <deque>
 
-#include "session/session.h"
+#include "session/feed_state.h"
 #include "sim/cluster/audit.h"
 
 namespace nightjar::sim {
@@ -28,16 +28,14 @@ class Workload : public Node {
     StepNumber for_step;
     std::vector<std::vector<Key>> keys;  // For each tally matrix.
   };
-  struct Input {
-    StepSummary summary;
-    std::vector<Key> records;
-  };
 
   bool Advance(Time now);
   void StartReads(StepNumber through_step);
   bool FinishReads(StepNumber through_step);
-  std::optional<Input> TakeInput(const RedoStep* redo);
-  void Commit(const Input& input);
+  bool TakeInput(Time now);
+  void OpenSplit();
+  absl::Status ReadRecords(uint64_t wanted);
+  void Commit();
   template <typename Value>
   void Push(MatrixId matrix, const std::vector<Key>& keys, const std::vector<Value>& values);
   void Score();
@@ -57,6 +55,10 @@ class Workload : public Node {
   bool finished_ = false;
   StepNumber next_read_ = 0;
   std::deque<OpenRead> reads_;
+  std::optional<FeedState> feed_;  // Once joined.
+  pb::Piece piece_;                // Of the open split.
+  std::optional<Time> seek_ends_;
+  std::vector<Key> records_;        // Of the open step.
   std::optional<Time> busy_until_;  // Computing the open step.
 };
 
