@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstdio>
 #include <ctime>
+#include <filesystem>
 
 #include "input/planner.h"
 
@@ -54,7 +55,12 @@ absl::Status Run(const std::vector<std::string>& paths, const pb::InputSpec& spe
                  int repeats) {
   const Stopwatch stopwatch;
   NJ_ASSIGN_OR_RETURN(const InputSurvey survey, SurveyInput(paths, spec));
-  NJ_ASSIGN_OR_RETURN(const pb::InputPlan plan, PlanInput(survey, {}, workers));
+  pb::JobSpec job;
+  job.set_model(pb::JobSpec::CUSTOM);  // Its plan is in file order.
+  job.set_workers(workers);
+  job.set_id("input-bench");
+  job.set_out(std::filesystem::temp_directory_path());
+  NJ_ASSIGN_OR_RETURN(const pb::InputPlan plan, PlanInput(survey, {}, job));
   std::printf("planned %zu files as %d splits%s, about %lu rows, in %.3f s\n", survey.files.size(),
               plan.train_size(), survey.sorted_by_label ? " (interleaved)" : "",
               survey.estimated_rows, stopwatch.wall());

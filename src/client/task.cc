@@ -4,6 +4,7 @@
 
 #include "client/input.h"
 #include "client/task_state.h"
+#include "input/packing.h"
 #include "os/process.h"
 
 namespace nightjar {
@@ -29,7 +30,8 @@ Encoding EncodingOf(Precision precision) {
 
 Grant ToGrant(Grant::State state, const pb::Split& split) {
   Grant grant{.state = state};
-  for (const pb::Piece& piece : split.pieces()) {
+  const pb::Split unpacked = ValueOrThrow(UnpackSplit(split));
+  for (const pb::Piece& piece : unpacked.pieces()) {
     grant.pieces.push_back({piece.url(), piece.begin(), piece.end()});
   }
   return grant;

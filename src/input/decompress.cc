@@ -114,7 +114,7 @@ absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end) {
   if (start.starts_with("\x1f\x8b")) {
     return TextStream{MakeGzipReader(std::move(stored), blob), true};
   }
-  if (IsZstd(start)) return TextStream{MakeZstdReader(std::move(stored), blob), true};
+  if (IsZstd(start)) return TextStream{MakeZstdReader(std::move(stored), blob), true, true};
   return TextStream{std::move(stored), false};
 }
 
@@ -180,16 +180,6 @@ absl::StatusOr<std::vector<FileText>> MeasureTexts(std::span<const BlobInfo> fil
   }));
   for (const auto& [extension, kind] : kinds) EstimateFromKind(files, kind, texts);
   return texts;
-}
-
-absl::StatusOr<uint64_t> CountText(const BlobInfo& blob) {
-  NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(blob, UINT64_MAX));
-  std::vector<char> block(64 << 10);
-  for (uint64_t total = 0;;) {
-    NJ_ASSIGN_OR_RETURN(const size_t count, stream.reader->Read(block));
-    if (count == 0) return total;
-    total += count;
-  }
 }
 
 }  // namespace nightjar

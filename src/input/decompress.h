@@ -9,6 +9,7 @@ namespace nightjar {
 struct TextStream {
   std::unique_ptr<BlobReader> reader;  // Fails with kDataLoss on a cut or corrupt archive.
   bool compressed = false;
+  bool zstd = false;
 };
 
 // The file's text from its start. `likely_end` is as for OpenBlob, and counts stored bytes.
@@ -19,7 +20,8 @@ absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end);
 absl::StatusOr<std::unique_ptr<BlobReader>> OpenTextAt(const BlobInfo& blob,
                                                        const pb::RestartPoint& point);
 
-// Each piece of an archive decompresses all that comes before it, so larger ones are never cut.
+// Each piece decompresses from the restart point before it, so longer stretches without one are
+// never cut or sampled.
 inline constexpr uint64_t kMaxCutArchiveBytes = 256 << 20;
 
 // The most text that a worker may have to pass over to resume in a split. That takes a few seconds,
@@ -39,7 +41,5 @@ struct FileText {
 absl::StatusOr<FileText> MeasureText(const BlobInfo& blob);
 // One for each file. Of many files it measures some of each extension, and estimates the rest.
 absl::StatusOr<std::vector<FileText>> MeasureTexts(std::span<const BlobInfo> files);
-// The exact size, at the cost of reading it all.
-absl::StatusOr<uint64_t> CountText(const BlobInfo& blob);
 
 }  // namespace nightjar

@@ -1,7 +1,6 @@
 #include "input/decompressor.h"
 
 #include <algorithm>
-#include <atomic>
 
 #include "input/decompress.h"
 
@@ -11,11 +10,7 @@ namespace {
 constexpr size_t kStoredBlockBytes = 64 << 10;
 constexpr uint64_t kLongestSearchBytes = 16 << 20;  // Of text, for a place that can be marked.
 
-std::atomic<uint64_t> decompressed_bytes = 0;
-
 }  // namespace
-
-uint64_t DecompressedBytes() { return decompressed_bytes; }
 
 absl::StatusOr<size_t> Decompressor::Read(std::span<char> buffer) {
   while (true) {
@@ -26,7 +21,6 @@ absl::StatusOr<size_t> Decompressor::Read(std::span<char> buffer) {
     NJ_ASSIGN_OR_RETURN(const size_t count, Decode(buffer));
     text_offset_ += count;
     if (marking()) Remember({buffer.data(), count});
-    decompressed_bytes.fetch_add(count, std::memory_order_relaxed);
     if (count > 0) return count;
     if (at_end && !between_members_) return Damaged("is truncated: it ends inside its data");
   }

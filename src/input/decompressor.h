@@ -75,7 +75,4 @@ std::unique_ptr<Decompressor> MakeGzipReader(std::unique_ptr<BlobReader> stored,
 std::unique_ptr<Decompressor> MakeZstdReader(std::unique_ptr<BlobReader> stored,
                                              const BlobInfo& blob);
 
-// All the text that this process has decompressed. It shows that a long seek is getting somewhere.
-uint64_t DecompressedBytes();
-
 }  // namespace nightjar

@@ -1,17 +1,20 @@
 #include "input/planner.h"
 
-#include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cmath>
 #include <numbers>
 #include <numeric>
 
-#include "blob/parallel.h"
-#include "input/decompress.h"
+#include "input/closing_sample.h"
+#include "input/cut_input.h"
+#include "input/packing.h"
 
 namespace nightjar {
 namespace {
+
+using Splits = std::vector<pb::Split>;
 
 constexpr uint64_t kSplitsPerWorker = 16;  // Enough for a slow machine to take fewer.
 constexpr uint64_t kMinSplitBytes = 32 << 10;
@@ -19,7 +22,10 @@ constexpr uint64_t kMaxSplitBytes = 32 << 20;
 constexpr uint64_t kMaxSplits = 100'000;
 constexpr uint64_t kFileCostBytes = 4 << 10;  // Opening a file takes as long as reading this.
 constexpr uint64_t kInterleavedPieces = 16;
-constexpr uint64_t kArchivePieces = 64;  // In all, when archives must be cut to be interleaved.
+constexpr uint64_t kArchivePieces = 64;  // In all, when archives must be cut for the model's sake.
+constexpr uint64_t kPiecesInGap = 2;     // Between two restart points, otherwise.
+constexpr double kLeastClosingShare = 0.05;
+constexpr double kMostClosingShare = 0.6;
 
 uint64_t DivideUp(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
 
@@ -29,129 +35,169 @@ uint64_t SplitBytes(const InputSurvey& survey, uint32_t workers) {
   return std::max(std::clamp(share, kMinSplitBytes, kMaxSplitBytes), DivideUp(total, kMaxSplits));
 }
 
-// Cuts each file into equal pieces of about `piece_bytes`.
-absl::StatusOr<std::vector<pb::Piece>> CutPieces(const InputSurvey& survey, uint64_t piece_bytes,
-                                                 uint64_t archive_pieces) {
-  std::vector<FileText> texts = survey.texts;
-  const auto pieces_of = [&](const BlobInfo& file, const FileText& text) {
-    const uint64_t count = std::max<uint64_t>((text.bytes + piece_bytes / 2) / piece_bytes, 1);
-    if (text.storage == FileText::kUnknown && text.bytes > file.size) return uint64_t{1};
-    if (text.storage != FileText::kCompressed) return count;
-    return text.bytes > kMaxCutArchiveBytes ? 1 : std::min(count, archive_pieces);
-  };
-  NJ_RETURN_IF_ERROR(ForEachInParallel(texts.size(), [&](size_t index) -> absl::Status {
-    FileText& text = texts[index];
-    if (text.storage == FileText::kUnknown && pieces_of(survey.files[index], text) > 1) {
-      NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(survey.files[index], 0));
-      text.storage = stream.compressed ? FileText::kCompressed : FileText::kPlain;
-      if (!stream.compressed) text.bytes = survey.files[index].size;
-    }
-    // The last piece would get an estimate's whole error, and in sorted input it has one label.
-    if (text.storage == FileText::kCompressed && pieces_of(survey.files[index], text) > 1) {
-      NJ_ASSIGN_OR_RETURN(text.bytes, CountText(survey.files[index]));
-    }
-    return absl::OkStatus();
-  }));
-  std::vector<pb::Piece> pieces;
-  for (size_t index = 0; index < texts.size(); ++index) {
-    const FileText& text = texts[index];
-    const uint64_t bytes = DivideUp(text.bytes, pieces_of(survey.files[index], text));
-    for (uint64_t begin = 0; begin < text.bytes; begin += bytes) {
-      pieces.emplace_back(text.Cut(survey.files[index], begin, begin + bytes))
-          .set_text_bytes(bytes);
+// Makes splits of one input's segments.
+class SplitMaker {
+ public:
+  SplitMaker(const CutInput& input, bool held_out) : input_(input), held_out_(held_out) {}
+
+  Splits Take() { return std::move(splits_); }
+
+  // Small segments share a split.
+  void AddInOrder(std::span<const Segment> segments, uint64_t split_bytes) {
+    while (!segments.empty()) {
+      size_t count = 0;
+      for (uint64_t filled = 0; count < segments.size(); ++count) {
+        filled += segments[count].bytes() + kFileCostBytes;
+        if (count > 0 && filled > split_bytes) break;
+      }
+      Add(segments.first(count), false);
+      segments = segments.subspan(count);
     }
   }
-  return pieces;
-}
 
-// The most text that resuming in this split passes over.
-uint64_t SeekBytes(const pb::Split& split) {
-  uint64_t bytes = 0;
-  for (const pb::Piece& piece : split.pieces()) {
-    bytes += piece.text_bytes() + (piece.compressed() ? piece.begin() : 0);
-  }
-  return bytes;
-}
-
-absl::Status CheckArchiveSizes(const InputSurvey& survey) {
-  for (size_t index = 0; index < survey.files.size(); ++index) {
-    FileText text = survey.texts[index];
-    // A guess from other files must not refuse this one, nor let a large one through.
-    if (text.storage == FileText::kUnknown && text.bytes > kMaxSeekBytes / 2) {
-      NJ_ASSIGN_OR_RETURN(text, MeasureText(survey.files[index]));
+  // Steps through the segments by the golden ratio, so that every stretch of the new order draws
+  // evenly on the whole input.
+  void AddMixed(std::span<const Segment> segments, uint64_t split_bytes, size_t fewest_splits) {
+    const size_t count = segments.size();
+    auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
+    while (count > 0 && std::gcd(stride, count) != 1) ++stride;
+    std::vector<Segment> mixed;
+    uint64_t bytes = 0;
+    for (size_t i = 0; i < count; ++i)
+      bytes += mixed.emplace_back(segments[i * stride % count]).bytes();
+    // Tiny files mix well enough one after another.
+    if (bytes < count * kFileCostBytes / 4) return AddInOrder(mixed, split_bytes);
+    // Segments of archives may be large, and every worker must still get some splits.
+    const size_t splits =
+        std::max(DivideUp(count, kInterleavedPieces), std::min(count, fewest_splits));
+    for (size_t i = 0; i < splits; ++i) {
+      const size_t begin = i * count / splits;
+      AddInterleaved(std::span(mixed).subspan(begin, (i + 1) * count / splits - begin));
     }
-    if (text.storage != FileText::kCompressed || text.bytes <= kMaxSeekBytes) continue;
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "the archive %s holds about %.1f GiB of text, and the limit is %d GiB, because a worker "
-        "that takes over must decompress it from its start. Decompress it, or cut it into smaller "
-        "archives. If it has no header and no newlines inside quotes: "
-        "zstd -dc ARCHIVE | split -C 500M --filter 'zstd -o $FILE.zst' - part-",
-        survey.files[index].url, static_cast<double>(text.bytes) / (1 << 30), kMaxSeekBytes >> 30));
   }
-  return absl::OkStatus();
+
+ private:
+  void AddInterleaved(std::span<const Segment> segments) {
+    uint64_t seek_bytes = 0;
+    for (const Segment& segment : segments) seek_bytes += input_.SeekBytes(segment);
+    if (seek_bytes <= kMaxSeekBytes || segments.size() == 1) return Add(segments, true);
+    AddInterleaved(segments.first(segments.size() / 2));
+    AddInterleaved(segments.subspan(segments.size() / 2));
+  }
+
+  void Add(std::span<const Segment> segments, bool interleaved) {
+    pb::Split split;
+    split.set_interleaved(interleaved);
+    for (const Segment& segment : segments) {
+      pb::Piece& piece = *split.add_pieces() = input_.PieceOf(segment);
+      if (held_out_) *piece.mutable_held_out_dialect() = input_.spec().dialect();
+    }
+    splits_.push_back(PackSplit(std::move(split)));
+  }
+
+  const CutInput& input_;
+  const bool held_out_;
+  Splits splits_;
+};
+
+// A mixed split's share of clicks can be off by a whole piece, so the bias must average over many.
+uint64_t MixedPieceBytes(const InputSurvey& train, const pb::JobSpec& job) {
+  return std::max(SplitBytes(train, std::max(job.workers(), 16U)) / kInterleavedPieces,
+                  DivideUp(train.text_bytes(), kMaxSplits));
 }
 
-// Steps through the pieces by the golden ratio, so that every stretch of the new order draws
-// evenly on the whole input.
-std::vector<pb::Split> DealPieces(const std::vector<pb::Piece>& pieces, uint64_t in_a_split) {
-  const size_t count = pieces.size();
-  auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
-  while (std::gcd(stride, count) != 1) ++stride;
-  std::vector<pb::Split> splits(DivideUp(count, in_a_split));
-  for (size_t index = 0; index < count; ++index) {
-    pb::Split& split = splits[index * splits.size() / count];
-    split.set_interleaved(true);
-    *split.add_pieces() = pieces[index * stride % count];
-  }
-  return splits;
+// How many pieces each training archive needs for the model's sake.
+uint64_t ArchivePieces(const InputSurvey& train, const pb::JobSpec& job) {
+  const uint64_t files = std::max<size_t>(train.files.size(), 1);
+  if (train.sorted_by_label) return DivideUp(kArchivePieces, files);
+  // With fewer splits than workers, the epochs would run side by side and count as one.
+  if (job.epochs() <= 1) return 1;
+  return std::min(DivideUp(2 * uint64_t{job.workers()} - 1, files), kArchivePieces);
 }
 
-absl::StatusOr<std::vector<pb::Split>> InterleaveSplits(const InputSurvey& survey,
-                                                        uint32_t workers) {
-  // A split's share of clicks can be off by a whole piece, so the bias must average over many.
-  const uint64_t split_bytes = SplitBytes(survey, std::max(workers, 16U));
-  const uint64_t piece_bytes =
-      std::max(split_bytes / kInterleavedPieces, DivideUp(survey.text_bytes(), kMaxSplits));
-  const uint64_t archive_pieces = DivideUp(kArchivePieces, survey.files.size());
-  NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, piece_bytes, archive_pieces));
-  const auto too_deep = [](const pb::Split& split) { return SeekBytes(split) > kMaxSeekBytes; };
-  for (uint64_t in_a_split = kInterleavedPieces;; --in_a_split) {
-    std::vector<pb::Split> splits = DealPieces(pieces, in_a_split);
-    if (in_a_split == 1 || std::ranges::none_of(splits, too_deep)) return splits;
+// An index costs one more pass over the archive, on one machine. It pays where a new attempt could
+// not soon find its place, or where one worker would still be reading after the others had ended.
+absl::Status IndexLargeArchives(const InputSurvey& survey, const pb::JobSpec& job, uint64_t pieces,
+                                CutInput& input, RestartFile& states) {
+  const uint64_t split_bytes = SplitBytes(survey, job.workers());
+  uint64_t least_bytes = kMaxSeekBytes;
+  if (pieces > 1) {
+    least_bytes = 0;
+  } else if (job.model() != pb::JobSpec::CUSTOM) {  // Which may read whole archives by itself.
+    const uint64_t shares = std::clamp<uint64_t>(2 * uint64_t{job.workers()}, 12, 48);
+    least_bytes = std::clamp(survey.text_bytes() / shares, 2 * kMinSplitBytes, kMaxSeekBytes);
   }
+  return input.IndexArchives(least_bytes, std::max<uint64_t>(split_bytes, 256 << 10), states);
+}
+
+// The share of the input to train last: see closing_sample.h.
+absl::StatusOr<double> ClosingShare(const InputSurvey& train, const pb::JobSpec& job,
+                                    const CutInput& input, std::span<const Segment> segments) {
+  const bool learns_clicks = job.model() != pb::JobSpec::CUSTOM &&
+                             job.model() != pb::JobSpec::COUNT &&
+                             train.spec.format() != pb::InputSpec::RATINGS;
+  if (!learns_clicks) return 0;
+  NJ_ASSIGN_OR_RETURN(const Course course, FindCourse(input, segments));
+  if (course == Course::kSteady) return 0;
+  // The bias is a running average. It needs about four times its horizon to forget an odd hour.
+  const auto rows = static_cast<double>(train.estimated_rows);
+  const auto in_flight = static_cast<double>(job.window_rows() * (job.staleness() + uint64_t{1}));
+  const double needed = std::max(6 * in_flight, std::min(1e6 + rows / 10, 4e6));
+  const bool runs = course == Course::kRunsOfKinds;  // Then the weights must be learnt again too.
+  const double share =
+      std::clamp(needed / rows, runs ? kMostClosingShare : kLeastClosingShare, kMostClosingShare);
+  spdlog::info(
+      "{}, so training ends on {:.0f}% of the rows, drawn from all of the input",
+      runs ? "the input has runs of different kinds" : "the click rate varies along the input",
+      100 * share);
+  return share;
+}
+
+absl::StatusOr<Splits> PlanTraining(const InputSurvey& train, const pb::JobSpec& job,
+                                    CutInput& input) {
+  const uint64_t in_gap = std::max(ArchivePieces(train, job), kPiecesInGap);
+  const uint64_t split_bytes = SplitBytes(train, job.workers());
+  SplitMaker maker(input, false);
+  if (train.sorted_by_label) {
+    NJ_ASSIGN_OR_RETURN(const auto segments, input.Cut(MixedPieceBytes(train, job), in_gap));
+    maker.AddMixed(segments, split_bytes, 1);
+    return maker.Take();
+  }
+  NJ_ASSIGN_OR_RETURN(auto segments, input.Cut(split_bytes, in_gap));
+  NJ_ASSIGN_OR_RETURN(const double share, ClosingShare(train, job, input, segments));
+  const std::vector<Segment> closing =
+      input.Divide(HoldBack(share, kMinSplitBytes / 4, segments), MixedPieceBytes(train, job));
+  maker.AddInOrder(segments, split_bytes);
+  maker.AddMixed(closing, split_bytes, job.workers());
+  return maker.Take();
+}
+
+absl::StatusOr<Splits> PlanInOrder(CutInput& input, uint64_t split_bytes, bool held_out) {
+  NJ_ASSIGN_OR_RETURN(const auto segments, input.Cut(split_bytes, kPiecesInGap));
+  SplitMaker maker(input, held_out);
+  maker.AddInOrder(segments, split_bytes);
+  return maker.Take();
 }
 
 }  // namespace
 
-absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers,
-                                                 uint64_t archive_pieces) {
-  const uint64_t split_bytes = SplitBytes(survey, workers);
-  NJ_ASSIGN_OR_RETURN(auto pieces, CutPieces(survey, split_bytes, archive_pieces));
-  std::vector<pb::Split> splits;
-  uint64_t filled = 0;
-  for (pb::Piece& piece : pieces) {
-    const uint64_t cost = piece.text_bytes() + kFileCostBytes;
-    if (splits.empty() || filled + cost > split_bytes) {
-      splits.emplace_back();
-      filled = 0;
-    }
-    *splits.back().add_pieces() = std::move(piece);
-    filled += cost;
-  }
-  return splits;
+absl::StatusOr<Splits> CutSplits(const InputSurvey& survey, uint32_t workers) {
+  CutInput input(survey);
+  return PlanInOrder(input, SplitBytes(survey, workers), false);
 }
 
 absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
-                                        uint32_t workers, uint32_t epochs) {
-  NJ_RETURN_IF_ERROR(CheckArchiveSizes(train));
-  // With fewer splits than workers, the epochs would run side by side and count as one.
-  const uint64_t wanted =
-      DivideUp(2 * uint64_t{workers} - 1, std::max<size_t>(train.files.size(), 1));
-  const uint64_t archive_pieces = epochs > 1 ? std::min(wanted, kArchivePieces) : 1;
-  NJ_ASSIGN_OR_RETURN(auto train_splits, train.sorted_by_label
-                                             ? InterleaveSplits(train, workers)
-                                             : CutSplits(train, workers, archive_pieces));
-  NJ_ASSIGN_OR_RETURN(auto eval_splits, CutSplits(eval, workers));
+                                        const pb::JobSpec& job) {
+  CutInput train_input(train);
+  CutInput eval_input(eval);
+  RestartFile states(job);
+  NJ_RETURN_IF_ERROR(
+      IndexLargeArchives(train, job, ArchivePieces(train, job), train_input, states));
+  NJ_RETURN_IF_ERROR(IndexLargeArchives(eval, job, 1, eval_input, states));
+  NJ_RETURN_IF_ERROR(states.Commit({train_input.indexes(), eval_input.indexes()}));
+  NJ_ASSIGN_OR_RETURN(Splits train_splits, PlanTraining(train, job, train_input));
+  NJ_ASSIGN_OR_RETURN(Splits eval_splits,
+                      PlanInOrder(eval_input, SplitBytes(eval, job.workers()), true));
   pb::InputPlan plan;
   for (pb::Split& split : train_splits) *plan.add_train() = std::move(split);
   for (pb::Split& split : eval_splits) *plan.add_eval() = std::move(split);
@@ -159,17 +205,21 @@ absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSur
   return plan;
 }
 
-std::vector<BlobInfo> PlannedFiles(const pb::InputPlan& plan) {
+absl::Status CheckInputUnchanged(const pb::InputPlan& plan) {
+  constexpr size_t kFilesAtOnce = 20'000;
   std::vector<BlobInfo> files;
   for (const auto* splits : {&plan.train(), &plan.eval()}) {
-    for (const pb::Split& split : *splits) {
+    for (const pb::Split& packed : *splits) {
+      NJ_ASSIGN_OR_RETURN(const pb::Split split, UnpackSplit(packed));
       for (const pb::Piece& piece : split.pieces()) {
-        if (piece.begin() == 0)
-          files.push_back({piece.url(), piece.file_size(), piece.file_version()});
+        if (piece.begin() > 0) continue;
+        files.push_back({piece.url(), piece.file_size(), piece.file_version()});
       }
+      if (files.size() >= kFilesAtOnce)
+        NJ_RETURN_IF_ERROR(CheckUnchanged(std::exchange(files, {})));
     }
   }
-  return files;
+  return CheckUnchanged(files);
 }
 
 pb::Split WholeFiles(std::span<const BlobInfo> files) {

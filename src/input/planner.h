@@ -3,7 +3,7 @@
 //
 //   NJ_ASSIGN_OR_RETURN(InputSurvey train, SurveyInput(paths, spec));
 //   NJ_ASSIGN_OR_RETURN(InputSurvey eval, SurveyInput(eval_paths, train.spec));
-//   NJ_ASSIGN_OR_RETURN(pb::InputPlan plan, PlanInput(train, eval, workers));
+//   NJ_ASSIGN_OR_RETURN(pb::InputPlan plan, PlanInput(train, eval, job));
 #pragma once
 
 #include <string>
@@ -39,18 +39,19 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
                                         Labels labels = Labels::kRequired,
                                         const SchemaHints& hints = {});
 
-// Splits in file order, sized so that each of `workers` gets several. Small files share a split;
-// a compressed file gets at most `archive_pieces`, as each has to decompress all before it.
-absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers,
-                                                 uint64_t archive_pieces = 1);
+// Splits in file order, sized so that each of `workers` gets several. Small files share a split,
+// and archives stay whole.
+absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint32_t workers);
 
-// Cuts both inputs; `eval` may be empty. Training input that is sorted by label is interleaved.
-// Refuses a training archive of over kMaxSeekBytes.
+// Cuts both inputs; `eval` may be empty. Training goes in file order and may end on a closing
+// sample (closing_sample.h), but input that is sorted by label is interleaved throughout. Large
+// archives are read once, and their restart points written to the job's output folder
+// (archive_index.h).
 absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
-                                        uint32_t workers, uint32_t epochs = 1);
+                                        const pb::JobSpec& job);
 
-// Each file that the plan reads, once.
-std::vector<BlobInfo> PlannedFiles(const pb::InputPlan& plan);
+// CheckUnchanged, for each file that the plan reads.
+absl::Status CheckInputUnchanged(const pb::InputPlan& plan);
 
 // One split that holds all of `files`, for a single reader.
 pb::Split WholeFiles(std::span<const BlobInfo> files);

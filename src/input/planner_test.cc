@@ -4,7 +4,9 @@
 #include <zstd.h>
 
 #include <numeric>
+#include <set>
 
+#include "input/packing.h"
 #include "input/test_files.h"
 
 namespace nightjar {
@@ -61,12 +63,29 @@ class PlannerTest : public testing::Test {
 
   absl::StatusOr<TestRecords> PlanAndRead(uint32_t workers, const pb::InputSpec& spec = kRatings) {
     NJ_ASSIGN_OR_RETURN(survey_, SurveyInput({folder_.path()}, spec));
-    NJ_ASSIGN_OR_RETURN(plan_, PlanInput(survey_, {}, workers));
+    NJ_ASSIGN_OR_RETURN(plan_, Plan(workers));
     TestRecords records;
     for (const pb::Split& split : plan_.train()) {
       NJ_RETURN_IF_ERROR(ReadRecords(SplitReader(survey_.spec, split), 500, records));
     }
     return records;
+  }
+
+  absl::StatusOr<pb::InputPlan> Plan(uint32_t workers) const {
+    pb::JobSpec job;
+    job.set_id("job");
+    job.set_out(out_.path());
+    job.set_workers(workers);
+    return PlanInput(survey_, {}, job);
+  }
+
+  std::vector<pb::Piece> PlannedPieces() const {
+    std::vector<pb::Piece> pieces;
+    for (const pb::Split& packed : plan_.train()) {
+      const pb::Split split = UnpackSplit(packed).value();
+      pieces.insert(pieces.end(), split.pieces().begin(), split.pieces().end());
+    }
+    return pieces;
   }
 
   void ExpectSkipResumes(const pb::Split& split, const pb::InputSpec& spec = kRatings) {
@@ -82,6 +101,7 @@ class PlannerTest : public testing::Test {
   }
 
   TestFolder folder_;
+  TestFolder out_;
   InputSurvey survey_;
   pb::InputPlan plan_;
 };
@@ -120,7 +140,7 @@ TEST_F(PlannerTest, LeavesMostOfManyArchivesUnopenedAndStillReadsEveryRow) {
   EXPECT_TRUE(PlanAndRead(30).value() == RecordsOf(Ratings(0, 400'000)));
   ExpectSkipResumes(plan_.train(2));
   std::filesystem::remove(survey_.files[2].url);
-  EXPECT_EQ(PlanInput(survey_, {}, 30).status(), absl::OkStatus());
+  EXPECT_EQ(Plan(30).status(), absl::OkStatus());
 }
 
 TEST_F(PlannerTest, ReadsArchivesOfManyMembers) {
@@ -248,34 +268,121 @@ TEST_F(PlannerTest, CutsAnArchiveByItsRealSize) {
   survey_.files = {folder_.Write("sorted", Gzip(text))};
   survey_.texts = {{FileText::kCompressed, text.size() / 2}};
   survey_.sorted_by_label = true;
-  plan_ = PlanInput(survey_, {}, 4).value();
+  plan_ = Plan(4).value();
   uint64_t bytes = 0;
-  for (const pb::Split& split : plan_.train()) {
-    for (const pb::Piece& piece : split.pieces()) bytes += piece.text_bytes();
-  }
+  for (const pb::Piece& piece : PlannedPieces()) bytes += piece.text_bytes();
   EXPECT_NEAR(bytes, text.size(), 64);
 }
 
-TEST_F(PlannerTest, RefusesAnArchiveTooLargeToResumeIn) {
-  const std::string frame = Zstd(Ratings(0, 1) + std::string(8 << 20, '\n'));
-  std::string archive;
-  for (int i = 0; i < 400; ++i) archive += frame;
-  survey_.files = {folder_.Write("huge", archive)};
-  survey_.texts = {{FileText::kUnknown, kMaxSeekBytes}};
-  EXPECT_THAT(PlanInput(survey_, {}, 4).status().ToString(), HasSubstr("the limit is 2 GiB"));
-  EXPECT_TRUE(PlanInput({}, survey_, 4).ok());  // Scoring holds nobody up.
-  survey_.texts = {{FileText::kPlain, 100 * kMaxSeekBytes}};
-  EXPECT_TRUE(PlanInput(survey_, {}, 4).ok());
+// Most lines are inside quotes, and look like rows.
+TEST_F(PlannerTest, SharesAnArchiveFromItsRestartPoints) {
+  std::mt19937 random(1);
+  std::string text = "user,item,rating\n";
+  for (int i = 0; text.size() < 7 << 20; ++i) {
+    absl::StrAppend(&text, i, ",", random(), ",", i % 5, ",\"\n1,", random(), ",3\n4,5,1\n\"\n");
+    if (i % 50'000 == 0) text += "1,2,x\n";
+  }
+  pb::InputSpec spec = kRatings;
+  spec.mutable_dialect()->set_quote_given(true);
+  const TestRecords expected =
+      ReadInPieces(spec, out_.Write("plain", text), text.size(), 512).value();
+  for (const std::string& archive : {Gzip(text), Zstd(text), InMembers(text, 300'001, Zstd)}) {
+    folder_.Write("archive", archive);
+    EXPECT_TRUE(PlanAndRead(2, spec).value() == expected);
+    EXPECT_GE(plan_.train_size(), 5);
+    for (const pb::Piece& piece : PlannedPieces()) {
+      EXPECT_LT(piece.begin() - piece.restart().text_offset(), 2 << 20);
+    }
+    const pb::Split last = plan_.train(plan_.train_size() - 1);
+    ExpectSkipResumes(last, spec);
+    TestRecords with_states;
+    ASSERT_EQ(ReadRecords(SplitReader(spec, last), 512, with_states), absl::OkStatus());
+
+    // The last split needs nothing from the archive's middle.
+    const BlobInfo file = survey_.files[0];
+    const auto written = std::filesystem::last_write_time(file.url);
+    folder_.Write("archive", std::string(archive).replace(archive.size() / 4, 999, 999, 'x'));
+    std::filesystem::last_write_time(file.url, written);
+    TestRecords again;
+    EXPECT_EQ(ReadRecords(SplitReader(spec, last), 512, again), absl::OkStatus());
+    EXPECT_TRUE(again == with_states);
+
+    // Nor does it need its restart point.
+    folder_.Write("archive", archive);
+    std::filesystem::last_write_time(file.url, written);
+    std::filesystem::remove_all(out_.path() + "/.restart-points");
+    again.clear();
+    EXPECT_EQ(ReadRecords(SplitReader(spec, last), 512, again), absl::OkStatus());
+    EXPECT_TRUE(again == with_states);
+  }
+}
+
+class ClosingSampleTest : public PlannerTest {
+ protected:
+  // A row's first feature is its hour. Returns how many hours the last 2% of the rows come from.
+  size_t HoursAtTheEnd(const std::function<double(int hour)>& click_rate, int files_an_hour,
+                       Compress compress) {
+    constexpr int kRows = 24 * 6000;
+    std::mt19937 random(1);
+    std::string all = "y,a,n\n";
+    for (int file = 0; file < 24 * files_an_hour; ++file) {
+      const int hour = file / files_an_hour;
+      std::bernoulli_distribution click(click_rate(hour));
+      std::string text;
+      for (int row = 0; row < kRows / 24 / files_an_hour; ++row) {
+        absl::StrAppend(&text, click(random) ? 1 : 0, ",hour-of-day-", hour, ",", row, "\n");
+      }
+      all += text;
+      folder_.Write(absl::StrCat("part-", file), compress("y,a,n\n" + text));
+    }
+    TestRecords records = PlanAndRead(4, SpecOf(pb::InputSpec::CSV)).value();
+    std::set<Feature> hours;
+    for (const TestRecord& row : std::span(records).last(kRows / 50)) hours.insert(row.features[0]);
+    TestRecords expected =
+        ReadInPieces(survey_.spec, out_.Write("all", all), all.size(), 512).value();
+    std::ranges::sort(expected);
+    std::ranges::sort(records);
+    EXPECT_TRUE(records == expected);
+    return hours.size();
+  }
+
+  static std::string Plain(std::string text) { return text; }
+  static double Cycle(int hour) { return 0.2 + 0.05 * std::sin(hour * 0.26); }
+};
+
+TEST_F(ClosingSampleTest, EndsADailyCycleOnManyHours) {
+  EXPECT_GE(HoursAtTheEnd(Cycle, 1, Plain), 6);
+  EXPECT_GE(HoursAtTheEnd(Cycle, 1, Gzip), 6);
+  EXPECT_GE(HoursAtTheEnd(Cycle, 5, Zstd), 6);
+}
+
+TEST_F(ClosingSampleTest, EndsDriftOnItsLastHourUnlessThatLacksItsClicks) {
+  EXPECT_EQ(HoursAtTheEnd([](int hour) { return 0.2 - hour * 0.002; }, 1, Plain), 1);
+  EXPECT_GE(HoursAtTheEnd([](int hour) { return hour < 23 ? 0.2 - hour * 0.002 : 0; }, 1, Plain),
+            6);
+}
+
+TEST_F(PlannerTest, KeepsThePlanOfManyFilesSmall) {
+  constexpr int kFiles = 50'000;
+  for (int i = 0; i < kFiles; ++i) {
+    survey_.files.push_back({absl::StrCat("/logs/2027-01-05/hour=", i / 2000, "/part-", i, ".tsv"),
+                             300U + i % 97, absl::StrCat(1'800'000'000'000 + i * 7919)});
+    survey_.texts.push_back({FileText::kPlain, survey_.files.back().size});
+  }
+  survey_.spec = kRatings;
+  plan_ = Plan(4).value();
+  EXPECT_LT(plan_.SpaceUsedLong(), 25 * kFiles);
+  EXPECT_EQ(PlannedPieces().size(), kFiles);
 }
 
 TEST_F(PlannerTest, InterleavesOnlyAsManyArchivesAsCanBeResumedIn) {
   survey_.sorted_by_label = true;
-  for (int i = 0; i < 32; ++i) {
+  for (int i = 0; i < 64; ++i) {
     survey_.files.push_back({absl::StrCat("part_", i), 100'000'000, "v"});
     survey_.texts.push_back({FileText::kCompressed, kMaxSeekBytes / 4});
   }
-  plan_ = PlanInput(survey_, {}, 4).value();
-  ASSERT_EQ(plan_.train_size(), 8);
+  plan_ = Plan(4).value();
+  ASSERT_EQ(plan_.train_size(), 16);
   for (const pb::Split& split : plan_.train()) EXPECT_EQ(split.pieces_size(), 4);
 }
 

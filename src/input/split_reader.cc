@@ -4,6 +4,7 @@
 #include <deque>
 #include <future>
 
+#include "input/packing.h"
 #include "input/parser.h"
 
 namespace nightjar {
@@ -54,6 +55,10 @@ class SplitReader::Impl {
   using Opened = absl::StatusOr<std::unique_ptr<RecordScanner>>;
 
   absl::Status OpenPieces() {
+    if (!split_.packed().empty()) {
+      NJ_ASSIGN_OR_RETURN(split_, UnpackSplit(split_));
+      turn_records_ = TurnRecords(split_);
+    }
     while (open_.empty() || split_.interleaved()) {
       while (next_piece_ < split_.pieces_size() && opening_.size() < kRemotePiecesAhead) {
         const pb::Piece& piece = split_.pieces(next_piece_++);
@@ -112,7 +117,7 @@ class SplitReader::Impl {
   int next_piece_ = 0;
   std::deque<std::future<Opened>> opening_;
   std::deque<std::unique_ptr<RecordScanner>> open_;  // The front one has the turn.
-  const size_t turn_records_ = TurnRecords(split_);
+  size_t turn_records_ = TurnRecords(split_);
   size_t turn_taken_ = 0;
 };
 

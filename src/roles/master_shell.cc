@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "agent/heartbeat.h"
+#include "input/archive_index.h"
 #include "input/planner.h"
 #include "model_io/export.h"
 #include "net/event_loop.h"
@@ -98,7 +99,7 @@ class MasterShell : public Node, public MasterHost {
  private:
   absl::Status Start(MasterSetup setup) {
     submitted_ = Time::clock::now() - setup.job_age;
-    input_files_ = PlannedFiles(setup.plan);
+    plan_ = setup.plan;
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());
     NJ_ASSIGN_OR_RETURN(master_, Master::Create(std::move(setup), *loop_, *this));
@@ -154,7 +155,8 @@ class MasterShell : public Node, public MasterHost {
   absl::Status PublishPatiently(const pb::Publication& publication) const {
     const pb::JobRecord& job = seat_.job_record();
     // Readers cannot see a change to a file that they have finished with.
-    NJ_RETURN_IF_ERROR(CheckUnchanged(input_files_));
+    NJ_RETURN_IF_ERROR(CheckInputUnchanged(plan_));
+    RemoveRestartFiles(job.spec());
     const Time deadline = Time::clock::now() + kStoragePatience;
     while (true) {
       // A master that was deposed while it slept, or whose job was abandoned, must not publish.
@@ -173,7 +175,7 @@ class MasterShell : public Node, public MasterHost {
   MasterSeat seat_;
   std::unique_ptr<Master> master_;  // Null while loading.
   Time submitted_;                  // On the steady clock, which nobody can set.
-  std::vector<BlobInfo> input_files_;
+  pb::InputPlan plan_;
   std::unique_ptr<PageServer> page_;
   bool page_failed_ = false;
   std::string address_;

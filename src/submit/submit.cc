@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <xxhash.h>
 
+#include "input/archive_index.h"
 #include "input/summary.h"
 #include "master/master.h"
 #include "model_io/export.h"
@@ -182,8 +183,8 @@ class Submitter {
     NJ_ASSIGN_OR_RETURN(const pb::JobSpec job, MakeSpec(offer));
     pb::InputPlan plan;
     if (!request_.job.data.empty()) {
-      NJ_ASSIGN_OR_RETURN(plan,
-                          PlanInput(input_->train, input_->eval, job.workers(), job.epochs()));
+      RemoveRestartFiles(job);
+      NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
     }
     pb::JobRecord record;
     *record.mutable_spec() = job;

@@ -38,7 +38,7 @@ class GrantedSplits : public StepSource {
  public:
   GrantedSplits(const pb::JobSpec& job, const InputSurvey& train)
       : job_(job),
-        plan_(OrThrow(PlanInput(train, {.spec = train.spec}, job.workers(), job.epochs()))),
+        plan_(OrThrow(PlanInput(train, {.spec = train.spec}, job))),
         readers_(job.workers()) {}
 
   uint32_t Fill(uint64_t step, Batch& batch) override {
