@@ -23,6 +23,33 @@ void WriteKeys(std::span<const Feature> features, uint64_t rows, Key* keys) {
   for (const Feature feature : features) *keys++ = KeyOfFeature(feature, rows);
 }
 
+// Tells a column by which the input is grouped from one that is only dominated by one value, and so
+// has no other in some steps by chance.
+class ColumnHistory {
+ public:
+  // `ids` number the step's values by first appearance. `only` is its value, if it has just one.
+  void Add(std::span<const uint16_t> ids, std::optional<Key> only) {
+    constexpr size_t kFewestRows = 8;
+    constexpr size_t kComparedRows = 64;
+    if (ids.size() < kFewestRows) return;
+    ids = ids.first(std::min(ids.size(), kComparedRows));
+    compared_ += ids.size();
+    differing_ += ids.size() - std::ranges::count(ids, 0);
+    if (!only) return;
+    has_changed_ |= last_only_ && last_only_ != only;
+    last_only_ = only;
+  }
+
+  // Whether it is beyond chance that a step of this size has only one value.
+  bool IsGrouped(size_t rows) const { return has_changed_ || rows * differing_ > 30 * compared_; }
+
+ private:
+  uint64_t compared_ = 0;  // Rows, with the first of their step.
+  uint64_t differing_ = 0;
+  std::optional<Key> last_only_;
+  bool has_changed_ = false;
+};
+
 // Formats with fixed columns: each row has one feature, of value 1, in each column.
 // A step's keys are first only stored, and then numbered a column at a time, so that one small
 // table serves all columns and stays in cache.
@@ -50,6 +77,8 @@ class OneHotColumns : public DesignMatrix {
     }
     rows_ += rows.size();
   }
+
+  size_t entries() const override { return rows_ * columns_.size(); }
 
   void Multiply(std::span<const float> per_place, std::span<float> per_row) const override {
     ForEachGroup(per_place.data(), [&](const auto group) {
@@ -82,7 +111,7 @@ class OneHotColumns : public DesignMatrix {
   std::vector<size_t> GroupingPlaces() const override {
     std::vector<size_t> places;
     for (const Column& column : columns_) {
-      if (column.varies && column.places == 1) {
+      if (column.places == 1 && column.history.IsGrouped(rows_)) {
         places.push_back(column.first_place);
       }
     }
@@ -97,8 +126,7 @@ class OneHotColumns : public DesignMatrix {
     std::vector<uint16_t> ids;
     size_t first_place = 0;
     size_t places = 0;
-    std::optional<Key> first_seen;  // These two outlast the step.
-    bool varies = false;
+    ColumnHistory history;
   };
 
   void AssignPlaces() override {
@@ -119,9 +147,8 @@ class OneHotColumns : public DesignMatrix {
     column.first_place = keys_.size();
     column.places = keys.size();
     keys_.insert(keys_.end(), keys.begin(), keys.end());
-    if (keys.empty()) return;
-    column.first_seen = column.first_seen.value_or(keys[0]);
-    column.varies |= keys.size() > 1 || keys[0] != column.first_seen;
+    column.history.Add(std::span(column.ids).first(rows_),
+                       keys.size() == 1 ? std::optional<Key>(keys[0]) : std::nullopt);
   }
 
   // Hands `pass` the ids and places of a few columns at a time. Their places fit in cache together,
@@ -163,6 +190,8 @@ class ListedFeatures : public DesignMatrix {
     distinct_.Add(rows.features, places_.data() + before);
     values_.insert(values_.end(), rows.values.begin(), rows.values.end());
   }
+
+  size_t entries() const override { return places_.size(); }
 
   void Multiply(std::span<const float> per_place, std::span<float> per_row) const override {
     for (size_t row = 0, i = 0; row < per_row.size(); ++row) {
@@ -239,6 +268,8 @@ class ColumnsAndLists : public DesignMatrix {
     columns_->Add(rows);
     items_->Add(rows);
   }
+
+  size_t entries() const override { return columns_->entries() + items_->entries(); }
 
   void Multiply(std::span<const float> per_place, std::span<float> per_row) const override {
     columns_->Multiply(per_place, per_row);

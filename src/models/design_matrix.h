@@ -38,6 +38,8 @@ class DesignMatrix {
     return parts;
   }
 
+  // How many features the rows have, all together.
+  virtual size_t entries() const = 0;
   // per_row += X per_place
   virtual void Multiply(std::span<const float> per_place, std::span<float> per_row) const = 0;
   // per_place += X' per_row
@@ -45,8 +47,8 @@ class DesignMatrix {
                                   std::span<float> per_place) const = 0;
   // Adds 1 for each appearance of a feature, whatever its value.
   virtual void Count(std::span<int64_t> per_place) const = 0;
-  // The places of features that are in every row of this step, but were not in every earlier one:
-  // the input is grouped by them.
+  // The places of features that are in every row of this step, beyond what chance explains: the
+  // input is grouped by them.
   virtual std::vector<size_t> GroupingPlaces() const { return {}; }
 
  protected:

@@ -16,11 +16,13 @@ absl::Status Invalid(const Pieces&... pieces) {
   return absl::InvalidArgumentError(absl::StrCat(pieces...));
 }
 
-// A margin's spread is shared by the features of its row, so the more there are, the less each
-// moves.
-float DefaultRate(const Rows& sample, const pb::InputSpec& spec) {
-  if (sample.size() == 0) return 0.1F;
-  return 0.5F / std::sqrt(std::max(FeaturesInRow(sample, spec), 2.0F));
+// On average. A value below 1, once scaled, counts as its square.
+float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec) {
+  if (sample.size() == 0) return 25;
+  double squares = 0;
+  ValueScaler scaler(spec);
+  for (const float value : scaler.Scale(sample).values) squares += std::min(value * value, 1.0F);
+  return static_cast<float>(spec.columns_size() + squares / static_cast<double>(sample.size()));
 }
 
 absl::Status ShareWeights(uint64_t weights, pb::JobSpec& job) {
@@ -60,22 +62,15 @@ absl::Status CheckEachColumnOnce(const pb::JobSpec& job) {
 
 }  // namespace
 
-float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec) {
-  double squares = 0;
-  ValueScaler scaler(spec);
-  for (const float value : scaler.Scale(sample).values) squares += std::min(value * value, 1.0F);
-  return static_cast<float>(spec.columns_size() +
-                            squares / static_cast<double>(std::max<size_t>(sample.size(), 1)));
-}
-
+// A margin's spread is shared by the features of its row, so the more there are, the less each
+// moves. Beta holds back a weight's first steps, which in wide rows add up to a large error.
 pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input) {
-  constexpr float kBeta = 10;
+  const float features = std::max(FeaturesInRow(request.input.sample, input), 2.0F);
   pb::MatrixSpec matrix;
   matrix.set_width(1);
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
-  matrix.set_learning_rate(
-      request.options.learning_rate.value_or(DefaultRate(request.input.sample, input)));
-  matrix.set_beta(kBeta);
+  matrix.set_learning_rate(request.options.learning_rate.value_or(0.5F / std::sqrt(features)));
+  matrix.set_beta(10 * std::pow(std::max(features / kWideRowFeatures, 1.0F), 1.5F));
   matrix.set_l1(request.options.l1.value_or(0));
   matrix.set_l2(request.options.l2.value_or(0));
   return matrix;

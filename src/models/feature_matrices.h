@@ -8,8 +8,8 @@ namespace nightjar {
 // As a number of weights: sparse matrices, in which no two features collide.
 constexpr uint64_t kEveryKey = 0;
 
-// On average. A value below 1, once scaled, counts as its square.
-float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec);
+// Rows with more features than this need gentler steps.
+constexpr float kWideRowFeatures = 200;
 
 // One weight in each row, with the user's learning settings or the defaults for this input.
 pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input);

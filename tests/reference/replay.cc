@@ -76,12 +76,14 @@ class Replay {
 
   // `lanes` steps at a time are computed side by side, from the same weights.
   void Train(StepSource& source, size_t delay, size_t lanes) {
-    std::vector<std::unique_ptr<Batch>> batches(lanes);
+    // One for each worker, as a batch remembers its earlier steps.
+    std::vector<std::unique_ptr<Batch>> batches(job_.workers());
     for (auto& batch : batches) batch = NewBatch(job_);
     std::deque<Frame> in_flight;
     for (uint64_t step = 0, idle = 0; idle < job_.workers();) {
       std::vector<std::future<std::optional<Frame>>> frames;
-      for (const auto& batch : batches) {
+      for (size_t lane = 0; lane < lanes; ++lane) {
+        const auto& batch = batches[step % batches.size()];
         frames.push_back(std::async(lanes > 1 ? std::launch::async : std::launch::deferred,
                                     &Replay::Compute, this, std::ref(source), step++, batch.get()));
       }

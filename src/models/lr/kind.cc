@@ -8,6 +8,11 @@
 namespace nightjar {
 namespace {
 
+void ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
+  if (request.previous == nullptr) return ChooseValueScales(request.input.sample, input);
+  ExtendValueScales(request.input.sample, request.previous->input(), input);
+}
+
 class Logistic : public ModelKind {
  public:
   ModelTraits traits() const override {
@@ -20,11 +25,7 @@ class Logistic : public ModelKind {
   }
 
   absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
-    if (request.previous != nullptr) {
-      ExtendValueScales(request.input.sample, request.previous->input(), *job.mutable_input());
-    } else {
-      ChooseValueScales(request.input.sample, *job.mutable_input());
-    }
+    if (job.input().format() == pb::InputSpec::LIBSVM) ScaleValues(request, *job.mutable_input());
     return AddFeatureMatrices(request.options, AdaGradMatrix(request, job.input()),
                               DefaultWeights(request, job.replicas()), job);
   }

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "models/feature_matrices.h"
+
 namespace nightjar {
 namespace {
 
@@ -48,7 +50,8 @@ void LogisticBatch::Add(const Rows& rows) {
 }
 
 std::vector<KeyedValues> LogisticBatch::Seal() {
-  return design_->Seal(Precision::kBfloat16, values_, bias_);
+  parts_ = design_->Seal(Precision::kBfloat16, values_, bias_);
+  return parts_;
 }
 
 std::span<const float> LogisticBatch::Score() {
@@ -59,8 +62,15 @@ std::span<const float> LogisticBatch::Score() {
 
 double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
   const double loss = SumLogLoss(Score(), targets_);
+  rows_seen_ += static_cast<double>(targets_.size());
+  entries_seen_ += static_cast<double>(design_->entries());
   const Slope uncentred = SlopesAt(0);
   bias_ = Centre(uncentred, step);
+  if (IsWide()) {
+    // Every task sees the same drift, and undoes its share.
+    bias_ -= drift_.PerStep(*design_, parts_, targets_.size(), step) /
+             static_cast<float>(job_.workers());
+  }
   std::ranges::fill(values_, 0);
   design_->MultiplyTransposed(residuals_, values_);
   // Centring hides the effect of a feature that all of the step's rows share.
@@ -82,18 +92,20 @@ float LogisticBatch::Centre(Slope slope, StepNumber step) {
   const auto rows = static_cast<float>(targets_.size());
   const float curvature = slope.curvature + kLeastCurvature;
 
-  // Nothing would remain of a lone row.
-  const float kept = rows > 1 ? WeightsShare(job_, step, curvature / rows) : 1;
+  // Nothing would remain of a lone row. Wide rows would overcorrect even a small share.
+  float kept = 1;
+  if (rows > 1) kept = IsWide() ? 0 : WeightsShare(job_, step, curvature / rows);
   const float rest = (kept - 1) * slope.gradient / curvature;
   for (size_t i = 0; i < residuals_.size(); ++i) residuals_[i] += rest * curvatures_[i];
 
   // A floor, unlike a prior, lets a row count alike in small and large steps. It matters after a
   // stretch without clicks, when the straight line would throw the bias far beyond its goal.
-  rows_seen_ += rows;
   curvature_seen_ += curvature;
   const float floor = std::min(kPrior, static_cast<float>(rows * curvature_seen_ / rows_seen_ / 2));
   return (shift - slope.gradient / std::max(curvature, floor)) * rows / horizon;
 }
+
+bool LogisticBatch::IsWide() const { return entries_seen_ > kWideRowFeatures * rows_seen_; }
 
 // Whether the rows share a value, such as a site, and their click rate is far off. The bias must
 // then leave the error to that value's weight, or it would forget the other sites. The test is

@@ -3,6 +3,7 @@
 
 #include "models/design_matrix.h"
 #include "models/lr/kernels.h"
+#include "models/lr/margin_drift.h"
 
 namespace nightjar {
 
@@ -18,6 +19,7 @@ class LogisticBatch : public Batch {
 
  private:
   float Centre(Slope slope, StepNumber step);
+  bool IsWide() const;
   bool GroupStandsOut(Slope slope) const;
   float Approach(Slope& slope);
   Slope SlopesAt(float shift);
@@ -27,11 +29,14 @@ class LogisticBatch : public Batch {
   Targets targets_;
   std::vector<float> values_;  // By place: weights, then gradients.
   float bias_ = 0;
+  std::vector<KeyedValues> parts_;
   std::vector<float> margins_;
   std::vector<float> residuals_;
   std::vector<float> curvatures_;
-  double rows_seen_ = 0;  // These two outlast the step.
+  double rows_seen_ = 0;  // These outlast the step.
+  double entries_seen_ = 0;
   double curvature_seen_ = 0;
+  MarginDrift drift_;
 };
 
 }  // namespace nightjar
