@@ -67,10 +67,6 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
   }
 }
 
-void ColumnEncoder::MergeEmpty(std::span<Feature> features) const {
-  if (spelt_empty_ != empty_) std::ranges::replace(features, spelt_empty_, empty_);
-}
-
 Feature ColumnEncoder::EncodeRespelt(std::string_view text) const {
   std::array<char, 24> buffer;  // NOLINT(*-member-init)
   return HashText(seed_, IsNullMarker(text) ? "" : AsWholeNumber(text, buffer));

@@ -28,7 +28,9 @@ class ColumnEncoder {
     const bool plain = verbatim_ || text.empty() || (text[0] > '9' && text[0] != '\\');
     return plain ? HashText(seed_, text) : EncodeRespelt(text);
   }
-  void MergeEmpty(std::span<Feature> features) const;
+  void MergeEmpty(std::span<Feature> features) const {
+    if (spelt_empty_ != empty_) std::ranges::replace(features, spelt_empty_, empty_);
+  }
 
   // For a LIST column: appends its items to the sparse part of `rows`, but does not end the row.
   void AppendItems(std::string_view text, Rows& rows) const;

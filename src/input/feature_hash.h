@@ -44,12 +44,7 @@ inline uint64_t Bucket(double value) {
 inline constexpr int kCutsShift = 13;
 
 inline Feature HashNumber(uint64_t seed, double value, std::span<const double> cuts = {}) {
-  // A binary search without branches, which would be mispredicted half of the time.
-  size_t reached = 0;
-  size_t size = cuts.size();
-  for (; size > 1; size -= size / 2)
-    reached += cuts[reached + size / 2 - 1] <= value ? size / 2 : 0;
-  if (size == 1) reached += cuts[reached] <= value ? 1 : 0;
+  const uint64_t reached = std::ranges::upper_bound(cuts, value) - cuts.begin();
   return HashWord(seed, Bucket(value) | reached << kCutsShift);
 }
 

@@ -72,6 +72,7 @@ constexpr uint64_t RunningParity(uint64_t bits) {
 struct LineScan {
   bool plain;  // No NUL or CR, no spaces around a value, and quotes only around a whole value.
   bool quoted;
+  bool marked;  // It, or what follows it, holds a point or a backslash.
 };
 
 // Calls `visit` with each vector's offset and its separators outside quotes, as bits.
@@ -82,12 +83,14 @@ HWY_INLINE LineScan ScanLine(std::string_view line, char separator, Visit visit)
   uint64_t oddities = 0;
   uint64_t all_quotes = 0;
   uint64_t open = 0;  // All ones while a quote is open.
+  auto marks = hn::FirstN(tag, 0);
   for (size_t at = 0; at < line.size(); at += lanes) {
     const auto chars = hn::LoadU(tag, reinterpret_cast<const uint8_t*>(line.data()) + at);
     const auto is = [&](char byte) HWY_ATTR { return hn::Eq(chars, hn::Set(tag, byte)); };
     const size_t size = std::min(line.size() - at, lanes);
     const auto bits = [&](auto mask) HWY_ATTR { return BitsOf(tag, mask) & LowBits(size); };
     uint64_t separators = bits(is(separator));
+    marks = hn::Or(marks, hn::Or(is('.'), is('\\')));
     const auto control = hn::Or(is('\r'), is('\0'));
     if (HWY_UNLIKELY((bits(hn::Or(control, hn::Or(is('"'), is(' ')))) | open) != 0)) {
       const uint64_t quotes = bits(is('"'));
@@ -104,7 +107,7 @@ HWY_INLINE LineScan ScanLine(std::string_view line, char separator, Visit visit)
     }
     visit(at, separators);
   }
-  return {(oddities | open) == 0, all_quotes != 0};
+  return {(oddities | open) == 0, all_quotes != 0, !hn::AllFalse(tag, marks)};
 }
 
 bool IsPlainLineKernel(std::string_view line, char separator) {
@@ -126,6 +129,7 @@ FoundFields FindFieldsKernel(std::span<const Record> records, char separator, si
     *out = start + line.size() + 1;
     const bool regular = scan.plain && (out == last || (out > last && allows_more));
     found.irregular |= RowMask{!regular || line.empty()} << index;
+    found.marked |= scan.marked;
     found.quoted |= RowMask{regular && scan.quoted} << index;
   }
   return found;
@@ -255,19 +259,25 @@ RowMask HashShortTextsKernel(const FieldTable& table, size_t field, size_t count
   return left;
 }
 
-// How many of the cuts each integer reaches, in its place above the bucket. 0 for an empty field.
-HWY_INLINE Word CountCuts(Word value, Word marks, std::span<const double> cuts) {
+// How many of the cuts each number reaches, in its place above the bucket.
+HWY_INLINE Word CountCuts(hn::Vec<hn::RebindToFloat<Words>> number, std::span<const double> cuts) {
   const hn::RebindToFloat<Words> doubles;
-  const auto magic = hn::Set(doubles, 0x1p52);
-  const auto size = hn::Sub(hn::Or(hn::BitCast(doubles, value), magic), magic);
-  const Word sign = hn::ShiftLeft<51>(hn::And(marks, Splat(0x1000)));
-  const auto number = hn::Or(size, hn::BitCast(doubles, sign));
   Word reached = Splat(0);
   for (const double cut : cuts) {
     const auto all_ones = hn::VecFromMask(doubles, hn::Ge(number, hn::Set(doubles, cut)));
     reached = hn::Sub(reached, hn::BitCast(Words(), all_ones));
   }
-  return hn::IfThenZeroElse(hn::Eq(marks, Splat(0)), hn::ShiftLeft<kCutsShift>(reached));
+  return hn::ShiftLeft<kCutsShift>(reached);
+}
+
+// The same for what BucketIntegers takes. 0 for an empty field.
+HWY_INLINE Word CountCutsOfIntegers(Word value, Word marks, std::span<const double> cuts) {
+  const hn::RebindToFloat<Words> doubles;
+  const auto magic = hn::Set(doubles, 0x1p52);
+  const auto size = hn::Sub(hn::Or(hn::BitCast(doubles, value), magic), magic);
+  const Word sign = hn::ShiftLeft<51>(hn::And(marks, Splat(0x1000)));
+  const Word reached = CountCuts(hn::Or(size, hn::BitCast(doubles, sign)), cuts);
+  return hn::IfThenZeroElse(hn::Eq(marks, Splat(0)), reached);
 }
 
 RowMask HashShortIntegersKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
@@ -275,6 +285,7 @@ RowMask HashShortIntegersKernel(const FieldTable& table, size_t field, size_t co
   HWY_ALIGN uint64_t bounds[kBatchRecords];
   LoadEach(table, field, count, bounds, features);
   const RowMask left = TrimEach<true>(bounds, features, count);
+  if (left == LowBits(count)) return left;
   ChangeEach(features, count, [](Word digits, size_t) HWY_ATTR { return JoinDigits(digits); });
   if (cuts.empty()) {
     ChangeEach(features, count, [&](Word value, size_t row) HWY_ATTR {
@@ -283,11 +294,23 @@ RowMask HashShortIntegersKernel(const FieldTable& table, size_t field, size_t co
   } else {
     ChangeEach(features, count, [&](Word value, size_t row) HWY_ATTR {
       const Word marks = hn::Load(Words(), bounds + row);
-      return hn::Or(BucketIntegers(value, marks), CountCuts(value, marks, cuts));
+      return hn::Or(BucketIntegers(value, marks), CountCutsOfIntegers(value, marks, cuts));
     });
   }
   MixEach(features, count, seed);
   return left;
+}
+
+void HashNumbersKernel(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts) {
+  for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) words[row] = 0;
+  ChangeEach(words, count, [&](Word bits, size_t) HWY_ATTR {
+    const hn::RebindToFloat<Words> doubles;
+    const auto number = hn::Add(hn::BitCast(doubles, bits), hn::Zero(doubles));  // -0 + 0 is 0.
+    const Word top = hn::ShiftRight<51>(hn::BitCast(Words(), number));
+    const auto two_or_three = hn::Eq(hn::And(top, Splat(0xffe)), Splat(0x800));
+    return hn::Or(hn::Or(top, hn::IfThenZeroElse(two_or_three, Splat(1))), CountCuts(number, cuts));
+  });
+  MixEach(words, count, seed);
 }
 
 }  // namespace nightjar::HWY_NAMESPACE
@@ -300,6 +323,7 @@ HWY_EXPORT(IsPlainLineKernel);
 HWY_EXPORT(FindFieldsKernel);
 HWY_EXPORT(HashShortTextsKernel);
 HWY_EXPORT(HashShortIntegersKernel);
+HWY_EXPORT(HashNumbersKernel);
 
 bool IsPlainLine(std::string_view line, char separator) {
   return HWY_DYNAMIC_DISPATCH(IsPlainLineKernel)(line, separator);
@@ -318,6 +342,10 @@ RowMask HashShortTexts(const FieldTable& table, size_t field, size_t count, uint
 RowMask HashShortIntegers(const FieldTable& table, size_t field, size_t count, uint64_t seed,
                           std::span<const double> cuts, Feature* features) {
   return HWY_DYNAMIC_DISPATCH(HashShortIntegersKernel)(table, field, count, seed, cuts, features);
+}
+
+void HashNumbers(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts) {
+  HWY_DYNAMIC_DISPATCH(HashNumbersKernel)(words, count, seed, cuts);
 }
 
 }  // namespace nightjar

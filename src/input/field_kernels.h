@@ -31,6 +31,7 @@ bool IsPlainLine(std::string_view line, char separator);
 struct FoundFields {
   RowMask irregular = 0;  // Not plain, or with the wrong number of fields: their bounds are void.
   RowMask quoted = 0;     // Some of their fields still have quotes around them.
+  bool marked = false;    // False only if no record holds a point or a backslash.
 };
 
 // Fills in the bounds of each record's first `fields` fields.
@@ -48,5 +49,9 @@ RowMask HashShortTexts(const FieldTable& table, size_t field, size_t count, uint
 // Leaves all but empty fields and plain integers of up to 8 bytes.
 RowMask HashShortIntegers(const FieldTable& table, size_t field, size_t count, uint64_t seed,
                           std::span<const double> cuts, Feature* features);
+
+// Replaces the bits of each of `count` doubles by its HashNumber. `words` has room for
+// kBatchRecords.
+void HashNumbers(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts);
 
 }  // namespace nightjar

@@ -24,7 +24,8 @@ class TableParser : public Parser {
       : ratings_(spec.format() == pb::InputSpec::RATINGS),
         weighted_(!spec.weight().empty() || !spec.trials().empty()),
         clicks_(spec),
-        encoders_(MakeEncoders(spec)) {
+        encoders_(MakeEncoders(spec)),
+        memos_(encoders_.size()) {
     for (size_t column = 0; column < encoders_.size(); ++column) {
       if (encoders_[column].type() == pb::ColumnEncoding::LIST) lists_.push_back(column);
     }
@@ -52,7 +53,7 @@ class TableParser : public Parser {
     if (layout.weight) ParseWeights(*layout.weight, &rows.weights[first]);
     rows.columns.resize(encoders_.size());
     for (size_t column = 0; column < encoders_.size(); ++column) {
-      EncodeColumn(encoders_[column], layout.columns[column], rows.columns[column]);
+      EncodeColumn(column, layout.columns[column], rows.columns[column]);
     }
     if (ratings_) RequireIds(layout);
     if (!lists_.empty()) AppendItems(layout, rows);
@@ -67,6 +68,13 @@ class TableParser : public Parser {
   }
 
  private:
+  using Features = std::array<Feature, kBatchRecords>;
+
+  struct Memo {
+    uint64_t text_hash = 0;
+    std::optional<Feature> feature;
+  };
+
   std::string_view Text(size_t row, const ValueSource& source) const {
     return source.field ? table_.field(row, *source.field) : source.constant;
   }
@@ -83,16 +91,14 @@ class TableParser : public Parser {
     const size_t stride = layout.fields + FieldTable::kSpareBounds;
     bounds_.resize(std::max(bounds_.size(), count_ * stride));
     table_ = {records[0].data, bounds_.data(), stride};
-    const std::string_view text(records[0].data, records.back().data + records.back().size);
-    const bool backslashes = text.find('\\') != kNone;
-    respelt_ = backslashes || text.find('.') != kNone;
     FoundFields found = syntax.separator.size() == 1
                             ? FindFields(records, syntax.separator[0], layout.fields,
                                          layout.allows_more_fields, table_)
-                            : FoundFields{.irregular = sound()};
+                            : FoundFields{.irregular = sound(), .marked = true};
+    respelt_ = found.marked;
     // The kernel knows only of doubled quotes.
     if (!syntax.has_quotes()) found.irregular |= found.quoted;
-    for (size_t row = 0; backslashes && syntax.has_backslashes() && row < count_; ++row) {
+    for (size_t row = 0; found.marked && syntax.has_backslashes() && row < count_; ++row) {
       found.irregular |= RowMask{records[row].text().find('\\') != kNone} << row;
     }
     found.quoted &= ~found.irregular;
@@ -173,9 +179,11 @@ class TableParser : public Parser {
   void ParseClicks(const ValueSource& source, float* labels) {
     ForEachRow(sound(), [&](size_t row) {
       const std::string_view text = Text(row, source);
-      const std::optional<float> click = clicks_.Read(text);
-      labels[row] = click.value_or(0);
-      if (!click) Reject(row, clicks_.Fault(text));
+      if (const std::optional<float> click = clicks_.Read(text)) [[likely]] {
+        labels[row] = *click;
+      } else {
+        Reject(row, clicks_.Fault(text));
+      }
     });
   }
 
@@ -222,9 +230,9 @@ class TableParser : public Parser {
     });
   }
 
-  // The kernels give what the encoder would, for the common values of the common types.
-  void EncodeColumn(const ColumnEncoder& encoder, const ValueSource& source,
-                    std::vector<Feature>& out) {
+  // Gives what the column's encoder would, by faster means for the common values.
+  void EncodeColumn(size_t column, const ValueSource& source, std::vector<Feature>& out) {
+    const ColumnEncoder& encoder = encoders_[column];
     if (!source.field) {
       const std::optional<Feature> feature = encoder.Encode(source.constant);
       out.insert(out.end(), count_, feature.value_or(0));
@@ -232,40 +240,67 @@ class TableParser : public Parser {
       ForEachRow(sound(), [&](size_t row) { Reject(row, encoder.Fault(source.constant)); });
       return;
     }
-    const uint32_t field = *source.field;
-    const uint64_t seed = encoder.seed();
-    // NOLINTNEXTLINE(*-member-init): every sound row's is filled in.
-    alignas(64) std::array<Feature, kBatchRecords> features;
-    const auto encode = [&](size_t row) {
-      const std::string_view text = table_.field(row, field);
-      const std::optional<Feature> feature = encoder.Encode(text);
-      features[row] = feature.value_or(0);
-      if (!feature) Reject(row, encoder.Fault(text));
-    };
+    alignas(64) Features features;  // NOLINT(*-member-init): a kernel fills it.
     if (encoder.type() == pb::ColumnEncoding::CATEGORY) {
-      const RowMask left = HashShortTexts(table_, field, count_, seed, respelt_, features.data());
-      ForEachRow(left & ~rejected_, [&](size_t row) {
-        const std::string_view text = table_.field(row, field);
-        features[row] = respelt_ ? encoder.EncodeCategory(text) : HashText(seed, text);
-      });
-      encoder.MergeEmpty(std::span(features).first(count_));
+      EncodeCategories(encoder, *source.field, features);
     } else if (encoder.type() == pb::ColumnEncoding::NUMBER) {
-      const RowMask left =
-          HashShortIntegers(table_, field, count_, seed, encoder.cuts(), features.data());
-      ForEachRow(left & ~rejected_, encode);
+      EncodeNumbers(encoder, *source.field, features);
     } else {
-      features.fill(0);
-      std::optional<size_t> last;  // Neighbours often share a timestamp.
-      ForEachRow(sound(), [&](size_t row) {
-        if (last && table_.field(row, field) == table_.field(*last, field)) {
-          features[row] = features[*last];
-          return;
-        }
-        encode(row);
-        if ((rejected_ >> row & 1) == 0) last = row;
-      });
+      EncodeWithMemos(encoder, *source.field, memos_[column], features);
     }
     out.insert(out.end(), features.begin(), features.begin() + count_);
+  }
+
+  void EncodeCategories(const ColumnEncoder& encoder, uint32_t field, Features& features) const {
+    const uint64_t seed = encoder.seed();
+    const RowMask left = HashShortTexts(table_, field, count_, seed, respelt_, features.data());
+    ForEachRow(left & ~rejected_, [&](size_t row) {
+      const std::string_view text = table_.field(row, field);
+      features[row] = respelt_ ? encoder.EncodeCategory(text) : HashText(seed, text);
+    });
+    encoder.MergeEmpty(std::span(features).first(count_));
+  }
+
+  void EncodeNumbers(const ColumnEncoder& encoder, uint32_t field, Features& features) {
+    const RowMask left =
+        HashShortIntegers(table_, field, count_, encoder.seed(), encoder.cuts(), features.data());
+    if (left == 0) return;
+    alignas(64) Features numbers;  // NOLINT(*-member-init): only the first `count` are read.
+    size_t count = 0;
+    RowMask parsed = 0;
+    ForEachRow(left & ~rejected_, [&](size_t row) {
+      const std::string_view text = table_.field(row, field);
+      if (const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber)) {
+        numbers[count++] = std::bit_cast<uint64_t>(*number);
+        parsed |= RowMask{1} << row;
+      } else {
+        Keep(encoder.Encode(text), encoder, field, row, features);
+      }
+    });
+    HashNumbers(numbers.data(), count, encoder.seed(), encoder.cuts());
+    count = 0;
+    ForEachRow(parsed, [&](size_t row) { features[row] = numbers[count++]; });
+  }
+
+  // Flags have few values, and neighbouring rows often share a timestamp.
+  void EncodeWithMemos(const ColumnEncoder& encoder, uint32_t field, std::vector<Memo>& memos,
+                       Features& features) {
+    constexpr size_t kMemos = 64;
+    memos.resize(kMemos);
+    const RowMask left = HashShortTexts(table_, field, count_, 0, false, features.data());
+    ForEachRow(sound(), [&](size_t row) {
+      const std::string_view text = table_.field(row, field);
+      const uint64_t hash = (left >> row & 1) != 0 ? HashText(0, text) : features[row];
+      Memo& memo = memos[hash % kMemos];
+      if (memo.text_hash != hash || !memo.feature) memo = {hash, encoder.Encode(text)};
+      Keep(memo.feature, encoder, field, row, features);
+    });
+  }
+
+  void Keep(std::optional<Feature> feature, const ColumnEncoder& encoder, uint32_t field,
+            size_t row, Features& features) {
+    features[row] = feature.value_or(0);
+    if (!feature) Reject(row, encoder.Fault(table_.field(row, field)));
   }
 
   void AppendItems(const FileLayout& layout, Rows& rows) const {
@@ -291,7 +326,8 @@ class TableParser : public Parser {
   bool weighted_;
   ClickReader clicks_;
   std::vector<ColumnEncoder> encoders_;
-  std::vector<size_t> lists_;  // The columns that hold several values.
+  std::vector<std::vector<Memo>> memos_;  // By column.
+  std::vector<size_t> lists_;             // The columns that hold several values.
 
   // The batch in hand.
   size_t count_ = 0;

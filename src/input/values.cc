@@ -25,19 +25,9 @@ bool HasDecimalComma(std::string_view text) {
   return text.size() - comma != 4 || comma > 4 || text.starts_with("0,") || text.starts_with("-0,");
 }
 
-// A digit, a point and one or two more, as in nearly every rating. The division rounds correctly.
-std::optional<double> ParseShortDecimal(std::string_view text) {
-  if (text.size() < 3 || text.size() > 4 || text[1] != '.') return std::nullopt;
-  const auto digit = [](char c) { return static_cast<unsigned>(c - '0'); };
-  const unsigned last = text.size() == 4 ? digit(text[3]) : 0;
-  if (digit(text[0]) > 9 || digit(text[2]) > 9 || last > 9) return std::nullopt;
-  return (100 * digit(text[0]) + 10 * digit(text[2]) + last) / 100.0;
-}
-
 }  // namespace
 
-std::optional<double> ParseNumber(std::string_view text, double limit) {
-  if (const auto value = ParseShortDecimal(text); value && *value <= limit) return value;
+std::optional<double> ParseLongNumber(std::string_view text, double limit) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   const char* end = text.data() + text.size();
   double value = 0;

@@ -14,9 +14,20 @@ inline constexpr double kMaxRowWeight = 1e6;
 inline constexpr double kMaxFeatureValue = 1e10;
 inline constexpr double kMaxBucketedNumber = 1e20;
 
+std::optional<double> ParseLongNumber(std::string_view text, double limit);
+
 // A decimal number of at most `limit` in magnitude. Takes a decimal comma, unless it could be a
 // thousands separator.
-std::optional<double> ParseNumber(std::string_view text, double limit);
+inline std::optional<double> ParseNumber(std::string_view text, double limit) {
+  // A digit, a point and one or two more, as in nearly every rating. The division rounds correctly.
+  if ((text.size() == 3 || text.size() == 4) && text[1] == '.') {
+    const auto digit = [](char c) { return static_cast<unsigned>(c - '0'); };
+    const unsigned last = text.size() == 4 ? digit(text[3]) : 0;
+    const double value = (100 * digit(text[0]) + 10 * digit(text[2]) + last) / 100.0;
+    if (digit(text[0]) <= 9 && digit(text[2]) <= 9 && last <= 9 && value <= limit) return value;
+  }
+  return ParseLongNumber(text, limit);
+}
 
 // How databases, R, Python and spreadsheets write an absent number.
 bool IsMissingNumber(std::string_view text);
