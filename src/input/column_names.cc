@@ -74,21 +74,23 @@ bool IsRowNumberName(std::string_view name) {
 }
 
 NameIndex::NameIndex(Names names) : names_(std::move(names)) {
-  const auto add = [](auto& places, std::string name, uint32_t place) {
-    const auto [found, is_new] = places.try_emplace(std::move(name), Place{place});
-    found->second.repeated = !is_new;
-  };
-  for (uint32_t place = 0; place < names_.size(); ++place) {
-    add(exact_, names_[place], place);
-    add(folded_, FoldName(names_[place]), place);
-  }
-  folded_.erase("");
+  exact_.reserve(names_.size());
+  for (uint32_t place = 0; place < names_.size(); ++place) Add(names_[place], place, exact_);
+}
+
+void NameIndex::Add(std::string name, uint32_t place, Places& places) {
+  const auto [found, is_new] = places.try_emplace(std::move(name), Place{place});
+  found->second.repeated = !is_new;
 }
 
 std::optional<uint32_t> NameIndex::Find(const std::string& name) const {
   if (const auto found = exact_.find(name); found != exact_.end()) return found->second.first;
+  if (folded_.empty()) {
+    for (uint32_t place = 0; place < names_.size(); ++place)
+      Add(FoldName(names_[place]), place, folded_);
+  }
   const auto found = folded_.find(FoldName(name));
-  if (found == folded_.end() || found->second.repeated) return std::nullopt;
+  if (found == folded_.end() || found->first.empty() || found->second.repeated) return std::nullopt;
   // Names under two different tables, such as user.id and ad.id, are different columns.
   const std::string& other = names_[found->second.first];
   const bool both_qualified =

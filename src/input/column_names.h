@@ -30,6 +30,7 @@ bool IsTimeName(std::string_view name);
 // Whether this is what pandas and R call the row numbers that they write first.
 bool IsRowNumberName(std::string_view name);
 
+// Not thread-safe.
 class NameIndex {
  public:
   explicit NameIndex(Names names);
@@ -47,9 +48,13 @@ class NameIndex {
     bool repeated = false;
   };
 
+  using Places = absl::flat_hash_map<std::string, Place>;
+
+  static void Add(std::string name, uint32_t place, Places& places);
+
   Names names_;
-  absl::flat_hash_map<std::string, Place> exact_;
-  absl::flat_hash_map<std::string, Place> folded_;
+  Places exact_;
+  mutable Places folded_;  // Filled when first needed, which for most files is never.
 };
 
 // For messages: the first few, each in quotes.

@@ -15,6 +15,7 @@ class Sources {
   Sources(const Names& header, std::string_view url)
       : header_(header), folders_(url), keys_(folders_.keys) {}
 
+  bool IsField(const std::string& name) const { return header_.Find(name).has_value(); }
   bool Has(const std::string& name) const { return header_.Find(name) || keys_.Find(name); }
 
   absl::StatusOr<ValueSource> Require(const std::string& name) const {
@@ -36,7 +37,7 @@ absl::StatusOr<FileLayout> MapColumns(const FileHead& head, FileLayout layout) {
   const Sources sources(layout.header_names, head.url);
   layout.multiline = true;
   layout.fields = layout.header_names.size();
-  layout.has_label = NameIndex(layout.header_names).Find(spec.label()).has_value();
+  layout.has_label = sources.IsField(spec.label());
   if (head.labels == Labels::kRequired) {
     NJ_ASSIGN_OR_RETURN(layout.label, sources.Require(spec.label()));
     // Held-out files need neither. The survey checks that training files have them.
@@ -58,6 +59,7 @@ absl::StatusOr<FileLayout> MapColumns(const FileHead& head, FileLayout layout) {
 // Whether the line could be the header: it names the label or, where files need none, a feature.
 bool NamesKnownColumn(const FileHead& head, const Names& values) {
   const pb::InputSpec& spec = head.spec;
+  if (std::ranges::count(values, spec.label()) > 0) return values.size() > 1;
   const NameIndex index(values);
   if (index.Find(spec.label())) return values.size() > 1;
   if (head.labels == Labels::kRequired) {
@@ -77,14 +79,13 @@ std::optional<FileLayout> FindHeader(const FileHead& head) {
     const bool is_first = line.data() == head.lines[0].data();
     std::optional<FileLayout> found;
     for (const Syntax& syntax : head.Syntaxes()) {
+      if (found && syntax.separator == " ") continue;
       const Names values = ValuesOf(line, syntax);
-      const bool is_prose =
-          syntax.separator == " " &&
-          (!is_first ||
-           (head.lines.size() > 1 && ValuesOf(head.lines[1], syntax).size() != values.size()));
+      const bool is_prose = syntax.separator == " " &&
+                            (!is_first || (head.lines.size() > 1 &&
+                                           CountFields(head.lines[1], syntax) != values.size()));
       if (is_prose || !NamesKnownColumn(head, values)) continue;
-      if (found && (found->header_names.size() >= values.size() || syntax.separator == " "))
-        continue;
+      if (found && found->header_names.size() >= values.size()) continue;
       // Among rows, a value may happen to equal a column's name.
       const auto is_no_name = [](const std::string& name) {
         return !name.empty() && !IsName(name);
@@ -98,17 +99,22 @@ std::optional<FileLayout> FindHeader(const FileHead& head) {
   return std::nullopt;
 }
 
-// The syntax under which most lines have this many fields, if any line does.
+// The syntax under which most lines have this many fields. The survey may not have settled the
+// quoting yet, so the separator may fit under any.
 std::optional<Syntax> SyntaxWithFields(const FileHead& head, size_t fields) {
-  std::optional<Syntax> best;
-  int64_t most = 0;
-  for (const Syntax& syntax : head.Syntaxes()) {
-    const int64_t votes = std::ranges::count_if(
-        head.lines, [&](std::string_view line) { return ValuesOf(line, syntax).size() == fields; });
-    if (votes > most) best = syntax;
-    most = std::max(most, votes);
+  for (const auto quote : {head.dialect.quote(), pb::Dialect::BACKSLASH, pb::Dialect::ESCAPED}) {
+    std::optional<Syntax> best;
+    int64_t most = 0;
+    for (const Syntax& syntax : head.Syntaxes()) {
+      const int64_t votes = std::ranges::count_if(head.lines, [&](std::string_view line) {
+        return CountFields(line, {syntax.separator, quote}) == fields;
+      });
+      if (votes > most) best = syntax;
+      most = std::max(most, votes);
+    }
+    if (2 * most >= std::ssize(head.lines)) return best;
   }
-  return 2 * most >= std::ssize(head.lines) ? best : std::nullopt;
+  return std::nullopt;
 }
 
 Names WidestReading(const FileHead& head) {

@@ -19,6 +19,8 @@ struct FileHead {
   void TakeHeader(std::string_view line, FileLayout& layout) const;
 };
 
+size_t CountFields(std::string_view line, const Syntax& syntax);
+
 // A word such as "rating", as opposed to a number, sound or not.
 bool IsName(const std::string& text);
 

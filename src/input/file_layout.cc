@@ -49,10 +49,13 @@ std::vector<Syntax> FileHead::Syntaxes() const {
   std::vector<Syntax> syntaxes;
   if (dialect.separator_given()) syntaxes.push_back({dialect.separator(), dialect.quote()});
   if (dialect.separator_given() && !dialect.held_out()) return syntaxes;
+  const std::string_view examined =
+      text.substr(0, text.find('\n', lines.back().data() - text.data()));
   for (const char* separator : {"\x01", "\t", "::", ";", ",", "|", " "}) {
     if (dialect.separator_given() && separator == dialect.separator()) continue;
-    syntaxes.push_back({separator, dialect.quote()});
+    if (examined.find(separator) != kNone) syntaxes.push_back({separator, dialect.quote()});
   }
+  if (syntaxes.empty()) syntaxes.push_back({",", dialect.quote()});  // It has a single column.
   return syntaxes;
 }
 
@@ -66,10 +69,16 @@ void FileHead::TakeHeader(std::string_view line, FileLayout& layout) const {
   layout.data_begin = std::min(text.size() - line.size() + length + 1, text.size());
 }
 
+size_t CountFields(std::string_view line, const Syntax& syntax) {
+  size_t count = 0;
+  VisitFields(line, syntax, [&](Field) { ++count; });
+  return count;
+}
+
 bool IsName(const std::string& text) {
-  return !IsMissingNumber(text) && !absl::EqualsIgnoreCase(text, "inf") &&
-         !absl::EqualsIgnoreCase(text, "infinity") &&
-         (absl::ascii_isalpha(text[0]) || text[0] == '_' || (text[0] & 0x80) != 0);
+  return (absl::ascii_isalpha(text[0]) || text[0] == '_' || (text[0] & 0x80) != 0) &&
+         !IsMissingNumber(text) && !absl::EqualsIgnoreCase(text, "inf") &&
+         !absl::EqualsIgnoreCase(text, "infinity");
 }
 
 absl::StatusOr<FileLayout> DetectLayout(const pb::InputSpec& spec, const pb::Dialect& dialect,

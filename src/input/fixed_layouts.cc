@@ -16,15 +16,21 @@ namespace {
 constexpr uint32_t kCriteoIntegers = 13;
 constexpr uint32_t kCriteoColumns = kCriteoIntegers + 26;
 
-using Fits = absl::FunctionRef<bool(const Names& values, uint32_t fields)>;
+using Fits = absl::FunctionRef<bool(std::string_view line, const Syntax& syntax, uint32_t fields)>;
 
 // Picks the separator and the number of fields that most lines fit, so that a damaged first line
 // misleads nothing. Leaves the layout as it is if none fits.
 absl::Status ChooseShape(const FileHead& head, std::span<const uint32_t> widths, Fits fits,
                          FileLayout& layout) {
+  const std::vector<Syntax> syntaxes = head.Syntaxes();
+  // Without a rival, one line that fits is enough.
+  const int64_t enough = syntaxes.size() == 1 && widths.size() == 1 ? 1 : INT64_MAX;
   const auto votes_for = [&](const Syntax& syntax, uint32_t fields) {
-    return std::ranges::count_if(
-        head.lines, [&](std::string_view line) { return fits(ValuesOf(line, syntax), fields); });
+    int64_t votes = 0;
+    for (size_t line = 0; line < head.lines.size() && votes < enough; ++line) {
+      votes += fits(head.lines[line], syntax, fields) ? 1 : 0;
+    }
+    return votes;
   };
   const int64_t decisive = (std::ssize(head.lines) + 1) / 2;
   int64_t most = 0;
@@ -42,11 +48,11 @@ absl::Status ChooseShape(const FileHead& head, std::span<const uint32_t> widths,
     }
   };
   for (const uint32_t fields : widths) {
-    if (most < decisive && head.dialect.separator_given()) consider(head.Syntaxes()[0], fields);
+    if (most < decisive && head.dialect.separator_given()) consider(syntaxes[0], fields);
   }
   for (const uint32_t fields : widths) {
     if (most >= decisive) break;
-    for (const Syntax& syntax : head.Syntaxes()) consider(syntax, fields);
+    for (const Syntax& syntax : syntaxes) consider(syntax, fields);
   }
   // Values seldom hold a tab or a control character, so those win a tie.
   const std::string& chosen = layout.syntax.separator;
@@ -201,6 +207,7 @@ absl::StatusOr<std::vector<uint32_t>> PlaceRatingsHeader(const FileHead& head, c
 absl::StatusOr<FileLayout> CriteoLayout(const FileHead& head) {
   FileLayout layout{.syntax = {"\t", head.dialect.quote()}, .fields = kCriteoColumns + 1};
   for (const Syntax& syntax : head.Syntaxes()) {
+    if (absl::ascii_isdigit(head.lines[0][0])) break;
     const Names first = ValuesOf(head.lines[0], syntax);
     if (first.size() < kCriteoColumns || std::ranges::count_if(first, IsName) < kCriteoColumns) {
       continue;
@@ -214,10 +221,12 @@ absl::StatusOr<FileLayout> CriteoLayout(const FileHead& head) {
     std::vector<uint32_t> widths{layout.fields};
     if (!layout.header_names.empty()) widths[0] = layout.fields = layout.header_names.size();
     if (head.labels == Labels::kIgnored) widths.push_back(kCriteoColumns);
-    const auto fits = [](const Names& values, uint32_t fields) { return values.size() == fields; };
+    const auto fits = [](std::string_view line, const Syntax& syntax, uint32_t fields) {
+      return CountFields(line, syntax) == fields;
+    };
     // Should no line fit, the damage is reported under the separator that the lines do have.
     for (size_t most = 1; const Syntax& syntax : head.Syntaxes()) {
-      const size_t fields = ValuesOf(head.lines[0], syntax).size();
+      const size_t fields = CountFields(head.lines[0], syntax);
       if (fields > most) layout.syntax = syntax;
       most = std::max(most, fields);
     }
@@ -245,7 +254,8 @@ absl::StatusOr<FileLayout> RatingsLayout(const FileHead& head) {
   const auto is_rating = [](const std::string& text) {
     return ParseNumber(text, kMaxRating).has_value();
   };
-  const auto fits = [&](const Names& values, uint32_t fields) {
+  const auto fits = [&](std::string_view line, const Syntax& syntax, uint32_t fields) {
+    const Names values = ValuesOf(line, syntax);
     if (values.size() < fields) return false;
     return fields == 2 || std::ranges::any_of(values, is_rating);
   };
@@ -258,7 +268,7 @@ absl::StatusOr<FileLayout> RatingsLayout(const FileHead& head) {
       const Names values = ValuesOf(head.lines[line], syntax);
       const Names next =
           line + 1 < head.lines.size() ? ValuesOf(head.lines[line + 1], syntax) : Names{};
-      is_row |= syntax.separator != " " && fits(values, widths.back());
+      is_row |= syntax.separator != " " && fits(head.lines[line], syntax, widths.back());
       const bool is_prose = syntax.separator == " " && values.size() != next.size();
       if (is_prose || values.size() < widths.back() || !IsRatingsHeader(head, values, next))
         continue;

@@ -180,9 +180,9 @@ absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view 
   const Json& model = Member(json, "model");
   const Json& version = Member(model, "version");
   if (!version.is_number()) return damaged("it is not JSON with a model.version");
-  if (version != kModelVersion) {
+  if (version != 1 && version != kModelVersion) {
     return absl::UnimplementedError(absl::StrCat(url, " has model format version ", version.dump(),
-                                                 "; this program reads only ", kModelVersion));
+                                                 "; this program reads 1 to ", kModelVersion));
   }
   Manifest manifest;
   google::protobuf::util::JsonParseOptions options;

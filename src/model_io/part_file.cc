@@ -14,9 +14,11 @@ namespace {
 constexpr size_t kWriteBytes = size_t{1} << 20;
 constexpr size_t kMaxBlockBytes = size_t{16} << 20;
 
+constexpr uint32_t kPartVersion = 1;
+
 struct PartHeader {
   std::array<char, 8> magic = {'N', 'I', 'G', 'H', 'T', 'J', 'A', 'R'};
-  uint32_t version = kModelVersion;
+  uint32_t version = kPartVersion;
   ShardId shard = 0;
   bool operator==(const PartHeader&) const = default;
 };
@@ -141,10 +143,10 @@ absl::Status ParsePart(BlobReader& reader, const PartFile& file, const pb::JobSp
 
   NJ_RETURN_IF_ERROR(extend_to(sizeof(PartHeader)));
   const PartHeader header = ByteReader(buffer.view()).Take<PartHeader>().value_or(PartHeader{});
-  if (header.magic == PartHeader{}.magic && header.version != kModelVersion) {
+  if (header.magic == PartHeader{}.magic && header.version != kPartVersion) {
     return absl::UnimplementedError(absl::StrCat(file.url, " has model format version ",
                                                  header.version, "; this program reads only ",
-                                                 kModelVersion));
+                                                 kPartVersion));
   }
   if (header != PartHeader{.shard = shard}) {
     return absl::DataLossError(absl::StrCat("it does not start as shard ", shard));
