@@ -1,6 +1,8 @@
 // What each kind of storage provides to blob.h, whose comments hold here too.
 #pragma once
 
+#include <cstring>
+
 #include "blob/blob.h"
 
 namespace nightjar {
@@ -26,6 +28,10 @@ BlobBackend& LocalBackend();
 
 inline bool IsHiddenName(std::string_view name) {
   return name.starts_with('.') || name.starts_with('_');
+}
+
+inline bool IsNaturallyBefore(const std::string& a, const std::string& b) {
+  return strverscmp(a.c_str(), b.c_str()) < 0;
 }
 
 inline absl::Status BlobChanged(const std::string& url) {

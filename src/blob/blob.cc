@@ -54,11 +54,16 @@ absl::Status CheckUnchanged(std::span<const BlobInfo> blobs) {
   return IsTransient(status) ? absl::OkStatus() : status;
 }
 
+void SortNaturally(std::vector<BlobInfo>& blobs) {
+  const auto precedes = [](const BlobInfo& a, const BlobInfo& b) {
+    return IsNaturallyBefore(a.url, b.url);
+  };
+  if (!std::ranges::is_sorted(blobs, precedes)) std::ranges::sort(blobs, precedes);
+}
+
 absl::StatusOr<std::vector<BlobInfo>> ListBlobs(const std::string& url) {
   NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> blobs, BackendOf(url).List(url));
-  std::ranges::sort(blobs, [](const BlobInfo& a, const BlobInfo& b) {
-    return strverscmp(a.url.c_str(), b.url.c_str()) < 0;
-  });
+  SortNaturally(blobs);
   return blobs;
 }
 

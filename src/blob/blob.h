@@ -58,7 +58,10 @@ absl::StatusOr<BlobInfo> StatBlob(const std::string& url);
 // reach proves nothing, and passes.
 absl::Status CheckUnchanged(std::span<const BlobInfo> blobs);
 
-// The file itself, or every file below a folder, in natural order (day_2 before day_10). Names
+// By URL, with day_2 before day_10.
+void SortNaturally(std::vector<BlobInfo>& blobs);
+
+// The file itself, or every file below a folder, in natural order. Names
 // below the folder that start with '.' or '_' are left out. kNotFound if nothing has that name.
 absl::StatusOr<std::vector<BlobInfo>> ListBlobs(const std::string& url);
 

@@ -8,6 +8,7 @@
 
 #include "blob/backend.h"
 #include "blob/open_file.h"
+#include "blob/parallel.h"
 
 namespace nightjar {
 namespace {
@@ -91,6 +92,10 @@ class Local : public BlobBackend {
     std::vector<BlobInfo> blobs;
     std::vector<FolderId> ancestors;
     NJ_RETURN_IF_ERROR(Walk(url, ancestors, blobs));
+    NJ_RETURN_IF_ERROR(ForEachInBatches(blobs.size(), [&](size_t index) -> absl::Status {
+      NJ_ASSIGN_OR_RETURN(blobs[index], Stat(blobs[index].url));
+      return absl::OkStatus();
+    }));
     return blobs;
   }
 
@@ -135,26 +140,40 @@ class Local : public BlobBackend {
     return absl::InvalidArgumentError(path + " is not a regular file");
   }
 
-  // Follows links, except those that lead back to an ancestor.
+  // Finds only the names. Follows links, except those that lead back to an ancestor.
   static absl::Status Walk(const std::string& path, std::vector<FolderId>& ancestors,
                            std::vector<BlobInfo>& blobs) {
     struct stat status {};
     if (stat(path.c_str(), &status) != 0) return FileError("read", path);
     if (!S_ISDIR(status.st_mode)) {
-      NJ_ASSIGN_OR_RETURN(blobs.emplace_back(), FileInfo(path, status));
+      blobs.push_back({path});
       return absl::OkStatus();
     }
     const FolderId id(status.st_dev, status.st_ino);
     if (std::ranges::count(ancestors, id) > 0) return absl::OkStatus();
     ancestors.push_back(id);
     std::error_code error;
+    std::vector<std::pair<std::string, bool>> entries;  // A name, and whether it is a file's.
     for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
-      if (IsHiddenName(entry->path().filename().native())) continue;
-      NJ_RETURN_IF_ERROR(Walk(entry->path(), ancestors, blobs));
+      std::string name = entry->path().filename();
+      std::error_code unknown;
+      if (!IsHiddenName(name))
+        entries.emplace_back(std::move(name), entry->is_regular_file(unknown));
+    }
+    errno = error.value();
+    if (error) return FileError("list", path);
+    // Much quicker than sorting the whole paths afterwards.
+    std::ranges::sort(
+        entries, IsNaturallyBefore, [](const auto& entry) -> auto& { return entry.first; });
+    for (const auto& [name, is_file] : entries) {
+      if (is_file) {
+        blobs.push_back({JoinUrl(path, name)});
+      } else {
+        NJ_RETURN_IF_ERROR(Walk(JoinUrl(path, name), ancestors, blobs));
+      }
     }
     ancestors.pop_back();
-    errno = error.value();
-    return error ? FileError("list", path) : absl::OkStatus();
+    return absl::OkStatus();
   }
 };
 

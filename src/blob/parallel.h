@@ -35,6 +35,17 @@ inline absl::Status ForEachInParallel(size_t count, absl::FunctionRef<absl::Stat
   return failure == results.end() ? absl::OkStatus() : *failure;
 }
 
+// The same for very many jobs that are each too quick to be handed out singly.
+inline absl::Status ForEachInBatches(size_t count, absl::FunctionRef<absl::Status(size_t)> job) {
+  const size_t batch = count / 1024 + 1;
+  return ForEachInParallel((count + batch - 1) / batch, [&](size_t number) -> absl::Status {
+    for (size_t index = number * batch; index < std::min(count, (number + 1) * batch); ++index) {
+      NJ_RETURN_IF_ERROR(job(index));
+    }
+    return absl::OkStatus();
+  });
+}
+
 // The same for a job on each URL, host by host. A list that takes many hosts in turn would
 // otherwise need a new connection for every request.
 inline absl::Status ForEachUrlInParallel(size_t count,
@@ -43,7 +54,7 @@ inline absl::Status ForEachUrlInParallel(size_t count,
   std::vector<size_t> order(count);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, url);
-  return ForEachInParallel(count, [&](size_t place) { return job(order[place]); });
+  return ForEachInBatches(count, [&](size_t place) { return job(order[place]); });
 }
 
 }  // namespace nightjar

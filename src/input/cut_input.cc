@@ -26,7 +26,7 @@ void CutEvenly(const Segment& whole, uint64_t count, std::vector<Segment>& segme
 
 absl::Status CutInput::IndexArchives(uint64_t least_bytes, uint64_t spacing, RestartFile& states) {
   // A size that was guessed from other files must not decide.
-  NJ_RETURN_IF_ERROR(ForEachInParallel(texts_.size(), [&](size_t file) -> absl::Status {
+  NJ_RETURN_IF_ERROR(ForEachInBatches(texts_.size(), [&](size_t file) -> absl::Status {
     if (texts_[file].storage == FileText::kUnknown && texts_[file].bytes > least_bytes / 4 * 3) {
       NJ_ASSIGN_OR_RETURN(texts_[file], MeasureText(survey_.files[file]));
     }
@@ -52,7 +52,7 @@ absl::Status CutInput::IndexArchives(uint64_t least_bytes, uint64_t spacing, Res
 }
 
 absl::StatusOr<std::vector<Segment>> CutInput::Cut(uint64_t bytes, uint64_t most_in_gap) {
-  NJ_RETURN_IF_ERROR(ForEachInParallel(texts_.size(), [&](size_t file) -> absl::Status {
+  NJ_RETURN_IF_ERROR(ForEachInBatches(texts_.size(), [&](size_t file) -> absl::Status {
     const FileText& text = texts_[file];
     const bool seems_plain =
         text.storage == FileText::kUnknown && text.bytes <= survey_.files[file].size;

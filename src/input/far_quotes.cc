@@ -25,6 +25,10 @@ absl::Status FarQuotes::MoveTo(uint64_t offset) {
     NJ_ASSIGN_OR_RETURN(reader_, OpenBlob(blob_, offset, offset));
     unread_ = {};
     offset_ = offset;
+  } else if (restart_ && (!reader_ || offset < offset_)) {
+    NJ_ASSIGN_OR_RETURN(reader_, OpenTextAt(blob_, *restart_));
+    unread_ = {};
+    offset_ = restart_->record_offset();
   } else if (!reader_ || offset < offset_) {
     NJ_ASSIGN_OR_RETURN(TextStream stream, OpenText(blob_, 0));
     reader_ = std::move(stream.reader);

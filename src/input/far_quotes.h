@@ -1,14 +1,21 @@
 // Tells a stray quote from the start of a field that is too long to hold in memory.
 #pragma once
 
+#include <optional>
+
 #include "blob/blob.h"
+#include "protocol/job.pb.h"
 
 namespace nightjar {
 
 // Reads ahead in a file with a reader of its own, which only moves forward if its calls do.
 class FarQuotes {
  public:
-  FarQuotes(BlobInfo blob, bool compressed) : blob_(std::move(blob)), compressed_(compressed) {}
+  // In an archive it starts from the piece's restart point, if there is one.
+  FarQuotes(BlobInfo blob, bool compressed, const pb::Piece& piece)
+      : blob_(std::move(blob)), compressed_(compressed) {
+    if (piece.has_restart()) restart_ = piece.restart();
+  }
 
   // For a quoted field that is still open at this offset in the text. True only if it surely never
   // closes properly: false too if that cannot be told within kMaxSeekBytes.
@@ -22,6 +29,7 @@ class FarQuotes {
 
   BlobInfo blob_;
   bool compressed_;
+  std::optional<pb::RestartPoint> restart_;
   std::unique_ptr<BlobReader> reader_;
   std::string block_;
   std::string_view unread_;

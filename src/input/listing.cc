@@ -6,7 +6,6 @@
 #include <fnmatch.h>
 #include <glob.h>
 
-#include <cstring>
 #include <filesystem>
 
 #include "blob/parallel.h"
@@ -85,9 +84,7 @@ absl::StatusOr<Files> ListGlob(const std::string& url) {
     }
   }
   if (files.empty()) return absl::NotFoundError("no file matches " + url);
-  std::ranges::sort(files, [](const BlobInfo& a, const BlobInfo& b) {
-    return strverscmp(a.url.c_str(), b.url.c_str()) < 0;
-  });
+  SortNaturally(files);
   files.erase(std::ranges::unique(files, {}, &BlobInfo::url).begin(), files.end());
   return files;
 }
@@ -118,7 +115,7 @@ absl::Status RefuseRepeatedFiles(const Files& files) {
     return JoinUrl(folders.at(split(url).first).native(), split(url).second);
   };
   std::vector<std::pair<size_t, size_t>> hashes(files.size());
-  NJ_RETURN_IF_ERROR(ForEachInParallel(files.size(), [&](size_t index) {
+  NJ_RETURN_IF_ERROR(ForEachInBatches(files.size(), [&](size_t index) {
     hashes[index] = {absl::HashOf(resolve(files[index].url)), index};
     return absl::OkStatus();
   }));

@@ -49,7 +49,7 @@ absl::StatusOr<std::unique_ptr<RecordScanner>> RecordScanner::Open(const pb::Inp
     scanner->end_ = UINT64_MAX;
   }
   scanner->reader_ = std::move(text.reader);
-  scanner->far_quotes_.emplace(scanner->blob_, text.compressed);
+  scanner->far_quotes_.emplace(scanner->blob_, text.compressed, piece);
   NJ_RETURN_IF_ERROR(scanner->ReadLayout(
       spec, piece.has_held_out_dialect() ? piece.held_out_dialect() : spec.dialect(), labels));
   if (piece.compressed()) NJ_RETURN_IF_ERROR(scanner->SeekInArchive(piece));
