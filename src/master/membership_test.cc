@@ -302,7 +302,7 @@ TEST(Recovery, ServersSwapMachinesToReachTheLastDisk) {
   const auto machines = ServerMachines(cluster);
   cluster.StopMaster();
   pb::MasterState& state = *cluster.stored;
-  state.mutable_shards(0)->mutable_holders(1)->set_machine(machines[2]);
+  state.mutable_shards(0)->mutable_in_sync_disks(1)->set_machine(machines[2]);
   state.mutable_shards(0)->mutable_config()->mutable_in_sync()->RemoveLast();
   cluster.machines[machines[2]].disks.insert(1);
   cluster.machines[machines[2]].disks_with_data.insert(1);
@@ -326,7 +326,7 @@ TEST(Recovery, LoneDiskWaitsWhileAnotherShardHasTheServerOfItsPeer) {
   RunningCluster cluster({.servers = 3, .replicas = 2});
   const size_t earlier = cluster.machines.size() - 1;
   cluster.StopMaster();
-  cluster.stored->mutable_shards(0)->mutable_holders(1)->set_machine(earlier);
+  cluster.stored->mutable_shards(0)->mutable_in_sync_disks(1)->set_machine(earlier);
   cluster.machines[earlier].disks = cluster.machines[earlier].disks_with_data = {1};
   for (size_t id = 0; id < cluster.machines.size(); ++id) cluster.Reboot(id);
   cluster.StartMaster();
@@ -339,7 +339,7 @@ TEST(Recovery, ShardsThatNeedEachOthersServersTakeTurns) {
   RunningCluster cluster({.servers = 3, .replicas = 2});
   cluster.StopMaster();
   for (int shard = 0; shard < 3; ++shard) {
-    pb::Holder& disk = *cluster.stored->mutable_shards(shard)->mutable_holders(1);
+    pb::ReplicaDisk& disk = *cluster.stored->mutable_shards(shard)->mutable_in_sync_disks(1);
     disk.set_machine(cluster.machines.size());
     FakeCluster::Machine& earlier = cluster.AddMachine();
     earlier.disks = earlier.disks_with_data = {disk.server()};

@@ -96,5 +96,17 @@ TEST(Placement, LateAgentsTakeOverSharedWorkOnce) {
   EXPECT_EQ(cluster.Replaced(), 4);
 }
 
+TEST(Placement, ServersGetTheFastestMachinesButNotTheMasters) {
+  FakeCluster cluster;
+  cluster.setup.host = "host5";
+  cluster.StartMaster();
+  for (size_t id = 0; id < cluster.machines.size(); ++id) {
+    cluster.machines[id].report.set_cpu_speed(id < 3 ? 60 : 100 - id);
+    cluster.machines[id].report.set_disk_speed(id == 3 || id == 4 ? 10 : 100 - id);
+  }
+  cluster.RunUntil([&] { return cluster.Whole(); });
+  for (ServerId id = 0; id < 4; ++id) EXPECT_GT(cluster.Server(id).machine, 5);
+}
+
 }  // namespace
 }  // namespace nightjar

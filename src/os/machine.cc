@@ -1,12 +1,18 @@
 #include "os/machine.h"
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <fstream>
+#include <random>
+
+#include "base/time.h"
+#include "os/descriptor.h"
 
 namespace nightjar {
 namespace {
@@ -28,6 +34,27 @@ void ApplyLimitsOf(const fs::path& group, pb::AgentReport& machine) {
   }
   if (quota <= 0 || period <= 0) return;
   machine.set_cores(std::min<int64_t>(machine.cores(), (quota + period - 1) / period));
+}
+
+constexpr int kSpeedTrials = 3;  // The best counts, since noise only ever slows one.
+
+// Random updates of a table, which is most of what a server's processor does.
+uint64_t TimeProcessor(std::vector<uint64_t>& table) {
+  constexpr uint64_t kUpdates = 1 << 20;
+  std::minstd_rand random(table[0]);
+  const std::clock_t start = std::clock();
+  for (uint64_t i = 0; i < kUpdates; ++i) table[random() % table.size()] += i;
+  return kUpdates * CLOCKS_PER_SEC / std::max<std::clock_t>(std::clock() - start, 1);
+}
+
+// 0 if it cannot be written.
+uint64_t TimeDisk(const fs::path& folder, const std::vector<uint64_t>& table) {
+  const Descriptor file(open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  const size_t bytes = table.size() * sizeof table[0];
+  const Time start = Time::clock::now();
+  if (std::cmp_not_equal(write(file.get(), table.data(), bytes), bytes) || fsync(file.get()) != 0)
+    return 0;
+  return bytes * (1s / 1us) / std::max<int64_t>((Time::clock::now() - start) / 1us, 1);
 }
 
 }  // namespace
@@ -56,6 +83,14 @@ pb::AgentReport DescribeMachine(const fs::path& folder) {
   const fs::space_info space = fs::space(folder, error);
   machine.set_disk_bytes(error ? 0 : space.available);
   return machine;
+}
+
+void MeasureSpeed(const fs::path& folder, pb::AgentReport& machine) {
+  std::vector<uint64_t> table(1 << 19);
+  for (int trial = 0; trial < kSpeedTrials; ++trial) {
+    machine.set_cpu_speed(std::max(machine.cpu_speed(), TimeProcessor(table)));
+    machine.set_disk_speed(std::max(machine.disk_speed(), TimeDisk(folder, table)));
+  }
 }
 
 double OwnCpuSeconds() {

@@ -15,6 +15,9 @@ pb::AgentReport DescribeMachine(const std::filesystem::path& folder);
 // its control groups. `root` holds proc and sys.
 void ApplyGroupLimits(const std::filesystem::path& root, pb::AgentReport& machine);
 
+// Times the processor, and the disk under `folder`, for a few hundredths of a second each.
+void MeasureSpeed(const std::filesystem::path& folder, pb::AgentReport& machine);
+
 // Of this process and the children that it has waited for.
 double OwnCpuSeconds();
 

@@ -139,6 +139,7 @@ absl::StatusOr<pb::AgentReport> DescribeOffer(const AgentOptions& options,
   machine.set_domain(options.domain);
   if (options.cores != 0) machine.set_cores(options.cores);
   if (options.memory_bytes != 0) machine.set_memory_bytes(options.memory_bytes);
+  if (options.runs_servers && !options.whole_cluster) MeasureSpeed(folder.root(), machine);
   machine.set_runs_workers(options.runs_workers);
   machine.set_runs_servers(options.runs_servers);
   machine.set_whole_cluster(options.whole_cluster);

@@ -47,6 +47,7 @@ class SessionImpl final : public Session {
     if (end_) return Time::max();
     const Time next = failure_.empty() ? links_.Poll(now) : Time::max();
     TimeWaits(now);
+    TimeProgress(now);
     TimeSteps(now);
     const bool needs_master = !std::ranges::all_of(links_.all(), &ShardLink::welcomed) ||
                               !failure_.empty() || finished_ || master_.LacksGrant();
@@ -165,18 +166,53 @@ class SessionImpl final : public Session {
     if (Done()) master_.ReportSoon();
   }
   const pb::EvalOrder* NextEvalOrder() const override { return master_.NextEvalOrder(); }
-  void SetEvalResult(const pb::EvalResult& result) override { master_.SetEvalResult(result); }
+  void SetEvalResult(const pb::EvalResult& result) override {
+    master_.SetEvalResult(result);
+    progressed_at_.reset();
+  }
 
  private:
   bool Done() const { return joined_ && finished_ && outbox_.steps.empty() && failure_.empty(); }
 
+  // The oldest read that the caller may be waiting for, or null.
+  const Read* PendingRead() const {
+    for (const auto& [id, open] : outbox_.reads) {
+      if (id <= outbox_.released_read && !open.abandoned && !open.read.answered())
+        return &open.read;
+    }
+    return nullptr;
+  }
+
   bool Waiting() const {
-    const auto pending = [this](const auto& open) {
-      return open.first <= outbox_.released_read && !open.second.abandoned &&
-             !open.second.read.answered();
-    };
-    return !CanCommit() || outbox_.saved_steps < outbox_.hurried_steps ||
-           std::ranges::any_of(outbox_.reads, pending);
+    return !CanCommit() || outbox_.saved_steps < outbox_.hurried_steps || PendingRead() != nullptr;
+  }
+
+  // Needs Waiting. The shard that is waited for, if all the others have answered.
+  std::optional<ShardId> SoleAwaitedShard() const {
+    const Read* read = PendingRead();
+    std::optional<ShardId> sole;
+    for (ShardId shard = 0; shard < links_.all().size(); ++shard) {
+      if (read != nullptr ? !read->Awaits(shard) : SavedAt(shard) > outbox_.saved_steps) continue;
+      if (sole) return std::nullopt;
+      sole = shard;
+    }
+    return sole;
+  }
+
+  // Tells apart the time that the caller spends by itself from the time that it waits, and for
+  // whom.
+  void TimeProgress(Time now) {
+    const Duration passed = now - std::exchange(polled_at_, now);
+    if (was_waiting_) waited_ += passed;
+    if (sole_awaited_) sole_waits_[*sole_awaited_] += passed;
+    was_waiting_ = joined_ && Waiting();
+    sole_awaited_ = was_waiting_ ? SoleAwaitedShard() : std::nullopt;
+    const bool has_work = finished_ ? NextEvalOrder() != nullptr : !master_.LacksGrant();
+    if (!joined_ || was_waiting_ || !has_work) {
+      progressed_at_.reset();
+    } else if (!progressed_at_) {
+      progressed_at_ = now;
+    }
   }
 
   // A wait also ends when the caller commits or starts a read. A worker that always has a read in
@@ -184,7 +220,10 @@ class SessionImpl final : public Session {
   void TimeWaits(Time now) {
     if (waiting_since_) longest_wait_ = std::max(longest_wait_, now - *waiting_since_);
     const uint64_t calls = next_step() + last_read_;
-    if (std::exchange(calls_at_last_poll_, calls) != calls) waiting_since_.reset();
+    if (std::exchange(calls_at_last_poll_, calls) != calls) {
+      waiting_since_.reset();
+      progressed_at_.reset();
+    }
     const bool counts = outbox_.saved_steps > 0 && Waiting();
     waiting_since_ = counts ? std::optional(waiting_since_.value_or(now)) : std::nullopt;
   }
@@ -336,6 +375,9 @@ class SessionImpl final : public Session {
     for (const ShardLink& link : links_.all()) {
       if (auto wait = link.Wait(now)) *report.add_shard_waits() = *std::move(wait);
     }
+    report.set_unaided_ms(ToMilliseconds(now - progressed_at_.value_or(now)));
+    report.set_waited_ms(ToMilliseconds(waited_));
+    for (const Duration wait : sole_waits_) report.add_sole_wait_ms(ToMilliseconds(wait));
     report.set_done(Done());
     report.set_failure(failure_);
     for (const std::string& location : damaged_) report.add_damaged(location);
@@ -362,6 +404,12 @@ class SessionImpl final : public Session {
   std::optional<Time> waiting_since_;
   uint64_t calls_at_last_poll_ = 0;
   Duration longest_wait_{};
+  Time polled_at_;
+  std::optional<Time> progressed_at_;  // Absent while the caller waits, or has nothing to do.
+  bool was_waiting_ = false;
+  Duration waited_{};
+  std::optional<ShardId> sole_awaited_;
+  std::vector<Duration> sole_waits_ = std::vector<Duration>(links_.all().size());
   uint32_t untimed_steps_ = 0;
   std::optional<Time> committed_at_;
   std::vector<uint32_t> step_times_;

@@ -43,11 +43,15 @@ function say(tone, sentence) {
   if ($("verdict").textContent !== sentence) $("verdict").textContent = sentence;
 }
 
-function drawVerdict({state, explanation, degraded_shards: degraded}) {
+function drawVerdict({state, explanation, degraded_shards: degraded, pace_setter: slow}) {
   const name = state[0].toUpperCase() + state.slice(1);
   if (state === "running" && explanation) return say("bad", `Stalled: ${explanation}.`);
   if (explanation) return say(state === "failed" ? "bad" : "warn", `${name}: ${explanation}.`);
   if (degraded) return say("warn", `${name}, with ${plural(degraded, "shard")} short of copies.`);
+  if (slow) {
+    const process = `${slow.role === "worker" ? "task" : slow.role} ${slow.id} on ${slow.host}`;
+    return say("warn", `${name} at the pace of ${process}: ${slow.detail}.`);
+  }
   say("good", state === "running" ? "Running: nothing is holding the job up." : `${name}.`);
 }
 
@@ -190,7 +194,7 @@ function drawTimeline(status, before) {
   $("causes").textContent = Object.entries(status.replaced_by_cause).filter(([, count]) => count)
       .map(([cause, count]) => `${count} ${words(cause)}`).join(" · ") || "none";
   $("timeline").parentNode.hidden = status.timeline.length === 0;
-  $("timeline").replaceChildren(...[...status.timeline].reverse().map((old) => {
+  $("timeline").replaceChildren(...status.timeline.slice(-200).reverse().map((old) => {
     const process = `${old.role === "worker" ? "task" : old.role} ${old.id}`;
     const texts = [span(old.seconds), process, old.attempt, old.host, words(old.cause), old.detail];
     return Object.assign(element("tr", ...texts.map((text) => element("td", text))),

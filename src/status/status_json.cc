@@ -38,6 +38,15 @@ Json ReplacementJson(const pb::Replacement& replacement) {
           {"detail", replacement.detail()}};
 }
 
+Json PaceSetterJson(const pb::JobStatus& status) {
+  if (!status.has_pace_setter()) return {};
+  const pb::PaceSetter& setter = status.pace_setter();
+  return {{"role", RoleName(setter.process())},
+          {"id", setter.process().id()},
+          {"host", setter.host()},
+          {"detail", setter.detail()}};
+}
+
 Json StepTimesJson(const pb::JobStatus& status) {
   Json buckets = Json::array();
   for (int bucket = 0; bucket < status.step_times_size(); ++bucket) {
@@ -72,6 +81,8 @@ Json CommonJson(const pb::JobStatus& status) {
           {"rows_trained", status.rows_trained()},
           {"degraded_shards", status.degraded_shards()},
           {"explanation", status.explanation()},
+          {"pace_setter", PaceSetterJson(status)},
+          {"short_shards", status.short_shards()},
           {"progress", status.progress()},
           {"rows_skipped", status.rows_skipped()},
           {"rows_per_second", status.rows_per_second()},

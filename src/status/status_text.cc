@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kListedProcesses = 20;
 constexpr int kListedReplacements = 5;
+constexpr int kListedShards = 6;
 
 std::string Span(double seconds) {
   const int64_t whole = std::lround(std::min(seconds, 1e9));
@@ -95,6 +96,14 @@ std::string StatusText(const pb::JobStatus& status, const std::string& page_url)
       "%s\n%s in; %d rows skipped, %d shards degraded, %d attempts replaced, longest stall %.1fs\n",
       ProgressLine(status), Span(status.seconds()), status.rows_skipped(), status.degraded_shards(),
       status.attempts_replaced(), status.longest_stall_seconds());
+  if (status.has_pace_setter()) {
+    const pb::PaceSetter& setter = status.pace_setter();
+    absl::StrAppendFormat(&text, "%s %d on %s sets the pace: %s\n", RoleName(setter.process()),
+                          setter.process().id(), setter.host(), setter.detail());
+  }
+  for (int i = 0; i < std::min(status.short_shards_size(), kListedShards); ++i) {
+    absl::StrAppend(&text, status.short_shards(i), "\n");
+  }
   if (!page_url.empty()) absl::StrAppend(&text, "Watch it at ", page_url, "\n");
   absl::StrAppend(&text, "\nmaster       ", Place(status.master()), "\n");
   AppendProcesses(text, "server", {status.servers().begin(), status.servers().end()},

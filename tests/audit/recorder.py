@@ -110,6 +110,7 @@ class Recorder:
         feed = nightjar.Feed(self.task)
         while True:
             while self.task.id == 0 and (self.options.records / "hold").exists():
+                self.task.pull([self.own_cells[FIRST_WITNESS]]).wait()  # Or it would seem hung.
                 time.sleep(0.05)
             hurry = (self.options.records / "hurry").exists()
             # Even steps would close a window with each round, and snapshots would find none open.

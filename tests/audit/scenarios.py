@@ -13,6 +13,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR1
 
 from rig import Rig, Shape, add_folder_option, audited, laboratory  # isort: skip
 from faults import kill_everything
+from hangs import HANGS
 from harness import Lab, Status, is_alive, wait_until
 from network import HUB, isolate, tcp_counter
 from record import read_events
@@ -20,6 +21,7 @@ from storage_servers import start_nginx
 
 STORM_REPORT_MS = 10
 MASTER_PAUSE = 10
+MASTER_SHARE = {True: 0.1, False: 0.03}  # Of a core, for the full job and for the small one.
 HOGS = 19  # They leave the master a twentieth of their core.
 SPIN = "while :; do :; done"
 ZOMBIE_PAUSE = 40
@@ -154,7 +156,7 @@ def clock_stall(lab: Lab, full: bool) -> None:
     with audited(lab, shape) as rig:
         share = cpu_share(rig.poller.latest["master"]["pid"], 5)
         rig.say(f"at the normal rate of reports the master uses {share:.1%} of a core")
-        assert share < 0.1 or not full
+        assert share < MASTER_SHARE[full]
         (rig.records / "hold").touch()
 
         def all_wait(status: Status) -> bool:
@@ -310,6 +312,7 @@ SCENARIOS = {
     "all-disks-old": partial(restored, "servers", "all copies of shard"),
     "master-dies-in-export": partial(kill_during_export, "master"),
     "server-dies-in-export": partial(kill_during_export, "server"),
+    **HANGS,
 }
 NEED_ROOT = {"clock-stall", "lone-old-disk", "zombie-meets-fence"}  # For networks of their own.
 

@@ -34,7 +34,7 @@ SAFEGUARDS = {
     ],
     "second disk": [("src/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
     "commit bound": [
-        ("src/master/safety/recovery.cc", "state.has_ceiling() || copy == nullptr", "true")
+        ("src/master/safety/recovery.cc", "state.has_commit_bound() || copy == nullptr", "true")
     ],
     "read gate": [("src/shard/primary.cc", "return gate_.Allows(s);", "return s.count < ~0U;")],
     "save before publish": [

@@ -12,14 +12,16 @@ namespace {
 struct Doubts {
   bool silent;
   bool draining;
+  bool slow;
   bool in_trouble;
-  auto rank() const { return std::tuple(silent, draining, in_trouble); }
+  auto rank() const { return std::tuple(silent, draining, slow, in_trouble); }
 };
 
 Doubts DoubtsAbout(const Cluster& cluster, const pb::Member& member) {
   const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
   return {!cluster.Responsive(cluster.servers[member.server()]),
           machine == nullptr || machine->report.draining(),
+          machine != nullptr && FoundSlow(cluster, *machine),
           machine != nullptr && InTrouble(cluster, *machine)};
 }
 
@@ -40,10 +42,11 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
                      heir->state() == pb::CopyReport::BACKUP && Contains(config.in_sync(), best) &&
                      !DoubtsAbout(cluster, best).silent && !DoubtsAbout(cluster, best).draining;
   const bool draining = DoubtsAbout(cluster, config.primary()).draining;
+  const bool slow = DoubtsAbout(cluster, config.primary()).slow && !DoubtsAbout(cluster, best).slow;
   const bool preferred = !DoubtsAbout(cluster, best).in_trouble &&
-                         best.server() == cluster.map.PreferredPrimary(shard) &&
-                         cluster.draft.summary().state() != pb::JobStatus::EXPORTING;
-  return ready && (draining || preferred) ? best : config.primary();
+                         best.server() == cluster.map.PreferredPrimary(shard);
+  const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
+  return ready && (draining || ((slow || preferred) && !exporting)) ? best : config.primary();
 }
 
 bool JoinerHoldsCommits(const Cluster& cluster, ShardId shard) {

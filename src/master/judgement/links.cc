@@ -9,9 +9,7 @@
 namespace nightjar {
 namespace {
 
-constexpr Duration kNewLink = 6s;  // The first packets between two machines can take seconds.
-constexpr Duration kHungDisk = 15s;
-constexpr Duration kHistoryLasts = 30s;
+constexpr Duration kHistoryLasts = kPromise;
 constexpr size_t kMachinesAgainstServer = 3;
 
 }  // namespace
@@ -25,10 +23,8 @@ Duration Links::Limit(Slot a, Slot b, bool ever_worked) const {
 }
 
 std::vector<Blame> Links::BlameAmongServers() const {
-  const ListeningClock& clock = cluster_.clock;
   std::map<ServerId, std::set<ServerId>> cut_from;
   std::map<ServerId, ServerId> suspects;
-  std::vector<Blame> blames;
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     const ServerView& server = cluster_.servers[id];
     if (!cluster_.Responsive(server)) continue;
@@ -51,23 +47,9 @@ std::vector<Blame> Links::BlameAmongServers() const {
         suspects[other] = id;
       }
     }
-    for (const pb::CopyReport& copy : server.report.copies()) {
-      if (copy.shard() >= cluster_.shards.size() || cluster_.PrimaryReport(copy.shard()) != &copy ||
-          std::min(Millis(copy.commit_wait_ms()),
-                   clock.Since(cluster_.shards[copy.shard()].changed)) <
-              kHungDisk + clock.patience() +
-                  CrowdingAllowance(*cluster_.MachineOf(Slot::Server(id))) ||
-          copy.lagging_size() != 1 || !cluster_.IsCurrent(copy.lagging(0))) {
-        continue;
-      }
-      // Commits may have been waiting since long before that server started.
-      const ServerView& laggard = cluster_.servers[copy.lagging(0).server()];
-      if (!laggard.heard || clock.Since(laggard.first_heard) < kHungDisk) continue;
-      blames.push_back({Slot::Server(copy.lagging(0).server()),
-                        {pb::Replacement::DISK_FAILED,
-                         absl::StrCat("its copy of shard ", copy.shard(), " stopped syncing")}});
-    }
   }
+  std::vector<Blame> blames;
+  blames.reserve(suspects.size());
   for (const auto& [id, other] : suspects) {
     blames.push_back(
         {Slot::Server(id),

@@ -9,20 +9,6 @@
 namespace nightjar {
 namespace {
 
-// All but the first two are added to the clock's patience.
-constexpr Duration kStoppedLimit = 500ms;
-constexpr Duration kHungUpLimit = 500ms;
-constexpr Duration kUncorroborated = 2500ms;
-constexpr Duration kFirstContact = 1500ms;
-constexpr Duration kFirstContactPerMachine = 10ms;
-constexpr Duration kStartingJob = 6s;
-constexpr Duration kMassSilence = 12s;
-constexpr Duration kRunning = 4s;
-constexpr Duration kStartUp = 10s;
-constexpr Duration kCustomStartUp = 300s;  // A user's program may load much before it joins.
-
-constexpr Duration kAllowancePerProcess = 400ms;
-constexpr Duration kMostAllowance = 12s;
 constexpr size_t kMachinesPerOutlier = 16;
 
 bool IsPreemption(const pb::ProcessReport& process) {
@@ -43,12 +29,6 @@ std::string DescribeExit(const pb::ProcessReport& process) {
 }
 
 }  // namespace
-
-Duration CrowdingAllowance(const MachineView& machine) {
-  if (machine.load() <= machine.cores()) return {};
-  return std::min(kAllowancePerProcess * (machine.load() - machine.cores()) / machine.cores(),
-                  kMostAllowance);
-}
 
 void Liveness::Survey() {
   missed_tasks_.assign(cluster_.workers.size(), {});
@@ -87,6 +67,7 @@ void Liveness::Survey() {
                          cluster_.clock.overdue();
   }
   SurveyMachines();
+  progress_.Survey();
 }
 
 void Liveness::SurveyMachines() {
@@ -121,11 +102,13 @@ std::optional<Verdict> Liveness::Judge(Slot slot) const {
   const MachineView& machine = *cluster_.MachineOf(slot);
   // A throttled process is often seen stopped, and still reports.
   if (view.seen && view.seen->state() == pb::ProcessReport::STOPPED && !cluster_.Responsive(view) &&
-      machine.last_heard - std::max(view.seen_since, view.last_heard) >= kStoppedLimit / 2 &&
-      cluster_.clock.Since(view.seen_since) >= kStoppedLimit) {
+      machine.last_heard - std::max(view.seen_since, view.last_heard) >= kWitnessedLimit / 2 &&
+      cluster_.clock.Since(view.seen_since) >= kWitnessedLimit) {
     return Verdict{pb::Replacement::STOPPED, "its process is stopped"};
   }
-  return JudgeSilence(slot);
+  if (auto verdict = JudgeSilence(slot)) return verdict;
+  const bool awaited = slot.is_server() || nobody_trains_ || missed_tasks_[slot.id] > Duration{};
+  return progress_.Judge(slot, awaited);
 }
 
 std::optional<Verdict> Liveness::JudgeExit(Slot slot) const {
@@ -176,7 +159,7 @@ std::optional<Verdict> Liveness::JudgeSilence(Slot slot) const {
   const ListeningClock& clock = cluster_.clock;
   if (view.closed && machine.closed && !most_machines_silent_ &&
       clock.Since(std::max({*view.closed, *machine.closed, deaf_until_})) >=
-          kHungUpLimit + 2 * clock.lateness()) {
+          kWitnessedLimit + 2 * clock.lateness()) {
     return Verdict{pb::Replacement::MACHINE_LOST, "it hung up together with its agent"};
   }
   if (clock.Since(view.last_heard) < PatienceWith(slot)) return std::nullopt;
@@ -212,7 +195,7 @@ Duration Liveness::LostMachineLimit(Slot slot) const {
     }
   }
   if (!machine.heard) limit += kFirstContact;
-  if (cluster_.draft.summary().state() == pb::JobStatus::STARTING) limit += kStartingJob;
+  if (cluster_.draft.summary().state() == pb::JobStatus::STARTING) limit += kNewLink;
   return limit;
 }
 
@@ -220,8 +203,9 @@ Duration Liveness::RunningProcessLimit(Slot slot) const {
   const ProcessView& view = cluster_.view(slot);
   const Duration limit = cluster_.clock.patience() + CrowdingAllowance(*cluster_.MachineOf(slot));
   if (view.heard) return limit + (Corroborated(slot) ? kRunning : 2 * kRunning);
+  // A user's program may load much before it joins, so it is judged against its peers.
   const bool custom = !slot.is_server() && cluster_.job.model() == pb::JobSpec::CUSTOM;
-  return limit + (custom && view.seen ? kCustomStartUp : kStartUp);
+  return custom && view.seen ? Duration::max() : limit + kStartUp;
 }
 
 }  // namespace nightjar

@@ -1,16 +1,13 @@
 // Decides that an attempt has ended, or must be taken to have. A wrong verdict costs only time.
 #pragma once
 
-#include "master/state/cluster.h"
+#include "master/judgement/progress.h"
 
 namespace nightjar {
 
-// Extra patience for a process that must share its machine's cores.
-Duration CrowdingAllowance(const MachineView& machine);
-
 class Liveness {
  public:
-  explicit Liveness(const Cluster& cluster) : cluster_(cluster) {}
+  explicit Liveness(const Cluster& cluster) : cluster_(cluster), progress_(cluster) {}
 
   // Gathers what the servers say, for the calls that follow.
   void Survey();
@@ -28,6 +25,7 @@ class Liveness {
   Duration SilenceOf(const Contact& contact, bool corroborated) const;
 
   const Cluster& cluster_;
+  Progress progress_;
   // How long other processes have missed each newest attempt.
   std::vector<Duration> missed_tasks_;
   std::vector<Duration> missed_servers_;

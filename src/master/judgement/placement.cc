@@ -1,6 +1,7 @@
 #include "master/judgement/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "weights/matrix_spec.h"
@@ -10,8 +11,7 @@ namespace {
 
 constexpr uint64_t kWorkerMemoryBytes = uint64_t{64} << 20;
 constexpr uint32_t kServerWeight = 3;  // Servers bind a job, so workers share with them last.
-constexpr Duration kTroubleLasts = 60s;
-constexpr Duration kProbation = 1s;  // Before healthy work moves to a machine.
+constexpr Duration kProbation = 1s;    // Before healthy work moves to a machine.
 // Workers that mostly wait for the servers lose nothing by sharing a core.
 constexpr uint32_t kWaitingWorkersPerCore = 2;
 constexpr double kShareToJoin = 0.5;
@@ -50,7 +50,7 @@ bool HasRoom(const MachineView& machine, Slot slot, Occupancy others, uint64_t s
 }
 
 // The disk is at hand, and its server may be started there.
-bool IsBack(const Cluster& cluster, const pb::Holder& disk) {
+bool IsBack(const Cluster& cluster, const pb::ReplicaDisk& disk) {
   const MachineView& machine = cluster.machines[disk.machine()];
   return cluster.Responsive(machine) && !machine.report.draining() &&
          machine.HasDisk(disk.server());
@@ -64,8 +64,8 @@ bool MayLeave(const Cluster& cluster, ServerId server) {
     for (const ServerId other : cluster.map.ServersOf(shard)) {
       if (other != server && cluster.attempt(Slot::Server(other)).has_machine()) return false;
     }
-    const auto is_back = [&](const pb::Holder& disk) { return IsBack(cluster, disk); };
-    return std::ranges::count_if(cluster.shard(shard).holders(), is_back) >= 2;
+    const auto is_back = [&](const pb::ReplicaDisk& disk) { return IsBack(cluster, disk); };
+    return std::ranges::count_if(cluster.shard(shard).in_sync_disks(), is_back) >= 2;
   });
 }
 
@@ -77,7 +77,7 @@ std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
   std::optional<MachineId> elsewhere;
   for (const ShardId shard : cluster.map.ShardsOf(server)) {
     if (cluster.config(shard).has_primary() || cluster.shards[shard].yields) continue;
-    for (const pb::Holder& disk : cluster.shard(shard).holders()) {
+    for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
       if (disk.server() != server || !IsBack(cluster, disk)) continue;
       if (present == &cluster.machines[disk.machine()]) return disk.machine();
       if (!elsewhere) elsewhere = disk.machine();
@@ -101,7 +101,7 @@ std::vector<bool> TakenByPeers(const Cluster& cluster, ServerId server) {
 std::vector<bool> HoldsPeersFiles(const Cluster& cluster, ServerId server) {
   std::vector<bool> holds(cluster.machines.size());
   for (const pb::ShardState& shard : cluster.draft.shards()) {
-    for (const pb::Holder& disk : shard.holders()) {
+    for (const pb::ReplicaDisk& disk : shard.in_sync_disks()) {
       if (cluster.map.ArePeers(server, disk.server()) &&
           cluster.machines[disk.machine()].HasDisk(disk.server())) {
         holds[disk.machine()] = true;
@@ -145,6 +145,33 @@ std::optional<MachineId> Cheapest(const Cluster& cluster, Slot slot, Cost cost) 
   return best;
 }
 
+// Ranks machines by what their agents measured, in steps so coarse that noise seldom decides.
+class SpeedClasses {
+ public:
+  explicit SpeedClasses(const Cluster& cluster) {
+    for (const MachineView& machine : cluster.machines) {
+      best_cpu_ = std::max(best_cpu_, machine.report.cpu_speed());
+      best_disk_ = std::max(best_disk_, machine.report.disk_speed());
+    }
+  }
+
+  // 0 for the best machines. Disks are measured less exactly than processors.
+  int Of(const MachineView& machine) const {
+    return StepsBelow(best_cpu_, machine.report.cpu_speed(), 1.25) +
+           StepsBelow(best_disk_, machine.report.disk_speed(), 2);
+  }
+
+ private:
+  static int StepsBelow(uint64_t best, uint64_t own, double step) {
+    if (own == 0) return 0;
+    return static_cast<int>(std::log(static_cast<double>(best) / static_cast<double>(own)) /
+                            std::log(step));
+  }
+
+  uint64_t best_cpu_ = 0;
+  uint64_t best_disk_ = 0;
+};
+
 std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server) {
   if (const auto home = AwaitedDisk(cluster, server)) return home;
   const std::vector<bool> taken = TakenByPeers(cluster, server);
@@ -153,6 +180,7 @@ std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server
   for (MachineId id = 0; id < taken.size(); ++id) {
     if (taken[id]) peers.push_back(&cluster.machines[id]);
   }
+  const SpeedClasses speed(cluster);
   return Cheapest(cluster, Slot::Server(server), [&](MachineId id, Occupancy others) {
     const MachineView& machine = cluster.machines[id];
     const bool has_disk = machine.HasDisk(server);
@@ -160,19 +188,20 @@ std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server
     // If only such machines are left, the disk that failed longest ago may have been mended.
     const bool in_trouble = InTrouble(cluster, machine);
     const auto cost =
-        std::tuple(needed[id], in_trouble, in_trouble ? machine.disk_failed : std::nullopt, !stays,
-                   !has_disk, Neighbours(peers, machine), others.full(), others.servers,
-                   machine.report.runs_workers(), machine.hosts_master, others.pressure());
+        std::tuple(needed[id], in_trouble, in_trouble ? machine.disk_failed : std::nullopt,
+                   FoundSlow(cluster, machine), !stays, !has_disk, Neighbours(peers, machine),
+                   others.full(), others.servers, machine.report.runs_workers(),
+                   machine.hosts_master, speed.Of(machine), others.pressure());
     return taken[id] && !machine.report.whole_cluster() ? std::nullopt : std::optional(cost);
   });
 }
 
 // The machine runs only workers, and `workers` like them would use less than this share of it.
 bool WorkersFit(const MachineView& machine, uint32_t workers, double share) {
-  const std::optional<double> busy = machine.cpu.cores();
-  return busy && machine.workers > 0 && machine.servers.empty() &&
-         workers <= kWaitingWorkersPerCore * machine.cores() &&
-         *busy * workers / machine.workers < share * machine.cores();
+  const double busy = machine.busy_cores.value();
+  return machine.busy_cores.measured() && busy > 0 && machine.workers > 0 &&
+         machine.servers.empty() && workers <= kWaitingWorkersPerCore * machine.cores() &&
+         busy * workers / machine.workers < share * machine.cores();
 }
 
 // The whole job may be waiting for a successor. A machine that is at work has a path to every
@@ -183,7 +212,7 @@ std::optional<MachineId> ChooseForWorker(const Cluster& cluster, TaskIndex task)
   return Cheapest(cluster, Slot::Worker(task), [&](MachineId id, Occupancy others) {
     const MachineView& machine = cluster.machines[id];
     const Duration quiet = successor ? cluster.clock.Since(machine.last_heard) : Duration{};
-    return std::optional(std::tuple(InTrouble(cluster, machine),
+    return std::optional(std::tuple(InTrouble(cluster, machine), FoundSlow(cluster, machine),
                                     !WorkersFit(machine, others.workers + 1, kShareToJoin),
                                     others.full(), !others.full() && others.servers > 0,
                                     others.pressure(), machine.hosts_master, quiet));
@@ -233,16 +262,35 @@ std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot)
   // Until its agent reports, a machine seems to have one core.
   if (!from.heard || from.load() <= from.cores()) return std::nullopt;
   // A new master has yet to see whether workers that share a core are mostly idle.
-  if (!from.cpu.measured() || WorkersFit(from, from.workers, kShareToStay)) return std::nullopt;
+  if (!from.busy_cores.measured() || WorkersFit(from, from.workers, kShareToStay))
+    return std::nullopt;
   const double pressure_here = OthersOn(cluster, from, slot).pressure();
   const std::vector<bool> taken = slot.is_server() ? TakenByPeers(cluster, slot.id)
                                                    : std::vector<bool>(cluster.machines.size());
   return Cheapest(cluster, slot, [&](MachineId id, Occupancy others) {
     const MachineView& to = cluster.machines[id];
     const bool roomier = !others.full() || (!slot.is_server() && others.pressure() < pressure_here);
-    const bool fit = &to != &from && !to.trouble && !taken[id] && roomier &&
-                     cluster.clock.Since(to.steady_since) >= kProbation;
+    const bool fit = &to != &from && !to.trouble && !FoundSlow(cluster, to) && !taken[id] &&
+                     roomier && cluster.clock.Since(to.steady_since) >= kProbation;
     return fit ? std::optional(std::pair(others.full(), others.pressure())) : std::nullopt;
+  });
+}
+
+bool FoundSlow(const Cluster& cluster, const MachineView& machine) {
+  return machine.found_slow && cluster.clock.Since(*machine.found_slow) < kSlownessLasts;
+}
+
+std::optional<MachineId> ChooseSpareMachine(const Cluster& cluster, Slot slot) {
+  const std::vector<bool> taken = slot.is_server() ? TakenByPeers(cluster, slot.id)
+                                                   : std::vector<bool>(cluster.machines.size());
+  const SpeedClasses speed(cluster);
+  return Cheapest(cluster, slot, [&](MachineId id, Occupancy others) {
+    const MachineView& to = cluster.machines[id];
+    const bool spare = &to != cluster.MachineOf(slot) && !others.full() && others.servers == 0 &&
+                       !taken[id] && !InTrouble(cluster, to) && !FoundSlow(cluster, to) &&
+                       cluster.clock.Since(to.steady_since) >= kProbation;
+    return spare ? std::optional(std::tuple(to.hosts_master, speed.Of(to), others.pressure()))
+                 : std::nullopt;
   });
 }
 

@@ -19,6 +19,11 @@ bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server);
 // A machine to which moving this attempt would ease an overloaded one for good.
 std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot);
 
+// Another machine with a free core and no server, to which a slow attempt could move.
+std::optional<MachineId> ChooseSpareMachine(const Cluster& cluster, Slot slot);
+
+// An attempt there has lately set the job's pace.
+bool FoundSlow(const Cluster& cluster, const MachineView& machine);
 bool InTrouble(const Cluster& cluster, const MachineView& machine);
 
 }  // namespace nightjar

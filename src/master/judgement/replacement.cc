@@ -11,8 +11,6 @@ namespace {
 
 constexpr uint32_t kCrashLimit = 4;
 constexpr uint32_t kRunningServerCrashLimit = 7;  // With delays between them: 15 s in all.
-constexpr Duration kLastReplicaLimit = 10s;
-constexpr Duration kFailingDiskLimit = 300s;
 constexpr Duration kGatherFor = 1s;
 constexpr Duration kGatherPerProcess = 5ms;
 constexpr Duration kLongestGather = 8s;
@@ -32,7 +30,7 @@ bool ShardsCanSpare(const Cluster& cluster, ServerId server) {
     const Members& in_sync = cluster.config(shard).in_sync();
     return in_sync.size() - (Contains(in_sync, cluster.Newest(server)) ? 1 : 0) >= 2 ||
            (cluster.draft.opened() &&
-            cluster.clock.Since(cluster.shards[shard].last_commit) < kFailingDiskLimit);
+            cluster.clock.Since(cluster.shards[shard].last_commit) < kGoneForGood);
   });
 }
 
@@ -46,16 +44,16 @@ bool APeerCanBePlaced(const Cluster& cluster, ServerId server) {
 // Whether the disks at hand could lead the shard without its silent replicas.
 bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard) {
   const pb::ShardState& state = cluster.shard(shard);
-  const auto is_back = [&](const pb::Holder& disk) {
+  const auto is_back = [&](const pb::ReplicaDisk& disk) {
     return cluster.Responsive(cluster.machines[disk.machine()]);
   };
-  const auto restarted = [&](const pb::Holder& disk) {
+  const auto restarted = [&](const pb::ReplicaDisk& disk) {
     return is_back(disk) && !Contains(state.config().in_sync(), cluster.Newest(disk.server()));
   };
-  const bool one_may_do = state.has_ceiling() || !cluster.draft.opened() ||
+  const bool one_may_do = state.has_commit_bound() || !cluster.draft.opened() ||
                           std::ranges::all_of(cluster.draft.tasks(), &pb::TaskState::done) ||
-                          std::ranges::all_of(state.holders(), is_back);
-  return std::ranges::any_of(state.holders(), restarted) &&
+                          std::ranges::all_of(state.in_sync_disks(), is_back);
+  return std::ranges::any_of(state.in_sync_disks(), restarted) &&
          (one_may_do || DisksAtHand(cluster, shard) >= 2);
 }
 
@@ -64,7 +62,8 @@ bool AnotherDiskIsBack(const Cluster& cluster, ServerId server) {
   for (const ShardId shard : cluster.map.ShardsOf(server)) {
     const Members& in_sync = cluster.config(shard).in_sync();
     if (!Contains(in_sync, cluster.Newest(server)) || AnyMemberReports(cluster, shard)) continue;
-    if (cluster.shard(shard).holders().empty() || EnoughDisksAreBack(cluster, shard)) return true;
+    if (cluster.shard(shard).in_sync_disks().empty() || EnoughDisksAreBack(cluster, shard))
+      return true;
   }
   return false;
 }
@@ -86,9 +85,11 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
     // A shard's last replica is worth more silent than gone, unless another disk can stand in.
     const bool dispensable = verdict->certain || others > 0 ||
                              verdict->cause == pb::Replacement::STOPPED ||
+                             verdict->stalled >= kUnprovenStallLimit ||
                              (cluster.clock.Since(server.last_heard) >= kLastReplicaLimit &&
                               AnotherDiskIsBack(cluster, id));
-    return dispensable ? std::optional(Decision{*verdict}) : std::nullopt;
+    if (dispensable) return Decision{*verdict};
+    if (verdict->stalled == Duration{}) return std::nullopt;
   }
   if (const auto verdict = FailedReplica(server); verdict && others > 0) return Decision{*verdict};
   const auto disk = AwaitedDisk(cluster, id);
@@ -170,7 +171,7 @@ bool IsOwnFault(const Verdict& verdict) {
 bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict) {
   // A program that crashes twice in one place may do better in another.
   if (verdict.cause == pb::Replacement::CRASHED) return cluster.attempt(slot).crashes() >= 2;
-  return verdict.cause == pb::Replacement::DISK_FAILED ||
+  return verdict.cause == pb::Replacement::DISK_FAILED || verdict.cause == pb::Replacement::HUNG ||
          verdict.cause == pb::Replacement::UNREACHABLE ||
          verdict.cause == pb::Replacement::SILENT || verdict.cause == pb::Replacement::NOT_STARTED;
 }

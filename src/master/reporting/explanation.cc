@@ -1,6 +1,7 @@
 // Answers "why is my job stalled?", from the deepest cause outwards.
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 
@@ -46,6 +47,25 @@ std::string Hindrance(const Cluster& cluster, Slot slot) {
   if (!view.heard && !cluster.resumed) return absl::StrCat(Where(cluster, slot), " is starting");
   return absl::StrFormat("%s has been silent for %.0f s", Where(cluster, slot),
                          Seconds(cluster.clock.Since(view.last_heard)));
+}
+
+// What keeps this server out of the shard's in-sync set.
+std::string Absence(const Cluster& cluster, ShardId shard, ServerId server) {
+  const Slot slot = Slot::Server(server);
+  if (std::string hindrance = Hindrance(cluster, slot); !hindrance.empty()) return hindrance;
+  if (!cluster.Usable(shard, cluster.Newest(server))) {
+    return absl::StrCat("the disk of ", Where(cluster, slot), " has failed");
+  }
+  std::string text = Where(cluster, slot) + " is catching up";
+  const pb::CopyReport* report = cluster.PrimaryReport(shard);
+  if (report == nullptr) return text;
+  for (const pb::CatchUp& joiner : report->catch_up()) {
+    if (joiner.member().server() != server) continue;
+    if (joiner.bytes_left() > 0)
+      absl::StrAppend(&text, ", with ", (joiner.bytes_left() >> 20) + 1, " MiB to go");
+    if (joiner.slows_training()) text += ", and training yields to it";
+  }
+  return text;
 }
 
 std::string ShardProblem(const Cluster& cluster, ShardId shard) {
@@ -131,6 +151,18 @@ std::string LastFailure(const Cluster& cluster, Slot slot) {
     }
   }
   return "";
+}
+
+std::string ExplainShortage(const Cluster& cluster, ShardId shard) {
+  std::vector<std::string> absences;
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
+    if (Contains(cluster.config(shard).in_sync(), cluster.Newest(server))) continue;
+    absences.push_back(Absence(cluster, shard, server));
+  }
+  if (absences.empty()) return "";
+  return absl::StrFormat("shard %d has %d of %d copies: %s", shard.value(),
+                         cluster.job.replicas() - absences.size(), cluster.job.replicas(),
+                         absl::StrJoin(absences, "; "));
 }
 
 std::string ExplainStall(const Cluster& cluster) {

@@ -85,6 +85,13 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
   pb::JobStatus status = DescribeJob(cluster.saved());
   if (HasEnded(status.state())) return status;
   status.set_explanation(ExplainStall(cluster));
+  if (const auto& setter = cluster.observed.pace_setter) {
+    pb::PaceSetter& shown = *status.mutable_pace_setter();
+    *shown.mutable_process() =
+        setter->slot.Process(AttemptIn(cluster.saved(), setter->slot).shown());
+    shown.set_host(cluster.HostOf(setter->slot));
+    shown.set_detail(setter->evidence);
+  }
   status.mutable_step_times()->Add(cluster.observed.step_times.begin(),
                                    cluster.observed.step_times.end());
   for (pb::ProcessStatus& task : *status.mutable_tasks()) {
@@ -94,6 +101,9 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
     server.set_queued_bytes(cluster.servers[server.id()].report.queued_bytes());
   }
   for (pb::ShardStatus& shard : *status.mutable_shards()) {
+    if (std::string shortage = ExplainShortage(cluster, shard.id()); !shortage.empty()) {
+      status.add_short_shards(std::move(shortage));
+    }
     const pb::CopyReport* copy = cluster.PrimaryReport(shard.id());
     if (copy == nullptr) continue;
     shard.set_serving(copy->serving() && shard.in_sync_size() >= 2);

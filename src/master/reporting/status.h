@@ -31,6 +31,9 @@ pb::JobStatus DescribeLive(const Cluster& cluster);
 // The cause, while this slot's attempts keep failing by themselves; else empty.
 std::string LastFailure(const Cluster& cluster, Slot slot);
 
+// Which replicas the shard lacks and why, in one sentence; empty if it has them all.
+std::string ExplainShortage(const Cluster& cluster, ShardId shard);
+
 // Why the job is not advancing, in one sentence; empty if it is.
 std::string ExplainStall(const Cluster& cluster);
 

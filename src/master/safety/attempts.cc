@@ -33,6 +33,7 @@ void Attempts::Replace(size_t scorers_wanted) {
   }
   MendLinks();
   KeepScorers(scorers_wanted);
+  LeaveSlowMachine();
   SpreadLoad();
 }
 
@@ -72,6 +73,29 @@ void Attempts::KeepScorers(size_t wanted) {
   }
 }
 
+bool Attempts::AllServersAreWhole() const {
+  return std::ranges::all_of(
+      cluster_.servers, [](const ServerView& server) { return server.whole_since.has_value(); });
+}
+
+void Attempts::LeaveSlowMachine() {
+  if (!pace_.Survey()) return;
+  const std::optional<Laggard> laggard = pace_.laggard();
+  state_.SetPaceSetter(laggard ? std::optional(laggard->who) : std::nullopt);
+  if (!laggard || !laggard->slow_machine) return;
+  const Slot slot = laggard->who.slot;
+  const MachineView* machine = cluster_.MachineOf(slot);
+  if (machine == nullptr || machine->report.whole_cluster()) return;
+  const bool may_move =
+      !slot.is_server() || (AllServersAreWhole() && cluster_.ReplicasWithout(slot.id) >= 2);
+  const auto spare = may_move ? ChooseSpareMachine(cluster_, slot) : std::nullopt;
+  // A server that cannot move can still hand over its lead, which the mark on its machine causes.
+  if (!spare && (!laggard->slow_primary || FoundSlow(cluster_, *machine))) return;
+  state_.NoteSlowMachine(cluster_.attempt(slot).machine());
+  pace_.NoteMove(slot);
+  if (spare) Apply(slot, Decision{{pb::Replacement::SLOW, laggard->who.evidence}, spare});
+}
+
 void Attempts::SpreadLoad() {
   if (gathering_ || cluster_.clock.Since(last_spread_) < kSpreadEvery ||
       cluster_.draft.summary().state() != pb::JobStatus::RUNNING) {
@@ -79,8 +103,7 @@ void Attempts::SpreadLoad() {
   }
   last_spread_ = cluster_.clock.now();
   size_t tries = 8 + cluster_.workers.size() / 16;
-  bool servers_may_move = std::ranges::all_of(
-      cluster_.servers, [](const ServerView& server) { return server.whole_since.has_value(); });
+  bool servers_may_move = AllServersAreWhole();
   for (const Slot slot : CrowdedAttempts(cluster_)) {
     if (tries-- == 0) return;
     if (slot.is_server() && !(servers_may_move && cluster_.ReplicasWithout(slot.id) >= 2)) {
@@ -108,7 +131,9 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (BlamesMachine(cluster_, slot, verdict)) state_.BlameMachine(attempt.machine(), verdict.cause);
   if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();
   const bool finished = !slot.is_server() && cluster_.task(slot.id).done();
-  if (!finished) state_.RecordReplacement(slot, verdict);
+  const bool stalled = verdict.stalled > Duration{};
+  if (stalled) state_.CountStall(slot, verdict.stalled);
+  if (!finished || stalled) state_.RecordReplacement(slot, verdict);
   state_.EndAttempt(slot);
   if (!finished) state_.NumberNextAttempt(slot);
 }
@@ -122,7 +147,7 @@ void Attempts::Place() {
     if (attempt.has_machine() || attempt.vacant()) continue;
     // At the start, workers could use up the memory that a server is still to get.
     if (!slot.is_server() && !servers_placed && attempt.number() == 1 &&
-        cluster_.draft.shards(0).holders().empty()) {
+        cluster_.draft.shards(0).in_sync_disks().empty()) {
       return;
     }
     if (cluster_.clock.Since(cluster_.view(slot).last_heard) < LaunchDelay(cluster_, slot))

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "master/judgement/links.h"
+#include "master/judgement/pace.h"
 #include "master/judgement/replacement.h"
 #include "master/state/master_state.h"
 
@@ -9,7 +10,8 @@ namespace nightjar {
 
 class Attempts {
  public:
-  explicit Attempts(MasterState& state) : state_(state), liveness_(cluster_), links_(cluster_) {}
+  explicit Attempts(MasterState& state)
+      : state_(state), liveness_(cluster_), links_(cluster_), pace_(cluster_) {}
 
   // Replaces what must go. `scorers_wanted` workers are kept running after their tasks retire.
   void Replace(size_t scorers_wanted);
@@ -21,6 +23,8 @@ class Attempts {
   void MendLinks();
   void KeepScorers(size_t wanted);
   void SpreadLoad();
+  void LeaveSlowMachine();
+  bool AllServersAreWhole() const;
   void Apply(Slot slot, const std::optional<Decision>& decision);
   void Supersede(Slot slot, const Verdict& verdict);
 
@@ -28,6 +32,7 @@ class Attempts {
   const Cluster& cluster_ = state_.view();
   Liveness liveness_;
   Links links_;
+  Pace pace_;
   bool gathering_ = true;
   Moment last_spread_{};
 };

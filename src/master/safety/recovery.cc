@@ -10,9 +10,6 @@
 namespace nightjar {
 namespace {
 
-constexpr Duration kAbsentDiskGrace = 8s;
-constexpr Duration kGoneForGood = 300s;
-
 // The report of a replica that has read its disk and refuses every earlier primary.
 const pb::CopyReport* SettledReplica(const Cluster& cluster, ShardId shard, ServerId server) {
   const pb::CopyReport* copy = cluster.ReplicaOf(shard, server);
@@ -23,7 +20,7 @@ const pb::CopyReport* SettledReplica(const Cluster& cluster, ShardId shard, Serv
   return settled ? copy : nullptr;
 }
 
-bool AtHome(const Cluster& cluster, const pb::Holder& disk) {
+bool AtHome(const Cluster& cluster, const pb::ReplicaDisk& disk) {
   return cluster.MachineOf(Slot::Server(disk.server())) == &cluster.machines[disk.machine()];
 }
 
@@ -42,7 +39,7 @@ std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::CopyR
       return absl::StrCat("all saved steps of task ", id);
     }
   }
-  const uint64_t committed = cluster.shard(copy.shard()).committed();
+  const uint64_t committed = cluster.shard(copy.shard()).commit_index();
   if (copy.last().index() < committed) return absl::StrCat("its log through entry ", committed);
   return std::nullopt;
 }
@@ -55,8 +52,9 @@ void UpdateCommitBound(MasterState& master, ShardId shard) {
   const pb::ShardState& state = cluster.shard(shard);
   if (state.config().in_sync_size() >= 2) return master.LiftCommitBound(shard);
   const pb::CopyReport* copy = cluster.PrimaryReport(shard);
-  if (state.has_ceiling() || copy == nullptr || copy->epoch() != state.config().epoch()) return;
-  const uint64_t opening_entry = copy->last().term() > state.shared_term() ? 1 : 0;
+  if (state.has_commit_bound() || copy == nullptr || copy->epoch() != state.config().epoch())
+    return;
+  const uint64_t opening_entry = copy->last().term() > state.replicated_term() ? 1 : 0;
   master.SetCommitBound(shard,
                         copy->serving() ? copy->committed() : copy->last().index() - opening_entry);
 }
@@ -69,7 +67,8 @@ std::pair<uint64_t, uint64_t> Rank(const pb::CopyReport& copy) {
 // to vouch for it only if nothing can have been committed beyond its end.
 bool ProvenWhole(const Cluster& cluster, const pb::CopyReport& copy) {
   const pb::ShardState& state = cluster.shard(copy.shard());
-  return (state.has_ceiling() && Rank(copy) >= std::pair(state.shared_term(), state.ceiling())) ||
+  return (state.has_commit_bound() &&
+          Rank(copy) >= std::pair(state.replicated_term(), state.commit_bound())) ||
          std::cmp_equal(std::ranges::count_if(copy.marks(), &pb::TaskMark::retired),
                         cluster.workers.size());
 }
@@ -90,7 +89,7 @@ struct Census {
 
 Census CountDisks(const Cluster& cluster, ShardId shard) {
   Census census;
-  for (const pb::Holder& disk : cluster.shard(shard).holders()) {
+  for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
     const MachineView& machine = cluster.machines[disk.machine()];
     const pb::CopyReport* copy = SettledReplica(cluster, shard, disk.server());
     if (AtHome(cluster, disk) && copy != nullptr) {
@@ -163,7 +162,7 @@ void ChooseLeader(MasterState& state, ShardId shard, const Census& census) {
       census.absent.empty() || (enough_disks && waited) || ProvenWhole(cluster, candidate);
   if (!shortfall && vouched) {
     state.NoteShardHeard(shard);
-    const int disks = cluster.shard(shard).holders_size();
+    const int disks = cluster.shard(shard).in_sync_disks_size();
     const bool witnesses_matter = census.with_data < disks;
     // It cannot wait for ever for the other shards: their disks may need these servers to move.
     const bool ready = grace_over || (OtherShardsHeard(cluster) &&
@@ -181,7 +180,7 @@ void ChooseLeader(MasterState& state, ShardId shard, const Census& census) {
 }
 
 // The two disks cannot be read at once: they need one server in two places, or peers in one.
-bool Compete(const Cluster& cluster, const pb::Holder& a, const pb::Holder& b) {
+bool Compete(const Cluster& cluster, const pb::ReplicaDisk& a, const pb::ReplicaDisk& b) {
   const bool clash = a.machine() != b.machine()
                          ? a.server() == b.server()
                          : cluster.map.ArePeers(a.server(), b.server()) &&
@@ -194,8 +193,8 @@ bool MustYield(const Cluster& cluster, ShardId shard) {
   const auto turn = [&](ShardId id) { return std::pair(cluster.shards[id].down_since, id); };
   for (ShardId other = 0; other < cluster.shards.size(); ++other) {
     if (cluster.config(other).has_primary() || turn(other) >= turn(shard)) continue;
-    for (const pb::Holder& mine : cluster.shard(shard).holders()) {
-      for (const pb::Holder& theirs : cluster.shard(other).holders()) {
+    for (const pb::ReplicaDisk& mine : cluster.shard(shard).in_sync_disks()) {
+      for (const pb::ReplicaDisk& theirs : cluster.shard(other).in_sync_disks()) {
         if (Compete(cluster, mine, theirs)) return true;
       }
     }
@@ -221,7 +220,7 @@ void ReviewRecovery(MasterState& state, ShardId shard) {
   const Cluster& cluster = state.view();
   UpdateCommitBound(state, shard);
   state.SetYields(shard, !cluster.config(shard).has_primary() && MustYield(cluster, shard));
-  bool present = cluster.shard(shard).holders().empty() || AnyMemberReports(cluster, shard);
+  bool present = cluster.shard(shard).in_sync_disks().empty() || AnyMemberReports(cluster, shard);
   if (!cluster.config(shard).has_primary()) {
     const Census census = CountDisks(cluster, shard);
     ChooseLeader(state, shard, census);

@@ -129,14 +129,14 @@ bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
   });
 }
 
-bool AtHand(const Cluster& cluster, const pb::Holder& disk) {
+bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk) {
   const MachineView& machine = cluster.machines[disk.machine()];
   return cluster.Responsive(machine) && machine.HasDisk(disk.server());
 }
 
 int DisksAtHand(const Cluster& cluster, ShardId shard) {
-  const auto at_hand = [&](const pb::Holder& disk) { return AtHand(cluster, disk); };
-  return static_cast<int>(std::ranges::count_if(cluster.shard(shard).holders(), at_hand));
+  const auto at_hand = [&](const pb::ReplicaDisk& disk) { return AtHand(cluster, disk); };
+  return static_cast<int>(std::ranges::count_if(cluster.shard(shard).in_sync_disks(), at_hand));
 }
 
 }  // namespace nightjar

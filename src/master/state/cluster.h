@@ -21,6 +21,7 @@ struct Verdict {
   pb::Replacement::Cause cause;
   std::string detail;
   bool certain = false;  // The process is known to be gone.
+  Duration stalled{};    // For how long it reported without getting anywhere, if that is the cause.
 };
 
 // Nothing can be changed through it. MasterState has the transitions.
@@ -92,7 +93,7 @@ inline uint64_t GrantCount(const pb::TaskState& task) {
 // Whether any in-sync replica of the shard reports on time.
 bool AnyMemberReports(const Cluster& cluster, ShardId shard);
 // The disk's machine reports, and still has the files.
-bool AtHand(const Cluster& cluster, const pb::Holder& disk);
+bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk);
 // How many of the shard's in-sync disks are at hand.
 int DisksAtHand(const Cluster& cluster, ShardId shard);
 

@@ -1,13 +1,12 @@
 #include "master/state/listening.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace nightjar {
 namespace {
 
-constexpr Duration kMostLateness = 3s;  // Keeps every timeout well inside the 30 s promise.
-constexpr Duration kOutage = 15s;       // A longer gap is no delay.
-constexpr int kForgetting = 20;         // A second of lateness is forgotten in this many.
+constexpr Duration kOutage = kPromise / 2;  // A longer gap is no delay.
 
 }  // namespace
 
@@ -19,21 +18,31 @@ void ListeningClock::Advance(Time now, bool able_to_act) {
   now_ += gap <= 2 * kTick ? gap : kTick / 2;
 }
 
-void ListeningClock::ObserveGap(Duration gap, Lateness& sender) {
+void ListeningClock::ObserveGap(Duration gap, RecentMaximum& sender) {
   if (gap > kOutage) return;
   const Duration late = std::min(gap - report_interval_ * 5 / 4, kMostLateness);
   sender.Observe(now_, late);
   lateness_.Observe(now_, late);
 }
 
-void Lateness::Observe(Moment now, Duration late) {
-  if (late <= At(now)) return;
-  worst_ = late;
-  worst_at_ = now;
+void RecentMaximum::Observe(Moment now, Duration duration) {
+  if (duration <= At(now)) return;
+  longest_ = duration;
+  longest_at_ = now;
 }
 
-Duration Lateness::At(Moment now) const {
-  return std::max(Duration{}, worst_ - (now - worst_at_) / kForgetting);
+Duration RecentMaximum::At(Moment now) const {
+  return std::max(Duration{}, longest_ - (now - longest_at_) / forgetting_);
+}
+
+void RecentShare::Observe(Moment now, double total_seconds) {
+  const double growth = total_seconds - std::exchange(total_, total_seconds);
+  const std::optional<Moment> before = std::exchange(observed_, now);
+  if (!before || growth < 0) return;
+  const double elapsed = Seconds(now - *before);
+  const double kept = memory_seconds_ / (memory_seconds_ + elapsed);
+  counted_ = (counted_ + growth) * kept;
+  seconds_ = (seconds_ + elapsed) * kept;
 }
 
 }  // namespace nightjar

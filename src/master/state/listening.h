@@ -1,7 +1,9 @@
 // Time as the failure detector counts it.
 #pragma once
 
-#include "base/time.h"
+#include <optional>
+
+#include "master/state/timeouts.h"
 
 namespace nightjar {
 
@@ -13,16 +15,37 @@ using Moment = Duration;
 inline double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 inline Duration Millis(uint32_t ms) { return std::chrono::milliseconds(ms); }
 
-// How late reports have come from a sender that turned out to be alive: the worst of late, fading
-// with time.
-class Lateness {
+// The longest duration seen lately. A second of it is forgotten in `forgetting` seconds.
+class RecentMaximum {
  public:
-  void Observe(Moment now, Duration late);
+  explicit RecentMaximum(int forgetting = 20) : forgetting_(forgetting) {}
+
+  void Observe(Moment now, Duration duration);
   Duration At(Moment now) const;
 
  private:
-  Duration worst_{};
-  Moment worst_at_{};
+  int forgetting_;
+  Duration longest_{};
+  Moment longest_at_{};
+};
+
+// How fast a count of seconds has grown lately, as a share of the time that has passed.
+class RecentShare {
+ public:
+  explicit RecentShare(double memory_seconds = 3) : memory_seconds_(memory_seconds) {}
+
+  // A total below the last one has started over.
+  void Observe(Moment now, double total_seconds);
+  double value() const { return seconds_ > 0 ? counted_ / seconds_ : 0; }
+  // It has been watched for a good part of its memory.
+  bool measured() const { return seconds_ >= 0.3 * memory_seconds_; }
+
+ private:
+  double memory_seconds_;
+  std::optional<Moment> observed_;
+  double total_ = 0;
+  double counted_ = 0;
+  double seconds_ = 0;
 };
 
 // Runs only while the master could have heard a report and acted on it, and learns how late
@@ -33,7 +56,7 @@ class ListeningClock {
 
   void Advance(Time now, bool able_to_act);
   // Two reports in a row came this far apart, from a process that turned out to be alive.
-  void ObserveGap(Duration gap, Lateness& sender);
+  void ObserveGap(Duration gap, RecentMaximum& sender);
 
   Moment now() const { return now_; }
   Duration Since(Moment moment) const { return now_ - moment; }
@@ -49,7 +72,7 @@ class ListeningClock {
   Duration report_interval_;
   Time last_ = Time::min();
   Moment now_{};
-  Lateness lateness_;
+  RecentMaximum lateness_;
 };
 
 }  // namespace nightjar

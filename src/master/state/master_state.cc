@@ -7,7 +7,9 @@
 namespace nightjar {
 namespace {
 
-constexpr int kTimelineLength = 200;
+// These bound the saved state. Older replacements keep their time, process, host and cause.
+constexpr int kTimelineLength = 10'000;
+constexpr int kDetailedEntries = 200;
 constexpr size_t kDetailLength = 160;
 constexpr int kDamagedExamples = 5;
 
@@ -41,10 +43,12 @@ void MasterState::BeginTraining() {
 
 void MasterState::BeginExport() {
   summary().set_state(pb::JobStatus::EXPORTING);
+  observed_.export_began = cluster_.clock.now();
   store_.SaveSoon();
 }
 
 void MasterState::KeepPart(ShardId id, const pb::CopyReport& primary) {
+  observed_.last_part_exported = cluster_.clock.now();
   *shard(id).mutable_part() = primary.exported();
   shard(id).set_final_rows(primary.rows());
   shard(id).set_final_skipped(primary.skipped());
@@ -84,6 +88,9 @@ void MasterState::RecordReplacement(Slot slot, const Verdict& verdict) {
   summary.set_attempts_replaced(summary.attempts_replaced() + 1);
   summary.set_replaced_by_cause(verdict.cause, summary.replaced_by_cause(verdict.cause) + 1);
   if (summary.timeline_size() == kTimelineLength) summary.mutable_timeline()->DeleteSubrange(0, 1);
+  if (summary.timeline_size() >= kDetailedEntries) {
+    summary.mutable_timeline(summary.timeline_size() - kDetailedEntries)->clear_detail();
+  }
   pb::Replacement& entry = *summary.add_timeline();
   entry.set_seconds(observed_.seconds);
   *entry.mutable_process() = slot.Process(cluster_.attempt(slot).number());
@@ -157,7 +164,14 @@ void MasterState::SetAddress(ServerId id, const std::string& address) {
 
 void MasterState::CountCrash(Slot slot) { attempt(slot).set_crashes(attempt(slot).crashes() + 1); }
 
-void MasterState::ForgiveCrashes(Slot slot) { attempt(slot).clear_crashes(); }
+void MasterState::CountStall(Slot slot, Duration lasted) {
+  attempt(slot).set_stalled_ms(ToMilliseconds(lasted));
+}
+
+void MasterState::ForgiveCrashes(Slot slot) {
+  attempt(slot).clear_crashes();
+  attempt(slot).clear_stalled_ms();
+}
 
 void MasterState::SetWhole(ServerId id, bool whole) {
   std::optional<Moment>& since = observed_.servers[id].whole_since;
@@ -215,9 +229,9 @@ void MasterState::RecordInSyncDisks(ShardId id) {
     return !server(member.server()).address().empty();
   };
   if (in_sync.size() < 2 || !std::ranges::all_of(in_sync, reachable)) return;
-  shard(id).clear_holders();
+  shard(id).clear_in_sync_disks();
   for (const pb::Member& member : in_sync) {
-    pb::Holder& disk = *shard(id).add_holders();
+    pb::ReplicaDisk& disk = *shard(id).add_in_sync_disks();
     disk.set_server(member.server());
     disk.set_machine(attempt(Slot::Server(member.server())).machine());
   }
@@ -225,19 +239,19 @@ void MasterState::RecordInSyncDisks(ShardId id) {
 
 void MasterState::RaiseCommitIndex(ShardId id, uint64_t index) {
   // Until workers are let in, a log may start over.
-  if (!draft_.opened() || index <= shard(id).committed()) return;
-  shard(id).set_committed(index);
+  if (!draft_.opened() || index <= shard(id).commit_index()) return;
+  shard(id).set_commit_index(index);
   observed_.shards[id].last_commit = cluster_.clock.now();
 }
 
 void MasterState::SetCommitBound(ShardId id, uint64_t index) {
-  shard(id).set_ceiling(index);
+  shard(id).set_commit_bound(index);
   store_.SaveSoon();
 }
 
 void MasterState::LiftCommitBound(ShardId id) {
-  shard(id).set_shared_term(cluster_.config(id).term());
-  shard(id).clear_ceiling();
+  shard(id).set_replicated_term(cluster_.config(id).term());
+  shard(id).clear_commit_bound();
 }
 
 void MasterState::GrantNextSplit(TaskIndex id) {

@@ -50,6 +50,9 @@ class MasterState {
   // Adds the slot's current attempt to the record that users see.
   void RecordReplacement(Slot slot, const Verdict& verdict);
   void CountCrash(Slot slot);
+  // Its attempt is about to be replaced for stalling this long. The successor gets more time.
+  void CountStall(Slot slot, Duration lasted);
+  // It has made progress, so its crashes and stalls no longer count against it.
   void ForgiveCrashes(Slot slot);
   void SetWhole(ServerId id, bool whole);
 
@@ -60,6 +63,7 @@ class MasterState {
   bool NoteAgent(MachineId id, const pb::AgentReport& report);
   // New attempts avoid the machine for a while.
   void BlameMachine(MachineId id, pb::Replacement::Cause cause);
+  void NoteSlowMachine(MachineId id) { observed_.machines[id].found_slow = cluster_.clock.now(); }
   void NoteLostMachine() { observed_.last_machine_loss = cluster_.clock.now(); }
 
   // Shards.
@@ -91,6 +95,7 @@ class MasterState {
   void CountRows(const pb::CopyReport& primary);
   void AddDamagedExample(const std::string& example);
   void NoteStall(double seconds);
+  void SetPaceSetter(std::optional<PaceSetter> next) { observed_.pace_setter = std::move(next); }
   // Takes the times, progress, rates and history from `figures`.
   void SetFigures(pb::JobStatus figures);
 

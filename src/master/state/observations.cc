@@ -24,21 +24,6 @@ pb::ProcessId Slot::Process(AttemptNumber attempt) const {
   return process;
 }
 
-void CpuUse::Observe(Moment now, double cpu_seconds) {
-  constexpr double kMemorySeconds = 10;
-  const double used = cpu_seconds - std::exchange(total_cpu_seconds_, cpu_seconds);
-  const std::optional<Moment> before = std::exchange(observed_, now);
-  if (!before) return;
-  const double elapsed = Seconds(now - *before);
-  const double kept = kMemorySeconds / (kMemorySeconds + elapsed);
-  cpu_seconds_ = (cpu_seconds_ + used) * kept;
-  seconds_ = (seconds_ + elapsed) * kept;
-}
-
-std::optional<double> CpuUse::cores() const {
-  return measured() && cpu_seconds_ > 0 ? std::optional(cpu_seconds_ / seconds_) : std::nullopt;
-}
-
 bool MachineView::HasDisk(ServerId server) const {
   const auto& disks = report.server_disks();
   return std::find(disks.begin(), disks.end(), server) != disks.end();

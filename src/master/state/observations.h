@@ -23,6 +23,7 @@ struct Slot {
 
   static Slot Worker(TaskIndex id) { return {pb::ProcessId::WORKER, id}; }
   static Slot Server(ServerId id) { return {pb::ProcessId::SERVER, id}; }
+  bool operator==(const Slot&) const = default;
   bool is_server() const { return role == pb::ProcessId::SERVER; }
   std::string Name() const;
   pb::ProcessId Process(AttemptNumber attempt) const;
@@ -43,22 +44,7 @@ struct Contact {
   Moment last_heard{};    // Until it is heard: when the master began to expect it.
   Moment steady_since{};  // No report has been overdue since.
   std::optional<Moment> closed;
-  Lateness lateness;
-};
-
-// The cores that a machine's processes keep busy, over the last ten seconds or so.
-class CpuUse {
- public:
-  void Observe(Moment now, double cpu_seconds);
-  // Nothing until it has been seen at work for a few seconds.
-  std::optional<double> cores() const;
-  bool measured() const { return seconds_ >= 3; }
-
- private:
-  std::optional<Moment> observed_;
-  double total_cpu_seconds_ = 0;
-  double cpu_seconds_ = 0;
-  double seconds_ = 0;
+  RecentMaximum lateness;  // Of its reports.
 };
 
 struct MachineView : Contact {
@@ -67,10 +53,11 @@ struct MachineView : Contact {
   std::vector<ServerId> servers;
   std::vector<Supersession> strays;  // Ended in the draft, and not yet stopped.
   bool hosts_master = false;
-  CpuUse cpu;
+  RecentShare busy_cores{10};
 
   std::optional<Moment> trouble;  // When an attempt here last lost its disk or its peers.
   std::optional<Moment> disk_failed;
+  std::optional<Moment> found_slow;
 
   uint32_t load() const { return workers + static_cast<uint32_t>(servers.size()); }
   bool HasDisk(ServerId server) const;
@@ -121,9 +108,16 @@ struct ShardView {
   uint64_t keys = 0;
   Moment keys_at{};
   double keys_per_second = 0;
+  double sole_wait_seconds = 0;     // Summed over workers: they waited for this shard alone.
   std::vector<uint64_t> witnessed;  // By task: steps that a worker says this shard acknowledged.
   Recovery recovery;
   bool yields = false;  // It is down, and another shard gets its disks read first.
+};
+
+// The one process that the rest of the job spends its time waiting for.
+struct PaceSetter {
+  Slot slot;
+  std::string evidence;
 };
 
 struct Observations {
@@ -136,6 +130,9 @@ struct Observations {
   double rows_counted_at = 0;  // When, likewise, a report last raised the rows trained.
   std::array<uint64_t, kStepTimeBuckets> step_times{};
   Moment last_machine_loss{};
+  std::optional<Moment> export_began;
+  std::optional<Moment> last_part_exported;
+  std::optional<PaceSetter> pace_setter;
 
   std::vector<MachineView> machines;
   std::vector<WorkerView> workers;

@@ -32,6 +32,16 @@ void AddStepTimes(const pb::WorkerReport& before, const pb::WorkerReport& after,
   }
 }
 
+void AddSoleWaits(const pb::WorkerReport& before, const pb::WorkerReport& after,
+                  std::span<ShardView> shards) {
+  const int count = std::min(
+      {before.sole_wait_ms_size(), after.sole_wait_ms_size(), static_cast<int>(shards.size())});
+  for (int shard = 0; shard < count; ++shard) {
+    shards[shard].sole_wait_seconds +=
+        Seconds(Millis(after.sole_wait_ms(shard) - before.sole_wait_ms(shard)));
+  }
+}
+
 }  // namespace
 
 Reports::Reports(MasterState& state, Observations& observations, Outbox& outbox)
@@ -102,8 +112,10 @@ void Reports::OnAgent(ConnectionId connection, pb::AgentReport report) {
   if (machine.connection != connection) agent_connections_[connection] = id;
   // A machine without work may have been away, which says nothing about delays.
   Hear(machine, connection, machine.load() > 0);
-  if (machine.load() == 0 || cluster_.phase() != pb::JobStatus::RUNNING) machine.cpu = {};
-  machine.cpu.Observe(cluster_.clock.now(), report.cpu_seconds());
+  if (machine.load() == 0 || cluster_.phase() != pb::JobStatus::RUNNING)
+    machine.busy_cores = MachineView().busy_cores;
+  machine.busy_cores.Observe(cluster_.clock.now(), report.cpu_seconds());
+  machine.hosts_master = report.host() == cluster_.draft.summary().master().host();
   machine.report = std::move(report);
   CheckDisks(machine.report);
   NoteProcesses(id);
@@ -124,12 +136,8 @@ void Reports::NoteProcesses(MachineId id) {
   MachineView& machine = observed_.machines[id];
   const std::vector<Slot> before = std::exchange(listed_[id], {});
   ++agent_reports_;
-  machine.hosts_master = false;
   machine.strays.clear();
-  for (const pb::ProcessReport& process : machine.report.processes()) {
-    machine.hosts_master |= process.process().role() == pb::ProcessId::MASTER;
-    NoteProcess(id, process);
-  }
+  for (const pb::ProcessReport& process : machine.report.processes()) NoteProcess(id, process);
   for (const Slot slot : before) {
     ProcessView& view = observed_.view(slot);
     if (!view.seen || view.listed_in == agent_reports_ || cluster_.MachineOf(slot) != &machine) {
@@ -263,6 +271,7 @@ bool Reports::OnWorker(ConnectionId connection, pb::WorkerReport report) {
     state_.RequestReview();
   }
   AddStepTimes(observed_.workers[id].report, report, observed_.step_times);
+  AddSoleWaits(observed_.workers[id].report, report, observed_.shards);
   observed_.workers[id].report = std::move(report);
   if (observed_.workers[id].report.joined() && !cluster_.ending()) NoteProgress(id);
   return true;

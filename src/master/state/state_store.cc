@@ -21,7 +21,6 @@ pb::MasterState NewJobState(const pb::JobSpec& job) {
   state.set_version(kMasterStateVersion);
   state.set_job(job.id());
   state.set_replicas(job.replicas());
-  state.mutable_summary()->mutable_replaced_by_cause()->Resize(pb::Replacement::Cause_ARRAYSIZE, 0);
   for (TaskIndex id = 0; id < job.workers(); ++id) {
     pb::TaskState& task = *state.add_tasks();
     SetFirstAttempt(*task.mutable_attempt());
@@ -70,6 +69,7 @@ absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
   }
   pb::MasterState state = setup.saved ? *setup.saved : NewJobState(job);
   NJ_RETURN_IF_ERROR(CheckFits(state, job));
+  state.mutable_summary()->mutable_replaced_by_cause()->Resize(pb::Replacement::Cause_ARRAYSIZE, 0);
   pb::ProcessStatus& master = *state.mutable_summary()->mutable_master();
   master.set_attempt(std::max(master.attempt() + 1, setup.attempt));
   master.set_host(setup.host);

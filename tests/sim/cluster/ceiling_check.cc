@@ -25,14 +25,14 @@ void CeilingCheck::OnSave(Time now, const pb::MasterState& state, Audit& audit) 
   constexpr Duration kTimeToReview = 200ms;
   for (const pb::ShardState& shard : state.shards()) {
     const pb::ShardConfig& config = shard.config();
-    if (!config.has_primary() || config.in_sync_size() != 1 || shard.has_ceiling() ||
+    if (!config.has_primary() || config.in_sync_size() != 1 || shard.has_commit_bound() ||
         state.summary().state() != pb::JobStatus::RUNNING || state.publishing()) {
       lone_.erase(config.shard());
       continue;
     }
     Lone& lone = lone_[config.shard()];
     if (lone.config.epoch() != config.epoch()) lone = {.config = config};
-    audit.Require(now - lone.first_report.value_or(now) <= kTimeToReview, "a ceiling is saved",
+    audit.Require(now - lone.first_report.value_or(now) <= kTimeToReview, "a commit bound is saved",
                   "shard ", config.shard(), " is in sync alone, and has reported its log");
   }
 }

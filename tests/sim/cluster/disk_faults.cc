@@ -106,26 +106,26 @@ void Faults::RollBackInOutage(Process& victim) {
 
 std::optional<ShardId> Faults::FindStrandedShard() const {
   const pb::MasterState saved = masters_.SavedState();
-  const auto destroyed = [&](const pb::Holder& holder) {
-    const std::string& name = saved.machines(static_cast<int>(holder.machine())).name();
+  const auto destroyed = [&](const pb::ReplicaDisk& disk) {
+    const std::string& name = saved.machines(static_cast<int>(disk.machine())).name();
     return std::ranges::count(machines_, name, &Machine::name) == 0;
   };
   const auto survives = [&](const pb::Member& member) {
     const pb::AttemptState& attempt = saved.servers(static_cast<int>(member.server())).attempt();
-    pb::Holder place;
+    pb::ReplicaDisk place;
     place.set_machine(attempt.machine());
     return attempt.number() == member.attempt() && !destroyed(place);
   };
   for (const pb::ShardState& shard : saved.shards()) {
-    const auto reaches_ceiling = [&](const pb::Holder& holder) {
-      const auto log = log_ends_.find({shard.config().shard(), holder.server()});
-      return !destroyed(holder) && shard.has_ceiling() && log != log_ends_.end() &&
-             log->second >= std::pair(shard.shared_term(), shard.ceiling());
+    const auto reaches_commit_bound = [&](const pb::ReplicaDisk& disk) {
+      const auto log = log_ends_.find({shard.config().shard(), disk.server()});
+      return !destroyed(disk) && shard.has_commit_bound() && log != log_ends_.end() &&
+             log->second >= std::pair(shard.replicated_term(), shard.commit_bound());
     };
-    if (saved.opened() && shard.holders_size() == 2 &&
-        std::ranges::count_if(shard.holders(), destroyed) == 1 &&
+    if (saved.opened() && shard.in_sync_disks_size() == 2 &&
+        std::ranges::count_if(shard.in_sync_disks(), destroyed) == 1 &&
         std::ranges::none_of(shard.config().in_sync(), survives) &&
-        std::ranges::none_of(shard.holders(), reaches_ceiling)) {
+        std::ranges::none_of(shard.in_sync_disks(), reaches_commit_bound)) {
       return shard.config().shard();
     }
   }

@@ -1,0 +1,176 @@
+#include "master/judgement/pace.h"
+
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kSampleEvery = 1s;
+// A server at a third of its peers' speed is waited for alone two thirds of the time.
+constexpr double kLaggingShare = 0.3;
+constexpr double kTimesMedian = 3;
+// Workers that wait less than this are not held back by anyone.
+constexpr double kHeldBackShare = 0.25;
+constexpr double kMoreWork = 1.5;  // Times the median.
+constexpr int kMostDoublings = 8;
+
+double Median(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2 - (values.size() % 2 == 0 ? 1 : 0);
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+// The index of the greatest share, if it is large and far above most.
+std::optional<uint32_t> Outlier(const std::vector<double>& shares) {
+  const auto top = std::ranges::max_element(shares);
+  if (shares.size() < 2 || *top < std::max(kLaggingShare, kTimesMedian * Median(shares))) return {};
+  return static_cast<uint32_t>(top - shares.begin());
+}
+
+}  // namespace
+
+Pace::Pace(const Cluster& cluster)
+    : cluster_(cluster), shards_(cluster.shards.size()), tasks_(cluster.workers.size()) {}
+
+void Pace::SampleShards() {
+  for (ShardId id = 0; id < shards_.size(); ++id) {
+    ShardWaits& waits = shards_[id];
+    const pb::CopyReport* report = cluster_.PrimaryReport(id);
+    // Waits during a repair say nothing about the machines.
+    if (report == nullptr || !cluster_.config(id).joining().empty()) {
+      waits = {};
+      continue;
+    }
+    waits.workers.Observe(
+        sampled_, cluster_.shards[id].sole_wait_seconds / static_cast<double>(tasks_.size()));
+    const Moment reported = cluster_.servers[cluster_.config(id).primary().server()].last_heard;
+    waits.commits.resize(cluster_.job.replicas());
+    for (int i = 0; i < std::min(report->waited_us_size(), static_cast<int>(waits.commits.size()));
+         ++i) {
+      waits.commits[i].Observe(reported, static_cast<double>(report->waited_us(i)) / 1e6);
+    }
+  }
+}
+
+void Pace::SampleTasks(Duration elapsed) {
+  const int few = std::max(1, static_cast<int>(tasks_.size()) / 8);
+  for (ShardId id = 0; id < shards_.size(); ++id) {
+    const pb::CopyReport* report = cluster_.PrimaryReport(id);
+    if (report == nullptr || report->holding_tasks_size() > few) continue;
+    for (const TaskIndex task : report->holding_tasks()) {
+      if (task < tasks_.size())
+        tasks_[task].held_seconds += Seconds(elapsed) / static_cast<double>(shards_.size());
+    }
+  }
+  double waiting = 0;
+  int training = 0;
+  for (TaskIndex id = 0; id < tasks_.size(); ++id) {
+    const WorkerView& worker = cluster_.workers[id];
+    if (!worker.report.joined() || cluster_.task(id).done()) {
+      tasks_[id] = {};
+      continue;
+    }
+    tasks_[id].waiting.Observe(worker.last_heard, Seconds(Millis(worker.report.waited_ms())));
+    tasks_[id].holding.Observe(sampled_, tasks_[id].held_seconds);
+    waiting += tasks_[id].waiting.value();
+    ++training;
+  }
+  workers_waiting_ = waiting / std::max(training, 1);
+}
+
+// Its shards are hot, or it leads more than one.
+bool Pace::HasMoreWork(ServerId server) const {
+  std::vector<double> keys(cluster_.servers.size());
+  for (ShardId id = 0; id < shards_.size(); ++id) {
+    keys[cluster_.config(id).primary().server()] += cluster_.shards[id].keys_per_second;
+  }
+  return keys[server] > kMoreWork * Median(keys);
+}
+
+// A slow disk, link or processor delays the commits of all three of a server's shards. The last
+// two also delay its replies as a primary.
+std::optional<Laggard> Pace::FindServer() const {
+  std::vector<double> commits(cluster_.servers.size());
+  std::vector<double> replies(cluster_.servers.size());
+  for (ShardId id = 0; id < shards_.size(); ++id) {
+    const ShardWaits& waits = shards_[id];
+    if (!waits.workers.measured()) continue;
+    // Commits that have stopped altogether are for Progress to judge.
+    if (Millis(cluster_.PrimaryReport(id)->commit_wait_ms()) > kStallLimit / 2) return {};
+    replies[cluster_.config(id).primary().server()] += waits.workers.value();
+    auto share = waits.commits.begin();
+    for (const ServerId server : cluster_.map.ServersOf(id)) {
+      commits[server] = std::max(commits[server], (share++)->value());
+    }
+  }
+  const auto slow_replies = Outlier(replies);
+  const auto slow_commits = Outlier(commits);
+  if (!slow_commits && !slow_replies) return std::nullopt;
+  const ServerId server = slow_commits ? *slow_commits : *slow_replies;
+  const std::string evidence = slow_commits
+                                   ? absl::StrFormat("commits wait for it alone %.0f%% of the time",
+                                                     100 * std::min(commits[server], 1.0))
+                                   : absl::StrFormat("workers wait for it alone %.0f%% of the time",
+                                                     100 * std::min(replies[server], 1.0));
+  const bool busy = HasMoreWork(server);
+  return Laggard{{Slot::Server(server), evidence + (busy ? ", and it serves the most keys" : "")},
+                 !busy,
+                 slow_replies == server.value()};
+}
+
+std::optional<Laggard> Pace::FindWorker() const {
+  std::vector<double> holding;
+  for (const TaskWaits& task : tasks_) {
+    const bool at_work = task.holding.measured() && task.waiting.value() < workers_waiting_ / 2;
+    holding.push_back(at_work ? task.holding.value() : 0);
+  }
+  const auto task = Outlier(holding);
+  // One that has stopped altogether is for Progress to judge.
+  if (!task || Millis(cluster_.workers[*task].report.unaided_ms()) > kStallLimit / 2) return {};
+  return Laggard{
+      {Slot::Worker(*task), absl::StrFormat("the other tasks wait for it %.0f%% of the time",
+                                            100 * std::min(workers_waiting_, 1.0))},
+      true};
+}
+
+Duration Pace::Limit(Slot slot) const {
+  const auto found = moves_.find({slot.role, slot.id});
+  if (found == moves_.end()) return kSlowLimit;
+  const Duration limit = kSlowLimit * (1 << std::min(2 * found->second.count, kMostDoublings));
+  return lagging_since_ - found->second.last < kSlownessLasts + limit ? limit : kSlowLimit;
+}
+
+void Pace::NoteMove(Slot slot) {
+  const bool again = Limit(slot) > kSlowLimit;
+  Moves& moves = moves_[{slot.role, slot.id}];
+  moves = {again ? moves.count + 1 : 1, cluster_.clock.now()};
+  laggard_.reset();
+}
+
+bool Pace::Survey() {
+  const Duration elapsed = cluster_.clock.Since(sampled_);
+  if (elapsed < kSampleEvery) return false;
+  sampled_ = cluster_.clock.now();
+  SampleShards();
+  SampleTasks(elapsed);
+  std::optional<Laggard> next;
+  if (cluster_.phase() == pb::JobStatus::RUNNING && workers_waiting_ >= kHeldBackShare) {
+    next = FindWorker();
+    if (!next) next = FindServer();
+  }
+  if (next) {
+    const Slot slot = next->who.slot;
+    const AttemptNumber attempt = cluster_.attempt(slot).number();
+    if (std::exchange(lagging_attempt_, attempt) != attempt || !laggard_ ||
+        laggard_->who.slot != slot) {
+      lagging_since_ = sampled_;
+    }
+    next->slow_machine &= sampled_ - lagging_since_ >= Limit(slot);
+  }
+  laggard_ = std::move(next);
+  return true;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,62 @@
+// Finds the one process that makes progress, but so slowly that the rest of the job waits for it.
+// It is measured only against its peers, so nobody is singled out when all are slow.
+#pragma once
+
+#include <map>
+
+#include "master/state/cluster.h"
+
+namespace nightjar {
+
+struct Laggard {
+  PaceSetter who;
+  // It has lagged for long enough, and has no more work than its peers: its machine is to blame.
+  bool slow_machine = false;
+  bool slow_primary =
+      false;  // Workers wait for the shards that it leads, more than for its others.
+};
+
+class Pace {
+ public:
+  explicit Pace(const Cluster& cluster);
+
+  // Takes a sample if one is due, and says whether it did.
+  bool Survey();
+  const std::optional<Laggard>& laggard() const { return laggard_; }
+  // Should the slot lag again, the move was probably no cure, so the next one waits longer.
+  void NoteMove(Slot slot);
+
+ private:
+  struct ShardWaits {
+    RecentShare workers;               // For this shard alone, averaged over the workers.
+    std::vector<RecentShare> commits;  // For each of its servers alone.
+  };
+  struct TaskWaits {
+    RecentShare waiting;  // For the servers.
+    RecentShare holding;  // Reads at the staleness bound wait for it, and for few others.
+    double held_seconds = 0;
+  };
+  struct Moves {
+    int count = 0;
+    Moment last{};
+  };
+
+  void SampleShards();
+  void SampleTasks(Duration elapsed);
+  std::optional<Laggard> FindServer() const;
+  std::optional<Laggard> FindWorker() const;
+  bool HasMoreWork(ServerId server) const;
+  Duration Limit(Slot slot) const;
+
+  const Cluster& cluster_;
+  std::vector<ShardWaits> shards_;
+  std::vector<TaskWaits> tasks_;
+  double workers_waiting_ = 0;  // The mean share of their time.
+  Moment sampled_{};
+  std::optional<Laggard> laggard_;
+  AttemptNumber lagging_attempt_ = 0;
+  Moment lagging_since_{};
+  std::map<std::pair<int, uint32_t>, Moves> moves_;  // By role and id.
+};
+
+}  // namespace nightjar

@@ -1,0 +1,214 @@
+#include "master/judgement/progress.h"
+
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+
+namespace nightjar {
+namespace {
+
+constexpr int kTimesUsual = 2;
+constexpr int kTimesPredecessor = 4;
+// Work that honestly takes long is remembered for this many times its length. Start-up does not
+// get faster as a job goes on, so that is remembered for good.
+constexpr int kForgetting = 100;
+constexpr int kNeverForgetting = 1'000'000;
+// One task alone loads the previous model, so it has no peers to be compared with.
+constexpr Duration kUsualComparison = 2 * kPromise;
+
+constexpr std::array<const char*, Stall::kActivities> kDescriptions = {
+    "it had not joined the job",
+    "it was still reading input or computing",
+    "it was still scoring held-out rows",
+    "it was still scoring the previous model",
+    "its disk had finished no write",
+    "it had acknowledged nothing more to its primary",
+    "it was still exporting"};
+
+std::optional<Stall> WorkerStall(const Cluster& cluster, TaskIndex id) {
+  const WorkerView& worker = cluster.workers[id];
+  if (!worker.heard) {
+    // One that an earlier master launched may be at work, and only slow to find this master.
+    if (!worker.seen || (worker.launched_on == 0 && cluster.task(id).steps() > 0 &&
+                         cluster.job.model() != pb::JobSpec::CUSTOM)) {
+      return std::nullopt;
+    }
+    return Stall{Stall::kStarting, cluster.clock.Since(worker.seen_since)};
+  }
+  const Duration lasted = Millis(worker.report.unaided_ms());
+  if (!cluster.task(id).done()) return Stall{Stall::kStep, lasted};
+  if (!worker.sent.scoring) return std::nullopt;
+  const pb::Split& split = cluster.plan.eval(static_cast<int>(*worker.sent.scoring));
+  if (split.purpose() == pb::Split::COMPARISON) return Stall{Stall::kComparing, lasted};
+  // The built-in scorers pull for every few thousand rows, as steps do.
+  return Stall{cluster.job.model() == pb::JobSpec::CUSTOM ? Stall::kScoring : Stall::kStep, lasted};
+}
+
+// An export reports no progress, so it is timed against the shards that have finished, and
+// against the tries before it.
+std::optional<Stall> ExportStall(const Cluster& cluster, ShardId shard) {
+  const auto& began = cluster.observed.export_began;
+  const auto& last_part = cluster.observed.last_part_exported;
+  if (!began || !last_part || cluster.shard(shard).has_part()) return std::nullopt;
+  const Moment tried_since = std::max(*last_part, cluster.shards[shard].changed);
+  const Moment due = tried_since + kTimesUsual * (tried_since - *began);
+  return Stall{Stall::kExport, std::max(Duration{}, cluster.clock.Since(due))};
+}
+
+// Of a backup that commits wait for, or of a joiner. Broken links are judged elsewhere.
+std::optional<Stall> FollowerStall(const Cluster& cluster, const pb::CopyReport& report,
+                                   const pb::Member& follower) {
+  const ServerView& primary = cluster.servers[cluster.config(report.shard()).primary().server()];
+  // It depends on the primary and on the primary's disk, and its own disk is judged by itself.
+  const auto disk_waits = [&](const ServerView& server) {
+    return Millis(server.report.disk_wait_ms()) > cluster.clock.overdue();
+  };
+  if (!cluster.Responsive(primary) || disk_waits(primary) ||
+      disk_waits(cluster.servers[follower.server()]))
+    return std::nullopt;
+  Duration lasted{};
+  if (Contains(report.lagging(), follower)) {
+    lasted = std::min(Millis(report.commit_wait_ms()),
+                      cluster.clock.Since(cluster.shards[report.shard()].changed));
+  }
+  for (const pb::CatchUp& joiner : report.catch_up()) {
+    if (joiner.member() == follower && joiner.phase() != pb::CatchUp::CONNECTING)
+      lasted = Millis(joiner.idle_ms());
+  }
+  return Stall{Stall::kFollowing, std::min(lasted, cluster.clock.Since(primary.steady_since))};
+}
+
+// The longest of its stalls.
+std::optional<Stall> ServerStall(const Cluster& cluster, ServerId id) {
+  const ServerView& server = cluster.servers[id];
+  if (!server.heard) return std::nullopt;
+  Stall longest{Stall::kSync, Millis(server.report.disk_wait_ms())};
+  const auto consider = [&](std::optional<Stall> stall) {
+    if (stall && stall->lasted > longest.lasted) longest = *stall;
+  };
+  for (const ShardId shard : cluster.map.ShardsOf(id)) {
+    const pb::CopyReport* report = cluster.ReportInEpoch(shard);
+    if (report == nullptr) continue;
+    const ServerId primary = cluster.config(shard).primary().server();
+    if (primary == id) consider(ExportStall(cluster, shard));
+    if (primary != id) consider(FollowerStall(cluster, *report, cluster.Newest(id)));
+  }
+  return longest;
+}
+
+}  // namespace
+
+Duration CrowdingAllowance(const MachineView& machine) {
+  if (machine.load() <= machine.cores()) return {};
+  return std::min(kCrowdingPerProcess * (machine.load() - machine.cores()) / machine.cores(),
+                  kMostCrowding);
+}
+
+std::optional<Stall> StallOf(const Cluster& cluster, Slot slot) {
+  if (!MayLaunch(cluster.attempt(slot))) return std::nullopt;
+  return slot.is_server() ? ServerStall(cluster, slot.id) : WorkerStall(cluster, slot.id);
+}
+
+Progress::Progress(const Cluster& cluster) : cluster_(cluster), watches_(cluster.slots.size()) {
+  Learn(Stall::kSync, {});
+  if (cluster.job.model() != pb::JobSpec::CUSTOM) Learn(Stall::kStarting, {});
+  peers_[Stall::kComparing].usual.emplace(kNeverForgetting).Observe({}, kUsualComparison);
+}
+
+size_t Progress::IndexOf(Slot slot) const {
+  return slot.id + (slot.is_server() ? 0 : cluster_.servers.size());
+}
+
+void Progress::Learn(Stall::Activity activity, Duration lasted) {
+  // Their length depends on the size of a shard, and one that is empty says nothing of the others.
+  if (activity == Stall::kFollowing || activity == Stall::kExport) return;
+  std::optional<RecentMaximum>& usual = peers_[activity].usual;
+  if (!usual) usual.emplace(activity == Stall::kStarting ? kNeverForgetting : kForgetting);
+  usual->Observe(cluster_.clock.now(), lasted);
+}
+
+void Progress::Follow(Slot slot) {
+  const pb::AttemptState& attempt = cluster_.attempt(slot);
+  const ProcessView& view = cluster_.view(slot);
+  Watch now{attempt.number(), StallOf(cluster_, slot), {}, attempt.stalled_ms() > 0};
+  if (now.stall) {
+    const Contact& witness =
+        view.heard ? static_cast<const Contact&>(view) : *cluster_.MachineOf(slot);
+    now.witnessed = std::min(now.stall->lasted, witness.last_heard - witness.steady_since);
+  }
+  const Watch before = std::exchange(watches_[IndexOf(slot)], now);
+  if (before.on_trial && !now.on_trial) cured_at_[slot.role] = cluster_.clock.now();
+  if (!before.stall || before.attempt != now.attempt || !view.heard) return;
+  const Stall::Activity activity = before.stall->activity;
+  if (now.stall && now.stall->activity == activity && now.stall->lasted >= before.stall->lasted)
+    return;
+  // Only a start that this master ordered was timed from its beginning.
+  if (activity == Stall::kStarting && view.launched_on == 0) return;
+  // It went on for some time after the last report of it.
+  Learn(activity,
+        before.witnessed + std::min(before.witnessed, Millis(cluster_.job.report_interval_ms())));
+}
+
+void Progress::Survey() {
+  at_work_ = {};
+  for (Peers& peers : peers_) peers = {peers.usual, 0, {}};
+  for (const Slot slot : cluster_.slots) {
+    Follow(slot);
+    const Watch& watch = watches_[IndexOf(slot)];
+    if (!watch.stall) continue;
+    ++at_work_[slot.role];
+    if (!slot.is_server() && cluster_.task(slot.id).steps() > 0) Learn(Stall::kStep, {});
+    if (watch.stall->lasted < kStallLimit / 2) continue;
+    Peers& peers = peers_[watch.stall->activity];
+    ++peers.stalled;
+    if (!peers.probe) peers.probe = slot;
+  }
+  // An attempt on trial stays the probe, or an outage would have them all replaced in turn.
+  for (const Slot slot : cluster_.slots) {
+    if (!watches_[IndexOf(slot)].on_trial) continue;
+    for (Peers& peers : peers_) {
+      if (peers.probe && peers.probe->role == slot.role) peers.probe = slot;
+    }
+  }
+}
+
+// Nearly all are stalled alike, as in an outage of the input's storage, and no replacement has yet
+// been seen to help.
+bool Progress::SharesCause(Slot slot, const Stall& stall) const {
+  const uint32_t stalled = peers_[stall.activity].stalled;
+  const std::optional<Moment>& cured = cured_at_[slot.role];
+  const bool curable = cured && cluster_.clock.Since(*cured) >= kStallLimit / 2 &&
+                       cluster_.clock.Since(*cured) + kStallLimit < stall.lasted;
+  const Slot probe = peers_[stall.activity].probe.value_or(slot);
+  const Watch& tried = watches_[IndexOf(probe)];
+  const bool restarting =
+      tried.on_trial && (!tried.stall || tried.stall->activity != stall.activity ||
+                         tried.stall->lasted < kStallLimit / 2);
+  return stalled >= 2 && 3 * (stalled + (restarting ? 1 : 0)) > 2 * at_work_[slot.role] && !curable;
+}
+
+std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
+  const Watch& watch = watches_[IndexOf(slot)];
+  if (watch.witnessed < kStallLimit) return std::nullopt;
+  const Stall::Activity activity = watch.stall->activity;
+  const Peers& peers = peers_[activity];
+  const bool common = SharesCause(slot, *watch.stall);
+  // A server's successor can show nothing while its peers are hung, so servers have no probe.
+  if (common && !slot.is_server() && peers.probe != slot) return std::nullopt;
+
+  const ListeningClock& clock = cluster_.clock;
+  const Duration usual = peers.usual ? peers.usual->At(clock.now()) : Duration{};
+  const bool proven = peers.usual && awaited && !common;
+  const Duration limit =
+      std::max({proven ? kStallLimit : kUnprovenStallLimit, kTimesUsual * usual,
+                kTimesPredecessor * Millis(cluster_.attempt(slot).stalled_ms())}) +
+      2 * clock.lateness() + CrowdingAllowance(*cluster_.MachineOf(slot));
+  if (watch.witnessed < limit) return std::nullopt;
+  return Verdict{
+      .cause = activity == Stall::kSync ? pb::Replacement::DISK_FAILED : pb::Replacement::HUNG,
+      .detail =
+          absl::StrFormat("%s after %.1f s", kDescriptions[activity], Seconds(watch.witnessed)),
+      .stalled = watch.witnessed};
+}
+
+}  // namespace nightjar

@@ -1,0 +1,59 @@
+// Finds processes that still report, and get nowhere.
+//
+// One rule covers every activity. A process is stalled while it spends time on one piece of work
+// without waiting for anyone else. It is hung once that has lasted twice as long as such work has
+// lately taken anywhere in the job, and four times as long as its predecessor was given.
+#pragma once
+
+#include "master/state/cluster.h"
+
+namespace nightjar {
+
+// Extra patience for a process that must share its machine's cores.
+Duration CrowdingAllowance(const MachineView& machine);
+
+struct Stall {
+  enum Activity { kStarting, kStep, kScoring, kComparing, kSync, kFollowing, kExport, kActivities };
+  Activity activity;
+  Duration lasted;
+};
+
+// What this attempt is doing by itself, and for how long it has been at it.
+std::optional<Stall> StallOf(const Cluster& cluster, Slot slot);
+
+class Progress {
+ public:
+  explicit Progress(const Cluster& cluster);
+
+  // Learns from work that has finished, for the calls that follow.
+  void Survey();
+  // `awaited`: the rest of the job is waiting for this attempt, or soon will be.
+  std::optional<Verdict> Judge(Slot slot, bool awaited) const;
+
+ private:
+  struct Watch {
+    AttemptNumber attempt = 0;
+    std::optional<Stall> stall;
+    Duration witnessed{};   // The part of it in which the process reported on time.
+    bool on_trial = false;  // Its predecessor was found hung, and it has made no progress yet.
+  };
+  // All attempts that are at one activity.
+  struct Peers {
+    std::optional<RecentMaximum> usual;  // Nothing, until one has been seen to finish.
+    uint32_t stalled = 0;
+    std::optional<Slot> probe;  // The one to try replacing, should they all be stalled.
+  };
+
+  size_t IndexOf(Slot slot) const;
+  void Learn(Stall::Activity activity, Duration lasted);
+  void Follow(Slot slot);
+  bool SharesCause(Slot slot, const Stall& stall) const;
+
+  const Cluster& cluster_;
+  std::vector<Watch> watches_;  // In the order of Cluster::slots.
+  std::array<Peers, Stall::kActivities> peers_;
+  std::array<uint32_t, 2> at_work_{};              // By role.
+  std::array<std::optional<Moment>, 2> cured_at_;  // When replacing a hung attempt last helped.
+};
+
+}  // namespace nightjar

@@ -1,0 +1,258 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "master/fake_cluster.h"
+
+namespace nightjar {
+namespace {
+
+using testing::HasSubstr;
+
+// A job in which attempts can be made to spend time on one step, or on one write.
+class StallingCluster : public RunningCluster {
+ public:
+  explicit StallingCluster(FakeShape shape = {}) : RunningCluster(shape) {
+    edit = [this](pb::Control& message) {
+      if (message.has_worker_report()) EditWorker(*message.mutable_worker_report());
+      if (message.has_server_report()) EditServer(*message.mutable_server_report());
+    };
+  }
+
+  // The next step of the task takes this long, in whichever attempt tries it.
+  void LongStep(TaskIndex task, Duration length) { steps_[task] = {length, tasks[task].steps}; }
+  // Only in this attempt.
+  void Hang(TaskIndex task) { steps_[task] = {1h, tasks[task].steps, true}; }
+  void HangDisk(ServerId server) { disks_[server] = {Server(server).attempt(), now}; }
+  bool AllStepsDone() const { return steps_.empty(); }
+  Duration TimeToReplace(uint32_t total) {
+    return RunUntil([&] { return Replaced() >= total; });
+  }
+
+ private:
+  struct Step {
+    Duration length;
+    uint64_t number;
+    bool once = false;
+    AttemptNumber attempt = 0;
+    Time began{};
+  };
+
+  void EditWorker(pb::WorkerReport& report) {
+    const auto found = steps_.find(report.task());
+    if (found == steps_.end()) return;
+    Step& step = found->second;
+    if (step.attempt != report.attempt()) {
+      if (step.once && step.attempt != 0) step.length = 0s;
+      step.attempt = report.attempt();
+      step.began = now;
+    }
+    if (now - step.began >= step.length) return void(steps_.erase(found));
+    report.set_saved_steps(step.number);
+    report.set_unaided_ms(ToMilliseconds(now - step.began));
+  }
+
+  void EditServer(pb::ServerReport& report) {
+    for (const auto& [task, step] : steps_) {
+      pb::Silence& silence = *report.add_silent_tasks();
+      silence.set_id(task);
+      silence.set_attempt(step.attempt);
+      silence.set_ms(ToMilliseconds(now - step.began));
+    }
+    const auto disk = disks_.find(report.member().server());
+    if (disk != disks_.end() && disk->second.first == report.member().attempt()) {
+      report.set_disk_wait_ms(ToMilliseconds(now - disk->second.second));
+    }
+  }
+
+  std::map<TaskIndex, Step> steps_;
+  std::map<ServerId, std::pair<AttemptNumber, Time>> disks_;
+};
+
+TEST(Progress, EachHangOfATaskCostsTheSame) {
+  StallingCluster cluster;
+  for (uint32_t round = 1; round <= 3; ++round) {
+    cluster.Hang(1);
+    EXPECT_LT(cluster.TimeToReplace(round), 7s);
+    cluster.Run(3s);
+  }
+  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 3);
+}
+
+TEST(Progress, LongStepsGetThroughAndAreThenExpectedOfAnyTask) {
+  StallingCluster cluster;
+  for (const TaskIndex task : {1, 1, 2}) {
+    cluster.LongStep(task, 60s);
+    EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }, 100s), 100s);
+    cluster.Run(30s);
+  }
+  EXPECT_EQ(cluster.Replaced(), 2);
+}
+
+TEST(Progress, ANewMasterStillGivesASuccessorMoreTime) {
+  StallingCluster cluster;
+  cluster.LongStep(1, 15s);
+  cluster.TimeToReplace(1);
+  cluster.StartMaster();
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }), 17s);
+  EXPECT_EQ(cluster.Replaced(), 1);
+}
+
+TEST(Progress, WhenAllStallAlikeOnlyOneIsTried) {
+  StallingCluster cluster({.workers = 8, .machines = 20});
+  for (TaskIndex task = 0; task < 8; ++task) cluster.LongStep(task, 1h);
+  cluster.Run(19s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+  cluster.Run(200s);
+  EXPECT_EQ(cluster.Replaced(), 2);
+  EXPECT_EQ(cluster.Running(kWorker, 0), 3);
+}
+
+TEST(Progress, WhenThatHelpsTheOthersFollowWithinThePromise) {
+  StallingCluster cluster({.workers = 30, .machines = 70});
+  for (TaskIndex task = 0; task < 30; ++task) cluster.Hang(task);
+  EXPECT_LT(cluster.TimeToReplace(30), 27s);
+}
+
+TEST(Progress, TwoHungDisksGoTogether) {
+  StallingCluster cluster;
+  cluster.HangDisk(0);
+  cluster.HangDisk(1);
+  EXPECT_LT(cluster.TimeToReplace(2), 6s);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).in_sync_size() == 3; }), 3s);
+  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::DISK_FAILED), 2);
+}
+
+TEST(Progress, AJoinerThatGetsNowhereIsNamedAndThenReplaced) {
+  RunningCluster cluster;
+  cluster.joiners_catch_up = false;
+  cluster.edit = [&, began = cluster.now](pb::Control& message) {
+    if (!message.has_server_report()) return;
+    for (pb::CopyReport& copy : *message.mutable_server_report()->mutable_copies()) {
+      for (const pb::Member& member : cluster.Config(copy.shard()).joining()) {
+        pb::CatchUp& joiner = *copy.add_catch_up();
+        *joiner.mutable_member() = member;
+        joiner.set_phase(pb::CatchUp::SNAPSHOT);
+        joiner.set_bytes_left(39'999'999);
+        joiner.set_idle_ms(member.attempt() == 2 ? ToMilliseconds(cluster.now - began) : 0);
+      }
+    }
+  };
+  cluster.Exit(cluster.Server(1), SIGKILL);
+  cluster.Run(15s);
+  EXPECT_THAT(cluster.Status().short_shards(0),
+              testing::MatchesRegex("shard 0 has 2 of 3 copies: server 1 on .* 39 MiB to go"));
+  cluster.Run(60s);
+  EXPECT_EQ(cluster.Running(kServer, 1), 3);
+}
+
+// Workers wait for the servers, and commits wait for whichever servers `slow` picks.
+class LaggingCluster : public RunningCluster {
+ public:
+  explicit LaggingCluster(FakeShape shape = {}) : RunningCluster(shape) {
+    edit = [this](pb::Control& message) {
+      if (message.has_worker_report()) EditWorker(*message.mutable_worker_report());
+      if (!message.has_server_report()) return;
+      for (pb::CopyReport& copy : *message.mutable_server_report()->mutable_copies()) {
+        if (copy.state() == pb::CopyReport::PRIMARY) EditPrimary(copy);
+      }
+    };
+  }
+
+  void SlowMachineOf(ServerId server) {
+    slow = [machine = Server(server).machine](const Process& each) {
+      return each.machine == machine;
+    };
+  }
+
+  std::function<bool(const Process&)> slow = [](const Process&) { return false; };
+  double waiting_share = 0.8;
+  bool slow_replies = false;
+
+ private:
+  struct Counter {
+    std::optional<Time> at;
+    Duration total{};
+    Duration Grow(Time now, double share) {
+      return total += std::chrono::duration_cast<Duration>(
+                 (now - std::exchange(at, now).value_or(now)) * share);
+    }
+  };
+
+  bool IsSlow(ServerId server) { return Running(kServer, server) != 0 && slow(Server(server)); }
+
+  void EditWorker(pb::WorkerReport& report) {
+    report.set_waited_ms(ToMilliseconds(waited_[report.task()].Grow(now, waiting_share)));
+    for (ShardId shard = 0; shard < setup.job.servers(); ++shard) {
+      const bool late = slow_replies && IsSlow(Config(shard).primary().server());
+      report.add_sole_wait_ms(
+          ToMilliseconds(replies_[{report.task(), shard}].Grow(now, late ? 0.6 : 0.02)));
+    }
+  }
+
+  void EditPrimary(pb::CopyReport& copy) {
+    for (const ServerId server : ShardMap(setup.job).ServersOf(copy.shard())) {
+      copy.add_waited_us(commits_[{copy.shard(), server}].Grow(now, IsSlow(server) ? 0.6 : 0.05) /
+                         1us);
+    }
+  }
+
+  std::map<TaskIndex, Counter> waited_;
+  std::map<std::pair<TaskIndex, ShardId>, Counter> replies_;
+  std::map<std::pair<ShardId, ServerId>, Counter> commits_;
+};
+
+TEST(Pace, AServerOnASlowMachineIsNamedAndMovedOnce) {
+  LaggingCluster cluster;
+  cluster.Run(10s);
+  const std::string host = cluster.machines[cluster.Server(2).machine].report.host();
+  cluster.SlowMachineOf(2);
+  cluster.Run(5s);
+  EXPECT_EQ(cluster.Status().pace_setter().host(), host);
+  cluster.Run(7s);
+  EXPECT_EQ(cluster.Running(kServer, 2), 2);
+  cluster.Run(600s);
+  EXPECT_EQ(cluster.Replaced(), 1);
+  EXPECT_FALSE(cluster.Status().has_pace_setter());
+}
+
+TEST(Pace, NobodyMovesIfAllAreSlowOrNobodyWaitsOrItPasses) {
+  LaggingCluster cluster;
+  cluster.slow = [](const auto&) { return true; };
+  cluster.Run(60s);
+  cluster.slow = [](const auto&) { return false; };
+  for (int round = 0; round < 10; ++round) {
+    cluster.Run(10s);
+    cluster.SlowMachineOf(1);
+    cluster.Run(4s);
+    cluster.slow = [](const auto&) { return false; };
+  }
+  cluster.waiting_share = 0.1;
+  cluster.Run(10s);
+  cluster.SlowMachineOf(1);
+  cluster.Run(60s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+}
+
+TEST(Pace, MovesThatDoNotHelpBecomeRare) {
+  LaggingCluster cluster({.machines = 30});
+  cluster.slow = [](const FakeCluster::Process& server) { return server.id() == 2; };
+  cluster.Run(1200s);
+  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::SLOW), 4);
+}
+
+TEST(Pace, WithoutASpareASlowPrimaryHandsOverItsLead) {
+  LaggingCluster cluster({.machines = 8});
+  cluster.slow_replies = true;
+  cluster.SlowMachineOf(2);
+  cluster.Run(15s);
+  EXPECT_EQ(cluster.Config(2).primary().server(), 3);
+  const uint64_t epoch = cluster.Config(2).epoch();
+  cluster.Run(200s);
+  EXPECT_EQ(cluster.Config(2).epoch(), epoch);
+  EXPECT_EQ(cluster.Replaced(), 0);
+  EXPECT_THAT(cluster.Status().pace_setter().detail(), HasSubstr("commits wait for it alone"));
+}
+
+}  // namespace
+}  // namespace nightjar

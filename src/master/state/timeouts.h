@@ -1,0 +1,58 @@
+// How long the master waits before it gives up on something, all derived from one promise.
+// docs/liveness.md explains the rule that uses them.
+#pragma once
+
+#include "base/time.h"
+
+namespace nightjar {
+
+// Once failures stop, every task advances within this time.
+constexpr Duration kPromise = 30s;
+// One fault may stall the job for this long, from its start to the successor's first step. So two
+// verdicts in a row, and an election before them, still keep the promise.
+constexpr Duration kOneFault = kPromise / 3;
+
+// A process that reports, and gets nowhere.
+
+// Where its peers, or its own past, show that it should have finished. The other half of the
+// fault's time is for a late report, the fence and the launch.
+constexpr Duration kStallLimit = kOneFault / 2;
+// Where nothing shows that, or nobody is waiting for it yet.
+constexpr Duration kUnprovenStallLimit = kPromise - kOneFault;
+// A process that stays slower than its peers for this long is moved.
+constexpr Duration kSlowLimit = kOneFault * 3 / 5;
+
+// A process that does not report. The less the evidence, the longer the wait.
+
+// Its agent sees it stopped, or both have hung up.
+constexpr Duration kWitnessedLimit = kOneFault / 20;
+// The rest are added to the listening clock's patience.
+constexpr Duration kUncorroborated =
+    kOneFault / 4;                                // Its agent is silent too; no server misses it.
+constexpr Duration kRunning = kOneFault * 2 / 5;  // Its agent sees it run. Twice, if not missed.
+constexpr Duration kStartUp = kOneFault;          // It has never reported.
+constexpr Duration kMassSilence =
+    kPromise * 2 / 5;  // Most machines are silent: the fault may be ours.
+// The first packets between two machines can take seconds.
+constexpr Duration kNewLink = kOneFault * 3 / 5;
+constexpr Duration kFirstContact = kNewLink / 4;  // With a new master.
+constexpr Duration kFirstContactPerMachine = 10ms;
+
+// What a busy cluster adds to any of the above.
+
+constexpr Duration kMostLateness = kPromise / 10;  // Of reports. It counts twice.
+constexpr Duration kMostCrowding = kPromise * 2 / 5;
+constexpr Duration kCrowdingPerProcess = kMostCrowding / 30;  // For each extra process per core.
+
+// A shard that is down to its last replicas.
+
+constexpr Duration kLastReplicaLimit = kOneFault;         // Until a silent one is given up.
+constexpr Duration kAbsentDiskGrace = kOneFault * 4 / 5;  // Until two disks do without the third.
+constexpr Duration kGoneForGood = 10 * kPromise;          // Until the job fails.
+
+// How long new attempts avoid a machine.
+
+constexpr Duration kTroubleLasts = 2 * kPromise;  // It lost its disk or its peers.
+constexpr Duration kSlownessLasts = 10 * kPromise;
+
+}  // namespace nightjar

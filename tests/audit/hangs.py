@@ -1,0 +1,161 @@
+"""Scenarios in which something hangs instead of dying. scenarios.py runs them."""
+
+import sys
+import textwrap
+import time
+from functools import partial
+from pathlib import Path
+
+from rig import Shape, audited  # isort: skip
+from audit import CountedInput
+from harness import BUILD, Job, Lab, Status, wait_until
+
+LONGEST_STALL = 10
+PROMISE = 30
+STEPS = 30
+
+WORKER = """
+import os, pathlib, time
+import nightjar
+
+def first_to(name):
+    try:
+        pathlib.Path(__file__).with_name(name).mkdir()
+        return True
+    except FileExistsError:
+        return False
+
+{before_joining}
+task = nightjar.join()
+counter = task.route(0, [0])
+while task.step < {steps}:
+    task.pull([counter]).wait()
+{in_each_step}
+    task.push(counter, [1])
+    task.commit()
+task.finish()
+"""
+
+
+def use_bad_disk(lab: Lab) -> None:
+    lab.env |= {"LD_PRELOAD": str(BUILD / "libbad_disk.so"), "NIGHTJAR_BAD_DISK": str(lab.folder)}
+
+
+def hang(lab: Lab, call: str, pids: list[int]) -> None:
+    """Returns once one call hangs in each process."""
+    requests = [lab.folder / f"hang-{call}.{pid}" for pid in pids]
+    for request in requests:
+        request.touch()
+    wait_until(lambda: not any(map(Path.exists, requests)), "the calls to hang")
+
+
+def watch(job: Job, until=lambda status: False) -> tuple[float, Status]:
+    """The longest time in which no task saved a step, and the last status."""
+    longest, moved, steps, last = 0.0, time.monotonic(), 0, {}
+    while job.process.running():
+        if status := job.status():
+            last = status
+            if (total := sum(task["steps"] for task in status["tasks"])) > steps:
+                moved, steps = time.monotonic(), total
+            longest = max(longest, time.monotonic() - moved)
+            assert longest < PROMISE, f"it stands still: {status['explanation']}"
+            if until(status):
+                break
+        time.sleep(0.1)
+    print(f"longest stall {longest:.1f} s; replaced {last['timeline']}", flush=True)
+    return longest, last
+
+
+def causes(status: Status) -> list[str]:
+    return [entry["cause"] for entry in status["timeline"]]
+
+
+def hung_read(lab: Lab, full: bool) -> None:
+    """One read of an input file never returns in a built-in trainer."""
+    use_bad_disk(lab)
+    logs = CountedInput(lab.folder / "input", rows=45_000, files=60)
+    job = lab.train(**logs.slow_options(step_rows=20))
+    hang(lab, "pread", [job.wait_for_progress()["tasks"][1]["pid"]])
+    stall, status = watch(job)
+    logs.check(job)
+    assert stall < LONGEST_STALL and causes(status) == ["hung"]
+
+
+def run_worker(
+    lab: Lab, before_joining: str = "", in_each_step: str = "", workers: int = 3
+) -> tuple[float, Status]:
+    """Runs a custom worker with these lines in it, and checks that every step counted once."""
+    source = WORKER.format(
+        before_joining=before_joining,
+        in_each_step=textwrap.indent(in_each_step, "    "),
+        steps=STEPS,
+    )
+    (lab.folder / "worker.py").write_text(source)
+    (lab.folder / "job.toml").write_text('[[matrix]]\nname = "steps"\nsize = 1\nrule = "count"\n')
+    lab.env["PYTHONPATH"] = str(BUILD / "python")
+    program = ["--", sys.executable, "worker.py"]
+    job = lab.train("job.toml", *program, command="run", workers=workers, servers=3, staleness=1)
+    stall, status = watch(job)
+    job.finish()
+    assert int(lab.dump()[0][2]) == workers * STEPS
+    return stall, status
+
+
+def worker_sleeps(lab: Lab, full: bool) -> None:
+    """A custom worker goes to sleep for good in its own code."""
+    lines = "if task.step == 10 and first_to('sleep'): time.sleep(3600)"
+    stall, status = run_worker(lab, in_each_step=lines)
+    assert stall < LONGEST_STALL and causes(status) == ["hung"]
+
+
+def worker_never_joins(lab: Lab, full: bool) -> None:
+    """One custom worker hangs before it joins."""
+    stall, status = run_worker(lab, before_joining="if first_to('sleep'): time.sleep(3600)")
+    assert stall < LONGEST_STALL and causes(status) == ["hung"]
+
+
+def long_steps(lab: Lab, full: bool) -> None:
+    """Some steps of one task honestly take longer than a hang may. It is suspected only once."""
+    lines = "if task.id == 1 and task.step in (10, 15, 20): time.sleep(9)"
+    _, status = run_worker(lab, in_each_step=lines)
+    assert status["attempts_replaced"] <= 1
+
+
+def long_steps_everywhere(lab: Lab, full: bool) -> None:
+    """Every task takes long to start, and over the same steps. Nobody is replaced."""
+    lines = "if task.step in (10, 20): time.sleep(9)"
+    _, status = run_worker(lab, "time.sleep(9)", lines, workers=4)
+    assert status["attempts_replaced"] == 0
+
+
+def hung_syncs(count: int, lab: Lab, full: bool, call: str = "sync") -> None:
+    """One sync never returns, or none ever does, on so many of four servers at once."""
+    use_bad_disk(lab)
+    with audited(lab, Shape(machines=["master"] + ["server"] * 6 + ["worker"])) as rig:
+        victims = rig.poller.latest["servers"][:count]
+        hang(lab, call, [server["pid"] for server in victims])
+
+        def repaired(status: Status) -> bool:
+            gone = all(status["servers"][old["id"]]["attempt"] > old["attempt"] for old in victims)
+            return gone and status["degraded_shards"] == 0
+
+        with rig.calm():
+            stall, status = watch(rig.job, repaired)
+            rig.recover()
+        rig.finish()
+        # When every disk hangs, no peer shows that the wait is unusual, so only the promise holds.
+        if count < 4:
+            assert stall < LONGEST_STALL and causes(status) == ["disk_failed"] * count
+
+
+HANGS = {
+    "hung-read": hung_read,
+    "worker-sleeps": worker_sleeps,
+    "worker-never-joins": worker_never_joins,
+    "long-steps": long_steps,
+    "long-steps-everywhere": long_steps_everywhere,
+    "hung-sync": partial(hung_syncs, 1),
+    "two-hung-syncs": partial(hung_syncs, 2),
+    "two-hung-disks": partial(hung_syncs, 2, call="syncs"),
+    "every-disk-hangs": partial(hung_syncs, 4),
+}
