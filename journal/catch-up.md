@@ -69,6 +69,45 @@ Calm rates with 800 workers, alternately: 1.21 and 1.34 million rows a second, a
 
 The pause at the hand-back of the lead is inside the totals above, and was not measured apart.
 
+## A joiner that is slower than the log
+
+All of the above made catch-up faster, and none of it made catch-up finish. A joiner has to take the log at the
+same rate as any backup, and its backlog too. When that rate is what bounds the job, nothing is left for the backlog.
+An outside audit saw 30 snapshots in 100 s: the log was kept through only one later snapshot, so each try was in vain.
+
+**Decision.** The log may grow by an allowance, and then by half of what the joiner writes (`catch_up_pace.h`). The rule
+counts bytes, so it need not know whether the link, the disk or the processor is slow. A quick joiner never uses up the
+allowance. The log is kept for as long as the joiner makes progress, and the same rule bounds how much that is.
+
+The primary enforces it by not reading from workers. Holding commits back would have looked like a hung disk to the master.
+
+`tests/audit/overload.py`, seconds until all replicas are in sync. Single runs on a shared 32-core host at a load of 15 to 50:
+
+| Scenario | Before | Resume all workers at once (4369572) | Resume them in turn |
+| --- | --- | --- | --- |
+| `saturated-joiner-count` | Not when stopped after about 30 s; a snapshot was sent again | | 6.2 |
+| `saturated-joiner-mf` | Not when stopped after about 30 s | | 5.2 |
+| `slow-joiner-count` | A healthy server was replaced | Backlog rose from 35 to 59 MB in 27 s; in another run the joiner was replaced | 37.5 |
+| `slow-joiner-mf` | The joiner and a healthy server were replaced | Two workers were replaced after 120 s | 40 to 49 |
+
+*Before* is 8a0b82e for the first two and 692b20d for the others. With its files intact, the killed server of the first
+two came back in 1 to 3 s at 8a0b82e too, so the scenario removes them.
+
+What we got wrong on the way:
+
+- **Letting every worker in every 5 s**, to keep the job moving. Eight steps of 2.2 MB in 5 s was all that the joiner could take. Workers now
+  take turns as the headroom allows, and the guarantee is one step each in 15 s. A joiner too slow even for that does not
+  gain: progress within 30 s comes first, and such a machine should be replaced.
+- **Calling a joiner near once everything was sent.** Up to 16 MiB was still on the link, and commits then waited seconds for it. Judging
+  by how recently it was sent failed too, since a burst is always recent. Near now means that what is left is no more than it wrote
+  in the last quarter of a second, or 256 KiB.
+- **Measuring a commit's wait from when its entry was sealed.** On a slow link a moving queue was 15 s long, and the master took that for a hung
+  disk. The wait now counts from the last commit.
+- **Hearing a peer only by whole frames.** A frame of a few megabytes on a shared slow link was seconds of silence. Part of a frame now counts.
+
+Feeding from a backup is still not built. On the slow link the joiner's own link is the limit, and another source cannot widen it.
+It could shorten the 5 to 6 s of the saturated cases, by relieving the primary that leads two shards. That was not measured.
+
 ## Repeated work
 
 A primary no longer checks its own entries again when it applies them, and rebuilding a ledger no longer unpacks sums.

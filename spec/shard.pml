@@ -6,6 +6,9 @@
  * is also a paused or partitioned one. With RECOVERY, the lost disk loses only its last entry, and the
  * master, which then never restarts, may give up every replica and start again from their disks.
  *
+ * Pacing and back-pressure only delay actions, so they are not modelled. Commits may start to wait
+ * for a joiner at any moment, which covers every rule for when it is near enough.
+ *
  * Defining one of these breaks the rule that it names, and the check must then fail:
  *   NO_FENCE  NO_DUPLICATE_CHECK  LAUNCH_BEFORE_FENCE  REUSE_ATTEMPT  ANNOUNCE_BEFORE_SAVE
  *   FOLLOW_OLD_TERM  COMMIT_ALONE  IGNORE_JOINERS  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL

@@ -18,13 +18,14 @@ class LogFiles {
                                       const std::function<absl::Status(SharedBytes)>& visit);
   // The last committed entry that any recovery of these files has found to be lost, or 0.
   LogIndex lost_through() const { return lost_through_; }
-  // Returns once they are synced.
+  // Returns once the entries are synced to the disk.
   absl::Status Append(std::span<const SharedBytes> entries);
   // Removes the entries after `index`.
   absl::Status KeepThrough(LogIndex index);
   // Removes the segments that hold nothing later than `index`, except the newest.
   absl::Status DropThrough(LogIndex index);
-  // Entries from `from` on, until they pass `max_bytes` or the log ends. NotFound if dropped.
+  // Reads entries, starting at index `from`, until they exceed `max_bytes` or the log ends.
+  // Returns NotFound if that part of the log has been dropped.
   absl::StatusOr<std::vector<SharedBytes>> Read(LogIndex from, size_t max_bytes);
 
  private:

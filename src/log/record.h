@@ -14,7 +14,7 @@ namespace nightjar {
 
 constexpr size_t kRecordHeaderBytes = 16;
 
-// Leaves room for the header; append the payload, then seal.
+// Returns a record with room for its header. Append the payload to it, then call SealRecord.
 Bytes StartRecord();
 Bytes SealRecord(Bytes record);
 Bytes MakeRecord(ByteView payload);
@@ -43,7 +43,7 @@ class RecordReader {
   explicit RecordReader(std::unique_ptr<ReadFile> file, uint64_t offset = 0)
       : file_(std::move(file)), offset_(offset) {}
 
-  // The next whole record, nothing at a clean end, or DataLoss.
+  // Returns the next record, or nothing at the end of the file. Damage gives DataLoss.
   absl::StatusOr<std::optional<Bytes>> Next();
   // Where the next record starts.
   uint64_t offset() const { return offset_; }

@@ -8,7 +8,7 @@ namespace nightjar {
 class SnapshotReader {
  public:
   explicit SnapshotReader(RecordReader records) : records_(std::move(records)) {}
-  // The next record; nothing after the last; DataLoss if the file is damaged or cut short.
+  // Returns the next record, or nothing after the last. A damaged or short file gives DataLoss.
   absl::StatusOr<std::optional<Bytes>> Next();
 
  private:

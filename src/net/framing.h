@@ -15,7 +15,7 @@ namespace nightjar {
 // idle connection holds no buffer.
 class FrameReader {
  public:
-  // Returns false to stop.
+  // Receives each whole frame. It returns false if no more should be delivered.
   using Deliver = absl::FunctionRef<bool(FrameType, ByteView)>;
 
   // The next bytes of the stream belong here, and those after them in the caller's scratch space.

@@ -64,7 +64,7 @@ class MasterLink {
   uint64_t split_count_ = UINT64_MAX;  // Unknown until the master grants the last split.
 
   std::vector<pb::EvalOrder> eval_orders_;
-  std::map<uint32_t, pb::EvalResult> eval_results_;  // For a master that asks again.
+  std::map<uint32_t, pb::EvalResult> eval_results_;  // Kept in case a new master asks again.
   std::vector<uint32_t> results_to_send_;
   std::optional<uint32_t> last_result_;
 };

@@ -14,7 +14,7 @@ struct ReadPart {
 };
 
 // Goes only to shards that hold some of its keys. A part with no keys goes to the `home` shard, so
-// that it waits at the bound like any other.
+// that the staleness bound holds it back like any other.
 class Read {
  public:
   // `job` must outlive the read.
@@ -33,7 +33,7 @@ class Read {
 
   const std::vector<ReadPart>& parts() const { return parts_; }
   size_t bytes() const { return bytes_; }  // Of all its requests and replies.
-  // Each is the greatest value in any reply's header.
+  // These come from the replies' headers. Each is the greatest value that any shard sent.
   uint32_t parked_reads() const { return parked_reads_; }
   uint64_t parked_micros() const { return parked_micros_; }
   uint64_t job_rows() const { return job_rows_; }

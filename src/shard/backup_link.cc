@@ -154,7 +154,7 @@ void BackupLink::OnHistory(const pb::TermHistory& history) {
                      (storage_.state().snapshot_index > 0 || storage_.snapshot_underway());
   if (common < storage_.dropped_through() || empty) {
     spdlog::info("shard {}: sending a snapshot to server {}", storage_.shard(), backup_.server());
-    // If an earlier snapshot was in vain, the backup may just take that long to load one.
+    // A second snapshot may mean that the log was dropped while the backup loaded the first.
     if (snapshot_sent_ > 0) log_kept_for_ = std::min<Duration>(2 * log_kept_for_, 1h);
     Enter(Phase::kSendingSnapshot);
     sent_ = storage_.state().snapshot_index;
@@ -189,7 +189,7 @@ void BackupLink::Poll() {
 void BackupLink::SendSnapshot() {
   if (reading_ || snapshot_sent_ - snapshot_written_ >= kWindowBytes) return;
   if (!snapshot_) {
-    progressed_at_ = context_.now;  // It is the backup that is kept waiting.
+    progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
     if (storage_.snapshot_underway()) return storage_.RefreshSnapshot();
     sent_ = storage_.state().snapshot_index;
   }
@@ -227,7 +227,7 @@ void BackupLink::SendEntries() {
                      WhileOpen([this, wanted = state.applied()](std::vector<SharedBytes> entries) {
                        if (entries.empty()) return Disconnect();
                        for (const SharedBytes& entry : entries) SendEntry(entry);
-                       // The log grows during each read, so its end at the start counts.
+                       // The log grows during each read, so compare with where it was before.
                        reached_commit_index_ = sent_ >= wanted;
                      }));
   }

@@ -11,7 +11,7 @@ namespace nightjar {
 
 void AddChange(Bytes& entry, const Step& step);
 void AddChange(Bytes& entry, const TaskFence& fence);
-// Empties `sums`.
+// Moves the merger's sums into the entry, and leaves the merger empty.
 void AddChange(Bytes& entry, PushMerger& sums);
 
 // Applies an entry to a ledger, and to weights unless they are null. Returns DataLoss if the entry

@@ -36,7 +36,7 @@ class Ledger {
     pb::LabelTotals labels;
   };
 
-  // A refusal's reason and detail.
+  // Why a step or a Hello must be refused.
   struct Objection {
     pb::Refusal::Reason reason;
     std::string detail;
@@ -82,6 +82,7 @@ class Ledger {
     StepSummary summary;
     std::vector<uint32_t> ticked;
   };
+  // All that the ledger holds about one task.
   struct Line {
     AttemptNumber attempt = 1;
     bool retired = false;

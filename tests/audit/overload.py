@@ -2,20 +2,23 @@
 """Scenarios in which a link or a client cannot keep up. That may cost time, and nothing else."""
 
 import argparse
+import os
+import signal
 import subprocess
 import sys
 import time
 from functools import partial
 
 from rig import Shape, add_folder_option, audited, laboratory  # isort: skip
-from harness import BUILD, NIGHTJAR, Lab, Process, Status, flags
+from harness import BUILD, NIGHTJAR, Job, Lab, Process, Status, flags
 from network import HubEtcd, Network, isolate
 from scenarios import peak_mib
 
 SERVERS = 4
 LINK_MBIT = 200
 ROWS = 200_000
-MODELS = {  # What to generate, and how to train on it. A shard holds 16 to 37 MB.
+# What to generate, and how to train on it. A shard holds 16 to 37 MB.
+MODELS: dict[str, tuple[str, dict[str, object]]] = {
     "count": (f"clicks --rows {ROWS} --tail 0.75", {"format": "criteo", "model": "count"}),
     "mf": (
         f"ratings --rows {ROWS} --users 100000 --items 20000",
@@ -55,10 +58,51 @@ def assert_only_server_1_was_replaced(status: Status) -> None:
     assert status["attempts_replaced"] == 1, status["timeline"]
 
 
-def slow_joiner(model: str, lab: Lab) -> None:
-    """Training fills the servers' links, and a lost server's successor has half such a link."""
+def generate_logs(model: str, lab: Lab) -> dict[str, object]:
+    """Returns the options of a job that trains on them for as long as it is left to."""
     generate, options = MODELS[model]
     lab.run("generate", *generate.split(), "--out", "logs", "--files", 16)
+    endless = {"data": "logs/train", "servers": SERVERS, "epochs": 10_000}
+    return endless | {"snapshot_bytes": 1 << 24} | options
+
+
+def await_successor(job: Job, before: Status, lab: Lab) -> None:
+    """Server 1 has just been killed. Its successor must catch up at the first try."""
+    began = time.monotonic()
+    job.wait_for(lambda now: now["attempts_replaced"] > 0, "the loss")
+
+    def in_sync(now: Status) -> bool:
+        assert_only_server_1_was_replaced(now)
+        time.sleep(0.2)
+        return bool(now["degraded_shards"] == 0 and now["servers"][1]["pid"])
+
+    whole = job.wait_for(in_sync, "the successor to catch up")
+    rows = whole["rows_trained"] - before["rows_trained"]
+    logs = [path.read_text() for path in lab.folder.rglob("server-*.log")]
+    snapshots = sum(log.count("sending a snapshot") for log in logs)
+    seconds = time.monotonic() - began
+    print(f"in sync after {seconds:.1f} s and {snapshots} snapshots; {rows} rows were trained")
+    assert snapshots <= 3  # One for each of its shards.
+    assert job.wait_for_progress(whole)["longest_stall_seconds"] < 30
+
+
+def saturated_joiner(model: str, lab: Lab) -> None:
+    """Sixteen workers keep the servers busy while one of them is replaced, and loses its files."""
+    job = lab.train(workers=16, **generate_logs(model, lab))
+    status = job.wait_for(lambda now: now["rows_trained"] > 2 * ROWS, "full tables")
+    pid = status["servers"][1]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    files = list(lab.folder.glob("state/servers/*/1/shard-*"))
+    assert files
+    for path in files:
+        path.unlink(missing_ok=True)
+    os.kill(pid, signal.SIGKILL)
+    await_successor(job, status, lab)
+
+
+def slow_joiner(model: str, lab: Lab) -> None:
+    """Training fills the servers' links, and a lost server's successor has half such a link."""
+    options = generate_logs(model, lab)
     network = Network(lab, SERVERS + 1)
     store = HubEtcd(lab).url
 
@@ -68,26 +112,14 @@ def slow_joiner(model: str, lab: Lab) -> None:
 
     agents = [start_server_machine(index) for index in range(SERVERS)]
     lab.agent(store, "hub", roles="master,worker", cores=16)
-    shape = {"workers": 8, "servers": SERVERS, "epochs": 10_000, "snapshot_bytes": 1 << 24}
-    job = lab.train(store=store, agents=SERVERS + 1, data="logs/train", **shape, **options)
+    job = lab.train(store=store, agents=SERVERS + 1, workers=8, **options)
     status = job.wait_for(lambda now: now["rows_trained"] > ROWS, "full tables")
     for index in range(SERVERS):
         limit_link(index, LINK_MBIT)
     limit_link(SERVERS, LINK_MBIT / 2)
     start_server_machine(SERVERS)
     agents[network.addresses.index(status["servers"][1]["host"])].kill()
-    began = time.monotonic()
-    job.wait_for(lambda now: now["degraded_shards"] > 0, "the loss")
-
-    def in_sync(now: Status) -> bool:
-        assert_only_server_1_was_replaced(now)
-        time.sleep(0.2)
-        return now["degraded_shards"] == 0
-
-    whole = job.wait_for(in_sync, "the successor to catch up")
-    rows = whole["rows_trained"] - status["rows_trained"]
-    print(f"in sync after {time.monotonic() - began:.1f} s, in which {rows} rows were trained")
-    assert job.wait_for_progress(whole)["longest_stall_seconds"] < 30
+    await_successor(job, status, lab)
 
 
 def one_shard_backs_up(lab: Lab) -> None:
@@ -124,12 +156,14 @@ def paused_readers(lab: Lab) -> None:
 
 
 SCENARIOS = {
+    "saturated-joiner-count": partial(saturated_joiner, "count"),
+    "saturated-joiner-mf": partial(saturated_joiner, "mf"),
     "slow-joiner-count": partial(slow_joiner, "count"),
     "slow-joiner-mf": partial(slow_joiner, "mf"),
     "one-shard-backs-up": one_shard_backs_up,
     "paused-readers": paused_readers,
 }
-NEED_ROOT = set(SCENARIOS) - {"paused-readers"}  # For networks of their own.
+NEED_ROOT = {"slow-joiner-count", "slow-joiner-mf", "one-shard-backs-up"}  # For their networks.
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
