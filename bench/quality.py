@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Compares default training with tuned sequential AdaGrad.
 
-Unknown options go to `train`; without any, it gets 16 workers and 4 servers.
+Unknown options go to `train`; without any, it gets 16 workers and 4 servers, or the
+defaults on the small cases, whose sizes are fixed.
 Each case generates its own data in SCRATCH (263 bytes a click) and removes it.
 """
 
@@ -9,8 +10,11 @@ import argparse
 import json
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
+from typing import Any
 
+from awkward_inputs import churning_night, measurements, unit_rows, wide_table
 from train import output_of
 
 # Options of `nightjar generate`.
@@ -26,6 +30,19 @@ CASES = {
 }
 CLICK_GRID = ["--rates", "0.05,0.07,0.1", "--betas", "5,20"]
 RATING_GRID = ["--rates", "0.12,0.16,0.2", "--betas", "2", "--l2s", "0.002,0.008", "--epochs", "3"]
+LIBSVM = ["--format", "libsvm"]
+CSV = ["--format", "csv", "--label", "click"]
+UNIT_GRID = ["--rates", "0.3,0.6,1.2", "--betas", "0.1,0.5"]
+PLAIN_GRID = ["--rates", "0.01,0.03,0.1", "--betas", "5,20"]
+WIDE_GRID = ["--rates", "0.0005,0.002,0.006,0.02", "--betas", "20,300,10000"]
+# A writer, the format, and the grid.
+SMALL_CASES: dict[str, tuple[partial[None], list[str], list[str]]] = {
+    "unit": (partial(unit_rows, rows=200_000), LIBSVM, UNIT_GRID),
+    "unit-rescaled": (partial(unit_rows, rows=200_000), LIBSVM, UNIT_GRID),
+    "dense-rescaled": (partial(measurements, rows=200_000), LIBSVM, PLAIN_GRID),
+    "binary": (partial(wide_table, rows=100_000, columns=2000, values=2), CSV, WIDE_GRID),
+    "wide": (partial(wide_table, rows=20_000, columns=20_000, values=10), CSV, WIDE_GRID),
+}
 
 
 def sort_by_label(folder: Path) -> None:
@@ -44,29 +61,67 @@ def run_case(name: str, build: Path, rows: int, folder: Path, shape: list[str]) 
     sizes = ["--rows", rows, "--test-rows", test_rows, "--seed", 2]
     output_of(nightjar, "generate", *CASES[name], "--out", folder, *sizes)
     ratings = name == "ratings"
-    metric, tolerance = ("rmse", 0.01) if ratings else ("logloss", 0.002)
     common = ["--format", "ratings" if ratings else "criteo", "--eval", folder / "test"]
     grid = RATING_GRID if ratings else CLICK_GRID
-    lines = output_of(
-        build / "tests/reference/sequential", *common, "--data", folder / "train", *grid
-    )
-    best = json.loads(lines.splitlines()[-1])
-    reference = best[metric]
+    best = tune(build, *common, "--data", folder / "train", *grid)
 
     if name == "sorted":
         sort_by_label(folder / "train")
     parts = sorted((folder / "train").iterdir())
-    train = [nightjar, "train", *common, *shape]
+    train = [nightjar, "train", *common, *(shape or ["--workers", "16", "--servers", "4"])]
     if name == "warm":
         output_of(*train, "--data", *parts[: len(parts) // 2], "--out", folder / "first")
         train += ["--init", folder / "first"]
         parts = parts[len(parts) // 2 :]
     output_of(*train, "--data", *parts, "--out", folder / "model")
-    report = json.loads((folder / "model/report.json").read_text())
+    return compare(name, folder / "model", best)
+
+
+def run_small_case(name: str, build: Path, folder: Path, shape: list[str]) -> bool:
+    write, form, grid = SMALL_CASES[name]
+    write(folder)
+    files = [*form, "--data", folder / "train", "--eval", folder / "test"]
+    best = tune(build, *files, *grid)
+    if name.endswith("rescaled"):  # The yardstick keeps the values that suit it.
+        write(folder, rescaled=True)
+    output_of(build / "nightjar", "train", *files, *shape, "--out", folder / "model")
+    return compare(name, folder / "model", best)
+
+
+def run_churn(build: Path, nights: int, folder: Path, shape: list[str]) -> bool:
+    """Each night starts from the last one's model. The yardstick reads all nights in one go."""
+    model, logs = folder / "model", folder / "train"
+    logs.mkdir()
+    for night in range(nights):
+        data = logs / f"{night:04}.csv"
+        churning_night(data, 50_000, night)
+        options = [*CSV, *shape, "--data", data, "--out", model]
+        if night == nights - 1:
+            churning_night(folder / "test", 200_000, night, seed=1)
+            options += ["--eval", folder / "test"]
+        output_of(build / "nightjar", "train", *options, *(["--init", model] if night else []))
+        if night & (night + 1) == 0 or night == nights - 1:
+            table = json.loads((model / "report.json").read_text())["table"]
+            print(f"night {night + 1}: {table['weights']} weights, {table['fullness']:.0%} full")
+    grid = ["--rates", "0.1,0.2,0.4", "--betas", "5,10"]
+    return compare(
+        "churn", model, tune(build, *CSV, "--data", logs, "--eval", folder / "test", *grid)
+    )
+
+
+def tune(build: Path, *options: object) -> Any:
+    return json.loads(output_of(build / "tests/reference/sequential", *options).splitlines()[-1])
+
+
+def compare(name: str, model: Path, best: Any) -> bool:
+    ratings = "rmse" in best
+    metric, tolerance = ("rmse", 0.01) if ratings else ("logloss", 0.002)
+    reference = best[metric]
+    report = json.loads((model / "report.json").read_text())
     scores = report["eval"]
     excess = scores[metric] / reference - 1
     print(
-        f"{name:<11}{metric} {scores[metric]:.5f}, sequential {reference:.5f}, {excess:+.3%}",
+        f"{name:<15}{metric} {scores[metric]:.5f}, sequential {reference:.5f}, {excess:+.3%}",
         f"in {report['wall_seconds']:.0f} s, {report['attempts_replaced']} replaced",
         end="",
     )
@@ -80,16 +135,23 @@ def run_case(name: str, build: Path, rows: int, folder: Path, shape: list[str]) 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scratch", type=Path, metavar="SCRATCH")
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    cases = [*CASES, *SMALL_CASES, "churn"]
+    parser.add_argument("--cases", nargs="+", choices=cases, default=cases)
+    parser.add_argument("--nights", type=int, default=365)
     parser.add_argument("--rows", type=int, default=20_000_000)
     parser.add_argument("--build", type=Path, default=Path(__file__).parents[1] / "build")
     args, shape = parser.parse_known_args()
-    shape = shape or ["--workers", "16", "--servers", "4"]
     missed = []
     for name in args.cases:
         with tempfile.TemporaryDirectory(dir=args.scratch) as folder:
-            if not run_case(name, args.build, args.rows, Path(folder), shape):
-                missed.append(name)
+            if name == "churn":
+                met = run_churn(args.build, args.nights, Path(folder), shape)
+            elif name in SMALL_CASES:
+                met = run_small_case(name, args.build, Path(folder), shape)
+            else:
+                met = run_case(name, args.build, args.rows, Path(folder), shape)
+        if not met:
+            missed.append(name)
     if missed:
         sys.exit(f"beyond the tolerance: {', '.join(missed)}")
 

@@ -38,6 +38,11 @@ absl::Status PrintReport(const std::string& model) {
   absl::PrintF("Trained %d rows in %.1f s (%s rows/s, %.1f CPU-seconds). The model is in %s\n",
                rows, seconds, Abbreviate(static_cast<double>(rows) / std::max(seconds, 1e-3)),
                report.value("cpu_seconds", 0.0), model);
+  if (report.contains("table")) {
+    absl::PrintF("Its table of %s weights is %.0f%% full\n",
+                 Abbreviate(report["table"].value("weights", 0.0)),
+                 100 * report["table"].value("fullness", 0.0));
+  }
   if (report.contains("eval") && !report["eval"].empty()) {
     absl::PrintF("Held-out %s\n", Describe(MetricsIn(report["eval"])));
   }

@@ -60,7 +60,7 @@ absl::StatusOr<pb::ModelPart> ExportPart(const pb::JobSpec& job, ShardId shard, 
   part.set_name(absl::StrFormat("%s/%sshard%d-server%d-attempt%d", std::string(kPartsFolder),
                                 JobPrefix(job), shard, server, attempt));
   NJ_RETURN_IF_ERROR(OutwaitStorage(absl::StrFormat("exporting shard %d", shard),
-                                    [&] { return WritePart(job.out(), weights, part); }));
+                                    [&] { return WritePart(job, weights, part); }));
   return part;
 }
 

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "blob/blob.h"
+#include "model_io/table_size.h"
 #include "protocol/names.h"
 #include "protocol/schema_upgrade.h"
 #include "weights/weights.h"
@@ -152,6 +153,10 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
                {"longest_stall_seconds", report.longest_stall_seconds},
                {"attempts_replaced", report.attempts_replaced},
                {"eval", report.eval ? Json::parse(ToJson(*report.eval)) : Json()}};
+  if (const TableUse use = MeasureTable(index);
+      use.weights > 0 && job.model() != pb::JobSpec::CUSTOM) {
+    json["table"] = {{"weights", use.weights}, {"used", use.used}, {"fullness", use.fullness()}};
+  }
   if (!report.details.empty()) json.update(Json::parse(report.details), /*merge_objects=*/true);
   json["model"] = IndexToJson(index);
   return Dump(json);

@@ -2,10 +2,13 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <cmath>
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "model_io/manifest.h"
+#include "model_io/table_size.h"
 #include "weights/row_block.h"
 
 namespace nightjar {
@@ -34,8 +37,9 @@ class Checksum {
 };
 
 // Sets the file's size and checksum, and returns how many rows its last plane has.
-absl::StatusOr<uint64_t> WritePlanes(const Weights& weights, ShardId shard,
-                                     std::initializer_list<Plane> planes, PartFile& file) {
+absl::StatusOr<uint64_t> WritePlanes(
+    const Weights& weights, ShardId shard, std::initializer_list<Plane> planes, PartFile& file,
+    const std::function<void(Plane, const RowBatch&)>& observe = nullptr) {
   NJ_ASSIGN_OR_RETURN(const auto writer, CreateBlob(file.url));
   Checksum checksum;
   Bytes pending;
@@ -52,6 +56,7 @@ absl::StatusOr<uint64_t> WritePlanes(const Weights& weights, ShardId shard,
     count = 0;
     NJ_RETURN_IF_ERROR(weights.Export(plane, [&](const RowBatch& rows) {
       count += rows.keys.size();
+      if (observe) observe(plane, rows);
       AppendRowBlock({rows, static_cast<uint8_t>(plane)}, pending);
       return pending.size() < kWriteBytes ? absl::OkStatus() : flush();
     }));
@@ -89,14 +94,20 @@ PartFile FileOf(const std::string& folder, const pb::ModelPart& part, PartKind k
   return {stem + ".state", part.state_bytes(), part.state_checksum()};
 }
 
-absl::Status WritePart(const std::string& folder, const Weights& weights, pb::ModelPart& part) {
-  PartFile values = FileOf(folder, part, PartKind::kWeights);
-  PartFile state = FileOf(folder, part, PartKind::kState);
+absl::Status WritePart(const pb::JobSpec& job, const Weights& weights, pb::ModelPart& part) {
+  PartFile values = FileOf(job.out(), part, PartKind::kWeights);
+  PartFile state = FileOf(job.out(), part, PartKind::kState);
+  double used = 0;
+  const auto count_used = [&](Plane plane, const RowBatch& rows) {
+    if (plane != Plane::kSquares) return;
+    used += UsedWeights(job.matrices(static_cast<int>(rows.matrix)), rows);
+  };
   NJ_ASSIGN_OR_RETURN(const uint64_t nonzero,
                       WritePlanes(weights, part.shard(), {Plane::kValues}, values));
   NJ_ASSIGN_OR_RETURN(
       const uint64_t trained,
-      WritePlanes(weights, part.shard(), {Plane::kUnshrunk, Plane::kSquares}, state));
+      WritePlanes(weights, part.shard(), {Plane::kUnshrunk, Plane::kSquares}, state, count_used));
+  part.set_used_weights(std::llround(used));
   part.set_rows(std::max(nonzero, trained));
   part.set_nonzero_rows(nonzero);
   part.set_bytes(values.bytes);

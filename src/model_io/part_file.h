@@ -19,8 +19,8 @@ struct PartFile {
 
 PartFile FileOf(const std::string& folder, const pb::ModelPart& part, PartKind kind);
 
-// Writes the files of `part`, whose shard and name are set, and fills in the rest.
-absl::Status WritePart(const std::string& folder, const Weights& weights, pb::ModelPart& part);
+// Writes the files of `part`, whose shard and name are set, to job.out and fills in the rest.
+absl::Status WritePart(const pb::JobSpec& job, const Weights& weights, pb::ModelPart& part);
 
 // The error names the file if it is missing or has the wrong size.
 absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file);

@@ -1,0 +1,80 @@
+"""Default settings on bench/awkward_inputs.py's cases, at small sizes."""
+
+import json
+import sys
+
+import pytest
+from harness import ROOT, SANITIZED
+from test_learning import run_reference, sequential, train
+
+sys.path.append(str(ROOT / "bench"))
+from awkward_inputs import churning_night, measurements, unit_rows, wide_table
+
+pytestmark = pytest.mark.skipif(SANITIZED, reason="quality does not depend on the build")
+
+CSV = {"format": "csv", "label": "click"}
+
+
+def files_of(lab):
+    return {"data": lab.folder / "train", "eval": lab.folder / "test"}
+
+
+def test_rows_of_unit_length_match_sequential_training(lab):
+    unit_rows(lab.folder, 20_000)
+    files = files_of(lab) | {"format": "libsvm"}
+    best = sequential(**files, rates="0.3,0.6,1.2", betas="0.1,0.5")
+    assert train(lab, **files)["logloss"] < 1.005 * best["logloss"]
+
+
+def test_units_and_offsets_do_not_matter(lab):
+    losses = []
+    for rescaled in False, True:
+        measurements(lab.folder, 10_000, rescaled)
+        losses.append(run_reference("replay", **files_of(lab), format="libsvm")["eval"]["logloss"])
+    assert losses[1] == pytest.approx(losses[0], rel=1e-4)
+
+
+@pytest.mark.parametrize(("rows", "columns", "values"), [(20_000, 2000, 2), (6000, 8000, 10)])
+def test_thousands_of_columns_stay_calibrated(lab, rows, columns, values):
+    wide_table(lab.folder, rows, columns, values)
+    scores = run_reference("replay", **files_of(lab), **CSV)["eval"]
+    assert scores["normalized_entropy"] < 1.003
+    assert scores["calibration"] == pytest.approx(1, abs=0.1)  # 500 held-out clicks or more.
+
+
+def test_a_full_table_grows_and_idle_weights_expire(lab):
+    def night(name, data, **options):
+        train(lab, name, data=data, eval="held.csv", **CSV, **options)
+        return json.loads((lab.folder / name / "report.json").read_text())
+
+    for number in 0, 5:  # These have no id in common.
+        churning_night(lab.folder / f"{number}.csv", 100_000, number)
+    churning_night(lab.folder / "held.csv", 20_000, 0, seed=1)
+    (lab.folder / "row.csv").write_text("".join((lab.folder / "0.csv").open().readlines()[:50]))
+    night("first", "0.csv", expire_after=2)
+    full = night("full", "5.csv", init="first")
+    assert full["table"]["weights"] == 2**20
+    assert full["table"]["fullness"] > 0.4
+
+    grown = night("grown", "row.csv", init="full", learning_rate=1e-9, servers=4)
+    assert grown["table"]["weights"] == 2**21 - 1
+    assert grown["table"]["used"] == pytest.approx(full["table"]["used"], rel=0.001)
+    assert grown["eval"]["auc"] == pytest.approx(full["eval"]["auc"], abs=0.001)
+
+    later = night("later", "row.csv", init="grown", learning_rate=1e-9)
+    assert later["table"]["weights"] == grown["table"]["weights"]
+    assert later["table"]["used"] < 0.65 * grown["table"]["used"]
+    assert later["eval"]["auc"] < grown["eval"]["auc"] - 0.02  # The first night is forgotten.
+
+
+def test_a_named_size_changes_only_when_asked(lab):
+    churning_night(lab.folder / "night.csv", 2000, 0)
+
+    def weights(name, **options):
+        train(lab, name, data="night.csv", **CSV, **options)
+        return json.loads((lab.folder / name / "report.json").read_text())["table"]["weights"]
+
+    assert weights("first", weights=1000) == 1000
+    assert weights("kept", init="first") == 1000
+    assert weights("grown", init="kept", weights=4000) == 3997
+    assert weights("again", init="grown", weights=4000) == 3997
