@@ -10,6 +10,7 @@
 #include "binding.h"
 #include "client/throwing.h"
 #include "named_values.h"
+#include "os/logins.h"
 #include "predict/score_files.h"
 #include "session/routing.h"
 
@@ -99,7 +100,8 @@ void BindModel(py::module_& module) {
       .def("predict", Predict, "data"_a)
       .def("lookup", Lookup, "matrix"_a, "keys"_a);
   module.def(
-      "load", [](const Path& model) { return ValueOrThrow(Model::Load(model.string())); },
+      "load",
+      [](const Path& model) { return ValueOrThrow(Model::Load(TakeLogin(model.string()))); },
       "model"_a, py::call_guard<py::gil_scoped_release>());
 }
 
