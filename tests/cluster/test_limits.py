@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from harness import NIGHTJAR, Job, flags, wait_until
+from harness import NIGHTJAR, SANITIZED, Job, flags, wait_until
 
 # Runs the rest of the command line with few open files.
 FEW_FILES = ["prlimit", "--nofile=128"]
@@ -82,6 +82,7 @@ def test_a_full_disk_is_named_and_the_job_resumes_once_there_is_room(lab, counte
     assert "Resuming" in job.process.output
 
 
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer must be the first library that is loaded")
 def test_wall_seconds_survive_a_clock_that_is_set_back(lab, counted):
     (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
     offset = lab.folder / "offset"

@@ -6,11 +6,12 @@ import json
 import re
 import signal
 import sqlite3
+import urllib.error
 import urllib.request
 from contextlib import closing
 
 import pytest
-from harness import flags, wait_until
+from harness import Etcd, flags, wait_until
 from storage_servers import start_nginx
 
 PASSWORD = "open/sesame"  # A generated password often has a slash that nobody escaped.
@@ -151,3 +152,15 @@ def test_cancel_spares_another_jobs_master_at_the_same_address(lab, counted):
         )
     lab.run("cancel", *old.where)
     counted.check(job)
+
+
+def test_a_full_etcd_is_named_with_its_remedy(lab, counted):
+    lab.env["ETCD_QUOTA_BACKEND_BYTES"] = "1000000"
+    etcd = Etcd(lab)
+    start_agents(lab, etcd)
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=3))
+    job.wait_for_progress()
+    with pytest.raises(urllib.error.HTTPError):
+        call_etcd(etcd, "put", key=b"/other", value=bytes(1_100_000))
+    wait_until(lambda: "reached its quota" in job.process.output, "train to name the cause")
+    assert "alarm disarm" in lab.run("status", *job.where, check=False).stderr
