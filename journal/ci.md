@@ -40,3 +40,16 @@ two headers define.
 
 A fuzzer had stopped compiling, because no ordinary build holds the fuzzers. clang-tidy now reads
 them with their real flags.
+
+## Fuzzers and safeguards in CI
+
+libFuzzer would have needed a fourth build, with clang. A driver that makes each input from its
+number runs the same targets in the builds that exist, ASan's included: 4 CPU-seconds for all seven
+when optimized. It has no guidance, but most targets edit sound data, so blind inputs still reach
+deep. With the check of job ids removed, the store's target failed on input 13; with signatures
+unchecked, on input 23.
+
+Removing the seven safeguards takes 141 s and 162 CPU-seconds with a warm cache on a busy machine.
+Each row stops at its first failing seed, and the scratch copy shares ccache with the checkout, so it
+runs after the optimized tests and not beside them. The edits are matched as text and go stale when
+code moves, so lint tries them without building.
