@@ -2,11 +2,14 @@
 
 #include <iostream>
 
+#include "gate/refusal.h"
+
 namespace nightjar {
 namespace {
 
 int ExitCode(const absl::Status& status) {
   if (absl::IsInvalidArgument(status)) return kExitBadUsage;
+  if (RefusalReport(status)) return kExitRefused;
   return absl::IsCancelled(status) ? kExitInterrupted : kExitFailed;
 }
 

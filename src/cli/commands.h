@@ -20,6 +20,7 @@ namespace nightjar {
 
 constexpr int kExitFailed = 1;
 constexpr int kExitBadUsage = 2;       // Unparsable options, or an InvalidArgument status.
+constexpr int kExitRefused = 3;        // The gate refused a trained model.
 constexpr int kExitInterrupted = 130;  // A Cancelled status.
 
 // Runs `action` if the user chose `command`. An error is printed as "nightjar: <message>" and

@@ -10,6 +10,7 @@
 #include "blob/blob.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
+#include "gate/refusal.h"
 #include "os/open_file_limit.h"
 #include "os/process.h"
 #include "roles/local_cluster.h"
@@ -103,6 +104,22 @@ absl::Status CheckFoldersAreApart(const JobOptions& job, const std::string& stat
   return absl::OkStatus();
 }
 
+// The gate's refusal fails a job, but its model may have been promoted since.
+absl::Status Conclude(const JobRequest& request, const pb::JobSpec& job, pb::JobStatus outcome) {
+  if (outcome.state() == pb::JobStatus::FAILED) {
+    if (const std::optional<Manifest> refused = RefusedVersion(job)) {
+      if (!IsPublished(job)) return RefusedModel(job.out(), *refused);
+      outcome.set_state(pb::JobStatus::SUCCEEDED);
+    }
+  }
+  if (!request.json || outcome.state() != pb::JobStatus::SUCCEEDED) {
+    return AnnounceOutcome(job, outcome);
+  }
+  NJ_ASSIGN_OR_RETURN(const Manifest published, ReadManifest(job.out()));
+  std::cout << published.text;
+  return absl::OkStatus();
+}
+
 absl::Status TrainOnAgents(const JobRequest& request) {
   NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, ""));
   NJ_ASSIGN_OR_RETURN(const std::string secret,
@@ -112,7 +129,7 @@ absl::Status TrainOnAgents(const JobRequest& request) {
   AnnounceJob(submission);
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, nullptr));
-  return AnnounceOutcome(submission.job, outcome);
+  return Conclude(request, submission.job, outcome);
 }
 
 absl::Status RunInFolder(const JobRequest& request, const std::vector<std::string>& program,
@@ -125,11 +142,15 @@ absl::Status RunInFolder(const JobRequest& request, const std::vector<std::strin
   AnnounceJob(submission);
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, &cluster));
-  if (outcome.state() == pb::JobStatus::SUCCEEDED) folder.RemoveServers(submission.job.id());
-  if (outcome.state() == pb::JobStatus::FAILED || !program.empty()) {
+  const bool failed = outcome.state() == pb::JobStatus::FAILED;
+  const bool refused = failed && RefusedVersion(submission.job);
+  if (outcome.state() == pb::JobStatus::SUCCEEDED || (refused && program.empty())) {
+    folder.RemoveServers(submission.job.id());
+  }
+  if ((failed && !refused) || !program.empty()) {
     std::cerr << "The logs are in " << folder.logs(submission.job.id()).string() << '\n';
   }
-  return AnnounceOutcome(submission.job, outcome);
+  return Conclude(request, submission.job, outcome);
 }
 
 absl::Status TrainLocally(const JobRequest& request, const std::vector<std::string>& program) {
@@ -164,7 +185,10 @@ absl::Status Train(const JobRequest& request, const std::vector<std::string>& pr
   for (const int signal : {SIGINT, SIGTERM})
     std::signal(signal, [](int) { _exit(kExitInterrupted); });
   TuneProcess();
-  return request.store.empty() ? TrainLocally(request, program) : TrainOnAgents(request);
+  absl::Status result =
+      request.store.empty() ? TrainLocally(request, program) : TrainOnAgents(request);
+  if (request.json) std::cout << RefusalReport(result).value_or("");
+  return result;
 }
 
 }  // namespace nightjar

@@ -87,7 +87,8 @@ Examples:
   nightjar train --data ads.csv.gz --format csv --label click --ignore id --out model
   nightjar train nightly.toml --store etcd://10.0.0.1:2379 --workers 800 --servers 64
 
-Run it again to resume. Exit codes: 0 done, 1 failed, 2 bad options, 130 interrupted.)");
+Run it again to resume. Exit codes: 0 done, 1 failed, 2 bad options or input,
+3 trained but refused by the gate, 130 interrupted.)");
   SetAction(command, [arguments] { return Run(*arguments, WorkerKind::kBuiltIn); });
 }
 

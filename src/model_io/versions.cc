@@ -8,7 +8,6 @@
 
 #include "blob/blob.h"
 #include "model_io/cleaning.h"
-#include "model_io/loss_gate.h"
 
 namespace nightjar {
 namespace {
@@ -90,7 +89,6 @@ absl::Status AddVersion(const ModelFolder& folder, const pb::JobSpec& job, Manif
     return absl::DataLossError(
         absl::StrCat(whole.message(), "; every machine must see the same output folder"));
   }
-  if (auto refusal = CheckLoss(job, report, folder.current())) version.refusals.push_back(*refusal);
   NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
   version.number = folder.NextNumber();
   NJ_RETURN_IF_ERROR(folder.SwapVersion(version.number, Reformat(version)));

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "agent/heartbeat.h"
+#include "gate/gate.h"
 #include "input/archive_index.h"
 #include "input/planner.h"
 #include "model_io/export.h"
@@ -17,7 +18,8 @@ namespace {
 
 enum Lane : uint32_t { kSaveLane, kBeatLane, kPublishLane };
 
-Report MakeReport(const pb::JobRecord& job, const pb::Publication& publication, Duration age) {
+Report MakeReport(const pb::JobRecord& job, const pb::GatePlan& gate,
+                  const pb::Publication& publication, Duration age) {
   const pb::JobStatus& status = publication.status();
   Report report{.rows_trained = status.rows_trained(),
                 .rows_skipped = status.rows_skipped(),
@@ -26,6 +28,7 @@ Report MakeReport(const pb::JobRecord& job, const pb::Publication& publication, 
                 .longest_stall_seconds = status.longest_stall_seconds(),
                 .attempts_replaced = status.attempts_replaced()};
   if (!publication.eval().totals().empty()) report.eval = Summarize(publication.eval());
+  JudgeModel(job.spec(), gate, publication, report);
   return report;
 }
 
@@ -100,6 +103,7 @@ class MasterShell : public Node, public MasterHost {
   absl::Status Start(MasterSetup setup) {
     submitted_ = Time::clock::now() - setup.job_age;
     plan_ = setup.plan;
+    gate_ = setup.plan.gate();
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());
     NJ_ASSIGN_OR_RETURN(master_, Master::Create(std::move(setup), *loop_, *this));
@@ -163,7 +167,7 @@ class MasterShell : public Node, public MasterHost {
       NJ_RETURN_IF_ERROR(seat_.Beat([](pb::CurrentJob&) {}));
       absl::Status status =
           PublishModel(job.spec(), {publication.parts().begin(), publication.parts().end()},
-                       MakeReport(job, publication, Time::clock::now() - submitted_));
+                       MakeReport(job, gate_, publication, Time::clock::now() - submitted_));
       if (!absl::IsUnavailable(status) || Time::clock::now() > deadline) return status;
       spdlog::warn("publishing again: {}", status.ToString());
       sleep(1);
@@ -173,6 +177,7 @@ class MasterShell : public Node, public MasterHost {
   const pb::Assignment& assignment_;
   const std::unique_ptr<EventLoop> loop_;
   MasterSeat seat_;
+  pb::GatePlan gate_;
   std::unique_ptr<Master> master_;  // Null while loading.
   Time submitted_;                  // On the steady clock, which nobody can set.
   pb::InputPlan plan_;

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <limits>
 
+#include "gate/findings.h"
 #include "models/model_kind.h"
 #include "submit/input_options.h"
 #include "submit/job_file.h"
@@ -70,6 +71,19 @@ absl::Status SetNoWorse(const std::string& text, JobRequest& request) {
   return Assign(request.job.no_worse, ParseFlag(text));
 }
 
+absl::Status AddAccepted(const std::string& text, JobRequest& request) {
+  if (text != kEveryCheck && std::ranges::count(kCheckNames, text) == 0) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("has '", text, "', but the checks are ", absl::StrJoin(kCheckNames, ", ")));
+  }
+  request.job.accept.push_back(text);
+  return absl::OkStatus();
+}
+
+absl::Status SetJson(const std::string& text, JobRequest& request) {
+  return Assign(request.json, ParseFlag(text));
+}
+
 absl::Status SetFresh(const std::string& text, JobRequest& request) {
   return Assign(request.fresh, ParseFlag(text));
 }
@@ -103,11 +117,13 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::expire_after, 1, kMaxIdleJobs)},
       {"Model", "rank", "N", "mf: factors for each user and item", kValue,
        Whole(&O::rank, 1, 4096)},
-      {"Model", "max-loss", "X", "Keep the old model if held-out log loss or RMSE is above X",
-       kValue, Real(&O::max_loss, 1e-9)},
-      {"Model", "no-worse", "",
-       "Keep the old model if the loss recorded for it, on its own held-out data, is lower", kFlag,
+
+      {"Gate", "max-loss", "X", "Refuse a model whose held-out log loss or RMSE is above X", kValue,
+       Real(&O::max_loss, 1e-9)},
+      {"Gate", "no-worse", "", "Be stricter in comparing the model with the previous one", kFlag,
        SetNoWorse},
+      {"Gate", "accept", "CHECK,...", "Let this night pass the checks named, or all", kNames,
+       AddAccepted},
 
       {"Learning", "epochs", "N", "Passes over the data", kValue, Whole(&O::epochs, 1, 100'000)},
       {"Learning", "learning-rate", "X", "AdaGrad's rate", kValue,
@@ -129,6 +145,8 @@ std::vector<OptionInfo> MakeTable() {
        kValue, SetAgents},
       {kWhereGroup, "fresh", "", "Discard an unfinished job instead of resuming it", kFlag,
        SetFresh},
+      {kWhereGroup, "json", "", "Print the report as JSON, for a refused model too", kFlag,
+       SetJson},
 
       {"Shape", "workers", "N", "Worker tasks", kValue, Whole(&O::workers, 1, 65'536)},
       {"Shape", "servers", "N", "Parameter servers; at least 2", kValue,

@@ -20,6 +20,7 @@ struct JobRequest {
   std::string secret_file;
   uint32_t agents = 0;
   bool fresh = false;
+  bool json = false;
   std::map<std::string, std::string> given;  // The options that make this job the job it is.
 };
 

@@ -29,8 +29,9 @@ struct JobOptions : ModelChoices {
   std::optional<uint64_t> seed;
 
   // The quality gate: a model that fails it does not replace the one in `out`.
-  std::optional<double> max_loss;  // Held-out log loss, or RMSE.
-  bool no_worse = false;           // Than the model that it would replace.
+  std::optional<double> max_loss;   // Held-out log loss, or RMSE.
+  bool no_worse = false;            // Than the model that it would replace.
+  std::vector<std::string> accept;  // Checks that may object, by name.
 
   std::optional<uint32_t> report_interval_ms;
   std::optional<uint64_t> snapshot_log_bytes;

@@ -4,11 +4,13 @@
 #include <absl/strings/str_split.h>
 #include <xxhash.h>
 
+#include "gate/gate.h"
 #include "input/archive_index.h"
 #include "input/summary.h"
 #include "master/master.h"
 #include "model_io/export.h"
 #include "model_io/manifest.h"
+#include "model_io/versions.h"
 #include "model_io/warm_start.h"
 #include "os/logins.h"
 #include "os/machine.h"
@@ -57,7 +59,9 @@ absl::Status CheckOutHoldsOnlyAModel(const std::string& out) {
   if (fs::exists(fs::path(out) / kManifestName, ignored)) return absl::OkStatus();
   for (const fs::path& entry : fs::directory_iterator(out, ignored)) {
     const std::string name = entry.filename();
-    if (name.starts_with('.') || name == kPartsFolder || name == "lost+found") continue;
+    if (name.starts_with('.') || name == kPartsFolder || name == kVersionsFolder ||
+        name == "lost+found")
+      continue;
     return absl::InvalidArgumentError(absl::StrCat(
         "--out ", out, " is not a model's folder: it holds '", name, "'. Name a new or empty one"));
   }
@@ -127,6 +131,9 @@ class Submitter {
       const bool same = job.model() != pb::JobSpec::CUSTOM && IsPublished(job);
       return same ? Submission{Submission::kFinished, job} : SubmitNew();
     }
+    if (current_.record.ended() && job.model() != pb::JobSpec::CUSTOM && RefusedVersion(job)) {
+      return Submission{Submission::kFinished, job};
+    }
     NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, master.State());
     const pb::JobStatus::State last = state ? DescribeJob(*state).state() : pb::JobStatus::STARTING;
     if (state && HasEnded(last) && last != pb::JobStatus::SUCCEEDED) {
@@ -180,12 +187,13 @@ class Submitter {
       NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
     }
     NJ_ASSIGN_OR_RETURN(const Offer offer, FindMachines());
-    NJ_ASSIGN_OR_RETURN(const pb::JobSpec job, MakeSpec(offer));
+    NJ_ASSIGN_OR_RETURN(pb::JobSpec job, MakeSpec(offer));
     pb::InputPlan plan;
     if (!request_.job.data.empty()) {
       RemoveRestartFiles(job);
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
     }
+    NJ_RETURN_IF_ERROR(AdmitJob(input_->train, input_->eval, request_.job.accept, job, plan));
     pb::JobRecord record;
     *record.mutable_spec() = job;
     record.set_submitted_unix_ms(started_unix_ms_);
@@ -233,6 +241,12 @@ class Submitter {
 absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
                                   const std::optional<StateFolder>& local) {
   return Submitter(request, store, local).Run();
+}
+
+std::optional<Manifest> RefusedVersion(const pb::JobSpec& job) {
+  absl::StatusOr<Manifest> version = ReadVersionOfJob(job.out(), job.id());
+  if (!version.ok() || version->refusals.empty()) return std::nullopt;
+  return *std::move(version);
 }
 
 bool IsPublished(const pb::JobSpec& job) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "model_io/manifest.h"
 #include "store/job_store.h"
 #include "store/state_folder.h"
 #include "submit/option_table.h"
@@ -14,7 +15,7 @@ struct Submission {
     kNew,
     kResumed,   // It had been interrupted or cancelled, or had failed.
     kAttached,  // Agents are running it.
-    kFinished,  // Its model is already published.
+    kFinished,  // Its model is already published, or was refused.
   };
   Kind kind = kNew;
   pb::JobSpec job;
@@ -29,5 +30,7 @@ absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& sto
 
 // Whether the model in job.out is this job's.
 bool IsPublished(const pb::JobSpec& job);
+// The job's model, if the gate refused it and job.out still keeps it.
+std::optional<Manifest> RefusedVersion(const pb::JobSpec& job);
 
 }  // namespace nightjar

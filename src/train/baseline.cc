@@ -4,14 +4,13 @@
 #include <absl/strings/str_format.h>
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
 #include "blob/parallel.h"
 #include "input/split_reader.h"
 #include "model_io/manifest.h"
 #include "model_io/part_file.h"
 #include "models/model_kind.h"
 #include "protocol/shard_map.h"
+#include "train/paired_losses.h"
 
 namespace nightjar {
 namespace {
@@ -50,7 +49,7 @@ class BaselineWeights {
 
   absl::Status LoadPart(size_t shard, const std::stop_token& stop) {
     const pb::ModelPart& part = job_.baseline().model().parts(static_cast<int>(shard));
-    const std::string& folder = job_.baseline().is_init() ? job_.init() : job_.out();
+    const std::string& folder = job_.baseline().is_init() ? FolderOf(job_.init()) : job_.out();
     return ReadPart(folder, model_, part, PartKind::kWeights, [&](Plane, const RowBatch& rows) {
       Take(shard, rows.matrix, rows.keys, AsSpan<float>(rows.values));
       return stop.stop_requested() ? absl::CancelledError("the task has ended") : absl::OkStatus();
@@ -138,48 +137,6 @@ class BaselineWeights {
   std::vector<std::vector<Slice>> shards_;  // [shard][matrix]
 };
 
-// The two models' losses on each row. Neighbours in a log are alike, such as one user's rows, so
-// the standard error treats a run of rows as one observation.
-class PairedLosses {
- public:
-  void Add(double weight, double loss, double previous_loss) {
-    rows_.push_back({static_cast<float>(weight), static_cast<float>(loss - previous_loss)});
-    weight_ += weight;
-    loss_ += weight * loss;
-    previous_loss_ += weight * previous_loss;
-  }
-
-  pb::Comparison Result() const {
-    constexpr size_t kRuns = 200;
-    pb::Comparison result;
-    if (weight_ <= 0) return result;
-    const double mean = (loss_ - previous_loss_) / weight_;
-    std::vector<double> runs(std::min(kRuns, rows_.size()));
-    for (size_t i = 0; i < rows_.size(); ++i) {
-      runs[i * runs.size() / rows_.size()] += rows_[i].weight * (rows_[i].difference - mean);
-    }
-    double squares = 0;
-    for (const double run : runs) squares += run * run;
-    result.set_rows(rows_.size());
-    result.set_loss(loss_ / weight_);
-    result.set_previous_loss(previous_loss_ / weight_);
-    // A handful of rows would otherwise seem to have no error at all.
-    const auto count = static_cast<double>(runs.size());
-    result.set_standard_error(std::sqrt(squares) / weight_ + std::abs(mean) / std::sqrt(count) / 2);
-    return result;
-  }
-
- private:
-  struct Row {
-    float weight;
-    float difference;
-  };
-  std::vector<Row> rows_;
-  double weight_ = 0;
-  double loss_ = 0;
-  double previous_loss_ = 0;
-};
-
 // For each record of the last read, its row, or -1 if it was damaged.
 std::vector<int64_t> RowsOfRecords(const SplitReader& reader, const Rows& rows) {
   std::vector<int64_t> places;
@@ -199,12 +156,12 @@ absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, BaselineWeights
   const ScoreType type = KindOf(job.model()).traits().score.value();
   SplitReader reader(job.input(), job.baseline().rows());
   SplitReader old_reader(job.baseline().model().job().input(), job.baseline().rows());
-  PairedLosses losses;
+  std::vector<PairedRow> pairs;
   for (Rows rows, old_rows;; rows.clear(), old_rows.clear()) {
     NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kComparedAtOnce, rows));
     NJ_ASSIGN_OR_RETURN(const uint64_t old_records, old_reader.Read(kComparedAtOnce, old_rows));
     if (records != old_records) return absl::InvalidArgumentError("it reads other records");
-    if (records == 0) return losses.Result();
+    if (records == 0) return CompareLosses(type, pairs);
     if (rows.size() == 0 || old_rows.size() == 0) continue;
     const std::span<const float> scores = score(rows);
     const std::span<const float> old_scores = baseline.Score(old_rows);
@@ -214,9 +171,8 @@ absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, BaselineWeights
       const int64_t row = places.at(record);
       const int64_t old_row = old_places.at(record);
       if (row < 0 || old_row < 0) continue;
-      losses.Add(rows.weights.empty() ? 1 : rows.weights[row],
-                 LossOf(type, scores[row], rows.labels[row]),
-                 LossOf(type, old_scores[old_row], rows.labels[row]));
+      pairs.push_back({rows.weights.empty() ? 1 : rows.weights[row], rows.labels[row], scores[row],
+                       old_scores[old_row]});
     }
   }
 }

@@ -69,7 +69,8 @@ def test_factorization_scores_as_the_cluster_did(lab):
 def test_libsvm_scores_as_the_cluster_did(lab):
     rows = (f"{int(i % 7 > 3):d} 1:{i % 7 * 900} 2:-0.5 {3 + i % 50}:1\n" for i in range(5000))
     (lab.folder / "rows.svm").write_text("".join(rows))
-    report = lab.train(data="rows.svm", eval="rows.svm", format="libsvm", matrices=3).finish()
+    same = {"data": "rows.svm", "eval": "rows.svm", "accept": "held-out-overlap"}
+    report = lab.train(**same, format="libsvm", matrices=3).finish()
     assert report["eval"]["auc"] > 0.9
     assert evaluate(lab, "rows.svm") == pytest.approx(report["eval"], abs=1e-4)
 
@@ -127,7 +128,7 @@ def test_the_gate_leaves_the_model_as_it_was(lab, clicks):
     before = contents(lab.folder / "model")
     for gate in {"max_loss": 0.01}, {"no_worse": True}:
         job = lab.train(**clicks, **gate, learning_rate=1e-6, fresh=True)
-        assert job.process.wait() == 1 and "quality gate" in job.process.output
+        assert job.process.wait() == 3 and "quality gate" in job.process.output
         assert contents(lab.folder / "model").items() > before.items()
 
 

@@ -169,10 +169,10 @@ def test_cancel_ends_the_job_and_train_resumes_it(lab, counted):
     assert "Resuming" in job.process.output
 
 
-def test_failed_job_exits_with_1_and_keeps_the_old_model(lab, clicks):
+def test_refused_job_exits_with_3_and_keeps_the_old_model(lab, clicks):
     first = lab.train(**clicks).finish()
     job = lab.train(max_loss=0.001, **clicks)
-    assert job.process.wait() == 1
+    assert job.process.wait() == 3
     assert "quality gate" in job.process.output
     assert lab.living() == []
     assert json.loads((job.out / "report.json").read_text()) == first

@@ -1,0 +1,58 @@
+// The gate's checks, by the names that refusals and --accept use.
+//
+// A check objects only if a difference is both large and beyond chance. Size alone would refuse
+// small jobs for their noise, and chance alone would refuse large ones for a weekend.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "model_io/manifest.h"
+#include "protocol/gate.pb.h"
+
+namespace nightjar {
+
+enum class Check {
+  kOneClass,
+  kVolume,
+  kClickRate,
+  kLostClicks,
+  kRatings,
+  kColumns,
+  kEmpty,
+  kUnseen,
+  kLeak,
+  kNoSignal,
+  kHeldOutOverlap,
+  kHeldOut,
+  kConstant,
+  kCalibration,
+  kWorse,
+  kMaxLoss,
+  kOverlap,  // With the files that the parent has trained on. Submit makes this check.
+};
+inline constexpr std::array kCheckNames = {
+    "one-class", "volume",      "click-rate", "lost-clicks", "ratings",          "columns",
+    "empty",     "unseen",      "leak",       "no-signal",   "held-out-overlap", "held-out",
+    "constant",  "calibration", "worse",      "max-loss",    "overlap"};
+inline constexpr char kEveryCheck[] = "all";
+
+// Standard errors that count as beyond chance. More than usual, since a log's rows are not
+// independent and each night makes many tests.
+constexpr double kSureDeviations = 5;
+
+// The objections of one round of checks.
+class Findings {
+ public:
+  // A check's further reasons are joined to its first.
+  void Add(Check check, const std::string& reason);
+
+  // Returns those that the plan does not accept, and appends the others to plan.accepted.
+  std::vector<Refusal> Settle(pb::GatePlan& plan) const;
+
+ private:
+  std::vector<pb::Finding> list_;
+};
+
+}  // namespace nightjar

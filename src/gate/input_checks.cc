@@ -1,0 +1,251 @@
+#include "gate/input_checks.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "gate/profile.h"
+#include "gate/series.h"
+
+namespace nightjar {
+namespace {
+
+// An estimate of the rows in archives can be this far off.
+constexpr double kEstimateDoubt = 2;
+// A sample comes from few places, so its click rate must be further off than the exact one.
+constexpr double kSampleRateFactor = 2.5;
+constexpr double kRatingSpreadFactor = 1.7;
+
+pb::Night AsNight(const pb::SampleProfile& sample) {
+  pb::Night night;
+  night.set_rows(sample.rows());
+  night.set_label_mean(sample.label_mean());
+  return night;
+}
+
+void CheckSampledLabels(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings) {
+  const pb::SampleProfile& sample = plan.sample();
+  const pb::SampleProfile& before = plan.parent().sample();
+  const bool whole = sample.rows() >= input.estimated_rows - input.estimated_rows / 20;
+  const bool uniform = sample.rows() >= kLeastRowsForTwoClasses && sample.label_deviation() == 0;
+  const bool comparable = plan.parent_binds() && !input.sorted_by_label &&
+                          std::min(sample.rows(), before.rows()) >= kLeastProfileRows;
+  bool changed = false;
+  if (comparable && input.spec.format() == pb::InputSpec::RATINGS) {
+    const auto [low, high] = std::minmax({sample.label_deviation(), before.label_deviation()});
+    changed = high > low * kRatingSpreadFactor;
+    if (changed && !uniform) {
+      findings.Add(Check::kRatings,
+                   absl::StrFormat("the ratings deviate by %.3g, and the parent's did by %.3g",
+                                   sample.label_deviation(), before.label_deviation()));
+    }
+  } else if (comparable && RatesDiffer(AsNight(before), AsNight(sample), kSampleRateFactor)) {
+    const auto reason = OddClickRate(plan.parent().nights(), AsNight(sample));
+    changed = reason.has_value();
+    if (reason) findings.Add(Check::kClickRate, "in a sample, " + *reason);
+  }
+  if (uniform && (whole || changed)) {
+    findings.Add(Check::kOneClass, absl::StrFormat("all %d sampled rows have the label %g",
+                                                   sample.rows(), sample.label_mean()));
+  }
+}
+
+// Whether a share of the rows has grown by a large step, or has taken most of what was left.
+bool ShareJumped(double before, double now, double rows) {
+  const double rise = now - before;
+  const bool large = rise > 0.3 || (rise > 0.05 && rise > 0.8 * (1 - before));
+  const double pooled = (before + now) / 2;
+  return large && rise > kSureDeviations * std::sqrt(2 * pooled * (1 - pooled) / rows);
+}
+
+// Returns whether it objects.
+bool CheckFilled(const pb::ColumnProfile& before, const pb::ColumnProfile& now, double rows,
+                 Findings& findings) {
+  if (ShareJumped(before.empty(), now.empty(), rows)) {
+    findings.Add(Check::kEmpty,
+                 absl::StrFormat("column '%s' is empty in %.0f%% of the rows, up from %.0f%%",
+                                 now.name(), 100 * now.empty(), 100 * before.empty()));
+    return true;
+  }
+  // Such as "unknown", which a failed join writes. But of a few values, such as an app's releases,
+  // one may take over.
+  constexpr uint32_t kManyValues = 5;
+  if (!before.grouped() && before.values() >= kManyValues && before.commonest() < 0.7 &&
+      now.commonest() > 0.99) {
+    findings.Add(Check::kEmpty, absl::StrFormat("column '%s' now has only one value", now.name()));
+    return true;
+  }
+  return false;
+}
+
+// Whether the label's mean deviates by a fifth of itself from one of the column's values to
+// another. Ratings only need to deviate by a fifth as much as single ones do.
+bool Predicts(const pb::ColumnProfile& column, const pb::SampleProfile& sample) {
+  constexpr double kLeastClicks = 100;
+  const double mean = std::abs(sample.label_mean());
+  const double deviation = std::sqrt(column.explained()) * sample.label_deviation();
+  return mean * static_cast<double>(sample.rows()) >= kLeastClicks &&
+         deviation > std::min(mean, sample.label_deviation()) / 5;
+}
+
+// A column such as the time has new values every night. The first night cannot show that, so on
+// the second only a column that predicts the label counts, or half of all columns at once.
+void CheckValues(const pb::SampleProfile& parent, const pb::SampleProfile& sample,
+                 Findings& findings) {
+  constexpr double kLost = 0.1;
+  constexpr double kSteady = 0.5;
+  const auto rows = static_cast<double>(std::min(parent.rows(), sample.rows()));
+  std::vector<const pb::ColumnProfile*> lost;
+  size_t compared = 0;
+  for (const pb::ColumnProfile& now : sample.columns()) {
+    const pb::ColumnProfile* before = FindColumn(parent, now.name());
+    if (before == nullptr || CheckFilled(*before, now, rows, findings)) continue;
+    if (before->grouped() || !now.has_kept()) continue;
+    ++compared;
+    if (now.kept() < kLost) lost.push_back(before);
+  }
+  const bool wholesale =
+      lost.size() == compared || (lost.size() > 2 && 2 * lost.size() >= compared);
+  for (const pb::ColumnProfile* before : lost) {
+    if (before->has_kept() ? before->kept() >= kSteady : wholesale || Predicts(*before, parent)) {
+      findings.Add(Check::kUnseen,
+                   absl::StrFormat("the usual values of '%s' are gone, and others take their place",
+                                   before->name()));
+    }
+  }
+}
+
+void CheckRowLength(const pb::SampleProfile& parent, const pb::SampleProfile& sample,
+                    Findings& findings) {
+  constexpr double kLeastShareLeft = 0.85;
+  const double before = parent.features_per_row();
+  const double now = sample.features_per_row();
+  // Takes the lengths to deviate by half their mean.
+  const double error =
+      before / 2 * std::sqrt(2 / static_cast<double>(std::min(parent.rows(), sample.rows())));
+  if (now >= before * kLeastShareLeft || before - now <= kSureDeviations * error) return;
+  findings.Add(Check::kEmpty,
+               absl::StrFormat("a row has %.3g features, down from %.3g", now, before));
+}
+
+// Some data is that easy, so a column is measured against the parent's best.
+void CheckLeaks(const pb::SampleProfile& parent, const pb::SampleProfile& sample,
+                Findings& findings) {
+  constexpr double kLeastClicks = 10;
+  if (sample.label_mean() * static_cast<double>(sample.rows()) < kLeastClicks) return;
+  float explained = 0;
+  float certain = 0;
+  for (const pb::ColumnProfile& column : parent.columns()) {
+    explained = std::max(explained, column.explained());
+    certain = std::max(certain, column.certain());
+  }
+  for (const pb::ColumnProfile& column : sample.columns()) {
+    if (column.explained() > 0.2 + 1.5 * explained) {
+      findings.Add(Check::kLeak,
+                   absl::StrFormat("'%s' alone explains %.0f%% of the labels' variance, and no "
+                                   "column of the parent's explained over %.0f%%",
+                                   column.name(), 100 * column.explained(), 100 * explained));
+    } else if (column.certain() > 0.05 && certain == 0 && explained < 0.2) {
+      findings.Add(Check::kLeak,
+                   absl::StrFormat("'%s' has values that always click, with %.0f%% of all clicks",
+                                   column.name(), 100 * column.certain()));
+    }
+  }
+}
+
+// A file's first and last bytes, which tell it from others of its size.
+absl::StatusOr<std::string> ReadEnds(const BlobInfo& file) {
+  const uint64_t bytes = std::min<uint64_t>(file.size, 32 << 10);
+  NJ_ASSIGN_OR_RETURN(const std::string first, ReadBlobRange(file, 0, bytes));
+  NJ_ASSIGN_OR_RETURN(const std::string last, ReadBlobRange(file, file.size - bytes, file.size));
+  return first + last;
+}
+
+}  // namespace
+
+void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings) {
+  CheckSampledLabels(input, plan, findings);
+  const pb::SampleProfile& parent = plan.parent().sample();
+  const bool comparable = std::min(parent.rows(), plan.sample().rows()) >= kLeastProfileRows;
+  // An experiment is as wrong about a leak as a scheduled job is.
+  if (comparable && input.spec.format() != pb::InputSpec::RATINGS) {
+    CheckLeaks(parent, plan.sample(), findings);
+  }
+  if (!plan.parent_binds()) return;
+  if (const auto reason = OddVolume(plan.parent().nights(), input.estimated_rows, kEstimateDoubt)) {
+    findings.Add(Check::kVolume, *reason);
+  }
+  if (!comparable) return;
+  CheckValues(parent, plan.sample(), findings);
+  CheckRowLength(parent, plan.sample(), findings);
+}
+
+// One bad block can spoil a share of the sample, so this leaves close cases to the exact count.
+void CheckHeldOutSample(const InputSurvey& eval, Findings& findings) {
+  const auto damaged = static_cast<double>(eval.sample.skipped);
+  const double lines = damaged + static_cast<double>(eval.sample.size());
+  if (damaged <= 1 || damaged <= (eval.spec.max_damaged_share() + 0.1) * lines) return;
+  findings.Add(Check::kHeldOut,
+               absl::StrFormat("%.0f of %.0f sampled held-out lines are damaged", damaged, lines));
+}
+
+void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonight,
+                        const pb::SampleProfile& parent, Findings& findings) {
+  const auto among = [](const auto& names, const std::string& name) {
+    return std::ranges::count(names, name) > 0;
+  };
+  std::vector<std::string> gone;
+  for (const std::string& name : before.columns()) {
+    const pb::ColumnProfile* profile = FindColumn(parent, name);
+    const bool was_empty = profile != nullptr && profile->empty() == 1;
+    const bool left_out = among(tonight.ignore(), name) ||
+                          !(tonight.features().empty() || among(tonight.features(), name));
+    if (!among(tonight.columns(), name) && !left_out && !was_empty) gone.push_back(name);
+  }
+  if (gone.empty()) return;
+  std::vector<std::string> added;
+  for (const std::string& name : tonight.columns()) {
+    if (!among(before.columns(), name)) added.push_back(name);
+  }
+  std::string reason = "the input lacks the parent's '" + absl::StrJoin(gone, "', '") + "'";
+  if (!added.empty()) reason += ", and has a new '" + absl::StrJoin(added, "', '") + "'";
+  findings.Add(Check::kColumns, reason);
+}
+
+absl::Status CheckOverlap(const InputSurvey& train, const InputSurvey& eval, Findings& findings) {
+  // Rows of a fixed width can give thousands of files one size.
+  constexpr int kMostFilesRead = 64;
+  constexpr uint64_t kLeastCopyBytes = 1024;  // Smaller files may hold only a header.
+  absl::flat_hash_set<std::string_view> by_url;
+  absl::flat_hash_map<uint64_t, std::vector<const BlobInfo*>> by_size;
+  for (const BlobInfo& file : train.files) {
+    by_url.insert(file.url);
+    if (file.size >= kLeastCopyBytes) by_size[file.size].push_back(&file);
+  }
+  for (const BlobInfo& file : eval.files) {
+    if (!by_url.contains(file.url)) continue;
+    findings.Add(Check::kHeldOutOverlap, "the held-out file " + file.url + " is also in --data");
+    return absl::OkStatus();
+  }
+  int files_read = 0;
+  for (const BlobInfo& file : eval.files) {
+    if (!by_size.contains(file.size) || files_read >= kMostFilesRead) continue;
+    NJ_ASSIGN_OR_RETURN(const std::string ends, ReadEnds(file));
+    for (const BlobInfo* twin : by_size[file.size]) {
+      if (++files_read > kMostFilesRead) break;
+      NJ_ASSIGN_OR_RETURN(const std::string twin_ends, ReadEnds(*twin));
+      if (twin_ends != ends) continue;
+      findings.Add(
+          Check::kHeldOutOverlap,
+          absl::StrFormat("the held-out file %s is the same as %s in --data", file.url, twin->url));
+      return absl::OkStatus();
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,25 @@
+// The checks that a sample of the input can make, before any training.
+#pragma once
+
+#include "gate/findings.h"
+#include "input/planner.h"
+
+namespace nightjar {
+
+// With fewer rows, one label for all may be chance.
+constexpr uint64_t kLeastRowsForTwoClasses = 100;
+
+// `plan` holds the profile of the survey's sample, and the parent's record.
+void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings);
+
+// `eval` may be empty.
+void CheckHeldOutSample(const InputSurvey& eval, Findings& findings);
+
+// Objects to columns that a warm start's parent had, unless the user has left them out.
+void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonight,
+                        const pb::SampleProfile& parent, Findings& findings);
+
+// Objects to held-out files that are among the training files, or are copies of some. Reads them.
+absl::Status CheckOverlap(const InputSurvey& train, const InputSurvey& eval, Findings& findings);
+
+}  // namespace nightjar

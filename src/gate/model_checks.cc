@@ -1,0 +1,248 @@
+#include "gate/model_checks.h"
+
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "gate/input_checks.h"
+#include "gate/series.h"
+
+namespace nightjar {
+namespace {
+
+// A model of fewer rows has hardly left its starting point, and nobody expects more of it.
+constexpr uint64_t kLeastRowsToLearn = 1000;
+constexpr double kSureNats = kSureDeviations * kSureDeviations / 2;
+constexpr double kFarWorseThanConstant = 1.05;
+constexpr double kHeldOutCalibrationFactor = 1.75;
+// The model follows the night's last hours, and the training sample covers all of them.
+constexpr double kTrainingCalibrationFactor = 2;
+// Two runs of one job end in different models, so a loss that is higher by less than this share is
+// chance too, however many rows show it.
+constexpr double kWorseShare = 0.005;
+constexpr double kNoWorseShare = 0.001;
+constexpr double kWorseDeviations = 3;
+// Sums merged in another order differ by about this share, and must pass or fail alike.
+constexpr double kLossRounding = 1e-9;
+
+bool PredictsRatings(const pb::JobSpec& job) {
+  return job.input().format() == pb::InputSpec::RATINGS;
+}
+
+pb::Night NightAt(uint64_t rows, double label_mean) {
+  pb::Night night;
+  night.set_rows(rows);
+  night.set_label_mean(label_mean);
+  return night;
+}
+
+// A leak that the sample had too few clicks to show makes the whole night far too easy.
+void CheckEase(const pb::GatePlan& plan, const pb::Night& night, Findings& findings) {
+  const double sampled_clicks =
+      plan.sample().label_mean() * static_cast<double>(plan.sample().rows());
+  const auto much_harder = [&](const pb::Night& earlier) {
+    return earlier.relative_loss() > std::max(0.7, 1.5 * night.relative_loss());
+  };
+  const Nights& nights = plan.parent().nights();
+  if (sampled_clicks >= 100 || night.relative_loss() == 0 || night.rows() < kLeastRowsOfANight ||
+      nights.empty() || !std::ranges::all_of(nights, much_harder)) {
+    return;
+  }
+  findings.Add(Check::kLeak,
+               absl::StrFormat("the training loss is %.2f of a constant's, and the parent's was "
+                               "%.2f: some column may give the label away",
+                               night.relative_loss(), nights.rbegin()->relative_loss()));
+}
+
+// Labels that were joined to the wrong rows leave every total and every column as it was.
+void CheckSignal(const Nights& nights, const pb::Night& night, Findings& findings) {
+  const double nats = Entropy(night.label_mean()) * static_cast<double>(night.rows());
+  const auto much_easier = [&](const pb::Night& earlier) {
+    return earlier.relative_loss() > 0 && earlier.relative_loss() < 0.99 &&
+           (night.relative_loss() - earlier.relative_loss()) * nats > 4 * kSureNats;
+  };
+  // The first night of a series began with nothing, so only most nights need to have been easier.
+  if (night.relative_loss() < 1 || 2 * std::ranges::count_if(nights, much_easier) <= nights.size())
+    return;
+  findings.Add(Check::kNoSignal,
+               absl::StrFormat("the training loss is %.3f of a constant's, and the parent's was "
+                               "%.3f: the labels may not belong to their rows",
+                               night.relative_loss(), nights.rbegin()->relative_loss()));
+}
+
+void CheckTotals(const pb::JobSpec& job, const pb::GatePlan& plan, const pb::Night& night,
+                 Findings& findings) {
+  const bool uniform = night.label_mean() == 0 || night.label_mean() == 1;
+  if (!PredictsRatings(job) && uniform && night.rows() >= kLeastRowsForTwoClasses) {
+    findings.Add(Check::kOneClass, absl::StrFormat("all %d rows have the label %g", night.rows(),
+                                                   night.label_mean()));
+  }
+  if (!plan.parent_binds()) return;
+  const Nights& nights = plan.parent().nights();
+  if (const auto reason = OddVolume(nights, night.rows(), 1)) findings.Add(Check::kVolume, *reason);
+  if (PredictsRatings(job)) {
+    const auto reason = OddMeanRating(nights, night, plan.sample().label_deviation());
+    if (reason) findings.Add(Check::kRatings, *reason);
+    return;
+  }
+  if (const auto reason = OddClickRate(nights, night)) findings.Add(Check::kClickRate, *reason);
+  CheckEase(plan, night, findings);
+  CheckSignal(nights, night, findings);
+}
+
+// The constant is the best one for the scored rows. Chance is judged by the likelihood ratio.
+void CheckAgainstConstant(const Metrics& scores, const char* rows, Findings& findings) {
+  const std::optional<double> loss = scores.loss();
+  if (!loss || !scores.constant_loss || *scores.constant_loss == 0) return;
+  const double constant = *scores.constant_loss;
+  const double nats_per_row = scores.rmse ? std::log(*loss / constant) : *loss - constant;
+  if (*loss <= constant * kFarWorseThanConstant ||
+      nats_per_row * static_cast<double>(scores.rows) <= kSureNats) {
+    return;
+  }
+  findings.Add(Check::kConstant,
+               absl::StrFormat("on %s the loss is %.4g, and a constant prediction has %.4g", rows,
+                               *loss, constant));
+}
+
+void CheckCalibration(const Metrics& scores, const char* rows, double factor, Findings& findings) {
+  if (!scores.calibration || !scores.label_mean) return;
+  const double ratio = *scores.calibration;
+  const double clicks = *scores.label_mean * static_cast<double>(scores.rows);
+  // The root of a Poisson count deviates by a half.
+  const double deviations = 2 * std::abs(std::sqrt(clicks * ratio) - std::sqrt(clicks));
+  if (std::max(ratio, 1 / ratio) <= factor || deviations <= kSureDeviations) return;
+  findings.Add(Check::kCalibration,
+               absl::StrFormat("on %s the model predicts %.2f times the real clicks", rows, ratio));
+}
+
+void CheckTrainingScores(const pb::JobSpec& job, const pb::Night& night, const Metrics& scores,
+                         Findings& findings) {
+  if (!scores.label_mean) return;
+  // Archives are sampled at their start, which in sorted input is unlike the rest.
+  const bool typical =
+      PredictsRatings(job)
+          ? std::abs(*scores.label_mean - night.label_mean()) < scores.constant_loss.value_or(0) / 5
+          : !RatesDiffer(NightAt(scores.rows, *scores.label_mean), night, 1.25);
+  if (!typical) return;
+  const bool has_learnt = night.rows() >= kLeastRowsToLearn;
+  // Even a tiny job must not be far worse than its starting point, which is a coin's toss.
+  if (has_learnt || scores.logloss > 2 * Entropy(0.5)) {
+    CheckAgainstConstant(scores, "its own training rows", findings);
+  }
+  if (has_learnt) {
+    CheckCalibration(scores, "its own training rows", kTrainingCalibrationFactor, findings);
+  }
+}
+
+// One line of a small file is no sign of a broken writer.
+bool TooManyDamaged(const pb::JobSpec& job, double damaged, double sound) {
+  const double limit = job.input().max_damaged_share();
+  return damaged > std::max(limit * (damaged + sound), limit > 0 ? 1.0 : 0.0);
+}
+
+// Clicks are rare, so a share of damaged lines that is allowed can hold most of them.
+void CheckLostClicks(const pb::JobSpec& job, double lost, double clicks, double damaged_share,
+                     const char* where, Findings& findings) {
+  const double by_chance = damaged_share * clicks;
+  if (lost <= by_chance + kSureDeviations * std::sqrt(by_chance + 1) ||
+      !TooManyDamaged(job, lost, clicks)) {
+    return;
+  }
+  findings.Add(Check::kLostClicks, absl::StrFormat("%.0f of %.0f %s clicks are on damaged lines",
+                                                   lost, lost + clicks, where));
+}
+
+void CheckHeldOutRows(const pb::JobSpec& job, const pb::Night& night, const Metrics& scores,
+                      Findings& findings) {
+  const auto rows = static_cast<double>(scores.rows);
+  const auto damaged = static_cast<double>(scores.rows_skipped);
+  if (TooManyDamaged(job, damaged, rows)) {
+    return findings.Add(
+        Check::kHeldOut,
+        absl::StrFormat("%.0f of %.0f held-out lines are damaged, more than the %g%% allowed",
+                        damaged, damaged + rows, 100 * job.input().max_damaged_share()));
+  }
+  if (PredictsRatings(job) || !scores.label_mean) return;
+  CheckLostClicks(job, static_cast<double>(scores.clicks_skipped), *scores.label_mean * rows,
+                  damaged / rows, "held-out", findings);
+  const double rarer_rate = std::min(night.label_mean(), 1 - night.label_mean());
+  if ((*scores.label_mean == 0 || *scores.label_mean == 1) && rarer_rate * rows > kSureNats) {
+    findings.Add(Check::kHeldOut, absl::StrFormat("all %d held-out rows have the label %g",
+                                                  scores.rows, *scores.label_mean));
+  }
+}
+
+void CheckComparison(const pb::JobSpec& job, const pb::Comparison& pair, Findings& findings) {
+  if (pair.rows() == 0) {
+    if (!job.no_worse() || pair.error().empty()) return;
+    return findings.Add(Check::kWorse,
+                        "the previous model could not score the held-out rows: " + pair.error());
+  }
+  const bool ratings = PredictsRatings(job);
+  // A squared error grows twice as fast as its root.
+  const double share = (job.no_worse() ? kNoWorseShare : kWorseShare) * (ratings ? 2 : 1);
+  const auto worse = [&](const pb::PairedLosses& losses) {
+    return losses.loss() - losses.previous_loss() >
+           std::max(share * losses.previous_loss(), kWorseDeviations * losses.standard_error());
+  };
+  // Friday's model expects too many clicks on Saturday, and Thursday's may be nearer by luck.
+  const bool excused = !job.no_worse() && pair.has_shifted() && !worse(pair.shifted());
+  if (!worse(pair.plain()) || excused) return;
+  const auto shown = [&](double loss) { return ratings ? std::sqrt(loss) : loss; };
+  findings.Add(Check::kWorse,
+               absl::StrFormat(
+                   "on %d held-out rows the loss is %.5g, and the previous model's is %.5g",
+                   pair.rows(), shown(pair.plain().loss()), shown(pair.plain().previous_loss())));
+}
+
+void CheckLimit(Check check, const Evidence& evidence, double limit, const char* whose,
+                Findings& findings) {
+  const std::optional<double> loss = evidence.held_out ? evidence.held_out->loss() : std::nullopt;
+  if (!loss) return findings.Add(check, "there is no held-out score");
+  if (*loss <= limit * (1 + kLossRounding)) return;
+  findings.Add(check, absl::StrFormat("the held-out loss is %g, above %s%g", *loss, whose, limit));
+}
+
+}  // namespace
+
+pb::Night NightOf(const pb::JobSpec& job, const Evidence& evidence) {
+  const pb::LabelTotals& totals = evidence.totals;
+  if (totals.weight() <= 0) return {};
+  pb::Night night =
+      NightAt(totals.rows() / std::max(job.epochs(), 1U), totals.labels() / totals.weight());
+  // Later epochs have seen their rows before.
+  if (!PredictsRatings(job) && job.epochs() == 1 && Entropy(night.label_mean()) > 0) {
+    night.set_relative_loss(evidence.loss / totals.weight() / Entropy(night.label_mean()));
+  }
+  return night;
+}
+
+void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence& evidence,
+                Findings& findings) {
+  if (plan.has_sample()) {
+    const pb::Night night = NightOf(job, evidence);
+    const pb::LabelTotals& totals = evidence.totals;
+    const auto rows = static_cast<double>(std::max<uint64_t>(totals.rows(), 1));
+    CheckTotals(job, plan, night, findings);
+    CheckLostClicks(job, static_cast<double>(totals.skipped_clicks()),
+                    std::max(totals.labels(), night.label_mean() * rows),
+                    static_cast<double>(evidence.rows_skipped) / rows, "training", findings);
+    CheckTrainingScores(job, night, evidence.training, findings);
+    if (const std::optional<Metrics>& scores = evidence.held_out) {
+      CheckHeldOutRows(job, night, *scores, findings);
+      if (night.rows() >= kLeastRowsToLearn) {
+        CheckAgainstConstant(*scores, "the held-out rows", findings);
+        CheckCalibration(*scores, "the held-out rows", kHeldOutCalibrationFactor, findings);
+      }
+    }
+  }
+  CheckComparison(job, evidence.comparison, findings);
+  if (plan.has_recorded_loss()) {
+    CheckLimit(Check::kWorse, evidence, plan.recorded_loss(), "the previous model's ", findings);
+  }
+  if (job.max_loss() != 0) CheckLimit(Check::kMaxLoss, evidence, job.max_loss(), "", findings);
+}
+
+}  // namespace nightjar

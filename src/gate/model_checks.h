@@ -1,0 +1,25 @@
+// The checks of a trained model, and of the exact totals that only training gives.
+#pragma once
+
+#include "gate/findings.h"
+#include "model_io/metrics.h"
+#include "protocol/job.pb.h"
+
+namespace nightjar {
+
+// What the cluster measured.
+struct Evidence {
+  pb::LabelTotals totals;  // These three cover all epochs.
+  uint64_t rows_skipped = 0;
+  double loss = 0;
+  Metrics training;  // Of the final model, on a sample of the training rows.
+  std::optional<Metrics> held_out;
+  pb::Comparison comparison;  // Without rows if the previous model was not scored.
+};
+
+pb::Night NightOf(const pb::JobSpec& job, const Evidence& evidence);
+
+void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence& evidence,
+                Findings& findings);
+
+}  // namespace nightjar

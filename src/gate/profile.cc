@@ -1,0 +1,213 @@
+#include "gate/profile.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "input/feature_hash.h"
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kFrequentValues = 32;
+constexpr double kRareRows = 5;  // Values with fewer rows are pooled.
+// Enough rows for an expected count to be more than noise.
+constexpr double kTellingCount = 30;
+
+// The rows that have one value.
+struct ValueTally {
+  double rows = 0;
+  double odd_rows = 0;
+  double labels = 0;
+
+  void Add(size_t row, float label) {
+    ++rows;
+    odd_rows += static_cast<double>(row % 2);
+    labels += label;
+  }
+};
+using ValueTallies = absl::flat_hash_map<Feature, ValueTally>;
+
+using ShortHash = uint32_t;
+
+// Even rows choose the values and odd rows measure them. One set of rows for both would overstate
+// values that are frequent in the sample only by chance.
+void NoteFrequentValues(const ValueTallies& values, double rows, pb::ColumnProfile& column) {
+  std::vector<std::pair<double, Feature>> ranking;
+  for (const auto& [value, tally] : values)
+    ranking.emplace_back(tally.odd_rows - tally.rows, value);
+  const size_t count = std::min(ranking.size(), kFrequentValues);
+  std::ranges::partial_sort(ranking, ranking.begin() + static_cast<ptrdiff_t>(count));
+  ranking.resize(count);
+  std::vector<ShortHash> hashes;
+  double hits = 0;
+  for (const auto& [rank, value] : ranking) {
+    hashes.push_back(static_cast<ShortHash>(value));
+    hits += values.at(value).odd_rows;
+  }
+  if (hits < kTellingCount) return;
+  column.set_frequent(hashes.data(), hashes.size() * sizeof(ShortHash));
+  column.set_frequent_per_row(static_cast<float>(hits / std::floor(rows / 2)));
+}
+
+void NoteKeptValues(const ValueTallies& values, double rows, const pb::ColumnProfile* before,
+                    pb::ColumnProfile& column) {
+  if (before == nullptr || !(before->frequent_per_row() * rows >= kTellingCount)) return;
+  absl::flat_hash_set<ShortHash> frequent;
+  for (size_t at = 0; at + sizeof(ShortHash) <= before->frequent().size();
+       at += sizeof(ShortHash)) {
+    ShortHash hash = 0;
+    std::memcpy(&hash, &before->frequent()[at], sizeof hash);
+    frequent.insert(hash);
+  }
+  double hits = 0;
+  for (const auto& [value, tally] : values) {
+    if (frequent.contains(static_cast<ShortHash>(value))) hits += tally.rows;
+  }
+  column.set_kept(static_cast<float>(hits / rows / before->frequent_per_row()));
+}
+
+struct LabelPower {
+  double explained = 0;
+  double certain = 0;
+};
+
+// How well a division of the rows into groups predicts their labels: an analysis of variance, less
+// three deviations of what chance explains.
+LabelPower PowerOf(const std::vector<ValueTally>& groups, const pb::SampleProfile& sample) {
+  constexpr double kUnlikelyNats = 25;
+  const auto rows = static_cast<double>(sample.rows());
+  const double mean = sample.label_mean();
+  const double variance = sample.label_deviation() * sample.label_deviation();
+  if (variance == 0) return {};
+  double between = 0;
+  double certain_clicks = 0;
+  for (const ValueTally& group : groups) {
+    if (group.rows == 0) continue;
+    between += group.rows * std::pow(group.labels / group.rows - mean, 2);
+    if (group.labels >= 0.98 * group.rows && -group.rows * std::log(mean) >= kUnlikelyNats) {
+      certain_clicks += group.labels;
+    }
+  }
+  const auto freedom = static_cast<double>(groups.size() - 1);
+  const double by_chance = freedom + 3 * std::sqrt(2 * freedom);
+  return {std::max(between / variance - by_chance, 0.0) / rows,
+          certain_clicks > 0 ? certain_clicks / (mean * rows) : 0};
+}
+
+// The pool shows a leak such as a click's own id, which is different in every clicked row.
+std::vector<ValueTally> PoolRareValues(const ValueTallies& values) {
+  std::vector<ValueTally> groups(1);
+  for (const auto& [value, tally] : values) {
+    ValueTally& group = tally.rows < kRareRows ? groups.front() : groups.emplace_back();
+    group.rows += tally.rows;
+    group.labels += tally.labels;
+  }
+  return groups;
+}
+
+void ProfileColumn(const std::string& name, const std::vector<Feature>& features,
+                   const std::vector<float>& labels, const pb::SampleProfile& parent,
+                   pb::SampleProfile& sample) {
+  const auto rows = static_cast<double>(features.size());
+  ValueTallies values;
+  double repeats = 0;
+  for (size_t row = 0; row < features.size(); ++row) {
+    values[features[row]].Add(row, labels[row]);
+    if (row > 0 && features[row] == features[row - 1]) ++repeats;
+  }
+  double commonest = 0;
+  double chance_of_repeat = 0;
+  for (const auto& [value, tally] : values) {
+    commonest = std::max(commonest, tally.rows / rows);
+    chance_of_repeat += std::pow(tally.rows / rows, 2);
+  }
+  const LabelPower power = PowerOf(PoolRareValues(values), sample);
+  pb::ColumnProfile& column = *sample.add_columns();
+  column.set_name(name);
+  column.set_values(values.size());
+  column.set_commonest(static_cast<float>(commonest));
+  column.set_grouped((repeats + 1) / rows >= (1 + chance_of_repeat) / 2);
+  column.set_explained(static_cast<float>(power.explained));
+  column.set_certain(static_cast<float>(power.certain));
+  if (const auto empty = values.extract(HashText(ColumnSeed(name), ""))) {
+    column.set_empty(static_cast<float>(empty.mapped().rows / rows));
+  }
+  NoteFrequentValues(values, rows, column);
+  NoteKeptValues(values, rows, FindColumn(parent, name), column);
+}
+
+// A libsvm feature may tell the label by its presence or by its value, so the column's power is
+// that of the best pair of a feature and a rough value.
+void ProfileListedFeatures(const Rows& rows, const pb::SampleProfile& parent,
+                           pb::SampleProfile& sample) {
+  const auto count = static_cast<double>(rows.size());
+  ValueTallies features;
+  ValueTallies with_values;
+  size_t entry = 0;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    for (; entry < rows.row_ends[row]; ++entry) {
+      features[rows.features[entry]].Add(row, rows.labels[row]);
+      with_values[HashNumber(rows.features[entry], rows.values[entry])].Add(row, rows.labels[row]);
+    }
+  }
+  sample.set_features_per_row(static_cast<double>(entry) / count);
+  LabelPower best;
+  for (const ValueTallies* tallies : {&features, &with_values}) {
+    for (const auto& [value, with] : *tallies) {
+      const ValueTally without{.rows = count - with.rows,
+                               .labels = sample.label_mean() * count - with.labels};
+      if (std::min(with.rows, without.rows) < 2 * kRareRows) continue;
+      const LabelPower power = PowerOf({with, without}, sample);
+      best = {std::max(best.explained, power.explained), std::max(best.certain, power.certain)};
+    }
+  }
+  pb::ColumnProfile& column = *sample.add_columns();
+  column.set_name(std::string(kLibsvmColumn));
+  column.set_explained(static_cast<float>(best.explained));
+  column.set_certain(static_cast<float>(best.certain));
+  NoteFrequentValues(features, count, column);
+  NoteKeptValues(features, count, FindColumn(parent, column.name()), column);
+}
+
+}  // namespace
+
+pb::SampleProfile ProfileSample(const pb::InputSpec& spec, const Rows& rows,
+                                const pb::SampleProfile& parent) {
+  pb::SampleProfile sample;
+  sample.set_rows(rows.size());
+  if (rows.size() == 0) return sample;
+  const auto count = static_cast<double>(rows.size());
+  double sum = 0;
+  for (const float label : rows.labels) sum += label;
+  double squares = 0;
+  for (const float label : rows.labels) squares += std::pow(label - sum / count, 2);
+  sample.set_label_mean(sum / count);
+  sample.set_label_deviation(std::sqrt(squares / count));
+  if (rows.size() < kLeastProfileRows) return sample;
+  if (spec.format() == pb::InputSpec::LIBSVM) ProfileListedFeatures(rows, parent, sample);
+  for (int column = 0; column < spec.columns_size(); ++column) {
+    ProfileColumn(spec.columns(column), rows.columns[column], rows.labels, parent, sample);
+    const pb::ColumnEncoding::Type type = EncodingOf(spec, spec.columns(column)).type();
+    if (type == pb::ColumnEncoding::HOUR || type == pb::ColumnEncoding::WEEKDAY) {
+      sample.mutable_columns()->rbegin()->set_grouped(true);
+    }
+  }
+  return sample;
+}
+
+pb::ColumnEncoding EncodingOf(const pb::InputSpec& spec, const std::string& column) {
+  const auto index = std::ranges::find(spec.columns(), column) - spec.columns().begin();
+  const bool known = index < std::min(spec.columns_size(), spec.encodings_size());
+  return known ? spec.encodings(static_cast<int>(index)) : pb::ColumnEncoding();
+}
+
+const pb::ColumnProfile* FindColumn(const pb::SampleProfile& profile, const std::string& name) {
+  const auto found = std::ranges::find(profile.columns(), name, &pb::ColumnProfile::name);
+  return found == profile.columns().end() ? nullptr : &*found;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,87 @@
+#include "gate/series.h"
+
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "gate/findings.h"
+
+namespace nightjar {
+namespace {
+
+constexpr int kWeek = 7;
+// Until a whole week has been seen, any night may be the first weekend.
+constexpr double kFirstWeekVolumeFactor = 3;
+constexpr double kVolumeFactor = 1.7;
+// The allowance for a change in the click rate. The changes already seen use it up, down to the
+// second figure: otherwise a low weekend would hide a weekday that lost half its clicks.
+constexpr double kRateFactor = 1.5;
+constexpr double kLeastRateFactor = 1.3;
+constexpr double kRatingDeviations = 0.5;
+
+template <typename Field>
+std::vector<double> SortedValues(const Nights& nights, Field field) {
+  std::vector<double> values;
+  for (const pb::Night& night : nights) values.push_back(static_cast<double>((night.*field)()));
+  std::ranges::sort(values);
+  return values;
+}
+
+double MedianOf(const std::vector<double>& sorted) { return sorted[sorted.size() / 2]; }
+
+bool MeansDifferSurely(const pb::Night& a, const pb::Night& b, double variance) {
+  const double error =
+      std::sqrt(variance / static_cast<double>(a.rows()) + variance / static_cast<double>(b.rows()));
+  return std::abs(a.label_mean() - b.label_mean()) > kSureDeviations * error;
+}
+
+}  // namespace
+
+bool RatesDiffer(const pb::Night& a, const pb::Night& b, double factor) {
+  const auto [low, high] = std::minmax({a.label_mean(), b.label_mean()});
+  const double share = static_cast<double>(a.rows()) / static_cast<double>(a.rows() + b.rows());
+  const double pooled = share * a.label_mean() + (1 - share) * b.label_mean();
+  return high > low * factor && MeansDifferSurely(a, b, pooled * (1 - pooled));
+}
+
+// More rows than usual harm nothing, and follow every night that was skipped.
+std::optional<std::string> OddVolume(const Nights& nights, uint64_t rows, double doubt) {
+  if (nights.empty()) return std::nullopt;
+  const std::vector<double> volumes = SortedValues(nights, &pb::Night::rows);
+  const double usual = MedianOf(volumes);
+  const auto tonight = static_cast<double>(rows);
+  const double factor = doubt * (nights.size() < kWeek ? kFirstWeekVolumeFactor : kVolumeFactor);
+  const auto near = [&](double volume) {
+    return tonight * factor >= volume && volume * factor >= tonight;
+  };
+  if (usual < kLeastRowsOfANight || tonight >= usual || std::ranges::any_of(volumes, near)) {
+    return std::nullopt;
+  }
+  return absl::StrFormat("the input has %s%d rows, where a night has had %.0f",
+                         doubt > 1 ? "about " : "", rows, usual);
+}
+
+std::optional<std::string> OddClickRate(const Nights& nights, const pb::Night& tonight) {
+  if (nights.empty()) return std::nullopt;
+  const std::vector<double> rates = SortedValues(nights, &pb::Night::label_mean);
+  const double seen = rates.back() > 0 ? rates.front() / rates.back() : 1;
+  const double factor = std::max(kRateFactor * seen, kLeastRateFactor);
+  const auto differs = [&](const pb::Night& night) { return RatesDiffer(night, tonight, factor); };
+  if (!std::ranges::all_of(nights, differs)) return std::nullopt;
+  return absl::StrFormat("%.3g%% of the rows are clicks, where a night has had %.3g%%",
+                         100 * tonight.label_mean(), 100 * MedianOf(rates));
+}
+
+std::optional<std::string> OddMeanRating(const Nights& nights, const pb::Night& tonight,
+                                         double deviation) {
+  const auto differs = [&](const pb::Night& night) {
+    return std::abs(night.label_mean() - tonight.label_mean()) > kRatingDeviations * deviation &&
+           MeansDifferSurely(night, tonight, deviation * deviation);
+  };
+  if (nights.empty() || !std::ranges::all_of(nights, differs)) return std::nullopt;
+  return absl::StrFormat("the mean rating is %.3g, where a night has had %.3g", tonight.label_mean(),
+                         MedianOf(SortedValues(nights, &pb::Night::label_mean)));
+}
+
+}  // namespace nightjar
