@@ -28,6 +28,7 @@ ReplicaStorage::ReplicaStorage(ServerContext& context, ShardId shard)
 
 void ReplicaStorage::OnDisk(std::function<absl::Status()> work, std::function<void()> done) {
   auto status = std::make_shared<absl::Status>();
+  ++disk_jobs_;
   context_.background.Run(
       shard_ + 1,
       [this, status, work = std::move(work)] {
@@ -36,6 +37,7 @@ void ReplicaStorage::OnDisk(std::function<absl::Status()> work, std::function<vo
         *status = disk_status_;
       },
       [this, status, generation = generation_, done = std::move(done)] {
+        --disk_jobs_;
         waiting_for_disk_since_.reset();
         if (!status->ok()) Fail(*status);
         if (!failed_ && generation == generation_ && done) done();
@@ -130,12 +132,12 @@ void ReplicaStorage::Commit(LogIndex index, std::optional<uint64_t> own_term) {
 
 void ReplicaStorage::Poll() {
   if (!ready()) return;
-  if (synced_ < state_->last() && !waiting_for_disk_since_) waiting_for_disk_since_ = context_.now;
   if (!writing_through_ && synced_ < state_->last() && !SnapshotIsBehind()) WriteLog();
   if (!snapshot_writing_ && lent_weights_.expired() &&
       (snapshot_underway_ ? SnapshotPieceIsDue() : SnapshotIsDue())) {
     ContinueSnapshot();
   }
+  if (disk_jobs_ > 0 && !waiting_for_disk_since_) waiting_for_disk_since_ = context_.now;
 }
 
 void ReplicaStorage::WriteLog() {

@@ -55,7 +55,7 @@ class ReplicaStorage {
   uint64_t LogBytesAfter(LogIndex index) const;
 
   bool writing_log() const { return ready() && writing_through_; }
-  // How long entries have been waiting for their sync while the disk has finished no work at all.
+  // How long the disk has had work to do, and has finished none of it.
   Duration DiskWait() const;
 
   // The first piece discards all that this replica holds. After the last, it loads the snapshot.
@@ -97,6 +97,7 @@ class ReplicaStorage {
   LogIndex synced_ = 0;
   LogIndex lost_through_ = 0;
   std::optional<LogIndex> writing_through_;
+  size_t disk_jobs_ = 0;  // Queued or running.
   std::optional<Time> waiting_for_disk_since_;
   uint64_t mean_entry_bytes_ = 0;  // Of the latest entries.
   LogIndex dropped_through_ = 0;
