@@ -38,6 +38,8 @@ One class, `RecordScanner`, applies the rule for both skipping and reading. The 
 
 ## Archives
 
+This was the design at 692b20d. [Restart points](restart-points.md) have since lifted its limits.
+
 An archive has no entry points, so a large one is one split, and resuming in it decompresses from the start. Cutting it in k pieces costs (k + 1) / 2
 times the decompression, which is already most of the cost of reading it.
 Only archives of up to 256 MiB of text are cut, and only where the model's quality needs it. Cutting at the boundaries of gzip members or zstd frames
@@ -51,3 +53,15 @@ and larger archives are refused. Restart points would not have spared that limit
 Reading and parsing 1.84 GiB of Criteo text took 4.6 to 5.1 s, from gzip or zstd (`input_bench`, three passes each, load 66), and a seek does less.
 With two such archives and one worker killed three quarters through, the longest wait for the servers was 0.09 s in both of two runs.
 The size is estimated from the archive's start, 6% low for that zstd file; an archive that compresses far better later on can pass the check.
+
+## A million files
+
+With a million one-row files the master peaked at 569 MB, a worker at 102 MB and `train` at 694 MB. The master held every piece as a
+protobuf message, and again as a list of files to check before publishing. A worker held 15 s of granted splits, with thousands of pieces each.
+
+A table of files with shared prefixes would have changed the stored plan, the grants and the master. Instead a split of more than four pieces is
+one zstd frame, which only its reader unpacks. The master and the wire did not change, and old plans are valid as they are. The planner works on
+24-byte segments and makes pieces one split at a time. The peaks are now 64, 33 and 265 MB; the last is the listing itself.
+
+Planning took 7.4 s of a 14.4 s job, and 6.2 s after that change. Sorting each folder's names instead of all paths, and calling `stat` from
+16 threads in batches, made it 3.2 s of 11.4. These are single runs at a load of about 50 on 32 cores, with the files in memory.

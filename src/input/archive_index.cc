@@ -13,6 +13,7 @@ namespace {
 
 // A piece's last record ends a little beyond the next point.
 constexpr uint64_t kStoredOverhangBytes = 256 << 10;
+constexpr uint64_t kLargestSharedWindowBytes = 128 << 20;
 
 std::string RestartFolder(const pb::JobSpec& job) { return JoinUrl(job.out(), ".restart-points"); }
 
@@ -81,6 +82,10 @@ absl::StatusOr<ArchiveIndex> IndexArchive(const pb::InputSpec& spec, const BlobI
   const pb::Piece whole = FileText{}.Cut(archive, 0, UINT64_MAX);
   NJ_ASSIGN_OR_RETURN(const auto scanner,
                       RecordScanner::Open(spec, Labels::kRequired, whole, std::move(text)));
+  // It takes about three windows of memory, and zstd's longest is 2 GiB.
+  static std::mutex one_at_a_time;
+  std::unique_lock turn(one_at_a_time, std::defer_lock);
+  if (decompressor->window_bytes() > kLargestSharedWindowBytes) turn.lock();
   ArchiveIndex index;
   std::array<Record, 512> records{};
   size_t next = 0;  // The first point that no record has reached.

@@ -55,6 +55,7 @@ std::vector<Place> ChoosePlaces(const CutInput& input, std::span<const Segment> 
     }
     if (room == 0 || places.back().split.pieces_size() == kPlaceFiles) continue;
     const Segment head{segment.file, segment.begin, std::min(segment.end, segment.begin + room)};
+    if (input.SeekBytes(head) > kMaxCutArchiveBytes) continue;
     *places.back().split.add_pieces() = input.PieceOf(head);
     room -= head.bytes();
   }

@@ -30,6 +30,8 @@ class Decompressor : public BlobReader {
 
   uint64_t stored_offset() const { return fetched_ - input_.size(); }
   uint64_t text_offset() const { return text_offset_; }
+  // Known while it marks restart points, after the first Read.
+  uint64_t window_bytes() const { return window_; }
 
  protected:
   // Takes bytes off `input_`, and sets `between_members_` if they end a member.

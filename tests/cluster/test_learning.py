@@ -87,6 +87,27 @@ def test_input_sorted_by_label_stays_calibrated(lab, workers):
     assert scores["calibration"] == pytest.approx(1, abs=0.04)
 
 
+@pytest.mark.parametrize("late", [False, True])
+def test_a_daily_cycle_is_calibrated_to_the_whole_day(lab, late):
+    random = np.random.default_rng(1)
+
+    def hour_of_rows(hour, joined=True):
+        ads = random.integers(50, size=10_000)
+        rates = (0.1 + ads / 250) * (1 + 0.25 * np.sin(2 * np.pi * (hour - 4) / 24))
+        clicks = (random.random(len(ads)) < rates) & joined
+        return "".join(
+            f"{click:d},ad{ad}\n" for click, ad in zip(clicks.tolist(), ads, strict=True)
+        )
+
+    for hour in range(24):
+        (lab.folder / f"logs/{hour}").mkdir(parents=True)
+        text = "click,ad\n" + hour_of_rows(hour, joined=not late or hour < 23)
+        (lab.folder / f"logs/{hour}/part.csv").write_text(text)
+    (lab.folder / "next.csv").write_text("click,ad\n" + "".join(map(hour_of_rows, range(24))))
+    scores = train(lab, data="logs", eval="next.csv", format="csv", label="click", **SHAPE)
+    assert scores["calibration"] == pytest.approx(0.97 if late else 1, abs=0.03)
+
+
 def test_a_column_that_groups_the_files_is_learnt(lab):
     random = np.random.default_rng(1)
     rates = [0.1, 0.2, 0.35]

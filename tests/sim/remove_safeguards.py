@@ -37,6 +37,9 @@ SAFEGUARDS = {
         ("src/master/safety/recovery.cc", "state.has_commit_bound() || copy == nullptr", "true")
     ],
     "read gate": [("src/shard/primary.cc", "return gate_.Allows(s);", "return s.count < ~0U;")],
+    "same records again": [
+        ("src/session/feed_state.cc", "redo_ = redo->summary;", "std::ignore = redo;")
+    ],
     "save before publish": [
         (
             "src/master/state/state_store.h",

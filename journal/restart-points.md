@@ -1,0 +1,33 @@
+# Restart points in archives
+
+692b20d refused an archive of over 2 GiB of text, because a new attempt had to decompress it from the start, and the other tasks might be
+waiting for it. Criteo's days are archives of about 15 GB. One worker also had to read each archive alone, so with drift, an archive that
+held a third of the night was still being read when the rest had ended. The model then predicted 10 to 14% too many clicks.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Cut only between gzip members or zstd frames | `gzip` and `zstd` write a single one by default. |
+| Unpack or repack the archive first | Needs room for a second copy of the input. |
+| Workers save points as they read | No first pass, but still one reader for each archive: 24 of 800 workers would have work. |
+| Find gzip blocks by guessing | Has no counterpart in zstd, and cannot tell whether a line is inside quotes. |
+| **One pass at submission that saves the decoder's state** | Chosen. The plan stays fixed, so cursors, grants and the master are unchanged. |
+
+The pass also runs the record scanner, so each point knows where the next record starts and on which line, and it verifies the checksums.
+`src/input/zstd_blocks.h` explains how libzstd is restarted inside a frame, which it does not support by itself.
+
+A point's state is a window of text: about 12 kB compressed for gzip, 0.3 MB for `zstd -1`, and 48 MB for `--long=27`. That is too much for
+the store, so the states go to one file in the output folder, the one place that every machine must reach. Losing it costs only time.
+
+## What it costs
+
+One archive of 3.2 GB of text took 4 to 8 s, on a machine at load 55. So 24 of Criteo's days, 16 at a time, should take a few minutes if the
+submitting machine's link keeps up; that was not run. Small archives are left alone, since one machine would otherwise read the whole night
+before 800 workers could start. A night of many archives that are each over 2 GiB does pay that. Having the workers make the index would
+mend it, at the price of a plan that changes while the job runs.
+
+Three `count` jobs over such archives (gzip, zstd, and zstd with a long window), each with three workers killed, gave the same 2,070,209 counts.
+With drift and a third of the night in one archive, calibration is now 1.003 to 1.012.
