@@ -76,8 +76,15 @@ void ProgressDisplay::ShowPage(const std::string& url) {
 
 void AnnounceJob(const Submission& submission) {
   const pb::JobSpec& job = submission.job;
+  if (submission.kind == Submission::kHeld) {
+    std::cerr << "The model already holds these files, so nothing was trained. To train on them "
+                 "again, add --accept overlap.\n";
+    return;
+  }
   if (submission.kind == Submission::kFinished) {
-    std::cerr << "This job has already finished; --fresh trains it again.\n";
+    std::cerr
+        << "This job has already finished, and the model already holds these files. To train on "
+           "them again, add --fresh --accept overlap.\n";
     return;
   }
   std::cerr << submission.input_summary;

@@ -127,6 +127,7 @@ absl::Status TrainOnAgents(const JobRequest& request) {
   NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(request.store, secret));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, std::nullopt));
   AnnounceJob(submission);
+  if (submission.kind == Submission::kHeld) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, nullptr));
   return Conclude(request, submission.job, outcome);
@@ -140,6 +141,7 @@ absl::Status RunInFolder(const JobRequest& request, const std::vector<std::strin
   NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(folder.store_url(), secret));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, folder));
   AnnounceJob(submission);
+  if (submission.kind == Submission::kHeld) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, &cluster));
   const bool failed = outcome.state() == pb::JobStatus::FAILED;

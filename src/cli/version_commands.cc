@@ -29,7 +29,7 @@ absl::StatusOr<nlohmann::ordered_json> DescribeVersions(const ModelFolder& folde
   for (const auto& [number, version] : std::views::reverse(folder.versions())) {
     const std::optional<VersionState> state = folder.StateOf(version);
     if (!state) continue;
-    const absl::Status whole = folder.CheckWhole(version);
+    const absl::Status whole = CheckWhole(folder.url(), version);
     if (!absl::IsDataLoss(whole)) NJ_RETURN_IF_ERROR(whole);
     nlohmann::ordered_json entry = {{"version", number},
                                     {"state", StateName(*state)},

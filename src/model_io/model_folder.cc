@@ -48,6 +48,15 @@ bool Lists(const std::vector<uint32_t>& numbers, uint32_t number) {
 
 }  // namespace
 
+absl::Status CheckWhole(const std::string& folder, const Manifest& version) {
+  const auto& parts = version.index.parts();
+  return ForEachInParallel(parts.size(), [&](size_t i) {
+    const pb::ModelPart& part = parts[static_cast<int>(i)];
+    NJ_RETURN_IF_ERROR(FindPartFile(FileOf(folder, part, PartKind::kWeights)).status());
+    return FindPartFile(FileOf(folder, part, PartKind::kState)).status();
+  });
+}
+
 absl::StatusOr<ModelFolder> ModelFolder::Read(const std::string& url) {
   ModelFolder folder;
   folder.url_ = url;
@@ -147,15 +156,6 @@ uint64_t ModelFolder::HighestGeneration() const {
     highest = std::max(highest, version.job().generation());
   }
   return highest;
-}
-
-absl::Status ModelFolder::CheckWhole(const Manifest& version) const {
-  const auto& parts = version.index.parts();
-  return ForEachInParallel(parts.size(), [&](size_t i) {
-    const pb::ModelPart& part = parts[static_cast<int>(i)];
-    NJ_RETURN_IF_ERROR(FindPartFile(FileOf(url_, part, PartKind::kWeights)).status());
-    return FindPartFile(FileOf(url_, part, PartKind::kState)).status();
-  });
 }
 
 absl::Status ModelFolder::SaveCurrentAsVersion() const {

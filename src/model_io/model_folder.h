@@ -14,6 +14,9 @@ namespace nightjar {
 
 enum class VersionState { kCurrent, kEarlier, kRefused, kRolledBack };
 
+// DataLoss if a part of the version is missing or has the wrong size.
+absl::Status CheckWhole(const std::string& folder, const Manifest& version);
+
 class ModelFolder {
  public:
   // Succeeds also for a folder that is absent, or whose report.json is damaged.
@@ -36,9 +39,6 @@ class ModelFolder {
   std::optional<VersionState> StateOf(const Manifest& version) const;
   uint32_t NextNumber() const;
   uint64_t HighestGeneration() const;
-
-  // DataLoss if a part of the version is missing or has the wrong size.
-  absl::Status CheckWhole(const Manifest& version) const;
 
   // Writes the current model's version file if that is damaged, or if the model predates versions.
   absl::Status SaveCurrentAsVersion() const;

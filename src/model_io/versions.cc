@@ -51,7 +51,7 @@ History HistoryWith(const ModelFolder& folder, const Manifest& next) {
 absl::Status DropOldVersions(const ModelFolder& folder, History& history) {
   size_t length = 0;
   for (uint32_t whole = 0; whole < history.keep && length < history.earlier.size(); ++length) {
-    const absl::Status status = folder.CheckWhole(*folder.Find(history.earlier[length]));
+    const absl::Status status = CheckWhole(folder.url(), *folder.Find(history.earlier[length]));
     if (!absl::IsDataLoss(status)) NJ_RETURN_IF_ERROR(status);
     whole += status.ok() ? 1 : 0;
   }
@@ -82,7 +82,7 @@ absl::Status Refused(const std::string& folder, const Manifest& version) {
 
 absl::Status AddVersion(const ModelFolder& folder, const pb::JobSpec& job, Manifest version,
                         const Report& report) {
-  if (absl::Status whole = folder.CheckWhole(version); !whole.ok()) {
+  if (absl::Status whole = CheckWhole(folder.url(), version); !whole.ok()) {
     if (!absl::IsDataLoss(whole)) return whole;
     // Parts also go missing when another master publishes first.
     if (ReadVersionOfJob(folder.url(), job.id()).ok()) return ReadAgain();
@@ -134,7 +134,7 @@ absl::Status AdvancePublication(const ModelFolder& folder, const pb::JobSpec& jo
 absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder) {
   for (const uint32_t number : folder.history().earlier) {
     if (folder.Find(number) == nullptr) continue;
-    const absl::Status status = folder.CheckWhole(*folder.Find(number));
+    const absl::Status status = CheckWhole(folder.url(), *folder.Find(number));
     if (status.ok()) return number;
     if (!absl::IsDataLoss(status)) return status;
   }
@@ -164,7 +164,7 @@ absl::Status MakeCurrent(const ModelFolder& folder, uint32_t number, bool despit
     return absl::FailedPreconditionError(absl::StrCat(
         "version ", number, " was refused, so only `nightjar promote` can publish it"));
   }
-  NJ_RETURN_IF_ERROR(folder.CheckWhole(*found));
+  NJ_RETURN_IF_ERROR(CheckWhole(folder.url(), *found));
   if (state == VersionState::kCurrent) return absl::OkStatus();
   Manifest version = *found;
   if (state == VersionState::kRefused && !std::exchange(version.promoted, true)) {

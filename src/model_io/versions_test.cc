@@ -113,7 +113,7 @@ class VersionsTest : public testing::Test {
       const std::optional<VersionState> state = folder.StateOf(version);
       if (!state) continue;
       text += (text.empty() ? "" : " ") + std::to_string(number) + "cexb"[static_cast<int>(*state)];
-      if (!folder.CheckWhole(version).ok()) text += "!";
+      if (!CheckWhole(folder.url(), version).ok()) text += "!";
       if (state == VersionState::kCurrent) {
         EXPECT_EQ(ReadManifest(out_).value().job().id(), version.job().id());
       }

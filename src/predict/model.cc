@@ -88,7 +88,8 @@ absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url,
     }
     // A job may have published meanwhile, and removed the parts under us.
     NJ_ASSIGN_OR_RETURN(Manifest newer, ReadManifest(url));
-    if (newer.index.job().id() == manifest.index.job().id()) return matrices.status();
+    if (newer.index.job().id() == manifest.index.job().id())
+      return SuggestRollback(matrices.status(), url);
     manifest = std::move(newer);
   }
 }

@@ -9,6 +9,7 @@
 #include "input/archive_index.h"
 #include "input/planner.h"
 #include "model_io/export.h"
+#include "model_io/versions.h"
 #include "net/event_loop.h"
 #include "roles/master_seat.h"
 #include "status/page_server.h"
@@ -161,17 +162,16 @@ class MasterShell : public Node, public MasterHost {
     // Readers cannot see a change to a file that they have finished with.
     NJ_RETURN_IF_ERROR(CheckInputUnchanged(plan_));
     RemoveRestartFiles(job.spec());
-    const Time deadline = Time::clock::now() + kStoragePatience;
-    while (true) {
+    // A store that is out of reach ends the wait: its caller knows what to do about that.
+    absl::Status seated;
+    const absl::Status status = OutwaitStorage("publishing", [&] {
       // A master that was deposed while it slept, or whose job was abandoned, must not publish.
-      NJ_RETURN_IF_ERROR(seat_.Beat([](pb::CurrentJob&) {}));
-      absl::Status status =
-          PublishModel(job.spec(), {publication.parts().begin(), publication.parts().end()},
-                       MakeReport(job, gate_, publication, Time::clock::now() - submitted_));
-      if (!absl::IsUnavailable(status) || Time::clock::now() > deadline) return status;
-      spdlog::warn("publishing again: {}", status.ToString());
-      sleep(1);
-    }
+      seated = seat_.Beat([](pb::CurrentJob&) {});
+      if (!seated.ok()) return absl::OkStatus();
+      return PublishModel(job.spec(), {publication.parts().begin(), publication.parts().end()},
+                          MakeReport(job, gate_, publication, Time::clock::now() - submitted_));
+    });
+    return seated.ok() ? status : seated;
   }
 
   const pb::Assignment& assignment_;

@@ -18,6 +18,7 @@ struct JobOptions : ModelChoices {
   pb::JobSpec::Model model = pb::JobSpec::LR;  // MF when the format is `ratings`, unless given.
   std::string out;
   std::string init;
+  std::optional<uint32_t> keep;  // Earlier versions in `out`.
 
   std::optional<uint32_t> workers;
   std::optional<uint32_t> servers;

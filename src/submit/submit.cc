@@ -15,7 +15,9 @@
 #include "os/logins.h"
 #include "os/machine.h"
 #include "submit/input_options.h"
+#include "submit/learning_settings.h"
 #include "submit/offer.h"
+#include "submit/trained_once.h"
 
 namespace nightjar {
 namespace {
@@ -119,6 +121,8 @@ class Submitter {
     }
     const bool named_place = !request_.state.empty() || !request_.store.empty();
     if (current.ended() || !named_place) return SubmitNew();
+    NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, FindHolder());
+    if (holder) return Submission{Submission::kHeld, *holder};
     return absl::FailedPreconditionError(absl::StrCat(
         request_.state, request_.store, " holds an unfinished job with ", difference,
         ". Resume it with the options and files that it had, or discard it with --fresh"));
@@ -131,6 +135,7 @@ class Submitter {
       const bool same = job.model() != pb::JobSpec::CUSTOM && IsPublished(job);
       return same ? Submission{Submission::kFinished, job} : SubmitNew();
     }
+    if (IsOvertaken(job)) return SubmitNew();
     if (current_.record.ended() && job.model() != pb::JobSpec::CUSTOM && RefusedVersion(job)) {
       return Submission{Submission::kFinished, job};
     }
@@ -152,6 +157,24 @@ class Submitter {
     return Submission{Submission::kResumed, job};
   }
 
+  // Whether the model that the job was adding to has been replaced, so that it could not publish.
+  bool IsOvertaken(const pb::JobSpec& job) const {
+    if (request_.job.init != job.out()) return false;
+    const absl::StatusOr<pb::JobSpec> now = ReadModelJob(job.out());
+    if (!now.ok() || now->id() == job.init_job()) return false;
+    // One that was interrupted just after its own publication has only to finish.
+    return current_.record.ended() || !ReadVersionOfJob(job.out(), job.id()).ok();
+  }
+
+  // The model in --out, if it has already been trained as the request asks.
+  absl::StatusOr<std::optional<pb::JobSpec>> FindHolder() {
+    if (!input_) {
+      NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
+    }
+    NJ_ASSIGN_OR_RETURN(night_, NightlyInput::Read(request_, input_->train, input_->digest));
+    return night_->FindFinished();
+  }
+
   absl::StatusOr<Offer> FindMachines() const {
     if (!local_) return AwaitAgents(store_, request_);
     pb::AgentReport machine = DescribeMachine(local_->root());
@@ -170,12 +193,15 @@ class Submitter {
     job.set_no_worse(options.no_worse);
     job.set_report_interval_ms(options.report_interval_ms.value_or(kDefaultReportIntervalMs));
     job.set_snapshot_log_bytes(options.snapshot_log_bytes.value_or(kDefaultSnapshotLogBytes));
-    std::optional<pb::JobSpec> previous;
+    if (options.keep) job.set_keep(*options.keep);
+    *job.mutable_inputs() = night_->Summary();
+    std::optional<Manifest> previous;
     if (!options.init.empty()) {
-      NJ_ASSIGN_OR_RETURN(previous, ReadModelJob(options.init));
+      NJ_ASSIGN_OR_RETURN(previous, ReadManifest(options.init));
     }
     NJ_RETURN_IF_ERROR(CompleteJob(options, input_->train, CapacityOf(offer),
-                                   previous ? &*previous : nullptr, job));
+                                   previous ? &previous->job() : nullptr, job));
+    if (previous) KeepLearningSettings(options, *previous, job);
     NJ_RETURN_IF_ERROR(CheckFits(job, offer));
     NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
     return job;
@@ -183,9 +209,8 @@ class Submitter {
 
   absl::StatusOr<Submission> SubmitNew() {
     NJ_RETURN_IF_ERROR(CheckOutHoldsOnlyAModel(request_.job.out));
-    if (!input_) {
-      NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
-    }
+    NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, FindHolder());
+    if (holder) return Submission{Submission::kHeld, *holder};
     NJ_ASSIGN_OR_RETURN(const Offer offer, FindMachines());
     NJ_ASSIGN_OR_RETURN(pb::JobSpec job, MakeSpec(offer));
     pb::InputPlan plan;
@@ -194,6 +219,7 @@ class Submitter {
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
     }
     NJ_RETURN_IF_ERROR(AdmitJob(input_->train, input_->eval, request_.job.accept, job, plan));
+    NJ_RETURN_IF_ERROR(std::move(*night_).Record(job));
     pb::JobRecord record;
     *record.mutable_spec() = job;
     record.set_submitted_unix_ms(started_unix_ms_);
@@ -234,13 +260,16 @@ class Submitter {
   const int64_t started_unix_ms_ = UnixMillis();
   Stored<pb::CurrentJob> current_;
   std::optional<Input> input_;
+  std::optional<NightlyInput> night_;
 };
 
 }  // namespace
 
 absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
                                   const std::optional<StateFolder>& local) {
-  return Submitter(request, store, local).Run();
+  JobRequest settled = request;
+  NJ_RETURN_IF_ERROR(StartFirstNightFromNothing(settled.job));
+  return Submitter(settled, store, local).Run();
 }
 
 std::optional<Manifest> RefusedVersion(const pb::JobSpec& job) {
@@ -250,8 +279,9 @@ std::optional<Manifest> RefusedVersion(const pb::JobSpec& job) {
 }
 
 bool IsPublished(const pb::JobSpec& job) {
-  const absl::StatusOr<pb::JobSpec> published = ReadModelJob(job.out());
-  return published.ok() && published->id() == job.id();
+  const absl::StatusOr<Manifest> published = ReadManifest(job.out());
+  return published.ok() && published->job().id() == job.id() &&
+         CheckWhole(job.out(), *published).ok();
 }
 
 }  // namespace nightjar

@@ -1,0 +1,158 @@
+#include "submit/trained_once.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+#include <xxhash.h>
+
+#include <filesystem>
+#include <iostream>
+
+#include "model_io/model_folder.h"
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kFilesToName = 5;
+constexpr size_t kPathsToReport = 100;
+
+bool AcceptsOverlap(const JobOptions& options) {
+  return std::ranges::count(options.accept, "overlap") > 0;
+}
+
+// Leaves out the options that do not change what is learnt from the files.
+uint64_t DigestSettings(const JobRequest& request, const std::optional<pb::JobSpec>& parent) {
+  std::string text = parent ? parent->id() : "";
+  for (const auto& [name, value] : request.given) {
+    if (name == "data" || name == "out" || name == "init" || name == "accept") continue;
+    absl::StrAppend(&text, "\n", name, "=", value);
+  }
+  return XXH3_64bits(text.data(), text.size());
+}
+
+bool IsSameFolder(const std::string& a, const std::string& b) {
+  if (IsRemoteUrl(a) || IsRemoteUrl(b)) return JoinUrl(a, "") == JoinUrl(b, "");
+  std::error_code error;
+  return a == b || std::filesystem::equivalent(a, b, error);
+}
+
+}  // namespace
+
+absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const InputSurvey& train,
+                                                uint64_t listing) {
+  NightlyInput input(request, train);
+  if (const std::string& init = request.job.init; !init.empty()) {
+    NJ_ASSIGN_OR_RETURN(const Manifest parent, ReadManifest(init));
+    input.parent_ = parent.job();
+    absl::StatusOr<pb::InputHistory> history = ReadInputHistory(init, parent);
+    if (history.ok()) {
+      input.history_ = *std::move(history);
+    } else if (absl::IsNotFound(history.status())) {
+      std::cerr << init << " has no list of the files that it holds, so any may be repeated.\n";
+    } else if (!absl::IsDataLoss(history.status())) {
+      return history.status();
+    } else if (!AcceptsOverlap(request.job)) {
+      return absl::DataLossError(absl::StrCat(
+          history.status().message(), ". Roll the model back, or go on with --accept overlap"));
+    }
+  }
+  NJ_ASSIGN_OR_RETURN(input.night_, FingerprintFiles(train.files));
+  input.night_.set_settings(DigestSettings(request, input.parent_));
+  input.night_.set_listing(listing);
+  return input;
+}
+
+absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
+  const JobOptions& options = request_->job;
+  if (train_->files.empty() || AcceptsOverlap(options)) return std::nullopt;
+  const bool in_place = options.init == options.out;
+  if (!in_place) {
+    if (std::optional<pb::JobSpec> finished = FindSameJobInOut()) return finished;
+  }
+  const Overlap overlap = FindOverlap(history_, night_);
+  if (overlap.whole && in_place) {
+    // After a loss of power, the night is not safe in the model just because it is listed.
+    NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(options.out));
+    NJ_RETURN_IF_ERROR(SuggestRollback(CheckWhole(options.out, current), options.out));
+    return parent_;
+  }
+  NJ_RETURN_IF_ERROR(RefuseOverlap(overlap.repeated, ""));
+  NJ_RETURN_IF_ERROR(RefuseOverlap(overlap.changed, ", which have since grown or changed"));
+  return std::nullopt;
+}
+
+// A job that does not start from --out replaces the model there. That is what an experiment with
+// other settings wants, but a repeat of the first night would throw away all the later ones.
+std::optional<pb::JobSpec> NightlyInput::FindSameJobInOut() const {
+  const JobOptions& options = request_->job;
+  // Nothing here could tell whether a custom worker's code has changed.
+  if (request_->fresh || options.model == pb::JobSpec::CUSTOM) return std::nullopt;
+  const absl::StatusOr<Manifest> current = ReadManifest(options.out);
+  if (!current.ok()) return std::nullopt;
+  const pb::InputHistory history =
+      ReadInputHistory(options.out, *current).value_or(pb::InputHistory());
+  for (const pb::TrainedNight& night : history.nights()) {
+    if (night.digest() != night_.digest() || night.settings() != night_.settings()) continue;
+    // With no later night to lose, training again is the safe answer to a file that was touched.
+    if (night.job() == current->job().id() && night.listing() != night_.listing()) continue;
+    if (CheckWhole(options.out, *current).ok()) return current->job();
+  }
+  return std::nullopt;
+}
+
+absl::Status NightlyInput::RefuseOverlap(const std::vector<size_t>& files, const char* how) const {
+  std::vector<std::string> names;
+  size_t count = files.size();
+  for (const size_t index : files) {
+    if (names.size() == kFilesToName) break;
+    const std::string& url = train_->files[index].url;
+    // The files of hours without traffic, which hold just a header, are alike on every night.
+    const absl::StatusOr<InputSurvey> alone = SurveyInput({url}, train_->spec);
+    alone.ok() && alone->estimated_rows == 0 ? void(--count) : names.push_back(PublicUrl(url));
+  }
+  if (names.empty()) return absl::OkStatus();
+  if (count > names.size()) names.push_back(absl::StrCat("and ", count - names.size(), " more"));
+  return absl::InvalidArgumentError(
+      absl::StrCat("the model in ", request_->job.init, " already holds ", count, " of these ",
+                   train_->files.size(), " files", how, ": ", absl::StrJoin(names, ", "),
+                   ". Leave them out, or train on their rows again with --accept overlap"));
+}
+
+pb::InputSummary NightlyInput::Summary() const {
+  pb::InputSummary summary;
+  const auto report = [](const std::vector<std::string>& paths, auto* reported) {
+    for (const std::string& path : std::span(paths).first(std::min(paths.size(), kPathsToReport))) {
+      reported->Add(PublicUrl(path));
+    }
+  };
+  report(request_->job.data, summary.mutable_data());
+  report(request_->job.eval, summary.mutable_eval());
+  summary.set_files(train_->files.size());
+  summary.set_bytes(train_->bytes);
+  return summary;
+}
+
+absl::Status NightlyInput::Record(pb::JobSpec& job) && {
+  if (parent_ && parent_->id() != job.init_job()) {
+    return absl::AbortedError(job.init() + " got another model meanwhile; run the command again");
+  }
+  night_.set_job(job.id());
+  AddNight(std::move(night_), history_);
+  return WriteInputHistory(history_, job);
+}
+
+absl::Status StartFirstNightFromNothing(JobOptions& options) {
+  if (options.init.empty() || !IsSameFolder(options.init, options.out)) return absl::OkStatus();
+  options.init = options.out;  // So that later code need only compare the two.
+  const absl::Status found = ReadManifest(options.out).status();
+  if (!absl::IsNotFound(found)) return found;
+  // A folder that has lost only its report.json must not quietly forget every night.
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(options.out));
+  for (const uint32_t number : folder.history().earlier) {
+    if (folder.Find(number)->parent_number == 0) continue;
+    return SuggestRollback(absl::DataLossError(found.message()), options.out);
+  }
+  options.init.clear();
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,44 @@
+// Keeps a model from being trained twice on the same files.
+#pragma once
+
+#include "input/planner.h"
+#include "model_io/input_history.h"
+#include "submit/option_table.h"
+
+namespace nightjar {
+
+// A request's files, and the history of the model that it would add them to.
+class NightlyInput {
+ public:
+  // `listing` is a digest of the files' names, sizes and versions. The arguments must outlive this.
+  static absl::StatusOr<NightlyInput> Read(const JobRequest& request, const InputSurvey& train,
+                                           uint64_t listing);
+
+  // The model in --out, if the request has been carried out before and that model is its result or
+  // descends from it. An error names the files if the model to start from has only some of them.
+  absl::StatusOr<std::optional<pb::JobSpec>> FindFinished() const;
+
+  pb::InputSummary Summary() const;
+
+  // Stores the history of the job's future model. Call after PrepareModelFolders.
+  absl::Status Record(pb::JobSpec& job) &&;
+
+ private:
+  NightlyInput(const JobRequest& request, const InputSurvey& train)
+      : request_(&request), train_(&train) {}
+
+  std::optional<pb::JobSpec> FindSameJobInOut() const;
+  absl::Status RefuseOverlap(const std::vector<size_t>& files, const char* how) const;
+
+  const JobRequest* request_;
+  const InputSurvey* train_;
+  pb::TrainedNight night_;
+  std::optional<pb::JobSpec> parent_;
+  pb::InputHistory history_;  // Of the parent.
+};
+
+// Drops an --init that names --out while that holds no model, so that the first night can have the
+// command of every other.
+absl::Status StartFirstNightFromNothing(JobOptions& options);
+
+}  // namespace nightjar
