@@ -113,6 +113,36 @@ TEST_F(HttpTest, DoesNotRepeatARefusedRequest) {
   EXPECT_EQ(requests_, 1);
 }
 
+TEST_F(HttpTest, OutwaitsABusyServerForLongerThanAWrongAddress) {
+  // Nine waits add up to more than Backoff::kBrief.
+  server_.Get("/file", [&](const Request&, Response& response) {
+    if (++requests_ <= 9) response.status = 503;
+    response.set_content("x", "text/plain");
+  });
+  EXPECT_EQ(StatBlob(Start().url).status(), absl::OkStatus());
+}
+
+TEST_F(HttpTest, FollowsABucketToItsRegion) {
+  server_.Get("/file/(near|lost)", [&](const Request& request, Response& response) {
+    ++requests_;
+    const bool signed_for_it =
+        request.get_header_value("Authorization").find("/eu-north-1/") != std::string::npos;
+    if (!signed_for_it || request.path.ends_with("lost")) response.status = 301;
+    response.set_header("x-amz-bucket-region", "eu-north-1");
+    response.set_content("x", "text/plain");
+  });
+  const std::string url = Start().url;
+  // NOLINTBEGIN(concurrency-mt-unsafe): the server's threads read no variables.
+  setenv("AWS_ENDPOINT_URL_S3", url.substr(0, url.rfind('/')).c_str(), 1);
+  setenv("AWS_ACCESS_KEY_ID", "test", 1);
+  setenv("AWS_REGION", "us-east-1", 1);
+  // NOLINTEND(concurrency-mt-unsafe)
+  EXPECT_EQ(ReadBlob("s3://file/near").value(), "x");
+  EXPECT_EQ(requests_, 3);
+  EXPECT_THAT(StatBlob("s3://file/lost").status().ToString(),
+              testing::HasSubstr("the bucket is in the region eu-north-1"));
+}
+
 TEST_F(HttpTest, SendsTheWholeBodyAgain) {
   server_.Put("/file", [&](const Request& request, Response& response) {
     EXPECT_TRUE(request.body == bytes_);

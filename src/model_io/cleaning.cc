@@ -129,9 +129,10 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
     return generation && *generation <= latest && !kept.contains(name);
   };
   RemoveFiles(folder, [&](const std::string& name) {
-    // On a server that ignores conditional writes, another master of the latest job may yet swap in
-    // its own parts. They hold the same weights, so it is enough to leave them there.
-    const bool spare = IsRemoteUrl(folder.url()) && GenerationOf(name) == latest && IsPart(name);
+    // On an S3 server that ignores conditional writes, another master of the latest job may yet
+    // swap in its own parts. They hold the same weights, so it is enough to leave them there.
+    const bool spare =
+        folder.url().starts_with("s3://") && GenerationOf(name) == latest && IsPart(name);
     return is_dead(name) && !spare;
   });
   AbortUploadsOf(folder, is_dead);

@@ -43,8 +43,8 @@ absl::Status ProbePart(const pb::JobSpec& job, size_t shard, uint64_t bytes) {
   absl::Status status = WriteBlob(url, std::string(sent, '\0'));
   if (status.ok() && IsWebUrl(url) && bytes > sent) status = OfferWebBlob(url, bytes);
   if (!status.ok()) {
-    return {status.code(), absl::StrFormat("%s (the model's files will be about %.1f MB each)",
-                                           status.message(), static_cast<double>(bytes) / 1e6)};
+    return {status.code(), absl::StrFormat("trying a part of %.1f MB: %s",
+                                           static_cast<double>(bytes) / 1e6, status.message())};
   }
   status = RemoveBlob(url);
   return IsWebUrl(url) ? status : absl::OkStatus();

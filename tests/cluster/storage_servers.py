@@ -7,6 +7,8 @@ import shutil
 import subprocess
 import threading
 import urllib.request
+from collections.abc import Callable
+from http.client import HTTPResponse as Reply
 from pathlib import Path
 
 import pytest
@@ -51,27 +53,43 @@ def start_nginx(lab: Lab, root: Path, methods: str = "PUT DELETE MOVE", extra: s
     return url
 
 
-class LossyProxy(http.server.ThreadingHTTPServer):
-    """Passes requests on to `upstream`, but loses the first reply to each MOVE."""
+class Proxy(http.server.ThreadingHTTPServer):
+    """Passes requests on to `upstream`, each by way of `intercept`.
 
-    def __init__(self, upstream: str) -> None:
+    That is given the request and a function that sends it on. It returns the reply, a status code
+    to answer with instead, or None to hang up.
+    """
+
+    request_queue_size = 128
+
+    def __init__(self, upstream: str, intercept: Callable[..., Reply | int | None]) -> None:
         super().__init__(("127.0.0.1", 0), _Relay)
         self.upstream = upstream.removeprefix("http://")
         self.url = f"http://127.0.0.1:{self.server_port}"
-        self.lost: set[str] = set()
+        self.intercept = intercept
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def __exit__(self, *error: object) -> None:
+        self.shutdown()
+        self.server_close()
 
 
 class _Relay(http.server.BaseHTTPRequestHandler):
-    server: LossyProxy
+    server: Proxy
 
     def relay(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        upstream = http.client.HTTPConnection(self.server.upstream)
-        upstream.request(self.command, self.path, body, dict(self.headers))
-        reply = upstream.getresponse()
-        if self.command == "MOVE" and self.headers["Destination"] not in self.server.lost:
-            return self.server.lost.add(self.headers["Destination"])
+
+        def forward() -> Reply:
+            upstream = http.client.HTTPConnection(self.server.upstream)
+            upstream.request(self.command, self.path, body, dict(self.headers))
+            return upstream.getresponse()
+
+        reply = self.server.intercept(self, forward)
+        if reply is None:
+            return None
+        if isinstance(reply, int):
+            return self.send_error(reply)
         self.send_response(reply.status)
         for name in "Content-Length", "Content-Range", "ETag", "Location":
             if value := reply.getheader(name):
@@ -124,11 +142,19 @@ def start_s3(lab: Lab) -> str:
     return "s3://bucket"
 
 
-def put_s3(lab: Lab, url: str, data: bytes, check: bool = True) -> bool:
-    """Uploads without Nightjar's help."""
+def call_s3(
+    lab: Lab, method: str, url: str, data: bytes = b""
+) -> subprocess.CompletedProcess[bytes]:
+    """Makes a request without Nightjar's help."""
     keys = f"{lab.env['AWS_ACCESS_KEY_ID']}:{lab.env['AWS_SECRET_ACCESS_KEY']}"
-    command = ["curl", "-sSf", "-X", "PUT", "--data-binary", "@-", "--user", keys]
+    command = ["curl", "-sSf", "-X", method, "--data-binary", "@-", "--user", keys]
     command += ["--aws-sigv4", "aws:amz:us-east-1:s3"]
     command += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
     command.append(url.replace("s3:/", lab.env["AWS_ENDPOINT_URL"]))
-    return subprocess.run(command, input=data, check=check).returncode == 0
+    return subprocess.run(command, input=data, stdout=subprocess.PIPE)
+
+
+def put_s3(lab: Lab, url: str, data: bytes, check: bool = True) -> bool:
+    stored = call_s3(lab, "PUT", url, data).returncode == 0
+    assert stored or not check
+    return stored

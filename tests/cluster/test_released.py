@@ -54,3 +54,13 @@ def test_an_interrupted_job_resumes(lab, release, kind):
     else:
         # The order of two workers' steps differs from run to run.
         check_predictions(lab, 0.2 if kind == "mf" else 0.05)
+
+
+def test_a_model_becomes_the_first_version_of_its_folder(lab, release):
+    options = unpack(lab, release, "models/criteo")
+    (only,) = json.loads(lab.run("versions", "model", "--json").stdout)
+    assert (only["version"], only["state"]) == (1, "current")
+    report = lab.train(**options, data="train", init="model").finish()
+    assert (report["version"], report["parent"]["version"]) == (2, 1)
+    lab.run("rollback", "model")
+    assert lab.run("dump", "model").stdout == (lab.folder / "dump").read_text()

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from harness import BUILD, free_ports
-from storage_servers import LossyProxy, put_s3, start_nginx, start_s3
+from storage_servers import Proxy, call_s3, put_s3, start_nginx, start_s3
 
 
 def check_blob_contract(lab, url):
@@ -98,7 +98,7 @@ def test_parts_that_are_redirected_to_other_hosts_are_cleaned_there(lab, counted
         stray = lab.folder / f"home1/model/parts/1-{night}-shard1-server1-attempt1.weights"
         stray.parent.mkdir(parents=True, exist_ok=True)
         stray.write_text("unpublished")
-        job = lab.train(**counted.options(servers=2), out=out, state=night)
+        job = lab.train(**counted.options(servers=2), out=out, state=night, keep=0, fresh=True)
         assert job.process.wait() == 0, job.process.output
         parts = json.loads((lab.folder / "front/model/report.json").read_text())["model"]["parts"]
         assert {str(file.relative_to(lab.folder)) for file in lab.folder.glob("*/*/parts/*")} == {
@@ -113,11 +113,18 @@ def test_a_lost_reply_to_the_move_leaves_just_the_new_model(lab, counted):
     url = start_nginx(lab, lab.folder / "www")
     assert lab.train(**counted.options(), out=url + "/model", state="first").process.wait() == 0
     old_parts = set(lab.folder.glob("www/model/parts/*"))
-    with LossyProxy(url) as proxy:
-        job = lab.train(**counted.options(), out=proxy.url + "/model")
+    lost = set()
+
+    def lose_first_reply(request, forward):
+        reply = forward()
+        if request.command != "MOVE" or request.headers["Destination"] in lost:
+            return reply
+        return lost.add(request.headers["Destination"])
+
+    with Proxy(url, lose_first_reply) as proxy:
+        job = lab.train(**counted.options(), out=proxy.url + "/model", keep=0)
         assert job.process.wait() == 0, job.process.output
-        proxy.shutdown()
-    assert "/model/report.json" in proxy.lost
+    assert "/model/report.json" in lost
     assert old_parts and not any(file.exists() for file in old_parts)
     assert lab.dump("www/model")
 
@@ -128,6 +135,45 @@ def test_a_host_that_refuses_its_parts_is_found_before_training(lab, counted):
     job = lab.train(**counted.options(servers=2), out=front + "/model")
     assert job.process.wait() != 0
     assert "PUT gave HTTP 405; a web server for --out must take" in job.process.output
+
+
+@pytest.mark.parametrize("limit", ["8k", "32m"])
+def test_a_web_server_that_takes_only_small_files_is_found_before_training(lab, counted, limit):
+    out = start_nginx(lab, lab.folder / "www", extra=f"client_max_body_size {limit};") + "/model"
+    # A warm start's parts are at least as large as its parent's.
+    parent = lab.train(**counted.options(servers=2), state="first").finish()
+    for part in parent["model"]["parts"]:
+        part["bytes"] = 40_000_000 if limit == "32m" else 10_000
+        os.truncate(lab.folder / "model" / (part["name"] + ".weights"), part["bytes"])
+    (lab.folder / "model/report.json").write_text(json.dumps(parent))
+    job = lab.train(**counted.options(servers=2), init="model", accept="overlap", out=out)
+    assert job.process.wait() != 0
+    assert "PUT gave HTTP 413" in job.process.output and "Starting" not in job.process.output
+
+
+@pytest.mark.parametrize("condition", ["If-None-Match", "If-Match"])
+def test_s3_that_refuses_conditional_writes_is_found_before_training(lab, counted, condition):
+    def refuse(request, forward):
+        return 501 if condition in request.headers else forward()
+
+    with Proxy(start_nginx(lab, lab.folder / "www"), refuse) as proxy:
+        lab.env = {name: value for name, value in lab.env.items() if not name.startswith("AWS_")}
+        lab.env["AWS_ENDPOINT_URL"] = proxy.url
+        job = lab.train(**counted.options(), out="s3://bucket/model")
+        assert job.process.wait() != 0
+    assert "must take conditional writes" in job.process.output
+    assert "Starting" not in job.process.output
+
+
+def test_publishing_aborts_the_uploads_of_killed_servers_but_not_of_later_jobs(lab, counted):
+    url = start_s3(lab)
+    killed, later = (f"{n}-job-shard0-server0-attempt1.weights" for n in (1, 10**18))
+    for name in killed, later:
+        call_s3(lab, "POST", f"{url}/model/parts/{name}?uploads=").check_returncode()
+    job = lab.train(**counted.options(), out=url + "/model")
+    assert job.process.wait() == 0, job.process.output
+    uploads = call_s3(lab, "GET", url + "/?uploads=").stdout.decode()
+    assert later in uploads and killed not in uploads
 
 
 def test_s3(lab, counted):

@@ -1,0 +1,47 @@
+# Versions, and training each night once
+
+Release 0.1.0 removed the old model as it published the new one. A bad night, or an nginx host that lost power before it had
+flushed, left no model at all. Repeating the nightly command trained the night on top of itself.
+
+## Where the list of versions lives
+
+None of the rejected options was built. They were ruled out by the order of their writes, not by measurement.
+
+| Option | Why not |
+| --- | --- |
+| A folder for each version, and a pointer to one | Readers that follow the released format expect `report.json` and `parts/`. |
+| A catalogue beside `report.json` | Two swaps. A rollback that dies between them must be finished or undone by a later job, and a paused one needs a fence on both files. |
+| Everything in `report.json`, refusals too | A refusal would rewrite the file that servers watch, and a refused first night has no model to put in it. |
+| Only a listing of `versions/` | Removal races with a rollback to the version being removed. |
+
+So `report.json` carries the history, and each version also has a file of its own. A rollback and the publication that drops its
+target contend for the same swap. The history's generation never falls, and whatever is at or below it and not listed can never
+return, so cleaning still needs no coordination. A refusal only adds its own file. Removing an old refusal and promoting it both
+begin by swapping that file, which decides between them.
+
+The versions' own files are also what survives a loss of power: the earlier ones were written a night ago. A rollback rebuilds
+the history from them, though it then no longer knows which versions had been rolled back.
+
+Readers do not fall back to an earlier version by themselves. That would answer from another model with exit code 0.
+
+`--keep` is remembered in the folder. Otherwise one manual run without it would delete a month of versions.
+
+`versions_test.cc` intercepts `rename`, `unlink` and each HTTP request that changes something, and stops the writer before each in
+turn, either for good or while a rival runs. The same tests run on nginx and SeaweedFS.
+
+## What makes a file the same
+
+| Identity | Fails when |
+| --- | --- |
+| Name | `logs/today/` is rewritten every night: nothing would ever be trained again. |
+| Name, size and time | A retry downloads the night again, or the logs are mounted elsewhere: it is trained twice. |
+| A hash of everything | The answer is needed before training, and a night is a terabyte. |
+| Size and both ends (chosen) | An edit in the middle keeps the size. Those are at least the same rows. |
+
+A second hash, of the name and the start, catches a log that was still being written when it was trained. On S3 the listing's ETag
+stands in for both, as two requests for each of a million objects would take longer than the training. Files with no rows are alike
+on every night, so an overlap is reported only for files that have some.
+
+Each version has one list for its whole ancestry, so rollback, refusal and a start from another folder need no code of their own.
+It costs 16 bytes a file. A million files a night would make 5.8 GB in a year, so nights beyond the latest 8 million files keep only
+one digest each, which still recognises an exact rerun.
