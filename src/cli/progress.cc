@@ -83,8 +83,9 @@ void AnnounceJob(const Submission& submission) {
   }
   if (submission.kind == Submission::kFinished) {
     std::cerr
-        << "This job has already finished, and the model already holds these files. To train on "
-           "them again, add --fresh --accept overlap.\n";
+        << (RefusedVersion(job)
+                ? "This job has already finished; --fresh trains it again.\n"
+                : "This job has already finished, and the model already holds these files.\n");
     return;
   }
   std::cerr << submission.input_summary;

@@ -120,6 +120,13 @@ absl::Status Conclude(const JobRequest& request, const pb::JobSpec& job, pb::Job
   return absl::OkStatus();
 }
 
+absl::Status ConcludeWithoutTraining(const JobRequest& request) {
+  if (!request.json) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(request.job.out));
+  std::cout << current.text;
+  return absl::OkStatus();
+}
+
 absl::Status TrainOnAgents(const JobRequest& request) {
   NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, ""));
   NJ_ASSIGN_OR_RETURN(const std::string secret,
@@ -127,7 +134,7 @@ absl::Status TrainOnAgents(const JobRequest& request) {
   NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(request.store, secret));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, std::nullopt));
   AnnounceJob(submission);
-  if (submission.kind == Submission::kHeld) return absl::OkStatus();
+  if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, nullptr));
   return Conclude(request, submission.job, outcome);
@@ -141,7 +148,7 @@ absl::Status RunInFolder(const JobRequest& request, const std::vector<std::strin
   NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(folder.store_url(), secret));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, folder));
   AnnounceJob(submission);
-  if (submission.kind == Submission::kHeld) return absl::OkStatus();
+  if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, &cluster));
   const bool failed = outcome.state() == pb::JobStatus::FAILED;

@@ -136,8 +136,10 @@ class Submitter {
       return same ? Submission{Submission::kFinished, job} : SubmitNew();
     }
     if (IsOvertaken(job)) return SubmitNew();
-    if (current_.record.ended() && job.model() != pb::JobSpec::CUSTOM && RefusedVersion(job)) {
-      return Submission{Submission::kFinished, job};
+    if (current_.record.ended() && job.model() != pb::JobSpec::CUSTOM) {
+      if (const std::optional<Manifest> refused = RefusedVersion(job)) {
+        return refused->promoted ? SubmitNew() : Submission{Submission::kFinished, job};
+      }
     }
     NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, master.State());
     const pb::JobStatus::State last = state ? DescribeJob(*state).state() : pb::JobStatus::STARTING;

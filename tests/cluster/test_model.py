@@ -3,14 +3,16 @@
 import json
 import math
 import os
+import re
 import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
-from harness import SANITIZED, wait_until
-from storage_servers import start_nginx, start_s3
+from harness import PATIENCE
+from storage_servers import Proxy, start_nginx, start_s3
 
 
 def lines_of(folder):
@@ -104,7 +106,7 @@ def test_dump_is_sorted_and_the_same_for_any_shape(lab, clicks):
 def test_l1_makes_the_serving_files_small(lab, clicks):
     sizes, losses = [], []
     for l1 in 0, 2:
-        report = lab.train(**clicks, l1=l1, fresh=True).finish()
+        report = lab.train(**clicks, l1=l1, fresh=True, keep=0).finish()
         sizes.append(sum(file.stat().st_size for file in lab.folder.glob("model/parts/*.weights")))
         losses.append(report["eval"]["logloss"])
     assert sizes[1] < sizes[0] / 10 and losses[1] < losses[0] * 1.02
@@ -119,7 +121,7 @@ def test_warm_start_takes_new_columns_and_other_servers(lab):
     counts = sorted((int(matrix), int(count)) for matrix, _, count in lab.dump())
     assert counts == [(0, 1), (0, 3), (0, 3), (1, 1), (1, 2)]  # s, p, the bias; r, q.
 
-    refused = lab.train(**options, data="tuesday.csv", weights=100, init="model")
+    refused = lab.train(**options, data="tuesday.csv", weights=100, init="model", accept="overlap")
     assert refused.process.wait() == 2 and "cannot start from" in refused.process.output
 
 
@@ -134,28 +136,39 @@ def test_the_gate_leaves_the_model_as_it_was(lab, clicks):
 
 @pytest.mark.parametrize("victim", ["master", "server"])
 def test_a_death_during_export_costs_only_time(lab, clicks, victim):
-    # Scanning a large, nearly empty table makes the export last long enough to aim at.
     options = {"data": clicks["eval"], "format": "criteo", "model": "count", "servers": 3}
-    options |= {"weights": 10**7 if SANITIZED else 4 * 10**7, "workers": 1}
     lab.train(**options, out="calm", state="calm-state").finish()
-    job = lab.train(**options)
-    status = job.wait_for(lambda status: status["servers"] and status["servers"][0]["pid"])
-    wait_until((job.out / "parts").exists, "the export to begin")
-    pid = (status["master"] if victim == "master" else status["servers"][0])["pid"]
-    if (job.out / "report.json").exists():
-        pytest.skip("the export was over before the kill")
-    os.kill(pid, signal.SIGKILL)
-    job.finish()
-    assert lab.dump() == lab.dump("calm")
+    held, killed = [], threading.Event()
+
+    # The export cannot end while one server's second file is held back.
+    def hold_one_file(request, forward):
+        if request.command == "PUT" and "-shard0-" in request.path:
+            if request.path.endswith(".state") and not held:
+                held.append(request.path)
+                killed.wait(PATIENCE)
+                if victim == "server":
+                    return None
+        return forward()
+
+    with Proxy(start_nginx(lab, lab.folder / "www"), hold_one_file) as proxy:
+        job = lab.train(**options, out=proxy.url + "/model")
+        job.out = lab.folder / "www/model"
+        status = job.wait_for(lambda status: held and status["servers"], "the export to begin")
+        exporter = status["servers"][int(re.search(r"-server(\d+)-", held[0])[1])]
+        assert not (job.out / "report.json").exists()
+        os.kill((status["master"] if victim == "master" else exporter)["pid"], signal.SIGKILL)
+        killed.set()
+        job.finish()
+    assert lab.dump(job.out) == lab.dump("calm")
     assert len(contents(job.out / "parts")) == 2 * 3
 
 
 @pytest.mark.parametrize("storage", ["http", "s3"])
 def test_two_nights_in_remote_storage(lab, clicks, storage):
     url = (start_s3(lab) if storage == "s3" else start_nginx(lab, lab.folder / "www")) + "/model"
-    options = {"data": clicks["eval"], "format": "criteo", "model": "count", "fresh": True}
+    options = {"data": clicks["eval"], "format": "criteo", "model": "count", "accept": "overlap"}
     for night in 1, 2:
-        job = lab.train(**options, out=url, servers=1 + night, init=url if night > 1 else None)
+        job = lab.train(**options, out=url, servers=1 + night, init=url)
         assert job.process.wait() == 0, job.process.output
         assert lab.dump(url)[0] == ["0", "0", str(night * len(lines_of(clicks["eval"])))]
     if storage == "http":
