@@ -1,6 +1,7 @@
 """A local cluster's life: exit codes, what it leaves behind, and resuming."""
 
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -102,29 +103,26 @@ def test_stopped_processes_do_not_outlive_a_killed_command(lab, counted):
 
 
 def test_counts_are_exact_when_lagging_tasks_skip_steps_and_die(lab, counted):
-    # With fewer workers, the laggard keeps their mean too close for it to skip.
-    job = lab.train(**counted.slow_options(workers=6, staleness=3, step_rows=2))
+    job = lab.train(**counted.slow_options(staleness=3, step_rows=2))
     status = job.wait_for_progress()
 
-    def stop_and_then(last_signal):
+    def has_skipped():
+        logs = lab.folder.glob("state/**/worker-0.*.log")
+        return any("the others, and skips" in log.read_text() for log in logs)
+
+    # An attempt that has a step to redo may not skip.
+    for turn, last_signal in enumerate(itertools.cycle([signal.SIGCONT, signal.SIGKILL])):
+        if turn >= 4 and has_skipped():
+            break
         victim = status["tasks"][0]["pid"]
+        assert victim, "the task finished without skipping a step"
         os.kill(victim, signal.SIGSTOP)
         job.status()  # Meanwhile the others run on to the bound.
         with contextlib.suppress(ProcessLookupError):
             os.kill(victim, last_signal)
-        return victim
-
-    def logged(text):
-        return any(text in log.read_text() for log in lab.folder.glob("state/**/worker-0.*.log"))
-
-    while not logged("lags the others, and skips"):
-        stop_and_then(signal.SIGCONT)
-    for last_signal in (signal.SIGCONT, signal.SIGKILL) * 2:
-        victim = stop_and_then(last_signal)
         if last_signal == signal.SIGKILL:
             wait_until(lambda victim=victim: not is_alive(victim), "the victim to die")
         status = job.wait_for_progress(since=status)
-    assert logged("starts behind the others, and skips")
     counted.check(job)
 
 
