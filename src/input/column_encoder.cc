@@ -50,6 +50,7 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
     case Encoding::WEEKDAY: {
       const std::optional<Moment> moment = ParseTimestamp(text, encoding_.digits());
       if (!moment) return EncodeMisfit(text);
+      if (encoding_.one_day()) return HashWord(seed_, 1);
       // Word 0 is the empty value, which is also the hour of a date.
       return HashWord(seed_,
                       1 + (type() == Encoding::HOUR ? moment->hour.value_or(-1) : moment->weekday));

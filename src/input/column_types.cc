@@ -165,6 +165,21 @@ std::optional<TimeForm> FindTimeForm(const ColumnSample& column) {
   return std::nullopt;
 }
 
+bool IsOneDay(const ColumnSample& column, pb::ColumnEncoding::Digits digits) {
+  std::array<double, 7> rows{};
+  double all = 0;
+  for (const std::string& text : column.values) {
+    const std::optional<Moment> moment = ParseTimestamp(text, digits);
+    if (!moment) continue;
+    ++rows[moment->weekday];
+    ++all;
+  }
+  for (size_t day = 0; day < rows.size(); ++day) {
+    if (rows[day] + rows[(day + 1) % rows.size()] >= kNearlyAll * all) return true;
+  }
+  return false;
+}
+
 ColumnKind InferKind(const ColumnSample& column) {
   if (IsFlag(column.values)) return ColumnKind::kFlag;
   const std::optional<TimeForm> time = FindTimeForm(column);

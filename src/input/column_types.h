@@ -39,6 +39,9 @@ struct TimeForm {
 // The form under which nearly all of the values are plausible times, if there is one.
 std::optional<TimeForm> FindTimeForm(const ColumnSample& column);
 
+// Whether the times fall on one weekday or on two in a row, as those of one night's log do.
+bool IsOneDay(const ColumnSample& column, pb::ColumnEncoding::Digits digits);
+
 // Bounds that divide the crowded powers of two into slices with about equal shares of the rows.
 std::vector<double> ChooseCuts(const ColumnSample& column);
 

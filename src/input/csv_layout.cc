@@ -52,6 +52,7 @@ absl::StatusOr<FileLayout> MapColumns(const FileHead& head, FileLayout layout) {
     ValueSource& source = layout.columns.emplace_back();
     if (encoding.optional() && !sources.Has(encoding.source())) continue;
     NJ_ASSIGN_OR_RETURN(source, sources.Require(encoding.source()));
+    source.dropout = encoding.dropout() && !source.field && !head.dialect.held_out();
   }
   return layout;
 }
@@ -168,7 +169,7 @@ absl::Status ExplainMissingHeader(const FileHead& head) {
   }
   return absl::InvalidArgumentError(
       absl::StrCat(NameIndex(first).Require(wanted).status().message(),
-                   first.size() == 1 ? ". Give the separator with --separator" : ""));
+                   first.size() == 1 ? ". If that is several names, give --separator" : ""));
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ namespace nightjar {
 struct ValueSource {
   std::optional<uint32_t> field;
   std::string constant;  // A folder's value, or empty for an optional column that the file lacks.
+  bool dropout = false;  // The constant is to be empty in some rows: see pb::ColumnEncoding.
 };
 
 struct FileLayout {

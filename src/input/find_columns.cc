@@ -105,14 +105,19 @@ Names UnionOf(const std::vector<NameIndex>& headers) {
   return all;
 }
 
-std::set<std::string> KeysThatVary(std::span<const BlobInfo> files) {
+// The keys of folders that can say something of a row. One that holds all of the input cannot, and
+// the number of a day or a month does not come back in time.
+std::set<std::string> TellingKeys(std::span<const BlobInfo> files) {
   std::map<std::string, std::string> first;
   std::set<std::string> keys;
   for (const BlobInfo& file : files) {
     const FolderValues folders(file.url);
     for (size_t i = 0; i < folders.keys.size(); ++i) {
       const auto& [key, value] = *first.try_emplace(folders.keys[i], folders.values[i]).first;
-      if (value != folders.values[i]) keys.insert(key);
+      const std::string folded = FoldName(key);
+      const bool is_calendar = (folded == "year" || folded == "month" || folded == "day") &&
+                               value.size() <= 4 && ParseNumber(value, 1e4);
+      if (value != folders.values[i] && !is_calendar) keys.insert(key);
     }
   }
   return keys;
@@ -147,22 +152,25 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
   }
   for (const auto& list : spec.lists()) NJ_RETURN_IF_ERROR(places_of(Names{list.first}, typed));
 
-  const std::set<std::string> varying = KeysThatVary(files);
+  const std::set<std::string> telling = TellingKeys(files);
   for (uint32_t place = 0; place < all.names().size(); ++place) {
     if (left_out.contains(place) || (!chosen.empty() && !chosen.contains(place))) continue;
     std::string name = all.names()[place];
     bool optional =
         std::ranges::any_of(headers, [&](const NameIndex& header) { return !header.Find(name); });
+    bool dropout = false;
     if (name.ends_with('=')) {
       name.pop_back();
-      // A folder that holds all of the input says nothing of a row.
       const bool known = hints.previous && std::ranges::count(hints.previous->columns(), name) > 0;
-      if (!varying.contains(name) && !known && !chosen.contains(place) && !typed.contains(place)) {
+      if (!telling.contains(name) && !known && !chosen.contains(place) && !typed.contains(place)) {
         continue;
       }
-      optional |= IsTimeName(name);  // Logs are filed by time, but what is scored seldom is.
+      // Logs are filed by time, but what is scored seldom is.
+      optional |= IsTimeName(name);
+      dropout = IsTimeName(name) && hints.infers_types;
     }
     AddColumn(name, name, optional, spec);
+    spec.mutable_encodings()->rbegin()->set_dropout(dropout);
   }
   return spec.columns().empty() ? absl::InvalidArgumentError("no column is left as a feature")
                                 : absl::OkStatus();

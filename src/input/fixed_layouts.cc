@@ -154,23 +154,60 @@ Roles FindRatingsNames(const pb::InputSpec& spec, const Names& names) {
   return roles;
 }
 
-bool IsRatingsHeader(const FileHead& head, const Names& values, const Names& next) {
-  if (values.size() < 2) return false;
-  if (values == Names{"", "0", "1", "2"}) return true;  // A data frame without names.
-  const auto is_number = [](const std::string& text) {
-    return ParseNumber(text, 1e300).has_value();
-  };
-  if (std::ranges::any_of(values, is_number)) return false;
+bool IsNumber(const std::string& text) { return ParseNumber(text, 1e300).has_value(); }
+
+bool NamesTwoRoles(const FileHead& head, const Names& values) {
   const Roles roles = FindRatingsNames(head.spec, values);
-  if (std::count(roles.begin(), roles.end(), std::nullopt) <= 1) return true;
-  if (!std::ranges::all_of(values, [](auto& name) { return name.empty() || IsName(name); })) {
+  return std::count(roles.begin(), roles.end(), std::nullopt) <= 1;
+}
+
+// For a header in words of its own: they stand above numbers, and do not look like ids.
+bool StandsAboveNumbers(const FileHead& head, size_t line, const Syntax& syntax,
+                        const Names& values) {
+  if (!std::ranges::all_of(values, [](auto& name) { return name.empty() || IsName(name); }))
     return false;
+  const auto has_digit = [](const std::string& name) {
+    return std::ranges::any_of(name, absl::ascii_isdigit);
+  };
+  const bool worded = std::ranges::none_of(values, has_digit);
+  if (line + 1 == head.lines.size()) return worded && values.size() > 2;
+  std::vector<size_t> numbers(values.size());
+  for (const std::string_view below : std::span(head.lines).subspan(line + 1)) {
+    const Names row = ValuesOf(below, syntax);
+    for (size_t field = 0; field < std::min(row.size(), values.size()); ++field) {
+      numbers[field] += IsNumber(row[field]) ? 1 : 0;
+    }
   }
-  // Otherwise, words that stand above numbers.
-  for (size_t field = 0; field < std::min(values.size(), next.size()); ++field) {
-    if (is_number(next[field]) && !values[field].empty()) return true;
+  const auto mostly = [&](size_t count) { return 4 * count > 3 * (head.lines.size() - line - 1); };
+  return worded ? std::ranges::any_of(numbers, mostly) : std::ranges::all_of(numbers, mostly);
+}
+
+// A header settles the separator too. A title may come before it, but no row.
+void FindRatingsHeader(const FileHead& head, size_t fewest_fields, FileLayout& layout) {
+  const std::vector<Syntax> syntaxes = head.Syntaxes();
+  bool has_numbers = false;
+  bool may_follow_rows = false;
+  for (size_t line = 0; line < head.lines.size() && !has_numbers; ++line) {
+    const bool needs_usual_names = may_follow_rows;
+    for (const Syntax& syntax : syntaxes) {
+      const Names values = ValuesOf(head.lines[line], syntax);
+      const bool is_prose = syntax.separator == " " && line + 1 < head.lines.size() &&
+                            values.size() != CountFields(head.lines[line + 1], syntax);
+      if (is_prose || values.size() < fewest_fields) continue;
+      const bool numbered = std::ranges::any_of(values, IsNumber);
+      const bool is_header =
+          numbered ? values == Names{"", "0", "1", "2"}  // A data frame without names.
+                   : NamesTwoRoles(head, values) ||
+                         (!needs_usual_names && StandsAboveNumbers(head, line, syntax, values));
+      if (is_header) {
+        layout.syntax = syntax;
+        head.TakeHeader(head.lines[line], layout);
+        return;
+      }
+      has_numbers |= numbered;
+      may_follow_rows = true;
+    }
   }
-  return roles[0] || (values.size() > 2 && next.empty());
 }
 
 // Roles that no name settles go in order to the other columns, if that leaves no doubt.
@@ -261,23 +298,7 @@ absl::StatusOr<FileLayout> RatingsLayout(const FileHead& head) {
   };
   std::vector<uint32_t> widths{kRoles};
   if (head.labels == Labels::kIgnored) widths.push_back(2);
-  // A header settles the separator too. A title may come before it, but no row.
-  for (size_t line = 0; line < head.lines.size() && layout.header.empty(); ++line) {
-    bool is_row = false;
-    for (const Syntax& syntax : head.Syntaxes()) {
-      const Names values = ValuesOf(head.lines[line], syntax);
-      const Names next =
-          line + 1 < head.lines.size() ? ValuesOf(head.lines[line + 1], syntax) : Names{};
-      is_row |= syntax.separator != " " && fits(head.lines[line], syntax, widths.back());
-      const bool is_prose = syntax.separator == " " && values.size() != next.size();
-      if (is_prose || values.size() < widths.back() || !IsRatingsHeader(head, values, next))
-        continue;
-      layout.syntax = syntax;
-      head.TakeHeader(head.lines[line], layout);
-      break;
-    }
-    if (is_row) break;
-  }
+  FindRatingsHeader(head, widths.back(), layout);
   if (layout.header.empty()) {
     NJ_RETURN_IF_ERROR(ChooseShape(head, widths, fits, layout));
     if (layout.fields == kRoles) {

@@ -103,6 +103,7 @@ Encodings NewEncodings(const ColumnSample& column, Encoding encoding, bool infer
   encoding.set_digits(form.digits);
   Encoding weekday = encoding;
   weekday.set_type(Encoding::WEEKDAY);
+  weekday.set_one_day(true);  // Until the input shows more.
   if (!form.has_hours) return {{name, weekday}};
   return {{name, encoding}, {name + ".weekday", weekday}};
 }
@@ -181,10 +182,10 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     const std::string& name = tonight.names()[column];
     const Encoding found = spec.encodings(column);
     const Encoding& given = declared[column];
+    const ColumnSample values{name, sample.columns[column], labels, rows};
     Encodings encodings = inheritance.Of(name, tonight);
     if (encodings.empty()) {
-      encodings = NewEncodings({name, sample.columns[column], labels, rows}, given,
-                               hints.infers_types && !given.declared());
+      encodings = NewEncodings(values, given, hints.infers_types && !given.declared());
     } else if (given.declared()) {
       NJ_RETURN_IF_ERROR(CheckTypeIsKept(encodings[0], given));
       encodings[0].encoding.set_list_separator(given.list_separator());
@@ -192,6 +193,8 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     for (bool first = true; auto& [feature_name, encoding] : encodings) {
       encoding.set_source(found.source());
       encoding.set_optional(found.optional());
+      encoding.set_dropout(found.dropout());
+      if (encoding.one_day()) encoding.set_one_day(IsOneDay(values, encoding.digits()));
       *(first ? spec.mutable_columns(column) : spec.add_columns()) = feature_name;
       *(first ? spec.mutable_encodings(column) : spec.add_encodings()) = encoding;
       first = false;
@@ -246,6 +249,25 @@ absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec) {
   const bool two_classes = counts.size() == 2 && std::min(clicks, others) == 0;
   if (unknown <= allowed + chance || !(recur || two_classes)) return absl::OkStatus();
   return ExplainUnknownLabels(counts, unknown, static_cast<double>(sample.labels.size()), spec);
+}
+
+absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec) {
+  constexpr size_t kFewestRowsToTell = 10;
+  for (int column = 0; column < std::ssize(sample.columns); ++column) {
+    Encoding strict = spec.encodings(column);
+    if (strict.declared() || strict.type() == Encoding::CATEGORY) continue;
+    strict.set_declared(true);
+    const ColumnEncoder encoder("", strict);
+    const Names& values = sample.columns[column];
+    const auto is_misfit = [&](const std::string& value) { return !encoder.Encode(value); };
+    const size_t misfits = std::ranges::count_if(values, is_misfit);
+    if (misfits < kFewestRowsToTell || 2 * misfits < values.size()) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "most values no longer have the type that the model learnt: %s. A new model can read the "
+        "column with --categorical",
+        encoder.Fault(*std::ranges::find_if(values, is_misfit))));
+  }
+  return absl::OkStatus();
 }
 
 std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::InputSpec& spec) {

@@ -34,6 +34,9 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
 // Refuses labels whose meaning is unclear, with the option that would settle it.
 absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec);
 
+// Refuses a column whose values mostly do not fit the type that earlier input gave it.
+absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec);
+
 std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::InputSpec& spec);
 
 // As users see it.

@@ -117,6 +117,9 @@ TEST(Schema, BucketsFollowTheColumnAndOutlastAWarmStart) {
                               .value();
   EXPECT_EQ(Score(tuesday, Column("score", between(0.6, 0.3))), monday.records);
 
+  const auto in_dollars = [](double x) { return std::pair(absl::StrCat("$", x), x); };
+  EXPECT_THAT(Refusal(Column("score", in_dollars), monday.spec()), HasSubstr("not a plain number"));
+
   pb::InputSpec retyped = Options();
   retyped.add_categorical("score");
   EXPECT_THAT(Read({{"file", "click,score\n1,2\n"}}, retyped, {}, {.previous = &monday.spec()})
@@ -178,9 +181,12 @@ TEST(Schema, TimestampsGiveTheHourAndTheWeekday) {
   for (const char* text : {"2023-02-29", "2024-01-01 25:00", "2024-01-01 06:30 PM", "x"}) {
     EXPECT_FALSE(ParseTimestamp(text, Encoding::EPOCH)) << text;
   }
-  const Reading model = Train("click,when\n1,2024-02-29 18:30:00\n");
+  const Reading model = Train("click,when\n1,2024-02-29 18:30:00\n0,2024-03-03 18:30:00\n");
   EXPECT_THAT(model.spec().columns(), ElementsAre("when", "when.weekday"));
-  EXPECT_EQ(Score(model, "click,when\n1,2024-03-07T18:01:02Z\n"), model.records);
+  EXPECT_EQ(Score(model, "click,when\n1,2024-03-07T18:01:02Z\n0,1709490000\n"), model.records);
+  EXPECT_NE(model.records[0].features, model.records[1].features);
+  const Reading night = Train("click,when\n1,2024-02-29 18:30:00\n");
+  EXPECT_EQ(Score(night, "click,when\n1,2024-03-01 18:30:00\n"), night.records);
 }
 
 TEST(Schema, ReadsWhatEachWriterMeant) {
@@ -241,6 +247,8 @@ TEST(Schema, FindsRatingsByName) {
   for (const char* text : {"what,who\n8,7\n", "Id,user,item\n0,7,8\n", "a,b\n7,8\n"}) {
     EXPECT_EQ(Score(model, text, Labels::kIgnored), pair) << text;
   }
+  EXPECT_EQ(Score(model, "sep=,\nuser,item\n7,8\n", Labels::kIgnored), pair);
+  EXPECT_EQ(Score(model, "A1,B2\nA3,7\n", Labels::kIgnored).size(), 2);
   EXPECT_THAT(Refusal("user,genre,film,rating\n7,1,8,3\n", options), HasSubstr("--features"));
   EXPECT_THAT(Refusal("u::7,d::8,3\nu::9,d::5,4\n", options), HasSubstr("--separator"));
 }

@@ -90,6 +90,10 @@ std::string Notes(const InputSurvey& survey) {
                     " hardly repeat in the sample, and a value seen once teaches nothing. "
                     "See --list, --numeric and --ignore.\n");
   }
+  if (std::ranges::any_of(survey.spec.encodings(), &pb::ColumnEncoding::one_day) &&
+      !survey.spec.dialect().held_out()) {
+    notes += "Weekdays are told apart once one job's input spans more than two of them.\n";
+  }
   if (!lacking.empty()) {
     absl::StrAppend(&notes, "Some files lack ", FirstFew(lacking), ", read there as empty.\n");
   }

@@ -223,6 +223,7 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
   NJ_ASSIGN_OR_RETURN(const TextSample text, SampleText(labels, survey));
   if (!held_out) NJ_RETURN_IF_ERROR(ChooseEncodings(text, hints, survey.spec));
   if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(ResolveLabels(text, survey.spec));
+  NJ_RETURN_IF_ERROR(CheckValuesFit(text, survey.spec));
   survey.columns = ProfileColumns(text, survey.spec);
   NJ_RETURN_IF_ERROR(SampleRows(labels, kShallowBytes, survey));
   if (labels == Labels::kRequired) NJ_RETURN_IF_ERROR(LookIntoUniformArchives(survey));

@@ -54,6 +54,7 @@ class TableParser : public Parser {
     rows.columns.resize(encoders_.size());
     for (size_t column = 0; column < encoders_.size(); ++column) {
       EncodeColumn(column, layout.columns[column], rows.columns[column]);
+      if (layout.columns[column].dropout) DropOut(encoders_[column], records, rows.columns[column]);
     }
     if (ratings_) RequireIds(layout);
     if (!lists_.empty()) AppendItems(layout, rows);
@@ -249,6 +250,17 @@ class TableParser : public Parser {
       EncodeWithMemos(encoder, *source.field, memos_[column], features);
     }
     out.insert(out.end(), features.begin(), features.begin() + count_);
+  }
+
+  // The rows are chosen by their place in the file, so that every reader chooses the same.
+  static void DropOut(const ColumnEncoder& encoder, std::span<const Record> records,
+                      std::vector<Feature>& features) {
+    constexpr uint64_t kOneIn = 8;
+    for (size_t row = features.size() - records.size(); const Record& record : records) {
+      if (HashWord(encoder.seed(), record.offset) % kOneIn == 0)
+        features[row] = HashText(encoder.seed(), "");
+      ++row;
+    }
   }
 
   void EncodeCategories(const ColumnEncoder& encoder, uint32_t field, Features& features) const {
