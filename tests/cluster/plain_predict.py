@@ -1,5 +1,6 @@
 """`plain_predict.py MODEL < FILE` predicts for Criteo-layout rows, from docs/model-format.md."""
 
+import bisect
 import json
 import math
 import struct
@@ -19,11 +20,12 @@ def text(seed, data):
     return text(seed, data[8:]) if data[8:] else seed
 
 
-def feature(name, field):
+def feature(name, cuts, field):
     if name[0] == "C" or not field:
         return text(text(0, name.encode()), field)
     top = int.from_bytes(struct.pack("<d", float(field) + 0.0), "little") >> 51
-    return mix(text(0, name.encode()) ^ (top if 2 <= abs(float(field)) < 4 else top | 1))
+    bucket = top if 2 <= abs(float(field)) < 4 else top | 1
+    return mix(text(0, name.encode()) ^ (bucket | bisect.bisect(cuts, float(field)) << 13))
 
 
 model, weights = json.loads(Path(sys.argv[1], "report.json").read_text())["model"], {}
@@ -43,6 +45,7 @@ for line in sys.stdin.buffer:
     fields, margin = line.rstrip(b"\r\n").split(b"\t")[1:], weights.get((0, 0), 0)
     for matrix, spec in enumerate(model["job"]["matrices"]):
         for column in spec["columns"]:
-            hashed = feature(model["job"]["input"]["columns"][column], fields[column])
+            cuts = model["job"]["input"]["encodings"][column]["cuts"]
+            hashed = feature(model["job"]["input"]["columns"][column], cuts, fields[column])
             margin += weights.get((matrix, 1 + (hashed * (int(spec["rows"]) - 1) >> 64)), 0)
     print(1 / (1 + math.exp(-margin)))

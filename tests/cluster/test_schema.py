@@ -1,0 +1,94 @@
+"""One schema, from `inspect` through training to every way of scoring."""
+
+import csv
+import json
+import math
+import random
+import re
+import sys
+from datetime import datetime, timedelta
+
+import numpy as np
+from harness import BUILD, flags
+
+sys.path.insert(0, str(BUILD / "python"))
+
+import nightjar  # noqa: E402
+
+CSV = {"format": "csv", "label": "click"}
+
+
+def day_of_rows(day, count):
+    """Clicks follow the hour, a narrow measurement and a list's items."""
+    draw = random.Random(day)
+    for _ in range(count):
+        time = datetime(2024, 3, day) + timedelta(seconds=draw.randrange(86400))
+        size, tags = draw.gauss(1000, 5), draw.sample(range(30), 4)
+        margin = math.sin(time.hour / 3.82) + (size - 1000) / 5 + sum(tag % 2 for tag in tags) - 4
+        yield {
+            "click": int(draw.random() < 1 / (1 + math.exp(-margin))),
+            "time": time,
+            "size": size,
+            "tags": tags,
+            "ad": draw.choice([7, 8, None]),
+        }
+
+
+def save(path, rows):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("w", newline="") as file:
+        writer = csv.DictWriter(file, rows[0].keys())
+        writer.writeheader()
+        writer.writerows(rows)
+
+
+def scores(lab, data):
+    return json.loads(lab.run("eval", "model", "--data", data, "--json").stdout)
+
+
+def test_files_and_python_values_are_read_alike(lab):
+    save(lab.folder / "monday", list(day_of_rows(4, 30_000)))
+    tuesday = list(day_of_rows(5, 10_000))
+    save(lab.folder / "tuesday", tuesday)
+    options = CSV | {"data": "monday", "list": "tags:,"}
+
+    table = lab.run("inspect", *flags(**options)).stdout
+    for column, kind in {"time": "hour", "size": "numeric", "tags": "list"}.items():
+        assert re.search(rf"^ +{column} +{kind} ", table, re.M)
+    assert re.search(r"^ +ad +category +2 +3\d\.\d%", table, re.M)
+    assert not (lab.folder / "model").exists()
+
+    trained = lab.run("train", *flags(**options, eval="tuesday", out="model", matrices=2))
+    assert "1 numeric (size)" in trained.stderr
+    held_out = json.loads((lab.folder / "model/report.json").read_text())["eval"]
+    assert held_out["auc"] > 0.8  # Without any one of the three columns, it is below 0.79.
+    assert abs(held_out["calibration"] - 1) < 0.06
+    assert math.isclose(scores(lab, "tuesday")["logloss"], held_out["logloss"], rel_tol=1e-3)
+
+    # As a data frame holds them: ids beside a missing one are floats.
+    model = nightjar.load(lab.folder / "model")
+    columns = {name.upper(): [row[name] for row in tuesday] for name in model.columns}
+    columns["AD"] = np.array(columns["AD"], dtype=float)
+    printed = np.array(lab.run("predict", "model", "--data", "tuesday").stdout.split(), np.float32)
+    np.testing.assert_array_equal(model.predict(columns), printed)
+
+    lines = (lab.folder / "tuesday").read_text().splitlines(keepends=True)
+    (lab.folder / "bare").write_text("".join(lines[1:]))
+    assert "--columns" in lab.run("predict", "model", "--data", "bare", check=False).stderr
+    named = lab.run("predict", "model", "--data", "bare", "--columns", lines[0].strip())
+    np.testing.assert_array_equal(np.array(named.stdout.split(), np.float32), printed)
+
+
+def test_rows_that_sum_trials_train_like_the_trials(lab):
+    rates = {"a": 0.05, "b": 0.4}
+    draw = random.Random(1)
+    rows = [{"ad": draw.choice("ab"), "shown": draw.randrange(1, 20)} for _ in range(5000)]
+    for row in rows:
+        row["click"] = sum(draw.random() < rates[row["ad"]] for _ in range(row["shown"]))
+    save(lab.folder / "sums", rows)
+    refusal = lab.run("train", *flags(**CSV, data="sums", out="model"), check=False)
+    assert refusal.returncode == 2 and "--trials" in refusal.stderr
+    lab.run("train", *flags(**CSV, data="sums", out="model", trials="shown"))
+    predicted = nightjar.load(lab.folder / "model").predict({"ad": list(rates)})
+    np.testing.assert_allclose(predicted, list(rates.values()), atol=0.03)
+    assert abs(scores(lab, "sums")["calibration"] - 1) < 0.06
