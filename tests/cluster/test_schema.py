@@ -61,7 +61,7 @@ def test_files_and_python_values_are_read_alike(lab):
     trained = lab.run("train", *flags(**options, eval="tuesday", out="model", matrices=2))
     assert "1 numeric (size)" in trained.stderr
     held_out = json.loads((lab.folder / "model/report.json").read_text())["eval"]
-    assert held_out["auc"] > 0.8  # Without any one of the three columns, it is below 0.79.
+    assert held_out["auc"] > 0.8
     assert abs(held_out["calibration"] - 1) < 0.06
     assert math.isclose(scores(lab, "tuesday")["logloss"], held_out["logloss"], rel_tol=1e-3)
 
