@@ -189,7 +189,8 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   pb::GatePlan& plan = *input_plan.mutable_gate();
   plan.mutable_accept()->Add(accept.begin(), accept.end());
   NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> in_out, ModelIn(job.out()));
-  if (!KindOf(job.model()).traits().score) {
+  // Only a custom worker knows what its labels mean, and how to score a row.
+  if (job.model() == pb::JobSpec::CUSTOM || !KindOf(job.model()).traits().score) {
     if (job.no_worse() && in_out && in_out->loss) plan.set_recorded_loss(*in_out->loss);
     return absl::OkStatus();
   }

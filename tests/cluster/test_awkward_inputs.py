@@ -44,7 +44,7 @@ def test_thousands_of_columns_stay_calibrated(lab, rows, columns, values):
 
 def test_a_full_table_grows_and_idle_weights_expire(lab):
     def night(name, data, **options):
-        train(lab, name, data=data, eval="held.csv", **CSV, **options)
+        train(lab, name, data=data, eval="held.csv", accept="all,overlap", **CSV, **options)
         return json.loads((lab.folder / name / "report.json").read_text())
 
     for number in 0, 5:  # These have no id in common.
