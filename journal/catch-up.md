@@ -81,14 +81,14 @@ allowance. The log is kept for as long as the joiner makes progress, and the sam
 
 The primary enforces it by not reading from workers. Holding commits back would have looked like a hung disk to the master.
 
-`tests/audit/overload.py`, seconds until all replicas are in sync. Single runs on a shared 32-core host at a load of 15 to 50:
+`tests/audit/overload.py`, seconds until all replicas are in sync. One to four runs on a shared 32-core host at a load of 15 to 50:
 
 | Scenario | Before | Resume all workers at once (4369572) | Resume them in turn |
 | --- | --- | --- | --- |
-| `saturated-joiner-count` | Not when stopped after about 30 s; a snapshot was sent again | | 6.2 |
+| `saturated-joiner-count` | Not when stopped after about 30 s; a snapshot was sent again | | 4.4, 6.2 |
 | `saturated-joiner-mf` | Not when stopped after about 30 s | | 5.2 |
-| `slow-joiner-count` | A healthy server was replaced | Backlog rose from 35 to 59 MB in 27 s; in another run the joiner was replaced | 37.5 |
-| `slow-joiner-mf` | The joiner and a healthy server were replaced | Two workers were replaced after 120 s | 40 to 49 |
+| `slow-joiner-count` | A healthy server was replaced | Backlog rose from 35 to 59 MB in 27 s; in another run the joiner was replaced | 30 to 38 |
+| `slow-joiner-mf` | The joiner and a healthy server were replaced | Two workers were replaced after 120 s | 40 to 54 |
 
 *Before* is 8a0b82e for the first two and 692b20d for the others. With its files intact, the killed server of the first
 two came back in 1 to 3 s at 8a0b82e too, so the scenario removes them.

@@ -66,12 +66,17 @@ def generate_logs(model: str, lab: Lab) -> dict[str, object]:
     return endless | {"snapshot_bytes": 1 << 24} | options
 
 
-def await_successor(job: Job, before: Status, lab: Lab) -> None:
-    """Server 1 has just been killed. Its successor must catch up at the first try."""
+def await_successor(job: Job, before: Status, lab: Lab) -> list[str]:
+    """Server 1 has just been killed. Its successor must catch up at the first try.
+
+    Returns what status said meanwhile about the shards that lacked a replica."""
     began = time.monotonic()
     job.wait_for(lambda now: now["attempts_replaced"] > 0, "the loss")
 
+    said: list[str] = []
+
     def in_sync(now: Status) -> bool:
+        said.extend(now.get("short_shards", []))
         assert_only_server_1_was_replaced(now)
         time.sleep(0.2)
         return bool(now["degraded_shards"] == 0 and now["servers"][1]["pid"])
@@ -84,6 +89,7 @@ def await_successor(job: Job, before: Status, lab: Lab) -> None:
     print(f"in sync after {seconds:.1f} s and {snapshots} snapshots; {rows} rows were trained")
     assert snapshots <= 3  # One for each of its shards.
     assert job.wait_for_progress(whole)["longest_stall_seconds"] < 30
+    return said
 
 
 def saturated_joiner(model: str, lab: Lab) -> None:
@@ -119,7 +125,8 @@ def slow_joiner(model: str, lab: Lab) -> None:
     limit_link(SERVERS, LINK_MBIT / 2)
     start_server_machine(SERVERS)
     agents[network.addresses.index(status["servers"][1]["host"])].kill()
-    await_successor(job, status, lab)
+    said = await_successor(job, status, lab)
+    assert any("MiB to go, and training yields to it" in line for line in said), said
 
 
 def one_shard_backs_up(lab: Lab) -> None:
