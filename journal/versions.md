@@ -45,3 +45,6 @@ on every night, so an overlap is reported only for files that have some.
 Each version has one list for its whole ancestry, so rollback, refusal and a start from another folder need no code of their own.
 It costs 16 bytes a file. A million files a night would make 5.8 GB in a year, so nights beyond the latest 8 million files keep only
 one digest each, which still recognises an exact rerun.
+
+With 300,000 small local files, on a shared 32-core machine, one run each: `inspect`, which only lists and samples, took 2.0 s, and
+a rerun that also fingerprints them all took 3.1 s. The list was 4.8 MB.

@@ -76,9 +76,14 @@ class Proxy(http.server.ThreadingHTTPServer):
 
 class _Relay(http.server.BaseHTTPRequestHandler):
     server: Proxy
+    protocol_version = "HTTP/1.1"  # Or each upload would wait a second for its 100 Continue.
 
     def relay(self) -> None:
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.close_connection = True
+        length = int(self.headers.get("Content-Length", 0))
+        body = self.rfile.read(length)
+        if len(body) < length:
+            return None
 
         def forward() -> Reply:
             upstream = http.client.HTTPConnection(self.server.upstream)
@@ -94,6 +99,7 @@ class _Relay(http.server.BaseHTTPRequestHandler):
         for name in "Content-Length", "Content-Range", "ETag", "Location":
             if value := reply.getheader(name):
                 self.send_header(name, value)
+        self.send_header("Connection", "close")
         self.end_headers()
         self.wfile.write(reply.read())
 
