@@ -99,7 +99,9 @@ void AnnounceJob(const Submission& submission) {
 
 absl::Status AnnounceOutcome(const pb::JobSpec& job, const pb::JobStatus& outcome) {
   if (outcome.rows_skipped() > 0) {
-    std::cerr << "Skipped " << outcome.rows_skipped() << " damaged lines, among them:\n";
+    // Every epoch passes over the same lines.
+    const uint64_t lines = (outcome.rows_skipped() - 1) / std::max(job.epochs(), 1U) + 1;
+    std::cerr << "Skipped " << lines << " damaged lines, among them:\n";
     for (const std::string& line : outcome.damaged()) std::cerr << "  " << line << '\n';
   }
   if (outcome.state() == pb::JobStatus::SUCCEEDED) return PrintReport(job.out());

@@ -157,7 +157,7 @@ std::optional<TimeForm> FindTimeForm(const ColumnSample& column) {
       if (!moment || moment->year < 1990 || moment->year > 2060) continue;
       ++plausible;
       form.has_hours |= moment->hour.has_value();
-      form.written &= !absl::ascii_isdigit(text[4]);
+      form.written &= text.find_first_of("-/") == 4;
     }
     if (form.written) form.digits = pb::ColumnEncoding::EPOCH;
     if (plausible > 0 && plausible >= kNearlyAll * present) return form;

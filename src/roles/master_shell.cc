@@ -23,7 +23,7 @@ Report MakeReport(const pb::JobRecord& job, const pb::GatePlan& gate,
                   const pb::Publication& publication, Duration age) {
   const pb::JobStatus& status = publication.status();
   Report report{.rows_trained = status.rows_trained(),
-                .rows_skipped = status.rows_skipped(),
+                .rows_skipped = status.rows_skipped() / std::max(job.spec().epochs(), 1U),
                 .wall_seconds = std::chrono::duration<double>(age).count(),
                 .cpu_seconds = status.cpu_seconds() + job.submit_cpu_seconds(),
                 .longest_stall_seconds = status.longest_stall_seconds(),

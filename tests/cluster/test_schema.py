@@ -92,3 +92,10 @@ def test_rows_that_sum_trials_train_like_the_trials(lab):
     predicted = nightjar.load(lab.folder / "model").predict({"ad": list(rates)})
     np.testing.assert_allclose(predicted, list(rates.values()), atol=0.03)
     assert abs(scores(lab, "sums")["calibration"] - 1) < 0.06
+
+
+def test_a_damaged_line_counts_once_in_several_epochs(lab):
+    (lab.folder / "log").write_text("click,ad\n" + "1,a\n0,b\n" * 500 + "0\n")
+    trained = lab.run("train", *flags(**CSV, data="log", out="model", epochs=3))
+    assert "Skipped 1 damaged" in trained.stderr
+    assert json.loads((lab.folder / "model/report.json").read_text())["rows_skipped"] == 1

@@ -1,0 +1,53 @@
+# One schema
+
+## The problem
+
+Release 0.1.0 let each reader guess a file's shape, and took every undeclared column for a category. Fourteen kinds of ordinary
+input gave a useless model with exit code 0: a price column scored AUC 0.49 where 0.77 was possible, ids written `107.0` scored
+0.55 against 0.80, and two stray quotes hid 200 of 300 rows.
+
+## What was chosen
+
+The survey resolves quoting, columns and types from a text sample, and stores one `ColumnEncoding` for each feature column.
+`ColumnEncoder` turns a value into a feature and knows nothing of files. The parser's kernels are shortcuts for it, and a test
+holds the two equal on every instruction set.
+
+- **Old models are a special case of the new encoding.** Cuts divide the old power-of-two buckets instead of replacing them, and
+  `verbatim` turns off respelling. The migration only fills in fields. Plain quantiles were not built: they need a second
+  formula, and make Criteo's counts pay for a search that they do not need.
+- **The separator stays per file, and the quoting is per input.** Folders that mix separators worked before. A file's first
+  lines rarely show its quoting.
+- **Paired stray quotes are refused, not guessed.** The bytes are also a valid field of several lines. The check is in the
+  scanner, because the pair is usually outside the sample.
+- **Integers are numbers only on evidence**: the name, or an analysis of variance of the labels over the distinct values. Those
+  that repeat keep their value as a second feature, so a wrong guess costs little.
+- **Every training file's header is read.** A sample would lose a column that few files have. It costs a request for each file.
+
+## Wrong guesses
+
+Both showed on 100,000 synthetic rows of one day, scored on 20,000 of the next. Without the time column, calibration was 1.02.
+
+| First try | Calibration | Cause | Now | Calibration |
+| --- | --- | --- | --- | --- |
+| Always emit the weekday | 1.10 | A feature of every row takes part of the bias, and is gone the next day. | One feature until a job spans three weekdays | 1.03 |
+| An `hour=` folder is empty where scored files lack it | 1.18 | The empty value had never been trained. | Empty in one training row of eight | 1.05 |
+
+So a chain of single nights learns no weekday. That would take a bias that stays put across warm starts.
+
+## Speed
+
+The first version was slower: 1.68 times on a small Criteo file and 1.38 on decimals, in CPU time on a loaded machine. The
+first was not the kernels, as guessed, but finding the layout, which split 20 lines under seven separators for every piece. It
+now tries only the separators that occur. The second was a binary search of the cuts for each value. Comparing a vector of
+values with every cut in turn brought it to 1.05-1.09.
+
+Instructions a row, from `valgrind --tool=cachegrind` on `input_bench` (AVX2), as the difference between one and three repeats:
+
+| Form | Before | After |
+| --- | --- | --- |
+| criteo | 1,999 | 2,099 |
+| csv | 2,131 | 2,233 |
+| csv, all quoted | 6,506 | 6,618 |
+| csv of decimals, now with cuts | 3,704 | 3,939 |
+| libsvm | 5,595 | 5,563 |
+| ratings | 437 | 439 |
