@@ -1,0 +1,34 @@
+# A table that lasts a year
+
+The table was sized on the first night, and ids that never came back stayed in it for good.
+
+**Growth.** A key is a range of hashes, so doubling splits each key in two. Both halves get the old
+weight, and every feature's weight is unchanged. One half is usually a useless copy, which only
+expiry removes. Until it is used each copy counts as a half, or the table would seem as full as before
+and double every night.
+
+**Where to keep a weight's age.** We built only the last of these.
+
+| Option | Cost |
+| --- | --- |
+| A byte beside each weight | An eighth more memory, and a new plane in snapshots and models. |
+| Compare with the previous model at export | Each server reads or holds that model twice. |
+| Decay the sum of squares, and drop small ones | The rates change, and an id that was clicked outlives one that was not. |
+| The low 13 bits of the sum of squares (cc87715) | A warm start rounds that sum by up to 0.1%, and a fold clears one bit. |
+
+Age counts warm starts and not days, so that a backfill gives the same model as the nights themselves.
+
+40 nights of 50,000 rows, in which a fifth of the ids are new each night; one run each:
+
+| | Weights | Full | Log loss |
+| --- | --: | --: | --: |
+| 0.1.0 | 1.0M | | 0.5219 |
+| Growth, and expiry after 30 jobs | 8.4M | 28% | 0.5159 |
+| Growth, and expiry after 7 | 2.1M | 32% | 0.5151 |
+| A large table from the start, without expiry | 33.6M | 10% | 0.5138 |
+| Sequential AdaGrad at the default rate and beta | 67M | | 0.5134 |
+| The same, tuned: rate 0.4, beta 5 | 67M | | 0.5065 |
+
+Expiry after 7 wins here, as no id ever returns. The default is 30, so that weekly and monthly visitors
+keep their weights. Most of the gap to the tuned learner is the rate, as these planted weights are
+large.
