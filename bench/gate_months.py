@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures how often the gate refuses an ordinary night, and how often it misses a bad one.
 
-Each seed is a site with its own size, click rate, weekends, growth and churn. Its nights are trained
-in turn, with the next day's rows held out. On two of them, every fault is tried on a copy.
+Each seed is a site with its own size, click rate, weekends, growth and churn. Its nights are
+trained in turn, with the next day's rows held out. On two of them, every fault is tried on a copy.
 """
 
 import argparse

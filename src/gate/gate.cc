@@ -211,7 +211,7 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
 
   const std::optional<Manifest>& previous = in_out ? in_out : in_init;
   if (previous && eval.estimated_rows > 0) {
-    const uint64_t rows = RowsWithClicks(plan, 20e3, 200e3, 2e6);
+    const uint64_t rows = RowsWithClicks(plan, 5e3, 100e3, 1e6);
     NJ_RETURN_IF_ERROR(PlanComparison(*previous, !in_out, eval, rows, job, input_plan));
   }
   NJ_ASSIGN_OR_RETURN(pb::Split sample, SampleSplit(train, RowsWithClicks(plan, 500, 8e3, 100e3)));

@@ -15,6 +15,7 @@ namespace {
 constexpr uint64_t kLeastRowsToLearn = 1000;
 constexpr double kSureNats = kSureDeviations * kSureDeviations / 2;
 constexpr double kFarWorseThanConstant = 1.05;
+constexpr double kNoiseClicks = 30;  // A model of so few clicks may have twice a constant's loss.
 constexpr double kHeldOutCalibrationFactor = 1.75;
 // The model follows the night's last hours, and the training sample covers all of them.
 constexpr double kTrainingCalibrationFactor = 2;
@@ -91,13 +92,21 @@ void CheckTotals(const pb::JobSpec& job, const pb::GatePlan& plan, const pb::Nig
   CheckSignal(nights, night, findings);
 }
 
+// A model is as noisy as its night had few clicks, however many rows then score it.
+double ClicksToLearnFrom(const pb::JobSpec& job, const pb::Night& night) {
+  const double share =
+      PredictsRatings(job) ? 1 : std::min(night.label_mean(), 1 - night.label_mean());
+  return std::max(share * static_cast<double>(night.rows()), 1.0);
+}
+
 // The constant is the best one for the scored rows. Chance is judged by the likelihood ratio.
-void CheckAgainstConstant(const Metrics& scores, const char* rows, Findings& findings) {
+void CheckAgainstConstant(const Metrics& scores, const char* rows, double trained_clicks,
+                          Findings& findings) {
   const std::optional<double> loss = scores.loss();
   if (!loss || !scores.constant_loss || *scores.constant_loss == 0) return;
   const double constant = *scores.constant_loss;
   const double nats_per_row = scores.rmse ? std::log(*loss / constant) : *loss - constant;
-  if (*loss <= constant * kFarWorseThanConstant ||
+  if (*loss <= constant * (kFarWorseThanConstant + kNoiseClicks / trained_clicks) ||
       nats_per_row * static_cast<double>(scores.rows) <= kSureNats) {
     return;
   }
@@ -106,13 +115,15 @@ void CheckAgainstConstant(const Metrics& scores, const char* rows, Findings& fin
                                *loss, constant));
 }
 
-void CheckCalibration(const Metrics& scores, const char* rows, double factor, Findings& findings) {
+void CheckCalibration(const Metrics& scores, const char* rows, double factor, double trained_clicks,
+                      Findings& findings) {
   if (!scores.calibration || !scores.label_mean) return;
   const double ratio = *scores.calibration;
   const double clicks = *scores.label_mean * static_cast<double>(scores.rows);
   // The root of a Poisson count deviates by a half.
   const double deviations = 2 * std::abs(std::sqrt(clicks * ratio) - std::sqrt(clicks));
-  if (std::max(ratio, 1 / ratio) <= factor || deviations <= kSureDeviations) return;
+  const double noise = std::exp(kSureDeviations / std::sqrt(trained_clicks));
+  if (std::max(ratio, 1 / ratio) <= factor * noise || deviations <= kSureDeviations) return;
   findings.Add(Check::kCalibration,
                absl::StrFormat("on %s the model predicts %.2f times the real clicks", rows, ratio));
 }
@@ -129,10 +140,11 @@ void CheckTrainingScores(const pb::JobSpec& job, const pb::Night& night, const M
   const bool has_learnt = night.rows() >= kLeastRowsToLearn;
   // Even a tiny job must not be far worse than its starting point, which is a coin's toss.
   if (has_learnt || scores.logloss > 2 * Entropy(0.5)) {
-    CheckAgainstConstant(scores, "its own training rows", findings);
+    CheckAgainstConstant(scores, "its own training rows", ClicksToLearnFrom(job, night), findings);
   }
   if (has_learnt) {
-    CheckCalibration(scores, "its own training rows", kTrainingCalibrationFactor, findings);
+    CheckCalibration(scores, "its own training rows", kTrainingCalibrationFactor,
+                     ClicksToLearnFrom(job, night), findings);
   }
 }
 
@@ -174,7 +186,8 @@ void CheckHeldOutRows(const pb::JobSpec& job, const pb::Night& night, const Metr
   }
 }
 
-void CheckComparison(const pb::JobSpec& job, const pb::Comparison& pair, Findings& findings) {
+void CheckComparison(const pb::JobSpec& job, const Evidence& evidence, Findings& findings) {
+  const pb::Comparison& pair = evidence.comparison;
   if (pair.rows() == 0) {
     if (!job.no_worse() || pair.error().empty()) return;
     return findings.Add(Check::kWorse,
@@ -188,7 +201,11 @@ void CheckComparison(const pb::JobSpec& job, const pb::Comparison& pair, Finding
            std::max(share * losses.previous_loss(), kWorseDeviations * losses.standard_error());
   };
   // Friday's model expects too many clicks on Saturday, and Thursday's may be nearer by luck.
-  const bool excused = !job.no_worse() && pair.has_shifted() && !worse(pair.shifted());
+  // And rows with hardly a click show too little of the difference's spread.
+  const double rate = evidence.held_out.value_or(Metrics()).label_mean.value_or(0);
+  const bool few_clicks = rate * static_cast<double>(pair.rows()) < kNoiseClicks;
+  const bool excused =
+      !job.no_worse() && pair.has_shifted() && (few_clicks || !worse(pair.shifted()));
   if (!worse(pair.plain()) || excused) return;
   const auto shown = [&](double loss) { return ratings ? std::sqrt(loss) : loss; };
   findings.Add(Check::kWorse,
@@ -233,12 +250,13 @@ void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence
     if (const std::optional<Metrics>& scores = evidence.held_out) {
       CheckHeldOutRows(job, night, *scores, findings);
       if (night.rows() >= kLeastRowsToLearn) {
-        CheckAgainstConstant(*scores, "the held-out rows", findings);
-        CheckCalibration(*scores, "the held-out rows", kHeldOutCalibrationFactor, findings);
+        const double clicks = ClicksToLearnFrom(job, night);
+        CheckAgainstConstant(*scores, "the held-out rows", clicks, findings);
+        CheckCalibration(*scores, "the held-out rows", kHeldOutCalibrationFactor, clicks, findings);
       }
     }
   }
-  CheckComparison(job, evidence.comparison, findings);
+  CheckComparison(job, evidence, findings);
   if (plan.has_recorded_loss()) {
     CheckLimit(Check::kWorse, evidence, plan.recorded_loss(), "the previous model's ", findings);
   }

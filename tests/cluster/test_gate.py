@@ -1,6 +1,7 @@
 """The gate: bad nights are refused by name, and ordinary ones are not."""
 
 import json
+import math
 import os
 import shutil
 import signal
@@ -65,7 +66,10 @@ def test_a_week_of_ordinary_nights_passes(lab, good):
         log = SITE.day(day)
         assert code == 0
         assert (report["rows"], report["clicks"]) == (len(log["click"]), log["click"].sum())
-        assert 0.8 < report["eval"]["normalized_entropy"] < 1
+        rate = SITE.day(day + 1, share=0.5)["click"].mean()
+        entropy = -rate * math.log(rate) - (1 - rate) * math.log(1 - rate)
+        scores = report["eval"]
+        assert scores["normalized_entropy"] == pytest.approx(scores["logloss"] / entropy)
 
 
 def test_accept_passes_only_the_checks_that_it_names(lab, good):
@@ -141,12 +145,14 @@ def test_experiments_may_reuse_a_folder(lab, good, clicks):
     assert train(lab, **clicks, label=None)[0] == 0
 
 
-def test_the_verdict_survives_the_masters_death_on_a_cluster(lab, etcd, good):
+def test_the_verdict_and_the_clicks_survive_deaths_on_a_cluster(lab, etcd, good):
     for machine in range(3):
         lab.agent(etcd.url, f"machine-{machine}")
     options = night(lab, 1, FAULTS["labels shuffled"][1])
     job = lab.train(**CSV, **options, store=etcd.url, agents=3, init="model", step_rows=2)
-    os.kill(job.wait_for_progress()["master"]["pid"], signal.SIGKILL)
+    status = job.wait_for_progress()
+    for process in status["master"], status["tasks"][0], status["servers"][0]:
+        os.kill(process["pid"], signal.SIGKILL)
     assert job.process.wait() == 3 and "no-signal" in job.process.output
     assert job.status()["master"]["attempt"] > 1 and current(lab) == good
     lab.run("promote", "model")
