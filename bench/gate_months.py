@@ -68,7 +68,8 @@ def main() -> None:
     parser.add_argument("--save", type=Path, help="write every result here, as JSON")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.jobs) as pool:
-        results = sum(pool.map(partial(run_month, options), range(*options.seeds)), [])
+        months = list(pool.map(partial(run_month, options), range(*options.seeds)))
+    results = [night for month in months for night in month]
     if options.save:
         options.save.write_text(json.dumps(results))
 
