@@ -3,7 +3,6 @@
 #include <absl/strings/str_format.h>
 
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "blob/blob.h"
 #include "cli/commands.h"
@@ -26,7 +25,7 @@ const char* StateName(VersionState state) {
 // One object for each kept version, the newest first.
 absl::StatusOr<nlohmann::ordered_json> DescribeVersions(const ModelFolder& folder) {
   auto list = nlohmann::ordered_json::array();
-  for (const auto& [number, version] : std::views::reverse(folder.versions())) {
+  for (const auto& [number, version] : folder.versions()) {
     const std::optional<VersionState> state = folder.StateOf(version);
     if (!state) continue;
     const absl::Status whole = CheckWhole(folder.url(), version);

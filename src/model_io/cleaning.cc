@@ -5,8 +5,6 @@
 #include <absl/strings/str_format.h>
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "blob/parallel.h"
 #include "model_io/part_file.h"
 
@@ -71,10 +69,11 @@ void RemoveFrom(const std::string& folder, const std::vector<PartFile>& known,
   }).IgnoreError();
   for (const PartFile& file : known) listings[0].push_back(NameOf(file.url));
   std::set<std::string> dead;
-  for (const std::string& name : std::views::join(listings)) {
-    // A killed server's draft is named ".<part's name>.draft-...".
-    const size_t start = name.starts_with('.') ? 1 : 0;
-    if (is_dead(name.substr(start))) dead.insert(name);
+  for (const std::vector<std::string>& listing : listings) {
+    for (const std::string& name : listing) {
+      // A killed server's draft is named ".<part's name>.draft-...".
+      if (is_dead(name.substr(name.starts_with('.') ? 1 : 0))) dead.insert(name);
+    }
   }
   const std::vector<std::string> names(dead.begin(), dead.end());
   WarnOfLeftovers(ForEachInParallel(
@@ -147,7 +146,7 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
 
 void RemoveOldRefusals(const ModelFolder& folder, uint32_t keep) {
   uint32_t seen = 0;
-  for (const auto& [number, version] : std::views::reverse(folder.versions())) {
+  for (const auto& [number, version] : folder.versions()) {
     if (folder.StateOf(version) != VersionState::kRefused) continue;
     if (++seen <= keep || version.promoted) continue;
     // A promotion begins by swapping this same file, so only one of the two can succeed.

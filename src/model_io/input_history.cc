@@ -5,8 +5,6 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include <ranges>
-
 #include "blob/parallel.h"
 #include "model_io/cleaning.h"
 
@@ -89,7 +87,8 @@ Overlap FindOverlap(const pb::InputHistory& history, const pb::TrainedNight& nig
 
 void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_listed) {
   size_t listed = night.contents_size();
-  for (pb::TrainedNight& earlier : std::views::reverse(*history.mutable_nights())) {
+  for (int i = history.nights_size() - 1; i >= 0; --i) {
+    pb::TrainedNight& earlier = *history.mutable_nights(i);
     listed += earlier.contents_size();
     if (listed <= most_listed) continue;
     earlier.clear_contents();

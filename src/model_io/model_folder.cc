@@ -2,8 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include <ranges>
-
 #include "blob/parallel.h"
 #include "model_io/part_file.h"
 #include "model_io/swap_file.h"
@@ -117,7 +115,7 @@ void ModelFolder::AddCurrent(Manifest current) {
 }
 
 void ModelFolder::RebuildHistory() {
-  for (const auto& [number, version] : std::views::reverse(versions_)) {
+  for (const auto& [number, version] : versions_) {
     if (version.refusals.empty() || version.promoted) history_.earlier.push_back(number);
   }
 }

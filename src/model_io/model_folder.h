@@ -19,6 +19,8 @@ absl::Status CheckWhole(const std::string& folder, const Manifest& version);
 
 class ModelFolder {
  public:
+  using Versions = std::map<uint32_t, Manifest, std::greater<>>;
+
   // Succeeds also for a folder that is absent, or whose report.json is damaged.
   static absl::StatusOr<ModelFolder> Read(const std::string& url);
 
@@ -27,8 +29,8 @@ class ModelFolder {
   const absl::Status& damage() const { return damage_; }
   const Manifest* current() const { return Find(current_); }
   const History& history() const { return history_; }
-  // By number: every version whose file can be read, kept or not.
-  const std::map<uint32_t, Manifest>& versions() const { return versions_; }
+  // The newest first: every version whose file can be read, kept or not.
+  const Versions& versions() const { return versions_; }
   // Versions whose files are damaged, or marked as being removed.
   const std::set<uint32_t>& unreadable() const { return unreadable_; }
 
@@ -58,7 +60,7 @@ class ModelFolder {
   uint32_t current_ = 0;
   bool current_is_saved_ = true;
   History history_;
-  std::map<uint32_t, Manifest> versions_;
+  Versions versions_;
   std::set<uint32_t> unreadable_;
   std::map<uint32_t, std::string> files_;  // The text of each version's file.
 };

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "blob/blob.h"
 #include "blob/parallel.h"
 #include "model_io/cleaning.h"
 #include "model_io/swap_file.h"

@@ -4,8 +4,6 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
-#include <ranges>
-
 #include "blob/blob.h"
 #include "model_io/cleaning.h"
 
@@ -40,7 +38,7 @@ History HistoryWith(const ModelFolder& folder, const Manifest& next) {
       at != history.earlier.end()) {
     history.earlier.erase(history.earlier.begin(), at + 1);
   }
-  for (const auto& [number, version] : std::views::reverse(folder.versions())) {
+  for (const auto& [number, version] : folder.versions()) {
     if (!folder.StateOf(version) || number == next.number) continue;
     if (std::ranges::count(history.earlier, number) == 0) history.set_aside.push_back(number);
   }
@@ -143,7 +141,7 @@ absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder) {
 
 // A repeated promotion must find its own work done, and not go on to an older refusal.
 absl::StatusOr<uint32_t> LatestRefusal(const ModelFolder& folder) {
-  for (const auto& [number, version] : std::views::reverse(folder.versions())) {
+  for (const auto& [number, version] : folder.versions()) {
     const std::optional<VersionState> state = folder.StateOf(version);
     if (!state || version.refusals.empty()) continue;
     if (state == VersionState::kEarlier && folder.current() != nullptr) break;

@@ -1,10 +1,12 @@
 // Runs on a path or, from tests/cluster/test_storage.py, in $NIGHTJAR_TEST_FOLDER on nginx and S3.
 #include "model_io/versions.h"
 
+#include <absl/strings/str_join.h>
 #include <curl/curl.h>
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <deque>
 #include <filesystem>
 
 #include "model_io/export.h"
@@ -108,17 +110,18 @@ class VersionsTest : public testing::Test {
   // Such as "1e 2c 3x 4b 5e!": earlier, current, refused, rolled back from, and damaged.
   std::string Kept() const {
     const ModelFolder folder = ModelFolder::Read(out_).value();
-    std::string text;
+    std::deque<std::string> words;
     for (const auto& [number, version] : folder.versions()) {
       const std::optional<VersionState> state = folder.StateOf(version);
       if (!state) continue;
-      text += (text.empty() ? "" : " ") + std::to_string(number) + "cexb"[static_cast<int>(*state)];
-      if (!CheckWhole(folder.url(), version).ok()) text += "!";
+      const bool whole = CheckWhole(out_, version).ok();
+      words.push_front(std::to_string(number) + "cexb"[static_cast<int>(*state)] +
+                       (whole ? "" : "!"));
       if (state == VersionState::kCurrent) {
         EXPECT_EQ(ReadManifest(out_).value().job().id(), version.job().id());
       }
     }
-    return text;
+    return absl::StrJoin(words, " ");
   }
 
   size_t Files(const char* folder) const { return ListBlobs(JoinUrl(out_, folder))->size(); }
