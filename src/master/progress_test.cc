@@ -59,6 +59,11 @@ class StallingCluster : public RunningCluster {
       silence.set_attempt(step.attempt);
       silence.set_ms(ToMilliseconds(now - step.began));
     }
+    for (pb::CopyReport& copy : *report.mutable_copies()) {
+      for (const pb::Member& member : Config(copy.shard()).in_sync()) {
+        if (disks_.contains(member.server())) *copy.add_lagging() = member;
+      }
+    }
     const auto disk = disks_.find(report.member().server());
     if (disk != disks_.end() && disk->second.first == report.member().attempt()) {
       report.set_disk_wait_ms(ToMilliseconds(now - disk->second.second));

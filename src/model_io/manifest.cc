@@ -152,6 +152,7 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
                {"cpu_seconds", report.cpu_seconds},
                {"longest_stall_seconds", report.longest_stall_seconds},
                {"attempts_replaced", report.attempts_replaced},
+               {"replacements", Json::parse(report.replacements)},
                {"eval", report.eval ? Json::parse(ToJson(*report.eval)) : Json()}};
   if (const TableUse use = MeasureTable(index);
       use.weights > 0 && job.model() != pb::JobSpec::CUSTOM) {

@@ -30,6 +30,7 @@ struct Report {
   double cpu_seconds = 0;
   double longest_stall_seconds = 0;
   uint32_t attempts_replaced = 0;
+  std::string replacements = "[]";  // A JSON array of those attempts.
   std::optional<Metrics> eval;
   std::vector<Refusal> refusals;
   std::string details;  // If not empty, a JSON object whose members join the report's own.

@@ -13,6 +13,7 @@
 #include "net/event_loop.h"
 #include "roles/master_seat.h"
 #include "status/page_server.h"
+#include "status/status_json.h"
 
 namespace nightjar {
 namespace {
@@ -27,7 +28,8 @@ Report MakeReport(const pb::JobRecord& job, const pb::GatePlan& gate,
                 .wall_seconds = std::chrono::duration<double>(age).count(),
                 .cpu_seconds = status.cpu_seconds() + job.submit_cpu_seconds(),
                 .longest_stall_seconds = status.longest_stall_seconds(),
-                .attempts_replaced = status.attempts_replaced()};
+                .attempts_replaced = status.attempts_replaced(),
+                .replacements = TimelineJson(status)};
   if (!publication.eval().totals().empty()) report.eval = Summarize(publication.eval());
   JudgeModel(job.spec(), gate, publication, report);
   return report;

@@ -38,6 +38,12 @@ Json ReplacementJson(const pb::Replacement& replacement) {
           {"detail", replacement.detail()}};
 }
 
+Json ReplacementsJson(const pb::JobStatus& status) {
+  Json timeline = Json::array();
+  for (const pb::Replacement& old : status.timeline()) timeline.push_back(ReplacementJson(old));
+  return timeline;
+}
+
 Json PaceSetterJson(const pb::JobStatus& status) {
   if (!status.has_pace_setter()) return {};
   const pb::PaceSetter& setter = status.pace_setter();
@@ -59,7 +65,7 @@ Json StepTimesJson(const pb::JobStatus& status) {
 
 Json CommonJson(const pb::JobStatus& status) {
   Json servers = Json::array(), tasks = Json::array(), shards = Json::array();
-  Json timeline = Json::array(), causes = Json::object();
+  Json causes = Json::object();
   for (const pb::ProcessStatus& server : status.servers()) {
     Json& json = servers.emplace_back(ProcessJson(server, {{"id", server.id()}}));
     json["state_dir"] = server.state_dir();
@@ -73,7 +79,6 @@ Json CommonJson(const pb::JobStatus& status) {
     json["waiting"] = task.waiting();
   }
   for (const pb::ShardStatus& shard : status.shards()) shards.push_back(ShardJson(shard));
-  for (const pb::Replacement& old : status.timeline()) timeline.push_back(ReplacementJson(old));
   for (int cause = 0; cause < status.replaced_by_cause_size(); ++cause) {
     causes[CauseName(cause)] = status.replaced_by_cause(cause);
   }
@@ -98,7 +103,7 @@ Json CommonJson(const pb::JobStatus& status) {
           {"servers", servers},
           {"tasks", tasks},
           {"shards", shards},
-          {"timeline", timeline},
+          {"timeline", ReplacementsJson(status)},
           {"damaged", status.damaged()}};
 }
 
@@ -128,6 +133,8 @@ std::string StatusJson(const pb::JobStatus& status, const std::string& page_url)
   json["page"] = page_url.empty() ? Json() : Json(page_url);
   return Dump(json);
 }
+
+std::string TimelineJson(const pb::JobStatus& status) { return Dump(ReplacementsJson(status)); }
 
 std::string PageJson(const pb::JobStatus& status, const pb::JobRecord& job) {
   Json json = CommonJson(status);

@@ -11,7 +11,10 @@ namespace nightjar {
 // What `status --json` prints. `page_url` may be empty.
 std::string StatusJson(const pb::JobStatus& status, const std::string& page_url);
 
-// The same, with the job's settings and history, which the page draws.
+// Every replaced attempt with its cause, as an array.
+std::string TimelineJson(const pb::JobStatus& status);
+
+// The same as StatusJson, with the job's settings and history, which the page draws.
 std::string PageJson(const pb::JobStatus& status, const pb::JobRecord& job);
 
 }  // namespace nightjar

@@ -6,7 +6,7 @@
 #include <iostream>
 #include <thread>
 
-#include "master/placement.h"
+#include "master/sizing.h"
 #include "os/files.h"
 #include "os/open_file_limit.h"
 

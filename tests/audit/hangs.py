@@ -1,4 +1,4 @@
-"""Scenarios in which something hangs instead of dying. scenarios.py runs them."""
+"""Scenarios in which something hangs or slows down instead of dying. scenarios.py runs them."""
 
 import sys
 import textwrap
@@ -8,7 +8,7 @@ from pathlib import Path
 
 from rig import Shape, audited  # isort: skip
 from audit import CountedInput
-from harness import BUILD, Job, Lab, Status, wait_until
+from harness import BUILD, Etcd, Job, Lab, Status, parent_of, wait_until
 
 LONGEST_STALL = 10
 PROMISE = 30
@@ -81,19 +81,24 @@ def hung_read(lab: Lab, full: bool) -> None:
     assert stall < LONGEST_STALL and causes(status) == ["hung"]
 
 
-def run_worker(
-    lab: Lab, before_joining: str = "", in_each_step: str = "", workers: int = 3
-) -> tuple[float, Status]:
-    """Runs a custom worker with these lines in it, and checks that every step counted once."""
+def write_worker(lab: Lab, before_joining: str, in_each_step: str, steps: int) -> list[str]:
+    """Writes job.toml, and a custom worker with these lines in it. Returns its command."""
     source = WORKER.format(
         before_joining=before_joining,
         in_each_step=textwrap.indent(in_each_step, "    "),
-        steps=STEPS,
+        steps=steps,
     )
     (lab.folder / "worker.py").write_text(source)
     (lab.folder / "job.toml").write_text('[[matrix]]\nname = "steps"\nsize = 1\nrule = "count"\n')
     lab.env["PYTHONPATH"] = str(BUILD / "python")
-    program = ["--", sys.executable, "worker.py"]
+    return [sys.executable, "worker.py"]
+
+
+def run_worker(
+    lab: Lab, before_joining: str = "", in_each_step: str = "", workers: int = 3
+) -> tuple[float, Status]:
+    """Runs such a worker, and checks that every step counted once."""
+    program = ["--", *write_worker(lab, before_joining, in_each_step, STEPS)]
     job = lab.train("job.toml", *program, command="run", workers=workers, servers=3, staleness=1)
     stall, status = watch(job)
     job.finish()
@@ -148,6 +153,38 @@ def hung_syncs(count: int, lab: Lab, full: bool, call: str = "sync") -> None:
             assert stall < LONGEST_STALL and causes(status) == ["disk_failed"] * count
 
 
+def slow_machine(role: str, lab: Lab, full: bool) -> None:
+    """A worker's machine, or a server's disk, turns slow beside a spare one. It moves there."""
+    lines = "if pathlib.Path(os.environ['NIGHTJAR_BAD_DISK'], 'slow').exists(): time.sleep(0.3)"
+    program = write_worker(lab, "", lines, steps=10**9)
+    store, folders = Etcd(lab).url, {}
+    use_bad_disk(lab)
+    for index, roles in enumerate(["master"] + ["server"] * 5 + ["worker"] * 4):
+        folder = lab.folder / f"requests-{index}"
+        folder.mkdir()
+        lab.env["NIGHTJAR_BAD_DISK"] = str(folder)
+        folders[lab.agent(store, f"machine-{index}", *program, roles=roles, cores=1).pid] = folder
+    options = {"store": store, "agents": len(folders), "workers": 3, "servers": 4, "staleness": 1}
+    job = lab.train("job.toml", command="run", **options)
+    status = job.wait_for(lambda now: all(task["steps"] for task in now["tasks"]), "steps")
+    slow = parent_of(status["tasks" if role == "worker" else "servers"][1]["pid"])
+    (folders[slow] / ("slow" if role == "worker" else "bytes-per-second")).write_text("20000")
+
+    def is_victim(entry: dict | None) -> bool:
+        return bool(entry) and (entry["role"], entry["id"]) == (role, 1)
+
+    print(job.wait_for(lambda now: is_victim(now["pace_setter"]), "its name")["pace_setter"])
+    status = job.wait_for(lambda now: any(map(is_victim, now["timeline"])), "its move")
+    assert causes(status) == ["slow"]
+
+    def settled(now: Status) -> bool:
+        pairs = zip(status["tasks"], now["tasks"], strict=True)
+        return not now["degraded_shards"] and all(b["steps"] > a["steps"] + 100 for a, b in pairs)
+
+    status = job.wait_for(settled, "the job to go on")
+    assert slow not in [parent_of(each["pid"]) for each in status["tasks"] + status["servers"]]
+
+
 HANGS = {
     "hung-read": hung_read,
     "worker-sleeps": worker_sleeps,
@@ -158,4 +195,6 @@ HANGS = {
     "two-hung-syncs": partial(hung_syncs, 2),
     "two-hung-disks": partial(hung_syncs, 2, call="syncs"),
     "every-disk-hangs": partial(hung_syncs, 4),
+    "slow-worker": partial(slow_machine, "worker"),
+    "slow-disk": partial(slow_machine, "server"),
 }

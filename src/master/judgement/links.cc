@@ -42,7 +42,9 @@ std::vector<Blame> Links::BlameAmongServers() const {
       const bool ever_worked = began > std::max(server.first_heard, peer.first_heard) + 2 * kTick;
       const Duration lasted =
           server.last_heard - std::max({began, peer.steady_since, server.steady_since});
-      if (lasted >= Limit(Slot::Server(id), Slot::Server(other), ever_worked) - 2 * kTick) {
+      const Duration limit = Limit(Slot::Server(id), Slot::Server(other), ever_worked);
+      // A peer that has just died still counts as reporting, so it must have been heard since.
+      if (lasted >= limit - 2 * kTick && peer.last_heard - began >= limit / 2) {
         suspects[id] = other;
         suspects[other] = id;
       }

@@ -28,6 +28,17 @@ std::string DescribeExit(const pb::ProcessReport& process) {
   return text;
 }
 
+// A joiner holds nobody back, unless its shard cannot commit without it.
+bool CommitsAwait(const Cluster& cluster, ServerId server) {
+  return std::ranges::any_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    const pb::CopyReport* report = cluster.PrimaryReport(shard);
+    return in_sync.size() < 2 ||
+           (Contains(in_sync, cluster.Newest(server)) &&
+            (report == nullptr || Contains(report->lagging(), cluster.Newest(server))));
+  });
+}
+
 }  // namespace
 
 void Liveness::Survey() {
@@ -107,7 +118,8 @@ std::optional<Verdict> Liveness::Judge(Slot slot) const {
     return Verdict{pb::Replacement::STOPPED, "its process is stopped"};
   }
   if (auto verdict = JudgeSilence(slot)) return verdict;
-  const bool awaited = slot.is_server() || nobody_trains_ || missed_tasks_[slot.id] > Duration{};
+  const bool awaited = slot.is_server() ? CommitsAwait(cluster_, slot.id)
+                                        : nobody_trains_ || missed_tasks_[slot.id] > Duration{};
   return progress_.Judge(slot, awaited);
 }
 

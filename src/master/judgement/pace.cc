@@ -3,6 +3,8 @@
 #include <absl/strings/str_format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 
 namespace nightjar {
 namespace {
@@ -10,7 +12,10 @@ namespace {
 constexpr Duration kSampleEvery = 1s;
 // A server at a third of its peers' speed is waited for alone two thirds of the time.
 constexpr double kLaggingShare = 0.3;
-constexpr double kTimesMedian = 3;
+constexpr double kLaggingWorkerShare = 0.5;
+constexpr double kSevereShare = 0.6;
+// Among equal servers that are saturated, one or another is often last for seconds on end.
+constexpr double kTimesOthers = 3;
 // Workers that wait less than this are not held back by anyone.
 constexpr double kHeldBackShare = 0.25;
 constexpr double kMoreWork = 1.5;  // Times the median.
@@ -22,10 +27,13 @@ double Median(std::vector<double> values) {
   return *middle;
 }
 
-// The index of the greatest share, if it is large and far above most.
+// The index of the greatest share, if it is large, and far above the mean of the others.
 std::optional<uint32_t> Outlier(const std::vector<double>& shares) {
+  if (shares.size() < 2) return std::nullopt;
   const auto top = std::ranges::max_element(shares);
-  if (shares.size() < 2 || *top < std::max(kLaggingShare, kTimesMedian * Median(shares))) return {};
+  const double others =
+      (std::reduce(shares.begin(), shares.end()) - *top) / static_cast<double>(shares.size() - 1);
+  if (*top < std::max(kLaggingShare, kTimesOthers * others)) return std::nullopt;
   return static_cast<uint32_t>(top - shares.begin());
 }
 
@@ -46,6 +54,7 @@ void Pace::SampleShards() {
     waits.workers.Observe(
         sampled_, cluster_.shards[id].sole_wait_seconds / static_cast<double>(tasks_.size()));
     const Moment reported = cluster_.servers[cluster_.config(id).primary().server()].last_heard;
+    waits.keys.Observe(reported, static_cast<double>(report->keys()));
     waits.commits.resize(cluster_.job.replicas());
     for (int i = 0; i < std::min(report->waited_us_size(), static_cast<int>(waits.commits.size()));
          ++i) {
@@ -56,16 +65,17 @@ void Pace::SampleShards() {
 
 void Pace::SampleTasks(Duration elapsed) {
   const int few = std::max(1, static_cast<int>(tasks_.size()) / 8);
+  std::set<TaskIndex> holding;
   for (ShardId id = 0; id < shards_.size(); ++id) {
     const pb::CopyReport* report = cluster_.PrimaryReport(id);
     if (report == nullptr || report->holding_tasks_size() > few) continue;
-    for (const TaskIndex task : report->holding_tasks()) {
-      if (task < tasks_.size())
-        tasks_[task].held_seconds += Seconds(elapsed) / static_cast<double>(shards_.size());
-    }
+    holding.insert(report->holding_tasks().begin(), report->holding_tasks().end());
+  }
+  for (const TaskIndex task : holding) {
+    if (task < tasks_.size()) tasks_[task].held_seconds += Seconds(elapsed);
   }
   double waiting = 0;
-  int training = 0;
+  training_ = 0;
   for (TaskIndex id = 0; id < tasks_.size(); ++id) {
     const WorkerView& worker = cluster_.workers[id];
     if (!worker.report.joined() || cluster_.task(id).done()) {
@@ -75,16 +85,24 @@ void Pace::SampleTasks(Duration elapsed) {
     tasks_[id].waiting.Observe(worker.last_heard, Seconds(Millis(worker.report.waited_ms())));
     tasks_[id].holding.Observe(sampled_, tasks_[id].held_seconds);
     waiting += tasks_[id].waiting.value();
-    ++training;
+    ++training_;
   }
-  workers_waiting_ = waiting / std::max(training, 1);
+  workers_waiting_ = waiting / std::max(training_, 1);
+}
+
+// Commits that have stopped altogether are for Progress to judge.
+bool Pace::HasStopped(ServerId server) const {
+  return std::ranges::any_of(cluster_.map.ShardsOf(server), [&](ShardId shard) {
+    const pb::CopyReport* report = cluster_.PrimaryReport(shard);
+    return report != nullptr && Millis(report->commit_wait_ms()) >= kStallLimit * 4 / 5;
+  });
 }
 
 // Its shards are hot, or it leads more than one.
 bool Pace::HasMoreWork(ServerId server) const {
   std::vector<double> keys(cluster_.servers.size());
   for (ShardId id = 0; id < shards_.size(); ++id) {
-    keys[cluster_.config(id).primary().server()] += cluster_.shards[id].keys_per_second;
+    keys[cluster_.config(id).primary().server()] += shards_[id].keys.value();
   }
   return keys[server] > kMoreWork * Median(keys);
 }
@@ -97,8 +115,6 @@ std::optional<Laggard> Pace::FindServer() const {
   for (ShardId id = 0; id < shards_.size(); ++id) {
     const ShardWaits& waits = shards_[id];
     if (!waits.workers.measured()) continue;
-    // Commits that have stopped altogether are for Progress to judge.
-    if (Millis(cluster_.PrimaryReport(id)->commit_wait_ms()) > kStallLimit / 2) return {};
     replies[cluster_.config(id).primary().server()] += waits.workers.value();
     auto share = waits.commits.begin();
     for (const ServerId server : cluster_.map.ServersOf(id)) {
@@ -109,14 +125,14 @@ std::optional<Laggard> Pace::FindServer() const {
   const auto slow_commits = Outlier(commits);
   if (!slow_commits && !slow_replies) return std::nullopt;
   const ServerId server = slow_commits ? *slow_commits : *slow_replies;
-  const std::string evidence = slow_commits
-                                   ? absl::StrFormat("commits wait for it alone %.0f%% of the time",
-                                                     100 * std::min(commits[server], 1.0))
-                                   : absl::StrFormat("workers wait for it alone %.0f%% of the time",
-                                                     100 * std::min(replies[server], 1.0));
+  const double share = std::min(1.0, (slow_commits ? commits : replies)[server]);
   const bool busy = HasMoreWork(server);
-  return Laggard{{Slot::Server(server), evidence + (busy ? ", and it serves the most keys" : "")},
-                 !busy,
+  const std::string evidence = absl::StrFormat("%s wait for it alone %.0f%% of the time%s",
+                                               slow_commits ? "commits" : "workers", 100 * share,
+                                               busy ? ", and it serves the most keys" : "");
+  return Laggard{{Slot::Server(server), evidence},
+                 share,
+                 !busy && !HasStopped(server),
                  slow_replies == server.value()};
 }
 
@@ -129,10 +145,15 @@ std::optional<Laggard> Pace::FindWorker() const {
   const auto task = Outlier(holding);
   // One that has stopped altogether is for Progress to judge.
   if (!task || Millis(cluster_.workers[*task].report.unaided_ms()) > kStallLimit / 2) return {};
-  return Laggard{
-      {Slot::Worker(*task), absl::StrFormat("the other tasks wait for it %.0f%% of the time",
-                                            100 * std::min(workers_waiting_, 1.0))},
-      true};
+  const auto others = static_cast<double>(std::max(training_ - 1, 1));
+  const double share =
+      std::min(1.0, (workers_waiting_ * training_ - tasks_[*task].waiting.value()) / others);
+  // One that is as fast as the others, but a whole staleness behind, also keeps them waiting a
+  // little.
+  if (share < kLaggingWorkerShare) return std::nullopt;
+  const std::string evidence =
+      absl::StrFormat("the other tasks wait for it %.0f%% of the time", 100 * share);
+  return Laggard{{Slot::Worker(*task), evidence}, std::min(share, holding[*task]), true};
 }
 
 Duration Pace::Limit(Slot slot) const {
@@ -166,8 +187,11 @@ bool Pace::Survey() {
     if (std::exchange(lagging_attempt_, attempt) != attempt || !laggard_ ||
         laggard_->who.slot != slot) {
       lagging_since_ = sampled_;
+      lagged_seconds_ = 0;
+    } else {
+      lagged_seconds_ += Seconds(elapsed) * std::min(1.0, next->share / kSevereShare);
     }
-    next->slow_machine &= sampled_ - lagging_since_ >= Limit(slot);
+    next->slow_machine &= lagged_seconds_ >= Seconds(Limit(slot));
   }
   laggard_ = std::move(next);
   return true;

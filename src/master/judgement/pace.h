@@ -10,6 +10,7 @@ namespace nightjar {
 
 struct Laggard {
   PaceSetter who;
+  double share = 0;  // Of the job's time.
   // It has lagged for long enough, and has no more work than its peers: its machine is to blame.
   bool slow_machine = false;
   bool slow_primary =
@@ -28,7 +29,8 @@ class Pace {
 
  private:
   struct ShardWaits {
-    RecentShare workers;               // For this shard alone, averaged over the workers.
+    RecentShare workers;  // For this shard alone, averaged over the workers.
+    RecentShare keys{10};
     std::vector<RecentShare> commits;  // For each of its servers alone.
   };
   struct TaskWaits {
@@ -45,17 +47,20 @@ class Pace {
   void SampleTasks(Duration elapsed);
   std::optional<Laggard> FindServer() const;
   std::optional<Laggard> FindWorker() const;
+  bool HasStopped(ServerId server) const;
   bool HasMoreWork(ServerId server) const;
   Duration Limit(Slot slot) const;
 
   const Cluster& cluster_;
   std::vector<ShardWaits> shards_;
   std::vector<TaskWaits> tasks_;
+  int training_ = 0;
   double workers_waiting_ = 0;  // The mean share of their time.
   Moment sampled_{};
   std::optional<Laggard> laggard_;
   AttemptNumber lagging_attempt_ = 0;
   Moment lagging_since_{};
+  double lagged_seconds_ = 0;                        // Since then, counting mild lag for less.
   std::map<std::pair<int, uint32_t>, Moves> moves_;  // By role and id.
 };
 

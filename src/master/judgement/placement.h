@@ -1,7 +1,7 @@
 // Chooses machines for attempts.
 #pragma once
 
-#include "master/placement.h"
+#include "master/sizing.h"
 #include "master/state/cluster.h"
 
 namespace nightjar {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "master/sizing.h"
+
 namespace nightjar {
 namespace {
 
@@ -16,11 +18,15 @@ constexpr int kNeverForgetting = 1'000'000;
 // One task alone loads the previous model, so it has no peers to be compared with.
 constexpr Duration kUsualComparison = 2 * kPromise;
 
+// A server reports no progress while it loads, so it is given the time that a poor disk needs.
+constexpr uint64_t kSlowestLoadBytesPerMs = 20'000;
+
 constexpr std::array<const char*, Stall::kActivities> kDescriptions = {
     "it had not joined the job",
     "it was still reading input or computing",
     "it was still scoring held-out rows",
     "it was still scoring the previous model",
+    "it was still reading its disk",
     "its disk had finished no write",
     "it had acknowledged nothing more to its primary",
     "it was still exporting"};
@@ -44,15 +50,25 @@ std::optional<Stall> WorkerStall(const Cluster& cluster, TaskIndex id) {
   return Stall{cluster.job.model() == pb::JobSpec::CUSTOM ? Stall::kScoring : Stall::kStep, lasted};
 }
 
-// An export reports no progress, so it is timed against the shards that have finished, and
-// against the tries before it.
+// An export reports no progress, so it is timed against the shards that have finished. Once tries
+// have used up the promise, each further one gets longer.
 std::optional<Stall> ExportStall(const Cluster& cluster, ShardId shard) {
-  const auto& began = cluster.observed.export_began;
-  const auto& last_part = cluster.observed.last_part_exported;
-  if (!began || !last_part || cluster.shard(shard).has_part()) return std::nullopt;
-  const Moment tried_since = std::max(*last_part, cluster.shards[shard].changed);
-  const Moment due = tried_since + kTimesUsual * (tried_since - *began);
-  return Stall{Stall::kExport, std::max(Duration{}, cluster.clock.Since(due))};
+  if (cluster.phase() != pb::JobStatus::EXPORTING || cluster.shard(shard).has_part() ||
+      std::ranges::none_of(cluster.draft.shards(), &pb::ShardState::has_part)) {
+    return std::nullopt;
+  }
+  const Moment last_part = cluster.observed.last_part_exported;
+  const Moment tried_since = std::max(last_part, cluster.shards[shard].changed);
+  const Duration usual =
+      std::max(last_part, tried_since - kPromise) - cluster.observed.export_began;
+  return Stall{Stall::kExport,
+               std::max(Duration{}, cluster.clock.Since(tried_since + kTimesUsual * usual))};
+}
+
+Stall LoadingStall(const Cluster& cluster, Duration lasted) {
+  const Duration needed =
+      1ms * static_cast<int64_t>(ServerMemoryBytes(cluster.job) / kSlowestLoadBytesPerMs);
+  return {Stall::kLoading, std::max(Duration{}, lasted - needed)};
 }
 
 // Of a backup that commits wait for, or of a joiner. Broken links are judged elsewhere.
@@ -67,15 +83,18 @@ std::optional<Stall> FollowerStall(const Cluster& cluster, const pb::CopyReport&
       disk_waits(cluster.servers[follower.server()]))
     return std::nullopt;
   Duration lasted{};
+  bool loading = false;
   if (Contains(report.lagging(), follower)) {
     lasted = std::min(Millis(report.commit_wait_ms()),
                       cluster.clock.Since(cluster.shards[report.shard()].changed));
   }
   for (const pb::CatchUp& joiner : report.catch_up()) {
-    if (joiner.member() == follower && joiner.phase() != pb::CatchUp::CONNECTING)
-      lasted = Millis(joiner.idle_ms());
+    if (!(joiner.member() == follower) || joiner.phase() == pb::CatchUp::CONNECTING) continue;
+    lasted = Millis(joiner.idle_ms());
+    loading = joiner.phase() == pb::CatchUp::LOADING;
   }
-  return Stall{Stall::kFollowing, std::min(lasted, cluster.clock.Since(primary.steady_since))};
+  lasted = std::min(lasted, cluster.clock.Since(primary.steady_since));
+  return loading ? LoadingStall(cluster, lasted) : Stall{Stall::kFollowing, lasted};
 }
 
 // The longest of its stalls.
@@ -86,6 +105,8 @@ std::optional<Stall> ServerStall(const Cluster& cluster, ServerId id) {
   const auto consider = [&](std::optional<Stall> stall) {
     if (stall && stall->lasted > longest.lasted) longest = *stall;
   };
+  if (server.loading_since)
+    consider(LoadingStall(cluster, cluster.clock.Since(*server.loading_since)));
   for (const ShardId shard : cluster.map.ShardsOf(id)) {
     const pb::CopyReport* report = cluster.ReportInEpoch(shard);
     if (report == nullptr) continue;
@@ -121,7 +142,8 @@ size_t Progress::IndexOf(Slot slot) const {
 
 void Progress::Learn(Stall::Activity activity, Duration lasted) {
   // Their length depends on the size of a shard, and one that is empty says nothing of the others.
-  if (activity == Stall::kFollowing || activity == Stall::kExport) return;
+  if (activity == Stall::kLoading || activity == Stall::kFollowing || activity == Stall::kExport)
+    return;
   std::optional<RecentMaximum>& usual = peers_[activity].usual;
   if (!usual) usual.emplace(activity == Stall::kStarting ? kNeverForgetting : kForgetting);
   usual->Observe(cluster_.clock.now(), lasted);
@@ -130,18 +152,24 @@ void Progress::Learn(Stall::Activity activity, Duration lasted) {
 void Progress::Follow(Slot slot) {
   const pb::AttemptState& attempt = cluster_.attempt(slot);
   const ProcessView& view = cluster_.view(slot);
-  Watch now{attempt.number(), StallOf(cluster_, slot), {}, attempt.stalled_ms() > 0};
+  const Watch before = watches_[IndexOf(slot)];
+  Watch& now = watches_[IndexOf(slot)] = {.attempt = attempt.number(),
+                                          .stall = StallOf(cluster_, slot),
+                                          .on_trial = attempt.stalled_ms() > 0};
+  if (before.on_trial && !now.on_trial) cured_at_[slot.role] = cluster_.clock.now();
+  const bool was_stalled = before.stall && before.attempt == now.attempt;
+  const bool goes_on = was_stalled && now.stall && now.stall->activity == before.stall->activity &&
+                       now.stall->lasted >= before.stall->lasted;
   if (now.stall) {
     const Contact& witness =
         view.heard ? static_cast<const Contact&>(view) : *cluster_.MachineOf(slot);
-    now.witnessed = std::min(now.stall->lasted, witness.last_heard - witness.steady_since);
+    now.heard = witness.last_heard;
+    const Moment since = std::max(witness.steady_since, goes_on ? before.heard : Moment{});
+    now.witnessed = std::min(now.stall->lasted, (goes_on ? before.witnessed : Duration{}) +
+                                                    std::max(Duration{}, now.heard - since));
   }
-  const Watch before = std::exchange(watches_[IndexOf(slot)], now);
-  if (before.on_trial && !now.on_trial) cured_at_[slot.role] = cluster_.clock.now();
-  if (!before.stall || before.attempt != now.attempt || !view.heard) return;
+  if (!was_stalled || goes_on || !view.heard) return;
   const Stall::Activity activity = before.stall->activity;
-  if (now.stall && now.stall->activity == activity && now.stall->lasted >= before.stall->lasted)
-    return;
   // Only a start that this master ordered was timed from its beginning.
   if (activity == Stall::kStarting && view.launched_on == 0) return;
   // It went on for some time after the last report of it.

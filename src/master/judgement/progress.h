@@ -13,7 +13,17 @@ namespace nightjar {
 Duration CrowdingAllowance(const MachineView& machine);
 
 struct Stall {
-  enum Activity { kStarting, kStep, kScoring, kComparing, kSync, kFollowing, kExport, kActivities };
+  enum Activity {
+    kStarting,
+    kStep,
+    kScoring,
+    kComparing,
+    kLoading,
+    kSync,
+    kFollowing,
+    kExport,
+    kActivities
+  };
   Activity activity;
   Duration lasted;
 };
@@ -34,7 +44,8 @@ class Progress {
   struct Watch {
     AttemptNumber attempt = 0;
     std::optional<Stall> stall;
-    Duration witnessed{};   // The part of it in which the process reported on time.
+    Duration witnessed{};  // The part of it in which the process reported on time.
+    Moment heard{};
     bool on_trial = false;  // Its predecessor was found hung, and it has made no progress yet.
   };
   // All attempts that are at one activity.

@@ -13,6 +13,7 @@ constexpr Duration kOutage = kPromise / 2;  // A longer gap is no delay.
 void ListeningClock::Advance(Time now, bool able_to_act) {
   const Duration gap = last_ == Time::min() ? Duration{} : now - last_;
   last_ = now;
+  if (!able_to_act || gap >= kWitnessedLimit) awake_since_ = now_;
   if (!able_to_act) return;
   // A master that was held up has unread reports waiting, so little of that time counts.
   now_ += gap <= 2 * kTick ? gap : kTick / 2;

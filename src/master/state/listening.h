@@ -29,7 +29,7 @@ class RecentMaximum {
   Moment longest_at_{};
 };
 
-// How fast a count of seconds has grown lately, as a share of the time that has passed.
+// How much a total has lately grown in a second. For a total of seconds, that is a share of time.
 class RecentShare {
  public:
   explicit RecentShare(double memory_seconds = 3) : memory_seconds_(memory_seconds) {}
@@ -59,6 +59,8 @@ class ListeningClock {
   void ObserveGap(Duration gap, RecentMaximum& sender);
 
   Moment now() const { return now_; }
+  // When it last went on after standing still. What others timed before then cannot be checked.
+  Moment awake_since() const { return awake_since_; }
   Duration Since(Moment moment) const { return now_ - moment; }
   // The silence after which a report has clearly been missed.
   Duration overdue() const { return report_interval_ * 3 / 2 + lateness(); }
@@ -72,6 +74,7 @@ class ListeningClock {
   Duration report_interval_;
   Time last_ = Time::min();
   Moment now_{};
+  Moment awake_since_{};
   RecentMaximum lateness_;
 };
 

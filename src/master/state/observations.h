@@ -87,6 +87,7 @@ struct WorkerView : ProcessView {
 struct ServerView : ProcessView {
   pb::ServerReport report;
   std::optional<MachineId> former_machine;  // Of the attempt before it.
+  std::optional<Moment> loading_since;      // Some replica has been reading its disk.
   std::optional<Moment> whole_since;        // In sync for all its shards.
 };
 
@@ -130,8 +131,8 @@ struct Observations {
   double rows_counted_at = 0;  // When, likewise, a report last raised the rows trained.
   std::array<uint64_t, kStepTimeBuckets> step_times{};
   Moment last_machine_loss{};
-  std::optional<Moment> export_began;
-  std::optional<Moment> last_part_exported;
+  Moment export_began{};
+  Moment last_part_exported{};
   std::optional<PaceSetter> pace_setter;
 
   std::vector<MachineView> machines;

@@ -55,6 +55,7 @@ Reports::Reports(MasterState& state, Observations& observations, Outbox& outbox)
 void Reports::Hear(Contact& contact, ConnectionId connection, bool typical) {
   ListeningClock& clock = observed_.clock;
   if (!cluster_.Responsive(contact)) contact.steady_since = clock.now();
+  contact.steady_since = std::max(contact.steady_since, clock.awake_since());
   if (contact.connection == connection) {
     if (typical) clock.ObserveGap(clock.Since(contact.last_heard), contact.lateness);
   } else {
@@ -200,7 +201,13 @@ bool Reports::OnServer(ConnectionId connection, pb::ServerReport report) {
   for (const pb::CopyReport& copy : report.copies()) {
     if (copy.shard() < cluster_.map.shards()) NoteCopy(id, copy);
   }
-  observed_.servers[id].report = std::move(report);
+  ServerView& server = observed_.servers[id];
+  if (std::ranges::count(report.copies(), pb::CopyReport::LOADING, &pb::CopyReport::state) == 0) {
+    server.loading_since.reset();
+  } else if (!server.loading_since) {
+    server.loading_since = cluster_.clock.now();
+  }
+  server.report = std::move(report);
   for (const ShardId shard : cluster_.map.ShardsOf(id)) {
     const pb::CopyReport* copy = cluster_.PrimaryReport(shard);
     if (copy != nullptr && cluster_.config(shard).primary().server() == id) NotePrimary(*copy);

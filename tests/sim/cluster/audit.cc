@@ -39,7 +39,6 @@ Audit::Audit(World& world, const Scenario& scenario)
 bool Audit::MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt,
                           const Place& place) const {
   if (moved_.contains({slot.role(), slot.id(), attempt}) || !history_holds_) return true;
-  if (scenario_.weather > Weather::kMasterFaults) return true;
   return struck_.contains(place.name) || struck_machines_.contains(place.machine) ||
          (slot.role() == pb::ProcessId::SERVER &&
           struck_disks_.contains({place.machine, slot.id()}));

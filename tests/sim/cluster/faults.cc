@@ -39,7 +39,7 @@ Faults::Faults(Stage& stage, std::deque<Machine>& machines, Masters& masters)
                   &Faults::LosePower, &Faults::LoseAllPower, &Faults::Isolate, &Faults::CutLink,
                   &Faults::Split, &Faults::CrashInDiskWork, &Faults::FailDisk, &Faults::FlipByte,
                   &Faults::SwapDisk, &Faults::DestroyMachine, &Faults::CutFromMaster,
-                  &Faults::SlowDisk, &Faults::SlowLink, &Faults::Drain});
+                  &Faults::SlowDisk, &Faults::SlowLink, &Faults::Drain, &Faults::Hang});
   }
   // Each run has a few kinds of fault, and so meets their combinations often.
   std::vector<Fault> chosen(random_.Between(1, 8));
@@ -227,6 +227,15 @@ void Faults::SlowLink(Process& victim) {
   world_.Trace("== links to ", victim.name(), " carry ", victim.link_bytes_per_second,
                " bytes a second");
   Later([&victim] { victim.link_bytes_per_second = 0; });
+}
+
+// Unlike other faults it never heals, so only a replacement helps.
+void Faults::Hang(Process& victim) {
+  const bool has_work = victim.name().starts_with("worker") || DiskOf(victim) != nullptr;
+  if (!has_work || hangs_left_ == 0) return;
+  --hangs_left_;
+  victim.hangs = random_.OneOf<uint32_t>({1, UINT32_MAX});
+  world_.Trace("== ", victim.name(), " hangs", victim.hangs == 1 ? " once" : "");
 }
 
 void Faults::Drain(Process& victim) {

@@ -55,6 +55,7 @@ class Faults {
   void CutFromMaster(Process& victim);
   void SlowDisk(Process& victim);
   void SlowLink(Process& victim);
+  void Hang(Process& victim);
   void Drain(Process& victim);
   void Split(Process& victim);
   void CrashInDiskWork(Process& victim);
@@ -70,6 +71,7 @@ class Faults {
   std::deque<Machine>& machines_;
   Masters& masters_;
   bool active_ = true;
+  uint32_t hangs_left_ = 2;  // The promise has room for two verdicts in a row.
   std::vector<Fault> menu_;
   Duration mean_gap_;
   Ambush ambush_;

@@ -170,6 +170,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     Process& process = *child.process;
     auto workload = std::make_unique<Workload>(stage_.scenario, stage_.audit, process, id,
                                                stage_.world.random().Next());
+    workload->hung = [&process] { return process.hangs > 0; };
     Session& session = process.Host(std::move(workload)).session();
     child.set_master_address = std::bind_front(&Session::SetMasterAddress, &session);
     ExitWhen(child, [&session] { return session.end().has_value(); });

@@ -28,7 +28,7 @@ Workload::Workload(const Scenario& scenario, Audit& audit, Network& network,
       blind_(random_.OneIn(6)) {}
 
 Time Workload::Poll(Time now) {
-  if (session_->joined() && !session_->end() && session_->failure().empty()) {
+  if (session_->joined() && !session_->end() && session_->failure().empty() && !hung()) {
     if (!std::exchange(joined_, true)) {
       next_read_ = session_->next_step();
       feed_.emplace(next_read_, session_->position());

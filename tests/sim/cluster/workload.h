@@ -14,6 +14,9 @@ class Workload : public Node {
   Workload(const Scenario& scenario, Audit& audit, Network& network, const pb::ProcessId& id,
            uint64_t seed);
 
+  // While this holds, the program stands still and only its session goes on.
+  std::function<bool()> hung = [] { return false; };
+
   Session& session() { return *session_; }
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {

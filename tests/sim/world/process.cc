@@ -143,6 +143,10 @@ void Process::Run(uint32_t lane, std::function<void()> work, std::function<void(
 
 // The work happens at the end of its delay, so a crash before then finds none of it done.
 void Process::ScheduleWork(Lane& lane) {
+  if (hangs > 0) {
+    --hangs;
+    return world_.Trace(name_, " hangs in background work");
+  }
   const Duration delay = world_.random().Around(world_.options().work_delay) + extra_work_delay;
   WhenRunning(delay, [this, &lane] {
     if (lane.waiting.front().work) lane.waiting.front().work();

@@ -46,6 +46,8 @@ class Process : public Network, public Background {
   std::function<void(Process& sender, FrameType, ByteView)> on_frame;
   std::function<void()> after_poll;
   std::function<void()> on_death;
+  // How many of its next background jobs never finish. A worker's program stops while it is not 0.
+  uint32_t hangs = 0;
   Duration extra_work_delay{};         // For each background job.
   uint64_t link_bytes_per_second = 0;  // What each connection can bring it. 0 is unlimited.
 

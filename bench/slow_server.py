@@ -1,0 +1,137 @@
+#!/usr/bin/env python3
+"""What it costs a job when one server's disk, link or processor falls to a third of its speed.
+
+Every server's disk, or link, is first held to one rate, so that this resource binds the job. A
+processor is slowed by stopping its server two thirds of the time. `link` needs root.
+bench/slow_worker.py measures a slow worker.
+"""
+
+import argparse
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+sys.path[:0] = [
+    str(Path(__file__).resolve().parents[1] / "tests" / name) for name in ("cluster", "audit")
+]
+from harness import BUILD, NIGHTJAR, Etcd, Job, Lab, flags, parent_of  # noqa: E402
+from machines import send, temporary_lab  # noqa: E402
+from network import HUB, HubEtcd, Network, isolate  # noqa: E402
+
+SETTLED = 20  # Seconds after the fault, from which its cost is measured.
+TIME_SLICE = 0.02
+
+
+class Machine:
+    def __init__(self, lab: Lab, store: str, network: Network | None, index: int) -> None:
+        self._folder = lab.folder / f"machine-{index}"
+        self._folder.mkdir()
+        self._port = f"port{index}"
+        self._inside = network.prefixes[index] if network else []
+        disk = [f"LD_PRELOAD={BUILD}/libbad_disk.so", f"NIGHTJAR_BAD_DISK={self._folder}"]
+        words = flags(store=store, state=self._folder / "state", roles="server", cores=1)
+        self.agent = lab.start(*self._inside, "env", *disk, NIGHTJAR, "agent", *words)
+
+    def limit(self, resource: str, bytes_per_second: float) -> None:
+        if resource == "disk":
+            (self._folder / "bytes-per-second").write_text(str(bytes_per_second))
+        if resource == "link":
+            bucket = f"root tbf rate {bytes_per_second:.0f}bps burst 128k latency 50ms".split()
+            for prefix, device in (([], self._port), (self._inside, "eth0")):
+                subprocess.run(
+                    [*prefix, "tc", "qdisc", "replace", "dev", device, *bucket], check=True
+                )
+
+
+def throttle(pid: int) -> None:
+    while Path(f"/proc/{pid}").exists():
+        send([pid], signal.SIGSTOP)
+        time.sleep(2 * TIME_SLICE)
+        send([pid], signal.SIGCONT)
+        time.sleep(TIME_SLICE)
+
+
+def rows_per_second(job: Job, seconds: float) -> float:
+    def fresh() -> tuple[float, float]:
+        """Taken as the count changes, so that it belongs to this moment."""
+        rows = job.wait_for(bool)["rows_trained"]
+        return job.wait_for(lambda now: now["rows_trained"] > rows)[
+            "rows_trained"
+        ], time.monotonic()
+
+    rows, began = fresh()
+    time.sleep(seconds)
+    more, ended = fresh()
+    return (more - rows) / (ended - began)
+
+
+def measure(lab: Lab, args: argparse.Namespace) -> None:
+    count = args.servers + args.spares
+    network = Network(lab, count) if args.resource == "link" else None
+    store = (HubEtcd if network else Etcd)(lab).url
+    machines = [Machine(lab, store, network, index) for index in range(count)]
+    for machine in machines:
+        machine.limit(args.resource, args.rate)
+    host = HUB if network else "127.0.0.1"
+    lab.agent(store, "hub", roles="master,worker", cores=args.workers + 1, host=host)
+    shape = {"workers": args.workers, "servers": args.servers, "weights": args.weights}
+    job = lab.train(
+        store=store,
+        agents=count + 1,
+        data=args.data.resolve(),
+        format="criteo",
+        epochs=100_000,
+        **shape,
+    )
+    job.wait_for_progress()
+    time.sleep(5)
+    usual = rows_per_second(job, args.seconds)
+
+    pid = job.wait_for(bool)["servers"][1]["pid"]
+    victim = next(machine for machine in machines if machine.agent.pid == parent_of(pid))
+    for machine in machines if args.all else [victim]:
+        machine.limit(args.resource, args.rate / 3)
+    if args.resource == "processor":
+        threading.Thread(target=throttle, args=[pid], daemon=True).start()
+    began, began_at = time.monotonic(), job.wait_for(bool)["seconds"]
+    time.sleep(1)
+    early = rows_per_second(job, 3)
+    print(f"sets the pace: {job.wait_for(bool).get('pace_setter')}")
+    time.sleep(max(0, began + SETTLED - time.monotonic()))
+    print(f"short of copies after {SETTLED} s: {job.wait_for(bool).get('short_shards')}")
+    settled = rows_per_second(job, args.seconds)
+    for old in job.wait_for(bool)["timeline"]:
+        print(
+            f"after {old['seconds'] - began_at:.1f} s: {old['role']} {old['id']}, {old['cause']}: {old['detail']}"
+        )
+    print(
+        f"{usual:.0f} rows/s; costs {1 - early / usual:.1%} at first, and {1 - settled / usual:.1%} from {SETTLED} s on"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data", type=Path, help="Criteo-layout logs, read over and over")
+    parser.add_argument("resource", choices=["disk", "link", "processor"])
+    parser.add_argument("--rate", type=float, default=9e6, help="bytes a second of a healthy one")
+    parser.add_argument("--servers", type=int, default=4)
+    parser.add_argument("--spares", type=int, default=1)
+    parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--weights", type=int, default=1 << 20)
+    parser.add_argument(
+        "--all", action="store_true", help="slow every disk or link: nobody should move"
+    )
+    parser.add_argument("--seconds", type=float, default=15, help="of each measurement")
+    parser.add_argument("--scratch", type=Path, help="for the servers' disks")
+    args = parser.parse_args()
+    if args.resource == "link":
+        isolate()
+    with temporary_lab(args.scratch) as lab:
+        measure(lab, args)
+
+
+if __name__ == "__main__":
+    main()
