@@ -41,7 +41,9 @@ def test_a_night_from_a_bundle_on_several_storage_hosts(lab, etcd):
 
     out = f"http://{front}/models/night"
     for _ in range(2):  # The second replaces the first, whose parts are on other hosts.
-        job = lab.train("night.toml", store=etcd.url, out=out, servers=3, workers=2, fresh=True)
+        job = lab.train(
+            "night.toml", store=etcd.url, out=out, servers=3, workers=2, fresh=True, keep=0
+        )
         job.out = lab.folder / "storage-2/files/models/night"
         report = job.finish()
     assert report["rows_trained"] == ROWS
