@@ -144,15 +144,17 @@ void CheckLeaks(const pb::SampleProfile& parent, const pb::SampleProfile& sample
     certain = std::max(certain, column.certain());
   }
   for (const pb::ColumnProfile& column : sample.columns()) {
+    const std::string name =
+        sample.features_per_row() > 0 ? "a feature" : "'" + column.name() + "'";
     if (column.explained() > 0.2 + 1.5 * explained) {
       findings.Add(Check::kLeak,
-                   absl::StrFormat("'%s' alone explains %.0f%% of the labels' variance, and no "
+                   absl::StrFormat("%s alone explains %.0f%% of the labels' variance, and no "
                                    "column of the parent's explained over %.0f%%",
-                                   column.name(), 100 * column.explained(), 100 * explained));
+                                   name, 100 * column.explained(), 100 * explained));
     } else if (column.certain() > 0.05 && certain == 0 && explained < 0.2) {
       findings.Add(Check::kLeak,
-                   absl::StrFormat("'%s' has values that always click, with %.0f%% of all clicks",
-                                   column.name(), 100 * column.certain()));
+                   absl::StrFormat("%s has values that always click, with %.0f%% of all clicks",
+                                   name, 100 * column.certain()));
     }
   }
 }

@@ -76,7 +76,7 @@ struct LabelPower {
 };
 
 // How well a division of the rows into groups predicts their labels: an analysis of variance, less
-// three deviations of what chance explains.
+// four deviations of what chance explains.
 LabelPower PowerOf(const std::vector<ValueTally>& groups, const pb::SampleProfile& sample) {
   constexpr double kUnlikelyNats = 25;
   const auto rows = static_cast<double>(sample.rows());
@@ -84,16 +84,19 @@ LabelPower PowerOf(const std::vector<ValueTally>& groups, const pb::SampleProfil
   const double variance = sample.label_deviation() * sample.label_deviation();
   if (variance == 0) return {};
   double between = 0;
+  double chance_variance = 0;
   double certain_clicks = 0;
   for (const ValueTally& group : groups) {
     if (group.rows == 0) continue;
     between += group.rows * std::pow(group.labels / group.rows - mean, 2);
+    // A group that expects less than a click can stand out far by chance.
+    chance_variance += 2 + 1 / (group.rows * variance);
     if (group.labels >= 0.98 * group.rows && -group.rows * std::log(mean) >= kUnlikelyNats) {
       certain_clicks += group.labels;
     }
   }
   const auto freedom = static_cast<double>(groups.size() - 1);
-  const double by_chance = freedom + 3 * std::sqrt(2 * freedom);
+  const double by_chance = freedom + 4 * std::sqrt(chance_variance);
   return {std::max(between / variance - by_chance, 0.0) / rows,
           certain_clicks > 0 ? certain_clicks / (mean * rows) : 0};
 }
