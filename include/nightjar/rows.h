@@ -13,6 +13,13 @@ using Feature = uint64_t;
 // Formats with columns (criteo, csv, ratings) fill `columns`. The sparse part holds libsvm's
 // entries and the items of list columns.
 struct Rows {
+  // Where the click rate varies along the input, a built-in trainer's night ends in two stages.
+  enum class Stage : uint8_t {
+    kOrdinary,
+    kLastHours,  // Their click rate is no guide to the next day's.
+    kClosing,    // A sample of the whole night, which is.
+  };
+
   std::vector<float> labels;   // From 0 to 1, or the rating. One for each row.
   std::vector<float> weights;  // Empty when every row weighs 1.
 
@@ -24,6 +31,8 @@ struct Rows {
 
   uint32_t skipped = 0;         // Damaged records passed over.
   uint32_t skipped_clicks = 0;  // Those among them whose label shows a click.
+
+  Stage stage = Stage::kOrdinary;  // Of the last row.
 
   size_t size() const { return labels.size(); }
 

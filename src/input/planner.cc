@@ -24,8 +24,6 @@ constexpr uint64_t kFileCostBytes = 4 << 10;  // Opening a file takes as long as
 constexpr uint64_t kInterleavedPieces = 16;
 constexpr uint64_t kArchivePieces = 64;  // In all, when archives must be cut for the model's sake.
 constexpr uint64_t kPiecesInGap = 2;     // Between two restart points, otherwise.
-constexpr double kLeastClosingShare = 0.05;
-constexpr double kMostClosingShare = 0.6;
 
 uint64_t DivideUp(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
 
@@ -40,6 +38,7 @@ class SplitMaker {
  public:
   SplitMaker(const CutInput& input, bool held_out) : input_(input), held_out_(held_out) {}
 
+  void BeginStage(Rows::Stage stage) { stage_ = stage; }
   Splits Take() { return std::move(splits_); }
 
   // Small segments share a split.
@@ -88,6 +87,7 @@ class SplitMaker {
   void Add(std::span<const Segment> segments, bool interleaved) {
     pb::Split split;
     split.set_interleaved(interleaved);
+    split.set_stage(static_cast<uint32_t>(stage_));
     for (const Segment& segment : segments) {
       pb::Piece& piece = *split.add_pieces() = input_.PieceOf(segment);
       if (held_out_) *piece.mutable_held_out_dialect() = input_.spec().dialect();
@@ -97,6 +97,7 @@ class SplitMaker {
 
   const CutInput& input_;
   const bool held_out_;
+  Rows::Stage stage_ = Rows::Stage::kOrdinary;
   Splits splits_;
 };
 
@@ -130,27 +131,30 @@ absl::Status IndexLargeArchives(const InputSurvey& survey, const pb::JobSpec& jo
   return input.IndexArchives(least_bytes, std::max<uint64_t>(split_bytes, 256 << 10), states);
 }
 
-// The share of the input to train last: see closing_sample.h.
-absl::StatusOr<double> ClosingShare(const InputSurvey& train, const pb::JobSpec& job,
-                                    const CutInput& input, std::span<const Segment> segments) {
-  const bool learns_clicks = job.model() != pb::JobSpec::CUSTOM &&
-                             job.model() != pb::JobSpec::COUNT &&
-                             train.spec.format() != pb::InputSpec::RATINGS;
-  if (!learns_clicks) return 0;
-  NJ_ASSIGN_OR_RETURN(const Course course, FindCourse(input, segments));
-  if (course == Course::kSteady) return 0;
-  // The bias is a running average. It needs about four times its horizon to forget an odd hour.
+bool LearnsClicks(const InputSurvey& train, const pb::JobSpec& job) {
+  return job.model() != pb::JobSpec::CUSTOM && job.model() != pb::JobSpec::COUNT &&
+         train.spec.format() != pb::InputSpec::RATINGS;
+}
+
+// What to train last: see closing_sample.h.
+struct Closing {
+  double share = 0;
+  bool staged = false;  // A short sample, which is there to set the bias: see Rows::Stage.
+};
+
+Closing ChooseClosing(const InputSurvey& train, const pb::JobSpec& job, Course course) {
+  constexpr double kLongShare = 0.6;  // Enough for the weights too, with no help from the model.
+  constexpr double kClicks = 16'000;  // They fix the bias to about 1%.
+  if (course == Course::kSteady) return {};
+  if (course == Course::kRunsOfKinds) return {kLongShare};
   const auto rows = static_cast<double>(train.estimated_rows);
+  const std::vector<float>& labels = train.sample.labels;
+  const double rate =
+      std::reduce(labels.begin(), labels.end(), 1.0) / static_cast<double>(labels.size() + 1);
   const auto in_flight = static_cast<double>(job.window_rows() * (job.staleness() + uint64_t{1}));
-  const double needed = std::max(6 * in_flight, std::min(1e6 + rows / 10, 4e6));
-  const bool runs = course == Course::kRunsOfKinds;  // Then the weights must be learnt again too.
   const double share =
-      std::clamp(needed / rows, runs ? kMostClosingShare : kLeastClosingShare, kMostClosingShare);
-  spdlog::info(
-      "{}, so training ends on {:.0f}% of the rows, drawn from all of the input",
-      runs ? "the input has runs of different kinds" : "the click rate varies along the input",
-      100 * share);
-  return share;
+      std::max({std::clamp(4e6 / rows, 0.05, 0.12), 5 * in_flight / rows, kClicks / rate / rows});
+  return share <= 0.2 ? Closing{share, true} : Closing{kLongShare};
 }
 
 absl::StatusOr<Splits> PlanTraining(const InputSurvey& train, const pb::JobSpec& job,
@@ -164,10 +168,24 @@ absl::StatusOr<Splits> PlanTraining(const InputSurvey& train, const pb::JobSpec&
     return maker.Take();
   }
   NJ_ASSIGN_OR_RETURN(auto segments, input.Cut(split_bytes, in_gap));
-  NJ_ASSIGN_OR_RETURN(const double share, ClosingShare(train, job, input, segments));
+  Course course = Course::kSteady;
+  if (LearnsClicks(train, job)) {
+    NJ_ASSIGN_OR_RETURN(course, FindCourse(input, segments));
+  }
+  const auto [share, staged] = ChooseClosing(train, job, course);
   const std::vector<Segment> closing =
       input.Divide(HoldBack(share, kMinSplitBytes / 4, segments), MixedPieceBytes(train, job));
-  maker.AddInOrder(segments, split_bytes);
+  if (share > 0) {
+    spdlog::info("{}, so training ends on {:.0f}% of the rows, drawn from all of the input",
+                 course == Course::kUnevenRate ? "the click rate varies along the input"
+                                               : "the input has runs of different kinds",
+                 100 * share);
+  }
+  const size_t ordinary = staged ? segments.size() * 2 / 3 : segments.size();
+  maker.AddInOrder(std::span(segments).first(ordinary), split_bytes);
+  if (staged) maker.BeginStage(Rows::Stage::kLastHours);
+  maker.AddInOrder(std::span(segments).subspan(ordinary), split_bytes);
+  if (staged) maker.BeginStage(Rows::Stage::kClosing);
   maker.AddMixed(closing, split_bytes, job.workers());
   return maker.Take();
 }

@@ -104,6 +104,7 @@ class SplitReader::Impl {
           {first_row + rejection.record - earlier++, place + ": " + rejection.reason});
     }
     rows.skipped += rejections_.size();
+    rows.stage = static_cast<Rows::Stage>(split_.stage());
     return absl::OkStatus();
   }
 

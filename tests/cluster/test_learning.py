@@ -87,12 +87,12 @@ def test_input_sorted_by_label_stays_calibrated(lab, workers):
     assert scores["calibration"] == pytest.approx(1, abs=0.04)
 
 
-@pytest.mark.parametrize("late", [False, True])
-def test_a_daily_cycle_is_calibrated_to_the_whole_day(lab, late):
+@pytest.mark.parametrize(("late", "rows"), [(False, 10_000), (True, 10_000), (True, 50_000)])
+def test_a_daily_cycle_is_calibrated_to_the_whole_day(lab, late, rows):
     random = np.random.default_rng(1)
 
     def hour_of_rows(hour, joined=True):
-        ads = random.integers(50, size=10_000)
+        ads = random.integers(50, size=rows)
         rates = (0.1 + ads / 250) * (1 + 0.25 * np.sin(2 * np.pi * (hour - 4) / 24))
         clicks = (random.random(len(ads)) < rates) & joined
         return "".join(

@@ -11,18 +11,23 @@ namespace {
 constexpr float kBeyondChance = 16;
 constexpr float kPrior = 0.25F;           // A curvature that keeps a shift finite.
 constexpr float kLeastCurvature = 1e-9F;  // Rows may all weigh nothing.
+// The closing sample's rows are old. At full weight they would undo what was learnt of drift.
+constexpr float kClosingGradient = 0.2F;
 
 float RowsSoFar(const pb::JobSpec& job, StepNumber step) {
   return static_cast<float>(job.window_rows() * step);
+}
+
+float ShortestHorizon(const pb::JobSpec& job) {
+  return 1.5F * RowsSoFar(job, job.staleness() + StepNumber{1});
 }
 
 // The bias is a running average over this many rows. They are more than all that may have read the
 // same value, or it would overshoot. Later they are more, which calms it, but they become a small
 // part of the job: the weights sink as rare features are learnt, and the bias must keep up.
 float BiasHorizon(const pb::JobSpec& job, StepNumber step) {
-  const auto in_flight = static_cast<float>(job.window_rows() * (job.staleness() + uint64_t{1}));
   const float so_far = RowsSoFar(job, step);
-  return std::max(1.5F * in_flight, std::min({so_far / 6, 250e3F + so_far / 40, 1e6F}));
+  return std::max(ShortestHorizon(job), std::min({so_far / 6, 250e3F + so_far / 40, 1e6F}));
 }
 
 // The share of a step's error in the click rate that stays in the weights' gradients. A little
@@ -46,6 +51,7 @@ void LogisticBatch::Clear() {
 
 void LogisticBatch::Add(const Rows& rows) {
   design_->Add(rows);
+  if (rows.size() > 0) stage_ = targets_.size() == 0 ? rows.stage : std::min(stage_, rows.stage);
   targets_.Add(rows);
 }
 
@@ -64,6 +70,8 @@ double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
   const double loss = SumLogLoss(Score(), targets_);
   rows_seen_ += static_cast<double>(targets_.size());
   entries_seen_ += static_cast<double>(design_->entries());
+  const bool closing = stage_ == Rows::Stage::kClosing;
+  closing_since_ = closing ? std::optional(closing_since_.value_or(step)) : std::nullopt;
   const Slope uncentred = SlopesAt(0);
   bias_ = Centre(uncentred, step);
   if (IsWide()) {
@@ -75,6 +83,9 @@ double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
   design_->MultiplyTransposed(residuals_, values_);
   // Centring hides the effect of a feature that all of the step's rows share.
   for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
+  if (closing) {
+    for (float& gradient : values_) gradient *= kClosingGradient;
+  }
   return loss;
 }
 
@@ -86,8 +97,7 @@ double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
 // negative on average, which would drag every weight down.
 float LogisticBatch::Centre(Slope slope, StepNumber step) {
   if (targets_.size() == 0) return 0;
-  const float horizon =
-      std::max(BiasHorizon(job_, step), GroupStandsOut(slope) ? RowsSoFar(job_, step) : 0);
+  const float horizon = Horizon(slope, step);
   const float shift = Approach(slope);
   const auto rows = static_cast<float>(targets_.size());
   const float curvature = slope.curvature + kLeastCurvature;
@@ -103,6 +113,16 @@ float LogisticBatch::Centre(Slope slope, StepNumber step) {
   curvature_seen_ += curvature;
   const float floor = std::min(kPrior, static_cast<float>(rows * curvature_seen_ / rows_seen_ / 2));
   return (shift - slope.gradient / std::max(curvature, floor)) * rows / horizon;
+}
+
+float LogisticBatch::Horizon(Slope slope, StepNumber step) const {
+  // The last hours leave the bias alone: a delayed task may train them after the closing sample.
+  if (stage_ == Rows::Stage::kLastHours) return INFINITY;
+  const float usual = BiasHorizon(job_, step);
+  if (closing_since_) {  // It starts afresh, and averages over more as the sample goes on.
+    return std::clamp(RowsSoFar(job_, step - *closing_since_) / 3, ShortestHorizon(job_), usual);
+  }
+  return std::max(usual, GroupStandsOut(slope) ? RowsSoFar(job_, step) : 0);
 }
 
 bool LogisticBatch::IsWide() const { return entries_seen_ > kWideRowFeatures * rows_seen_; }

@@ -19,6 +19,7 @@ class LogisticBatch : public Batch {
 
  private:
   float Centre(Slope slope, StepNumber step);
+  float Horizon(Slope slope, StepNumber step) const;
   bool IsWide() const;
   bool GroupStandsOut(Slope slope) const;
   float Approach(Slope& slope);
@@ -37,6 +38,8 @@ class LogisticBatch : public Batch {
   double entries_seen_ = 0;
   double curvature_seen_ = 0;
   MarginDrift drift_;
+  Rows::Stage stage_ = Rows::Stage::kOrdinary;  // The earliest among the step's rows.
+  std::optional<StepNumber> closing_since_;
 };
 
 }  // namespace nightjar
