@@ -9,7 +9,7 @@ one run each.
 | Nothing | +1.74%, 0.762 | +20.8%, 0.325 | +4.47%, 0.939 | +0.09%, 1.008 |
 | 10% | +0.17%, 0.928 | +5.53%, 0.597 | +0.85%, 0.964 | +0.78%, 1.061 |
 | 20% | +0.03%, 0.978 | +1.00%, 0.812 | +0.20%, 0.976 | +2.10%, 1.105 |
-| **By what samples show** | +0.03%, 0.987 | +0.03%, 0.962 | +0.05%, 0.997 | +0.09%, 1.007 |
+| By what samples show: 52 to 60%, or nothing | +0.03%, 0.987 | +0.03%, 0.962 | +0.05%, 0.997 | +0.09%, 1.007 |
 
 We had guessed that a short closing sample would reset the bias and leave the weights alone, so that every job could have one. It does not:
 frequent features follow the old rows within a tenth of the night. And a short one is not even enough, since the bias needs about four of its
@@ -29,8 +29,25 @@ an hour column at first passed for such runs. More than eight breaks now do not 
 
 The sample is made of the heads of segments, because those are cheap to reach in an archive that has no restart points.
 
+## Drift and a cycle together
+
+Real logs have both, and there the long sample (commit 18f5f07) undid what time order had gained. So the model was told which rows close the night.
+Its bias then starts afresh, and the weights' gradients can be scaled down. The sequential learner gets these rows in order, and ends at 0.771.
+
+| Closing sample | Cycle and drift | Cycle | Late clicks |
+| --- | --: | --: | --: |
+| 52%, trained as usual | +1.01%, 1.135 | +0.02%, 0.996 | +0.03%, 0.969 |
+| 10%, fresh bias | +0.13%, 1.135 | +0.03%, 0.992 | +0.26%, 0.905 |
+| 10%, fresh bias, weights untouched | −0.87%, 1.122 | +0.10%, 1.000 | +0.44%, 0.884 |
+| 15%, fresh bias, gradients at a fifth | −0.51%, 1.141 | +0.04%, 0.998 | +6.23%, 0.577 |
+| **12%, the same, and the last third leaves the bias alone** | −0.64%, 1.129 | +0.05%, 0.992 | 0.944 to 0.983 in 16 runs |
+
+The late case was erratic at first. By our arithmetic, one slow task that trains a split without clicks after the others have ended the sample
+explains it. Scattering the last quarter's splits still left 2 bad runs in 12. Keeping the last hours away from the bias left none.
+
+A short sample is noisy in a small job: 240,000 rows ended at 0.91, and 96,000 at 0.96. Inputs with under 80,000 clicks so keep the long sample.
+
 ## Not solved
 
-Input with both drift and a cycle gets the closing sample, and loses what time order had gained: see the `cycle-drift` case in
-docs/learning.md. Training only the bias on a short sample should keep most of it, but those rows would teach the weights nothing.
-That was not built. A rate that drifts up and then down again is taken for a cycle.
+With both drift and a cycle, the model is calibrated to the night's mean rate, 13% above the drifted one. A small input of that kind also
+loses the gain of time order. A rate that drifts up and then down again is taken for a cycle.

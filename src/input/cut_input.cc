@@ -82,10 +82,14 @@ absl::StatusOr<std::vector<Segment>> CutInput::Cut(uint64_t bytes, uint64_t most
 }
 
 std::vector<Segment> CutInput::Divide(std::span<const Segment> segments, uint64_t bytes) const {
+  constexpr uint64_t kFewSegments = 192;
+  constexpr uint64_t kShortSeekBytes = 32 << 20;
   std::vector<Segment> divided;
   for (const Segment& segment : segments) {
     const bool plain = texts_[segment.file].storage == FileText::kPlain;
-    CutEvenly(segment, plain ? SegmentsIn(segment.bytes(), bytes) : 1, divided);
+    const bool cheap = segments.size() < kFewSegments && SeekBytes(segment) < kShortSeekBytes;
+    const uint64_t most = plain ? UINT64_MAX : cheap ? kFewSegments / segments.size() : 1;
+    CutEvenly(segment, std::min(SegmentsIn(segment.bytes(), bytes), most), divided);
   }
   return divided;
 }

@@ -29,7 +29,8 @@ class CutInput {
   // decompresses from the earlier point.
   absl::StatusOr<std::vector<Segment>> Cut(uint64_t bytes, uint64_t most_in_gap);
 
-  // Cuts further, into about `bytes` each, where that costs nothing: in plain files.
+  // Cuts further, into about `bytes` each, where that costs little: in plain files, and in a few
+  // small archives.
   std::vector<Segment> Divide(std::span<const Segment> segments, uint64_t bytes) const;
 
   pb::Piece PieceOf(const Segment& segment) const;
