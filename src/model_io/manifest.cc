@@ -200,6 +200,7 @@ absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view 
   if (const absl::Status sound = CheckIndex(manifest.index); !sound.ok()) {
     return damaged(sound.message());
   }
+  manifest.index.mutable_job()->set_fullness(MeasureTable(manifest.index).fullness());
   for (const char* name : {"rmse", "logloss"}) {
     const Json& loss = Member(Member(json, "eval"), name);
     if (loss.is_number()) manifest.loss = loss.get<double>();

@@ -64,9 +64,7 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
 
 absl::StatusOr<pb::JobSpec> ReadModelJob(const std::string& url) {
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(url));
-  pb::JobSpec job = manifest.index.job();
-  job.set_fullness(MeasureTable(manifest.index).fullness());
-  return job;
+  return manifest.index.job();
 }
 
 void AdoptMatrices(const pb::JobSpec& previous, pb::JobSpec& job) {

@@ -71,7 +71,7 @@ def test_a_named_size_changes_only_when_asked(lab):
     churning_night(lab.folder / "night.csv", 2000, 0)
 
     def weights(name, **options):
-        train(lab, name, data="night.csv", **CSV, **options)
+        train(lab, name, data="night.csv", accept="overlap", **CSV, **options)
         return json.loads((lab.folder / name / "report.json").read_text())["table"]["weights"]
 
     assert weights("first", weights=1000) == 1000
