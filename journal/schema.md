@@ -51,3 +51,16 @@ Instructions a row, from `valgrind --tool=cachegrind` on `input_bench` (AVX2), a
 | csv of decimals, now with cuts | 3,704 | 3,939 |
 | libsvm | 5,595 | 5,563 |
 | ratings | 437 | 439 |
+
+CPU nanoseconds a row on an otherwise idle AMD EPYC, d66a59e against df8b717, as the range of five alternating runs of `input_bench`:
+
+| Form | Before | After |
+| --- | --- | --- |
+| criteo | 186-281 | 193-292 |
+| csv | 229-336 | 229-325 |
+| csv of decimals | 215-250 | 217-230 |
+| libsvm | 478-813 | 497-813 |
+| ratings | 42-69 | 42-64 |
+
+The ranges overlap, but Criteo's 4% agrees with the instruction count, so it is probably real. The likely cause is that the scan
+of each line now also looks for points and backslashes, which tell a batch that may hold `7.0` or `\N`.
