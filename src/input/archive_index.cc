@@ -1,8 +1,8 @@
 #include "input/archive_index.h"
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
-#include <ranges>
 
 #include "input/decompressor.h"
 #include "input/packing.h"
@@ -38,14 +38,15 @@ absl::Status RestartFile::Commit(std::initializer_list<std::span<ArchiveIndex>> 
   if (!writer_) return absl::OkStatus();
   NJ_RETURN_IF_ERROR(writer_->Commit());
   NJ_ASSIGN_OR_RETURN(const BlobInfo file, StatBlob(url_));
-  for (ArchiveIndex& index : std::views::join(inputs)) {
+  const auto enter = [&](ArchiveIndex& index) {
     for (pb::RestartPoint& point : index.points) {
       if (!point.has_state()) continue;
       point.mutable_state()->set_url(file.url);
       point.mutable_state()->set_file_size(file.size);
       point.mutable_state()->set_file_version(file.version);
     }
-  }
+  };
+  for (const std::span<ArchiveIndex> indexes : inputs) std::ranges::for_each(indexes, enter);
   return absl::OkStatus();
 }
 
