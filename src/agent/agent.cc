@@ -111,12 +111,14 @@ void Agent::UseStore(Time now, std::optional<CurrentRecord> swap) {
 
 void Agent::OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer) {
   reading_ = false;
-  answered_ = now;
+  const bool is_first = std::exchange(answered_, now) == Time();
   store_works_ = answer.ok();
   read_seed_ = jitter_.Next();
   if (answer.ok()) return OnCurrent({.asked = asked_, .answered = now, .current = *answer});
   election_.StoreFailed();
   if (machine().whole_cluster() && !absl::IsUnavailable(answer.status())) exit_ = answer.status();
+  // It was started with the wrong certificate or password.
+  if (is_first && absl::IsPermissionDenied(answer.status())) exit_ = answer.status();
 }
 
 void Agent::OnCurrent(Observation seen) {
@@ -127,9 +129,13 @@ void Agent::OnCurrent(Observation seen) {
     if (machine().whole_cluster()) exit_.emplace();
     return;
   }
-  if (std::exchange(cleaned_before_, current_.job()) != current_.job()) {
+  std::string jobs = current_.job();
+  for (const pb::CurrentJob& earlier : current_.earlier()) {
+    if (!earlier.discarded()) jobs += earlier.job();
+  }
+  if (std::exchange(cleaned_for_, jobs) != jobs) {
     background_.Run(
-        kCleanLane, [&host = host_, job = current_.job()] { host.RemoveJobsBefore(job); }, [] {});
+        kCleanLane, [&host = host_, current = current_] { host.RemoveSpentJobs(current); }, [] {});
   }
   if (current_.ended()) {
     if (session_) session_->End(now);
@@ -172,7 +178,8 @@ void Agent::RetireJob() {
   LeaveJob();
   if (machine().whole_cluster()) {
     exit_.emplace();
-  } else if (current_.succeeded() && std::exchange(retired_, current_.job()) != current_.job()) {
+  } else if ((current_.succeeded() || current_.discarded()) &&
+             std::exchange(retired_, current_.job()) != current_.job()) {
     // A job that failed or was cancelled keeps its servers' folders, to be resumed.
     background_.Run(
         kCleanLane, [&host = host_, job = retired_] { host.RemoveServers(job); }, [] {});

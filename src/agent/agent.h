@@ -62,7 +62,7 @@ class Agent : public Node {
 
   pb::CurrentJob current_;
   std::optional<JobSession> session_;
-  std::string cleaned_before_;
+  std::string cleaned_for_;  // The jobs whose copies the last cleaning kept.
   std::string retired_;
 
   bool reading_ = false;

@@ -46,7 +46,7 @@ class AgentHost {
   // Aborted if the record has changed. After any other error, the swap may have happened.
   virtual absl::Status SwapCurrent(uint64_t expected, const pb::CurrentJob& job) = 0;
   virtual absl::Status Register(pb::AgentRecord agent) = 0;
-  virtual void RemoveJobsBefore(const std::string& job) = 0;
+  virtual void RemoveSpentJobs(const pb::CurrentJob& current) = 0;
   virtual void RemoveServers(const std::string& job) = 0;
 };
 

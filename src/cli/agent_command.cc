@@ -2,7 +2,9 @@
 #include <absl/strings/str_split.h>
 
 #include "cli/commands.h"
+#include "cli/store_options.h"
 #include "roles/agent_shell.h"
+#include "store/agent_health.h"
 
 namespace nightjar {
 namespace {
@@ -29,8 +31,9 @@ absl::Status ParsePorts(const std::string& text, bool runs_master, pb::ListenSpe
 
 absl::Status Run(AgentArguments arguments) {
   AgentOptions& options = arguments.options;
-  if (!options.whole_cluster && !options.store.starts_with("etcd://")) {
-    return absl::InvalidArgumentError("--store must look like etcd://HOST:PORT,HOST:PORT");
+  if (!options.whole_cluster && !IsEtcdUrl(options.store)) {
+    return absl::InvalidArgumentError(
+        "--store must look like etcd://HOST:PORT,HOST:PORT, or etcds:// for TLS");
   }
   options.runs_master = std::ranges::count(arguments.roles, "master") > 0;
   options.runs_servers = std::ranges::count(arguments.roles, "server") > 0;
@@ -39,6 +42,15 @@ absl::Status Run(AgentArguments arguments) {
     NJ_RETURN_IF_ERROR(ParsePorts(arguments.ports, options.runs_master, options.listen));
   }
   return RunAgent(std::move(options));
+}
+
+void AddHealthCommand(CLI::App& app) {
+  const auto state = std::make_shared<std::string>();
+  CLI::App* command = app.add_subcommand("health", "Exit with 0 if this machine's agent is alive");
+  command->add_option("--state", *state, "The agent's folder")->type_name("DIR")->required();
+  const CLI::Option* ready =
+      command->add_flag("--ready")->description("It must also have reached the store");
+  SetAction(command, [=] { return CheckAgentHealth(StateFolder(*state), ready->count() > 0); });
 }
 
 }  // namespace
@@ -50,9 +62,8 @@ void AddAgentCommand(CLI::App& app) {
   const auto add = [&](const char* name, const char* placeholder, auto& target, const char* help) {
     return command->add_option(name, target, help)->type_name(placeholder);
   };
-  add("--store", "URL", options.store, "etcd://HOST:PORT,...")->required();
+  AddStoreOptions(*command, options.store, options.store_access, options.secret_file)->required();
   add("--state", "DIR", options.state, "A folder on a local disk, for copies and logs")->required();
-  add("--secret-file", "FILE", options.secret_file, kSecretFileHelp);
   add("--host", "HOST", *options.listen.mutable_advertised_host(),
       "What other machines dial (the address that reaches the store)");
   add("--listen", "ADDRESS", *options.listen.mutable_host(), "The address to listen on");
@@ -76,6 +87,7 @@ void AddAgentCommand(CLI::App& app) {
 
 It serves one job after another. SIGTERM moves its work elsewhere first; SIGINT ends it at once.)");
   SetAction(command, [arguments] { return Run(*arguments); });
+  AddHealthCommand(app);
 }
 
 }  // namespace nightjar

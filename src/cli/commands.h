@@ -30,9 +30,6 @@ void SetAction(CLI::App* command, std::function<absl::Status()> action);
 // Collects a program and its arguments: the words after `--`.
 void AddProgramArgument(CLI::App* command, std::vector<std::string>& program, const char* help);
 
-constexpr char kSecretFileHelp[] =
-    "The cluster's secret ($NIGHTJAR_SECRET_FILE, or ~/.config/nightjar/secret)";
-
 void AddTrainCommand(CLI::App& app);
 void AddInspectCommand(CLI::App& app);
 void AddRunCommand(CLI::App& app);

@@ -1,8 +1,10 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/store_options.h"
 #include "status/status_json.h"
 #include "status/status_text.h"
+#include "submit/cluster_lists.h"
 #include "submit/cluster_view.h"
 
 namespace nightjar {
@@ -14,22 +16,25 @@ constexpr Duration kCancelPatience = 10s;
 struct ClusterArguments {
   std::string state;
   std::string store;
+  pb::StoreAccess access;
   std::string secret_file;
+  std::string job;
   bool json = false;
+  bool all = false;
+  bool discard = false;
 
   absl::StatusOr<ClusterView> Open() const {
     if (state.empty() == store.empty()) {
       return absl::InvalidArgumentError("give either --state DIR or --store URL");
     }
-    return ClusterView::Open(state, store, secret_file);
+    return ClusterView::Open(state, store, access, secret_file);
   }
 };
 
 std::shared_ptr<ClusterArguments> AddClusterOptions(CLI::App* command) {
   auto arguments = std::make_shared<ClusterArguments>();
   command->add_option("--state", arguments->state, "A local cluster's folder")->type_name("DIR");
-  command->add_option("--store", arguments->store, "etcd://HOST:PORT,...")->type_name("URL");
-  command->add_option("--secret-file", arguments->secret_file, kSecretFileHelp)->type_name("FILE");
+  AddStoreOptions(*command, arguments->store, arguments->access, arguments->secret_file);
   return arguments;
 }
 
@@ -50,13 +55,75 @@ absl::Status ShowStatus(const ClusterArguments& arguments) {
 
 absl::Status Cancel(const ClusterArguments& arguments) {
   NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  std::string job = arguments.job;
+  if (job.empty()) {
+    NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
+    job = current.job();
+  }
+  NJ_ASSIGN_OR_RETURN(const bool waited, view.store().queue().Cancel(job));
+  if (waited) {
+    std::cout << "Cancelled before it started.\n";
+    return absl::OkStatus();
+  }
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
-                      view.Cancel(arguments.store.empty() ? 2s : kCancelPatience));
+                      view.Cancel(job, arguments.store.empty() ? 2s : kCancelPatience));
+  if (arguments.discard) {
+    NJ_RETURN_IF_ERROR(view.store().Discard(job));
+    std::cout << "Discarded job " << job << ", which cannot be resumed now.\n";
+    return absl::OkStatus();
+  }
   if (outcome.state() != pb::JobStatus::CANCELLED) {
     return absl::FailedPreconditionError("the job has already " + StateName(outcome.state()));
   }
   std::cout << "Cancelled after " << outcome.rows_trained() << " rows.\n";
   return absl::OkStatus();
+}
+
+void PrintList(const ClusterArguments& arguments, const nlohmann::ordered_json& list,
+               const std::vector<std::string>& columns, const char* if_empty) {
+  if (arguments.json) {
+    std::cout << list.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
+  } else {
+    std::cout << (list.empty() ? if_empty : FormatColumns(list, columns));
+  }
+}
+
+absl::Status ShowJobs(const ClusterArguments& arguments) {
+  NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  NJ_ASSIGN_OR_RETURN(const auto jobs, ListJobs(view, arguments.all));
+  std::vector<std::string> columns{"job", "state", "owner", "since", "deadline", "out"};
+  if (arguments.all) columns.insert(columns.begin() + 2, "resumable");
+  PrintList(arguments, jobs, columns, "No job is running or waiting.\n");
+  return absl::OkStatus();
+}
+
+absl::Status ShowAgents(const ClusterArguments& arguments) {
+  NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  NJ_ASSIGN_OR_RETURN(auto agents, ListAgents(view));
+  for (auto& agent : agents) {
+    if (arguments.json) break;
+    agent["memory"] = Abbreviate(agent["memory_bytes"]) + "B";
+    agent["disk"] = Abbreviate(agent["disk_bytes"]) + "B";
+  }
+  PrintList(arguments, agents,
+            {"name", "host", "state", "domain", "roles", "cores", "memory", "disk"},
+            "No agent has registered.\n");
+  return absl::OkStatus();
+}
+
+void AddListCommands(CLI::App& app) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto add = [&](const char* name, const char* summary, auto action) {
+    CLI::App* command = app.add_subcommand(name, summary);
+    AddStoreOptions(*command, arguments->store, arguments->access, arguments->secret_file)
+        ->required();
+    command->add_flag("--json", arguments->json, "Print them as JSON");
+    SetAction(command, [arguments, action] { return action(*arguments); });
+    return command;
+  };
+  add("jobs", "List a cluster's running and waiting jobs", ShowJobs)
+      ->add_flag("--all", arguments->all, "Also the ended jobs that it remembers");
+  add("agents", "List a cluster's machines", ShowAgents);
 }
 
 }  // namespace
@@ -70,11 +137,15 @@ void AddStatusCommand(CLI::App& app) {
   nightjar status --state model.state
   nightjar status --store etcd://10.0.0.1:2379 --json)");
   SetAction(command, [arguments] { return ShowStatus(*arguments); });
+  AddListCommands(app);
 }
 
 void AddCancelCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand("cancel", "End a job; its `train` command resumes it");
   auto arguments = AddClusterOptions(command);
+  command->add_option("JOB", arguments->job, "An id from `nightjar jobs` (the running job)");
+  command->add_flag("--discard", arguments->discard,
+                    "Also delete its copies, even if it has ended");
   command->footer(R"(Examples:
   nightjar cancel --state model.state
   nightjar cancel --store etcd://10.0.0.1:2379)");

@@ -16,6 +16,7 @@
 #include "roles/local_cluster.h"
 #include "roles/spawn.h"
 #include "status/status_text.h"
+#include "store/earlier_jobs.h"
 #include "submit/cluster_view.h"
 
 namespace nightjar {
@@ -40,6 +41,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
   if (local != nullptr) NJ_RETURN_IF_ERROR(local->WatchDisk());
   NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
   if (current.job() != job.id()) {
+    if (const pb::CurrentJob* ended = FindJobRecord(current, job.id())) return view.Outcome(*ended);
     if (!IsPublished(job)) return absl::AbortedError("another job has taken this one's place");
     pb::JobStatus outcome;
     outcome.set_state(pb::JobStatus::SUCCEEDED);
@@ -49,6 +51,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
     if (agent_runs) return std::nullopt;  // Its workers are finishing.
     return view.Outcome(current);
   }
+  NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(current));
   if (local != nullptr && !agent_runs) {
     NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job));  // A resumed job was checked under another.
     NJ_RETURN_IF_ERROR(local->Start());
@@ -104,12 +107,14 @@ absl::Status CheckFoldersAreApart(const JobOptions& job, const std::string& stat
   return absl::OkStatus();
 }
 
-// The gate's refusal fails a job, but its model may have been promoted since.
+// The gate's refusal fails a job, but its model may have been promoted since. A deadline may also
+// pass just as the model is published.
 absl::Status Conclude(const JobRequest& request, const pb::JobSpec& job, pb::JobStatus outcome) {
   if (outcome.state() == pb::JobStatus::FAILED) {
-    if (const std::optional<Manifest> refused = RefusedVersion(job)) {
-      if (!IsPublished(job)) return RefusedModel(job.out(), *refused);
+    if (IsPublished(job)) {
       outcome.set_state(pb::JobStatus::SUCCEEDED);
+    } else if (const std::optional<Manifest> refused = RefusedVersion(job)) {
+      return RefusedModel(job.out(), *refused);
     }
   }
   if (!request.json || outcome.state() != pb::JobStatus::SUCCEEDED) {
@@ -131,12 +136,17 @@ absl::Status TrainOnAgents(const JobRequest& request) {
   NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, ""));
   NJ_ASSIGN_OR_RETURN(const std::string secret,
                       ReadOrCreateSecret(SharedSecretFile(request.secret_file)));
-  NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(request.store, secret));
+  NJ_ASSIGN_OR_RETURN(const JobStore store,
+                      JobStore::Open(request.store, secret, request.store_access));
   NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, std::nullopt));
   AnnounceJob(submission);
   if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, nullptr));
+  if (outcome.state() == pb::JobStatus::FAILED && submission.job.model() != pb::JobSpec::CUSTOM &&
+      RefusedVersion(submission.job)) {
+    store.Discard(submission.job.id()).IgnoreError();  // There is nothing left to resume.
+  }
   return Conclude(request, submission.job, outcome);
 }
 

@@ -95,6 +95,7 @@ std::string ExportLogins(std::string_view secret) {
   std::string lines;
   const std::lock_guard lock(Known().mutex);
   for (const auto& [ignored, url] : Known().by_url) {
+    if (url.scheme.starts_with("etcd")) continue;  // Each agent has its own, and no worker may.
     absl::StrAppend(&lines, url.scheme, url.login, url.host, url.path, "\n");
   }
   return lines.empty() ? "" : Encrypt(secret, lines);

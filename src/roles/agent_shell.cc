@@ -8,10 +8,12 @@
 #include <csignal>
 
 #include "agent/agent.h"
+#include "os/logins.h"
 #include "os/machine.h"
 #include "os/process.h"
 #include "roles/children.h"
 #include "roles/own_address.h"
+#include "store/agent_health.h"
 #include "store/registration.h"
 
 namespace nightjar {
@@ -76,6 +78,9 @@ class AgentShell : public Node, public AgentHost {
                    : spdlog::warn("the store: {}", current.status().ToString());
     }
     if (!current.ok()) return current.status();
+    // Only the master's agent judges the deadline, so that no other machine's clock matters.
+    if (current->record.agent() == machine_.name())
+      store_.EndIfOverdue(current->record).IgnoreError();
     return CurrentRecord{current->record, current->version};
   }
 
@@ -91,10 +96,13 @@ class AgentShell : public Node, public AgentHost {
     agent.mutable_machine()->set_disk_bytes(DescribeMachine(setup_.folder.root()).disk_bytes());
     absl::Status status = RegisterAgent(store_, setup_.folder, std::move(agent));
     if (!status.ok()) spdlog::warn("cannot register: {}", status.ToString());
+    NoteAgentHealth(setup_.folder, status);
     return status;
   }
 
-  void RemoveJobsBefore(const std::string& job) override { setup_.folder.RemoveJobsBefore(job); }
+  void RemoveSpentJobs(const pb::CurrentJob& current) override {
+    setup_.folder.RemoveSpentJobs(current);
+  }
   void RemoveServers(const std::string& job) override { setup_.folder.RemoveServers(job); }
 
  private:
@@ -155,7 +163,7 @@ absl::Status RunAgent(AgentOptions options) {
   options.listen = CompleteListenSpec(options.listen, options.store);
   NJ_ASSIGN_OR_RETURN(const std::string secret,
                       ReadOrCreateSecret(SharedSecretFile(options.secret_file)));
-  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(options.store, secret));
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(options.store, secret, options.store_access));
   const StateFolder folder(options.state);
   NJ_RETURN_IF_ERROR(MakeFolders(folder.root()));
   NJ_ASSIGN_OR_RETURN(const Descriptor lock, LockFile(folder.agent_lock(), kLockPatience));
@@ -169,7 +177,8 @@ absl::Status RunAgent(AgentOptions options) {
                    .server_spares = options.runs_servers ? std::min(options.spares, 1U) : 0};
   setup.common.set_secret(secret);
   *setup.common.mutable_listen() = options.listen;
-  setup.common.set_store_url(options.store);
+  setup.common.set_store_url(WithLogin(options.store));
+  *setup.common.mutable_store_access() = options.store_access;
 
   spdlog::info("agent {} offers {} cores and {} MiB at {}", machine.name(), machine.cores(),
                machine.memory_bytes() >> 20, machine.host());

@@ -11,6 +11,7 @@ namespace nightjar {
 
 struct AgentOptions {
   std::string store;
+  pb::StoreAccess store_access;
   std::string state;
   std::string secret_file;
   pb::ListenSpec listen;  // Without hosts: the address from which this machine reaches the store.

@@ -126,6 +126,10 @@ absl::StatusOr<pb::ProcessReport> Children::TryStart(const pb::Launch& launch, s
   *message.mutable_assignment() = setup_.common;
   *message.mutable_assignment()->mutable_launch() = launch;
   message.mutable_assignment()->set_state_dir(report.state_dir());
+  if (process.role() != pb::ProcessId::MASTER) {
+    message.mutable_assignment()->clear_store_url();
+    message.mutable_assignment()->clear_store_access();
+  }
   SendToChild(child.channel.get(), message).IgnoreError();  // Its exit will show.
   report.set_pid(child.pid);
   child.process = process;

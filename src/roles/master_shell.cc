@@ -194,7 +194,8 @@ class MasterShell : public Node, public MasterHost {
 }  // namespace
 
 absl::Status RunMaster(const pb::Assignment& assignment, const std::function<void()>& announced) {
-  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(assignment.store_url(), assignment.secret()));
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(assignment.store_url(), assignment.secret(),
+                                                     assignment.store_access()));
   return MasterShell(assignment, std::move(store)).Run(announced);
 }
 

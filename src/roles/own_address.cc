@@ -39,7 +39,7 @@ std::optional<std::string> AddressTowards(const std::string& host) {
 
 std::string DefaultHost(const std::string& store_url) {
   std::smatch first;
-  if (!std::regex_search(store_url, first, std::regex("^etcd://([^:,/]+)")) ||
+  if (!std::regex_search(store_url, first, std::regex("^etcds?://([^:,/]+)")) ||
       IsLoopback(first[1])) {
     return kLoopback;
   }

@@ -7,7 +7,7 @@
 namespace nightjar {
 
 absl::StatusOr<std::unique_ptr<Store>> OpenSqliteStore(const std::filesystem::path& folder);
-// `location` is HOST:PORT,...[/prefix].
-absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& location);
+absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& url,
+                                                     const pb::StoreAccess& access);
 
 }  // namespace nightjar

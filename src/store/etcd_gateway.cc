@@ -2,9 +2,13 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
 #include <curl/curl.h>
 
+#include <array>
 #include <thread>
+
+#include "os/files.h"
 
 namespace nightjar {
 namespace {
@@ -27,12 +31,16 @@ int CountSend(void* sends, char* /*peer*/, char* /*local*/, int /*peer_port*/, i
   return CURL_PREREQFUNC_OK;
 }
 
-// etcd reports gRPC codes, which Abseil's mirror.
+// etcd reports gRPC codes, which Abseil's mirror. Unauthenticated asks for a new token.
 absl::Status RefusalIn(const json& reply) {
-  const auto code = static_cast<absl::StatusCode>(reply.value("code", 2));
+  const auto code = static_cast<absl::StatusCode>(reply.value("code", reply.value("grpc_code", 2)));
   const std::string message = reply.value("message", reply.dump());
-  if (absl::StrContains(message, "database space exceeded")) {
-    return absl::UnavailableError(kEtcdIsFull);
+  const auto says = [&](const char* words) { return absl::StrContains(message, words); };
+  if (says("database space exceeded")) return absl::UnavailableError(kEtcdIsFull);
+  if (says("lease already exists")) return absl::AlreadyExistsError(message);
+  if (says("authentication failed")) return absl::PermissionDeniedError(message);
+  if (says("user name is empty") || says("revision of auth store is old")) {
+    return absl::UnauthenticatedError(message);
   }
   const bool lasting =
       code == absl::StatusCode::kInvalidArgument || code == absl::StatusCode::kOutOfRange ||
@@ -40,62 +48,149 @@ absl::Status RefusalIn(const json& reply) {
   return {lasting ? code : absl::StatusCode::kUnavailable, message};
 }
 
+absl::Status TransportError(CURLcode result, const std::string& detail) {
+  const auto refusal = [&](const char* advice) {
+    return absl::PermissionDeniedError(absl::StrCat(detail, ". ", advice));
+  };
+  if (result == CURLE_PEER_FAILED_VERIFICATION || result == CURLE_SSL_CACERT_BADFILE) {
+    return refusal("Check --store-ca, and that etcd's certificate names this host");
+  }
+  if (result == CURLE_SSL_CERTPROBLEM || absl::StrContains(detail, " alert ")) {
+    return refusal("Check --store-cert and --store-key");
+  }
+  if (absl::StrContains(detail, "wrong version number")) {
+    return refusal("This port speaks no TLS: use etcd://");
+  }
+  return absl::UnavailableError(curl_easy_strerror(result));
+}
+
+absl::StatusOr<json> ParseReply(const std::string& text) {
+  json reply = json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!reply.is_object()) {
+    if (absl::StrContains(text, "CommonName")) {
+      return absl::PermissionDeniedError(
+          "with users switched on, its gateway refuses a client certificate that has a common "
+          "name. Issue one without, and log in with a password");
+    }
+    return absl::UnavailableError("the answer is not from the client port of etcd 3.4 or later");
+  }
+  for (const char* wrapper : {"result", "error"}) {  // A stream of one reply.
+    if (reply.contains(wrapper) && reply[wrapper].is_object()) reply = json(reply[wrapper]);
+  }
+  if (!reply.contains("header")) return RefusalIn(reply);
+  return reply;
+}
+
+std::string PercentDecoded(const std::string& text) {
+  int size = 0;
+  const std::unique_ptr<char, decltype(&curl_free)> plain(
+      curl_easy_unescape(nullptr, text.c_str(), 0, &size), curl_free);
+  return {plain.get(), static_cast<size_t>(size)};
+}
+
 }  // namespace
 
-EtcdGateway::EtcdGateway(std::vector<std::string> members) : members_(std::move(members)) {}
+EtcdGateway::EtcdGateway(EtcdAddress address) : address_(std::move(address)) {}
 
 EtcdGateway::~EtcdGateway() {
   for (CURL* handle : idle_handles_) curl_easy_cleanup(handle);
 }
 
 absl::StatusOr<EtcdGateway::Reply> EtcdGateway::Call(const char* method, const json& request) {
+  const std::vector<std::string>& members = address_.members;
   const std::string body = request.dump();
   const Time deadline = std::chrono::steady_clock::now() + kCallLimit;
   const size_t first = preferred_;
-  auto limit = kFirstTryLimit;
-  int sends = 0;
+  Try attempt{.limit = kFirstTryLimit};
+  absl::Status refusal;
   for (size_t tries = 0;; ++tries) {
-    const size_t member = (first + tries) % members_.size();
-    auto reply =
-        Post(absl::StrCat("http://", members_[member], "/v3/", method), body, limit, sends);
+    const size_t member = (first + tries) % members.size();
+    attempt.base_url = absl::StrCat(address_.tls ? "https://" : "http://", members[member], "/v3/");
+    auto reply = PostAsUser(method, body, attempt);
     if (reply.ok()) {
       preferred_ = member;
-      return Reply{*std::move(reply), sends > 1};
+      accepted_ = true;
+      return Reply{*std::move(reply), attempt.sends > 1};
     }
-    if (!absl::IsUnavailable(reply.status()) || std::chrono::steady_clock::now() >= deadline) {
-      return absl::Status(reply.status().code(), absl::StrCat("etcd at ", members_[member], ": ",
-                                                              reply.status().message()));
+    absl::Status error(reply.status().code(),
+                       absl::StrCat("etcd at ", members[member], ": ", reply.status().message()));
+    if (absl::IsPermissionDenied(error)) {
+      refusal = error;  // Perhaps only this member's certificate is wrong.
+    } else if (!absl::IsUnavailable(error) || std::chrono::steady_clock::now() >= deadline) {
+      return error;
     }
-    if ((tries + 1) % members_.size() == 0) {
-      std::this_thread::sleep_for(200ms);
-      limit = std::min(2 * limit, 4 * kFirstTryLimit);
-    }
+    if ((tries + 1) % members.size() != 0) continue;
+    if (!refusal.ok()) return accepted_ ? absl::UnavailableError(refusal.message()) : refusal;
+    std::this_thread::sleep_for(200ms);
+    attempt.limit = std::min(2 * attempt.limit, 4 * kFirstTryLimit);
   }
 }
 
-absl::StatusOr<json> EtcdGateway::Post(const std::string& url, const std::string& body,
-                                       std::chrono::milliseconds limit, int& sends) {
+// Logs in only when etcd asks: at first, and whenever the token has expired.
+absl::StatusOr<json> EtcdGateway::PostAsUser(const char* method, const std::string& body,
+                                             Try& attempt) {
+  std::string token = (std::lock_guard(mutex_), token_);
+  absl::StatusOr<json> reply = Post(method, body, token, attempt);
+  const bool has_login = !(address_.escaped_login + address_.files.login()).empty();
+  // Without a token, etcd takes a client for the common name of its own gateway's certificate.
+  const bool unknown = has_login && token.empty() && absl::IsPermissionDenied(reply.status());
+  if (!unknown && !absl::IsUnauthenticated(reply.status())) return reply;
+  if (!has_login) {
+    return absl::PermissionDeniedError("it needs a user and a password: give --store-login");
+  }
+  NJ_ASSIGN_OR_RETURN(token, LogIn(attempt));
+  --attempt.sends;  // That one had no effect.
+  reply = Post(method, body, token, attempt);
+  // Another member may not have heard of the token yet.
+  if (absl::IsUnauthenticated(reply.status()))
+    return absl::UnavailableError(reply.status().message());
+  return reply;
+}
+
+absl::StatusOr<std::string> EtcdGateway::LogIn(Try attempt) {
+  std::string login = PercentDecoded(address_.escaped_login);
+  if (login.empty()) {
+    const absl::StatusOr<std::string> text = ReadWord(address_.files.login());
+    if (!text.ok()) return absl::PermissionDeniedError(text.status().message());
+    login = *text;
+  }
+  const std::pair<std::string, std::string> parts = absl::StrSplit(login, absl::MaxSplits(':', 1));
+  const json request{{"name", parts.first}, {"password", parts.second}};
+  attempt.limit = kCallLimit;  // etcd hashes passwords slowly, and a repeat would add to its load.
+  NJ_ASSIGN_OR_RETURN(
+      const json reply,
+      Post("auth/authenticate", request.dump(-1, ' ', false, json::error_handler_t::replace), "",
+           attempt));
+  const std::lock_guard lock(mutex_);
+  return token_ = reply.value("token", "");
+}
+
+absl::StatusOr<json> EtcdGateway::Post(const char* method, const std::string& body,
+                                       const std::string& token, Try& attempt) {
   CURL* handle = TakeHandle();
   std::string text;
-  curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
+  std::array<char, CURL_ERROR_SIZE> detail{};
+  // libcurl leaves out a header that has no value.
+  curl_slist* headers = curl_slist_append(nullptr, ("Authorization: " + token).c_str());
+  curl_easy_setopt(handle, CURLOPT_URL, (attempt.base_url + method).c_str());
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers);
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, body.c_str());
-  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(limit.count()));
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(attempt.limit.count()));
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &text);
-  curl_easy_setopt(handle, CURLOPT_PREREQDATA, &sends);
+  curl_easy_setopt(handle, CURLOPT_PREREQDATA, &attempt.sends);
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, detail.data());
   const CURLcode result = curl_easy_perform(handle);
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, nullptr);
+  curl_slist_free_all(headers);
   {
     const std::lock_guard lock(mutex_);
     idle_handles_.push_back(handle);
   }
-  if (result != CURLE_OK) return absl::UnavailableError(curl_easy_strerror(result));
-
-  json reply = json::parse(text, nullptr, /*allow_exceptions=*/false);
-  if (!reply.is_object()) {
-    return absl::UnavailableError("the answer is not from the client port of etcd 3.4 or later");
+  if (result == CURLE_OK) return ParseReply(text);
+  if (!address_.tls && !accepted_ && (result == CURLE_GOT_NOTHING || result == CURLE_RECV_ERROR)) {
+    return absl::UnavailableError("it hung up. If it speaks TLS, use etcds://");
   }
-  if (reply.contains("result")) reply = json(reply["result"]);  // A stream of one reply.
-  if (!reply.contains("header")) return RefusalIn(reply);
-  return reply;
+  return TransportError(result, detail.data());
 }
 
 CURL* EtcdGateway::TakeHandle() {
@@ -111,6 +206,15 @@ CURL* EtcdGateway::TakeHandle() {
   curl_easy_setopt(handle, CURLOPT_NOPROXY, "*");
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendTo);
   curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, CountSend);
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  const pb::StoreAccess& files = address_.files;
+  if (!files.ca().empty()) {
+    curl_easy_setopt(handle, CURLOPT_CAINFO, files.ca().c_str());
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // The system's authorities do not count.
+    curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
+  }
+  if (!files.cert().empty()) curl_easy_setopt(handle, CURLOPT_SSLCERT, files.cert().c_str());
+  if (!files.key().empty()) curl_easy_setopt(handle, CURLOPT_SSLKEY, files.key().c_str());
   return handle;
 }
 

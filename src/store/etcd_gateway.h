@@ -7,12 +7,20 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "protocol/agent.pb.h"
 
 namespace nightjar {
 
 inline constexpr char kEtcdIsFull[] =
     "it has reached its quota and takes no writes. Run etcdctl compact, etcdctl defrag --cluster "
     "and etcdctl alarm disarm";
+
+struct EtcdAddress {
+  std::vector<std::string> members;
+  bool tls = false;
+  pb::StoreAccess files;      // Read anew for each connection or login, so they may be rotated.
+  std::string escaped_login;  // USER:PASSWORD, as in a URL.
+};
 
 class EtcdGateway {
  public:
@@ -21,20 +29,33 @@ class EtcdGateway {
     bool repeated = false;  // An earlier try may also have reached etcd.
   };
 
-  explicit EtcdGateway(std::vector<std::string> members);
+  explicit EtcdGateway(EtcdAddress address);
   ~EtcdGateway();
 
   // `method` is a path below /v3/. The request must be safe to repeat. Thread-safe.
+  // PermissionDenied if etcd and this process have never accepted each other's credentials. Once
+  // they have, a refusal is Unavailable, as the credentials may be in the middle of a rotation.
   absl::StatusOr<Reply> Call(const char* method, const nlohmann::json& request);
 
  private:
-  absl::StatusOr<nlohmann::json> Post(const std::string& url, const std::string& body,
-                                      std::chrono::milliseconds limit, int& sends);
+  struct Try {
+    std::string base_url;
+    std::chrono::milliseconds limit;
+    int sends = 0;
+  };
+
+  absl::StatusOr<nlohmann::json> PostAsUser(const char* method, const std::string& body,
+                                            Try& attempt);
+  absl::StatusOr<nlohmann::json> Post(const char* method, const std::string& body,
+                                      const std::string& token, Try& attempt);
+  absl::StatusOr<std::string> LogIn(Try attempt);
   void* TakeHandle();
 
-  std::vector<std::string> members_;
+  const EtcdAddress address_;
+  std::atomic<bool> accepted_ = false;
   std::atomic<size_t> preferred_ = 0;
   std::mutex mutex_;
+  std::string token_;
   std::vector<void*> idle_handles_;  // Each keeps its connections open.
 };
 

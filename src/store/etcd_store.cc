@@ -7,6 +7,8 @@
 
 #include <set>
 
+#include "os/files.h"
+#include "os/logins.h"
 #include "store/backends.h"
 #include "store/etcd_gateway.h"
 
@@ -38,8 +40,8 @@ std::string Encoded(std::string_view bytes) {
 
 class EtcdStore final : public Store {
  public:
-  EtcdStore(std::vector<std::string> members, std::string prefix)
-      : gateway_(std::move(members)), prefix_(std::move(prefix)) {}
+  EtcdStore(EtcdAddress address, std::string prefix)
+      : gateway_(std::move(address)), prefix_(std::move(prefix)) {}
 
   // etcd's reads are linearizable unless asked to be otherwise.
   absl::StatusOr<StoreEntry> Get(std::string_view key) override {
@@ -69,7 +71,8 @@ class EtcdStore final : public Store {
                         gateway_.Call("lease/keepalive", {{"ID", LeaseOf(key)}}));
     if (Number(renewed.body, "TTL") > 0) return absl::OkStatus();
     const json grant{{"ID", LeaseOf(key)}, {"TTL", std::to_string(lifetime / 1s)}};
-    return gateway_.Call("lease/grant", grant).status();
+    const absl::Status granted = gateway_.Call("lease/grant", grant).status();
+    return absl::IsAlreadyExists(granted) ? absl::OkStatus() : granted;
   }
 
   absl::StatusOr<std::vector<bool>> AreLeased(const std::vector<StoreEntry>& entries) override {
@@ -82,8 +85,11 @@ class EtcdStore final : public Store {
   }
 
   absl::Status CheckHasRoom() override {
-    NJ_ASSIGN_OR_RETURN(auto status, gateway_.Call("maintenance/status", json::object()));
-    const bool full = absl::StrContains(status.body["errors"].dump(), "NOSPACE");
+    auto status = gateway_.Call("maintenance/status", json::object());
+    // Some releases of etcd tell only their root user.
+    if (absl::StrContains(status.status().message(), "permission denied")) return absl::OkStatus();
+    NJ_RETURN_IF_ERROR(status.status());
+    const bool full = absl::StrContains(status->body["errors"].dump(), "NOSPACE");
     return full ? absl::UnavailableError(absl::StrCat("etcd: ", kEtcdIsFull)) : absl::OkStatus();
   }
 
@@ -154,9 +160,30 @@ class EtcdStore final : public Store {
   std::atomic<uint64_t> unchecked_bytes_ = kBytesBetweenChecks;
 };
 
+absl::Status CheckAccess(const EtcdAddress& address) {
+  const pb::StoreAccess& files = address.files;
+  if (!address.tls && !(files.ca() + files.cert() + files.key()).empty()) {
+    return absl::InvalidArgumentError(
+        "--store-ca, --store-cert and --store-key need a store that starts with etcds://");
+  }
+  if (files.cert().empty() && !files.key().empty()) {
+    return absl::InvalidArgumentError("--store-key needs --store-cert");
+  }
+  for (const std::string& file : {files.ca(), files.cert(), files.key(), files.login()}) {
+    if (!file.empty() && access(file.c_str(), R_OK) != 0) {
+      return absl::InvalidArgumentError(FileError("read", file).message());
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& location) {
+absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& url,
+                                                     const pb::StoreAccess& access) {
+  const std::string bare = TakeLogin(url);
+  const size_t start = bare.find("://") + 3;
+  const std::string location = bare.substr(start);
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(location, absl::MaxSplits('/', 1));
   std::vector<std::string> members = absl::StrSplit(parts.first, ',');
@@ -171,7 +198,12 @@ absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& location
   }
   std::string prefix = parts.second.empty() ? "nightjar" : parts.second;
   if (!prefix.ends_with('/')) prefix += '/';
-  return std::make_unique<EtcdStore>(std::move(members), "/" + prefix);
+  EtcdAddress address{std::move(members), bare.starts_with("etcds:"), access};
+  if (const std::string whole = WithLogin(bare); whole != bare) {
+    address.escaped_login = whole.substr(start, whole.size() - bare.size() - 1);
+  }
+  NJ_RETURN_IF_ERROR(CheckAccess(address));
+  return std::make_unique<EtcdStore>(std::move(address), "/" + prefix);
 }
 
 }  // namespace nightjar

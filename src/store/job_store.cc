@@ -5,7 +5,9 @@
 #include <absl/strings/str_format.h>
 
 #include "os/process.h"
+#include "protocol/names.h"
 #include "protocol/schema_upgrade.h"
+#include "store/earlier_jobs.h"
 #include "store/signed_store.h"
 
 namespace nightjar {
@@ -57,8 +59,9 @@ std::string NewJobId(const std::string& previous) {
                          RandomHex(4));
 }
 
-absl::StatusOr<JobStore> JobStore::Open(const std::string& url, const std::string& secret) {
-  NJ_ASSIGN_OR_RETURN(std::unique_ptr<Store> store, Store::Open(url));
+absl::StatusOr<JobStore> JobStore::Open(const std::string& url, const std::string& secret,
+                                        const pb::StoreAccess& access) {
+  NJ_ASSIGN_OR_RETURN(std::unique_ptr<Store> store, Store::Open(url, access));
   if (!url.starts_with("sqlite://")) store = SignedStore(std::move(store), secret);
   return JobStore(std::move(store), secret);
 }
@@ -89,6 +92,24 @@ absl::Status JobStore::Abandon(const std::string& job, const std::string& reason
     return true;
   });
   return absl::IsAborted(updated) ? absl::OkStatus() : updated;
+}
+
+absl::Status JobStore::EndIfOverdue(const pb::CurrentJob& seen) const {
+  const auto end_if_overdue = [now = UnixMillis()](pb::CurrentJob& job) {
+    if (job.ended() || job.deadline_unix_ms() == 0 || now < job.deadline_unix_ms()) return false;
+    job.set_ended(true);
+    job.set_abandoned("its deadline passed; the same command resumes it");
+    return true;
+  };
+  if (pb::CurrentJob copy = seen; !end_if_overdue(copy)) return absl::OkStatus();
+  const absl::Status updated = UpdateCurrent([&](pb::CurrentJob& current) {
+    return current.job() == seen.job() && end_if_overdue(current);
+  });
+  return absl::IsAborted(updated) ? absl::OkStatus() : updated;
+}
+
+absl::Status JobStore::Discard(const std::string& job) const {
+  return UpdateCurrent([&](pb::CurrentJob& current) { return DiscardCopies(current, job); });
 }
 
 absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const {
@@ -124,10 +145,12 @@ absl::StatusOr<pb::InputPlan> JobStore::ReadPlan(const pb::JobRecord& record) co
   return plan;
 }
 
-absl::Status JobStore::RemoveJobsBefore(const std::string& job) const {
+absl::Status JobStore::RemoveForgottenJobs(const pb::CurrentJob& current) const {
   NJ_ASSIGN_OR_RETURN(const std::vector<StoreEntry> entries, store_->List("jobs/"));
   for (const StoreEntry& entry : entries) {
-    if (entry.key < JobKey(job, "")) NJ_RETURN_IF_ERROR(store_->Delete(entry.key));
+    const std::string job = entry.key.substr(entry.key.find('/') + 1, kJobIdDigits);
+    if (job > NewestJob(current) || FindJobRecord(current, job) != nullptr) continue;
+    NJ_RETURN_IF_ERROR(store_->Delete(entry.key));
   }
   return absl::OkStatus();
 }

@@ -5,6 +5,7 @@
 //   jobs/ID/plan/N     pb::PlanChunk
 //   jobs/ID/master[/N] pb::MasterRecord
 //   agents/NAME        pb::AgentRecord
+//   queue/RANDOM       pb::Ticket
 #pragma once
 
 #include <functional>
@@ -12,6 +13,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "store/job_queue.h"
 #include "store/master_log.h"
 
 namespace nightjar {
@@ -33,11 +35,13 @@ std::string NewJobId(const std::string& previous);
 // Unauthenticated means that the record was not written with the secret.
 class JobStore {
  public:
-  static absl::StatusOr<JobStore> Open(const std::string& url, const std::string& secret);
+  static absl::StatusOr<JobStore> Open(const std::string& url, const std::string& secret,
+                                       const pb::StoreAccess& access = {});
   JobStore(std::shared_ptr<Store> store, std::string secret)
       : store_(std::move(store)), secret_(std::move(secret)) {}
 
   const std::string& secret() const { return secret_; }
+  JobQueue queue() const { return JobQueue(store_); }
   absl::Status CheckHasRoom() const { return store_->CheckHasRoom(); }
 
   absl::StatusOr<Stored<pb::CurrentJob>> ReadCurrent() const;
@@ -46,11 +50,15 @@ class JobStore {
   absl::Status UpdateCurrent(const std::function<bool(pb::CurrentJob&)>& change) const;
   // Ends a job without asking its master. Does nothing to another job, or one that has ended.
   absl::Status Abandon(const std::string& job, const std::string& reason) const;
+  // Likewise, if this machine's clock is past the job's deadline.
+  absl::Status EndIfOverdue(const pb::CurrentJob& seen) const;
+  // Has the agents delete the copies of an ended job. Aborted if there is no such job.
+  absl::Status Discard(const std::string& job) const;
 
   absl::Status WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const;
   absl::StatusOr<pb::JobRecord> ReadJob(const std::string& job) const;
   absl::StatusOr<pb::InputPlan> ReadPlan(const pb::JobRecord& record) const;
-  absl::Status RemoveJobsBefore(const std::string& job) const;
+  absl::Status RemoveForgottenJobs(const pb::CurrentJob& current) const;
 
   absl::StatusOr<MasterLog> ReadMaster(const std::string& job) const {
     return MasterLog::Read(store_, job);

@@ -42,7 +42,8 @@ absl::Status CheckRecordVersion(const std::string& key, uint32_t version) {
 }
 
 bool HasSoundNames(const std::string& /*key*/, const pb::CurrentJob& current) {
-  return IsJobId(current.job());
+  return IsJobId(current.job()) &&
+         std::ranges::all_of(current.earlier(), IsJobId, &pb::CurrentJob::job);
 }
 
 bool HasSoundNames(const std::string& key, const pb::JobRecord& job) {

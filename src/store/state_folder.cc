@@ -9,6 +9,7 @@
 
 #include "os/files.h"
 #include "protocol/names.h"
+#include "store/earlier_jobs.h"
 
 namespace nightjar {
 namespace {
@@ -86,12 +87,17 @@ void StateFolder::RemoveServersOfOtherJobs(const std::string& job) const {
   }
 }
 
-void StateFolder::RemoveJobsBefore(const std::string& job) const {
+void StateFolder::RemoveSpentJobs(const pb::CurrentJob& current) const {
+  const auto is_needed = [&](const std::string& job) {
+    if (job == current.job() || job > NewestJob(current)) return true;
+    const pb::CurrentJob* earlier = FindJobRecord(current, job);
+    return earlier != nullptr && NeedsCopies(*earlier);
+  };
   for (const std::string& old : JobsIn(root_ / "servers")) {
-    if (old < job) RemoveServers(old);
+    if (!is_needed(old)) RemoveServers(old);
   }
   std::vector<std::string> logged = JobsIn(root_ / "logs");
-  std::erase_if(logged, [&](const std::string& other) { return other >= job; });
+  std::erase_if(logged, is_needed);
   for (size_t i = 0; i + kOldLogsKept < logged.size(); ++i) RemoveTree(logs(logged[i]));
 }
 

@@ -1,6 +1,6 @@
 // An agent's state folder, which is also a local cluster's:
 //
-//   name, agent.lock, signs-records
+//   name, agent.lock, health, signs-records
 //   servers/JOB/N/               one server's copies
 //   logs/JOB/ROLE-N.ATTEMPT.log
 //   store/, secret, train.lock, logs/agent.log    local clusters only
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "protocol/records.pb.h"
 
 namespace nightjar {
 
@@ -24,6 +25,7 @@ class StateFolder {
   // Absent only until an agent that signs its records has first used this folder.
   Path signing_mark() const { return root_ / "signs-records"; }
   Path agent_lock() const { return root_ / "agent.lock"; }
+  Path health_file() const { return root_ / "health"; }
   Path train_lock() const { return root_ / "train.lock"; }
   Path secret_file() const { return root_ / "secret"; }
   Path store_folder() const { return root_ / "store"; }
@@ -40,8 +42,9 @@ class StateFolder {
 
   void RemoveServers(const std::string& job) const;
   void RemoveServersOfOtherJobs(const std::string& job) const;
-  // Removes the servers of jobs before this one, and all but the latest of their logs.
-  void RemoveJobsBefore(const std::string& job) const;
+  // Removes the servers of earlier jobs that cannot be resumed, and all but the latest of their
+  // logs.
+  void RemoveSpentJobs(const pb::CurrentJob& current) const;
   // Removes only what is listed above, and then the folder if it is empty.
   void RemoveAll() const;
 

@@ -6,10 +6,10 @@
 
 namespace nightjar {
 
-absl::StatusOr<std::unique_ptr<Store>> Store::Open(std::string_view url) {
-  constexpr std::string_view kEtcd = "etcd://";
+absl::StatusOr<std::unique_ptr<Store>> Store::Open(std::string_view url,
+                                                   const pb::StoreAccess& access) {
   constexpr std::string_view kSqlite = "sqlite://";
-  if (url.starts_with(kEtcd)) return OpenEtcdStore(std::string(url.substr(kEtcd.size())));
+  if (IsEtcdUrl(url)) return OpenEtcdStore(std::string(url), access);
   if (url.starts_with(kSqlite)) return OpenSqliteStore(url.substr(kSqlite.size()));
   return absl::InvalidArgumentError(absl::StrCat(
       "the store '", std::string(url), "' is neither etcd://HOST:PORT,... nor sqlite://FOLDER"));

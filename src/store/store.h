@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "protocol/agent.pb.h"
 
 namespace nightjar {
 
@@ -33,14 +34,19 @@ struct StoreEntry {
   } history;
 };
 
+inline bool IsEtcdUrl(std::string_view url) {
+  return url.starts_with("etcd://") || url.starts_with("etcds://");
+}
+
 // Calls block, for a few seconds at most, and may come from several threads. All are linearizable,
 // and a write that returned is durable. Unavailable means try again; a write that failed so may
 // have landed, or may still land.
 class Store {
  public:
-  // `etcd://HOST:PORT,...[/prefix]`, or `sqlite://FOLDER` for the embedded store, which processes
-  // on one machine can share.
-  static absl::StatusOr<std::unique_ptr<Store>> Open(std::string_view url);
+  // `etcd[s]://[USER:PASSWORD@]HOST:PORT,...[/prefix]`, or `sqlite://FOLDER` for the embedded
+  // store, which processes on one machine can share.
+  static absl::StatusOr<std::unique_ptr<Store>> Open(std::string_view url,
+                                                     const pb::StoreAccess& access = {});
   virtual ~Store() = default;
 
   // A missing key has version kAbsent.

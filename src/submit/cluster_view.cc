@@ -9,6 +9,7 @@
 #include "os/files.h"
 #include "protocol/control.h"
 #include "status/access.h"
+#include "store/earlier_jobs.h"
 #include "store/state_folder.h"
 
 namespace nightjar {
@@ -42,6 +43,7 @@ class Asker : public Node {
 
 absl::StatusOr<ClusterView> ClusterView::Open(const std::string& state,
                                               const std::string& store_url,
+                                              const pb::StoreAccess& access,
                                               const std::string& secret_file) {
   std::string url = store_url;
   std::filesystem::path secret_path = SharedSecretFile(secret_file);
@@ -55,7 +57,7 @@ absl::StatusOr<ClusterView> ClusterView::Open(const std::string& state,
     secret_path = folder.secret_file();
   }
   NJ_ASSIGN_OR_RETURN(const std::string secret, ReadWord(secret_path));
-  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(url, secret));
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(url, secret, access));
   return ClusterView(std::move(store));
 }
 
@@ -111,16 +113,19 @@ absl::StatusOr<pb::JobStatus> ClusterView::Outcome(const pb::CurrentJob& current
   return status;
 }
 
-absl::StatusOr<pb::JobStatus> ClusterView::Cancel(Duration patience) const {
-  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob first, Current());
+absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Duration patience) const {
   pb::Control question;
-  question.mutable_cancel()->set_job(first.job());
+  question.mutable_cancel()->set_job(job);
   const Time deadline = Time::clock::now() + patience;
   while (true) {
     NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());
-    if (current.job() != first.job()) return absl::AbortedError("another job has taken its place");
+    const pb::CurrentJob* record = FindJobRecord(current, job);
+    if (record == nullptr) {
+      return absl::NotFoundError(
+          absl::StrCat("there is no job ", job, "; `nightjar jobs` lists them"));
+    }
     // Not the master's answer, but this: only now can the job be resumed or replaced.
-    if (current.ended()) return Outcome(current);
+    if (record->ended()) return Outcome(*record);
     const absl::Status asked = Ask(current, question).status();
     if (!asked.ok() && !absl::IsUnavailable(asked)) return asked;
     if (!asked.ok() && Time::clock::now() >= deadline) {

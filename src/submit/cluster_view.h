@@ -11,8 +11,11 @@ class ClusterView {
  public:
   // Takes a local cluster's folder or a store's URL, and creates nothing.
   static absl::StatusOr<ClusterView> Open(const std::string& state, const std::string& store_url,
+                                          const pb::StoreAccess& access,
                                           const std::string& secret_file);
   explicit ClusterView(JobStore store) : store_(std::move(store)) {}
+
+  const JobStore& store() const { return store_; }
 
   // NotFound if no job was ever submitted.
   absl::StatusOr<pb::CurrentJob> Current() const;
@@ -24,7 +27,7 @@ class ClusterView {
   absl::StatusOr<pb::JobStatus> Outcome(const pb::CurrentJob& current) const;
   // Returns the outcome, which is another one if the job ended first. Waits up to `patience` for a
   // master, and then ends the job without one.
-  absl::StatusOr<pb::JobStatus> Cancel(Duration patience) const;
+  absl::StatusOr<pb::JobStatus> Cancel(const std::string& job, Duration patience) const;
 
  private:
   absl::StatusOr<pb::JobStatus> Ask(const pb::CurrentJob& current,

@@ -9,6 +9,7 @@
 #include "master/sizing.h"
 #include "os/files.h"
 #include "os/open_file_limit.h"
+#include "submit/turn.h"
 
 namespace nightjar {
 namespace {
@@ -102,6 +103,7 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
     if (!lacking.empty() && std::exchange(said, lacking) != lacking) {
       std::cerr << "Waiting for agents: " << lacking << ".\n";
     }
+    NJ_RETURN_IF_ERROR(CheckDeadline(request));
     seen = agents.size();
     std::this_thread::sleep_for(500ms);
   }

@@ -2,12 +2,17 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+#include <pwd.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <limits>
 
 #include "gate/findings.h"
 #include "models/model_kind.h"
+#include "protocol/names.h"
+#include "store/job_store.h"
 #include "submit/input_options.h"
 #include "submit/job_file.h"
 #include "submit/option_values.h"
@@ -92,6 +97,31 @@ absl::Status SetAgents(const std::string& text, JobRequest& request) {
   return Assign(request.agents, ParseWhole(text, 1, 100'000));
 }
 
+absl::Status SetDeadline(const std::string& text, JobRequest& request) {
+  absl::Duration span;
+  absl::Time time;
+  if (absl::ParseDuration(text, &span) && span > absl::ZeroDuration()) {
+    time = absl::FromUnixMillis(UnixMillis()) + span;
+  } else if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("must be like 3h, 1h30m, 90s or 2027-01-31T06:00:00Z, not '", text, "'"));
+  }
+  request.deadline_unix_ms = std::max<int64_t>(absl::ToUnixMillis(time), 1);
+  return absl::OkStatus();
+}
+
+absl::Status SetOwner(const std::string& text, JobRequest& request) {
+  if (!IsPlainName(text))
+    return absl::InvalidArgumentError("must be one word, such as a team's name");
+  request.owner = text;
+  return absl::OkStatus();
+}
+
+std::string UserName() {
+  const passwd* user = getpwuid(geteuid());
+  return user != nullptr ? user->pw_name : absl::StrCat("user-", geteuid());
+}
+
 // Options are applied in this order, so --model overrides the model that --format implies.
 std::vector<OptionInfo> MakeTable() {
   using enum OptionInfo::Kind;
@@ -140,13 +170,17 @@ std::vector<OptionInfo> MakeTable() {
 
       {kWhereGroup, "state", "DIR", "Where a local cluster keeps its state and logs", kPath,
        Text([](JobRequest& r) { return &r.state; })},
-      {kWhereGroup, "store", "URL", "Use the agents registered at etcd://HOST:PORT,...", kValue,
+      {kWhereGroup, "store", "URL", "Use the agents registered at etcd[s]://HOST:PORT,...", kValue,
        Text([](JobRequest& r) { return &r.store; })},
       {kWhereGroup, "secret-file", "FILE", "With --store: the secret that the agents share", kPath,
        Text([](JobRequest& r) { return &r.secret_file; })},
       {kWhereGroup, "agents", "N", "With --store: wait until this many agents have registered",
        kValue, SetAgents},
-      {kWhereGroup, "fresh", "", "Discard an unfinished job instead of resuming it", kFlag,
+      {kWhereGroup, "owner", "NAME", "With --store: whose job it is (your user name)", kValue,
+       SetOwner},
+      {kWhereGroup, "deadline", "TIME",
+       "Fail if not done in this time, such as 3h, waiting included", kValue, SetDeadline},
+      {kWhereGroup, "fresh", "", "Discard your unfinished job instead of resuming it", kFlag,
        SetFresh},
       {kWhereGroup, "json", "", "Print the report as JSON, for a refused model too", kFlag,
        SetJson},
@@ -165,6 +199,14 @@ std::vector<OptionInfo> MakeTable() {
   };
   const auto after_format = std::ranges::find(table, "format", &OptionInfo::name) + 1;
   std::ranges::move(InputOptions(), std::inserter(table, after_format));
+  auto next = std::ranges::find(table, "store", &OptionInfo::name);
+  for (const StoreFileOption& option : kStoreFileOptions) {
+    const auto apply = [file = option.file](const std::string& text, JobRequest& request) {
+      *(request.store_access.*file)() = text;
+      return absl::OkStatus();
+    };
+    next = table.insert(next + 1, {kWhereGroup, option.name, "FILE", option.help, kPath, apply});
+  }
   return table;
 }
 
@@ -219,8 +261,8 @@ absl::Status CheckModel(const JobOptions& job) {
 absl::Status CheckCluster(const JobRequest& request) {
   NJ_RETURN_IF_ERROR(Require(request.state.empty() || request.store.empty(),
                              "give --state for a local cluster or --store for agents, not both"));
-  return Require(request.store.empty() || absl::StartsWith(request.store, "etcd://"),
-                 "--store must look like etcd://HOST:PORT,HOST:PORT");
+  return Require(request.store.empty() || IsEtcdUrl(request.store),
+                 "--store must look like etcd://HOST:PORT,HOST:PORT, or etcds:// for TLS");
 }
 
 }  // namespace
@@ -242,6 +284,7 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   if (command_line.contains("weights") || command_line.contains("matrices")) file.matrices.clear();
 
   JobRequest request;
+  request.owner = UserName();
   request.job.input.set_max_damaged_share(0.01);
   request.job.matrix_tables = std::move(file.matrices);
   if (!request.job.matrix_tables.empty()) request.given["[[matrix]]"] = file.matrices_text;

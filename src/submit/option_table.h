@@ -1,6 +1,7 @@
 // The options of `train`, defined once for the command line and the job file.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <span>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "protocol/agent.pb.h"
 #include "submit/options.h"
 
 namespace nightjar {
@@ -17,7 +19,10 @@ struct JobRequest {
   JobOptions job;
   std::string state;
   std::string store;
+  pb::StoreAccess store_access;
   std::string secret_file;
+  std::string owner;
+  int64_t deadline_unix_ms = 0;  // 0: none.
   uint32_t agents = 0;
   bool fresh = false;
   bool json = false;
@@ -42,6 +47,20 @@ struct OptionInfo {
 };
 
 std::span<const OptionInfo> OptionTable();
+
+// Every command that takes --store takes these too.
+struct StoreFileOption {
+  const char* name;
+  const char* help;
+  std::string* (pb::StoreAccess::*file)();
+};
+inline constexpr std::array<StoreFileOption, 4> kStoreFileOptions{{
+    {"store-ca", "With etcds://: who signed etcd's certificate (the system's authorities)",
+     &pb::StoreAccess::mutable_ca},
+    {"store-cert", "With etcds://: a client certificate", &pb::StoreAccess::mutable_cert},
+    {"store-key", "With etcds://: that certificate's key", &pb::StoreAccess::mutable_key},
+    {"store-login", "Holds USER:PASSWORD for etcd", &pb::StoreAccess::mutable_login},
+}};
 
 // Each given option's words, by name.
 using OptionTexts = std::map<std::string, std::vector<std::string>>;

@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <xxhash.h>
 
+#include <iostream>
+
 #include "gate/gate.h"
 #include "input/archive_index.h"
 #include "input/summary.h"
@@ -14,14 +16,18 @@
 #include "model_io/warm_start.h"
 #include "os/logins.h"
 #include "os/machine.h"
+#include "store/earlier_jobs.h"
 #include "submit/input_options.h"
 #include "submit/learning_settings.h"
 #include "submit/offer.h"
+#include "submit/option_values.h"
 #include "submit/trained_once.h"
+#include "submit/turn.h"
 
 namespace nightjar {
 namespace {
 
+constexpr Duration kQueueLookInterval = 300ms;
 constexpr uint32_t kDefaultReportIntervalMs = 1000;
 constexpr uint64_t kDefaultSnapshotLogBytes = uint64_t{256} << 20;
 
@@ -93,70 +99,120 @@ std::string FirstDifference(const pb::JobRecord& stored, const JobRequest& reque
   return is_custom(stored.spec().model()) == is_custom(request.job.model) ? "" : "another worker";
 }
 
+// One try at submitting, from one reading of the cluster's current job.
 class Submitter {
  public:
-  Submitter(const JobRequest& request, const JobStore& store,
-            const std::optional<StateFolder>& local)
-      : request_(request), store_(store), local_(local) {}
+  Submitter(JobRequest request, const JobStore& store, const std::optional<StateFolder>& local,
+            Stored<pb::CurrentJob> current)
+      : request_(std::move(request)), store_(store), local_(local), current_(std::move(current)) {}
 
-  absl::StatusOr<Submission> Run() {
-    if (!local_) NJ_RETURN_IF_ERROR(CheckMaySubmit(store_, request_));
-    NJ_ASSIGN_OR_RETURN(current_, store_.ReadCurrent());
-    if (request_.fresh) return SubmitNew();
-    const pb::CurrentJob& current = current_.record;
-    NJ_ASSIGN_OR_RETURN(auto master, store_.ReadMaster(current.job()));
+  // Answers a request that needs no turn. Otherwise returns nothing, and Start may be called.
+  absl::StatusOr<std::optional<Submission>> Examine() {
+    NJ_RETURN_IF_ERROR(StartFirstNightFromNothing(request_.job));
+    NJ_RETURN_IF_ERROR(FindOwnJob());
+    if (request_.fresh) return ExamineNew();
     if (local_) {
-      NJ_RETURN_IF_ERROR(local_->CheckStoreIsNotOlder(current.job(), master.sequence()));
+      const std::string& job = current_.record.job();
+      NJ_ASSIGN_OR_RETURN(const MasterLog master, store_.ReadMaster(job));
+      NJ_RETURN_IF_ERROR(local_->CheckStoreIsNotOlder(job, master.sequence()));
     }
-    if (!current_.exists()) return SubmitNew();
+    if (own_ == nullptr) return ExamineNew();
 
-    NJ_ASSIGN_OR_RETURN(const pb::JobRecord stored, store_.ReadJob(current.job()));
-    std::string difference = FirstDifference(stored, request_);
+    std::string difference = FirstDifference(stored_, request_);
     if (difference.empty()) {
-      if (!local_ && !current.ended()) return Submission{Submission::kAttached, stored.spec()};
+      if (!local_ && !own_->ended()) return Attach();
       NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
-      const uint64_t digest = stored.version() == 1 ? input_->digest_with_logins : input_->digest;
-      if (digest == stored.input_digest()) return Repeat(stored.spec(), std::move(master));
+      const uint64_t digest = stored_.version() == 1 ? input_->digest_with_logins : input_->digest;
+      if (digest == stored_.input_digest()) return ExamineRepeat();
       difference = "other input files";
     }
-    const bool named_place = !request_.state.empty() || !request_.store.empty();
-    if (current.ended() || !named_place) return SubmitNew();
-    NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, FindHolder());
-    if (holder) return Submission{Submission::kHeld, *holder};
+    NJ_ASSIGN_OR_RETURN(std::optional<Submission> held, ExamineNew());
+    if (held || own_->ended() || request_.state.empty()) return held;
     return absl::FailedPreconditionError(absl::StrCat(
-        request_.state, request_.store, " holds an unfinished job with ", difference,
+        request_.state, " holds an unfinished job with ", difference,
         ". Resume it with the options and files that it had, or discard it with --fresh"));
   }
 
+  // Whether --fresh asks to replace the running job, and that is this user's own.
+  bool ReplacesOwnJob() const {
+    const pb::CurrentJob& current = current_.record;
+    return request_.fresh && own_ == &current && !current.ended() &&
+           (current.owner() == request_.owner || current.owner().empty());
+  }
+
+  // Aborted if another job has become current since this was made.
+  absl::StatusOr<Submission> Start() { return resumes_ ? Resume() : SubmitNew(); }
+
  private:
-  absl::StatusOr<Submission> Repeat(const pb::JobSpec& job, MasterLog master) {
-    if (current_.record.succeeded()) {
-      // Nothing here could tell whether a custom worker's code has changed.
-      const bool same = job.model() != pb::JobSpec::CUSTOM && IsPublished(job);
-      return same ? Submission{Submission::kFinished, job} : SubmitNew();
+  // The latest job for the same --out. A local cluster has only one job, whatever its --out.
+  absl::Status FindOwnJob() {
+    pb::CurrentJob& current = current_.record;
+    if (!current_.exists() || (local_ && request_.fresh)) return absl::OkStatus();
+    if (current.out().empty()) {
+      const absl::StatusOr<pb::JobRecord> old = store_.ReadJob(current.job());
+      if (old.ok()) current.set_out(WithoutLogin(old->spec().out()));
     }
-    if (IsOvertaken(job)) return SubmitNew();
-    if (current_.record.ended() && job.model() != pb::JobSpec::CUSTOM) {
+    const auto earlier =
+        std::ranges::find(current.earlier(), request_.job.out, &pb::CurrentJob::out);
+    if (earlier != current.earlier().end()) own_ = &*earlier;
+    if (local_ || current.out() == request_.job.out) own_ = &current;
+    if (own_ == nullptr || request_.fresh) return absl::OkStatus();
+    return Assign(stored_, store_.ReadJob(own_->job()));
+  }
+
+  absl::StatusOr<std::optional<Submission>> Attach() const {
+    if (request_.deadline_unix_ms != 0) {
+      NJ_RETURN_IF_ERROR(store_.UpdateCurrent([&](pb::CurrentJob& current) {
+        current.set_deadline_unix_ms(request_.deadline_unix_ms);
+        return current.job() == own_->job();
+      }));
+    }
+    return Submission{Submission::kAttached, stored_.spec()};
+  }
+
+  absl::StatusOr<std::optional<Submission>> ExamineNew() {
+    NJ_RETURN_IF_ERROR(CheckOutHoldsOnlyAModel(request_.job.out));
+    NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, FindHolder());
+    return holder ? std::optional(Submission{Submission::kHeld, *holder}) : std::nullopt;
+  }
+
+  absl::StatusOr<std::optional<Submission>> ExamineRepeat() {
+    const pb::JobSpec& job = stored_.spec();
+    const Submission finished{Submission::kFinished, job};
+    if (own_->succeeded()) {
+      // Nothing here could tell whether a custom worker's code has changed.
+      if (job.model() != pb::JobSpec::CUSTOM && IsPublished(job)) return finished;
+      return ExamineNew();
+    }
+    if (IsOvertaken(job)) return ExamineNew();
+    if (own_->ended() && job.model() != pb::JobSpec::CUSTOM) {
       if (const std::optional<Manifest> refused = RefusedVersion(job)) {
-        return refused->promoted ? SubmitNew() : Submission{Submission::kFinished, job};
+        if (!refused->promoted) return finished;
+        return ExamineNew();
       }
     }
+    if (own_->discarded()) return ExamineNew();
+    resumes_ = true;
+    return std::nullopt;
+  }
+
+  absl::StatusOr<Submission> Resume() {
+    NJ_ASSIGN_OR_RETURN(MasterLog master, store_.ReadMaster(own_->job()));
     NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, master.State());
     const pb::JobStatus::State last = state ? DescribeJob(*state).state() : pb::JobStatus::STARTING;
     if (state && HasEnded(last) && last != pb::JobStatus::SUCCEEDED) {
       ReopenJob(*state);
       NJ_RETURN_IF_ERROR(master.Save(master.attempt(), *state));
     }
-    pb::CurrentJob current = current_.record;
-    current.set_run(current.run() + 1);
-    current.set_logins(ExportLogins(store_.secret()));
-    current.clear_ended();
-    current.clear_abandoned();
-    current.clear_agent();
-    current.clear_address();
-    current.clear_fruitless_claims();
-    NJ_RETURN_IF_ERROR(store_.SwapCurrent(current_.version, current).status());
-    return Submission{Submission::kResumed, job};
+    pb::CurrentJob next = *own_;
+    next.set_run(next.run() + 1);
+    next.clear_ended();
+    next.clear_abandoned();
+    next.clear_agent();
+    next.clear_address();
+    next.clear_fruitless_claims();
+    NJ_RETURN_IF_ERROR(MakeCurrent(std::move(next)));
+    return Submission{Submission::kResumed, stored_.spec()};
   }
 
   // Whether the model that the job was adding to has been replaced, so that it could not publish.
@@ -165,7 +221,7 @@ class Submitter {
     const absl::StatusOr<pb::JobSpec> now = ReadModelJob(job.out());
     if (!now.ok() || now->id() == job.init_job()) return false;
     // One that was interrupted just after its own publication has only to finish.
-    return current_.record.ended() || !ReadVersionOfJob(job.out(), job.id()).ok();
+    return own_->ended() || !ReadVersionOfJob(job.out(), job.id()).ok();
   }
 
   // The model in --out, if it has already been trained as the request asks.
@@ -188,7 +244,7 @@ class Submitter {
   absl::StatusOr<pb::JobSpec> MakeSpec(const Offer& offer) const {
     const JobOptions& options = request_.job;
     pb::JobSpec job;
-    job.set_id(NewJobId(current_.record.job()));
+    job.set_id(NewJobId(NewestJob(current_.record)));
     job.set_out(options.out);
     job.set_init(options.init);
     job.set_max_loss(options.max_loss.value_or(0));
@@ -210,9 +266,6 @@ class Submitter {
   }
 
   absl::StatusOr<Submission> SubmitNew() {
-    NJ_RETURN_IF_ERROR(CheckOutHoldsOnlyAModel(request_.job.out));
-    NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, FindHolder());
-    if (holder) return Submission{Submission::kHeld, *holder};
     NJ_ASSIGN_OR_RETURN(const Offer offer, FindMachines());
     NJ_ASSIGN_OR_RETURN(pb::JobSpec job, MakeSpec(offer));
     pb::InputPlan plan;
@@ -229,49 +282,128 @@ class Submitter {
     record.mutable_options()->insert(request_.given.begin(), request_.given.end());
     record.set_input_digest(input_->digest);
     NJ_RETURN_IF_ERROR(store_.WriteJob(std::move(record), plan));
-    NJ_RETURN_IF_ERROR(MakeCurrent(job, offer.size()));
+    pb::CurrentJob next;
+    next.set_job(job.id());
+    next.set_agents(static_cast<uint32_t>(offer.size()));
+    next.set_report_interval_ms(job.report_interval_ms());
+    next.set_custom_worker(job.model() == pb::JobSpec::CUSTOM);
+    NJ_RETURN_IF_ERROR(MakeCurrent(std::move(next)));
     if (local_) local_->RemoveServersOfOtherJobs(job.id());
-    if (current_.exists())
-      store_.RemoveJobsBefore(job.id()).IgnoreError();  // Or the next job will.
     return Submission{Submission::kNew, job,
                       request_.job.data.empty() ? "" : SummarizeInput(input_->train)};
   }
 
-  absl::Status MakeCurrent(const pb::JobSpec& job, size_t agents) const {
-    bool landed = false;
-    const absl::Status status = store_.UpdateCurrent([&](pb::CurrentJob& current) {
-      landed = current.job() == job.id();
-      if (current.job() != current_.record.job() || current.run() != current_.record.run()) {
-        return false;
-      }
-      current.Clear();
-      current.set_job(job.id());
-      current.set_logins(ExportLogins(store_.secret()));
-      current.set_agents(static_cast<uint32_t>(agents));
-      current.set_report_interval_ms(job.report_interval_ms());
-      current.set_custom_worker(job.model() == pb::JobSpec::CUSTOM);
+  absl::Status MakeCurrent(pb::CurrentJob next) const {
+    NJ_RETURN_IF_ERROR(CheckDeadline(request_));
+    next.set_logins(ExportLogins(store_.secret()));
+    next.set_owner(request_.owner);
+    next.set_out(request_.job.out);
+    next.set_since_unix_ms(UnixMillis());
+    next.set_deadline_unix_ms(request_.deadline_unix_ms);
+    const pb::CurrentJob& seen = current_.record;
+    NJ_RETURN_IF_ERROR(store_.UpdateCurrent([&](pb::CurrentJob& current) {
+      if (current.job() != seen.job() || current.run() != seen.run()) return false;
+      const pb::CurrentJob* resumed = FindJobRecord(current, next.job());
+      if (resumed != nullptr && resumed->discarded()) return false;
+      current.set_out(seen.out());
+      next = Succeed(current, next);
+      if (local_) next.clear_earlier();
+      current = next;
       return true;
-    });
-    if (!absl::IsAborted(status)) return status;
-    return landed ? absl::OkStatus() : absl::AbortedError("another job was submitted meanwhile");
+    }));
+    if (current_.exists()) store_.RemoveForgottenJobs(next).IgnoreError();  // Or the next job will.
+    return absl::OkStatus();
   }
 
-  const JobRequest& request_;
+  JobRequest request_;
   const JobStore& store_;
   const std::optional<StateFolder>& local_;
   const int64_t started_unix_ms_ = UnixMillis();
   Stored<pb::CurrentJob> current_;
+  const pb::CurrentJob* own_ = nullptr;  // Within `current_`.
+  pb::JobRecord stored_;                 // Of that job, unless the request is fresh.
+  bool resumes_ = false;
   std::optional<Input> input_;
   std::optional<NightlyInput> night_;
+};
+
+// Submits to agents. The request is examined at once, so that a mistake shows before a wait of
+// hours, and again after the wait, since the input and the parent model may have changed.
+class QueuedSubmitter {
+ public:
+  QueuedSubmitter(const JobRequest& request, const JobStore& store)
+      : request_(request), store_(store), turn_(request, store) {}
+
+  absl::StatusOr<Submission> Run() {
+    NJ_RETURN_IF_ERROR(CheckMaySubmit(store_, request_));
+    for (std::string said;; std::this_thread::sleep_for(kQueueLookInterval)) {
+      const absl::StatusOr<std::optional<Submission>> result = Look();
+      const absl::Status& error = result.status();
+      if (error.ok() && result->has_value()) return **result;
+      if (error.ok() || absl::IsAborted(error)) continue;  // Another command was first.
+      // A job that has waited does not give up its place for an outage.
+      const bool passes = absl::IsUnavailable(error) || absl::IsUnauthenticated(error);
+      if (!passes || !turn_.has_waited() || !store_failed_) return error;
+      NJ_RETURN_IF_ERROR(CheckDeadline(request_));
+      if (std::exchange(said, std::string(error.message())) != error.message()) {
+        std::cerr << "Waiting for the store: " << said << '\n';
+      }
+    }
+  }
+
+ private:
+  absl::StatusOr<std::optional<Submission>> Look() {
+    store_failed_ = true;
+    NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> current, store_.ReadCurrent());
+    const pb::CurrentJob& job = current.record;
+    const bool is_first = !std::exchange(has_looked_, true);
+    bool has_turn = false;
+    if (!is_first) {
+      NJ_ASSIGN_OR_RETURN(has_turn, turn_.HasCome(job));
+      // The same command may have been given twice, and the other have started the job.
+      const bool may_be_ours = job.out() == request_.job.out && examined_ != RunOf(job);
+      if (!has_turn && !may_be_ours) return std::nullopt;
+    }
+    store_failed_ = false;
+    examined_ = RunOf(job);
+    JobRequest request = request_;
+    // --fresh means the job that the command found, and not one that has started since.
+    if (!is_first && !job.ended() && current.exists()) request.fresh = false;
+    Submitter submitter(std::move(request), store_, kNoFolder, current);
+    NJ_ASSIGN_OR_RETURN(std::optional<Submission> answer, submitter.Examine());
+    if (answer) return answer;
+    if (is_first && !submitter.ReplacesOwnJob()) {
+      NJ_ASSIGN_OR_RETURN(has_turn, turn_.HasCome(job));
+    }
+    if (!has_turn && !submitter.ReplacesOwnJob()) return std::nullopt;
+    // The ticket ahead may have gone because its job has just started.
+    NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> again, store_.ReadCurrent());
+    if (RunOf(again.record) != examined_) return std::nullopt;
+    return submitter.Start();
+  }
+
+  static std::string RunOf(const pb::CurrentJob& job) {
+    return absl::StrCat(job.job(), " ", job.run());
+  }
+
+  static inline const std::optional<StateFolder> kNoFolder;
+  const JobRequest& request_;
+  const JobStore& store_;
+  Turn turn_;
+  bool has_looked_ = false;
+  bool store_failed_ = false;  // The last look did not get past reading the store.
+  std::string examined_;       // The current job when the request was last examined.
 };
 
 }  // namespace
 
 absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
                                   const std::optional<StateFolder>& local) {
-  JobRequest settled = request;
-  NJ_RETURN_IF_ERROR(StartFirstNightFromNothing(settled.job));
-  return Submitter(settled, store, local).Run();
+  if (!local) return QueuedSubmitter(request, store).Run();
+  NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, store.ReadCurrent());
+  Submitter submitter(request, store, local, std::move(current));
+  NJ_ASSIGN_OR_RETURN(const std::optional<Submission> answer, submitter.Examine());
+  return answer ? *answer : submitter.Start();
 }
 
 std::optional<Manifest> RefusedVersion(const pb::JobSpec& job) {

@@ -24,8 +24,8 @@ struct Submission {
 };
 
 // `local` is a local cluster's folder: the caller holds its lock, and nothing runs there.
-// An unfinished job of another description is refused, unless the request is `fresh` or names no
-// state folder or store.
+// An unfinished job of another description there is refused, unless the request is `fresh` or names
+// no state folder. With agents, the call waits for its turn instead.
 absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
                                   const std::optional<StateFolder>& local);
 

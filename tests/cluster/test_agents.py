@@ -136,8 +136,6 @@ def test_agents_keep_to_their_roles(lab, etcd, counted):
     assert {parent_of(task["pid"]) for task in status["tasks"]} == {workers.pid}
     assert {parent_of(server["pid"]) for server in status["servers"]} == set(servers)
 
-    other = lab.train(store=etcd.url, **counted.options())
-    assert other.process.wait() == 1 and "unfinished job" in other.process.output
     (lab.folder / "wrong").write_text("not the cluster's secret")
     refused = lab.run("cancel", *job.where, "--secret-file", "wrong", check=False)
     assert refused.returncode == 1 and "another secret" in refused.stderr

@@ -68,7 +68,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   }
   absl::Status Register(pb::AgentRecord) override { return ReachStore(); }
   // A run has one job, and ends with it.
-  void RemoveJobsBefore(const std::string&) override {}
+  void RemoveSpentJobs(const pb::CurrentJob&) override {}
   void RemoveServers(const std::string&) override {}
 
   absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t) override {
