@@ -11,8 +11,8 @@
 
 namespace nightjar {
 
-// So that a column's distinct features can be numbered in 16 bits.
-constexpr uint32_t kMaxStepRows = 65536;
+// A step's rows are held in memory, at a few bytes a feature.
+constexpr uint32_t kMaxStepRows = 1 << 20;
 // Rows parsed at a time. They stay in cache until the batch has taken them in.
 constexpr size_t kChunkRows = 512;
 

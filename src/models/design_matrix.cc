@@ -28,7 +28,7 @@ void WriteKeys(std::span<const Feature> features, uint64_t rows, Key* keys) {
 class ColumnHistory {
  public:
   // `ids` number the step's values by first appearance. `only` is its value, if it has just one.
-  void Add(std::span<const uint16_t> ids, std::optional<Key> only) {
+  void Add(std::span<const uint32_t> ids, std::optional<Key> only) {
     constexpr size_t kFewestRows = 8;
     constexpr size_t kComparedRows = 64;
     if (ids.size() < kFewestRows) return;
@@ -123,7 +123,7 @@ class OneHotColumns : public DesignMatrix {
     uint32_t source = 0;  // Its index in Rows::columns.
     uint64_t matrix_rows = 0;
     std::vector<StoredKey> keys;  // These two by row.
-    std::vector<uint16_t> ids;
+    std::vector<uint32_t> ids;
     size_t first_place = 0;
     size_t places = 0;
     ColumnHistory history;
@@ -167,7 +167,7 @@ class OneHotColumns : public DesignMatrix {
   const pb::JobSpec& job_;
   std::vector<Column> columns_;  // By matrix.
   size_t rows_ = 0;
-  Distinct<StoredKey, uint16_t> distinct_;
+  Distinct<StoredKey, uint32_t> distinct_;
 };
 
 // libsvm: each row lists its features and their values.

@@ -19,7 +19,7 @@ constexpr uint64_t kRowsWorthAWorker = 250'000;
 // Enough for steps of full size. In small ones nearly every rating moves two rows over the network.
 constexpr uint64_t kRatingsWorthAWorker = 20'000'000;
 constexpr uint32_t kLeastStepRows = 16;
-constexpr uint32_t kFullStepRows = kMaxStepRows / 2;
+constexpr uint32_t kFullStepRows = 32768;
 constexpr uint32_t kCustomStepRows = 4096;
 
 absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format) {

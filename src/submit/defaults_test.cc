@@ -67,7 +67,7 @@ TEST(CompleteJob, NamesWhatIsWrong) {
   EXPECT_THAT(Refusal({.model = pb::JobSpec::MF}), HasSubstr("--format ratings"));
   EXPECT_THAT(Refusal({.servers = 1}), HasSubstr("at least 2"));
   EXPECT_THAT(Refusal({.servers = 2, .replicas = 3}), HasSubstr("as many servers"));
-  EXPECT_THAT(Refusal({.step_rows = 100'000}), HasSubstr("at most 65536"));
+  EXPECT_THAT(Refusal({.step_rows = 2'000'000}), HasSubstr("at most 1048576"));
   EXPECT_THAT(Refusal({{.matrix_tables = {{"m", {"a", "z"}}}}}), HasSubstr("'z'"));
   EXPECT_THAT(Refusal({{.matrix_tables = {{"m", {"a", "b"}}}}}), HasSubstr("'c'"));
 }

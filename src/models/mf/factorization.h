@@ -24,8 +24,8 @@ class FactorizationBatch : public Batch {
  private:
   // The step's users, or its items.
   struct Side {
-    Distinct<Feature, uint16_t> distinct;
-    std::vector<uint16_t> ids;  // By rating.
+    Distinct<Feature, uint32_t> distinct;
+    std::vector<uint32_t> ids;  // By rating.
     std::vector<Key> keys;      // These three by id.
     std::vector<float> values;
     std::vector<float> gradients;

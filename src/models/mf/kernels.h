@@ -7,7 +7,7 @@ namespace nightjar {
 
 // The rows of a step's users, or of its items: each is a bias and then factors.
 struct FactorRows {
-  const uint16_t* ids;  // By rating.
+  const uint32_t* ids;  // By rating.
   const float* values;
   float* gradients;
 };
