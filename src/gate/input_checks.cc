@@ -82,14 +82,14 @@ bool CheckFilled(const pb::ColumnProfile& before, const pb::ColumnProfile& now, 
   return false;
 }
 
-// Whether the label's mean deviates by a fifth of itself from one of the column's values to
-// another. Ratings only need to deviate by a fifth as much as single ones do.
+// Whether the label's mean deviates by a tenth of itself from one of the column's values to
+// another. Ratings only need to deviate by a tenth as much as single ones do.
 bool Predicts(const pb::ColumnProfile& column, const pb::SampleProfile& sample) {
   constexpr double kLeastClicks = 100;
   const double mean = std::abs(sample.label_mean());
   const double deviation = std::sqrt(column.explained()) * sample.label_deviation();
   return mean * static_cast<double>(sample.rows()) >= kLeastClicks &&
-         deviation > std::min(mean, sample.label_deviation()) / 5;
+         deviation > std::min(mean, sample.label_deviation()) / 10;
 }
 
 // A column such as the time has new values every night. The first night cannot show that, so on
