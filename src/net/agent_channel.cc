@@ -18,7 +18,7 @@
 namespace nightjar {
 namespace {
 
-constexpr uint32_t kChannelVersion = 1;
+constexpr uint32_t kChannelVersion = 2;
 
 constexpr unsigned kSecondsToHearOfDrain = 2;
 

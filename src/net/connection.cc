@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "net/local_connection.h"
 #include "net/tcp_options.h"
 
 namespace nightjar {
@@ -15,6 +16,7 @@ constexpr int kDialSeconds = 5;
 constexpr int kHandshakeSeconds = 15;
 constexpr int kSilentSeconds = 10;
 constexpr int kReadsPerTurn = 4;
+constexpr int kSendFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
 
 absl::Status SystemError(int code) {
   return absl::UnavailableError(std::generic_category().message(code));
@@ -22,10 +24,9 @@ absl::Status SystemError(int code) {
 
 }  // namespace
 
-void Connection::Dial(const std::string& address, ByteView secret) {
+void Connection::Dial(const std::string& address) {
   peer_ = address;
   known_to_node_ = true;
-  handshake_.emplace(Handshake::Side::kDialer, secret);
 
   const size_t colon = address.rfind(':');
   uint32_t port = 0;
@@ -56,52 +57,51 @@ void Connection::DialNext(std::vector<tcp::endpoint> endpoints) {
   const int fd = socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (fd < 0) return Fail(SystemError(errno));
   socket_ = tcp::socket(socket_.get_executor(), endpoint.protocol(), fd);
-  socket_.async_connect(endpoint, [self = shared_from_this(), endpoints,
-                                   protocol = endpoint.protocol()](asio::error_code error) {
-    if (self->state_ == State::kClosed) return;
-    if (!error) {
-      // Connecting leaves the socket registered with Asio for writing, which would end every
-      // later wait to read at once. Assigning it again clears that.
-      self->socket_.assign(protocol, self->socket_.release());
-      return self->BeginHandshake();
-    }
-    if (endpoints.empty()) return self->Fail(absl::UnavailableError(error.message()));
-    self->DialNext(endpoints);
-  });
+  socket_.async_connect(endpoint,
+                        [self = shared_from_this(), endpoints, endpoint](asio::error_code error) {
+                          if (self->state_ == State::kClosed) return;
+                          if (!error) {
+                            // Connecting leaves the socket registered with Asio for writing, which
+                            // would end every later wait to read at once. Assigning it again clears
+                            // that.
+                            self->socket_.assign(endpoint.protocol(), self->socket_.release());
+                            return self->BeginHandshake(Tls::Side::kDialer, endpoint);
+                          }
+                          if (endpoints.empty())
+                            return self->Fail(absl::UnavailableError(error.message()));
+                          self->DialNext(endpoints);
+                        });
 }
 
-void Connection::Adopt(int fd, const tcp::endpoint& peer, ByteView secret) {
+void Connection::Adopt(int fd, const tcp::endpoint& peer) {
   peer_ = absl::StrCat(peer.address().to_string(), ":", peer.port());
-  handshake_.emplace(Handshake::Side::kListener, secret);
   socket_.assign(peer.protocol(), fd);
-  BeginHandshake();
+  BeginHandshake(Tls::Side::kListener, peer);
 }
 
-void Connection::BeginHandshake() {
+void Connection::BeginHandshake(Tls::Side side, const tcp::endpoint& peer) {
   state_ = State::kHandshaking;
   quiet_seconds_ = 0;
   SetTcpOptions(socket_.native_handle());
-  WriteHandshake();
+  asio::error_code error;
+  const tcp::endpoint own = socket_.local_endpoint(error);
+  if (error) return Fail(absl::UnavailableError(error.message()));
+  const bool dialer = side == Tls::Side::kDialer;
+  tls_.emplace(tls_context_, side,
+               dialer ? LocalConnectionName(own, peer) : LocalConnectionName(peer, own));
+  if (ByteView nothing; dialer) ContinueHandshake(nothing);
   AwaitReadable();
 }
 
-// The result of send is ignored: a new socket always has room for these few bytes, and the next
-// read reports a broken one.
-void Connection::WriteHandshake() {
-  const std::string output = handshake_->TakeOutput();
-  if (output.empty()) return;
-  send(socket_.native_handle(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-}
-
-void Connection::ReadHandshake(std::span<char> scratch) {
-  while (handshake_->wanted() > 0) {
-    const auto count = ReadInto({}, scratch.first(handshake_->wanted()));
-    if (!count) return;
-    const absl::Status status = handshake_->Receive({scratch.data(), *count});
-    WriteHandshake();
-    if (!status.ok()) return Fail(status);
-  }
-  handshake_.reset();
+void Connection::ContinueHandshake(ByteView& input) {
+  ByteView output;
+  const absl::Status status = tls_->Handshake(input, output);
+  // A new socket always has room for these few bytes, and the next read reports a broken one.
+  if (!output.empty()) send(socket_.native_handle(), output.data(), output.size(), kSendFlags);
+  if (!status.ok()) return Fail(status);
+  if (!tls_->established()) return;
+  used_job_key_ = tls_->used_job_key();
+  if (tls_->local()) tls_.reset();
   state_ = State::kOpen;
   quiet_seconds_ = 0;
   RequestWrite();
@@ -125,31 +125,67 @@ void Connection::SetReading(bool reading) {
   AwaitReadable();
 }
 
+bool Connection::WantsInput() const {
+  return state_ == State::kHandshaking || (state_ == State::kOpen && reading_);
+}
+
 void Connection::AwaitReadable() {
-  const bool wanted = state_ == State::kHandshaking || (state_ == State::kOpen && reading_);
-  if (!wanted || std::exchange(read_pending_, true)) return;
+  if (!WantsInput() || std::exchange(read_pending_, true)) return;
   socket_.async_wait(tcp::socket::wait_read, [self = shared_from_this()](asio::error_code) {
     self->owner_.OnReadable(self);
   });
 }
 
 void Connection::Read(std::span<char> scratch, FrameReader::Deliver deliver) {
-  if (state_ == State::kHandshaking) ReadHandshake(scratch);
-  for (int i = 0; i < kReadsPerTurn && state_ == State::kOpen && reading_; ++i) {
-    const size_t room = reader_.Gap().size() + scratch.size();
-    const auto count = ReadInto(reader_.Gap(), scratch);
-    if (!count) break;
-    quiet_seconds_ = 0;
-    const absl::Status status =
-        reader_.Received(*count, scratch.data(), [&](FrameType type, ByteView payload) {
-          known_to_node_ = true;
-          return deliver(type, payload) && state_ == State::kOpen;
-        });
-    if (!status.ok()) Fail(status);
-    if (*count < room) break;
+  for (int i = 0; i < kReadsPerTurn && WantsInput(); ++i) {
+    if (!(tls_ ? ReadTls(scratch, deliver) : ReadPlain(scratch, deliver))) break;
   }
   read_pending_ = false;
   AwaitReadable();
+}
+
+bool Connection::ReadPlain(std::span<char> scratch, FrameReader::Deliver deliver) {
+  const size_t room = reader_.Gap().size() + scratch.size();
+  const auto count = ReadInto(reader_.Gap(), scratch);
+  if (count) Received(*count, scratch, deliver);
+  return count == room;
+}
+
+bool Connection::ReadTls(std::span<char> scratch, FrameReader::Deliver deliver) {
+  const std::span<char> inbox = tls_context_.inbox();
+  const auto count = ReadInto({}, inbox);
+  if (!count) return false;
+  ByteView input(inbox.data(), *count);
+  if (state_ == State::kHandshaking) ContinueHandshake(input);
+  if (state_ != State::kOpen) return false;
+  if (tls_) {
+    Decrypt(input, scratch, deliver);
+  } else {
+    NJ_CHECK(input.size() <= scratch.size());
+    Received(input.copy(scratch.data(), scratch.size()), scratch, deliver);
+  }
+  return count == inbox.size();
+}
+
+// Leaves nothing but part of a record in `tls_`, so the socket still tells when to read again.
+void Connection::Decrypt(ByteView input, std::span<char> scratch, FrameReader::Deliver deliver) {
+  for (bool filled = true; filled && state_ == State::kOpen;) {
+    const std::span<char> room = reader_.Gap().empty() ? scratch : reader_.Gap();
+    const absl::StatusOr<size_t> count = tls_->Decrypt(input, room);
+    if (!count.ok()) return Fail(count.status());
+    filled = *count == room.size();
+    Received(*count, scratch, deliver);
+  }
+}
+
+void Connection::Received(size_t count, std::span<char> scratch, FrameReader::Deliver deliver) {
+  quiet_seconds_ = 0;
+  const absl::Status status =
+      reader_.Received(count, scratch.data(), [&](FrameType type, ByteView payload) {
+        known_to_node_ = true;
+        return deliver(type, payload) && state_ == State::kOpen;
+      });
+  if (!status.ok()) Fail(status);
 }
 
 std::optional<size_t> Connection::ReadInto(std::span<char> first, std::span<char> second) {
@@ -189,22 +225,37 @@ void Connection::Write() {
 }
 
 bool Connection::WriteUntilFull() {
-  while (unsent_.size() > 0) {
-    std::array<iovec, 128> slots;
-    const msghdr message{.msg_iov = slots.data(), .msg_iovlen = unsent_.Gather(slots)};
-    const ssize_t count = sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (count >= 0) {
-      unsent_.Drop(count);
-      continue;
-    }
-    if (errno == EAGAIN) return true;
+  while (unsent_bytes() > 0) {
+    const int error = tls_ ? WriteTls() : WritePlain();
+    if (error == 0) continue;
+    if (error == EAGAIN) return true;
     // A peer that has hung up may have sent frames first. Leave it to Read to deliver those and
     // then end the connection.
-    const bool peer_gone = errno == EPIPE || errno == ECONNRESET;
-    if (!peer_gone || !reading_) Fail(SystemError(errno));
+    const bool peer_gone = error == EPIPE || error == ECONNRESET;
+    if (!peer_gone || !reading_) Fail(SystemError(error));
     unsent_.Drop(unsent_.size());
+    encrypted_ = {};
   }
   return false;
+}
+
+int Connection::WritePlain() {
+  std::array<iovec, 128> slots;
+  const msghdr message{.msg_iov = slots.data(), .msg_iovlen = unsent_.Gather(slots)};
+  const ssize_t count = sendmsg(socket_.native_handle(), &message, kSendFlags);
+  if (count < 0) return errno;
+  unsent_.Drop(count);
+  return 0;
+}
+
+int Connection::WriteTls() {
+  const absl::StatusOr<ByteView> bytes =
+      encrypted_.empty() ? tls_->Encrypt(unsent_) : encrypted_.view();
+  if (!bytes.ok()) return EPROTO;
+  const ssize_t count = send(socket_.native_handle(), bytes->data(), bytes->size(), kSendFlags);
+  const int error = count < 0 ? errno : 0;
+  if (count > 0 || encrypted_.empty()) encrypted_ = Bytes(bytes->substr(std::max(count, 0L)));
+  return error;
 }
 
 void Connection::CheckTimeouts() {

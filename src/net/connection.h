@@ -1,4 +1,4 @@
-// One TCP connection: dialling, the handshake, and frames in both directions.
+// One TCP connection: dialling, TLS, and frames in both directions.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "net/framing.h"
-#include "net/handshake.h"
+#include "net/tls.h"
 
 namespace nightjar {
 
@@ -21,11 +21,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual void OnFailed(std::shared_ptr<Connection> connection, absl::Status cause) = 0;
   };
 
-  Connection(ConnectionId id, Owner& owner, asio::io_context& io)
-      : id_(id), owner_(owner), socket_(io) {}
+  Connection(ConnectionId id, Owner& owner, asio::io_context& io, TlsContext& tls)
+      : id_(id), owner_(owner), tls_context_(tls), socket_(io) {}
 
-  void Dial(const std::string& address, ByteView secret);
-  void Adopt(int fd, const asio::ip::tcp::endpoint& peer, ByteView secret);
+  void Dial(const std::string& address);
+  void Adopt(int fd, const asio::ip::tcp::endpoint& peer);
   void Close();
 
   void Send(FrameType type, ByteView head, SharedBytes body);
@@ -40,36 +40,49 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   ConnectionId id() const { return id_; }
   const std::string& peer() const { return peer_; }
-  size_t unsent_bytes() const { return unsent_.size(); }
+  size_t unsent_bytes() const { return unsent_.size() + encrypted_.size(); }
   size_t partial_frame_bytes() const { return reader_.partial_bytes(); }
   // The node dialled it or has had a frame from it, and so must be told when it closes.
   bool known_to_node() const { return known_to_node_; }
   bool low_priority() const { return low_priority_; }
+  bool used_job_key() const { return used_job_key_; }
 
  private:
   enum class State { kDialling, kHandshaking, kOpen, kClosed };
 
   void DialNext(std::vector<asio::ip::tcp::endpoint> endpoints);
-  void BeginHandshake();
-  void ReadHandshake(std::span<char> scratch);
-  void WriteHandshake();
+  void BeginHandshake(Tls::Side side, const asio::ip::tcp::endpoint& peer);
+  // Leaves in `input` what follows the handshake.
+  void ContinueHandshake(ByteView& input);
+  // Each makes one read, and returns true if more may be waiting.
+  bool ReadPlain(std::span<char> scratch, FrameReader::Deliver deliver);
+  bool ReadTls(std::span<char> scratch, FrameReader::Deliver deliver);
+  void Decrypt(ByteView input, std::span<char> scratch, FrameReader::Deliver deliver);
+  void Received(size_t count, std::span<char> scratch, FrameReader::Deliver deliver);
   // Returns how many bytes it read: nothing if none are waiting, or if the connection has ended.
   std::optional<size_t> ReadInto(std::span<char> first, std::span<char> second);
+  bool WantsInput() const;
   void AwaitReadable();
   void RequestWrite();
   // Returns true if the kernel's buffer filled up before everything was written.
   bool WriteUntilFull();
+  // Each makes one write, and returns the error's number or 0.
+  int WritePlain();
+  int WriteTls();
   void Fail(absl::Status cause);
 
   ConnectionId id_;
   Owner& owner_;
+  TlsContext& tls_context_;
   asio::ip::tcp::socket socket_;
   std::string peer_;
   State state_ = State::kDialling;
-  std::optional<Handshake> handshake_;
+  std::optional<Tls> tls_;  // A connection within one machine drops it after the handshake.
   FrameReader reader_;
   SendQueue unsent_;
+  Bytes encrypted_;  // Taken from `unsent_`, but not yet by the kernel.
 
+  bool used_job_key_ = false;
   bool known_to_node_ = false;
   bool low_priority_ = false;
   bool reading_ = true;

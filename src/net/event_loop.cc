@@ -26,7 +26,7 @@ Time Now() { return std::chrono::steady_clock::now(); }
 // queues. So a turn ends however fast input comes, and the node is never called re-entrantly.
 class AsioLoop final : public EventLoop, public Connection::Owner {
  public:
-  explicit AsioLoop(std::string secret) : secret_(std::move(secret)) {
+  AsioLoop(ByteView secret, ByteView job_key) : tls_(secret, job_key) {
     scratch_.Resize(kScratchBytes);
   }
 
@@ -77,6 +77,11 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
 
   const absl::Status& close_cause() const override { return close_cause_; }
 
+  bool UsedJobKey(ConnectionId id) const override {
+    const Connection* connection = Find(id);
+    return connection != nullptr && connection->used_job_key();
+  }
+
   void Run(uint32_t lane, std::function<void()> work, std::function<void()> done) override {
     lanes_.Run(lane, [this, work = std::move(work), done = std::move(done)]() mutable {
       std::exchange(work, nullptr)();
@@ -88,7 +93,7 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
 
   ConnectionId Connect(const std::string& address) override {
     Connection& connection = AddConnection();
-    connection.Dial(address, secret_);
+    connection.Dial(address);
     return connection.id();
   }
 
@@ -139,7 +144,7 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
 
   Connection& AddConnection() {
     const ConnectionId id = ++last_id_;
-    return *(connections_[id] = std::make_shared<Connection>(id, *this, io_));
+    return *(connections_[id] = std::make_shared<Connection>(id, *this, io_, tls_));
   }
 
   Connection* Find(ConnectionId id) const {
@@ -221,11 +226,11 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
     writable_.clear();
   }
 
-  std::string secret_;
+  TlsContext tls_;
   asio::io_context io_{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};
   Listener listener_{io_, [this](int fd, const asio::ip::tcp::endpoint& peer) {
-                       AddConnection().Adopt(fd, peer, secret_);
+                       AddConnection().Adopt(fd, peer);
                      }};
   absl::flat_hash_map<ConnectionId, std::shared_ptr<Connection>> connections_;
   absl::flat_hash_map<int, std::shared_ptr<Watched>> watches_;
@@ -248,8 +253,8 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
 
 }  // namespace
 
-std::unique_ptr<EventLoop> EventLoop::Create(std::string secret) {
-  return std::make_unique<AsioLoop>(std::move(secret));
+std::unique_ptr<EventLoop> EventLoop::Create(ByteView secret, ByteView job_key) {
+  return std::make_unique<AsioLoop>(secret, job_key);
 }
 
 }  // namespace nightjar

@@ -16,7 +16,8 @@ namespace nightjar {
 // peer that does not know the secret is never shown to the node.
 class EventLoop : public Network, public Background {
  public:
-  static std::unique_ptr<EventLoop> Create(std::string secret);
+  // Dials with `secret`. Accepts peers that know it, or that know `job_key` if there is one.
+  static std::unique_ptr<EventLoop> Create(ByteView secret, ByteView job_key = "");
 
   // Returns the address that peers should dial.
   virtual absl::StatusOr<std::string> Listen(const pb::ListenSpec& spec) = 0;
@@ -40,6 +41,9 @@ class EventLoop : public Network, public Background {
 
   // During OnClosed: why, such as "connection refused". Unauthenticated means a wrong secret.
   virtual const absl::Status& close_cause() const = 0;
+
+  // Whether the peer proved only that it knows the job's key.
+  virtual bool UsedJobKey(ConnectionId id) const = 0;
 
   // Waits for running background work and drops the rest. Call it before destroying anything that
   // the work uses.

@@ -83,6 +83,64 @@ TEST_F(EventLoopTest, CarriesFramesBothWaysByHostName) {
   EXPECT_TRUE(server_.closed.empty());
 }
 
+// 0.0.0.0 leads to this machine, but is not the address that the listener sees, so it is encrypted.
+TEST_F(EventLoopTest, EncryptedFramesOfAllSizesOutlastAFullSocket) {
+  address_ = "0.0.0.0:" + port();
+  const ConnectionId connection = Open();
+  server_.loop->SetReading(server_.last, false);
+  std::vector<std::string> sent;
+  for (size_t size = 0; size < 5'000'000; size += size / 8 + 1) {
+    const std::string body(size, static_cast<char>(sent.size()));
+    client_.loop->Send(connection, FrameType::kEntry, "head", Share(Bytes(body)));
+    sent.push_back("head" + body);
+  }
+  RunUntil([] { return false; }, 100ms);
+  EXPECT_GT(client_.loop->UnsentBytes(connection), 0);
+  server_.loop->SetReading(server_.last, true);
+  ASSERT_TRUE(RunUntil([&] { return server_.frames.size() == sent.size(); }));
+  EXPECT_TRUE(server_.frames == sent);
+  server_.Say(server_.last, "reply");
+  server_.loop->Close(server_.last);
+  ASSERT_TRUE(RunUntil([&] { return !client_.closed.empty(); }));
+  EXPECT_THAT(client_.frames, ElementsAre("reply"));
+}
+
+// Both ends see a loopback address, as they do with a tunnel to another machine.
+TEST_F(EventLoopTest, ProxyOnLoopbackSeesNoPlainText) {
+  using asio::ip::tcp;
+  asio::io_context io;
+  tcp::acceptor proxy(io, {asio::ip::address_v4::loopback(), 0});
+  tcp::socket front(io);
+  tcp::socket back(io);
+  proxy.async_accept(front, [](auto) {});
+  back.connect({asio::ip::address_v4::loopback(), static_cast<uint16_t>(std::stoi(port()))});
+  std::string seen;
+  const auto relay = [&](tcp::socket& from, tcp::socket& to) {
+    std::string bytes(from.available(), '\0');
+    asio::read(from, asio::buffer(bytes));
+    asio::write(to, asio::buffer(bytes));
+    seen += bytes;
+  };
+  const auto relay_until_heard = [&](const Peer& peer) {
+    return RunUntil([&] {
+      io.poll();
+      if (!front.is_open()) return false;
+      relay(front, back);
+      relay(back, front);
+      return !peer.frames.empty();
+    });
+  };
+  const std::string address = "127.0.0.1:" + std::to_string(proxy.local_endpoint().port());
+  client_.Say(client_.loop->Connect(address), "a private question");
+  ASSERT_TRUE(relay_until_heard(server_));
+  server_.Say(server_.last, "a private answer");
+  ASSERT_TRUE(relay_until_heard(client_));
+  EXPECT_THAT(server_.frames, ElementsAre("a private question"));
+  EXPECT_THAT(client_.frames, ElementsAre("a private answer"));
+  EXPECT_THAT(seen, HasSubstr("nightjar/2"));
+  EXPECT_EQ(seen.find("private"), std::string::npos);
+}
+
 TEST_F(EventLoopTest, NothingArrivesAfterClose) {
   const ConnectionId connection = Open();
   client_.Say(connection, "close");

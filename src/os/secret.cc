@@ -39,6 +39,10 @@ bool SameSignature(std::string_view a, std::string_view b) {
   return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0;
 }
 
+std::string JobKey(std::string_view secret, std::string_view job) {
+  return Sign(secret, {"key of job ", job});
+}
+
 std::string Encrypt(std::string_view secret, std::string_view plain) {
   const std::string key = EncryptionKey(secret);
   std::string sealed(kSealBytes + plain.size(), '\0');

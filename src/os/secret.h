@@ -1,4 +1,4 @@
-// What a cluster's secret is used for, apart from opening connections.
+// What a cluster's secret is used for.
 #pragma once
 
 #include <initializer_list>
@@ -14,6 +14,9 @@ inline constexpr size_t kSignatureBytes = 32;
 std::string Sign(std::string_view secret, std::initializer_list<std::string_view> parts);
 // Takes the same time wherever the two differ.
 bool SameSignature(std::string_view a, std::string_view b);
+
+// Stands in for the secret in a job's workers and servers. It opens only that job's connections.
+std::string JobKey(std::string_view secret, std::string_view job);
 
 std::string Encrypt(std::string_view secret, std::string_view plain);
 // Nothing if `sealed` was altered, or was encrypted with another secret.

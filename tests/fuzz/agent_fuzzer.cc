@@ -58,6 +58,7 @@ class FakeMaster : public EventLoop {
   void Stop() override {}
   void Watch(int, std::function<void()>) override {}
   void Unwatch(int) override {}
+  bool UsedJobKey(ConnectionId) const override { return false; }
   const absl::Status& close_cause() const override { return close_cause_; }
   void StopBackground() override {}
 

@@ -1,7 +1,7 @@
 // Any bytes must give the same frames however the stream is cut, and never pass the handshake.
 // The first eight bytes are the sizes of the reads.
 #include "net/framing.h"
-#include "net/handshake.h"
+#include "net/tls.h"
 
 namespace nightjar {
 namespace {
@@ -30,13 +30,14 @@ Reading ReadFrames(ByteView stream, std::span<const size_t> sizes) {
   return reading;
 }
 
-void Greet(Handshake::Side side, ByteView stream, size_t size) {
-  Handshake handshake(side, "the secret");
+void Greet(Tls::Side side, ByteView stream, size_t size) {
+  static TlsContext context("the secret");
+  Tls tls(context, side, "here");
   while (!stream.empty()) {
-    const ByteView arrived = stream.substr(0, std::min(size, handshake.wanted()));
+    ByteView arrived = stream.substr(0, size);
     stream.remove_prefix(arrived.size());
-    if (!handshake.Receive(arrived).ok()) return;
-    NJ_CHECK(handshake.wanted() > 0);
+    if (ByteView output; !tls.Handshake(arrived, output).ok()) return;
+    NJ_CHECK(!tls.established() && arrived.empty());
   }
 }
 
@@ -50,7 +51,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::transform(data, data + sizes.size(), sizes.begin(), [](uint8_t byte) { return byte + 1; });
   const ByteView stream(reinterpret_cast<const char*>(data) + sizes.size(), size - sizes.size());
   NJ_CHECK(ReadFrames(stream, sizes) == ReadFrames(stream, std::array{size}));
-  Greet(Handshake::Side::kDialer, stream, sizes[0]);
-  Greet(Handshake::Side::kListener, stream, sizes[0]);
+  Greet(Tls::Side::kDialer, stream, sizes[0]);
+  Greet(Tls::Side::kListener, stream, sizes[0]);
   return 0;
 }
