@@ -21,7 +21,6 @@ from harness import BUILD, NIGHTJAR, Etcd, Job, Lab, flags, parent_of  # noqa: E
 from machines import send, temporary_lab  # noqa: E402
 from network import HUB, HubEtcd, Network, isolate  # noqa: E402
 
-SETTLED = 20  # Seconds after the fault, from which its cost is measured.
 TIME_SLICE = 0.02
 
 
@@ -100,16 +99,13 @@ def measure(lab: Lab, args: argparse.Namespace) -> None:
     time.sleep(1)
     early = rows_per_second(job, 3)
     print(f"sets the pace: {job.wait_for(bool).get('pace_setter')}")
-    time.sleep(max(0, began + SETTLED - time.monotonic()))
-    print(f"short of copies after {SETTLED} s: {job.wait_for(bool).get('short_shards')}")
+    time.sleep(max(0, began + args.settled - time.monotonic()))
+    print(f"short of copies after {args.settled} s: {job.wait_for(bool).get('short_shards')}")
     settled = rows_per_second(job, args.seconds)
     for old in job.wait_for(bool)["timeline"]:
-        print(
-            f"after {old['seconds'] - began_at:.1f} s: {old['role']} {old['id']}, {old['cause']}: {old['detail']}"
-        )
-    print(
-        f"{usual:.0f} rows/s; costs {1 - early / usual:.1%} at first, and {1 - settled / usual:.1%} from {SETTLED} s on"
-    )
+        print(f"after {old['seconds'] - began_at:.1f} s:", old["role"], old["id"], old["detail"])
+    print(f"{usual:.0f} rows/s; costs {1 - early / usual:.1%} at first,", end=" ")
+    print(f"and {1 - settled / usual:.1%} from {args.settled} s on")
 
 
 def main() -> None:
@@ -125,6 +121,7 @@ def main() -> None:
         "--all", action="store_true", help="slow every disk or link: nobody should move"
     )
     parser.add_argument("--seconds", type=float, default=15, help="of each measurement")
+    parser.add_argument("--settled", type=float, default=20, help="from so long after the fault")
     parser.add_argument("--scratch", type=Path, help="for the servers' disks")
     args = parser.parse_args()
     if args.resource == "link":

@@ -21,7 +21,7 @@ absl::StatusOr<Read> Read::Create(const pb::JobSpec& job, std::vector<ReadPart> 
       Share& share = read.shards_[shard];
       read.offsets_.push_back(share.reply_bytes);
       if (!read.GoesTo(part, shard)) continue;
-      if (!std::exchange(share.awaited, true)) ++read.unanswered_;
+      if (!std::exchange(share.awaited, true)) read.asked_ = ++read.unanswered_;
       share.reply_bytes += PadTo8(part.keys->CountIn(shard) * width * ValueBytes(part.encoding));
       request_bytes[shard] += sizeof(SectionHeader) + PadTo8(part.keys->KeysIn(shard).size());
       // With the largest step beside it, the request must still fit one frame.

@@ -22,6 +22,7 @@ class Read {
                                      ShardId home);
 
   bool Awaits(ShardId shard) const { return shards_[shard].awaited; }
+  uint32_t shards_asked() const { return asked_; }
   bool answered() const { return unanswered_ == 0; }
   void AppendRequest(ShardId shard, ReadId id, Bytes& frame) const;
   // False if `values` are not of the size that was asked for.
@@ -58,6 +59,7 @@ class Read {
   std::vector<Share> shards_;
   std::vector<uint32_t> offsets_;  // [part][shard]: where that part's values start in the reply.
   size_t bytes_ = 0;
+  uint32_t asked_ = 0;
   uint32_t unanswered_ = 0;
   uint32_t parked_reads_ = 0;
   uint64_t parked_micros_ = 0;

@@ -187,12 +187,13 @@ class SessionImpl final : public Session {
     return !CanCommit() || outbox_.saved_steps < outbox_.hurried_steps || PendingRead() != nullptr;
   }
 
-  // Needs Waiting. The shard that is waited for, if all the others have answered.
+  // The shard that a read waits for, if it asked others too and they have all answered.
   std::optional<ShardId> SoleAwaitedShard() const {
     const Read* read = PendingRead();
+    if (read == nullptr || read->shards_asked() < 2) return std::nullopt;
     std::optional<ShardId> sole;
     for (ShardId shard = 0; shard < links_.all().size(); ++shard) {
-      if (read != nullptr ? !read->Awaits(shard) : SavedAt(shard) > outbox_.saved_steps) continue;
+      if (!read->Awaits(shard)) continue;
       if (sole) return std::nullopt;
       sole = shard;
     }

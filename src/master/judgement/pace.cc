@@ -18,7 +18,7 @@ constexpr double kSevereShare = 0.6;
 constexpr double kTimesOthers = 3;
 // Workers that wait less than this are not held back by anyone.
 constexpr double kHeldBackShare = 0.25;
-constexpr double kMoreWork = 1.5;  // Times the median.
+constexpr double kMoreWork = 1.5;  // Times what its peers do.
 constexpr int kMostDoublings = 8;
 
 double Median(std::vector<double> values) {
@@ -83,6 +83,7 @@ void Pace::SampleTasks(Duration elapsed) {
       continue;
     }
     tasks_[id].waiting.Observe(worker.last_heard, Seconds(Millis(worker.report.waited_ms())));
+    tasks_[id].steps.Observe(worker.last_heard, static_cast<double>(worker.report.saved_steps()));
     tasks_[id].holding.Observe(sampled_, tasks_[id].held_seconds);
     waiting += tasks_[id].waiting.value();
     ++training_;
@@ -151,6 +152,11 @@ std::optional<Laggard> Pace::FindWorker() const {
   // One that is as fast as the others, but a whole staleness behind, also keeps them waiting a
   // little.
   if (share < kLaggingWorkerShare) return std::nullopt;
+  // Nor is one slow that is catching up with them.
+  const double own_steps = tasks_[*task].steps.value();
+  double all_steps = 0;
+  for (const TaskWaits& each : tasks_) all_steps += each.steps.value();
+  if (own_steps > kMoreWork * (all_steps - own_steps) / others) return std::nullopt;
   const std::string evidence =
       absl::StrFormat("the other tasks wait for it %.0f%% of the time", 100 * share);
   return Laggard{{Slot::Worker(*task), evidence}, std::min(share, holding[*task]), true};

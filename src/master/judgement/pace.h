@@ -36,6 +36,7 @@ class Pace {
   struct TaskWaits {
     RecentShare waiting;  // For the servers.
     RecentShare holding;  // Reads at the staleness bound wait for it, and for few others.
+    RecentShare steps;
     double held_seconds = 0;
   };
   struct Moves {

@@ -241,6 +241,7 @@ void Faults::Hang(Process& victim) {
 void Faults::Drain(Process& victim) {
   Machine& machine = machines_[victim.machine()];
   world_.Trace("== machine ", machine.id(), " gets notice");
+  stage_.audit.Struck(machine.id());  // A finished task that it loses leaves no record of a move.
   machine.GiveNotice();
   Later([this, &machine] {
     active_&& machine.up() ? LosePower(*machine.processes()[0]) : machine.Boot();
