@@ -21,6 +21,16 @@ small enough:
 Reports change only their sender's record. The pass over all tasks runs ten times a second and after
 events, and a large job groups urgent saves for 50 µs a task.
 
+## Private state, and an outbox
+
+Twelve files wrote to one public structure, and only a comment kept the draft from being sent. Now
+`MasterState` has the named transitions, `Cluster` is a view made of constant references, and `Outbox`
+builds every order from a `SavedState`, a type that only the store can make. Status is the exception: it adds live
+figures to the saved state, and is held back until a save has confirmed the master.
+
+I first meant to give the view accessors. Constant reference members protect as well, and left every
+reader's text alone. The simulator's fingerprint over 300 seeds was 91536cd130703f53 before and after 377d953.
+
 ## An outdated store
 
 Epochs and attempt numbers do not reveal a restored store if nothing failed in between. Grants do: the

@@ -106,7 +106,7 @@ TEST(Progress, ANewMasterStillGivesASuccessorMoreTime) {
 TEST(Progress, WhenAllStallAlikeOnlyOneIsTried) {
   StallingCluster cluster({.workers = 8, .machines = 20});
   for (TaskIndex task = 0; task < 8; ++task) cluster.LongStep(task, 1h);
-  cluster.Run(19s);
+  cluster.Run(14s);
   EXPECT_EQ(cluster.Replaced(), 0);
   cluster.Run(200s);
   EXPECT_EQ(cluster.Replaced(), 2);
@@ -116,7 +116,7 @@ TEST(Progress, WhenAllStallAlikeOnlyOneIsTried) {
 TEST(Progress, WhenThatHelpsTheOthersFollowWithinThePromise) {
   StallingCluster cluster({.workers = 30, .machines = 70});
   for (TaskIndex task = 0; task < 30; ++task) cluster.Hang(task);
-  EXPECT_LT(cluster.TimeToReplace(30), 27s);
+  EXPECT_LT(cluster.TimeToReplace(30), 22s);
 }
 
 TEST(Progress, TwoHungDisksGoTogether) {
@@ -144,7 +144,7 @@ TEST(Progress, AJoinerThatGetsNowhereIsNamedAndThenReplaced) {
     }
   };
   cluster.Exit(cluster.Server(1), SIGKILL);
-  cluster.Run(15s);
+  cluster.Run(10s);
   EXPECT_THAT(cluster.Status().short_shards(0),
               testing::MatchesRegex("shard 0 has 2 of 3 copies: server 1 on .* 39 MiB to go"));
   cluster.Run(60s);

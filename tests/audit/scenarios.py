@@ -64,7 +64,9 @@ def report_storm(lab: Lab, full: bool) -> None:
     shape.options = {"report_interval_ms": STORM_REPORT_MS}
     with audited(lab, shape) as rig:
         master = rig.poller.latest["master"]["pid"]
-        rig.say(f"in the storm the master uses {cpu_share(master, 2):.0%} of a core")
+        share = cpu_share(master, 2)
+        rig.say(f"in the storm the master uses {share:.0%} of a core")
+        assert full or share < 0.5  # 80,000 reports a second may take it all.
         core = max(os.sched_getaffinity(0))
         hogs = [lab.start("taskset", "-c", core, "sh", "-c", SPIN) for _ in range(HOGS)]
         for thread in Path(f"/proc/{master}/task").iterdir():

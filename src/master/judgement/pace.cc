@@ -39,6 +39,8 @@ std::optional<uint32_t> Outlier(const std::vector<double>& shares) {
 
 }  // namespace
 
+bool Laggard::severe() const { return share >= kSevereShare; }
+
 Pace::Pace(const Cluster& cluster)
     : cluster_(cluster), shards_(cluster.shards.size()), tasks_(cluster.workers.size()) {}
 
@@ -111,7 +113,7 @@ bool Pace::HasMoreWork(ServerId server) const {
 // A slow disk, link or processor delays the commits of all three of a server's shards. The last
 // two also delay its replies as a primary.
 std::optional<Laggard> Pace::FindServer() const {
-  std::vector<double> commits(cluster_.servers.size());
+  std::vector<std::array<double, 2>> longest(cluster_.servers.size());  // Two of its shards' waits.
   std::vector<double> replies(cluster_.servers.size());
   for (ShardId id = 0; id < shards_.size(); ++id) {
     const ShardWaits& waits = shards_[id];
@@ -119,9 +121,14 @@ std::optional<Laggard> Pace::FindServer() const {
     replies[cluster_.config(id).primary().server()] += waits.workers.value();
     auto share = waits.commits.begin();
     for (const ServerId server : cluster_.map.ServersOf(id)) {
-      commits[server] = std::max(commits[server], (share++)->value());
+      double& lesser = *std::ranges::min_element(longest[server]);
+      lesser = std::max(lesser, (share++)->value());
     }
   }
+  // One shard alone may only have an unlucky connection.
+  std::vector<double> commits;
+  commits.reserve(longest.size());
+  for (const auto& [a, b] : longest) commits.push_back((a + b) / 2);
   const auto slow_replies = Outlier(replies);
   const auto slow_commits = Outlier(commits);
   if (!slow_commits && !slow_replies) return std::nullopt;
@@ -195,8 +202,14 @@ bool Pace::Survey() {
       lagging_since_ = sampled_;
       lagged_seconds_ = 0;
     } else {
-      lagged_seconds_ += Seconds(elapsed) * std::min(1.0, next->share / kSevereShare);
+      const double severity = (next->share - kLaggingShare) / (kSevereShare - kLaggingShare);
+      lagged_seconds_ += Seconds(elapsed) * std::min(1.0, severity);
     }
+    // A repair leaves its neighbours with more to do, and with a backlog afterwards.
+    const auto settled = [&](const ServerView& server) {
+      return server.whole_since && cluster_.clock.Since(*server.whole_since) >= kStallLimit;
+    };
+    if (!next->severe() && !std::ranges::all_of(cluster_.servers, settled)) lagged_seconds_ = 0;
     next->slow_machine &= lagged_seconds_ >= Seconds(Limit(slot));
   }
   laggard_ = std::move(next);

@@ -9,6 +9,8 @@
 namespace nightjar {
 
 struct Laggard {
+  bool severe() const;
+
   PaceSetter who;
   double share = 0;  // Of the job's time.
   // It has lagged for long enough, and has no more work than its peers: its machine is to blame.

@@ -287,9 +287,10 @@ std::optional<MachineId> ChooseSpareMachine(const Cluster& cluster, Slot slot) {
   return Cheapest(cluster, slot, [&](MachineId id, Occupancy others) {
     const MachineView& to = cluster.machines[id];
     const bool spare = &to != cluster.MachineOf(slot) && !others.full() && others.servers == 0 &&
-                       !taken[id] && !InTrouble(cluster, to) && !FoundSlow(cluster, to) &&
+                       !taken[id] && !InTrouble(cluster, to) &&
                        cluster.clock.Since(to.steady_since) >= kProbation;
-    return spare ? std::optional(std::tuple(to.hosts_master, speed.Of(to), others.pressure()))
+    return spare ? std::optional(std::tuple(FoundSlow(cluster, to), to.hosts_master, speed.Of(to),
+                                            others.pressure()))
                  : std::nullopt;
   });
 }

@@ -19,7 +19,8 @@ bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server);
 // A machine to which moving this attempt would ease an overloaded one for good.
 std::optional<MachineId> ChooseRoomierMachine(const Cluster& cluster, Slot slot);
 
-// Another machine with a free core and no server, to which a slow attempt could move.
+// Another machine with a free core and no server, to which a slow attempt could move. One that
+// was found slow itself is the last resort, since that verdict may have been wrong.
 std::optional<MachineId> ChooseSpareMachine(const Cluster& cluster, Slot slot);
 
 // An attempt there has lately set the job's pace.

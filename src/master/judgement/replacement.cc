@@ -85,7 +85,7 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
     // A shard's last replica is worth more silent than gone, unless another disk can stand in.
     const bool dispensable = verdict->certain || others > 0 ||
                              verdict->cause == pb::Replacement::STOPPED ||
-                             verdict->stalled >= kUnprovenStallLimit ||
+                             verdict->stalled >= kLastReplicaLimit ||
                              (cluster.clock.Since(server.last_heard) >= kLastReplicaLimit &&
                               AnotherDiskIsBack(cluster, id));
     if (dispensable) return Decision{*verdict};

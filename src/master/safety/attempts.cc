@@ -88,7 +88,8 @@ void Attempts::LeaveSlowMachine() {
   if (machine == nullptr || machine->report.whole_cluster()) return;
   const bool may_move =
       !slot.is_server() || (AllServersAreWhole() && cluster_.ReplicasWithout(slot.id) >= 2);
-  const auto spare = may_move ? ChooseSpareMachine(cluster_, slot) : std::nullopt;
+  auto spare = may_move ? ChooseSpareMachine(cluster_, slot) : std::nullopt;
+  if (spare && FoundSlow(cluster_, cluster_.machines[*spare]) && !laggard->severe()) spare.reset();
   // A server that cannot move can still hand over its lead, which the mark on its machine causes.
   if (!spare && (!laggard->slow_primary || FoundSlow(cluster_, *machine))) return;
   state_.NoteSlowMachine(cluster_.attempt(slot).machine());

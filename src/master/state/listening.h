@@ -18,13 +18,14 @@ inline Duration Millis(uint32_t ms) { return std::chrono::milliseconds(ms); }
 // The longest duration seen lately. A second of it is forgotten in `forgetting` seconds.
 class RecentMaximum {
  public:
-  explicit RecentMaximum(int forgetting = 20) : forgetting_(forgetting) {}
+  RecentMaximum() = default;
+  explicit RecentMaximum(int forgetting) : forgetting_(forgetting) {}
 
   void Observe(Moment now, Duration duration);
   Duration At(Moment now) const;
 
  private:
-  int forgetting_;
+  int forgetting_ = 20;
   Duration longest_{};
   Moment longest_at_{};
 };
@@ -32,7 +33,8 @@ class RecentMaximum {
 // How much a total has lately grown in a second. For a total of seconds, that is a share of time.
 class RecentShare {
  public:
-  explicit RecentShare(double memory_seconds = 3) : memory_seconds_(memory_seconds) {}
+  RecentShare() = default;
+  explicit RecentShare(double memory_seconds) : memory_seconds_(memory_seconds) {}
 
   // A total below the last one has started over.
   void Observe(Moment now, double total_seconds);
@@ -41,7 +43,7 @@ class RecentShare {
   bool measured() const { return seconds_ >= 0.3 * memory_seconds_; }
 
  private:
-  double memory_seconds_;
+  double memory_seconds_ = 3;
   std::optional<Moment> observed_;
   double total_ = 0;
   double counted_ = 0;

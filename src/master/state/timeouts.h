@@ -17,8 +17,8 @@ constexpr Duration kOneFault = kPromise / 3;
 // Where its peers, or its own past, show that it should have finished. The other half of the
 // fault's time is for a late report, the fence and the launch.
 constexpr Duration kStallLimit = kOneFault / 2;
-// Where nothing shows that, or nobody is waiting for it yet.
-constexpr Duration kUnprovenStallLimit = kPromise - kOneFault;
+// Where nothing shows that, or nobody is waiting for it yet: all that is left after another fault.
+constexpr Duration kUnprovenStallLimit = kPromise - kOneFault - kStallLimit;
 // A process that stays slower than its peers for this long is moved.
 constexpr Duration kSlowLimit = kOneFault * 3 / 5;
 
@@ -46,7 +46,7 @@ constexpr Duration kCrowdingPerProcess = kMostCrowding / 30;  // For each extra 
 
 // A shard that is down to its last replicas.
 
-constexpr Duration kLastReplicaLimit = kOneFault;         // Until a silent one is given up.
+constexpr Duration kLastReplicaLimit = kOneFault;         // Until a silent or hung one goes.
 constexpr Duration kAbsentDiskGrace = kOneFault * 4 / 5;  // Until two disks do without the third.
 constexpr Duration kGoneForGood = 10 * kPromise;          // Until the job fails.
 
