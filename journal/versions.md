@@ -36,15 +36,19 @@ turn, either for good or while a rival runs. The same tests run on nginx and Sea
 | Name | `logs/today/` is rewritten every night: nothing would ever be trained again. |
 | Name, size and time | A retry downloads the night again, or the logs are mounted elsewhere: it is trained twice. |
 | A hash of everything | The answer is needed before training, and a night is a terabyte. |
-| Size and both ends (chosen) | An edit in the middle keeps the size. Those are at least the same rows. |
+| Size and both ends | Labels corrected from 0 to 1 keep the size, and often the ends. The rerun exited 0 with the old labels in the model. |
+| Those, and 256 MiB of the night in blocks of 64 KiB (chosen) | A few rows are edited in a larger night. Archives end in a checksum, so their ends tell. |
+
+The ends stay the identity, and the blocks only tell an edited file from an untouched one. Their spacing depends on the night's size, so
+each night records it, and a file that comes again in other company is read again at the old spacing.
 
 A second hash, of the name and the start, catches a log that was still being written when it was trained. On S3 the listing's ETag
 stands in for both, as two requests for each of a million objects would take longer than the training. Files with no rows are alike
 on every night, so an overlap is reported only for files that have some.
 
 Each version has one list for its whole ancestry, so rollback, refusal and a start from another folder need no code of their own.
-It costs 16 bytes a file. A million files a night would make 5.8 GB in a year, so nights beyond the latest 8 million files keep only
+It costs 24 bytes a file. A million files a night would make 8.8 GB in a year, so nights beyond the latest 8 million files keep only
 one digest each, which still recognises an exact rerun.
 
 With 300,000 small local files, on a shared 32-core machine, one run each: `inspect`, which only lists and samples, took 2.0 s, and
-a rerun that also fingerprints them all took 3.1 s. The list was 4.8 MB.
+a rerun that also fingerprints them all took 3.1 s.

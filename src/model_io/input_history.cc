@@ -1,6 +1,7 @@
 #include "model_io/input_history.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -13,14 +14,55 @@ namespace {
 
 // Longer than the header of a wide table, which many files share.
 constexpr uint64_t kEndBytes = 16 << 10;
+constexpr uint64_t kComparedBlockBytes = 64 << 10;
 
 uint64_t HashBytes(std::string_view bytes, uint64_t seed = 0) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
+// The listing's ETag is a hash of the contents, and objects are not appended to.
+bool IsKnownByTag(const BlobInfo& file) {
+  return file.url.starts_with("s3://") && !file.version.empty();
+}
+
+uint64_t BlocksInMiddle(const BlobInfo& file) {
+  if (IsKnownByTag(file) || file.size <= 2 * kEndBytes) return 0;
+  return (file.size - 2 * kEndBytes - 1) / kComparedBlockBytes + 1;
+}
+
+// Hashes every `stride`th block between the ends of each file in `chosen`. A file's `contents` pick
+// its first block, so that files of fewer blocks than that get their share too.
+absl::StatusOr<std::vector<uint64_t>> HashMiddles(std::span<const BlobInfo> files,
+                                                  const pb::TrainedNight& night,
+                                                  std::span<const size_t> chosen, uint64_t stride) {
+  struct Block {
+    size_t place;  // In `chosen`.
+    uint64_t begin;
+    uint64_t hash = 0;
+  };
+  std::vector<Block> blocks;
+  for (size_t place = 0; place < chosen.size(); ++place) {
+    const uint64_t first = night.contents(static_cast<int>(chosen[place])) % stride;
+    for (uint64_t i = first; i < BlocksInMiddle(files[chosen[place]]); i += stride) {
+      blocks.push_back({place, kEndBytes + i * kComparedBlockBytes});
+    }
+  }
+  const auto file_of = [&](size_t i) -> const BlobInfo& { return files[chosen[blocks[i].place]]; };
+  const auto url = [&](size_t i) -> std::string_view { return file_of(i).url; };
+  NJ_RETURN_IF_ERROR(ForEachUrlInParallel(blocks.size(), url, [&](size_t i) -> absl::Status {
+    const uint64_t begin = blocks[i].begin;
+    NJ_ASSIGN_OR_RETURN(const auto bytes,
+                        ReadBlobRange(file_of(i), begin, begin + kComparedBlockBytes));
+    blocks[i].hash = HashBytes(bytes, begin);
+    return absl::OkStatus();
+  }));
+  std::vector<uint64_t> middles(chosen.size());
+  for (const Block& block : blocks) middles[block.place] += block.hash;
+  return middles;
+}
+
 absl::Status Fingerprint(const BlobInfo& file, uint64_t& contents, uint64_t& start) {
-  if (file.url.starts_with("s3://") && !file.version.empty()) {
-    // The listing's ETag is a hash of the contents, and objects are not appended to.
+  if (IsKnownByTag(file)) {
     contents = start = HashBytes(file.version, file.size);
     return absl::OkStatus();
   }
@@ -53,7 +95,8 @@ std::vector<bool> FindListed(const pb::InputHistory& history, const pb::TrainedN
 
 }  // namespace
 
-absl::StatusOr<pb::TrainedNight> FingerprintFiles(std::span<const BlobInfo> files) {
+absl::StatusOr<pb::TrainedNight> FingerprintFiles(std::span<const BlobInfo> files,
+                                                  uint64_t most_bytes) {
   std::vector<uint64_t> contents(files.size());
   std::vector<uint64_t> starts(files.size());
   const auto url = [&](size_t i) -> std::string_view { return files[i].url; };
@@ -63,6 +106,14 @@ absl::StatusOr<pb::TrainedNight> FingerprintFiles(std::span<const BlobInfo> file
   night.set_digest(std::reduce(contents.begin(), contents.end()));
   night.mutable_contents()->Add(contents.begin(), contents.end());
   night.mutable_starts()->Add(starts.begin(), starts.end());
+
+  uint64_t middle_bytes = 0;
+  for (const BlobInfo& file : files) middle_bytes += BlocksInMiddle(file) > 0 ? file.size : 0;
+  night.set_stride(middle_bytes / most_bytes + 1);
+  std::vector<size_t> all(files.size());
+  std::iota(all.begin(), all.end(), 0);
+  NJ_ASSIGN_OR_RETURN(const auto middles, HashMiddles(files, night, all, night.stride()));
+  night.mutable_middles()->Add(middles.begin(), middles.end());
   return night;
 }
 
@@ -85,6 +136,41 @@ Overlap FindOverlap(const pb::InputHistory& history, const pb::TrainedNight& nig
   return overlap;
 }
 
+absl::StatusOr<std::vector<size_t>> FindEdited(const pb::InputHistory& history,
+                                               const pb::TrainedNight& night,
+                                               std::span<const BlobInfo> files) {
+  absl::flat_hash_set<uint64_t> wanted(night.contents().begin(), night.contents().end());
+  enum State : uint8_t { kUnknown, kEdited, kSame };
+  std::vector<State> states(files.size(), kUnknown);
+  for (const pb::TrainedNight& earlier : history.nights()) {
+    absl::flat_hash_map<uint64_t, std::vector<uint64_t>> middles_by_contents;
+    for (int i = 0; i < std::min(earlier.contents_size(), earlier.middles_size()); ++i) {
+      if (!wanted.contains(earlier.contents(i))) continue;
+      middles_by_contents[earlier.contents(i)].push_back(earlier.middles(i));
+    }
+    if (middles_by_contents.empty() || earlier.stride() == 0) continue;
+    std::vector<size_t> chosen;
+    std::vector<uint64_t> middles;
+    for (int i = 0; i < night.contents_size(); ++i) {
+      if (states[i] == kSame || !middles_by_contents.contains(night.contents(i))) continue;
+      chosen.push_back(i);
+      middles.push_back(night.middles(i));
+    }
+    if (earlier.stride() != night.stride()) {  // The file came with more files then, or fewer.
+      NJ_ASSIGN_OR_RETURN(middles, HashMiddles(files, night, chosen, earlier.stride()));
+    }
+    for (size_t place = 0; place < chosen.size(); ++place) {
+      const auto& known = middles_by_contents[night.contents(static_cast<int>(chosen[place]))];
+      states[chosen[place]] = std::ranges::count(known, middles[place]) > 0 ? kSame : kEdited;
+    }
+  }
+  std::vector<size_t> edited;
+  for (size_t i = 0; i < states.size(); ++i) {
+    if (states[i] == kEdited) edited.push_back(i);
+  }
+  return edited;
+}
+
 void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_listed) {
   size_t listed = night.contents_size();
   for (int i = history.nights_size() - 1; i >= 0; --i) {
@@ -93,6 +179,7 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
     if (listed <= most_listed) continue;
     earlier.clear_contents();
     earlier.clear_starts();
+    earlier.clear_middles();
   }
   *history.add_nights() = std::move(night);
 }

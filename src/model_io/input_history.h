@@ -8,12 +8,15 @@
 
 namespace nightjar {
 
-// The newest nights list this many files, in 16 bytes each. Older ones are known only as a whole.
+// The newest nights list this many files, in 24 bytes each. Older ones are known only as a whole.
 constexpr size_t kMostListedFiles = 8'000'000;
+// A night of up to this size is read whole, and of a larger one this much, spread evenly.
+constexpr uint64_t kMostComparedBytes = 256 << 20;
 
-// Fills in a night's `digest`, `contents` and `starts`. Reads both ends of each file; on S3,
-// nothing.
-absl::StatusOr<pb::TrainedNight> FingerprintFiles(std::span<const BlobInfo> files);
+// Fills in a night's hashes of its files. Reads both ends of each, and `most_bytes` in between; on
+// S3, nothing.
+absl::StatusOr<pb::TrainedNight> FingerprintFiles(std::span<const BlobInfo> files,
+                                                  uint64_t most_bytes = kMostComparedBytes);
 
 struct Overlap {
   bool whole = false;            // The history has every file.
@@ -21,6 +24,11 @@ struct Overlap {
   std::vector<size_t> changed;   // Those that have since grown, or changed after their start.
 };
 Overlap FindOverlap(const pb::InputHistory& history, const pb::TrainedNight& night);
+
+// The indexes of the night's files whose size and ends the history has, but with another middle.
+absl::StatusOr<std::vector<size_t>> FindEdited(const pb::InputHistory& history,
+                                               const pb::TrainedNight& night,
+                                               std::span<const BlobInfo> files);
 
 void AddNight(pb::TrainedNight night, pb::InputHistory& history,
               size_t most_listed = kMostListedFiles);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <filesystem>
+
 namespace nightjar {
 namespace {
 
@@ -24,6 +26,27 @@ TEST(InputHistory, KnowsOldNightsAsAWholeAndNewOnesFileByFile) {
   const Overlap partial = FindOverlap(history, NightOf({40, 20}));
   EXPECT_FALSE(partial.whole);
   EXPECT_THAT(partial.repeated, testing::ElementsAre(1));
+}
+
+TEST(InputHistory, FindsAnEditInANightTooLargeToReadWhole) {
+  const std::string folder = testing::TempDir() + "edited-" + std::to_string(getpid());
+  const auto write = [&](const char* name, const std::string& text) {
+    EXPECT_EQ(WriteBlob(JoinUrl(folder, name), text), absl::OkStatus());
+    return StatBlob(JoinUrl(folder, name)).value();
+  };
+  std::string text(2 << 20, 'a');
+  const std::vector files = {write("a", text), write("b", text + "b")};
+  pb::InputHistory history;
+  AddNight(FingerprintFiles(files, 1 << 20).value(), history);
+  ASSERT_EQ(history.nights(0).stride(), 5);
+
+  const auto edited_among = [&](const std::vector<BlobInfo>& later) {
+    return FindEdited(history, FingerprintFiles(later).value(), later).value();
+  };
+  EXPECT_THAT(edited_among({write("copy", text)}), testing::IsEmpty());
+  text.replace(1 << 20, 5 << 16, 5 << 16, 'x');
+  EXPECT_THAT(edited_among({files[1], write("a", text)}), testing::ElementsAre(1));
+  std::filesystem::remove_all(folder);
 }
 
 }  // namespace

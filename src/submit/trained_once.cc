@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kFilesToName = 5;
 constexpr size_t kPathsToReport = 100;
+constexpr char kChanged[] = ", which have since grown or changed";
 
 bool AcceptsOverlap(const JobOptions& options) {
   return std::ranges::count(options.accept, "overlap") > 0;
@@ -66,8 +67,10 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
   if (train_->files.empty() || AcceptsOverlap(options)) return std::nullopt;
   const bool in_place = options.init == options.out;
   if (!in_place) {
-    if (std::optional<pb::JobSpec> finished = FindSameJobInOut()) return finished;
+    NJ_ASSIGN_OR_RETURN(std::optional<pb::JobSpec> finished, FindSameJobInOut());
+    if (finished) return finished;
   }
+  NJ_RETURN_IF_ERROR(RefuseEdited(history_, options.init));
   const Overlap overlap = FindOverlap(history_, night_);
   if (overlap.whole && in_place) {
     // After a loss of power, the night is not safe in the model just because it is listed.
@@ -75,14 +78,14 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
     NJ_RETURN_IF_ERROR(SuggestRollback(CheckWhole(options.out, current), options.out));
     return parent_;
   }
-  NJ_RETURN_IF_ERROR(RefuseOverlap(overlap.repeated, ""));
-  NJ_RETURN_IF_ERROR(RefuseOverlap(overlap.changed, ", which have since grown or changed"));
+  NJ_RETURN_IF_ERROR(RefuseOverlap(options.init, overlap.repeated, ""));
+  NJ_RETURN_IF_ERROR(RefuseOverlap(options.init, overlap.changed, kChanged));
   return std::nullopt;
 }
 
 // A job that does not start from --out replaces the model there. That is what an experiment with
 // other settings wants, but a repeat of the first night would throw away all the later ones.
-std::optional<pb::JobSpec> NightlyInput::FindSameJobInOut() const {
+absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() const {
   const JobOptions& options = request_->job;
   // Nothing here could tell whether a custom worker's code has changed.
   if (request_->fresh || options.model == pb::JobSpec::CUSTOM) return std::nullopt;
@@ -94,12 +97,21 @@ std::optional<pb::JobSpec> NightlyInput::FindSameJobInOut() const {
     if (night.digest() != night_.digest() || night.settings() != night_.settings()) continue;
     // With no later night to lose, training again is the safe answer to a file that was touched.
     if (night.job() == current->job().id() && night.listing() != night_.listing()) continue;
-    if (CheckWhole(options.out, *current).ok()) return current->job();
+    if (!CheckWhole(options.out, *current).ok()) continue;
+    NJ_RETURN_IF_ERROR(RefuseEdited(history, options.out));
+    return current->job();
   }
   return std::nullopt;
 }
 
-absl::Status NightlyInput::RefuseOverlap(const std::vector<size_t>& files, const char* how) const {
+absl::Status NightlyInput::RefuseEdited(const pb::InputHistory& history,
+                                        const std::string& model) const {
+  NJ_ASSIGN_OR_RETURN(const std::vector<size_t> edited, FindEdited(history, night_, train_->files));
+  return RefuseOverlap(model, edited, kChanged);
+}
+
+absl::Status NightlyInput::RefuseOverlap(const std::string& model, const std::vector<size_t>& files,
+                                         const char* how) const {
   std::vector<std::string> names;
   size_t count = files.size();
   for (const size_t index : files) {
@@ -112,9 +124,10 @@ absl::Status NightlyInput::RefuseOverlap(const std::vector<size_t>& files, const
   if (names.empty()) return absl::OkStatus();
   if (count > names.size()) names.push_back(absl::StrCat("and ", count - names.size(), " more"));
   return absl::InvalidArgumentError(
-      absl::StrCat("the model in ", request_->job.init, " already holds ", count, " of these ",
+      absl::StrCat("the model in ", model, " already holds ", count, " of these ",
                    train_->files.size(), " files", how, ": ", absl::StrJoin(names, ", "),
-                   ". Leave them out, or train on their rows again with --accept overlap"));
+                   ". Leave them out, roll the model back to before them, or train on their rows "
+                   "again with --accept overlap"));
 }
 
 pb::InputSummary NightlyInput::Summary() const {

@@ -27,8 +27,10 @@ class NightlyInput {
   NightlyInput(const JobRequest& request, const InputSurvey& train)
       : request_(&request), train_(&train) {}
 
-  std::optional<pb::JobSpec> FindSameJobInOut() const;
-  absl::Status RefuseOverlap(const std::vector<size_t>& files, const char* how) const;
+  absl::StatusOr<std::optional<pb::JobSpec>> FindSameJobInOut() const;
+  absl::Status RefuseEdited(const pb::InputHistory& history, const std::string& model) const;
+  absl::Status RefuseOverlap(const std::string& model, const std::vector<size_t>& files,
+                             const char* how) const;
 
   const JobRequest* request_;
   const InputSurvey* train_;

@@ -75,6 +75,19 @@ def test_files_are_known_by_their_contents(lab):
     assert rows_in(lab) == 18_000
 
 
+@pytest.mark.parametrize("warm", [True, False])
+def test_a_corrected_file_of_the_same_size_is_not_taken_for_the_old_one(lab, warm):
+    write_night(lab, "mon", rows=9000), write_night(lab, "tue")
+    night(lab, "mon", warm=warm)
+    night(lab, "tue")
+    file = lab.folder / "mon/1.csv"
+    file.write_text(file.read_text().replace("0,mon-1-4500", "1,mon-1-4500"))
+    refusal = night(lab, "mon", warm=warm, code=2)
+    assert "mon/1.csv" in refusal and "changed" in refusal and "mon/0.csv" not in refusal
+    night(lab, "mon/1.csv", more=["--accept", "overlap"])
+    assert "already holds these" in night(lab, "mon")
+
+
 def test_a_repeat_of_a_first_night_without_init_keeps_the_later_ones(lab):
     for day in "mon", "tue":
         write_night(lab, day)
