@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "model_io/features.h"
 #include "models/value_scales.h"
@@ -14,6 +15,14 @@ namespace {
 template <typename... Pieces>
 absl::Status Invalid(const Pieces&... pieces) {
   return absl::InvalidArgumentError(absl::StrCat(pieces...));
+}
+
+// Row weights may have any unit, as when they sum to 1, and beta must not drown small ones. Those
+// above 1 stand for several rows each.
+float WeightUnit(const Rows& sample) {
+  const double sum = std::reduce(sample.weights.begin(), sample.weights.end(), 0.0);
+  const double mean = sum / static_cast<double>(std::max<size_t>(sample.weights.size(), 1));
+  return mean > 0 && mean < 1 ? static_cast<float>(mean) : 1;
 }
 
 // On average. A value below 1, once scaled, counts as its square.
@@ -70,7 +79,8 @@ pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& i
   matrix.set_width(1);
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
   matrix.set_learning_rate(request.options.learning_rate.value_or(0.5F / std::sqrt(features)));
-  matrix.set_beta(10 * std::pow(std::max(features / kWideRowFeatures, 1.0F), 1.5F));
+  matrix.set_beta(10 * WeightUnit(request.input.sample) *
+                  std::pow(std::max(features / kWideRowFeatures, 1.0F), 1.5F));
   matrix.set_l1(request.options.l1.value_or(0));
   matrix.set_l2(request.options.l2.value_or(0));
   return matrix;

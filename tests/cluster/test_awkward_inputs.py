@@ -34,6 +34,17 @@ def test_units_and_offsets_do_not_matter(lab):
     assert losses[1] == pytest.approx(losses[0], rel=1e-4)
 
 
+def test_the_unit_of_row_weights_does_not_matter(lab):
+    wide_table(lab.folder, 20_000, columns=10, values=10)
+    header, *rows = (lab.folder / "train").read_text().splitlines()
+    scores = []
+    for weight in 1, 1 / len(rows):
+        lines = [f"{header},w", *(f"{row},{weight}" for row in rows)]
+        (lab.folder / "train").write_text("\n".join(lines))
+        scores.append(run_reference("replay", **files_of(lab), **CSV, weight="w")["eval"])
+    assert scores[1]["logloss"] == pytest.approx(scores[0]["logloss"], rel=1e-3)
+
+
 @pytest.mark.parametrize(("rows", "columns", "values"), [(20_000, 2000, 2), (6000, 8000, 10)])
 def test_thousands_of_columns_stay_calibrated(lab, rows, columns, values):
     wide_table(lab.folder, rows, columns, values)
