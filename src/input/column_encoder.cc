@@ -52,8 +52,8 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       if (!moment) return EncodeMisfit(text);
       if (encoding_.one_day()) return HashWord(seed_, 1);
       // Word 0 is the empty value, which is also the hour of a date.
-      return HashWord(seed_,
-                      1 + (type() == Encoding::HOUR ? moment->hour.value_or(-1) : moment->weekday));
+      const std::optional<int> part = type() == Encoding::HOUR ? moment->hour : moment->weekday;
+      return HashWord(seed_, 1 + part.value_or(-1));
     }
     case Encoding::LIST: {
       double items = 0;

@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "input/column_names.h"
 #include "input/feature_hash.h"
@@ -27,7 +28,8 @@ struct Tally {
 struct Numbers {
   std::map<double, Tally> values;
   double rows = 0;
-  double others = 0;  // Present, but no number.
+  double others = 0;                 // Present, but no number.
+  std::set<std::string_view> words;  // Their first few spellings.
   bool fractional = false;
   bool zero_padded = false;
   bool counts_up = true;  // As row numbers do.
@@ -39,7 +41,9 @@ Numbers ReadNumbers(const ColumnSample& column) {
     const std::string& text = column.values[row];
     const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber);
     if (!number) {
-      numbers.others += IsMissingNumber(text) ? 0 : 1;
+      if (IsMissingNumber(text)) continue;
+      ++numbers.others;
+      if (numbers.words.size() <= kMostPlaceholders) numbers.words.insert(text);
       continue;
     }
     numbers.fractional |= *number != std::trunc(*number);
@@ -147,17 +151,18 @@ std::string FindEmptySpelling(const ColumnSample& column) {
 std::optional<TimeForm> FindTimeForm(const ColumnSample& column) {
   for (const auto digits :
        {pb::ColumnEncoding::YYYYMMDD, pb::ColumnEncoding::YYMMDDHH, pb::ColumnEncoding::EPOCH}) {
-    TimeForm form{.digits = digits, .has_hours = false, .written = true};
+    TimeForm form{.digits = digits, .has_hours = false, .has_weekdays = false, .written = true};
     double present = 0;
     double plausible = 0;
     for (const std::string& text : column.values) {
       if (IsMissingNumber(text)) continue;
       ++present;
       const std::optional<Moment> moment = ParseTimestamp(text, digits);
-      if (!moment || moment->year < 1990 || moment->year > 2060) continue;
+      if (!moment || moment->year.value_or(2000) < 1990 || moment->year > 2060) continue;
       ++plausible;
       form.has_hours |= moment->hour.has_value();
-      form.written &= text.find_first_of("-/") == 4;
+      form.has_weekdays |= moment->weekday.has_value();
+      form.written &= moment->year && text.find_first_of("-/.") <= 4;
     }
     if (form.written) form.digits = pb::ColumnEncoding::EPOCH;
     if (plausible > 0 && plausible >= kNearlyAll * present) return form;
@@ -170,8 +175,8 @@ bool IsOneDay(const ColumnSample& column, pb::ColumnEncoding::Digits digits) {
   double all = 0;
   for (const std::string& text : column.values) {
     const std::optional<Moment> moment = ParseTimestamp(text, digits);
-    if (!moment) continue;
-    ++rows[moment->weekday];
+    if (!moment || !moment->weekday) continue;
+    ++rows[*moment->weekday];
     ++all;
   }
   for (size_t day = 0; day < rows.size(); ++day) {
@@ -187,9 +192,10 @@ ColumnKind InferKind(const ColumnSample& column) {
     return ColumnKind::kTimestamp;
   }
   const Numbers numbers = ReadNumbers(column);
-  if (IsIdName(column.name) || numbers.rows < kNearlyAll * (numbers.rows + numbers.others)) {
-    return ColumnKind::kCategory;
-  }
+  const bool has_placeholders =
+      numbers.words.size() <= kMostPlaceholders && numbers.values.size() > kFewIntegers;
+  const bool has_text = numbers.rows < kNearlyAll * (numbers.rows + numbers.others);
+  if (IsIdName(column.name) || (has_text && !has_placeholders)) return ColumnKind::kCategory;
   return numbers.fractional ? ColumnKind::kNumber : KindOfIntegers(column, numbers);
 }
 

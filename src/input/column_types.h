@@ -10,6 +10,9 @@
 
 namespace nightjar {
 
+// Among many different numbers, so few words, such as - or unknown, stand for absent ones.
+inline constexpr size_t kMostPlaceholders = 3;
+
 struct ColumnSample {
   std::string_view name;
   std::span<const std::string> values;
@@ -33,6 +36,7 @@ std::string FindEmptySpelling(const ColumnSample& column);
 struct TimeForm {
   pb::ColumnEncoding::Digits digits = pb::ColumnEncoding::EPOCH;
   bool has_hours = true;
+  bool has_weekdays = true;
   bool written = false;  // With punctuation, so that it can be nothing else.
 };
 

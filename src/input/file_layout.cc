@@ -97,6 +97,18 @@ absl::StatusOr<FileLayout> DetectLayout(const pb::InputSpec& spec, const pb::Dia
   return layout;
 }
 
+Syntax SyntaxOfRecord(std::string_view record, const FileLayout& layout) {
+  const bool guessed = !layout.quote_given && layout.syntax.quote == pb::Dialect::DOUBLE;
+  if (!guessed || record.find("\\\"") == kNone) return layout.syntax;
+  const auto fits = [&](const Syntax& syntax) {
+    size_t fields = 0;
+    const FieldsEnd end = VisitFields(record, syntax, [&](Field) { ++fields; });
+    return end.kind == FieldsEnd::kRecordEnd && fields == layout.fields;
+  };
+  const Syntax spark{layout.syntax.separator, pb::Dialect::BACKSLASH};
+  return !fits(layout.syntax) && fits(spark) ? spark : layout.syntax;
+}
+
 bool MayBeSeveralRows(std::string_view record, const FileLayout& layout) {
   if (layout.quote_given || !layout.syntax.has_quotes()) return false;
   const Syntax unquoted{layout.syntax.separator, pb::Dialect::NONE};

@@ -46,4 +46,8 @@ bool MayBeSeveralRows(std::string_view record, const FileLayout& layout);
 // The columns of a format that fixes them.
 Names FixedColumns(pb::InputSpec::Format format);
 
+// The layout's syntax, unless the record only fits with \" for a quote. Spark writes that so rarely
+// that a sample may have none.
+Syntax SyntaxOfRecord(std::string_view record, const FileLayout& layout);
+
 }  // namespace nightjar

@@ -101,6 +101,7 @@ Encodings NewEncodings(const ColumnSample& column, Encoding encoding, bool infer
   if (encoding.type() != Encoding::HOUR) return {{name, encoding}};
   const TimeForm form = FindTimeForm(column).value_or(TimeForm{});
   encoding.set_digits(form.digits);
+  if (!form.has_weekdays) return {{name, encoding}};
   Encoding weekday = encoding;
   weekday.set_type(Encoding::WEEKDAY);
   weekday.set_one_day(true);  // Until the input shows more.
@@ -262,6 +263,16 @@ absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec)
     const auto is_misfit = [&](const std::string& value) { return !encoder.Encode(value); };
     const size_t misfits = std::ranges::count_if(values, is_misfit);
     if (misfits < kFewestRowsToTell || 2 * misfits < values.size()) continue;
+    absl::flat_hash_set<std::string> words;
+    size_t numbers = 0;
+    for (const std::string& value : values) {
+      if (is_misfit(value)) {
+        words.insert(value);
+      } else if (!IsMissingNumber(value)) {
+        ++numbers;
+      }
+    }
+    if (words.size() <= kMostPlaceholders && numbers > 0) continue;
     return absl::InvalidArgumentError(absl::StrFormat(
         "most values no longer have the type that the model learnt: %s. A new model can read the "
         "column with --categorical",

@@ -117,8 +117,8 @@ TEST(Schema, BucketsFollowTheColumnAndOutlastAWarmStart) {
                               .value();
   EXPECT_EQ(Score(tuesday, Column("score", between(0.6, 0.3))), monday.records);
 
-  const auto in_dollars = [](double x) { return std::pair(absl::StrCat("$", x), x); };
-  EXPECT_THAT(Refusal(Column("score", in_dollars), monday.spec()), HasSubstr("not a plain number"));
+  const auto with_unit = [](double x) { return std::pair(absl::StrCat("USD ", x), x); };
+  EXPECT_THAT(Refusal(Column("score", with_unit), monday.spec()), HasSubstr("not a plain number"));
 
   pb::InputSpec retyped = Options();
   retyped.add_categorical("score");
@@ -171,14 +171,19 @@ TEST(Schema, TimestampsGiveTheHourAndTheWeekday) {
                                                {"2024-03-01 00:00:00+05:30", Encoding::EPOCH},
                                                {"2024-02-29 10:30:00.000 -0800", Encoding::EPOCH},
                                                {"2024/2/29 18:30", Encoding::EPOCH},
+                                               {"2024-02-29 06:30 PM", Encoding::EPOCH},
+                                               {"29/Feb/2024:19:30:00 +0100", Encoding::EPOCH},
                                                {"1709231400", Encoding::EPOCH},
                                                {"1709231400000.0", Encoding::EPOCH},
                                                {"20240229183000", Encoding::YYYYMMDD},
                                                {"24022918", Encoding::YYMMDDHH}}) {
     const Moment moment = ParseTimestamp(text, digits).value_or(Moment{});
-    EXPECT_EQ(std::pair(moment.weekday, moment.hour), std::pair(4, std::optional(18))) << text;
+    EXPECT_EQ(std::pair(moment.weekday, moment.hour),
+              std::pair(std::optional(4), std::optional(18)))
+        << text;
   }
-  for (const char* text : {"2023-02-29", "2024-01-01 25:00", "2024-01-01 06:30 PM", "x"}) {
+  for (const char* text :
+       {"2023-02-29", "2024-01-01 25:00", "2024-01-01 18:30 PM", "x", "a:b", "1/2/24 6:30"}) {
     EXPECT_FALSE(ParseTimestamp(text, Encoding::EPOCH)) << text;
   }
   const Reading model = Train("click,when\n1,2024-02-29 18:30:00\n0,2024-03-03 18:30:00\n");
@@ -187,6 +192,41 @@ TEST(Schema, TimestampsGiveTheHourAndTheWeekday) {
   EXPECT_NE(model.records[0].features, model.records[1].features);
   const Reading night = Train("click,when\n1,2024-02-29 18:30:00\n");
   EXPECT_EQ(Score(night, "click,when\n1,2024-03-01 18:30:00\n"), night.records);
+}
+
+TEST(Schema, ADateThatCouldBeReadTwoWaysGivesOnlyTheHour) {
+  const Reading model = Train("click,seen\n1,3/2/2024 6:30:00 PM\n0,3/2/2024 12:10:00 AM\n");
+  EXPECT_THAT(model.spec().columns(), ElementsAre("seen"));
+  EXPECT_EQ(Score(model, "click,seen\n1,13.02.2024 18:01\n0,0:59\n"), model.records);
+  EXPECT_NE(model.records[0].features, model.records[1].features);
+  EXPECT_EQ(Train("click,time\n1,18:30:00\n").spec().encodings(0).type(), Encoding::HOUR);
+  EXPECT_EQ(Train("click,aspect\n1,16:10\n").spec().encodings(0).type(), Encoding::CATEGORY);
+}
+
+TEST(Schema, AMeasurementMayHaveAWordForItsAbsence) {
+  const Reading model =
+      Train(Column("x", [](double x) { return std::pair(x < 0.7 ? "-" : absl::StrCat(x), 0.3); }));
+  EXPECT_EQ(model.spec().encodings(0).type(), Encoding::NUMBER);
+  const std::string words = Column("x", [](double) { return std::pair(std::string("-"), 0.3); });
+  EXPECT_THAT(Refusal(words, model.spec()), HasSubstr("no longer have the type"));
+}
+
+TEST(Schema, SparksQuotesAreReadWhereTheSampleHadNone) {
+  const std::string plain = "click,query,site\n0,\"a,b\",c\n";
+  const Reading model = Train(plain);
+  const TestFolder folder;
+  const std::string spark = plain + R"(1,"tv 40\", curved",c)"
+                                    "\n"
+                                    R"(1,"\"red\"",c)"
+                                    "\n"
+                                    "0,\"d,e\",c\n";
+  const std::string pandas = plain + R"(1,"tv 40"", curved",c)"
+                                     "\n"
+                                     R"(1,"""red""",c)"
+                                     "\n"
+                                     "0,\"d,e\",c\n";
+  EXPECT_EQ(ReadInPieces(model.spec(), folder.Write("spark", spark), 9, 10).value(),
+            Train(pandas).records);
 }
 
 TEST(Schema, ReadsWhatEachWriterMeant) {

@@ -134,11 +134,12 @@ class TableParser : public Parser {
     if (record.text().find('\0') != std::string_view::npos) return "the line holds NUL bytes";
     char* out = record.data;
     bounds[0] = out - table_.text;
-    const FieldsEnd end = VisitFields(record.text(), layout.syntax, [&](Field field) {
-      if (++fields > layout.fields) return;
-      out = field.CopyValue(out) + 1;
-      bounds[fields] = out - table_.text;
-    });
+    const FieldsEnd end =
+        VisitFields(record.text(), SyntaxOfRecord(record.text(), layout), [&](Field field) {
+          if (++fields > layout.fields) return;
+          out = field.CopyValue(out) + 1;
+          bounds[fields] = out - table_.text;
+        });
     if (layout.allows_more_fields && fields >= layout.fields) return {};
     if (end.kind == FieldsEnd::kInsideQuotes) return "a quote is not closed (see --quote)";
     if (end.kind == FieldsEnd::kStrayText) return "text follows a closing quote (see --quote)";

@@ -24,11 +24,7 @@ int TakeNumber(std::string_view& text, size_t most) {
   return size == 0 ? -1 : number;
 }
 
-bool Take(std::string_view& text, char wanted) {
-  if (!text.starts_with(wanted)) return false;
-  text.remove_prefix(1);
-  return true;
-}
+bool Take(std::string_view& text, char wanted) { return TakePrefix(text, {&wanted, 1}); }
 
 Moment MomentOf(chrono::sys_seconds time) {
   const auto day = chrono::floor<chrono::days>(time);
@@ -60,6 +56,21 @@ std::optional<int> ParseZone(std::string_view text) {
   return behind ? -minutes : minutes;
 }
 
+std::optional<Moment> ParseTimeOn(int year, int month, int day, std::string_view text) {
+  int hour = TakeNumber(text, 2);
+  const int minute = Take(text, ':') ? TakeNumber(text, 2) : 0;
+  if (Take(text, ':')) TakeNumber(text, 2);
+  if (Take(text, '.') || Take(text, ',')) TakeNumber(text, 9);
+  const bool afternoon = TakePrefix(text, " PM");
+  if (afternoon || TakePrefix(text, " AM")) {
+    if (hour < 1 || hour > 12) return std::nullopt;
+    hour = hour % 12 + (afternoon ? 12 : 0);
+  }
+  const std::optional<int> zone = ParseZone(text);
+  if (minute < 0 || minute > 59 || !zone) return std::nullopt;
+  return MomentOf(year, month, day, hour, minute - *zone);
+}
+
 std::optional<Moment> ParseWritten(std::string_view text) {
   const char mark = text[4];
   const int year = TakeNumber(text, 4);
@@ -68,13 +79,28 @@ std::optional<Moment> ParseWritten(std::string_view text) {
   if (year < 1000) return std::nullopt;
   if (text.empty()) return MomentOf(year, month, day, std::nullopt);
   if (!Take(text, 'T') && !Take(text, ' ') && !Take(text, '-')) return std::nullopt;
-  const int hour = TakeNumber(text, 2);
-  const int minute = Take(text, ':') ? TakeNumber(text, 2) : 0;
-  if (Take(text, ':')) TakeNumber(text, 2);
-  if (Take(text, '.') || Take(text, ',')) TakeNumber(text, 9);
-  const std::optional<int> zone = ParseZone(text);
-  if (minute < 0 || minute > 59 || !zone) return std::nullopt;
-  return MomentOf(year, month, day, hour, minute - *zone);
+  return ParseTimeOn(year, month, day, text);
+}
+
+// 31/Jan/2024:18:30:00 as web servers write it, 1/31/2024 6:30 PM, 31.01.2024 18:30, or 18:30.
+// One night's log cannot tell a month in digits from a day, so those give only the hour.
+std::optional<Moment> ParseYearLast(std::string_view text) {
+  constexpr std::string_view kMonths = "JanFebMarAprMayJunJulAugSepOctNovDec";
+  std::optional<int> year;
+  if (text.find(':') > 2) {
+    const int day = TakeNumber(text, 2);
+    const char mark = text.empty() ? '\0' : text[0];
+    if (day < 1 || (!Take(text, '/') && !Take(text, '.') && !Take(text, '-'))) return std::nullopt;
+    const size_t name = text.size() > 3 ? kMonths.find(text.substr(0, 3)) : std::string_view::npos;
+    const bool named = name < kMonths.size() && name % 3 == 0;
+    if (named) text.remove_prefix(3);
+    if ((!named && TakeNumber(text, 2) < 1) || !Take(text, mark)) return std::nullopt;
+    year = TakeNumber(text, 4);
+    if (*year < 1000 || (!Take(text, ' ') && !Take(text, ':'))) return std::nullopt;
+    if (named) return ParseTimeOn(*year, static_cast<int>(name / 3 + 1), day, text);
+  }
+  const std::optional<Moment> time = ParseTimeOn(2000, 1, 1, text);
+  return time ? std::optional(Moment{.year = year, .hour = time->hour}) : std::nullopt;
 }
 
 std::optional<Moment> ParseEpoch(std::string_view text) {
@@ -103,7 +129,8 @@ std::optional<Moment> ParseCompact(std::string_view text, bool has_century) {
 }  // namespace
 
 std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::Digits digits) {
-  if (text.size() >= 8 && (text[4] == '-' || text[4] == '/')) return ParseWritten(text);
+  if (text.size() >= 8 && text.find_first_of("-/") == 4) return ParseWritten(text);
+  if (text.find(':') != std::string_view::npos) return ParseYearLast(text);
   if (digits == pb::ColumnEncoding::EPOCH) return ParseEpoch(text);
   return ParseCompact(text, digits == pb::ColumnEncoding::YYYYMMDD);
 }

@@ -10,12 +10,13 @@ namespace nightjar {
 
 // In UTC if the text names a zone or counts from 1970, and otherwise as written.
 struct Moment {
-  int year;
-  int weekday;              // 0 is Sunday.
-  std::optional<int> hour;  // A date has none.
+  std::optional<int> year;     // A time of day has none.
+  std::optional<int> weekday;  // 0 is Sunday. None where day and month could be swapped.
+  std::optional<int> hour;     // A date has none.
 };
 
-// Takes YYYY-MM-DD or YYYY/MM/DD, perhaps with a time and a zone, or digits in the given form.
+// Takes YYYY-MM-DD or YYYY/MM/DD, perhaps with a time and a zone; a time alone, or after a date
+// that ends in its year; or digits in the given form.
 std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::Digits digits);
 
 }  // namespace nightjar

@@ -25,6 +25,30 @@ bool HasDecimalComma(std::string_view text) {
   return text.size() - comma != 4 || comma > 4 || text.starts_with("0,") || text.starts_with("-0,");
 }
 
+// As spreadsheets and reports write numbers: $12.50, 3.5% or 1,234.56. Without a point, commas
+// could as well mark a decimal or separate a list's items.
+std::optional<double> ParseFormatted(std::string_view text) {
+  const bool negative = TakePrefix(text, "-");
+  const bool money = TakePrefix(text, "$") || TakePrefix(text, "€") || TakePrefix(text, "£");
+  const bool percent = !money && text.ends_with('%');
+  if (percent) text.remove_suffix(1);
+  if (text.empty() || !absl::ascii_isdigit(text[0])) return std::nullopt;
+  const size_t point = text.find('.');
+  const bool grouped = point != std::string_view::npos && text.find(',') < point;
+  if (!money && !percent && !grouped) return std::nullopt;
+  std::string digits;
+  for (size_t i = 0; i < text.size(); ++i) {
+    const bool between_groups = grouped && i < point && (point - i) % 4 == 0;
+    if (between_groups != (text[i] == ',')) return std::nullopt;
+    if (!between_groups) digits += text[i];
+  }
+  double value = 0;
+  const char* end = digits.data() + digits.size();
+  const auto result = fast_float::from_chars(digits.data(), end, value);
+  if (result.ec != std::errc() || result.ptr != end) return std::nullopt;
+  return (negative ? -value : value) / (percent ? 100 : 1);
+}
+
 }  // namespace
 
 std::optional<double> ParseLongNumber(std::string_view text, double limit) {
@@ -36,10 +60,9 @@ std::optional<double> ParseLongNumber(std::string_view text, double limit) {
     result = fast_float::from_chars_advanced(
         text.data(), end, value, fast_float::parse_options(fast_float::chars_format::general, ','));
   }
-  if (result.ec != std::errc() || result.ptr != end || !(std::abs(value) <= limit)) {
-    return std::nullopt;
-  }
-  return value;
+  const std::optional<double> number =
+      result.ec == std::errc() && result.ptr == end ? value : ParseFormatted(text);
+  return number && std::abs(*number) <= limit ? number : std::nullopt;
 }
 
 bool IsMissingNumber(std::string_view text) {

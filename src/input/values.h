@@ -14,10 +14,17 @@ inline constexpr double kMaxRowWeight = 1e6;
 inline constexpr double kMaxFeatureValue = 1e10;
 inline constexpr double kMaxBucketedNumber = 1e20;
 
+// Removes `prefix` from the text, if it starts so.
+inline bool TakePrefix(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
 std::optional<double> ParseLongNumber(std::string_view text, double limit);
 
 // A decimal number of at most `limit` in magnitude. Takes a decimal comma, unless it could be a
-// thousands separator.
+// thousands separator, and the forms $12.50, 3.5% and 1,234.56.
 inline std::optional<double> ParseNumber(std::string_view text, double limit) {
   // A digit, a point and one or two more, as in nearly every rating. The division rounds correctly.
   if ((text.size() == 3 || text.size() == 4) && text[1] == '.') {
