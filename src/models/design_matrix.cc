@@ -2,39 +2,26 @@
 
 #include <numeric>
 
-#include "base/vectorize.h"
 #include "input/column_encoder.h"
 #include "models/distinct.h"
+#include "models/one_hot_column.h"
 #include "models/value_scales.h"
 
 namespace nightjar {
 namespace {
 
-// KeyOfFeature for a matrix of fewer than 2^32 rows, in products that vector units have.
-NJ_VECTORIZED void WriteKeys(std::span<const Feature> features, uint64_t rows, uint32_t* keys) {
-  const uint64_t range = static_cast<uint32_t>(rows - 1);
-  for (const Feature feature : features) {
-    const uint64_t carry = ((feature & 0xffffffff) * range) >> 32;
-    *keys++ = 1 + static_cast<uint32_t>(((feature >> 32) * range + carry) >> 32);
-  }
-}
-
-void WriteKeys(std::span<const Feature> features, uint64_t rows, Key* keys) {
-  for (const Feature feature : features) *keys++ = KeyOfFeature(feature, rows);
-}
-
 // Tells a column by which the input is grouped from one that is only dominated by one value, and so
 // has no other in some steps by chance.
 class ColumnHistory {
  public:
-  // `ids` number the step's values by first appearance. `only` is its value, if it has just one.
-  void Add(std::span<const uint32_t> ids, std::optional<Key> only) {
+  // `only` is the step's value, if it has just one.
+  void Add(std::span<const uint16_t> codes, std::optional<Key> only) {
     constexpr size_t kFewestRows = 8;
     constexpr size_t kComparedRows = 64;
-    if (ids.size() < kFewestRows) return;
-    ids = ids.first(std::min(ids.size(), kComparedRows));
-    compared_ += ids.size();
-    differing_ += ids.size() - std::ranges::count(ids, 0);
+    if (codes.size() < kFewestRows) return;
+    codes = codes.first(std::min(codes.size(), kComparedRows));
+    compared_ += codes.size();
+    differing_ += codes.size() - std::ranges::count(codes, codes[0]);  // The first row is hot.
     if (!only) return;
     has_changed_ |= last_only_ && last_only_ != only;
     last_only_ = only;
@@ -51,29 +38,30 @@ class ColumnHistory {
 };
 
 // Formats with fixed columns: each row has one feature, of value 1, in each column.
-// A step's keys are first only stored, and then numbered a column at a time, so that one small
-// table serves all columns and stays in cache.
 template <typename StoredKey>
 class OneHotColumns : public DesignMatrix {
  public:
   explicit OneHotColumns(const pb::JobSpec& job) : job_(job) {
+    const size_t expected_rows = std::min(job.step_rows(), kMaxStepRows);
     for (const pb::MatrixSpec& matrix : job.matrices()) {
-      for (const uint32_t source : matrix.columns()) columns_.push_back({source, matrix.rows()});
+      for (const uint32_t source : matrix.columns()) {
+        columns_.emplace_back(matrix.rows(), expected_rows);
+        sources_.push_back(source);
+      }
     }
+    histories_.resize(columns_.size());
   }
 
-  void Clear() override { rows_ = 0; }
+  void Clear() override {
+    for (Column& column : columns_) column.Clear();
+    rows_ = 0;
+  }
 
   void Add(const Rows& rows) override {
-    for (Column& column : columns_) {
-      if (column.keys.size() < rows_ + rows.size()) column.keys.resize(rows_ + rows.size());
-    }
     for (size_t i = 0; i < columns_.size(); ++i) {
       // Stores that miss the cache wait in line, while prefetches overlap.
-      const StoredKey* next = columns_[std::min(i + 1, columns_.size() - 1)].keys.data() + rows_;
-      for (size_t row = 0; row < rows.size(); row += 16) __builtin_prefetch(next + row, 1, 2);
-      Column& column = columns_[i];
-      WriteKeys(rows.columns[column.source], column.matrix_rows, column.keys.data() + rows_);
+      if (i + 1 < columns_.size()) columns_[i + 1].Prefetch(rows.size());
+      columns_[i].Add(rows.columns[sources_[i]]);
     }
     rows_ += rows.size();
   }
@@ -81,91 +69,120 @@ class OneHotColumns : public DesignMatrix {
   size_t entries() const override { return rows_ * columns_.size(); }
 
   void Multiply(std::span<const float> per_place, std::span<float> per_row) const override {
-    ForEachGroup(per_place.data(), [&](const auto group) {
-      for (size_t row = 0; row < per_row.size(); ++row) {
-        float sum = per_row[row];
-        for (const auto& [ids, values] : group) sum += values[ids[row]];
-        per_row[row] = sum;
-      }
-    });
+    ForEachGroup([&](const auto group) { Gather(group, per_place.data(), per_row.data()); });
   }
 
   void MultiplyTransposed(std::span<const float> per_row,
                           std::span<float> per_place) const override {
-    ForEachGroup(per_place.data(), [&](const auto group) {
-      for (size_t row = 0; row < per_row.size(); ++row) {
-        const float term = per_row[row];
-        for (const auto& [ids, sums] : group) sums[ids[row]] += term;
-      }
-    });
+    const auto term = [terms = per_row.data()](size_t row) { return terms[row]; };
+    ForEachGroup([&](const auto group) { Scatter(group, term, per_place.data()); });
   }
 
   void Count(std::span<int64_t> per_place) const override {
-    ForEachGroup(per_place.data(), [rows = rows_](const auto group) {
-      for (size_t row = 0; row < rows; ++row) {
-        for (const auto& [ids, counts] : group) ++counts[ids[row]];
-      }
-    });
+    const auto one = [](size_t) { return uint32_t{1}; };
+    ForEachGroup([&](const auto group) { Scatter(group, one, per_place.data()); });
   }
 
   std::vector<size_t> GroupingPlaces() const override {
     std::vector<size_t> places;
-    for (const Column& column : columns_) {
-      if (column.places == 1 && column.history.IsGrouped(rows_)) {
-        places.push_back(column.first_place);
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      if (columns_[i].places() == 1 && histories_[i].IsGrouped(rows_)) {
+        places.push_back(columns_[i].first_place());
       }
     }
     return places;
   }
 
  private:
-  struct Column {
-    uint32_t source = 0;  // Its index in Rows::columns.
-    uint64_t matrix_rows = 0;
-    std::vector<StoredKey> keys;  // These two by row.
-    std::vector<uint32_t> ids;
-    size_t first_place = 0;
-    size_t places = 0;
-    ColumnHistory history;
-  };
+  using Column = OneHotColumn<StoredKey>;
+  static constexpr size_t kBlockRows = Column::kBlockRows;
+  static constexpr size_t kGroup = 4;
 
   void AssignPlaces() override {
     keys_.clear();
     matrix_ends_.clear();
-    auto column = columns_.begin();
-    for (const pb::MatrixSpec& matrix : job_.matrices()) {
-      for (int i = 0; i < matrix.columns_size(); ++i) AssignPlaces(*column++);
+    for (size_t i = 0; const pb::MatrixSpec& matrix : job_.matrices()) {
+      for (const size_t end = i + matrix.columns_size(); i < end; ++i) {
+        Column& column = columns_[i];
+        column.AssignPlaces(distinct_, keys_);
+        histories_[i].Add(column.codes(),
+                          column.places() == 1 ? std::optional(keys_.back()) : std::nullopt);
+      }
       matrix_ends_.push_back(keys_.size());
     }
   }
 
-  void AssignPlaces(Column& column) {
-    if (column.ids.size() < rows_) column.ids.resize(rows_);
-    distinct_.Clear(column.places);
-    distinct_.Add(std::span(column.keys).first(rows_), column.ids.data());
-    const std::span<const StoredKey> keys = distinct_.hashes();
-    column.first_place = keys_.size();
-    column.places = keys.size();
-    keys_.insert(keys_.end(), keys.begin(), keys.end());
-    column.history.Add(std::span(column.ids).first(rows_),
-                       keys.size() == 1 ? std::optional<Key>(keys[0]) : std::nullopt);
+  // Hands `pass` a few columns at a time. Their tables fit in cache together, and one column's
+  // additions to a frequent feature no longer wait for each other.
+  void ForEachGroup(auto pass) const {
+    std::span<const Column> left = columns_;
+    for (; left.size() >= kGroup; left = left.subspan(kGroup)) pass(left.template first<kGroup>());
+    if (left.size() == 3) pass(left.template first<3>());
+    if (left.size() == 2) pass(left.template first<2>());
+    if (left.size() == 1) pass(left.template first<1>());
   }
 
-  // Hands `pass` the ids and places of a few columns at a time. Their places fit in cache together,
-  // and one column's additions to a frequent feature no longer wait for each other.
-  template <typename Value, typename Pass>
-  void ForEachGroup(Value* per_place, Pass pass) const {
-    const auto at = [&](size_t i) {
-      return std::pair(columns_[i].ids.data(), per_place + columns_[i].first_place);
+  template <size_t kCount>
+  static std::array<const uint16_t*, kCount> CodesOf(std::span<const Column, kCount> group) {
+    std::array<const uint16_t*, kCount> codes{};
+    for (size_t i = 0; i < kCount; ++i) codes[i] = group[i].codes().data();
+    return codes;
+  }
+
+  // A row's terms are added in the order of the columns, so its sum is the same in any step.
+  template <size_t kCount>
+  void Gather(std::span<const Column, kCount> group, const float* per_place, float* per_row) const {
+    std::array<typename Column::template ByCode<float>, kCount> tables;  // NOLINT(*-member-init)
+    const auto fetch = [&](size_t i) {
+      return [=, table = tables[i].data()](size_t code, size_t place) {
+        table[code] = per_place[place];
+      };
     };
-    size_t i = 0;
-    for (; i + 4 <= columns_.size(); i += 4)
-      pass(std::array{at(i), at(i + 1), at(i + 2), at(i + 3)});
-    for (; i < columns_.size(); ++i) pass(std::array{at(i)});
+    const auto codes = CodesOf(group);
+    for (size_t i = 0; i < kCount; ++i) group[i].ForEachHot(fetch(i));
+    for (size_t first = 0; first < rows_; first += kBlockRows) {
+      for (size_t i = 0; i < kCount; ++i) group[i].ForEachCold(first / kBlockRows, fetch(i));
+      const size_t end = std::min(first + kBlockRows, rows_);
+#pragma GCC unroll 4
+      for (size_t row = first; row < end; ++row) {
+        float sum = per_row[row];
+        for (size_t i = 0; i < kCount; ++i) sum += tables[i][codes[i][row]];
+        per_row[row] = sum;
+      }
+    }
+  }
+
+  template <size_t kCount, typename Term, typename Value>
+  void Scatter(std::span<const Column, kCount> group, Term term, Value* per_place) const {
+    using Sum = decltype(term(0));
+    std::array<typename Column::template ByCode<Sum>, kCount> tables;  // NOLINT(*-member-init)
+    const auto zero = [&](size_t i) {
+      return [table = tables[i].data()](size_t code, size_t) { table[code] = 0; };
+    };
+    const auto deliver = [&](size_t i) {
+      return [=, table = tables[i].data()](size_t code, size_t place) {
+        per_place[place] += table[code];
+      };
+    };
+    const auto codes = CodesOf(group);
+    for (size_t i = 0; i < kCount; ++i) group[i].ForEachHot(zero(i));
+    for (size_t first = 0; first < rows_; first += kBlockRows) {
+      for (size_t i = 0; i < kCount; ++i) group[i].ForEachCold(first / kBlockRows, zero(i));
+      const size_t end = std::min(first + kBlockRows, rows_);
+#pragma GCC unroll 4
+      for (size_t row = first; row < end; ++row) {
+        const Sum addend = term(row);
+        for (size_t i = 0; i < kCount; ++i) tables[i][codes[i][row]] += addend;
+      }
+      for (size_t i = 0; i < kCount; ++i) group[i].ForEachCold(first / kBlockRows, deliver(i));
+    }
+    for (size_t i = 0; i < kCount; ++i) group[i].ForEachHot(deliver(i));
   }
 
   const pb::JobSpec& job_;
-  std::vector<Column> columns_;  // By matrix.
+  std::vector<Column> columns_;    // These three by matrix.
+  std::vector<uint32_t> sources_;  // Indices in Rows::columns.
+  std::vector<ColumnHistory> histories_;
   size_t rows_ = 0;
   Distinct<StoredKey, uint32_t> distinct_;
 };

@@ -1,0 +1,106 @@
+#include "models/design_matrix.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <map>
+#include <set>
+
+#include "base/numbers.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kColumns = 7;
+
+pb::JobSpec Job(uint64_t matrix_rows) {
+  pb::JobSpec job;
+  pb::MatrixSpec& matrix = *job.add_matrices();
+  matrix.set_rows(matrix_rows);
+  for (uint32_t column = 0; column < kColumns; ++column) matrix.add_columns(column);
+  return job;
+}
+
+// The columns run from one value to nearly a new one in each row.
+Feature FeatureAt(uint32_t column, uint64_t row) {
+  const uint64_t values = uint64_t{1} << (4 * column);
+  const uint64_t draw = Mix64(row * kColumns + column);
+  return Mix64(draw % (1 + Mix64(draw) % values) * kColumns + column);
+}
+
+// Adds rows in pieces of every size.
+void Fill(DesignMatrix& design, uint64_t first, uint64_t count) {
+  design.Clear();
+  for (uint64_t row = first; row < first + count;) {
+    Rows rows;
+    rows.columns.resize(kColumns);
+    for (const uint64_t end = std::min(row + 1 + Mix64(row) % 1500, first + count); row < end;
+         ++row) {
+      rows.labels.push_back(0);
+      for (uint32_t i = 0; i < kColumns; ++i) rows.columns[i].push_back(FeatureAt(i, row));
+    }
+    design.Add(rows);
+  }
+}
+
+float WeightOf(Key key) { return static_cast<float>(Mix64(key) % 1000) / 777; }
+
+void CheckStep(DesignMatrix& design, uint64_t matrix_rows, uint64_t first, uint64_t count) {
+  Fill(design, first, count);
+  std::vector<float> weights;
+  float bias = 0;
+  const std::span<const Key> keys = design.Seal(Precision::kFloat32, weights, bias)[0].keys;
+  std::ranges::transform(keys, weights.begin(), WeightOf);
+  std::vector<float> margins(count, 1);
+  design.Multiply(weights, margins);
+
+  std::vector<float> terms(count);
+  std::map<Key, std::pair<float, int64_t>> expected;
+  std::set<std::pair<uint32_t, Key>> distinct;
+  for (uint64_t row = 0; row < count; ++row) {
+    terms[row] = static_cast<float>(row % 7);
+    float margin = 1;
+    for (uint32_t column = 0; column < kColumns; ++column) {
+      const Key key = KeyOfFeature(FeatureAt(column, first + row), matrix_rows);
+      margin += WeightOf(key);
+      expected[key].first += terms[row];
+      ++expected[key].second;
+      distinct.emplace(column, key);
+    }
+    ASSERT_EQ(margins[row], margin) << row;  // To the bit, whichever keys are hot.
+  }
+  EXPECT_EQ(keys.size(), distinct.size());
+
+  std::vector<float> sums(keys.size());
+  std::vector<int64_t> counts(keys.size());
+  design.MultiplyTransposed(terms, sums);
+  design.Count(counts);
+  std::map<Key, std::pair<float, int64_t>> found;
+  for (size_t place = 0; place < keys.size(); ++place) {
+    found[keys[place]].first += sums[place];
+    found[keys[place]].second += counts[place];
+  }
+  EXPECT_TRUE(found == expected);
+}
+
+TEST(DesignMatrix, ColumnsAgreeWithPlainSumsOnEveryProcessor) {
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (const uint64_t matrix_rows : {uint64_t{0}, uint64_t{2}, uint64_t{UINT32_MAX}}) {
+      const pb::JobSpec job = Job(matrix_rows);
+      const auto design = DesignMatrix::Create(job);
+      for (const uint64_t count : {1, 12'000, 0, 1024, 65}) {
+        CheckStep(*design, matrix_rows, count, count);
+      }
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(DesignMatrix, AColumnMayHaveMoreKeysThanItsCodesCanTellApart) {
+  const pb::JobSpec job = Job(1 << 30);
+  CheckStep(*DesignMatrix::Create(job), 1 << 30, 0, 70'000);
+}
+
+}  // namespace
+}  // namespace nightjar

@@ -1,0 +1,32 @@
+// The loops that every feature of a OneHotColumn passes through, in the processor's widest vectors.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "nightjar/rows.h"
+
+namespace nightjar {
+
+// A table in which the first key to ask for a slot keeps it, and is hot. Any other key is cold.
+template <typename StoredKey>
+struct HotKeys {
+  static constexpr size_t kSlots = 2048;
+  static constexpr size_t kMostFeatures = 512;  // In one call of Code.
+
+  // Gives each feature's key a code: its slot, or kSlots plus its position in `cold`, to which it
+  // is appended. Takes and returns the size of `cold`, which must have room for all features.
+  // `matrix_rows` is as for KeyOfFeature, whose keys must fit StoredKey.
+  size_t Code(std::span<const Feature> features, uint64_t matrix_rows, uint16_t* codes,
+              StoredKey* cold, size_t cold_count);
+
+  void Clear() {
+    for (const uint16_t slot : taken) keys[slot] = 0;
+    taken.clear();
+  }
+
+  std::vector<StoredKey> keys = std::vector<StoredKey>(kSlots);  // No key is 0, the free slot.
+  std::vector<uint16_t> taken;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,66 @@
+#include "models/one_hot_column.h"
+
+namespace nightjar {
+
+template <typename StoredKey>
+OneHotColumn<StoredKey>::OneHotColumn(uint64_t matrix_rows, size_t expected_rows)
+    : matrix_rows_(matrix_rows) {
+  // Growing would copy, and touch fresh pages again. Pages that are never used cost nothing.
+  codes_.reserve(expected_rows);
+  cold_.reserve(expected_rows);
+}
+
+template <typename StoredKey>
+void OneHotColumn<StoredKey>::Clear() {
+  hot_.Clear();
+  block_starts_.clear();
+  rows_ = cold_count_ = 0;
+}
+
+template <typename StoredKey>
+void OneHotColumn<StoredKey>::Prefetch(size_t rows) const {
+  const size_t end = std::min(rows_ + rows, codes_.size());
+  for (size_t row = rows_; row < end; row += 32) __builtin_prefetch(&codes_[row], 1);
+}
+
+template <typename StoredKey>
+void OneHotColumn<StoredKey>::Add(std::span<const Feature> features) {
+  if (codes_.size() < rows_ + features.size()) codes_.resize(rows_ + features.size());
+  if (cold_.size() < cold_count_ + features.size()) cold_.resize(cold_count_ + features.size());
+  while (!features.empty()) {
+    if (rows_ % kBlockRows == 0) block_starts_.push_back(cold_count_);
+    const size_t count = std::min(
+        {features.size(), kBlockRows - rows_ % kBlockRows, HotKeys<StoredKey>::kMostFeatures});
+    const size_t start = block_starts_.back();
+    cold_count_ = start + hot_.Code(features.first(count), matrix_rows_, &codes_[rows_],
+                                    &cold_[start], cold_count_ - start);
+    rows_ += count;
+    features = features.subspan(count);
+  }
+}
+
+template <typename StoredKey>
+void OneHotColumn<StoredKey>::AssignPlaces(Distinct<StoredKey, uint32_t>& scratch,
+                                           std::vector<Key>& keys) {
+  block_starts_.push_back(cold_count_);
+  first_place_ = keys.size();
+  for (const uint16_t slot : hot_.taken) keys.push_back(hot_.keys[slot]);
+  if (cold_count_ == 0) {
+    cold_places_ = 0;
+    return;
+  }
+  scratch.Clear(std::min(cold_places_, cold_count_));
+  std::array<uint32_t, kBlockRows> ids;  // NOLINT(*-member-init)
+  for (size_t done = 0; done < cold_count_; done += ids.size()) {
+    const auto run = std::span(cold_).subspan(done, std::min(ids.size(), cold_count_ - done));
+    scratch.Add(run, ids.data());
+    std::copy_n(ids.begin(), run.size(), run.begin());
+  }
+  cold_places_ = scratch.hashes().size();
+  keys.insert(keys.end(), scratch.hashes().begin(), scratch.hashes().end());
+}
+
+template class OneHotColumn<uint32_t>;
+template class OneHotColumn<Key>;
+
+}  // namespace nightjar
