@@ -1,0 +1,53 @@
+# Required: the image that you built from deploy/Containerfile and pushed.
+image: ""
+imagePullSecrets: []
+
+store:
+  # Required: etcd://HOST:PORT,... or etcds://. Not the etcd of Kubernetes itself.
+  url: ""
+  # Names of Secrets, if etcd needs them.
+  caSecret: ""     # With the key ca.crt.
+  certSecret: ""   # With tls.crt and tls.key.
+  loginSecret: ""  # With login, which holds USER:PASSWORD.
+
+# A Secret whose key `secret` is the cluster's secret. Without it, the chart makes one and keeps it
+# through upgrades. Name one if you apply the output of `helm template`, which would change it.
+existingSecret: ""
+
+# These reach every pod, since all must see the input and the model under the same names.
+env: []
+envFrom: []
+volumes: []
+volumeMounts: []
+
+agents:
+  count: 3
+  cores: 4
+  memory: 8Gi
+  # Choose a class of local disks: every update is synced to this volume.
+  storageClass: ""
+  storage: 50Gi
+  # How long an evicted agent has to move its copies elsewhere.
+  drainSeconds: 120
+  # More options of `nightjar agent`, such as ["--", "python3", "worker.py"].
+  args: []
+  nodeSelector: {}
+  tolerations: []
+
+nightly:
+  # The text of a job file. Without one there is no CronJob.
+  job: ""
+  schedule: "0 2 * * *"
+  timeZone: Etc/UTC
+  # Replaces the job file's `data`. It is a format of date(1), filled in with yesterday's date.
+  data: ""  # Such as s3://logs/%Y-%m-%d/
+  deadline: 6h
+  # Whose job it is, in the queue. By default, the release's name.
+  owner: ""
+  resources:
+    requests: {cpu: 1, memory: 1Gi}
+
+metrics:
+  # Models' folders to serve metrics of. Without any there is no exporter.
+  models: []
+  port: 9750

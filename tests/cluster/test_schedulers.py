@@ -1,0 +1,103 @@
+"""The Helm chart and the systemd unit."""
+
+import datetime
+import json
+import os
+import shlex
+import shutil
+import signal
+import subprocess
+
+import pytest
+from control_plane import Kubernetes
+from guarded_etcd import GuardedEtcd
+from harness import NIGHTJAR, ROOT, SANITIZED, Job, flags, parent_of, wait_until
+
+CHART = ROOT / "deploy/helm/nightjar"
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("kube-apiserver"), reason="needs Kubernetes")
+def test_the_charts_pods_train_a_night_through_an_eviction(lab, etcd, counted):
+    cluster = Kubernetes(lab, etcd)
+    cluster.run(
+        "kubectl", "label", "ns", "default", "pod-security.kubernetes.io/enforce=restricted"
+    )
+    store = GuardedEtcd(lab)
+    store.demand_passwords()
+    files = ["ca.crt", "tls.crt=client.crt", "tls.key=client.key", "login"]
+    cluster.run(
+        "kubectl", "create", "secret", "generic", "etcd", *(f"--from-file={f}" for f in files)
+    )
+
+    today = datetime.datetime.now(datetime.UTC)
+    for days_ago in 0, 1:  # Midnight may pass.
+        (lab.folder / f"logs {today - datetime.timedelta(days_ago):%F}").symlink_to(counted.folder)
+    options = counted.slow_options(out=str(lab.folder / "model"), agents=4, data="replaced")
+    job_file = "".join(f"{k.replace('_', '-')} = {json.dumps(v)}\n" for k, v in options.items())
+    secrets = {"caSecret": "etcd", "certSecret": "etcd", "loginSecret": "etcd"}
+    values = {
+        "image": "nightjar",
+        "store": {"url": store.options["store"]} | secrets,
+        "agents": {"count": 4, "cores": 2, "drainSeconds": 1000},
+        "nightly": {"job": job_file, "data": f"{lab.folder}/logs %F"},
+        "metrics": {"models": [options["out"]]},
+    }
+    (lab.folder / "values.json").write_text(json.dumps(values))
+    cluster.run("helm", "lint", "--strict", CHART, "-f", "values.json")
+    assert "Warning" not in cluster.run("helm", "install", "ads", CHART, "-f", "values.json").stderr
+    secret = cluster.get("secret", "ads")["data"]
+    cluster.run("helm", "upgrade", "ads", CHART, "-f", "values.json")
+    assert cluster.get("secret", "ads")["data"] == secret
+    assert cluster.pods("metrics", 1)
+
+    agents = cluster.pods("agent", 4)
+    assert len(cluster.get("persistentvolumeclaims")["items"]) == 4
+    for pod in agents:
+        assert not pod.passes("livenessProbe")
+        pod.start()
+    for pod in agents:
+        wait_until(lambda pod=pod: pod.passes("readinessProbe"), "a ready agent")
+        assert pod.passes("livenessProbe")
+        pod.report_ready()
+    wait_until(lambda: cluster.get("pdb", "ads-agent")["status"]["disruptionsAllowed"], "a budget")
+
+    cluster.run("kubectl", "create", "job", "tonight", "--from=cronjob/ads-nightly")
+    (nightly,) = cluster.pods("nightly", 1)
+    nightly.start()
+    job = Job(lab, nightly.process, options | store.options)
+    mounted = f"{nightly.name}/etc/nightjar/secret"
+    job.where = flags(**store.options, store_login="login", secret_file=mounted)
+    status = job.wait_for_progress()
+    agents.sort(key=lambda pod: pod.process.pid != parent_of(status["servers"][0]["pid"]))
+    agents[0].process.signal(signal.SIGTERM)
+    assert agents[0].process.wait() == 0
+    status = job.wait_for_progress(since=status)
+    assert {entry["cause"] for entry in status["timeline"]} == {"moved"}
+    assert agents[0].evict() and not agents[1].evict()
+    counted.check(job)
+
+
+def test_the_unit_is_valid_and_its_command_starts_an_agent(lab, etcd):
+    text = (ROOT / "deploy/nightjar-agent.service").read_text()
+    text = text.replace("/usr/bin/nightjar", str(NIGHTJAR))
+    for folder in "/var/lib/nightjar", "/etc/nightjar":
+        text = text.replace(folder, str(lab.folder))
+    unit = lab.folder / "nightjar-agent.service"
+    unit.write_text(text)
+    done = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
+    assert done.returncode == 0 and unit.name not in done.stderr, done.stderr
+
+    command = text.replace("\\\n", "").partition("ExecStart=")[2].splitlines()[0]
+    command = command.replace("${STORE}", etcd.url).replace("$OPTIONS", "--cores 1")
+    agent = lab.start(*shlex.split(command))
+
+    def health(*more):
+        return lab.run("health", "--state", lab.folder, *more, check=False)
+
+    wait_until(lambda: health("--ready").returncode == 0, "the agent")
+    agent.signal(signal.SIGSTOP)
+    os.utime(lab.folder / "health", (0, 0))
+    assert "has hung" in health().stderr
+    agent.signal(signal.SIGCONT)
+    agent.signal(signal.SIGTERM)
+    assert agent.wait() == 0
