@@ -5,15 +5,12 @@
 #include "gate/refusal.h"
 
 namespace nightjar {
-namespace {
 
 int ExitCode(const absl::Status& status) {
   if (absl::IsInvalidArgument(status)) return kExitBadUsage;
   if (RefusalReport(status)) return kExitRefused;
   return absl::IsCancelled(status) ? kExitInterrupted : kExitFailed;
 }
-
-}  // namespace
 
 void SetAction(CLI::App* command, std::function<absl::Status()> action) {
   command->callback([action = std::move(action)] {

@@ -23,6 +23,9 @@ constexpr int kExitBadUsage = 2;       // Unparsable options, or an InvalidArgum
 constexpr int kExitRefused = 3;        // The gate refused a trained model.
 constexpr int kExitInterrupted = 130;  // A Cancelled status.
 
+// For a status that is not OK.
+int ExitCode(const absl::Status& status);
+
 // Runs `action` if the user chose `command`. An error is printed as "nightjar: <message>" and
 // becomes the exit code.
 void SetAction(CLI::App* command, std::function<absl::Status()> action);

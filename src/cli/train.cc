@@ -9,6 +9,7 @@
 
 #include "blob/blob.h"
 #include "cli/commands.h"
+#include "cli/model_metrics.h"
 #include "cli/progress.h"
 #include "gate/refusal.h"
 #include "os/open_file_limit.h"
@@ -55,6 +56,8 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
   if (local != nullptr && !agent_runs) {
     NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job));  // A resumed job was checked under another.
     NJ_RETURN_IF_ERROR(local->Start());
+  } else if (current.attempt() <= 1 && current.address().empty()) {
+    if (display.IsDue()) display.Show("starting: the agents have yet to start the master");
   } else if (display.IsDue()) {
     NJ_ASSIGN_OR_RETURN(const pb::JobStatus status, view.AskStatus(current));
     display.ShowPage(view.PageUrl(current));
@@ -207,6 +210,10 @@ absl::Status Train(const JobRequest& request, const std::vector<std::string>& pr
   absl::Status result =
       request.store.empty() ? TrainLocally(request, program) : TrainOnAgents(request);
   if (request.json) std::cout << RefusalReport(result).value_or("");
+  if (!request.metrics_file.empty()) {
+    const absl::Status written = WriteRunMetrics(request.metrics_file, request.job.out, result);
+    if (!written.ok()) std::cerr << "nightjar: " << written.message() << '\n';
+  }
   return result;
 }
 

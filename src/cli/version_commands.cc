@@ -6,6 +6,8 @@
 
 #include "blob/blob.h"
 #include "cli/commands.h"
+#include "cli/model_metrics.h"
+#include "model_io/version_list.h"
 #include "model_io/versions.h"
 
 namespace nightjar {
@@ -16,34 +18,6 @@ struct VersionOptions {
   std::optional<uint32_t> number;
   bool json = false;
 };
-
-const char* StateName(VersionState state) {
-  constexpr std::array kNames = {"current", "earlier", "refused", "rolled-back"};
-  return kNames[static_cast<size_t>(state)];
-}
-
-// One object for each kept version, the newest first.
-absl::StatusOr<nlohmann::ordered_json> DescribeVersions(const ModelFolder& folder) {
-  auto list = nlohmann::ordered_json::array();
-  for (const auto& [number, version] : folder.versions()) {
-    const std::optional<VersionState> state = folder.StateOf(version);
-    if (!state) continue;
-    const absl::Status whole = CheckWhole(folder.url(), version);
-    if (!absl::IsDataLoss(whole)) NJ_RETURN_IF_ERROR(whole);
-    nlohmann::ordered_json entry = {{"version", number},
-                                    {"state", StateName(*state)},
-                                    {"current", state == VersionState::kCurrent},
-                                    {"refused", state == VersionState::kRefused},
-                                    {"damage", nullptr},
-                                    {"job", version.job().id()}};
-    if (!whole.ok()) entry["damage"] = std::string(whole.message());
-    auto report = nlohmann::ordered_json::parse(Reformat(version));
-    report.erase("model");
-    entry.update(report);
-    list.push_back(std::move(entry));
-  }
-  return list;
-}
 
 void PrintTable(const ModelFolder& folder, nlohmann::ordered_json list) {
   constexpr char kRow[] = "%7s  %-11s  %-20s  %6s  %12s  %s\n";
@@ -116,6 +90,7 @@ void AddVersionCommands(CLI::App& app) {
         return AnnounceChange(Promote(given.model, given.number));
       })
       ->add_option("VERSION", options->number, "This version instead");
+  AddMetricsCommand(app);
 }
 
 }  // namespace nightjar

@@ -11,6 +11,17 @@ size_t ProcessesOn(const FakeCluster& cluster, size_t machine) {
   return std::ranges::count(cluster.processes, machine, &FakeCluster::Process::machine);
 }
 
+TEST(Placement, AnOrdinaryStartReadsLikeOne) {
+  FakeCluster cluster({.servers = 3});
+  std::set<std::string> said;
+  for (int look = 0; look < 200; ++look) {
+    cluster.Run(10ms);
+    said.insert(cluster.Status().explanation());
+  }
+  EXPECT_THAT(said, testing::Contains(HasSubstr("0 of 3 servers are ready")));
+  EXPECT_THAT(said, testing::Each(testing::Not(testing::ContainsRegex("shard|silent|computing"))));
+}
+
 TEST(Placement, WaitsForEnoughMachinesAndSaysWhy) {
   FakeCluster cluster({.servers = 3, .machines = 2});
   cluster.Run(5s);

@@ -1,43 +1,14 @@
 #include "status/metrics.h"
 
-#include <absl/strings/match.h>
-#include <absl/strings/str_cat.h>
-#include <absl/strings/str_format.h>
-
 #include <algorithm>
 #include <vector>
 
 #include "protocol/step_times.h"
+#include "status/exposition.h"
 #include "status/status_text.h"
 
 namespace nightjar {
 namespace {
-
-class Exposition {
- public:
-  // A name that ends in _total is a counter's.
-  void Family(const char* name, const char* help) {
-    name_ = absl::StrCat("nightjar_", name);
-    absl::StrAppend(&text_, "# HELP ", name_, " ", help, "\n# TYPE ", name_,
-                    absl::EndsWith(name_, "_total") ? " counter\n" : " gauge\n");
-  }
-  void Labelled(const char* label, const absl::AlphaNum& which, auto value) {
-    Sample(absl::StrCat("{", label, "=\"", which, "\"}"), value);
-  }
-  void Single(const char* name, const char* help, auto value) {
-    Family(name, help);
-    Sample("", value);
-  }
-  std::string Take() { return std::move(text_); }
-
- private:
-  void Sample(const std::string& labels, auto value) {
-    absl::StrAppendFormat(&text_, "%s%s %.15g\n", name_, labels, static_cast<double>(value));
-  }
-
-  std::string name_;
-  std::string text_;
-};
 
 void AddJob(const pb::JobStatus& status, Exposition& out) {
   out.Family("state", "1 for the job's present state.");

@@ -46,6 +46,7 @@ function say(tone, sentence) {
 function drawVerdict({state, explanation, degraded_shards: degraded, pace_setter: slow}) {
   const name = state[0].toUpperCase() + state.slice(1);
   if (state === "running" && explanation) return say("bad", `Stalled: ${explanation}.`);
+  if (state === "starting") return say("", explanation ? `Starting: ${explanation}.` : "Starting.");
   if (explanation) return say(state === "failed" ? "bad" : "warn", `${name}: ${explanation}.`);
   if (degraded) return say("warn", `${name}, with ${plural(degraded, "shard")} short of copies.`);
   if (slow) {
@@ -154,7 +155,8 @@ function drawTasks(status, before) {
   for (const task of tasks) {
     const [cell, lag] = [map[task.id], lags[task.id]];
     cell.textContent = task.id;
-    cell.className = task.finished ? "done" : !task.pid ? "bad" : lag > scale * 0.6 ? "far" : "";
+    cell.className = task.finished ? "done" : status.state === "starting" ? "" :
+        !task.pid ? "bad" : lag > scale * 0.6 ? "far" : "";
     cell.style.setProperty("--lag", `${Math.round(100 * lag / scale)}%`);
     cell.title = `task ${task.id}, attempt ${task.attempt} on ${task.host || "no machine"}\n` +
         `${task.steps} steps, ${lag} behind${task.waiting ? ", waiting for the servers" : ""}`;
@@ -174,7 +176,7 @@ function drawShards({shards, servers, job, state}) {
     const copies = shard.in_sync.length;
     const down = !shard.serving && state === "running";
     const dense = $("shards").classList.contains("dense");
-    cell.className = down ? "bad" : copies < job.replicas ? "warn" : "good";
+    cell.className = down ? "bad" : state === "starting" ? "even" : copies < job.replicas ? "warn" : "good";
     cell.style.setProperty("--load", `${Math.round(100 * shard.keys_per_second / busiest)}%`);
     cell.textContent = `${dense ? "" : "shard "}${shard.id}  ` +
         "●".repeat(copies).padEnd(job.replicas, "○") +
@@ -202,13 +204,37 @@ function drawTimeline(status, before) {
   }));
 }
 
+function drawGate({checks = []}, before) {
+  if (before) return;
+  $("gate").hidden = checks.length === 0;
+  $("checks").replaceChildren(...checks.map(({check, waived}) => element(
+      "span", Object.assign(element("i"), {className: waived ? "warn" : "good"}),
+      waived ? `${check} (accepted)` : check)));
+  $("objections").replaceChildren(...checks.filter(({objection}) => objection).map(
+      ({check, objection}) => element("li", `${check}: ${objection}`)));
+}
+
+function drawVersions({versions = []}, before) {
+  if (before) return;
+  $("kept").hidden = versions.length === 0;
+  $("versions").replaceChildren(...versions.map((kept) => {
+    const objections = (kept.refusals ?? []).map(({check, reason}) => `${check}: ${reason}`);
+    const texts = [kept.version, kept.finished ?? "–", compact(kept.rows_trained),
+                   (kept.eval?.logloss ?? kept.eval?.rmse)?.toFixed(5) ?? "–", kept.state,
+                   kept.eval?.calibration?.toFixed(3) ?? "–", objections.join("; ") || "passed"];
+    return Object.assign(element("tr", ...texts.map((text) => element("td", text))),
+                         {className: {current: "good", refused: "bad"}[kept.state] ?? ""});
+  }));
+}
+
 let shown;    // The last confirmed status,
 let earlier;  // and the one before it.
 let confirmedAt;
 
 function draw() {
   if (!shown) return;
-  for (const part of [drawSummary, drawHistory, drawTasks, drawShards, drawTimeline]) part(shown, earlier);
+  const parts = [drawSummary, drawHistory, drawTasks, drawShards, drawGate, drawVersions, drawTimeline];
+  for (const part of parts) part(shown, earlier);
 }
 
 async function fetchStatus() {

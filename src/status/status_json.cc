@@ -139,6 +139,8 @@ std::string TimelineJson(const pb::JobStatus& status) { return Dump(Replacements
 std::string PageJson(const pb::JobStatus& status, const pb::JobRecord& job) {
   Json json = CommonJson(status);
   json["job"] = JobJson(job);
+  if (const Json overview = Json::parse(job.overview(), nullptr, false); overview.is_object())
+    json.update(overview);
   Json& history = json["history"] = Json::array();
   for (const pb::Sample& sample : status.history()) {
     history.push_back(

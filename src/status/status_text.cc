@@ -78,11 +78,18 @@ std::string Abbreviate(double count) {
 }
 
 std::string ProgressLine(const pb::JobStatus& status) {
+  if (status.state() <= pb::JobStatus::RUNNING && status.rows_trained() == 0 &&
+      status.progress() == 0) {
+    const std::string& why = status.explanation();
+    return absl::StrCat(StateName(status.state()), ": ",
+                        why.empty() ? "the first rows have yet to be counted" : why);
+  }
   std::string line = absl::StrFormat("%s %3.0f%%  %s rows", StateName(status.state()),
                                      std::floor(status.progress() * 100),
                                      Abbreviate(static_cast<double>(status.rows_trained())));
   const bool running = status.state() == pb::JobStatus::RUNNING;
-  if (running) absl::StrAppend(&line, "  ", Abbreviate(status.rows_per_second()), " rows/s");
+  if (running && (status.rows_per_second() > 0 || !status.explanation().empty()))
+    absl::StrAppend(&line, "  ", Abbreviate(status.rows_per_second()), " rows/s");
   if (status.loss_sum() != 0) absl::StrAppendFormat(&line, "  loss %.5f", RecentLoss(status));
   if (running && status.has_seconds_left()) {
     absl::StrAppend(&line, "  ", Span(status.seconds_left()), " left");

@@ -184,6 +184,8 @@ std::vector<OptionInfo> MakeTable() {
        SetFresh},
       {kWhereGroup, "json", "", "Print the report as JSON, for a refused model too", kFlag,
        SetJson},
+      {kWhereGroup, "metrics-file", "FILE", "At the end, write Prometheus metrics here", kPath,
+       Text([](JobRequest& r) { return &r.metrics_file; })},
 
       {"Shape", "workers", "N", "Worker tasks", kValue, Whole(&O::workers, 1, 65'536)},
       {"Shape", "servers", "N", "Parameter servers; at least 2", kValue,

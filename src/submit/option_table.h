@@ -21,6 +21,7 @@ struct JobRequest {
   std::string store;
   pb::StoreAccess store_access;
   std::string secret_file;
+  std::string metrics_file;
   std::string owner;
   int64_t deadline_unix_ms = 0;  // 0: none.
   uint32_t agents = 0;

@@ -21,6 +21,7 @@
 #include "submit/learning_settings.h"
 #include "submit/offer.h"
 #include "submit/option_values.h"
+#include "submit/overview.h"
 #include "submit/trained_once.h"
 #include "submit/turn.h"
 
@@ -281,6 +282,7 @@ class Submitter {
     record.set_submit_cpu_seconds(OwnCpuSeconds());
     record.mutable_options()->insert(request_.given.begin(), request_.given.end());
     record.set_input_digest(input_->digest);
+    record.set_overview(MakeOverview(job.out(), plan.gate()));
     NJ_RETURN_IF_ERROR(store_.WriteJob(std::move(record), plan));
     pb::CurrentJob next;
     next.set_job(job.id());

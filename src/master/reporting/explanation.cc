@@ -131,10 +131,45 @@ std::string Standstill(const Cluster& cluster) {
   for (TaskIndex id = 0; id < cluster.workers.size() && idle >= kLongerThanAStep; ++id) {
     const pb::WorkerReport& report = cluster.workers[id].report;
     if (cluster.task(id).done() || !report.joined() || report.waiting()) continue;
+    // Before the first step, the shards' idle time includes their loading.
+    if (cluster.draft.summary().rows_trained() == 0 &&
+        Millis(report.unaided_ms()) < kLongerThanAStep)
+      continue;
     return absl::StrFormat("no task has taken a step for %.0f s; %s is reading input or computing",
                            Seconds(idle), Where(cluster, Slot::Worker(id)));
   }
   return "";
+}
+
+// A first attempt that is merely taking its time to start.
+bool IsComingUp(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  if (attempt.number() > 1 || cluster.view(slot).heard || cluster.resumed) return false;
+  return attempt.has_machine() || ChooseMachine(cluster, slot);
+}
+
+// Nothing if more is wrong than that the servers need time.
+std::optional<std::string> DescribeLoading(const Cluster& cluster) {
+  std::vector<Slot> pending;
+  for (ServerId server = 0; server < cluster.servers.size(); ++server) {
+    const Slot slot = Slot::Server(server);
+    bool loading = IsComingUp(cluster, slot);
+    if (!loading && !Hindrance(cluster, slot).empty()) return Hindrance(cluster, slot);
+    for (const pb::CopyReport& replica : cluster.servers[server].report.copies()) {
+      if (replica.state() == pb::CopyReport::FAILED) return std::nullopt;
+      loading |= replica.state() == pb::CopyReport::LOADING;
+    }
+    if (loading) pending.push_back(slot);
+  }
+  if (!pending.empty()) {
+    return absl::StrFormat("%d of %d servers are ready; %s is loading",
+                           cluster.servers.size() - pending.size(), cluster.servers.size(),
+                           Where(cluster, pending[0]));
+  }
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    if (!cluster.config(shard).has_primary()) return std::nullopt;
+  }
+  return "the servers have loaded, and are connecting to each other";
 }
 
 }  // namespace
@@ -167,13 +202,26 @@ std::string ExplainShortage(const Cluster& cluster, ShardId shard) {
 
 std::string ExplainStall(const Cluster& cluster) {
   if (cluster.draft.publishing()) return "";
+  if (IsLoading(cluster)) {
+    if (std::optional<std::string> loading = DescribeLoading(cluster)) return *loading;
+  }
   for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
     const std::string problem = ShardProblem(cluster, shard);
     if (!problem.empty()) return absl::StrCat("shard ", shard, " ", problem);
   }
+  size_t coming = 0;
   for (TaskIndex id = 0; id < cluster.workers.size(); ++id) {
-    if (std::string problem = TaskProblem(cluster, id); !problem.empty()) return problem;
+    if (cluster.draft.summary().rows_trained() == 0 && IsComingUp(cluster, Slot::Worker(id))) {
+      ++coming;
+    } else if (std::string problem = TaskProblem(cluster, id); !problem.empty()) {
+      return problem;
+    }
   }
+  if (cluster.phase() == pb::JobStatus::STARTING) {
+    return absl::StrFormat("the servers are ready, and %d of %d workers have started",
+                           cluster.workers.size() - coming, cluster.workers.size());
+  }
+  if (coming > 0) return "";
   const std::string straggler = Straggler(cluster);
   return straggler.empty() ? Standstill(cluster) : straggler;
 }

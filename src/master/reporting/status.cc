@@ -101,7 +101,8 @@ pb::JobStatus DescribeLive(const Cluster& cluster) {
     server.set_queued_bytes(cluster.servers[server.id()].report.queued_bytes());
   }
   for (pb::ShardStatus& shard : *status.mutable_shards()) {
-    if (std::string shortage = ExplainShortage(cluster, shard.id()); !shortage.empty()) {
+    if (std::string shortage = ExplainShortage(cluster, shard.id());
+        !shortage.empty() && !IsLoading(cluster)) {
       status.add_short_shards(std::move(shortage));
     }
     const pb::CopyReport* copy = cluster.PrimaryReport(shard.id());
@@ -130,7 +131,9 @@ pb::JobStatus Chronicle::Update(double saved_share) {
   const auto seen = static_cast<double>(summary.rows_trained() + summary.rows_skipped());
   const double share =
       std::clamp(expected > 0 ? seen / expected : 0, saved_share, saved_share + in_hand);
-  summary.set_progress(std::max(summary.progress(), std::min(share, 0.999)));
+  // Workers report their splits before the servers report the rows in them.
+  if (seen > 0 || expected == 0)
+    summary.set_progress(std::max(summary.progress(), std::min(share, 0.999)));
 
   // Workers time their own waits, but none may be left to do so.
   uint64_t steps = summary.rows_trained();

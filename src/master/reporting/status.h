@@ -34,6 +34,11 @@ std::string LastFailure(const Cluster& cluster, Slot slot);
 // Which replicas the shard lacks and why, in one sentence; empty if it has them all.
 std::string ExplainShortage(const Cluster& cluster, ShardId shard);
 
+// The servers have yet to open to the workers for the first time.
+inline bool IsLoading(const Cluster& cluster) {
+  return cluster.phase() == pb::JobStatus::STARTING && !cluster.draft.opened();
+}
+
 // Why the job is not advancing, in one sentence; empty if it is.
 std::string ExplainStall(const Cluster& cluster);
 
