@@ -166,6 +166,9 @@ class Task {
   // it is waited for first. At most 16 may be unanswered.
   Pulled Pull(const std::vector<KeySet>& sets, PullOptions options = {});
   Pace pace() const;
+  // For the built-in trainers. Waits at the staleness bound, and then until few enough rows are
+  // between a pull and their commit. Updates pace().
+  void AwaitTurn();
 
   // Copies `values`, which must be finite, into the open step, which then ticks that matrix.
   void Push(const KeySet& keys, std::span<const float> values,

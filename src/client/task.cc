@@ -133,6 +133,15 @@ Pulled Task::Pull(const std::vector<KeySet>& sets, PullOptions options) {
   return Pulled(std::move(pulled));
 }
 
+void Task::AwaitTurn() {
+  auto pulled = std::make_unique<Pulled::State>();
+  pulled->worker = state_->worker;
+  pulled->pace = state_->pace;
+  pulled->id = ValueOrThrow(
+      state_->worker->Use([](Session& session) { return session.StartEmptyRead(/*turn=*/true); }));
+  Pulled(std::move(pulled)).Wait();
+}
+
 void Task::Push(const KeySet& keys, std::span<const float> values, Precision precision) {
   ThrowIfError(state_->step.Push(*keys.routed_, values, EncodingOf(precision)));
 }

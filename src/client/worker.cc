@@ -49,9 +49,11 @@ void Worker::OnClosed(Time now, ConnectionId connection) {
 Time Worker::Poll(Time now) {
   std::unique_lock lock(mutex_);
   const Time next = session_->Poll(now);
-  const bool wake = awaited_ != nullptr && (session_->end() || (*awaited_)(*session_));
+  const bool wake = std::ranges::any_of(awaited_, [this](const Condition* condition) {
+    return session_->end() || (*condition)(*session_);
+  });
   lock.unlock();
-  if (wake) changed_.notify_one();
+  if (wake) changed_.notify_all();
   return next;
 }
 
@@ -65,10 +67,10 @@ bool Worker::Await(const Condition& condition, Time deadline) {
     // A failure is thrown only once the master has heard it: this process may be its only witness.
     const auto holds = [&] { return session_->failure().empty() && condition(*session_); };
     if (holds()) return true;
-    awaited_ = &condition;
+    awaited_.push_back(&condition);
     changed_.wait_until(lock, std::min(deadline, Now() + kInterruptInterval),
                         [&] { return session_->end() || holds(); });
-    awaited_ = nullptr;
+    std::erase(awaited_, &condition);
     if (holds()) return true;
     if (session_->end() && !session_->failure().empty()) throw Error(session_->failure());
     if (session_->end()) throw Superseded(session_->end()->reason);
@@ -124,12 +126,7 @@ void Worker::Idle(const Condition& has_work) {
 
 void Worker::StartPacingRead(Session& session) {
   if (pacing_read_) return;
-  std::vector<ReadPart> parts;
-  for (int matrix = 0; matrix < job().matrices_size(); ++matrix) {
-    parts.push_back({ValueOrThrow(RouteKeys(job(), matrix, {})), session.clocks()[matrix],
-                     ExactEncoding(job().matrices(matrix))});
-  }
-  if (const auto read = session.StartRead(std::move(parts)); read.ok()) pacing_read_ = *read;
+  if (const auto read = session.StartEmptyRead(/*turn=*/false); read.ok()) pacing_read_ = *read;
   session.SendReads();
 }
 

@@ -1,4 +1,4 @@
-// Runs a session on a thread of its own, and lets the caller's thread use it and wait on it.
+// Runs a session on a thread of its own, and lets the caller's threads use it and wait on it.
 #pragma once
 
 #include <condition_variable>
@@ -57,7 +57,7 @@ class Worker final : private Node {
   std::mutex mutex_;
   std::condition_variable changed_;
   const std::unique_ptr<Session> session_;  // Guarded by mutex_, like the next two.
-  const Condition* awaited_ = nullptr;
+  std::vector<const Condition*> awaited_;
   std::optional<ReadId> pacing_read_;
 
   std::thread thread_;

@@ -152,8 +152,10 @@ Closing ChooseClosing(const InputSurvey& train, const pb::JobSpec& job, Course c
   const double rate =
       std::reduce(labels.begin(), labels.end(), 1.0) / static_cast<double>(labels.size() + 1);
   const auto in_flight = static_cast<double>(job.window_rows() * (job.staleness() + uint64_t{1}));
-  const double share =
-      std::max({std::clamp(4e6 / rows, 0.05, 0.12), 5 * in_flight / rows, kClicks / rate / rows});
+  // Tasks reach the sample a step or two apart.
+  const double blur = 2.0 * job.workers() * job.step_rows();
+  const double share = std::max({std::clamp(4e6 / rows, 0.05, 0.12), 5 * in_flight / rows,
+                                 blur / rows, kClicks / rate / rows});
   return share <= 0.2 ? Closing{share, true} : Closing{kLongShare};
 }
 

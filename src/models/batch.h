@@ -24,6 +24,13 @@ struct KeyedValues {
   std::variant<std::span<float>, std::span<int64_t>> values;
 };
 
+// Where in the job a step is.
+struct StepContext {
+  TaskId task = 0;
+  StepNumber number = 0;
+  uint64_t job_rows = 0;  // That the pulled weights reflect.
+};
+
 // Use: Add any number of times, Seal, fill the parts with pulled values, then Learn or Score, and
 // Clear for the next step. A batch keeps its memory from step to step.
 class Batch {
@@ -36,7 +43,7 @@ class Batch {
   // Every matrix has at least one part. They are valid until Clear.
   virtual std::vector<KeyedValues> Seal() = 0;
   // Replaces the parts' values with what to push, and returns the rows' summed loss.
-  virtual double Learn(TaskId task, StepNumber step) = 0;
+  virtual double Learn(const StepContext& step) = 0;
   // One for each row, of the model's ScoreType. Leaves the parts as they are.
   virtual std::span<const float> Score() = 0;
 

@@ -31,6 +31,9 @@ constexpr size_t ValueBytes(Encoding encoding) {
 // With kAcknowledge the primary also replies as soon as all steps received so far are saved.
 // A request with neither step nor read asks for that, and shows that the worker is alive.
 constexpr uint32_t kAcknowledge = 1;
+// The read also waits for a turn, which lasts until the task's next step: see shard/turns.h.
+constexpr uint32_t kTurn = 2;
+constexpr ShardId kTurnKeeper = 0;
 
 struct RequestHeader {
   ShardId shard = 0;

@@ -24,6 +24,7 @@ struct UnsavedStep {
 
 struct OpenRead {
   Read read;
+  bool turn = false;
   bool abandoned = false;  // Kept until it is answered, since the servers still count it.
 };
 
@@ -32,7 +33,8 @@ struct Outbox {
   std::deque<UnsavedStep> steps;  // The later ones.
   StepNumber hurried_steps = 0;   // Someone waits for the steps below this to be saved.
   std::map<ReadId, OpenRead> reads;
-  ReadId released_read = 0;  // Later reads are held back.
+  bool read_follows_step = false;  // Its reply will do to acknowledge the step.
+  ReadId released_read = 0;        // Later reads are held back.
 
   StepNumber next_step() const { return saved_steps + steps.size(); }
 };

@@ -25,7 +25,9 @@ class SessionImpl final : public Session {
       : setup_(std::move(setup)),
         jitter_(setup_.seed),
         master_(network, jitter_, ReportInterval(setup_.job)),
-        links_(setup_, network, outbox_, jitter_) {}
+        links_(setup_, network, outbox_, jitter_) {
+    outbox_.read_follows_step = setup_.job.model() != pb::JobSpec::CUSTOM;
+  }
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
     if (end_) return;
@@ -113,14 +115,17 @@ class SessionImpl final : public Session {
   void HurrySaves() override { outbox_.hurried_steps = next_step(); }
 
   absl::StatusOr<ReadId> StartRead(std::vector<ReadPart> parts) override {
-    NJ_CHECK(joined_);
-    if (OpenReads() >= kMaxOpenReads) {
-      return absl::ResourceExhaustedError("too many pulls are unanswered");
+    return Open(std::move(parts), /*turn=*/false);
+  }
+
+  absl::StatusOr<ReadId> StartEmptyRead(bool turn) override {
+    std::vector<ReadPart> parts;
+    for (MatrixId matrix = 0; matrix < clocks_.size(); ++matrix) {
+      NJ_ASSIGN_OR_RETURN(auto keys, RouteKeys(setup_.job, matrix, {}));
+      parts.push_back({std::move(keys), clocks_[matrix],
+                       ExactEncoding(setup_.job.matrices(static_cast<int>(matrix)))});
     }
-    const ShardId home = setup_.task % ShardMap(setup_.job).shards();
-    NJ_ASSIGN_OR_RETURN(Read read, Read::Create(setup_.job, std::move(parts), home));
-    outbox_.reads.emplace(++last_read_, OpenRead{std::move(read)});
-    return last_read_;
+    return Open(std::move(parts), turn);
   }
 
   bool SendReads(ReadId last) override {
@@ -172,6 +177,17 @@ class SessionImpl final : public Session {
   }
 
  private:
+  absl::StatusOr<ReadId> Open(std::vector<ReadPart> parts, bool turn) {
+    NJ_CHECK(joined_);
+    if (OpenReads() >= kMaxOpenReads) {
+      return absl::ResourceExhaustedError("too many pulls are unanswered");
+    }
+    const ShardId home = turn ? kTurnKeeper : ShardId(setup_.task % ShardMap(setup_.job).shards());
+    NJ_ASSIGN_OR_RETURN(Read read, Read::Create(setup_.job, std::move(parts), home));
+    outbox_.reads.emplace(++last_read_, OpenRead{std::move(read), turn});
+    return last_read_;
+  }
+
   bool Done() const { return joined_ && finished_ && outbox_.steps.empty() && failure_.empty(); }
 
   // The oldest read that the caller may be waiting for, or null.

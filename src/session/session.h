@@ -67,6 +67,9 @@ class Session : public Node {
 
   // The read is held back until the next Commit or SendReads. Fails beyond kMaxOpenReads.
   virtual absl::StatusOr<ReadId> StartRead(std::vector<ReadPart> parts) = 0;
+  // A read of no keys at the present clocks, which only waits at the bound, and then for a turn if
+  // asked. A turn lasts until the next Commit.
+  virtual absl::StatusOr<ReadId> StartEmptyRead(bool turn) = 0;
   // Releases the reads up to `last`, and says whether any was still held back.
   virtual bool SendReads(ReadId last) = 0;
   void SendReads() { SendReads(UINT64_MAX); }

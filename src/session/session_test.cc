@@ -157,7 +157,7 @@ TEST_F(SessionTest, RedoesHalfSavedStepsOnlyWhereTheyAreMissing) {
   EXPECT_EQ(session_->Redo(3), nullptr);
   EXPECT_THAT(Commit().ToString(), HasSubstr("moves the cursor back"));
   ASSERT_TRUE(Commit({{1, 9}, {2, 0}}).ok());
-  EXPECT_THAT(Sent(), ElementsAre("s0 step3 ack", "s1 step1 ack", "s1 step2 ack", "s1 step3 ack"));
+  EXPECT_THAT(Sent(), ElementsAre("s0 step3", "s1 step1", "s1 step2", "s1 step3"));
 }
 
 TEST_F(SessionTest, FinishingBeforeTheRedoFailsTheJob) {
@@ -179,7 +179,7 @@ TEST_F(SessionTest, ResendsToANewPrimaryAndIgnoresAStalePlacement) {
   Appoint(0, 0, 2);
   EXPECT_THAT(Sent(), ElementsAre("s1 hello0"));
   Tell("s1", WelcomeAfter(0, std::span(kSteps, 1), 3));
-  EXPECT_THAT(Sent(), ElementsAre("s1 step1 ack", "s1 step2 read1"));
+  EXPECT_THAT(Sent(), ElementsAre("s1 step1", "s1 step2 read1"));
   EXPECT_THAT(dialled_, ElementsAre("master", "s0", "s1", "s1"));  // One for each shard.
 }
 

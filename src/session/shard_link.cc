@@ -157,7 +157,8 @@ void ShardLink::SendWaiting() {
 
 void ShardLink::SendRequest(StepShare* step, ReadId read) {
   RequestHeader header{.shard = hello_.shard()};
-  if (read == 0 || std::max(saved_steps_, hurried_steps_) < outbox_.hurried_steps) {
+  const bool read_follows = read != 0 || (step != nullptr && outbox_.read_follows_step);
+  if (!read_follows || std::max(saved_steps_, hurried_steps_) < outbox_.hurried_steps) {
     header.flags = kAcknowledge;
     hurried_steps_ = sent_steps_;
   }
@@ -171,6 +172,7 @@ void ShardLink::SendRequest(StepShare* step, ReadId read) {
   }
   if (read != 0) {
     if (!body) body = std::make_shared<Bytes>();
+    if (outbox_.reads.at(read).turn) header.flags |= kTurn;
     outbox_.reads.at(read).read.AppendRequest(hello_.shard(), read, *body);
     header.read_bytes = body->size() - header.step_bytes;
   }

@@ -39,6 +39,7 @@ Primary::Primary(ServerContext& context, ReplicaStorage& storage, const pb::Shar
       tip_(std::move(tip)),
       gate_(context, committed()),
       replies_(context),
+      turns_(context, tip_, committed()),
       last_heard_(tip_.tasks(), context.now) {}
 
 void Primary::StepDown() {
@@ -97,7 +98,8 @@ bool Primary::OnRequest(ConnectionId connection, uint32_t flags, ByteView step, 
   Session& session = found->second;
   last_heard_[session.task] = context_.now;
   if (!step.empty() && !OnStep(session, step)) return false;
-  if (!read.empty() && !session.refused && !OnRead(session, read)) return false;
+  if (!read.empty() && !session.refused && !OnRead(session, read, (flags & kTurn) != 0))
+    return false;
   if ((flags & kAcknowledge) != 0 || (step.empty() && read.empty())) Acknowledge(session);
   return true;
 }
@@ -128,6 +130,7 @@ bool Primary::OnStep(Session& session, ByteView bytes) {
     return true;
   }
   session.last_push = Barrier();
+  turns_.End(session.id);
   if (tip_.Holds(header)) return true;
   replicator_.AddStep(step_);
   tip_.Record(step_);
@@ -139,7 +142,7 @@ bool Primary::OnStep(Session& session, ByteView bytes) {
   return true;
 }
 
-bool Primary::OnRead(Session& session, ByteView bytes) {
+bool Primary::OnRead(Session& session, ByteView bytes, bool turn) {
   ByteReader reader(bytes);
   const auto header = reader.Take<ReadHeader>();
   if (!header || header->id == 0 ||
@@ -151,12 +154,18 @@ bool Primary::OnRead(Session& session, ByteView bytes) {
   if (reply_bytes > kMaxStepBytes + sizeof(ReplyHeader)) {
     checked = absl::InvalidArgumentError("the read is too large");
   }
+  if (turn && (CountKeys(read_sections_) > 0 ||
+               std::ssize(read_sections_) > context_.job().matrices_size())) {
+    return false;
+  }
   if (!checked.ok()) {
     Refuse(session, Invalid(checked));
     return true;
   }
   if (std::ranges::count(session.open_reads, header->id) > 0) return true;
-  if (std::ranges::all_of(read_sections_, [&](const Section& s) { return gate_.Allows(s); }) &&
+  if (turn) turns_.End(session.id);
+  if (!turn && !turns_.WeightsLag() &&
+      std::ranges::all_of(read_sections_, [&](const Section& s) { return gate_.Allows(s); }) &&
       replies_.HasRoom(session.connection, reply_bytes)) {
     Reply(session, header->id);
     return true;
@@ -168,7 +177,8 @@ bool Primary::OnRead(Session& session, ByteView bytes) {
               header->id,
               context_.now,
               reply_bytes,
-              {read_sections_.begin(), read_sections_.end()}},
+              {read_sections_.begin(), read_sections_.end()},
+              turn},
              reader.rest());
   return true;
 }
@@ -201,8 +211,9 @@ bool Primary::AnswerAllowedReads() {
     OnClosed(connection);
   }
   const auto has_room = [this](const ParkedRead& read) {
-    return replies_.HasRoom(read.connection, read.reply_bytes);
+    return (!read.turn || turns_.HasRoom()) && replies_.HasRoom(read.connection, read.reply_bytes);
   };
+  if (turns_.WeightsLag()) return false;
   for (const uint64_t start = keys_; keys_ - start < kKeysAnsweredInOnePoll;) {
     const std::optional<ParkedRead> read = gate_.TakeAllowed(has_room);
     if (!read) return false;
@@ -211,10 +222,11 @@ bool Primary::AnswerAllowedReads() {
     std::erase(session->open_reads, read->id);
     last_heard_[session->task] = context_.now;  // Until now it was waiting for us.
     if (read->sections) {
+      if (read->turn) turns_.Give(session->id, session->task);
       NJ_CHECK(
           ParseSections(context_.job(), SectionKind::kRead, read->sections->view(), read_sections_)
               .ok());
-      Reply(*session, read->id, context_.now - read->arrived);
+      Reply(*session, read->id, read->allowed - read->arrived);
       continue;
     }
     pb::Control message;
@@ -249,6 +261,7 @@ void Primary::OnClosed(ConnectionId connection) {
   const auto found = sessions_.find(connection);
   if (found == sessions_.end()) return;
   if (!found->second.open_reads.empty()) gate_.Forget(found->second.id);
+  turns_.End(found->second.id);
   if (found->second.paused) {
     std::erase_if(paused_, [&](const Paused& each) { return each.connection == connection; });
     context_.network.SetReading(connection, true);  // Or its end would never be noticed.
@@ -264,6 +277,7 @@ void Primary::OnFence(ConnectionId connection, const pb::Fence& fence) {
     const TaskFence change{mark.task(), mark.attempt(), mark.retired() ? 1U : 0U};
     AddChange(entry, change);
     tip_.Record(change);
+    if (mark.retired()) turns_.OnRetired(mark.task());
   }
   AfterCommit(replicator_.open_index(), [this, connection, fence] {
     pb::Control message;
@@ -353,7 +367,7 @@ bool Primary::Poll() {
   const bool more = AnswerAllowedReads();
   ReviewPauses();
   if (context_.now >= heartbeat_at_) SendHeartbeats();
-  replicator_.Poll(!answers_.empty() || !paused_.empty() || TipOpensGate());
+  replicator_.Poll(!answers_.empty() || !paused_.empty() || TipOpensGate() || turns_.NeedCommit());
   return more;
 }
 
@@ -370,7 +384,9 @@ void Primary::Report(pb::CopyReport& replica, pb::ServerReport& report) const {
   replica.set_back_pressure(!paused_.empty());
   report.set_queued_bytes(report.queued_bytes() + replicator_.uncommitted_bytes() +
                           replies_.unsent_bytes());
-  const std::vector<TaskIndex> holding = gate_.HoldingTasks();
+  std::vector<TaskIndex> holding = gate_.HoldingTasks();
+  if (holding.empty() && gate_.has_allowed()) holding = turns_.StuckHolders(kQuietTask);
+  std::ranges::sort(holding);
   replica.mutable_holding_tasks()->Add(holding.begin(), holding.end());
   std::vector<bool> paused(tip_.tasks());
   for (const Paused& each : paused_) paused[sessions_.at(each.connection).task] = true;

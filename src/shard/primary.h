@@ -8,6 +8,7 @@
 #include "shard/read_gate.h"
 #include "shard/replicator.h"
 #include "shard/reply_budget.h"
+#include "shard/turns.h"
 
 namespace nightjar {
 
@@ -61,7 +62,7 @@ class Primary {
   LogIndex Barrier();
 
   bool OnStep(Session& session, ByteView bytes);
-  bool OnRead(Session& session, ByteView bytes);
+  bool OnRead(Session& session, ByteView bytes, bool turn);
   void Reply(const Session& session, uint64_t read = 0, Duration parked = {});
   void Acknowledge(Session& session);
   // True if it stopped early, to let other work run.
@@ -83,6 +84,7 @@ class Primary {
   Ledger tip_;
   ReadGate gate_;
   ReplyBudget replies_;
+  Turns turns_;
 
   std::map<ConnectionId, Session> sessions_;
   uint64_t next_session_ = 1;

@@ -16,7 +16,8 @@ void ReadGate::Refund(const ParkedRead& read) {
 }
 
 void ReadGate::Park(ParkedRead read, ByteView sections) {
-  if (context_.parked_bytes + sections.size() <= context_.setup.parked_bytes_limit) {
+  // A turn has no keys, and would lose its place in the queue if it had to be sent again.
+  if (read.turn || context_.parked_bytes + sections.size() <= context_.setup.parked_bytes_limit) {
     context_.parked_bytes += sections.size();
     read.sections = Bytes(sections);
   }
@@ -26,6 +27,7 @@ void ReadGate::Park(ParkedRead read, ByteView sections) {
 void ReadGate::Place(ParkedRead read) {
   const auto unmet =
       std::ranges::find_if(read.needs, [&](const SectionHeader& need) { return !Allows(need); });
+  read.allowed = context_.now;
   if (unmet == read.needs.end()) return allowed_.push_back(std::move(read));
   const SectionHeader need = *unmet;
   parked_[need.matrix].emplace(ClockNeeded(need), std::move(read));

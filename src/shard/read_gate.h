@@ -18,6 +18,8 @@ struct ParkedRead {
   Time arrived;
   size_t reply_bytes = 0;
   std::vector<SectionHeader> needs;
+  bool turn = false;
+  Time allowed;                   // By the bound.
   std::optional<Bytes> sections;  // Absent if there was no room. The worker then sends it again.
 };
 
@@ -39,6 +41,7 @@ class ReadGate {
   std::optional<ParkedRead> TakeAllowed(absl::FunctionRef<bool(const ParkedRead&)> has_room);
   void Forget(uint64_t session);
 
+  bool has_allowed() const { return !allowed_.empty(); }
   size_t waiting() const { return waiting_; }
   // The tasks that keep the next reads waiting.
   std::vector<TaskIndex> HoldingTasks() const;

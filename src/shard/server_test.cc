@@ -57,7 +57,9 @@ class ServerTest : public testing::Test {
  protected:
   static constexpr size_t kQueueBytes = 8 << 20;
 
-  explicit ServerTest(uint64_t rows = 6, uint32_t width = 1) {
+  explicit ServerTest(uint64_t rows = 6, uint32_t width = 1, uint32_t rows_in_flight = 0) {
+    job_.set_rows_in_flight(rows_in_flight);
+    job_.set_step_rows(rows_in_flight);
     job_.set_id("job");
     job_.set_workers(2);
     job_.set_servers(3);
@@ -154,9 +156,10 @@ class ServerTest : public testing::Test {
     Settle();
   }
 
-  static void Send(Puppet& worker, const Bytes& step, const Bytes& read) {
+  static void Send(Puppet& worker, const Bytes& step, const Bytes& read, uint32_t flags = 0) {
     Bytes frame;
-    frame.Put(RequestHeader{0, read.empty() ? kAcknowledge : 0, static_cast<uint32_t>(step.size()),
+    frame.Put(RequestHeader{0, read.empty() ? kAcknowledge : flags,
+                            static_cast<uint32_t>(step.size()),
                             static_cast<uint32_t>(read.size())});
     frame.Append(step.view());
     frame.Append(read.view());
@@ -299,6 +302,57 @@ TEST_F(ServerTest, ReadWaitsForTheSlowestTaskOrItsRetirement) {
   EXPECT_EQ(Pull(fast, 2), std::nullopt);
   Fence(1, 1, /*retired=*/true);
   EXPECT_EQ(LastValue(fast), 13);
+}
+
+// There is room for one step of ten rows.
+class TurnTest : public ServerTest {
+ protected:
+  TurnTest() : ServerTest(6, 1, /*rows_in_flight=*/10) {}
+
+  uint64_t AskForTurn(Puppet& worker, TaskClock clock = 0) {
+    const uint64_t id = world_.NewId();
+    Bytes read;
+    read.Put(ReadHeader{id});
+    read.Put(SectionHeader{clock, 0, 0, Encoding::kInt64});
+    Send(worker, {}, read, kTurn);
+    Settle();
+    return id;
+  }
+  static bool Answered(const Puppet& worker, uint64_t id) {
+    return std::ranges::any_of(worker.replies,
+                               [id](const auto& reply) { return reply.header.read == id; });
+  }
+
+  Puppet& first_ = Join(0);
+  Puppet& second_ = Join(1);
+};
+
+TEST_F(TurnTest, PassesOnOnlyWhenTheHoldersStepIsCommitted) {
+  EXPECT_TRUE(Answered(first_, AskForTurn(first_)));
+  const uint64_t waiting = AskForTurn(second_);
+  Settle();
+  EXPECT_FALSE(Answered(second_, waiting));
+  EXPECT_THAT(master_.reports[0].holding_tasks(), testing::ElementsAre(0));
+  processes_[2]->Pause();
+  Push(first_, {0, 1, 0, 0, {.rows = 10}}, 5);
+  EXPECT_FALSE(Answered(second_, waiting));
+  processes_[2]->Resume();
+  Settle();
+  EXPECT_TRUE(Answered(second_, waiting));
+}
+
+TEST_F(TurnTest, AFencedHolderLosesIts) {
+  AskForTurn(first_);
+  const uint64_t waiting = AskForTurn(second_);
+  Fence(0, 2);
+  EXPECT_TRUE(Answered(second_, waiting));
+}
+
+TEST_F(TurnTest, ATaskAtTheBoundDoesNotKeepOneFromTheTaskThatItWaitsFor) {
+  Push(first_, {0, 1, 0}, 5);
+  const uint64_t ahead = AskForTurn(first_, 1);
+  EXPECT_TRUE(Answered(second_, AskForTurn(second_)));
+  EXPECT_FALSE(Answered(first_, ahead));
 }
 
 TEST_F(ServerTest, NothingIsAcknowledgedOrReadUntilEveryInSyncReplicaHasIt) {

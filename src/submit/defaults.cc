@@ -12,14 +12,15 @@
 namespace nightjar {
 namespace {
 
-constexpr uint32_t kLeastDefaultStaleness = 3;
-constexpr uint32_t kMostDefaultStaleness = 7;
+constexpr uint32_t kDefaultStaleness = 3;
 constexpr uint32_t kDefaultReplicas = 3;
 constexpr uint64_t kRowsWorthAWorker = 250'000;
 // Enough for steps of full size. In small ones nearly every rating moves two rows over the network.
 constexpr uint64_t kRatingsWorthAWorker = 20'000'000;
 constexpr uint32_t kLeastStepRows = 16;
-constexpr uint32_t kFullStepRows = 32768;
+constexpr uint32_t kFullStepRows = kMaxStepRows / 2;
+constexpr uint64_t kMostStepText = 160 << 20;    // Bytes.
+constexpr uint64_t kMostInFlight = 130'000'000;  // Rows. More has not been shown to be harmless.
 constexpr uint32_t kCustomStepRows = 4096;
 
 absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format) {
@@ -73,25 +74,37 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
   return absl::OkStatus();
 }
 
-// Larger steps are cheaper by the row. What limits them is how often, over the whole job, the
-// weights make the round trip from a read to a read that reflects it.
-uint64_t TaskRowsInRoundTrip(const pb::JobSpec& job, uint64_t rows) {
-  return rows / KindOf(job.model()).traits().round_trips / job.workers();
-}
-
-uint32_t DefaultStepRows(const pb::JobSpec& job, uint64_t rows) {
+// Larger steps are cheaper by the row, as they repeat fewer keys. But enough of them must fit in
+// flight to keep the workers busy, and each worker should have a few, in memory that it can spare.
+uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const Capacity& capacity,
+                         uint64_t rows_in_flight) {
   if (job.model() == pb::JobSpec::CUSTOM) return kCustomStepRows;
-  const uint64_t step_rows = TaskRowsInRoundTrip(job, rows) / (job.staleness() + uint64_t{1});
+  constexpr uint64_t kFewestTurns = 6;
+  constexpr uint64_t kFewestSteps = 12;
+  // A worker holds a turn for about two fifths of its time on a core.
+  const uint64_t turns = std::max(kFewestTurns, std::min(job.workers(), capacity.cores) * 2UL / 5);
+  const uint64_t rows = input.estimated_rows * job.epochs();
+  const uint64_t row_bytes = input.text_bytes() / std::max<uint64_t>(input.estimated_rows, 1) + 1;
+  const uint64_t step_bytes = std::min(kMostStepText, capacity.memory_bytes / job.workers() / 16);
+  const uint64_t step_rows = std::min(
+      {rows_in_flight / turns, rows / job.workers() / kFewestSteps, step_bytes / row_bytes});
   return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kFullStepRows));
 }
 
-// A job with more round trips than it needs even at full steps spends them on a wider bound, which
-// lets the others work on while a lost worker is replaced.
-uint32_t DefaultStaleness(const JobOptions& options, const pb::JobSpec& job, uint64_t rows) {
-  if (job.model() == pb::JobSpec::CUSTOM || options.step_rows) return kLeastDefaultStaleness;
-  const uint64_t steps = TaskRowsInRoundTrip(job, rows) / kFullStepRows;
-  return static_cast<uint32_t>(
-      std::clamp<uint64_t>(steps, kLeastDefaultStaleness + 1, kMostDefaultStaleness + 1) - 1);
+// A model's quality depends on how often, over the whole job, its weights make the round trip from
+// a read to a read that reflects it. Turns keep to that where the staleness bound would not.
+void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capacity& capacity,
+                 pb::JobSpec& job) {
+  const uint64_t rows = input.estimated_rows * job.epochs();
+  const uint64_t wanted = std::min(rows / KindOf(job.model()).traits().round_trips, kMostInFlight);
+  job.set_staleness(options.staleness.value_or(kDefaultStaleness));
+  job.set_step_rows(options.step_rows.value_or(DefaultStepRows(job, input, capacity, wanted)));
+  job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
+  const uint64_t windows = job.staleness() + uint64_t{1};
+  const uint64_t in_flight = std::max(wanted, windows * job.step_rows());
+  if (job.model() == pb::JobSpec::CUSTOM || job.window_rows() * windows <= in_flight) return;
+  job.set_rows_in_flight(in_flight);
+  job.set_window_rows(in_flight / windows);
 }
 
 }  // namespace
@@ -104,14 +117,11 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   job.set_seed(options.seed.value_or(1));
   const ModelKind& kind = KindOf(options.model);
   job.set_epochs(options.epochs.value_or(kind.DefaultEpochs(input.estimated_rows)));
-  const uint64_t rows = input.estimated_rows * job.epochs();
   NJ_RETURN_IF_ERROR(ChooseShape(options, UsefulWorkers(input, job.epochs()), capacity, job));
-  job.set_staleness(options.staleness.value_or(DefaultStaleness(options, job, rows)));
-  job.set_step_rows(options.step_rows.value_or(DefaultStepRows(job, rows)));
+  ChooseSteps(options, input, capacity, job);
   if (job.epochs() == 0 || job.step_rows() == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
   }
-  job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
   job.clear_matrices();
   const ModelRequest request{options, input, capacity.memory_bytes, previous};
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));

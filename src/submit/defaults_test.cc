@@ -33,18 +33,24 @@ TEST(CompleteJob, ShapeAndStepsFollowTheInputAndTheMachine) {
   EXPECT_LT(small.step_rows(), 100);
   const pb::JobSpec large = *Complete({}, 1'000'000'000);
   EXPECT_EQ(large.workers(), 24);
-  EXPECT_EQ(large.window_rows(), 24 * large.step_rows());
+  EXPECT_EQ(large.step_rows(), 524'288);
   EXPECT_GT(large.matrices(0).rows(), small.matrices(0).rows());
   EXPECT_EQ(Complete({}, 1'000'000'000, {.cores = 2})->workers(), 2);
 }
 
-TEST(CompleteJob, OnlyRoundTripsThatFullStepsLeaveOverWidenTheBound) {
-  EXPECT_EQ(Complete({.workers = 800}, 100'000'000)->staleness(), 3);
-  const pb::JobSpec night = *Complete({.workers = 800}, 12'000'000'000);
-  EXPECT_EQ(night.staleness(), 4);
-  EXPECT_EQ(night.step_rows(), 32768);
-  EXPECT_EQ(Complete({.workers = 8}, 12'000'000'000)->staleness(), 7);
-  EXPECT_EQ(Complete({.workers = 8, .staleness = 1}, 12'000'000'000)->staleness(), 1);
+TEST(CompleteJob, TurnsLetManyWorkersTakeLargeStepsWithoutDelayingTheWeights) {
+  const Capacity cluster{.cores = 870, .memory_bytes = uint64_t{3} << 40};
+  const pb::JobSpec night = *Complete({.workers = 800}, 12'000'000'000, cluster);
+  EXPECT_GT(night.step_rows(), 400'000);
+  EXPECT_EQ(night.rows_in_flight(), 130'000'000);
+  EXPECT_EQ(night.window_rows() * (night.staleness() + 1), night.rows_in_flight());
+  EXPECT_EQ(Complete({.workers = 800}, 100'000'000)->rows_in_flight(), 100'000'000 / 80);
+}
+
+TEST(CompleteJob, TasksTakeNoTurnsWhereTheBoundIsTighter) {
+  const pb::JobSpec job = *Complete({.workers = 8}, 12'000'000'000);
+  EXPECT_EQ(job.rows_in_flight(), 0);
+  EXPECT_EQ(job.window_rows(), 8 * job.step_rows());
 }
 
 TEST(CompleteJob, RatingsGetOnlyAsManyWorkersAsTakeLargeSteps) {

@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
 #include <thread>
 
 #include "blob/blob.h"
 #include "model_io/metrics.h"
 #include "models/model_kind.h"
+#include "net/lanes.h"
 #include "train/baseline.h"
 #include "train/pacer.h"
 
@@ -46,31 +48,23 @@ class Trainer {
     next_.batch = NewBatch(job_);
   }
 
-  // Each step's push takes the next step's pull along, and the step after that is parsed while the
-  // servers answer. So a read follows the task's own last push, even at staleness 0.
+  // One thread parses the next step while another trades this one with the servers. Nothing else
+  // comes between a read and its push, which keeps the weights fresh however large a step is.
   void Train() {
     if (task_.step() > 0 && !task_.redo(task_.step())) Rejoin();
     Feed feed(task_);
+    Lanes trader;
     bool more = Fill(feed, now_);
-    if (more) Pull(now_, 0);
-    for (Time last = std::chrono::steady_clock::now(); more; std::swap(now_, next_)) {
+    for (Time last = Time::clock::now(); more; std::swap(now_, next_)) {
+      auto trade = std::make_shared<std::packaged_task<void()>>([this] { Trade(now_); });
+      std::future<void> traded = trade->get_future();
+      trader.Run(0, [trade] { (*trade)(); });
       more = Fill(feed, next_);
-      const Time filled = std::chrono::steady_clock::now();
-      now_.pulled->Wait();
-      const Time answered = std::chrono::steady_clock::now();
-      const Duration period = answered - std::exchange(last, answered);
-      pacer_.Observe({next_.summary.rows, period, answered - filled}, task_.pace());
-      Receive(now_);
-      now_.summary.loss = now_.batch->Learn(task_.id(), task_.step());
-      Push(now_);
-      task_.CountLabels(now_.labels);
-      const uint32_t skipped = more && MustSkip() ? Behind() : 0;
-      if (more) Pull(next_, 1 + skipped);
-      task_.Commit(now_.summary);
-      if (skipped > 0 && !std::exchange(has_lagged_, true)) {
-        spdlog::info("this task lags the others, and skips {} steps", skipped);
-      }
-      Skip(skipped);
+      const Time filled = Time::clock::now();
+      traded.get();
+      const Time done = Time::clock::now();
+      pacer_.Observe({next_.summary.rows, done - std::exchange(last, done), done - filled},
+                     task_.pace());
     }
   }
 
@@ -116,11 +110,26 @@ class Trainer {
     return now_.batch->Score();
   }
 
+  void Trade(Step& step) {
+    if (job_.rows_in_flight() > 0 && !task_.redo(task_.step())) task_.AwaitTurn();
+    Pull(step);
+    Receive(step);
+    step.summary.loss = step.batch->Learn({task_.id(), task_.step(), task_.pace().job_rows});
+    Push(step);
+    task_.CountLabels(step.labels);
+    const uint32_t skipped = MustSkip() ? Behind() : 0;
+    task_.Commit(step.summary);
+    if (skipped > 0 && !std::exchange(has_lagged_, true)) {
+      spdlog::info("this task lags the others, and skips {} steps", skipped);
+    }
+    Skip(skipped);
+  }
+
   // The others may be waiting for this task, and need not wait while it opens its input.
   void Rejoin() {
     now_.batch->Clear();
     Route(now_);
-    Pull(now_, 0);
+    Pull(now_);
     now_.pulled->Wait();
     const uint32_t behind = Behind();
     if (behind > 0)
@@ -164,8 +173,8 @@ class Trainer {
       step.keys.push_back(task_.Route(part.matrix, part.keys));
   }
 
-  void Pull(Step& step, uint32_t ahead) {
-    PullOptions options{.ahead = ahead};
+  void Pull(Step& step) {
+    PullOptions options;
     for (const KeyedValues& part : step.parts) options.precisions.push_back(part.precision);
     step.pulled = task_.Pull(step.keys, options);
   }

@@ -56,9 +56,11 @@ class Frame {
     }
   }
 
-  void Push(Weights& weights) const {
+  // Returns how many rows it covers.
+  uint32_t Push(Weights& weights) const {
     NJ_CHECK(weights.Check(sections_).ok());
     weights.Apply(sections_, rows_);
+    return rows_;
   }
 
  private:
@@ -92,7 +94,9 @@ class Replay {
         idle = frame ? 0 : idle + 1;
         if (frame) in_flight.push_back(*std::move(frame));
       }
-      for (; in_flight.size() > delay; in_flight.pop_front()) in_flight.front().Push(*weights_);
+      for (; in_flight.size() > delay; in_flight.pop_front()) {
+        rows_pushed_ += in_flight.front().Push(*weights_);
+      }
     }
     for (const Frame& frame : in_flight) frame.Push(*weights_);
   }
@@ -115,13 +119,14 @@ class Replay {
     if (rows == 0) return std::nullopt;
     Frame frame(job_, batch->Seal(), false);
     frame.Pull(*weights_);
-    batch->Learn(step % job_.workers(), step / job_.workers());
+    batch->Learn({static_cast<TaskId>(step % job_.workers()), step / job_.workers(), rows_pushed_});
     frame.Capture(rows);
     return frame;
   }
 
   const pb::JobSpec& job_;
   std::unique_ptr<Weights> weights_;
+  uint64_t rows_pushed_ = 0;
 };
 
 void AddJobOptions(CLI::App& app, JobOptions& options) {
@@ -150,7 +155,7 @@ int Main(int argc, char** argv) {
   AddJobOptions(app, options);
   fresh.AddOptions(app);
   app.add_option("--beta", beta);
-  app.add_option("--delay", delay, "In windows. Default: the most that the bound allows");
+  app.add_option("--delay", delay, "In windows. Default: the most that turns and the bound allow");
   app.add_option("--threads", lanes, "At most one for each worker");
   CLI11_PARSE(app, argc, argv);
 
@@ -165,9 +170,9 @@ int Main(int argc, char** argv) {
   for (auto& matrix : *job.mutable_matrices()) matrix.set_beta(beta.value_or(matrix.beta()));
 
   const double windows = delay.value_or(job.staleness() + 1);
+  const double steps = windows * static_cast<double>(job.window_rows()) / job.step_rows();
   Replay replay(job);
-  replay.Train(*MakeStepSource(job, train, fresh),
-               static_cast<size_t>(std::max(windows * job.workers() - 1, 0.0)),
+  replay.Train(*MakeStepSource(job, train, fresh), static_cast<size_t>(std::max(steps - 1, 0.0)),
                std::min<size_t>(lanes, job.workers()));
   std::cout << absl::StrFormat(R"({"workers": %d, "step_rows": %d, "epochs": %d, "eval": %s})",
                                job.workers(), job.step_rows(), job.epochs(),

@@ -22,7 +22,7 @@ class CountingBatch : public Batch {
   std::vector<KeyedValues> Seal() override {
     return design_->Seal(Precision::kFloat32, counts_, bias_);
   }
-  double Learn(TaskId /*task*/, StepNumber /*step*/) override {
+  double Learn(const StepContext& /*step*/) override {
     std::ranges::fill(counts_, 0);
     design_->Count(counts_);
     bias_ = rows_;

@@ -14,19 +14,16 @@ constexpr float kLeastCurvature = 1e-9F;  // Rows may all weigh nothing.
 // The closing sample's rows are old. At full weight they would undo what was learnt of drift.
 constexpr float kClosingGradient = 0.2F;
 
-float RowsSoFar(const pb::JobSpec& job, StepNumber step) {
-  return static_cast<float>(job.window_rows() * step);
+float RowsInFlight(const pb::JobSpec& job) {
+  return static_cast<float>(job.window_rows() * (job.staleness() + uint64_t{1}));
 }
 
-float ShortestHorizon(const pb::JobSpec& job) {
-  return 1.5F * RowsSoFar(job, job.staleness() + StepNumber{1});
-}
+float ShortestHorizon(const pb::JobSpec& job) { return 1.5F * RowsInFlight(job); }
 
 // The bias is a running average over this many rows. They are more than all that may have read the
 // same value, or it would overshoot. Later they are more, which calms it, but they become a small
 // part of the job: the weights sink as rare features are learnt, and the bias must keep up.
-float BiasHorizon(const pb::JobSpec& job, StepNumber step) {
-  const float so_far = RowsSoFar(job, step);
+float BiasHorizon(const pb::JobSpec& job, float so_far) {
   return std::max(ShortestHorizon(job), std::min({so_far / 6, 250e3F + so_far / 40, 1e6F}));
 }
 
@@ -34,8 +31,8 @@ float BiasHorizon(const pb::JobSpec& job, StepNumber step) {
 // helps the bias keep up, but all of a row's features act on it, in all workers, and more would
 // swing the model. So it is sized by what it corrects in a round trip, which is least while the
 // start is settling. AdaGrad's effect in a window is the root of its curvature over its number.
-float WeightsShare(const pb::JobSpec& job, StepNumber step, float row_curvature) {
-  const auto windows = static_cast<float>(step);
+float WeightsShare(const pb::JobSpec& job, float so_far, float row_curvature) {
+  const float windows = so_far / static_cast<float>(job.window_rows());
   const float in_round_trip = 0.12F * windows / (windows + 100);
   const float in_window = in_round_trip / (static_cast<float>(job.staleness()) + 1);
   const float window_curvature = static_cast<float>(job.window_rows()) * row_curvature;
@@ -66,17 +63,18 @@ std::span<const float> LogisticBatch::Score() {
   return margins_;
 }
 
-double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
+double LogisticBatch::Learn(const StepContext& step) {
+  const auto so_far = static_cast<float>(step.job_rows);
   const double loss = SumLogLoss(Score(), targets_);
   rows_seen_ += static_cast<double>(targets_.size());
   entries_seen_ += static_cast<double>(design_->entries());
   const bool closing = stage_ == Rows::Stage::kClosing;
-  closing_since_ = closing ? std::optional(closing_since_.value_or(step)) : std::nullopt;
+  closing_since_ = closing ? std::optional(closing_since_.value_or(so_far)) : std::nullopt;
   const Slope uncentred = SlopesAt(0);
-  bias_ = Centre(uncentred, step);
+  bias_ = Centre(uncentred, so_far);
   if (IsWide()) {
     // Every task sees the same drift, and undoes its share.
-    bias_ -= drift_.PerStep(*design_, parts_, targets_.size(), step) /
+    bias_ -= drift_.PerStep(*design_, parts_, targets_.size(), step.number) /
              static_cast<float>(job_.workers());
   }
   std::ranges::fill(values_, 0);
@@ -95,16 +93,16 @@ double LogisticBatch::Learn(TaskId /*task*/, StepNumber step) {
 //
 // The end of the way is taken as a straight line: with few clicks to a step, the exact shift is
 // negative on average, which would drag every weight down.
-float LogisticBatch::Centre(Slope slope, StepNumber step) {
+float LogisticBatch::Centre(Slope slope, float so_far) {
   if (targets_.size() == 0) return 0;
-  const float horizon = Horizon(slope, step);
+  const float horizon = Horizon(slope, so_far);
   const float shift = Approach(slope);
   const auto rows = static_cast<float>(targets_.size());
   const float curvature = slope.curvature + kLeastCurvature;
 
   // Nothing would remain of a lone row. Wide rows would overcorrect even a small share.
   float kept = 1;
-  if (rows > 1) kept = IsWide() ? 0 : WeightsShare(job_, step, curvature / rows);
+  if (rows > 1) kept = IsWide() ? 0 : WeightsShare(job_, so_far, curvature / rows);
   const float rest = (kept - 1) * slope.gradient / curvature;
   for (size_t i = 0; i < residuals_.size(); ++i) residuals_[i] += rest * curvatures_[i];
 
@@ -115,14 +113,14 @@ float LogisticBatch::Centre(Slope slope, StepNumber step) {
   return (shift - slope.gradient / std::max(curvature, floor)) * rows / horizon;
 }
 
-float LogisticBatch::Horizon(Slope slope, StepNumber step) const {
+float LogisticBatch::Horizon(Slope slope, float so_far) const {
   // The last hours leave the bias alone: a delayed task may train them after the closing sample.
   if (stage_ == Rows::Stage::kLastHours) return INFINITY;
-  const float usual = BiasHorizon(job_, step);
+  const float usual = BiasHorizon(job_, so_far);
   if (closing_since_) {  // It starts afresh, and averages over more as the sample goes on.
-    return std::clamp(RowsSoFar(job_, step - *closing_since_) / 3, ShortestHorizon(job_), usual);
+    return std::clamp((so_far - *closing_since_) / 3, ShortestHorizon(job_), usual);
   }
-  return std::max(usual, GroupStandsOut(slope) ? RowsSoFar(job_, step) : 0);
+  return std::max(usual, GroupStandsOut(slope) ? so_far : 0);
 }
 
 bool LogisticBatch::IsWide() const { return entries_seen_ > kWideRowFeatures * rows_seen_; }

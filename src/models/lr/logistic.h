@@ -14,12 +14,12 @@ class LogisticBatch : public Batch {
   void Clear() override;
   void Add(const Rows& rows) override;
   std::vector<KeyedValues> Seal() override;
-  double Learn(TaskId task, StepNumber step) override;
+  double Learn(const StepContext& step) override;
   std::span<const float> Score() override;
 
  private:
-  float Centre(Slope slope, StepNumber step);
-  float Horizon(Slope slope, StepNumber step) const;
+  float Centre(Slope slope, float so_far);
+  float Horizon(Slope slope, float so_far) const;
   bool IsWide() const;
   bool GroupStandsOut(Slope slope) const;
   float Approach(Slope& slope);
@@ -39,7 +39,7 @@ class LogisticBatch : public Batch {
   double curvature_seen_ = 0;
   MarginDrift drift_;
   Rows::Stage stage_ = Rows::Stage::kOrdinary;  // The earliest among the step's rows.
-  std::optional<StepNumber> closing_since_;
+  std::optional<float> closing_since_;          // In the job's rows.
 };
 
 }  // namespace nightjar

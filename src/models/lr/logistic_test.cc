@@ -42,7 +42,7 @@ class LogisticBatchTest : public testing::Test {
     float& bias = std::get<std::span<float>>(parts.back().values)[0];
     std::ranges::fill(values, 0);
     bias = std::log(predicted_ / (1 - predicted_));
-    batch_.Learn(0, 0);
+    batch_.Learn({});
     return {bias, {values.begin(), values.end()}};
   }
 

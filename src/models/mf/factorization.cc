@@ -65,7 +65,7 @@ std::span<const float> FactorizationBatch::Score() {
 // The mean is not learnt: the job's first step sets it, unless a warm start has, and the biases
 // make up for its error. Centring each step would hide a user's bias in input that is sorted by
 // user.
-double FactorizationBatch::Learn(TaskId task, StepNumber step) {
+double FactorizationBatch::Learn(const StepContext& step) {
   const bool mean_unset = mean_row_[0] == 0;
   for (Side& side : sides_) side.gradients.assign(side.values.size(), 0);
   const auto view = [](Side& side) {
@@ -76,7 +76,7 @@ double FactorizationBatch::Learn(TaskId task, StepNumber step) {
                                          job_.factor_l2(), targets_);
   for (Side& side : sides_) std::ranges::copy(side.gradients, side.values.begin());
   std::ranges::fill(mean_row_, 0);
-  if (mean_unset && task == 0 && step == 0) mean_row_[0] = job_.mean_rating();
+  if (mean_unset && step.task == 0 && step.number == 0) mean_row_[0] = job_.mean_rating();
   return loss;
 }
 

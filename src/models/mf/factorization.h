@@ -18,7 +18,7 @@ class FactorizationBatch : public Batch {
   void Clear() override;
   void Add(const Rows& rows) override;
   std::vector<KeyedValues> Seal() override;
-  double Learn(TaskId task, StepNumber step) override;
+  double Learn(const StepContext& step) override;
   std::span<const float> Score() override;
 
  private:

@@ -32,6 +32,10 @@ pb::JobSpec ChooseJob(Random& random, const Overrides& overrides) {
   job.set_report_interval_ms(job.workers() > 100 ? 1000 : random.OneOf({250, 250, 1000}));
   job.set_snapshot_log_bytes(random.OneOf({500, 4000, 20000, 1 << 30}) * (job.workers() / 8UL + 1));
 
+  if (job.model() != pb::JobSpec::CUSTOM) {
+    job.set_rows_in_flight(random.Below(job.window_rows() + 1) * random.Between(0, 2));
+  }
+
   AddMatrix(job, /*rows=*/0, /*width=*/1);
   pb::MatrixSpec& floats = AddMatrix(job, uint64_t{kFloatRowsPerShard} * ShardMap(job).shards(), 1);
   floats.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);

@@ -24,7 +24,7 @@ Workload::Workload(const Scenario& scenario, Audit& audit, Network& network,
       random_(seed),
       session_(Session::Create({scenario.job, task_, attempt_, seed}, network)),
       step_(scenario.job),
-      read_ahead_(random_.Below(2)),
+      read_ahead_(scenario.job.rows_in_flight() > 0 ? 0 : random_.Below(2)),
       blind_(random_.OneIn(6)) {}
 
 Time Workload::Poll(Time now) {
@@ -54,12 +54,14 @@ bool Workload::Advance(Time now) {
   const uint64_t split = session_->position().split;
   if (session_->retired() || feed_->HasEnded(*session_)) {
     for (const OpenRead& read : reads_) session_->AbandonRead(read.id);
+    if (turn_) session_->AbandonRead(*turn_);
     audit_.Finished(task_);
     session_->Finish();
     finished_ = true;
     return false;
   }
   session_->SetReadingSplit(split);
+  if (redo == nullptr && !HasTurn(step)) return false;
   StartReads(step);
   if (!FinishReads(step)) return false;
   if (!busy_until_) {
@@ -78,6 +80,17 @@ bool Workload::Advance(Time now) {
   StartReads(step + read_ahead_);
   Commit();
   busy_until_.reset();
+  return true;
+}
+
+bool Workload::HasTurn(StepNumber step) {
+  if (scenario_.job.rows_in_flight() == 0 || blind_ || next_read_ > step) return true;
+  if (!turn_) {
+    turn_ = session_->StartEmptyRead(/*turn=*/true).value();
+    session_->SendReads();
+  }
+  if (!session_->Answered(*turn_)) return false;
+  session_->TakeRead(*std::exchange(turn_, std::nullopt));
   return true;
 }
 

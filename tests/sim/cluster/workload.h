@@ -33,6 +33,7 @@ class Workload : public Node {
   };
 
   bool Advance(Time now);
+  bool HasTurn(StepNumber step);
   void StartReads(StepNumber through_step);
   bool FinishReads(StepNumber through_step);
   bool TakeInput(Time now);
@@ -57,6 +58,7 @@ class Workload : public Node {
   bool joined_ = false;
   bool finished_ = false;
   StepNumber next_read_ = 0;
+  std::optional<ReadId> turn_;
   std::deque<OpenRead> reads_;
   std::optional<FeedState> feed_;  // Once joined.
   pb::Piece piece_;                // Of the open split.
