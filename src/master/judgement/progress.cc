@@ -227,9 +227,11 @@ std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
   const ListeningClock& clock = cluster_.clock;
   const Duration usual = peers.usual ? peers.usual->At(clock.now()) : Duration{};
   const bool proven = peers.usual && awaited && !common;
+  Duration inherited = kTimesPredecessor * Millis(cluster_.attempt(slot).stalled_ms());
+  // A step may honestly take minutes, but a disk that needs as long for one write is of no use.
+  if (activity == Stall::kSync) inherited = std::min(inherited, kUnprovenStallLimit);
   const Duration limit =
-      std::max({proven ? kStallLimit : kUnprovenStallLimit, kTimesUsual * usual,
-                kTimesPredecessor * Millis(cluster_.attempt(slot).stalled_ms())}) +
+      std::max({proven ? kStallLimit : kUnprovenStallLimit, kTimesUsual * usual, inherited}) +
       2 * clock.lateness() + CrowdingAllowance(*cluster_.MachineOf(slot));
   if (watch.witnessed < limit) return std::nullopt;
   return Verdict{
