@@ -1,5 +1,6 @@
 #include "net/tls.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -99,7 +100,8 @@ struct Tls::Callbacks {
 };
 
 TlsContext::Key::Key(ByteView secret)
-    : identity(Sign(secret, {"TLS identity"})), bytes(Sign(secret, {"TLS key"})) {}
+    : identity(absl::BytesToHexString(Sign(secret, {"TLS identity"}))),
+      bytes(Sign(secret, {"TLS key"})) {}
 
 TlsContext::TlsContext(ByteView secret, ByteView job_key, uint32_t records_per_key)
     : context_(nullptr, SSL_CTX_free), keys_{Key(secret)}, records_per_key_(records_per_key) {
@@ -150,9 +152,8 @@ absl::Status Tls::Handshake(ByteView& input, ByteView& output) {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
   output = context_.outbox_.view();
-  if (result != 1) return AwaitsInput() ? absl::OkStatus() : Failure();
+  if (result != 1) return AwaitsInput(result) ? absl::OkStatus() : Failure();
   NJ_CHECK(SSL_session_reused(ssl_.get()) == 1);
-  SSL_free_buffers(ssl_.get());
   return absl::OkStatus();
 }
 
@@ -207,7 +208,7 @@ absl::StatusOr<size_t> Tls::Decrypt(ByteView& input, std::span<char> plain) {
     size_t count = 0;
     if (SSL_read_ex(ssl_.get(), &plain[filled], plain.size() - filled, &count) == 1) {
       filled += count;
-    } else if (!AwaitsInput()) {
+    } else if (!AwaitsInput(0)) {
       return Failure();
     }
   }
@@ -215,7 +216,9 @@ absl::StatusOr<size_t> Tls::Decrypt(ByteView& input, std::span<char> plain) {
 }
 
 // Needs the thread's error queue to have been empty before the call that stopped.
-bool Tls::AwaitsInput() const { return SSL_get_error(ssl_.get(), 0) == SSL_ERROR_WANT_READ; }
+bool Tls::AwaitsInput(int result) const {
+  return SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ;
+}
 
 absl::Status Tls::Failure() const {
   const unsigned long error = ERR_peek_last_error();

@@ -70,7 +70,7 @@ class Tls {
   struct Callbacks;
 
   absl::Status WriteRecord(ByteView plain);
-  bool AwaitsInput() const;
+  bool AwaitsInput(int result) const;
   absl::Status Failure() const;
 
   TlsContext& context_;

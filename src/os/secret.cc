@@ -1,5 +1,6 @@
 #include "os/secret.h"
 
+#include <absl/strings/escaping.h>
 #include <sodium.h>
 
 #include "base/status.h"
@@ -39,8 +40,8 @@ bool SameSignature(std::string_view a, std::string_view b) {
   return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0;
 }
 
-std::string JobKey(std::string_view secret, std::string_view job) {
-  return Sign(secret, {"key of job ", job});
+std::string DeriveJobKey(std::string_view secret, std::string_view job) {
+  return absl::BytesToHexString(Sign(secret, {"key of job ", job}));
 }
 
 std::string Encrypt(std::string_view secret, std::string_view plain) {

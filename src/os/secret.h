@@ -16,7 +16,7 @@ std::string Sign(std::string_view secret, std::initializer_list<std::string_view
 bool SameSignature(std::string_view a, std::string_view b);
 
 // Stands in for the secret in a job's workers and servers. It opens only that job's connections.
-std::string JobKey(std::string_view secret, std::string_view job);
+std::string DeriveJobKey(std::string_view secret, std::string_view job);
 
 std::string Encrypt(std::string_view secret, std::string_view plain);
 // Nothing if `sealed` was altered, or was encrypted with another secret.

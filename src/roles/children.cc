@@ -13,6 +13,7 @@
 
 #include "net/agent_channel.h"
 #include "os/machine.h"
+#include "os/secret.h"
 
 namespace nightjar {
 namespace {
@@ -43,6 +44,17 @@ double CpuSecondsOfFamily(pid_t pid) {
   std::ifstream children(absl::StrCat("/proc/", pid, "/task/", pid, "/children"));
   for (pid_t child = 0; children >> child;) seconds += CpuSecondsOfFamily(child);
   return seconds;
+}
+
+// Workers run users' code, so they get nothing that opens the store or another job. Servers need no
+// more than they do.
+void ConfineToJob(const std::string& job, pb::Assignment& assignment) {
+  const std::string key = DeriveJobKey(assignment.secret(), job);
+  assignment.set_logins(
+      Encrypt(key, Decrypt(assignment.secret(), assignment.logins()).value_or("")));
+  assignment.set_secret(key);
+  assignment.clear_store_url();
+  assignment.clear_store_access();
 }
 
 }  // namespace
@@ -126,10 +138,7 @@ absl::StatusOr<pb::ProcessReport> Children::TryStart(const pb::Launch& launch, s
   *message.mutable_assignment() = setup_.common;
   *message.mutable_assignment()->mutable_launch() = launch;
   message.mutable_assignment()->set_state_dir(report.state_dir());
-  if (process.role() != pb::ProcessId::MASTER) {
-    message.mutable_assignment()->clear_store_url();
-    message.mutable_assignment()->clear_store_access();
-  }
+  if (process.role() != pb::ProcessId::MASTER) ConfineToJob(job_, *message.mutable_assignment());
   SendToChild(child.channel.get(), message).IgnoreError();  // Its exit will show.
   report.set_pid(child.pid);
   child.process = process;

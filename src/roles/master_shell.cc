@@ -11,6 +11,8 @@
 #include "model_io/export.h"
 #include "model_io/versions.h"
 #include "net/event_loop.h"
+#include "os/secret.h"
+#include "protocol/control.h"
 #include "roles/master_seat.h"
 #include "status/page_server.h"
 #include "status/status_json.h"
@@ -40,11 +42,26 @@ std::optional<StateFolder> LocalFolder(const pb::Assignment& assignment) {
   return StateFolder(assignment.state_dir());
 }
 
+// A job's key is for its workers and servers. To cancel the job or act as an agent takes the
+// secret.
+bool JobKeyAllows(ByteView payload) {
+  switch (ParseControl(payload).value_or(pb::Control()).message_case()) {
+    case pb::Control::kWorkerReport:
+    case pb::Control::kEvalResult:
+    case pb::Control::kServerReport:
+    case pb::Control::kFence:
+      return true;
+    default:
+      return false;
+  }
+}
+
 class MasterShell : public Node, public MasterHost {
  public:
   MasterShell(const pb::Assignment& assignment, JobStore store)
       : assignment_(assignment),
-        loop_(EventLoop::Create(assignment.secret())),
+        loop_(EventLoop::Create(assignment.secret(),
+                                DeriveJobKey(assignment.secret(), assignment.launch().job().id()))),
         seat_(std::move(store), assignment.launch().job().id(),
               assignment.launch().process().attempt(), LocalFolder(assignment)) {}
 
@@ -67,6 +84,11 @@ class MasterShell : public Node, public MasterHost {
   // Until the state is loaded, only peers that knew an earlier master at this address can call.
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
     if (!master_) return loop_->Close(connection);
+    if (loop_->UsedJobKey(connection) && !JobKeyAllows(payload)) {
+      spdlog::warn("refused a message that needs the cluster's secret, sent with the job's key");
+      loop_->Close(connection);
+      return OnClosed(now, connection);
+    }
     heartbeat_.OnFrame(connection, payload);
     master_->OnFrame(now, connection, type, payload);
   }
