@@ -2,6 +2,12 @@
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
+# SKBUILD_DATA_DIR becomes the Python environment's root, and is empty outside a wheel's build.
+if(TARGET aws-credentials)
+  cmake_path(APPEND SKBUILD_DATA_DIR libexec OUTPUT_VARIABLE libexec)
+  install(DIRECTORY ${PROJECT_BINARY_DIR}/libexec/nightjar DESTINATION ${libexec} USE_SOURCE_PERMISSIONS)
+endif()
+
 if(SKBUILD)
   install(TARGETS nightjar DESTINATION ${SKBUILD_SCRIPTS_DIR})
   install(TARGETS nightjar_python DESTINATION nightjar)

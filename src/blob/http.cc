@@ -111,9 +111,9 @@ HttpTransfer::HttpTransfer(HttpRequest request) : request_(std::move(request)) {
     pool.idle.pop_back();
   }
   if (!handles_) handles_ = std::make_unique<Handles>();
-  if (request_.bucket != nullptr) request_.bucket->Aim(request_);
+  if (request_.bucket != nullptr) aimed_ = request_.bucket->Aim(request_);
   Configure();
-  curl_multi_add_handle(handles_->multi, handles_->easy);
+  if (aimed_.ok()) curl_multi_add_handle(handles_->multi, handles_->easy);
 }
 
 HttpTransfer::~HttpTransfer() {
@@ -261,10 +261,13 @@ absl::Status HttpTransfer::Refusal() {
       return absl::UnavailableError(message);
     }
   }
-  return {CodeOf(code(), error.child_value("Code")), message};
+  absl::Status refusal(CodeOf(code(), error.child_value("Code")), message);
+  const bool doubts_keys = request_.bucket != nullptr && (code() == 400 || code() == 403);
+  return doubts_keys ? request_.bucket->Reconsider(request_, std::move(refusal)) : refusal;
 }
 
 absl::Status HttpTransfer::Start() {
+  NJ_RETURN_IF_ERROR(aimed_);
   const absl::Status status = WaitForBody();
   if (code() >= 400 || code() == 303) return Refusal();
   NJ_RETURN_IF_ERROR(status);

@@ -16,13 +16,15 @@ namespace nightjar {
 
 struct HttpRequest;
 
-// An S3 bucket, whose region may be learnt only from a refusal.
+// An S3 bucket, whose region may be learnt only from a refusal, and whose keys may expire.
 class RegionalHost {
  public:
   virtual ~RegionalHost() = default;
-  // Before each try: puts the host in front of request.url, and sets the region.
-  virtual void Aim(HttpRequest& request) = 0;
+  // Before each try: puts the host in front of request.url, and sets the region and the keys.
+  virtual absl::Status Aim(HttpRequest& request) = 0;
   virtual void MoveTo(const std::string& region) = 0;
+  // After a refusal that may be due to the keys. Makes it transient if others may do better.
+  virtual absl::Status Reconsider(const HttpRequest& request, absl::Status refusal) = 0;
 };
 
 struct HttpRequest {
@@ -74,6 +76,7 @@ class HttpTransfer {
 
   HttpRequest request_;
   std::unique_ptr<Handles> handles_;
+  absl::Status aimed_;
   curl_slist* headers_ = nullptr;
   uint64_t sent_ = 0;
   absl::Status body_failure_;

@@ -134,6 +134,7 @@ TEST_F(HttpTest, FollowsABucketToItsRegion) {
   const std::string url = Start().url;
   // NOLINTBEGIN(concurrency-mt-unsafe): the server's threads read no variables.
   setenv("AWS_ENDPOINT_URL_S3", url.substr(0, url.rfind('/')).c_str(), 1);
+  setenv("AWS_EC2_METADATA_DISABLED", "true", 1);
   setenv("AWS_ACCESS_KEY_ID", "test", 1);
   setenv("AWS_REGION", "us-east-1", 1);
   // NOLINTEND(concurrency-mt-unsafe)

@@ -93,7 +93,7 @@ absl::StatusOr<BlobInfo> RemoteBackend::InfoOf(const std::string& url, const Htt
   return absl::InvalidArgumentError(url + ": the server does not give the file's size");
 }
 
-std::string RemoteBackend::Environment(const char* name) {
+std::string Environment(const char* name) {
   const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets these.
   return value != nullptr ? value : "";
 }

@@ -6,6 +6,8 @@
 
 namespace nightjar {
 
+std::string Environment(const char* name);  // Empty if unset.
+
 class RemoteBackend : public BlobBackend {
  public:
   absl::StatusOr<BlobInfo> Stat(const std::string& url) final;
@@ -22,7 +24,6 @@ class RemoteBackend : public BlobBackend {
 
   static absl::StatusOr<BlobInfo> InfoOf(const std::string& url, const HttpResponse& head);
   // Empty if unset.
-  static std::string Environment(const char* name);
 };
 
 RemoteBackend& HttpBackend();

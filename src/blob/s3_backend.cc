@@ -1,4 +1,4 @@
-// S3 and the servers that speak its protocol. Settings come from the AWS_* variables alone.
+// S3 and the servers that speak its protocol.
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
@@ -9,6 +9,7 @@
 #include <mutex>
 #include <pugixml.hpp>
 
+#include "blob/aws_credentials.h"
 #include "blob/remote_backend.h"
 
 namespace nightjar {
@@ -62,10 +63,24 @@ class Bucket : public RegionalHost {
   Bucket(std::string name, std::string endpoint, std::string region)
       : name_(std::move(name)), endpoint_(std::move(endpoint)), region_(std::move(region)) {}
 
-  void Aim(HttpRequest& request) override {
-    const std::lock_guard lock(mutex_);
-    request.aws_region = region_;
-    request.url.insert(0, Url());
+  absl::Status Aim(HttpRequest& request) override {
+    {
+      const std::lock_guard lock(mutex_);
+      request.aws_region = region_;
+      request.url.insert(0, Url());
+    }
+    NJ_ASSIGN_OR_RETURN(const AwsCredentials credentials, CurrentAwsCredentials());
+    request.aws_keys = credentials.keys;
+    if (credentials.keys.empty()) return absl::OkStatus();  // A public bucket.
+    request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
+    if (!credentials.token.empty()) {
+      request.headers.push_back("x-amz-security-token: " + credentials.token);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Reconsider(const HttpRequest& request, absl::Status refusal) override {
+    return ReconsiderAwsCredentials(request.aws_keys, std::move(refusal));
   }
 
   void MoveTo(const std::string& region) override {
@@ -228,19 +243,11 @@ class S3 : public RemoteBackend {
 
   HttpRequest MakeRequest(const std::string& url, const char* method) const override {
     const Location location(url);
-    HttpRequest request{.name = url,
-                        .url = "/" + Escape(location.key, "/"),
-                        .method = method,
-                        .bucket = &BucketNamed(location.bucket),
-                        .ca_file = FirstSet({"AWS_CA_BUNDLE", "SSL_CERT_FILE"}, "")};
-    const std::string id = Environment("AWS_ACCESS_KEY_ID");
-    if (id.empty()) return request;  // A public bucket.
-    request.aws_keys = id + ":" + Environment("AWS_SECRET_ACCESS_KEY");
-    request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
-    if (const std::string token = Environment("AWS_SESSION_TOKEN"); !token.empty()) {
-      request.headers.push_back("x-amz-security-token: " + token);
-    }
-    return request;
+    return {.name = url,
+            .url = "/" + Escape(location.key, "/"),
+            .method = method,
+            .bucket = &BucketNamed(location.bucket),
+            .ca_file = FirstSet({"AWS_CA_BUNDLE", "SSL_CERT_FILE"}, "")};
   }
 
   static bool IsVisibleFile(const std::string& path) {

@@ -83,7 +83,11 @@ class Lab:
         self.folder = folder
         self._tag = uuid.uuid4().hex
         self._started: list[Process] = []
-        self.env = os.environ | {
+        self.env = {name: value for name, value in os.environ.items() if name[:4] != "AWS_"} | {
+            # No test may find this machine's own AWS credentials, or ask its cloud for any.
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_CONFIG_FILE": str(folder / "aws-config"),
+            "AWS_SHARED_CREDENTIALS_FILE": str(folder / "aws-credentials"),
             "NIGHTJAR_TEST_TAG": self._tag,
             "NIGHTJAR_SECRET_FILE": str(folder / "shared-secret"),
         }

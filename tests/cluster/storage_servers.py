@@ -134,7 +134,6 @@ def start_s3(lab: Lab) -> str:
         "s3.localSocket": "seaweedfs/s3.sock",
         "filer.localSocket": "seaweedfs/filer.sock",
     }
-    lab.env = {name: value for name, value in lab.env.items() if not name.startswith("AWS_")}
     server = lab.start("weed", "server", *(f"-{name}={value}" for name, value in options.items()))
     endpoint = f"http://127.0.0.1:{ports['s3.port']}"
     wait_until(lambda: answers(server, endpoint + "/healthz"), "SeaweedFS")

@@ -157,7 +157,6 @@ def test_s3_that_refuses_conditional_writes_is_found_before_training(lab, counte
         return 501 if condition in request.headers else forward()
 
     with Proxy(start_nginx(lab, lab.folder / "www"), refuse) as proxy:
-        lab.env = {name: value for name, value in lab.env.items() if not name.startswith("AWS_")}
         lab.env["AWS_ENDPOINT_URL"] = proxy.url
         job = lab.train(**counted.options(), out="s3://bucket/model")
         assert job.process.wait() != 0

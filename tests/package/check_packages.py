@@ -25,9 +25,20 @@ def run(*words):
     return subprocess.check_output([str(word) for word in words], text=True, timeout=3600)
 
 
+def check_aws_program(program):
+    if not (ROOT / ".tools/aws").exists():
+        return
+    assert str(ROOT) not in run("ldd", program)
+    Path("profiles").write_text("[default]\naws_access_key_id=id\naws_secret_access_key=key\n")
+    settings = {"AWS_EC2_METADATA_DISABLED": "true", "AWS_SHARED_CREDENTIALS_FILE": "profiles"}
+    settings["AWS_CONFIG_FILE"] = os.devnull
+    assert subprocess.check_output([program], env=settings).startswith(b"id\nkey\n")
+
+
 def check_main_job(nightjar):
     """Returns the number of clicks in the training data."""
     assert run(nightjar, "--version").startswith("nightjar ")
+    check_aws_program(nightjar.parent.parent / "libexec/nightjar/aws-credentials")
     run(nightjar, "generate", "clicks", "--out", "logs", "--rows", 200_000, "--test-rows", 20_000)
     run(nightjar, "train", *JOB, "--format", "criteo", "--eval", "logs/test", "--out", "model")
     report = json.loads(Path("model/report.json").read_text())
@@ -67,9 +78,10 @@ def test_pip_install(source, numpy, tmp_path):
     if not interpreter.exists():
         pytest.skip("NumPy 2 was not fetched")
     what = next((ROOT / "dist").glob("*.whl")) if source == "wheel" else f"git+file://{ROOT}"
+    aws = f"--config-settings=cmake.define.NIGHTJAR_AWS={ROOT}/.tools/aws"
     run(interpreter, "-m", "venv", "--system-site-packages", "--without-pip", "venv")
     python, nightjar = tmp_path / "venv/bin/python", tmp_path / "venv/bin/nightjar"
-    run(python, "-m", "pip", "install", *PIP_OFFLINE, what)
+    run(python, "-m", "pip", "install", *PIP_OFFLINE, aws, what)
     check_main_job(nightjar)
 
     found = run(python, "-c", "import nightjar; nightjar.load('model'); print(nightjar.__file__)")

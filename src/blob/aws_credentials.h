@@ -1,0 +1,23 @@
+// Keys for S3: those in the environment, or else what AWS's library finds, renewed as they age.
+// Both calls are thread-safe, and may block while they look.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+
+namespace nightjar {
+
+struct AwsCredentials {
+  std::string keys;  // "ID:SECRET". Empty if there are none.
+  std::string token;
+};
+
+// Fails, transiently, only if earlier ones have expired and cannot be renewed.
+absl::StatusOr<AwsCredentials> CurrentAwsCredentials();
+
+// S3 refused a request that was signed with `keys`. Returns `refusal` with what is known about
+// them, and as a transient error if another try may have better ones.
+absl::Status ReconsiderAwsCredentials(const std::string& keys, absl::Status refusal);
+
+}  // namespace nightjar
