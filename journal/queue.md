@@ -1,0 +1,51 @@
+# The queue
+
+In 692b20d a second team's job was refused and told to use `--fresh`, which ended the first team's. Starting any job also
+deleted the copies of the one before, so a job that failed at night could not be resumed in the morning if another had run.
+
+## Who holds a place
+
+| Option | Verdict |
+| --- | --- |
+| Each command retries until the cluster is free | No order, and nothing to list. |
+| Store whole jobs, and let agents start the next | A job would outlive its command. But a plan fixes the parent model and the machines, and both change during a wait. Agents would have to plan, with the submitter's credentials: a scheduler of our own. |
+| etcd's lock service | Fair, but its keys are unsigned, and a rerun cannot keep its place. |
+| **A signed ticket with a lease, held by the command** | Chosen, and the only one built. |
+
+The price is that a waiting job is lost with its command. Cron, systemd and Kubernetes all keep the command running or repeat it,
+and a repeat inherits the ticket's place.
+
+Tickets are only advice. The swap of the current record still decides, so a command that was paused between seeing its turn and
+taking it loses the swap, and queues again. Each process has a ticket of its own, even for the same command. With a shared one,
+two copies would both plan at once, and the loser would clear the winner's restart points from `--out`.
+
+The request is examined twice: before the wait, so that a typing error does not cost hours, and after it. Whether `--init` names an
+empty folder had been settled once at the start, which would have let a second night train from nothing over the first.
+
+## Whose job it is
+
+A user's name is not enough, since containers and service accounts share one, and a host's name changes with each pod. `--fresh`
+therefore needs the same owner and the same `--out`. That prevents accidents; it is not access control.
+
+## Earlier jobs
+
+The current record lists them, so one swap both starts a job and decides whose copies are kept. A separate key for each would let an
+agent see the new job first, and delete too much. The list is short because every agent reads it. It always has the last two jobs:
+with a queue, the next job often starts before the last one's command has looked again.
+
+## Deadlines
+
+The command alone cannot enforce one, since it may be gone. If every agent did, one wrong clock among 900 would end the job. The
+master's agent does, and the job's own commands.
+
+## Alerts
+
+The master's metrics end with it, and a night that never ran has no master. The store could keep the last outcome, but a local job
+has none afterwards, and a rollback does not pass through it. So the metrics are read from the model's folder. A job that is refused
+before training leaves nothing there, which is why `train` can also write them, with its exit code.
+
+## etcd's passwords
+
+The gateway cannot take a user from a client certificate, and refuses one with a common name once users are switched on. So a
+certificate admits a machine and a password names the user. A process logs in only when etcd asks, which also covers expired tokens
+and restarts. A refusal is final only before the first success; later it may be a rotation, and is waited out like an outage.
