@@ -10,7 +10,8 @@ ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, bool direct)
       row_bytes_(RowBytes(spec)),
       size_(direct_ ? spec.rows() : 0),
       rows_(size_ * row_bytes_),
-      zeros_(row_bytes_) {}
+      zeros_(row_bytes_),
+      index_(row_bytes_) {}
 
 void ServedMatrix::Add(const RowBatch& rows, ShardId shard, uint32_t shards) {
   constexpr size_t kAhead = 64;
@@ -24,20 +25,20 @@ void ServedMatrix::Add(const RowBatch& rows, ShardId shard, uint32_t shards) {
     size_t place = key_at(i);
     if (!direct_) {
       place = index_.FindOrAdd(place);
-      size_ = index_.keys().size();
-      rows_.GrowTo(size_ * row_bytes_);
+      size_ = index_.size();
     }
-    std::memcpy(rows_.data() + place * row_bytes_, rows.values.data() + i * row_bytes_, row_bytes_);
+    std::memcpy(At(place), rows.values.data() + i * row_bytes_, row_bytes_);
   }
 }
 
 void ServedMatrix::ForEachRow(const std::function<void(Key, ByteView)>& visit) const {
   std::vector<std::pair<Key, size_t>> order;
-  for (const Key key : index_.keys()) order.emplace_back(key, order.size());
+  for (size_t place = 0; place < index_.size(); ++place)
+    order.emplace_back(index_.KeyAt(place), place);
   std::ranges::sort(order);
   for (size_t i = 0; i < size_; ++i) {
     const auto [key, place] = direct_ ? std::pair<Key, size_t>(i, i) : order[i];
-    const ByteView row(rows_.data() + place * row_bytes_, row_bytes_);
+    const ByteView row(At(place), row_bytes_);
     if (!AllZero(row)) visit(key, row);
   }
 }

@@ -25,17 +25,21 @@ class ServedMatrix {
   // Zeros for an absent key.
   ByteView Row(Key key) const {
     const size_t place = direct_ ? key : index_.Find(key);
-    return {place < size_ ? rows_.data() + place * row_bytes_ : zeros_.data(), row_bytes_};
+    return {place < size_ ? At(place) : zeros_.data(), row_bytes_};
   }
   void Prefetch(Key key) const { direct_ ? PrefetchFar(Row(key).data()) : index_.Prefetch(key); }
   void ForEachRow(const std::function<void(Key, ByteView)>& visit) const;
 
  private:
+  char* At(size_t place) const {
+    return direct_ ? rows_.data() + place * row_bytes_ : index_.RowAt(place);
+  }
+
   bool sparse_;
   bool direct_;
   size_t row_bytes_;
   size_t size_;
-  ZeroedMemory rows_;
+  ZeroedMemory rows_;  // If direct; otherwise they are in the index.
   ZeroedMemory zeros_;
   KeyIndex index_;
   std::unique_ptr<std::mutex> adding_ = std::make_unique<std::mutex>();

@@ -111,6 +111,22 @@ bool AllZero(ByteView bytes) {
          (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
 }
 
+// Vector units cannot divide. But times the inverse of its odd part, and rotated by its power of
+// two, a multiple of `shards` becomes its quotient, and any other number something larger.
+NJ_VECTORIZED bool AllHashTo(ShardId shard, uint32_t shards, std::span<const Key> keys) {
+  const int twos = std::countr_zero(shards);
+  const uint64_t odd = shards >> twos;
+  uint64_t inverse = odd;
+  for (int bits = 3; bits < 64; bits *= 2) inverse *= 2 - odd * inverse;
+  const uint64_t rest = shard.value();
+  uint64_t largest = 0;
+  for (const Key key : keys) {
+    const uint64_t product = (Mix64(key) - rest) * inverse;
+    largest = std::max(largest, product >> twos | product << 1 << (63 - twos));
+  }
+  return largest <= (UINT64_MAX - rest) / shards;
+}
+
 NJ_VECTORIZED uint32_t HighestRow(std::span<const uint32_t> rows) {
   uint32_t highest = 0;
   for (const uint32_t row : rows) highest = std::max(highest, row);

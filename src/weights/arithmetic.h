@@ -51,6 +51,8 @@ void EncodeFloats(Encoding encoding, const float* values, size_t count, char* en
 
 bool AllFinite(Encoding encoding, ByteView values);
 bool AllZero(ByteView bytes);
+// Whether ShardMap gives all these sparse keys to `shard`.
+bool AllHashTo(ShardId shard, uint32_t shards, std::span<const Key> keys);
 uint32_t HighestRow(std::span<const uint32_t> rows);
 
 // Whether the rules could have produced this.

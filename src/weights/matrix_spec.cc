@@ -49,7 +49,7 @@ size_t RowBytes(const pb::MatrixSpec& matrix) {
 
 size_t HeldRowBytes(const pb::MatrixSpec& matrix) {
   if (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD) return RowBytes(matrix);
-  return RowBytes(matrix) * (IsPacked(matrix) ? 2 : 3);
+  return 2 * RowBytes(matrix) + (IsPacked(matrix) ? 0 : sizeof(uint32_t));
 }
 
 bool IsPacked(const pb::MatrixSpec& matrix) {

@@ -1,52 +1,35 @@
 // Rows of any width under any rule.
 //
-// A row is its values, or under AdaGrad its unshrunk values, squares and window sums. It lives at
-// its own number, or at a place that an index gives out on the first push: that serves sparse
-// matrices, and also those whose untouched rows are noise instead of zeros.
+// A row is its values. Under AdaGrad it is a mark, then its unshrunk values and its squares as of
+// the last closed window. Only rows that were pushed to since then have sums: those lie end to end
+// in the open window, where the mark leads.
+
+#include <absl/container/fixed_array.h>
+
+#include <deque>
 
 #include "weights/arithmetic.h"
 #include "weights/frozen_view.h"
-#include "weights/key_index.h"
-#include "weights/table.h"
+#include "weights/row_kernels.h"
+#include "weights/row_store.h"
 
 namespace nightjar {
 namespace {
 
-constexpr size_t kBatchRows = 64;
+using Place = KeyIndex::Place;
+using Mark = uint32_t;  // The row's position in the window plus one, or 0.
 
-// Rows that are all located, and asked for, before any is used.
-struct Batch {
-  size_t first = 0;  // In the section.
-  size_t count = 0;
-  Key keys[kBatchRows];
-  size_t places[kBatchRows];
+Mark& MarkOf(char* row) { return *reinterpret_cast<Mark*>(row); }
+
+// Room for one plane of a batch, with its rows end to end: most are too short for vector
+// arithmetic.
+using Floats = absl::FixedArray<float, RowStore::kBatchValues>;
+
+struct Window {
+  size_t size = 0;
+  ZeroedMemory places;
+  ZeroedMemory sums;  // Zeros beyond `size` rows.
 };
-
-// A batch's planes, each with its rows end to end: most rows are too short for vector arithmetic.
-struct Planes {
-  explicit Planes(size_t size)
-      : memory(std::make_unique_for_overwrite<float[]>(3 * size)),
-        values(memory.get()),
-        squares(values + size),
-        sums(squares + size) {}
-  std::unique_ptr<float[]> memory;
-  float* values;
-  float* squares;
-  float* sums;
-};
-
-// For short rows, a call to memcpy costs more than the copy.
-void CopyRow(const float* from, size_t width, float* to) {
-  constexpr size_t kChunk = 4;
-  if (width < kChunk) {
-    for (const size_t i : {size_t{0}, width / 2, width - 1}) to[i] = from[i];
-    return;
-  }
-  for (size_t i = 0; i < width; i += kChunk) {
-    const size_t at = std::min(i, width - kChunk);
-    std::memcpy(to + at, from + at, kChunk * sizeof(float));
-  }
-}
 
 class RowTable final : public Table {
  public:
@@ -55,289 +38,332 @@ class RowTable final : public Table {
         width_(slice.spec.width()),
         value_bytes_(RowBytes(slice.spec)),
         row_bytes_(HeldRowBytes(slice.spec)),
-        batch_rows_(std::clamp<size_t>(2048 / width_, 1, kBatchRows)),
+        values_at_(slice.adagrad() ? sizeof(Mark) : 0),
+        squares_at_(values_at_ + value_bytes_),
         noisy_(slice.spec.init_scale() > 0),
-        indexed_(slice.sparse || noisy_),
-        memory_(indexed_ ? 0 : slice.rows * row_bytes_) {
+        store_(slice, row_bytes_),
+        batch_values_(store_.batch_rows() * width_) {
     if (slice.adagrad()) adagrad_.emplace(slice.spec);
   }
 
-  bool has_memory() const { return memory_.data() != nullptr; }
+  bool has_memory() const { return store_.has_memory(); }
 
-  void Prefetch(const Section& section) const override {
-    for (size_t i = 0; i < std::min<size_t>(section.count, kPrefetchKeys); ++i) {
-      PrefetchKey(KeyAt(section, i));
-    }
-  }
+  void Prefetch(const Section& section) const override { store_.Prefetch(section); }
 
   void Apply(const Section& section) override {
-    const Planes planes = MakePlanes(section.count);
+    Floats decoded(batch_values_);
     const size_t pushed_bytes = width_ * ValueBytes(section.encoding);
-    const auto locate = [&](Key key) { return FindOrAdd(key); };
-    ForEachBatch(section, locate, [&](const Batch& batch) {
-      RememberForSnapshot(batch);
+    store_.ForPush(section, adagrad_ ? sizeof(Mark) : row_bytes_, [&](const LocatedRows& batch) {
+      if (noisy_) {
+        ForEachBit(batch.absent,
+                   [&](size_t i) { AddNoise(batch.keys[i], ValuesOf(batch.rows[i])); });
+      }
+      if (!adagrad_) RememberForSnapshot(batch);
       const char* pushed = section.values.data() + batch.first * pushed_bytes;
       if (section.encoding == Encoding::kInt64) {
-        AddIntegers(batch, reinterpret_cast<const uint64_t*>(pushed));
-      } else {
-        DecodeFloats(section.encoding, pushed, batch.count * width_, planes.sums);
-        AddFloats(batch, planes.sums);
+        return AddToRows(reinterpret_cast<const uint64_t*>(pushed), width_, {batch.addresses()});
       }
+      const auto* floats = reinterpret_cast<const float*>(pushed);
+      if (section.encoding != Encoding::kFloat32) {
+        DecodeFloats(section.encoding, pushed, batch.count * width_, decoded.data());
+        floats = decoded.data();
+      }
+      if (adagrad_) return AddToWindow(batch, floats);
+      AddToRows(floats, width_, kLargestValue, {batch.addresses()});
     });
     pushed_rows_ += section.count;
   }
 
   void Read(const Section& section, char* out) const override {
-    const Planes planes = MakePlanes(section.count);
+    Floats exact(batch_values_);
     const size_t read_bytes = width_ * ValueBytes(section.encoding);
-    const auto locate = [&](Key key) { return indexed_ ? index_.Find(key) : key; };
-    ForEachBatch(section, locate, [&](const Batch& batch) {
-      char* values = out + batch.first * read_bytes;
-      if (section.encoding == Encoding::kInt64) return ReadIntegers(batch, values);
-      EncodeFloats(section.encoding, Compute(Plane::kValues, batch, planes), batch.count * width_,
-                   values);
-    });
+    const bool needs_squares = adagrad_ && (window_.size > 0 || adagrad_->shrinks());
+    store_.ForRead(section, needs_squares ? row_bytes_ : squares_at_,
+                   [&](const LocatedRows& batch) {
+                     char* values = out + batch.first * read_bytes;
+                     if (section.encoding != Encoding::kBfloat16) {
+                       return Compute(Plane::kValues, batch, reinterpret_cast<float*>(values));
+                     }
+                     Compute(Plane::kValues, batch, exact.data());
+                     EncodeFloats(section.encoding, exact.data(), batch.count * width_, values);
+                   });
   }
 
   void CloseWindow() override {
-    if (open_.empty()) return;
-    const Planes planes = MakePlanes(open_.size());
-    const std::vector<float> zeros(width_);
-    for (Batch batch; batch.first < open_.size(); batch.first += batch.count) {
-      batch.count = std::min(batch_rows_, open_.size() - batch.first);
-      for (size_t i = 0; i < batch.count; ++i) {
-        PrefetchRow(open_[std::min(batch.first + batch_rows_ + i, open_.size() - 1)]);
-        batch.places[i] = open_[batch.first + i];
-      }
+    if (window_.size == 0) return;
+    Floats values(batch_values_);
+    Floats squares(batch_values_);
+    const Place* places = window_.places.data<Place>();
+    for (LocatedRows batch; batch.first < window_.size; batch.first += batch.count) {
+      batch.count = std::min(store_.batch_rows(), window_.size - batch.first);
+      std::copy_n(places + batch.first, batch.count, batch.places);
+      store_.FindAddresses(batch);
       RememberForSnapshot(batch);
-      Compute(Plane::kUnshrunk, batch, planes);
       for (size_t i = 0; i < batch.count; ++i) {
-        float* row = FloatsAt(batch.places[i]);
-        CopyRow(planes.values + i * width_, width_, row);
-        CopyRow(planes.squares + i * width_, width_, row + width_);
-        CopyRow(zeros.data(), width_, row + 2 * width_);
+        const size_t later = std::min(batch.first + batch.count + i, window_.size - 1);
+        RowStore::PrefetchBytes(store_.At(places[later]), row_bytes_);
+        MarkOf(batch.rows[i]) = 0;
       }
+      GatherRows({batch.addresses(), values_at_}, width_, values.data());
+      GatherRows({batch.addresses(), squares_at_}, width_, squares.data());
+      auto* sums = reinterpret_cast<float*>(SumsAt(batch.first));
+      adagrad_->Fold(batch.count * width_, sums, values.data(), squares.data());
+      std::fill_n(sums, batch.count * width_, 0.0F);
+      ScatterRows(values.data(), width_, {batch.addresses(), values_at_});
+      ScatterRows(squares.data(), width_, {batch.addresses(), squares_at_});
     }
-    open_.clear();
+    window_.size = 0;
   }
 
-  void BeginSnapshot() override { frozen_ = FrozenView(size(), row_bytes_); }
+  void BeginSnapshot() override {
+    frozen_ = FrozenView(store_.size(), state_bytes());
+    frozen_sums_.clear();
+    const size_t block_rows = RowsPerBlock(std::max(value_bytes_, sizeof(Key)));
+    std::vector<Key> keys;
+    for (size_t first = 0; first < window_.size; first += keys.size()) {
+      keys.resize(std::min(block_rows, window_.size - first));
+      for (size_t i = 0; i < keys.size(); ++i) {
+        keys[i] = store_.KeyAt(window_.places.data<Place>()[first + i]);
+      }
+      const ByteView sums(SumsAt(first), keys.size() * value_bytes_);
+      AppendRowBlock({{slice_.matrix, keys, sums}, kWindowSums}, frozen_sums_.emplace_back());
+    }
+  }
 
   bool ContinueSnapshot(RowCollector& collector, Bytes& out) override {
-    if (frozen_.done()) return false;
+    if (frozen_.done()) {
+      if (frozen_sums_.empty()) return false;
+      out.Append(frozen_sums_.front().view());
+      frozen_sums_.pop_front();
+      return true;
+    }
     const size_t first = frozen_.first();
-    Bytes block(ByteView(At(first), frozen_.count() * row_bytes_));
+    Bytes block;
+    std::vector<Key> keys;
+    ForRange(first, frozen_.count(), keys, [&](const LocatedRows& batch) {
+      GatherRows({batch.addresses(), values_at_}, state_bytes() / sizeof(float),
+                 reinterpret_cast<float*>(block.Extend(batch.count * state_bytes())));
+    });
     frozen_.RewindBlock(block.data());
-    const RowBatch rows = Collect(collector, block.view(), row_bytes_, first, indexed_);
-    if (!rows.keys.empty()) AppendRowBlock({rows, kRowState}, out);
+    const RowBatch rows =
+        Collect(collector, block.view(), state_bytes(), first, keys, store_.indexed());
+    if (!rows.keys.empty()) AppendRowBlock({rows, adagrad_ ? kClosedRows : kRowState}, out);
     return true;
   }
 
   absl::Status Restore(const RowBlock& block) override {
+    // In release 0.1.0, each AdaGrad row ended with its sums.
+    const bool has_state = block.content != kWindowSums;
+    const bool has_sums = adagrad_ && block.content != kClosedRows;
+    const size_t sums_at = has_state ? state_bytes() : 0;
+    const size_t row_bytes = sums_at + (has_sums ? value_bytes_ : 0);
     const RowBatch& rows = block.rows;
-    if (block.content != kRowState || rows.values.size() != rows.keys.size() * row_bytes_) {
+    const bool known = block.content == kRowState ||
+                       (adagrad_ && (block.content == kClosedRows || block.content == kWindowSums));
+    if (!known || rows.values.size() != rows.keys.size() * row_bytes) {
       return absl::DataLossError("a snapshot's rows do not suit matrix " + slice_.spec.name());
     }
     for (size_t i = 0; i < rows.keys.size(); ++i) {
-      const ByteView row = rows.values.substr(i * row_bytes_, row_bytes_);
-      if (!IsPossible(row)) return absl::DataLossError("impossible weights in a snapshot");
-      const size_t place = FindOrAdd(rows.keys[i]);
-      std::memcpy(At(place), row.data(), row_bytes_);
-      if (adagrad_ && !AllZero(row.substr(2 * value_bytes_))) open_.push_back(place);
+      const ByteView row = rows.values.substr(i * row_bytes, row_bytes);
+      const ByteView state = row.substr(0, sums_at);
+      const ByteView sums = row.substr(sums_at);
+      if (!IsPossible(state, sums)) return absl::DataLossError("impossible weights in a snapshot");
+      const size_t place = FindOrAdd(rows.keys, i);
+      std::memcpy(ValuesOf(store_.At(place)), state.data(), state.size());
+      if (has_state && AllZero(sums)) continue;
+      MakeRoomInWindow(1);
+      std::memcpy(Open(store_.At(place), static_cast<Place>(place), window_.size), sums.data(),
+                  sums.size());
     }
-    pushed_rows_ += rows.keys.size();
+    if (has_state) pushed_rows_ += rows.keys.size();
     return absl::OkStatus();
   }
 
   uint64_t UndoBytes() const override { return frozen_.kept_bytes(); }
 
   uint64_t SnapshotBytes() const override {
-    return std::min<uint64_t>(size(), pushed_rows_) * (row_bytes_ + (indexed_ ? sizeof(Key) : 1));
+    return std::min<uint64_t>(store_.size(), pushed_rows_) *
+               (state_bytes() + (store_.indexed() ? sizeof(Key) : 1)) +
+           window_.size * (value_bytes_ + sizeof(Key));
   }
 
   absl::Status Export(Plane plane, const RowVisitor& visit) const override {
     const size_t block_rows = RowsPerBlock(std::max(value_bytes_, sizeof(Key)));
     RowCollector collector;
-    Bytes computed;
-    for (size_t first = 0; first < size(); first += block_rows) {
-      const size_t count = std::min(block_rows, size() - first);
-      if (adagrad_) ComputeRange(plane, first, count, computed);
-      const ByteView block = adagrad_ ? computed.view() : ByteView(At(first), count * row_bytes_);
-      NJ_RETURN_IF_ERROR(visit(Collect(collector, block, value_bytes_, first, noisy_)));
+    Bytes block;
+    std::vector<Key> keys;
+    for (size_t first = 0; first < store_.size(); first += block_rows) {
+      block.Resize(0);
+      ForRange(first, std::min(block_rows, store_.size() - first), keys,
+               [&](const LocatedRows& batch) {
+                 Compute(plane, batch,
+                         reinterpret_cast<float*>(block.Extend(batch.count * value_bytes_)));
+               });
+      NJ_RETURN_IF_ERROR(
+          visit(Collect(collector, block.view(), value_bytes_, first, keys, noisy_)));
     }
     return absl::OkStatus();
   }
 
   void Import(Plane plane, const RowBatch& rows) override {
-    const size_t offset = plane == Plane::kSquares ? value_bytes_ : 0;
+    const size_t offset = plane == Plane::kSquares ? squares_at_ : values_at_;
     for (size_t i = 0; i < rows.keys.size(); ++i) {
-      const size_t place = FindOrAdd(rows.keys[i]);
-      std::memcpy(At(place) + offset, rows.values.data() + i * value_bytes_, value_bytes_);
+      const size_t place = FindOrAdd(rows.keys, i);
+      std::memcpy(store_.At(place) + offset, rows.values.data() + i * value_bytes_, value_bytes_);
     }
     if (plane == Plane::kValues) pushed_rows_ += rows.keys.size();
   }
 
  private:
-  size_t size() const { return indexed_ ? index_.keys().size() : slice_.rows; }
-  char* At(size_t place) const { return memory_.data() + place * row_bytes_; }
-  float* FloatsAt(size_t place) const { return reinterpret_cast<float*>(At(place)); }
+  size_t state_bytes() const { return row_bytes_ - values_at_; }
+  float* ValuesOf(char* row) const { return reinterpret_cast<float*>(row + values_at_); }
+  char* SumsAt(size_t position) const { return window_.sums.data() + position * value_bytes_; }
 
-  Key KeyAt(const Section& section, size_t i) const {
-    return slice_.sparse ? AsSpan<Key>(section.keys)[i] : AsSpan<uint32_t>(section.keys)[i];
-  }
-
-  void PrefetchRow(size_t place) const {
-    const size_t bytes = std::min<size_t>(row_bytes_, 512);
-    for (size_t offset = 0; offset < bytes; offset += 64) PrefetchFar(At(place) + offset);
-    PrefetchFar(At(place) + bytes - 1);
-  }
-  void PrefetchKey(Key key) const { indexed_ ? index_.Prefetch(key) : PrefetchRow(key); }
-
-  Planes MakePlanes(size_t rows) const { return Planes(std::min(rows, batch_rows_) * width_); }
-
-  template <typename Locate, typename Visit>
-  void ForEachBatch(const Section& section, Locate locate, Visit visit) const {
-    for (Batch batch; batch.first < section.count; batch.first += batch.count) {
-      batch.count = std::min(batch_rows_, section.count - batch.first);
-      for (size_t i = 0; i < batch.count; ++i) {
-        const size_t ahead = batch.first + i + kPrefetchKeys;
-        if (ahead < section.count) PrefetchKey(KeyAt(section, ahead));
-        batch.keys[i] = KeyAt(section, batch.first + i);
-        batch.places[i] = locate(batch.keys[i]);
-        if (indexed_ && batch.places[i] != KeyIndex::kAbsent) PrefetchRow(batch.places[i]);
-      }
-      visit(batch);
-    }
-  }
-
-  void RememberForSnapshot(const Batch& batch) {
+  void RememberForSnapshot(const LocatedRows& batch) {
     if (frozen_.done()) return;
-    for (const size_t place : std::span(batch.places, batch.count))
-      frozen_.BeforeChange(place, At(place));
+    for (size_t i = 0; i < batch.count; ++i) {
+      frozen_.BeforeChange(batch.places[i], ValuesOf(batch.rows[i]));
+    }
   }
 
-  size_t FindOrAdd(Key key) {
-    if (!indexed_) return key;
-    const size_t fresh = size();
-    const size_t place = index_.FindOrAdd(key);
-    if (place == fresh) {
-      memory_.GrowTo(size() * row_bytes_);
-      AddNoise(key, FloatsAt(place));
-    }
+  // For keys[i], in a loop over all of them.
+  size_t FindOrAdd(std::span<const Key> keys, size_t i) {
+    if (i + kPrefetchKeys < keys.size()) store_.Prefetch(keys[i + kPrefetchKeys]);
+    const size_t fresh = store_.size();
+    const size_t place = store_.FindOrAdd(keys[i]);
+    if (noisy_ && place == fresh) AddNoise(keys[i], ValuesOf(store_.At(place)));
     return place;
   }
 
   void AddNoise(Key key, float* zeros) const {
-    if (!noisy_ || key < slice_.summed_below) return;
+    if (key < slice_.summed_below) return;
     const Key job_key = slice_.map.GlobalKey(slice_.spec, slice_.shard, key);
     FillWithNoise(slice_.seed, slice_.matrix, job_key, slice_.spec.init_scale(),
                   std::span(zeros, width_).subspan(slice_.spec.bias_values()));
   }
 
-  void AddIntegers(const Batch& batch, const uint64_t* pushed) {
-    const size_t width = width_;
-    for (const size_t place : std::span(batch.places, batch.count)) {
-      auto* row = reinterpret_cast<uint64_t*>(At(place));
-      for (size_t j = 0; j < width; ++j) row[j] += *pushed++;
-    }
+  void MakeRoomInWindow(size_t rows) {
+    window_.places.GrowTo((window_.size + rows) * sizeof(Place));
+    window_.sums.GrowTo((window_.size + rows) * value_bytes_);
   }
 
-  void ReadIntegers(const Batch& batch, char* out) const {
-    std::memset(out, 0, batch.count * row_bytes_);
+  // The row's sums, in a window of `size` rows that has room for another.
+  char* Open(char* row, Place place, size_t& size) {
+    const Mark old = MarkOf(row);
+    window_.places.data<Place>()[size] = place;
+    size += old == 0 ? 1 : 0;
+    const Mark mark = old | (static_cast<Mark>(size) & -Mark{old == 0});
+    MarkOf(row) = mark;
+    return SumsAt(mark - 1);
+  }
+
+  void AddToWindow(const LocatedRows& batch, const float* pushed) {
+    MakeRoomInWindow(batch.count);
+    char* sums[kBatchRows];
+    size_t size = window_.size;
+    const auto add = [&](size_t begin, size_t end, float limit) {
+      AddToRows(pushed + begin * width_, width_, limit, {{sums + begin, end - begin}});
+    };
+    size_t added = 0;
     for (size_t i = 0; i < batch.count; ++i) {
-      if (batch.places[i] == KeyIndex::kAbsent) continue;
-      std::memcpy(out + i * row_bytes_, At(batch.places[i]), row_bytes_);
-    }
-  }
-
-  void AddFloats(const Batch& batch, const float* __restrict pushed) {
-    size_t unlisted[kBatchRows];
-    size_t count = 0;
-    for (size_t i = 0; i < batch.count; ++i, pushed += width_) {
-      float* row = FloatsAt(batch.places[i]);
-      if (!adagrad_ || batch.keys[i] < slice_.summed_below) {
-        for (size_t j = 0; j < width_; ++j) row[j] = Saturate(row[j] + pushed[j]);
+      if (batch.keys[i] >= slice_.summed_below) [[likely]] {
+        sums[i] = Open(batch.rows[i], batch.places[i], size);
         continue;
       }
-      float* sums = row + 2 * width_;
-      // A listed row can look unlisted, but to fold a row twice changes nothing.
-      unlisted[count] = batch.places[i];
-      count += sums[0] == 0 ? 1 : 0;
-      for (size_t j = 0; j < width_; ++j) sums[j] += pushed[j];
+      sums[i] = batch.rows[i] + values_at_;
+      if (!frozen_.done()) frozen_.BeforeChange(batch.places[i], sums[i]);
+      add(std::exchange(added, i + 1), i, INFINITY);
+      add(i, i + 1, kLargestValue);
     }
-    open_.insert(open_.end(), unlisted, unlisted + count);
+    add(added, batch.count, INFINITY);
+    window_.size = size;
   }
 
-  void Gather(const Batch& batch, const Planes& planes) const {
-    for (size_t i = 0, at = 0; i < batch.count; ++i, at += width_) {
-      if (batch.places[i] == KeyIndex::kAbsent) {
-        for (float* plane : {planes.values, planes.squares, planes.sums})
-          std::fill_n(plane + at, width_, 0.0F);
-        AddNoise(batch.keys[i], planes.values + at);
-        continue;
-      }
-      const float* row = FloatsAt(batch.places[i]);
-      CopyRow(row, width_, planes.values + at);
-      if (!adagrad_) continue;
-      CopyRow(row + width_, width_, planes.squares + at);
-      CopyRow(row + 2 * width_, width_, planes.sums + at);
+  // One plane of some rows, as if the window closed now. Integers pass as pairs of floats.
+  void Compute(Plane plane, const LocatedRows& batch, float* out) const {
+    const bool shrinks = adagrad_ && plane == Plane::kValues && adagrad_->shrinks();
+    GatherRows({batch.addresses(), plane == Plane::kSquares ? squares_at_ : values_at_},
+               value_bytes_ / sizeof(float), out);
+    if (noisy_ && plane != Plane::kSquares) {
+      ForEachBit(batch.absent, [&](size_t i) { AddNoise(batch.keys[i], out + i * width_); });
     }
-  }
-
-  // One plane of some rows of floats, as if the window closed now.
-  const float* Compute(Plane plane, const Batch& batch, const Planes& planes) const {
-    Gather(batch, planes);
-    if (!adagrad_) return planes.values;
-    adagrad_->Fold(batch.count * width_, planes.sums, planes.values, planes.squares);
-    for (size_t i = 0; plane == Plane::kValues && adagrad_->shrinks() && i < batch.count; ++i) {
+    if (window_.size > 0) FoldOpenRows(plane, batch, out);
+    if (!shrinks) return;
+    Floats squares(batch_values_);
+    Compute(Plane::kSquares, batch, squares.data());
+    for (size_t i = 0; i < batch.count; ++i) {
       if (batch.keys[i] < slice_.summed_below) continue;
-      adagrad_->Shrink(width_, planes.squares + i * width_, planes.values + i * width_);
+      adagrad_->Shrink(width_, &squares[i * width_], out + i * width_);
     }
-    return plane == Plane::kSquares ? planes.squares : planes.values;
   }
 
-  void ComputeRange(Plane plane, size_t first, size_t count, Bytes& out) const {
-    const Planes planes = MakePlanes(count);
-    out.Resize(0);
-    for (Batch batch; batch.first < count; batch.first += batch.count) {
-      batch.count = std::min(batch_rows_, count - batch.first);
+  void FoldOpenRows(Plane plane, const LocatedRows& batch, float* out) const {
+    char* rows[kBatchRows];
+    char* results[kBatchRows];
+    size_t count = 0;
+    for (size_t i = 0; i < batch.count; ++i) {
+      rows[count] = batch.rows[i];
+      results[count] = reinterpret_cast<char*>(out + i * width_);
+      count += MarkOf(batch.rows[i]) != 0 ? 1 : 0;
+    }
+    char* open_sums[kBatchRows];
+    for (size_t i = 0; i < count; ++i) open_sums[i] = SumsAt(MarkOf(rows[i]) - 1);
+    Floats sums(batch_values_);
+    Floats values(batch_values_);
+    Floats squares(batch_values_);
+    GatherRows({{open_sums, count}}, width_, sums.data());
+    GatherRows({{rows, count}, values_at_}, width_, values.data());
+    GatherRows({{rows, count}, squares_at_}, width_, squares.data());
+    adagrad_->Fold(count * width_, sums.data(), values.data(), squares.data());
+    ScatterRows((plane == Plane::kSquares ? squares : values).data(), width_, {{results, count}});
+  }
+
+  // Visits the rows at consecutive places, and replaces `keys` with theirs.
+  template <typename Visit>
+  void ForRange(size_t first, size_t count, std::vector<Key>& keys, Visit visit) const {
+    keys.clear();
+    for (LocatedRows batch; batch.first < count; batch.first += batch.count) {
+      batch.count = std::min(store_.batch_rows(), count - batch.first);
       for (size_t i = 0; i < batch.count; ++i) {
-        batch.places[i] = first + batch.first + i;
-        batch.keys[i] = indexed_ ? index_.keys()[batch.places[i]] : batch.places[i];
+        batch.rows[i] = store_.At(first + batch.first + i);
+        batch.keys[i] = store_.KeyAt(first + batch.first + i);
       }
-      out.Append(AsBytes<float>({Compute(plane, batch, planes), batch.count * width_}));
+      keys.insert(keys.end(), batch.keys, batch.keys + batch.count);
+      visit(batch);
     }
   }
 
   RowBatch Collect(RowCollector& collector, ByteView block, size_t row_bytes, size_t first,
-                   bool keep_zeros) const {
-    const Key* keys = indexed_ ? index_.keys().data() + first : nullptr;
-    return collector.Collect(slice_.matrix, block, row_bytes, first, keys, keep_zeros);
+                   std::span<const Key> keys, bool keep_zeros) const {
+    return collector.Collect(slice_.matrix, block, row_bytes, first,
+                             store_.indexed() ? keys.data() : nullptr, keep_zeros);
   }
 
-  bool IsPossible(ByteView row) const {
+  // Either may be empty.
+  bool IsPossible(ByteView state, ByteView sums) const {
     if (slice_.spec.rule() == pb::MatrixSpec::INTEGER_SUM) return true;
-    const auto floats = AsSpan<float>(row);
-    if (!std::ranges::all_of(floats.first(width_), IsValue)) return false;
-    return !adagrad_ ||
-           (std::ranges::all_of(floats.subspan(width_, width_), IsSquares) &&
-            std::ranges::none_of(floats.last(width_), [](float x) { return std::isnan(x); }));
+    const ByteView values = state.substr(0, value_bytes_);
+    return std::ranges::all_of(AsSpan<float>(values), IsValue) &&
+           std::ranges::all_of(AsSpan<float>(state.substr(values.size())), IsSquares) &&
+           std::ranges::none_of(AsSpan<float>(sums), [](float x) { return std::isnan(x); });
   }
 
   const Slice slice_;
   const size_t width_;
   const size_t value_bytes_;
   const size_t row_bytes_;
-  const size_t batch_rows_;
+  const size_t values_at_;  // These two are offsets in a row.
+  const size_t squares_at_;
   const bool noisy_;
-  const bool indexed_;
   std::optional<Adagrad> adagrad_;
 
-  KeyIndex index_;
-  ZeroedMemory memory_;
-  std::vector<size_t> open_;  // Places of the rows that may have window sums.
+  RowStore store_;
+  const size_t batch_values_;
+  Window window_;
   uint64_t pushed_rows_ = 0;
+
   FrozenView frozen_;
+  std::deque<Bytes> frozen_sums_;  // Blocks that follow the frozen rows.
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "weights/arithmetic.h"
 #include "weights/row_block.h"
 #include "weights/weights.h"
 
@@ -22,14 +23,15 @@ struct Slice {
 
   bool adagrad() const { return spec.rule() == pb::MatrixSpec::WINDOW_ADAGRAD; }
   bool HoldsAll(std::span<const Key> keys) const {
-    return std::ranges::all_of(
-        keys, [this](Key key) { return sparse ? map.ShardOf(spec, key) == shard : key < rows; });
+    if (sparse) return AllHashTo(shard, map.shards(), keys);
+    return std::ranges::all_of(keys, [this](Key key) { return key < rows; });
   }
 };
 
 // RowBlock::content in snapshots.
 constexpr uint8_t kRowState = 16;
 constexpr uint8_t kWindowSums = 17;
+constexpr uint8_t kClosedRows = 18;  // Unshrunk values, then squares.
 
 // How many keys ahead of its work a table asks for memory.
 constexpr size_t kPrefetchKeys = 128;
@@ -49,6 +51,8 @@ class Table {
   // Export. It is cheaper if many keys come between.
   virtual void Defer(const Section& section) { Apply(section); }
   virtual void Settle() {}
+  // Like Defer, for distinct keys that nothing more is pushed to before CloseWindow.
+  virtual void ApplyLast(const Section& section) { Defer(section); }
 
   virtual void BeginSnapshot() = 0;
   // Does about kBlockBytes of work, which may add nothing to `out`. False if none was left.

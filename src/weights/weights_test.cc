@@ -258,8 +258,15 @@ TEST(Weights, GiveTheSameBitsOnAnyProcessor) {
   std::mt19937_64 random(4);
   for (int step = 0; step < 31; ++step) RandomStep(job, 0, 500, random).ApplyTo(*weights);
   uint64_t hash = 0;
-  for (const char byte : Snapshot(*weights)) hash = Mix64(hash ^ static_cast<uint8_t>(byte));
-  EXPECT_EQ(hash, 9221222638110268542U);
+  const auto add = [&](const RowBatch& rows) {
+    for (const Key key : rows.keys) hash = Mix64(hash ^ key);
+    for (const char byte : rows.values) hash = Mix64(hash ^ static_cast<uint8_t>(byte));
+    return absl::OkStatus();
+  };
+  for (const Plane plane : {Plane::kValues, Plane::kSquares, Plane::kUnshrunk}) {
+    ASSERT_TRUE(weights->Export(plane, add).ok());
+  }
+  EXPECT_EQ(hash, 16099890477325729592U);  // As in release 0.1.0.
 }
 
 TEST(MemoryDeathTest, GrowthThatIsRefusedNamesTheCause) {

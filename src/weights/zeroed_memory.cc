@@ -10,25 +10,28 @@
 namespace nightjar {
 
 constexpr size_t kHugePage = size_t{2} << 20;
+constexpr size_t kPage = 4096;
 
 ZeroedMemory::ZeroedMemory(size_t size) : size_(size) {
   if (size < kHugePage) {
-    data_ = std::calloc(std::max<size_t>(size, 1), 1);
-    allocation_ = {data_, Release{0}};
+    const size_t bytes = (size / kCacheLine + 1) * kCacheLine;
+    allocation_ = {std::aligned_alloc(kCacheLine, bytes), Release{0}};
+    if (allocation_) std::memset(data(), 0, bytes);
     return;
   }
-  const size_t mapped_bytes = size + kHugePage;  // Room to align.
-  void* mapping = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  const size_t mapped_bytes = (size + kHugePage - 1) / kHugePage * kHugePage;
+  size_t space = mapped_bytes + kHugePage;  // Room to align.
+  void* const mapping = mmap(nullptr, space, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapping == MAP_FAILED) return;
-  allocation_ = {mapping, Release{mapped_bytes}};
-  size_t space = mapped_bytes;
-  data_ = std::align(kHugePage, size, mapping, space);
-  madvise(data_, size, MADV_HUGEPAGE);
+  void* aligned = mapping;
+  allocation_ = {std::align(kHugePage, mapped_bytes, aligned, space), Release{mapped_bytes}};
+  if (aligned != mapping) munmap(mapping, data() - static_cast<char*>(mapping));
+  munmap(data() + mapped_bytes, space - mapped_bytes);
+  madvise(data(), mapped_bytes, MADV_HUGEPAGE);
 }
 
 void ZeroedMemory::Touch() const {
-  constexpr size_t kPage = 4096;
   for (size_t offset = 0; offset < size_; offset += kPage) data<volatile char>()[offset] = 0;
 }
 
@@ -42,8 +45,17 @@ void ZeroedMemory::Release::operator()(void* allocation) const {
 
 void ZeroedMemory::Reallocate(size_t size) {
   ZeroedMemory larger(size);
-  if (larger.data_ == nullptr) FailOutOfMemory();
-  if (size_ > 0) std::memcpy(larger.data_, data_, size_);
+  if (larger.data() == nullptr) FailOutOfMemory();
+  if (const size_t mapped_bytes = allocation_.get_deleter().mapped_bytes;
+      allocation_ && mapped_bytes > 0) {
+    // Onto the aligned range, so that huge pages stay whole.
+    if (mremap(allocation_.release(), mapped_bytes, larger.allocation_.get_deleter().mapped_bytes,
+               MREMAP_MAYMOVE | MREMAP_FIXED, larger.data()) == MAP_FAILED) {
+      FailOutOfMemory();
+    }
+  } else if (size_ > 0) {
+    std::memcpy(larger.data(), data(), size_);
+  }
   *this = std::move(larger);
 }
 

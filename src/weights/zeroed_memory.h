@@ -7,6 +7,8 @@
 
 namespace nightjar {
 
+constexpr size_t kCacheLine = 64;
+
 // Asks for memory that is needed about a hundred random accesses from now. Many more requests can
 // be under way for the second-level cache than for the first.
 inline void PrefetchFar(const void* address) {
@@ -17,19 +19,20 @@ inline void PrefetchFar(const void* address) {
 class ZeroedMemory {
  public:
   ZeroedMemory() = default;
-  // data() is null if the system refuses. Large sizes get huge pages.
+  // data() starts a cache line, or is null if the system refuses. Large sizes get huge pages.
   explicit ZeroedMemory(size_t size);
 
   template <typename T = char>
   T* data() const {
-    return static_cast<T*>(data_);
+    return static_cast<T*>(allocation_.get());
   }
   size_t size() const { return size_; }
 
   // Pays for all pages now.
   void Touch() const;
 
-  // Keeps the contents, but may move them. Running out of memory ends the process.
+  // Keeps the contents, but may move them; large ones move without a copy. Running out of memory
+  // ends the process.
   void GrowTo(size_t size) {
     if (size > size_) Reallocate(std::max(size, 2 * size_));
   }
@@ -43,7 +46,6 @@ class ZeroedMemory {
   void Reallocate(size_t size);
 
   std::unique_ptr<void, Release> allocation_;
-  void* data_ = nullptr;
   size_t size_ = 0;
 };
 

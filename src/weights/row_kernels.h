@@ -1,0 +1,23 @@
+// Moves and adds rows that lie at scattered addresses. The other side of each call has them end to
+// end. `width` counts values, and rows need only their values' alignment.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace nightjar {
+
+// Row i starts `offset` bytes after rows[i].
+struct ScatteredRows {
+  std::span<char* const> rows;
+  size_t offset = 0;
+};
+
+void GatherRows(ScatteredRows from, size_t width, float* to);
+void ScatterRows(const float* from, size_t width, ScatteredRows to);
+
+// A row may be listed several times. Sums stop at ±`limit`, or wrap.
+void AddToRows(const float* from, size_t width, float limit, ScatteredRows to);
+void AddToRows(const uint64_t* from, size_t width, ScatteredRows to);
+
+}  // namespace nightjar
