@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 add_executable(server_load server_load.cc)
-target_link_libraries(server_load PRIVATE nightjar_shard nightjar_net CLI11::CLI11)
+target_link_libraries(server_load PRIVATE nightjar_shard nightjar_session nightjar_net CLI11::CLI11)
 add_executable(input_bench input_bench.cc)
 target_link_libraries(input_bench PRIVATE nightjar_models)
 add_executable(weights_bench weights_bench.cc)

@@ -20,6 +20,8 @@
 #include "os/posix_disk.h"
 #include "os/process.h"
 #include "protocol/control.h"
+#include "protocol/recent_keys.h"
+#include "session/routing.h"
 #include "shard/server.h"
 
 namespace nightjar {
@@ -59,14 +61,17 @@ pb::JobSpec MakeJob(const Options& options) {
 }
 
 // Distinct rows of one matrix, drawn with Zipf exponent 1.15 and scattered over the table.
-using KeySet = std::vector<uint32_t>;
-KeySet DrawKeys(size_t count, std::mt19937_64& random) {
+using KeySet = std::shared_ptr<const RoutedKeys>;
+KeySet DrawKeys(const pb::JobSpec& job, size_t count, std::mt19937_64& random) {
   std::uniform_real_distribution<double> uniform(std::pow(kRowsInMatrix, -0.15), 1);
   std::unordered_set<uint32_t> rows;
   while (rows.size() < count) {
     rows.insert(Mix64(static_cast<uint64_t>(std::pow(uniform(random), -1 / 0.15))) % kRowsInMatrix);
   }
-  return {rows.begin(), rows.end()};
+  pb::JobSpec one_shard = job;
+  one_shard.set_servers(1);
+  one_shard.mutable_matrices(0)->set_rows(kRowsInMatrix);
+  return RouteKeys(one_shard, 0, std::vector<Key>(rows.begin(), rows.end())).value();
 }
 
 struct Tally {
@@ -115,6 +120,7 @@ class Clients : public Node {
     StepNumber steps = 0;
     StepNumber saved = 0;
     Time sent;
+    RecentKeys recent_keys;
   };
 
   // Every gradient is positive, so no weight may be; and the bound implies an acknowledgement.
@@ -122,7 +128,7 @@ class Clients : public Node {
     ByteReader reader(payload);
     client.saved = reader.Take<ReplyHeader>()->saved_steps;
     NJ_CHECK(client.saved + job_.staleness() >= client.steps);
-    NJ_CHECK(reader.rest().size() == kMatrices * PadTo8(2 * pool_[0].size()));
+    NJ_CHECK(reader.rest().size() == kMatrices * PadTo8(2 * pool_[0]->size()));
     bool right = true;
     for (const uint16_t weight : AsSpan<uint16_t>(reader.rest()))
       right &= FromBfloat16(weight) <= 0;
@@ -133,9 +139,9 @@ class Clients : public Node {
     for (uint16_t matrix = 0; matrix < kMatrices; ++matrix) {
       const KeySet& keys =
           pool_[Mix64((client.steps << 32) + (client.task << 8) + matrix) % pool_.size()];
-      const auto count = static_cast<uint32_t>(keys.size());
-      frame.Put(SectionHeader{client.steps, count, matrix, Encoding::kBfloat16});
-      frame.AppendPadded(AsBytes(std::span(keys)));
+      const uint32_t count = keys->CountIn(0);
+      frame.Put(SectionHeader{client.steps, count, matrix, Encoding::kBfloat16, keys->form});
+      frame.AppendPadded(keys->KeysIn(0));
       if (with_values) std::memset(frame.ExtendPadded(size_t{2} * count), 0x3c, size_t{2} * count);
     }
   }
@@ -146,12 +152,15 @@ class Clients : public Node {
     if (with_step) {
       frame.Put(StepHeader{client.task, 1, client.steps, client.saved, {.rows = 1}});
       AddSections(frame, client, /*with_values=*/true);
+      if (auto shorter = client.recent_keys.Shorten(job_, frame.view()))
+        frame = *std::move(shorter);
       ++client.steps;
     }
     header.step_bytes = frame.size();
     frame.Put(ReadHeader{client.steps});
     AddSections(frame, client, /*with_values=*/false);
     header.read_bytes = frame.size() - header.step_bytes;
+    client.recent_keys.Note(job_, frame.view().substr(header.step_bytes));
     network_.Send(connection, FrameType::kRequest,
                   AsBytes(std::span<const RequestHeader>(&header, 1)), Share(std::move(frame)));
   }
@@ -231,7 +240,7 @@ void Run(const Options& options) {
 
   std::mt19937_64 random(1);
   std::vector<KeySet> pool(std::max(1U, 8'000'000 / options.keys));
-  for (KeySet& keys : pool) keys = DrawKeys(options.keys / kMatrices, random);
+  for (KeySet& keys : pool) keys = DrawKeys(job, options.keys / kMatrices, random);
   Tally tally{};
   std::vector<std::unique_ptr<EventLoop>> loops;
   std::deque<Clients> groups;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "protocol/packed_rows.h"
+
 namespace nightjar {
 namespace {
 
@@ -17,6 +19,19 @@ absl::Status TakeLabels(ByteReader& reader, LabelSums& labels) {
   }
   labels = *sums;
   return absl::OkStatus();
+}
+
+std::optional<ByteView> TakeKeys(const pb::JobSpec& job, SectionKind kind,
+                                 const SectionHeader& header, ByteReader& reader) {
+  const pb::MatrixSpec& matrix = job.matrices(header.matrix);
+  if (header.form == KeyForm::kPlain) return reader.TakePadded(header.count * KeyBytes(matrix));
+  if (header.form == KeyForm::kPacked && !IsSparse(matrix)) {
+    return reader.TakePadded(PackedRowsBytes(RegionsOf(job, header.matrix), header.count));
+  }
+  if (header.form == KeyForm::kRecalled && kind == SectionKind::kStep) {
+    return reader.TakePadded(sizeof(KeyReference));
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -41,12 +56,19 @@ absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView by
     if (is_step && !sections.empty() && sections.back().matrix > header->matrix) {
       return absl::InvalidArgumentError("a step's sections are out of order");
     }
-    const auto keys = reader.TakePadded(header->count * KeyBytes(matrix));
+    const auto keys = TakeKeys(job, kind, *header, reader);
     const auto values = reader.TakePadded(is_step ? ValuesSize(job, *header) : 0);
     if (!keys || !values) return absl::InvalidArgumentError("a section is cut short");
-    sections.push_back({*header, *keys, *values});
+    Section& section = sections.emplace_back(Section{*header, {}, *values});
+    (header->form == KeyForm::kPlain ? section.keys : section.coded_keys) = *keys;
   }
   return absl::OkStatus();
+}
+
+void AppendSection(const Section& section, Bytes& out) {
+  out.Put<SectionHeader>(section);
+  out.AppendPadded(section.wire_keys());
+  out.AppendPadded(section.values);
 }
 
 void AppendLabels(const LabelSums& labels, Bytes& step) {

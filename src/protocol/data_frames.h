@@ -1,7 +1,7 @@
 // The flat frames between workers and primaries. Every part starts on an 8-byte boundary.
 //
 //   request = RequestHeader [step] [read]
-//   step    = StepHeader (SectionHeader keys values)* [labels]     logged as it is
+//   step    = StepHeader (SectionHeader keys values)* [labels]
 //   labels  = SectionHeader LabelSums                     the header names kLabelsMatrix
 //   read    = ReadHeader (SectionHeader keys)*
 //   reply   = ReplyHeader values*                         one array for each section of the read
@@ -21,7 +21,19 @@ constexpr size_t kMaxOpenReads = 16;
 constexpr size_t kMaxUnsavedSteps = 64;              // Bounds StepHeader::number - saved_steps.
 constexpr size_t kMaxStepBytes = size_t{128} << 20;  // Also bounds a read, and its reply.
 
-enum class Encoding : uint16_t { kFloat32 = 0, kBfloat16 = 1, kInt64 = 2 };
+enum class Encoding : uint8_t { kFloat32 = 0, kBfloat16 = 1, kInt64 = 2 };
+
+// What a section has in the place of its keys.
+enum class KeyForm : uint8_t {
+  kPlain = 0,     // 32-bit rows of the shard if the matrix is dense, else 64-bit keys.
+  kPacked = 1,    // See packed_rows.h.
+  kRecalled = 2,  // A KeyReference, which is never logged. See recent_keys.h.
+};
+
+struct KeyReference {
+  uint32_t read = 0;  // The low bits of its id.
+  uint32_t section = 0;
+};
 
 constexpr size_t ValueBytes(Encoding encoding) {
   return encoding == Encoding::kBfloat16 ? 2 : encoding == Encoding::kFloat32 ? 4 : 8;
@@ -59,9 +71,10 @@ struct ReadHeader {
 // clock - staleness times; the read is answered whole.
 struct SectionHeader {
   TaskClock clock = 0;
-  uint32_t count = 0;  // Keys: 32-bit rows of the shard if the matrix is dense, else 64-bit keys.
+  uint32_t count = 0;  // Of keys.
   uint16_t matrix = 0;
   Encoding encoding = Encoding::kFloat32;
+  KeyForm form = KeyForm::kPlain;
 };
 
 struct ReplyHeader {
@@ -76,8 +89,12 @@ struct ReplyHeader {
 
 // Points into a frame or a log entry.
 struct Section : SectionHeader {
-  ByteView keys;
-  ByteView values;  // count * width of them; empty in a read.
+  ByteView keys;          // Plain. In any other form, empty until they are unpacked or recalled.
+  ByteView values;        // count * width of them; empty in a read.
+  ByteView coded_keys;    // In any other form.
+  bool distinct = false;  // Known to repeat no key, nor one of another section beside it.
+
+  ByteView wire_keys() const { return form == KeyForm::kPlain ? keys : coded_keys; }
 };
 
 inline size_t KeyBytes(const pb::MatrixSpec& matrix) { return IsSparse(matrix) ? 8 : 4; }
@@ -87,12 +104,20 @@ inline size_t ValuesSize(const pb::JobSpec& job, const SectionHeader& section) {
          ValueBytes(section.encoding);
 }
 
+inline uint64_t CountKeys(std::span<const Section> sections) {
+  uint64_t keys = 0;
+  for (const Section& section : sections) keys += section.count;
+  return keys;
+}
+
 enum class SectionKind { kStep, kRead };
 
 // Replaces `sections` with those in `bytes`. Checks their layout, matrices and encodings, but not
 // their keys or values. A step's labels go to `labels`, and are an error if that is null.
 absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView bytes,
                            std::vector<Section>& sections, LabelSums* labels = nullptr);
+
+void AppendSection(const Section& section, Bytes& out);
 
 constexpr uint16_t kLabelsMatrix = 0xffff;
 

@@ -3,6 +3,8 @@
 #include <cfloat>
 #include <cmath>
 
+#include "protocol/packed_rows.h"
+#include "protocol/recent_keys.h"
 #include "session/testing.h"
 
 namespace nightjar::testing {
@@ -49,6 +51,92 @@ TEST(Routing, AgreesWithPlainDivision) {
       EXPECT_THAT(seen, ::testing::Each(1));
     }
   }
+}
+
+std::vector<Key> ScatteredKeys(size_t count, uint64_t rows, uint64_t seed = 0) {
+  std::vector<Key> keys = {0, rows - 1, rows - 1};
+  while (keys.size() < count) keys.push_back(Mix64(seed + keys.size()) % rows);
+  return keys;
+}
+
+TEST(Routing, PacksManyRowsIntoTwoBytesEach) {
+  for (const uint64_t rows : {10, 3 * 65536, 3 * 65536 + 1, 20'000'000}) {
+    pb::JobSpec job = TestJob(3);
+    job.mutable_matrices(kDense)->set_rows(rows);
+    const std::vector<Key> keys = ScatteredKeys(5000, rows);
+    const auto routed = Route(job, kDense, keys);
+    EXPECT_LT(routed->wire_keys.size(), 2.3 * keys.size());
+    std::vector<Key> arrived(keys.size(), rows);
+    for (ShardId shard = 0; shard < 3; ++shard) {
+      Section section{routed->HeaderFor(shard, 0, Encoding::kFloat32)};
+      section.coded_keys = routed->KeysIn(shard);
+      RowUnpacker unpacker;
+      ASSERT_TRUE(unpacker.Unpack(job, {&section, 1}));
+      for (size_t place = 0; const uint32_t origin : routed->OriginsIn(shard)) {
+        arrived[origin] = Key{AsSpan<uint32_t>(section.keys)[place++]} * 3 + shard;
+      }
+    }
+    EXPECT_EQ(arrived, keys);
+  }
+}
+
+TEST(Routing, MiscountedRowsAreRefused) {
+  const pb::JobSpec job = TestJob(1);
+  const auto routed = Route(job, kDense, ScatteredKeys(40, 1000));
+  for (const char count : {39, 41}) {
+    Bytes packed(routed->KeysIn(0));
+    packed.data()[0] = count;
+    Section section{routed->HeaderFor(0, 0, Encoding::kFloat32), {}, {}, packed.view()};
+    EXPECT_FALSE(RowUnpacker().Unpack(job, {&section, 1}));
+  }
+}
+
+class RecentKeysTest : public ::testing::Test {
+ protected:
+  void Pull(ReadId id, const std::vector<Key>& keys) {
+    Bytes read;
+    const std::vector<ReadPart> parts = {{Route(job_, kCounts, keys), 0, Encoding::kInt64},
+                                         {Route(job_, kDense, keys)}};
+    Read::Create(job_, parts, 0)->AppendRequest(0, id, read);
+    recent_.Note(job_, read.view());
+  }
+  Bytes Step(const std::vector<Key>& keys) {
+    StepBuilder step(job_);
+    NJ_CHECK(step.Push(*Route(job_, kDense, keys), std::vector<float>(keys.size(), 1)).ok());
+    NJ_CHECK(step.Push(*Route(job_, kCounts, keys), std::vector<int64_t>(keys.size(), 2)).ok());
+    return std::move(step.Build({}, std::vector<TaskClock>(3))[0]);
+  }
+
+  const pb::JobSpec job_ = TestJob(1);
+  const std::vector<Key> keys_ = ScatteredKeys(100, 1000);
+  RecentKeys recent_;
+};
+
+TEST_F(RecentKeysTest, AStepLeavesOutPulledKeysAndGetsThemBack) {
+  Pull(1, keys_);
+  Pull(2, ScatteredKeys(100, 1000, 1));
+  Pull(3, {});
+  const Bytes whole = Step(keys_);
+  const Bytes shorter = recent_.Shorten(job_, whole.view()).value();
+  EXPECT_LT(shorter.size(), whole.size() - 100 * (2 + 8) + 16);
+
+  std::vector<Section> sections = SectionsOf(job_, shorter);
+  EXPECT_FALSE(RowUnpacker().Unpack(job_, sections));
+  ASSERT_TRUE(recent_.Recall(sections));
+  Bytes restored(whole.view().substr(0, sizeof(StepHeader)));
+  for (const Section& section : sections) AppendSection(section, restored);
+  EXPECT_EQ(restored.view(), whole.view());
+}
+
+TEST_F(RecentKeysTest, OtherKeysAndForgottenOnesAreNeverReferredTo) {
+  Pull(1, keys_);
+  EXPECT_FALSE(recent_.Shorten(job_, Step(ScatteredKeys(100, 1000, 1)).view()));
+  const Bytes shorter = recent_.Shorten(job_, Step(keys_).view()).value();
+  for (const ReadId id : {2, 3}) Pull(id, ScatteredKeys(100, 1000, id));
+  EXPECT_FALSE(recent_.Shorten(job_, Step(keys_).view()));
+  std::vector<Section> sections = SectionsOf(job_, shorter);
+  EXPECT_FALSE(recent_.Recall(sections));
+  EXPECT_FALSE(RecentKeys().Recall(sections));
 }
 
 TEST(Routing, RefusesUnknownKeysAndMatrices) {

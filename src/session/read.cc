@@ -45,8 +45,7 @@ void Read::AppendRequest(ShardId shard, ReadId id, Bytes& frame) const {
   frame.Put(ReadHeader{id});
   for (const ReadPart& part : parts_) {
     if (!GoesTo(part, shard)) continue;
-    frame.Put(SectionHeader{part.clock, part.keys->CountIn(shard),
-                            static_cast<uint16_t>(part.keys->matrix), part.encoding});
+    frame.Put(part.keys->HeaderFor(shard, part.clock, part.encoding));
     frame.AppendPadded(part.keys->KeysIn(shard));
   }
 }

@@ -6,9 +6,13 @@
 #include <numeric>
 
 #include "base/vectorize.h"
+#include "protocol/packed_rows.h"
 
 namespace nightjar {
 namespace {
+
+// With fewer rows to a region, packing saves too little.
+constexpr size_t kLeastRowsInRegion = 4;
 
 // Divides by multiplying with the inverse.
 class Divider {
@@ -65,6 +69,46 @@ void SortByShard(std::span<const WireKey> keys, const uint32_t* shard_of, Routed
     wire[place] = keys[index];
     origins[place] = index;
   }
+  for (const size_t start : routed.starts) routed.wire_starts.push_back(start * sizeof(WireKey));
+}
+
+NJ_VECTORIZED void NumberRegions(std::span<const uint32_t> rows, uint32_t regions,
+                                 uint32_t* __restrict shard_of) {
+  for (size_t i = 0; i < rows.size(); ++i) {
+    shard_of[i] = shard_of[i] * regions + (rows[i] >> kRegionBits);
+  }
+}
+
+// The same sort, with a bucket for each region of each shard. Overwrites `bucket_of`, which gives
+// each row's shard at first.
+void SortByRegion(std::span<const uint32_t> rows, uint32_t* bucket_of, uint32_t regions,
+                  RoutedKeys& routed) {
+  const size_t shards = routed.starts.size() - 1;
+  NumberRegions(rows, regions, bucket_of);
+  std::vector<uint32_t> counts(shards * regions);
+  for (size_t index = 0; index < rows.size(); ++index) ++counts[bucket_of[index]];
+  std::vector<uint32_t> next(counts.size());
+  std::exclusive_scan(counts.begin(), counts.end(), next.begin(), uint32_t{0});
+
+  const auto lows = std::make_unique_for_overwrite<uint16_t[]>(rows.size());
+  auto* origins = reinterpret_cast<uint32_t*>(routed.origins.Extend(rows.size_bytes()));
+  for (uint32_t index = 0; index < rows.size(); ++index) {
+    const uint32_t place = next[bucket_of[index]]++;
+    lows[place] = static_cast<uint16_t>(rows[index]);
+    origins[place] = index;
+  }
+
+  routed.form = KeyForm::kPacked;
+  routed.wire_keys.Reserve(PackedRowsBytes(counts.size(), rows.size()) + shards * 16);
+  routed.wire_starts = {0};
+  for (ShardId shard = 0; shard < shards; ++shard) {
+    const size_t first = size_t{shard} * regions;
+    routed.starts[shard + 1] = next[first + regions - 1];
+    routed.wire_keys.AppendPadded(AsBytes<uint32_t>({&counts[first], regions}));
+    routed.wire_keys.AppendPadded(
+        AsBytes<uint16_t>({lows.get() + routed.starts[shard], routed.CountIn(shard)}));
+    routed.wire_starts.push_back(routed.wire_keys.size());
+  }
 }
 
 }  // namespace
@@ -77,7 +121,6 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& j
     return absl::InvalidArgumentError("a key set holds under 2^32 keys");
   auto routed = std::make_shared<RoutedKeys>();
   routed->matrix = matrix;
-  routed->key_bytes = KeyBytes(spec);
   routed->starts.resize(ShardMap(job).shards() + 1);
   const Divider divide(ShardMap(job).shards());
   const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
@@ -101,7 +144,13 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& j
       row_of[i] = static_cast<uint32_t>(row);
     }
   }
-  SortByShard<uint32_t>({row_of.get(), keys.size()}, shard_of.get(), *routed);
+  const std::span<const uint32_t> rows(row_of.get(), keys.size());
+  const size_t regions = RegionsOf(job, matrix);
+  if (spec.width() == 1 && rows.size() >= kLeastRowsInRegion * regions * ShardMap(job).shards()) {
+    SortByRegion(rows, shard_of.get(), regions, *routed);
+  } else {
+    SortByShard(rows, shard_of.get(), *routed);
+  }
   return routed;
 }
 

@@ -11,23 +11,26 @@ namespace nightjar {
 
 struct RoutedKeys {
   MatrixId matrix = 0;
-  uint32_t key_bytes = 0;
-  std::vector<uint32_t> starts;  // Shard s has the keys from starts[s] up to starts[s + 1].
-  Bytes wire_keys;               // The keys, sorted by shard, as frames hold them.
-  Bytes origins;                 // For each of them, a uint32_t: its index in the caller's order.
+  KeyForm form = KeyForm::kPlain;
+  std::vector<uint32_t> starts;     // Shard s has the keys from starts[s] up to starts[s + 1].
+  std::vector<size_t> wire_starts;  // And likewise these bytes of `wire_keys`.
+  Bytes wire_keys;                  // The keys, sorted by shard, as frames hold them.
+  Bytes origins;  // For each of them, a uint32_t: its index in the caller's order.
 
   size_t size() const { return starts.back(); }
   uint32_t CountIn(ShardId shard) const { return starts[shard + 1] - starts[shard]; }
   ByteView KeysIn(ShardId shard) const {
-    return wire_keys.view().substr(size_t{starts[shard]} * key_bytes,
-                                   size_t{CountIn(shard)} * key_bytes);
+    return wire_keys.view().substr(wire_starts[shard], wire_starts[shard + 1] - wire_starts[shard]);
+  }
+  SectionHeader HeaderFor(ShardId shard, TaskClock clock, Encoding encoding) const {
+    return {clock, CountIn(shard), static_cast<uint16_t>(matrix), encoding, form};
   }
   std::span<const uint32_t> OriginsIn(ShardId shard) const {
     return AsSpan<uint32_t>(origins.view()).subspan(starts[shard], CountIn(shard));
   }
 };
 
-// Keeps the given order within each shard. Refuses an unknown matrix and keys beyond its rows.
+// A repeated key keeps its order. Refuses an unknown matrix and keys beyond its rows.
 absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& job, MatrixId matrix,
                                                             std::span<const Key> keys);
 

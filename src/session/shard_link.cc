@@ -17,8 +17,9 @@ constexpr Duration kLate = 1s;
 
 }  // namespace
 
-ShardLink::ShardLink(pb::Hello hello, Network& network, Outbox& outbox, Jitter& jitter)
-    : hello_(std::move(hello)), network_(network), outbox_(outbox), jitter_(jitter) {}
+ShardLink::ShardLink(const pb::JobSpec& job, pb::Hello hello, Network& network, Outbox& outbox,
+                     Jitter& jitter)
+    : job_(job), hello_(std::move(hello)), network_(network), outbox_(outbox), jitter_(jitter) {}
 
 bool ShardLink::mute() const {
   if (unanswered_probes_ < kMuteProbes) return false;
@@ -70,6 +71,7 @@ absl::Status ShardLink::OnWelcome(Time now, const pb::Welcome& welcome) {
   sent_steps_ = hurried_steps_ = welcome.steps();
   last_queued_read_ = 0;
   reads_to_send_.clear();
+  recent_keys_ = {};
   Heard(now, welcome.steps());
   waiting_since_.reset();
   return absl::OkStatus();
@@ -164,17 +166,21 @@ void ShardLink::SendRequest(StepShare* step, ReadId read) {
   }
   std::shared_ptr<Bytes> body;
   if (step != nullptr) {
-    header.step_bytes = step->step_bytes;
-    // The network may still hold a frame that was sent before, so that one must not change.
-    body = std::exchange(step->sent, true)
-               ? std::make_shared<Bytes>(step->frame->view().substr(0, step->step_bytes))
-               : step->frame;
+    const ByteView whole = step->frame->view().substr(0, step->step_bytes);
+    if (auto shorter = recent_keys_.Shorten(job_, whole)) {
+      body = std::make_shared<Bytes>(*std::move(shorter));
+    } else {
+      // The network may still hold a frame that was sent before, so that one must not change.
+      body = std::exchange(step->sent, true) ? std::make_shared<Bytes>(whole) : step->frame;
+    }
+    header.step_bytes = body->size();
   }
   if (read != 0) {
     if (!body) body = std::make_shared<Bytes>();
     if (outbox_.reads.at(read).turn) header.flags |= kTurn;
     outbox_.reads.at(read).read.AppendRequest(hello_.shard(), read, *body);
     header.read_bytes = body->size() - header.step_bytes;
+    recent_keys_.Note(job_, body->view().substr(header.step_bytes));
   }
   network_.Send(connection_, FrameType::kRequest,
                 AsBytes(std::span<const RequestHeader>(&header, 1)), std::move(body));

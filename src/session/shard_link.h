@@ -6,13 +6,15 @@
 
 #include "base/jitter.h"
 #include "protocol/control.h"
+#include "protocol/recent_keys.h"
 #include "session/outbox.h"
 
 namespace nightjar {
 
 class ShardLink {
  public:
-  ShardLink(pb::Hello hello, Network& network, Outbox& outbox, Jitter& jitter);
+  ShardLink(const pb::JobSpec& job, pb::Hello hello, Network& network, Outbox& outbox,
+            Jitter& jitter);
 
   const pb::ShardConfig& config() const { return config_; }
   ConnectionId connection() const { return connection_; }  // 0 unless it has said Hello.
@@ -49,6 +51,7 @@ class ShardLink {
   // Sends an empty request, which a live primary answers.
   void Probe(Time now);
 
+  const pb::JobSpec& job_;
   const pb::Hello hello_;
   Network& network_;
   Outbox& outbox_;
@@ -62,10 +65,11 @@ class ShardLink {
   uint32_t failures_ = 0;
 
   StepNumber saved_steps_ = 0;
-  StepNumber sent_steps_ = 0;     // Each Welcome resets these four.
+  StepNumber sent_steps_ = 0;     // Each Welcome resets these five.
   StepNumber hurried_steps_ = 0;  // kAcknowledge has been sent for the steps below this.
   ReadId last_queued_read_ = 0;
   std::vector<ReadId> reads_to_send_;
+  RecentKeys recent_keys_;
 
   std::optional<Time> waiting_since_;  // Absent while the shard owes nothing.
   std::optional<Time> last_step_at_;

@@ -11,7 +11,7 @@ ShardLinks::ShardLinks(const SessionSetup& setup, Network& network, Outbox& outb
   links_.reserve(ShardMap(setup.job).shards());
   for (ShardId shard = 0; shard < ShardMap(setup.job).shards(); ++shard) {
     hello.set_shard(shard);
-    links_.emplace_back(hello, network, outbox, jitter);
+    links_.emplace_back(setup.job, hello, network, outbox, jitter);
   }
 }
 

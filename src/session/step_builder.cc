@@ -60,7 +60,7 @@ absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Va
   const size_t room =
       kMaxStepBytes - (ticked_.size() + 3) * sizeof(SectionHeader) - sizeof(LabelSums);
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
-    const size_t bytes = keys.CountIn(shard) * (keys.key_bytes + width * sizeof(Wire));
+    const size_t bytes = keys.KeysIn(shard).size() + keys.CountIn(shard) * width * sizeof(Wire);
     if (frames_[shard].size() + bytes > room) {
       return absl::InvalidArgumentError(
           absl::StrCat("a step may hold ", kMaxStepBytes >> 20, " MiB for each server"));
@@ -69,7 +69,7 @@ absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Va
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
     const uint32_t count = keys.CountIn(shard);
     Bytes& frame = frames_[shard];
-    AddHeader(shard, {0, count, static_cast<uint16_t>(keys.matrix), encoding});
+    AddHeader(shard, keys.HeaderFor(shard, 0, encoding));
     frame.AppendPadded(keys.KeysIn(shard));
     auto* wire = reinterpret_cast<Wire*>(frame.ExtendPadded(count * width * sizeof(Wire)));
     Gather(values.data(), keys.OriginsIn(shard), width, wire, convert);

@@ -13,6 +13,9 @@ void AddChange(Bytes& entry, const Step& step);
 void AddChange(Bytes& entry, const TaskFence& fence);
 // Moves the merger's sums into the entry, and leaves the merger empty.
 void AddChange(Bytes& entry, PushMerger& sums);
+// Both, for a step that closes the optimizer's window. The sums are then the window's last pushes,
+// so a table can add and fold them in one visit to each row.
+void AddChange(Bytes& entry, const Step& step, PushMerger& sums);
 
 // Applies an entry to a ledger, and to weights unless they are null. Returns DataLoss if the entry
 // does not follow from the ledger; part of it may have been applied by then. The primary that

@@ -17,12 +17,6 @@ Ledger::Objection Invalid(const absl::Status& status) {
   return {pb::Refusal::INVALID, std::string(status.message())};
 }
 
-uint64_t CountKeys(std::span<const Section> sections) {
-  uint64_t keys = 0;
-  for (const Section& section : sections) keys += section.count;
-  return keys;
-}
-
 size_t ReplyBytes(const pb::JobSpec& job, std::span<const Section> sections) {
   size_t bytes = sizeof(ReplyHeader);
   for (const Section& section : sections) bytes += PadTo8(ValuesSize(job, section));
@@ -73,8 +67,8 @@ void Primary::OnHello(ConnectionId connection, const pb::Hello& hello) {
   auto found = sessions_.find(connection);
   if (found == sessions_.end() || found->second.refused) {
     OnClosed(connection);
-    const Session fresh{next_session_++, connection, hello.task(), hello.attempt()};
-    found = sessions_.emplace(connection, fresh).first;
+    Session fresh{next_session_++, connection, hello.task(), hello.attempt()};
+    found = sessions_.emplace(connection, std::move(fresh)).first;
   }
   const Session& session = found->second;
   if (session.attempt == tip_.attempt(session.task)) last_heard_[session.task] = context_.now;
@@ -117,7 +111,8 @@ void Primary::Acknowledge(Session& session) {
 bool Primary::OnStep(Session& session, ByteView bytes) {
   const StepHeader& header = step_.header;
   if (!ParseStep(context_.job(), bytes, step_).ok() || header.task != session.task ||
-      header.attempt != session.attempt) {
+      header.attempt != session.attempt || !session.recent_keys.Recall(step_.sections) ||
+      !unpacker_.Unpack(context_.job(), step_.sections)) {
     return false;
   }
   auto objection = tip_.Judge(header, step_.sections);
@@ -145,10 +140,8 @@ bool Primary::OnStep(Session& session, ByteView bytes) {
 bool Primary::OnRead(Session& session, ByteView bytes, bool turn) {
   ByteReader reader(bytes);
   const auto header = reader.Take<ReadHeader>();
-  if (!header || header->id == 0 ||
-      !ParseSections(context_.job(), SectionKind::kRead, reader.rest(), read_sections_).ok()) {
-    return false;
-  }
+  if (!header || header->id == 0 || !ParseRead(reader.rest())) return false;
+  session.recent_keys.Note(context_.job(), bytes);
   absl::Status checked = storage_.state().weights->Check(read_sections_);
   const size_t reply_bytes = ReplyBytes(context_.job(), read_sections_);
   if (reply_bytes > kMaxStepBytes + sizeof(ReplyHeader)) {
@@ -181,6 +174,11 @@ bool Primary::OnRead(Session& session, ByteView bytes, bool turn) {
               turn},
              reader.rest());
   return true;
+}
+
+bool Primary::ParseRead(ByteView sections) {
+  return ParseSections(context_.job(), SectionKind::kRead, sections, read_sections_).ok() &&
+         unpacker_.Unpack(context_.job(), read_sections_);
 }
 
 // Unless `read` is 0, its sections must be in read_sections_.
@@ -223,9 +221,7 @@ bool Primary::AnswerAllowedReads() {
     last_heard_[session->task] = context_.now;  // Until now it was waiting for us.
     if (read->sections) {
       if (read->turn) turns_.Give(session->id, session->task);
-      NJ_CHECK(
-          ParseSections(context_.job(), SectionKind::kRead, read->sections->view(), read_sections_)
-              .ok());
+      NJ_CHECK(ParseRead(read->sections->view()));
       Reply(*session, read->id, read->allowed - read->arrived);
       continue;
     }

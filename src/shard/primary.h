@@ -5,6 +5,8 @@
 
 #include <map>
 
+#include "protocol/packed_rows.h"
+#include "protocol/recent_keys.h"
 #include "shard/read_gate.h"
 #include "shard/replicator.h"
 #include "shard/reply_budget.h"
@@ -46,6 +48,7 @@ class Primary {
     size_t partial_frame_bytes = 0;  // At the last round of heartbeats.
     // If it was resumed and has sent no step since: the likely size of that step.
     int64_t expected_bytes = 0;
+    RecentKeys recent_keys;
   };
 
   // Back-pressure: a connection that is not being read.
@@ -63,6 +66,7 @@ class Primary {
 
   bool OnStep(Session& session, ByteView bytes);
   bool OnRead(Session& session, ByteView bytes, bool turn);
+  bool ParseRead(ByteView sections);
   void Reply(const Session& session, uint64_t read = 0, Duration parked = {});
   void Acknowledge(Session& session);
   // True if it stopped early, to let other work run.
@@ -99,6 +103,7 @@ class Primary {
   // Reused from frame to frame.
   Step step_;
   std::vector<Section> read_sections_;
+  RowUnpacker unpacker_;
 };
 
 }  // namespace nightjar

@@ -1,86 +1,144 @@
 #include "shard/push_merger.h"
 
-#include "shard/packed_sums.h"
+#include <numeric>
+
+#include "protocol/packed_rows.h"
+#include "weights/arithmetic.h"
 #include "weights/matrix_spec.h"
 
 namespace nightjar {
 namespace {
 
-constexpr size_t kRun = 256;
-constexpr uint64_t kMostHints = 1 << 18;
+// What is left of one section's pushes.
+struct Run {
+  const uint32_t* counts;
+  const uint16_t* lows;
+  const uint16_t* gradients;
+};
 
-uint32_t HashOf(uint32_t matrix, uint32_t row) { return row * 0x9e3779b1 + matrix * 0x85ebca6b; }
+// Adds the runs' next region to `sums`, and lists the rows whose sum was 0 until then.
+size_t AddRegion(std::span<Run> runs, float* sums, uint16_t* listed) {
+  size_t size = 0;
+  for (Run& run : runs) {
+    const size_t count = *run.counts++;
+    const uint16_t* lows = std::exchange(run.lows, run.lows + count);
+    const uint16_t* gradients = std::exchange(run.gradients, run.gradients + count);
+    // There are more runs than the processor's own prefetcher follows.
+    __builtin_prefetch(run.lows + 32);
+    __builtin_prefetch(run.gradients + 32);
+    for (size_t i = 0; i < count; ++i) {
+      const uint16_t low = lows[i];
+      const float before = sums[low];
+      sums[low] = before + FromBfloat16(gradients[i]);
+      listed[size] = low;
+      size += std::bit_cast<uint32_t>(before) == 0 ? 1 : 0;
+    }
+  }
+  return size;
+}
+
+// Empties `sums`, and keeps the listed rows whose sum is not 0. That also drops a second listing.
+size_t TakeSums(float* sums, std::span<uint16_t> listed, uint16_t* gradients) {
+  size_t size = 0;
+  for (const uint16_t low : listed) {
+    const uint16_t gradient = ToBfloat16(Saturate(std::exchange(sums[low], 0)));
+    listed[size] = low;
+    gradients[size] = gradient;
+    size += gradient != 0 ? 1 : 0;
+  }
+  return size;
+}
 
 }  // namespace
 
 PushMerger::PushMerger(const pb::JobSpec& job) : job_(job) {
-  uint64_t rows = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) {
     // A window that counts steps instead of rows would count the sums as an extra step.
-    const bool allowed = IsPacked(matrix) && job.window_rows() > 0;
-    sums_.push_back({allowed});
-    if (allowed) rows += matrix.rows();
+    matrices_.push_back({IsPacked(matrix) && job.window_rows() > 0});
+    if (!matrices_.back().allowed) continue;
+    const size_t region_rows = std::min(matrix.rows(), uint64_t{1} << kRegionBits);
+    region_sums_.resize(std::max(region_sums_.size(), region_rows));
   }
-  hints_.resize(std::bit_ceil(std::clamp<uint64_t>(rows, 2, kMostHints)));
-  hint_shift_ = 32 - std::countr_zero(hints_.size());
 }
 
 bool PushMerger::Take(const Section& section) {
-  if (!sums_[section.matrix].allowed || section.encoding != Encoding::kBfloat16) return false;
-  const auto rows = AsSpan<uint32_t>(section.keys);
-  const auto prefetch = [&](size_t first) {
-    for (size_t i = first; i < std::min(first + kRun, rows.size()); ++i) {
-      PrefetchFar(&hints_[HashOf(section.matrix, rows[i]) >> hint_shift_]);
-    }
-  };
-  prefetch(0);
-  for (size_t done = 0; done < rows.size(); done += kRun) {
-    prefetch(done + kRun);
-    AddRun(section.matrix, rows.subspan(done, std::min(kRun, rows.size() - done)),
-           AsSpan<uint16_t>(section.values).data() + done);
+  Pushes& pushes = matrices_[section.matrix];
+  if (!pushes.allowed || section.encoding != Encoding::kBfloat16) return false;
+  if (section.form == KeyForm::kPacked && section.count > 0) {
+    AppendSection(section, pushes.packed);
+  } else {
+    pushes.loose_rows.Append(section.keys);
+    pushes.loose_gradients.Append(section.values);
   }
+  pushes.count += section.count;
+  pushes_ += section.count;
   return true;
 }
 
-// Split into three loops without data-dependent branches or chained loads, so that the processor
-// can overlap the cache misses.
-void PushMerger::AddRun(uint32_t matrix, std::span<const uint32_t> rows,
-                        const uint16_t* gradients) {
-  Sums& sums = sums_[matrix];
-  const uint32_t known = sums.size;
-  sums.items.GrowTo((known + rows.size()) * sizeof(RowGradient));
-  auto* const items = sums.items.data<RowGradient>();
-  std::memset(static_cast<void*>(items + known), 0, rows.size() * sizeof(RowGradient));
-  const auto hint = [matrix, hints = hints_.data(), shift = hint_shift_](
-                        uint32_t row) -> uint32_t& { return hints[HashOf(matrix, row) >> shift]; };
-  uint32_t places[kRun];
-  for (size_t i = 0; i < rows.size(); ++i) {
-    places[i] = std::min(hint(rows[i]), known);
-    PrefetchFar(items + places[i]);
+void PushMerger::MoveTo(Bytes& out) {
+  for (size_t matrix = 0; matrix < matrices_.size(); ++matrix) {
+    Pushes& pushes = matrices_[matrix];
+    if (pushes.count == 0) continue;
+    if (!pushes.loose_rows.empty()) PackLoose(matrix, pushes);
+    AppendSums(matrix, pushes, out);
+    pushes.packed.Resize(0);
+    pushes.count = 0;
   }
-  uint32_t size = known;
-  for (size_t i = 0; i < rows.size(); ++i) {
-    const uint32_t found = uint32_t{places[i] < known} & uint32_t{items[places[i]].row == rows[i]};
-    places[i] = size ^ ((size ^ places[i]) & -found);
-    size += 1 - found;
-  }
-  for (size_t i = 0; i < rows.size(); ++i) {
-    hint(rows[i]) = places[i];
-    items[places[i]].row = rows[i];
-    items[places[i]].gradient += FromBfloat16(gradients[i]);
-  }
-  sums.size = size;
-  rows_ += size - known;
+  pushes_ = 0;
 }
 
-void PushMerger::MoveTo(Bytes& out) {
-  for (size_t matrix = 0; matrix < sums_.size(); ++matrix) {
-    const uint32_t count = std::exchange(sums_[matrix].size, 0);
-    if (count == 0) continue;
-    PackSums(job_, static_cast<uint16_t>(matrix), {sums_[matrix].items.data<RowGradient>(), count},
-             out);
+void PushMerger::PackLoose(uint16_t matrix, Pushes& pushes) const {
+  const auto rows = AsSpan<uint32_t>(pushes.loose_rows.view());
+  const auto gradients = AsSpan<uint16_t>(pushes.loose_gradients.view());
+  std::vector<uint32_t> places(RegionsOf(job_, matrix));
+  for (const uint32_t row : rows) ++places[row >> kRegionBits];
+  Bytes& out = pushes.packed;
+  out.Put(SectionHeader{0, static_cast<uint32_t>(rows.size()), matrix, Encoding::kBfloat16,
+                        KeyForm::kPacked});
+  out.AppendPadded(AsBytes<uint32_t>(places));
+  std::exclusive_scan(places.begin(), places.end(), places.begin(), uint32_t{0});
+
+  const size_t padded = PadTo8(gradients.size_bytes());
+  auto* lows = reinterpret_cast<uint16_t*>(out.Extend(2 * padded));
+  uint16_t* values = lows + padded / sizeof(uint16_t);
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const uint32_t place = places[rows[i] >> kRegionBits]++;
+    lows[place] = static_cast<uint16_t>(rows[i]);
+    values[place] = gradients[i];
   }
-  rows_ = 0;
+  pushes.loose_rows.Resize(0);
+  pushes.loose_gradients.Resize(0);
+}
+
+void PushMerger::AppendSums(uint16_t matrix, const Pushes& pushes, Bytes& out) {
+  std::vector<Section> sections;
+  NJ_CHECK(ParseSections(job_, SectionKind::kStep, pushes.packed.view(), sections).ok());
+  const size_t regions = RegionsOf(job_, matrix);
+  std::vector<Run> runs;
+  for (const Section& section : sections) {
+    const PackedRows rows(section.coded_keys, regions, section.count);
+    runs.push_back({rows.counts.data(), rows.lows.data(), AsSpan<uint16_t>(section.values).data()});
+  }
+
+  // The rows go straight to their place in `out`, which is then cut to their number.
+  const size_t start = out.size() + sizeof(SectionHeader);
+  out.Resize(start + PackedRowsBytes(regions, pushes.count));
+  auto* counts = reinterpret_cast<uint32_t*>(out.data() + start);
+  auto* lows = reinterpret_cast<uint16_t*>(out.data() + start + PackedRowsBytes(regions, 0));
+  summed_gradients_.Resize(pushes.count * sizeof(uint16_t));
+  auto* gradients = reinterpret_cast<uint16_t*>(summed_gradients_.data());
+  uint32_t size = 0;
+  for (size_t region = 0; region < regions; ++region) {
+    const size_t listed = AddRegion(runs, region_sums_.data(), lows + size);
+    counts[region] = TakeSums(region_sums_.data(), {lows + size, listed}, gradients + size);
+    size += counts[region];
+  }
+  if (regions % 2 != 0) counts[regions] = 0;
+  for (size_t padding = size; padding % 4 != 0; ++padding) lows[padding] = 0;
+  const SectionHeader header{0, size, matrix, Encoding::kBfloat16, KeyForm::kPacked};
+  std::memcpy(out.data() + start - sizeof header, &header, sizeof header);
+  out.Resize(start + PackedRowsBytes(regions, size));
+  out.AppendPadded(AsBytes<uint16_t>({gradients, size}));
 }
 
 }  // namespace nightjar

@@ -2,12 +2,14 @@
 //
 // Workers push to the same frequent keys, and a window needs only their sum. Only bfloat16 pushes
 // are taken: their sender accepted rounding, and each sum is rounded once more.
+//
+// Pushes are only copied as they arrive. They are then added up one region of rows at a time, in an
+// array that stays in cache.
 #pragma once
 
 #include <vector>
 
 #include "protocol/data_frames.h"
-#include "weights/push_queue.h"
 
 namespace nightjar {
 
@@ -16,30 +18,31 @@ class PushMerger {
   // `job` must outlive it.
   explicit PushMerger(const pb::JobSpec& job);
 
-  // Adds a checked section's pushes to the sums. False if they cannot be summed.
+  // Takes a checked section's pushes. False if they cannot be summed.
   bool Take(const Section& section);
-  // Appends the sums as packed_sums.h describes, and forgets them. A key may still appear several
-  // times.
+  // Appends a section for each matrix that has pushes, and forgets them. Its rows are packed, and
+  // none appears twice.
   void MoveTo(Bytes& out);
-  // About how much that would append.
-  size_t bytes() const { return rows_ * 2 * sizeof(uint16_t); }
+  // Of the pushes taken. Their sums are often far shorter.
+  size_t bytes() const { return pushes_ * 2 * sizeof(uint16_t); }
 
  private:
-  struct Sums {
+  struct Pushes {
     bool allowed = false;
-    ZeroedMemory items;  // Of RowGradient.
-    uint32_t size = 0;
+    size_t count = 0;
+    Bytes packed;  // Sections whose rows are packed.
+    Bytes loose_rows;
+    Bytes loose_gradients;
   };
 
-  void AddRun(uint32_t matrix, std::span<const uint32_t> rows, const uint16_t* gradients);
+  void PackLoose(uint16_t matrix, Pushes& pushes) const;
+  void AppendSums(uint16_t matrix, const Pushes& pushes, Bytes& out);
 
   const pb::JobSpec& job_;
-  std::vector<Sums> sums_;  // By matrix.
-  // Maps a row's hash to its likely position among its matrix's sums. A wrong hint only makes a
-  // second sum for the row, so collisions are ignored and the table is never cleared.
-  std::vector<uint32_t> hints_;
-  int hint_shift_ = 0;
-  size_t rows_ = 0;
+  std::vector<Pushes> matrices_;
+  size_t pushes_ = 0;
+  std::vector<float> region_sums_;  // All zeros between regions.
+  Bytes summed_gradients_;
 };
 
 }  // namespace nightjar

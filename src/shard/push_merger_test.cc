@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "shard/packed_sums.h"
+#include "protocol/packed_rows.h"
 #include "weights/arithmetic.h"
 #include "weights/testing.h"
 
@@ -32,21 +32,22 @@ class PushMergerTest : public testing::Test {
   static Totals Drain(const pb::JobSpec& job, PushMerger& merger) {
     Bytes out;
     merger.MoveTo(out);
-    out = UnpackSums(job, out.view()).value();
     std::vector<Section> sections;
     EXPECT_TRUE(ParseSections(job, SectionKind::kStep, out.view(), sections).ok());
+    RowUnpacker unpacker;
+    EXPECT_TRUE(unpacker.Unpack(job, sections));
     Totals totals;
     for (const Section& section : sections) {
       for (size_t i = 0; i < section.count; ++i) {
-        totals[{section.matrix, AsSpan<uint32_t>(section.keys)[i]}] +=
-            FromBfloat16(AsSpan<uint16_t>(section.values)[i]);
+        const std::pair key(section.matrix, AsSpan<uint32_t>(section.keys)[i]);
+        EXPECT_TRUE(totals.emplace(key, FromBfloat16(AsSpan<uint16_t>(section.values)[i])).second);
       }
     }
     return totals;
   }
 };
 
-TEST_F(PushMergerTest, EveryPushCountsOnceWhateverHintsCollideOrLinger) {
+TEST_F(PushMergerTest, EveryPushCountsOnce) {
   const pb::JobSpec job = Job(2000);
   PushMerger merger(job);
   std::mt19937_64 random(1);
@@ -58,7 +59,6 @@ TEST_F(PushMergerTest, EveryPushCountsOnceWhateverHintsCollideOrLinger) {
       for (uint32_t& row : rows) ++expected[{matrix, row = random() % 2000}];
       ASSERT_TRUE(Push(merger, matrix, rows, 1));
     }
-    EXPECT_LT(merger.bytes(), 2 * 4 * expected.size());
     EXPECT_EQ(Drain(job, merger), expected);
   }
 }
@@ -71,17 +71,30 @@ TEST_F(PushMergerTest, RowsAtTheEdgesOfRegionsSurvivePacking) {
             (Totals{{{0, 0}, 1}, {{0, 65535}, 1 + 1}, {{0, 65536}, 1}, {{0, 4 * 65536}, 1}}));
 }
 
-TEST_F(PushMergerTest, CutOrMiscountedSumsAreRefused) {
-  const pb::JobSpec job = Job(10);
+TEST_F(PushMergerTest, AddsPackedAndLooseRowsTogether) {
+  const pb::JobSpec job = Job(200'000);
+  PushMerger packer(job);
+  Push(packer, 0, {199'999, 7, 70'000}, 2);
   Bytes packed;
-  PackSums(job, 0, std::vector<RowGradient>{{1, 1}, {2, 1}}, packed);
-  for (size_t size = 8; size < packed.size(); size += 8) {
-    EXPECT_FALSE(UnpackSums(job, packed.view().substr(0, size)));
-  }
-  for (const char count : {1, 3}) {
-    packed.data()[sizeof(SectionHeader)] = count;
-    EXPECT_FALSE(UnpackSums(job, packed.view()));
-  }
+  packer.MoveTo(packed);
+  std::vector<Section> sections;
+  ASSERT_TRUE(ParseSections(job, SectionKind::kStep, packed.view(), sections).ok());
+
+  PushMerger merger(job);
+  ASSERT_TRUE(merger.Take(sections[0]));
+  Push(merger, 0, {8, 70'000}, 1);
+  ASSERT_TRUE(merger.Take(sections[0]));
+  EXPECT_EQ(Drain(job, merger),
+            (Totals{{{0, 7}, 4}, {{0, 8}, 1}, {{0, 70'000}, 5}, {{0, 199'999}, 4}}));
+}
+
+TEST_F(PushMergerTest, ASumThatPassesThroughZeroAppearsOnceOrNotAtAll) {
+  const pb::JobSpec job = Job(10);
+  PushMerger merger(job);
+  Push(merger, 0, {1, 2}, 1);
+  Push(merger, 0, {1, 2}, -1);
+  Push(merger, 0, {2}, 3);
+  EXPECT_EQ(Drain(job, merger), (Totals{{{0, 2}, 3}}));
 }
 
 TEST_F(PushMergerTest, SumsStayFinite) {

@@ -11,6 +11,10 @@ namespace {
 // collects steps up to this size and for this long.
 constexpr size_t kFullEntryBytes = size_t{1} << 20;
 constexpr Duration kLongestGathering = 100ms;
+// The more pushes are summed together, the fewer sums there are for each of them to log, send and
+// apply. Turns say when a commit is needed, so a job that takes them can gather for longer.
+constexpr size_t kMostBytesToSum = size_t{8} << 20;
+constexpr Duration kLongestGatheringWithTurns = 400ms;
 // Training yields in short bursts. Reports smooth over the gaps between them.
 constexpr Duration kYieldReportedFor = 2s;
 
@@ -57,7 +61,7 @@ void Replicator::OnClosed(ConnectionId connection) {
 }
 
 Bytes& Replicator::OpenEntry() {
-  if (open_bytes() >= kFullEntryBytes) Seal();
+  if (OpenIsFull()) Seal();
   if (open_.empty()) {
     open_ = StartEntry();
     opened_at_ = context_.now;
@@ -73,12 +77,14 @@ void Replicator::AddStep(const Step& step) {
   }
   if (!window_rows_) window_rows_ = storage_.state().weights->WindowRows();
   *window_rows_ += step.header.summary.rows;
-  // This step closes the optimizer's window, so the sums so far must be logged before it.
-  if (*window_rows_ >= context_.job().window_rows()) {
-    AddChange(open_, merger_);
-    window_rows_ = 0;
-  }
-  AddChange(open_, unmerged_);
+  if (*window_rows_ < context_.job().window_rows()) return AddChange(open_, unmerged_);
+  // This step closes the optimizer's window, so the sums so far must be logged with it.
+  AddChange(open_, unmerged_, merger_);
+  window_rows_ = 0;
+}
+
+bool Replicator::OpenIsFull() const {
+  return open_.size() >= kFullEntryBytes || merger_.bytes() >= kMostBytesToSum;
 }
 
 void Replicator::Seal() {
@@ -108,8 +114,10 @@ void Replicator::Commit() {
 }
 
 void Replicator::Poll(bool awaited) {
-  const bool due = awaited || context_.now - opened_at_ >= kLongestGathering;
-  if (open_bytes() >= kFullEntryBytes || (!open_.empty() && due && sealed_at_.empty())) Seal();
+  const Duration longest =
+      context_.job().rows_in_flight() > 0 ? kLongestGatheringWithTurns : kLongestGathering;
+  const bool due = awaited || context_.now - opened_at_ >= longest;
+  if (OpenIsFull() || (!open_.empty() && due && sealed_at_.empty())) Seal();
   std::optional<LogIndex> pin;
   for (Progress& backup : backups_) {
     backup.link->Poll();

@@ -59,6 +59,7 @@ class Replicator {
   };
 
   size_t open_bytes() const { return open_.size() + merger_.bytes(); }
+  bool OpenIsFull() const;
   void Seal();
   void AdvanceJoin(Progress& backup);
   // The replicas that have yet to sync the oldest uncommitted entry.

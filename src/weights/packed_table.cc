@@ -6,6 +6,7 @@
 
 #include <numeric>
 
+#include "base/vectorize.h"
 #include "weights/arithmetic.h"
 #include "weights/frozen_view.h"
 #include "weights/push_queue.h"
@@ -45,6 +46,33 @@ struct PackedBatch {
   alignas(64) float squares[kBatch];
 };
 
+// Returns how many of the slots were never touched.
+NJ_VECTORIZED size_t SplitSlots(size_t count, const Slot* __restrict slots,
+                                PackedBatch& __restrict batch) {
+  size_t untouched = 0;
+  for (size_t i = 0; i < count; ++i) {
+    batch.values[i] = LowFloat(slots[i]);
+    batch.squares[i] = HighFloat(slots[i]);
+    untouched += slots[i] == 0 ? 1 : 0;
+  }
+  return untouched;
+}
+
+// Replaces each slot with its folded state, or adds to it if it is open or a plain sum.
+NJ_VECTORIZED void JoinSlots(std::span<const uint32_t> rows, uint64_t summed_below,
+                             const PackedBatch& __restrict batch, Slot* __restrict slots) {
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const auto high = static_cast<uint32_t>(slots[i] >> 32);
+    const float sum = LowFloat(slots[i]) + batch.sums[i];
+    const float value = batch.values[i];
+    const auto squares = std::bit_cast<uint32_t>(batch.squares[i]);
+    const bool open = high >= kOpen;
+    const bool summed = rows[i] < summed_below;
+    const float low = open ? sum : value;
+    slots[i] = MakeSlot(summed ? Saturate(sum) : low, summed ? 0 : (open ? high : squares));
+  }
+}
+
 class PackedTable final : public Table {
  public:
   PackedTable(const Slice& slice, Slot* slots)
@@ -75,6 +103,20 @@ class PackedTable final : public Table {
     WithGradients(section, [&](auto gradient_at) {
       for (size_t next = 0; (next = queue_.Add(rows, next, gradient_at)) < rows.size();) Settle();
     });
+  }
+
+  void ApplyLast(const Section& section) override {
+    // Rows that are queued too are cheaper to visit together with those.
+    if (queue_.size() > section.count / 4) return Defer(section);
+    Settle();
+    const auto rows = AsSpan<uint32_t>(section.keys);
+    const size_t value_bytes = ValueBytes(section.encoding);
+    PackedBatch batch;
+    for (size_t first = 0; first < rows.size(); first += kBatch) {
+      const size_t count = std::min(kBatch, rows.size() - first);
+      DecodeFloats(section.encoding, &section.values[first * value_bytes], count, batch.sums);
+      FoldAtOnce(rows.subspan(first), count, batch);
+    }
   }
 
   void Settle() override {
@@ -200,6 +242,32 @@ class PackedTable final : public Table {
     open_ = open;
   }
 
+  // Copies the slots of the first `count` rows, and asks for the memory of later ones.
+  void Gather(std::span<const uint32_t> rows, size_t count, Slot* __restrict copies) const {
+    const Slot* const slots = slots_;
+    const size_t followed = std::min(count, rows.size() - std::min(rows.size(), kPrefetchKeys));
+    for (size_t i = 0; i < followed; ++i) {
+      PrefetchFar(slots + rows[i + kPrefetchKeys]);
+      copies[i] = slots[rows[i]];
+    }
+    for (size_t i = followed; i < count; ++i) copies[i] = slots[rows[i]];
+  }
+
+  // Takes in `batch.sums` as the window's last pushes to the first `count` rows, which differ. Rows
+  // that it has pushed to before stay open.
+  void FoldAtOnce(std::span<const uint32_t> rows, size_t count, PackedBatch& batch) {
+    alignas(64) Slot copies[kBatch];
+    Gather(rows, count, copies);
+    for (size_t i = 0; !frozen_.done() && i < count; ++i) {
+      if (OpenMask(copies[i]) == 0) frozen_.BeforeChange(rows[i], copies + i);
+    }
+    touched_ += SplitSlots(count, copies, batch);
+    rule_.Fold(count, batch.sums, batch.values, batch.squares);
+    JoinSlots(rows.first(count), summed_below_, batch, copies);
+    Slot* const slots = slots_;
+    for (size_t i = 0; i < count; ++i) slots[rows[i]] = copies[i];
+  }
+
   void FoldOpenRows() {
     const uint32_t* rows = open_rows();
     const Slot* before = before_window_.data<Slot>();
@@ -236,6 +304,12 @@ class PackedTable final : public Table {
   // Gives the first rows' state as if the window closed now, and says how many it took.
   size_t Compute(std::span<const uint32_t> rows, PackedBatch& batch) const {
     const size_t count = std::min(rows.size(), kBatch);
+    if (open_ == 0) {
+      alignas(64) Slot copies[kBatch];
+      Gather(rows, count, copies);
+      SplitSlots(count, copies, batch);
+      return count;
+    }
     const Slot* closed[kBatch];
     for (size_t i = 0; i < count; ++i) {
       if (i + kPrefetchKeys < rows.size()) PrefetchFar(slots_ + rows[i + kPrefetchKeys]);

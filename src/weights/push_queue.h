@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,7 @@ class PushQueue {
       : capacity_(std::clamp<size_t>(rows / 16, 64, kRegionRows / 16)),
         counts_(rows / kRegionRows + 1) {}
 
+  size_t size() const { return std::reduce(counts_.begin(), counts_.end()); }
   bool empty() const { return empty_; }
   // Whether to replay now, at the end of a window, before a region fills in the middle of one.
   bool ripe() const {

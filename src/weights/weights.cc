@@ -79,16 +79,20 @@ class ShardWeights final : public Weights {
   }
 
   void Apply(std::span<const Section> sections, uint32_t rows) override {
-    if (unread_keys_ < defer_after_) {
+    window_fill_ += counts_rows_ ? rows : 1;
+    const bool closes = window_fill_ >= window_size_;
+    if (closes && AreWorthOnePass(sections)) {
+      ForEachSection(sections,
+                     [](Table& table, const Section& section) { table.ApplyLast(section); });
+    } else if (unread_keys_ < defer_after_) {
       ForEachSection(sections, [](Table& table, const Section& section) { table.Apply(section); });
     } else {
       for (const Section& section : sections) {
         if (section.count > 0) tables_[section.matrix]->Defer(section);
       }
     }
-    for (const Section& section : sections) unread_keys_ += section.count;
-    window_fill_ += counts_rows_ ? rows : 1;
-    if (window_fill_ < window_size_) return;
+    unread_keys_ += CountKeys(sections);
+    if (!closes) return;
     for (const auto& table : tables_) table->CloseWindow();
     window_fill_ = 0;
   }
@@ -184,6 +188,12 @@ class ShardWeights final : public Weights {
   }
 
  private:
+  // Few keys in a large table are cheaper to defer, as most of their time is address translation.
+  bool AreWorthOnePass(std::span<const Section> sections) const {
+    return std::ranges::all_of(sections, &Section::distinct) &&
+           (unread_keys_ < defer_after_ || CountKeys(sections) >= defer_after_ / 32);
+  }
+
   // The first const call after a step does this for all the others.
   void Settle() const {
     const std::lock_guard lock(settling_);

@@ -252,6 +252,42 @@ TEST(Weights, ACopyThatServesNoReadsEndsUpTheSame) {
 }
 
 // The sanitizer builds use other instructions than the optimized one, and must agree with it.
+// Windows that are whole, partly applied, partly queued, and under a snapshot.
+TEST(Weights, FoldingAWindowsLastPushesAtOnceChangesNothing) {
+  for (const uint32_t rows : {3000, 1 << 21}) {
+    pb::JobSpec job = MixedJob(1, rows);
+    job.set_window_rows(1);
+    const auto plain = Fresh(job);
+    const auto fused = Fresh(job);
+    std::mt19937_64 random(1);
+    for (int window = 0; window < 40; ++window) {
+      if (window == 30) {
+        plain->BeginSnapshot();
+        fused->BeginSnapshot();
+      }
+      const TestStep early = RandomStep(job, 0, window % 3 == 0 ? 0 : random() % 900, random);
+      std::vector<Key> keys;
+      std::vector<float> sums;
+      for (Key key = 0; key < rows; key += 1 + random() % (key < 100 ? 2 : rows / 1000)) {
+        keys.push_back(key);
+        sums.push_back(static_cast<float>(random() % 200) / 50 - 2);
+      }
+      TestStep last(job);
+      last.Add(0, keys, sums).Add(6, keys, sums);
+      std::vector<Section> distinct(last.sections().begin(), last.sections().end());
+      for (Section& section : distinct) section.distinct = true;
+      early.ApplyTo(*plain);
+      early.ApplyTo(*fused);
+      last.ApplyTo(*plain, 1);
+      fused->Apply(distinct, 1);
+    }
+    while (const auto chunk = plain->NextSnapshotChunk()) {
+      ASSERT_EQ(chunk->view(), fused->NextSnapshotChunk()->view());
+    }
+    EXPECT_TRUE(Snapshot(*plain) == Snapshot(*fused));
+  }
+}
+
 TEST(Weights, GiveTheSameBitsOnAnyProcessor) {
   const pb::JobSpec job = MixedJob(1, 2000);
   const auto weights = Fresh(job);

@@ -23,7 +23,7 @@ SAFEGUARDS = {
     ],
     "duplicate check": [
         ("src/shard/primary.cc", "  if (tip_.Holds(header)) return true;\n", ""),
-        ("src/shard/changes.cc", " || ledger.Holds(step.header)", ""),
+        ("src/shard/changes.cc", " || ledger_.Holds(step_.header)", ""),
     ],
     "sync": [
         (

@@ -12,6 +12,15 @@ constexpr Duration kLongestSeek = 1s;
 const pb::Piece& PieceOf(const pb::Split& split) {
   return split.pieces().empty() ? pb::Piece::default_instance() : split.pieces(0);
 }
+// Enough to be packed, and to be left out of a step that follows their read. Their order changes
+// from step to step, so a push that recalls the wrong read reaches the wrong row.
+std::vector<Key> FloatKeys(const Scenario& scenario, StepNumber step) {
+  const uint64_t rows = scenario.job.matrices(kFloatMatrix).rows();
+  std::vector<Key> keys(4 * rows);
+  for (size_t i = 0; i < keys.size(); ++i) keys[i] = (i + Mix64(step) % rows) % rows;
+  return keys;
+}
+
 }  // namespace
 
 Workload::Workload(const Scenario& scenario, Audit& audit, Network& network,
@@ -106,6 +115,9 @@ void Workload::StartReads(StepNumber through_step) {
       parts.push_back({*RouteKeys(scenario_.job, matrix, keys),
                        scenario_.ClockAt(matrix, next_read_), Encoding::kInt64});
     }
+    if (next_read_ % 2 == 0) {
+      parts.push_back({*RouteKeys(scenario_.job, kFloatMatrix, FloatKeys(scenario_, next_read_))});
+    }
     read.id = session_->StartRead(std::move(parts)).value();
     reads_.push_back(std::move(read));
   }
@@ -195,8 +207,11 @@ void Workload::Commit() {
     gradient = gradient < 0 ? -1 : std::ceil(gradient);
     audit_.PushedRounded(task_, attempt_, step, float_key, gradient);
   }
-  const auto routed = *RouteKeys(scenario_.job, kFloatMatrix, {&float_key, 1});
-  NJ_CHECK(step_.Push(*routed, {&gradient, 1}, encoding).ok());
+  const std::vector<Key> float_keys = FloatKeys(scenario_, step);
+  std::vector<float> gradients(float_keys.size());
+  gradients[std::ranges::find(float_keys, float_key) - float_keys.begin()] = gradient;
+  const auto routed = *RouteKeys(scenario_.job, kFloatMatrix, float_keys);
+  NJ_CHECK(step_.Push(*routed, gradients, encoding).ok());
   for (MatrixId matrix = kFirstTally; matrix < scenario_.matrices(); ++matrix) {
     const TaskClock clock = scenario_.ClockAt(matrix, step);
     audit_.Require(session_->clocks()[matrix] == clock, "exactly once", "task ", task_,
