@@ -10,215 +10,114 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace nightjar::HWY_NAMESPACE {
+namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
-using Chars = hn::CappedTag<uint8_t, 64>;
-using Offsets = hn::CappedTag<uint32_t, 16>;
 using Words = hn::CappedTag<uint64_t, 8>;
 using Word = hn::Vec<Words>;
 
-constexpr uint64_t LowBits(size_t count) {
-  return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
-}
-
-template <typename Tag>
-HWY_INLINE uint64_t BitsOf(Tag tag, hn::Mask<Tag> mask) {
-  uint64_t bits = 0;
-  hn::StoreMaskBits(tag, mask, reinterpret_cast<uint8_t*>(&bits));
-  return bits;
-}
-
-// For each byte, the places of its set bits.
-constexpr auto kBitPlaces = [] {
-  std::array<std::array<uint8_t, 8>, 256> places{};
-  for (size_t byte = 0; byte < places.size(); ++byte) {
-    for (size_t bits = byte, i = 0; bits != 0; bits &= bits - 1) {
-      places[byte][i++] = std::countr_zero(bits);
-    }
-  }
-  return places;
-}();
-
-// Highway's Compress is an instruction only with AVX-512, and elsewhere tens of times slower.
-HWY_INLINE hn::Vec<Offsets> PlacesOfBits(uint64_t bits) {
-  const Offsets tag;
-  if constexpr (hn::MaxLanes(tag) > 8) {
-    const auto mask = hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&bits));
-    return hn::Compress(hn::Iota(tag, 0), mask);
-  }
-  return hn::PromoteTo(tag, hn::LoadU(hn::Rebind<uint8_t, Offsets>(), kBitPlaces[bits].data()));
-}
-
-// Writes `first` plus the place of each set bit, without a branch for each.
-HWY_INLINE uint32_t* AppendOffsets(uint64_t bits, uint32_t first, uint32_t* out) {
-  const Offsets tag;
-  auto start = hn::Set(tag, first);
-  HWY_UNROLL(4)
-  for (size_t lane = 0; lane < hn::Lanes(Chars()); lane += hn::Lanes(tag)) {
-    const uint64_t part = (bits >> lane) & LowBits(hn::Lanes(tag));
-    hn::StoreU(hn::Add(start, PlacesOfBits(part)), tag, out);
-    out += hwy::PopCount(part);
-    start = hn::Add(start, hn::Set(tag, hn::Lanes(tag)));
-  }
-  return out;
-}
-
-// Each bit becomes the parity of itself and those below it.
-constexpr uint64_t RunningParity(uint64_t bits) {
-  for (int shift = 1; shift < 64; shift *= 2) bits ^= bits << shift;
-  return bits;
-}
-
-struct LineScan {
-  bool plain;  // No NUL or CR, no spaces around a value, and quotes only around a whole value.
-  bool quoted;
-  bool marked;  // It, or what follows it, holds a point or a backslash.
-};
-
-// Calls `visit` with each vector's offset and its separators outside quotes, as bits.
-template <typename Visit>
-HWY_INLINE LineScan ScanLine(std::string_view line, char separator, Visit visit) {
-  const Chars tag;
-  const size_t lanes = hn::Lanes(tag);
-  uint64_t oddities = 0;
-  uint64_t all_quotes = 0;
-  uint64_t open = 0;  // All ones while a quote is open.
-  auto marks = hn::FirstN(tag, 0);
-  for (size_t at = 0; at < line.size(); at += lanes) {
-    const auto chars = hn::LoadU(tag, reinterpret_cast<const uint8_t*>(line.data()) + at);
-    const auto is = [&](char byte) HWY_ATTR { return hn::Eq(chars, hn::Set(tag, byte)); };
-    const size_t size = std::min(line.size() - at, lanes);
-    const auto bits = [&](auto mask) HWY_ATTR { return BitsOf(tag, mask) & LowBits(size); };
-    uint64_t separators = bits(is(separator));
-    marks = hn::Or(marks, hn::Or(is('.'), is('\\')));
-    const auto control = hn::Or(is('\r'), is('\0'));
-    if (HWY_UNLIKELY((bits(hn::Or(control, hn::Or(is('"'), is(' ')))) | open) != 0)) {
-      const uint64_t quotes = bits(is('"'));
-      const uint64_t inside = RunningParity(quotes) ^ open;  // With the opening quote.
-      separators &= ~inside;
-      const uint64_t starts = at == 0 || line[at - 1] == separator;
-      const uint64_t ends = at + size == line.size() || line[at + size] == separator;
-      const uint64_t firsts = separators << 1 | starts;
-      const uint64_t lasts = separators >> 1 | ends << (size - 1);
-      oddities |= bits(control) | (quotes & inside & ~firsts) | (quotes & ~inside & ~lasts) |
-                  (bits(is(' ')) & ~inside & (firsts | lasts));
-      all_quotes |= quotes;
-      open = 0 - (inside >> 63);
-    }
-    visit(at, separators);
-  }
-  return {(oddities | open) == 0, all_quotes != 0, !hn::AllFalse(tag, marks)};
-}
-
-bool IsPlainLineKernel(std::string_view line, char separator) {
-  return ScanLine(line, separator, [](size_t, uint64_t) {}).plain;
-}
-
-FoundFields FindFieldsKernel(std::span<const Record> records, char separator, size_t fields,
-                             bool allows_more, const FieldTable& table) {
-  FoundFields found;
-  for (size_t index = 0; index < records.size(); ++index) {
-    const std::string_view line = records[index].text();
-    const auto start = static_cast<uint32_t>(line.data() - table.text);
-    uint32_t* out = table.row(index);
-    uint32_t* const last = out + fields;
-    *out++ = start;
-    const LineScan scan = ScanLine(line, separator, [&](size_t at, uint64_t separators) HWY_ATTR {
-      if (out <= last) out = AppendOffsets(separators, start + at + 1, out);
-    });
-    *out = start + line.size() + 1;
-    const bool regular = scan.plain && (out == last || (out > last && allows_more));
-    found.irregular |= RowMask{!regular || line.empty()} << index;
-    found.marked |= scan.marked;
-    found.quoted |= RowMask{regular && scan.quoted} << index;
-  }
-  return found;
-}
-
 HWY_INLINE Word Splat(uint64_t value) { return hn::Set(Words(), value); }
+
+HWY_INLINE RowMask BitsOf(hn::Mask<Words> mask) {
+  uint8_t bits[8];
+  hn::StoreMaskBits(Words(), mask, bits);
+  return bits[0];
+}
 
 // The work below is cut into short passes over a batch. In one long chain of multiplications, the
 // processor cannot look far enough ahead to overlap one vector with the next.
 template <typename Change>
-HWY_INLINE void ChangeEach(uint64_t* words, size_t count, Change change) {
-  for (size_t row = 0; row < count; row += hn::Lanes(Words())) {
-    hn::StoreU(change(hn::LoadU(Words(), words + row), row), Words(), words + row);
+HWY_INLINE void ChangeEach(const uint64_t* from, uint64_t* to, size_t count, Change change) {
+  const auto step = [&](size_t row) HWY_ATTR {
+    hn::StoreU(change(hn::LoadU(Words(), from + row), row), Words(), to + row);
+  };
+  if (count > kBatchRecords - hn::Lanes(Words())) {
+    HWY_UNROLL(8)
+    for (size_t row = 0; row < kBatchRecords; row += hn::Lanes(Words())) step(row);
+  } else {
+    for (size_t row = 0; row < count; row += hn::Lanes(Words())) step(row);
   }
 }
 
-// Mix64 of each word with the seed.
-HWY_INLINE void MixEach(uint64_t* words, size_t count, uint64_t seed) {
-  ChangeEach(words, count, [seed](Word x, size_t) HWY_ATTR {
-    x = hn::Xor(x, Splat(seed));
-    return hn::Mul(hn::Xor(x, hn::ShiftRight<30>(x)), Splat(0xbf58476d1ce4e5b9));
-  });
-  ChangeEach(words, count, [](Word x, size_t) HWY_ATTR {
-    x = hn::Mul(hn::Xor(x, hn::ShiftRight<27>(x)), Splat(0x94d049bb133111eb));
-    return hn::Xor(x, hn::ShiftRight<31>(x));
-  });
+#if HWY_TARGET == HWY_AVX3_DL
+// The words of 8 fields of one record, or of the first `fields` of them.
+HWY_INLINE __m512i LoadRow(const char* text, const uint32_t* bounds, size_t fields) {
+  const hn::Full512<uint8_t> tag;
+  const char* const first = text + bounds[0];
+  if (HWY_UNLIKELY(bounds[fields] - bounds[0] > 128)) {
+    HWY_ALIGN uint64_t words[8] = {};
+    for (size_t i = 0; i < fields; ++i) {
+      const uint32_t size = bounds[i + 1] - bounds[i] - 1;
+      std::memcpy(&words[i], text + bounds[i], sizeof(uint64_t));
+      words[i] = size > 8 ? kLongField : _bzhi_u64(words[i], 8 * size);
+    }
+    return _mm512_load_si512(words);
+  }
+  // Each byte of a word learns where its field begins and ends, modulo 256.
+  const auto in_word = hn::And(hn::Iota(tag, 0), hn::Set(tag, 7));
+  const auto own_bound = hn::ShiftLeft<2>(hn::ShiftRight<3>(hn::Iota(tag, 0)));
+  const __m512i all_bounds = _mm512_loadu_si512(bounds);
+  const hn::Vec512<uint8_t> begin{_mm512_permutexvar_epi8(own_bound.raw, all_bounds)};
+  const hn::Vec512<uint8_t> next{
+      _mm512_permutexvar_epi8(hn::Add(own_bound, hn::Set(tag, 4)).raw, all_bounds)};
+  const auto span = hn::Sub(next, begin);  // With the separator.
+  const auto place = hn::Add(hn::Sub(begin, hn::Set(tag, bounds[0])), in_word);
+  const hn::Vec512<uint8_t> bytes{_mm512_maskz_permutex2var_epi8(
+      hn::Gt(span, hn::Add(in_word, hn::Set(tag, 1))).raw, _mm512_loadu_si512(first), place.raw,
+      _mm512_loadu_si512(first + 64))};
+  return hn::IfThenElse(hn::Gt(span, hn::Set(tag, 9)), hn::Set(tag, 0xff), bytes).raw;
 }
 
-// The value of 8 digits, the first in the lowest byte: pairs, then fours, then all.
-HWY_INLINE Word JoinDigits(Word digits) {
-  const Word tens = hn::Add(hn::ShiftLeft<3>(digits), hn::Add(digits, digits));
-  digits = hn::And(hn::Add(tens, hn::ShiftRight<8>(digits)), Splat(0x00ff00ff00ff00ff));
-  digits = hn::And(hn::ShiftRight<16>(hn::Mul(digits, Splat(1 + (100 << 16)))),
-                   Splat(0x0000ffff0000ffff));
-  return hn::ShiftRight<32>(hn::Mul(digits, Splat(1 + (uint64_t{10000} << 32))));
+// Swaps blocks of one, two and then four words across the diagonal.
+HWY_INLINE void Transpose(__m512i (&rows)[8]) {
+  HWY_UNROLL(3)
+  for (int64_t size = 1; size < 8; size *= 2) {
+    const auto low = [size](int64_t lane) { return (lane & size) != 0 ? 8 + lane - size : lane; };
+    const __m512i lows =
+        _mm512_setr_epi64(low(0), low(1), low(2), low(3), low(4), low(5), low(6), low(7));
+    const __m512i highs = _mm512_add_epi64(lows, _mm512_set1_epi64(size));
+    HWY_UNROLL(8)
+    for (int64_t i = 0; i < 8; ++i) {
+      if ((i & size) != 0) continue;
+      const __m512i upper = rows[i];
+      rows[i] = _mm512_permutex2var_epi64(upper, lows, rows[i + size]);
+      rows[i + size] = _mm512_permutex2var_epi64(upper, highs, rows[i + size]);
+    }
+  }
 }
 
-// Bucket() of each integer, given its size and, in `marks`, the sign bit that it would have and
-// whether there is a number at all.
-HWY_INLINE Word BucketIntegers(Word value, Word marks) {
-  // 2^52 + value has the value as its mantissa, which converts it on any processor.
-  const hn::RebindToFloat<Words> doubles;
-  const auto magic = hn::Set(doubles, 0x1p52);
-  const Word top = hn::ShiftRight<51>(
-      hn::BitCast(Words(), hn::Sub(hn::Or(hn::BitCast(doubles, value), magic), magic)));
-  const Word sign = hn::IfThenZeroElse(hn::Eq(value, Splat(0)), hn::And(marks, Splat(0x1000)));
-  return hn::Or(hn::Or(top, sign),
-                hn::IfThenZeroElse(hn::Eq(value, Splat(2)), hn::And(marks, Splat(1))));
+void LoadWordsKernel(const FieldTable& table, size_t field, size_t fields, size_t count,
+                     LoadedFields& loaded) {
+  const size_t first = field - field % 8;
+  fields = std::min<size_t>(fields - first, 8);
+  const char* const text = table.text;
+  const size_t stride = table.stride;
+  const uint32_t* bounds = table.bounds + first;
+  const auto load = [&](size_t row, size_t rows) HWY_ATTR __attribute__((always_inline)) {
+    __m512i block[8] = {};
+    HWY_UNROLL(8)
+    for (size_t i = 0; i < 8; ++i, bounds += stride) {
+      asm("" : "+r"(bounds));  // Or GCC keeps eight pointers, and spills them.
+      if (i < rows) block[i] = LoadRow(text, bounds, fields);
+    }
+    Transpose(block);
+    HWY_UNROLL(8)
+    for (size_t i = 0; i < 8; ++i) _mm512_store_si512(&loaded.words[i][row], block[i]);
+  };
+  size_t row = 0;
+  for (; row + 8 <= count; row += 8) load(row, 8);
+  if (row < count) load(row, count - row);
+  loaded.begin = first;
+  loaded.end = first + fields;
 }
-
-// Cuts each word down to its field, or to its digits' values. For numbers, `bounds` become marks.
-template <bool kNumeric>
-HWY_INLINE RowMask TrimEach(uint64_t* bounds, uint64_t* words, size_t count) {
+#else
+// Plain loads fill the lanes faster than gather instructions do.
+void LoadWordsKernel(const FieldTable& table, size_t field, size_t /*fields*/, size_t count,
+                     LoadedFields& loaded) {
   const Words tag;
   const hn::RebindToSigned<Words> signed_tag;
-  RowMask left = 0;
-  ChangeEach(words, count, [&](Word word, size_t row) HWY_ATTR {
-    const Word pair = hn::Load(tag, bounds + row);
-    const Word span = hn::Sub(hn::ShiftRight<32>(pair), hn::And(pair, Splat(UINT32_MAX)));
-    const auto longer_than = [&](int64_t length) HWY_ATTR {  // A span includes the separator.
-      return hn::RebindMask(tag,
-                            hn::Gt(hn::BitCast(signed_tag, span), hn::Set(signed_tag, length + 1)));
-    };
-    const Word spare_bits = hn::And(hn::Sub(Splat(72), hn::ShiftLeft<3>(span)), Splat(63));
-    auto unfit = longer_than(8);
-    if constexpr (kNumeric) {
-      const auto negative = hn::And(longer_than(1), hn::Eq(hn::And(word, Splat(0xff)), Splat('-')));
-      const Word zeros =
-          hn::IfThenElse(negative, Splat(0x3030303030303000 | '-'), Splat(0x3030303030303030));
-      word = hn::Shl(hn::Xor(word, zeros), spare_bits);
-      const Word faults = hn::And(hn::Or(hn::Add(word, Splat(0x7676767676767676)), word),
-                                  Splat(0x8080808080808080));
-      unfit = hn::Or(unfit, hn::AndNot(hn::Eq(faults, Splat(0)), longer_than(0)));
-      hn::Store(hn::Or(hn::IfThenElseZero(negative, Splat(0x1000)),
-                       hn::IfThenElseZero(longer_than(0), Splat(1))),
-                tag, bounds + row);
-    } else {
-      word = hn::And(word, hn::Shr(Splat(UINT64_MAX), spare_bits));
-    }
-    left |= BitsOf(tag, unfit) << row;
-    return hn::IfThenElseZero(longer_than(0), word);
-  });
-  return left & LowBits(count);
-}
-
-// Loads each field's two bounds and its first 8 bytes. Plain loads fill the lanes faster than
-// gather instructions do.
-HWY_INLINE void LoadEach(const FieldTable& table, size_t field, size_t count, uint64_t* bounds,
-                         Feature* features) {
+  HWY_ALIGN uint64_t pairs[kBatchRecords];  // A field's two bounds.
+  uint64_t* const out = loaded.words[field % 8].data();
   const char* const text = table.text;
   const size_t stride = table.stride;
   const uint32_t* bound = table.bounds + field;
@@ -227,121 +126,217 @@ HWY_INLINE void LoadEach(const FieldTable& table, size_t field, size_t count, ui
     uint64_t pair = 0;
     std::memcpy(&pair, bound, sizeof pair);
     asm("" : "+r"(pair));  // Or GCC moves these through vector registers, which is slower.
-    bounds[row] = pair;
-    std::memcpy(&features[row], text + static_cast<uint32_t>(pair), sizeof(uint64_t));
+    pairs[row] = pair;
+    std::memcpy(&out[row], text + static_cast<uint32_t>(pair), sizeof(uint64_t));
   }
-  for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) bounds[row] = features[row] = 0;
+  for (size_t row = count; row % hn::Lanes(tag) != 0; ++row) pairs[row] = 0;
+  ChangeEach(out, out, count, [&](Word word, size_t row) HWY_ATTR {
+    const Word pair = hn::Load(tag, pairs + row);
+    const Word span = hn::Sub(hn::ShiftRight<32>(pair), hn::And(pair, Splat(UINT32_MAX)));
+    const auto longer_than = [&](int64_t length) HWY_ATTR {  // A span includes the separator.
+      const auto mask = hn::Gt(hn::BitCast(signed_tag, span), hn::Set(signed_tag, length + 1));
+      return hn::BitCast(tag, hn::VecFromMask(signed_tag, mask));
+    };
+    const Word spare_bits = hn::And(hn::Sub(Splat(72), hn::ShiftLeft<3>(span)), Splat(63));
+    return hn::Or(hn::And(word, hn::Shr(longer_than(0), spare_bits)), longer_than(8));
+  });
+  loaded.begin = field;
+  loaded.end = field + 1;
+}
+#endif
+
+// The two halves of Mix64.
+HWY_INLINE Word BeginMix(Word x, uint64_t seed) {
+  x = hn::Xor(x, Splat(seed));
+  return hn::Mul(hn::Xor(x, hn::ShiftRight<30>(x)), Splat(0xbf58476d1ce4e5b9));
 }
 
-HWY_INLINE RowMask FindRespelt(const uint64_t* words, size_t count) {
-  const Words tag;
+HWY_INLINE void FinishMixes(uint64_t* words, size_t count) {
+  ChangeEach(words, words, count, [](Word x, size_t) HWY_ATTR {
+    x = hn::Mul(hn::Xor(x, hn::ShiftRight<27>(x)), Splat(0x94d049bb133111eb));
+    return hn::Xor(x, hn::ShiftRight<31>(x));
+  });
+}
+
+// The rows whose words pass `test`.
+HWY_INLINE RowMask FindEach(const uint64_t* words, size_t count, auto test) {
   RowMask found = 0;
-  for (size_t row = 0; row < count; row += hn::Lanes(tag)) {
-    const Word word = hn::LoadU(tag, words + row);
-    // A point becomes a zero byte, and only that borrows when 1 is taken from each.
-    const Word other = hn::Xor(word, Splat(0x2e2e2e2e2e2e2e2e));
-    const Word points = hn::And(hn::AndNot(other, hn::Sub(other, Splat(0x0101010101010101))),
-                                Splat(0x8080808080808080));
-    const auto no_letter = hn::Eq(hn::And(word, Splat(0xc0)), Splat(0));
-    const auto backslash = hn::Eq(hn::And(word, Splat(0xff)), Splat('\\'));
-    found |= BitsOf(tag, hn::Or(hn::AndNot(hn::Eq(points, Splat(0)), no_letter), backslash)) << row;
+  for (size_t row = 0; row < count; row += hn::Lanes(Words())) {
+    found |= BitsOf(test(hn::LoadU(Words(), words + row))) << row;
   }
   return found & LowBits(count);
 }
 
-RowMask HashShortTextsKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
-                             bool respelt, Feature* features) {
-  HWY_ALIGN uint64_t bounds[kBatchRecords];
-  LoadEach(table, field, count, bounds, features);
-  RowMask left = TrimEach<false>(bounds, features, count);
-  if (respelt) left |= FindRespelt(features, count);
-  MixEach(features, count, seed);
+HWY_INLINE hn::Mask<Words> MayBeRespelt(Word word) {
+  // A point becomes a zero byte, and only that borrows when 1 is taken from each.
+  const Word other = hn::Xor(word, Splat(0x2e2e2e2e2e2e2e2e));
+  const Word points = hn::And(hn::AndNot(other, hn::Sub(other, Splat(0x0101010101010101))),
+                              Splat(0x8080808080808080));
+  const auto no_letter = hn::Eq(hn::And(word, Splat(0xc0)), Splat(0));
+  const auto backslash = hn::Eq(hn::And(word, Splat(0xff)), Splat('\\'));
+  return hn::Or(hn::AndNot(hn::Eq(points, Splat(0)), no_letter), backslash);
+}
+
+RowMask HashShortTextsKernel(const FieldWords& words, size_t count, uint64_t seed, bool respelt,
+                             Feature* features) {
+  Word all = Splat(0);
+  ChangeEach(words.data(), features, count, [&](Word word, size_t) HWY_ATTR {
+    all = hn::Or(all, word);
+    return BeginMix(word, seed);
+  });
+  FinishMixes(features, count);
+  const auto is_long = [](Word word) HWY_ATTR { return hn::Eq(word, Splat(kLongField)); };
+  RowMask left = hn::AllFalse(Words(), is_long(all)) ? 0 : FindEach(words.data(), count, is_long);
+  if (respelt)
+    left |= FindEach(words.data(), count, [](Word word) HWY_ATTR { return MayBeRespelt(word); });
   return left;
 }
 
-// How many of the cuts each number reaches, in its place above the bucket.
-HWY_INLINE Word CountCuts(hn::Vec<hn::RebindToFloat<Words>> number, std::span<const double> cuts) {
-  const hn::RebindToFloat<Words> doubles;
-  Word reached = Splat(0);
+using Doubles = hn::RebindToFloat<Words>;
+
+// What HashNumber hashes, for a number that is not -0.
+HWY_INLINE Word BucketOf(hn::Vec<Doubles> number, std::span<const double> cuts) {
+  const Word top = hn::ShiftRight<51>(hn::BitCast(Words(), number));
+  const auto two_or_three = hn::Eq(hn::And(top, Splat(0xffe)), Splat(0x800));
+  Word bucket = hn::Or(top, hn::IfThenZeroElse(two_or_three, Splat(1)));
   for (const double cut : cuts) {
-    const auto all_ones = hn::VecFromMask(doubles, hn::Ge(number, hn::Set(doubles, cut)));
-    reached = hn::Sub(reached, hn::BitCast(Words(), all_ones));
+    const auto reached = hn::RebindMask(Words(), hn::Ge(number, hn::Set(Doubles(), cut)));
+    bucket = hn::Add(bucket, hn::IfThenElseZero(reached, Splat(1 << kCutsShift)));
   }
-  return hn::ShiftLeft<kCutsShift>(reached);
+  return bucket;
 }
 
-// The same for what BucketIntegers takes. 0 for an empty field.
-HWY_INLINE Word CountCutsOfIntegers(Word value, Word marks, std::span<const double> cuts) {
-  const hn::RebindToFloat<Words> doubles;
-  const auto magic = hn::Set(doubles, 0x1p52);
-  const auto size = hn::Sub(hn::Or(hn::BitCast(doubles, value), magic), magic);
-  const Word sign = hn::ShiftLeft<51>(hn::And(marks, Splat(0x1000)));
-  const Word reached = CountCuts(hn::Or(size, hn::BitCast(doubles, sign)), cuts);
-  return hn::IfThenZeroElse(hn::Eq(marks, Splat(0)), reached);
+#if HWY_TARGET == HWY_SCALAR
+RowMask HashShortIntegersKernel(const FieldWords& /*words*/, size_t count, uint64_t /*seed*/,
+                                std::span<const double> /*cuts*/, Feature* /*features*/) {
+  return LowBits(count);
+}
+#else
+// The value of 8 digits, the first in the lowest byte: pairs, then fours, then all.
+HWY_INLINE Word JoinDigits(Word digits) {
+  const hn::Repartition<uint16_t, Words> pairs;
+  const hn::Repartition<uint32_t, Words> fours;
+#if HWY_TARGET <= HWY_AVX3
+  const hn::Vec512<uint32_t> four{
+      _mm512_madd_epi16(_mm512_maddubs_epi16(digits.raw, hn::Set(pairs, 10 + (1 << 8)).raw),
+                        hn::Set(fours, 100 + (1 << 16)).raw)};
+#else
+  const auto pair =
+      hn::ShiftRight<8>(hn::Mul(hn::BitCast(pairs, digits), hn::Set(pairs, 1 + (10 << 8))));
+  const auto four =
+      hn::ShiftRight<16>(hn::Mul(hn::BitCast(fours, pair), hn::Set(fours, 1 + (100 << 16))));
+#endif
+  return hn::Add(hn::MulEven(four, hn::Set(fours, 10000)),
+                 hn::ShiftRight<32>(hn::BitCast(Words(), four)));
 }
 
-RowMask HashShortIntegersKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+using Chars = hn::Repartition<uint8_t, Words>;
+
+HWY_INLINE hn::Mask<Words> IsNegative(Word word) {
+  return hn::AndNot(hn::Eq(word, Splat('-')), hn::Eq(hn::And(word, Splat(0xff)), Splat('-')));
+}
+
+// The digits' values, moved up to the last byte. Any other character gives more than 9.
+template <bool kSigned>
+HWY_INLINE Word AlignDigits(Word word) {
+  Word zeros = Splat(0x3030303030303030);
+  if (kSigned) zeros = hn::IfThenElse(IsNegative(word), Splat(0x3030303030303000 | '-'), zeros);
+#if HWY_TARGET <= HWY_AVX3
+  Word leading_zeros;  // Every AVX-512 processor can count them, but Highway does not tell GCC.
+  asm("vplzcntq %1, %0" : "=v"(leading_zeros.raw) : "v"(word.raw));
+  const Word spare_bits = hn::AndNot(Splat(7), leading_zeros);
+  return {_mm512_sllv_epi64(hn::Xor(word, zeros).raw, spare_bits.raw)};  // A shift of 64 gives 0.
+#else
+  const auto unused = hn::Eq(hn::BitCast(Chars(), word), hn::Zero(Chars()));
+  const Word spare_bits = hn::SumsOf8(hn::IfThenElseZero(unused, hn::Set(Chars(), 8)));
+  const auto digits = hn::IfThenZeroElse(unused, hn::BitCast(Chars(), hn::Xor(word, zeros)));
+  return hn::Shl(hn::BitCast(Words(), digits), hn::And(spare_bits, Splat(63)));
+#endif
+}
+
+// Writes the words' values, and returns the rows that hold anything but an integer or nothing.
+template <bool kSigned>
+HWY_INLINE RowMask ReadIntegers(const FieldWords& words, size_t count, uint64_t* values) {
+  const auto has_fault = [](Word digits) HWY_ATTR {
+    const auto excess = hn::SaturatedSub(hn::BitCast(Chars(), digits), hn::Set(Chars(), 9));
+    return hn::Ne(hn::BitCast(Words(), excess), Splat(0));
+  };
+  auto highest = hn::Zero(Chars());
+  ChangeEach(words.data(), values, count, [&](Word word, size_t) HWY_ATTR {
+    const Word digits = AlignDigits<kSigned>(word);
+    highest = hn::Max(highest, hn::BitCast(Chars(), digits));
+    return JoinDigits(digits);
+  });
+  if (hn::AllFalse(Words(), has_fault(hn::BitCast(Words(), highest)))) return 0;
+  return FindEach(words.data(), count,
+                  [&](Word word) HWY_ATTR { return has_fault(AlignDigits<kSigned>(word)); });
+}
+
+template <bool kSigned>
+HWY_INLINE void HashIntegers(const FieldWords& words, size_t count, uint64_t seed,
+                             std::span<const double> cuts, uint64_t* values) {
+  ChangeEach(values, values, count, [&](Word value, size_t row) HWY_ATTR {
+    const Word word = hn::Load(Words(), &words[row]);
+    // 2^52 + value has the value as its mantissa, which converts it on any processor.
+    const auto magic = hn::Set(Doubles(), 0x1p52);
+    const auto raised = hn::Or(hn::BitCast(Doubles(), value), magic);
+    auto number = hn::Sub(raised, magic);
+    if (kSigned) {
+      number = hn::IfThenElse(hn::RebindMask(Doubles(), IsNegative(word)), hn::Sub(magic, raised),
+                              number);
+    }
+    return BeginMix(hn::IfThenZeroElse(hn::Eq(word, Splat(0)), BucketOf(number, cuts)), seed);
+  });
+  FinishMixes(values, count);
+}
+
+// Counts, which have no sign and no cuts, take half of the work.
+RowMask HashShortIntegersKernel(const FieldWords& words, size_t count, uint64_t seed,
                                 std::span<const double> cuts, Feature* features) {
-  HWY_ALIGN uint64_t bounds[kBatchRecords];
-  LoadEach(table, field, count, bounds, features);
-  const RowMask left = TrimEach<true>(bounds, features, count);
-  if (left == LowBits(count)) return left;
-  ChangeEach(features, count, [](Word digits, size_t) HWY_ATTR { return JoinDigits(digits); });
-  if (cuts.empty()) {
-    ChangeEach(features, count, [&](Word value, size_t row) HWY_ATTR {
-      return BucketIntegers(value, hn::Load(Words(), bounds + row));
-    });
-  } else {
-    ChangeEach(features, count, [&](Word value, size_t row) HWY_ATTR {
-      const Word marks = hn::Load(Words(), bounds + row);
-      return hn::Or(BucketIntegers(value, marks), CountCutsOfIntegers(value, marks, cuts));
-    });
+  if (cuts.empty() && ReadIntegers<false>(words, count, features) == 0) {
+    HashIntegers<false>(words, count, seed, {}, features);
+    return 0;
   }
-  MixEach(features, count, seed);
+  const RowMask left = ReadIntegers<true>(words, count, features);
+  if (left != LowBits(count)) HashIntegers<true>(words, count, seed, cuts, features);
   return left;
 }
+#endif
 
 void HashNumbersKernel(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts) {
   for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) words[row] = 0;
-  ChangeEach(words, count, [&](Word bits, size_t) HWY_ATTR {
-    const hn::RebindToFloat<Words> doubles;
-    const auto number = hn::Add(hn::BitCast(doubles, bits), hn::Zero(doubles));  // -0 + 0 is 0.
-    const Word top = hn::ShiftRight<51>(hn::BitCast(Words(), number));
-    const auto two_or_three = hn::Eq(hn::And(top, Splat(0xffe)), Splat(0x800));
-    return hn::Or(hn::Or(top, hn::IfThenZeroElse(two_or_three, Splat(1))), CountCuts(number, cuts));
+  ChangeEach(words, words, count, [&](Word bits, size_t) HWY_ATTR {
+    const auto number = hn::Add(hn::BitCast(Doubles(), bits), hn::Zero(Doubles()));  // -0 + 0 is 0.
+    return BeginMix(BucketOf(number, cuts), seed);
   });
-  MixEach(words, count, seed);
+  FinishMixes(words, count);
 }
 
+}  // namespace
 }  // namespace nightjar::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace nightjar {
 
-HWY_EXPORT(IsPlainLineKernel);
-HWY_EXPORT(FindFieldsKernel);
+HWY_EXPORT(LoadWordsKernel);
 HWY_EXPORT(HashShortTextsKernel);
 HWY_EXPORT(HashShortIntegersKernel);
 HWY_EXPORT(HashNumbersKernel);
 
-bool IsPlainLine(std::string_view line, char separator) {
-  return HWY_DYNAMIC_DISPATCH(IsPlainLineKernel)(line, separator);
+void LoadWords(const FieldTable& table, size_t field, size_t fields, size_t count,
+               LoadedFields& loaded) {
+  HWY_DYNAMIC_DISPATCH(LoadWordsKernel)(table, field, fields, count, loaded);
 }
 
-FoundFields FindFields(std::span<const Record> records, char separator, size_t fields,
-                       bool allows_more, const FieldTable& table) {
-  return HWY_DYNAMIC_DISPATCH(FindFieldsKernel)(records, separator, fields, allows_more, table);
+RowMask HashShortTexts(const FieldWords& words, size_t count, uint64_t seed, bool respelt,
+                       Feature* features) {
+  return HWY_DYNAMIC_DISPATCH(HashShortTextsKernel)(words, count, seed, respelt, features);
 }
 
-RowMask HashShortTexts(const FieldTable& table, size_t field, size_t count, uint64_t seed,
-                       bool respelt, Feature* features) {
-  return HWY_DYNAMIC_DISPATCH(HashShortTextsKernel)(table, field, count, seed, respelt, features);
-}
-
-RowMask HashShortIntegers(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+RowMask HashShortIntegers(const FieldWords& words, size_t count, uint64_t seed,
                           std::span<const double> cuts, Feature* features) {
-  return HWY_DYNAMIC_DISPATCH(HashShortIntegersKernel)(table, field, count, seed, cuts, features);
+  return HWY_DYNAMIC_DISPATCH(HashShortIntegersKernel)(words, count, seed, cuts, features);
 }
 
 void HashNumbers(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts) {

@@ -7,7 +7,7 @@
 #include <cstring>
 #include <optional>
 
-#include "input/field_kernels.h"
+#include "input/line_kernels.h"
 
 namespace nightjar {
 namespace {

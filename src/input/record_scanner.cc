@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "input/decompress.h"
+#include "input/line_kernels.h"
 #include "input/quoting.h"
 
 namespace nightjar {
@@ -246,8 +247,33 @@ inline RecordScanner::Step RecordScanner::TakeRecord(Record& record) {
   return IsRecord(record) ? Step::kRecord : Step::kNoRecord;
 }
 
-absl::StatusOr<size_t> RecordScanner::NextBefore(uint64_t end, std::span<Record> records) {
+// What TakeRecord would give for the next lines, as far as they are whole and open no quote.
+size_t RecordScanner::TakeSimpleLines(uint64_t end, std::span<Record> records) {
+  if (offset() < begin_) return 0;
+  std::string_view text = unread().substr(0, kMaxLineBytes);
+  if (layout_.multiline && HasQuoteBefore(filled_)) {
+    text = text.substr(0, quoteless_until_ - cursor_);
+  }
+  std::array<uint32_t, kBatchRecords> ends;  // NOLINT(*-member-init)
+  const size_t lines =
+      FindLineEnds(text, std::span(ends).first(std::min(ends.size(), records.size())));
+  char* const data = buffer_.data() + cursor_;
+  const uint64_t first_offset = offset();
+  uint64_t line = line_;
+  size_t begin = 0;
   size_t count = 0;
+  for (size_t i = 0; i < lines && first_offset + begin < end; begin = ends[i++] + 1) {
+    Record record{data + begin, ends[i] - begin, first_offset + begin, line++};
+    if (IsRecord(record)) [[likely]]
+      records[count++] = record;
+  }
+  cursor_ += begin;
+  line_ = line;
+  return count;
+}
+
+absl::StatusOr<size_t> RecordScanner::NextBefore(uint64_t end, std::span<Record> records) {
+  size_t count = TakeSimpleLines(end, records);
   while (count < records.size() && offset() < end && !(exhausted_ && cursor_ == filled_)) {
     const Step step = TakeRecord(records[count]);
     if (step == Step::kRecord) ++count;

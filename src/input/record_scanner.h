@@ -70,6 +70,7 @@ class RecordScanner {
   absl::Status DiscardOverlongLine(const Record& line);
   absl::Status CheckQuoteIsStray(const Record& line);
   absl::Status Refuse(const Record& line, const char* what) const;
+  size_t TakeSimpleLines(uint64_t end, std::span<Record> records);
   Step TakeRecord(Record& record);
   Step ExtendRecord(Record& record);
   bool HasQuoteBefore(size_t end);

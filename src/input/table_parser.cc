@@ -87,15 +87,33 @@ class TableParser : public Parser {
     rejected_ |= RowMask{1} << row;
   }
 
+  FoundFields FindBounds(std::span<const Record> records, const FileLayout& layout) {
+    const Syntax& syntax = layout.syntax;
+    const size_t room = layout.fields + FieldTable::kSpareBounds;
+    bounds_.resize(std::max(bounds_.size(), (count_ + 1) * room));
+    table_ = {records[0].data, bounds_.data(), room};
+    fields_ = layout.fields;
+    loaded_.end = 0;
+    if (syntax.separator.size() != 1) return {.irregular = sound(), .marked = true};
+    const std::optional<FoundFields> found =
+        FindUniformFields(records, syntax.separator[0], fields_, layout.allows_more_fields, table_);
+    const std::string_view text(records[0].data, records.back().data + records.back().size);
+    if (found && !(found->marked && syntax.has_backslashes() && text.find('\\') != kNone)) {
+      return *found;
+    }
+    return FindFields(records, syntax.separator[0], fields_, layout.allows_more_fields, table_);
+  }
+
+  const FieldWords& WordsOf(size_t field) {
+    if (field < loaded_.begin || field >= loaded_.end) {
+      LoadWords(table_, field, fields_, count_, loaded_);
+    }
+    return loaded_.words[field % loaded_.words.size()];
+  }
+
   void SplitFields(std::span<const Record> records, const FileLayout& layout, Rows& rows) {
     const Syntax& syntax = layout.syntax;
-    const size_t stride = layout.fields + FieldTable::kSpareBounds;
-    bounds_.resize(std::max(bounds_.size(), count_ * stride));
-    table_ = {records[0].data, bounds_.data(), stride};
-    FoundFields found = syntax.separator.size() == 1
-                            ? FindFields(records, syntax.separator[0], layout.fields,
-                                         layout.allows_more_fields, table_)
-                            : FoundFields{.irregular = sound(), .marked = true};
+    FoundFields found = FindBounds(records, layout);
     respelt_ = found.marked;
     // The kernel knows only of doubled quotes.
     if (!syntax.has_quotes()) found.irregular |= found.quoted;
@@ -179,6 +197,16 @@ class TableParser : public Parser {
   }
 
   void ParseClicks(const ValueSource& source, float* labels) {
+    if (source.field && takes_bits_ && rejected_ == 0) {
+      const FieldWords& words = WordsOf(*source.field);
+      uint64_t others = 0;
+      for (size_t row = 0; row < count_; ++row) {
+        others |= words[row] ^ '0';
+        labels[row] = static_cast<float>(static_cast<int>(words[row] & 1));
+      }
+      if (others <= 1) return;
+      std::fill_n(labels, count_, 0);
+    }
     ForEachRow(sound(), [&](size_t row) {
       const std::string_view text = Text(row, source);
       if (const std::optional<float> click = clicks_.Read(text)) [[likely]] {
@@ -214,9 +242,9 @@ class TableParser : public Parser {
 
   void RequireIds(const FileLayout& layout) {
     for (const ValueSource& source : layout.columns) {
-      const uint32_t field = *source.field;
+      const FieldWords& words = WordsOf(*source.field);
       for (size_t row = 0; row < count_; ++row) {
-        if (table_.field(row, field).empty()) Reject(row, "the user or the item is empty");
+        if (words[row] == 0) Reject(row, "the user or the item is empty");
       }
     }
   }
@@ -264,9 +292,9 @@ class TableParser : public Parser {
     }
   }
 
-  void EncodeCategories(const ColumnEncoder& encoder, uint32_t field, Features& features) const {
+  void EncodeCategories(const ColumnEncoder& encoder, uint32_t field, Features& features) {
     const uint64_t seed = encoder.seed();
-    const RowMask left = HashShortTexts(table_, field, count_, seed, respelt_, features.data());
+    const RowMask left = HashShortTexts(WordsOf(field), count_, seed, respelt_, features.data());
     ForEachRow(left & ~rejected_, [&](size_t row) {
       const std::string_view text = table_.field(row, field);
       features[row] = respelt_ ? encoder.EncodeCategory(text) : HashText(seed, text);
@@ -276,7 +304,7 @@ class TableParser : public Parser {
 
   void EncodeNumbers(const ColumnEncoder& encoder, uint32_t field, Features& features) {
     const RowMask left =
-        HashShortIntegers(table_, field, count_, encoder.seed(), encoder.cuts(), features.data());
+        HashShortIntegers(WordsOf(field), count_, encoder.seed(), encoder.cuts(), features.data());
     if (left == 0) return;
     alignas(64) Features numbers;  // NOLINT(*-member-init): only the first `count` are read.
     size_t count = 0;
@@ -300,7 +328,7 @@ class TableParser : public Parser {
                        Features& features) {
     constexpr size_t kMemos = 64;
     memos.resize(kMemos);
-    const RowMask left = HashShortTexts(table_, field, count_, 0, false, features.data());
+    const RowMask left = HashShortTexts(WordsOf(field), count_, 0, false, features.data());
     ForEachRow(sound(), [&](size_t row) {
       const std::string_view text = table_.field(row, field);
       const uint64_t hash = (left >> row & 1) != 0 ? HashText(0, text) : features[row];
@@ -338,6 +366,7 @@ class TableParser : public Parser {
   bool ratings_;
   bool weighted_;
   ClickReader clicks_;
+  bool takes_bits_ = clicks_.Read("0") == 0 && clicks_.Read("1") == 1;
   std::vector<ColumnEncoder> encoders_;
   std::vector<std::vector<Memo>> memos_;  // By column.
   std::vector<size_t> lists_;             // The columns that hold several values.
@@ -346,6 +375,8 @@ class TableParser : public Parser {
   size_t count_ = 0;
   std::vector<uint32_t> bounds_;
   FieldTable table_{};
+  size_t fields_ = 0;
+  LoadedFields loaded_{};
   bool respelt_ = false;  // It holds a point or a backslash.
   RowMask rejected_ = 0;
   RowMask unsplit_ = 0;  // Rejected before their fields were known.
