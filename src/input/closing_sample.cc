@@ -5,15 +5,17 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "blob/parallel.h"
+#include "input/column_names.h"
 
 namespace nightjar {
 namespace {
 
 constexpr int kPlaces = 72;
-// Reading at one place ends with this many clicks, bytes or files.
-constexpr double kPlaceClicks = 400;
+// Reading at one place ends with its share of these clicks, or with this many bytes or files.
+constexpr double kClicks = 30'000;
 constexpr uint64_t kPlaceBytes = 2 << 20;
 constexpr int kPlaceFiles = 128;
 constexpr uint64_t kComparedRecords = 256;
@@ -38,7 +40,30 @@ struct Place {
   pb::Split split;
   Tally tally;
   absl::flat_hash_map<Feature, float> shares;  // Of the features in its first rows.
+  std::optional<Feature> hour;                 // That most of those have.
 };
+
+// The column that gives the hour, unless the input is known to span several days.
+std::optional<int> HourColumn(const pb::InputSpec& spec) {
+  constexpr std::array<std::string_view, 2> kWords{"hour", "hr"};
+  std::optional<int> found;
+  for (int column = 0; column < spec.encodings_size(); ++column) {
+    const pb::ColumnEncoding& encoding = spec.encodings(column);
+    if (encoding.type() == pb::ColumnEncoding::WEEKDAY && !encoding.one_day()) return std::nullopt;
+    const bool is_hour =
+        encoding.type() == pb::ColumnEncoding::HOUR || NameHasWord(encoding.source(), kWords);
+    if (is_hour && !found) found = column;
+  }
+  return found;
+}
+
+std::optional<Feature> Majority(std::vector<Feature> features) {
+  if (features.empty()) return std::nullopt;
+  std::ranges::sort(features);
+  const Feature median = features[features.size() / 2];
+  const bool has_most = 2 * std::ranges::count(features, median) > std::ssize(features);
+  return has_most ? std::optional(median) : std::nullopt;
+}
 
 std::vector<Place> ChoosePlaces(const CutInput& input, std::span<const Segment> segments) {
   double total = 0;
@@ -72,12 +97,15 @@ void CountFeatures(const Rows& rows, Place& place) {
   }
 }
 
-absl::Status ReadPlace(const pb::InputSpec& spec, Place& place) {
+absl::Status ReadPlace(const pb::InputSpec& spec, double clicks, Place& place) {
   SplitReader reader(spec, std::move(place.split));
-  for (Rows rows; place.tally.clicks < kPlaceClicks; rows.clear()) {
+  for (Rows rows; place.tally.clicks < clicks; rows.clear()) {
     NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kComparedRecords, rows));
     if (records == 0) break;
-    if (place.shares.empty()) CountFeatures(rows, place);
+    if (place.shares.empty()) {
+      CountFeatures(rows, place);
+      if (const auto column = HourColumn(spec)) place.hour = Majority(rows.columns[*column]);
+    }
     const auto count = static_cast<double>(rows.size());
     place.tally.Add(
         {count, std::reduce(rows.labels.begin(), rows.labels.end(), 0.0), count * place.time});
@@ -105,18 +133,41 @@ bool HasRunsOfKinds(std::span<const Place> places) {
   return breaks > 0 && breaks <= kMostBreaks;
 }
 
-// Merges the places into so many periods, and fits a straight line to their click rates. True if
-// they stray from it by more than chance, and by more than drift bends.
-bool StraysFromTrend(std::span<const Place> places, size_t count) {
-  constexpr double kBend = 0.1;  // Of the trend's variance. A single jump leaves a third.
+// Whether the rows are known to come hour after hour.
+bool FollowsTheClock(std::span<const Place> places) {
+  std::set<Feature> hours;
+  for (const Place& place : places) {
+    if (place.hour) hours.insert(*place.hour);
+  }
+  return hours.size() >= 4;
+}
+
+// A straight line through the click rates of some periods.
+struct Trend {
+  double first_rate = 0;
+  double last_rate = 0;
+  double explained = 0;  // This and the next are chi-squared.
+  double lack_of_fit = 0;
+  double freedom = 0;
+
+  // Whether the rates leave the line by more than chance, which is passed about once in a thousand
+  // times, and by more than this share of its variance. A single jump leaves a third.
+  bool Strays(double bend) const {
+    return lack_of_fit > freedom + 3.1 * std::sqrt(2 * freedom) + 6 + bend * explained;
+  }
+  // No night drifts so far. The input is sorted by something that predicts the label.
+  bool IsSteep() const {
+    return explained > 50 && std::max(first_rate, last_rate) > 3 * std::min(first_rate, last_rate);
+  }
+};
+
+Trend FitTrend(std::span<const Place> places, const Tally& all, size_t count) {
   std::vector<Tally> periods(std::min(count, places.size()));
-  Tally all;
   for (size_t i = 0; i < places.size(); ++i) {
     periods[i * periods.size() / places.size()].Add(places[i].tally);
-    all.Add(places[i].tally);
   }
   const double variance = all.rate() * (1 - all.rate());
-  if (periods.size() < 3 || variance <= 0) return false;
+  if (periods.size() < 3 || variance <= 0) return {};
   double time_squares = 0;
   double products = 0;
   double rate_squares = 0;
@@ -127,26 +178,36 @@ bool StraysFromTrend(std::span<const Place> places, size_t count) {
     products += period.rows * time * rate;
     rate_squares += period.rows * rate * rate;
   }
-  const double trend = products * products / time_squares / variance;
-  const double lack_of_fit = rate_squares / variance - trend;
-  // Chi-squared exceeds this about once in a thousand times.
-  const auto freedom = static_cast<double>(periods.size() - 2);
-  const double by_chance = freedom + 3.1 * std::sqrt(2 * freedom) + 6;
-  return lack_of_fit > by_chance + kBend * trend;
+  const double slope = products / time_squares;
+  const double explained = slope * products / variance;
+  return {.first_rate = all.rate() + slope * (periods.front().time() - all.time()),
+          .last_rate = all.rate() + slope * (periods.back().time() - all.time()),
+          .explained = explained,
+          .lack_of_fit = rate_squares / variance - explained,
+          .freedom = static_cast<double>(periods.size() - 2)};
 }
 
 }  // namespace
 
 absl::StatusOr<Course> FindCourse(const CutInput& input, std::span<const Segment> segments) {
   std::vector<Place> places = ChoosePlaces(input, segments);
+  const double clicks = kClicks / static_cast<double>(std::max<size_t>(places.size(), 1));
   NJ_RETURN_IF_ERROR(ForEachInParallel(
-      places.size(), [&](size_t place) { return ReadPlace(input.spec(), places[place]); }));
+      places.size(), [&](size_t place) { return ReadPlace(input.spec(), clicks, places[place]); }));
   std::erase_if(places, [](const Place& place) { return place.tally.rows == 0; });
   if (places.empty()) return Course::kSteady;
   if (HasRunsOfKinds(places)) return Course::kRunsOfKinds;
+  Tally all;
+  for (const Place& place : places) all.Add(place.tally);
   // Few periods show a slow cycle best, and many a single odd hour.
-  const bool uneven = StraysFromTrend(places, 6) || StraysFromTrend(places, 24);
-  return uneven ? Course::kUnevenRate : Course::kSteady;
+  const Trend coarse = FitTrend(places, all, 6);
+  const Trend fine = FitTrend(places, all, 24);
+  if (fine.IsSteep()) return Course::kRunsOfKinds;
+  // A day nearly always has a cycle, so there it is drift that needs the evidence.
+  const bool is_day = FollowsTheClock(places);
+  if (is_day && all.clicks < kClicks / 2 && fine.explained < 100) return Course::kUnevenRate;
+  const double bend = is_day ? 0.03 : 0.1;
+  return coarse.Strays(bend) || fine.Strays(bend) ? Course::kUnevenRate : Course::kSteady;
 }
 
 std::vector<Segment> HoldBack(double share, uint64_t least_bytes, std::vector<Segment>& segments) {

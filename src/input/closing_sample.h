@@ -10,7 +10,7 @@ namespace nightjar {
 enum class Course {
   kSteady,       // Not at all, or by drift. The latest rows are the best guide to tomorrow.
   kUnevenRate,   // The click rate has a daily cycle, or the last hour lacks its clicks.
-  kRunsOfKinds,  // At some place, most features give way to others.
+  kRunsOfKinds,  // At some place, most features give way to others, or one sorts the rows.
 };
 
 // Reads the heads of some of the segments, which are all of the input, in order.

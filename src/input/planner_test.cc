@@ -324,7 +324,8 @@ class ClosingSampleTest : public PlannerTest {
                        Compress compress) {
     constexpr int kRows = 24 * 6000;
     std::mt19937 random(1);
-    std::string all = "y,a,n\n";
+    const std::string header = "y," + hour_column_ + ",n\n";
+    std::string all = header;
     for (int file = 0; file < 24 * files_an_hour; ++file) {
       const int hour = file / files_an_hour;
       std::bernoulli_distribution click(click_rate(hour));
@@ -333,9 +334,12 @@ class ClosingSampleTest : public PlannerTest {
         absl::StrAppend(&text, click(random) ? 1 : 0, ",hour-of-day-", hour, ",", row, "\n");
       }
       all += text;
-      folder_.Write(absl::StrCat("part-", file), compress("y,a,n\n" + text));
+      folder_.Write(absl::StrCat("part-", file), compress(header + text));
     }
-    TestRecords records = PlanAndRead(4, SpecOf(pb::InputSpec::CSV)).value();
+    pb::InputSpec spec = SpecOf(pb::InputSpec::CSV);
+    spec.set_columns(0, hour_column_);
+    spec.mutable_encodings(0)->set_source(hour_column_);
+    TestRecords records = PlanAndRead(4, spec).value();
     std::set<Feature> hours;
     for (const TestRecord& row : std::span(records).last(kRows / 50)) hours.insert(row.features[0]);
     TestRecords expected =
@@ -348,6 +352,8 @@ class ClosingSampleTest : public PlannerTest {
 
   static std::string Plain(std::string text) { return text; }
   static double Cycle(int hour) { return 0.2 + 0.05 * std::sin(hour * 0.26); }
+
+  std::string hour_column_ = "a";
 };
 
 TEST_F(ClosingSampleTest, EndsADailyCycleOnManyHours) {
@@ -360,6 +366,18 @@ TEST_F(ClosingSampleTest, EndsDriftOnItsLastHourUnlessThatLacksItsClicks) {
   EXPECT_EQ(HoursAtTheEnd([](int hour) { return 0.2 - hour * 0.002; }, 1, Plain), 1);
   EXPECT_GE(HoursAtTheEnd([](int hour) { return hour < 23 ? 0.2 - hour * 0.002 : 0; }, 1, Plain),
             6);
+}
+
+TEST_F(ClosingSampleTest, MixesRowsThatAreSortedByWhatPredictsTheirLabel) {
+  EXPECT_GE(HoursAtTheEnd([](int hour) { return 0.05 + hour * 0.02; }, 1, Plain), 6);
+}
+
+TEST_F(ClosingSampleTest, ExpectsACycleWhereAColumnGivesTheHourAndClicksAreTooFewToTell) {
+  const auto rare = [](int) { return 0.02; };
+  EXPECT_EQ(HoursAtTheEnd(rare, 1, Plain), 1);
+  hour_column_ = "hour";
+  EXPECT_GE(HoursAtTheEnd(rare, 1, Plain), 6);
+  EXPECT_EQ(HoursAtTheEnd([](int hour) { return 0.2 - hour * 0.002; }, 1, Plain), 1);
 }
 
 TEST_F(PlannerTest, KeepsThePlanOfManyFilesSmall) {
