@@ -166,7 +166,8 @@ absl::Status RunInFolder(const JobRequest& request, const std::vector<std::strin
                       Follow(ClusterView(store), submission.job, &cluster));
   const bool failed = outcome.state() == pb::JobStatus::FAILED;
   const bool refused = failed && RefusedVersion(submission.job);
-  if (outcome.state() == pb::JobStatus::SUCCEEDED || (refused && program.empty())) {
+  const bool discarded = refused && program.empty() && store.Discard(submission.job.id()).ok();
+  if (outcome.state() == pb::JobStatus::SUCCEEDED || discarded) {
     folder.RemoveServers(submission.job.id());
   }
   if ((failed && !refused) || !program.empty()) {

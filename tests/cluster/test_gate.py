@@ -70,6 +70,14 @@ def test_a_week_of_ordinary_nights_passes(lab, good):
         entropy = -rate * math.log(rate) - (1 - rate) * math.log(1 - rate)
         scores = report["eval"]
         assert scores["normalized_entropy"] == pytest.approx(scores["logloss"] / entropy)
+        assert 0.8 < scores["normalized_entropy"] < 1
+
+
+def test_a_refused_night_is_trained_again_once_its_model_is_deleted(lab):
+    options = night(lab, 0) | {"max_loss": 0.01}
+    assert train(lab, **options)[:2] == (3, ["max-loss"])
+    shutil.rmtree(lab.folder / "model")
+    assert train(lab, **options)[:2] == (3, ["max-loss"])
 
 
 def test_accept_passes_only_the_checks_that_it_names(lab, good):
@@ -125,7 +133,7 @@ def test_a_first_night_must_make_plain_sense(lab):
     assert train(lab, data=options["data"], eval=zeros.name, fresh=True)[0] == 3
     copy = shutil.copy(options["data"], lab.folder / "copy.csv")
     assert train(lab, data=options["data"], eval=copy)[:2] == (2, ["held-out-overlap"])
-    code, checks, _ = train(lab, data=options["data"], learning_rate=100)
+    code, checks, _ = train(lab, data=options["data"], learning_rate=100, step_rows=500)
     assert code == 3 and "constant" in checks
     assert not (lab.folder / "model/report.json").exists()
 
