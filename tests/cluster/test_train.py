@@ -1,7 +1,6 @@
 """A local cluster's life: exit codes, what it leaves behind, and resuming."""
 
 import contextlib
-import itertools
 import json
 import os
 import shutil
@@ -111,15 +110,17 @@ def test_counts_are_exact_when_lagging_tasks_skip_steps_and_die(lab, counted):
         return any("the others, and skips" in log.read_text() for log in logs)
 
     # An attempt that has a step to redo may not skip.
-    for turn, last_signal in enumerate(itertools.cycle([signal.SIGCONT, signal.SIGKILL])):
-        if turn >= 4 and has_skipped():
-            break
+    faults = 0
+    while faults < 4 or not has_skipped():
+        last_signal = signal.SIGKILL if faults % 2 else signal.SIGCONT
         victim = status["tasks"][0]["pid"]
         assert victim, "the task finished without skipping a step"
-        os.kill(victim, signal.SIGSTOP)
-        job.status()  # Meanwhile the others run on to the bound.
+        # The master may have given up on the victim during its last pause, and ended it only now.
         with contextlib.suppress(ProcessLookupError):
+            os.kill(victim, signal.SIGSTOP)
+            job.status()  # Meanwhile the others run on to the bound.
             os.kill(victim, last_signal)
+            faults += 1
         if last_signal == signal.SIGKILL:
             wait_until(lambda victim=victim: not is_alive(victim), "the victim to die")
         status = job.wait_for_progress(since=status)
