@@ -47,7 +47,32 @@ explains it. Scattering the last quarter's splits still left 2 bad runs in 12. K
 
 A short sample is noisy in a small job: 240,000 rows ended at 0.91, and 96,000 at 0.96. Inputs with under 80,000 clicks so keep the long sample.
 
+## Small nights with a date and an hour
+
+The gate's made-up sites (`tests/cluster/nights.py`) predicted the next day 0.6 to 1.6 times over. Part of that was the generator, which
+rescales each day's odds by a factor that no model can know. Without it, and with no weekend effect, two faults remained. The figures are the
+root mean square of log calibration over four sites, at a click rate of 8%, with 2 workers and warm starts.
+
+| | 50,000 rows, 8 nights | 400,000 rows, 4 nights |
+| --- | --: | --: |
+| Before | 9.4% | 7.4% |
+| No gradient for a column that is constant all night | 6.9% | 4.8% |
+| A closing sample on every night | 7.0% | 4.2% |
+| Both | 5.8% | 1.8% |
+| The first, and the planner's new rule (chosen) | 5.8% | 2.4% |
+
+A new date has an untouched AdaGrad sum, so it took the night's change of level faster than the bias did, and tomorrow's rows lacked it.
+And traffic that peaks in the evening squeezes the cycle into something like a line, which 13,000 sampled clicks could not tell from drift.
+The planner now reads 30,000 clicks however few the places are. Where a column shows that the input is one day in order, it asks for evidence
+of drift, not of a cycle.
+
+A file sorted by a strong column also has a steady trend, and calibrated at 1.77. A rate that triples now counts as runs of kinds: 0.98.
+
+Drifting jobs of 480,000 rows calibrated at 1.04 to 1.08, as the bias averaged over a sixth of the night. Its horizon now follows the clicks
+that it needs to be calm, not a fixed number of rows: 1.011 and 1.017.
+
 ## Not solved
 
-With both drift and a cycle, the model is calibrated to the night's mean rate, 13% above the drifted one. A small input of that kind also
+With both drift and a cycle, the model is calibrated to the night's mean rate, 13% above the drifted one. The gap between the first hour and the last would measure the drift, but
+a last hour that lacks a fifth of its clicks shows the same gap, and must not move the model. We did not build that. A small input of that kind also
 loses the gain of time order. A rate that drifts up and then down again is taken for a cycle.

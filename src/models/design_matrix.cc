@@ -30,6 +30,8 @@ class ColumnHistory {
   // Whether it is beyond chance that a step of this size has only one value.
   bool IsGrouped(size_t rows) const { return has_changed_ || rows * differing_ > 30 * compared_; }
 
+  bool IsConstant() const { return compared_ > 0 && differing_ == 0 && !has_changed_; }
+
  private:
   uint64_t compared_ = 0;  // Rows, with the first of their step.
   uint64_t differing_ = 0;
@@ -81,6 +83,15 @@ class OneHotColumns : public DesignMatrix {
   void Count(std::span<int64_t> per_place) const override {
     const auto one = [](size_t) { return uint32_t{1}; };
     ForEachGroup([&](const auto group) { Scatter(group, one, per_place.data()); });
+  }
+
+  std::vector<size_t> ConstantPlaces() const override {
+    std::vector<size_t> places;
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      if (columns_[i].places() == 1 && histories_[i].IsConstant())
+        places.push_back(columns_[i].first_place());
+    }
+    return places;
   }
 
   std::vector<size_t> GroupingPlaces() const override {
@@ -304,6 +315,7 @@ class ColumnsAndLists : public DesignMatrix {
     items_->Count(per_place.subspan(first_item()));
   }
 
+  std::vector<size_t> ConstantPlaces() const override { return columns_->ConstantPlaces(); }
   std::vector<size_t> GroupingPlaces() const override { return columns_->GroupingPlaces(); }
 
  private:

@@ -50,6 +50,8 @@ class DesignMatrix {
   // The places of features that are in every row of this step, beyond what chance explains: the
   // input is grouped by them.
   virtual std::vector<size_t> GroupingPlaces() const { return {}; }
+  // The places of features that have been in every row so far, such as a night's date.
+  virtual std::vector<size_t> ConstantPlaces() const { return {}; }
 
  protected:
   // Fills the two members below. A key may have several places.

@@ -108,6 +108,20 @@ def test_a_daily_cycle_is_calibrated_to_the_whole_day(lab, late, rows):
     assert scores["calibration"] == pytest.approx(0.97 if late else 1, abs=0.03)
 
 
+def test_a_nights_date_takes_no_share_of_the_bias(lab):
+    random = np.random.default_rng(1)
+    for night, rate in enumerate([0.1, 0.14]):
+        ads = random.integers(50, size=20_000)
+        clicks = random.random(len(ads)) < rate * (0.5 + ads / 50)
+        rows = [f"{click:d},ad{ad},day{night}\n" for click, ad in zip(clicks, ads, strict=True)]
+        (lab.folder / f"{night}.csv").write_text("click,ad,date\n" + "".join(rows))
+        options = {"format": "csv", "label": "click", "init": "model", "accept": "click-rate"}
+        lab.train(data=f"{night}.csv", **options).finish()
+    (lab.folder / "rows.csv").write_text("ad,date\nad7,day1\nad7,day2\n")
+    tonight, tomorrow = lab.run("predict", "model", "--data", "rows.csv").stdout.split()
+    assert tonight == tomorrow
+
+
 def test_a_column_that_groups_the_files_is_learnt(lab):
     random = np.random.default_rng(1)
     rates = [0.1, 0.2, 0.35]

@@ -23,8 +23,11 @@ float ShortestHorizon(const pb::JobSpec& job) { return 1.5F * RowsInFlight(job);
 // The bias is a running average over this many rows. They are more than all that may have read the
 // same value, or it would overshoot. Later they are more, which calms it, but they become a small
 // part of the job: the weights sink as rare features are learnt, and the bias must keep up.
-float BiasHorizon(const pb::JobSpec& job, float so_far) {
-  return std::max(ShortestHorizon(job), std::min({so_far / 6, 250e3F + so_far / 40, 1e6F}));
+// Where clicks are common it is calm sooner, and need not lag a drifting click rate so far.
+float BiasHorizon(const pb::JobSpec& job, float so_far, float row_curvature) {
+  constexpr float kCalmCurvature = 3000;  // Leaves the bias a deviation of 1.3%.
+  const float calm = std::min(kCalmCurvature / row_curvature, 250e3F);
+  return std::max(ShortestHorizon(job), std::min({so_far / 6, calm + so_far / 40, 1e6F}));
 }
 
 // The share of a step's error in the click rate that stays in the weights' gradients. A little
@@ -81,6 +84,8 @@ double LogisticBatch::Learn(const StepContext& step) {
   design_->MultiplyTransposed(residuals_, values_);
   // Centring hides the effect of a feature that all of the step's rows share.
   for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
+  // Tonight's date must not take a share of the bias, which tomorrow's rows would then lack.
+  for (const size_t place : design_->ConstantPlaces()) values_[place] = 0;
   if (closing) {
     for (float& gradient : values_) gradient *= kClosingGradient;
   }
@@ -116,7 +121,8 @@ float LogisticBatch::Centre(Slope slope, float so_far) {
 float LogisticBatch::Horizon(Slope slope, float so_far) const {
   // The last hours leave the bias alone: a delayed task may train them after the closing sample.
   if (stage_ == Rows::Stage::kLastHours) return INFINITY;
-  const float usual = BiasHorizon(job_, so_far);
+  const auto row_curvature = static_cast<float>(curvature_seen_ / rows_seen_) + kLeastCurvature;
+  const float usual = BiasHorizon(job_, so_far, row_curvature);
   if (closing_since_) {  // It starts afresh, and averages over more as the sample goes on.
     return std::clamp((so_far - *closing_since_) / 3, ShortestHorizon(job_), usual);
   }
