@@ -26,6 +26,7 @@ using VersionJson = nlohmann::ordered_json;
 // Each version is null if there is none.
 struct ModelFacts {
   std::string label;
+  bool reached = false;  // Its storage answered.
   bool readable = false;
   VersionJson current;
   VersionJson latest;
@@ -47,6 +48,7 @@ ModelFacts ReadFacts(const std::string& model) {
     spdlog::warn("{}", std::string(versions.status().message()));
     return facts;
   }
+  facts.reached = true;
   for (const VersionJson& version : *versions) {
     if (facts.latest.is_null()) facts.latest = version;
     if (facts.latest_published.is_null() && version["refused"] == false)
@@ -101,7 +103,8 @@ void AddModels(const std::vector<std::string>& models, Exposition& out) {
   each("model_last_success_timestamp_seconds",
        "When the latest published version was finished; 0 if none was.",
        [](const ModelFacts& facts) {
-         return NumberAt(facts.latest_published, "/finished").value_or(0);
+         const double time = NumberAt(facts.latest_published, "/finished").value_or(0);
+         return facts.reached ? std::optional(time) : std::nullopt;
        });
   each("model_version", "The current version.", current("/version"));
   each("model_finished_timestamp_seconds", "When the current version was finished.",

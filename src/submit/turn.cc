@@ -13,6 +13,8 @@
 namespace nightjar {
 namespace {
 
+constexpr Duration kCancelledTicketLifetime = 7 * 24h;
+
 std::string NameCommand(const JobRequest& request) {
   std::string text = request.owner;
   for (const auto& [name, value] : request.given) absl::StrAppend(&text, "\n", name, "=", value);
@@ -77,7 +79,9 @@ absl::StatusOr<bool> Turn::HasCome(const pb::CurrentJob& current) {
   if (others.empty()) {
     for (const QueuedTicket& passed_over : ahead) {
       // A paused command must still learn that it was cancelled.
-      if (!passed_over.ticket.cancelled()) NJ_RETURN_IF_ERROR(queue_.Leave(passed_over.key));
+      const Duration age = (UnixMillis() - passed_over.ticket.since_unix_ms()) * 1ms;
+      if (passed_over.ticket.cancelled() && age < kCancelledTicketLifetime) continue;
+      NJ_RETURN_IF_ERROR(queue_.Leave(passed_over.key));
     }
     return true;
   }

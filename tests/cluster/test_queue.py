@@ -164,3 +164,16 @@ def test_a_local_job_has_a_deadline_too(lab, counted):
     assert job.process.wait() == 1 and "deadline passed" in job.process.output
     done = lab.run("train", *flags(**counted.options(out="m", deadline="soon")), check=False)
     assert done.returncode == 2 and "1h30m" in done.stderr
+
+
+def test_an_outage_of_the_store_keeps_the_queue_in_order(etcd, shared):
+    shared.start_long()
+    first, second = shared.enqueue("first"), shared.enqueue("second")
+    etcd.members[0].kill()
+    wait_until(lambda: "Waiting for the store" in second.process.output, "the outage to show")
+    etcd.start_member(0)
+    wait_until(lambda: shared.outs() == ["long", "first", "second"], "the queue")
+    shared.cancel()
+    shared.small.check(second)
+    shared.small.check(first)
+    assert shared.outs("--all")[:2] == ["second", "first"]
