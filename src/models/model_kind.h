@@ -21,6 +21,9 @@ struct ModelTraits {
   // How often in a job the weights must go from a read to a read that reflects its push. The
   // default step is the largest that allows this.
   uint32_t round_trips = 80;
+  // Unless this is 0, a few tasks work in lockstep, at staleness 0, and take this many steps each.
+  // Every step is then a round trip, so steps are several times as large.
+  uint32_t lockstep_steps = 0;
 };
 
 // What a model's settings are chosen from.

@@ -16,11 +16,12 @@ constexpr uint32_t kDefaultStaleness = 3;
 constexpr uint32_t kDefaultReplicas = 3;
 constexpr uint64_t kRowsWorthAWorker = 250'000;
 // Enough for steps of full size. In small ones nearly every rating moves two rows over the network.
-constexpr uint64_t kRatingsWorthAWorker = 20'000'000;
+constexpr uint64_t kRatingsWorthAWorker = 50'000'000;
 constexpr uint32_t kLeastStepRows = 16;
 constexpr uint32_t kFullStepRows = kMaxStepRows / 2;
 constexpr uint64_t kMostStepText = 160 << 20;    // Bytes.
 constexpr uint64_t kMostInFlight = 130'000'000;  // Rows. More has not been shown to be harmless.
+constexpr uint32_t kMostInLockstep = 8;          // With more workers, turns allow steps as large.
 constexpr uint32_t kCustomStepRows = 4096;
 
 absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format) {
@@ -91,18 +92,34 @@ uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const
   return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kFullStepRows));
 }
 
+// How many rows a step should have if the job's tasks work in lockstep; nothing if they should not.
+std::optional<uint32_t> LockstepRows(const JobOptions& options, const pb::JobSpec& job,
+                                     uint64_t rows) {
+  const ModelTraits traits = KindOf(job.model()).traits();
+  if (traits.lockstep_steps == 0) return std::nullopt;
+  const uint64_t task_rows = rows / job.workers();
+  // Where even full steps make round trips to spare, the bound should cover for a lost worker.
+  const bool pays = job.workers() <= kMostInLockstep &&
+                    task_rows / traits.round_trips / (kDefaultStaleness + 1) < kFullStepRows;
+  if (options.staleness ? *options.staleness > 0 : !pays) return std::nullopt;
+  return std::clamp<uint64_t>(task_rows / traits.lockstep_steps, kLeastStepRows, kFullStepRows);
+}
+
 // A model's quality depends on how often, over the whole job, its weights make the round trip from
 // a read to a read that reflects it. Turns keep to that where the staleness bound would not.
 void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capacity& capacity,
                  pb::JobSpec& job) {
   const uint64_t rows = input.estimated_rows * job.epochs();
   const uint64_t wanted = std::min(rows / KindOf(job.model()).traits().round_trips, kMostInFlight);
-  job.set_staleness(options.staleness.value_or(kDefaultStaleness));
-  job.set_step_rows(options.step_rows.value_or(DefaultStepRows(job, input, capacity, wanted)));
+  const std::optional<uint32_t> lockstep = LockstepRows(options, job, rows);
+  job.set_staleness(options.staleness.value_or(lockstep ? 0 : kDefaultStaleness));
+  job.set_step_rows(
+      options.step_rows.value_or(lockstep.value_or(DefaultStepRows(job, input, capacity, wanted))));
   job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
   const uint64_t windows = job.staleness() + uint64_t{1};
   const uint64_t in_flight = std::max(wanted, windows * job.step_rows());
-  if (job.model() == pb::JobSpec::CUSTOM || job.window_rows() * windows <= in_flight) return;
+  if (job.model() == pb::JobSpec::CUSTOM || lockstep || job.window_rows() * windows <= in_flight)
+    return;
   job.set_rows_in_flight(in_flight);
   job.set_window_rows(in_flight / windows);
 }

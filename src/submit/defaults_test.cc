@@ -53,13 +53,29 @@ TEST(CompleteJob, TasksTakeNoTurnsWhereTheBoundIsTighter) {
   EXPECT_EQ(job.window_rows(), 8 * job.step_rows());
 }
 
-TEST(CompleteJob, RatingsGetOnlyAsManyWorkersAsTakeLargeSteps) {
-  InputSurvey input{.estimated_rows = 20'000'000, .texts = {FileText{}}};
+pb::JobSpec Factorize(JobOptions options, uint64_t ratings) {
+  InputSurvey input{.estimated_rows = ratings, .texts = {FileText{}}};
   input.spec.set_format(pb::InputSpec::RATINGS);
+  options.model = pb::JobSpec::MF;
   pb::JobSpec job;
-  ASSERT_TRUE(CompleteJob({.model = pb::JobSpec::MF}, input, kMachine, nullptr, job).ok());
+  EXPECT_TRUE(CompleteJob(options, input, kMachine, nullptr, job).ok());
+  return job;
+}
+
+TEST(CompleteJob, RatingsGetOnlyAsManyWorkersAsTakeLargeSteps) {
+  const pb::JobSpec job = Factorize({}, 50'000'000);
   EXPECT_EQ(job.workers(), 3);
-  EXPECT_GT(job.step_rows(), 30'000);
+  EXPECT_EQ(job.step_rows(), 500'000);
+}
+
+TEST(CompleteJob, OnlyAFewTasksOfAFactorizationWorkInLockstep) {
+  const pb::JobSpec few = Factorize({.workers = 4}, 2'000'000);
+  EXPECT_EQ(few.staleness(), 0);
+  EXPECT_EQ(few.rows_in_flight(), 0);
+  EXPECT_EQ(few.window_rows(), 60'000);
+  EXPECT_EQ(Factorize({.workers = 24}, 2'000'000).staleness(), 3);
+  EXPECT_EQ(Factorize({.workers = 4}, 2'000'000'000).staleness(), 3);
+  EXPECT_LT(Factorize({.workers = 4, .staleness = 3}, 2'000'000).window_rows(), 10'000);
 }
 
 TEST(CompleteJob, DealsColumnsAndWeightsInTurn) {

@@ -8,7 +8,8 @@ namespace {
 
 class Counting : public ModelKind {
  public:
-  ModelTraits traits() const override { return {}; }
+  // What it pushes does not depend on what it reads.
+  ModelTraits traits() const override { return {.round_trips = 1}; }
 
   absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
     pb::MatrixSpec counts;

@@ -18,6 +18,15 @@ float PredictRating(const pb::JobSpec& job, float mean, std::span<const float> u
   return std::clamp(rating, job.lowest_rating(), job.highest_rating());
 }
 
+// A high rate lets every factor grow out of its noise in time, but leaves the rows jittering. So
+// gradients fade through the job's second half, which AdaGrad is too slow to make up for. They keep
+// a tenth, since the job's size is an estimate.
+float Cooling(const pb::JobSpec& job, uint64_t job_rows) {
+  if (job.cooled_at_rows() == 0) return 1;
+  const float done = static_cast<float>(job_rows) / static_cast<float>(job.cooled_at_rows());
+  return std::clamp(2 * (1 - done), 0.1F, 1.0F);
+}
+
 }  // namespace
 
 FactorizationBatch::FactorizationBatch(const pb::JobSpec& job)
@@ -74,7 +83,11 @@ double FactorizationBatch::Learn(const StepContext& step) {
   const double loss = AddFactorGradients(view(sides_[kUserMatrix]), view(sides_[kItemMatrix]),
                                          width_, mean_unset ? job_.mean_rating() : mean_row_[0],
                                          job_.factor_l2(), targets_);
-  for (Side& side : sides_) std::ranges::copy(side.gradients, side.values.begin());
+  const float cooling = Cooling(job_, step.job_rows);
+  for (Side& side : sides_) {
+    std::ranges::transform(side.gradients, side.values.begin(),
+                           [cooling](float gradient) { return cooling * gradient; });
+  }
   std::ranges::fill(mean_row_, 0);
   if (mean_unset && step.task == 0 && step.number == 0) mean_row_[0] = job_.mean_rating();
   return loss;

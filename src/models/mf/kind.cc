@@ -41,9 +41,9 @@ absl::Status AddFactors(const ModelChoices& options, const InputSurvey& input, p
     matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
     matrix.set_width(1 + options.rank.value_or(kDefaultRank));
     matrix.set_bias_values(1);
-    matrix.set_learning_rate(options.learning_rate.value_or(0.2F * std::sqrt(scale)));
-    matrix.set_beta(3 * scale);
-    matrix.set_init_scale(0.05F * std::sqrt(scale));
+    matrix.set_learning_rate(options.learning_rate.value_or(0.4F * std::sqrt(scale)));
+    matrix.set_beta(4 * scale);
+    matrix.set_init_scale(0.01F * std::sqrt(scale));
     matrix.set_l1(options.l1.value_or(0));
   }
   return absl::OkStatus();
@@ -53,7 +53,8 @@ class Factorization : public ModelKind {
  public:
   // Factors grow out of noise, and with too few round trips one of them sometimes fails to.
   ModelTraits traits() const override {
-    return {.score = ScoreType::kRating, .takes_rank = true, .round_trips = 160};
+    return {
+        .score = ScoreType::kRating, .takes_rank = true, .round_trips = 160, .lockstep_steps = 100};
   }
 
   absl::Status CheckFormat(pb::InputSpec::Format format) const override {
@@ -64,6 +65,7 @@ class Factorization : public ModelKind {
   absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
     NJ_RETURN_IF_ERROR(AddFactors(request.options, request.input, job));
     job.mutable_matrices(kBiasMatrix)->set_summed_rows(1);
+    job.set_cooled_at_rows(request.input.estimated_rows * job.epochs());
     if (const pb::JobSpec* previous = request.previous) {
       job.set_lowest_rating(std::min(job.lowest_rating(), previous->lowest_rating()));
       job.set_highest_rating(std::max(job.highest_rating(), previous->highest_rating()));
