@@ -12,6 +12,7 @@ class Shared:
     def __init__(self, lab, etcd, counted):
         self.lab, self.url, self.counted = lab, etcd.url, counted
         self.small = CountedInput(lab.folder / "small", rows=400)
+        (lab.folder / "shared-secret").write_text("so that no command needs to wait for it")
         self.agents = [lab.agent(etcd.url, f"machine-{i}") for i in range(3)]
 
     def listed(self, what, *words):
