@@ -51,6 +51,6 @@ more than 10 s apart. That costs a reconnection.
 
 ## The handshake
 
-The dialer proves itself first. The other order would give any stranger a value to test guessed
+[TLS](encryption.md) has since replaced it, and keeps this order. The dialer proves itself first. The other order would give any stranger a value to test guessed
 secrets against. Until the proof, a connection reads only the handshake's 64 bytes, so a length
 prefix from a stranger allocates nothing.

@@ -17,7 +17,9 @@ if(aws_libraries)
   target_include_directories(aws-credentials SYSTEM PRIVATE ${NIGHTJAR_AWS}/include)
   list(FILTER aws_libraries INCLUDE REGEX "libaws-c-(auth|io|common)")
   target_link_libraries(aws-credentials PRIVATE ${aws_libraries})
-  target_link_options(aws-credentials PRIVATE LINKER:--disable-new-dtags)
+  # A sanitizer cannot see how the library orders its threads.
+  target_compile_options(aws-credentials PRIVATE -fno-sanitize=all)
+  target_link_options(aws-credentials PRIVATE -fno-sanitize=all LINKER:--disable-new-dtags)
   set_target_properties(aws-credentials PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${folder}
                         BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN)
   add_dependencies(nightjar_blob aws-credentials)

@@ -1,6 +1,7 @@
 #include "net/tls.h"
 
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 
 #include "net/local_connection.h"
 
@@ -92,6 +93,27 @@ TEST_F(TlsTest, BothEndsNameAWrongSecret) {
     EXPECT_TRUE(absl::IsUnauthenticated(status)) << status;
     EXPECT_THAT(status.ToString(), HasSubstr("different secret"));
   }
+}
+
+TEST_F(TlsTest, RefusesAListenerWithACertificateInPlaceOfTheKey) {
+  const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
+                                      EVP_PKEY_free);
+  const std::shared_ptr<X509> certificate(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
+  X509_set_pubkey(certificate.get(), key.get());
+  X509_sign(certificate.get(), key.get(), nullptr);
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  const std::shared_ptr<SSL> server(SSL_new(context.get()), SSL_free);
+  ASSERT_EQ(SSL_use_cert_and_key(server.get(), certificate.get(), key.get(), nullptr, 1), 1);
+  const std::string hello = dialer_.Hear("");
+  SSL_set_bio(server.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO_write(SSL_get_rbio(server.get()), hello.data(), static_cast<int>(hello.size()));
+  SSL_accept(server.get());
+  char* answer = nullptr;
+  const size_t size = BIO_get_mem_data(SSL_get_wbio(server.get()), &answer);
+  dialer_.Hear({answer, size});
+  EXPECT_THAT(dialer_.status.ToString(), HasSubstr("certificate verify failed"));
 }
 
 TEST_F(TlsTest, TellsTheJobKeyFromTheSecret) {

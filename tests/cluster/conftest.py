@@ -1,4 +1,6 @@
+import ctypes
 import shutil
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,6 +11,8 @@ pytest.register_assert_rewrite("audit", "harness")
 from audit import CountedInput  # noqa: E402
 from harness import Etcd, Lab  # noqa: E402
 
+CLONE_NEWNET = 0x40000000
+
 
 @pytest.fixture
 def lab(tmp_path: Path) -> Iterator[Lab]:
@@ -18,6 +22,20 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
     lab.close()
     for store in tmp_path.glob("etcd-[0-9]"):  # Each reserves over 100 MB.
         shutil.rmtree(store)
+
+
+@pytest.fixture
+def own_network() -> Iterator[None]:
+    """Moves the test into a network namespace that holds nothing but loopback."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as outer:
+        if libc.unshare(CLONE_NEWNET) != 0:
+            pytest.skip("network namespaces need root")
+        try:
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+            yield
+        finally:
+            assert libc.setns(outer.fileno(), CLONE_NEWNET) == 0
 
 
 @pytest.fixture

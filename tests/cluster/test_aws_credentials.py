@@ -3,7 +3,6 @@
 The lab switches the instance metadata service off.
 """
 
-import ctypes
 import http.server
 import json
 import re
@@ -20,7 +19,6 @@ from storage_servers import Proxy, put_s3, start_nginx, start_s3
 if not (BUILD / "libexec/nightjar/aws-credentials").exists():
     pytest.skip("built without AWS's library", allow_module_level=True)
 
-CLONE_NEWNET = 0x40000000
 ROLE = "arn:aws:iam::123456789012:role/trainer"
 
 
@@ -104,21 +102,8 @@ def container(lab):
 
 
 @pytest.fixture
-def own_network():
-    """The library reaches STS only on port 443. Nothing but loopback is in this namespace."""
-    libc = ctypes.CDLL(None)
-    with open("/proc/thread-self/ns/net") as outer:
-        if libc.unshare(CLONE_NEWNET) != 0:
-            pytest.skip("network namespaces need root")
-        try:
-            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-            yield
-        finally:
-            assert libc.setns(outer.fileno(), CLONE_NEWNET) == 0
-
-
-@pytest.fixture
 def sts(lab, own_network):
+    """The library reaches STS only on port 443."""
     key, certificate = lab.folder / "sts.key", lab.folder / "sts.crt"
     command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=localhost"]
     subprocess.run([*command, "-keyout", key, "-out", certificate], check=True, capture_output=True)
