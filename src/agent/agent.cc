@@ -87,7 +87,8 @@ Time Agent::NextRead() const {
   if (read_now_) return {};
   const Duration rest = std::min(kRestPerRead * (answered_ - asked_), kLongestRest);
   const auto due = [&](Election::Need need) {
-    return answered_ + rest + Jitter(read_seed_).Around(Election::ReadInterval(current_, need));
+    const Duration interval = Election::ReadInterval(current_, need, machine().runs_workers());
+    return answered_ + rest + Jitter(read_seed_).Around(interval);
   };
   if (!session_ || !store_works_) return due(Election::kIdle);
   return std::clamp(session_->doubts_master_at(), due(Election::kSeeking), due(Election::kSettled));

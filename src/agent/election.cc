@@ -17,10 +17,12 @@ constexpr uint32_t kOwnMasterPatiences = 5;
 
 }  // namespace
 
-Duration Election::ReadInterval(const pb::CurrentJob& current, Need need) {
-  if (current.job().empty()) return 500ms;
-  if (need == kSeeking) return std::max<Duration>(current.agents() * 1500us, 50ms);
-  return std::max<Duration>(current.agents() * (need == kIdle ? 3ms : 15ms), 200ms);
+Duration Election::ReadInterval(const pb::CurrentJob& current, Need need, bool runs_workers) {
+  if (current.job().empty()) return runs_workers ? 500ms : 200ms;
+  if (need == kSettled) return std::max<Duration>(current.agents() * 15ms, 200ms);
+  const uint32_t readers = runs_workers ? current.agents() : current.agents() / 8;
+  if (need == kSeeking) return std::max<Duration>(readers * 1500us, 50ms);
+  return std::max<Duration>(readers * 3ms, 200ms);
 }
 
 std::optional<pb::CurrentJob> Election::Observe(const Observation& seen) {

@@ -35,8 +35,9 @@ class Election {
 
   // How long to wait between reads: while the master is heard from, while it is not, and while
   // there is no job. All grow with the cluster, so that the store's load does not.
+  // Agents that run no workers are few, and a job starts with them, so they look more often.
   enum Need { kSettled, kSeeking, kIdle };
-  static Duration ReadInterval(const pb::CurrentJob& current, Need need);
+  static Duration ReadInterval(const pb::CurrentJob& current, Need need, bool runs_workers = true);
 
  private:
   bool ShouldClaim(const Observation& seen) const;

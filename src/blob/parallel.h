@@ -11,13 +11,17 @@
 #include <vector>
 
 #include "base/status.h"
+#include "blob/blob.h"
 
 namespace nightjar {
 
+constexpr size_t kUsualThreads = 16;
+constexpr size_t kThreadsForRequests = 48;  // Keep one core busy at round trips of a few ms.
+
 // Calls `job` for each index below `count`, from several threads. Stops starting jobs after a
 // failure, and returns the failure with the lowest index.
-inline absl::Status ForEachInParallel(size_t count, absl::FunctionRef<absl::Status(size_t)> job) {
-  constexpr size_t kThreads = 16;
+inline absl::Status ForEachInParallel(size_t count, absl::FunctionRef<absl::Status(size_t)> job,
+                                      size_t most_threads = kUsualThreads) {
   std::vector<absl::Status> results(count);
   std::atomic<size_t> next = 0;
   const auto work = [&] {
@@ -28,7 +32,7 @@ inline absl::Status ForEachInParallel(size_t count, absl::FunctionRef<absl::Stat
   };
   {
     std::vector<std::jthread> threads;
-    while (threads.size() + 1 < std::min(count, kThreads)) threads.emplace_back(work);
+    while (threads.size() + 1 < std::min(count, most_threads)) threads.emplace_back(work);
     work();
   }
   const auto failure = std::ranges::find_if_not(results, &absl::Status::ok);
@@ -36,14 +40,18 @@ inline absl::Status ForEachInParallel(size_t count, absl::FunctionRef<absl::Stat
 }
 
 // The same for very many jobs that are each too quick to be handed out singly.
-inline absl::Status ForEachInBatches(size_t count, absl::FunctionRef<absl::Status(size_t)> job) {
+inline absl::Status ForEachInBatches(size_t count, absl::FunctionRef<absl::Status(size_t)> job,
+                                     size_t most_threads = kUsualThreads) {
   const size_t batch = count / 1024 + 1;
-  return ForEachInParallel((count + batch - 1) / batch, [&](size_t number) -> absl::Status {
-    for (size_t index = number * batch; index < std::min(count, (number + 1) * batch); ++index) {
-      NJ_RETURN_IF_ERROR(job(index));
-    }
-    return absl::OkStatus();
-  });
+  return ForEachInParallel((count + batch - 1) / batch,
+                           [&](size_t number) -> absl::Status {
+                             for (size_t index = number * batch;
+                                  index < std::min(count, (number + 1) * batch); ++index) {
+                               NJ_RETURN_IF_ERROR(job(index));
+                             }
+                             return absl::OkStatus();
+                           },
+                           most_threads);
 }
 
 // The same for a job on each URL, host by host. A list that takes many hosts in turn would
@@ -51,10 +59,12 @@ inline absl::Status ForEachInBatches(size_t count, absl::FunctionRef<absl::Statu
 inline absl::Status ForEachUrlInParallel(size_t count,
                                          absl::FunctionRef<std::string_view(size_t)> url,
                                          absl::FunctionRef<absl::Status(size_t)> job) {
+  if (count == 0 || !IsRemoteUrl(url(0))) return ForEachInBatches(count, job);
   std::vector<size_t> order(count);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, url);
-  return ForEachInBatches(count, [&](size_t place) { return job(order[place]); });
+  return ForEachInBatches(
+      count, [&](size_t place) { return job(order[place]); }, kThreadsForRequests);
 }
 
 }  // namespace nightjar

@@ -157,6 +157,19 @@ bool AgentsAreStillArriving(const Cluster& cluster) {
   return machines == 0 || quiet < (enough ? kTick : wait);
 }
 
+bool ServersAgentsHaveArrived(const Cluster& cluster) {
+  size_t machines = 0;
+  Moment last_arrival{};
+  for (const MachineView& machine : cluster.machines) {
+    if (!machine.heard || !machine.report.runs_servers() || machine.report.runs_workers()) continue;
+    ++machines;
+    last_arrival = std::max(last_arrival, machine.first_heard);
+  }
+  // A server that has run before may be wanted where its disk is.
+  return !cluster.draft.opened() && machines >= cluster.servers.size() &&
+         cluster.clock.Since(last_arrival) >= kTick;
+}
+
 Duration LaunchDelay(const Cluster& cluster, Slot slot) {
   const uint32_t crashes = cluster.attempt(slot).crashes();
   const bool starting = cluster.draft.summary().state() == pb::JobStatus::STARTING;

@@ -21,6 +21,9 @@ std::vector<Slot> CrowdedAttempts(const Cluster& cluster);
 
 // Whether to wait for more agents before placing anything, lest the first get the whole job.
 bool AgentsAreStillArriving(const Cluster& cluster);
+// Whether a new job's servers can all have machines that run no workers. They then start loading
+// while the workers' agents arrive.
+bool ServersAgentsHaveArrived(const Cluster& cluster);
 // How long a slot that keeps crashing waits, so that a passing cause such as a full disk can pass.
 Duration LaunchDelay(const Cluster& cluster, Slot slot);
 
