@@ -12,6 +12,7 @@
 #include "os/machine.h"
 #include "os/process.h"
 #include "roles/children.h"
+#include "roles/memory_warmer.h"
 #include "roles/own_address.h"
 #include "store/agent_health.h"
 #include "store/registration.h"
@@ -66,6 +67,7 @@ class AgentShell : public Node, public AgentHost {
     setup.common.set_logins(job.logins());
     if (!machine_.whole_cluster()) setup.earlier_cpu_seconds = OwnCpuSeconds();
     setup.on_master_listens = [this] { agent_.OnMasterListens(); };
+    setup.before_server = [this] { warmer_ = {}; };
     return children_.emplace(*loop_, std::move(setup), job);
   }
 
@@ -81,6 +83,7 @@ class AgentShell : public Node, public AgentHost {
     // Only the master's agent judges the deadline, so that no other machine's clock matters.
     if (current->record.agent() == machine_.name())
       store_.EndIfOverdue(current->record).IgnoreError();
+    if (current->record.ended() || !current->exists()) HeedNotice();
     return CurrentRecord{current->record, current->version};
   }
 
@@ -106,6 +109,20 @@ class AgentShell : public Node, public AgentHost {
   void RemoveServers(const std::string& job) override { setup_.folder.RemoveServers(job); }
 
  private:
+  // Only a machine that runs no workers is likely to get a server.
+  void HeedNotice() {
+    if (!machine_.runs_servers() || machine_.runs_workers()) return;
+    const absl::StatusOr<Stored<pb::Notice>> notice = store_.ReadNotice();
+    if (!notice.ok() || std::exchange(last_notice_, notice->version) == notice->version) return;
+    const uint64_t bytes = notice->record.server_bytes();
+    const bool fresh = (UnixMillis() - notice->record.unix_ms()) * 1ms < kNoticeLifetime;
+    if (!fresh || bytes > machine_.memory_bytes() / 5 * 4) return;
+    loop_->Post([this, bytes] {
+      warmer_ = {};
+      warmer_ = WarmMemory(bytes);
+    });
+  }
+
   void OnSignals() {
     while (const int signal = NextSignal(signals_)) {
       if (signal == SIGCHLD) {
@@ -132,7 +149,9 @@ class AgentShell : public Node, public AgentHost {
   const JobStore store_;
   const Descriptor signals_;
   const std::unique_ptr<EventLoop> loop_;
-  bool store_works_ = true;  // Only the lane that reads the store uses it.
+  bool store_works_ = true;  // Only the lane that reads the store uses these two.
+  StoreVersion last_notice_ = kAbsent;
+  std::jthread warmer_;
   std::optional<Children> children_;
   Agent agent_;
 };

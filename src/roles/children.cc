@@ -115,6 +115,7 @@ absl::StatusOr<pb::ProcessReport> Children::TryStart(const pb::Launch& launch, s
   const pb::ProcessId& process = launch.process();
   pb::ProcessReport report;
   if (process.role() == pb::ProcessId::SERVER) {
+    setup_.before_server();
     NJ_RETURN_IF_ERROR(setup_.folder.PrepareServer(job_, process.id()));
     server_disks_ = setup_.folder.ServersOf(job_);
     report.set_state_dir(setup_.folder.server(job_, process.id()));

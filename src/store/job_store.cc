@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kPlanChunkBytes = 1'000'000;
 constexpr size_t kIdTimeDigits = 11;
 constexpr char kCurrentKey[] = "current";
+constexpr char kNoticeKey[] = "notice";
 
 std::string PlanKey(const std::string& job, uint32_t chunk) {
   return JobKey(job, absl::StrCat("plan/", chunk));
@@ -110,6 +111,18 @@ absl::Status JobStore::EndIfOverdue(const pb::CurrentJob& seen) const {
 
 absl::Status JobStore::Discard(const std::string& job) const {
   return UpdateCurrent([&](pb::CurrentJob& current) { return DiscardCopies(current, job); });
+}
+
+absl::Status JobStore::PostNotice(uint64_t server_bytes) const {
+  pb::Notice notice;
+  notice.set_unix_ms(UnixMillis());
+  notice.set_server_bytes(server_bytes);
+  NJ_ASSIGN_OR_RETURN(const StoreEntry last, store_->Get(kNoticeKey));
+  return store_->CompareAndSwap(kNoticeKey, last.version, EncodeRecord(notice)).status();
+}
+
+absl::StatusOr<Stored<pb::Notice>> JobStore::ReadNotice() const {
+  return Read<pb::Notice>(*store_, kNoticeKey);
 }
 
 absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const {

@@ -5,6 +5,7 @@
 //   jobs/ID/plan/N     pb::PlanChunk
 //   jobs/ID/master[/N] pb::MasterRecord
 //   agents/NAME        pb::AgentRecord
+//   notice             pb::Notice
 //   queue/RANDOM       pb::Ticket
 #pragma once
 
@@ -20,6 +21,8 @@ namespace nightjar {
 
 // How often an agent renews its lease, which lasts several times as long.
 constexpr Duration kAgentRenewal = 30s;
+
+constexpr Duration kNoticeLifetime = 1min;
 
 struct LiveAgentList {
   std::vector<pb::AgentRecord> ours;
@@ -54,6 +57,9 @@ class JobStore {
   absl::Status EndIfOverdue(const pb::CurrentJob& seen) const;
   // Has the agents delete the copies of an ended job. Aborted if there is no such job.
   absl::Status Discard(const std::string& job) const;
+
+  absl::Status PostNotice(uint64_t server_bytes) const;
+  absl::StatusOr<Stored<pb::Notice>> ReadNotice() const;
 
   absl::Status WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const;
   absl::StatusOr<pb::JobRecord> ReadJob(const std::string& job) const;

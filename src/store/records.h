@@ -30,6 +30,7 @@ bool HasSoundNames(const std::string& key, const pb::CurrentJob& current);
 bool HasSoundNames(const std::string& key, const pb::JobRecord& job);
 bool HasSoundNames(const std::string& key, const pb::AgentRecord& agent);
 inline bool HasSoundNames(const std::string&, const pb::Ticket&) { return true; }
+inline bool HasSoundNames(const std::string&, const pb::Notice&) { return true; }
 inline bool HasSoundNames(const std::string&, const pb::PlanChunk&) { return true; }
 inline bool HasSoundNames(const std::string&, const pb::MasterRecord&) { return true; }
 

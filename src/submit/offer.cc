@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "master/sizing.h"
+#include "model_io/manifest.h"
 #include "os/files.h"
 #include "os/open_file_limit.h"
 #include "submit/turn.h"
@@ -118,6 +119,23 @@ absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request) {
   NJ_ASSIGN_OR_RETURN(const LiveAgentList live, store.LiveAgents());
   if (live.strangers > 0 && live.strangers >= live.ours.size()) return WrongSecret(request);
   return store.DiscardCurrent(/*even_unfinished=*/request.fresh);
+}
+
+void GiveNotice(const JobStore& store, const JobOptions& options) {
+  constexpr uint64_t kLeastBytes = 64 << 20;
+  constexpr uint64_t kWeightBytes = 8;
+  pb::JobSpec last;
+  if (!options.weights || !options.servers) {
+    const auto model = ReadManifest(options.init.empty() ? options.out : options.init);
+    if (model.ok()) last = model->job();
+  }
+  uint64_t last_weights = 0;
+  for (const pb::MatrixSpec& matrix : last.matrices()) last_weights += matrix.rows();
+  const uint32_t servers = options.servers.value_or(last.servers());
+  if (servers == 0) return;
+  const uint64_t bytes = options.weights.value_or(last_weights) / servers * kWeightBytes *
+                         std::min(options.replicas.value_or(3), servers);
+  if (bytes >= kLeastBytes) store.PostNotice(bytes).IgnoreError();
 }
 
 Capacity CapacityOf(const Offer& offer) {

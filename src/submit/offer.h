@@ -19,6 +19,9 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
 // that of most of its agents. Then clears away a current job that was written without it.
 absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request);
 
+// Tells idle agents how much memory a server will need, if that is large and known before planning.
+void GiveNotice(const JobStore& store, const JobOptions& options);
+
 Capacity CapacityOf(const Offer& offer);
 
 // Refuses a job whose copies cannot fit in the servers' memory or on their disks. Sparse matrices

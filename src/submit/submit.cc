@@ -368,6 +368,7 @@ class QueuedSubmitter {
     }
     store_failed_ = false;
     examined_ = RunOf(job);
+    if (job.ended() || !current.exists()) GiveNotice(store_, request_.job);
     JobRequest request = request_;
     // --fresh means the job that the command found, and not one that has started since.
     if (!is_first && !job.ended() && current.exists()) request.fresh = false;

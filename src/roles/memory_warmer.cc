@@ -1,0 +1,29 @@
+#include "roles/memory_warmer.h"
+
+#include <sys/mman.h>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "store/job_store.h"
+#include "weights/zeroed_memory.h"
+
+namespace nightjar {
+
+std::jthread WarmMemory(uint64_t bytes) {
+  return std::jthread([bytes](const std::stop_token& stop) {
+    constexpr size_t kPieceBytes = 16 << 20;
+    std::vector<ZeroedMemory> pieces;
+    while (pieces.size() * kPieceBytes < bytes && !stop.stop_requested()) {
+      const ZeroedMemory& piece = pieces.emplace_back(kPieceBytes);
+      if (piece.data() == nullptr) return;
+      madvise(piece.data(), piece.size(), MADV_DONTFORK);
+      piece.Touch();
+    }
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait_for(lock, stop, kNoticeLifetime, [] { return false; });
+  });
+}
+
+}  // namespace nightjar
