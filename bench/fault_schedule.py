@@ -1,8 +1,20 @@
 #!/usr/bin/env python3
-"""Prints a seeded night of preemptions: seconds after launch, `kill` or `pause`, and a host."""
+"""Prints a night's faults, one on each line: when, what and whom.
+
+The seeded preemptions come at seconds after launch. The aimed faults come at a percentage of the
+rows, so that a faster job does not outrun them; `night_log.py await` waits for one.
+"""
 
 import argparse
 import random
+
+# The share of the rows trained, the fault, and whose machines it hits.
+AIMED_FAULTS = (
+    (0.13, "destroy", "the first server"),
+    (0.25, "pause", "the middle server"),
+    (0.35, "destroy", "the master"),
+    (0.55, "kill", "every fifth task"),
+)
 
 
 def draw_faults(
@@ -22,6 +34,8 @@ def main() -> None:
     args = parser.parse_args()
     for fault in draw_faults(args.hosts, args.seed, args.seconds, args.every):
         print(*fault)
+    for share, kind, target in AIMED_FAULTS:
+        print(f"{share:.0%}", kind, target)
 
 
 if __name__ == "__main__":

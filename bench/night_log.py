@@ -16,17 +16,39 @@ WINDOW_SECONDS = 3
 FAULT_SPAN_SECONDS = (-4, 8)
 
 
+def ask_status(store: str) -> Sample | None:
+    command = ["nightjar", "status", "--json", "--store", store]
+    done = subprocess.run(command, capture_output=True, check=False)
+    return json.loads(done.stdout) if done.returncode == 0 else None
+
+
+def has_ended(status: Sample) -> bool:
+    return status["state"] in ("succeeded", "failed", "cancelled")
+
+
+def await_share(args: argparse.Namespace) -> None:
+    started = False
+    while True:
+        status = ask_status(args.store)
+        if status and not has_ended(status):
+            started = True
+            if status["progress"] * 100 >= args.percent:
+                print(json.dumps(status))
+                return
+        elif status and started:
+            raise SystemExit("the job ended first")
+        time.sleep(0.25)
+
+
 def record(args: argparse.Namespace) -> None:
     seen: set[str] = set()
     started = False
     while True:
         time.sleep(1)
-        command = ["nightjar", "status", "--json", "--store", args.store]
-        done = subprocess.run(command, capture_output=True, check=False)
-        if done.returncode != 0:
+        status = ask_status(args.store)
+        if status is None:
             continue
-        status = json.loads(done.stdout)
-        ended = status["state"] in ("succeeded", "failed", "cancelled")
+        ended = has_ended(status)
         if ended and not started:
             continue  # The store still shows the job before.
         started = True
@@ -92,6 +114,16 @@ def summarise(name: str, pairs: list[tuple[Sample, Sample]]) -> None:
     print(f"{name:6} {seconds:4.0f} s  {rows / seconds / 1e6:6.2f}M rows/s  steps:", *line)
 
 
+def print_times(first: Sample, last: Sample, end: Sample) -> None:
+    """The job's phases, and where each role's time went between two samples."""
+    print("phases:", ", ".join(f"{name} {spent:.1f} s" for name, spent in end["phases"].items()))
+    for role, totals in last["time_spent"].items():
+        spent = Counter(totals) - Counter(first["time_spent"][role])
+        if elapsed := spent.pop("elapsed", 0):
+            shares = (f"{name} {seconds / elapsed:.0%}" for name, seconds in spent.most_common())
+            print(f"{role}:", ", ".join(shares))
+
+
 def report(args: argparse.Namespace) -> None:
     samples = [json.loads(line) for line in Path(args.record).read_text().splitlines()]
     events = [event for sample in samples for event in sample["replaced"]]
@@ -109,6 +141,8 @@ def report(args: argparse.Namespace) -> None:
     ]
     first, last, end = (sample["seconds"] for sample in (training[0], training[-1], samples[-1]))
     print(f"trained from {first:.0f} s to {last:.0f} s, ended at {end:.0f} s")
+    if "phases" in samples[-1]:  # 0.1.0 does not report them.
+        print_times(training[0], training[-1], samples[-1])
     pairs = list(itertools.pairwise(training))
     summarise("all", pairs)
     summarise("quiet", [pair for pair in pairs if not disturbed(pair[1], events)])
@@ -123,6 +157,10 @@ def main() -> None:
     recorder = commands.add_parser("record", help="print a line a second until the job ends")
     recorder.add_argument("--store", required=True)
     recorder.set_defaults(run=record)
+    waiter = commands.add_parser("await", help="print the status once this much is trained")
+    waiter.add_argument("percent", type=float)
+    waiter.add_argument("--store", required=True)
+    waiter.set_defaults(run=await_share)
     reporter = commands.add_parser("report")
     reporter.add_argument("record")
     reporter.add_argument("--plot", metavar="PNG")

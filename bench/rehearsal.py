@@ -13,11 +13,12 @@ import shutil
 import signal
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
-from fault_schedule import draw_faults  # noqa: E402
+from fault_schedule import AIMED_FAULTS, draw_faults  # noqa: E402
 from harness import NIGHTJAR, ROOT, Etcd, Job, Lab, flags, free_ports, parent_of  # noqa: E402
 from machines import send, with_children  # noqa: E402
 
@@ -75,25 +76,31 @@ class Night:
         delay, ending = endings[kind]
         self.clock.enter(delay, 0, ending)
 
-    def aim(self, job: Job, kind: str, role: str, numbers: range) -> None:
-        status = job.wait_for(bool)
-        holders = [status[role]] if role == "master" else status[role]
-        agents = {parent_of(holders[number]["pid"]) for number in numbers if holders[number]["pid"]}
+    def aim(self, status: dict[str, Any], kind: str, target: str) -> None:
+        holders = {
+            "the first server": status["servers"][:1],
+            "the middle server": [status["servers"][self.args.servers // 2]],
+            "the master": [status["master"]],
+            "every fifth task": status["tasks"][::5],
+        }[target]
+        agents = {parent_of(holder["pid"]) for holder in holders if holder["pid"]}
         for machine in self.machines.values():
             if machine.agent.pid in agents:
                 self.strike(kind, machine)
+
+    def watch(self, job: Job, aimed: Sequence[tuple[float, str, str]]) -> None:
+        status = job.status()
+        if status and status["progress"] >= aimed[0][0]:
+            self.aim(status, *aimed[0][1:])
+            aimed = aimed[1:]
+        if aimed:
+            self.clock.enter(0.25, 0, self.watch, (job, aimed))
 
     def plan_faults(self, job: Job) -> None:
         hosts = [name for name in self.machines if not name.startswith("master")]
         for second, kind, name in draw_faults(hosts, self.args.seed, 3600, 30):
             self.clock.enter(second, 0, self.strike, (kind, self.machines[name]))
-        for second, *fault in (
-            (45, "destroy", "servers", range(1)),
-            (105, "pause", "servers", range(self.args.servers // 2, self.args.servers // 2 + 1)),
-            (135, "destroy", "master", range(1)),
-            (165, "kill", "tasks", range(0, self.args.workers, 5)),
-        ):
-            self.clock.enter(second, 0, self.aim, (job, *fault))
+        self.watch(job, AIMED_FAULTS)
 
     def run(self, job_file: Path, front: str, faults: bool) -> None:
         args, began = self.args, time.monotonic()
