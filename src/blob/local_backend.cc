@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <random>
 
+#include "base/time_spent.h"
 #include "blob/backend.h"
 #include "blob/open_file.h"
 #include "blob/parallel.h"
@@ -40,6 +41,7 @@ class LocalReader : public BlobReader {
 
   absl::StatusOr<size_t> Read(std::span<char> buffer) override {
     if (offset_ == blob_.size) return 0;
+    const Spending spending(Activity::kInput);
     NJ_ASSIGN_OR_RETURN(const size_t count, file_.ReadAt(offset_, buffer));
     // Checked after the read, as a write sets the time before it changes the bytes.
     NJ_ASSIGN_OR_RETURN(const struct stat status, file_.Stat());

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/time_spent.h"
 namespace nightjar {
 namespace {
 
@@ -20,6 +21,7 @@ class RangeReader : public BlobReader {
 
   absl::StatusOr<size_t> Read(std::span<char> buffer) override {
     if (offset_ == blob_.size) return 0;
+    const Spending spending(Activity::kInput);
     Backoff backoff;
     while (true) {
       absl::StatusOr<size_t> count = TryRead(buffer);

@@ -4,6 +4,7 @@
 #include <new>
 #include <random>
 
+#include "base/time_spent.h"
 #include "cli/commands.h"
 #include "model_io/export.h"
 #include "model_io/warm_start.h"
@@ -38,6 +39,7 @@ absl::Status Serve() {
   TuneProcess();
   std::set_new_handler(FailOutOfMemory);
   NJ_ASSIGN_OR_RETURN(const auto agent, AgentChannel::AwaitAssignment());
+  StartCountingTime();
   OutlastSigtermWhileAgentDrains();
   const pb::Assignment& assignment = agent->assignment();
   NJ_RETURN_IF_ERROR(CheckOpenFileLimit(assignment.launch().job()));

@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "base/time_spent.h"
 #include "cli/commands.h"
 #include "train/trainer.h"
 
@@ -8,6 +9,7 @@ namespace {
 
 absl::Status RunWorker() try {
   Task task = Task::Join();
+  StartCountingTime();
   RunTrainer(task);
   return absl::OkStatus();
 } catch (const Superseded& dismissal) {

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/time_spent.h"
 #include "client/input.h"
 #include "client/task_state.h"
 #include "session/feed_state.h"
@@ -116,6 +117,7 @@ class Feed::Impl {
   }
 
   void OpenSplit() {
+    const Spending spending(Activity::kInput);
     if (!next_reader_.valid()) OpenAhead(state_.position(), std::launch::deferred);
     reader_ = CheckInput(*worker_, next_reader_.get());
     state_.Opened();
@@ -131,6 +133,7 @@ class Feed::Impl {
   }
 
   void ReadRecords(uint64_t wanted, Rows& rows) {
+    const Spending spending(Activity::kParsing);
     const uint64_t read = CheckInput(*worker_, reader_->Read(wanted, rows));
     const std::span<const DamagedRecord> damaged = reader_->damaged();
     for (const DamagedRecord& record : damaged) NoteDamaged(record.message);

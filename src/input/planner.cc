@@ -225,21 +225,16 @@ absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSur
   return plan;
 }
 
-absl::Status CheckInputUnchanged(const pb::InputPlan& plan) {
-  constexpr size_t kFilesAtOnce = 20'000;
+absl::StatusOr<std::vector<BlobInfo>> FilesOf(const PlannedSplits& splits) {
   std::vector<BlobInfo> files;
-  for (const auto* splits : {&plan.train(), &plan.eval()}) {
-    for (const pb::Split& packed : *splits) {
-      NJ_ASSIGN_OR_RETURN(const pb::Split split, UnpackSplit(packed));
-      for (const pb::Piece& piece : split.pieces()) {
-        if (piece.begin() > 0) continue;
+  for (const pb::Split& packed : splits) {
+    NJ_ASSIGN_OR_RETURN(const pb::Split split, UnpackSplit(packed));
+    for (const pb::Piece& piece : split.pieces()) {
+      if (piece.begin() == 0)
         files.push_back({piece.url(), piece.file_size(), piece.file_version()});
-      }
-      if (files.size() >= kFilesAtOnce)
-        NJ_RETURN_IF_ERROR(CheckUnchanged(std::exchange(files, {})));
     }
   }
-  return CheckUnchanged(files);
+  return files;
 }
 
 pb::Split WholeFiles(std::span<const BlobInfo> files) {

@@ -50,8 +50,9 @@ absl::StatusOr<std::vector<pb::Split>> CutSplits(const InputSurvey& survey, uint
 absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
                                         const pb::JobSpec& job);
 
-// CheckUnchanged, for each file that the plan reads.
-absl::Status CheckInputUnchanged(const pb::InputPlan& plan);
+// The files whose first bytes the splits hold: for a plan's training splits, each file once.
+using PlannedSplits = google::protobuf::RepeatedPtrField<pb::Split>;
+absl::StatusOr<std::vector<BlobInfo>> FilesOf(const PlannedSplits& splits);
 
 // One split that holds all of `files`, for a single reader.
 pb::Split WholeFiles(std::span<const BlobInfo> files);

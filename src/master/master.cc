@@ -64,6 +64,7 @@ class MasterImpl final : public Master {
   }
 
   void Cancel() override { state_.End(pb::JobStatus::CANCELLED, "the job was cancelled"); }
+  void Fail(const std::string& cause) override { state_.Fail(cause); }
   bool deposed() const override { return store_.deposed(); }
   const std::optional<pb::JobStatus>& outcome() const override { return outcome_; }
 
@@ -131,6 +132,7 @@ class MasterImpl final : public Master {
   void Review(Time now) {
     reviewed_ = now;
     state_.BeginReview();
+    state_.NotePlanned();
     if (cluster_.ending() || cluster_.draft.publishing()) return;
     attempts_.Replace(finish_.ScorersWanted());
     for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) {

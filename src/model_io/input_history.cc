@@ -196,6 +196,17 @@ absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,
   return absl::DataLossError(url + ", the list of files that the model holds, is damaged");
 }
 
+absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job) {
+  const std::string url = InputHistoryUrl(job.out(), job);
+  NJ_ASSIGN_OR_RETURN(const std::string bytes, ReadBlob(url));
+  pb::InputHistory history;
+  if (history.ParseFromString(bytes) && !history.nights().empty() &&
+      history.nights().rbegin()->job() == job.id()) {
+    return history;
+  }
+  return absl::DataLossError(url + ", the list of files for the new model, is damaged");
+}
+
 absl::Status WriteInputHistory(const pb::InputHistory& history, pb::JobSpec& job) {
   const std::string bytes = history.SerializeAsString();
   job.mutable_inputs()->set_history_checksum(HashBytes(bytes));

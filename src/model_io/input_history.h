@@ -37,6 +37,9 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history,
 absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,
                                                   const Manifest& manifest);
 
+// What the job last stored with WriteInputHistory. Its own night is the last.
+absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job);
+
 // Stores the history of the job's future model, and notes that in job.inputs.
 absl::Status WriteInputHistory(const pb::InputHistory& history, pb::JobSpec& job);
 

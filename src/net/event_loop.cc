@@ -9,6 +9,7 @@
 #include <atomic>
 #include <deque>
 
+#include "base/time_spent.h"
 #include "net/connection.h"
 #include "net/lanes.h"
 #include "net/listener.h"
@@ -171,6 +172,7 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   }
 
   void DeliverInput(Node& node) {
+    const Spending spending(Activity::kNetwork);
     // Write first, so that the node sees up-to-date values of UnsentBytes.
     Write();
     while (!readable_.empty()) ReadFirst(node, readable_);
@@ -213,6 +215,7 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   }
 
   Time PollAndWrite(Node& node) {
+    const Spending spending(Activity::kNetwork);
     const Time wake = node.Poll(Now());
     // The node may have held something back because a connection had unsent bytes. If the kernel
     // now takes them all, no event would wake the node, so it is polled again at once.

@@ -7,15 +7,16 @@
 #include "agent/heartbeat.h"
 #include "gate/gate.h"
 #include "input/archive_index.h"
-#include "input/planner.h"
 #include "model_io/export.h"
 #include "model_io/versions.h"
 #include "net/event_loop.h"
 #include "os/secret.h"
 #include "protocol/control.h"
+#include "roles/input_watch.h"
 #include "roles/master_seat.h"
 #include "status/page_server.h"
 #include "status/status_json.h"
+#include "status/times.h"
 
 namespace nightjar {
 namespace {
@@ -34,6 +35,10 @@ Report MakeReport(const pb::JobRecord& job, const pb::GatePlan& gate,
                 .replacements = TimelineJson(status)};
   if (!publication.eval().totals().empty()) report.eval = Summarize(publication.eval());
   JudgeModel(job.spec(), gate, publication, report);
+  auto details = nlohmann::ordered_json::parse(report.details);
+  details["phases"] = PhasesJson(status, report.wall_seconds);
+  details["time_spent"] = TimeSpentJson(status);
+  report.details = details.dump();
   return report;
 }
 
@@ -106,6 +111,10 @@ class MasterShell : public Node, public MasterHost {
   }
 
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
+    if (state.summary().state() == pb::JobStatus::EXPORTING && !std::exchange(trained_, true)) {
+      loop_->Run(
+          kPublishLane, [this] { input_->OnTrained(); }, nullptr);
+    }
     InBackground(
         kSaveLane, [this, &state] { return seat_.Save(state); },
         [this, done = std::move(done)](const absl::Status& status) {
@@ -127,11 +136,16 @@ class MasterShell : public Node, public MasterHost {
  private:
   absl::Status Start(MasterSetup setup) {
     submitted_ = Time::clock::now() - setup.job_age;
-    plan_ = setup.plan;
+    input_.emplace(setup.job, setup.plan);
     gate_ = setup.plan.gate();
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());
     NJ_ASSIGN_OR_RETURN(master_, Master::Create(std::move(setup), *loop_, *this));
+    InBackground(
+        kPublishLane, [this] { return input_->OnStart(); },
+        [this](const absl::Status& status) {
+          if (!status.ok()) master_->Fail(std::string(status.message()));
+        });
     spdlog::info("listening on {}", address_);
     heartbeat_.OnLoaded(address_, seat_.job_record().spec().report_interval_ms() * 1ms);
     return absl::OkStatus();
@@ -181,10 +195,9 @@ class MasterShell : public Node, public MasterHost {
         });
   }
 
-  absl::Status PublishPatiently(const pb::Publication& publication) const {
+  absl::Status PublishPatiently(const pb::Publication& publication) {
     const pb::JobRecord& job = seat_.job_record();
-    // Readers cannot see a change to a file that they have finished with.
-    NJ_RETURN_IF_ERROR(CheckInputUnchanged(plan_));
+    NJ_ASSIGN_OR_RETURN(const pb::JobSpec recorded, input_->BeforePublishing());
     RemoveRestartFiles(job.spec());
     // A store that is out of reach ends the wait: its caller knows what to do about that.
     absl::Status seated;
@@ -192,7 +205,7 @@ class MasterShell : public Node, public MasterHost {
       // A master that was deposed while it slept, or whose job was abandoned, must not publish.
       seated = seat_.Beat([](pb::CurrentJob&) {});
       if (!seated.ok()) return absl::OkStatus();
-      return PublishModel(job.spec(), {publication.parts().begin(), publication.parts().end()},
+      return PublishModel(recorded, {publication.parts().begin(), publication.parts().end()},
                           MakeReport(job, gate_, publication, Time::clock::now() - submitted_));
     });
     return seated.ok() ? status : seated;
@@ -202,9 +215,10 @@ class MasterShell : public Node, public MasterHost {
   const std::unique_ptr<EventLoop> loop_;
   MasterSeat seat_;
   pb::GatePlan gate_;
-  std::unique_ptr<Master> master_;  // Null while loading.
-  Time submitted_;                  // On the steady clock, which nobody can set.
-  pb::InputPlan plan_;
+  std::unique_ptr<Master> master_;   // Null while loading.
+  Time submitted_;                   // On the steady clock, which nobody can set.
+  std::optional<InputWatch> input_;  // Once made, only kPublishLane uses it.
+  bool trained_ = false;
   std::unique_ptr<PageServer> page_;
   bool page_failed_ = false;
   std::string address_;

@@ -1,5 +1,6 @@
 #include "session/master_link.h"
 
+#include "base/time_spent.h"
 namespace nightjar {
 namespace {
 
@@ -52,7 +53,9 @@ Time MasterLink::Poll(Time now, bool needs_answer,
     urgent_ = blocked;
     if (!blocked) {
       pb::Control message;
-      *message.mutable_worker_report() = make_report();
+      pb::WorkerReport& report = *message.mutable_worker_report() = make_report();
+      VisitTimeSpent(
+          [&](const char* name, double spent) { (*report.mutable_seconds_spent())[name] = spent; });
       SendControl(network_, connection_, message);
       reported_on_ = connection_;
     }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/time_spent.h"
 namespace nightjar {
 namespace {
 
@@ -32,6 +33,7 @@ void ReplicaStorage::OnDisk(std::function<absl::Status()> work, std::function<vo
   context_.background.Run(
       shard_ + 1,
       [this, status, work = std::move(work)] {
+        const Spending spending(Activity::kDisk);
         // After a failed write or sync, nobody knows what the files hold.
         if (disk_status_.ok()) disk_status_ = work();
         *status = disk_status_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/time_spent.h"
 #include "shard/replica.h"
 
 namespace nightjar {
@@ -36,6 +37,7 @@ class ServerNode final : public Server {
   const std::optional<std::string>& dismissal() const override { return dismissal_; }
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
+    const Spending spending(Activity::kServing);
     Advance(now);
     if (Dispatch(connection, type, payload)) return;
     spdlog::warn("closing a connection that sent a malformed frame");
@@ -53,6 +55,7 @@ class ServerNode final : public Server {
   }
 
   Time Poll(Time now) override {
+    const Spending spending(Activity::kServing);
     Advance(now);
     bool more = false;
     for (auto& [shard, replica] : replicas_) {
@@ -187,6 +190,8 @@ class ServerNode final : public Server {
     report.set_queued_bytes(context_.parked_bytes);
     report.set_disk_wait_ms(ToMilliseconds(disk_wait_));
     report.set_disk_busy_us(disk_busy_ / 1us);
+    VisitTimeSpent(
+        [&](const char* name, double spent) { (*report.mutable_seconds_spent())[name] = spent; });
     for (const auto& [shard, replica] : replicas_) replica.Report(report);
     context_.Send(master_, message);
   }

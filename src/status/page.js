@@ -191,6 +191,15 @@ function drawShards({shards, servers, job, state}) {
   }
 }
 
+function drawTimes({phases, time_spent: roles}) {
+  const line = (title, parts) => (parts.length ? [element("li", `${title}: ${parts.join(" · ")}`)] : []);
+  const shares = ({elapsed, ...activities}) => Object.entries(activities).sort((a, b) => b[1] - a[1])
+      .map(([name, seconds]) => `${words(name)} ${Math.round(100 * seconds / elapsed)}%`);
+  $("times").replaceChildren(
+      ...line("Phases", Object.entries(phases).map(([name, seconds]) => `${name} ${span(seconds)}`)),
+      ...line("Workers", shares(roles.workers)), ...line("Servers", shares(roles.servers)));
+}
+
 function drawTimeline(status, before) {
   if (before && before.attempts_replaced === status.attempts_replaced) return;
   $("causes").textContent = Object.entries(status.replaced_by_cause).filter(([, count]) => count)
@@ -233,7 +242,7 @@ let confirmedAt;
 
 function draw() {
   if (!shown) return;
-  const parts = [drawSummary, drawHistory, drawTasks, drawShards, drawGate, drawVersions, drawTimeline];
+  const parts = [drawSummary, drawHistory, drawTasks, drawShards, drawTimes, drawGate, drawVersions, drawTimeline];
   for (const part of parts) part(shown, earlier);
 }
 

@@ -6,6 +6,7 @@
 
 #include "protocol/step_times.h"
 #include "status/status_text.h"
+#include "status/times.h"
 
 namespace nightjar {
 namespace {
@@ -96,6 +97,8 @@ Json CommonJson(const pb::JobStatus& status) {
           {"seconds_left", status.has_seconds_left() ? Json(status.seconds_left()) : Json()},
           {"cpu_seconds", status.cpu_seconds()},
           {"longest_stall_seconds", status.longest_stall_seconds()},
+          {"phases", PhasesJson(status, status.seconds())},
+          {"time_spent", TimeSpentJson(status)},
           {"step_times", StepTimesJson(status)},
           {"attempts_replaced", status.attempts_replaced()},
           {"replaced_by_cause", causes},

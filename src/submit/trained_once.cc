@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kFilesToName = 5;
 constexpr size_t kPathsToReport = 100;
+constexpr size_t kMostFilesReadAtSubmission = 1000;
+constexpr size_t kSampledFiles = 128;
 constexpr char kChanged[] = ", which have since grown or changed";
 
 bool AcceptsOverlap(const JobOptions& options) {
@@ -36,6 +38,45 @@ bool IsSameFolder(const std::string& a, const std::string& b) {
   return a == b || std::filesystem::equivalent(a, b, error);
 }
 
+struct NightFiles {
+  std::span<const BlobInfo> files;
+  const pb::InputSpec& spec;
+  const pb::TrainedNight& hashes;
+};
+
+absl::Status RefuseOverlap(const NightFiles& night, const std::string& model,
+                           const std::vector<size_t>& files, const char* how) {
+  std::vector<std::string> names;
+  size_t count = files.size();
+  for (const size_t index : files) {
+    if (names.size() == kFilesToName) break;
+    const std::string& url = night.files[index].url;
+    // The files of hours without traffic, which hold just a header, are alike on every night.
+    const absl::StatusOr<InputSurvey> alone = SurveyInput({url}, night.spec);
+    alone.ok() && alone->estimated_rows == 0 ? void(--count) : names.push_back(PublicUrl(url));
+  }
+  if (names.empty()) return absl::OkStatus();
+  if (count > names.size()) names.push_back(absl::StrCat("and ", count - names.size(), " more"));
+  return absl::InvalidArgumentError(
+      absl::StrCat("the model in ", model, " already holds ", count, " of these ",
+                   night.files.size(), " files", how, ": ", absl::StrJoin(names, ", "),
+                   ". Leave them out, roll the model back to before them, or train on their rows "
+                   "again with --accept overlap"));
+}
+
+absl::Status RefuseEdited(const NightFiles& night, const pb::InputHistory& history,
+                          const std::string& model) {
+  NJ_ASSIGN_OR_RETURN(const std::vector<size_t> edited,
+                      FindEdited(history, night.hashes, night.files));
+  return RefuseOverlap(night, model, edited, kChanged);
+}
+
+absl::Status RefuseOverlap(const NightFiles& night, const std::string& model,
+                           const Overlap& overlap) {
+  NJ_RETURN_IF_ERROR(RefuseOverlap(night, model, overlap.repeated, ""));
+  return RefuseOverlap(night, model, overlap.changed, kChanged);
+}
+
 }  // namespace
 
 absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const InputSurvey& train,
@@ -56,21 +97,54 @@ absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const
           history.status().message(), ". Roll the model back, or go on with --accept overlap"));
     }
   }
-  NJ_ASSIGN_OR_RETURN(input.night_, FingerprintFiles(train.files));
+  NJ_ASSIGN_OR_RETURN(input.left_to_master_, input.MayLeaveToMaster());
+  if (!input.left_to_master_) {
+    NJ_ASSIGN_OR_RETURN(input.night_, FingerprintFiles(train.files));
+  }
+  input.night_.set_accepts_overlap(AcceptsOverlap(request.job));
   input.night_.set_settings(DigestSettings(request, input.parent_));
   input.night_.set_listing(listing);
   return input;
 }
 
+// A rerun of a finished night has all of its files in a history, so any sample shows that.
+absl::StatusOr<bool> NightlyInput::MayLeaveToMaster() const {
+  const JobOptions& options = request_->job;
+  const std::vector<BlobInfo>& files = train_->files;
+  if (files.size() <= kMostFilesReadAtSubmission) return false;
+  if (AcceptsOverlap(options)) return true;
+  pb::InputHistory in_out;
+  if (options.init != options.out) {
+    const absl::StatusOr<Manifest> current = ReadManifest(options.out);
+    if (current.ok()) in_out = ReadInputHistory(options.out, *current).value_or(in_out);
+  }
+  if (history_.nights().empty() && in_out.nights().empty()) return true;
+  std::vector<BlobInfo> sample;
+  for (size_t i = 0; i < kSampledFiles; ++i) {
+    sample.push_back(files[i * (files.size() - 1) / (kSampledFiles - 1)]);
+  }
+  NJ_ASSIGN_OR_RETURN(const pb::TrainedNight hashes, FingerprintFiles(sample, /*most_bytes=*/1));
+  const auto may_hold_some = [&](const pb::InputHistory& history) {
+    const Overlap overlap = FindOverlap(history, hashes);
+    const auto unlisted = [](const pb::TrainedNight& night) {
+      return night.contents().empty() && night.digest() != 0;
+    };
+    return !overlap.repeated.empty() || !overlap.changed.empty() ||
+           std::ranges::any_of(history.nights(), unlisted);
+  };
+  return !may_hold_some(history_) && !may_hold_some(in_out);
+}
+
 absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
   const JobOptions& options = request_->job;
-  if (train_->files.empty() || AcceptsOverlap(options)) return std::nullopt;
+  if (train_->files.empty() || left_to_master_ || AcceptsOverlap(options)) return std::nullopt;
   const bool in_place = options.init == options.out;
   if (!in_place) {
     NJ_ASSIGN_OR_RETURN(std::optional<pb::JobSpec> finished, FindSameJobInOut());
     if (finished) return finished;
   }
-  NJ_RETURN_IF_ERROR(RefuseEdited(history_, options.init));
+  const NightFiles night{train_->files, train_->spec, night_};
+  NJ_RETURN_IF_ERROR(RefuseEdited(night, history_, options.init));
   const Overlap overlap = FindOverlap(history_, night_);
   if (overlap.whole && in_place) {
     // After a loss of power, the night is not safe in the model just because it is listed.
@@ -78,8 +152,7 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
     NJ_RETURN_IF_ERROR(SuggestRollback(CheckWhole(options.out, current), options.out));
     return parent_;
   }
-  NJ_RETURN_IF_ERROR(RefuseOverlap(options.init, overlap.repeated, ""));
-  NJ_RETURN_IF_ERROR(RefuseOverlap(options.init, overlap.changed, kChanged));
+  NJ_RETURN_IF_ERROR(RefuseOverlap(night, options.init, overlap));
   return std::nullopt;
 }
 
@@ -98,36 +171,10 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
     // With no later night to lose, training again is the safe answer to a file that was touched.
     if (night.job() == current->job().id() && night.listing() != night_.listing()) continue;
     if (!CheckWhole(options.out, *current).ok()) continue;
-    NJ_RETURN_IF_ERROR(RefuseEdited(history, options.out));
+    NJ_RETURN_IF_ERROR(RefuseEdited({train_->files, train_->spec, night_}, history, options.out));
     return current->job();
   }
   return std::nullopt;
-}
-
-absl::Status NightlyInput::RefuseEdited(const pb::InputHistory& history,
-                                        const std::string& model) const {
-  NJ_ASSIGN_OR_RETURN(const std::vector<size_t> edited, FindEdited(history, night_, train_->files));
-  return RefuseOverlap(model, edited, kChanged);
-}
-
-absl::Status NightlyInput::RefuseOverlap(const std::string& model, const std::vector<size_t>& files,
-                                         const char* how) const {
-  std::vector<std::string> names;
-  size_t count = files.size();
-  for (const size_t index : files) {
-    if (names.size() == kFilesToName) break;
-    const std::string& url = train_->files[index].url;
-    // The files of hours without traffic, which hold just a header, are alike on every night.
-    const absl::StatusOr<InputSurvey> alone = SurveyInput({url}, train_->spec);
-    alone.ok() && alone->estimated_rows == 0 ? void(--count) : names.push_back(PublicUrl(url));
-  }
-  if (names.empty()) return absl::OkStatus();
-  if (count > names.size()) names.push_back(absl::StrCat("and ", count - names.size(), " more"));
-  return absl::InvalidArgumentError(
-      absl::StrCat("the model in ", model, " already holds ", count, " of these ",
-                   train_->files.size(), " files", how, ": ", absl::StrJoin(names, ", "),
-                   ". Leave them out, roll the model back to before them, or train on their rows "
-                   "again with --accept overlap"));
 }
 
 pb::InputSummary NightlyInput::Summary() const {
@@ -150,7 +197,32 @@ absl::Status NightlyInput::Record(pb::JobSpec& job) && {
   }
   night_.set_job(job.id());
   AddNight(std::move(night_), history_);
-  return WriteInputHistory(history_, job);
+  NJ_RETURN_IF_ERROR(WriteInputHistory(history_, job));
+  if (left_to_master_) job.mutable_inputs()->clear_history_checksum();
+  return absl::OkStatus();
+}
+
+bool IsHistoryIncomplete(const pb::JobSpec& job) {
+  return job.inputs().files() > 0 && job.inputs().history_checksum() == 0;
+}
+
+absl::Status CompleteHistory(std::span<const BlobInfo> files, pb::JobSpec& job) {
+  NJ_ASSIGN_OR_RETURN(pb::InputHistory history, ReadOwnHistory(job));
+  // An earlier master may have done it. Masters that race write the same bytes.
+  if (history.nights().rbegin()->stride() == 0) {
+    NJ_ASSIGN_OR_RETURN(pb::TrainedNight hashes, FingerprintFiles(files));
+    hashes.MergeFrom(*history.nights().rbegin());
+    history.mutable_nights()->RemoveLast();
+    if (!hashes.accepts_overlap()) {
+      const NightFiles night{files, job.input(), hashes};
+      absl::Status status = RefuseEdited(night, history, job.init());
+      if (status.ok()) status = RefuseOverlap(night, job.init(), FindOverlap(history, hashes));
+      if (absl::IsInvalidArgument(status)) return absl::AlreadyExistsError(status.message());
+      NJ_RETURN_IF_ERROR(status);
+    }
+    AddNight(std::move(hashes), history);
+  }
+  return WriteInputHistory(history, job);
 }
 
 absl::Status StartFirstNightFromNothing(JobOptions& options) {

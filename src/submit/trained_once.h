@@ -28,16 +28,23 @@ class NightlyInput {
       : request_(&request), train_(&train) {}
 
   absl::StatusOr<std::optional<pb::JobSpec>> FindSameJobInOut() const;
-  absl::Status RefuseEdited(const pb::InputHistory& history, const std::string& model) const;
-  absl::Status RefuseOverlap(const std::string& model, const std::vector<size_t>& files,
-                             const char* how) const;
+  absl::StatusOr<bool> MayLeaveToMaster() const;
 
   const JobRequest* request_;
   const InputSurvey* train_;
   pb::TrainedNight night_;
+  bool left_to_master_ = false;  // Then `night_` has no hashes.
   std::optional<pb::JobSpec> parent_;
   pb::InputHistory history_;  // Of the parent.
 };
+
+// Reading a little of each of many files takes longer than all the rest of a submission. If a
+// sample of them is new to the model, the others are left to the master, which reads them during
+// training.
+bool IsHistoryIncomplete(const pb::JobSpec& job);
+// Notes the finished history in job.inputs. AlreadyExists if the model to start from has some
+// files.
+absl::Status CompleteHistory(std::span<const BlobInfo> files, pb::JobSpec& job);
 
 // Drops an --init that names --out while that holds no model, so that the first night can have the
 // command of every other.

@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "base/time_spent.h"
 #include "blob/blob.h"
 #include "model_io/metrics.h"
 #include "models/model_kind.h"
@@ -99,7 +100,7 @@ class Trainer {
   }
 
  private:
-  static constexpr size_t kHeldOutRows = 8192;
+  static constexpr size_t kHeldOutRows = 32768;
 
   std::span<const float> Score(const Rows& rows) {
     now_.batch->Clear();
@@ -111,13 +112,18 @@ class Trainer {
   }
 
   void Trade(Step& step) {
-    if (job_.rows_in_flight() > 0 && !task_.redo(task_.step())) task_.AwaitTurn();
+    const Spending computing(Activity::kComputing);
+    if (job_.rows_in_flight() > 0 && !task_.redo(task_.step())) {
+      const Spending waiting(Activity::kAwaitingTurn);
+      task_.AwaitTurn();
+    }
     Pull(step);
     Receive(step);
     step.summary.loss = step.batch->Learn({task_.id(), task_.step(), task_.pace().job_rows});
     Push(step);
     task_.CountLabels(step.labels);
     const uint32_t skipped = MustSkip() ? Behind() : 0;
+    const Spending saving(Activity::kAwaitingSave);
     task_.Commit(step.summary);
     if (skipped > 0 && !std::exchange(has_lagged_, true)) {
       spdlog::info("this task lags the others, and skips {} steps", skipped);
@@ -154,6 +160,7 @@ class Trainer {
 
   bool Fill(Feed& feed, Step& step) {
     if (!feed.BeginStep(pacer_.quota(), pacer_.deadline())) return false;
+    const Spending numbering(Activity::kNumbering);
     step.batch->Clear();
     step.labels = {};
     while (feed.Read(rows_, kChunkRows)) {
@@ -180,6 +187,10 @@ class Trainer {
   }
 
   static void Receive(Step& step) {
+    {
+      const Spending waiting(Activity::kAwaitingRead);
+      step.pulled->Wait();
+    }
     for (size_t i = 0; i < step.parts.size(); ++i) {
       std::visit([&](auto values) { step.pulled->Get(i, values); }, step.parts[i].values);
     }

@@ -47,6 +47,12 @@ def test_a_night_from_a_bundle_on_several_storage_hosts(lab, etcd):
         job.out = lab.folder / "storage-2/files/models/night"
         report = job.finish()
     assert report["rows_trained"] == ROWS
+    phases = report["phases"]
+    overlap = min(phases["scoring"], phases["exporting"])
+    assert sum(phases.values()) - overlap == pytest.approx(report["wall_seconds"], abs=0.01)
+    spent = report["time_spent"]
+    assert min(spent["workers"][name] for name in ("input", "parsing", "computing")) > 0
+    assert 0 < spent["servers"]["serving"] < spent["servers"]["elapsed"]
     parts = [len(list(lab.folder.glob(f"storage-{index}/**/*.weights"))) for index in range(3)]
     assert parts == [2, 1, 0]
     score = lab.run("eval", out, "--data", f"http://{hosts[0]}/test/", "--json").stdout

@@ -75,6 +75,23 @@ def test_files_are_known_by_their_contents(lab):
     assert rows_in(lab) == 18_000
 
 
+def test_the_master_compares_the_files_of_a_large_night(lab):
+    for day in "mon", "tue":
+        write_night(lab, day, hours=1100, rows=2)
+    night(lab, "mon")
+    assert "already holds these" in night(lab, "mon")
+    shutil.copyfile(lab.folder / "mon/7.csv", lab.folder / "tue/3-again.csv")  # Not in the sample.
+    refusal = night(lab, "tue", code=1)
+    assert "already holds 1 of these 1101 files" in refusal and "tue/3-again.csv" in refusal
+    assert rows_in(lab) == 2200
+    (lab.folder / "tue/3-again.csv").unlink()
+    night(lab, "tue")
+    assert rows_in(lab) == 4400
+    assert "tue/700.csv" in night(
+        lab, "tue/700.csv", "mon/1.csv", out="b", warm=False, more=["--init", "model"], code=2
+    )
+
+
 @pytest.mark.parametrize("warm", [True, False])
 def test_a_corrected_file_of_the_same_size_is_not_taken_for_the_old_one(lab, warm):
     write_night(lab, "mon", rows=9000), write_night(lab, "tue")

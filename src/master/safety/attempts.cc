@@ -141,9 +141,11 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
 
 void Attempts::Place() {
   gathering_ = gathering_ && AgentsAreStillArriving(cluster_);
-  if (gathering_) return;
+  if (gathering_ && !ServersAgentsHaveArrived(cluster_)) return;
   bool servers_placed = true;
   for (const Slot slot : cluster_.slots) {
+    if (!slot.is_server() && servers_placed) state_.NotePlaced();
+    if (!slot.is_server() && gathering_) return;
     const pb::AttemptState& attempt = cluster_.attempt(slot);
     if (attempt.has_machine() || attempt.vacant()) continue;
     // At the start, workers could use up the memory that a server is still to get.

@@ -41,6 +41,7 @@ void Finish::Review() {
     }
     state_.BeginExport();
   }
+  if (unscored_.empty()) state_.NoteScored();
   if (!CollectParts() || !TotalsAgree()) return;
   CheckDamage(true);
   if (cluster_.ending() || !unscored_.empty()) return;

@@ -12,6 +12,7 @@ constexpr int kTimelineLength = 10'000;
 constexpr int kDetailedEntries = 200;
 constexpr size_t kDetailLength = 160;
 constexpr int kDamagedExamples = 5;
+constexpr size_t kMostActivities = 32;
 
 // Cuts between characters, since a protobuf string must be valid UTF-8.
 std::string Shorten(const std::string& text) {
@@ -34,6 +35,7 @@ pb::AttemptState& MasterState::attempt(Slot slot) {
 
 void MasterState::AdmitWorkers() {
   draft_.set_opened(true);
+  milestones().set_loaded(observed_.seconds);
   store_.SaveSoon();
 }
 
@@ -43,6 +45,9 @@ void MasterState::BeginTraining() {
 
 void MasterState::BeginExport() {
   summary().set_state(pb::JobStatus::EXPORTING);
+  milestones().set_trained(observed_.seconds);
+  milestones().clear_scored();
+  milestones().clear_exported();
   observed_.export_began = cluster_.clock.now();
   store_.SaveSoon();
 }
@@ -52,6 +57,9 @@ void MasterState::KeepPart(ShardId id, const pb::CopyReport& primary) {
   *shard(id).mutable_part() = primary.exported();
   shard(id).set_final_rows(primary.rows());
   shard(id).set_final_skipped(primary.skipped());
+  if (std::ranges::all_of(draft_.shards(), &pb::ShardState::has_part)) {
+    milestones().set_exported(observed_.seconds);
+  }
 }
 
 void MasterState::BeginPublishing(const pb::EvalSums& eval) {
@@ -309,6 +317,31 @@ void MasterState::AddDamagedExample(const std::string& example) {
 
 void MasterState::NoteStall(double seconds) {
   summary().set_longest_stall_seconds(std::max(summary().longest_stall_seconds(), seconds));
+}
+
+void MasterState::NotePlanned() {
+  if (milestones().planned() == 0) milestones().set_planned(observed_.seconds);
+}
+
+void MasterState::NotePlaced() {
+  if (milestones().placed() == 0) milestones().set_placed(observed_.seconds);
+}
+
+void MasterState::NoteScored() {
+  if (milestones().scored() == 0) milestones().set_scored(observed_.seconds);
+}
+
+void MasterState::CountTime(Slot slot, const SecondsSpent& before, const SecondsSpent& after) {
+  if (cluster_.ending()) return;
+  SecondsSpent& totals =
+      *(slot.is_server() ? summary().mutable_server_seconds() : summary().mutable_worker_seconds());
+  // An attempt's first report is only a baseline: an earlier master may have counted it.
+  if (before.empty()) return;
+  for (const auto& [name, seconds] : after) {
+    const auto known = before.find(name);
+    const double added = seconds - (known == before.end() ? 0 : known->second);
+    if (added > 0 && totals.size() < kMostActivities) totals[name] += added;
+  }
 }
 
 void MasterState::SetFigures(pb::JobStatus figures) {

@@ -95,6 +95,13 @@ class MasterState {
   void CountRows(const pb::CopyReport& primary);
   void AddDamagedExample(const std::string& example);
   void NoteStall(double seconds);
+  // Each ends a phase, unless it has ended already.
+  void NotePlanned();
+  void NotePlaced();
+  void NoteScored();
+  // Adds what a process has spent between two of its reports.
+  using SecondsSpent = google::protobuf::Map<std::string, double>;
+  void CountTime(Slot slot, const SecondsSpent& before, const SecondsSpent& after);
   void SetPaceSetter(std::optional<PaceSetter> next) { observed_.pace_setter = std::move(next); }
   // Takes the times, progress, rates and history from `figures`.
   void SetFigures(pb::JobStatus figures);
@@ -110,6 +117,7 @@ class MasterState {
   void DrainStops(MachineId id, absl::FunctionRef<bool(const Supersession&)> sent);
 
  private:
+  pb::Milestones& milestones() { return *summary().mutable_milestones(); }
   pb::JobStatus& summary() { return *draft_.mutable_summary(); }
   pb::TaskState& task(TaskIndex id) { return *draft_.mutable_tasks(static_cast<int>(id)); }
   pb::ServerState& server(ServerId id) { return *draft_.mutable_servers(static_cast<int>(id)); }

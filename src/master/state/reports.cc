@@ -207,6 +207,7 @@ bool Reports::OnServer(ConnectionId connection, pb::ServerReport report) {
   } else if (!server.loading_since) {
     server.loading_since = cluster_.clock.now();
   }
+  state_.CountTime(Slot::Server(id), server.report.seconds_spent(), report.seconds_spent());
   server.report = std::move(report);
   for (const ShardId shard : cluster_.map.ShardsOf(id)) {
     const pb::CopyReport* copy = cluster_.PrimaryReport(shard);
@@ -279,6 +280,8 @@ bool Reports::OnWorker(ConnectionId connection, pb::WorkerReport report) {
   }
   AddStepTimes(observed_.workers[id].report, report, observed_.step_times);
   AddSoleWaits(observed_.workers[id].report, report, observed_.shards);
+  state_.CountTime(Slot::Worker(id), observed_.workers[id].report.seconds_spent(),
+                   report.seconds_spent());
   observed_.workers[id].report = std::move(report);
   if (observed_.workers[id].report.joined() && !cluster_.ending()) NoteProgress(id);
   return true;
