@@ -29,7 +29,8 @@ Dropping the exchange saves about a quarter, and would let whoever later learns 
 connections of 800 workers and 64 servers come to some 30 CPU-seconds, and a server's 800 to a quarter of a second.
 
 In a click job of 12 million rows on 4 workers and 4 servers, with every connection encrypted, `perf` found 7.1% of samples in OpenSSL,
-4.0% in the cipher itself. That is over the aim of 5%. Most of it follows the bytes, so it falls with them. The run was before keys were packed.
+4.0% in the cipher itself. With packed keys it found 6.2%. That is over the aim of 5%, though loopback leaves out a network card's share.
+In a local job of 160 workers and 32 servers that lasted only 6 s, handshakes and starting OpenSSL were 13% of samples. One run each.
 
 ## Buffers, not sockets
 
