@@ -66,16 +66,16 @@ TEST(Routing, PacksManyRowsIntoTwoBytesEach) {
     const std::vector<Key> keys = ScatteredKeys(5000, rows);
     const auto routed = Route(job, kDense, keys);
     EXPECT_LT(routed->wire_keys.size(), 2.3 * keys.size());
-    std::vector<Key> arrived(keys.size(), rows);
+    std::vector<Key> sorted;
     for (ShardId shard = 0; shard < 3; ++shard) {
       Section section{routed->HeaderFor(shard, 0, Encoding::kFloat32)};
       section.coded_keys = routed->KeysIn(shard);
       RowUnpacker unpacker;
       ASSERT_TRUE(unpacker.Unpack(job, {&section, 1}));
-      for (size_t place = 0; const uint32_t origin : routed->OriginsIn(shard)) {
-        arrived[origin] = Key{AsSpan<uint32_t>(section.keys)[place++]} * 3 + shard;
-      }
+      for (const Key row : AsSpan<uint32_t>(section.keys)) sorted.push_back(row * 3 + shard);
     }
+    std::vector<Key> arrived;
+    for (const uint32_t place : routed->Places()) arrived.push_back(sorted.at(place));
     EXPECT_EQ(arrived, keys);
   }
 }
@@ -216,6 +216,28 @@ TEST(Read, ReturnsValuesInTheOrderOfTheKeys) {
   ASSERT_TRUE(read.Get(2, integers).ok());
   EXPECT_EQ(integers, count_values);
   EXPECT_FALSE(read.Get(3, integers).ok());
+}
+
+TEST(Read, ReturnsPackedRowsValuesInTheOrderOfTheKeys) {
+  pb::JobSpec job = TestJob(3);
+  job.mutable_matrices(kDense)->set_rows(1'000'000);
+  const auto keys = Route(job, kDense, ScatteredKeys(3000, 1'000'000));
+  ASSERT_EQ(keys->form, KeyForm::kPacked);
+  std::vector<float> pushed;
+  while (pushed.size() < keys->size()) pushed.push_back(FromBfloat16(0x3000 + pushed.size()));
+  for (const Encoding encoding : {Encoding::kFloat32, Encoding::kBfloat16}) {
+    StepBuilder step(job);
+    ASSERT_TRUE(step.Push(*keys, pushed, encoding).ok());
+    Read read = Read::Create(job, {{keys, 0, encoding}}, 0).value();
+    for (ShardId shard = 0; const Bytes& frame : step.Build({}, std::vector<TaskClock>(3))) {
+      Bytes reply;
+      reply.AppendPadded(SectionsOf(job, frame)[0].values);
+      ASSERT_TRUE(read.Accept({.shard = shard++}, reply.view()));
+    }
+    std::vector<float> pulled(pushed.size());
+    ASSERT_TRUE(read.Get(0, pulled).ok());
+    EXPECT_EQ(pulled, pushed);
+  }
 }
 
 }  // namespace

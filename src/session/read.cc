@@ -76,9 +76,21 @@ template <typename Wire, typename Value, typename Convert>
 void Read::Scatter(size_t part, std::span<Value> values, Convert convert) const {
   const RoutedKeys& keys = *parts_[part].keys;
   const size_t width = job_->matrices(static_cast<int>(keys.matrix)).width();
+  const auto values_from = [&](ShardId shard) {
+    return reinterpret_cast<const Wire*>(shards_[shard].reply.data() +
+                                         offsets_[part * shards_.size() + shard]);
+  };
+  if (keys.form == KeyForm::kPacked) {
+    const auto sorted = std::make_unique_for_overwrite<Wire[]>(keys.size());
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      std::copy_n(values_from(shard), keys.CountIn(shard), sorted.get() + keys.starts[shard]);
+    }
+    std::ranges::transform(keys.Places(), values.begin(),
+                           [&](uint32_t place) { return convert(sorted[place]); });
+    return;
+  }
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-    const auto* wire = reinterpret_cast<const Wire*>(shards_[shard].reply.data() +
-                                                     offsets_[part * shards_.size() + shard]);
+    const Wire* wire = values_from(shard);
     if (width == 1) {
       for (const uint32_t origin : keys.OriginsIn(shard)) values[origin] = convert(*wire++);
       continue;

@@ -72,34 +72,58 @@ void SortByShard(std::span<const WireKey> keys, const uint32_t* shard_of, Routed
   for (const size_t start : routed.starts) routed.wire_starts.push_back(start * sizeof(WireKey));
 }
 
-NJ_VECTORIZED void NumberRegions(std::span<const uint32_t> rows, uint32_t regions,
-                                 uint32_t* __restrict shard_of) {
-  for (size_t i = 0; i < rows.size(); ++i) {
-    shard_of[i] = shard_of[i] * regions + (rows[i] >> kRegionBits);
+// The shards of a run of dense keys, and their rows there.
+struct Locations {
+  static constexpr size_t kRun = 1024;
+  alignas(64) uint32_t shards[kRun];
+  alignas(64) uint32_t rows[kRun];
+};
+
+void Locate(std::span<const Key> keys, Key largest, uint32_t shards, uint32_t* shard_of,
+            uint32_t* row_of) {
+  if (largest <= UINT32_MAX) return LocateShortKeys(keys, shards, shard_of, row_of);
+  const Divider divide(shards);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const auto [row, shard] = divide(keys[i]);
+    shard_of[i] = shard;
+    row_of[i] = static_cast<uint32_t>(row);
   }
 }
 
-// The same sort, with a bucket for each region of each shard. Overwrites `bucket_of`, which gives
-// each row's shard at first.
-void SortByRegion(std::span<const uint32_t> rows, uint32_t* bucket_of, uint32_t regions,
-                  RoutedKeys& routed) {
+NJ_VECTORIZED void SplitRows(const Locations& run, size_t count, uint32_t regions,
+                             uint32_t* __restrict bucket_of, uint16_t* __restrict lows) {
+  for (size_t i = 0; i < count; ++i) {
+    bucket_of[i] = run.shards[i] * regions + (run.rows[i] >> kRegionBits);
+    lows[i] = static_cast<uint16_t>(run.rows[i]);
+  }
+}
+
+// The same sort, with a bucket for each region of each shard. Counting and placing are separate
+// loops, because a counter's load would wait for the address of the store before it.
+void SortByRegion(std::span<const Key> keys, Key largest, uint32_t regions, RoutedKeys& routed) {
   const size_t shards = routed.starts.size() - 1;
-  NumberRegions(rows, regions, bucket_of);
   std::vector<uint32_t> counts(shards * regions);
-  for (size_t index = 0; index < rows.size(); ++index) ++counts[bucket_of[index]];
+  auto* places = reinterpret_cast<uint32_t*>(routed.places.Extend(keys.size() * 4));
+  const auto unsorted = std::make_unique_for_overwrite<uint16_t[]>(keys.size());
+  for (size_t first = 0; first < keys.size(); first += Locations::kRun) {
+    const size_t count = std::min(Locations::kRun, keys.size() - first);
+    Locations run;
+    Locate(keys.subspan(first, count), largest, shards, run.shards, run.rows);
+    SplitRows(run, count, regions, places + first, &unsorted[first]);  // Buckets, for now.
+    for (const uint32_t bucket : std::span(places + first, count)) ++counts[bucket];
+  }
   std::vector<uint32_t> next(counts.size());
   std::exclusive_scan(counts.begin(), counts.end(), next.begin(), uint32_t{0});
 
-  const auto lows = std::make_unique_for_overwrite<uint16_t[]>(rows.size());
-  auto* origins = reinterpret_cast<uint32_t*>(routed.origins.Extend(rows.size_bytes()));
-  for (uint32_t index = 0; index < rows.size(); ++index) {
-    const uint32_t place = next[bucket_of[index]]++;
-    lows[place] = static_cast<uint16_t>(rows[index]);
-    origins[place] = index;
+  const auto lows = std::make_unique_for_overwrite<uint16_t[]>(keys.size());
+  for (size_t first = 0; first < keys.size(); first += Locations::kRun) {
+    const size_t end = std::min(first + Locations::kRun, keys.size());
+    for (size_t i = first; i < end; ++i) places[i] = next[places[i]]++;
+    for (size_t i = first; i < end; ++i) lows[places[i]] = unsorted[i];
   }
 
   routed.form = KeyForm::kPacked;
-  routed.wire_keys.Reserve(PackedRowsBytes(counts.size(), rows.size()) + shards * 16);
+  routed.wire_keys.Reserve(PackedRowsBytes(counts.size(), keys.size()) + shards * 16);
   routed.wire_starts = {0};
   for (ShardId shard = 0; shard < shards; ++shard) {
     const size_t first = size_t{shard} * regions;
@@ -122,9 +146,10 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& j
   auto routed = std::make_shared<RoutedKeys>();
   routed->matrix = matrix;
   routed->starts.resize(ShardMap(job).shards() + 1);
-  const Divider divide(ShardMap(job).shards());
-  const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
+  const uint32_t shards = ShardMap(job).shards();
   if (IsSparse(spec)) {
+    const Divider divide(shards);
+    const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
     for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = divide(Mix64(keys[i])).remainder;
     SortByShard(keys, shard_of.get(), *routed);
     return routed;
@@ -134,23 +159,15 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& j
     return absl::InvalidArgumentError(absl::StrCat("key ", largest, " is beyond the ", spec.rows(),
                                                    " rows of matrix '", spec.name(), "'"));
   }
-  const auto row_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
-  if (largest <= UINT32_MAX) {
-    LocateShortKeys(keys, ShardMap(job).shards(), shard_of.get(), row_of.get());
-  } else {
-    for (size_t i = 0; i < keys.size(); ++i) {
-      const auto [row, shard] = divide(keys[i]);
-      shard_of[i] = shard;
-      row_of[i] = static_cast<uint32_t>(row);
-    }
-  }
-  const std::span<const uint32_t> rows(row_of.get(), keys.size());
   const size_t regions = RegionsOf(job, matrix);
-  if (spec.width() == 1 && rows.size() >= kLeastRowsInRegion * regions * ShardMap(job).shards()) {
-    SortByRegion(rows, shard_of.get(), regions, *routed);
-  } else {
-    SortByShard(rows, shard_of.get(), *routed);
+  if (spec.width() == 1 && keys.size() >= kLeastRowsInRegion * regions * shards) {
+    SortByRegion(keys, largest, regions, *routed);
+    return routed;
   }
+  const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
+  const auto row_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
+  Locate(keys, largest, shards, shard_of.get(), row_of.get());
+  SortByShard<uint32_t>({row_of.get(), keys.size()}, shard_of.get(), *routed);
   return routed;
 }
 

@@ -15,7 +15,11 @@ struct RoutedKeys {
   std::vector<uint32_t> starts;     // Shard s has the keys from starts[s] up to starts[s + 1].
   std::vector<size_t> wire_starts;  // And likewise these bytes of `wire_keys`.
   Bytes wire_keys;                  // The keys, sorted by shard, as frames hold them.
-  Bytes origins;  // For each of them, a uint32_t: its index in the caller's order.
+  // Unless they are packed: for each of them, a uint32_t with its index in the caller's order.
+  Bytes origins;
+  // If they are: for each of the caller's keys, a uint32_t with its index among them. The random
+  // accesses then go to the frames' values, which are smaller than the caller's.
+  Bytes places;
 
   size_t size() const { return starts.back(); }
   uint32_t CountIn(ShardId shard) const { return starts[shard + 1] - starts[shard]; }
@@ -25,6 +29,7 @@ struct RoutedKeys {
   SectionHeader HeaderFor(ShardId shard, TaskClock clock, Encoding encoding) const {
     return {clock, CountIn(shard), static_cast<uint16_t>(matrix), encoding, form};
   }
+  std::span<const uint32_t> Places() const { return AsSpan<uint32_t>(places.view()); }
   std::span<const uint32_t> OriginsIn(ShardId shard) const {
     return AsSpan<uint32_t>(origins.view()).subspan(starts[shard], CountIn(shard));
   }

@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/vectorize.h"
+
 namespace nightjar {
 namespace {
 
 // Compares bit patterns, so that the loop is vectorized. The largest floats round to infinity as
 // bfloat16.
-bool AllFinite(std::span<const float> values, Encoding encoding) {
+NJ_VECTORIZED bool AllFinite(std::span<const float> values, Encoding encoding) {
   const int32_t largest = encoding == Encoding::kBfloat16 ? 0x7f7f7fff : 0x7f7fffff;
   int32_t beyond = 0;
   for (const float value : values) beyond |= largest - (std::bit_cast<int32_t>(value) & INT32_MAX);
@@ -27,6 +29,21 @@ void Gather(const Value* values, std::span<const uint32_t> origins, size_t width
   for (const uint32_t origin : origins) {
     wire = std::transform(values + origin * width, values + (origin + size_t{1}) * width, wire,
                           convert);
+  }
+}
+
+template <typename Value>
+void Place(std::span<const Value> values, const uint32_t* places, Value* sorted) {
+  for (size_t i = 0; i < values.size(); ++i) sorted[places[i]] = values[i];
+}
+
+NJ_VECTORIZED void Place(std::span<const float> values, const uint32_t* places, uint16_t* sorted) {
+  constexpr size_t kRun = 512;  // Rounded together, as vectors.
+  for (size_t first = 0; first < values.size(); first += kRun) {
+    const size_t count = std::min(kRun, values.size() - first);
+    uint16_t rounded[kRun];
+    for (size_t i = 0; i < count; ++i) rounded[i] = ToBfloat16(values[first + i]);
+    for (size_t i = 0; i < count; ++i) sorted[places[first + i]] = rounded[i];
   }
 }
 
@@ -66,13 +83,22 @@ absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Va
           absl::StrCat("a step may hold ", kMaxStepBytes >> 20, " MiB for each server"));
     }
   }
+  std::unique_ptr<Wire[]> sorted;
+  if (keys.form == KeyForm::kPacked) {
+    sorted = std::make_unique_for_overwrite<Wire[]>(keys.size());
+    Place(values, keys.Places().data(), sorted.get());
+  }
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
     const uint32_t count = keys.CountIn(shard);
     Bytes& frame = frames_[shard];
     AddHeader(shard, keys.HeaderFor(shard, 0, encoding));
     frame.AppendPadded(keys.KeysIn(shard));
     auto* wire = reinterpret_cast<Wire*>(frame.ExtendPadded(count * width * sizeof(Wire)));
-    Gather(values.data(), keys.OriginsIn(shard), width, wire, convert);
+    if (sorted) {
+      std::copy_n(sorted.get() + keys.starts[shard], count, wire);
+    } else {
+      Gather(values.data(), keys.OriginsIn(shard), width, wire, convert);
+    }
   }
   NoteSection(keys.matrix);
   return absl::OkStatus();

@@ -345,6 +345,8 @@ void Primary::SendHeartbeats() {
 }
 
 bool Primary::TipOpensGate() const {
+  // Turns bring a commit with every window, well ahead of the reads that need it.
+  if (context_.job().rows_in_flight() > 0 && gate_.waiting() == 0) return false;
   for (int matrix = 0; matrix < context_.job().matrices_size(); ++matrix) {
     if (tip_.lowest_clock(matrix) != committed().lowest_clock(matrix)) return true;
   }

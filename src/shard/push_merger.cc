@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/vectorize.h"
 #include "protocol/packed_rows.h"
 #include "weights/arithmetic.h"
 #include "weights/matrix_spec.h"
@@ -16,35 +17,60 @@ struct Run {
   const uint16_t* gradients;
 };
 
-// Adds the runs' next region to `sums`, and lists the rows whose sum was 0 until then.
-size_t AddRegion(std::span<Run> runs, float* sums, uint16_t* listed) {
+// Pushes, or sums, as a row's low 16 bits under a bfloat16.
+using Item = uint32_t;
+// Most runs have only a few pushes in a region. Copying this many at once, and letting the next run
+// overwrite the excess, spares each of them a mispredicted branch.
+constexpr size_t kStride = 32;
+
+// Lays the runs' next region end to end. May read and write kStride items too many.
+NJ_VECTORIZED size_t CollectRegion(std::span<Run> runs, Item* __restrict items) {
   size_t size = 0;
   for (Run& run : runs) {
     const size_t count = *run.counts++;
-    const uint16_t* lows = std::exchange(run.lows, run.lows + count);
-    const uint16_t* gradients = std::exchange(run.gradients, run.gradients + count);
+    const uint16_t* __restrict lows = std::exchange(run.lows, run.lows + count);
+    const uint16_t* __restrict gradients = std::exchange(run.gradients, run.gradients + count);
     // There are more runs than the processor's own prefetcher follows.
-    __builtin_prefetch(run.lows + 32);
-    __builtin_prefetch(run.gradients + 32);
-    for (size_t i = 0; i < count; ++i) {
-      const uint16_t low = lows[i];
-      const float before = sums[low];
-      sums[low] = before + FromBfloat16(gradients[i]);
-      listed[size] = low;
-      size += std::bit_cast<uint32_t>(before) == 0 ? 1 : 0;
-    }
+    __builtin_prefetch(run.lows + 2 * kStride);
+    __builtin_prefetch(run.gradients + 2 * kStride);
+    size_t done = 0;
+    do {
+      for (size_t i = 0; i < kStride; ++i) {
+        items[size + done + i] = lows[done + i] | Item{gradients[done + i]} << 16;
+      }
+      done += kStride;
+    } while (done < count);
+    size += count;
   }
   return size;
 }
 
-// Empties `sums`, and keeps the listed rows whose sum is not 0. That also drops a second listing.
-size_t TakeSums(float* sums, std::span<uint16_t> listed, uint16_t* gradients) {
+// Gives each row's first item the row's sum, and its other items 0. Leaves `sums` all zeros.
+NJ_VECTORIZED void SumRegion(std::span<Item> items, float* __restrict sums) {
+  for (const Item item : items) sums[item & 0xffff] += std::bit_cast<float>(item & 0xffff0000);
+  constexpr size_t kRun = 256;
+  for (size_t first = 0; first < items.size(); first += kRun) {
+    const size_t count = std::min(kRun, items.size() - first);
+    Item* const run = &items[first];
+    float taken[kRun];
+    for (size_t i = 0; i < count; ++i) taken[i] = std::exchange(sums[run[i] & 0xffff], 0);
+    for (size_t i = 0; i < count; ++i) {
+      run[i] = (run[i] & 0xffff) | Item{ToBfloat16(Saturate(taken[i]))} << 16;
+    }
+  }
+}
+
+// Returns how many items are not 0.
+NJ_VECTORIZED size_t KeepSums(std::span<Item> items, uint16_t* __restrict lows,
+                              uint16_t* __restrict gradients) {
   size_t size = 0;
-  for (const uint16_t low : listed) {
-    const uint16_t gradient = ToBfloat16(Saturate(std::exchange(sums[low], 0)));
-    listed[size] = low;
-    gradients[size] = gradient;
-    size += gradient != 0 ? 1 : 0;
+  for (const Item item : items) {
+    items[size] = item;
+    size += item > 0xffff ? 1 : 0;
+  }
+  for (size_t i = 0; i < size; ++i) {
+    lows[i] = static_cast<uint16_t>(items[i]);
+    gradients[i] = static_cast<uint16_t>(items[i] >> 16);
   }
   return size;
 }
@@ -80,6 +106,7 @@ void PushMerger::MoveTo(Bytes& out) {
     Pushes& pushes = matrices_[matrix];
     if (pushes.count == 0) continue;
     if (!pushes.loose_rows.empty()) PackLoose(matrix, pushes);
+    pushes.packed.Reserve(pushes.packed.size() + kStride * sizeof(uint16_t));
     AppendSums(matrix, pushes, out);
     pushes.packed.Resize(0);
     pushes.count = 0;
@@ -127,10 +154,13 @@ void PushMerger::AppendSums(uint16_t matrix, const Pushes& pushes, Bytes& out) {
   auto* lows = reinterpret_cast<uint16_t*>(out.data() + start + PackedRowsBytes(regions, 0));
   summed_gradients_.Resize(pushes.count * sizeof(uint16_t));
   auto* gradients = reinterpret_cast<uint16_t*>(summed_gradients_.data());
+  items_.Resize((pushes.count + kStride) * sizeof(Item));
+  auto* items = reinterpret_cast<Item*>(items_.data());
   uint32_t size = 0;
   for (size_t region = 0; region < regions; ++region) {
-    const size_t listed = AddRegion(runs, region_sums_.data(), lows + size);
-    counts[region] = TakeSums(region_sums_.data(), {lows + size, listed}, gradients + size);
+    const std::span region_items(items, CollectRegion(runs, items));
+    SumRegion(region_items, region_sums_.data());
+    counts[region] = KeepSums(region_items, lows + size, gradients + size);
     size += counts[region];
   }
   if (regions % 2 != 0) counts[regions] = 0;

@@ -15,6 +15,8 @@ constexpr Duration kLongestGathering = 100ms;
 // apply. Turns say when a commit is needed, so a job that takes them can gather for longer.
 constexpr size_t kMostBytesToSum = size_t{8} << 20;
 constexpr Duration kLongestGatheringWithTurns = 400ms;
+// An entry that went on into the next window would split that one's sums in two.
+constexpr size_t kSumsWorthAnEntry = size_t{128} << 10;
 // Training yields in short bursts. Reports smooth over the gaps between them.
 constexpr Duration kYieldReportedFor = 2s;
 
@@ -79,16 +81,18 @@ void Replicator::AddStep(const Step& step) {
   *window_rows_ += step.header.summary.rows;
   if (*window_rows_ < context_.job().window_rows()) return AddChange(open_, unmerged_);
   // This step closes the optimizer's window, so the sums so far must be logged with it.
+  open_ends_window_ = merger_.bytes() >= kSumsWorthAnEntry;
   AddChange(open_, unmerged_, merger_);
   window_rows_ = 0;
 }
 
 bool Replicator::OpenIsFull() const {
-  return open_.size() >= kFullEntryBytes || merger_.bytes() >= kMostBytesToSum;
+  return open_ends_window_ || open_.size() >= kFullEntryBytes || merger_.bytes() >= kMostBytesToSum;
 }
 
 void Replicator::Seal() {
   AddChange(open_, merger_);
+  open_ends_window_ = false;
   // The next entry reserves this much, because growing it would copy its steps again.
   usual_entry_bytes_ =
       std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3), 2 * kFullEntryBytes);

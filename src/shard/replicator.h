@@ -74,6 +74,7 @@ class Replicator {
   std::vector<Progress> backups_;
   Bytes open_;
   PushMerger merger_;  // The open entry's summed pushes, which are added when it is sealed.
+  bool open_ends_window_ = false;
   Step unmerged_;
   std::optional<uint64_t> window_rows_;  // Weights::WindowRows() after all admitted steps.
   Time opened_at_;

@@ -58,18 +58,13 @@ NJ_VECTORIZED size_t SplitSlots(size_t count, const Slot* __restrict slots,
   return untouched;
 }
 
-// Replaces each slot with its folded state, or adds to it if it is open or a plain sum.
-NJ_VECTORIZED void JoinSlots(std::span<const uint32_t> rows, uint64_t summed_below,
-                             const PackedBatch& __restrict batch, Slot* __restrict slots) {
-  for (size_t i = 0; i < rows.size(); ++i) {
-    const auto high = static_cast<uint32_t>(slots[i] >> 32);
-    const float sum = LowFloat(slots[i]) + batch.sums[i];
-    const float value = batch.values[i];
-    const auto squares = std::bit_cast<uint32_t>(batch.squares[i]);
-    const bool open = high >= kOpen;
-    const bool summed = rows[i] < summed_below;
-    const float low = open ? sum : value;
-    slots[i] = MakeSlot(summed ? Saturate(sum) : low, summed ? 0 : (open ? high : squares));
+NJ_VECTORIZED void JoinSlots(size_t count, const PackedBatch& __restrict batch,
+                             Slot* __restrict slots) {
+  for (size_t i = 0; i < count; ++i) {
+    const Slot folded = MakeSlot(batch.values[i], batch.squares[i]);
+    const Slot added =
+        MakeSlot(LowFloat(slots[i]) + batch.sums[i], static_cast<uint32_t>(slots[i] >> 32));
+    slots[i] = folded ^ ((folded ^ added) & OpenMask(slots[i]));
   }
 }
 
@@ -263,9 +258,16 @@ class PackedTable final : public Table {
     }
     touched_ += SplitSlots(count, copies, batch);
     rule_.Fold(count, batch.sums, batch.values, batch.squares);
-    JoinSlots(rows.first(count), summed_below_, batch, copies);
+    JoinSlots(count, batch, copies);
     Slot* const slots = slots_;
-    for (size_t i = 0; i < count; ++i) slots[rows[i]] = copies[i];
+    const uint64_t summed_below = summed_below_;
+    for (size_t i = 0; i < count; ++i) {
+      const uint32_t row = rows[i];
+      if (row < summed_below) [[unlikely]] {
+        copies[i] = MakeSlot(Saturate(LowFloat(slots[row]) + batch.sums[i]), 0U);
+      }
+      slots[row] = copies[i];
+    }
   }
 
   void FoldOpenRows() {
