@@ -77,9 +77,21 @@ std::string Dump(const Json& json) {
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
+// Copying and printing recurse, so deep nesting gives nothing. The library could limit it by a
+// callback, but then takes quadratic time over a list of objects.
 Json ParseShallow(std::string_view text) {
-  const auto shallow = [](int depth, Json::parse_event_t, const Json&) { return depth < 16; };
-  return Json::parse(text, shallow, /*allow_exceptions=*/false);
+  constexpr int kMaxDepth = 16;
+  int depth = 0;
+  bool in_string = false;
+  for (size_t i = 0; i < text.size(); ++i) {
+    const char c = text[i];
+    if (c == '\\') ++i;
+    if (c == '"') in_string = !in_string;
+    if (in_string) continue;
+    if (c == ']' || c == '}') --depth;
+    if ((c == '[' || c == '{') && ++depth > kMaxDepth) return Json(Json::value_t::discarded);
+  }
+  return Json::parse(text, nullptr, /*allow_exceptions=*/false);
 }
 
 Json RefusalsToJson(const std::vector<Refusal>& refusals) {
