@@ -28,14 +28,15 @@ bool HasDecimalComma(std::string_view text) {
 // As spreadsheets and reports write numbers: $12.50, 3.5% or 1,234.56. Without a point, commas
 // could as well mark a decimal or separate a list's items.
 std::optional<double> ParseFormatted(std::string_view text) {
-  const bool negative = TakePrefix(text, "-");
+  const bool typeset = TakePrefix(text, "−");  // U+2212.
+  const bool negative = typeset || TakePrefix(text, "-");
   const bool money = TakePrefix(text, "$") || TakePrefix(text, "€") || TakePrefix(text, "£");
   const bool percent = !money && text.ends_with('%');
   if (percent) text.remove_suffix(1);
   if (text.empty() || !absl::ascii_isdigit(text[0])) return std::nullopt;
   const size_t point = text.find('.');
   const bool grouped = point != std::string_view::npos && text.find(',') < point;
-  if (!money && !percent && !grouped) return std::nullopt;
+  if (!typeset && !money && !percent && !grouped) return std::nullopt;
   std::string digits;
   for (size_t i = 0; i < text.size(); ++i) {
     const bool between_groups = grouped && i < point && (point - i) % 4 == 0;

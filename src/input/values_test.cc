@@ -19,6 +19,7 @@ TEST(ParseNumber, ReadsMoneyPercentagesAndThousands) {
   EXPECT_EQ(ParseNumber("$12.50", 1e9), 12.5);
   EXPECT_EQ(ParseNumber("-€1,234,567.25", 1e9), -1234567.25);
   EXPECT_EQ(ParseNumber("1,234.5", 1e9), 1234.5);
+  EXPECT_EQ(ParseNumber("−1.5", 1e9), -1.5);
   EXPECT_EQ(ParseNumber("12.5%", 1), 0.125);
   for (const char* text : {"$", "%", "$5%", "$1,234", "1,234,567", "1,23.5", "1234,567.0", "1,2.5",
                            "1.5,2.5", "$inf", "$--5", "$1e10"}) {
