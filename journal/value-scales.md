@@ -20,7 +20,17 @@ Only a feature that most rows have is centred. For a sparser one, absent means z
 never far from zero in deviations. We did not treat an absent year as the year 0, which is 335
 deviations out: it counts as the mean, and a second feature marks the rows that have it.
 
-**What remains.** A feature too rare for the sample has no known unit. Where such features plainly
-differ in unit, only their signs count. That cannot diverge, and it costs the 3% in the second column.
+Where rare features plainly differ in unit, those without a scale keep only their signs, which cost the 3% in the second column.
+More scales from a larger sample win most of that back:
+
+| Sample | 1 MiB | 16 MiB | 16 MiB | 32 MiB (chosen) | 32 MiB |
+| --- | --: | --: | --: | --: | --: |
+| Scales, at most | 8,192 | 8,192 | 32,768 | 32,768 | 65,536 |
+| Log loss | 0.5397 | 0.5323 | 0.5282 | 0.5272 | 0.5265 |
+
+The scales travel in the job's record, and 65,536 would come close to etcd's limit for a value. Scales from a single sampled value did harm (0.5379).
+
+**What remains.** A feature too rare for the sample has no known unit. Its sign
+cannot diverge, and costs 0.7% here.
 To do better the servers would keep each weight's largest value, as normalized AdaGrad does, at half as
 much memory again and a second number on the wire. We did not build it.

@@ -8,6 +8,7 @@
 #include "blob/parallel.h"
 #include "input/decompress.h"
 #include "input/listing.h"
+#include "input/more_rows.h"
 #include "input/parser.h"
 #include "input/planner.h"
 #include "input/schema.h"
@@ -45,7 +46,8 @@ absl::StatusOr<Place> CutPlace(const InputSurvey& survey, Sampling sampling, siz
     NJ_ASSIGN_OR_RETURN(text, MeasureText(file));
   }
   if (text.storage == FileText::kCompressed && text.bytes > sampling.depth) {
-    begin = begin / kSampleBytes % kSamplePlaces * kSampleBytes;
+    const uint64_t step = std::max(bytes, kSampleBytes);
+    begin = begin / step % kSamplePlaces * step;
   }
   begin = std::min(begin, text.bytes - std::min(text.bytes, bytes));
   return Place{text.Cut(file, begin, begin + bytes), std::min(bytes, text.bytes - begin)};
@@ -206,6 +208,14 @@ uint64_t InputSurvey::text_bytes() const {
   uint64_t total = 0;
   for (const FileText& text : texts) total += text.bytes;
   return total;
+}
+
+absl::StatusOr<Rows> SampleMoreRows(const InputSurvey& survey, uint64_t bytes) {
+  NJ_ASSIGN_OR_RETURN(const auto samples,
+                      ReadSamples(survey, {Labels::kRequired, bytes / kSamplePlaces, bytes}));
+  Rows rows;
+  for (const Sample& sample : samples) Append(sample.rows, rows);
+  return rows;
 }
 
 absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,

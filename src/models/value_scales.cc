@@ -14,12 +14,13 @@
 namespace nightjar {
 namespace {
 
-constexpr int kMaxScales = 8192;     // They travel with the job's settings.
-constexpr size_t kFrequent = 32;     // This many sampled values tell a feature's spread.
-constexpr size_t kFewestToTell = 3;  // And this many its order of magnitude.
-constexpr double kFarOff = 4;        // As a ratio of two scales.
-constexpr float kOwnLimit = 32;      // Scaled values are clipped, or one outlier would throw
-constexpr float kCommonLimit = 8;    // its weight far off.
+constexpr int kMaxScales = 8192;              // They travel with the job's settings.
+constexpr int kMaxScalesInOwnUnits = 32'768;  // There, a feature without one keeps only its sign.
+constexpr size_t kFrequent = 32;              // This many sampled values tell a feature's spread.
+constexpr size_t kFewestToTell = 3;           // And this many its order of magnitude.
+constexpr double kFarOff = 4;                 // As a ratio of two scales.
+constexpr float kOwnLimit = 32;    // Scaled values are clipped, or one outlier would throw
+constexpr float kCommonLimit = 8;  // its weight far off.
 constexpr float kLeastDivisor = 1e-30F;
 
 // A feature's values in the sample, other than zeros.
@@ -99,14 +100,21 @@ bool IsFarOff(const Sampled& sampled, const pb::ValueScale& common) {
   return ratio > kFarOff || ratio < 1 / kFarOff;
 }
 
+bool KeepsOnlySigns(const pb::ValueScale& common) { return common.limit() == 1; }
+
 }  // namespace
+
+bool HasUnitsOfTheirOwn(const Rows& sample) {
+  return KeepsOnlySigns(CommonScale(ByFeature(sample)));
+}
 
 void ChooseValueScales(const Rows& sample, pb::InputSpec& spec) {
   const std::vector<Sampled> features = ByFeature(sample);
   if (features.empty()) return;
   const pb::ValueScale& common = *spec.mutable_common_scale() = CommonScale(features);
+  const int most = KeepsOnlySigns(common) ? kMaxScalesInOwnUnits : kMaxScales;
   for (const Sampled& sampled : features) {
-    if (sampled.values.size() < kFewestToTell || spec.value_scales_size() == kMaxScales) break;
+    if (sampled.values.size() < kFewestToTell || spec.value_scales_size() == most) break;
     const pb::ValueScale own = OwnScale(sampled, sample.size());
     const bool differs = own.offset() != 0 || own.divisor() != common.divisor();
     if (sampled.values.size() >= kFrequent ? differs : IsFarOff(sampled, common)) {

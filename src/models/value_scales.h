@@ -9,6 +9,10 @@
 
 namespace nightjar {
 
+// Whether even the rare features differ in unit, so that each needs a scale. A larger sample then
+// pays.
+bool HasUnitsOfTheirOwn(const Rows& sample);
+
 // Gives the sample's frequent features a scale each, and one to all the others together.
 void ChooseValueScales(const Rows& sample, pb::InputSpec& spec);
 

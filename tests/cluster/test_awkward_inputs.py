@@ -34,6 +34,14 @@ def test_units_and_offsets_do_not_matter(lab):
     assert losses[1] == pytest.approx(losses[0], rel=1e-4)
 
 
+def test_rare_features_may_have_units_of_their_own(lab):
+    losses = []
+    for rescaled in False, True:
+        unit_rows(lab.folder, 20_000, rescaled)
+        losses.append(run_reference("replay", **files_of(lab), format="libsvm")["eval"]["logloss"])
+    assert losses[1] < 1.005 * losses[0]
+
+
 def test_the_unit_of_row_weights_does_not_matter(lab):
     wide_table(lab.folder, 20_000, columns=10, values=10)
     header, *rows = (lab.folder / "train").read_text().splitlines()

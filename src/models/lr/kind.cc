@@ -1,5 +1,6 @@
 #include "models/lr/kind.h"
 
+#include "input/more_rows.h"
 #include "models/feature_matrices.h"
 #include "models/lr/logistic.h"
 #include "models/table_sizing.h"
@@ -8,9 +9,16 @@
 namespace nightjar {
 namespace {
 
-void ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
-  if (request.previous == nullptr) return ChooseValueScales(request.input.sample, input);
-  ExtendValueScales(request.input.sample, request.previous->input(), input);
+absl::Status ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
+  if (request.previous != nullptr) {
+    ExtendValueScales(request.input.sample, request.previous->input(), input);
+  } else if (HasUnitsOfTheirOwn(request.input.sample)) {
+    NJ_ASSIGN_OR_RETURN(const Rows more, SampleMoreRows(request.input, 32 << 20));
+    ChooseValueScales(more, input);
+  } else {
+    ChooseValueScales(request.input.sample, input);
+  }
+  return absl::OkStatus();
 }
 
 class Logistic : public ModelKind {
@@ -25,7 +33,9 @@ class Logistic : public ModelKind {
   }
 
   absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
-    if (job.input().format() == pb::InputSpec::LIBSVM) ScaleValues(request, *job.mutable_input());
+    if (job.input().format() == pb::InputSpec::LIBSVM) {
+      NJ_RETURN_IF_ERROR(ScaleValues(request, *job.mutable_input()));
+    }
     return AddFeatureMatrices(request.options, AdaGradMatrix(request, job.input()),
                               DefaultWeights(request, job.replicas()), job);
   }
