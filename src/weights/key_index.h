@@ -17,7 +17,7 @@ namespace nightjar {
 
 // Each row lies behind its key in one array. Frequent keys come early, so their rows share cache
 // lines, and a new row costs no random access. The hash table holds only a row's number and one
-// byte of its hash: 7 to 14 bytes for each key.
+// byte of its hash: 8 to 16 bytes for each key.
 class KeyIndex {
  public:
   using Place = uint32_t;
@@ -120,7 +120,7 @@ class KeyIndex {
 
   size_t stride_;
   size_t size_ = 0;
-  size_t most_ = 19;  // Four fifths of the slots.
+  size_t most_ = 16;  // Two thirds of the slots.
   uint64_t shift_ = 63;
   ZeroedMemory buckets_{2 * sizeof(Bucket)};
   ZeroedMemory records_;

@@ -1,7 +1,6 @@
 #include "models/mf/factorization.h"
 
 #include "model_io/features.h"
-#include "models/mf/kernels.h"
 
 namespace nightjar {
 namespace {
@@ -30,20 +29,21 @@ float Cooling(const pb::JobSpec& job, uint64_t job_rows) {
 }  // namespace
 
 FactorizationBatch::FactorizationBatch(const pb::JobSpec& job)
-    : job_(job), width_(job.matrices(kUserMatrix).width()), mean_row_(width_) {}
+    : job_(job),
+      width_(job.matrices(kUserMatrix).width()),
+      sides_{Side{FactorRows(width_)}, Side{FactorRows(width_)}},
+      mean_row_(width_) {}
 
 void FactorizationBatch::Clear() {
   targets_.Clear();
-  for (Side& side : sides_) side.distinct.Clear();
+  for (Side& side : sides_) side.features.clear();
 }
 
 void FactorizationBatch::Add(const Rows& rows) {
-  const size_t before = targets_.size();
   targets_.Add(rows);
   for (const MatrixId matrix : {kUserMatrix, kItemMatrix}) {
-    Side& side = sides_[matrix];
-    side.ids.resize(targets_.size());
-    side.distinct.Add(rows.columns[matrix], side.ids.data() + before);
+    std::vector<Feature>& features = sides_[matrix].features;
+    features.insert(features.end(), rows.columns[matrix].begin(), rows.columns[matrix].end());
   }
 }
 
@@ -51,6 +51,9 @@ std::vector<KeyedValues> FactorizationBatch::Seal() {
   std::vector<KeyedValues> parts;
   for (const MatrixId matrix : {kUserMatrix, kItemMatrix}) {
     Side& side = sides_[matrix];
+    side.ids.resize(side.features.size());
+    side.distinct.Clear();
+    side.distinct.Add(side.features, side.ids.data());
     const uint64_t rows = job_.matrices(static_cast<int>(matrix)).rows();
     side.keys.resize(side.distinct.hashes().size());
     std::ranges::transform(side.distinct.hashes(), side.keys.begin(),
@@ -76,18 +79,12 @@ std::span<const float> FactorizationBatch::Score() {
 // user.
 double FactorizationBatch::Learn(const StepContext& step) {
   const bool mean_unset = mean_row_[0] == 0;
-  for (Side& side : sides_) side.gradients.assign(side.values.size(), 0);
-  const auto view = [](Side& side) {
-    return FactorRows{side.ids.data(), side.values.data(), side.gradients.data()};
-  };
+  for (Side& side : sides_) side.rows.Load(side.values);
+  const auto view = [](Side& side) { return FactorSide{side.ids.data(), side.rows}; };
   const double loss = AddFactorGradients(view(sides_[kUserMatrix]), view(sides_[kItemMatrix]),
-                                         width_, mean_unset ? job_.mean_rating() : mean_row_[0],
+                                         mean_unset ? job_.mean_rating() : mean_row_[0],
                                          job_.factor_l2(), targets_);
-  const float cooling = Cooling(job_, step.job_rows);
-  for (Side& side : sides_) {
-    std::ranges::transform(side.gradients, side.values.begin(),
-                           [cooling](float gradient) { return cooling * gradient; });
-  }
+  for (Side& side : sides_) side.rows.StoreGradients(Cooling(job_, step.job_rows), side.values);
   std::ranges::fill(mean_row_, 0);
   if (mean_unset && step.task == 0 && step.number == 0) mean_row_[0] = job_.mean_rating();
   return loss;

@@ -3,7 +3,7 @@
 
 #include "models/batch.h"
 #include "models/distinct.h"
-#include "models/targets.h"
+#include "models/mf/kernels.h"
 
 namespace nightjar {
 
@@ -24,11 +24,12 @@ class FactorizationBatch : public Batch {
  private:
   // The step's users, or its items.
   struct Side {
+    FactorRows rows;
     Distinct<Feature, uint32_t> distinct;
-    std::vector<uint32_t> ids;  // By rating.
-    std::vector<Key> keys;      // These three by id.
+    std::vector<Feature> features;  // These two by rating.
+    std::vector<uint32_t> ids;
+    std::vector<Key> keys;  // These two by id.
     std::vector<float> values;
-    std::vector<float> gradients;
   };
 
   std::span<const float> RowOf(const Side& side, size_t rating) const {
