@@ -17,6 +17,8 @@
 namespace nightjar {
 namespace {
 
+constexpr uint32_t kWindowsInRound = 24;
+
 // The defaults are those of a night of 12 billion rows.
 struct Options {
   uint32_t shards = 64;
@@ -24,7 +26,7 @@ struct Options {
   uint64_t weights = 62'500'000;  // These two for each shard.
   uint32_t keys = 15'000;
   uint32_t window = 60;
-  uint32_t windows = 20;
+  uint32_t rounds = 3;
 };
 
 pb::JobSpec MakeJob(const Options& options, uint32_t shards) {
@@ -88,7 +90,7 @@ void TimeWorker(const Options& options) {
   const std::string ones(size_t{4} * options.keys + 4096, '\x3f');
   StepBuilder step(job);
   Stopwatch watch;
-  for (uint32_t round = 0; round < 2 * options.windows; ++round) {
+  for (uint32_t round = 0; round < 10 * options.rounds; ++round) {
     watch.Lap();
     std::vector<ReadPart> parts;
     for (MatrixId matrix = 0; matrix < options.matrices; ++matrix) {
@@ -115,7 +117,7 @@ std::vector<Bytes> DrawSteps(const Options& options, const pb::JobSpec& job) {
   std::mt19937_64 random(1);
   std::vector<Bytes> steps;
   StepBuilder step(job);
-  while (steps.size() < std::max(2 * options.window, 3'000'000 / options.keys)) {
+  while (steps.size() < size_t{kWindowsInRound} * options.window) {
     for (MatrixId matrix = 0; matrix < options.matrices; ++matrix) {
       const auto keys = DrawKeys(options.keys / options.matrices, job.matrices(0).rows(), random);
       const std::vector<float> gradients(keys.size(), 1);
@@ -139,7 +141,7 @@ void TimeServer(const Options& options) {
   Stopwatch watch;
   size_t logged = 0;
   Bytes entry = StartEntry();
-  const StepNumber total = StepNumber{options.windows} * options.window;
+  const StepNumber total = StepNumber{options.rounds} * kWindowsInRound * options.window;
   for (StepNumber number = 0; number < total; ++number) {
     const Bytes frame(steps[number % steps.size()].view());
     watch.Lap();
@@ -163,11 +165,16 @@ void TimeServer(const Options& options) {
     watch.Lap("apply");
     NJ_CHECK(PlayEntry(job, entry.view(), backup_ledger, backup.get()).ok());
     watch.Lap("backup");
-    watch.EndRound();
+    // A backup queues windows, and applies many at once.
+    if ((number + 1) % (StepNumber{kWindowsInRound} * options.window) == 0) {
+      backup->Read({}, reply);
+      watch.Lap("backup");
+      watch.EndRound();
+    }
     logged += std::exchange(entry, StartEntry()).size();
   }
   const auto keys = static_cast<double>(total * options.keys);
-  watch.Print("server", keys / options.windows);
+  watch.Print("server", keys / options.rounds);
   absl::PrintF("%.2f bytes of log a key\n", static_cast<double>(logged) / keys);
 }
 
@@ -182,7 +189,7 @@ int main(int argc, char** argv) try {
   app.add_option("--weights", options.weights, "In each shard");
   app.add_option("--keys", options.keys, "In a step, for each shard");
   app.add_option("--window", options.window, "In steps");
-  app.add_option("--windows", options.windows);
+  app.add_option("--rounds", options.rounds);
   CLI11_PARSE(app, argc, argv);
   nightjar::TuneProcess();
   nightjar::TimeWorker(options);

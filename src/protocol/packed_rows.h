@@ -13,8 +13,11 @@ namespace nightjar {
 constexpr int kRegionBits = 16;
 
 // The same for every shard.
+inline size_t RegionsOf(const ShardMap& map, const pb::MatrixSpec& matrix) {
+  return (map.RowsIn(matrix, 0) >> kRegionBits) + 1;
+}
 inline size_t RegionsOf(const pb::JobSpec& job, MatrixId matrix) {
-  return (ShardMap(job).RowsIn(job.matrices(static_cast<int>(matrix)), 0) >> kRegionBits) + 1;
+  return RegionsOf(ShardMap(job), job.matrices(static_cast<int>(matrix)));
 }
 
 inline size_t PackedRowsBytes(size_t regions, size_t rows) {

@@ -11,6 +11,7 @@
 #include "weights/frozen_view.h"
 #include "weights/push_queue.h"
 #include "weights/table.h"
+#include "weights/window_queue.h"
 
 namespace nightjar {
 namespace {
@@ -19,6 +20,9 @@ using Slot = uint64_t;
 constexpr uint32_t kOpen = uint32_t{1} << 31;
 constexpr size_t kBlockRows = RowsPerBlock(sizeof(Slot));
 constexpr size_t kBatch = 256;  // Keys that go through the vector arithmetic together.
+// Fewer than are prefetched, so that the memory stays busy during the arithmetic.
+constexpr size_t kFoldBatch = 64;
+constexpr size_t kMostRowsForASum = 2048;  // Sparser sums are queued like any push.
 
 float LowFloat(Slot slot) { return std::bit_cast<float>(static_cast<uint32_t>(slot)); }
 float HighFloat(Slot slot) { return std::bit_cast<float>(static_cast<uint32_t>(slot >> 32)); }
@@ -45,6 +49,12 @@ struct PackedBatch {
   alignas(64) float values[kBatch];
   alignas(64) float squares[kBatch];
 };
+
+NJ_VECTORIZED uint32_t LowestRow(std::span<const uint32_t> rows) {
+  uint32_t lowest = UINT32_MAX;
+  for (const uint32_t row : rows) lowest = std::min(lowest, row);
+  return lowest;
+}
 
 // Returns how many of the slots were never touched.
 NJ_VECTORIZED size_t SplitSlots(size_t count, const Slot* __restrict slots,
@@ -76,7 +86,8 @@ class PackedTable final : public Table {
         summed_below_(slice.summed_below),
         matrix_(slice.matrix),
         rule_(slice.spec),
-        queue_(slice.rows) {}
+        queue_(slice.rows),
+        windows_(slice.rows, RegionsOf(slice.map, slice.spec)) {}
 
   void Prefetch(const Section& section) const override {
     const auto rows = AsSpan<uint32_t>(section.keys);
@@ -95,37 +106,35 @@ class PackedTable final : public Table {
 
   void Defer(const Section& section) override {
     const auto rows = AsSpan<uint32_t>(section.keys);
+    // The bias is pushed to in every step, and queued windows have no such rows.
+    if (queue_.empty() && HighestRow(rows) < summed_below_) return Apply(section);
+    ReplayWindows();
     WithGradients(section, [&](auto gradient_at) {
       for (size_t next = 0; (next = queue_.Add(rows, next, gradient_at)) < rows.size();) Settle();
     });
   }
 
   void ApplyLast(const Section& section) override {
-    // Rows that are queued too are cheaper to visit together with those.
-    if (queue_.size() > section.count / 4) return Defer(section);
-    Settle();
-    const auto rows = AsSpan<uint32_t>(section.keys);
-    const size_t value_bytes = ValueBytes(section.encoding);
-    PackedBatch batch;
-    for (size_t first = 0; first < rows.size(); first += kBatch) {
-      const size_t count = std::min(kBatch, rows.size() - first);
-      DecodeFloats(section.encoding, &section.values[first * value_bytes], count, batch.sums);
-      FoldAtOnce(rows.subspan(first), count, batch);
+    FoldAtOnce(AsSpan<uint32_t>(section.keys), section.encoding, section.values);
+  }
+
+  void DeferLast(const Section& section) override {
+    // Few rows, or rows that are queued too, are cheaper to visit together with other pushes.
+    if (section.count < rows_ / kMostRowsForASum || queue_.size() > section.count / 4) {
+      return Defer(section);
     }
+    ReplayPushes();
+    const bool whole_window = open_ == 0 && section.form == KeyForm::kPacked &&
+                              section.encoding == Encoding::kBfloat16 &&
+                              LowestRow(AsSpan<uint32_t>(section.keys)) >= summed_below_;
+    if (whole_window) windows_.Add(section);
+    if (!whole_window || windows_.full()) ReplayWindows();
+    if (!whole_window) ApplyLast(section);
   }
 
   void Settle() override {
-    if (queue_.empty()) return;
-    const RowGradient* primed = nullptr;
-    const auto push = [&](std::span<const RowGradient> pushes, size_t count) {
-      for (size_t i = 0; pushes.data() != primed && i < std::min(pushes.size(), kPrefetchKeys); ++i)
-        PrefetchFar(slots_ + pushes[i].row);
-      primed = pushes.data() + count;
-      Push(
-          count, pushes.size(), [pushes](size_t i) { return pushes[i].row; },
-          [pushes](size_t i) { return pushes[i].gradient; });
-    };
-    queue_.Replay(open_ > 0, push, [this] { FoldOpenRows(); });
+    ReplayWindows();
+    ReplayPushes();
   }
 
   void CloseWindow() override {
@@ -207,6 +216,27 @@ class PackedTable final : public Table {
  private:
   uint32_t* open_rows() const { return open_rows_.data<uint32_t>(); }
 
+  void ReplayPushes() {
+    if (queue_.empty()) return;
+    const RowGradient* primed = nullptr;
+    const auto push = [&](std::span<const RowGradient> pushes, size_t count) {
+      for (size_t i = 0; pushes.data() != primed && i < std::min(pushes.size(), kPrefetchKeys); ++i)
+        PrefetchFar(slots_ + pushes[i].row);
+      primed = pushes.data() + count;
+      Push(
+          count, pushes.size(), [pushes](size_t i) { return pushes[i].row; },
+          [pushes](size_t i) { return pushes[i].gradient; });
+    };
+    queue_.Replay(open_ > 0, push, [this] { FoldOpenRows(); });
+  }
+
+  void ReplayWindows() {
+    if (windows_.empty()) return;
+    windows_.Replay([this](std::span<const uint32_t> rows, std::span<const uint16_t> sums) {
+      FoldAtOnce(rows, Encoding::kBfloat16, AsBytes(sums));
+    });
+  }
+
   // Rows from `count` up to `known` are only asked for.
   template <typename RowAt, typename GradientAt>
   void Push(size_t count, size_t known, RowAt row_at, GradientAt gradient_at) {
@@ -248,9 +278,19 @@ class PackedTable final : public Table {
     for (size_t i = followed; i < count; ++i) copies[i] = slots[rows[i]];
   }
 
-  // Takes in `batch.sums` as the window's last pushes to the first `count` rows, which differ. Rows
-  // that it has pushed to before stay open.
-  void FoldAtOnce(std::span<const uint32_t> rows, size_t count, PackedBatch& batch) {
+  // Takes in a window's last pushes to the first of `rows`, which differ. Rows that it has pushed
+  // to before stay open.
+  void FoldAtOnce(std::span<const uint32_t> rows, Encoding encoding, ByteView sums) {
+    const size_t value_bytes = ValueBytes(encoding);
+    PackedBatch batch;
+    for (size_t first = 0, end = sums.size() / value_bytes; first < end; first += kFoldBatch) {
+      const size_t count = std::min(kFoldBatch, end - first);
+      DecodeFloats(encoding, &sums[first * value_bytes], count, batch.sums);
+      FoldBatch(rows.subspan(first), count, batch);
+    }
+  }
+
+  void FoldBatch(std::span<const uint32_t> rows, size_t count, PackedBatch& batch) {
     alignas(64) Slot copies[kBatch];
     Gather(rows, count, copies);
     for (size_t i = 0; !frozen_.done() && i < count; ++i) {
@@ -395,7 +435,9 @@ class PackedTable final : public Table {
   const uint64_t summed_below_;
   const MatrixId matrix_;
   const Adagrad rule_;
+  // At most one of these two holds anything, and the second only while no row is open.
   PushQueue queue_;
+  WindowQueue windows_;
 
   size_t open_ = 0;  // The length of the next two.
   ZeroedMemory open_rows_;

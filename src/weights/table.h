@@ -51,8 +51,9 @@ class Table {
   // Export. It is cheaper if many keys come between.
   virtual void Defer(const Section& section) { Apply(section); }
   virtual void Settle() {}
-  // Like Defer, for distinct keys that nothing more is pushed to before CloseWindow.
-  virtual void ApplyLast(const Section& section) { Defer(section); }
+  // Like Apply and Defer, for distinct keys that nothing more is pushed to before CloseWindow.
+  virtual void ApplyLast(const Section& section) { Apply(section); }
+  virtual void DeferLast(const Section& section) { Defer(section); }
 
   virtual void BeginSnapshot() = 0;
   // Does about kBlockBytes of work, which may add nothing to `out`. False if none was left.

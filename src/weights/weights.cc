@@ -81,14 +81,15 @@ class ShardWeights final : public Weights {
   void Apply(std::span<const Section> sections, uint32_t rows) override {
     window_fill_ += counts_rows_ ? rows : 1;
     const bool closes = window_fill_ >= window_size_;
-    if (closes && AreWorthOnePass(sections)) {
+    const bool last = closes && std::ranges::all_of(sections, &Section::distinct);
+    if (unread_keys_ < defer_after_) {
+      const auto apply = last ? &Table::ApplyLast : &Table::Apply;
       ForEachSection(sections,
-                     [](Table& table, const Section& section) { table.ApplyLast(section); });
-    } else if (unread_keys_ < defer_after_) {
-      ForEachSection(sections, [](Table& table, const Section& section) { table.Apply(section); });
+                     [apply](Table& table, const Section& section) { (table.*apply)(section); });
     } else {
+      const auto defer = last ? &Table::DeferLast : &Table::Defer;
       for (const Section& section : sections) {
-        if (section.count > 0) tables_[section.matrix]->Defer(section);
+        if (section.count > 0) (*tables_[section.matrix].*defer)(section);
       }
     }
     unread_keys_ += CountKeys(sections);
@@ -188,12 +189,6 @@ class ShardWeights final : public Weights {
   }
 
  private:
-  // Few keys in a large table are cheaper to defer, as most of their time is address translation.
-  bool AreWorthOnePass(std::span<const Section> sections) const {
-    return std::ranges::all_of(sections, &Section::distinct) &&
-           (unread_keys_ < defer_after_ || CountKeys(sections) >= defer_after_ / 32);
-  }
-
   // The first const call after a step does this for all the others.
   void Settle() const {
     const std::lock_guard lock(settling_);

@@ -7,6 +7,7 @@
 #include <map>
 #include <random>
 
+#include "protocol/packed_rows.h"
 #include "weights/testing.h"
 #include "weights/zeroed_memory.h"
 
@@ -286,6 +287,42 @@ TEST(Weights, FoldingAWindowsLastPushesAtOnceChangesNothing) {
     }
     EXPECT_TRUE(Snapshot(*plain) == Snapshot(*fused));
   }
+}
+
+// The first copy is read after every window, so it queues none.
+TEST(Weights, QueuedWindowsEndUpTheSame) {
+  constexpr uint32_t kRows = 1 << 20;
+  pb::JobSpec job = MixedJob(1, kRows);
+  job.set_window_rows(1);
+  const std::array copies = {Fresh(job), Fresh(job)};
+  std::mt19937_64 random(1);
+  for (int window = 0; window < 60; ++window) {
+    std::vector<uint32_t> counts(RegionsOf(job, 0));
+    std::vector<uint32_t> rows;
+    std::vector<uint16_t> lows;
+    std::vector<uint16_t> sums;
+    for (uint32_t row = window == 50 ? 0 : 3; row < kRows; row += 1 + random() % 200) {
+      ++counts[row >> kRegionBits];
+      rows.push_back(row);
+      lows.push_back(static_cast<uint16_t>(row));
+      sums.push_back(ToBfloat16(static_cast<float>(random() % 200) / 50 - 2));
+    }
+    Bytes packed;
+    packed.AppendPadded(AsBytes<uint32_t>(counts));
+    packed.AppendPadded(AsBytes<uint16_t>(lows));
+    const SectionHeader header{0, static_cast<uint32_t>(rows.size()), 0, Encoding::kBfloat16,
+                               KeyForm::kPacked};
+    const Section last{header, AsBytes<uint32_t>(rows), AsBytes<uint16_t>(sums), packed.view(),
+                       /*distinct=*/true};
+    TestStep early(job);
+    early.Add<float>(0, {window % 20 == 19 ? rows[9] : 0}, {0.3F});
+    for (const auto& copy : copies) {
+      early.ApplyTo(*copy);
+      copy->Apply({&last, 1}, 1);
+    }
+    ReadRows<float>(job, *copies[0], 0, {0});
+  }
+  EXPECT_TRUE(Snapshot(*copies[0]) == Snapshot(*copies[1]));
 }
 
 TEST(Weights, GiveTheSameBitsOnAnyProcessor) {
