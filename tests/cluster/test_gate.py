@@ -133,7 +133,7 @@ def test_a_first_night_must_make_plain_sense(lab):
     assert train(lab, data=options["data"], eval=zeros.name, fresh=True)[0] == 3
     copy = shutil.copy(options["data"], lab.folder / "copy.csv")
     assert train(lab, data=options["data"], eval=copy)[:2] == (2, ["held-out-overlap"])
-    code, checks, _ = train(lab, data=options["data"], learning_rate=100, step_rows=500)
+    code, checks, _ = train(lab, data=options["data"], learning_rate=100, step_rows=4000)
     assert code == 3 and "constant" in checks
     assert not (lab.folder / "model/report.json").exists()
 
