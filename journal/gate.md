@@ -24,6 +24,7 @@ A false refusal can repeat every night, since the parent stays. That is why the 
 The plain paired test, with three standard errors, found 12 of 580 ordinary nights worse, whether the margin
 was 0, 0.1% or 0.5%. With the odds fitted it found 1. So the default fits them, and `--no-worse` does not.
 At sites with over 1,000 clicks a night, calibration ran from 0.59 to 1.59 over 330 nights.
+After the changes in `closing-sample.md` it ran from 0.82 to 1.39 over 42 nights of seeds 70-77, weekends included, and none of 112 nights was refused.
 
 ## Bad nights
 
