@@ -1,1 +1,1 @@
-nightjar_module(session nightjar_protocol absl::strings)
+nightjar_module(session nightjar_weights absl::strings)

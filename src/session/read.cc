@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "weights/row_kernels.h"
+
 namespace nightjar {
 
 Read::Read(const pb::JobSpec& job, std::vector<ReadPart> parts, ShardId home)
@@ -90,15 +92,8 @@ void Read::Scatter(size_t part, std::span<Value> values, Convert convert) const 
     return;
   }
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-    const Wire* wire = values_from(shard);
-    if (width == 1) {
-      for (const uint32_t origin : keys.OriginsIn(shard)) values[origin] = convert(*wire++);
-      continue;
-    }
-    for (const uint32_t origin : keys.OriginsIn(shard)) {
-      std::transform(wire, wire + width, &values[origin * width], convert);
-      wire += width;
-    }
+    DecodeRows(values_from(shard), width, parts_[part].encoding, keys.OriginsIn(shard),
+               values.data());
   }
 }
 

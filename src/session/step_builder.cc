@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/vectorize.h"
+#include "weights/row_kernels.h"
 
 namespace nightjar {
 namespace {
@@ -17,19 +18,6 @@ NJ_VECTORIZED bool AllFinite(std::span<const float> values, Encoding encoding) {
   int32_t beyond = 0;
   for (const float value : values) beyond |= largest - (std::bit_cast<int32_t>(value) & INT32_MAX);
   return beyond >= 0;
-}
-
-template <typename Value, typename Wire, typename Convert>
-void Gather(const Value* values, std::span<const uint32_t> origins, size_t width, Wire* wire,
-            Convert convert) {
-  if (width == 1) {
-    for (const uint32_t origin : origins) *wire++ = convert(values[origin]);
-    return;
-  }
-  for (const uint32_t origin : origins) {
-    wire = std::transform(values + origin * width, values + (origin + size_t{1}) * width, wire,
-                          convert);
-  }
 }
 
 template <typename Value>
@@ -59,18 +47,17 @@ absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const float> va
         absl::StrCat("a value pushed to matrix '",
                      job_.matrices(static_cast<int>(keys.matrix)).name(), "' is not finite"));
   }
-  if (encoding == Encoding::kFloat32) return AddSections(keys, values, encoding, std::identity());
-  return AddSections(keys, values, encoding, [](float value) { return ToBfloat16(value); });
+  if (encoding == Encoding::kFloat32) return AddSections<float>(keys, values, encoding);
+  return AddSections<uint16_t>(keys, values, encoding);
 }
 
 absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const int64_t> values) {
-  return AddSections(keys, values, Encoding::kInt64, std::identity());
+  return AddSections<int64_t>(keys, values, Encoding::kInt64);
 }
 
-template <typename Value, typename Convert>
+template <typename Wire, typename Value>
 absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Value> values,
-                                      Encoding encoding, Convert convert) {
-  using Wire = std::remove_cvref_t<decltype(convert(Value()))>;
+                                      Encoding encoding) {
   NJ_RETURN_IF_ERROR(CheckShape(job_, keys, encoding, values.size()));
   const size_t width = job_.matrices(static_cast<int>(keys.matrix)).width();
   // Leaves room for this section's header and padding, for a tick of every matrix, and for labels.
@@ -97,7 +84,7 @@ absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Va
     if (sorted) {
       std::copy_n(sorted.get() + keys.starts[shard], count, wire);
     } else {
-      Gather(values.data(), keys.OriginsIn(shard), width, wire, convert);
+      EncodeRows(values.data(), keys.OriginsIn(shard), width, encoding, wire);
     }
   }
   NoteSection(keys.matrix);

@@ -22,9 +22,9 @@ class StepBuilder {
   std::vector<Bytes> Build(const StepHeader& header, std::span<const TaskClock> clocks);
 
  private:
-  template <typename Value, typename Convert>
-  absl::Status AddSections(const RoutedKeys& keys, std::span<const Value> values, Encoding encoding,
-                           Convert convert);
+  template <typename Wire, typename Value>
+  absl::Status AddSections(const RoutedKeys& keys, std::span<const Value> values,
+                           Encoding encoding);
   void AddHeader(ShardId shard, const SectionHeader& header);
   void NoteSection(MatrixId matrix);
   size_t StartOf(size_t section, ShardId shard) const;

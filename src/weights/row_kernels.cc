@@ -1,8 +1,11 @@
 #include "weights/row_kernels.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <cstring>
 
 #include "base/vectorize.h"
+#include "weights/arithmetic.h"
 
 namespace nightjar {
 namespace {
@@ -59,6 +62,43 @@ auto Each(Value* rows, size_t width) {
 
 constexpr auto kCopy = [](const auto& given, auto& held) { held = given; };
 
+// A shard's rows are too far apart for the processor to see a stream in them.
+template <typename Value>
+auto Each(Value* array, size_t width, std::span<const uint32_t> rows) {
+  return [=](size_t i) {
+    const Value* later = array + rows[std::min(i + 16, rows.size() - 1)] * width;
+    __builtin_prefetch(later);
+    __builtin_prefetch(later + width - 1);
+    return array + rows[i] * width;
+  };
+}
+
+NJ_VECTORIZED void Pick(const float* array, std::span<const uint32_t> rows, size_t width,
+                        float* to) {
+  ChangeRows(rows.size(), width, Each(array, width, rows), Each(to, width), kCopy);
+}
+
+NJ_VECTORIZED void Put(const float* from, size_t width, std::span<const uint32_t> rows,
+                       float* array) {
+  ChangeRows(rows.size(), width, Each(from, width), Each(array, width, rows), kCopy);
+}
+
+// Hands `visit` a few rows at a time, with room for their floats and their offset as bfloat16.
+template <typename Visit>
+void ForEachRun(std::span<const uint32_t> rows, size_t width, Visit visit) {
+  constexpr size_t kValues = 4096;
+  const size_t run = std::max<size_t>(kValues / width, 1);
+  absl::FixedArray<float, kValues> floats(run * width);
+  for (size_t first = 0; first < rows.size(); first += run) {
+    visit(rows.subspan(first, std::min(run, rows.size() - first)), floats.data(),
+          first * width * sizeof(uint16_t));
+  }
+}
+
+size_t FloatsIn(size_t width, Encoding encoding) {
+  return width * ValueBytes(encoding) / sizeof(float);
+}
+
 }  // namespace
 
 NJ_VECTORIZED void GatherRows(ScatteredRows from, size_t width, float* to) {
@@ -82,6 +122,28 @@ NJ_VECTORIZED void AddToRows(const float* from, size_t width, float limit, Scatt
 NJ_VECTORIZED void AddToRows(const uint64_t* from, size_t width, ScatteredRows to) {
   ChangeRows(to.rows.size(), width, Each(from, width), Each<uint64_t>(to),
              [](const auto& given, auto& held) { held += given; });
+}
+
+void EncodeRows(const void* array, std::span<const uint32_t> rows, size_t width, Encoding encoding,
+                void* encoded) {
+  const auto* values = static_cast<const float*>(array);
+  if (encoding != Encoding::kBfloat16)
+    return Pick(values, rows, FloatsIn(width, encoding), static_cast<float*>(encoded));
+  ForEachRun(rows, width, [&](std::span<const uint32_t> run, float* floats, size_t offset) {
+    Pick(values, run, width, floats);
+    EncodeFloats(encoding, floats, run.size() * width, static_cast<char*>(encoded) + offset);
+  });
+}
+
+void DecodeRows(const void* encoded, size_t width, Encoding encoding,
+                std::span<const uint32_t> rows, void* array) {
+  auto* values = static_cast<float*>(array);
+  if (encoding != Encoding::kBfloat16)
+    return Put(static_cast<const float*>(encoded), FloatsIn(width, encoding), rows, values);
+  ForEachRun(rows, width, [&](std::span<const uint32_t> run, float* floats, size_t offset) {
+    DecodeFloats(encoding, static_cast<const char*>(encoded) + offset, run.size() * width, floats);
+    Put(floats, width, run, values);
+  });
 }
 
 }  // namespace nightjar

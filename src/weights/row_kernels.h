@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <span>
 
+#include "protocol/data_frames.h"
+
 namespace nightjar {
 
 // Row i starts `offset` bytes after rows[i].
@@ -19,5 +21,12 @@ void ScatterRows(const float* from, size_t width, ScatteredRows to);
 // A row may be listed several times. Sums stop at ±`limit`, or wrap.
 void AddToRows(const float* from, size_t width, float limit, ScatteredRows to);
 void AddToRows(const uint64_t* from, size_t width, ScatteredRows to);
+
+// Between some rows of a worker's array and their values in a frame. The array holds integers under
+// kInt64, and floats otherwise.
+void EncodeRows(const void* array, std::span<const uint32_t> rows, size_t width, Encoding encoding,
+                void* encoded);
+void DecodeRows(const void* encoded, size_t width, Encoding encoding,
+                std::span<const uint32_t> rows, void* array);
 
 }  // namespace nightjar
