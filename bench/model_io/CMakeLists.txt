@@ -1,0 +1,2 @@
+add_executable(fill_model fill_model.cc)
+target_link_libraries(fill_model PRIVATE nightjar_model_io)

@@ -1,0 +1,63 @@
+// Turns a briefly trained model into one as full as a long night's, so that warm starts, exports
+// and dumps can be timed without the night. Prints how long each part took to write.
+//
+//   fill_model MODEL SHARE    Sets that share of each dense matrix's rows to random weights.
+#include <absl/strings/numbers.h>
+
+#include <iostream>
+
+#include "blob/blob.h"
+#include "model_io/export.h"
+#include "model_io/manifest.h"
+
+namespace nightjar {
+namespace {
+
+absl::Status Fill(const pb::JobSpec& job, ShardId shard, double share, Weights& weights) {
+  uint64_t draws = uint64_t{shard} << 40;
+  const auto draw = [&] { return static_cast<float>(Mix64(++draws) >> 40) / (1 << 24); };
+  for (MatrixId matrix = 0; const pb::MatrixSpec& spec : job.matrices()) {
+    std::vector<Key> keys;
+    std::vector<float> values;
+    for (Key row = 1; row < ShardMap(job).RowsIn(spec, shard); ++row) {
+      if (draw() >= share) continue;
+      keys.push_back(row);
+      for (uint32_t i = 0; i < spec.width(); ++i) values.push_back(0.01F + draw());
+    }
+    for (const Plane plane : {Plane::kValues, Plane::kSquares}) {
+      NJ_RETURN_IF_ERROR(weights.Import(plane, {matrix, keys, AsBytes<float>(values)}));
+    }
+    ++matrix;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FillModel(const std::string& model, double share) {
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(model));
+  pb::JobSpec job = manifest.job();
+  job.set_out(model);
+  job.clear_inputs();
+  std::vector<pb::ModelPart> parts;
+  for (ShardId shard = 0; shard < job.servers(); ++shard) {
+    NJ_ASSIGN_OR_RETURN(const auto weights, Weights::Create(job, shard));
+    NJ_RETURN_IF_ERROR(Fill(job, shard, share, *weights));
+    const Time start = Time::clock::now();
+    NJ_ASSIGN_OR_RETURN(parts.emplace_back(), ExportPart(job, shard, 0, 0, *weights));
+    std::cout << parts.back().bytes() + parts.back().state_bytes() << " bytes in "
+              << (Time::clock::now() - start) / 1.0s << " s\n";
+  }
+  NJ_RETURN_IF_ERROR(RemoveBlob(VersionUrl(model, manifest.number)));
+  return WriteBlob(JoinUrl(model, kManifestName), FormatManifest(job, parts, {}));
+}
+
+}  // namespace
+}  // namespace nightjar
+
+int main(int count, char** words) {
+  double share = 0;
+  const absl::Status status = count == 3 && absl::SimpleAtod(words[2], &share)
+                                  ? nightjar::FillModel(words[1], share)
+                                  : absl::InvalidArgumentError("usage: fill_model MODEL SHARE");
+  if (!status.ok()) std::cerr << status.message() << '\n';
+  return status.ok() ? 0 : 1;
+}
