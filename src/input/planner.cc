@@ -7,9 +7,11 @@
 #include <numbers>
 #include <numeric>
 
+#include "blob/parallel.h"
 #include "input/closing_sample.h"
 #include "input/cut_input.h"
 #include "input/packing.h"
+#include "os/machine.h"
 
 namespace nightjar {
 namespace {
@@ -131,6 +133,16 @@ absl::Status IndexLargeArchives(const InputSurvey& survey, const pb::JobSpec& jo
   return input.IndexArchives(least_bytes, std::max<uint64_t>(split_bytes, 256 << 10), states);
 }
 
+// Without an index, scoring lasts as long as the largest file takes one worker. A pass for an index
+// is a few times faster by the byte, but covers all files, with this machine's cores.
+bool IndexSpeedsScoring(const InputSurvey& eval) {
+  constexpr uint64_t kTimesFaster = 3;
+  uint64_t largest = 0;
+  for (const FileText& text : eval.texts) largest = std::max(largest, text.bytes);
+  const uint64_t cores = std::min<uint64_t>(DescribeMachine("/").cores(), kUsualThreads);
+  return largest > kMaxSeekBytes || eval.text_bytes() / cores < kTimesFaster * largest;
+}
+
 bool LearnsClicks(const InputSurvey& train, const pb::JobSpec& job) {
   return job.model() != pb::JobSpec::CUSTOM && job.model() != pb::JobSpec::COUNT &&
          train.spec.format() != pb::InputSpec::RATINGS;
@@ -213,7 +225,9 @@ absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSur
   RestartFile states(job);
   NJ_RETURN_IF_ERROR(
       IndexLargeArchives(train, job, ArchivePieces(train, job), train_input, states));
-  NJ_RETURN_IF_ERROR(IndexLargeArchives(eval, job, 1, eval_input, states));
+  if (IndexSpeedsScoring(eval)) {
+    NJ_RETURN_IF_ERROR(IndexLargeArchives(eval, job, 1, eval_input, states));
+  }
   NJ_RETURN_IF_ERROR(states.Commit({train_input.indexes(), eval_input.indexes()}));
   NJ_ASSIGN_OR_RETURN(Splits train_splits, PlanTraining(train, job, train_input));
   NJ_ASSIGN_OR_RETURN(Splits eval_splits,
