@@ -190,6 +190,11 @@ absl::StatusOr<json> EtcdGateway::Post(const char* method, const std::string& bo
   if (!address_.tls && !accepted_ && (result == CURLE_GOT_NOTHING || result == CURLE_RECV_ERROR)) {
     return absl::UnavailableError("it hung up. If it speaks TLS, use etcds://");
   }
+  // In TLS 1.3 a client may be writing by the time that its certificate is refused, and never read
+  // why.
+  if (address_.tls && !accepted_ && (result == CURLE_SEND_ERROR || result == CURLE_RECV_ERROR)) {
+    return absl::UnavailableError("it hung up. Check --store-cert and --store-key");
+  }
   return TransportError(result, detail.data());
 }
 

@@ -4,6 +4,11 @@
 #include <cmath>
 
 namespace nightjar {
+namespace {
+// Leaves most of the promised 30 s for a sudden slowdown, with two steps already parsed.
+constexpr double kLongestPeriod = 4;  // Seconds.
+constexpr double kFewestRows = 1024;  // Fewer would make a step no quicker.
+}  // namespace
 
 void Pacer::Speed::Add(uint64_t more_rows, Duration time) {
   constexpr double kMemory = 0.75;
@@ -25,7 +30,9 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
   const bool holding = pace.parked.count() == 0 && 2 * pace.others_parked >= workers_;
   const double average = job_.rows / job_.seconds / workers_;
   const double share = (holding ? 0.5 : 0.92) * own_.rows / own_.seconds / average;
-  quota_ = static_cast<size_t>(std::ceil(std::clamp(share, 1.0 / 16, 1.0) * step_rows_));
+  const double fair = std::clamp(share, 1.0 / 16, 1.0) * step_rows_;
+  const double timely = std::max(kLongestPeriod * average, kFewestRows);
+  quota_ = static_cast<size_t>(std::ceil(std::min(fair, timely)));
 }
 
 uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {

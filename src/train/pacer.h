@@ -1,6 +1,8 @@
 // Sizes a task's steps, so that a slow machine takes fewer rows instead of holding the others at
-// the staleness bound.
+// the staleness bound, and so that every task's clock keeps ticking however slow the job is.
 #pragma once
+
+#include <algorithm>
 
 #include "base/time.h"
 #include "nightjar/client.h"
@@ -19,7 +21,7 @@ class Pacer {
   };
 
   Pacer(uint32_t step_rows, uint32_t workers)
-      : step_rows_(step_rows), workers_(workers), quota_(step_rows) {}
+      : step_rows_(step_rows), workers_(workers), quota_(std::min(step_rows, kFirstQuota)) {}
 
   size_t quota() const { return quota_; }
   // For sudden trouble, such as input that stalls. It is far beyond a usual step, because on a
@@ -29,6 +31,8 @@ class Pacer {
   void Observe(const Step& step, const Pace& pace);
 
  private:
+  static constexpr uint32_t kFirstQuota = 32768;  // While the job's speed is unknown.
+
   // Rows a second, over the last few steps.
   struct Speed {
     double rows = 0;

@@ -32,6 +32,20 @@ TEST(Pacer, StepsStayWholeWhenTheServersAreSlow) {
   EXPECT_EQ(SettledQuota(1us, 100ms, {.others_parked = kWorkers - 1}), kRows);
 }
 
+TEST(Pacer, LargeStepsShrinkUntilEachTakesAFewSecondsOfASlowJob) {
+  constexpr uint64_t kJobRowsASecond = 160'000;
+  Pacer pacer(500'000, kWorkers);
+  Pace pace;
+  for (int i = 0; i < 10; ++i) {
+    const uint64_t rows = pacer.quota() * kWorkers;
+    const Duration period = 1ms * static_cast<int64_t>(1000 * rows / kJobRowsASecond);
+    EXPECT_LT(period, 5s);
+    pace.job_rows += rows;
+    pacer.Observe({static_cast<uint32_t>(pacer.quota()), period, period - 10ms}, pace);
+  }
+  EXPECT_NEAR(pacer.quota(), 40'000, 400);
+}
+
 TEST(Pacer, StepsHaveAFloor) { EXPECT_EQ(SettledQuota(1ms, 16ms), kRows / 16); }
 
 TEST(Pacer, OnlyATaskBelowTheMeanSkipsAndNeverBeyondTheBound) {

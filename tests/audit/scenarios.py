@@ -249,7 +249,8 @@ def assert_fails_with_no_model(rig: Rig, words: str) -> None:
     assert rig.job.process.wait() == 1, rig.job.process.output
     rig.say(rig.job.process.output.strip())
     assert words in rig.job.process.output
-    assert not list(rig.job.out.rglob("*.*"))
+    # Submitting left the list of input files there, for the model that a resumed job would publish.
+    assert [path.suffix for path in rig.job.out.rglob("*.*")] in ([], [".inputs"])
 
 
 def all_copies_gone(lab: Lab, full: bool) -> None:

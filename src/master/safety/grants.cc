@@ -7,6 +7,8 @@ namespace nightjar {
 namespace {
 
 constexpr double kSecondsAhead = 15;  // Enough to ride out the master's own restart.
+// A task that slows down trains what it holds late, and old rows undo what was learnt of drift.
+constexpr double kMostOfJob = 0.125;
 constexpr double kMemorySeconds = 10;
 constexpr double kPrior = 0.5;       // Splits credited to every task, so that no pace is zero.
 constexpr uint64_t kLeastHeld = 2;   // One to read, and one to fetch meanwhile.
@@ -77,8 +79,9 @@ uint64_t Grants::Wanted(TaskIndex id, const Outlook& outlook) const {
   const double total_rate = outlook.total_lately / std::max(window_seconds_, 1e-3);
   const double seconds_left = outlook.outstanding / total_rate;
   // A grant cannot be taken back, so the end is dealt in ever smaller portions.
-  const double ahead =
-      std::min(kSecondsAhead, std::max(seconds_left / 2, 0.9 * seconds_left - 1.5));
+  const double portion = std::max(seconds_left / 2, 0.9 * seconds_left - 1.5);
+  const double job_seconds = static_cast<double>(total_) / total_rate;
+  const double ahead = std::min({kSecondsAhead, portion, kMostOfJob * job_seconds});
   const double share =
       std::min((lately + kPrior) / outlook.total_lately, kMostShare / outlook.open_tasks);
   // A count of a few splits says little about pace. Whoever reported first would get a long run of
