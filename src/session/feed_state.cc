@@ -15,7 +15,7 @@ bool FeedState::MustSeek(const Session& session) const {
 }
 
 void FeedState::BeginStep(Session& session, uint64_t max_records) {
-  if (MustSeek(session)) session.NoteSeekingStep(step_);
+  MustSeek(session) ? session.NoteSeekingStep(step_) : session.NoteSeekEnded();
   max_records_ = NeedsSplit(session) && position_.record > 0 ? 0 : max_records;
   if (const RedoStep* redo = session.Redo(step_)) redo_ = redo->summary;
   summary_ = StepSummary{.cursor = {position_, position_}};

@@ -97,7 +97,7 @@ class SessionImpl final : public Session {
     // A new attempt of a built-in trainer commits empty steps to catch up with the other tasks. If
     // those counted as progress, one that always crashes on its next row would restart for ever.
     if (setup_.job.model() != pb::JobSpec::CUSTOM && position_ == resume_.position) {
-      NoteSeekingStep(next_step());
+      seeking_steps_ = std::max(seeking_steps_, next_step() + 1);
     }
     unsaved_bytes_ += unsaved.bytes;
     outbox_.steps.push_back(std::move(unsaved));
@@ -109,7 +109,9 @@ class SessionImpl final : public Session {
 
   void NoteSeekingStep(StepNumber step) override {
     seeking_steps_ = std::max(seeking_steps_, step + 1);
+    if (!sought_for_) sought_for_.emplace();
   }
+  void NoteSeekEnded() override { sought_for_.reset(); }
   StepNumber saved_steps() const override { return outbox_.saved_steps; }
   StepNumber SavedAt(ShardId shard) const override { return links_.all()[shard].saved_steps(); }
   void HurrySaves() override { outbox_.hurried_steps = next_step(); }
@@ -221,6 +223,7 @@ class SessionImpl final : public Session {
   void TimeProgress(Time now) {
     const Duration passed = now - std::exchange(polled_at_, now);
     if (was_waiting_) waited_ += passed;
+    if (!was_waiting_ && sought_for_) *sought_for_ += passed;
     if (sole_awaited_) sole_waits_[*sole_awaited_] += passed;
     was_waiting_ = joined_ && Waiting();
     sole_awaited_ = was_waiting_ ? SoleAwaitedShard() : std::nullopt;
@@ -392,7 +395,8 @@ class SessionImpl final : public Session {
     for (const ShardLink& link : links_.all()) {
       if (auto wait = link.Wait(now)) *report.add_shard_waits() = *std::move(wait);
     }
-    report.set_unaided_ms(ToMilliseconds(now - progressed_at_.value_or(now)));
+    report.set_unaided_ms(
+        ToMilliseconds(std::max(now - progressed_at_.value_or(now), sought_for_.value_or(0s))));
     report.set_waited_ms(ToMilliseconds(waited_));
     for (const Duration wait : sole_waits_) report.add_sole_wait_ms(ToMilliseconds(wait));
     report.set_done(Done());
@@ -422,7 +426,8 @@ class SessionImpl final : public Session {
   uint64_t calls_at_last_poll_ = 0;
   Duration longest_wait_{};
   Time polled_at_;
-  std::optional<Time> progressed_at_;  // Absent while the caller waits, or has nothing to do.
+  std::optional<Time> progressed_at_;   // Absent while the caller waits, or has nothing to do.
+  std::optional<Duration> sought_for_;  // The empty steps of a seek would hide that it hangs.
   bool was_waiting_ = false;
   Duration waited_{};
   std::optional<ShardId> sole_awaited_;

@@ -83,6 +83,7 @@ class Session : public Node {
   // Marks a step that is empty only because the task is still seeking to its place in the input.
   // The master does not count such a step as progress.
   virtual void NoteSeekingStep(StepNumber step) = 0;
+  virtual void NoteSeekEnded() = 0;
   // Null until granted, and again once saved steps have passed it.
   virtual const pb::Split* Granted(uint64_t sequence) const = 0;
   // The master has said that this task gets no split with this number.

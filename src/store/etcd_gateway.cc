@@ -193,7 +193,7 @@ absl::StatusOr<json> EtcdGateway::Post(const char* method, const std::string& bo
   // In TLS 1.3 a client may be writing by the time that its certificate is refused, and never read
   // why.
   if (address_.tls && !accepted_ && (result == CURLE_SEND_ERROR || result == CURLE_RECV_ERROR)) {
-    return absl::UnavailableError("it hung up. Check --store-cert and --store-key");
+    return absl::PermissionDeniedError("it hung up. Check --store-cert and --store-key");
   }
   return TransportError(result, detail.data());
 }

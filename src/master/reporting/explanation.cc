@@ -100,7 +100,14 @@ std::string TaskProblem(const Cluster& cluster, TaskIndex id) {
   if (cluster.task(id).done()) return "";
   const Slot slot = Slot::Worker(id);
   if (std::string hindrance = Hindrance(cluster, slot); !hindrance.empty()) return hindrance;
-  for (const pb::ShardWait& wait : cluster.workers[id].report.shard_waits()) {
+  const pb::WorkerReport& report = cluster.workers[id].report;
+  const Duration unaided = Millis(report.unaided_ms());
+  if (report.seeking_steps() > 0 && report.seeking_steps() >= report.saved_steps() &&
+      unaided >= kLongerThanAStep) {
+    return absl::StrFormat("%s has been reading input for %.0f s, to find its place",
+                           Where(cluster, slot), Seconds(unaided));
+  }
+  for (const pb::ShardWait& wait : report.shard_waits()) {
     if (Millis(wait.ms()) < kNoticeable) continue;
     return absl::StrFormat("%s has had no answer from shard %d for %.0f s", Where(cluster, slot),
                            wait.shard(), Seconds(Millis(wait.ms())));
