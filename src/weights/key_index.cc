@@ -1,8 +1,71 @@
 #include "weights/key_index.h"
 
 #include "base/status.h"
+#include "base/vectorize.h"
 
 namespace nightjar {
+
+NJ_VECTORIZED void KeyIndex::Hash(Search& search) {
+  const size_t count = search.count;
+  for (size_t i = 0; i < count; ++i) search.hashes[i] = Mix64(search.keys[i]);
+}
+
+NJ_VECTORIZED void KeyIndex::Guess(Search& search, size_t bytes, const Search& next) const {
+  const Bucket* const first = buckets();
+  const char* const records = records_.data();
+  const uint64_t shift = shift_;
+  const size_t stride = stride_;
+  const size_t count = search.count;
+  const uint64_t* const later = next.count == count ? next.hashes : search.hashes;
+  const size_t last_byte = std::min(sizeof(Key) + bytes, kMostPrefetched) - 1;
+  uint64_t absent = 0;
+  for (size_t i = 0; i < count; ++i) {
+    PrefetchFar(first + (later[i] >> shift));
+    const Bucket* bucket = first + (search.hashes[i] >> shift);
+    const uint32_t matches = bucket->Matches(search.hashes[i]);
+    const Place place = bucket->places[std::countr_zero(matches | 1U << (kSlots - 1))];
+    const uint32_t full = (bucket->count + 16 - kSlots) / 16;
+    search.places[i] = place;
+    absent |= uint64_t{(matches | full) == 0} << i;
+    const char* record = records + place * stride;
+    // A key that a full bucket lacks may be in the next.
+    const bool overflowed = matches < full;
+    PrefetchFar(overflowed ? static_cast<const void*>(bucket + 1) : record);
+    for (size_t offset = kCacheLine; offset < last_byte; offset += kCacheLine)
+      PrefetchFar(record + offset);
+    PrefetchFar(record + last_byte);
+  }
+  if (later != next.hashes) {
+    for (size_t i = 0; i < next.count; ++i) PrefetchFar(first + (next.hashes[i] >> shift));
+  }
+  search.absent = absent;
+}
+
+NJ_VECTORIZED uint64_t KeyIndex::WrongGuesses(const Search& search) const {
+  uint64_t wrong = 0;
+  for (size_t i = search.count; i-- > 0;) {
+    wrong = 2 * wrong + (KeyAt(search.places[i]) != search.keys[i] ? 1 : 0);
+  }
+  return wrong | search.absent;
+}
+
+NJ_VECTORIZED void KeyIndex::Find(Search& search) const {
+  ForEachBit(WrongGuesses(search) & ~search.absent, [&](size_t i) {
+    const Place place = Probe(search.keys[i], search.hashes[i]).place;
+    if (place != kAbsent) search.places[i] = place;
+    search.absent |= uint64_t{place == kAbsent} << i;
+  });
+}
+
+NJ_VECTORIZED void KeyIndex::FindOrAdd(Search& search) {
+  uint64_t added = 0;
+  ForEachBit(WrongGuesses(search), [&](size_t i) {
+    const size_t fresh = size_;
+    search.places[i] = FindOrAdd(search.keys[i], search.hashes[i]);
+    added |= uint64_t{search.places[i] == fresh} << i;
+  });
+  search.absent = added;
+}
 
 // The rows hold the keys, so the table is rebuilt in place: a second one beside it would set the
 // server's peak memory, and fresh pages cost more than the hashing.

@@ -15,6 +15,12 @@
 
 namespace nightjar {
 
+// Visits the positions of the set bits, lowest first.
+template <typename Visit>
+[[gnu::always_inline]] inline void ForEachBit(uint64_t bits, Visit visit) {
+  for (; bits != 0; bits &= bits - 1) visit(static_cast<size_t>(std::countr_zero(bits)));
+}
+
 // Each row lies behind its key in one array. Frequent keys come early, so their rows share cache
 // lines, and a new row costs no random access. The hash table holds only a row's number and one
 // byte of its hash: 8 to 16 bytes for each key.
@@ -35,34 +41,25 @@ class KeyIndex {
     return key;
   }
 
-  Place Find(Key key) const { return Probe(key, Mix64(key)).place; }
-
-  Place FindOrAdd(Key key) {
-    const uint64_t hash = Mix64(key);
-    const auto [place, bucket] = Probe(key, hash);
-    if (place != kAbsent) return place;
-    const auto added = static_cast<Place>(size_++);
-    records_.GrowTo(size_ * stride_);
-    std::memcpy(RowAt(added) - sizeof key, &key, sizeof key);
-    bucket->Add(hash, added);
-    if (size_ > most_) Grow();
-    return added;
-  }
-
-  // Many keys are found faster in three passes, whose cache misses overlap as they have no
-  // branches: Prefetch; Guess, and prefetch that row; Holds. Find is left with the absent keys, and
-  // a few in a hundred of the others.
   void Prefetch(Key key) const { PrefetchFar(buckets() + Home(Mix64(key))); }
-  Place Guess(Key key) const {
-    const uint64_t hash = Mix64(key);
-    const Bucket* bucket = buckets() + Home(hash);
-    const uint32_t matches = bucket->Matches(hash);
-    PrefetchFar(bucket + (int{matches == 0} & int{bucket->count == kSlots}));
-    return bucket->places[std::countr_zero(matches | 1U << (kSlots - 1))];
-  }
-  bool Holds(Place guess, Key key) const {
-    return (int{KeyAt(guess) == key} & int{size_ > 0}) != 0;
-  }
+  Place Find(Key key) const { return Probe(key, Mix64(key)).place; }
+  Place FindOrAdd(Key key) { return FindOrAdd(key, Mix64(key)); }
+
+  // Many keys are found faster in passes without branches, whose cache misses overlap.
+  struct Search {
+    static constexpr size_t kMostKeys = 64;
+    size_t count = 0;
+    Key keys[kMostKeys];
+    uint64_t hashes[kMostKeys];
+    Place places[kMostKeys];
+    uint64_t absent = 0;  // A bit for each key that had no row.
+  };
+  static void Hash(Search& search);
+  // Asks for the first `bytes` of the likely rows, and for the buckets of the hashed `next`.
+  void Guess(Search& search, size_t bytes, const Search& next) const;
+  // These correct the guesses. Keys may have been added meanwhile only before the second.
+  void Find(Search& search) const;
+  void FindOrAdd(Search& search);
 
  private:
   static constexpr uint32_t kSlots = 12;
@@ -116,6 +113,18 @@ class KeyIndex {
     }
   }
 
+  Place FindOrAdd(Key key, uint64_t hash) {
+    const auto [place, bucket] = Probe(key, hash);
+    if (place != kAbsent) return place;
+    const auto added = static_cast<Place>(size_++);
+    records_.GrowTo(size_ * stride_);
+    std::memcpy(RowAt(added) - sizeof key, &key, sizeof key);
+    bucket->Add(hash, added);
+    if (size_ > most_) Grow();
+    return added;
+  }
+
+  uint64_t WrongGuesses(const Search& search) const;
   void Grow();
 
   size_t stride_;

@@ -6,25 +6,15 @@
 
 namespace nightjar {
 
-constexpr size_t kBatchRows = 64;
+constexpr size_t kBatchRows = KeyIndex::Search::kMostKeys;
 
 // Rows that are all located, and asked for, before any is used.
-struct LocatedRows {
+struct LocatedRows : KeyIndex::Search {
   size_t first = 0;  // In the section.
-  size_t count = 0;
-  Key keys[kBatchRows];
-  KeyIndex::Place places[kBatchRows];
   char* rows[kBatchRows];
-  uint64_t absent = 0;  // A bit for each key that had no row.
 
   std::span<char* const> addresses() const { return {rows, count}; }
 };
-
-// Visits the positions of the set bits, lowest first.
-template <typename Visit>
-void ForEachBit(uint64_t bits, Visit visit) {
-  for (; bits != 0; bits &= bits - 1) visit(static_cast<size_t>(std::countr_zero(bits)));
-}
 
 // A row lives at its own number, or at a place that an index gives out on the first push: that
 // serves sparse matrices, and also those whose untouched rows are noise instead of zeros.
@@ -54,7 +44,7 @@ class RowStore {
   size_t FindOrAdd(Key key) { return indexed_ ? index_.FindOrAdd(key) : key; }
 
   static void PrefetchBytes(const char* first, size_t bytes) {
-    const char* last = first + std::min<size_t>(bytes, 512) - 1;
+    const char* last = first + std::min(bytes, kMostPrefetched) - 1;
     for (; first < last; first += kCacheLine) PrefetchFar(first);
     PrefetchFar(last);
   }
@@ -71,11 +61,7 @@ class RowStore {
   template <typename Visit>
   void ForRead(const Section& section, size_t bytes, Visit visit) const {
     ForEachBatch(section, bytes, [&](LocatedRows& batch) {
-      ForEachBit(Missed(batch), [&](size_t i) {
-        const KeyIndex::Place place = index_.Find(batch.keys[i]);
-        batch.places[i] = place == KeyIndex::kAbsent ? 0 : place;
-        batch.absent |= uint64_t{place == KeyIndex::kAbsent} << i;
-      });
+      if (indexed_) index_.Find(batch);
       FindAddresses(batch);
       ForEachBit(batch.absent, [&](size_t i) { batch.rows[i] = zeros_.data(); });
       visit(batch);
@@ -85,11 +71,7 @@ class RowStore {
   template <typename Visit>
   void ForPush(const Section& section, size_t bytes, Visit visit) {
     ForEachBatch(section, bytes, [&](LocatedRows& batch) {
-      ForEachBit(Missed(batch), [&](size_t i) {
-        const size_t fresh = index_.size();
-        batch.places[i] = index_.FindOrAdd(batch.keys[i]);
-        batch.absent |= uint64_t{batch.places[i] == fresh} << i;
-      });
+      if (indexed_) index_.FindOrAdd(batch);
       FindAddresses(batch);
       visit(batch);
     });
@@ -113,44 +95,38 @@ class RowStore {
   // entries of the one after that.
   template <typename Visit>
   void ForEachBatch(const Section& section, size_t bytes, Visit visit) const {
-    LocatedRows batches[2];
-    Guess(section, 0, bytes, batches[0]);
-    for (size_t turn = 0; batches[turn].count > 0; turn ^= 1) {
-      Guess(section, batches[turn].first + batches[turn].count, bytes, batches[turn ^ 1]);
-      visit(batches[turn]);
+    LocatedRows batches[3];
+    LocatedRows* now = &batches[0];
+    LocatedRows* next = &batches[1];
+    LocatedRows* later = &batches[2];
+    TakeKeys(section, 0, *now);
+    TakeKeys(section, now->count, *next);
+    Guess(*now, bytes, *next);
+    while (now->count > 0) {
+      TakeKeys(section, next->first + next->count, *later);
+      Guess(*next, bytes, *later);
+      visit(*now);
+      now = std::exchange(next, std::exchange(later, now));
     }
   }
 
-  void Guess(const Section& section, size_t first, size_t bytes, LocatedRows& batch) const {
-    const size_t count = std::min(batch_rows_, section.count - first);
+  void TakeKeys(const Section& section, size_t first, LocatedRows& batch) const {
     batch.first = first;
-    batch.count = count;
-    batch.absent = 0;
-    if (!indexed_) {
-      for (size_t i = 0; i < count; ++i) {
-        batch.keys[i] = batch.places[i] = AsSpan<uint32_t>(section.keys)[first + i];
-        PrefetchBytes(At(batch.places[i]), bytes);
-      }
-      return;
+    batch.count = std::min(batch_rows_, section.count - first);
+    if (sparse_) {
+      std::copy_n(AsSpan<Key>(section.keys).data() + first, batch.count, batch.keys);
+    } else {
+      std::copy_n(AsSpan<uint32_t>(section.keys).data() + first, batch.count, batch.keys);
     }
-    const size_t last = section.count - 1;
-    for (size_t i = 0; i < count; ++i) {
-      index_.Prefetch(KeyIn(section, std::min(first + count + i, last)));
-      const Key key = KeyIn(section, first + i);
-      const KeyIndex::Place place = index_.Guess(key);
-      PrefetchBytes(index_.RowAt(place) - sizeof key, sizeof key + bytes);
-      batch.keys[i] = key;
-      batch.places[i] = place;
-    }
+    if (indexed_) KeyIndex::Hash(batch);
   }
 
-  // A bit for each wrong guess.
-  uint64_t Missed(const LocatedRows& batch) const {
-    uint64_t missed = 0;
-    for (size_t i = indexed_ ? batch.count : 0; i-- > 0;) {
-      missed = 2 * missed + (index_.Holds(batch.places[i], batch.keys[i]) ? 0 : 1);
+  void Guess(LocatedRows& batch, size_t bytes, const LocatedRows& next) const {
+    if (indexed_) return index_.Guess(batch, bytes, next);
+    for (size_t i = 0; i < batch.count; ++i) {
+      batch.places[i] = static_cast<KeyIndex::Place>(batch.keys[i]);
+      PrefetchBytes(direct_.data() + batch.keys[i] * row_bytes_, bytes);
     }
-    return missed;
   }
 
   const bool sparse_;

@@ -16,20 +16,16 @@ using Spec = pb::MatrixSpec;
 TEST(KeyIndex, KeepsEveryRowWhileItGrowsBeyondTheHeap) {
   constexpr Key kKeys = 700'000;
   KeyIndex index(sizeof(Key));
-  EXPECT_FALSE(index.Holds(index.Guess(0), 0));
   for (Key i = 0; i < kKeys; ++i) {
     ASSERT_EQ(index.FindOrAdd(i << 20), i);
     ASSERT_TRUE(AllZero({index.RowAt(i), sizeof i}));
     std::memcpy(index.RowAt(i), &i, sizeof i);
   }
-  size_t guessed = 0;
   for (Key i = 0; i < kKeys; ++i) {
     ASSERT_EQ(index.Find(i << 20), i);
     ASSERT_EQ(std::memcmp(index.RowAt(i), &i, sizeof i), 0);
     ASSERT_EQ(index.Find((i << 20) + 1), KeyIndex::kAbsent);
-    guessed += index.Holds(index.Guess(i << 20), i << 20) ? 1 : 0;
   }
-  EXPECT_GT(guessed, kKeys * 9 / 10);
 }
 
 template <typename Value>

@@ -16,6 +16,9 @@ inline void PrefetchFar(const void* address) {
   asm volatile("");  // Or GCC finds that callers which only prefetch do nothing, and drops them.
 }
 
+// The processor sees a stream in a longer row.
+constexpr size_t kMostPrefetched = 512;
+
 class ZeroedMemory {
  public:
   ZeroedMemory() = default;
