@@ -27,7 +27,7 @@ struct Stopwatch {
   double cpu() const { return static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC; }
 };
 
-// Takes rows through a design matrix. Reading the clock adds about 1 ns a row.
+// Takes rows through a design matrix. Its stages are in wall time, as asking for CPU time is slow.
 class Steps {
  public:
   Steps(const pb::InputSpec& spec, uint32_t step_rows) {
@@ -66,9 +66,9 @@ class Steps {
 
  private:
   static void Time(double& seconds, const auto& work) {
-    const Stopwatch stopwatch;
+    const auto start = std::chrono::steady_clock::now();
     work();
-    seconds += stopwatch.cpu();
+    seconds += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
   }
 
   pb::JobSpec job_;

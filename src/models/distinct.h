@@ -1,4 +1,4 @@
-// Numbers a stream of hashes by first appearance.
+// Numbers a stream of hashes: equal ones get the same id, and the ids count up from 0.
 #pragma once
 
 #include <algorithm>
@@ -6,99 +6,101 @@
 #include <bit>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 namespace nightjar {
 
-// A hash's own low bits pick its slot. A slot holds only an id, which keeps the table small; the
-// hashes lie in id order, where the frequent ones share cache lines.
-// `Id` must be wide enough for the number of distinct hashes.
+// A hash's own low bits pick its slot. `Id` must be wide enough for the number of distinct hashes.
 template <typename Hash, typename Id>
 class Distinct {
  public:
-  std::span<const Hash> hashes() const { return {hashes_.data(), size_}; }
+  std::span<const Hash> hashes() const { return {hashes_.data(), size_}; }  // By id.
 
   // A good guess at how many will be distinct saves growing the table.
   void Clear(size_t expected) {
     size_ = 0;
-    Rebuild(expected + kRun);
+    Rebuild(expected + expected / 8 + kRun);
   }
   void Clear() { Clear(size_); }
 
   // Writes each hash's id to `ids`.
   void Add(std::span<const Hash> hashes, Id* ids) {
     for (size_t done = 0; done < hashes.size(); done += kRun) {
-      // A run is read backwards, which the processor does not foresee.
-      for (size_t i = done + kRun; i < std::min(done + 2 * kRun, hashes.size()); i += 8) {
-        __builtin_prefetch(&hashes[i]);
-        __builtin_prefetch(&ids[i]);
-      }
       AddRun(hashes.subspan(done, std::min(kRun, hashes.size() - done)), ids + done);
     }
   }
 
  private:
   static constexpr size_t kRun = 256;
-  static constexpr size_t kSlotsPerHash = 4;
+  static constexpr size_t kSlotsPerHash = 2;
+  static constexpr size_t kCachedBytes = 32 << 10;
 
-  // Most hashes are known and in their first slot. The first loop settles those without a branch
-  // or a store to the table, so its cache misses overlap. The second handles the rest.
+  struct Slot {
+    Hash hash;
+    uint32_t number;  // The id plus 1, or 0 if the slot is free.
+  };
+
+  // Whether a hash is new, known or displaced cannot be foreseen, so nothing branches on it. The
+  // run's hashes all try their first slot, those that met another hash try the next, and so on.
   void AddRun(std::span<const Hash> run, Id* ids) {
     if (size_ + run.size() > capacity_) Rebuild(size_ + run.size());
-    if (size_ == 0) hashes_[size_++] = run[0];
-    const Id* slots = slots_.data();
-    const Hash* known = hashes_.data();
-    const Hash mask = mask_;
-    std::array<uint64_t, kRun / 64> missed{};
-    for (size_t first = 0; first < run.size(); first += 64) {
-      uint64_t bits = 0;
-#pragma GCC unroll 8
-      for (size_t i = std::min(first + 64, run.size()); i != first; --i) {
-        const Hash hash = run[i - 1];
-        const Id id = slots[hash & mask];
-        ids[i - 1] = id;
-        bits = 2 * bits + (known[id] != hash);
+    Slot* const slots = slots_.data();
+    Hash* const known = hashes_.data();
+    const size_t mask = slots_.size() - 1;
+    size_t size = size_;
+    std::array<uint32_t, kRun> pending;  // NOLINT(*-member-init)
+    size_t left = 0;
+    const auto probe = [&](uint32_t i, size_t distance) {
+      const Hash hash = run[i];
+      Slot& slot = slots[(hash + distance) & mask];
+      const size_t if_free = size_t{0} - (slot.number == 0);  // All ones, or none.
+      const Hash owner = slot.hash | (hash & if_free);
+      known[size] = hash;
+      size -= if_free;
+      const uint32_t number = slot.number | (size & if_free);
+      slot = {owner, number};
+      ids[i] = static_cast<Id>(number - 1);
+      pending[left] = i;
+      left += owner != hash;
+    };
+    size_t distance = 0;
+    if (slots_.size() * sizeof(Slot) > kCachedBytes) {
+      for (const Hash hash : run) __builtin_prefetch(&slots[hash & mask], 1);
+      for (uint32_t i = 0; i < run.size(); ++i) probe(i, 0);
+      distance = 1;
+    } else {  // Most are known, and need only be looked up.
+#pragma GCC unroll 4
+      for (size_t i = 0; i < run.size(); ++i) {
+        const Slot slot = slots[run[i] & mask];
+        ids[i] = static_cast<Id>(slot.number - 1);
+        pending[left] = i;
+        left += (slot.hash != run[i]) | (slot.number == 0);
       }
-      missed[first / 64] = bits;
     }
-    for (size_t word = 0; word < missed.size(); ++word) {
-      for (uint64_t bits = missed[word]; bits != 0; bits &= bits - 1) {
-        const size_t i = 64 * word + std::countr_zero(bits);
-        ids[i] = FindOrInsert(run[i]);
-      }
+    for (; left > 0; ++distance) {
+      const size_t count = std::exchange(left, 0);
+      for (size_t i = 0; i < count; ++i) probe(pending[i], distance);
     }
-  }
-
-  // Id 0 is never in the table, where 0 marks a free slot.
-  Id FindOrInsert(Hash hash) {
-    if (hash == hashes_[0]) return 0;
-    Id& slot = Probe(hash);
-    if (slot == 0) {
-      hashes_[size_] = hash;
-      slot = static_cast<Id>(size_++);
-    }
-    return slot;
-  }
-
-  Id& Probe(Hash hash) {
-    size_t place = hash & mask_;
-    while (slots_[place] != 0 && hashes_[slots_[place]] != hash) place = (place + 1) & mask_;
-    return slots_[place];
+    size_ = size;
   }
 
   void Rebuild(size_t capacity) {
     capacity_ = std::bit_ceil(capacity);
-    if (hashes_.size() < capacity_) hashes_.resize(capacity_);
-    slots_.assign(kSlotsPerHash * capacity_, 0);
-    mask_ = static_cast<Hash>(slots_.size() - 1);
-    for (size_t id = 1; id < size_; ++id) Probe(hashes_[id]) = static_cast<Id>(id);
+    if (hashes_.size() <= capacity_) hashes_.resize(capacity_ + 1);
+    slots_.assign(kSlotsPerHash * capacity_, {});
+    const size_t mask = slots_.size() - 1;
+    for (uint32_t id = 0; id < size_; ++id) {
+      size_t place = hashes_[id] & mask;
+      while (slots_[place].number != 0) place = (place + 1) & mask;
+      slots_[place] = {hashes_[id], id + 1};
+    }
   }
 
-  std::vector<Id> slots_;
+  std::vector<Slot> slots_;
   std::vector<Hash> hashes_;
   size_t size_ = 0;
   size_t capacity_ = 0;
-  Hash mask_ = 0;
 };
 
 }  // namespace nightjar

@@ -64,28 +64,26 @@ HWY_INLINE void LoadOwners(const StoredKey* table, const uint16_t* slots, size_t
   }
 }
 
+// Compares two runs.
 template <typename StoredKey>
-HWY_INLINE uint64_t FindMisses(const StoredKey* keys, const StoredKey* owners) {
+HWY_INLINE uint64_t FindEqual(const StoredKey* owners, const StoredKey* others) {
   const hn::CappedTag<StoredKey, 16> tag;
-  uint64_t hits = 0;
+  uint64_t found = 0;
   HWY_UNROLL(8)
   for (size_t i = 0; i < kRun; i += hn::Lanes(tag)) {
     uint64_t bits = 0;
-    hn::StoreMaskBits(tag, hn::Eq(hn::Load(tag, keys + i), hn::Load(tag, owners + i)),
+    hn::StoreMaskBits(tag, hn::Eq(hn::Load(tag, owners + i), hn::Load(tag, others + i)),
                       reinterpret_cast<uint8_t*>(&bits));
-    hits |= bits << i;
+    found |= bits << i;
   }
-  return ~hits;
+  return found;
 }
 
 #if HWY_TARGET <= HWY_AVX3
-// Does a run's misses 16 at a time, unless one of them met a free slot.
-HWY_INLINE bool AppendCold(const uint32_t* keys, const uint32_t* owners, uint64_t misses,
-                           uint16_t* codes, uint32_t* cold, size_t& cold_count) {
+// Does a whole run's cold keys 16 at a time.
+HWY_INLINE void AppendCold(const uint32_t* keys, uint64_t misses, uint16_t* codes, uint32_t* cold,
+                           size_t& cold_count) {
   const hn::Full512<uint32_t> tag;
-  const auto least = hn::Min(hn::Min(hn::Load(tag, owners), hn::Load(tag, owners + 16)),
-                             hn::Min(hn::Load(tag, owners + 32), hn::Load(tag, owners + 48)));
-  if (!hn::AllFalse(tag, hn::Eq(least, hn::Zero(tag)))) return false;
   HWY_UNROLL(4)
   for (size_t i = 0; i < kRun; i += 16) {
     const auto mask = static_cast<__mmask16>(misses >> i);
@@ -98,7 +96,6 @@ HWY_INLINE bool AppendCold(const uint32_t* keys, const uint32_t* owners, uint64_
     hn::StoreU(hn::TruncateTo(hn::Full256<uint16_t>(), code), hn::Full256<uint16_t>(), codes + i);
     cold_count += std::popcount(mask);
   }
-  return true;
 }
 #endif
 
@@ -109,30 +106,41 @@ HWY_INLINE size_t Code(HotKeys<StoredKey>& hot, std::span<const Feature> feature
   alignas(64) StoredKey owners[HotKeys<StoredKey>::kMostFeatures];
   const size_t count = features.size();
   StoredKey* const table = hot.keys.data();
+  uint16_t* const slots = hot.slots.data();
+  size_t taken = hot.count;
   WriteKeys(features, matrix_rows, keys, codes);
   LoadOwners(table, codes, count, owners);
-  for (size_t i = count; i % kRun != 0; ++i) keys[i] = owners[i] = 0;
+  for (size_t i = count; i % kRun != 0; ++i) keys[i] = owners[i] = 1;
   for (size_t first = 0; first < count; first += kRun) {
-    uint64_t misses = FindMisses(keys + first, owners + first);
+    uint64_t misses = ~FindEqual(owners + first, keys + first);
     if (misses == 0) continue;
+    alignas(64) static constexpr StoredKey kFree[kRun] = {};
+    for (uint64_t free = FindEqual(owners + first, kFree); free != 0; free &= free - 1) {
+      const size_t bit = std::countr_zero(free);
+      const uint16_t slot = codes[first + bit];
+      // An earlier key of this call may have taken it, which a branch could not foresee.
+      const StoredKey key = keys[first + bit];
+      const StoredKey is_free = table[slot] == 0;
+      const StoredKey owner = table[slot] |= key & (0 - is_free);
+      slots[taken] = slot;
+      taken += is_free;
+      misses ^= uint64_t{owner == key} << bit;
+    }
 #if HWY_TARGET <= HWY_AVX3
     if constexpr (sizeof(StoredKey) == 4) {
-      if (AppendCold(keys + first, owners + first, misses, codes + first, cold, cold_count)) {
+      if (misses != 0 && first + kRun <= count) {
+        AppendCold(keys + first, misses, codes + first, cold, cold_count);
         continue;
       }
     }
 #endif
     for (; misses != 0; misses &= misses - 1) {
       const size_t i = first + std::countr_zero(misses);
-      const StoredKey key = keys[i];
-      if (HWY_UNLIKELY(owners[i] == 0)) {
-        if (table[codes[i]] == 0) table[hot.taken.emplace_back(codes[i])] = key;
-        if (table[codes[i]] == key) continue;
-      }
       codes[i] = kSlots + cold_count;
-      cold[cold_count++] = key;
+      cold[cold_count++] = keys[i];
     }
   }
+  hot.count = taken;
   return cold_count;
 }
 

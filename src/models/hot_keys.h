@@ -20,13 +20,16 @@ struct HotKeys {
   size_t Code(std::span<const Feature> features, uint64_t matrix_rows, uint16_t* codes,
               StoredKey* cold, size_t cold_count);
 
+  std::span<const uint16_t> taken() const { return {slots.data(), count}; }
+
   void Clear() {
-    for (const uint16_t slot : taken) keys[slot] = 0;
-    taken.clear();
+    for (const uint16_t slot : taken()) keys[slot] = 0;
+    count = 0;
   }
 
-  std::vector<StoredKey> keys = std::vector<StoredKey>(kSlots);  // No key is 0, the free slot.
-  std::vector<uint16_t> taken;
+  std::vector<StoredKey> keys = std::vector<StoredKey>(kSlots);     // No key is 0, the free slot.
+  std::vector<uint16_t> slots = std::vector<uint16_t>(kSlots + 1);  // The first `count` are taken.
+  size_t count = 0;
 };
 
 }  // namespace nightjar

@@ -21,6 +21,10 @@ template <typename StoredKey>
 void OneHotColumn<StoredKey>::Prefetch(size_t rows) const {
   const size_t end = std::min(rows_ + rows, codes_.size());
   for (size_t row = rows_; row < end; row += 32) __builtin_prefetch(&codes_[row], 1);
+  if (rows_ == 0) return;
+  const size_t cold_end = std::min(cold_count_ + rows * cold_count_ / rows_ + 16, cold_.size());
+  for (size_t i = cold_count_; i < cold_end; i += 64 / sizeof(StoredKey))
+    __builtin_prefetch(&cold_[i], 1);
 }
 
 template <typename StoredKey>
@@ -44,7 +48,7 @@ void OneHotColumn<StoredKey>::AssignPlaces(Distinct<StoredKey, uint32_t>& scratc
                                            std::vector<Key>& keys) {
   block_starts_.push_back(cold_count_);
   first_place_ = keys.size();
-  for (const uint16_t slot : hot_.taken) keys.push_back(hot_.keys[slot]);
+  for (const uint16_t slot : hot_.taken()) keys.push_back(hot_.keys[slot]);
   if (cold_count_ == 0) {
     cold_places_ = 0;
     return;

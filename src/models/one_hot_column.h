@@ -35,15 +35,15 @@ class OneHotColumn {
   void AssignPlaces(Distinct<StoredKey, uint32_t>& scratch, std::vector<Key>& keys);
 
   size_t first_place() const { return first_place_; }
-  size_t places() const { return hot_.taken.size() + cold_places_; }
+  size_t places() const { return hot_.taken().size() + cold_places_; }
   std::span<const uint16_t> codes() const { return {codes_.data(), rows_}; }
 
   // Each calls `visit(code, place)`. A hot code holds in every block.
   void ForEachHot(auto visit) const {
-    for (size_t place = first_place_; const uint16_t slot : hot_.taken) visit(slot, place++);
+    for (size_t place = first_place_; const uint16_t slot : hot_.taken()) visit(slot, place++);
   }
   void ForEachCold(size_t block, auto visit) const {
-    const size_t first_cold = first_place_ + hot_.taken.size();
+    const size_t first_cold = first_place_ + hot_.taken().size();
     const size_t begin = block_starts_[block];
     const size_t count = block_starts_[block + 1] - begin;
     const StoredKey* ids = cold_.data() + begin;
