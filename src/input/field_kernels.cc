@@ -86,8 +86,8 @@ HWY_INLINE void Transpose(__m512i (&rows)[8]) {
   }
 }
 
-void LoadWordsKernel(const FieldTable& table, size_t field, size_t fields, size_t count,
-                     LoadedFields& loaded) {
+HWY_INLINE void LoadEightFields(const FieldTable& table, size_t field, size_t fields, size_t count,
+                                LoadedFields& loaded) {
   const size_t first = field - field % 8;
   fields = std::min<size_t>(fields - first, 8);
   const char* const text = table.text;
@@ -110,14 +110,12 @@ void LoadWordsKernel(const FieldTable& table, size_t field, size_t fields, size_
   loaded.begin = first;
   loaded.end = first + fields;
 }
-#else
-// Plain loads fill the lanes faster than gather instructions do.
-void LoadWordsKernel(const FieldTable& table, size_t field, size_t /*fields*/, size_t count,
-                     LoadedFields& loaded) {
-  const Words tag;
-  const hn::RebindToSigned<Words> signed_tag;
-  HWY_ALIGN uint64_t pairs[kBatchRecords];  // A field's two bounds.
-  uint64_t* const out = loaded.words[field % 8].data();
+#endif
+
+// Plain loads fill the lanes faster than gather instructions do. Loads each field's two bounds, and
+// its first 8 bytes.
+HWY_INLINE void LoadEach(const FieldTable& table, size_t field, size_t count, uint64_t* pairs,
+                         uint64_t* words) {
   const char* const text = table.text;
   const size_t stride = table.stride;
   const uint32_t* bound = table.bounds + field;
@@ -127,23 +125,50 @@ void LoadWordsKernel(const FieldTable& table, size_t field, size_t /*fields*/, s
     std::memcpy(&pair, bound, sizeof pair);
     asm("" : "+r"(pair));  // Or GCC moves these through vector registers, which is slower.
     pairs[row] = pair;
-    std::memcpy(&out[row], text + static_cast<uint32_t>(pair), sizeof(uint64_t));
+    std::memcpy(&words[row], text + static_cast<uint32_t>(pair), sizeof(uint64_t));
   }
-  for (size_t row = count; row % hn::Lanes(tag) != 0; ++row) pairs[row] = 0;
-  ChangeEach(out, out, count, [&](Word word, size_t row) HWY_ATTR {
-    const Word pair = hn::Load(tag, pairs + row);
-    const Word span = hn::Sub(hn::ShiftRight<32>(pair), hn::And(pair, Splat(UINT32_MAX)));
-    const auto longer_than = [&](int64_t length) HWY_ATTR {  // A span includes the separator.
-      const auto mask = hn::Gt(hn::BitCast(signed_tag, span), hn::Set(signed_tag, length + 1));
-      return hn::BitCast(tag, hn::VecFromMask(signed_tag, mask));
-    };
-    const Word spare_bits = hn::And(hn::Sub(Splat(72), hn::ShiftLeft<3>(span)), Splat(63));
-    return hn::Or(hn::And(word, hn::Shr(longer_than(0), spare_bits)), longer_than(8));
+  for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) pairs[row] = words[row] = 0;
+}
+
+// A field's length, plus 1 for its separator.
+HWY_INLINE Word SpanOf(const uint64_t* pairs) {
+  const Word pair = hn::Load(Words(), pairs);
+  return hn::Sub(hn::ShiftRight<32>(pair), hn::And(pair, Splat(UINT32_MAX)));
+}
+
+HWY_INLINE hn::Mask<Words> IsLongerThan(Word span, size_t length) {
+  const hn::RebindToSigned<Words> tag;
+  return hn::RebindMask(Words(),
+                        hn::Gt(hn::BitCast(tag, span), hn::BitCast(tag, Splat(length + 1))));
+}
+
+// Zeroes what follows the field in its bytes from `offset`.
+HWY_INLINE Word Trim(Word word, Word span, size_t offset) {
+  const Word spare_bits = hn::And(hn::Sub(Splat(72), hn::ShiftLeft<3>(span)), Splat(63));
+  const Word kept = hn::Shr(hn::VecFromMask(Words(), IsLongerThan(span, offset)), spare_bits);
+  return hn::And(word, hn::Or(kept, hn::VecFromMask(Words(), IsLongerThan(span, offset + 8))));
+}
+
+HWY_INLINE void LoadOneField(const FieldTable& table, size_t field, size_t count,
+                             LoadedFields& loaded) {
+  HWY_ALIGN uint64_t pairs[kBatchRecords];
+  uint64_t* const words = loaded.words[field % 8].data();
+  LoadEach(table, field, count, pairs, words);
+  ChangeEach(words, words, count, [&](Word word, size_t row) HWY_ATTR {
+    const Word span = SpanOf(pairs + row);
+    return hn::Or(Trim(word, span, 0), hn::VecFromMask(Words(), IsLongerThan(span, 8)));
   });
   loaded.begin = field;
   loaded.end = field + 1;
 }
+
+void LoadWordsKernel(const FieldTable& table, size_t field, [[maybe_unused]] size_t fields,
+                     size_t count, LoadedFields& loaded) {
+#if HWY_TARGET == HWY_AVX3_DL
+  if (fields - field / 8 * 8 >= 4) return LoadEightFields(table, field, fields, count, loaded);
 #endif
+  LoadOneField(table, field, count, loaded);
+}
 
 // The two halves of Mix64.
 HWY_INLINE Word BeginMix(Word x, uint64_t seed) {
@@ -151,11 +176,13 @@ HWY_INLINE Word BeginMix(Word x, uint64_t seed) {
   return hn::Mul(hn::Xor(x, hn::ShiftRight<30>(x)), Splat(0xbf58476d1ce4e5b9));
 }
 
+HWY_INLINE Word FinishMix(Word x) {
+  x = hn::Mul(hn::Xor(x, hn::ShiftRight<27>(x)), Splat(0x94d049bb133111eb));
+  return hn::Xor(x, hn::ShiftRight<31>(x));
+}
+
 HWY_INLINE void FinishMixes(uint64_t* words, size_t count) {
-  ChangeEach(words, words, count, [](Word x, size_t) HWY_ATTR {
-    x = hn::Mul(hn::Xor(x, hn::ShiftRight<27>(x)), Splat(0x94d049bb133111eb));
-    return hn::Xor(x, hn::ShiftRight<31>(x));
-  });
+  ChangeEach(words, words, count, [](Word x, size_t) HWY_ATTR { return FinishMix(x); });
 }
 
 // The rows whose words pass `test`.
@@ -167,14 +194,21 @@ HWY_INLINE RowMask FindEach(const uint64_t* words, size_t count, auto test) {
   return found & LowBits(count);
 }
 
-HWY_INLINE hn::Mask<Words> MayBeRespelt(Word word) {
-  // A point becomes a zero byte, and only that borrows when 1 is taken from each.
+// Not 0 if the word holds a point. That becomes a zero byte, which alone borrows when 1 is taken
+// from each.
+HWY_INLINE Word Points(Word word) {
   const Word other = hn::Xor(word, Splat(0x2e2e2e2e2e2e2e2e));
-  const Word points = hn::And(hn::AndNot(other, hn::Sub(other, Splat(0x0101010101010101))),
-                              Splat(0x8080808080808080));
-  const auto no_letter = hn::Eq(hn::And(word, Splat(0xc0)), Splat(0));
+  return hn::And(hn::AndNot(other, hn::Sub(other, Splat(0x0101010101010101))),
+                 Splat(0x8080808080808080));
+}
+
+HWY_INLINE hn::Mask<Words> HasNoLetter(Word first) {
+  return hn::Eq(hn::And(first, Splat(0xc0)), Splat(0));
+}
+
+HWY_INLINE hn::Mask<Words> MayBeRespelt(Word word) {
   const auto backslash = hn::Eq(hn::And(word, Splat(0xff)), Splat('\\'));
-  return hn::Or(hn::AndNot(hn::Eq(points, Splat(0)), no_letter), backslash);
+  return hn::Or(hn::AndNot(hn::Eq(Points(word), Splat(0)), HasNoLetter(word)), backslash);
 }
 
 RowMask HashShortTextsKernel(const FieldWords& words, size_t count, uint64_t seed, bool respelt,
@@ -189,6 +223,58 @@ RowMask HashShortTextsKernel(const FieldWords& words, size_t count, uint64_t see
   RowMask left = hn::AllFalse(Words(), is_long(all)) ? 0 : FindEach(words.data(), count, is_long);
   if (respelt)
     left |= FindEach(words.data(), count, [](Word word) HWY_ATTR { return MayBeRespelt(word); });
+  return left;
+}
+
+RowMask HashLongTextsKernel(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                            bool respelt, Feature* features) {
+  static_assert(kLongestVectorText <= kRecordPadding);
+  HWY_ALIGN uint64_t pairs[kBatchRecords];
+  HWY_ALIGN uint64_t words[kBatchRecords];
+  LoadEach(table, field, count, pairs, words);
+  const auto find_longer = [&](size_t length) HWY_ATTR {
+    RowMask found = 0;
+    for (size_t row = 0; row < count; row += hn::Lanes(Words())) {
+      found |= BitsOf(IsLongerThan(SpanOf(pairs + row), length)) << row;
+    }
+    return found & LowBits(count);
+  };
+  const auto trim = [&](size_t offset) HWY_ATTR {
+    ChangeEach(words, words, count, [&](Word word, size_t row) HWY_ATTR {
+      return Trim(word, SpanOf(pairs + row), offset);
+    });
+  };
+  RowMask left = find_longer(kLongestVectorText);
+  RowMask like_numbers = 0;
+  trim(0);
+  if (respelt) {
+    left |= FindEach(words, count, [](Word word) HWY_ATTR { return MayBeRespelt(word); });
+    like_numbers = FindEach(words, count, [](Word word) HWY_ATTR { return HasNoLetter(word); });
+  }
+  ChangeEach(words, features, count,
+             [&](Word word, size_t) HWY_ATTR { return BeginMix(word, seed); });
+  FinishMixes(features, count);
+  for (size_t offset = 8; (find_longer(offset) & ~left) != 0; offset += 8) {
+    const char* const text = table.text + offset;
+    HWY_UNROLL(8)
+    for (size_t row = 0; row < count; ++row) {
+      uint64_t word = 0;
+      std::memcpy(&word, text + static_cast<uint32_t>(pairs[row]), sizeof word);
+      asm("" : "+r"(word));
+      words[row] = word;
+    }
+    trim(offset);
+    if (like_numbers != 0) {
+      left |= like_numbers & FindEach(words, count, [](Word word) HWY_ATTR {
+                return hn::Ne(Points(word), Splat(0));
+              });
+    }
+    ChangeEach(features, features, count, [&](Word hash, size_t row) HWY_ATTR {
+      const Word word = hn::Load(Words(), words + row);
+      return hn::IfThenElse(hn::Eq(word, Splat(0)), hash,
+                            FinishMix(BeginMix(hn::Xor(hash, word), 0)));
+    });
+  }
   return left;
 }
 
@@ -207,8 +293,8 @@ HWY_INLINE Word BucketOf(hn::Vec<Doubles> number, std::span<const double> cuts) 
 }
 
 #if HWY_TARGET == HWY_SCALAR
-RowMask HashShortIntegersKernel(const FieldWords& /*words*/, size_t count, uint64_t /*seed*/,
-                                std::span<const double> /*cuts*/, Feature* /*features*/) {
+template <bool kDecimals>
+RowMask ReadNumbers(const FieldWords& /*words*/, size_t count, uint64_t* /*numbers*/) {
   return LowBits(count);
 }
 #else
@@ -232,76 +318,132 @@ HWY_INLINE Word JoinDigits(Word digits) {
 
 using Chars = hn::Repartition<uint8_t, Words>;
 
-HWY_INLINE hn::Mask<Words> IsNegative(Word word) {
-  return hn::AndNot(hn::Eq(word, Splat('-')), hn::Eq(hn::And(word, Splat(0xff)), Splat('-')));
-}
-
-// The digits' values, moved up to the last byte. Any other character gives more than 9.
-template <bool kSigned>
-HWY_INLINE Word AlignDigits(Word word) {
-  Word zeros = Splat(0x3030303030303030);
-  if (kSigned) zeros = hn::IfThenElse(IsNegative(word), Splat(0x3030303030303000 | '-'), zeros);
+// How many bits the zero bytes that pad the word have.
+HWY_INLINE Word SpareBits(Word word) {
 #if HWY_TARGET <= HWY_AVX3
   Word leading_zeros;  // Every AVX-512 processor can count them, but Highway does not tell GCC.
   asm("vplzcntq %1, %0" : "=v"(leading_zeros.raw) : "v"(word.raw));
-  const Word spare_bits = hn::AndNot(Splat(7), leading_zeros);
-  return {_mm512_sllv_epi64(hn::Xor(word, zeros).raw, spare_bits.raw)};  // A shift of 64 gives 0.
+  return hn::AndNot(Splat(7), leading_zeros);
 #else
   const auto unused = hn::Eq(hn::BitCast(Chars(), word), hn::Zero(Chars()));
-  const Word spare_bits = hn::SumsOf8(hn::IfThenElseZero(unused, hn::Set(Chars(), 8)));
-  const auto digits = hn::IfThenZeroElse(unused, hn::BitCast(Chars(), hn::Xor(word, zeros)));
-  return hn::Shl(hn::BitCast(Words(), digits), hn::And(spare_bits, Splat(63)));
+  return hn::SumsOf8(hn::IfThenElseZero(unused, hn::Set(Chars(), 8)));
 #endif
 }
 
-// Writes the words' values, and returns the rows that hold anything but an integer or nothing.
-template <bool kSigned>
-HWY_INLINE RowMask ReadIntegers(const FieldWords& words, size_t count, uint64_t* values) {
+// The digits' values, moved up to the last byte. Any other character gives more than 9.
+HWY_INLINE Word AlignDigits(Word word) {
+  const Word digits = hn::Xor(word, Splat(0x3030303030303030));
+#if HWY_TARGET <= HWY_AVX3
+  return {_mm512_sllv_epi64(digits.raw, SpareBits(word).raw)};  // A shift of 64 gives 0.
+#else
+  return hn::IfThenZeroElse(hn::Eq(word, Splat(0)),
+                            hn::Shl(digits, hn::And(SpareBits(word), Splat(63))));
+#endif
+}
+
+// 2^52 + value has the value as its mantissa, which converts it on any processor.
+HWY_INLINE hn::Vec<Doubles> ValueOfDigits(Word digits) {
+  const auto magic = hn::Set(Doubles(), 0x1p52);
+  return hn::Sub(hn::Or(hn::BitCast(Doubles(), JoinDigits(digits)), magic), magic);
+}
+
+// Both operands of the division are exact, so it rounds as a parser must.
+HWY_INLINE hn::Vec<Doubles> ReadDecimal(Word word, Word& digits) {
+  const auto negative = hn::Eq(hn::And(word, Splat(0xff)), Splat('-'));
+  const Word rest = hn::IfThenElse(negative, hn::ShiftRight<8>(word), word);
+  const Word points = hn::BitCast(
+      Words(), hn::VecFromMask(Chars(), hn::Eq(hn::BitCast(Chars(), rest), hn::Set(Chars(), '.'))));
+  const Word whole = hn::AndNot(points, hn::Sub(points, Splat(1)));  // The bytes before a point.
+  const Word fraction = hn::AndNot(whole, hn::ShiftRight<8>(rest));
+  const Word joined = hn::Or(hn::And(rest, whole), fraction);
+  digits = hn::IfThenElse(hn::Eq(joined, Splat(0)), word, AlignDigits(joined));
+  const auto no_decimal = hn::Eq(hn::BitCast(Chars(), fraction), hn::Zero(Chars()));
+  const Word decimals = hn::SumsOf8(hn::IfThenZeroElse(no_decimal, hn::Set(Chars(), 8)));
+  const auto size =
+      hn::Div(ValueOfDigits(digits), ValueOfDigits(hn::Shr(Splat(uint64_t{1} << 56), decimals)));
+  return hn::IfThenElse(hn::RebindMask(Doubles(), negative), hn::Sub(hn::Zero(Doubles()), size),
+                        size);
+}
+
+// Writes the bits of doubles, which are 0 for an empty field and never -0. Returns the rows that
+// hold anything but digits and, with kDecimals, a minus sign and a point.
+template <bool kDecimals>
+HWY_INLINE RowMask ReadNumbers(const FieldWords& words, size_t count, uint64_t* numbers) {
   const auto has_fault = [](Word digits) HWY_ATTR {
     const auto excess = hn::SaturatedSub(hn::BitCast(Chars(), digits), hn::Set(Chars(), 9));
     return hn::Ne(hn::BitCast(Words(), excess), Splat(0));
   };
+  HWY_ALIGN uint64_t all_digits[kBatchRecords];
   auto highest = hn::Zero(Chars());
-  ChangeEach(words.data(), values, count, [&](Word word, size_t) HWY_ATTR {
-    const Word digits = AlignDigits<kSigned>(word);
-    highest = hn::Max(highest, hn::BitCast(Chars(), digits));
-    return JoinDigits(digits);
-  });
+  ChangeEach(
+      words.data(), numbers,
+      count, [&](Word word, size_t row) HWY_ATTR __attribute__((always_inline)) {
+        Word digits = AlignDigits(word);
+        const auto number = kDecimals ? ReadDecimal(word, digits) : ValueOfDigits(digits);
+        hn::Store(digits, Words(), all_digits + row);
+        highest = hn::Max(highest, hn::BitCast(Chars(), digits));
+        return hn::BitCast(Words(), number);
+      });
   if (hn::AllFalse(Words(), has_fault(hn::BitCast(Words(), highest)))) return 0;
-  return FindEach(words.data(), count,
-                  [&](Word word) HWY_ATTR { return has_fault(AlignDigits<kSigned>(word)); });
-}
-
-template <bool kSigned>
-HWY_INLINE void HashIntegers(const FieldWords& words, size_t count, uint64_t seed,
-                             std::span<const double> cuts, uint64_t* values) {
-  ChangeEach(values, values, count, [&](Word value, size_t row) HWY_ATTR {
-    const Word word = hn::Load(Words(), &words[row]);
-    // 2^52 + value has the value as its mantissa, which converts it on any processor.
-    const auto magic = hn::Set(Doubles(), 0x1p52);
-    const auto raised = hn::Or(hn::BitCast(Doubles(), value), magic);
-    auto number = hn::Sub(raised, magic);
-    if (kSigned) {
-      number = hn::IfThenElse(hn::RebindMask(Doubles(), IsNegative(word)), hn::Sub(magic, raised),
-                              number);
-    }
-    return BeginMix(hn::IfThenZeroElse(hn::Eq(word, Splat(0)), BucketOf(number, cuts)), seed);
-  });
-  FinishMixes(values, count);
-}
-
-// Counts, which have no sign and no cuts, take half of the work.
-RowMask HashShortIntegersKernel(const FieldWords& words, size_t count, uint64_t seed,
-                                std::span<const double> cuts, Feature* features) {
-  if (cuts.empty() && ReadIntegers<false>(words, count, features) == 0) {
-    HashIntegers<false>(words, count, seed, {}, features);
-    return 0;
-  }
-  const RowMask left = ReadIntegers<true>(words, count, features);
-  if (left != LowBits(count)) HashIntegers<true>(words, count, seed, cuts, features);
-  return left;
+  return FindEach(all_digits, count, has_fault);
 }
 #endif
+
+// Counts take a third of the work of decimals.
+RowMask ReadAnyNumbers(const FieldWords& words, size_t count, uint64_t* numbers) {
+  // Of the two bits that every digit has, a point and a sign have only the higher.
+  const bool begins_with_count = (words[0] & ~words[0] << 1 & 0x2020202020202020) == 0;
+  if (begins_with_count && ReadNumbers<false>(words, count, numbers) == 0) return 0;
+  return ReadNumbers<true>(words, count, numbers);
+}
+
+RowMask FindEmptyKernel(const FieldWords& words, size_t count) {
+  return FindEach(words.data(), count, [](Word word) HWY_ATTR { return hn::Eq(word, Splat(0)); });
+}
+
+RowMask HashShortIntegersKernel(const FieldWords& words, size_t count, uint64_t seed,
+                                std::span<const double> cuts, Feature* features) {
+  const RowMask left = ReadAnyNumbers(words, count, features);
+  if (left == LowBits(count)) return left;
+  const auto hash = [&](std::span<const double> cuts) HWY_ATTR __attribute__((always_inline)) {
+    ChangeEach(features, features, count, [&](Word bits, size_t row) HWY_ATTR {
+      const auto empty = hn::Eq(hn::Load(Words(), &words[row]), Splat(0));
+      return BeginMix(hn::IfThenZeroElse(empty, BucketOf(hn::BitCast(Doubles(), bits), cuts)),
+                      seed);
+    });
+  };
+  cuts.empty() ? hash({}) : hash(cuts);
+  FinishMixes(features, count);
+  return left;
+}
+
+RowMask ReadShortNumbersKernel(const FieldWords& words, size_t count, double limit,
+                               float* numbers) {
+  HWY_ALIGN uint64_t bits[kBatchRecords];
+  const RowMask left = ReadAnyNumbers(words, count, bits);
+  if (left == LowBits(count)) return left;
+  const hn::Rebind<float, Doubles> floats;
+  for (size_t row = 0; row < count; row += hn::Lanes(Words())) {
+    const auto number = hn::BitCast(Doubles(), hn::Load(Words(), bits + row));
+    hn::StoreU(hn::DemoteTo(floats, number), floats, numbers + row);
+  }
+  return left | FindEmptyKernel(words, count) | FindEach(bits, count, [&](Word number) HWY_ATTR {
+           return hn::RebindMask(
+               Words(), hn::Gt(hn::Abs(hn::BitCast(Doubles(), number)), hn::Set(Doubles(), limit)));
+         });
+}
+
+RowMask HashShortIndicesKernel(const FieldWords& words, size_t count, uint64_t seed,
+                               Feature* features) {
+  const RowMask left = ReadNumbers<false>(words, count, features);
+  ChangeEach(features, features, count, [&](Word bits, size_t) HWY_ATTR {
+    const auto magic = hn::Set(Doubles(), 0x1p52);
+    const auto index = hn::Xor(hn::Add(hn::BitCast(Doubles(), bits), magic), magic);
+    return BeginMix(hn::BitCast(Words(), index), seed);
+  });
+  FinishMixes(features, count);
+  return left | FindEmptyKernel(words, count);
+}
 
 void HashNumbersKernel(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts) {
   for (size_t row = count; row % hn::Lanes(Words()) != 0; ++row) words[row] = 0;
@@ -320,8 +462,12 @@ HWY_AFTER_NAMESPACE();
 namespace nightjar {
 
 HWY_EXPORT(LoadWordsKernel);
+HWY_EXPORT(FindEmptyKernel);
 HWY_EXPORT(HashShortTextsKernel);
+HWY_EXPORT(HashLongTextsKernel);
 HWY_EXPORT(HashShortIntegersKernel);
+HWY_EXPORT(HashShortIndicesKernel);
+HWY_EXPORT(ReadShortNumbersKernel);
 HWY_EXPORT(HashNumbersKernel);
 
 void LoadWords(const FieldTable& table, size_t field, size_t fields, size_t count,
@@ -329,14 +475,31 @@ void LoadWords(const FieldTable& table, size_t field, size_t fields, size_t coun
   HWY_DYNAMIC_DISPATCH(LoadWordsKernel)(table, field, fields, count, loaded);
 }
 
+RowMask FindEmpty(const FieldWords& words, size_t count) {
+  return HWY_DYNAMIC_DISPATCH(FindEmptyKernel)(words, count);
+}
+
 RowMask HashShortTexts(const FieldWords& words, size_t count, uint64_t seed, bool respelt,
                        Feature* features) {
   return HWY_DYNAMIC_DISPATCH(HashShortTextsKernel)(words, count, seed, respelt, features);
 }
 
+RowMask HashLongTexts(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                      bool respelt, Feature* features) {
+  return HWY_DYNAMIC_DISPATCH(HashLongTextsKernel)(table, field, count, seed, respelt, features);
+}
+
 RowMask HashShortIntegers(const FieldWords& words, size_t count, uint64_t seed,
                           std::span<const double> cuts, Feature* features) {
   return HWY_DYNAMIC_DISPATCH(HashShortIntegersKernel)(words, count, seed, cuts, features);
+}
+
+RowMask HashShortIndices(const FieldWords& words, size_t count, uint64_t seed, Feature* features) {
+  return HWY_DYNAMIC_DISPATCH(HashShortIndicesKernel)(words, count, seed, features);
+}
+
+RowMask ReadShortNumbers(const FieldWords& words, size_t count, double limit, float* numbers) {
+  return HWY_DYNAMIC_DISPATCH(ReadShortNumbersKernel)(words, count, limit, numbers);
 }
 
 void HashNumbers(uint64_t* words, size_t count, uint64_t seed, std::span<const double> cuts) {

@@ -22,17 +22,30 @@ struct LoadedFields {
 void LoadWords(const FieldTable& table, size_t field, size_t fields, size_t count,
                LoadedFields& loaded);
 
-// Each of these hashes `count` words into `features`, which has room for kBatchRecords, and returns
-// the records that it left to the caller.
+RowMask FindEmpty(const FieldWords& words, size_t count);
+
+// Each of these hashes `count` fields into `features`, which has room for kBatchRecords, and
+// returns the records that it left to the caller.
 
 // Leaves fields over 8 bytes. With `respelt`, also those that may be another spelling of a value:
 // the ones that begin with a backslash, or begin like a number and hold a point.
 RowMask HashShortTexts(const FieldWords& words, size_t count, uint64_t seed, bool respelt,
                        Feature* features);
 
-// Leaves all but empty fields and plain integers of up to 8 bytes.
+// The same from the text, at a pass for each 8 bytes of the longest field, up to this many.
+inline constexpr size_t kLongestVectorText = 64;
+RowMask HashLongTexts(const FieldTable& table, size_t field, size_t count, uint64_t seed,
+                      bool respelt, Feature* features);
+
+// Leaves all but empty fields and plain decimals of up to 8 bytes, such as 12 or -0.25.
 RowMask HashShortIntegers(const FieldWords& words, size_t count, uint64_t seed,
                           std::span<const double> cuts, Feature* features);
+
+// Hashes each value as a word. Leaves all but runs of 1 to 8 digits.
+RowMask HashShortIndices(const FieldWords& words, size_t count, uint64_t seed, Feature* features);
+
+// Like those, for ParseNumber. Leaves all but plain decimals of up to 8 bytes, within the limit.
+RowMask ReadShortNumbers(const FieldWords& words, size_t count, double limit, float* numbers);
 
 // Replaces the bits of each of `count` doubles by its HashNumber. `words` has room for
 // kBatchRecords.

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "input/feature_hash.h"
+#include "input/values.h"
 
 namespace nightjar {
 namespace {
@@ -106,17 +107,92 @@ TEST_P(Kernels, HashWhatTheyDoNotLeave) {
       std::array<Feature, kBatchRecords> texts{};
       std::array<Feature, kBatchRecords> numbers{};
       const RowMask long_texts = HashShortTexts(words, records_.size(), 5, false, texts.data());
+      std::array<Feature, kBatchRecords> any_texts{};
+      const RowMask too_long =
+          HashLongTexts(table_, field, records_.size(), 5, false, any_texts.data());
       const RowMask left = HashShortIntegers(words, records_.size(), 5, cuts, numbers.data());
       for (size_t row = 0; row < records_.size(); ++row) {
         const std::string& value = values_[row][field];
         ASSERT_EQ(long_texts >> row & 1, value.size() > 8) << value;
         ASSERT_TRUE(value.size() > 8 || texts[row] == HashText(5, value)) << value;
+        ASSERT_EQ(too_long >> row & 1, value.size() > kLongestVectorText) << value;
+        ASSERT_TRUE(value.size() > kLongestVectorText || any_texts[row] == HashText(5, value));
         if (GetParam() == HWY_SCALAR) continue;  // It leaves every number.
         ASSERT_EQ(left >> row & 1, value.size() > 8 || value.starts_with('x')) << value;
         if ((left >> row & 1) != 0) continue;
         ASSERT_EQ(numbers[row],
                   value.empty() ? HashText(5, "") : HashNumber(5, std::stod(value), cuts));
       }
+    }
+  }
+}
+
+TEST_P(Kernels, LeaveLongTextsThatMayBeAnotherSpelling) {
+  const std::vector<std::string> left{"\\N", "7.0", "12345678901.0", "-1234567890123456789.00"};
+  const std::vector<std::string> taken{"", "example.com/a.b", "12345678901234567890", "7"};
+  MakeLines(2, "\n", [&] { return (random_() % 2 == 0 ? left : taken)[random_() % 4]; });
+  ASSERT_TRUE(FindUniformFields(records_, ',', 2, false, table_));
+  std::array<Feature, kBatchRecords> features{};
+  for (const size_t field : {0, 1}) {
+    const RowMask found = HashLongTexts(table_, field, records_.size(), 5, true, features.data());
+    for (size_t row = 0; row < records_.size(); ++row) {
+      EXPECT_EQ(found >> row & 1, std::ranges::count(left, values_[row][field]));
+    }
+  }
+}
+
+TEST_P(Kernels, ReadDecimalsAsThePlainCodeDoes) {
+  constexpr std::string_view kCharacters = "0000123456789999..-e/:";
+  size_t taken = 0;
+  for (int round = 0; round < 1000; ++round) {
+    MakeLines(2, "\n", [&] {
+      std::string value(random_() % 10, ' ');
+      for (char& c : value) c = kCharacters[random_() % (round % 4 == 0 ? 16 : kCharacters.size())];
+      return value;
+    });
+    ASSERT_TRUE(FindUniformFields(records_, ',', 2, false, table_));
+    LoadedFields loaded{};
+    const size_t count = records_.size();
+    LoadWords(table_, 0, 2, count, loaded);
+    std::array<float, kBatchRecords> numbers{};
+    std::array<Feature, kBatchRecords> features{};
+    std::array<Feature, kBatchRecords> indices{};
+    const RowMask unread = ReadShortNumbers(loaded.words[0], count, 1e6, numbers.data());
+    const RowMask unhashed = HashShortIntegers(loaded.words[0], count, 5, {}, features.data());
+    const RowMask no_index = HashShortIndices(loaded.words[0], count, 5, indices.data());
+    ForEachRow(LowBits(count) & ~unread, [&](size_t row) {
+      const std::string& value = values_[row][0];
+      EXPECT_EQ(numbers[row], static_cast<float>(ParseNumber(value, 1e6).value_or(NAN))) << value;
+      taken += value.find('.') != kNone ? 1 : 0;
+    });
+    ForEachRow(LowBits(count) & ~unhashed, [&](size_t row) {
+      const std::string& value = values_[row][0];
+      if (value.empty()) return;
+      EXPECT_EQ(features[row], HashNumber(5, ParseNumber(value, 1e9).value_or(NAN))) << value;
+    });
+    ForEachRow(LowBits(count) & ~no_index, [&](size_t row) {
+      ASSERT_EQ(values_[row][0].find_first_not_of("0123456789"), kNone);
+      EXPECT_EQ(indices[row], HashWord(5, std::stoull(values_[row][0])));
+    });
+  }
+  EXPECT_TRUE(taken > 1000 || GetParam() == HWY_SCALAR) << taken;
+}
+
+TEST_P(Kernels, FindPairsOnlyWhereColonsAndSpacesAlternate) {
+  for (int round = 0; round < 300; ++round) {
+    const size_t pairs = 1 + random_() % 40;
+    std::string text;
+    for (size_t i = 0; i < pairs; ++i) absl::StrAppend(&text, i > 0 ? " " : "", i, ":", round);
+    char& byte = text[random_() % text.size()];
+    if (round % 2 == 1) byte = byte == ' ' ? ':' : round % 4 == 1 ? ' ' : '\0';
+    const size_t size = text.size();
+    text.append(kRecordPadding, ':');
+    std::vector<uint32_t> bounds(size + 1 + FieldTable::kSpareBounds);
+    ASSERT_EQ(FindPairs({text.data(), size}, bounds.data()), round % 2 == 1 ? 0 : pairs) << text;
+    for (size_t i = 0; i < pairs && round % 2 == 0; ++i) {
+      const FieldTable table{text.data(), bounds.data(), 2};
+      ASSERT_EQ(table.field(i, 0), absl::StrCat(i));
+      ASSERT_EQ(table.field(i, 1), absl::StrCat(round));
     }
   }
 }

@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "input/feature_hash.h"
+#include "input/field_kernels.h"
 #include "input/labels.h"
-#include "input/parser.h"
 #include "input/values.h"
 
 namespace nightjar {
@@ -89,13 +89,14 @@ class LibsvmParser : public Parser {
 
  private:
   // Returns what is wrong, if anything.
-  std::string ParseRow(std::string_view text, Rows& rows) const {
+  std::string ParseRow(std::string_view text, Rows& rows) {
     if (text.empty()) return kOverlongLine;
     const std::string_view first = NextWord(text);
     const std::optional<float> label = labels_ == Labels::kRequired ? clicks_.Read(first) : 0;
     if (!label) return clicks_.Fault(first);
     if (first.find(':') == std::string_view::npos) text.remove_prefix(first.size());
     if (SkipSpaces(text) && text.starts_with("qid:")) text.remove_prefix(NextWord(text).size());
+    if (SkipSpaces(text) && AppendPlainEntries(text, rows)) text = {};
     while (SkipSpaces(text)) {
       uint64_t index = 0;
       float value = 0;
@@ -111,9 +112,52 @@ class LibsvmParser : public Parser {
     return {};
   }
 
+  // The same by faster means, if single spaces divide the entries and all are sound. Otherwise it
+  // appends nothing.
+  bool AppendPlainEntries(std::string_view text, Rows& rows) {
+    text = text.substr(0, text.find('#'));
+    while (IsSpace(text.back())) text.remove_suffix(1);
+    bounds_.resize(std::max(bounds_.size(), text.size() + 1 + FieldTable::kSpareBounds));
+    const size_t entries = FindPairs(text, bounds_.data());
+    bool sound = entries > 0;
+    const size_t before = rows.features.size();
+    for (size_t first = 0; first < entries && sound; first += kBatchRecords) {
+      const FieldTable table{const_cast<char*>(text.data()), &bounds_[2 * first], 2};
+      sound = AppendEntries(table, std::min(entries - first, kBatchRecords), rows);
+    }
+    if (sound) return true;
+    rows.features.resize(before);
+    rows.values.resize(before);
+    return false;
+  }
+
+  bool AppendEntries(const FieldTable& table, size_t count, Rows& rows) {
+    alignas(64) std::array<Feature, kBatchRecords> features;  // NOLINT(*-member-init)
+    alignas(64) std::array<float, kBatchRecords> values;      // NOLINT(*-member-init)
+    bool sound = true;
+    for (const size_t field : {0, 1}) LoadWords(table, field, 2, count, loaded_);
+    ForEachRow(HashShortIndices(loaded_.words[0], count, seed_, features.data()), [&](size_t i) {
+      const std::string_view digits = table.field(i, 0);
+      std::string_view with_colon(digits.data(), digits.size() + 1);
+      uint64_t index = 0;
+      sound &= TakeIndex(with_colon, index);
+      features[i] = HashWord(seed_, index);
+    });
+    ForEachRow(ReadShortNumbers(loaded_.words[1], count, kMaxFeatureValue, values.data()),
+               [&](size_t i) {
+                 std::string_view value = table.field(i, 1);
+                 sound &= TakeValue(value, values[i]) && value.empty();
+               });
+    rows.features.insert(rows.features.end(), features.begin(), features.begin() + count);
+    rows.values.insert(rows.values.end(), values.begin(), values.begin() + count);
+    return sound;
+  }
+
   Labels labels_;
   ClickReader clicks_;
   uint64_t seed_ = ColumnSeed(kLibsvmColumn);
+  std::vector<uint32_t> bounds_;
+  LoadedFields loaded_{};
 };
 
 }  // namespace

@@ -249,6 +249,29 @@ std::optional<FoundFields> FindUniformFieldsKernel(std::span<const Record> recor
   return FoundFields{.marked = scan.marked};
 }
 
+size_t FindPairsKernel(std::string_view text, uint32_t* bounds) {
+  const Chars tag;
+  uint32_t* out = bounds;
+  *out++ = 0;
+  uint64_t faults = 0;
+  uint64_t in_value = 0;  // All ones from a colon to the next space.
+  for (size_t at = 0; at < text.size(); at += hn::Lanes(tag)) {
+    const auto chars = LoadChars(text.data() + at);
+    const uint64_t inside = LowBits(text.size() - at);
+    const auto bits = [&](char byte) HWY_ATTR {
+      return BitsOf(tag, hn::Eq(chars, hn::Set(tag, byte))) & inside;
+    };
+    const uint64_t colons = bits(':');
+    const uint64_t separators = colons | bits(' ');
+    const uint64_t values = RunningParity(separators) ^ in_value;
+    faults |= ((values & separators) ^ colons) | bits('\0');
+    in_value = 0 - (values >> 63);
+    out = AppendOffsets(separators, at + 1, out);
+  }
+  *out = text.size() + 1;
+  return faults == 0 && in_value != 0 ? (out - bounds) / 2 : 0;
+}
+
 }  // namespace
 }  // namespace nightjar::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -260,6 +283,7 @@ HWY_EXPORT(FindLineEndsKernel);
 HWY_EXPORT(IsPlainLineKernel);
 HWY_EXPORT(FindFieldsKernel);
 HWY_EXPORT(FindUniformFieldsKernel);
+HWY_EXPORT(FindPairsKernel);
 
 size_t FindLineEnds(std::string_view text, std::span<uint32_t> ends) {
   return HWY_DYNAMIC_DISPATCH(FindLineEndsKernel)(text, ends);
@@ -279,6 +303,10 @@ std::optional<FoundFields> FindUniformFields(std::span<const Record> records, ch
                                              size_t fields, bool allows_more, FieldTable& table) {
   return HWY_DYNAMIC_DISPATCH(FindUniformFieldsKernel)(records, separator, fields, allows_more,
                                                        table);
+}
+
+size_t FindPairs(std::string_view text, uint32_t* bounds) {
+  return HWY_DYNAMIC_DISPATCH(FindPairsKernel)(text, bounds);
 }
 
 }  // namespace nightjar

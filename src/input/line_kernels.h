@@ -12,6 +12,10 @@ constexpr uint64_t LowBits(size_t count) {
   return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
 }
 
+void ForEachRow(RowMask rows, auto visit) {
+  for (; rows != 0; rows &= rows - 1) visit(static_cast<size_t>(std::countr_zero(rows)));
+}
+
 // Where a batch's fields lie. Field f of record r runs from text + row(r)[f] up to the byte before
 // text + row(r)[f + 1].
 struct FieldTable {
@@ -53,5 +57,10 @@ FoundFields FindFields(std::span<const Record> records, char separator, size_t f
 // It may overwrite the ends of lines between the records.
 std::optional<FoundFields> FindUniformFields(std::span<const Record> records, char separator,
                                              size_t fields, bool allows_more, FieldTable& table);
+
+// For text like "1:2 3:4", writes the bounds of a FieldTable with stride 2 and a record for each
+// pair, and returns how many there are. Returns 0 unless colons and single spaces alternate, and no
+// byte is NUL. `bounds` has room for one for each byte, plus FieldTable::kSpareBounds.
+size_t FindPairs(std::string_view text, uint32_t* bounds);
 
 }  // namespace nightjar
