@@ -1,7 +1,7 @@
 // Turns a briefly trained model into one as full as a long night's, so that warm starts, exports
 // and dumps can be timed without the night. Prints how long each part took to write.
 //
-//   fill_model MODEL SHARE    Sets that share of each dense matrix's rows to random weights.
+//   fill_model MODEL ROWS    Gives about that many rows random weights, in all matrices together.
 #include <absl/strings/numbers.h>
 
 #include <iostream>
@@ -13,17 +13,21 @@
 namespace nightjar {
 namespace {
 
-absl::Status Fill(const pb::JobSpec& job, ShardId shard, double share, Weights& weights) {
+absl::Status Fill(const pb::JobSpec& job, ShardId shard, double rows, Weights& weights) {
   uint64_t draws = uint64_t{shard} << 40;
   const auto draw = [&] { return static_cast<float>(Mix64(++draws) >> 40) / (1 << 24); };
   for (MatrixId matrix = 0; const pb::MatrixSpec& spec : job.matrices()) {
     std::vector<Key> keys;
-    std::vector<float> values;
-    for (Key row = 1; row < ShardMap(job).RowsIn(spec, shard); ++row) {
-      if (draw() >= share) continue;
-      keys.push_back(row);
-      for (uint32_t i = 0; i < spec.width(); ++i) values.push_back(0.01F + draw());
+    const ShardMap map(job);
+    const double wanted = rows / job.matrices_size();
+    const double span = IsSparse(spec) ? wanted : static_cast<double>(spec.rows());
+    for (Key i = 1; i < static_cast<Key>(span); ++i) {
+      const Key key = IsSparse(spec) ? Mix64(i) : i;
+      if (map.ShardOf(spec, key) != shard || draw() * span > wanted) continue;
+      keys.push_back(map.LocalKey(spec, key));
     }
+    std::vector<float> values(keys.size() * RowBytes(spec) / sizeof(float));
+    std::ranges::generate(values, [&] { return 0.01F + draw(); });
     for (const Plane plane : {Plane::kValues, Plane::kSquares}) {
       NJ_RETURN_IF_ERROR(weights.Import(plane, {matrix, keys, AsBytes<float>(values)}));
     }
@@ -32,7 +36,7 @@ absl::Status Fill(const pb::JobSpec& job, ShardId shard, double share, Weights& 
   return absl::OkStatus();
 }
 
-absl::Status FillModel(const std::string& model, double share) {
+absl::Status FillModel(const std::string& model, double rows) {
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(model));
   pb::JobSpec job = manifest.job();
   job.set_out(model);
@@ -40,7 +44,7 @@ absl::Status FillModel(const std::string& model, double share) {
   std::vector<pb::ModelPart> parts;
   for (ShardId shard = 0; shard < job.servers(); ++shard) {
     NJ_ASSIGN_OR_RETURN(const auto weights, Weights::Create(job, shard));
-    NJ_RETURN_IF_ERROR(Fill(job, shard, share, *weights));
+    NJ_RETURN_IF_ERROR(Fill(job, shard, rows, *weights));
     const Time start = Time::clock::now();
     NJ_ASSIGN_OR_RETURN(parts.emplace_back(), ExportPart(job, shard, 0, 0, *weights));
     std::cout << parts.back().bytes() + parts.back().state_bytes() << " bytes in "
@@ -54,10 +58,10 @@ absl::Status FillModel(const std::string& model, double share) {
 }  // namespace nightjar
 
 int main(int count, char** words) {
-  double share = 0;
-  const absl::Status status = count == 3 && absl::SimpleAtod(words[2], &share)
-                                  ? nightjar::FillModel(words[1], share)
-                                  : absl::InvalidArgumentError("usage: fill_model MODEL SHARE");
+  double rows = 0;
+  const absl::Status status = count == 3 && absl::SimpleAtod(words[2], &rows)
+                                  ? nightjar::FillModel(words[1], rows)
+                                  : absl::InvalidArgumentError("usage: fill_model MODEL ROWS");
   if (!status.ok()) std::cerr << status.message() << '\n';
   return status.ok() ? 0 : 1;
 }

@@ -2,10 +2,10 @@
 
 #include <absl/strings/str_cat.h>
 
-#include <charconv>
 #include <cstdio>
 
 #include "cli/commands.h"
+#include "predict/dump.h"
 #include "predict/score_files.h"
 #include "submit/input_options.h"
 
@@ -48,37 +48,7 @@ absl::Status Predict(const ModelOptions& options) {
   return PredictFiles(options.model, files, Print);
 }
 
-// A float gets the fewest digits that read back as the same float.
-template <typename Number>
-void AppendFields(std::span<const Number> numbers, std::string& text) {
-  for (const Number number : numbers) {
-    char digits[32];
-    text.append(digits, std::to_chars(digits, std::end(digits), number).ptr);
-    text += '\t';
-  }
-}
-
-absl::Status Dump(const ModelOptions& options) {
-  constexpr size_t kPrintBytes = size_t{64} << 10;
-  NJ_ASSIGN_OR_RETURN(const auto model, Model::Load(options.model));
-  std::string text;
-  absl::Status status;
-  for (MatrixId matrix = 0; const pb::MatrixSpec& spec : model->job().matrices()) {
-    model->ForEachRow(matrix, [&](Key key, ByteView row) {
-      if (!status.ok()) return;
-      AppendFields<Key>(std::array<Key, 2>{matrix, key}, text);
-      spec.rule() == pb::MatrixSpec::INTEGER_SUM ? AppendFields(AsSpan<int64_t>(row), text)
-                                                 : AppendFields(AsSpan<float>(row), text);
-      text.back() = '\n';
-      if (text.size() < kPrintBytes) return;
-      status = Print(text);
-      text.clear();
-    });
-    NJ_RETURN_IF_ERROR(status);
-    ++matrix;
-  }
-  return Print(text);
-}
+absl::Status Dump(const ModelOptions& options) { return DumpModel(options.model, Print); }
 
 }  // namespace
 

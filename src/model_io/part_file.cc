@@ -12,19 +12,6 @@
 #include "weights/row_block.h"
 
 namespace nightjar {
-namespace {
-
-constexpr size_t kWriteBytes = size_t{1} << 20;
-constexpr size_t kMaxBlockBytes = size_t{16} << 20;
-
-constexpr uint32_t kPartVersion = 1;
-
-struct PartHeader {
-  std::array<char, 8> magic = {'N', 'I', 'G', 'H', 'T', 'J', 'A', 'R'};
-  uint32_t version = kPartVersion;
-  ShardId shard = 0;
-  bool operator==(const PartHeader&) const = default;
-};
 
 class Checksum {
  public:
@@ -36,34 +23,35 @@ class Checksum {
   XXH3_state_t state_{};
 };
 
+namespace {
+
+constexpr size_t kWriteBytes = size_t{256} << 10;
+constexpr size_t kMaxBlockBytes = size_t{16} << 20;
+
+constexpr uint32_t kPartVersion = 1;
+
+struct PartHeader {
+  std::array<char, 8> magic = {'N', 'I', 'G', 'H', 'T', 'J', 'A', 'R'};
+  uint32_t version = kPartVersion;
+  ShardId shard = 0;
+  bool operator==(const PartHeader&) const = default;
+};
+
 // Sets the file's size and checksum, and returns how many rows its last plane has.
 absl::StatusOr<uint64_t> WritePlanes(
     const Weights& weights, ShardId shard, std::initializer_list<Plane> planes, PartFile& file,
     const std::function<void(Plane, const RowBatch&)>& observe = nullptr) {
-  NJ_ASSIGN_OR_RETURN(const auto writer, CreateBlob(file.url));
-  Checksum checksum;
-  Bytes pending;
-  pending.Put(PartHeader{.shard = shard});
-  const auto flush = [&] {
-    checksum.Add(pending.view());
-    file.bytes += pending.size();
-    absl::Status status = writer->Append(pending.view());
-    pending.Resize(0);
-    return status;
-  };
+  NJ_ASSIGN_OR_RETURN(const auto writer, PartWriter::Create(file.url, shard));
   uint64_t count = 0;
   for (const Plane plane : planes) {
     count = 0;
     NJ_RETURN_IF_ERROR(weights.Export(plane, [&](const RowBatch& rows) {
       count += rows.keys.size();
       if (observe) observe(plane, rows);
-      AppendRowBlock({rows, static_cast<uint8_t>(plane)}, pending);
-      return pending.size() < kWriteBytes ? absl::OkStatus() : flush();
+      return writer->Add(plane, rows);
     }));
   }
-  NJ_RETURN_IF_ERROR(flush());
-  NJ_RETURN_IF_ERROR(writer->Commit());
-  file.checksum = checksum.value();
+  NJ_ASSIGN_OR_RETURN(file, writer->Commit());
   return count;
 }
 
@@ -87,6 +75,39 @@ absl::Status Damaged(const PartFile& file, const std::string& why) {
 }
 
 }  // namespace
+
+PartWriter::PartWriter(std::string url, std::unique_ptr<BlobWriter> blob)
+    : file_{std::move(url)}, blob_(std::move(blob)), checksum_(std::make_unique<Checksum>()) {}
+
+PartWriter::~PartWriter() = default;
+
+absl::StatusOr<std::unique_ptr<PartWriter>> PartWriter::Create(const std::string& url,
+                                                               ShardId shard) {
+  NJ_ASSIGN_OR_RETURN(auto blob, CreateBlob(url));
+  std::unique_ptr<PartWriter> writer(new PartWriter(url, std::move(blob)));
+  writer->pending_.Put(PartHeader{.shard = shard});
+  return writer;
+}
+
+absl::Status PartWriter::Add(Plane plane, const RowBatch& rows) {
+  AppendRowBlock({rows, static_cast<uint8_t>(plane)}, pending_);
+  return pending_.size() < kWriteBytes ? absl::OkStatus() : Flush();
+}
+
+absl::Status PartWriter::Flush() {
+  checksum_->Add(pending_.view());
+  file_.bytes += pending_.size();
+  absl::Status status = blob_->Append(pending_.view());
+  pending_.Resize(0);
+  return status;
+}
+
+absl::StatusOr<PartFile> PartWriter::Commit() {
+  NJ_RETURN_IF_ERROR(Flush());
+  NJ_RETURN_IF_ERROR(blob_->Commit());
+  file_.checksum = checksum_->value();
+  return file_;
+}
 
 PartFile FileOf(const std::string& folder, const pb::ModelPart& part, PartKind kind) {
   const std::string stem = JoinUrl(FolderOf(folder), part.name());
@@ -130,10 +151,14 @@ absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file) {
 
 absl::Status ReadPart(const std::string& folder, const pb::JobSpec& job, const pb::ModelPart& part,
                       PartKind kind, const PlaneVisitor& visit) {
-  const PartFile file = FileOf(folder, part, kind);
+  return ReadPartFile(FileOf(folder, part, kind), job, part.shard(), visit);
+}
+
+absl::Status ReadPartFile(const PartFile& file, const pb::JobSpec& job, ShardId shard,
+                          const PlaneVisitor& visit) {
   NJ_ASSIGN_OR_RETURN(const BlobInfo blob, FindPartFile(file));
   NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob));
-  const absl::Status status = ParsePart(*reader, file, job, part.shard(), visit);
+  const absl::Status status = ParsePart(*reader, file, job, shard, visit);
   return absl::IsDataLoss(status) ? Damaged(file, std::string(status.message())) : status;
 }
 

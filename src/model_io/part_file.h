@@ -19,6 +19,27 @@ struct PartFile {
 
 PartFile FileOf(const std::string& folder, const pb::ModelPart& part, PartKind kind);
 
+class Checksum;
+
+// Writes one file of rows. Nothing shows under its name before Commit.
+class PartWriter {
+ public:
+  static absl::StatusOr<std::unique_ptr<PartWriter>> Create(const std::string& url, ShardId shard);
+  ~PartWriter();
+
+  absl::Status Add(Plane plane, const RowBatch& rows);
+  absl::StatusOr<PartFile> Commit();
+
+ private:
+  PartWriter(std::string url, std::unique_ptr<BlobWriter> blob);
+  absl::Status Flush();
+
+  PartFile file_;
+  std::unique_ptr<BlobWriter> blob_;
+  std::unique_ptr<Checksum> checksum_;
+  Bytes pending_;
+};
+
 // Writes the files of `part`, whose shard and name are set, to job.out and fills in the rest.
 absl::Status WritePart(const pb::JobSpec& job, const Weights& weights, pb::ModelPart& part);
 
@@ -30,6 +51,9 @@ using PlaneVisitor = std::function<absl::Status(Plane, const RowBatch&)>;
 
 absl::Status ReadPart(const std::string& folder, const pb::JobSpec& job, const pb::ModelPart& part,
                       PartKind kind, const PlaneVisitor& visit);
+
+absl::Status ReadPartFile(const PartFile& file, const pb::JobSpec& job, ShardId shard,
+                          const PlaneVisitor& visit);
 
 // The same for an open file. Damage is DataLoss.
 absl::Status ParsePart(BlobReader& reader, const PartFile& file, const pb::JobSpec& job,

@@ -1,4 +1,5 @@
 #include "predict/model.h"
+#include "predict/dump.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -101,6 +102,53 @@ TEST_F(ModelTest, IsTheSameForAnyNumberOfServers) {
   const Contents one = Publish(Submit(1));
   EXPECT_GT(one.size(), 2000);
   EXPECT_TRUE(one == Publish(Submit(5)));
+}
+
+TEST_F(ModelTest, DumpsEveryRowInOrder) {
+  using Spec = pb::MatrixSpec;
+  pb::JobSpec job = Submit(3);
+  *job.mutable_matrices() =
+      TestJob(3, {TestMatrix(Spec::INTEGER_SUM, 0, 1), TestMatrix(Spec::INTEGER_SUM, 1 << 20, 1)})
+          .matrices();
+  // Enough for several runs and chunks, with sparse keys both crowded and spread to the very end.
+  std::array<std::vector<Key>, 2> keys{{{UINT64_MAX}, {}}};
+  for (Key key = 1; key < 1'000'000; ++key) {
+    keys[0].push_back(key % 4 == 0 ? key : Mix64(key));
+    if (Mix64(key) % 3 == 0) keys[1].push_back(key);
+  }
+  const auto value_of = [](Key key) { return static_cast<int64_t>(key % 7) - 3; };
+  std::vector<pb::ModelPart> parts;
+  for (ShardId shard = 0; shard < 3; ++shard) {
+    const auto weights = InitialWeights(job, shard).value();
+    for (const int matrix : {0, 1}) {
+      std::vector<Key> rows;
+      std::vector<int64_t> values;
+      for (const Key key : keys[matrix]) {
+        if (ShardMap(job).ShardOf(job.matrices(matrix), key) != shard) continue;
+        rows.push_back(ShardMap(job).LocalKey(job.matrices(matrix), key));
+        values.push_back(value_of(key));
+      }
+      const RowBatch batch{static_cast<MatrixId>(matrix), rows, AsBytes<int64_t>(values)};
+      ASSERT_TRUE(weights->Import(Plane::kValues, batch).ok());
+    }
+    parts.push_back(ExportPart(job, shard, 0, 1, *weights).value());
+  }
+  ASSERT_TRUE(PublishModel(job, parts, {}).ok());
+  std::string expected;
+  for (const int matrix : {0, 1}) {
+    std::ranges::sort(keys[matrix]);
+    for (const Key key : keys[matrix]) {
+      if (value_of(key) != 0)
+        absl::StrAppend(&expected, matrix, "\t", key, "\t", value_of(key), "\n");
+    }
+  }
+  std::string dumped;
+  const auto keep = [&](std::string_view text) {
+    dumped += text;
+    return absl::OkStatus();
+  };
+  ASSERT_TRUE(DumpModel(job.out(), keep).ok());
+  EXPECT_TRUE(dumped == expected);
 }
 
 TEST_F(ModelTest, WarmStartEqualsOneLongRunOnAnyNumberOfServers) {

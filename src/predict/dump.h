@@ -1,0 +1,16 @@
+// A model as text: a line for each row that is not all zero, by matrix and then by key.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+
+#include "base/status.h"
+
+namespace nightjar {
+
+// Prints nothing unless every part is whole. Needs about as much memory as the weights' files.
+absl::Status DumpModel(const std::string& url,
+                       absl::FunctionRef<absl::Status(std::string_view)> print);
+
+}  // namespace nightjar
