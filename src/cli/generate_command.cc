@@ -83,6 +83,11 @@ void AddClicks(CLI::App& generate, const std::shared_ptr<GenerateOptions>& optio
   add_share("--correlation", clicks.correlation, "Share of fields that follow their row's others");
   add_share("--drift", clicks.drift, "How far the model turns over the night; 1 is all the way");
   add_share("--viral", clicks.viral, "Share of the second half's rows with one new, hot value");
+  command
+      ->add_option("--interactions", clicks.interactions,
+                   "Deviation of what 12 pairs of columns add to the log odds; try 1")
+      ->check(CLI::Range(0.0, 4.0))
+      ->capture_default_str();
   SetAction(command, [options] { return GenerateClicks(*options); });
 }
 

@@ -29,6 +29,21 @@ constexpr float kWeightDeviation = 0.2F;
 constexpr size_t kViralColumn = 19;
 constexpr uint32_t kViralValue = 0xffffffff;
 constexpr float kViralBoost = 1.5F;
+// The columns that interact: C1:C2, C1:C5, C2:C14, C3:C9, C5:C6, C7:C17, C8:C20, C10:C17, C11:C14,
+// C13:C23, C6:I2 and C8:I7.
+constexpr std::array<std::pair<size_t, size_t>, 12> kPairs = {{{13, 14},
+                                                               {13, 17},
+                                                               {14, 26},
+                                                               {15, 21},
+                                                               {17, 18},
+                                                               {19, 29},
+                                                               {20, 32},
+                                                               {22, 29},
+                                                               {23, 26},
+                                                               {25, 35},
+                                                               {18, 1},
+                                                               {20, 6}}};
+constexpr int kPlantedRank = 4;
 constexpr size_t kMaxRowBytes = 2 + 9 * kShapes.size();
 constexpr size_t kBlockRows = 64;
 
@@ -50,6 +65,7 @@ struct Block {
   PerRow<float> first;  // Each value has two planted weights. Drift turns from one to the other.
   PerRow<float> second;
   std::array<PerRow<uint64_t>, kShapes.size()> fields;  // Text, padded with zero bytes.
+  std::array<PerRow<uint64_t>, kShapes.size()> hashes;  // Of the values.
 };
 
 inline uint64_t HexText(uint32_t value) {
@@ -115,8 +131,24 @@ NJ_VECTORIZED void DrawColumn(const Column& column, size_t index, Block& block) 
     const uint64_t present = (bits[row] & 0xffff) < empty ? 0 : ~uint64_t{0};
     block.fields[index][row] = text[row] & present;
     const uint64_t weights = Mix64(salt + ((values[row] + uint64_t{1}) & present));
+    block.hashes[index][row] = weights;
     block.first[row] += Bell(static_cast<uint32_t>(weights));
     block.second[row] += Bell(static_cast<uint32_t>(weights >> 32));
+  }
+}
+
+// Each value has a few planted factors, and a pair of columns adds or subtracts their product.
+NJ_VECTORIZED void AddInteractions(const Block& block, float deviation, PerRow<float>& margins) {
+  float strength = deviation / std::sqrt(float{kPairs.size() * kPlantedRank});
+  for (const auto& [one, other] : kPairs) {
+    for (uint64_t factor = 1; factor <= kPlantedRank; ++factor) {
+      for (size_t row = 0; row < kBlockRows; ++row) {
+        margins[row] += strength *
+                        Bell(static_cast<uint32_t>(Mix64(block.hashes[one][row] + factor))) *
+                        Bell(static_cast<uint32_t>(Mix64(block.hashes[other][row] + factor)));
+      }
+    }
+    strength = -strength;
   }
 }
 
@@ -180,6 +212,9 @@ class Clicks : public LogSource {
     for (size_t row = 0; row < kBlockRows; ++row) {
       margins[row] = first * block.first[row] + second * block.second[row] +
                      (block.viral[row] != 0 ? kViralBoost : 0);
+    }
+    if (options_.interactions > 0) {
+      AddInteractions(block, static_cast<float>(options_.interactions), margins);
     }
     return margins;
   }

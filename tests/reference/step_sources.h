@@ -72,6 +72,7 @@ struct FreshClicks {
     app.add_option("--click-rate", clicks.click_rate);
     app.add_option("--correlation", clicks.correlation);
     app.add_option("--tail", clicks.tail);
+    app.add_option("--interactions", clicks.interactions);
   }
 };
 
