@@ -10,6 +10,7 @@
 
 #include "gate/profile.h"
 #include "gate/series.h"
+#include "input/column_encoder.h"
 
 namespace nightjar {
 namespace {
@@ -201,7 +202,8 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
     return std::ranges::count(names, name) > 0;
   };
   std::vector<std::string> gone;
-  for (const std::string& name : before.columns()) {
+  for (int column = 0, plain = PlainColumns(before); column < plain; ++column) {
+    const std::string& name = before.columns(column);
     const pb::ColumnProfile* profile = FindColumn(parent, name);
     const bool was_empty = profile != nullptr && profile->empty() == 1;
     const bool left_out = among(tonight.ignore(), name) ||

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "input/column_encoder.h"
 #include "input/feature_hash.h"
 
 namespace nightjar {
@@ -192,7 +193,7 @@ pb::SampleProfile ProfileSample(const pb::InputSpec& spec, const Rows& rows,
   sample.set_label_deviation(std::sqrt(squares / count));
   if (rows.size() < kLeastProfileRows) return sample;
   if (spec.format() == pb::InputSpec::LIBSVM) ProfileListedFeatures(rows, parent, sample);
-  for (int column = 0; column < spec.columns_size(); ++column) {
+  for (int column = 0, plain = PlainColumns(spec); column < plain; ++column) {
     ProfileColumn(spec.columns(column), rows.columns[column], rows.labels, parent, sample);
     const pb::ColumnEncoding::Type type = EncodingOf(spec, spec.columns(column)).type();
     if (type == pb::ColumnEncoding::HOUR || type == pb::ColumnEncoding::WEEKDAY) {

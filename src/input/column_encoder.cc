@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/vectorize.h"
 #include "input/timestamps.h"
 #include "input/values.h"
 
@@ -26,14 +27,24 @@ std::string_view Unwrap(std::string_view text, std::string_view opening, std::st
   return wrapped ? text.substr(1, text.size() - 2) : text;
 }
 
+// A cross of lists has the product of their lengths.
+constexpr size_t kMostCrossedItems = 1 << 16;
+
+NJ_VECTORIZED void FoldIn(const Feature* __restrict features, size_t count,
+                          Feature* __restrict hashes) {
+  for (size_t i = 0; i < count; ++i) hashes[i] = HashWord(hashes[i], features[i]);
+}
+
 }  // namespace
 
-ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding)
+ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding,
+                             std::vector<uint32_t> crossed)
     : encoding_(encoding),
       seed_(ColumnSeed(name)),
       verbatim_(encoding.verbatim()),
       empty_(HashText(seed_, "")),
-      spelt_empty_(HashText(seed_, encoding.empty_spelling())) {}
+      spelt_empty_(HashText(seed_, encoding.empty_spelling())),
+      crossed_(std::move(crossed)) {}
 
 std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
   switch (type()) {
@@ -102,6 +113,14 @@ void ColumnEncoder::AppendItems(std::string_view text, Rows& rows) const {
   });
 }
 
+void ColumnEncoder::EncodeCross(const Rows& rows, std::vector<Feature>& out) const {
+  const size_t first = out.size();
+  out.resize(rows.columns[crossed_[0]].size(), seed_);
+  for (const uint32_t column : crossed_) {
+    FoldIn(rows.columns[column].data() + first, out.size() - first, out.data() + first);
+  }
+}
+
 std::string ColumnEncoder::Fault(std::string_view text) const {
   const std::string place = absl::StrCat("in column ", source(), ",");
   if (type() == Encoding::NUMBER) return BadNumber(place, text, kMaxBucketedNumber);
@@ -109,13 +128,89 @@ std::string ColumnEncoder::Fault(std::string_view text) const {
 }
 
 std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec) {
-  NJ_CHECK(spec.encodings_size() == spec.columns_size());
+  NJ_CHECK(CheckEncodings(spec).ok());
   std::vector<ColumnEncoder> encoders;
   encoders.reserve(spec.columns_size());
   for (int i = 0; i < spec.columns_size(); ++i) {
-    encoders.emplace_back(spec.columns(i), spec.encodings(i));
+    std::vector<uint32_t> crossed;
+    for (const std::string& name : spec.encodings(i).crossed()) {
+      crossed.push_back(std::ranges::find(spec.columns(), name) - spec.columns().begin());
+    }
+    encoders.emplace_back(spec.columns(i), spec.encodings(i), std::move(crossed));
   }
   return encoders;
+}
+
+int PlainColumns(const pb::InputSpec& spec) {
+  const auto crosses = std::ranges::count(spec.encodings(), Encoding::CROSS, &Encoding::type);
+  return spec.columns_size() - static_cast<int>(crosses);
+}
+
+absl::Status CheckEncodings(const pb::InputSpec& spec) {
+  if (spec.encodings_size() != spec.columns_size()) {
+    return absl::DataLossError("it does not list one encoding for each column");
+  }
+  const int plain = PlainColumns(spec);
+  const auto is_plain = [&](const std::string& name) {
+    return std::ranges::find(spec.columns(), name) - spec.columns().begin() < plain;
+  };
+  for (int column = 0; const Encoding& encoding : spec.encodings()) {
+    const bool is_cross = encoding.type() == Encoding::CROSS;
+    if (is_cross != (column++ >= plain) || is_cross == encoding.crossed().empty() ||
+        !std::ranges::all_of(encoding.crossed(), is_plain)) {
+      return absl::DataLossError("it lists a cross wrongly");
+    }
+  }
+  return absl::OkStatus();
+}
+
+ItemEncoder::ItemEncoder(std::span<const ColumnEncoder> encoders) : encoders_(encoders) {
+  const auto is_list = [&](uint32_t column) { return encoders[column].type() == Encoding::LIST; };
+  for (uint32_t column = 0; column < encoders.size(); ++column) {
+    if (is_list(column)) lists_.push_back(column);
+    if (std::ranges::any_of(encoders[column].crossed(), is_list)) crosses_.push_back(column);
+  }
+  if (has_lists()) items_.resize(lists_.back() + 1);
+}
+
+absl::Status ItemEncoder::Append(size_t row, absl::FunctionRef<std::string_view(size_t)> value_of,
+                                 Rows& rows) {
+  const size_t first = rows.features.size();
+  for (const uint32_t column : lists_) {
+    items_[column].first = rows.features.size();
+    encoders_[column].AppendItems(value_of(column), rows);
+    items_[column].second = rows.features.size();
+  }
+  for (const uint32_t column : crosses_) {
+    if (AppendCross(encoders_[column], row, rows)) continue;
+    rows.features.resize(first);
+    rows.values.resize(first);
+    return absl::InvalidArgumentError(absl::StrCat("a cross of column ", encoders_[column].source(),
+                                                   " has over ", kMostCrossedItems, " items"));
+  }
+  rows.values.resize(rows.features.size(), 1);
+  rows.row_ends.push_back(rows.features.size());
+  return absl::OkStatus();
+}
+
+// Each list multiplies the hashes so far by its items, in place and so from the back.
+bool ItemEncoder::AppendCross(const ColumnEncoder& cross, size_t row, Rows& rows) {
+  std::vector<Feature>& features = rows.features;
+  const size_t first = features.size();
+  features.push_back(cross.seed());
+  for (const uint32_t column : cross.crossed()) {
+    const bool is_list = encoders_[column].type() == Encoding::LIST;
+    const size_t items = is_list ? items_[column].second - items_[column].first : 1;
+    const size_t count = (features.size() - first) * items;
+    if (count > kMostCrossedItems) return false;
+    features.resize(first + count);
+    const Feature* own =
+        is_list ? features.data() + items_[column].first : &rows.columns[column][row];
+    for (size_t i = count; i-- > 0;) {
+      features[first + i] = HashWord(features[first + i / items], own[i % items]);
+    }
+  }
+  return true;
 }
 
 bool HasLists(const pb::InputSpec& spec) {
@@ -125,18 +220,20 @@ bool HasLists(const pb::InputSpec& spec) {
 absl::Status EncodeRow(std::span<const ColumnEncoder> encoders,
                        absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows) {
   rows.columns.resize(encoders.size());
-  bool has_lists = false;
   for (size_t column = 0; column < encoders.size(); ++column) {
     const ColumnEncoder& encoder = encoders[column];
+    if (encoder.type() == Encoding::CROSS) {
+      encoder.EncodeCross(rows, rows.columns[column]);
+      continue;
+    }
     const std::string_view text = value_of(column);
     const std::optional<Feature> feature = encoder.Encode(text);
     if (!feature) return absl::InvalidArgumentError(encoder.Fault(text));
     rows.columns[column].push_back(*feature);
-    if (encoder.type() != Encoding::LIST) continue;
-    encoder.AppendItems(text, rows);
-    has_lists = true;
   }
-  if (has_lists) rows.row_ends.push_back(rows.features.size());
+  if (ItemEncoder items(encoders); items.has_lists()) {
+    NJ_RETURN_IF_ERROR(items.Append(rows.size(), value_of, rows));
+  }
   rows.labels.push_back(0);
   return absl::OkStatus();
 }

@@ -17,7 +17,9 @@ namespace nightjar {
 // Immutable, so threads may share one.
 class ColumnEncoder {
  public:
-  ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding);
+  // For a CROSS, `crossed` has the indices of its columns.
+  ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding,
+                std::vector<uint32_t> crossed = {});
 
   // The feature of a value, without the file's quotes. An empty or absent value of any type gives
   // HashText(seed(), ""). Nothing if the value does not fit a declared type.
@@ -35,12 +37,16 @@ class ColumnEncoder {
   // For a LIST column: appends its items to the sparse part of `rows`, but does not end the row.
   void AppendItems(std::string_view text, Rows& rows) const;
 
+  // For a CROSS column, in place of Encode: extends `out` to the length of the crossed columns.
+  void EncodeCross(const Rows& rows, std::vector<Feature>& out) const;
+
   // Why Encode gave nothing.
   std::string Fault(std::string_view text) const;
 
   // The column of the input that it reads. Several encoders may read one.
   const std::string& source() const { return encoding_.source(); }
   pb::ColumnEncoding::Type type() const { return encoding_.type(); }
+  std::span<const uint32_t> crossed() const { return crossed_; }
   uint64_t seed() const { return seed_; }
   std::span<const double> cuts() const {
     return {encoding_.cuts().data(), static_cast<size_t>(encoding_.cuts_size())};
@@ -56,10 +62,37 @@ class ColumnEncoder {
   bool verbatim_;
   Feature empty_;
   Feature spelt_empty_;
+  std::vector<uint32_t> crossed_;
 };
 
 // One for each of the spec's columns.
 std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec);
+
+// How many columns are not crosses. They come first.
+int PlainColumns(const pb::InputSpec& spec);
+
+// Refuses encodings that MakeEncoders cannot take, as from a damaged file.
+absl::Status CheckEncodings(const pb::InputSpec& spec);
+
+// Makes the sparse part of rows: the items of their lists, and of the crosses of those.
+class ItemEncoder {
+ public:
+  // `encoders` must outlive it.
+  explicit ItemEncoder(std::span<const ColumnEncoder> encoders);
+
+  bool has_lists() const { return !lists_.empty(); }
+  // Appends the items of a row whose columns are encoded, and ends it. `value_of` is as for
+  // EncodeRow. An error leaves `rows` as it was.
+  absl::Status Append(size_t row, absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows);
+
+ private:
+  bool AppendCross(const ColumnEncoder& cross, size_t row, Rows& rows);
+
+  std::span<const ColumnEncoder> encoders_;
+  std::vector<uint32_t> lists_;                   // These two hold columns.
+  std::vector<uint32_t> crosses_;                 // Those of a list.
+  std::vector<std::pair<size_t, size_t>> items_;  // By list column: a range of Rows::features.
+};
 
 // Whether rows have a sparse part beside their columns.
 bool HasLists(const pb::InputSpec& spec);

@@ -11,6 +11,7 @@
 #include "input/column_encoder.h"
 #include "input/column_names.h"
 #include "input/column_types.h"
+#include "input/crosses.h"
 #include "input/labels.h"
 #include "input/values.h"
 
@@ -60,7 +61,7 @@ class Inheritance {
   explicit Inheritance(const pb::InputSpec* previous) {
     std::map<std::string, size_t> of_source;
     Names names;
-    for (int column = 0; previous != nullptr && column < previous->encodings_size(); ++column) {
+    for (int column = 0; previous != nullptr && column < PlainColumns(*previous); ++column) {
       const Encoding& encoding = previous->encodings(column);
       const auto [found, is_new] = of_source.try_emplace(encoding.source(), groups_.size());
       if (is_new) names.push_back(previous->columns(column));
@@ -158,7 +159,7 @@ absl::Status ExplainUnknownLabels(const std::map<std::string, double>& counts, d
 
 std::string_view TypeName(pb::ColumnEncoding::Type type) {
   constexpr std::array<std::string_view, Encoding::Type_ARRAYSIZE> kNames{
-      "category", "numeric", "flag", "hour", "weekday", "list"};
+      "category", "numeric", "flag", "hour", "weekday", "list", "cross"};
   return Encoding::Type_IsValid(type) ? kNames[type] : "unknown";
 }
 
@@ -201,7 +202,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
       first = false;
     }
   }
-  return absl::OkStatus();
+  return AddCrosses(hints.previous, spec);
 }
 
 absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec) {
@@ -285,6 +286,7 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
   std::vector<ColumnProfile> profiles;
   std::map<std::string, size_t> first_of_source;
   for (const Encoding& encoding : spec.encodings()) {
+    if (encoding.type() == Encoding::CROSS) break;
     const size_t column =
         first_of_source.try_emplace(encoding.source(), profiles.size()).first->second;
     if (column < profiles.size()) {

@@ -59,7 +59,9 @@ std::string FormatLine(const InputSurvey& survey) {
 std::string TypesLine(const pb::InputSpec& spec) {
   std::map<pb::ColumnEncoding::Type, Names> of_type;
   for (const pb::ColumnEncoding& encoding : spec.encodings()) {
-    of_type[encoding.type()].push_back(Printable(encoding.source()));
+    const bool is_cross = encoding.type() == pb::ColumnEncoding::CROSS;
+    of_type[encoding.type()].push_back(
+        Printable(is_cross ? absl::StrJoin(encoding.crossed(), ":") : encoding.source()));
   }
   Names parts;
   for (const auto& [type, names] : of_type) {
@@ -118,7 +120,8 @@ std::string DescribeInput(const InputSurvey& survey) {
   for (int column = 0; column < spec.columns_size(); ++column) {
     std::string& name = names.emplace_back(Printable(spec.columns(column)));
     const std::string& source = spec.encodings(column).source();
-    if (!spec.columns(column).starts_with(source)) name += " (" + Printable(source) + ")";
+    if (column < std::ssize(survey.columns) && !spec.columns(column).starts_with(source))
+      name += " (" + Printable(source) + ")";
     width = std::max(width, name.size());
   }
   std::string text = FormatLine(survey);
@@ -132,6 +135,9 @@ std::string DescribeInput(const InputSurvey& survey) {
                           100 * static_cast<double>(profile.empty) / rows,
                           Printable(profile.example));
     ++column;
+  }
+  for (const std::string& cross : std::span(names).subspan(survey.columns.size())) {
+    absl::StrAppendFormat(&text, "  %-*s  cross\n", width, cross);
   }
   return text + Notes(survey);
 }

@@ -25,11 +25,8 @@ class TableParser : public Parser {
         weighted_(!spec.weight().empty() || !spec.trials().empty()),
         clicks_(spec),
         encoders_(MakeEncoders(spec)),
-        memos_(encoders_.size()) {
-    for (size_t column = 0; column < encoders_.size(); ++column) {
-      if (encoders_[column].type() == pb::ColumnEncoding::LIST) lists_.push_back(column);
-    }
-  }
+        items_(encoders_),
+        memos_(encoders_.size()) {}
 
   void Parse(std::span<const Record> records, const FileLayout& layout, Rows& rows,
              std::vector<Rejection>& rejections) override {
@@ -53,11 +50,15 @@ class TableParser : public Parser {
     if (layout.weight) ParseWeights(*layout.weight, &rows.weights[first]);
     rows.columns.resize(encoders_.size());
     for (size_t column = 0; column < encoders_.size(); ++column) {
+      if (encoders_[column].type() == pb::ColumnEncoding::CROSS) {
+        encoders_[column].EncodeCross(rows, rows.columns[column]);
+        continue;
+      }
       EncodeColumn(column, layout.columns[column], rows.columns[column]);
       if (layout.columns[column].dropout) DropOut(encoders_[column], records, rows.columns[column]);
     }
     if (ratings_) RequireIds(layout);
-    if (!lists_.empty()) AppendItems(layout, rows);
+    if (items_.has_lists()) AppendItems(layout, rows);
     if (rejected_ == 0) return;
     ForEachRow(rejected_, [&](size_t row) {
       rows.skipped_clicks += !ratings_ && rows.labels[first + row] > 0 ? 1 : 0;
@@ -344,12 +345,11 @@ class TableParser : public Parser {
     if (!feature) Reject(row, encoder.Fault(table_.field(row, field)));
   }
 
-  void AppendItems(const FileLayout& layout, Rows& rows) const {
+  void AppendItems(const FileLayout& layout, Rows& rows) {
     ForEachRow(sound(), [&](size_t row) {
-      for (const size_t column : lists_) {
-        encoders_[column].AppendItems(Text(row, layout.columns[column]), rows);
-      }
-      rows.row_ends.push_back(rows.features.size());
+      const auto value_of = [&](size_t column) { return Text(row, layout.columns[column]); };
+      const absl::Status status = items_.Append(rows.size() - count_ + row, value_of, rows);
+      if (!status.ok()) Reject(row, std::string(status.message()));
     });
   }
 
@@ -368,8 +368,8 @@ class TableParser : public Parser {
   ClickReader clicks_;
   bool takes_bits_ = clicks_.Read("0") == 0 && clicks_.Read("1") == 1;
   std::vector<ColumnEncoder> encoders_;
+  ItemEncoder items_;
   std::vector<std::vector<Memo>> memos_;  // By column.
-  std::vector<size_t> lists_;             // The columns that hold several values.
 
   // The batch in hand.
   size_t count_ = 0;

@@ -1,4 +1,5 @@
 #include "input/text_sample.h"
+#include "input/column_encoder.h"
 
 #include <algorithm>
 
@@ -57,7 +58,7 @@ void Merge(TextSample from, TextSample& to) {
 absl::StatusOr<TextSample> ReadText(const pb::Split& split, Labels labels,
                                     const pb::InputSpec& spec) {
   TextSample all;
-  all.columns.resize(spec.columns_size());
+  all.columns.resize(PlainColumns(spec));
   std::vector<TextSample> samples(split.pieces_size(), all);
   NJ_RETURN_IF_ERROR(ForEachInParallel(samples.size(), [&](size_t index) -> absl::Status {
     NJ_ASSIGN_OR_RETURN(const auto scanner,

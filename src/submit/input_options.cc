@@ -98,6 +98,8 @@ std::vector<OptionInfo> InputOptions() {
        kNames, Word(&Spec::add_timestamps)},
       {"Input", "list", "COL:SEP", "csv: a column that holds several values; repeatable", kRepeated,
        AddList},
+      {"Input", "cross", "A:B", "Makes the combination of these columns a feature too; repeatable",
+       kRepeated, Word(&Spec::add_crosses)},
       {"Input", "columns", "A,B", "The columns of files that have no header", kRepeated,
        AddFieldNames},
       {"Input", "separator", "X", "What separates fields, such as , or tab", kValue, SetSeparator},
@@ -120,6 +122,9 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
     return refuse(
         "--features, --ignore, --numeric, --categorical, --timestamp, --list, --trials and "
         "--weight are for --format csv");
+  }
+  if (!input.crosses().empty() && input.format() != pb::InputSpec::CRITEO) {
+    return refuse("--cross is for --format csv and criteo");
   }
   if (ratings && !input.features().empty() && input.features_size() != 2) {
     return refuse("for ratings, --features names two columns: the user and the item");
