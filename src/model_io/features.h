@@ -14,6 +14,11 @@ namespace nightjar {
 constexpr MatrixId kBiasMatrix = 0;
 constexpr Key kBiasKey = 0;
 
+// A factorization machine has the matrices of lr, and then those of models/fm/fields.h.
+inline int LinearMatrices(const pb::JobSpec& job) {
+  return job.matrices_size() - (job.model() == pb::JobSpec::FM ? 2 : 0);
+}
+
 // `rows` is MatrixSpec::rows: at least 2, or 0 for a sparse matrix.
 constexpr Key KeyOfFeature(Feature feature, uint64_t rows) {
   if (rows == 0) return std::max<Key>(feature, 1);

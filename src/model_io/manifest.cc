@@ -8,6 +8,8 @@
 #include <nlohmann/json.hpp>
 
 #include "blob/blob.h"
+#include "input/column_encoder.h"
+#include "model_io/features.h"
 #include "model_io/table_size.h"
 #include "protocol/names.h"
 #include "protocol/schema_upgrade.h"
@@ -53,9 +55,8 @@ absl::Status CheckIndex(const pb::ModelIndex& index) {
       return absl::DataLossError("it lists a part wrongly");
     }
   }
-  if (job.input().encodings_size() != job.input().columns_size()) {
-    return absl::DataLossError("it does not list one encoding for each column");
-  }
+  NJ_RETURN_IF_ERROR(CheckEncodings(job.input()));
+  if (LinearMatrices(job) < 1) return absl::DataLossError("it lacks a matrix");
   for (const pb::MatrixSpec& matrix : job.matrices()) {
     for (const uint32_t column : matrix.columns()) {
       if (column >= static_cast<uint32_t>(job.input().columns_size())) {

@@ -5,6 +5,7 @@
 #include "blob/blob.h"
 #include "blob/parallel.h"
 #include "model_io/cleaning.h"
+#include "model_io/features.h"
 #include "model_io/swap_file.h"
 #include "weights/weights.h"
 
@@ -18,9 +19,10 @@ constexpr uint64_t kMostProbeBytes = 17 << 20;
 constexpr uint64_t kInputBytesPerRow = 50;
 
 uint64_t LikelyPartBytes(const pb::JobSpec& job, uint64_t parent_bytes) {
-  const uint64_t touched = job.inputs().bytes() / kInputBytesPerRow / job.matrices_size();
+  const uint64_t touched = job.inputs().bytes() / kInputBytesPerRow / LinearMatrices(job);
   uint64_t bytes = 0;
-  for (const pb::MatrixSpec& matrix : job.matrices()) {
+  for (int i = 0; i < LinearMatrices(job); ++i) {  // Few features have factors.
+    const pb::MatrixSpec& matrix = job.matrices(i);
     bytes += IsSparse(matrix) ? touched * (sizeof(Key) + RowBytes(matrix))
                               : std::min(touched, matrix.rows()) * (1 + RowBytes(matrix));
   }

@@ -72,15 +72,18 @@ absl::Status RowImporter::ImportAged(const RowBatch& squares) {
   }
   std::vector<float> sums(old_sums.size());
   std::vector<Key> expired;
-  for (size_t i = 0; i < sums.size(); ++i) {
+  const size_t width = job_.matrices(matrix).width();
+  for (size_t row = 0; row < squares.keys.size(); ++row) {
+    const size_t i = row * width;  // A row's first value speaks for all.
     const Idleness idle = marked ? IdlenessOf(old_sums[i]) : Idleness();
     if (idle.jobs >= expire_after && expire_after < kMaxIdleJobs) {
-      expired.push_back(squares.keys[i]);
+      expired.push_back(squares.keys[row]);
     } else {
+      std::copy_n(old_sums.data() + i + 1, width - 1, sums.data() + i + 1);
       sums[i] = MarkIdle(old_sums[i], {idle.jobs + 1, idle.doublings + doublings_[matrix]});
     }
   }
-  const std::vector<float> zeros(expired.size());
+  const std::vector<float> zeros(expired.size() * width);
   NJ_RETURN_IF_ERROR(
       weights_.Import(Plane::kValues, {squares.matrix, expired, AsBytes<float>(zeros)}));
   return weights_.Import(Plane::kSquares, {squares.matrix, squares.keys, AsBytes<float>(sums)});

@@ -19,7 +19,7 @@ TableUse MeasureTable(const pb::ModelIndex& index) {
 }
 
 double UsedWeights(const pb::MatrixSpec& matrix, const RowBatch& squares) {
-  if (matrix.expire_after() == 0) return 0;
+  if (matrix.expire_after() == 0 || !IsPacked(matrix)) return 0;
   constexpr uint64_t kWhole = 1 << 15;
   uint64_t shares = 0;
   for (const float sum : AsSpan<float>(squares.values)) {

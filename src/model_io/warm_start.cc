@@ -5,6 +5,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "input/column_encoder.h"
+#include "model_io/features.h"
 #include "model_io/manifest.h"
 #include "model_io/part_file.h"
 #include "model_io/row_importer.h"
@@ -23,9 +24,15 @@ absl::flat_hash_map<std::string, int> MatrixOfEachColumn(const pb::JobSpec& job)
   return matrices;
 }
 
-std::string DescribeKind(const pb::JobSpec& job) {
+// A factorization machine can take over the weights of a logistic regression.
+pb::JobSpec::Model ModelAsInherited(const pb::JobSpec& old, const pb::JobSpec& job) {
+  const bool gains_factors = old.model() == pb::JobSpec::LR && job.model() == pb::JobSpec::FM;
+  return gains_factors ? old.model() : job.model();
+}
+
+std::string DescribeKind(pb::JobSpec::Model model, const pb::JobSpec& job) {
   const bool libsvm = job.input().format() == pb::InputSpec::LIBSVM;
-  return absl::AsciiStrToLower(pb::JobSpec::Model_Name(job.model())) + (libsvm ? " on libsvm" : "");
+  return absl::AsciiStrToLower(pb::JobSpec::Model_Name(model)) + (libsvm ? " on libsvm" : "");
 }
 
 std::string DescribeShape(const pb::MatrixSpec& matrix) {
@@ -40,11 +47,12 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
     return absl::InvalidArgumentError(absl::StrCat("cannot start from ", job.init(), ": ", what,
                                                    " is ", there, " there, but ", here, " here"));
   };
-  NJ_RETURN_IF_ERROR(same("the model", DescribeKind(old), DescribeKind(job)));
+  NJ_RETURN_IF_ERROR(same("the model", DescribeKind(old.model(), old),
+                          DescribeKind(ModelAsInherited(old, job), job)));
   // The matrix of a libsvm feature or of a list's item depends on how many there are.
-  if (job.matrices_size() < old.matrices_size() || job.input().format() == pb::InputSpec::LIBSVM ||
+  if (LinearMatrices(job) < old.matrices_size() || job.input().format() == pb::InputSpec::LIBSVM ||
       HasLists(old.input())) {
-    NJ_RETURN_IF_ERROR(same("the number of matrices", old.matrices_size(), job.matrices_size()));
+    NJ_RETURN_IF_ERROR(same("the number of matrices", LinearMatrices(old), LinearMatrices(job)));
   }
   for (int i = 0; i < old.matrices_size(); ++i) {
     if (Doublings(old.matrices(i), job.matrices(i)) > 0) continue;
@@ -68,23 +76,28 @@ absl::StatusOr<pb::JobSpec> ReadModelJob(const std::string& url) {
 }
 
 void AdoptMatrices(const pb::JobSpec& previous, pb::JobSpec& job) {
-  if (previous.model() != job.model() || job.matrices().empty()) return;  // Refused later.
+  const int adopted = LinearMatrices(previous);
+  const int replaced = LinearMatrices(job);
+  if (previous.model() != ModelAsInherited(previous, job) || std::min(adopted, replaced) < 1) {
+    return;  // Refused later.
+  }
   const auto own = job.matrices();
-  *job.mutable_matrices() = previous.matrices();
-  for (int i = 0; i < job.matrices_size(); ++i) {
-    const pb::MatrixSpec& settings = own[std::min(i, own.size() - 1)];
-    pb::MatrixSpec& matrix = *job.mutable_matrices(i);
+  job.clear_matrices();
+  for (int i = 0; i < adopted; ++i) {
+    const pb::MatrixSpec& settings = own[std::min(i, replaced - 1)];
+    pb::MatrixSpec& matrix = *job.add_matrices() = previous.matrices(i);
     matrix.set_learning_rate(settings.learning_rate());
     matrix.set_beta(settings.beta());
     matrix.set_l1(settings.l1());
     matrix.set_l2(settings.l2());
     matrix.clear_columns();
   }
+  job.mutable_matrices()->Add(own.begin() + replaced, own.end());
   const auto known = MatrixOfEachColumn(previous);
   int turn = static_cast<int>(known.size());
   for (int column = 0; column < job.input().columns_size(); ++column) {
     const auto found = known.find(job.input().columns(column));
-    const int matrix = found != known.end() ? found->second : turn++ % job.matrices_size();
+    const int matrix = found != known.end() ? found->second : turn++ % adopted;
     job.mutable_matrices(matrix)->add_columns(column);
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -44,6 +45,8 @@ class Batch {
   virtual std::vector<KeyedValues> Seal() = 0;
   // Replaces the parts' values with what to push, and returns the rows' summed loss.
   virtual double Learn(const StepContext& step) = 0;
+  // After Learn: what to push in place of this matrix's only part, if it has fewer keys.
+  virtual std::optional<KeyedValues> NarrowedPush(MatrixId /*matrix*/) { return std::nullopt; }
   // One for each row, of the model's ScoreType. Leaves the parts as they are.
   virtual std::span<const float> Score() = 0;
 

@@ -17,23 +17,6 @@ absl::Status Invalid(const Pieces&... pieces) {
   return absl::InvalidArgumentError(absl::StrCat(pieces...));
 }
 
-// Row weights may have any unit, as when they sum to 1, and beta must not drown small ones. Those
-// above 1 stand for several rows each.
-float WeightUnit(const Rows& sample) {
-  const double sum = std::reduce(sample.weights.begin(), sample.weights.end(), 0.0);
-  const double mean = sum / static_cast<double>(std::max<size_t>(sample.weights.size(), 1));
-  return mean > 0 && mean < 1 ? static_cast<float>(mean) : 1;
-}
-
-// On average. A value below 1, once scaled, counts as its square.
-float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec) {
-  if (sample.size() == 0) return 25;
-  double squares = 0;
-  ValueScaler scaler(spec);
-  for (const float value : scaler.Scale(sample).values) squares += std::min(value * value, 1.0F);
-  return static_cast<float>(spec.columns_size() + squares / static_cast<double>(sample.size()));
-}
-
 absl::Status ShareWeights(uint64_t weights, pb::JobSpec& job) {
   const uint64_t matrices = job.matrices_size();
   uint64_t index = 0;
@@ -70,6 +53,22 @@ absl::Status CheckEachColumnOnce(const pb::JobSpec& job) {
 }
 
 }  // namespace
+
+// Row weights may have any unit, as when they sum to 1, and beta must not drown small ones. Those
+// above 1 stand for several rows each.
+float WeightUnit(const Rows& sample) {
+  const double sum = std::reduce(sample.weights.begin(), sample.weights.end(), 0.0);
+  const double mean = sum / static_cast<double>(std::max<size_t>(sample.weights.size(), 1));
+  return mean > 0 && mean < 1 ? static_cast<float>(mean) : 1;
+}
+
+float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec) {
+  if (sample.size() == 0) return 25;
+  double squares = 0;
+  ValueScaler scaler(spec);
+  for (const float value : scaler.Scale(sample).values) squares += std::min(value * value, 1.0F);
+  return static_cast<float>(spec.columns_size() + squares / static_cast<double>(sample.size()));
+}
 
 // A margin's spread is shared by the features of its row, so the more there are, the less each
 // moves. Beta holds back a weight's first steps, which in wide rows add up to a large error.

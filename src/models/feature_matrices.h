@@ -11,6 +11,11 @@ constexpr uint64_t kEveryKey = 0;
 // Rows with more features than this need gentler steps.
 constexpr float kWideRowFeatures = 200;
 
+// The size of a row's weight, up to 1. AdaGrad's beta is in proportion.
+float WeightUnit(const Rows& sample);
+// On average. A value below 1, once scaled, counts as its square.
+float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec);
+
 // One weight in each row, with the user's learning settings or the defaults for this input.
 pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input);
 

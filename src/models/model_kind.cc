@@ -4,6 +4,7 @@
 
 #include "models/count/kind.h"
 #include "models/custom/kind.h"
+#include "models/fm/kind.h"
 #include "models/lr/kind.h"
 #include "models/mf/kind.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr std::pair<pb::JobSpec::Model, const ModelKind& (*)()> kBuiltIn[] = {
     {pb::JobSpec::LR, LogisticKind},
+    {pb::JobSpec::FM, MachineKind},
     {pb::JobSpec::MF, FactorizationKind},
     {pb::JobSpec::COUNT, CountingKind},
 };

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "model_io/features.h"
 #include "model_io/table_size.h"
 
 namespace nightjar {
@@ -73,6 +74,8 @@ void RenewTable(const ModelRequest& request, pb::JobSpec& job) {
   const pb::JobSpec* previous = request.previous;
   for (int i = 0; i < job.matrices_size(); ++i) {
     pb::MatrixSpec& matrix = *job.mutable_matrices(i);
+    // Factors expire together with the linear weights, which come first.
+    if (i >= LinearMatrices(job)) matrix.set_expire_after(job.matrices(0).expire_after());
     if (!IsPacked(matrix)) continue;
     const bool sized = options.weights || (i < std::ssize(options.matrix_tables) &&
                                            options.matrix_tables[i].size.has_value());

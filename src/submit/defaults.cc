@@ -28,10 +28,10 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   const ModelKind& kind = KindOf(options.model);
   NJ_RETURN_IF_ERROR(kind.CheckFormat(format));
   if (options.rank && !kind.traits().takes_rank) {
-    return absl::InvalidArgumentError("--rank is for --model mf");
+    return absl::InvalidArgumentError("--rank is for --model mf and fm");
   }
   if (options.expire_after && !kind.traits().hashes_features) {
-    return absl::InvalidArgumentError("--expire-after is for --model lr");
+    return absl::InvalidArgumentError("--expire-after is for --model lr and fm");
   }
   if (options.model != pb::JobSpec::CUSTOM && options.step_rows > kMaxStepRows) {
     return absl::InvalidArgumentError(absl::StrCat("--step-rows is at most ", kMaxStepRows));

@@ -133,7 +133,7 @@ std::vector<OptionInfo> MakeTable() {
        Text([](JobRequest& r) { return &r.job.eval.emplace_back(); })},
       {"Input", "format", "NAME", "criteo, csv, libsvm or ratings", kValue, SetFormat},
 
-      {"Model", "model", "NAME", "lr, mf or count (lr; mf for ratings)", kValue, SetModel},
+      {"Model", "model", "NAME", "lr, fm, mf or count (lr; mf for ratings)", kValue, SetModel},
       {"Model", "out", "MODEL", "The model's folder, or s3:// URL", kPath,
        Text([](JobRequest& r) { return &r.job.out; })},
       {"Model", "init", "MODEL",
@@ -146,9 +146,9 @@ std::vector<OptionInfo> MakeTable() {
       {"Model", "matrices", "N", "Columns are dealt to this many matrices in turn", kValue,
        Whole(&O::matrices, 1, kMaxMatrices)},
       {"Model", "expire-after", "N",
-       "lr: a warm start drops weights unused for N jobs (30; 255 for never)", kValue,
+       "lr, fm: a warm start drops weights unused for N jobs (30; 255 for never)", kValue,
        Whole(&O::expire_after, 1, kMaxIdleJobs)},
-      {"Model", "rank", "N", "mf: factors for each user and item", kValue,
+      {"Model", "rank", "N", "fm, mf: factors for each feature, user or item (8)", kValue,
        Whole(&O::rank, 1, 4096)},
 
       {"Gate", "max-loss", "X", "Refuse a model whose held-out log loss or RMSE is above X", kValue,

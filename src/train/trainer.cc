@@ -200,7 +200,10 @@ class Trainer {
   void Push(const Step& step) {
     for (size_t i = 0; i < step.parts.size(); ++i) {
       const KeyedValues& part = step.parts[i];
-      if (const auto* gradients = std::get_if<std::span<float>>(&part.values)) {
+      if (const std::optional<KeyedValues> fewer = step.batch->NarrowedPush(part.matrix)) {
+        task_.Push(task_.Route(part.matrix, fewer->keys), std::get<std::span<float>>(fewer->values),
+                   part.precision);
+      } else if (const auto* gradients = std::get_if<std::span<float>>(&part.values)) {
         task_.Push(step.keys[i], *gradients, part.precision);
       } else {
         task_.Push(step.keys[i], std::get<std::span<int64_t>>(part.values));

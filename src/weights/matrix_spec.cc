@@ -31,7 +31,10 @@ const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
   if (matrix.rule() == pb::MatrixSpec::INTEGER_SUM && matrix.init_scale() > 0) {
     return "integer sums cannot start as noise";
   }
-  if (matrix.expire_after() > 0 && !IsPacked(matrix)) return "only hashed weights expire";
+  if (matrix.expire_after() > 0 &&
+      (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD || matrix.init_scale() > 0)) {
+    return "only AdaGrad rows that start as zeros expire";
+  }
   return nullptr;
 }
 

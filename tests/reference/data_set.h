@@ -28,16 +28,23 @@ class DataSet {
     app.add_option("--label", *spec_.mutable_label());
     app.add_option("--weight", *spec_.mutable_weight());
     app.add_option("--ignore", ignored_)->delimiter(',');
+    app.add_option("--cross", crosses_);
+    app.add_option("--model", model_)->check(CLI::IsMember({"lr", "fm"}));
   }
 
   void Survey() {
     spec_.set_format(format_);
     for (const std::string& column : ignored_) spec_.add_ignore(column);
+    for (const std::string& cross : crosses_) spec_.add_crosses(cross);
     train_ = OrThrow(SurveyInput(train_paths_, spec_));
     test_ = OrThrow(SurveyInput(test_paths_, train_.spec));
   }
 
   bool ratings() const { return format_ == pb::InputSpec::RATINGS; }
+  pb::JobSpec::Model model() const {
+    if (ratings()) return pb::JobSpec::MF;
+    return model_ == "fm" ? pb::JobSpec::FM : pb::JobSpec::LR;
+  }
   const InputSurvey& train() const { return train_; }
   const InputSurvey& test() const { return test_; }
 
@@ -45,6 +52,8 @@ class DataSet {
   std::vector<std::string> train_paths_;
   std::vector<std::string> test_paths_;
   std::vector<std::string> ignored_;
+  std::vector<std::string> crosses_;
+  std::string model_;
   pb::InputSpec::Format format_ = pb::InputSpec::CRITEO;
   pb::InputSpec spec_;
   InputSurvey train_;

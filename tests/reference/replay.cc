@@ -117,9 +117,11 @@ class Replay {
     batch->Clear();
     const uint32_t rows = source.Fill(step, *batch);
     if (rows == 0) return std::nullopt;
-    Frame frame(job_, batch->Seal(), false);
-    frame.Pull(*weights_);
+    std::vector<KeyedValues> parts = batch->Seal();
+    Frame(job_, parts, false).Pull(*weights_);
     batch->Learn({static_cast<TaskId>(step % job_.workers()), step / job_.workers(), rows_pushed_});
+    for (KeyedValues& part : parts) part = batch->NarrowedPush(part.matrix).value_or(part);
+    Frame frame(job_, parts, false);
     frame.Capture(rows);
     return frame;
   }
@@ -162,11 +164,12 @@ int Main(int argc, char** argv) {
   data.Survey();
   InputSurvey train = data.train();
   if (fresh.rows > 0) train.estimated_rows = fresh.rows;
-  options.model = data.ratings() ? pb::JobSpec::MF : pb::JobSpec::LR;
+  options.model = data.model();
   pb::JobSpec job;
   const absl::Status status = CompleteJob(options, train, {32, uint64_t{64} << 30}, nullptr, job);
   if (!status.ok()) throw std::runtime_error(std::string(status.message()));
   job.set_servers(1);
+  job.set_out(std::filesystem::temp_directory_path());  // For the restart points of archives.
   for (auto& matrix : *job.mutable_matrices()) matrix.set_beta(beta.value_or(matrix.beta()));
 
   const double windows = delay.value_or(job.staleness() + 1);

@@ -6,10 +6,12 @@
 #include <absl/strings/str_format.h>
 
 #include <cmath>
+#include <deque>
 #include <future>
 #include <iostream>
 #include <random>
 
+#include "base/vectorize.h"
 #include "data_set.h"
 
 namespace nightjar {
@@ -18,8 +20,13 @@ namespace {
 struct Settings {
   float rate = 0;
   float beta = 0;
-  float l2 = 0;  // The last two are for factorization.
+  float l2 = 0;  // This and the rank are for factorization.
   int rank = 0;
+  float factor_rate = 0;  // The rest is for a factorization machine.
+  float factor_beta = 0;
+  float pair_rate = 0;
+  float pair_weight = 0;  // At the start.
+  uint32_t least_count = 0;
 };
 
 // Sums over held-out rows.
@@ -52,8 +59,9 @@ class Logistic {
   Logistic(const Settings& settings, uint64_t rows)
       : settings_(settings), table_(std::min<uint64_t>(std::bit_ceil(64 * rows), 1 << 26)) {}
 
-  // Learns from the row, or adds its log loss to `held_out`.
-  void Visit(const Rows& rows, size_t row, Tally* held_out) {
+  // Learns from the row, or adds its log loss to `held_out`. `term` is added to its margin.
+  // Returns the derivative of its loss.
+  float Visit(const Rows& rows, size_t row, Tally* held_out, float term = 0) {
     entries_.assign({{&bias_, 1}});
     for (const auto& column : rows.columns) {
       __builtin_prefetch(At(column[std::min(row + 4, rows.size() - 1)]));
@@ -64,16 +72,18 @@ class Logistic {
         entries_.emplace_back(At(rows.features[i]), rows.values[i]);
       }
     }
-    double margin = 0;
+    double margin = term;
     for (const auto& [weight, x] : entries_) margin += weight->value * x;
     const double chance = 1 / (1 + std::exp(-margin));
     const float label = rows.labels[row];
     if (held_out != nullptr) {
-      return held_out->Add(std::log1p(std::exp(label > 0 ? -margin : margin)), chance, label);
+      held_out->Add(std::log1p(std::exp(label > 0 ? -margin : margin)), chance, label);
+      return 0;
     }
     const float error = static_cast<float>(chance) - label;
     const float importance = rows.weights.empty() ? 1 : rows.weights[row];
     for (const auto& [weight, x] : entries_) weight->Update(importance * error * x, settings_);
+    return importance * error;
   }
 
  private:
@@ -83,6 +93,87 @@ class Logistic {
   std::vector<Weight> table_;
   Weight bias_;
   std::vector<std::pair<Weight*, float>> entries_;
+};
+
+// For rows of columns only. With a pair rate of 0 it is the plain form, without field weights.
+class Machine {
+ public:
+  Machine(const Settings& settings, uint64_t rows)
+      : linear_(settings, rows),
+        settings_(settings),
+        of_factors_{.rate = settings.factor_rate, .beta = settings.factor_beta},
+        of_pairs_{.rate = settings.pair_rate, .beta = settings.factor_beta} {
+    if (settings.rank != kRank) throw std::runtime_error("--model fm needs --rank 8");
+  }
+
+  NJ_VECTORIZED void Visit(const Rows& rows, size_t row, Tally* held_out) {
+    const size_t fields = rows.columns.size();
+    pairs_.resize(fields * fields, {.value = settings_.pair_weight});
+    found_.clear();
+    for (const auto& column : rows.columns) found_.push_back(At(column[row], held_out == nullptr));
+    own_.assign(fields, {});
+    for (size_t f = 0; f < fields; ++f) {
+      for (int k = 0; found_[f] != nullptr && k < kRank; ++k) own_[f][k] = (*found_[f])[k].value;
+    }
+    others_.assign(fields, {});
+    products_.resize(fields * fields);
+    float term = 0;
+    for (size_t f = 0; f < fields; ++f) {
+      for (size_t g = 0; g < f; ++g) {
+        const float weight = pairs_[f * fields + g].value;
+        float product = 0;
+#pragma omp simd reduction(+ : product)
+        for (int k = 0; k < kRank; ++k) {
+          product += own_[f][k] * own_[g][k];
+          others_[f][k] += weight * own_[g][k];
+          others_[g][k] += weight * own_[f][k];
+        }
+        term += weight * (products_[f * fields + g] = product);
+      }
+    }
+    const float error = linear_.Visit(rows, row, held_out, term);
+    for (size_t f = 0; held_out == nullptr && f < fields; ++f) {
+      for (int k = 0; found_[f] != nullptr && k < kRank; ++k) {
+        (*found_[f])[k].Update(error * others_[f][k] + settings_.l2 * own_[f][k], of_factors_);
+      }
+      for (size_t g = 0; of_pairs_.rate > 0 && g < f; ++g) {
+        pairs_[f * fields + g].Update(error * products_[f * fields + g], of_pairs_);
+      }
+    }
+  }
+
+ private:
+  static constexpr int kRank = 8;
+  using Vector = std::array<float, kRank>;
+  using Factors = std::array<Weight, kRank>;
+  struct Seen {
+    uint32_t count = 0;
+    Factors* factors = nullptr;
+  };
+
+  // Null until the feature has been seen often enough.
+  Factors* At(Feature feature, bool counts) {
+    Seen& seen = seen_[feature];
+    if (counts && ++seen.count == settings_.least_count) {
+      seen.factors = &factors_.emplace_back();
+      for (Weight& factor : *seen.factors) factor.value = noise_(random_);
+    }
+    return seen.factors;
+  }
+
+  Logistic linear_;
+  Settings settings_;
+  Settings of_factors_;
+  Settings of_pairs_;
+  absl::flat_hash_map<Feature, Seen> seen_;
+  std::deque<Factors> factors_;
+  std::vector<Weight> pairs_;
+  std::mt19937 random_;
+  std::normal_distribution<float> noise_{0, 0.01F};
+  std::vector<Factors*> found_;  // The rest is about the row in hand.
+  std::vector<Vector> own_;
+  std::vector<Vector> others_;
+  std::vector<float> products_;
 };
 
 class Factorization {
@@ -140,7 +231,8 @@ Tally TrainAndScore(const DataSet& data, const Settings& settings, int epochs) {
 }
 
 void Tune(const DataSet& data, const std::vector<Settings>& grid, int epochs) {
-  const auto run = data.ratings() ? TrainAndScore<Factorization> : TrainAndScore<Logistic>;
+  auto run = data.ratings() ? TrainAndScore<Factorization> : TrainAndScore<Logistic>;
+  if (data.model() == pb::JobSpec::FM) run = TrainAndScore<Machine>;
   std::vector<std::future<Tally>> tallies;
   for (const Settings& settings : grid) {
     tallies.push_back(std::async(std::launch::async, run, std::cref(data), settings, epochs));
@@ -151,36 +243,49 @@ void Tune(const DataSet& data, const std::vector<Settings>& grid, int epochs) {
     const double mean = tally.loss / tally.rows;
     const double loss = data.ratings() ? std::sqrt(mean) : mean;
     lines.emplace(
-        loss,
-        absl::StrFormat(R"({"%s": %.6f, "calibration": %.4f, "rate": %g, "beta": %g, "l2": %g})",
-                        data.ratings() ? "rmse" : "logloss", loss, tally.predicted / tally.real,
-                        grid[i].rate, grid[i].beta, grid[i].l2));
+        loss, absl::StrFormat(
+                  R"({"%s": %.6f, "calibration": %.4f, "rate": %g, "beta": %g, "l2": %g, )"
+                  R"("factor_rate": %g, "pair_rate": %g})",
+                  data.ratings() ? "rmse" : "logloss", loss, tally.predicted / tally.real,
+                  grid[i].rate, grid[i].beta, grid[i].l2, grid[i].factor_rate, grid[i].pair_rate));
   }
   for (const auto& [loss, line] : lines) std::cout << line << '\n';
 }
 
 int Main(int argc, char** argv) {
-  CLI::App app("Sequential AdaGrad: factorization for ratings, else logistic regression");
+  CLI::App app("Sequential AdaGrad: factorization for ratings, else --model");
   DataSet data;
   std::vector<float> rates = {0.05F, 0.1F, 0.2F};
   std::vector<float> betas = {5, 15};
   std::vector<float> l2s = {0};
-  int rank = 8;
+  std::vector<float> factor_rates = {0.1F};
+  std::vector<float> pair_rates = {0.1F};
+  Settings settings{.rank = 8, .factor_beta = 1, .pair_weight = 0.1F, .least_count = 20};
   int epochs = 1;
   data.AddOptions(app);
   app.add_option("--rates", rates)->delimiter(',');
   app.add_option("--betas", betas)->delimiter(',');
   app.add_option("--l2s", l2s)->delimiter(',');
-  app.add_option("--rank", rank);
+  app.add_option("--rank", settings.rank);
+  app.add_option("--factor-rates", factor_rates)->delimiter(',');
+  app.add_option("--factor-beta", settings.factor_beta);
+  app.add_option("--pair-rates", pair_rates)->delimiter(',');
+  app.add_option("--pair-weight", settings.pair_weight);
+  app.add_option("--least-count", settings.least_count, "Of a feature that has factors");
   app.add_option("--epochs", epochs);
   CLI11_PARSE(app, argc, argv);
   data.Survey();
-  std::vector<Settings> grid;
-  for (const float rate : rates) {
-    for (const float beta : betas) {
-      for (const float l2 : l2s) grid.push_back({rate, beta, l2, rank});
+  std::vector<Settings> grid = {settings};
+  const auto vary = [&](float Settings::*setting, const std::vector<float>& values) {
+    for (const Settings& base : std::exchange(grid, {})) {
+      for (const float value : values) grid.emplace_back(base).*setting = value;
     }
-  }
+  };
+  vary(&Settings::rate, rates);
+  vary(&Settings::beta, betas);
+  vary(&Settings::l2, l2s);
+  vary(&Settings::factor_rate, factor_rates);
+  vary(&Settings::pair_rate, pair_rates);
   Tune(data, grid, epochs);
   return 0;
 }

@@ -60,15 +60,16 @@ std::vector<KeyedValues> LogisticBatch::Seal() {
   return parts_;
 }
 
-std::span<const float> LogisticBatch::Score() {
+std::span<const float> LogisticBatch::Score(std::span<const float> terms) {
   margins_.assign(targets_.size(), bias_);
   design_->Multiply(values_, margins_);
+  for (size_t row = 0; row < terms.size(); ++row) margins_[row] += terms[row];
   return margins_;
 }
 
-double LogisticBatch::Learn(const StepContext& step) {
+double LogisticBatch::Learn(const StepContext& step, std::span<const float> terms) {
   const auto so_far = static_cast<float>(step.job_rows);
-  const double loss = SumLogLoss(Score(), targets_);
+  const double loss = SumLogLoss(Score(terms), targets_);
   rows_seen_ += static_cast<double>(targets_.size());
   entries_seen_ += static_cast<double>(design_->entries());
   const bool closing = stage_ == Rows::Stage::kClosing;
@@ -80,15 +81,16 @@ double LogisticBatch::Learn(const StepContext& step) {
     bias_ -= drift_.PerStep(*design_, parts_, targets_.size(), step.number) /
              static_cast<float>(job_.workers());
   }
+  const float share = closing ? kClosingGradient : 1;
+  if (closing) {
+    for (float& residual : residuals_) residual *= share;
+  }
   std::ranges::fill(values_, 0);
   design_->MultiplyTransposed(residuals_, values_);
   // Centring hides the effect of a feature that all of the step's rows share.
-  for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
+  for (const size_t place : design_->GroupingPlaces()) values_[place] = share * uncentred.gradient;
   // Tonight's date must not take a share of the bias, which tomorrow's rows would then lack.
   for (const size_t place : design_->ConstantPlaces()) values_[place] = 0;
-  if (closing) {
-    for (float& gradient : values_) gradient *= kClosingGradient;
-  }
   return loss;
 }
 

@@ -14,8 +14,14 @@ class LogisticBatch : public Batch {
   void Clear() override;
   void Add(const Rows& rows) override;
   std::vector<KeyedValues> Seal() override;
-  double Learn(const StepContext& step) override;
-  std::span<const float> Score() override;
+  double Learn(const StepContext& step) override { return Learn(step, {}); }
+  std::span<const float> Score() override { return Score({}); }
+
+  // For a model that adds a term of its own to each row's margin.
+  double Learn(const StepContext& step, std::span<const float> terms);
+  std::span<const float> Score(std::span<const float> terms);
+  // After Learn: the centred derivative of each row's loss by its margin.
+  std::span<const float> residuals() const { return residuals_; }
 
  private:
   float Centre(Slope slope, float so_far);

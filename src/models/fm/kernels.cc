@@ -1,0 +1,240 @@
+// A block of rows is laid out field by field, so that weighing the pairs is a product of two small
+// dense matrices.
+#include "models/fm/kernels.h"
+
+// Highway compiles this file once for each instruction set.
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "models/fm/kernels.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace nightjar::HWY_NAMESPACE {
+namespace {
+namespace hn = hwy::HWY_NAMESPACE;
+
+using Tag = hn::CappedTag<float, 16>;
+using Vector = hn::Vec<Tag>;
+constexpr Tag kTag;
+constexpr size_t kLanes = hn::MaxLanes(kTag);
+
+constexpr size_t kBlockRows = 16;
+constexpr size_t kBlockFloats = kBlockRows * kSliceFactors;
+// A tile's sums fill the registers of AVX2.
+constexpr size_t kTileFields = 3;
+constexpr size_t kTileVectors = 4;
+
+using Row = float __attribute__((vector_size(sizeof(FactorSlice)), may_alias));
+
+HWY_INLINE Row& RowOf(FactorSlice& slice) { return *reinterpret_cast<Row*>(&slice); }
+HWY_INLINE const Row& RowOf(const FactorSlice& slice) {
+  return *reinterpret_cast<const Row*>(&slice);
+}
+HWY_INLINE float Sum(const Row& x) {
+  return ((x[0] + x[4]) + (x[2] + x[6])) + ((x[1] + x[5]) + (x[3] + x[7]));
+}
+
+// One field's factors in each row of a block.
+struct alignas(64) FieldBlock {
+  float floats[kBlockFloats];
+  HWY_INLINE Row& row(size_t i) { return reinterpret_cast<Row*>(floats)[i]; }
+};
+
+class Block {
+ public:
+  // If `both_ways`, a pair's weight counts for each of its fields, and otherwise for the first.
+  Block(const Fields& fields, const FieldRows& rows, SliceWeights model, bool both_ways)
+      : rows_(rows),
+        factors_(model.factors.data()),
+        size_((fields.size() + kTileFields - 1) / kTileFields * kTileFields),
+        bag_(fields.bag()),
+        both_ways_(both_ways),
+        weights_(size_ * size_),
+        sums(size_),
+        others(size_) {
+    const float* weight = model.weights.data();
+    fields.ForEachPair([&](size_t f, size_t g, Key) {
+      weights_[f * size_ + g] = *weight * (f == g && !both_ways ? 0.5F : 1);
+      if (both_ways) weights_[g * size_ + f] = *weight;
+      ++weight;
+    });
+  }
+
+  size_t size() const { return size_; }
+  bool has_bag() const { return !rows_.bag_ends.empty(); }
+  float bag_weight() const { return weights_[bag_ * size_ + bag_]; }
+  size_t BagBegin(size_t row) const { return row == 0 ? 0 : rows_.bag_ends[row - 1]; }
+
+  // Fills `sums` and `bag_squares`. Rows beyond `count` keep what they had.
+  HWY_INLINE void Gather(size_t first, size_t count) {
+    for (size_t f = 0; f < rows_.columns.size(); ++f) {
+      const uint32_t* ids = rows_.columns[f].data() + first;
+      FieldBlock& field = sums[f];
+      const FactorSlice* factors = factors_;
+#pragma GCC unroll 4
+      for (size_t i = 0; i < count; ++i) field.row(i) = RowOf(factors[ids[i]]);
+    }
+    for (size_t i = 0; has_bag() && i < count; ++i) {
+      Row sum{};
+      Row squares{};
+      for (size_t at = BagBegin(first + i); at < rows_.bag_ends[first + i]; ++at) {
+        const Row term = RowOf(factors_[rows_.bag_ids[at]]) * rows_.bag_values[at];
+        sum += term;
+        squares += term * term;
+      }
+      sums[bag_].row(i) = sum;
+      bag_squares[i] = Sum(squares);
+    }
+  }
+
+  // others = weights * sums
+  HWY_INLINE void Weigh() {
+    const size_t size = size_;
+    const FieldBlock* from = sums.data();
+    FieldBlock* to = others.data();
+    for (size_t f = 0; f < size; f += kTileFields) {
+      const float* weights = &weights_[f * size];
+      for (size_t at = 0; at < kBlockFloats; at += kTileVectors * kLanes) {
+        Vector tile[kTileFields * kTileVectors];
+        for (Vector& sum : tile) sum = hn::Zero(kTag);
+        for (size_t g = both_ways_ ? 0 : f; g < size; ++g) {
+#pragma GCC unroll 12
+          for (size_t i = 0; i < std::size(tile); ++i) {
+            const Vector factors = hn::Load(kTag, &from[g].floats[at + i % kTileVectors * kLanes]);
+            tile[i] =
+                hn::MulAdd(hn::Set(kTag, weights[i / kTileVectors * size + g]), factors, tile[i]);
+          }
+        }
+#pragma GCC unroll 12
+        for (size_t i = 0; i < std::size(tile); ++i) {
+          hn::Store(tile[i], kTag,
+                    &to[f + i / kTileVectors].floats[at + i % kTileVectors * kLanes]);
+        }
+      }
+    }
+  }
+
+  // products[f][g] += others[f] . sums[g], at least where f <= g.
+  HWY_INLINE void AddProducts(float* products) const {
+    for (size_t f = 0; f < size_; f += kTileFields) {
+      for (size_t g = f; g < size_; g += kTileFields) {
+        Vector tile[kTileFields * kTileFields];
+        for (Vector& sum : tile) sum = hn::Zero(kTag);
+        for (size_t at = 0; at < kBlockFloats; at += kLanes) {
+#pragma GCC unroll 9
+          for (size_t i = 0; i < std::size(tile); ++i) {
+            tile[i] = hn::MulAdd(hn::Load(kTag, &others[f + i / kTileFields].floats[at]),
+                                 hn::Load(kTag, &sums[g + i % kTileFields].floats[at]), tile[i]);
+          }
+        }
+#pragma GCC unroll 9
+        for (size_t i = 0; i < std::size(tile); ++i) {
+          products[(f + i / kTileFields) * size_ + g + i % kTileFields] +=
+              hn::GetLane(hn::SumOfLanes(kTag, tile[i]));
+        }
+      }
+    }
+  }
+
+ private:
+  const FieldRows& rows_;
+  const FactorSlice* factors_;
+  size_t size_;  // Fields, padded to whole tiles.
+  size_t bag_;
+  bool both_ways_;
+  std::vector<float> weights_;  // [f][g]
+
+ public:
+  std::vector<FieldBlock> sums;    // Of each field's factors.
+  std::vector<FieldBlock> others;  // What each field's factors are multiplied by.
+  float bag_squares[kBlockRows] = {};
+};
+
+}  // namespace
+
+void AddTerms(const Fields& fields, const FieldRows& rows, SliceWeights model,
+              std::span<float> margins) {
+  Block block(fields, rows, model, false);
+  for (size_t first = 0; first < rows.rows; first += kBlockRows) {
+    const size_t count = std::min(kBlockRows, rows.rows - first);
+    block.Gather(first, count);
+    block.Weigh();
+    FieldBlock total;
+    for (size_t at = 0; at < kBlockFloats; at += kLanes) {
+      Vector sum = hn::Zero(kTag);
+      for (size_t f = 0; f < fields.size(); ++f) {
+        sum = hn::MulAdd(hn::Load(kTag, &block.sums[f].floats[at]),
+                         hn::Load(kTag, &block.others[f].floats[at]), sum);
+      }
+      hn::Store(sum, kTag, &total.floats[at]);
+    }
+    for (size_t i = 0; i < count; ++i) {
+      margins[first + i] += Sum(total.row(i));
+      if (block.has_bag()) margins[first + i] -= block.bag_weight() * block.bag_squares[i];
+    }
+  }
+}
+
+void AddGradients(const Fields& fields, const FieldRows& rows, SliceWeights model,
+                  std::span<const float> residuals, std::span<FactorSlice> of_factors,
+                  std::span<float> of_weights) {
+  Block block(fields, rows, model, true);
+  std::vector<float> products(block.size() * block.size());
+  float bag_squares = 0;
+  FactorSlice* gradients = of_factors.data();
+  for (size_t first = 0; first < rows.rows; first += kBlockRows) {
+    const size_t count = std::min(kBlockRows, rows.rows - first);
+    float residual[kBlockRows] = {};
+    std::copy_n(&residuals[first], count, residual);
+    block.Gather(first, count);
+    block.Weigh();
+    for (size_t f = 0; f < rows.columns.size(); ++f) {
+      const uint32_t* ids = rows.columns[f].data() + first;
+      FieldBlock& others = block.others[f];
+#pragma GCC unroll 4
+      for (size_t i = 0; i < count; ++i) RowOf(gradients[ids[i]]) += residual[i] * others.row(i);
+    }
+    for (size_t i = 0; block.has_bag() && i < count; ++i) {
+      for (size_t at = block.BagBegin(first + i); at < rows.bag_ends[first + i]; ++at) {
+        const uint32_t id = rows.bag_ids[at];
+        const float value = rows.bag_values[at];
+        const Row itself = block.bag_weight() * value * RowOf(model.factors[id]);
+        RowOf(gradients[id]) += residual[i] * value * (block.others[fields.bag()].row(i) - itself);
+      }
+    }
+    for (size_t f = 0; f < fields.size(); ++f) {
+      for (size_t i = 0; i < kBlockRows; ++i)
+        block.others[f].row(i) = residual[i] * block.sums[f].row(i);
+    }
+    block.AddProducts(products.data());
+    for (size_t i = 0; i < count; ++i) bag_squares += residual[i] * block.bag_squares[i];
+  }
+  float* gradient = of_weights.data();
+  fields.ForEachPair([&](size_t f, size_t g, Key) {
+    const float product = products[f * block.size() + g];
+    *gradient++ += f == g ? (product - bag_squares) / 2 : product;
+  });
+}
+
+}  // namespace nightjar::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nightjar {
+
+HWY_EXPORT(AddTerms);
+HWY_EXPORT(AddGradients);
+
+void AddInteractions(const Fields& fields, const FieldRows& rows, SliceWeights model,
+                     std::span<float> margins) {
+  HWY_DYNAMIC_DISPATCH(AddTerms)(fields, rows, model, margins);
+}
+
+void AddInteractionGradients(const Fields& fields, const FieldRows& rows, SliceWeights model,
+                             std::span<const float> residuals, std::span<FactorSlice> of_factors,
+                             std::span<float> of_weights) {
+  HWY_DYNAMIC_DISPATCH(AddGradients)(fields, rows, model, residuals, of_factors, of_weights);
+}
+
+}  // namespace nightjar
+#endif

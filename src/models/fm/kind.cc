@@ -1,0 +1,89 @@
+#include "models/fm/kind.h"
+
+#include <cmath>
+
+#include "input/column_encoder.h"
+#include "models/feature_matrices.h"
+#include "models/fm/machine.h"
+#include "models/lr/kind.h"
+#include "protocol/shard_map.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kDefaultRank = 8;
+
+// The features of the bag share one pair weight, so the more there are, the less each may move.
+constexpr float kSmallBag = 20;
+
+pb::MatrixSpec& AddSparseMatrix(const char* name, uint32_t width, pb::JobSpec& job) {
+  pb::MatrixSpec& matrix = *job.add_matrices();
+  matrix.set_name(name);
+  matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
+  matrix.set_width(width);
+  return matrix;
+}
+
+uint32_t RankOf(const ModelRequest& request) {
+  const pb::JobSpec* previous = request.previous;
+  if (previous == nullptr || previous->model() != pb::JobSpec::FM) {
+    return request.options.rank.value_or(kDefaultRank);
+  }
+  return request.options.rank.value_or(previous->matrices(LinearMatrices(*previous)).width());
+}
+
+float FeaturesInBag(const Rows& sample, const pb::InputSpec& input) {
+  const size_t others = FieldsOf(input).own_columns() + input.columns_size() - PlainColumns(input);
+  return FeaturesInRow(sample, input) - static_cast<float>(others);
+}
+
+class Machine : public ModelKind {
+ public:
+  ModelTraits traits() const override {
+    return {.score = ScoreType::kLogOdds,
+            .takes_rank = true,
+            .hashes_features = true,
+            .round_trips = 160};
+  }
+
+  absl::Status CheckFormat(pb::InputSpec::Format format) const override {
+    if (format != pb::InputSpec::RATINGS) return absl::OkStatus();
+    return absl::InvalidArgumentError("--model fm predicts clicks: use --model mf for ratings");
+  }
+
+  absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    NJ_RETURN_IF_ERROR(LogisticKind().Configure(request, job));
+    const Rows& sample = request.input.sample;
+    const float scale = kSmallBag / std::max(FeaturesInBag(sample, job.input()), kSmallBag);
+    pb::MatrixSpec& factors = AddSparseMatrix("factors", RankOf(request), job);
+    factors.set_learning_rate(0.12F * scale);
+    factors.set_beta(3 * WeightUnit(sample) / scale);
+    factors.set_l2(request.options.l2.value_or(0));
+    pb::MatrixSpec& pairs = AddSparseMatrix("pairs", 1, job);
+    pairs.set_learning_rate(0.1F);
+    pairs.set_beta(20 * WeightUnit(sample));
+    // A larger input can ask for more evidence, and has more features that would pass on less.
+    const double repeats = std::sqrt(static_cast<double>(request.input.estimated_rows)) / 500;
+    job.set_repeats_for_factors(std::max(static_cast<uint32_t>(repeats), 4U));
+    return absl::OkStatus();
+  }
+
+  bool Accepts(const pb::JobSpec& job) const override {
+    const int linear = LinearMatrices(job);
+    return linear > 0 && IsSparse(job.matrices(linear)) && IsSparse(job.matrices(linear + 1)) &&
+           job.matrices(linear + 1).width() == 1;
+  }
+
+  std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
+    return std::make_unique<MachineBatch>(job);
+  }
+};
+
+}  // namespace
+
+const ModelKind& MachineKind() {
+  static const Machine kind;
+  return kind;
+}
+
+}  // namespace nightjar
