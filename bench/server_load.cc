@@ -21,6 +21,7 @@
 #include "os/process.h"
 #include "protocol/control.h"
 #include "protocol/recent_keys.h"
+#include "protocol/sparse_reply.h"
 #include "session/routing.h"
 #include "shard/server.h"
 
@@ -128,9 +129,11 @@ class Clients : public Node {
     ByteReader reader(payload);
     client.saved = reader.Take<ReplyHeader>()->saved_steps;
     NJ_CHECK(client.saved + job_.staleness() >= client.steps);
-    NJ_CHECK(reader.rest().size() == kMatrices * PadTo8(2 * pool_[0]->size()));
+    const size_t size = kMatrices * PadTo8(2 * pool_[0]->size());
+    const Bytes weights = reader.rest().size() == size ? Bytes(reader.rest())
+                                                       : RestoreZeros(reader.rest(), size).value();
     bool right = true;
-    for (const uint16_t weight : AsSpan<uint16_t>(reader.rest()))
+    for (const uint16_t weight : AsSpan<uint16_t>(weights.view()))
       right &= FromBfloat16(weight) <= 0;
     NJ_CHECK(right);
   }

@@ -21,6 +21,9 @@ enum class Activity : uint8_t {
   kAwaitingSave,
   kNetwork,
   kServing,
+  kReading,
+  kMerging,
+  kApplying,
   kDisk,
 };
 

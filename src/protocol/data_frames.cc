@@ -59,7 +59,10 @@ absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView by
     const auto keys = TakeKeys(job, kind, *header, reader);
     const auto values = reader.TakePadded(is_step ? ValuesSize(job, *header) : 0);
     if (!keys || !values) return absl::InvalidArgumentError("a section is cut short");
-    Section& section = sections.emplace_back(Section{*header, {}, *values});
+    // Filled in place: copying a temporary would wait for its narrower stores.
+    Section& section = sections.emplace_back();
+    static_cast<SectionHeader&>(section) = *header;
+    section.values = *values;
     (header->form == KeyForm::kPlain ? section.keys : section.coded_keys) = *keys;
   }
   return absl::OkStatus();

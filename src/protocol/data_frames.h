@@ -5,6 +5,8 @@
 //   labels  = SectionHeader LabelSums                     the header names kLabelsMatrix
 //   read    = ReadHeader (SectionHeader keys)*
 //   reply   = ReplyHeader values*                         one array for each section of the read
+//
+// A reply may leave out zeros: see sparse_reply.h.
 #pragma once
 
 #include <vector>

@@ -11,13 +11,30 @@ constexpr size_t kMostSections = 256;
 }  // namespace
 
 void RecentKeys::Note(const pb::JobSpec& job, ByteView read) {
-  if (read.size() > kBytesForAllWorkers / reads_.size() / job.workers()) return;
-  ByteReader reader(read);
-  const auto id = static_cast<uint32_t>(reader.Take<ReadHeader>()->id);
-  KeptRead kept{id, Bytes(reader.rest())};
-  NJ_CHECK(ParseSections(job, SectionKind::kRead, kept.bytes.view(), kept.sections).ok());
-  if (CountKeys(kept.sections) < kLeastKeys || kept.sections.size() > kMostSections) return;
-  reads_[1] = std::exchange(reads_[0], std::move(kept));
+  std::vector<Section> sections;
+  sections.reserve(reads_[0].sections.size());
+  NJ_CHECK(ParseSections(job, SectionKind::kRead, read.substr(sizeof(ReadHeader)), sections).ok());
+  Note(job, read, sections);
+}
+
+void RecentKeys::Note(const pb::JobSpec& job, ByteView read, std::span<const Section> sections) {
+  if (read.size() > kBytesForAllWorkers / reads_.size() / job.workers() ||
+      sections.size() > kMostSections || CountKeys(sections) < kLeastKeys) {
+    return;
+  }
+  std::swap(reads_[0], reads_[1]);
+  KeptRead& kept = reads_[0];
+  kept.id = static_cast<uint32_t>(ByteReader(read).Take<ReadHeader>()->id);
+  kept.bytes.Resize(0);
+  kept.bytes.Reserve(read.size());  // Exactly, where growing would double it.
+  kept.bytes.Append(read);
+  kept.sections.assign(sections.begin(), sections.end());
+  for (Section& section : kept.sections) {
+    const ByteView keys = section.wire_keys();
+    section.keys = {};
+    (section.form == KeyForm::kPlain ? section.keys : section.coded_keys) =
+        kept.bytes.view().substr(keys.data() - read.data(), keys.size());
+  }
 }
 
 std::optional<KeyReference> RecentKeys::Find(const Section& section) const {
@@ -37,11 +54,13 @@ std::optional<KeyReference> RecentKeys::Find(const Section& section) const {
 std::optional<Bytes> RecentKeys::Shorten(const pb::JobSpec& job, ByteView step) const {
   if (reads_[0].sections.empty()) return std::nullopt;
   std::vector<Section> sections;
+  sections.reserve(reads_[0].sections.size());
   LabelSums labels;
   NJ_CHECK(
       ParseSections(job, SectionKind::kStep, step.substr(sizeof(StepHeader)), sections, &labels)
           .ok());
   std::vector<std::optional<KeyReference>> references;
+  references.reserve(sections.size());
   size_t saved = 0;
   for (const Section& section : sections) {
     if (references.emplace_back(Find(section))) saved += section.wire_keys().size();

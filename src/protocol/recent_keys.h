@@ -16,6 +16,8 @@ class RecentKeys {
   // Call with each well-formed read that is sent or received, header included. It keeps neither a
   // small one, nor one that exceeds this worker's share of a server's memory.
   void Note(const pb::JobSpec& job, ByteView read);
+  // The same, if its sections have been parsed.
+  void Note(const pb::JobSpec& job, ByteView read, std::span<const Section> sections);
 
   // The step, with references in place of keys. Nothing if that would hardly shorten it.
   std::optional<Bytes> Shorten(const pb::JobSpec& job, ByteView step) const;

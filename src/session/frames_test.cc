@@ -5,6 +5,7 @@
 
 #include "protocol/packed_rows.h"
 #include "protocol/recent_keys.h"
+#include "protocol/sparse_reply.h"
 #include "session/testing.h"
 
 namespace nightjar::testing {
@@ -238,6 +239,29 @@ TEST(Read, ReturnsPackedRowsValuesInTheOrderOfTheKeys) {
     ASSERT_TRUE(read.Get(0, pulled).ok());
     EXPECT_EQ(pulled, pushed);
   }
+}
+
+TEST(Read, TakesAReplyWithoutItsZerosButNotACutOne) {
+  const pb::JobSpec job = TestJob(1);
+  const auto keys = Route(job, kDense, ScatteredKeys(1004, 1000));
+  std::vector<uint16_t> weights(keys->size(), ToBfloat16(2));
+  EXPECT_FALSE(OmitZeros(AsBytes<uint16_t>(weights)));
+  std::vector<float> expected;
+  for (size_t i = 0; i < weights.size(); ++i) {
+    weights[i] = i % 7 < 2 || i == 1003 ? 0x3000 + i : 0;
+    expected.push_back(FromBfloat16(weights[i]));
+  }
+  const Bytes sparse = OmitZeros(AsBytes<uint16_t>(weights)).value();
+  EXPECT_LT(sparse.size(), weights.size());
+
+  Read read = Read::Create(job, {{keys, 0, Encoding::kBfloat16}}, 0).value();
+  for (size_t size = 0; size < sparse.size(); size += 8) {
+    EXPECT_FALSE(read.Accept({}, sparse.view().substr(0, size)));
+  }
+  ASSERT_TRUE(read.Accept({}, sparse.view()));
+  std::vector<float> pulled(weights.size());
+  ASSERT_TRUE(read.Get(0, pulled).ok());
+  EXPECT_EQ(pulled, expected);
 }
 
 }  // namespace

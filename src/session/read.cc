@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/sparse_reply.h"
+
 #include "weights/row_kernels.h"
 
 namespace nightjar {
@@ -54,9 +56,11 @@ void Read::AppendRequest(ShardId shard, ReadId id, Bytes& frame) const {
 
 bool Read::Accept(const ReplyHeader& header, ByteView values) {
   Share& share = shards_[header.shard];
-  if (values.size() != share.reply_bytes) return false;
+  std::optional<Bytes> whole =
+      values.size() == share.reply_bytes ? Bytes(values) : RestoreZeros(values, share.reply_bytes);
+  if (!whole) return false;
   if (!std::exchange(share.awaited, false)) return true;
-  share.reply = Bytes(values);
+  share.reply = *std::move(whole);
   --unanswered_;
   parked_reads_ = std::max(parked_reads_, header.parked_reads);
   parked_micros_ = std::max(parked_micros_, header.parked_micros);

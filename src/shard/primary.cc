@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/time_spent.h"
+#include "protocol/sparse_reply.h"
 #include "shard/changes.h"
 
 namespace nightjar {
@@ -141,7 +143,7 @@ bool Primary::OnRead(Session& session, ByteView bytes, bool turn) {
   ByteReader reader(bytes);
   const auto header = reader.Take<ReadHeader>();
   if (!header || header->id == 0 || !ParseRead(reader.rest())) return false;
-  session.recent_keys.Note(context_.job(), bytes);
+  session.recent_keys.Note(context_.job(), bytes, read_sections_);
   absl::Status checked = storage_.state().weights->Check(read_sections_);
   const size_t reply_bytes = ReplyBytes(context_.job(), read_sections_);
   if (reply_bytes > kMaxStepBytes + sizeof(ReplyHeader)) {
@@ -192,10 +194,16 @@ void Primary::Reply(const Session& session, uint64_t read, Duration parked) {
                            tip_.mean_steps()};
   SharedBytes body;
   if (read != 0) {
+    const Spending spending(Activity::kReading);
     Bytes values;
     values.Reserve(ReplyBytes(context_.job(), read_sections_));
     storage_.state().weights->Read(read_sections_, values);
-    keys_ += CountKeys(read_sections_);
+    const uint64_t keys = CountKeys(read_sections_);
+    keys_ += keys;
+    // Wider values seldom have zeros enough to pay for looking at each word.
+    if (values.size() <= keys * sizeof(float)) {
+      if (auto sparse = OmitZeros(values.view())) values = *std::move(sparse);
+    }
     replies_.OnSent(session.connection, values.size());
     body = Share(std::move(values));
   }

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/time_spent.h"
 #include "base/vectorize.h"
 #include "protocol/packed_rows.h"
 #include "weights/arithmetic.h"
@@ -102,6 +103,7 @@ bool PushMerger::Take(const Section& section) {
 }
 
 void PushMerger::MoveTo(Bytes& out) {
+  const Spending spending(Activity::kMerging);
   for (size_t matrix = 0; matrix < matrices_.size(); ++matrix) {
     Pushes& pushes = matrices_[matrix];
     if (pushes.count == 0) continue;

@@ -75,7 +75,10 @@ Bytes& Replicator::OpenEntry() {
 void Replicator::AddStep(const Step& step) {
   unmerged_ = step;
   for (Section& section : unmerged_.sections) {
-    if (merger_.Take(section)) section = {{section.clock, 0, section.matrix, section.encoding}};
+    if (!merger_.Take(section)) continue;
+    section.count = 0;
+    section.form = KeyForm::kPlain;
+    section.keys = section.values = {};
   }
   if (!window_rows_) window_rows_ = storage_.state().weights->WindowRows();
   *window_rows_ += step.header.summary.rows;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/time_spent.h"
 #include "shard/changes.h"
 #include "shard/term_history.h"
 
@@ -50,6 +51,7 @@ void ShardState::KeepThrough(LogIndex index) {
 absl::Status ShardState::ApplyThrough(const pb::JobSpec& job, LogIndex index,
                                       std::optional<uint64_t> own_term) {
   while (applied() < index && !tail.empty()) {
+    const Spending spending(Activity::kApplying);
     const ByteView entry = tail.front()->view();
     NJ_RETURN_IF_ERROR(
         PlayEntry(job, entry, ledger, weights.get(), HeaderOf(entry).term == own_term));
