@@ -108,6 +108,8 @@ class OneHotColumns : public DesignMatrix {
   using Column = OneHotColumn<StoredKey>;
   static constexpr size_t kBlockRows = Column::kBlockRows;
   static constexpr size_t kGroup = 4;
+  // A hot key's sum is handed over this often, before its rounding grows large.
+  static constexpr size_t kSummedRows = 64 * kBlockRows;
 
   void AssignPlaces() override {
     keys_.clear();
@@ -176,8 +178,8 @@ class OneHotColumns : public DesignMatrix {
       };
     };
     const auto codes = CodesOf(group);
-    for (size_t i = 0; i < kCount; ++i) group[i].ForEachHot(zero(i));
     for (size_t first = 0; first < rows_; first += kBlockRows) {
+      for (size_t i = 0; i < kCount && first % kSummedRows == 0; ++i) group[i].ForEachHot(zero(i));
       for (size_t i = 0; i < kCount; ++i) group[i].ForEachCold(first / kBlockRows, zero(i));
       const size_t end = std::min(first + kBlockRows, rows_);
 #pragma GCC unroll 4
@@ -186,8 +188,9 @@ class OneHotColumns : public DesignMatrix {
         for (size_t i = 0; i < kCount; ++i) tables[i][codes[i][row]] += addend;
       }
       for (size_t i = 0; i < kCount; ++i) group[i].ForEachCold(first / kBlockRows, deliver(i));
+      if (end % kSummedRows != 0 && end < rows_) continue;
+      for (size_t i = 0; i < kCount; ++i) group[i].ForEachHot(deliver(i));
     }
-    for (size_t i = 0; i < kCount; ++i) group[i].ForEachHot(deliver(i));
   }
 
   const pb::JobSpec& job_;

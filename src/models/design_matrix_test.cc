@@ -102,5 +102,18 @@ TEST(DesignMatrix, AColumnMayHaveMoreKeysThanItsCodesCanTellApart) {
   CheckStep(*DesignMatrix::Create(job), 1 << 30, 0, 70'000);
 }
 
+TEST(DesignMatrix, AKeyInEveryRowOfTheLargestStepKeepsItsPrecision) {
+  pb::JobSpec job;
+  job.add_matrices()->add_columns(0);
+  const auto design = DesignMatrix::Create(job);
+  design->Add({.labels = std::vector<float>(kMaxStepRows),
+               .columns = {std::vector<Feature>(kMaxStepRows, 7)}});
+  std::vector<float> sums;
+  float bias = 0;
+  design->Seal(Precision::kFloat32, sums, bias);
+  design->MultiplyTransposed(std::vector(kMaxStepRows, 0.1F), sums);
+  EXPECT_NEAR(sums.at(0) / kMaxStepRows, 0.1, 1e-4);
+}
+
 }  // namespace
 }  // namespace nightjar

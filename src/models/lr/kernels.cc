@@ -9,6 +9,9 @@
 namespace nightjar {
 namespace {
 
+// Rows summed as floats. Over a whole step their rounding would add up to a percent.
+constexpr size_t kRun = 4096;
+
 // e^-|x|, to about six digits: a power of two, built in the exponent's bits, times a short series.
 inline float Decay(float x) {
   const float magnitude = std::abs(x) < 80 ? std::abs(x) : 80;
@@ -33,30 +36,41 @@ NJ_VECTORIZED Slope LogisticSlopes(std::span<const float> margins, float shift,
                                    std::span<float> curvatures) {
   const float* labels = targets.labels.data();
   const float* weights = targets.weights.data();
-  float gradient = 0;
-  float curvature = 0;
+  Slope sum;
+  for (size_t first = 0; first < margins.size(); first += kRun) {
+    const size_t end = std::min(first + kRun, margins.size());
+    float gradient = 0;
+    float curvature = 0;
 #pragma omp simd reduction(+ : gradient, curvature)
-  for (size_t i = 0; i < margins.size(); ++i) {
-    const float margin = margins[i] + shift;
-    const float likelier = 1 / (1 + Decay(margin));
-    const float chance = 0.5F + std::copysign(likelier - 0.5F, margin);
-    gradient += residuals[i] = weights[i] * (chance - labels[i]);
-    curvature += curvatures[i] = weights[i] * likelier * (1 - likelier);
+    for (size_t i = first; i < end; ++i) {
+      const float margin = margins[i] + shift;
+      const float likelier = 1 / (1 + Decay(margin));
+      const float chance = 0.5F + std::copysign(likelier - 0.5F, margin);
+      gradient += residuals[i] = weights[i] * (chance - labels[i]);
+      curvature += curvatures[i] = weights[i] * likelier * (1 - likelier);
+    }
+    sum.gradient += gradient;
+    sum.curvature += curvature;
   }
-  return {gradient, curvature};
+  return sum;
 }
 
 NJ_VECTORIZED float SumLogLoss(std::span<const float> margins, const Targets& targets) {
   const float* labels = targets.labels.data();
   const float* weights = targets.weights.data();
-  float loss = 0;
+  float sum = 0;
+  for (size_t first = 0; first < margins.size(); first += kRun) {
+    const size_t end = std::min(first + kRun, margins.size());
+    float loss = 0;
 #pragma omp simd reduction(+ : loss)
-  for (size_t i = 0; i < margins.size(); ++i) {
-    const float margin = margins[i];
-    loss +=
-        weights[i] * (Log1p(Decay(margin)) + std::abs(margin) / 2 + margin * (0.5F - labels[i]));
+    for (size_t i = first; i < end; ++i) {
+      const float margin = margins[i];
+      loss +=
+          weights[i] * (Log1p(Decay(margin)) + std::abs(margin) / 2 + margin * (0.5F - labels[i]));
+    }
+    sum += loss;
   }
-  return loss;
+  return sum;
 }
 
 }  // namespace nightjar
