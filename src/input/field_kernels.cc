@@ -401,8 +401,8 @@ RowMask FindEmptyKernel(const FieldWords& words, size_t count) {
   return FindEach(words.data(), count, [](Word word) HWY_ATTR { return hn::Eq(word, Splat(0)); });
 }
 
-RowMask HashShortIntegersKernel(const FieldWords& words, size_t count, uint64_t seed,
-                                std::span<const double> cuts, Feature* features) {
+RowMask HashShortNumbersKernel(const FieldWords& words, size_t count, uint64_t seed,
+                               std::span<const double> cuts, Feature* features) {
   const RowMask left = ReadAnyNumbers(words, count, features);
   if (left == LowBits(count)) return left;
   const auto hash = [&](std::span<const double> cuts) HWY_ATTR __attribute__((always_inline)) {
@@ -465,7 +465,7 @@ HWY_EXPORT(LoadWordsKernel);
 HWY_EXPORT(FindEmptyKernel);
 HWY_EXPORT(HashShortTextsKernel);
 HWY_EXPORT(HashLongTextsKernel);
-HWY_EXPORT(HashShortIntegersKernel);
+HWY_EXPORT(HashShortNumbersKernel);
 HWY_EXPORT(HashShortIndicesKernel);
 HWY_EXPORT(ReadShortNumbersKernel);
 HWY_EXPORT(HashNumbersKernel);
@@ -489,9 +489,9 @@ RowMask HashLongTexts(const FieldTable& table, size_t field, size_t count, uint6
   return HWY_DYNAMIC_DISPATCH(HashLongTextsKernel)(table, field, count, seed, respelt, features);
 }
 
-RowMask HashShortIntegers(const FieldWords& words, size_t count, uint64_t seed,
-                          std::span<const double> cuts, Feature* features) {
-  return HWY_DYNAMIC_DISPATCH(HashShortIntegersKernel)(words, count, seed, cuts, features);
+RowMask HashShortNumbers(const FieldWords& words, size_t count, uint64_t seed,
+                         std::span<const double> cuts, Feature* features) {
+  return HWY_DYNAMIC_DISPATCH(HashShortNumbersKernel)(words, count, seed, cuts, features);
 }
 
 RowMask HashShortIndices(const FieldWords& words, size_t count, uint64_t seed, Feature* features) {

@@ -38,8 +38,8 @@ RowMask HashLongTexts(const FieldTable& table, size_t field, size_t count, uint6
                       bool respelt, Feature* features);
 
 // Leaves all but empty fields and plain decimals of up to 8 bytes, such as 12 or -0.25.
-RowMask HashShortIntegers(const FieldWords& words, size_t count, uint64_t seed,
-                          std::span<const double> cuts, Feature* features);
+RowMask HashShortNumbers(const FieldWords& words, size_t count, uint64_t seed,
+                         std::span<const double> cuts, Feature* features);
 
 // Hashes each value as a word. Leaves all but runs of 1 to 8 digits.
 RowMask HashShortIndices(const FieldWords& words, size_t count, uint64_t seed, Feature* features);

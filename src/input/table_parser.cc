@@ -13,11 +13,6 @@
 namespace nightjar {
 namespace {
 
-template <typename Visit>
-void ForEachRow(RowMask rows, Visit visit) {
-  for (; rows != 0; rows &= rows - 1) visit(static_cast<size_t>(std::countr_zero(rows)));
-}
-
 class TableParser : public Parser {
  public:
   explicit TableParser(const pb::InputSpec& spec)
@@ -71,6 +66,7 @@ class TableParser : public Parser {
 
  private:
   using Features = std::array<Feature, kBatchRecords>;
+  using Numbers = std::array<float, kBatchRecords>;
 
   struct Memo {
     uint64_t text_hash = 0;
@@ -94,6 +90,7 @@ class TableParser : public Parser {
     bounds_.resize(std::max(bounds_.size(), (count_ + 1) * room));
     table_ = {records[0].data, bounds_.data(), room};
     fields_ = layout.fields;
+    long_for_.resize(fields_);
     loaded_.end = 0;
     if (syntax.separator.size() != 1) return {.irregular = sound(), .marked = true};
     const std::optional<FoundFields> found =
@@ -122,7 +119,9 @@ class TableParser : public Parser {
       found.irregular |= RowMask{records[row].text().find('\\') != kNone} << row;
     }
     found.quoted &= ~found.irregular;
-    ForEachRow(found.quoted, [&](size_t row) { DropQuotes({table_.row(row), layout.fields + 1}); });
+    ForEachRow(found.quoted, [&](size_t row) {
+      DropQuotes(records[row], {table_.row(row), layout.fields + 1});
+    });
     ForEachRow(found.irregular, [&](size_t row) {
       size_t fields = 0;
       std::string fault = SplitIrregular(records[row], layout, table_.row(row), fields);
@@ -135,14 +134,28 @@ class TableParser : public Parser {
     });
   }
 
-  // Closes up a plain record in place.
-  void DropQuotes(std::span<uint32_t> bounds) const {
+  // Closes up a plain record in place. From a copy, short values can move as one block each.
+  void DropQuotes(const Record& record, std::span<uint32_t> bounds) {
+    constexpr size_t kBlock = 16;
+    copy_.Resize(0);
+    copy_.Append({record.data, record.size + kBlock});
+    const char* from = copy_.data();
+    char* const text = table_.text;
+    char* to = record.data;
+    const char* const end = record.data + record.size;
     uint32_t begin = bounds[0];
-    for (size_t field = 1; field < bounds.size(); ++field) {
-      const uint32_t size = bounds[field] - begin - 1;
-      const uint32_t quote = size > 0 && table_.text[begin] == '"' ? 1 : 0;
-      std::memmove(table_.text + bounds[field - 1], table_.text + begin + quote, size - 2 * quote);
-      begin = std::exchange(bounds[field], bounds[field - 1] + size - 2 * quote + 1);
+    for (uint32_t& bound : bounds.subspan(1)) {
+      const size_t span = bound - std::exchange(begin, bound);  // With the separator.
+      const size_t quote = static_cast<size_t>(span > 1) & static_cast<size_t>(*from == '"');
+      const size_t size = span - 1 - 2 * quote;
+      if (size <= kBlock && to + kBlock <= end) {
+        std::memcpy(to, from + quote, kBlock);
+      } else {
+        std::memcpy(to, from + quote, size);
+      }
+      from += span;
+      to += size + 1;
+      bound = to - text;
     }
   }
 
@@ -232,32 +245,42 @@ class TableParser : public Parser {
     });
   }
 
-  void ParseRatings(const ValueSource& source, float* labels) {
-    ForEachRow(sound(), [&](size_t row) {
-      const std::string_view text = table_.field(row, *source.field);
-      const std::optional<double> rating = ParseNumber(text, kMaxRating);
-      labels[row] = static_cast<float>(rating.value_or(0));
-      if (!rating) Reject(row, BadNumber("the rating", text, kMaxRating));
+  void ParseNumbers(const ValueSource& source, const char* subject, double limit,
+                    Numbers& numbers) {
+    const RowMask left =
+        source.field ? ReadShortNumbers(WordsOf(*source.field), count_, limit, numbers.data())
+                     : sound();
+    ForEachRow(left & sound(), [&](size_t row) {
+      const std::string_view text = Text(row, source);
+      const std::optional<double> number = ParseNumber(text, limit);
+      numbers[row] = static_cast<float>(number.value_or(0));
+      if (!number) Reject(row, BadNumber(subject, text, limit));
     });
+  }
+
+  void ParseRatings(const ValueSource& source, float* labels) {
+    Numbers ratings{};
+    ParseNumbers(source, "the rating", kMaxRating, ratings);
+    std::copy_n(ratings.begin(), count_, labels);
   }
 
   void RequireIds(const FileLayout& layout) {
     for (const ValueSource& source : layout.columns) {
       const FieldWords& words = WordsOf(*source.field);
-      for (size_t row = 0; row < count_; ++row) {
-        if (words[row] == 0) Reject(row, "the user or the item is empty");
-      }
+      ForEachRow(FindEmpty(words, count_),
+                 [&](size_t row) { Reject(row, "the user or the item is empty"); });
     }
   }
 
   // Multiplies `weights` by the column.
   void ParseWeights(const ValueSource& source, float* weights) {
-    ForEachRow(sound(), [&](size_t row) {
-      const std::string_view text = Text(row, source);
-      const std::optional<double> weight = ParseNumber(text, kMaxRowWeight);
-      weights[row] *= static_cast<float>(weight.value_or(0));
-      if (!weight) Reject(row, BadNumber("the weight", text, kMaxRowWeight));
-      if (weight && *weight < 0) Reject(row, "the weight " + Excerpt(text) + " is negative");
+    const RowMask rows = sound();
+    Numbers factors{};
+    ParseNumbers(source, "the weight", kMaxRowWeight, factors);
+    ForEachRow(rows, [&](size_t row) {
+      weights[row] *= factors[row];
+      if (factors[row] < 0)
+        Reject(row, "the weight " + Excerpt(Text(row, source)) + " is negative");
     });
   }
 
@@ -293,9 +316,26 @@ class TableParser : public Parser {
     }
   }
 
+  // A field that was mostly long in the last batch is likely to be so again.
+  RowMask HashTexts(uint32_t field, uint64_t seed, bool respelt, Features& features) {
+    constexpr uint8_t kBatchesTrusted = 64;
+    constexpr int kManyLong = 24;
+    uint8_t& long_for = long_for_[field];
+    if (long_for == 0) {
+      const RowMask left = HashShortTexts(WordsOf(field), count_, seed, respelt, features.data());
+      if (left != 0 &&
+          std::ranges::count(std::span(WordsOf(field)).first(count_), kLongField) > kManyLong) {
+        long_for = kBatchesTrusted;
+      }
+      return left;
+    }
+    --long_for;
+    return HashLongTexts(table_, field, count_, seed, respelt, features.data());
+  }
+
   void EncodeCategories(const ColumnEncoder& encoder, uint32_t field, Features& features) {
     const uint64_t seed = encoder.seed();
-    const RowMask left = HashShortTexts(WordsOf(field), count_, seed, respelt_, features.data());
+    const RowMask left = HashTexts(field, seed, respelt_, features);
     ForEachRow(left & ~rejected_, [&](size_t row) {
       const std::string_view text = table_.field(row, field);
       features[row] = respelt_ ? encoder.EncodeCategory(text) : HashText(seed, text);
@@ -305,7 +345,7 @@ class TableParser : public Parser {
 
   void EncodeNumbers(const ColumnEncoder& encoder, uint32_t field, Features& features) {
     const RowMask left =
-        HashShortIntegers(WordsOf(field), count_, encoder.seed(), encoder.cuts(), features.data());
+        HashShortNumbers(WordsOf(field), count_, encoder.seed(), encoder.cuts(), features.data());
     if (left == 0) return;
     alignas(64) Features numbers;  // NOLINT(*-member-init): only the first `count` are read.
     size_t count = 0;
@@ -329,7 +369,7 @@ class TableParser : public Parser {
                        Features& features) {
     constexpr size_t kMemos = 64;
     memos.resize(kMemos);
-    const RowMask left = HashShortTexts(WordsOf(field), count_, 0, false, features.data());
+    const RowMask left = HashTexts(field, 0, false, features);
     ForEachRow(sound(), [&](size_t row) {
       const std::string_view text = table_.field(row, field);
       const uint64_t hash = (left >> row & 1) != 0 ? HashText(0, text) : features[row];
@@ -370,10 +410,12 @@ class TableParser : public Parser {
   std::vector<ColumnEncoder> encoders_;
   ItemEncoder items_;
   std::vector<std::vector<Memo>> memos_;  // By column.
+  std::vector<uint8_t> long_for_;         // By field: for how many more batches it counts as long.
 
   // The batch in hand.
   size_t count_ = 0;
   std::vector<uint32_t> bounds_;
+  Bytes copy_;
   FieldTable table_{};
   size_t fields_ = 0;
   LoadedFields loaded_{};
