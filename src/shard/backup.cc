@@ -112,7 +112,10 @@ void Backup::Poll() {
     message.set_synced(synced);
     Reply(message);
   }
-  if (streaming) storage_.Commit(stream_->commit_index);
+}
+
+void Backup::Apply() {
+  if (stream_ && stream_->phase == Phase::kStreaming) storage_.Commit(stream_->commit_index);
 }
 
 void Backup::Reply(pb::Replication message) {

@@ -16,6 +16,8 @@ class Backup {
   // From now on, primaries of earlier terms get no acknowledgement from this replica.
   void LearnTerm(uint64_t term);
   void Poll();
+  // Applies what the primary has committed.
+  void Apply();
 
   bool following() const { return stream_.has_value(); }
   uint64_t term() const { return term_; }

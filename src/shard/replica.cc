@@ -101,6 +101,7 @@ bool Replica::Poll() {
     Export();
   }
   storage_.Poll();
+  backup_.Apply();  // Now that the disk is at work on the next entry.
   return more;
 }
 

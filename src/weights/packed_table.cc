@@ -4,8 +4,11 @@
 // that to a list and leaves (sum, kOpen | place in the list), which the sign of squares tells
 // apart. So a push touches one random cache line, and closing a window walks only the list.
 
+#include <atomic>
+#include <future>
 #include <numeric>
 
+#include "base/time_spent.h"
 #include "base/vectorize.h"
 #include "weights/arithmetic.h"
 #include "weights/frozen_view.h"
@@ -127,9 +130,12 @@ class PackedTable final : public Table {
     const bool whole_window = open_ == 0 && section.form == KeyForm::kPacked &&
                               section.encoding == Encoding::kBfloat16 &&
                               LowestRow(AsSpan<uint32_t>(section.keys)) >= summed_below_;
-    if (whole_window) windows_.Add(section);
-    if (!whole_window || windows_.full()) ReplayWindows();
-    if (!whole_window) ApplyLast(section);
+    if (!whole_window) {
+      ReplayWindows();
+      return ApplyLast(section);
+    }
+    windows_.Add(section);
+    if (windows_.full()) StartReplay();
   }
 
   void Settle() override {
@@ -183,7 +189,7 @@ class PackedTable final : public Table {
   uint64_t UndoBytes() const override { return frozen_.kept_bytes(); }
 
   uint64_t SnapshotBytes() const override {
-    return std::min(touched_, rows_) * (sizeof(Slot) + 1) + open_ * (sizeof(float) + 1);
+    return std::min(touched_.load(), rows_) * (sizeof(Slot) + 1) + open_ * (sizeof(float) + 1);
   }
 
   absl::Status Export(Plane plane, const RowVisitor& visit) const override {
@@ -205,12 +211,14 @@ class PackedTable final : public Table {
   void Import(Plane plane, const RowBatch& rows) override {
     NJ_CHECK(open_ == 0);
     const auto values = AsSpan<float>(rows.values);
+    size_t fresh = 0;
     for (size_t i = 0; i < values.size(); ++i) {
       Slot& slot = slots_[rows.keys[i]];
-      touched_ += slot == 0 ? 1 : 0;
+      fresh += slot == 0 ? 1 : 0;
       slot = plane == Plane::kSquares ? MakeSlot(LowFloat(slot), values[i])
                                       : MakeSlot(values[i], HighFloat(slot));
     }
+    touched_ += fresh;
   }
 
  private:
@@ -230,10 +238,25 @@ class PackedTable final : public Table {
     queue_.Replay(open_ > 0, push, [this] { FoldOpenRows(); });
   }
 
-  void ReplayWindows() {
-    if (windows_.empty()) return;
-    windows_.Replay([this](std::span<const uint32_t> rows, std::span<const uint16_t> sums) {
+  void Replay(WindowQueue& windows) {
+    windows.Replay([this](std::span<const uint32_t> rows, std::span<const uint16_t> sums) {
       FoldAtOnce(rows, Encoding::kBfloat16, AsBytes(sums));
+    });
+  }
+
+  void ReplayWindows() {
+    if (replaying_.valid()) replaying_.get();
+    if (!windows_.empty()) Replay(windows_);
+  }
+
+  // Nobody reads a table that queues, so another thread can do its work while the server answers
+  // workers. Until ReplayWindows, that thread owns every row but the plain sums.
+  void StartReplay() {
+    if (!frozen_.done()) return ReplayWindows();  // A snapshot reads them.
+    if (replaying_.valid()) replaying_.get();
+    replaying_ = std::async(std::launch::async, [this, windows = windows_.Take()]() mutable {
+      const Spending spending(Activity::kApplying);
+      Replay(windows);
     });
   }
 
@@ -283,20 +306,23 @@ class PackedTable final : public Table {
   void FoldAtOnce(std::span<const uint32_t> rows, Encoding encoding, ByteView sums) {
     const size_t value_bytes = ValueBytes(encoding);
     PackedBatch batch;
+    size_t fresh = 0;
     for (size_t first = 0, end = sums.size() / value_bytes; first < end; first += kFoldBatch) {
       const size_t count = std::min(kFoldBatch, end - first);
       DecodeFloats(encoding, &sums[first * value_bytes], count, batch.sums);
-      FoldBatch(rows.subspan(first), count, batch);
+      fresh += FoldBatch(rows.subspan(first), count, batch);
     }
+    touched_ += fresh;
   }
 
-  void FoldBatch(std::span<const uint32_t> rows, size_t count, PackedBatch& batch) {
+  // Returns how many of the rows were never touched.
+  size_t FoldBatch(std::span<const uint32_t> rows, size_t count, PackedBatch& batch) {
     alignas(64) Slot copies[kBatch];
     Gather(rows, count, copies);
     for (size_t i = 0; !frozen_.done() && i < count; ++i) {
       if (OpenMask(copies[i]) == 0) frozen_.BeforeChange(rows[i], copies + i);
     }
-    touched_ += SplitSlots(count, copies, batch);
+    const size_t fresh = SplitSlots(count, copies, batch);
     rule_.Fold(count, batch.sums, batch.values, batch.squares);
     JoinSlots(count, batch, copies);
     Slot* const slots = slots_;
@@ -308,6 +334,7 @@ class PackedTable final : public Table {
       }
       slots[row] = copies[i];
     }
+    return fresh;
   }
 
   void FoldOpenRows() {
@@ -324,13 +351,13 @@ class PackedTable final : public Table {
         batch.sums[i] = LowFloat(slots_[rows[first + i]]);
         batch.values[i] = LowFloat(before[first + i]);
         batch.squares[i] = HighFloat(before[first + i]);
-        touched_ += before[first + i] == 0 ? 1 : 0;
       }
       rule_.Fold(count, batch.sums, batch.values, batch.squares);
       for (size_t i = 0; i < count; ++i) {
         slots_[rows[first + i]] = MakeSlot(batch.values[i], batch.squares[i]);
       }
     }
+    touched_ += std::count(before, before + open_, 0);
     open_ = 0;
   }
 
@@ -442,11 +469,13 @@ class PackedTable final : public Table {
   size_t open_ = 0;  // The length of the next two.
   ZeroedMemory open_rows_;
   ZeroedMemory before_window_;
-  uint64_t touched_ = 0;  // Roughly.
+  std::atomic<uint64_t> touched_ = 0;  // Roughly.
 
   // A snapshot: the closed state, and the window that was open when it began.
   FrozenView frozen_;
   std::vector<std::vector<RowGradient>> frozen_sums_;  // For each block.
+
+  std::future<void> replaying_;  // Last, so that it ends before what it uses.
 };
 
 }  // namespace

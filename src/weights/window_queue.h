@@ -24,6 +24,14 @@ class WindowQueue {
     sums_ += section.count;
   }
 
+  // Moves all windows to a queue of their own.
+  WindowQueue Take() {
+    WindowQueue taken(0, regions_);
+    taken.windows_.swap(windows_);
+    sums_ = 0;
+    return taken;
+  }
+
   // Empties the queue. `fold` takes some rows, and one window's sums for the first of them; the
   // other rows come next.
   template <typename Fold>
