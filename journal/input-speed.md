@@ -26,7 +26,7 @@ The hash is one SplitMix64 finalizer for each 8 bytes: a bijection, two multipli
 
 I expected the hash to dominate. In the profile the column kernel takes 37%, about half of it the scalar loads that fill the lanes; the kernel's copy
 takes 16%, finding fields 15% and finding lines 9%. The result is three to four times the cost of `dd`, where the reader without validation took 2.5 times its copy.
-Filling lanes with byte permutes is the next thing to try; Highway 1.0 has no portable form of it.
+Filling lanes with byte permutes came later: see [step-work.md](step-work.md).
 
 ## Every form
 
