@@ -17,7 +17,6 @@ void Pacer::Speed::Add(uint64_t more_rows, Duration time) {
 }
 
 void Pacer::Observe(const Step& step, const Pace& pace) {
-  longest_period_ = std::max(step.period, longest_period_ - longest_period_ / 8);
   const uint64_t before = job_rows_.value_or(pace.job_rows);
   const bool first = !job_rows_;
   job_rows_ = std::max(before, pace.job_rows);
@@ -32,6 +31,8 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
   const double share = (holding ? 0.5 : 0.92) * own_.rows / own_.seconds / average;
   const double fair = std::clamp(share, 1.0 / 16, 1.0) * step_rows_;
   const double timely = std::max(kLongestPeriod * average, kFewestRows);
+  const std::chrono::duration<double> period(std::min<double>(step_rows_, timely) / average);
+  usual_period_ = std::chrono::duration_cast<Duration>(period);
   quota_ = static_cast<size_t>(std::ceil(std::min(fair, timely)));
 }
 

@@ -24,9 +24,9 @@ class Pacer {
       : step_rows_(step_rows), workers_(workers), quota_(std::min(step_rows, kFirstQuota)) {}
 
   size_t quota() const { return quota_; }
-  // For sudden trouble, such as input that stalls. It is far beyond a usual step, because on a
-  // crowded machine a step may lose the processor for several rounds.
-  Duration deadline() const { return 500ms + 4 * longest_period_; }
+  // For sudden trouble, such as input that slows to a trickle. Ending the step early keeps this
+  // task's clock near the others', so that they need not wait for it.
+  Duration deadline() const { return std::max<Duration>(500ms, usual_period_ * 3 / 2); }
 
   void Observe(const Step& step, const Pace& pace);
 
@@ -46,7 +46,7 @@ class Pacer {
   Speed own_;
   Speed job_;
   std::optional<uint64_t> job_rows_;
-  Duration longest_period_{};  // Of late.
+  Duration usual_period_ = 2s;  // Of a whole step at the average worker's speed.
 };
 
 // How many empty steps would bring a task at `step` level with the mean, up to `staleness`. Steps

@@ -56,10 +56,14 @@ TEST(Pacer, OnlyATaskBelowTheMeanSkipsAndNeverBeyondTheBound) {
   EXPECT_EQ(StepsBehind(10, {.mean_steps = 11}, 0), 0);
 }
 
-TEST(Pacer, DeadlineFollowsTheUsualStep) {
+TEST(Pacer, DeadlineFollowsTheOthersStepsAndNotItsOwn) {
   Pacer pacer(kRows, kWorkers);
-  pacer.Observe({kRows, 2s, 0s}, {});
-  EXPECT_GT(pacer.deadline(), 8s);
+  Pace pace;
+  for (int i = 0; i < 10; ++i) {
+    pace.job_rows += 10 * kWorkers * kRows;
+    pacer.Observe({kRows, 20s, 0s}, pace);
+  }
+  EXPECT_NEAR(pacer.deadline() / 1ms, 3000, 10);
 }
 
 }  // namespace
