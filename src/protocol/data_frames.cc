@@ -7,8 +7,10 @@
 namespace nightjar {
 namespace {
 
-bool Suits(const pb::MatrixSpec& matrix, Encoding encoding) {
-  if (matrix.rule() == pb::MatrixSpec::INTEGER_SUM) return encoding == Encoding::kInt64;
+bool Suits(const pb::MatrixSpec& matrix, SectionKind kind, Encoding encoding) {
+  if (matrix.rule() == pb::MatrixSpec::INTEGER_SUM) {
+    return kind == SectionKind::kStep ? IsInteger(encoding) : encoding == Encoding::kInt64;
+  }
   return encoding == Encoding::kFloat32 || encoding == Encoding::kBfloat16;
 }
 
@@ -49,7 +51,7 @@ absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView by
       return absl::InvalidArgumentError("a section names no matrix of this job");
     }
     const pb::MatrixSpec& matrix = job.matrices(header->matrix);
-    if (!Suits(matrix, header->encoding)) {
+    if (!Suits(matrix, kind, header->encoding)) {
       return absl::InvalidArgumentError("wrong value type for matrix " + matrix.name());
     }
     const bool is_step = kind == SectionKind::kStep;

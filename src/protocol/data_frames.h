@@ -23,7 +23,12 @@ constexpr size_t kMaxOpenReads = 16;
 constexpr size_t kMaxUnsavedSteps = 64;              // Bounds StepHeader::number - saved_steps.
 constexpr size_t kMaxStepBytes = size_t{128} << 20;  // Also bounds a read, and its reply.
 
-enum class Encoding : uint8_t { kFloat32 = 0, kBfloat16 = 1, kInt64 = 2 };
+// kInt32 is only for pushes, and stands for the same 64-bit integers.
+enum class Encoding : uint8_t { kFloat32 = 0, kBfloat16 = 1, kInt64 = 2, kInt32 = 3 };
+
+constexpr bool IsInteger(Encoding encoding) {
+  return encoding == Encoding::kInt64 || encoding == Encoding::kInt32;
+}
 
 // What a section has in the place of its keys.
 enum class KeyForm : uint8_t {
@@ -38,7 +43,7 @@ struct KeyReference {
 };
 
 constexpr size_t ValueBytes(Encoding encoding) {
-  return encoding == Encoding::kBfloat16 ? 2 : encoding == Encoding::kFloat32 ? 4 : 8;
+  return encoding == Encoding::kBfloat16 ? 2 : encoding == Encoding::kInt64 ? 8 : 4;
 }
 
 // Every reply acknowledges what is saved so far, so a busy worker needs no frames just for that.

@@ -7,6 +7,7 @@
 #include "protocol/recent_keys.h"
 #include "protocol/sparse_reply.h"
 #include "session/testing.h"
+#include "weights/weights.h"
 
 namespace nightjar::testing {
 namespace {
@@ -166,6 +167,34 @@ TEST(StepBuilder, OrdersSectionsAndTicksEveryShard) {
       ElementsAre(2, 1));
   EXPECT_EQ(AsSpan<float>(odd[0].values)[1], 0.25F);
   EXPECT_TRUE(step.Ticked().empty());
+}
+
+TEST(StepBuilder, NarrowsIntegersOnlyIfAllFit) {
+  const pb::JobSpec job = TestJob(1);
+  for (const int64_t value :
+       {int64_t{INT32_MIN}, int64_t{INT32_MAX}, INT32_MIN - 1L, INT32_MAX + 1L}) {
+    StepBuilder step(job);
+    ASSERT_TRUE(step.Push(*Route(job, kCounts, {1, 2}), std::vector<int64_t>{-1, value}).ok());
+    const std::vector<Bytes> frames = step.Build({}, std::vector<TaskClock>(3));
+    const std::vector<Section> pushed = SectionsOf(job, frames[0]);
+    EXPECT_EQ(pushed[0].encoding,
+              std::in_range<int32_t>(value) ? Encoding::kInt32 : Encoding::kInt64);
+    const auto weights = Weights::Create(job, 0).value();
+    weights->Apply(pushed, 0);
+    Section read = pushed[0];
+    read.encoding = Encoding::kInt64;
+    Bytes sums;
+    weights->Read({&read, 1}, sums);
+    EXPECT_EQ(sums.view(), AsBytes<int64_t>(std::vector<int64_t>{-1, value}));
+  }
+}
+
+TEST(Read, OfNarrowIntegersIsRefused) {
+  Bytes bytes;
+  bytes.Put(SectionHeader{.matrix = kCounts, .encoding = Encoding::kInt32});
+  std::vector<Section> sections;
+  EXPECT_TRUE(ParseSections(TestJob(1), SectionKind::kStep, bytes.view(), sections).ok());
+  EXPECT_FALSE(ParseSections(TestJob(1), SectionKind::kRead, bytes.view(), sections).ok());
 }
 
 TEST(StepBuilder, ARefusedPushLeavesNoTrace) {

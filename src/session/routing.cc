@@ -181,7 +181,7 @@ absl::Status CheckShape(const pb::JobSpec& job, const RoutedKeys& keys, Encoding
                         size_t values) {
   const pb::MatrixSpec& spec = job.matrices(static_cast<int>(keys.matrix));
   const bool integer = spec.rule() == pb::MatrixSpec::INTEGER_SUM;
-  if (integer != (encoding == Encoding::kInt64)) {
+  if (integer != IsInteger(encoding)) {
     return absl::InvalidArgumentError(
         absl::StrCat("matrix '", spec.name(), "' holds ", integer ? "64-bit integers" : "floats"));
   }

@@ -20,6 +20,16 @@ NJ_VECTORIZED bool AllFinite(std::span<const float> values, Encoding encoding) {
   return beyond >= 0;
 }
 
+// Returns whether every value fits.
+NJ_VECTORIZED bool Narrow(std::span<const int64_t> values, int32_t* narrow) {
+  int64_t lost = 0;
+  for (size_t i = 0; i < values.size(); ++i) {
+    narrow[i] = static_cast<int32_t>(values[i]);
+    lost |= values[i] ^ narrow[i];
+  }
+  return lost == 0;
+}
+
 template <typename Value>
 void Place(std::span<const Value> values, const uint32_t* places, Value* sorted) {
   for (size_t i = 0; i < values.size(); ++i) sorted[places[i]] = values[i];
@@ -41,7 +51,7 @@ StepBuilder::StepBuilder(const pb::JobSpec& job) : job_(job) { Restart(); }
 
 absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const float> values,
                                Encoding encoding) {
-  NJ_CHECK(encoding != Encoding::kInt64);
+  NJ_CHECK(!IsInteger(encoding));
   if (!AllFinite(values, encoding)) {
     return absl::InvalidArgumentError(
         absl::StrCat("a value pushed to matrix '",
@@ -52,7 +62,9 @@ absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const float> va
 }
 
 absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const int64_t> values) {
-  return AddSections<int64_t>(keys, values, Encoding::kInt64);
+  const auto narrow = std::make_unique_for_overwrite<int32_t[]>(values.size());
+  if (!Narrow(values, narrow.get())) return AddSections<int64_t>(keys, values, Encoding::kInt64);
+  return AddSections<int32_t, int32_t>(keys, {narrow.get(), values.size()}, Encoding::kInt32);
 }
 
 template <typename Wire, typename Value>

@@ -103,7 +103,7 @@ NJ_VECTORIZED void EncodeFloats(Encoding encoding, const float* values, size_t c
 
 NJ_VECTORIZED bool AllFinite(Encoding encoding, ByteView values) {
   if (encoding == Encoding::kFloat32) return NoneHasAll<uint32_t>(values, 0x7f800000);
-  return encoding == Encoding::kInt64 || NoneHasAll<uint16_t>(values, 0x7f80);
+  return IsInteger(encoding) || NoneHasAll<uint16_t>(values, 0x7f80);
 }
 
 bool AllZero(ByteView bytes) {

@@ -22,8 +22,8 @@ void ScatterRows(const float* from, size_t width, ScatteredRows to);
 void AddToRows(const float* from, size_t width, float limit, ScatteredRows to);
 void AddToRows(const uint64_t* from, size_t width, ScatteredRows to);
 
-// Between some rows of a worker's array and their values in a frame. The array holds integers under
-// kInt64, and floats otherwise.
+// Between some rows of a worker's array and their values in a frame. The array holds floats under
+// kBfloat16, and otherwise the encoding's own type.
 void EncodeRows(const void* array, std::span<const uint32_t> rows, size_t width, Encoding encoding,
                 void* encoded);
 void DecodeRows(const void* encoded, size_t width, Encoding encoding,

@@ -60,9 +60,7 @@ class RowTable final : public Table {
       }
       if (!adagrad_) RememberForSnapshot(batch);
       const char* pushed = section.values.data() + batch.first * pushed_bytes;
-      if (section.encoding == Encoding::kInt64) {
-        return AddToRows(reinterpret_cast<const uint64_t*>(pushed), width_, {batch.addresses()});
-      }
+      if (IsInteger(section.encoding)) return AddIntegers(batch, section.encoding, pushed);
       const auto* floats = reinterpret_cast<const float*>(pushed);
       if (section.encoding != Encoding::kFloat32) {
         DecodeFloats(section.encoding, pushed, batch.count * width_, decoded.data());
@@ -78,15 +76,15 @@ class RowTable final : public Table {
     Floats exact(batch_values_);
     const size_t read_bytes = width_ * ValueBytes(section.encoding);
     const bool needs_squares = adagrad_ && (window_.size > 0 || adagrad_->shrinks());
-    store_.ForRead(section, needs_squares ? row_bytes_ : squares_at_,
-                   [&](const LocatedRows& batch) {
-                     char* values = out + batch.first * read_bytes;
-                     if (section.encoding != Encoding::kBfloat16) {
-                       return Compute(Plane::kValues, batch, reinterpret_cast<float*>(values));
-                     }
-                     Compute(Plane::kValues, batch, exact.data());
-                     EncodeFloats(section.encoding, exact.data(), batch.count * width_, values);
-                   });
+    const size_t needed = needs_squares ? row_bytes_ : squares_at_;
+    store_.ForRead(section, needed, [&](const LocatedRows& batch) {
+      char* values = out + batch.first * read_bytes;
+      if (section.encoding != Encoding::kBfloat16) {
+        return Compute(Plane::kValues, batch, reinterpret_cast<float*>(values));
+      }
+      Compute(Plane::kValues, batch, exact.data());
+      EncodeFloats(section.encoding, exact.data(), batch.count * width_, values);
+    });
   }
 
   void CloseWindow() override {
@@ -240,6 +238,15 @@ class RowTable final : public Table {
     const Key job_key = slice_.map.GlobalKey(slice_.spec, slice_.shard, key);
     FillWithNoise(slice_.seed, slice_.matrix, job_key, slice_.spec.init_scale(),
                   std::span(zeros, width_).subspan(slice_.spec.bias_values()));
+  }
+
+  void AddIntegers(const LocatedRows& batch, Encoding encoding, const char* pushed) const {
+    if (encoding == Encoding::kInt64) {
+      return AddToRows(reinterpret_cast<const uint64_t*>(pushed), width_, {batch.addresses()});
+    }
+    absl::FixedArray<uint64_t, RowStore::kBatchValues> wide(batch.count * width_);
+    std::copy_n(reinterpret_cast<const int32_t*>(pushed), wide.size(), wide.data());
+    AddToRows(wide.data(), width_, {batch.addresses()});
   }
 
   void MakeRoomInWindow(size_t rows) {

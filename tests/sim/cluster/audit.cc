@@ -157,6 +157,13 @@ void Audit::NoteRounded(ShardId shard, std::span<const Section> sections) {
   }
 }
 
+static Tally FirstTally(const Section& push) {
+  if (push.encoding == Encoding::kInt64) return AsSpan<Tally>(push.values)[0];
+  std::array<int64_t, kTallyWidth> values;
+  std::copy_n(AsSpan<int32_t>(push.values).begin(), values.size(), values.begin());
+  return std::bit_cast<Tally>(values);
+}
+
 void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<const Section> step) {
   if (!history_holds_) return;
   std::vector<uint64_t>& digests = digests_[shard];
@@ -171,7 +178,7 @@ void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<co
       step, [](const Section& each) { return each.matrix == kFirstTally && each.count == 1; });
   NJ_CHECK(section != step.end());
   const TaskIndex id = AsSpan<uint32_t>(section->keys)[0];
-  const auto attempt = static_cast<AttemptNumber>(AsSpan<Tally>(section->values)[0].attempts);
+  const auto attempt = static_cast<AttemptNumber>(FirstTally(*section).attempts);
   Task& task = tasks_[id];
   std::vector<AttemptNumber>& applied = task.lines[shard].applied;
   Require(section->clock == applied.size(), "exactly once", "shard ", shard, " applied step ",
