@@ -110,6 +110,38 @@ HWY_INLINE void LoadEightFields(const FieldTable& table, size_t field, size_t fi
   loaded.begin = first;
   loaded.end = first + fields;
 }
+#elif HWY_TARGET == HWY_AVX2
+// The words of 4 fields of one record.
+HWY_INLINE __m256i LoadRow(const char* text, const uint32_t* bounds) {
+  const auto at = [&](size_t field) HWY_ATTR {
+    return _mm256_broadcastq_epi64(_mm_loadu_si64(text + bounds[field]));
+  };
+  const Word word{_mm256_blend_epi32(_mm256_blend_epi32(at(0), at(1), 0x0c),
+                                     _mm256_blend_epi32(at(2), at(3), 0xc0), 0xf0)};
+  const hn::Full128<uint32_t> tag;
+  const Word span =
+      hn::PromoteTo(Words(), hn::Sub(hn::LoadU(tag, bounds + 1), hn::LoadU(tag, bounds)));
+  const Word bits = hn::Sub(hn::ShiftLeft<3>(span), Splat(8));
+  const Word beyond{_mm256_sllv_epi64(Splat(UINT64_MAX).raw, bits.raw)};  // From 64 on, 0.
+  return hn::Or(hn::AndNot(beyond, word), Word{_mm256_cmpgt_epi64(span.raw, Splat(9).raw)}).raw;
+}
+
+HWY_INLINE void LoadFourFields(const FieldTable& table, size_t first, size_t count,
+                               LoadedFields& loaded) {
+  const char* const text = table.text;
+  const size_t stride = table.stride;
+  const uint32_t* bounds = table.bounds + first;
+  FieldWords* const words = &loaded.words[first % 8];
+  for (size_t row = 0; row < count; row += 2, bounds += 2 * stride) {
+    const __m256i upper = LoadRow(text, bounds);
+    const __m256i lower = row + 1 < count ? LoadRow(text, bounds + stride) : upper;
+    const auto at = [&](size_t field) { return reinterpret_cast<__m128i*>(&words[field][row]); };
+    _mm256_storeu2_m128i(at(2), at(0), _mm256_unpacklo_epi64(upper, lower));
+    _mm256_storeu2_m128i(at(3), at(1), _mm256_unpackhi_epi64(upper, lower));
+  }
+  loaded.begin = first;
+  loaded.end = first + 4;
+}
 #endif
 
 // Plain loads fill the lanes faster than gather instructions do. Loads each field's two bounds, and
@@ -166,6 +198,8 @@ void LoadWordsKernel(const FieldTable& table, size_t field, [[maybe_unused]] siz
                      size_t count, LoadedFields& loaded) {
 #if HWY_TARGET == HWY_AVX3_DL
   if (fields - field / 8 * 8 >= 4) return LoadEightFields(table, field, fields, count, loaded);
+#elif HWY_TARGET == HWY_AVX2
+  if (field / 4 * 4 + 4 <= fields) return LoadFourFields(table, field / 4 * 4, count, loaded);
 #endif
   LoadOneField(table, field, count, loaded);
 }
