@@ -1,4 +1,5 @@
 #include <absl/strings/str_cat.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -92,8 +93,7 @@ class Local : public BlobBackend {
 
   absl::StatusOr<std::vector<BlobInfo>> List(const std::string& url) override {
     std::vector<BlobInfo> blobs;
-    std::vector<FolderId> ancestors;
-    NJ_RETURN_IF_ERROR(Walk(url, ancestors, blobs));
+    NJ_RETURN_IF_ERROR(Walk(url, {}, blobs));
     NJ_RETURN_IF_ERROR(ForEachInBatches(blobs.size(), [&](size_t index) -> absl::Status {
       NJ_ASSIGN_OR_RETURN(blobs[index], Stat(blobs[index].url));
       return absl::OkStatus();
@@ -142,8 +142,9 @@ class Local : public BlobBackend {
     return absl::InvalidArgumentError(path + " is not a regular file");
   }
 
-  // Finds only the names. Follows links, except those that lead back to an ancestor.
-  static absl::Status Walk(const std::string& path, std::vector<FolderId>& ancestors,
+  // Finds only the names. Follows links, except those that lead back to an ancestor. The
+  // top folder's entries are walked in parallel.
+  static absl::Status Walk(const std::string& path, std::vector<FolderId> ancestors,
                            std::vector<BlobInfo>& blobs) {
     struct stat status {};
     if (stat(path.c_str(), &status) != 0) return FileError("read", path);
@@ -154,27 +155,32 @@ class Local : public BlobBackend {
     const FolderId id(status.st_dev, status.st_ino);
     if (std::ranges::count(ancestors, id) > 0) return absl::OkStatus();
     ancestors.push_back(id);
-    std::error_code error;
+    // Not directory_iterator, whose paths cost more than the kernel's work.
+    const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(path.c_str()), closedir);
+    if (!folder) return FileError("list", path);
     std::vector<std::pair<std::string, bool>> entries;  // A name, and whether it is a file's.
-    for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
-      std::string name = entry->path().filename();
-      std::error_code unknown;
-      if (!IsHiddenName(name))
-        entries.emplace_back(std::move(name), entry->is_regular_file(unknown));
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): each thread has its own stream.
+    for (const dirent* entry = nullptr; errno = 0, (entry = readdir(folder.get())) != nullptr;) {
+      if (!IsHiddenName(entry->d_name))
+        entries.emplace_back(entry->d_name, entry->d_type == DT_REG);
     }
-    errno = error.value();
-    if (error) return FileError("list", path);
+    if (errno != 0) return FileError("list", path);
     // Much quicker than sorting the whole paths afterwards.
     std::ranges::sort(
         entries, IsNaturallyBefore, [](const auto& entry) -> auto& { return entry.first; });
-    for (const auto& [name, is_file] : entries) {
-      if (is_file) {
-        blobs.push_back({JoinUrl(path, name)});
-      } else {
-        NJ_RETURN_IF_ERROR(Walk(JoinUrl(path, name), ancestors, blobs));
-      }
+    const auto add = [&](size_t i, std::vector<BlobInfo>& to) {
+      if (!entries[i].second) return Walk(JoinUrl(path, entries[i].first), ancestors, to);
+      to.push_back({JoinUrl(path, entries[i].first)});
+      return absl::OkStatus();
+    };
+    if (ancestors.size() > 1) {
+      for (size_t i = 0; i < entries.size(); ++i) NJ_RETURN_IF_ERROR(add(i, blobs));
+      return absl::OkStatus();
     }
-    ancestors.pop_back();
+    std::vector<std::vector<BlobInfo>> found(entries.size());
+    NJ_RETURN_IF_ERROR(
+        ForEachInBatches(entries.size(), [&](size_t i) { return add(i, found[i]); }));
+    for (std::vector<BlobInfo>& some : found) std::ranges::move(some, std::back_inserter(blobs));
     return absl::OkStatus();
   }
 };

@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <fnmatch.h>
 #include <glob.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
@@ -111,7 +112,9 @@ absl::Status RefuseRepeatedFiles(const Files& files) {
   const auto resolve = [&](const std::string& url) -> std::string {
     if (IsRemoteUrl(url)) return url;
     std::error_code error;
-    if (fs::is_symlink(url, error)) return fs::canonical(url, error);
+    struct stat status {};
+    if (lstat(url.c_str(), &status) == 0 && S_ISLNK(status.st_mode))
+      return fs::canonical(url, error);
     return JoinUrl(folders.at(split(url).first).native(), split(url).second);
   };
   std::vector<std::pair<size_t, size_t>> hashes(files.size());

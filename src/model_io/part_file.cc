@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <cmath>
+#include <future>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -123,11 +124,13 @@ absl::Status WritePart(const pb::JobSpec& job, const Weights& weights, pb::Model
     if (plane != Plane::kSquares) return;
     used += UsedWeights(job.matrices(static_cast<int>(rows.matrix)), rows);
   };
+  auto state_written = std::async(std::launch::async, [&] {
+    return WritePlanes(weights, part.shard(), {Plane::kUnshrunk, Plane::kSquares}, state,
+                       count_used);
+  });
   NJ_ASSIGN_OR_RETURN(const uint64_t nonzero,
                       WritePlanes(weights, part.shard(), {Plane::kValues}, values));
-  NJ_ASSIGN_OR_RETURN(
-      const uint64_t trained,
-      WritePlanes(weights, part.shard(), {Plane::kUnshrunk, Plane::kSquares}, state, count_used));
+  NJ_ASSIGN_OR_RETURN(const uint64_t trained, state_written.get());
   part.set_used_weights(std::llround(used));
   part.set_rows(std::max(nonzero, trained));
   part.set_nonzero_rows(nonzero);
