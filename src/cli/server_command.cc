@@ -21,13 +21,15 @@ namespace {
 ServerSetup SetupFor(const pb::Launch& launch, std::string address) {
   const pb::JobSpec& job = launch.job();
   const pb::ProcessId& self = launch.process();
+  const auto resharder = std::make_shared<Resharder>(job, self.id(), Resharder::Limits());
   return {
       .job = job,
       .id = self.id(),
       .attempt = self.attempt(),
       .address = std::move(address),
       .seed = std::random_device()(),
-      .initial_weights = [job](ShardId shard) { return InitialWeights(job, shard); },
+      .initial_weights =
+          [job, resharder](ShardId shard) { return InitialWeights(job, shard, resharder.get()); },
       .export_part =
           [job, self](ShardId shard, const Weights& weights) {
             return ExportPart(job, shard, self.id(), self.attempt(), weights);

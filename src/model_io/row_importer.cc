@@ -2,10 +2,32 @@
 
 #include <numeric>
 
+#include "base/vectorize.h"
 #include "model_io/table_size.h"
 #include "weights/idleness.h"
+#include "weights/row_block.h"
 
 namespace nightjar {
+namespace {
+
+// A row's first sum speaks for all. It becomes zero if the row has been idle for `limit` jobs.
+// Returns how many have.
+NJ_VECTORIZED size_t AgeRows(std::span<float> sums, size_t width, bool marked, uint32_t limit,
+                             uint32_t doublings) {
+  const uint32_t mark_mask = marked ? UINT32_MAX : 0;
+  uint32_t expired = 0;
+  for (size_t row = 0, rows = sums.size() / width; row < rows; ++row) {
+    float& sum = sums[row * width];
+    const Idleness idle =
+        IdlenessOf(std::bit_cast<float>(std::bit_cast<uint32_t>(sum) & mark_mask));
+    const float aged = MarkIdle(sum, {idle.jobs + 1, idle.doublings + doublings});
+    sum = idle.jobs < limit ? aged : 0;
+    expired += idle.jobs < limit ? 0 : 1;
+  }
+  return expired;
+}
+
+}  // namespace
 
 RowImporter::RowImporter(const pb::JobSpec& old, const pb::JobSpec& job, ShardId shard,
                          Weights& weights)
@@ -67,21 +89,18 @@ absl::Status RowImporter::ImportAged(const RowBatch& squares) {
   const uint32_t expire_after = job_.matrices(matrix).expire_after();
   const bool marked = old_.matrices(matrix).expire_after() > 0;
   const auto old_sums = AsSpan<float>(squares.values);
-  if (!std::ranges::all_of(old_sums, IsSquares)) {
+  if (!AllSquares(old_sums)) {
     return absl::DataLossError("impossible weights for matrix " + job_.matrices(matrix).name());
   }
-  std::vector<float> sums(old_sums.size());
-  std::vector<Key> expired;
+  std::vector<float> sums(old_sums.begin(), old_sums.end());
   const size_t width = job_.matrices(matrix).width();
-  for (size_t row = 0; row < squares.keys.size(); ++row) {
-    const size_t i = row * width;  // A row's first value speaks for all.
-    const Idleness idle = marked ? IdlenessOf(old_sums[i]) : Idleness();
-    if (idle.jobs >= expire_after && expire_after < kMaxIdleJobs) {
-      expired.push_back(squares.keys[row]);
-    } else {
-      std::copy_n(old_sums.data() + i + 1, width - 1, sums.data() + i + 1);
-      sums[i] = MarkIdle(old_sums[i], {idle.jobs + 1, idle.doublings + doublings_[matrix]});
-    }
+  const uint32_t limit = expire_after < kMaxIdleJobs ? expire_after : UINT32_MAX;
+  std::vector<Key> expired;
+  const size_t count = AgeRows(sums, width, marked, limit, doublings_[matrix]);
+  for (size_t row = 0; expired.size() < count; ++row) {
+    if (std::bit_cast<uint32_t>(sums[row * width]) != 0) continue;
+    std::fill_n(sums.data() + row * width, width, 0.0F);
+    expired.push_back(squares.keys[row]);
   }
   const std::vector<float> zeros(expired.size() * width);
   NJ_RETURN_IF_ERROR(

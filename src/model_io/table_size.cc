@@ -1,5 +1,6 @@
 #include "model_io/table_size.h"
 
+#include "base/vectorize.h"
 #include "weights/idleness.h"
 
 namespace nightjar {
@@ -18,7 +19,7 @@ TableUse MeasureTable(const pb::ModelIndex& index) {
   return use;
 }
 
-double UsedWeights(const pb::MatrixSpec& matrix, const RowBatch& squares) {
+NJ_VECTORIZED double UsedWeights(const pb::MatrixSpec& matrix, const RowBatch& squares) {
   if (matrix.expire_after() == 0 || !IsPacked(matrix)) return 0;
   constexpr uint64_t kWhole = 1 << 15;
   uint64_t shares = 0;

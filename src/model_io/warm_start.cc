@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
 
 #include "input/column_encoder.h"
 #include "model_io/features.h"
@@ -113,7 +114,8 @@ absl::StatusOr<std::string> CheckWarmStart(const pb::JobSpec& job) {
   return manifest.index.job().id();
 }
 
-absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, ShardId shard) {
+absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, ShardId shard,
+                                                        Resharder* resharder) {
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, Weights::Create(job, shard));
   if (job.init().empty()) return weights;
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(job.init()));
@@ -127,11 +129,20 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
   RowImporter importer(old, job, shard, *weights);
   for (const pb::ModelPart& part : manifest.index.parts()) {
     if (!importer.Needs(part.shard())) continue;
+    const auto import = [&](Plane plane, const RowBatch& rows) {
+      return importer.Import(part.shard(), plane, rows);
+    };
+    const absl::StatusOr<bool> sorted =
+        resharder != nullptr ? resharder->ReadPiece(manifest.index, part.shard(), shard, import)
+                             : false;
+    if (!sorted.ok()) {
+      spdlog::warn("shard {} starts again from whole parts: {}", shard, sorted.status().ToString());
+      weights.reset();
+      return InitialWeights(job, shard);
+    }
+    if (*sorted) continue;
     for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
-      NJ_RETURN_IF_ERROR(
-          ReadPart(job.init(), old, part, kind, [&](Plane plane, const RowBatch& rows) {
-            return importer.Import(part.shard(), plane, rows);
-          }));
+      NJ_RETURN_IF_ERROR(ReadPart(job.init(), old, part, kind, import));
     }
   }
   return weights;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "model_io/resharder.h"
 #include "weights/weights.h"
 
 namespace nightjar {
@@ -20,6 +21,7 @@ void AdoptMatrices(const pb::JobSpec& previous, pb::JobSpec& job);
 absl::StatusOr<std::string> CheckWarmStart(const pb::JobSpec& job);
 
 // A shard's weights before any step: fresh if job.init is empty. Blocks on storage.
-absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, ShardId shard);
+absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, ShardId shard,
+                                                        Resharder* resharder = nullptr);
 
 }  // namespace nightjar

@@ -21,13 +21,14 @@ struct Idleness {
 
 // Only for matrices with `expire_after`.
 inline Idleness IdlenessOf(float squares) {
-  const auto bits = std::bit_cast<uint32_t>(squares);
-  if ((bits & kIdleBit) == 0) return {};
+  auto bits = std::bit_cast<uint32_t>(squares);
+  bits *= bits & kIdleBit;  // Not a branch: idle weights lie anywhere.
   return {.jobs = bits >> 1 & 0xff, .doublings = bits >> 9 & 0xf};
 }
 
 inline float MarkIdle(float squares, Idleness idleness) {
-  const auto bits = std::bit_cast<uint32_t>(std::min(squares, kLargestSquares / 2));
+  const auto bits =
+      std::min(std::bit_cast<uint32_t>(squares), std::bit_cast<uint32_t>(kLargestSquares / 2));
   return std::bit_cast<float>((bits & ~0x1fffU) | std::min(idleness.doublings, 0xfU) << 9 |
                               std::min(idleness.jobs, kMaxIdleJobs) << 1 | kIdleBit);
 }

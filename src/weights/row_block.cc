@@ -1,5 +1,6 @@
 #include "weights/row_block.h"
 
+#include "base/vectorize.h"
 #include "weights/arithmetic.h"
 
 namespace nightjar {
@@ -98,6 +99,19 @@ absl::StatusOr<RowBlock> TakeRowBlock(ByteReader& reader, std::vector<Key>& keys
     return absl::DataLossError("a block of rows has malformed keys");
   }
   return block;
+}
+
+NJ_VECTORIZED bool AllValues(std::span<const float> numbers) {
+  uint32_t wrong = 0;
+  for (const float number : numbers) wrong |= IsValue(number) ? 0 : 1;
+  return wrong == 0;
+}
+
+// As integers, negative numbers and NaNs are larger than any sound one.
+NJ_VECTORIZED bool AllSquares(std::span<const float> numbers) {
+  uint32_t highest = 0;
+  for (const float number : numbers) highest = std::max(highest, std::bit_cast<uint32_t>(number));
+  return highest <= std::bit_cast<uint32_t>(kLargestSquares);
 }
 
 RowBatch RowCollector::Collect(MatrixId matrix, ByteView rows, size_t row_bytes, Key first,

@@ -28,6 +28,10 @@ size_t RowBlockBytes(ByteView header);
 // Takes one block off untrusted, aligned bytes. The result points into them and into `keys`.
 absl::StatusOr<RowBlock> TakeRowBlock(ByteReader& reader, std::vector<Key>& keys);
 
+// IsValue and IsSquares, for every number.
+bool AllValues(std::span<const float> numbers);
+bool AllSquares(std::span<const float> numbers);
+
 // Collects the rows that are worth storing.
 class RowCollector {
  public:

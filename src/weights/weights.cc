@@ -179,9 +179,7 @@ class ShardWeights final : public Weights {
     if (!HasPlane(spec, plane)) return absl::OkStatus();
     if (rows.values.size() != rows.keys.size() * RowBytes(spec) ||
         (spec.rule() != pb::MatrixSpec::INTEGER_SUM &&
-         !std::ranges::all_of(AsSpan<float>(rows.values), [&](float value) {
-           return plane == Plane::kSquares ? IsSquares(value) : IsValue(value);
-         }))) {
+         !(plane == Plane::kSquares ? AllSquares : AllValues)(AsSpan<float>(rows.values)))) {
       return absl::DataLossError("impossible weights for matrix " + spec.name());
     }
     tables_[rows.matrix]->Import(plane, rows);
