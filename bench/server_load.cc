@@ -103,6 +103,7 @@ class Clients : public Node {
       NJ_CHECK(message.has_welcome() || message.has_read_again());
       if (message.has_read_again()) return Send(connection, client, /*with_step=*/false);
     } else {
+      if (ByteReader(payload).Take<ReplyHeader>()->read == 0) return;  // A heartbeat.
       CheckReply(client, payload);
       ++tally_.steps;
       if (tally_.measuring) latencies.push_back(now - client.sent);
