@@ -51,6 +51,8 @@ rounds; the kernel's share of the profile fell from 15.3% to 12.9%.
 
 ## Merging pushes
 
+`key-path.md` has the design that replaced this one.
+
 Each logged push is sent twice, written three times and applied three times. So the primary now adds up
 an entry's bfloat16 pushes for each key. The sums go in the same entry as their steps, so they commit or
 vanish together, and ahead of the step that closes their window, so that only rounding changes.
