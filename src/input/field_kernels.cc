@@ -328,7 +328,8 @@ HWY_INLINE Word BucketOf(hn::Vec<Doubles> number, std::span<const double> cuts) 
 
 #if HWY_TARGET == HWY_SCALAR
 template <bool kDecimals>
-RowMask ReadNumbers(const FieldWords& /*words*/, size_t count, uint64_t* /*numbers*/) {
+RowMask ReadNumbers(const FieldWords& /*words*/, size_t count, uint64_t* numbers) {
+  std::fill_n(numbers, kBatchRecords, 0);
   return LowBits(count);
 }
 #else

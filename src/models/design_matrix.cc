@@ -45,9 +45,11 @@ class OneHotColumns : public DesignMatrix {
  public:
   explicit OneHotColumns(const pb::JobSpec& job) : job_(job) {
     const size_t expected_rows = std::min(job.step_rows(), kMaxStepRows);
+    size_t columns = 0;
+    for (const pb::MatrixSpec& matrix : job.matrices()) columns += matrix.columns_size();
     for (const pb::MatrixSpec& matrix : job.matrices()) {
       for (const uint32_t source : matrix.columns()) {
-        columns_.emplace_back(matrix.rows(), expected_rows);
+        columns_.emplace_back(matrix.rows(), expected_rows, columns);
         sources_.push_back(source);
       }
     }

@@ -102,6 +102,25 @@ TEST(DesignMatrix, AColumnMayHaveMoreKeysThanItsCodesCanTellApart) {
   CheckStep(*DesignMatrix::Create(job), 1 << 30, 0, 70'000);
 }
 
+TEST(DesignMatrix, ThousandsOfColumnsShareTheirRoomForHotKeys) {
+  pb::JobSpec job = Job(1 << 30);
+  constexpr int kCopies = 300;
+  for (uint32_t i = kColumns; i < kCopies * kColumns; ++i)
+    job.mutable_matrices(0)->add_columns(i % kColumns);
+  const auto design = DesignMatrix::Create(job);
+  Fill(*design, 0, 300);
+  std::vector<int64_t> counts;
+  int64_t bias = 0;
+  const std::span<const Key> keys = design->Seal(Precision::kFloat32, counts, bias)[0].keys;
+  design->Count(counts);
+  std::map<Key, int64_t> excess;
+  for (size_t place = 0; place < keys.size(); ++place) excess[keys[place]] += counts[place];
+  for (uint32_t i = 0; i < 300 * kColumns; ++i) {
+    excess[KeyOfFeature(FeatureAt(i % kColumns, i / kColumns), 1 << 30)] -= kCopies;
+  }
+  for (const auto& [key, count] : excess) ASSERT_EQ(count, 0) << key;
+}
+
 TEST(DesignMatrix, AKeyInEveryRowOfTheLargestStepKeepsItsPrecision) {
   pb::JobSpec job;
   job.add_matrices()->add_columns(0);

@@ -18,8 +18,8 @@ constexpr size_t kSlots = HotKeys<Key>::kSlots;
 constexpr size_t kRun = 64;  // Keys to a word of bits.
 
 // KeyOfFeature for a matrix of fewer than 2^32 rows, in products that vector units have.
-HWY_INLINE void WriteKeys(std::span<const Feature> features, uint64_t rows, uint32_t* keys,
-                          uint16_t* slots) {
+HWY_INLINE void WriteKeys(std::span<const Feature> features, uint64_t rows, uint32_t mask,
+                          uint32_t* keys, uint16_t* slots) {
   size_t done = 0;
 #if HWY_TARGET != HWY_SCALAR
   const hn::CappedTag<uint32_t, 16> tag;
@@ -36,20 +36,18 @@ HWY_INLINE void WriteKeys(std::span<const Feature> features, uint64_t rows, uint
     const auto key =
         hn::Add(hn::ConcatOdd(tag, scaled(done + hn::Lanes(wide)), scaled(done)), hn::Set(tag, 1));
     hn::Store(key, tag, keys + done);
-    hn::StoreU(hn::TruncateTo(narrow, hn::And(key, hn::Set(tag, kSlots - 1))), narrow,
-               slots + done);
+    hn::StoreU(hn::TruncateTo(narrow, hn::And(key, hn::Set(tag, mask))), narrow, slots + done);
   }
 #endif
   for (; done < features.size(); ++done) {
     keys[done] = KeyOfFeature(features[done], rows);
-    slots[done] = keys[done] % kSlots;
+    slots[done] = keys[done] & mask;
   }
 }
 
-HWY_INLINE void WriteKeys(std::span<const Feature> features, uint64_t rows, Key* keys,
-                          uint16_t* slots) {
-  for (const Feature feature : features)
-    *slots++ = (*keys++ = KeyOfFeature(feature, rows)) % kSlots;
+HWY_INLINE void WriteKeys(std::span<const Feature> features, uint64_t rows, uint32_t mask,
+                          Key* keys, uint16_t* slots) {
+  for (const Feature feature : features) *slots++ = (*keys++ = KeyOfFeature(feature, rows)) & mask;
 }
 
 // Plain loads fill the lanes faster than gather instructions do.
@@ -91,7 +89,7 @@ HWY_INLINE void AppendCold(const uint32_t* keys, uint64_t misses, uint16_t* code
     const __m512i next = hn::Add(hn::Iota(tag, kSlots), hn::Set(tag, cold_count)).raw;
     // The forms that zero the other lanes wait for the old value of their register on AMD.
     _mm512_storeu_si512(cold + cold_count, _mm512_mask_compress_epi32(key, mask, key));
-    const __m512i slots = _mm512_and_si512(key, hn::Set(tag, kSlots - 1).raw);
+    const __m512i slots = hn::PromoteTo(tag, hn::LoadU(hn::Full256<uint16_t>(), codes + i)).raw;
     const hn::Vec512<uint32_t> code{_mm512_mask_expand_epi32(slots, mask, next)};
     hn::StoreU(hn::TruncateTo(hn::Full256<uint16_t>(), code), hn::Full256<uint16_t>(), codes + i);
     cold_count += std::popcount(mask);
@@ -108,7 +106,7 @@ HWY_INLINE size_t Code(HotKeys<StoredKey>& hot, std::span<const Feature> feature
   StoredKey* const table = hot.keys.data();
   uint16_t* const slots = hot.slots.data();
   size_t taken = hot.count;
-  WriteKeys(features, matrix_rows, keys, codes);
+  WriteKeys(features, matrix_rows, hot.keys.size() - 1, keys, codes);
   LoadOwners(table, codes, count, owners);
   for (size_t i = count; i % kRun != 0; ++i) keys[i] = owners[i] = 1;
   for (size_t first = 0; first < count; first += kRun) {

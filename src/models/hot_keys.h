@@ -11,8 +11,11 @@ namespace nightjar {
 // A table in which the first key to ask for a slot keeps it, and is hot. Any other key is cold.
 template <typename StoredKey>
 struct HotKeys {
-  static constexpr size_t kSlots = 2048;
+  static constexpr size_t kSlots = 2048;        // At most.
   static constexpr size_t kMostFeatures = 512;  // In one call of Code.
+
+  // `size` is a power of two.
+  explicit HotKeys(size_t size) : keys(size), slots(size + 1) {}
 
   // Gives each feature's key a code: its slot, or kSlots plus its position in `cold`, to which it
   // is appended. Takes and returns the size of `cold`, which must have room for all features.
@@ -27,8 +30,8 @@ struct HotKeys {
     count = 0;
   }
 
-  std::vector<StoredKey> keys = std::vector<StoredKey>(kSlots);     // No key is 0, the free slot.
-  std::vector<uint16_t> slots = std::vector<uint16_t>(kSlots + 1);  // The first `count` are taken.
+  std::vector<StoredKey> keys;  // No key is 0, the free slot.
+  std::vector<uint16_t> slots;  // The first `count` are taken.
   size_t count = 0;
 };
 

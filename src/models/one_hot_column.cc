@@ -1,10 +1,20 @@
 #include "models/one_hot_column.h"
 
 namespace nightjar {
+namespace {
+
+// All columns' tables should stay in the second-level cache.
+size_t SlotsFor(size_t columns) {
+  constexpr size_t kSlotsInAll = 128 << 10;
+  constexpr size_t kFewestSlots = 64;
+  return std::bit_floor(std::max(kSlotsInAll / columns, kFewestSlots));
+}
+
+}  // namespace
 
 template <typename StoredKey>
-OneHotColumn<StoredKey>::OneHotColumn(uint64_t matrix_rows, size_t expected_rows)
-    : matrix_rows_(matrix_rows) {
+OneHotColumn<StoredKey>::OneHotColumn(uint64_t matrix_rows, size_t expected_rows, size_t columns)
+    : matrix_rows_(matrix_rows), hot_(std::min(SlotsFor(columns), kSlots)) {
   // Growing would copy, and touch fresh pages again. Pages that are never used cost nothing.
   codes_.reserve(expected_rows);
   cold_.reserve(expected_rows);

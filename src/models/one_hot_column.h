@@ -24,8 +24,9 @@ class OneHotColumn {
   template <typename Value>
   using ByCode = std::array<Value, kSlots + kBlockRows>;
 
-  // `matrix_rows` is as for KeyOfFeature, whose keys must fit StoredKey.
-  OneHotColumn(uint64_t matrix_rows, size_t expected_rows);
+  // `matrix_rows` is as for KeyOfFeature, whose keys must fit StoredKey. The step has so many
+  // `columns`.
+  OneHotColumn(uint64_t matrix_rows, size_t expected_rows, size_t columns);
 
   void Clear();
   void Add(std::span<const Feature> features);
