@@ -26,6 +26,7 @@ struct MasterSetup {
   std::string host;
   uint32_t pid = 0;
   uint32_t attempt = 0;  // The master takes this number or the last saved one plus 1, if higher.
+  uint32_t agents = 0;   // How many there were when it was submitted. 0 if unknown.
   Duration job_age{};    // How long ago the job was submitted.
 };
 

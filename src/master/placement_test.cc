@@ -31,6 +31,20 @@ TEST(Placement, WaitsForEnoughMachinesAndSaysWhy) {
   EXPECT_EQ(cluster.processes.size(), 7);
 }
 
+TEST(Placement, WaitsOnlyBrieflyForAgentsOnceNearlyAllAreThere) {
+  FakeCluster cluster({.workers = 400, .servers = 3, .machines = 19});
+  cluster.setup.agents = 20;
+  cluster.StartMaster();
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Find(kWorker, 0) != nullptr; }), 2s);
+}
+
+TEST(Placement, ServersWithMachinesOfTheirOwnStartWhileOtherAgentsArrive) {
+  FakeCluster cluster({.workers = 400, .servers = 3, .machines = 5});
+  for (size_t id = 0; id < 3; ++id) cluster.machines[id].report.set_runs_workers(false);
+  cluster.Run(1s);
+  EXPECT_EQ(cluster.processes.size(), 3);
+}
+
 TEST(Placement, RespectsMemoryDomainsAndFreeCores) {
   FakeCluster cluster({.servers = 3, .machines = 9});
   cluster.setup.job.mutable_matrices(0)->set_rows(uint64_t{1} << 28);

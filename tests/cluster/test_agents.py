@@ -157,3 +157,18 @@ def test_master_that_no_other_agent_can_reach_is_replaced(lab, etcd, counted):
     lab.agent(etcd.url, "deputy", roles="master")
     counted.check(job)
     assert job.status()["master"]["attempt"] > 1
+
+
+def test_a_servers_agent_holds_memory_from_the_command_until_its_server_starts(lab, etcd, counted):
+    def megabytes(agent):
+        return int(Path(f"/proc/{agent.pid}/statm").read_text().split()[1]) * 4096 / 1e6
+
+    servers = [lab.agent(etcd.url, f"server-{index}", roles="server") for index in range(2)]
+    wait_until(lambda: "offers" in servers[0].output, "the agent")
+    idle = megabytes(servers[0])
+    options = counted.options(store=etcd.url, servers=2, weights=25_000_000, agents=3)
+    job = lab.train(**options)  # It waits for the third agent.
+    wait_until(lambda: megabytes(servers[0]) > idle + 190, "the memory")
+    lab.agent(etcd.url, "other")
+    job.finish()
+    assert megabytes(servers[0]) < idle + 190

@@ -153,7 +153,11 @@ bool AgentsAreStillArriving(const Cluster& cluster) {
   const auto processes = static_cast<int>(cluster.slots.size());
   const bool enough = cores >= cluster.slots.size() && machines >= cluster.servers.size() &&
                       worker_cores >= cluster.workers.size();
-  const Duration wait = std::min(kGatherFor + kGatherPerProcess * processes, kLongestGather);
+  const bool nearly_all =
+      cluster.expected_agents > 0 && 10 * machines >= size_t{9} * cluster.expected_agents;
+  const Duration wait = nearly_all
+                            ? kGatherFor
+                            : std::min(kGatherFor + kGatherPerProcess * processes, kLongestGather);
   return machines == 0 || quiet < (enough ? kTick : wait);
 }
 

@@ -27,6 +27,7 @@ Cluster::Cluster(MasterSetup setup, StateStore& store, const Observations& obser
     : job(std::move(setup.job)),
       plan(std::move(setup.plan)),
       resumed(setup.saved.has_value()),
+      expected_agents(setup.agents),
       slots(AllSlots(job)),
       saved_state(store.saved()),
       draft(store.draft()),

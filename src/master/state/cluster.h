@@ -75,6 +75,7 @@ struct Cluster {
   const ShardMap map{job};
   const pb::InputPlan plan;
   const bool resumed;
+  const uint32_t expected_agents;
   const std::vector<Slot> slots;  // Servers, then workers.
   const SavedState saved_state;
   const pb::MasterState& draft;
