@@ -1,0 +1,66 @@
+# The two ends of a job
+
+The full night spent 41 s before its first row and 34 s after its last. The targets are 10 s and 12 s. Since then the record of
+trained files had added two or three requests for each file.
+
+We rehearsed on one busy 32-core machine: 24,000 URLs on 81 addresses of one nginx, behind a TUN pair that holds each packet for
+1 ms; etcd; a submitter pinned to one core; four pinned servers of full size (1.5 GB each) and six workers. Every figure is one run.
+That shows the work per file and per server, but not 870 agents, nor what a byte costs on the real machines.
+
+## The start
+
+Launch to a running job took 31 s, and takes 5.3-6.9 s.
+
+| Stage | Before | What was done |
+| --- | --- | --- |
+| Parsing the job file | 0.02 s | Nothing. We had suspected it |
+| Asking about 24,000 files, sampling, planning | 22.8 s, with the next two | 48 threads for remote files instead of 16. Now 3.2 s, of which 2.5 s is CPU |
+| Reading both ends of each file, and 256 MiB between | Most of that | Left to the master, during training |
+| Indexing the held-out archives | About 1 s for four, by the difference of two runs | Skipped unless this machine's cores would save more than they spend |
+| Agents noticing the job, then its master | Up to 4.9 s at 870 agents, on paper | Agents that run no workers look eight times as often |
+| The master waiting for more agents | 5.3 s after the last, on paper, when workers outnumber cores | 1 s once nine tenths have come. Servers with their own machines do not wait |
+| Servers touching their tables | 7 s | Begun by the agent at launch. 0.2-3.0 s remain after planning |
+
+**Memory.** Touching 1.5 GB took 4.6 s, 0.06 s when repeated at once or after half a second, and 4.2 s after eight seconds: the guest
+gives free pages back to its host. So the submitter posts a notice with the size, and a server's agent touches that much and frees it just
+before it starts the server. That is now the longest chain, and nothing in a guest can shorten it. It needs the size before planning,
+and an agent that runs no workers; otherwise every machine would warm memory for the few that get servers.
+Not built: touching in the background while serving. The first push hits every huge page, and the server would fall silent again.
+Nor starting the servers before the plan exists, which needs a job that can be stored half made.
+
+**The record of files.** Options were a sample only, which weakens the promise; one ranged GET in place of each HEAD, which cannot see
+appends; and doing it later. We chose later. A sample of 128 at submission still answers a rerun at once, and the master checks the rest before
+anything is published. The price is that a few repeated files among thousands fail a started job rather than the command.
+
+## The end
+
+| Stage | Time | |
+| --- | --- | --- |
+| Asking about every file again | As long as the listing | It came after the export, and now runs beside it |
+| Exporting 325 MB from each server | 2.0-3.8 s | A part's two files are now written at once |
+| Scoring | 1.8 s for 2 million rows, 2.6-3.8 s for 4 million | It already overlapped the export. It now pulls 32,768 rows at a time, not 8,192 |
+| Publishing | 0.04-0.07 s | |
+
+## On one machine
+
+A job of 60 million rows spends about 0.27 s planning, 0.1-0.6 s loading, 0.15 s exporting and 0.5 s exiting. Little of that was gained.
+
+- The exit is the disk discarding the servers' logs as they are deleted. Deleting them from 16 threads changed nothing. A child that holds the
+  files and outlives the command would hide it, but `train` leaves no process behind, and the next command would meet the same disk.
+- Seven program starts come one after another, at 28 ms each under load. Most is loading 84 shared libraries, about 30 of them for libcurl; an eighth is
+  a timer test in Highway's initializer. Debian has no static Highway.
+- With 800 workers and 64 servers on 2.5 million rows, program starts are 14% of 255 CPU-seconds, and the 51,200 TLS handshakes at least as much.
+  Forking workers from one loaded process would save the first. Not tried.
+
+## Other waits
+
+**A warm start on another number of servers** was the worst. From 64 to 63, each replica would read all 21 GB. Rows are interleaved by
+key, so ranges do not help, and reading once for a server's three replicas gains only threefold. Servers now exchange sorted pieces through the
+output folder. From four servers to five, with a 1.3 GB model behind the delayed link, loading fell from 40 s to 16 s; it is 8-11 s on the
+same number of servers. At full size a server should move 1.7 GB rather than 63 GB. That has not been run.
+
+**`dump`** put every key in one index and sorted them on one thread: 32 s for 50 million sparse keys. A merge sort in parallel takes 3.2 s
+and half the memory. For 130 million dense weights it takes 6.4 s against 14.4 s, but twice the CPU time, since an array needed no sorting.
+
+**A million files** took 2.5-4.2 s to plan, and take 2.1-2.4 s, now that folders are walked in parallel and without `std::filesystem`.
+The rest is spread over stating, checking for repeats and packing splits.
