@@ -11,7 +11,7 @@ set(layers
   "client model_io"
   "models"
   "train predict gate"
-  "submit"
+  "submit serve"
   "roles"
   "cli"
 )

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/vectorize.h"
+#include "input/kept_text.h"
 #include "input/timestamps.h"
 #include "input/values.h"
 
@@ -70,6 +71,10 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       double items = 0;
       VisitItems(text, [&](std::string_view) { ++items; });
       return items == 0 ? empty_ : HashNumber(seed_, items);
+    }
+    case Encoding::TEXT: {
+      std::array<char, 24> buffer;  // NOLINT(*-member-init)
+      return FeatureOfKeptText(IsNullMarker(text) ? "" : AsWholeNumber(text, buffer));
     }
     default: {
       Feature feature = EncodeCategory(text);

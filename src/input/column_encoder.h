@@ -36,6 +36,7 @@ class ColumnEncoder {
 
   // For a LIST column: appends its items to the sparse part of `rows`, but does not end the row.
   void AppendItems(std::string_view text, Rows& rows) const;
+  void VisitItems(std::string_view text, absl::FunctionRef<void(std::string_view)> visit) const;
 
   // For a CROSS column, in place of Encode: extends `out` to the length of the crossed columns.
   void EncodeCross(const Rows& rows, std::vector<Feature>& out) const;
@@ -55,7 +56,6 @@ class ColumnEncoder {
  private:
   Feature EncodeRespelt(std::string_view text) const;
   std::optional<Feature> EncodeMisfit(std::string_view text) const;
-  void VisitItems(std::string_view text, absl::FunctionRef<void(std::string_view)> visit) const;
 
   pb::ColumnEncoding encoding_;
   uint64_t seed_;

@@ -64,12 +64,34 @@ absl::Status ChooseShape(const FileHead& head, std::span<const uint32_t> widths,
                                                  ". Say which with --separator"));
 }
 
+// A TEXT column repeats one of the format's own, or else is in the header or a folder's name.
+absl::StatusOr<ValueSource> PlaceText(const FileHead& head, const std::string& name,
+                                      const FileLayout& layout) {
+  Names known = FixedColumns(head.spec.format());
+  if (const auto column = NameIndex(known).Find(name)) return layout.columns[*column];
+  if (const auto field = NameIndex(layout.header_names).Find(name)) return ValueSource{field};
+  const FolderValues folders(head.url);
+  if (const auto key = NameIndex(folders.keys).Find(name)) {
+    return ValueSource{.constant = folders.values[*key]};
+  }
+  return NameIndex(layout.header_names.empty() ? known : layout.header_names)
+      .Require(name)
+      .status();
+}
+
 // `places` holds each column's field, and then the label's if there is one.
-void PlaceColumns(const FileHead& head, std::span<const uint32_t> places, size_t columns,
-                  FileLayout& layout) {
+absl::Status PlaceColumns(const FileHead& head, std::span<const uint32_t> places, size_t columns,
+                          FileLayout& layout) {
   for (const uint32_t field : places.first(columns)) layout.columns.push_back({.field = field});
   layout.has_label = places.size() > columns;
   if (head.labels == Labels::kRequired) layout.label = {.field = places.back()};
+  for (const pb::ColumnEncoding& encoding : head.spec.encodings()) {
+    if (encoding.type() != pb::ColumnEncoding::TEXT) continue;
+    NJ_ASSIGN_OR_RETURN(ValueSource source, PlaceText(head, encoding.source(), layout));
+    layout.fields = std::max(layout.fields, source.field.value_or(0) + 1);
+    layout.columns.push_back(std::move(source));
+  }
+  return absl::OkStatus();
 }
 
 // What the training files called this column.
@@ -279,7 +301,7 @@ absl::StatusOr<FileLayout> CriteoLayout(const FileHead& head) {
     layout.fields = layout.header_names.size();
     NJ_ASSIGN_OR_RETURN(places, PlaceCriteoHeader(head, layout.header_names));
   }
-  PlaceColumns(head, places, kCriteoColumns, layout);
+  NJ_RETURN_IF_ERROR(PlaceColumns(head, places, kCriteoColumns, layout));
   return layout;
 }
 
@@ -310,8 +332,8 @@ absl::StatusOr<FileLayout> RatingsLayout(const FileHead& head) {
   if (!layout.header_names.empty()) {
     NJ_ASSIGN_OR_RETURN(places, PlaceRatingsHeader(head, layout.header_names));
   }
-  PlaceColumns(head, places, 2, layout);
   layout.fields = std::ranges::max(places) + 1;
+  NJ_RETURN_IF_ERROR(PlaceColumns(head, places, 2, layout));
   return layout;
 }
 

@@ -265,7 +265,7 @@ class TableParser : public Parser {
   }
 
   void RequireIds(const FileLayout& layout) {
-    for (const ValueSource& source : layout.columns) {
+    for (const ValueSource& source : std::span(layout.columns).first(2)) {
       const FieldWords& words = WordsOf(*source.field);
       ForEachRow(FindEmpty(words, count_),
                  [&](size_t row) { Reject(row, "the user or the item is empty"); });

@@ -1,0 +1,15 @@
+// A column of type TEXT carries its values' text through the readers, for reports that name values.
+// Each different text is kept until the process ends. Thread-safe.
+#pragma once
+
+#include <string_view>
+
+#include "nightjar/rows.h"
+
+namespace nightjar {
+
+// Equal texts get equal features, but only within this process.
+Feature FeatureOfKeptText(std::string_view text);
+std::string_view KeptText(Feature feature);
+
+}  // namespace nightjar
