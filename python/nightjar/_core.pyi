@@ -157,14 +157,34 @@ class _Columns(Protocol):
     def keys(self) -> Any: ...
     def __getitem__(self, name: str, /) -> Any: ...
 
+class _ArrowTable(Protocol):
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
+
+class _SparseMatrix(Protocol):
+    """SciPy's. Its column numbers are LIBSVM indices."""
+
+    def tocsr(self) -> Any: ...
+
 class Model:
     """An exported model. Threads may share one."""
 
     @property
     def columns(self) -> list[str]: ...
+    @property
+    def version(self) -> int: ...
+    def refresh(self) -> bool:
+        """Takes up the folder's current version, if that is another. No other thread waits."""
+    def explain(self, row: _Columns | _SparseMatrix) -> list[tuple[str, str, float]]:
+        """Each column, its value, and its effect on one row's score. The bias comes first."""
     def predict(
         self,
-        data: str | PathLike[str] | Sequence[str | PathLike[str]] | _Columns | Rows,
+        data: str
+        | PathLike[str]
+        | Sequence[str | PathLike[str]]
+        | _Columns
+        | _ArrowTable
+        | _SparseMatrix
+        | Rows,
     ) -> NDArray[np.float32]:
         """One prediction for each row of some files, or of columns given by name."""
     def lookup(self, matrix: int, keys: ArrayLike) -> NDArray[Any]:

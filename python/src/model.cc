@@ -1,6 +1,4 @@
 // Scoring an exported model in this process.
-#include "predict/model.h"
-
 #include <absl/cleanup/cleanup.h>
 #include <pybind11/stl/filesystem.h>
 
@@ -11,6 +9,7 @@
 #include "client/throwing.h"
 #include "named_values.h"
 #include "os/logins.h"
+#include "predict/live_model.h"
 #include "predict/score_files.h"
 #include "session/routing.h"
 
@@ -32,9 +31,80 @@ Array<float> PredictRows(const Model& model, const Rows& rows) {
   std::vector<float> predictions;
   {
     const py::gil_scoped_release gil;
-    predictions = ValueOrThrow(model.Predict(rows));
+    ThrowIfError(CheckPredicts(model.job()));
+    Scorer scorer(model);
+    const std::span<const float> own = ValueOrThrow(scorer.Predict(rows));
+    predictions.assign(own.begin(), own.end());
   }
   return ToArray(std::move(predictions));
+}
+
+// A SciPy matrix, whose column numbers are the LIBSVM indices.
+class SparseMatrix {
+ public:
+  explicit SparseMatrix(const py::object& matrix)
+      : compressed_(matrix.attr("tocsr")()),
+        starts_(py::object(compressed_.attr("indptr"))),
+        indices_(py::object(compressed_.attr("indices"))),
+        values_(py::object(compressed_.attr("data"))) {
+    const auto entries = static_cast<uint64_t>(std::min(indices_.size(), values_.size()));
+    const std::span<const uint64_t> starts = View(starts_);
+    if (starts.empty() || !std::ranges::is_sorted(starts) || starts.back() > entries) {
+      throw Error("the sparse matrix is malformed");
+    }
+  }
+
+  size_t rows() const { return starts_.size() - 1; }
+  SparseRows view() const { return {starts_.data(), indices_.data(), values_.data()}; }
+
+ private:
+  py::object compressed_;
+  Array<uint64_t> starts_;
+  Array<uint64_t> indices_;
+  Array<float> values_;
+};
+
+// Returns `use(scorer, source, rows)` for values in memory. It runs without the GIL.
+auto WithValues(const Model& model, const py::object& data, auto use) {
+  ThrowIfError(CheckPredicts(model.job()));
+  if (py::hasattr(data, "tocsr")) {
+    const SparseMatrix matrix(data);
+    const py::gil_scoped_release gil;
+    return use(*ValueOrThrow(ValueScorer::Create(model, SourceColumns(model.job().input()))),
+               matrix.view(), matrix.rows());
+  }
+  const NamedValues values(model.job().input(), data);
+  const py::gil_scoped_release gil;
+  return use(*ValueOrThrow(ValueScorer::Create(model, values.names())), values, values.rows());
+}
+
+Array<float> PredictValues(const Model& model, const py::object& data) {
+  return ToArray(WithValues(model, data, [](ValueScorer& scorer, const auto& source, size_t rows) {
+    std::vector<float> predictions(rows);
+    ThrowIfError(ValueOrThrow(scorer.Predict(source, predictions)).first);
+    return predictions;
+  }));
+}
+
+// `row` maps each name to one value, or is a sparse matrix of one row.
+py::list Explain(const LiveModel& live, py::object row) {
+  if (!py::hasattr(row, "tocsr")) {
+    if (!py::hasattr(row, "keys")) throw py::type_error("explain takes a dict of one row's values");
+    py::dict columns;
+    for (const py::handle name : row.attr("keys")()) columns[name] = py::make_tuple(row[name]);
+    row = columns;
+  }
+  const Explanation explanation =
+      WithValues(*live.current(), row, [](ValueScorer& scorer, const auto& source, size_t rows) {
+        if (rows != 1) throw Error("explain takes one row");
+        return ValueOrThrow(scorer.Explain(source));
+      });
+  py::list lines;
+  for (const auto& [column, value, effect] : explanation) {
+    lines.append(
+        py::make_tuple(column, py::bytes(value).attr("decode")("utf-8", "replace"), effect));
+  }
+  return lines;
 }
 
 // The lines are in the shortest form that reads back as the same float.
@@ -66,20 +136,25 @@ Array<float> PredictPaths(const Model& model, const std::vector<Path>& paths) {
   return ToArray(std::move(predictions));
 }
 
-Array<float> Predict(const Model& model, const py::object& data) {
+Array<float> Predict(const LiveModel& live, const py::object& data) {
+  const std::shared_ptr<const Model> version = live.current();
+  const Model& model = *version;
   if (py::isinstance<Rows>(data)) return PredictRows(model, data.cast<const Rows&>());
-  if (py::hasattr(data, "keys"))
-    return PredictRows(model, EncodeColumns(model.job().input(), data));
+  if (py::hasattr(data, "tocsr") || NamedValues::Takes(data)) return PredictValues(model, data);
   try {
     const bool is_one = py::isinstance<py::str>(data) || !py::isinstance<py::sequence>(data);
     return PredictPaths(model,
                         is_one ? std::vector{data.cast<Path>()} : data.cast<std::vector<Path>>());
   } catch (const py::cast_error&) {
-    throw py::type_error("predict takes paths, a dict or a data frame of columns, or Rows");
+    throw py::type_error(
+        "predict takes paths, a dict of columns, a data frame, an Arrow table, a sparse matrix or "
+        "Rows");
   }
 }
 
-py::array Lookup(const Model& model, MatrixId matrix, const py::object& object) {
+py::array Lookup(const LiveModel& live, MatrixId matrix, const py::object& object) {
+  const std::shared_ptr<const Model> version = live.current();
+  const Model& model = *version;
   ThrowIfError(CheckMatrix(model.job(), matrix));
   const pb::MatrixSpec& spec = model.job().matrices(static_cast<int>(matrix));
   const Array<Key> keys = ToKeys(object);
@@ -94,15 +169,24 @@ py::array Lookup(const Model& model, MatrixId matrix, const py::object& object) 
 }  // namespace
 
 void BindModel(py::module_& module) {
-  const auto columns = [](const Model& model) { return SourceColumns(model.job().input()); };
-  py::class_<Model>(module, "Model")
+  const py::call_guard<py::gil_scoped_release> without_gil;
+  const auto columns = [](const LiveModel& live) {
+    return SourceColumns(live.current()->job().input());
+  };
+  py::class_<LiveModel>(module, "Model")
       .def_property_readonly("columns", columns)
+      .def_property_readonly("version", &LiveModel::version)
       .def("predict", Predict, "data"_a)
-      .def("lookup", Lookup, "matrix"_a, "keys"_a);
+      .def("explain", Explain, "row"_a)
+      .def("lookup", Lookup, "matrix"_a, "keys"_a)
+      .def(
+          "refresh", [](LiveModel& live) { return ValueOrThrow(live.Refresh()); }, without_gil);
   module.def(
       "load",
-      [](const Path& model) { return ValueOrThrow(Model::Load(TakeLogin(model.string()))); },
-      "model"_a, py::call_guard<py::gil_scoped_release>());
+      [](const Path& model) {
+        return ValueOrThrow(LiveModel::Open(TakeLogin(model.string()), /*poll_seconds=*/0));
+      },
+      "model"_a, without_gil);
 }
 
 }  // namespace nightjar::python

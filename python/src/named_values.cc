@@ -2,23 +2,26 @@
 
 #include <absl/strings/str_join.h>
 
-#include <set>
+#include <charconv>
+#include <cmath>
 
 #include "client/throwing.h"
-#include "input/column_encoder.h"
-#include "input/column_names.h"
 
 namespace nightjar::python {
 namespace {
 
+using Column = NamedValues::Column;
+using Encoding = pb::ColumnEncoding;
+
 // The value as a file would hold it.
-std::string TextOf(py::handle value, const pb::ColumnEncoding& encoding) {
+std::string TextOf(py::handle value, const Encoding& encoding) {
   if (value.is_none()) return "";
   if (py::isinstance<py::str>(value) || py::isinstance<py::bytes>(value)) {
     return value.cast<std::string>();
   }
-  if (py::isinstance<py::iterable>(value)) {
-    if (encoding.type() != pb::ColumnEncoding::LIST) {
+  if (PyFloat_Check(value.ptr()) == 0 && PyLong_Check(value.ptr()) == 0 &&
+      py::isinstance<py::iterable>(value)) {
+    if (encoding.type() != Encoding::LIST) {
       throw py::type_error("column " + encoding.source() + " takes one value for each row");
     }
     Names items;
@@ -34,50 +37,150 @@ std::string TextOf(py::handle value, const pb::ColumnEncoding& encoding) {
   return text;
 }
 
-}  // namespace
-
-Rows EncodeColumns(const pb::InputSpec& spec, const py::object& columns) {
-  if (spec.columns().empty()) throw Error("this model's input has no columns: give it files");
-  const py::list keys = columns.attr("keys")();
-  Names names;
-  for (const py::handle key : keys) names.push_back(py::str(key));
-  const NameIndex index(names);
-  std::vector<std::optional<py::list>> values(spec.columns_size());
-  std::optional<size_t> count;
-  for (int column = 0; column < spec.columns_size(); ++column) {
-    const pb::ColumnEncoding& encoding = spec.encodings(column);
-    std::optional<uint32_t> place = index.Find(encoding.source());
-    if (!place && spec.format() != pb::InputSpec::CSV) place = index.Find(spec.columns(column));
-    if (!place && encoding.optional()) continue;
-    if (!place) throw Error("the column " + encoding.source() + " is missing");
-    const py::object sequence = columns[keys[*place]];
-    if (py::isinstance<py::str>(sequence)) throw py::type_error("a column is a sequence of values");
-    const size_t size = values[column].emplace(sequence).size();
-    if (count.value_or(size) != size) throw Error("the columns differ in length");
-    count = size;
+void AddObjects(const py::list& values, const Encoding& encoding, Column& column) {
+  for (const py::handle value : values) {
+    Py_ssize_t size = 0;
+    if (PyUnicode_Check(value.ptr()) == 0) {
+      column.Add(TextOf(value, encoding));
+    } else if (const char* text = PyUnicode_AsUTF8AndSize(value.ptr(), &size)) {
+      column.Add({text, static_cast<size_t>(size)});
+    } else {
+      throw py::error_already_set();
+    }
   }
-  if (!count) throw Error("the column " + spec.encodings(0).source() + " is missing");
-  const std::vector<ColumnEncoder> encoders = MakeEncoders(spec);
-  Rows rows;
-  std::string text;
-  for (size_t row = 0; row < *count; ++row) {
-    const auto value_of = [&](size_t column) -> std::string_view {
-      const std::optional<py::list>& own = values[column];
-      return text = own ? TextOf((*own)[row], spec.encodings(static_cast<int>(column))) : "";
-    };
-    ThrowIfError(EncodeRow(encoders, value_of, rows));
-  }
-  return rows;
 }
 
-Names SourceColumns(const pb::InputSpec& spec) {
-  if (spec.format() != pb::InputSpec::CSV) return {spec.columns().begin(), spec.columns().end()};
-  Names names;
-  std::set<std::string> seen;
-  for (const pb::ColumnEncoding& encoding : spec.encodings()) {
-    if (seen.insert(encoding.source()).second) names.push_back(encoding.source());
+// As Python prints them, but for the ".0" of whole numbers.
+template <typename Number>
+void AddNumbers(const Array<Number>& numbers, Column& column) {
+  std::array<char, 40> buffer{};
+  char* const first = buffer.data();
+  char* const last = first + buffer.size();
+  for (const Number number : View(numbers)) {
+    char* end = first;
+    if constexpr (std::is_integral_v<Number>) {
+      end = std::to_chars(first, last, number).ptr;
+    } else if (const double size = std::abs(number); size < 1e16 && size == std::trunc(size)) {
+      end = std::to_chars(first, last, static_cast<int64_t>(number)).ptr;
+    } else if (!std::isnan(number)) {
+      const bool plain = size >= 1e-4 && size < 1e16;
+      const auto format = plain ? std::chars_format::fixed : std::chars_format::scientific;
+      end = std::to_chars(first, last, number, format).ptr;
+    }
+    column.Add({first, end});
   }
-  return names;
+}
+
+// False, and adds nothing, unless NumPy holds them as numbers that need no check.
+bool AddIfNumbers(const py::object& values, const Encoding& encoding, Column& column) {
+  const py::object type = py::getattr(values, "dtype", py::none());
+  if (!py::isinstance<py::dtype>(type) || values.attr("ndim").cast<int>() != 1) return false;
+  if (py::hasattr(values, "recordmask")) return false;  // A masked array.
+  const auto kind = type.attr("kind").cast<char>();
+  const auto bytes = type.attr("itemsize").cast<size_t>();
+  const bool floats = kind == 'f' && !encoding.verbatim();
+  if (kind == 'i') {
+    AddNumbers(Array<int64_t>(values), column);
+  } else if (kind == 'u') {
+    AddNumbers(Array<uint64_t>(values), column);
+  } else if (floats && bytes == sizeof(double)) {
+    AddNumbers(Array<double>(values), column);
+  } else if (floats && bytes == sizeof(float)) {
+    AddNumbers(Array<float>(values), column);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+// `array` has Arrow's type large_binary.
+void AddArrowTexts(const py::object& array, Column& column) {
+  const size_t count = py::len(array);
+  if (count == 0) return;
+  const py::list buffers = array.attr("buffers")();
+  const auto address = [&](size_t buffer) {
+    const py::object own = buffers[buffer];
+    return std::bit_cast<const char*>(own.is_none() ? 0 : own.attr("address").cast<uintptr_t>());
+  };
+  const char* const present = address(0);
+  const auto* const starts = reinterpret_cast<const int64_t*>(address(1));
+  const char* const text = address(2);
+  const auto first = array.attr("offset").cast<size_t>();
+  for (size_t i = first; i < first + count; ++i) {
+    const bool absent = present != nullptr && (present[i / 8] >> i % 8 & 1) == 0;
+    column.Add(absent ? "" : std::string_view(text + starts[i], text + starts[i + 1]));
+  }
+}
+
+// Texts and integers are read from Arrow's buffers, without a Python object for each.
+void AddArrow(py::object array, const Encoding& encoding, Column& column) {
+  const py::module_ types = py::module_::import("pyarrow.types");
+  const auto is = [&](const char* test) {
+    return types.attr(test)(array.attr("type")).cast<bool>();
+  };
+  if (is("is_dictionary")) array = array.attr("dictionary_decode")();
+  if (is("is_integer") || is("is_string") || is("is_large_string")) {
+    return AddArrowTexts(array.attr("cast")("large_string"), column);
+  }
+  if (is("is_floating") && AddIfNumbers(array.attr("to_numpy")(false), encoding, column)) return;
+  AddObjects(array.attr("to_pylist")(), encoding, column);
+}
+
+void AddValues(py::object values, const Encoding& encoding, Column& column) {
+  if (py::isinstance<py::str>(values)) throw py::type_error("a column is a sequence of values");
+  if (PyList_Check(values.ptr()) != 0) return AddObjects(values, encoding, column);
+  if (py::hasattr(values, "columns"))
+    throw Error("the column " + encoding.source() + " is there twice");
+  // pandas may keep its strings in Arrow.
+  const py::object storage =
+      py::getattr(py::getattr(values, "dtype", py::none()), "storage", py::none());
+  if (storage.equal(py::str("pyarrow"))) values = values.attr("array").attr("__arrow_array__")();
+  if (py::hasattr(values, "num_chunks")) {
+    for (const py::handle chunk : values.attr("chunks")) {
+      AddArrow(py::reinterpret_borrow<py::object>(chunk), encoding, column);
+    }
+  } else if (py::hasattr(values, "to_pylist")) {
+    AddArrow(values, encoding, column);
+  } else if (!AddIfNumbers(values, encoding, column)) {
+    // A Series makes its list faster than it iterates. NumPy's list would hold times as integers.
+    const bool is_series = py::hasattr(values, "to_list");
+    AddObjects(is_series ? values.attr("to_list")() : values, encoding, column);
+  }
+}
+
+}  // namespace
+
+bool NamedValues::Takes(const py::object& data) {
+  return py::hasattr(data, "keys") || py::hasattr(data, "column_names") ||
+         py::hasattr(data, "__arrow_c_stream__");
+}
+
+NamedValues::NamedValues(const pb::InputSpec& spec, py::object table) {
+  if (spec.columns().empty()) {
+    throw Error("this model's input has no columns: give it files or a sparse matrix");
+  }
+  if (!py::hasattr(table, "keys") && !py::hasattr(table, "column_names")) {
+    table = py::module_::import("pyarrow").attr("table")(table);
+  }
+  const py::list keys =
+      py::hasattr(table, "keys") ? table.attr("keys")() : py::object(table.attr("column_names"));
+  for (const py::handle key : keys) names_.push_back(py::str(key));
+  columns_.resize(names_.size());
+  std::optional<size_t> count;
+  std::vector<bool> copied(names_.size());
+  const Places places = ValueOrThrow(FindPlaces(spec, names_));
+  for (int i = 0; i < spec.columns_size(); ++i) {
+    const std::optional<uint32_t> place = places[i];
+    if (!place || copied[*place]) continue;
+    copied[*place] = true;
+    Column& column = columns_[*place];
+    column.Reserve(count.value_or(0));
+    AddValues(table[keys[*place]], spec.encodings(i), column);
+    if (count.value_or(column.size()) != column.size()) throw Error("the columns differ in length");
+    count = column.size();
+  }
+  if (!count) throw Error("the column " + spec.encodings(0).source() + " is missing");
+  rows_ = *count;
 }
 
 }  // namespace nightjar::python

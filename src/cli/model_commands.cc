@@ -1,10 +1,12 @@
-// The commands that read an exported model: eval, predict and dump.
+// The commands that read an exported model: eval, predict, explain and dump.
 
 #include <absl/strings/str_cat.h>
 
 #include <cstdio>
 
 #include "cli/commands.h"
+#include "cli/model_reports.h"
+#include "cli/piped_input.h"
 #include "predict/dump.h"
 #include "predict/score_files.h"
 #include "submit/input_options.h"
@@ -16,6 +18,8 @@ struct ModelOptions {
   std::string model;
   std::vector<std::string> data;
   OptionTexts reading;
+  std::string by;
+  uint64_t row = 0;
   bool json = false;
 };
 
@@ -26,7 +30,7 @@ absl::Status Print(std::string_view text) {
   return absl::ErrnoToStatus(errno, "cannot write the output");
 }
 
-absl::StatusOr<ScoredFiles> FilesOf(const ModelOptions& options) {
+absl::StatusOr<ScoredFiles> FilesOf(const ModelOptions& options, PipedInput& piped) {
   JobRequest request;
   for (const OptionInfo& option : InputOptions()) {
     if (!options.reading.contains(option.name)) continue;
@@ -34,18 +38,39 @@ absl::StatusOr<ScoredFiles> FilesOf(const ModelOptions& options) {
     if (applied.ok()) continue;
     return absl::InvalidArgumentError(absl::StrCat("--", option.name, " ", applied.message()));
   }
-  return ScoredFiles{options.data, request.job.input};
+  ScoredFiles files{options.data, request.job.input};
+  if (files.paths.empty()) {
+    if (isatty(STDIN_FILENO) != 0) {
+      return absl::InvalidArgumentError("--data is required, unless rows are piped in");
+    }
+    files.paths = {"-"};
+  }
+  NJ_RETURN_IF_ERROR(piped.Copy(files.paths));
+  return files;
 }
 
 absl::Status Eval(const ModelOptions& options) {
-  NJ_ASSIGN_OR_RETURN(const ScoredFiles files, FilesOf(options));
-  NJ_ASSIGN_OR_RETURN(const Metrics metrics, EvaluateFiles(options.model, files));
-  return Print((options.json ? ToJson(metrics) : Describe(metrics)) + "\n");
+  PipedInput piped;
+  NJ_ASSIGN_OR_RETURN(const ScoredFiles files, FilesOf(options, piped));
+  NJ_ASSIGN_OR_RETURN(const Evaluation evaluation, EvaluateFiles(options.model, files, options.by));
+  return Print(FormatEvaluation(evaluation, options.by, options.json));
 }
 
 absl::Status Predict(const ModelOptions& options) {
-  NJ_ASSIGN_OR_RETURN(const ScoredFiles files, FilesOf(options));
+  PipedInput piped;
+  NJ_ASSIGN_OR_RETURN(const ScoredFiles files, FilesOf(options, piped));
   return PredictFiles(options.model, files, Print);
+}
+
+absl::Status Explain(const ModelOptions& options) {
+  PipedInput piped;
+  NJ_ASSIGN_OR_RETURN(const ScoredFiles files, FilesOf(options, piped));
+  if (options.row == 0) {
+    NJ_ASSIGN_OR_RETURN(const ColumnShares shares, ShareEffects(options.model, files));
+    return Print(FormatShares(shares, options.json));
+  }
+  NJ_ASSIGN_OR_RETURN(const auto record, ExplainRecord(options.model, files, options.row));
+  return Print(FormatExplanation(record, options.json));
 }
 
 absl::Status Dump(const ModelOptions& options) { return DumpModel(options.model, Print); }
@@ -65,12 +90,15 @@ void AddModelCommands(CLI::App& app) {
                        "nightjar eval model --data logs/held-out --json", Eval);
   CLI::App* predict = add("predict", "Print one prediction a line, in input order",
                           "nightjar predict model --data requests.tsv > predictions.txt", Predict);
+  CLI::App* explain = add("explain", "Show how much each column matters, or explain one prediction",
+                          "nightjar explain model --data logs/held-out --row 17", Explain);
   add("dump", "Print each non-zero weight as matrix, key and values", "nightjar dump model | head",
       Dump);
-  for (CLI::App* command : {eval, predict}) {
-    command->add_option("--data", options->data, "Files, folders or URLs, in the model's format")
-        ->type_name("PATH")
-        ->required();
+  for (CLI::App* command : {eval, predict, explain}) {
+    command
+        ->add_option("--data", options->data,
+                     "Files, folders or URLs, in the model's format (default: standard input)")
+        ->type_name("PATH");
     for (const OptionInfo& info : InputOptions()) {
       if (info.name != "columns" && info.name != "separator" && info.name != "quote") continue;
       const auto keep = [options, name = info.name](const std::string& text) {
@@ -80,7 +108,12 @@ void AddModelCommands(CLI::App& app) {
           ->type_name(info.placeholder);
     }
   }
+  eval->add_option("--by", options->by, "Also score each value of this column")->type_name("COL");
   eval->add_flag("--json", options->json, "Print the scores as JSON");
+  explain->add_option("--row", options->row, "Explain the prediction for this row, counted from 1")
+      ->type_name("N")
+      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""));
+  explain->add_flag("--json", options->json, "Print it as JSON");
 }
 
 }  // namespace nightjar

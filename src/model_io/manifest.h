@@ -84,13 +84,13 @@ std::string PublicUrl(const std::string& url);
 // Adds to a DataLoss error how to get back to an earlier version.
 absl::Status SuggestRollback(const absl::Status& status, const std::string& folder);
 
-// Calls `read` on the model's index. If that fails because a job has published meanwhile and
+// Calls `read` on the model's manifest. If that fails because a job has published meanwhile and
 // removed the parts, calls it again on the new one.
 template <typename Read>
 absl::Status ReadCurrentModel(const std::string& model, Read read) {
   NJ_ASSIGN_OR_RETURN(Manifest manifest, ReadManifest(model));
   while (true) {
-    const absl::Status status = read(manifest.index);
+    const absl::Status status = read(manifest);
     if (status.ok()) return status;
     NJ_ASSIGN_OR_RETURN(Manifest newer, ReadManifest(model));
     if (newer.job().id() == manifest.job().id()) return SuggestRollback(status, model);

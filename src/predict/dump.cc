@@ -232,9 +232,9 @@ absl::Status PrintMatrix(const pb::JobSpec& job, MatrixId matrix, Blocks blocks,
 absl::Status DumpModel(const std::string& url, Print print) {
   pb::JobSpec job;
   std::vector<Blocks> matrices;
-  NJ_RETURN_IF_ERROR(ReadCurrentModel(url, [&](const pb::ModelIndex& index) -> absl::Status {
-    job = index.job();
-    NJ_ASSIGN_OR_RETURN(matrices, ReadBlocks(url, index));
+  NJ_RETURN_IF_ERROR(ReadCurrentModel(url, [&](const Manifest& manifest) -> absl::Status {
+    job = manifest.job();
+    NJ_ASSIGN_OR_RETURN(matrices, ReadBlocks(url, manifest.index));
     return absl::OkStatus();
   }));
   for (MatrixId matrix = 0; matrix < matrices.size(); ++matrix) {

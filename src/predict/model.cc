@@ -6,9 +6,9 @@
 #include "blob/parallel.h"
 #include "model_io/manifest.h"
 #include "model_io/part_file.h"
+#include "models/fm/fields.h"
+#include "models/mf/rating.h"
 #include "predict/key_filter.h"
-#include "predict/scorer.h"
-#include "predict/served_matrix.h"
 
 namespace nightjar {
 namespace {
@@ -49,79 +49,64 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
 
 absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
                                                        const pb::ModelIndex& index,
-                                                       const KeyFilter* filter) {
+                                                       const KeyFilter* filter, size_t threads) {
   NJ_ASSIGN_OR_RETURN(std::vector<ServedMatrix> matrices, AllocateMatrices(index, filter));
   const uint32_t shards = ShardMap(index.job()).shards();
-  NJ_RETURN_IF_ERROR(ForEachInParallel(shards, [&](size_t shard) {
-    const pb::ModelPart& part = index.parts(static_cast<int>(shard));
-    std::vector<Key> keys;
-    Bytes values;
-    return ReadPart(url, index.job(), part, PartKind::kWeights, [&](Plane, const RowBatch& rows) {
-      const RowBatch kept = filter != nullptr ? filter->Select(rows, shard, keys, values) : rows;
-      matrices[rows.matrix].Add(kept, part.shard(), shards);
-      return absl::OkStatus();
-    });
-  }));
+  NJ_RETURN_IF_ERROR(ForEachInParallel(
+      shards,
+      [&](size_t shard) {
+        const pb::ModelPart& part = index.parts(static_cast<int>(shard));
+        std::vector<Key> keys;
+        Bytes values;
+        return ReadPart(url, index.job(), part, PartKind::kWeights,
+                        [&](Plane, const RowBatch& rows) {
+                          const RowBatch kept =
+                              filter != nullptr ? filter->Select(rows, shard, keys, values) : rows;
+                          matrices[rows.matrix].Add(kept, part.shard(), shards);
+                          return absl::OkStatus();
+                        });
+      },
+      threads));
   return matrices;
 }
 
 }  // namespace
 
 absl::Status CheckPredicts(const pb::JobSpec& job) {
-  const ModelKind& kind = KindOf(job.model());
-  if (kind.traits().score && kind.Accepts(job)) return absl::OkStatus();
-  return absl::InvalidArgumentError("only lr and mf models predict; dump shows any model");
+  const auto holds_floats = [](const pb::MatrixSpec& matrix) {
+    return matrix.rule() != pb::MatrixSpec::INTEGER_SUM;
+  };
+  const bool fits = job.model() == pb::JobSpec::LR ||
+                    (job.model() == pb::JobSpec::FM && IsMachine(job)) ||
+                    (job.model() == pb::JobSpec::MF && IsFactorization(job));
+  if (fits && std::ranges::all_of(job.matrices(), holds_floats)) return absl::OkStatus();
+  return absl::InvalidArgumentError("only lr, fm and mf models predict; dump shows any model");
+}
+
+ScoreType ScoreTypeOf(const pb::JobSpec& job) {
+  return job.model() == pb::JobSpec::MF ? ScoreType::kRating : ScoreType::kLogOdds;
 }
 
 absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url) {
   return Load(url, [](const pb::ModelIndex&) { return std::unique_ptr<KeyFilter>(); });
 }
 
-absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url,
-                                                   const ChooseRows& choose) {
-  NJ_ASSIGN_OR_RETURN(Manifest manifest, ReadManifest(url));
-  for (;;) {
-    NJ_ASSIGN_OR_RETURN(const std::unique_ptr<KeyFilter> filter, choose(manifest.index));
-    auto matrices = LoadMatrices(url, manifest.index, filter.get());
-    if (matrices.ok()) {
-      return std::unique_ptr<Model>(new Model(manifest.index.job(), *std::move(matrices)));
-    }
-    // A job may have published meanwhile, and removed the parts under us.
-    NJ_ASSIGN_OR_RETURN(Manifest newer, ReadManifest(url));
-    if (newer.index.job().id() == manifest.index.job().id())
-      return SuggestRollback(matrices.status(), url);
-    manifest = std::move(newer);
-  }
-}
-
-Model::Model(pb::JobSpec job, std::vector<ServedMatrix> matrices)
-    : job_(std::move(job)), matrices_(std::move(matrices)) {}
-
-Model::~Model() = default;
-
-absl::StatusOr<std::vector<float>> Model::Predict(const Rows& rows) const {
-  NJ_RETURN_IF_ERROR(CheckPredicts(job_));
-  return Scorer(*this).Predict(rows);
-}
-
-ByteView Model::Row(MatrixId matrix, Key key) const { return matrices_.at(matrix).Row(key); }
-
-void Model::ForEachRow(MatrixId matrix, const std::function<void(Key, ByteView)>& visit) const {
-  matrices_.at(matrix).ForEachRow(visit);
-}
-
-void Model::Fill(const KeyedValues& part) const {
-  constexpr size_t kAhead = 32;
-  const ServedMatrix& matrix = matrices_[part.matrix];
-  const auto values = std::get<std::span<float>>(part.values);
-  const size_t count = part.keys.size();
-  const size_t width = values.size() / std::max<size_t>(count, 1);
-  for (size_t i = 0; i < count; ++i) {
-    if (i + kAhead < count) matrix.Prefetch(part.keys[i + kAhead]);
-    const float* row = AsSpan<float>(matrix.Row(part.keys[i])).data();
-    values[i * width] = row[0];  // Most rows end here, and a call to copy would cost more.
-    std::copy(row + 1, row + width, &values[i * width] + 1);
-  }
+absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url, const ChooseRows& choose,
+                                                   size_t threads) {
+  std::unique_ptr<Model> model(new Model);
+  absl::Status chosen;  // Its failure is no fault of the model's files.
+  NJ_RETURN_IF_ERROR(ReadCurrentModel(url, [&](const Manifest& manifest) -> absl::Status {
+    const absl::StatusOr<std::unique_ptr<KeyFilter>> filter = choose(manifest.index);
+    chosen = filter.status();
+    if (!chosen.ok()) return absl::OkStatus();
+    model->job_ = manifest.job();
+    model->version_ = manifest.number;
+    NJ_ASSIGN_OR_RETURN(model->matrices_,
+                        LoadMatrices(url, manifest.index, filter->get(), threads));
+    return absl::OkStatus();
+  }));
+  NJ_RETURN_IF_ERROR(chosen);
+  return model;
 }
 
 }  // namespace nightjar

@@ -7,20 +7,19 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
 #include "base/status.h"
-#include "nightjar/rows.h"
-#include "nightjar/types.h"
-#include "protocol/job.pb.h"
+#include "blob/parallel.h"
+#include "model_io/metrics.h"
+#include "predict/served_matrix.h"
 
 namespace nightjar {
 
 class KeyFilter;
-class ServedMatrix;
-struct KeyedValues;
 
-// Refuses the kinds of model that do not predict.
+// Refuses the kinds of model that do not predict, and damaged ones.
 absl::Status CheckPredicts(const pb::JobSpec& job);
+// For a model that predicts.
+ScoreType ScoreTypeOf(const pb::JobSpec& job);
 
 // Any number of threads may share one.
 class Model {
@@ -32,26 +31,27 @@ class Model {
   using ChooseRows =
       std::function<absl::StatusOr<std::unique_ptr<KeyFilter>>(const pb::ModelIndex&)>;
   static absl::StatusOr<std::unique_ptr<Model>> Load(const std::string& url,
-                                                     const ChooseRows& choose);
-  ~Model();
+                                                     const ChooseRows& choose,
+                                                     size_t threads = kUsualThreads);
 
   // job().input() says how to parse rows for this model.
   const pb::JobSpec& job() const { return job_; }
-
-  // Scorer::Predict, for a single call. Refuses the kinds of model that do not predict.
-  absl::StatusOr<std::vector<float>> Predict(const Rows& rows) const;
+  // In its folder. 0 if it was written before folders had versions.
+  uint32_t version() const { return version_; }
+  const ServedMatrix& matrix(MatrixId matrix) const { return matrices_[matrix]; }
 
   // A row's floats, or its integers under INTEGER_SUM. All zero if the model lacks the key.
-  ByteView Row(MatrixId matrix, Key key) const;
-  // Gives a part of a batch its weights.
-  void Fill(const KeyedValues& part) const;
+  ByteView Row(MatrixId matrix, Key key) const { return matrices_.at(matrix).Row(key); }
   // Visits the rows that are not all zero, by ascending key.
-  void ForEachRow(MatrixId matrix, const std::function<void(Key, ByteView)>& visit) const;
+  void ForEachRow(MatrixId matrix, const std::function<void(Key, ByteView)>& visit) const {
+    matrices_.at(matrix).ForEachRow(visit);
+  }
 
  private:
-  Model(pb::JobSpec job, std::vector<ServedMatrix> matrices);
+  Model() = default;
 
   pb::JobSpec job_;
+  uint32_t version_ = 0;
   std::vector<ServedMatrix> matrices_;
 };
 

@@ -1,23 +1,23 @@
-// Scoring input files on several threads. Given the URL of a model that is far larger than the
-// data, these read the data twice, and keep only the weights that it needs.
+// Scoring input files on several threads.
 #pragma once
 
 #include <functional>
 #include <string>
 #include <vector>
 
-#include "model_io/metrics.h"
-#include "predict/model.h"
+#include "predict/grouped_sums.h"
+#include "predict/ordered_scan.h"
 
 namespace nightjar {
 
-struct ScoredFiles {
-  std::vector<std::string> paths;  // Files, folders or URLs, in the model's own input format.
-  pb::InputSpec reading;           // Its dialect and field names, if any, replace the model's.
+struct Evaluation {
+  Metrics all;
+  std::vector<GroupMetrics> groups;
 };
 
-// The first damaged records are logged.
-absl::StatusOr<Metrics> EvaluateFiles(const std::string& url, const ScoredFiles& files);
+// Unless `by` is empty, also gives the metrics for each value of that column of the files.
+absl::StatusOr<Evaluation> EvaluateFiles(const std::string& url, const ScoredFiles& files,
+                                         const std::string& by);
 
 using LineWriter = std::function<absl::Status(std::string_view)>;
 

@@ -5,7 +5,8 @@
 namespace nightjar {
 
 ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, bool direct)
-    : sparse_(IsSparse(spec)),
+    : spec_rows_(spec.rows()),
+      sparse_(IsSparse(spec)),
       direct_(direct && !sparse_),
       row_bytes_(RowBytes(spec)),
       size_(direct_ ? spec.rows() : 0),
@@ -21,13 +22,34 @@ void ServedMatrix::Add(const RowBatch& rows, ShardId shard, uint32_t shards) {
   std::unique_lock lock(*adding_, std::defer_lock);
   if (!direct_) lock.lock();
   for (size_t i = 0; i < rows.keys.size(); ++i) {
-    if (i + kAhead < rows.keys.size()) Prefetch(key_at(i + kAhead));
+    if (i + kAhead < rows.keys.size()) Prefetch(std::array{key_at(i + kAhead)});
     size_t place = key_at(i);
     if (!direct_) {
       place = index_.FindOrAdd(place);
       size_ = index_.size();
     }
     std::memcpy(At(place), rows.values.data() + i * row_bytes_, row_bytes_);
+  }
+}
+
+void ServedMatrix::Find(std::span<const Key> keys, const float** found) const {
+  if (direct_) {
+    const float* const rows = rows_.data<float>();
+    const size_t floats = width();
+    for (const Key key : keys) *found++ = rows + key * floats;
+    return;
+  }
+  KeyIndex::Search search;  // NOLINT(*-member-init)
+  for (; !keys.empty(); keys = keys.subspan(search.count)) {
+    search.count = std::min(keys.size(), KeyIndex::Search::kMostKeys);
+    std::copy_n(keys.data(), search.count, search.keys);
+    KeyIndex::Hash(search);
+    index_.Guess(search, row_bytes_, search);
+    index_.Find(search);
+    for (size_t i = 0; i < search.count; ++i) {
+      const char* const choices[] = {index_.RowAt(search.places[i]), zeros_.data()};
+      *found++ = reinterpret_cast<const float*>(choices[search.absent >> i & 1]);
+    }
   }
 }
 

@@ -17,6 +17,8 @@ class ServedMatrix {
   // room.
   ServedMatrix(const pb::MatrixSpec& spec, bool direct);
 
+  uint64_t rows() const { return spec_rows_; }  // As in MatrixSpec.
+  size_t width() const { return row_bytes_ / sizeof(float); }
   bool has_memory() const { return rows_.data() != nullptr; }
 
   // Several threads may add rows at once, if they add different shards.
@@ -27,7 +29,20 @@ class ServedMatrix {
     const size_t place = direct_ ? key : index_.Find(key);
     return {place < size_ ? At(place) : zeros_.data(), row_bytes_};
   }
-  void Prefetch(Key key) const { direct_ ? PrefetchFar(Row(key).data()) : index_.Prefetch(key); }
+  std::span<const float> Values(Key key) const { return AsSpan<float>(Row(key)); }
+
+  // Values for many keys, in two steps whose cache misses overlap. Only for keys that the matrix
+  // has room for.
+  void Prefetch(std::span<const Key> keys) const {
+    if (direct_) {
+      const char* const rows = rows_.data();
+      for (const Key key : keys) PrefetchFar(rows + key * row_bytes_);
+    } else {
+      for (const Key key : keys) index_.Prefetch(key);
+    }
+  }
+  void Find(std::span<const Key> keys, const float** found) const;
+
   void ForEachRow(const std::function<void(Key, ByteView)>& visit) const;
 
  private:
@@ -35,6 +50,7 @@ class ServedMatrix {
     return direct_ ? rows_.data() + place * row_bytes_ : index_.RowAt(place);
   }
 
+  uint64_t spec_rows_;
   bool sparse_;
   bool direct_;
   size_t row_bytes_;

@@ -10,13 +10,22 @@
 #include <vector>
 
 #include "input/column_encoder.h"
+#include "model_io/features.h"
 #include "nightjar/types.h"
+#include "protocol/shard_map.h"
 
 namespace nightjar {
 
 // The matrices that follow those of the linear weights. Both are sparse.
 constexpr MatrixId FactorMatrix(int matrices) { return matrices - 2; }  // The key is the feature.
 constexpr MatrixId PairMatrix(int matrices) { return matrices - 1; }
+
+// Whether the formula can be applied to `job`, which may come from a damaged file.
+inline bool IsMachine(const pb::JobSpec& job) {
+  const int linear = LinearMatrices(job);
+  return linear > 0 && IsSparse(job.matrices(linear)) && IsSparse(job.matrices(linear + 1)) &&
+         job.matrices(linear + 1).width() == 1;
+}
 
 // A pair of fields weighs this, plus the value at its PairKey.
 constexpr float kFirstPairWeight = 0.1F;

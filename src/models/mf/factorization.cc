@@ -5,18 +5,6 @@
 namespace nightjar {
 namespace {
 
-// The rating to report, not to train on. A bias of exactly 0 marks an id that training never saw,
-// whose factors are only noise.
-float PredictRating(const pb::JobSpec& job, float mean, std::span<const float> user,
-                    std::span<const float> item) {
-  float rating = mean + user[0] + item[0];
-  if (user[0] != 0 && item[0] != 0) {
-    for (size_t i = 1; i < user.size(); ++i) rating += user[i] * item[i];
-  }
-  if (job.lowest_rating() >= job.highest_rating()) return rating;
-  return std::clamp(rating, job.lowest_rating(), job.highest_rating());
-}
-
 // A high rate lets every factor grow out of its noise in time, but leaves the rows jittering. So
 // gradients fade through the job's second half, which AdaGrad is too slow to make up for. They keep
 // a tenth, since the job's size is an estimate.

@@ -4,12 +4,9 @@
 #include "models/batch.h"
 #include "models/distinct.h"
 #include "models/mf/kernels.h"
+#include "models/mf/rating.h"
 
 namespace nightjar {
-
-// A factorization has two sparse matrices whose rows are a bias (bias_values = 1), then factors.
-constexpr MatrixId kUserMatrix = 0;  // Column 0.
-constexpr MatrixId kItemMatrix = 1;  // Column 1.
 
 class FactorizationBatch : public Batch {
  public:

@@ -78,10 +78,7 @@ class Factorization : public ModelKind {
     return static_cast<uint32_t>(std::clamp<uint64_t>(4'000'000 / (rows + 1), 3, 10));
   }
 
-  bool Accepts(const pb::JobSpec& job) const override {
-    return job.matrices_size() >= 2 && job.input().columns_size() == 2 &&
-           job.matrices(kUserMatrix).width() == job.matrices(kItemMatrix).width();
-  }
+  bool Accepts(const pb::JobSpec& job) const override { return IsFactorization(job); }
 
   std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
     return std::make_unique<FactorizationBatch>(job);

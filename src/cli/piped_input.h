@@ -1,0 +1,23 @@
+// Lets commands that read files read pipes too.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "os/descriptor.h"
+
+namespace nightjar {
+
+// Readers sample their input and read it side by side, which a pipe does not allow. So each pipe is
+// copied to a file without a name, which lasts as long as this does.
+class PipedInput {
+ public:
+  // Replaces "-", which is standard input, and the paths of pipes by those of their copies.
+  absl::Status Copy(std::vector<std::string>& paths);
+
+ private:
+  std::vector<Descriptor> copies_;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,147 @@
+#include "predict/live_model.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <condition_variable>
+
+#include "blob/blob.h"
+#include "model_io/manifest.h"
+#include "predict/key_filter.h"
+
+namespace nightjar {
+
+absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& url,
+                                                           double poll_seconds) {
+  constexpr double kLongestPoll = 1e9;
+  if (!(poll_seconds >= 0 && poll_seconds <= kLongestPoll)) {
+    return absl::InvalidArgumentError("the seconds between polls must be from 0 to a billion");
+  }
+  NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> first, Model::Load(url));
+  // The process may change its folder later.
+  std::unique_ptr<LiveModel> model(new LiveModel(AbsoluteUrl(url), std::move(first)));
+  if (poll_seconds > 0) {
+    model->poller_ = std::jthread([live = model.get(), poll_seconds](const std::stop_token& stop) {
+      live->Poll(stop, poll_seconds);
+    });
+  }
+  return model;
+}
+
+void LiveModel::Poll(const std::stop_token& stop, double seconds) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  const std::chrono::duration<double> usual(seconds);
+  for (auto pause = usual;
+       !stopped.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); });) {
+    const auto start = std::chrono::steady_clock::now();
+    // A damaged version must not keep a core busy with reading it again.
+    pause = usual;
+    if (!Refresh().ok()) pause += 10 * (std::chrono::steady_clock::now() - start);
+  }
+}
+
+absl::StatusOr<bool> LiveModel::Refresh() {
+  const std::lock_guard refreshing(refresh_mutex_);
+  absl::StatusOr<bool> moved = false;
+  try {
+    moved = TakeUpCurrentVersion();
+  } catch (const std::bad_alloc&) {
+    moved = absl::ResourceExhaustedError("there is no memory for a second version of the model");
+  }
+  const std::lock_guard lock(mutex_);
+  status_ = moved.status();
+  return moved;
+}
+
+absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion() {
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(url_));
+  if (manifest.job().id() == current()->job().id()) return false;
+  // On one thread, which leaves the other cores to the caller's requests.
+  const auto all_rows =
+      [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
+    NJ_RETURN_IF_ERROR(CheckCanServe(index.job()));
+    return nullptr;
+  };
+  auto model = Model::Load(url_, all_rows, /*threads=*/1);
+  const absl::Status status = model.ok() ? MoveTo(*std::move(model)) : model.status();
+  if (status.ok()) return true;
+  return absl::Status(status.code(),
+                      absl::StrCat("cannot take up version ", manifest.number, ", so version ",
+                                   version(), " stays in use: ", status.message()));
+}
+
+// Before the weights are read, which may take minutes.
+absl::Status LiveModel::CheckCanServe(const pb::JobSpec& job) const {
+  const std::shared_ptr<const Model> old = current();
+  const auto kind = [](const pb::JobSpec& of) {
+    return std::tuple(CheckPredicts(of).ok(), ScoreTypeOf(of),
+                      of.input().format() == pb::InputSpec::LIBSVM);
+  };
+  if (kind(job) != kind(old->job())) {
+    return absl::FailedPreconditionError("it takes or predicts another kind of value");
+  }
+  const std::lock_guard lock(scorers_mutex_);
+  for (const LiveScorer* scorer : scorers_) {
+    NJ_RETURN_IF_ERROR(FindPlaces(job.input(), scorer->names_).status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model) {
+  const std::lock_guard lock(scorers_mutex_);
+  std::vector<std::unique_ptr<ValueScorer>> replacements;
+  for (const LiveScorer* scorer : scorers_) {
+    NJ_ASSIGN_OR_RETURN(replacements.emplace_back(), ValueScorer::Create(*model, scorer->names_));
+  }
+  for (size_t i = 0; LiveScorer * scorer : scorers_) scorer->Replace(std::move(replacements[i++]));
+  const std::lock_guard swapping(mutex_);
+  current_.swap(model);  // The old one is freed after the locks are.
+  return absl::OkStatus();
+}
+
+absl::Status LiveModel::status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+std::shared_ptr<const Model> LiveModel::current() const {
+  const std::lock_guard lock(mutex_);
+  return current_;
+}
+
+// Without sharing the model, or this thread might be the one to free it.
+uint32_t LiveModel::version() const {
+  const std::lock_guard lock(mutex_);
+  return current_->version();
+}
+
+absl::StatusOr<std::unique_ptr<LiveScorer>> LiveScorer::Create(LiveModel& model, Names names) {
+  const std::lock_guard lock(model.scorers_mutex_);
+  NJ_ASSIGN_OR_RETURN(auto scorer, ValueScorer::Create(*model.current(), names));
+  return std::unique_ptr<LiveScorer>(new LiveScorer(model, std::move(names), std::move(scorer)));
+}
+
+LiveScorer::LiveScorer(LiveModel& model, Names names, std::unique_ptr<ValueScorer> scorer)
+    : model_(model),
+      names_(std::move(names)),
+      owned_(std::move(scorer)),
+      place_(model.scorers_.insert(model.scorers_.end(), this)),
+      scorer_(owned_.get()) {}
+
+LiveScorer::~LiveScorer() {
+  const std::lock_guard lock(model_.scorers_mutex_);
+  model_.scorers_.erase(place_);
+  owned_.reset();
+}
+
+// Any use that starts later sees the new scorer, so only one that is under way can hold the old.
+void LiveScorer::Replace(std::unique_ptr<ValueScorer> scorer) {
+  scorer_ = scorer.get();
+  for (const uint64_t uses = uses_; uses % 2 == 1 && uses_ == uses;) {
+    std::this_thread::sleep_for(std::chrono::microseconds(50));
+  }
+  owned_ = std::move(scorer);
+}
+
+}  // namespace nightjar

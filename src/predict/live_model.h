@@ -1,0 +1,84 @@
+// A folder's current model, which follows new versions and rollbacks while it is being scored.
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "predict/value_scorer.h"
+
+namespace nightjar {
+
+class LiveScorer;
+
+// Thread-safe. All the work of a change of version, from reading the new weights to freeing the old
+// ones, falls to the thread that refreshes.
+class LiveModel {
+ public:
+  // Unless `poll_seconds` is 0, a thread of its own refreshes that often.
+  static absl::StatusOr<std::unique_ptr<LiveModel>> Open(const std::string& url,
+                                                         double poll_seconds);
+
+  // Whether it moved to another version. After an error, it and all its scorers keep the old one.
+  absl::StatusOr<bool> Refresh();
+  // That of the latest Refresh.
+  absl::Status status() const;
+  std::shared_ptr<const Model> current() const;
+  uint32_t version() const;
+
+ private:
+  friend class LiveScorer;
+
+  LiveModel(std::string url, std::shared_ptr<const Model> model)
+      : url_(std::move(url)), current_(std::move(model)) {}
+
+  absl::StatusOr<bool> TakeUpCurrentVersion();
+  absl::Status CheckCanServe(const pb::JobSpec& job) const;
+  absl::Status MoveTo(std::shared_ptr<const Model> model);
+  void Poll(const std::stop_token& stop, double seconds);
+
+  const std::string url_;
+  std::mutex refresh_mutex_;  // Locked in this order.
+  mutable std::mutex scorers_mutex_;
+  mutable std::mutex mutex_;
+  std::list<LiveScorer*> scorers_;
+  std::shared_ptr<const Model> current_;  // These two under `mutex_`.
+  absl::Status status_;
+  std::jthread poller_;  // Last, so that it stops first.
+};
+
+// A ValueScorer that moves with its model. For one thread at a time, which never waits for a lock.
+class LiveScorer {
+ public:
+  // `model` must outlive the scorer.
+  static absl::StatusOr<std::unique_ptr<LiveScorer>> Create(LiveModel& model, Names names);
+  ~LiveScorer();
+
+  // Returns `use(ValueScorer&)`.
+  auto Use(auto use) {
+    ++uses_;
+    const absl::Cleanup done = [this] { ++uses_; };
+    return use(*scorer_.load());
+  }
+
+  size_t names() const { return names_.size(); }
+
+ private:
+  friend class LiveModel;
+
+  LiveScorer(LiveModel& model, Names names, std::unique_ptr<ValueScorer> scorer);
+
+  void Replace(std::unique_ptr<ValueScorer> scorer);
+
+  LiveModel& model_;
+  const Names names_;
+  std::unique_ptr<ValueScorer> owned_;
+  std::list<LiveScorer*>::iterator place_;
+  alignas(64) std::atomic<ValueScorer*> scorer_;
+  std::atomic<uint64_t> uses_ = 0;  // Odd during a use.
+};
+
+}  // namespace nightjar
