@@ -6,7 +6,7 @@ set(layers
   "base"
   "protocol"
   "os"
-  "weights log net blob"
+  "weights log net blob arrow_reader"
   "shard session master agent store input status generate"
   "client model_io"
   "models"
