@@ -193,4 +193,5 @@ class Model:
 def join() -> Task:
     """For a process that an agent started. Waits until every server has said where to resume."""
 
-def load(model: str | PathLike[str]) -> Model: ...
+def load(model: str | PathLike[str], poll_seconds: float = 0) -> Model:
+    """Unless `poll_seconds` is 0, a background thread refreshes the model that often."""

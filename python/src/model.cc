@@ -183,10 +183,10 @@ void BindModel(py::module_& module) {
           "refresh", [](LiveModel& live) { return ValueOrThrow(live.Refresh()); }, without_gil);
   module.def(
       "load",
-      [](const Path& model) {
-        return ValueOrThrow(LiveModel::Open(TakeLogin(model.string()), /*poll_seconds=*/0));
+      [](const Path& model, double poll_seconds) {
+        return ValueOrThrow(LiveModel::Open(TakeLogin(model.string()), poll_seconds));
       },
-      "model"_a, without_gil);
+      "model"_a, "poll_seconds"_a = 0.0, without_gil);
 }
 
 }  // namespace nightjar::python

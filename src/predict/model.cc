@@ -16,6 +16,13 @@ namespace {
 // About what an index costs for each row, with room to grow.
 constexpr double kIndexBytes = 64;
 
+ServedMatrix::Layout ChooseLayout(const pb::JobSpec& job, const pb::MatrixSpec& spec, bool direct) {
+  if (IsSparse(spec)) return ServedMatrix::Layout::kIndexed;
+  if (direct) return ServedMatrix::Layout::kArray;
+  const bool hashed = CheckPredicts(job).ok() && RowBytes(spec) == sizeof(float);
+  return hashed ? ServedMatrix::Layout::kThin : ServedMatrix::Layout::kIndexed;
+}
+
 absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex& index,
                                                            const KeyFilter* filter) {
   double array_bytes = 0;
@@ -42,7 +49,8 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
   if (needed > memory) return too_large;
   std::vector<ServedMatrix> matrices;
   for (const pb::MatrixSpec& spec : index.job().matrices()) {
-    if (!matrices.emplace_back(spec, direct).has_memory()) return too_large;
+    matrices.emplace_back(spec, ChooseLayout(index.job(), spec, direct));
+    if (!matrices.back().has_memory()) return too_large;
   }
   return matrices;
 }
@@ -67,6 +75,12 @@ absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
                         });
       },
       threads));
+  const auto seal = [&](size_t matrix) {
+    matrices[matrix].Seal();
+    if (matrices[matrix].has_memory()) return absl::OkStatus();
+    return absl::ResourceExhaustedError("there is no memory for the model");
+  };
+  NJ_RETURN_IF_ERROR(ForEachInParallel(matrices.size(), seal, threads));
   return matrices;
 }
 

@@ -4,60 +4,71 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 
+#include "predict/thin_array.h"
 #include "weights/key_index.h"
 #include "weights/weights.h"
 #include "weights/zeroed_memory.h"
 
 namespace nightjar {
 
+// Use: Add, Seal, and then read from any number of threads.
 class ServedMatrix {
  public:
-  // With `direct`, a dense matrix is an array of all its rows; otherwise only stored rows take
-  // room.
-  ServedMatrix(const pb::MatrixSpec& spec, bool direct);
+  enum class Layout {
+    kArray,    // Of all rows of a dense matrix. In the others, only stored rows take room.
+    kThin,     // For a dense matrix of hashed weights.
+    kIndexed,  // For any matrix.
+  };
 
-  uint64_t rows() const { return spec_rows_; }  // As in MatrixSpec.
+  ServedMatrix(const pb::MatrixSpec& spec, Layout layout);
+
+  uint64_t rows() const { return rows_; }  // As in MatrixSpec.
   size_t width() const { return row_bytes_ / sizeof(float); }
-  bool has_memory() const { return rows_.data() != nullptr; }
+  bool has_memory() const { return array_.data() != nullptr && (!thin_ || thin_->has_memory()); }
 
   // Several threads may add rows at once, if they add different shards.
   void Add(const RowBatch& rows, ShardId shard, uint32_t shards);
+  void Seal();
 
   // Zeros for an absent key.
-  ByteView Row(Key key) const {
-    const size_t place = direct_ ? key : index_.Find(key);
-    return {place < size_ ? At(place) : zeros_.data(), row_bytes_};
-  }
+  ByteView Row(Key key) const;
   std::span<const float> Values(Key key) const { return AsSpan<float>(Row(key)); }
 
-  // Values for many keys, in two steps whose cache misses overlap. Only for keys that the matrix
-  // has room for.
+  // Values for many keys, in two steps whose cache misses overlap. In a dense matrix the keys must
+  // be below rows().
   void Prefetch(std::span<const Key> keys) const {
-    if (direct_) {
-      const char* const rows = rows_.data();
-      for (const Key key : keys) PrefetchFar(rows + key * row_bytes_);
+    if (layout_ == Layout::kArray) {
+      for (const Key key : keys) PrefetchFar(array_.data() + key * row_bytes_);
+    } else if (thin_) {
+      for (const Key key : keys) thin_->Prefetch(key);
     } else {
       for (const Key key : keys) index_.Prefetch(key);
     }
   }
   void Find(std::span<const Key> keys, const float** found) const;
 
+  // Visits the rows that are not all zero, by ascending key.
   void ForEachRow(const std::function<void(Key, ByteView)>& visit) const;
 
  private:
-  char* At(size_t place) const {
-    return direct_ ? rows_.data() + place * row_bytes_ : index_.RowAt(place);
-  }
+  // Thin weights wait here until their number is known.
+  struct Waiting {
+    std::vector<Key> keys;
+    std::vector<float> values;
+  };
 
-  uint64_t spec_rows_;
-  bool sparse_;
-  bool direct_;
+  void FindIndexed(std::span<const Key> keys, const float** found) const;
+
+  Layout layout_;
+  uint64_t rows_;
   size_t row_bytes_;
-  size_t size_;
-  ZeroedMemory rows_;  // If direct; otherwise they are in the index.
   ZeroedMemory zeros_;
+  ZeroedMemory array_;
+  std::optional<ThinArray> thin_;
   KeyIndex index_;
+  std::vector<Waiting> waiting_;
   std::unique_ptr<std::mutex> adding_ = std::make_unique<std::mutex>();
 };
 
