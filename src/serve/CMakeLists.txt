@@ -40,3 +40,9 @@ target_link_options(model PRIVATE LINKER:--gc-sections,--as-needed,-z,defs
                                   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(model PROPERTIES OUTPUT_NAME nightjar_model VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR} LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+if(NIGHTJAR_TESTS)
+  add_executable(serve_test model_test.cc)
+  target_link_libraries(serve_test PRIVATE model nightjar_model_io GTest::gmock GTest::gtest_main)
+  add_test(NAME serve COMMAND serve_test)
+endif()
