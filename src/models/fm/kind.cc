@@ -68,11 +68,7 @@ class Machine : public ModelKind {
     return absl::OkStatus();
   }
 
-  bool Accepts(const pb::JobSpec& job) const override {
-    const int linear = LinearMatrices(job);
-    return linear > 0 && IsSparse(job.matrices(linear)) && IsSparse(job.matrices(linear + 1)) &&
-           job.matrices(linear + 1).width() == 1;
-  }
+  bool Accepts(const pb::JobSpec& job) const override { return IsMachine(job); }
 
   std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
     return std::make_unique<MachineBatch>(job);
