@@ -33,6 +33,7 @@ class LibraryTest : public testing::Test {
     job.set_id(std::to_string(++jobs_));
     job.set_out(folder_);
     job.set_keep(0);
+    job.set_model(pb::JobSpec::LR);
     job.mutable_matrices(0)->add_columns(0);
     job.mutable_input()->set_format(pb::InputSpec::CSV);
     job.mutable_input()->add_columns(column);
