@@ -43,7 +43,7 @@ SMALL_CASES: dict[str, tuple[partial[None], list[str], list[str]]] = {
     "binary": (partial(wide_table, rows=100_000, columns=2000, values=2), CSV, WIDE_GRID),
     "wide": (partial(wide_table, rows=20_000, columns=20_000, values=10), CSV, WIDE_GRID),
 }
-# These two miss the usual 0.2%, as docs/learning.md says. Their bounds only catch a regression.
+# These two miss the usual 0.2% (docs/reference/learning.md). Their bounds only catch a regression.
 KNOWN_GAPS = {"unit-rescaled": 0.035, "churn": 0.015}
 
 

@@ -1,4 +1,4 @@
-# Prometheus rules for a nightly model. docs/watching.md says where the metrics come from.
+# Prometheus rules for a nightly model. docs/reference/watching.md says where the metrics come from.
 groups:
   - name: nightjar
     rules:

@@ -1,7 +1,7 @@
 # Encryption, job keys and AWS credentials
 
 692b20d proved the secret with a handshake of its own and then sent everything in the clear. Its custom workers held the
-cluster's secret, and its S3 keys had to outlast the job. Current figures are in [the manual](../docs/security.md#cost). Those below are CPU time
+cluster's secret, and its S3 keys had to outlast the job. Current figures are in [the manual](../docs/reference/security.md#cost). Those below are CPU time
 for both ends, from `net_bench` on an EPYC with a load average of 50 to 95, so they are high and they scatter.
 
 ## Cipher and key exchange

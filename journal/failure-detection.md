@@ -11,7 +11,7 @@ the job's own report showed a healthy worker waiting 32.6 s for the servers.
 Silence alone decides late, and silence with a second source decides early. The second source also
 separates the two cases above: a frozen machine silences its agent too, while a starved process has an
 agent that still reports it as running. So the short timeout (1.5 s) applies only when the process and
-its agent are both silent and the servers miss it as well. `docs/liveness.md` has every rule.
+its agent are both silent and the servers miss it as well. `docs/reference/liveness.md` has every rule.
 
 A broken link is judged only while the primary is idle and able to commit. An overloaded primary is
 late for all 800 workers at once, and a majority vote would otherwise replace exactly the servers that

@@ -1,7 +1,7 @@
 # Getting to the full night
 
 The goal is 800 workers, 64 servers and 12 billion rows in ten minutes, at 90% of the fault-free speed while
-machines fail. The figures are in `docs/large-runs.md`. This is how we got them.
+machines fail. The figures are in `docs/reference/large-runs.md`. This is how we got them.
 
 ## Twenty machines first
 

@@ -4,7 +4,7 @@
 
 The promises fail, if they fail, when two or three faults meet within milliseconds. Tests on real processes manage a few faults a
 second and cannot repeat one. So the master, shard and session were written against four small ports, and a seeded event queue
-implements those ports. `docs/testing.md` says what it does; this page says why, and what came of it.
+implements those ports. `docs/reference/testing.md` says what it does; this page says why, and what came of it.
 
 ## Choices
 

@@ -10,7 +10,7 @@
 
 namespace nightjar {
 
-// docs/watching.md says what each one covers.
+// docs/reference/watching.md says what each one covers.
 enum class Activity : uint8_t {
   kInput,
   kParsing,

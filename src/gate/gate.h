@@ -1,5 +1,5 @@
-// The gate decides whether a night's model may replace the one in use. docs/gate.md lists its
-// checks. It acts twice: when a job is submitted, and when its model is about to be published.
+// The gate decides whether a night's model may replace the one in use. docs/reference/gate.md lists
+// its checks. It acts twice: when a job is submitted, and when its model is about to be published.
 #pragma once
 
 #include "input/planner.h"
@@ -12,8 +12,8 @@ namespace nightjar {
 // Adds what the later checks need to `job` and `input_plan`, which are otherwise complete.
 // `eval` may be empty. Blocks on storage.
 absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
-                                              const std::vector<std::string>& accept,
-                                              pb::JobSpec& job, pb::InputPlan& input_plan);
+                      const std::vector<std::string>& accept, pb::JobSpec& job,
+                      pb::InputPlan& input_plan);
 
 // Fills in the report's refusals, and its details: the clicks, and the record for the next night.
 // It reads no storage, so every master of a job comes to the same verdict.

@@ -52,7 +52,7 @@ std::string ErrorOf(const pb::InputSpec& spec, std::string_view text) {
   return ReadInPieces(spec, folder.Write("file", text), text.size(), 10).status().ToString();
 }
 
-TEST(FeatureHash, NeverChanges) {  // From the Python in docs/schema.md.
+TEST(FeatureHash, NeverChanges) {  // From the Python in docs/reference/schema.md.
   EXPECT_EQ(HashText(ColumnSeed("C1"), "05db9164"), 0x29e158c2734035b8U);
   EXPECT_EQ(HashText(ColumnSeed("banner_position"), "longer than eight"), 0x92ead45836f1c735U);
   EXPECT_EQ(HashNumber(ColumnSeed("I2"), -37), 0x5786c1ec47f4560U);

@@ -1,4 +1,4 @@
-// Rows as snapshots and exported models store them. docs/model-format.md has the layout.
+// Rows as snapshots and exported models store them. docs/reference/model-format.md has the layout.
 #pragma once
 
 #include <vector>

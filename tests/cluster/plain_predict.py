@@ -1,4 +1,4 @@
-"""`plain_predict.py MODEL < FILE` predicts for Criteo-layout rows, from docs/model-format.md."""
+"""`plain_predict.py MODEL < FILE` scores Criteo-layout rows by docs/reference/model-format.md."""
 
 import bisect
 import json

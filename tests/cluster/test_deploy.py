@@ -1,4 +1,4 @@
-"""The commands of docs/large-runs.md, on a small scale."""
+"""The commands of docs/reference/large-runs.md, on a small scale."""
 
 import json
 import os

@@ -93,7 +93,9 @@ def test_a_file_that_changes_after_it_was_read_fails_the_job(lab, counted):
 
 
 def test_the_documented_hash_is_the_one_pinned_in_the_unit_tests():
-    (code,) = re.findall(r"```python\n(.*?)```", (ROOT / "docs/schema.md").read_text(), re.DOTALL)
+    (code,) = re.findall(
+        r"```python\n(.*?)```", (ROOT / "docs/reference/schema.md").read_text(), re.DOTALL
+    )
     names = {}
     exec(code, names)
     text, number = names["text"], names["number"]

@@ -1,5 +1,5 @@
 // How long the master waits before it gives up on something, all derived from one promise.
-// docs/liveness.md explains the rule that uses them.
+// docs/reference/liveness.md explains the rule that uses them.
 #pragma once
 
 #include "base/time.h"
