@@ -67,7 +67,7 @@ class SparseMatrix {
 // Returns `use(scorer, source, rows)` for values in memory. It runs without the GIL.
 auto WithValues(const Model& model, const py::object& data, auto use) {
   ThrowIfError(CheckPredicts(model.job()));
-  if (py::hasattr(data, "tocsr")) {
+  if (py::hasattr(py::type::handle_of(data), "tocsr")) {
     const SparseMatrix matrix(data);
     const py::gil_scoped_release gil;
     return use(*ValueOrThrow(ValueScorer::Create(model, SourceColumns(model.job().input()))),
@@ -140,7 +140,8 @@ Array<float> Predict(const LiveModel& live, const py::object& data) {
   const std::shared_ptr<const Model> version = live.current();
   const Model& model = *version;
   if (py::isinstance<Rows>(data)) return PredictRows(model, data.cast<const Rows&>());
-  if (py::hasattr(data, "tocsr") || NamedValues::Takes(data)) return PredictValues(model, data);
+  if (py::hasattr(py::type::handle_of(data), "tocsr") || NamedValues::Takes(data))
+    return PredictValues(model, data);
   try {
     const bool is_one = py::isinstance<py::str>(data) || !py::isinstance<py::sequence>(data);
     return PredictPaths(model,

@@ -13,6 +13,11 @@ namespace {
 using Column = NamedValues::Column;
 using Encoding = pb::ColumnEncoding;
 
+// Asks the type: pandas would search its labels, which is slow and may find one.
+bool Has(const py::object& object, const char* name) {
+  return py::hasattr(py::type::handle_of(object), name);
+}
+
 // The value as a file would hold it.
 std::string TextOf(py::handle value, const Encoding& encoding) {
   if (value.is_none()) return "";
@@ -75,7 +80,7 @@ void AddNumbers(const Array<Number>& numbers, Column& column) {
 bool AddIfNumbers(const py::object& values, const Encoding& encoding, Column& column) {
   const py::object type = py::getattr(values, "dtype", py::none());
   if (!py::isinstance<py::dtype>(type) || values.attr("ndim").cast<int>() != 1) return false;
-  if (py::hasattr(values, "recordmask")) return false;  // A masked array.
+  if (Has(values, "recordmask")) return false;  // A masked array.
   const auto kind = type.attr("kind").cast<char>();
   const auto bytes = type.attr("itemsize").cast<size_t>();
   const bool floats = kind == 'f' && !encoding.verbatim();
@@ -129,21 +134,20 @@ void AddArrow(py::object array, const Encoding& encoding, Column& column) {
 void AddValues(py::object values, const Encoding& encoding, Column& column) {
   if (py::isinstance<py::str>(values)) throw py::type_error("a column is a sequence of values");
   if (PyList_Check(values.ptr()) != 0) return AddObjects(values, encoding, column);
-  if (py::hasattr(values, "columns"))
-    throw Error("the column " + encoding.source() + " is there twice");
+  if (Has(values, "columns")) throw Error("the column " + encoding.source() + " is there twice");
   // pandas may keep its strings in Arrow.
   const py::object storage =
       py::getattr(py::getattr(values, "dtype", py::none()), "storage", py::none());
   if (storage.equal(py::str("pyarrow"))) values = values.attr("array").attr("__arrow_array__")();
-  if (py::hasattr(values, "num_chunks")) {
+  if (Has(values, "num_chunks")) {
     for (const py::handle chunk : values.attr("chunks")) {
       AddArrow(py::reinterpret_borrow<py::object>(chunk), encoding, column);
     }
-  } else if (py::hasattr(values, "to_pylist")) {
+  } else if (Has(values, "to_pylist")) {
     AddArrow(values, encoding, column);
   } else if (!AddIfNumbers(values, encoding, column)) {
     // A Series makes its list faster than it iterates. NumPy's list would hold times as integers.
-    const bool is_series = py::hasattr(values, "to_list");
+    const bool is_series = Has(values, "to_list");
     AddObjects(is_series ? values.attr("to_list")() : values, encoding, column);
   }
 }
@@ -151,19 +155,18 @@ void AddValues(py::object values, const Encoding& encoding, Column& column) {
 }  // namespace
 
 bool NamedValues::Takes(const py::object& data) {
-  return py::hasattr(data, "keys") || py::hasattr(data, "column_names") ||
-         py::hasattr(data, "__arrow_c_stream__");
+  return Has(data, "keys") || Has(data, "column_names") || Has(data, "__arrow_c_stream__");
 }
 
 NamedValues::NamedValues(const pb::InputSpec& spec, py::object table) {
   if (spec.columns().empty()) {
     throw Error("this model's input has no columns: give it files or a sparse matrix");
   }
-  if (!py::hasattr(table, "keys") && !py::hasattr(table, "column_names")) {
+  if (!Has(table, "keys") && !Has(table, "column_names")) {
     table = py::module_::import("pyarrow").attr("table")(table);
   }
   const py::list keys =
-      py::hasattr(table, "keys") ? table.attr("keys")() : py::object(table.attr("column_names"));
+      Has(table, "keys") ? table.attr("keys")() : py::object(table.attr("column_names"));
   for (const py::handle key : keys) names_.push_back(py::str(key));
   columns_.resize(names_.size());
   std::optional<size_t> count;

@@ -58,7 +58,7 @@ Scorer::Scorer(const Model& model)
 }
 
 absl::StatusOr<std::span<const float>> Scorer::Score(const Rows& rows) {
-  scores_.resize(rows.size());
+  scores_.assign(rows.size(), bias_);
   if (rows.size() == 0) return scores_;
   if (!IsWellFormed(rows, model_.job())) {
     return absl::InvalidArgumentError("the rows do not have the model's columns");
@@ -66,7 +66,7 @@ absl::StatusOr<std::span<const float>> Scorer::Score(const Rows& rows) {
   const Rows& entries = scaler_.Scale(rows);
   for (size_t begin = 0; begin < rows.size(); begin += kChunkSize) {
     const Chunk chunk{rows, entries, begin, std::min(begin + kChunkSize, rows.size())};
-    FindColumns(chunk);
+    RequestColumns(chunk);
     if (type_ == ScoreType::kRating) {
       Rate(chunk);
       continue;
@@ -84,37 +84,30 @@ absl::StatusOr<std::span<const float>> Scorer::Predict(const Rows& rows) {
   return scores_;
 }
 
-// Leaves the weights in `found_`, column by column.
-void Scorer::FindColumns(const Chunk& chunk) {
+// Leaves the keys in `keys_`, column by column.
+void Scorer::RequestColumns(const Chunk& chunk) {
   const size_t count = chunk.end - chunk.begin;
   keys_.resize(count * columns_.size());
-  found_.resize(keys_.size());
-  for (Key* key = keys_.data(); const auto [index, matrix] : columns_) {
-    const uint64_t matrix_rows = matrix->rows();
-    for (const Feature feature : std::span(chunk.rows.columns[index]).subspan(chunk.begin, count)) {
-      *key++ = KeyOfFeature(feature, matrix_rows);
-    }
-    matrix->Prefetch({key - count, count});
-  }
-  for (size_t first = 0, end = 0; first < columns_.size(); first = end) {
-    const ServedMatrix* matrix = columns_[first].matrix;
-    while (end < columns_.size() && columns_[end].matrix == matrix) ++end;
-    matrix->Find({&keys_[first * count], (end - first) * count}, &found_[first * count]);
+  for (Key* keys = keys_.data(); const auto [index, matrix] : columns_) {
+    matrix->Request({&chunk.rows.columns[index][chunk.begin], count}, keys);
+    keys += count;
   }
 }
 
 void Scorer::AddColumns(const Chunk& chunk) {
   const size_t count = chunk.end - chunk.begin;
-  for (size_t i = 0; i < count; ++i) {
-    float sum = bias_;
-    for (size_t at = i; at < found_.size(); at += count) sum += *found_[at];
-    scores_[chunk.begin + i] = sum;
+  for (const Key* keys = keys_.data(); const Column& column : columns_) {
+    column.matrix->AddWeights({keys, count}, &scores_[chunk.begin]);
+    keys += count;
   }
 }
 
 void Scorer::Rate(const Chunk& chunk) {
   const size_t count = chunk.end - chunk.begin;
   const size_t width = columns_[0].matrix->width();
+  found_.resize(keys_.size());
+  columns_[kUserMatrix].matrix->Find({keys_.data(), count}, found_.data());
+  columns_[kItemMatrix].matrix->Find({&keys_[count], count}, &found_[count]);
   for (size_t i = 0; i < count; ++i) {
     scores_[chunk.begin + i] =
         PredictRating(model_.job(), bias_, {found_[i], width}, {found_[count + i], width});
@@ -131,9 +124,7 @@ void Scorer::AddEntries(const Chunk& chunk) {
   keys_.resize(chunk.EntriesBefore(chunk.end) - first);
   found_.resize(keys_.size());
   for (size_t i = 0; i < keys_.size(); ++i) {
-    const ServedMatrix& matrix = MatrixOfEntry(features[first + i]);
-    keys_[i] = KeyOfFeature(features[first + i], matrix.rows());
-    matrix.Prefetch({&keys_[i], 1});
+    MatrixOfEntry(features[first + i]).Request({&features[first + i], 1}, &keys_[i]);
   }
   if (linear_matrices_ == 1) {
     model_.matrix(0).Find(keys_, found_.data());

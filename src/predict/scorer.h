@@ -61,7 +61,7 @@ class Scorer {
   };
 
   const ServedMatrix& MatrixOfEntry(Feature feature) const;
-  void FindColumns(const Chunk& chunk);
+  void RequestColumns(const Chunk& chunk);
   void AddColumns(const Chunk& chunk);
   void AddEntries(const Chunk& chunk);
   void FindFactors(const Chunk& chunk);

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 
+#include "model_io/features.h"
 #include "predict/thin_array.h"
 #include "weights/key_index.h"
 #include "weights/weights.h"
@@ -48,6 +49,33 @@ class ServedMatrix {
     }
   }
   void Find(std::span<const Key> keys, const float** found) const;
+
+  // Prefetch for features, whose keys it writes.
+  void Request(std::span<const Feature> features, Key* keys) const {
+    const auto each = [features, keys, rows = rows_](auto prefetch) {
+      for (size_t i = 0; i < features.size(); ++i)
+        prefetch(keys[i] = KeyOfFeature(features[i], rows));
+    };
+    if (layout_ == Layout::kArray) {
+      each([array = array_.data(), bytes = row_bytes_](Key key) {
+        PrefetchFar(array + key * bytes);
+      });
+    } else if (thin_) {
+      each([&](Key key) { thin_->Prefetch(key); });
+    } else {
+      each([&](Key key) { index_.Prefetch(key); });
+    }
+  }
+  // In place of Find: adds each row's first value to its sum.
+  void AddWeights(std::span<const Key> keys, float* sums) const {
+    if (layout_ == Layout::kArray) {
+      for (const Key key : keys) *sums++ += array_.data<float>()[key * width()];
+    } else if (thin_) {
+      for (const Key key : keys) *sums++ += *thin_->Find(key);
+    } else {
+      for (const Key key : keys) *sums++ += Values(key)[0];
+    }
+  }
 
   // Visits the rows that are not all zero, by ascending key.
   void ForEachRow(const std::function<void(Key, ByteView)>& visit) const;
