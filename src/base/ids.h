@@ -16,12 +16,14 @@ template <typename Kind, typename Integer>
 class Id {
  public:
   constexpr Id() = default;
+  // NOLINTBEGIN(google-explicit-constructor)
   constexpr Id(Integer value) : value_(value) {}
   template <typename Other, typename OtherInteger>
   Id(Id<Other, OtherInteger>) = delete;
 
   constexpr operator Integer() const { return value_; }
   operator absl::AlphaNum() const { return value_; }
+  // NOLINTEND(google-explicit-constructor)
   constexpr Integer value() const { return value_; }
 
   constexpr Id& operator++() { return *this = value_ + 1; }

@@ -13,7 +13,8 @@ constexpr char kReportPayload[] = "nightjar/refusal";
 
 std::string ListReasons(const std::vector<Refusal>& refusals) {
   std::string text;
-  for (const auto& [check, reason] : refusals) absl::StrAppend(&text, "  ", check, ": ", reason, "\n");
+  for (const auto& [check, reason] : refusals)
+    absl::StrAppend(&text, "  ", check, ": ", reason, "\n");
   return text;
 }
 
@@ -39,12 +40,11 @@ absl::Status RefusedInput(const std::vector<Refusal>& refusals) {
 }
 
 absl::Status RefusedModel(const std::string& folder, const Manifest& version) {
-  return WithReport(
-      absl::FailedPreconditionError(absl::StrFormat(
-          "the quality gate refused the new model, which is kept as version %d:\n%s"
-          "To publish it all the same: nightjar promote %s %d",
-          version.number, ListReasons(version.refusals), folder, version.number)),
-      version.text);
+  return WithReport(absl::FailedPreconditionError(absl::StrFormat(
+                        "the quality gate refused the new model, which is kept as version %d:\n%s"
+                        "To publish it all the same: nightjar promote %s %d",
+                        version.number, ListReasons(version.refusals), folder, version.number)),
+                    version.text);
 }
 
 std::optional<std::string> RefusalReport(const absl::Status& status) {

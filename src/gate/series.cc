@@ -31,8 +31,8 @@ std::vector<double> SortedValues(const Nights& nights, Field field) {
 double MedianOf(const std::vector<double>& sorted) { return sorted[sorted.size() / 2]; }
 
 bool MeansDifferSurely(const pb::Night& a, const pb::Night& b, double variance) {
-  const double error =
-      std::sqrt(variance / static_cast<double>(a.rows()) + variance / static_cast<double>(b.rows()));
+  const double error = std::sqrt(variance / static_cast<double>(a.rows()) +
+                                 variance / static_cast<double>(b.rows()));
   return std::abs(a.label_mean() - b.label_mean()) > kSureDeviations * error;
 }
 
@@ -80,7 +80,8 @@ std::optional<std::string> OddMeanRating(const Nights& nights, const pb::Night& 
            MeansDifferSurely(night, tonight, deviation * deviation);
   };
   if (nights.empty() || !std::ranges::all_of(nights, differs)) return std::nullopt;
-  return absl::StrFormat("the mean rating is %.3g, where a night has had %.3g", tonight.label_mean(),
+  return absl::StrFormat("the mean rating is %.3g, where a night has had %.3g",
+                         tonight.label_mean(),
                          MedianOf(SortedValues(nights, &pb::Night::label_mean)));
 }
 

@@ -28,7 +28,7 @@ struct OpenRead {
   bool abandoned = false;  // Kept until it is answered, since the servers still count it.
 };
 
-struct Outbox {
+struct SessionOutbox {
   StepNumber saved_steps = 0;     // Acknowledged by every shard.
   std::deque<UnsavedStep> steps;  // The later ones.
   StepNumber hurried_steps = 0;   // Someone waits for the steps below this to be saved.

@@ -407,7 +407,7 @@ class SessionImpl final : public Session {
 
   const SessionSetup setup_;
   Jitter jitter_;
-  Outbox outbox_;
+  SessionOutbox outbox_;
   MasterLink master_;
   ShardLinks links_;
 

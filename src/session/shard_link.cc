@@ -17,8 +17,8 @@ constexpr Duration kLate = 1s;
 
 }  // namespace
 
-ShardLink::ShardLink(const pb::JobSpec& job, pb::Hello hello, Network& network, Outbox& outbox,
-                     Jitter& jitter)
+ShardLink::ShardLink(const pb::JobSpec& job, pb::Hello hello, Network& network,
+                     SessionOutbox& outbox, Jitter& jitter)
     : job_(job), hello_(std::move(hello)), network_(network), outbox_(outbox), jitter_(jitter) {}
 
 bool ShardLink::mute() const {

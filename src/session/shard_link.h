@@ -13,7 +13,7 @@ namespace nightjar {
 
 class ShardLink {
  public:
-  ShardLink(const pb::JobSpec& job, pb::Hello hello, Network& network, Outbox& outbox,
+  ShardLink(const pb::JobSpec& job, pb::Hello hello, Network& network, SessionOutbox& outbox,
             Jitter& jitter);
 
   const pb::ShardConfig& config() const { return config_; }
@@ -54,7 +54,7 @@ class ShardLink {
   const pb::JobSpec& job_;
   const pb::Hello hello_;
   Network& network_;
-  Outbox& outbox_;
+  SessionOutbox& outbox_;
   Jitter& jitter_;
 
   pb::ShardConfig config_;

@@ -2,7 +2,8 @@
 
 namespace nightjar {
 
-ShardLinks::ShardLinks(const SessionSetup& setup, Network& network, Outbox& outbox, Jitter& jitter)
+ShardLinks::ShardLinks(const SessionSetup& setup, Network& network, SessionOutbox& outbox,
+                       Jitter& jitter)
     : servers_(setup.job.servers()) {
   pb::Hello hello;
   hello.set_job(setup.job.id());

@@ -8,7 +8,7 @@ namespace nightjar {
 
 class ShardLinks {
  public:
-  ShardLinks(const SessionSetup& setup, Network& network, Outbox& outbox, Jitter& jitter);
+  ShardLinks(const SessionSetup& setup, Network& network, SessionOutbox& outbox, Jitter& jitter);
 
   const std::vector<ShardLink>& all() const { return links_; }
   // Null unless `shard` is being spoken to over `connection`.

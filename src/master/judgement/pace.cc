@@ -41,10 +41,10 @@ std::optional<uint32_t> Outlier(const std::vector<double>& shares) {
 
 bool Laggard::severe() const { return share >= kSevereShare; }
 
-Pace::Pace(const Cluster& cluster)
+PaceSurvey::PaceSurvey(const Cluster& cluster)
     : cluster_(cluster), shards_(cluster.shards.size()), tasks_(cluster.workers.size()) {}
 
-void Pace::SampleShards() {
+void PaceSurvey::SampleShards() {
   for (ShardId id = 0; id < shards_.size(); ++id) {
     ShardWaits& waits = shards_[id];
     const pb::CopyReport* report = cluster_.PrimaryReport(id);
@@ -65,7 +65,7 @@ void Pace::SampleShards() {
   }
 }
 
-void Pace::SampleTasks(Duration elapsed) {
+void PaceSurvey::SampleTasks(Duration elapsed) {
   const int few = std::max(1, static_cast<int>(tasks_.size()) / 8);
   std::set<TaskIndex> holding;
   for (ShardId id = 0; id < shards_.size(); ++id) {
@@ -94,7 +94,7 @@ void Pace::SampleTasks(Duration elapsed) {
 }
 
 // Commits that have stopped altogether are for Progress to judge.
-bool Pace::HasStopped(ServerId server) const {
+bool PaceSurvey::HasStopped(ServerId server) const {
   return std::ranges::any_of(cluster_.map.ShardsOf(server), [&](ShardId shard) {
     const pb::CopyReport* report = cluster_.PrimaryReport(shard);
     return report != nullptr && Millis(report->commit_wait_ms()) >= kStallLimit * 4 / 5;
@@ -102,7 +102,7 @@ bool Pace::HasStopped(ServerId server) const {
 }
 
 // Its shards are hot, or it leads more than one.
-bool Pace::HasMoreWork(ServerId server) const {
+bool PaceSurvey::HasMoreWork(ServerId server) const {
   std::vector<double> keys(cluster_.servers.size());
   for (ShardId id = 0; id < shards_.size(); ++id) {
     keys[cluster_.config(id).primary().server()] += shards_[id].keys.value();
@@ -112,7 +112,7 @@ bool Pace::HasMoreWork(ServerId server) const {
 
 // A slow disk, link or processor delays the commits of all three of a server's shards. The last
 // two also delay its replies as a primary.
-std::optional<Laggard> Pace::FindServer() const {
+std::optional<Laggard> PaceSurvey::FindServer() const {
   std::vector<std::array<double, 2>> longest(cluster_.servers.size());  // Two of its shards' waits.
   std::vector<double> replies(cluster_.servers.size());
   for (ShardId id = 0; id < shards_.size(); ++id) {
@@ -144,7 +144,7 @@ std::optional<Laggard> Pace::FindServer() const {
                  slow_replies == server.value()};
 }
 
-std::optional<Laggard> Pace::FindWorker() const {
+std::optional<Laggard> PaceSurvey::FindWorker() const {
   std::vector<double> holding;
   for (const TaskWaits& task : tasks_) {
     const bool at_work = task.holding.measured() && task.waiting.value() < workers_waiting_ / 2;
@@ -169,21 +169,21 @@ std::optional<Laggard> Pace::FindWorker() const {
   return Laggard{{Slot::Worker(*task), evidence}, std::min(share, holding[*task]), true};
 }
 
-Duration Pace::Limit(Slot slot) const {
+Duration PaceSurvey::Limit(Slot slot) const {
   const auto found = moves_.find({slot.role, slot.id});
   if (found == moves_.end()) return kSlowLimit;
   const Duration limit = kSlowLimit * (1 << std::min(2 * found->second.count, kMostDoublings));
   return lagging_since_ - found->second.last < kSlownessLasts + limit ? limit : kSlowLimit;
 }
 
-void Pace::NoteMove(Slot slot) {
+void PaceSurvey::NoteMove(Slot slot) {
   const bool again = Limit(slot) > kSlowLimit;
   Moves& moves = moves_[{slot.role, slot.id}];
   moves = {again ? moves.count + 1 : 1, cluster_.clock.now()};
   laggard_.reset();
 }
 
-bool Pace::Survey() {
+bool PaceSurvey::Survey() {
   const Duration elapsed = cluster_.clock.Since(sampled_);
   if (elapsed < kSampleEvery) return false;
   sampled_ = cluster_.clock.now();

@@ -19,9 +19,9 @@ struct Laggard {
       false;  // Workers wait for the shards that it leads, more than for its others.
 };
 
-class Pace {
+class PaceSurvey {
  public:
-  explicit Pace(const Cluster& cluster);
+  explicit PaceSurvey(const Cluster& cluster);
 
   // Takes a sample if one is due, and says whether it did.
   bool Survey();

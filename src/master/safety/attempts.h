@@ -32,7 +32,7 @@ class Attempts {
   const Cluster& cluster_ = state_.view();
   Liveness liveness_;
   Links links_;
-  Pace pace_;
+  PaceSurvey pace_;
   bool gathering_ = true;
   Moment last_spread_{};
 };
