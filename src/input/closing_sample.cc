@@ -21,12 +21,12 @@ constexpr int kPlaceFiles = 128;
 constexpr uint64_t kComparedRecords = 256;
 constexpr size_t kComparedFeatures = 16'384;
 
-struct Tally {
+struct PlaceTally {
   double rows = 0;
   double clicks = 0;
   double times = 0;  // The sum of each row's time: the share of the input that lies before it.
 
-  void Add(const Tally& other) {
+  void Add(const PlaceTally& other) {
     rows += other.rows;
     clicks += other.clicks;
     times += other.times;
@@ -35,10 +35,10 @@ struct Tally {
   double time() const { return times / rows; }
 };
 
-struct Place {
+struct SampledPlace {
   double time = 0;
   pb::Split split;
-  Tally tally;
+  PlaceTally tally;
   absl::flat_hash_map<Feature, float> shares;  // Of the features in its first rows.
   std::optional<Feature> hour;                 // That most of those have.
 };
@@ -65,10 +65,10 @@ std::optional<Feature> Majority(std::vector<Feature> features) {
   return has_most ? std::optional(median) : std::nullopt;
 }
 
-std::vector<Place> ChoosePlaces(const CutInput& input, std::span<const Segment> segments) {
+std::vector<SampledPlace> ChoosePlaces(const CutInput& input, std::span<const Segment> segments) {
   double total = 0;
   for (const Segment& segment : segments) total += static_cast<double>(segment.bytes());
-  std::vector<Place> places;
+  std::vector<SampledPlace> places;
   double before = 0;
   uint64_t room = 0;
   for (const Segment& segment : segments) {
@@ -87,7 +87,7 @@ std::vector<Place> ChoosePlaces(const CutInput& input, std::span<const Segment> 
   return places;
 }
 
-void CountFeatures(const Rows& rows, Place& place) {
+void CountFeatures(const Rows& rows, SampledPlace& place) {
   std::vector<Feature> features(rows.features.begin(), rows.features.end());
   for (const auto& column : rows.columns)
     features.insert(features.end(), column.begin(), column.end());
@@ -97,7 +97,7 @@ void CountFeatures(const Rows& rows, Place& place) {
   }
 }
 
-absl::Status ReadPlace(const pb::InputSpec& spec, double clicks, Place& place) {
+absl::Status ReadPlace(const pb::InputSpec& spec, double clicks, SampledPlace& place) {
   SplitReader reader(spec, std::move(place.split));
   for (Rows rows; place.tally.clicks < clicks; rows.clear()) {
     NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kComparedRecords, rows));
@@ -114,7 +114,7 @@ absl::Status ReadPlace(const pb::InputSpec& spec, double clicks, Place& place) {
 }
 
 // Whether a few places have far less in common with the next one than is usual.
-bool HasRunsOfKinds(std::span<const Place> places) {
+bool HasRunsOfKinds(std::span<const SampledPlace> places) {
   constexpr int kMostBreaks = 8;  // More are the work of a column such as the hour.
   std::vector<double> overlaps;
   for (size_t i = 1; i < places.size(); ++i) {
@@ -134,9 +134,9 @@ bool HasRunsOfKinds(std::span<const Place> places) {
 }
 
 // Whether the rows are known to come hour after hour.
-bool FollowsTheClock(std::span<const Place> places) {
+bool FollowsTheClock(std::span<const SampledPlace> places) {
   std::set<Feature> hours;
-  for (const Place& place : places) {
+  for (const SampledPlace& place : places) {
     if (place.hour) hours.insert(*place.hour);
   }
   return hours.size() >= 4;
@@ -161,8 +161,8 @@ struct Trend {
   }
 };
 
-Trend FitTrend(std::span<const Place> places, const Tally& all, size_t count) {
-  std::vector<Tally> periods(std::min(count, places.size()));
+Trend FitTrend(std::span<const SampledPlace> places, const PlaceTally& all, size_t count) {
+  std::vector<PlaceTally> periods(std::min(count, places.size()));
   for (size_t i = 0; i < places.size(); ++i) {
     periods[i * periods.size() / places.size()].Add(places[i].tally);
   }
@@ -171,7 +171,7 @@ Trend FitTrend(std::span<const Place> places, const Tally& all, size_t count) {
   double time_squares = 0;
   double products = 0;
   double rate_squares = 0;
-  for (const Tally& period : periods) {
+  for (const PlaceTally& period : periods) {
     const double time = period.time() - all.time();
     const double rate = period.rate() - all.rate();
     time_squares += period.rows * time * time;
@@ -190,15 +190,15 @@ Trend FitTrend(std::span<const Place> places, const Tally& all, size_t count) {
 }  // namespace
 
 absl::StatusOr<Course> FindCourse(const CutInput& input, std::span<const Segment> segments) {
-  std::vector<Place> places = ChoosePlaces(input, segments);
+  std::vector<SampledPlace> places = ChoosePlaces(input, segments);
   const double clicks = kClicks / static_cast<double>(std::max<size_t>(places.size(), 1));
   NJ_RETURN_IF_ERROR(ForEachInParallel(
       places.size(), [&](size_t place) { return ReadPlace(input.spec(), clicks, places[place]); }));
-  std::erase_if(places, [](const Place& place) { return place.tally.rows == 0; });
+  std::erase_if(places, [](const SampledPlace& place) { return place.tally.rows == 0; });
   if (places.empty()) return Course::kSteady;
   if (HasRunsOfKinds(places)) return Course::kRunsOfKinds;
-  Tally all;
-  for (const Place& place : places) all.Add(place.tally);
+  PlaceTally all;
+  for (const SampledPlace& place : places) all.Add(place.tally);
   // Few periods show a slow cycle best, and many a single odd hour.
   const Trend coarse = FitTrend(places, all, 6);
   const Trend fine = FitTrend(places, all, 24);

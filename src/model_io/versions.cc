@@ -78,8 +78,7 @@ absl::Status Refused(const std::string& folder, const Manifest& version) {
       ", which `nightjar promote` publishes"));
 }
 
-absl::Status AddVersion(const ModelFolder& folder, const pb::JobSpec& job, Manifest version,
-                        const Report& report) {
+absl::Status AddVersion(const ModelFolder& folder, const pb::JobSpec& job, Manifest version) {
   if (absl::Status whole = CheckWhole(folder.url(), version); !whole.ok()) {
     if (!absl::IsDataLoss(whole)) return whole;
     // Parts also go missing when another master publishes first.
@@ -109,7 +108,7 @@ absl::Status SwapIn(const ModelFolder& folder, const pb::JobSpec& job, Manifest 
 
 // Takes the publication one swap further, from wherever any master has left it.
 absl::Status AdvancePublication(const ModelFolder& folder, const pb::JobSpec& job,
-                                const Manifest& fresh, const Report& report) {
+                                const Manifest& fresh) {
   NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
   const Manifest* own = folder.FindJob(job.id());
   const std::optional<VersionState> state = own != nullptr ? folder.StateOf(*own) : std::nullopt;
@@ -126,7 +125,7 @@ absl::Status AdvancePublication(const ModelFolder& folder, const pb::JobSpec& jo
     RemoveFilesOfJob(folder, job);
     return absl::FailedPreconditionError(job.out() + " holds the model of a newer job");
   }
-  return own == nullptr ? AddVersion(folder, job, fresh, report) : SwapIn(folder, job, *own);
+  return own == nullptr ? AddVersion(folder, job, fresh) : SwapIn(folder, job, *own);
 }
 
 absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder) {
@@ -197,9 +196,8 @@ absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPar
                           const Report& report) {
   NJ_ASSIGN_OR_RETURN(const Manifest fresh, ParseManifest(JoinUrl(job.out(), kManifestName),
                                                           FormatManifest(job, parts, report)));
-  return Update(job.out(), [&](const ModelFolder& folder) {
-    return AdvancePublication(folder, job, fresh, report);
-  });
+  return Update(job.out(),
+                [&](const ModelFolder& folder) { return AdvancePublication(folder, job, fresh); });
 }
 
 absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::string& job_id) {

@@ -27,8 +27,12 @@ foreach(name IN ITEMS gate job schema)
   list(APPEND messages ${copy}.pb.cc ${copy}.pb.h)
 endforeach()
 add_custom_command(OUTPUT ${messages} COMMAND protobuf::protoc -I . --cpp_out . ${copies} DEPENDS ${copies})
+add_custom_target(served_messages DEPENDS ${messages})
+add_dependencies(protocol_sources served_messages)
 
 add_library(model SHARED ${sources} ${messages})
+add_dependencies(model served_messages)
+set_target_properties(model PROPERTIES UNITY_BUILD OFF) # Modules may share file-local names.
 target_compile_definitions(model PRIVATE nightjar=nightjar_served)
 target_compile_options(model PRIVATE -ffunction-sections -fdata-sections -fvisibility=hidden)
 target_include_directories(model SYSTEM PRIVATE ${here} ${here}/served)

@@ -9,7 +9,7 @@
 namespace nightjar {
 namespace {
 
-constexpr uint32_t kDefaultRank = 8;
+constexpr uint32_t kDefaultMfRank = 8;
 
 // Sets the job's mean rating and range of ratings, and returns their deviation.
 float DescribeRatings(std::span<const float> ratings, pb::JobSpec& job) {
@@ -39,7 +39,7 @@ absl::Status AddFactors(const ModelChoices& options, const InputSurvey& input, p
     matrix.set_name(id == kUserMatrix ? "users" : "items");
     matrix.add_columns(id);
     matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
-    matrix.set_width(1 + options.rank.value_or(kDefaultRank));
+    matrix.set_width(1 + options.rank.value_or(kDefaultMfRank));
     matrix.set_bias_values(1);
     matrix.set_learning_rate(options.learning_rate.value_or(0.4F * std::sqrt(scale)));
     matrix.set_beta(4 * scale);
