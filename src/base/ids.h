@@ -16,14 +16,12 @@ template <typename Kind, typename Integer>
 class Id {
  public:
   constexpr Id() = default;
-  // NOLINTBEGIN(google-explicit-constructor)
-  constexpr Id(Integer value) : value_(value) {}
+  constexpr Id(Integer value) : value_(value) {}  // NOLINT(google-explicit-constructor)
   template <typename Other, typename OtherInteger>
   Id(Id<Other, OtherInteger>) = delete;
 
-  constexpr operator Integer() const { return value_; }
-  operator absl::AlphaNum() const { return value_; }
-  // NOLINTEND(google-explicit-constructor)
+  constexpr operator Integer() const { return value_; }  // NOLINT(google-explicit-constructor)
+  operator absl::AlphaNum() const { return value_; }     // NOLINT(google-explicit-constructor)
   constexpr Integer value() const { return value_; }
 
   constexpr Id& operator++() { return *this = value_ + 1; }
