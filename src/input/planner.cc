@@ -12,6 +12,7 @@
 #include "input/cut_input.h"
 #include "input/packing.h"
 #include "os/machine.h"
+#include "protocol/data_frames.h"
 
 namespace nightjar {
 namespace {
@@ -163,7 +164,7 @@ Closing ChooseClosing(const InputSurvey& train, const pb::JobSpec& job, Course c
   const std::vector<float>& labels = train.sample.labels;
   const double rate =
       std::reduce(labels.begin(), labels.end(), 1.0) / static_cast<double>(labels.size() + 1);
-  const auto in_flight = static_cast<double>(job.window_rows() * (job.staleness() + uint64_t{1}));
+  const auto in_flight = static_cast<double>(RowsInFlight(job));
   // Tasks reach the sample a step or two apart.
   const double blur = 2.0 * job.workers() * job.step_rows();
   const double share = std::max({std::clamp(4e6 / rows, 0.05, 0.12), 5 * in_flight / rows,

@@ -54,6 +54,12 @@ constexpr uint32_t kAcknowledge = 1;
 constexpr uint32_t kTurn = 2;
 constexpr ShardId kTurnKeeper = 0;
 
+// The most rows that a built-in trainer's read may fail to reflect.
+inline uint64_t RowsInFlight(const pb::JobSpec& job) {
+  if (job.rows_in_flight() > 0) return job.rows_in_flight();
+  return job.window_rows() * (job.staleness() + uint64_t{1});
+}
+
 struct RequestHeader {
   ShardId shard = 0;
   uint32_t flags = 0;

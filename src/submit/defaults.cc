@@ -8,6 +8,7 @@
 #include "model_io/warm_start.h"
 #include "models/model_kind.h"
 #include "models/table_sizing.h"
+#include "protocol/data_frames.h"
 
 namespace nightjar {
 namespace {
@@ -19,8 +20,9 @@ constexpr uint64_t kRowsWorthAWorker = 250'000;
 constexpr uint64_t kRatingsWorthAWorker = 50'000'000;
 constexpr uint32_t kLeastStepRows = 16;
 constexpr uint32_t kFullStepRows = kMaxStepRows / 2;
-constexpr uint64_t kMostStepText = 160 << 20;    // Bytes.
-constexpr uint64_t kMostInFlight = 130'000'000;  // Rows. More has not been shown to be harmless.
+constexpr uint64_t kMostStepText = 160 << 20;  // Bytes.
+constexpr uint64_t kWindowsInTrip = 4;
+constexpr uint64_t kLargestWindow = 26'000'000;  // Rows. More has not been shown to be harmless.
 constexpr uint32_t kMostInLockstep = 8;          // With more workers, turns allow steps as large.
 constexpr uint32_t kCustomStepRows = 4096;
 
@@ -80,7 +82,7 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
 uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const Capacity& capacity,
                          uint64_t rows_in_flight) {
   if (job.model() == pb::JobSpec::CUSTOM) return kCustomStepRows;
-  constexpr uint64_t kFewestTurns = 6;
+  constexpr uint64_t kFewestTurns = 10;
   constexpr uint64_t kFewestSteps = 12;
   // A worker holds a turn for about two fifths of its time on a core.
   const uint64_t turns = std::max(kFewestTurns, std::min(job.workers(), capacity.cores) * 2UL / 5);
@@ -110,18 +112,20 @@ std::optional<uint32_t> LockstepRows(const JobOptions& options, const pb::JobSpe
 void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capacity& capacity,
                  pb::JobSpec& job) {
   const uint64_t rows = input.estimated_rows * job.epochs();
-  const uint64_t wanted = std::min(rows / KindOf(job.model()).traits().round_trips, kMostInFlight);
+  const uint64_t trip_rows = rows / KindOf(job.model()).traits().round_trips;
+  const uint64_t window = std::min(trip_rows / kWindowsInTrip, kLargestWindow);
+  // A turn also covers the time before its read is answered, so it allows for one more window.
+  const uint64_t wanted = window * (kWindowsInTrip + 1);
   const std::optional<uint32_t> lockstep = LockstepRows(options, job, rows);
   job.set_staleness(options.staleness.value_or(lockstep ? 0 : kDefaultStaleness));
   job.set_step_rows(
       options.step_rows.value_or(lockstep.value_or(DefaultStepRows(job, input, capacity, wanted))));
   job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
-  const uint64_t windows = job.staleness() + uint64_t{1};
-  const uint64_t in_flight = std::max(wanted, windows * job.step_rows());
-  if (job.model() == pb::JobSpec::CUSTOM || lockstep || job.window_rows() * windows <= in_flight)
-    return;
-  job.set_rows_in_flight(in_flight);
-  job.set_window_rows(in_flight / windows);
+  if (job.model() == pb::JobSpec::CUSTOM || lockstep || RowsInFlight(job) <= wanted) return;
+  job.set_rows_in_flight(std::max<uint64_t>(wanted, job.step_rows()));
+  // A window closes with the step that fills it, which on average reaches half a step beyond.
+  const uint64_t overshoot = std::min<uint64_t>(job.step_rows(), window) / 2;
+  job.set_window_rows(std::clamp<uint64_t>(window - overshoot, 1, job.window_rows()));
 }
 
 }  // namespace

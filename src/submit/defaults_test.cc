@@ -43,8 +43,8 @@ TEST(CompleteJob, TurnsLetManyWorkersTakeLargeStepsWithoutDelayingTheWeights) {
   const pb::JobSpec night = *Complete({.workers = 800}, 12'000'000'000, cluster);
   EXPECT_GT(night.step_rows(), 400'000);
   EXPECT_EQ(night.rows_in_flight(), 130'000'000);
-  EXPECT_EQ(night.window_rows() * (night.staleness() + 1), night.rows_in_flight());
-  EXPECT_EQ(Complete({.workers = 800}, 100'000'000)->rows_in_flight(), 100'000'000 / 80);
+  EXPECT_EQ(night.window_rows() + night.step_rows() / 2, 26'000'000);
+  EXPECT_EQ(Complete({.workers = 800}, 100'000'000)->rows_in_flight(), 100'000'000 / 64);
 }
 
 TEST(CompleteJob, TasksTakeNoTurnsWhereTheBoundIsTighter) {

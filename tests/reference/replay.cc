@@ -172,7 +172,8 @@ int Main(int argc, char** argv) {
   job.set_out(std::filesystem::temp_directory_path());  // For the restart points of archives.
   for (auto& matrix : *job.mutable_matrices()) matrix.set_beta(beta.value_or(matrix.beta()));
 
-  const double windows = delay.value_or(job.staleness() + 1);
+  const double windows = delay.value_or(static_cast<double>(RowsInFlight(job)) /
+                                        static_cast<double>(job.window_rows()));
   const double steps = windows * static_cast<double>(job.window_rows()) / job.step_rows();
   Replay replay(job);
   replay.Train(*MakeStepSource(job, train, fresh), static_cast<size_t>(std::max(steps - 1, 0.0)),

@@ -1,6 +1,7 @@
 #include "models/fm/machine.h"
 
 #include "input/column_encoder.h"
+#include "protocol/data_frames.h"
 #include "weights/arithmetic.h"
 
 namespace nightjar {
@@ -180,8 +181,7 @@ void MachineBatch::ChoosePush(const StepContext& step) {
   const uint64_t draw = Mix64(Mix64(job_.seed() + step.task) + step.number + job_.generation());
   // Factors that are all zero have no gradient, so the first push holds some noise. All steps in
   // flight may admit a feature, and they share that push.
-  const float share = static_cast<float>(rows_.rows) /
-                      static_cast<float>(job_.window_rows() * (job_.staleness() + uint64_t{1}));
+  const float share = static_cast<float>(rows_.rows) / static_cast<float>(RowsInFlight(job_));
   const float noise =
       kFirstFactor * factor_matrix_.learning_rate() * factor_matrix_.beta() * std::min(share, 1.0F);
   pushed_keys_.clear();

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "models/feature_matrices.h"
+#include "protocol/data_frames.h"
 
 namespace nightjar {
 namespace {
@@ -14,11 +15,9 @@ constexpr float kLeastCurvature = 1e-9F;  // Rows may all weigh nothing.
 // The closing sample's rows are old. At full weight they would undo what was learnt of drift.
 constexpr float kClosingGradient = 0.2F;
 
-float RowsInFlight(const pb::JobSpec& job) {
-  return static_cast<float>(job.window_rows() * (job.staleness() + uint64_t{1}));
+float ShortestHorizon(const pb::JobSpec& job) {
+  return 1.5F * static_cast<float>(RowsInFlight(job));
 }
-
-float ShortestHorizon(const pb::JobSpec& job) { return 1.5F * RowsInFlight(job); }
 
 // The bias is a running average over this many rows. They are more than all that may have read the
 // same value, or it would overshoot. Later they are more, which calms it, but they become a small
@@ -37,7 +36,8 @@ float BiasHorizon(const pb::JobSpec& job, float so_far, float row_curvature) {
 float WeightsShare(const pb::JobSpec& job, float so_far, float row_curvature) {
   const float windows = so_far / static_cast<float>(job.window_rows());
   const float in_round_trip = 0.12F * windows / (windows + 100);
-  const float in_window = in_round_trip / (static_cast<float>(job.staleness()) + 1);
+  const float in_window =
+      in_round_trip * static_cast<float>(job.window_rows()) / static_cast<float>(RowsInFlight(job));
   const float window_curvature = static_cast<float>(job.window_rows()) * row_curvature;
   return std::min(1.0F, in_window * std::sqrt(windows / window_curvature));
 }
