@@ -36,6 +36,10 @@ Finding fields had cost 33 ns because `vpcompressd` with zeroing waits, on AMD, 
 its register. GCC also turned my branch-free search for newlines back into a branch, until the count
 came from `popcnt`. The hash was never worth replacing: 26 texts take 4 ns.
 
+With AVX2, cutting out four fields at a time (f620c3a) later saved about 8 more.
+Input that is sorted by label still takes 580, from 1,100: its pieces take turns of 2 to 8 rows, and each
+turn is parsed as a batch. Copying the turns into full batches should bring it near 110.
+
 What remains of 80: the kernel 17, cutting out fields 14, finding them 9, newlines 8, hashing and
 numbers 9, and about 10 for calls and copies by column. Loading only 96 bytes for 8 fields gained nothing.
 
@@ -52,7 +56,7 @@ the second-level cache in a window of 2 MiB. gzip's 450 are as much inside ISA-L
 | Decoding 2 MiB at a time, so that numbering evicts the window less often | 325 against 324 |
 | A ring of 8 MiB, so that fewer matches wrap around | 219 against 228, decoding alone |
 
-None was kept. The library's prefetching decoder starts only at windows over 16 MiB.
+None was kept. The library's prefetching decoder cannot be chosen at run time.
 
 ## Numbering, margins and gradients
 
@@ -72,9 +76,26 @@ differently from step to step. Keys are not sorted: routing sorts two keys a row
 | --- | --- |
 | 1,024 or 4,096 slots | What one stage gains, the other loses. |
 | Eight columns to a pass, or blocks of 512 or 4,096 rows | Margins 18, or no change. |
+| With AVX2, list cold keys eight at a time by a table of shuffles | No change. |
+| 2,048 slots for each of 2,000 columns | Adding took twice as long as with 64, so wide input gets fewer (607d882). |
 | Keep GCC from vectorizing the indexed loads | Margins 15 against 14. |
 | Probe without branches, the key in its slot (c314c77, kept) | No change here. Wide libsvm rows: 175 against 290. |
 | The same with a pass of look-ups, in place of prefetches, before it | libsvm 647: a store whose address waits for a miss seems to hold up later loads. |
 
 Not tried: tables in registers for columns of under 64 values, and one code for two such columns.
 By the floor above they would save about 10 ns, most of it only with AVX-512.
+
+## On a quiet machine with only AVX2
+
+02814b3 against 607d882, alternately; the median and range of three runs over 4.2 million rows.
+
+| | Before | After |
+| --- | --: | --: |
+| Parsing alone | 185 (184-186) | 146 (139-149) |
+| Everything, steps of 32,768 rows | 326 (324-331) | 289 (271-307) |
+| Everything, 131,072 | 334 (317-353) | 287 (273-357) |
+| Of that: adding, sealing, margins, gradients | 32, 69, 18, 22 | 59, 30, 20, 28 |
+| Everything, 1,048,576 | 353 (343-384) | 295 (280-304) |
+
+The aim was 150. Here the gain is half of that with AVX-512 (240 to 170), and margins and gradients are
+a fifth slower than before: cold keys are copied into the table and out of it.
