@@ -3,9 +3,15 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 # SKBUILD_DATA_DIR becomes the Python environment's root, and is empty outside a wheel's build.
-if(TARGET aws-credentials)
-  cmake_path(APPEND SKBUILD_DATA_DIR libexec OUTPUT_VARIABLE libexec)
-  install(DIRECTORY ${PROJECT_BINARY_DIR}/libexec/nightjar DESTINATION ${libexec} USE_SOURCE_PERMISSIONS)
+cmake_path(APPEND SKBUILD_DATA_DIR libexec OUTPUT_VARIABLE libexec)
+if(TARGET aws-credentials OR TARGET parquet-reader)
+  install(DIRECTORY ${PROJECT_BINARY_DIR}/libexec/nightjar DESTINATION ${libexec} USE_SOURCE_PERMISSIONS
+          PATTERN arrow EXCLUDE)
+endif()
+if(TARGET parquet-reader)
+  install(CODE "set(arrow [[${NIGHTJAR_ARROW}]])
+                cmake_path(APPEND CMAKE_INSTALL_PREFIX [[${libexec}]] nightjar/arrow OUTPUT_VARIABLE destination)")
+  install(SCRIPT cmake/InstallArrow.cmake)
 endif()
 
 if(SKBUILD)

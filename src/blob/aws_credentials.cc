@@ -2,20 +2,16 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
-#include <dlfcn.h>
 #include <fcntl.h>
-#include <link.h>
-#include <spawn.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
 #include <mutex>
 
 #include "base/time.h"
 #include "blob/remote_backend.h"
+#include "os/companion.h"
 #include "os/descriptor.h"
 
 namespace nightjar {
@@ -27,46 +23,14 @@ using WallClock = std::chrono::system_clock;
 constexpr Duration kLongestUse = 15min;  // So that a rewritten profile is noticed.
 constexpr Duration kRecheckInterval = 1min;
 
-// Looks under each folder above the program or library that holds this code, which covers a build
-// folder, a prefix and a Python environment. Another user's file, as in /tmp, does not count.
-std::string FindCredentialsProgram() {
-  Dl_info info{};
-  link_map* module = nullptr;
-  dladdr1(reinterpret_cast<void*>(&FindCredentialsProgram), &info,
-          reinterpret_cast<void**>(&module), RTLD_DL_LINKMAP);
-  const bool in_library = module != nullptr && module->l_name[0] != '\0';
-  const char* own = in_library ? module->l_name : "/proc/self/exe";
-  struct stat ours {};
-  if (stat(own, &ours) != 0) return "";
-  std::error_code error;
-  std::filesystem::path folder = in_library ? std::filesystem::canonical(own, error)
-                                            : std::filesystem::read_symlink(own, error);
-  while (folder.has_relative_path()) {
-    folder = folder.parent_path();
-    std::string program = folder / "libexec/nightjar/aws-credentials";
-    struct stat found {};
-    if (stat(program.c_str(), &found) == 0 && found.st_uid == ours.st_uid) return program;
-  }
-  return "";
-}
-
 // Empty if the program cannot be started.
 std::string OutputOf(std::string program) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return "";
   const Descriptor from_child(ends[0]);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
-  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  const std::array<char*, 2> arguments{program.data(), nullptr};
-  pid_t pid = 0;
-  const int error =
-      posix_spawn(&pid, program.c_str(), &actions, nullptr, arguments.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
+  const pid_t pid = StartCompanion(std::move(program), ends[1], STDOUT_FILENO);
   close(ends[1]);
-  if (error != 0) return "";
+  if (pid == 0) return "";
   std::string output;
   std::array<char, 4096> block{};
   while (true) {
@@ -131,7 +95,7 @@ class CredentialsCache {
     renew_at_ = now + (anonymous ? kLongestUse : half_life);
   }
 
-  const std::string program_ = FindCredentialsProgram();
+  const std::string program_ = FindCompanion("aws-credentials");
   std::mutex mutex_;
   AwsCredentials credentials_;
   WallClock::time_point expiry_;

@@ -40,8 +40,9 @@ absl::StatusOr<pb::Split> SampleSplit(const InputSurvey& input, uint64_t rows) {
       *split.add_pieces() = texts[i].Cut(input.files[index], 0, bytes * offsets.size());
       continue;
     }
-    for (const uint64_t offset : offsets) {
+    for (uint64_t offset : offsets) {
       if (offset >= texts[i].bytes) break;  // Its size was a guess.
+      offset = texts[i].CheapOffsetNear(offset, total / kPlaces - bytes);
       *split.add_pieces() = texts[i].Cut(input.files[index], offset, offset + bytes);
     }
   }

@@ -36,6 +36,11 @@ NJ_VECTORIZED void FoldIn(const Feature* __restrict features, size_t count,
   for (size_t i = 0; i < count; ++i) hashes[i] = HashWord(hashes[i], features[i]);
 }
 
+Feature HashItem(uint64_t seed, std::string_view item) {
+  std::array<char, 24> buffer;  // NOLINT(*-member-init)
+  return HashText(HashWord(seed, kOtherValues), AsWholeNumber(item, buffer));
+}
+
 }  // namespace
 
 ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding,
@@ -68,9 +73,9 @@ std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
       return HashWord(seed_, 1 + part.value_or(-1));
     }
     case Encoding::LIST: {
-      double items = 0;
+      size_t items = 0;
       VisitItems(text, [&](std::string_view) { ++items; });
-      return items == 0 ? empty_ : HashNumber(seed_, items);
+      return EncodeItemCount(items);
     }
     case Encoding::TEXT: {
       std::array<char, 24> buffer;  // NOLINT(*-member-init)
@@ -109,11 +114,14 @@ void ColumnEncoder::VisitItems(std::string_view text,
   }
 }
 
+std::optional<Feature> ColumnEncoder::EncodeItem(std::string_view item) const {
+  if (item.empty()) return std::nullopt;
+  return HashItem(seed_, item);
+}
+
 void ColumnEncoder::AppendItems(std::string_view text, Rows& rows) const {
-  const uint64_t seed = HashWord(seed_, kOtherValues);
   VisitItems(text, [&](std::string_view item) {
-    std::array<char, 24> buffer;  // NOLINT(*-member-init)
-    rows.features.push_back(HashText(seed, AsWholeNumber(item, buffer)));
+    rows.features.push_back(HashItem(seed_, item));
     rows.values.push_back(1);
   });
 }
@@ -180,10 +188,16 @@ ItemEncoder::ItemEncoder(std::span<const ColumnEncoder> encoders) : encoders_(en
 
 absl::Status ItemEncoder::Append(size_t row, absl::FunctionRef<std::string_view(size_t)> value_of,
                                  Rows& rows) {
+  const auto append = [&](size_t column) { encoders_[column].AppendItems(value_of(column), rows); };
+  return AppendEncoded(row, append, rows);
+}
+
+absl::Status ItemEncoder::AppendEncoded(size_t row, absl::FunctionRef<void(size_t)> append_items,
+                                        Rows& rows) {
   const size_t first = rows.features.size();
   for (const uint32_t column : lists_) {
     items_[column].first = rows.features.size();
-    encoders_[column].AppendItems(value_of(column), rows);
+    append_items(column);
     items_[column].second = rows.features.size();
   }
   for (const uint32_t column : crosses_) {

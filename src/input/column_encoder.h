@@ -38,6 +38,13 @@ class ColumnEncoder {
   void AppendItems(std::string_view text, Rows& rows) const;
   void VisitItems(std::string_view text, absl::FunctionRef<void(std::string_view)> visit) const;
 
+  // For a list that comes as items, not as text: an item's feature unless it is empty, and the
+  // column's own.
+  std::optional<Feature> EncodeItem(std::string_view item) const;
+  Feature EncodeItemCount(size_t items) const {
+    return items == 0 ? empty_ : HashNumber(seed_, static_cast<double>(items));
+  }
+
   // For a CROSS column, in place of Encode: extends `out` to the length of the crossed columns.
   void EncodeCross(const Rows& rows, std::vector<Feature>& out) const;
 
@@ -84,6 +91,8 @@ class ItemEncoder {
   // Appends the items of a row whose columns are encoded, and ends it. `value_of` is as for
   // EncodeRow. An error leaves `rows` as it was.
   absl::Status Append(size_t row, absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows);
+  // The same, where `append_items` appends a list column's items to `rows.features`.
+  absl::Status AppendEncoded(size_t row, absl::FunctionRef<void(size_t)> append_items, Rows& rows);
 
  private:
   bool AppendCross(const ColumnEncoder& cross, size_t row, Rows& rows);

@@ -70,7 +70,7 @@ bool IsTimeName(std::string_view name) {
 }
 
 bool IsRowNumberName(std::string_view name) {
-  return name.empty() || name.starts_with("Unnamed: ");
+  return name.empty() || name.starts_with("Unnamed: ") || name.starts_with("__index_level_");
 }
 
 NameIndex::NameIndex(Names names) : names_(std::move(names)) {

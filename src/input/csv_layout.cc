@@ -32,31 +32,6 @@ class Sources {
   NameIndex keys_;
 };
 
-absl::StatusOr<FileLayout> MapColumns(const FileHead& head, FileLayout layout) {
-  const pb::InputSpec& spec = head.spec;
-  const Sources sources(layout.header_names, head.url);
-  layout.multiline = true;
-  layout.fields = layout.header_names.size();
-  layout.has_label = sources.IsField(spec.label());
-  if (head.labels == Labels::kRequired) {
-    NJ_ASSIGN_OR_RETURN(layout.label, sources.Require(spec.label()));
-    // Held-out files need neither. The survey checks that training files have them.
-    if (!spec.weight().empty() && sources.Has(spec.weight())) {
-      NJ_ASSIGN_OR_RETURN(layout.weight, sources.Require(spec.weight()));
-    }
-    if (!spec.trials().empty() && sources.Has(spec.trials())) {
-      NJ_ASSIGN_OR_RETURN(layout.trials, sources.Require(spec.trials()));
-    }
-  }
-  for (const pb::ColumnEncoding& encoding : spec.encodings()) {
-    ValueSource& source = layout.columns.emplace_back();
-    if (encoding.optional() && !sources.Has(encoding.source())) continue;
-    NJ_ASSIGN_OR_RETURN(source, sources.Require(encoding.source()));
-    source.dropout = encoding.dropout() && !source.field && !head.dialect.held_out();
-  }
-  return layout;
-}
-
 // Whether the line could be the header: it names the label or, where files need none, a feature.
 bool NamesKnownColumn(const FileHead& head, const Names& values) {
   const pb::InputSpec& spec = head.spec;
@@ -173,6 +148,31 @@ absl::Status ExplainMissingHeader(const FileHead& head) {
 }
 
 }  // namespace
+
+absl::StatusOr<FileLayout> MapColumns(const FileHead& head, FileLayout layout) {
+  const pb::InputSpec& spec = head.spec;
+  const Sources sources(layout.header_names, head.url);
+  layout.multiline = true;
+  layout.fields = layout.header_names.size();
+  layout.has_label = sources.IsField(spec.label());
+  if (head.labels == Labels::kRequired) {
+    NJ_ASSIGN_OR_RETURN(layout.label, sources.Require(spec.label()));
+    // Held-out files need neither. The survey checks that training files have them.
+    if (!spec.weight().empty() && sources.Has(spec.weight())) {
+      NJ_ASSIGN_OR_RETURN(layout.weight, sources.Require(spec.weight()));
+    }
+    if (!spec.trials().empty() && sources.Has(spec.trials())) {
+      NJ_ASSIGN_OR_RETURN(layout.trials, sources.Require(spec.trials()));
+    }
+  }
+  for (const pb::ColumnEncoding& encoding : spec.encodings()) {
+    ValueSource& source = layout.columns.emplace_back();
+    if (encoding.optional() && !sources.Has(encoding.source())) continue;
+    NJ_ASSIGN_OR_RETURN(source, sources.Require(encoding.source()));
+    source.dropout = encoding.dropout() && !source.field && !head.dialect.held_out();
+  }
+  return layout;
+}
 
 absl::StatusOr<FileLayout> CsvLayout(const FileHead& head) {
   if (std::optional<FileLayout> layout = FindHeader(head)) {

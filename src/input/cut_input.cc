@@ -10,6 +10,8 @@ namespace nightjar {
 namespace {
 
 constexpr uint64_t kNotedBytes = 1 << 30;  // Indexing this much takes long enough to say so.
+constexpr uint64_t kPageSkipGain =
+    16;  // Parquet's pages are passed over this much faster than read.
 
 uint64_t SegmentsIn(uint64_t text_bytes, uint64_t segment_bytes) {
   return std::max<uint64_t>((text_bytes + segment_bytes / 2) / segment_bytes, 1);
@@ -19,6 +21,21 @@ void CutEvenly(const Segment& whole, uint64_t count, std::vector<Segment>& segme
   const uint64_t bytes = (whole.bytes() + count - 1) / count;
   for (uint64_t begin = whole.begin; begin < whole.end; begin += bytes) {
     segments.push_back({whole.file, begin, std::min(begin + bytes, whole.end)});
+  }
+}
+
+// Small row groups share a segment. A large one is cut sparingly, since each of its segments
+// decodes its dictionaries again.
+void CutRowGroups(size_t file, const FileText& text, uint64_t bytes,
+                  std::vector<Segment>& segments) {
+  constexpr uint64_t kLargerBy = 4;
+  Segment groups{file, 0, 0};
+  for (size_t next = 0; next <= text.row_groups.size(); ++next) {
+    const bool last = next == text.row_groups.size();
+    groups.end = last ? text.bytes : text.row_groups[next];
+    if (!last && groups.bytes() < bytes / 2) continue;
+    CutEvenly(groups, SegmentsIn(groups.bytes(), kLargerBy * bytes), segments);
+    groups.begin = groups.end;
   }
 }
 
@@ -52,11 +69,12 @@ absl::Status CutInput::IndexArchives(uint64_t least_bytes, uint64_t spacing, Res
 }
 
 absl::StatusOr<std::vector<Segment>> CutInput::Cut(uint64_t bytes, uint64_t most_in_gap) {
+  const bool has_parquet = std::ranges::count(texts_, FileText::kParquet, &FileText::storage) > 0;
   NJ_RETURN_IF_ERROR(ForEachInBatches(texts_.size(), [&](size_t file) -> absl::Status {
     const FileText& text = texts_[file];
-    const bool seems_plain =
-        text.storage == FileText::kUnknown && text.bytes <= survey_.files[file].size;
-    if (seems_plain && SegmentsIn(text.bytes, bytes) > 1) {
+    const bool seems_plain = text.bytes <= survey_.files[file].size;
+    if (text.storage == FileText::kUnknown && (seems_plain || has_parquet) &&
+        SegmentsIn(text.bytes, bytes) > 1) {
       NJ_ASSIGN_OR_RETURN(texts_[file], MeasureText(survey_.files[file]));
     }
     return absl::OkStatus();
@@ -65,6 +83,10 @@ absl::StatusOr<std::vector<Segment>> CutInput::Cut(uint64_t bytes, uint64_t most
   segments.reserve(texts_.size());
   for (size_t file = 0; file < texts_.size(); ++file) {
     const FileText& text = texts_[file];
+    if (text.storage == FileText::kParquet) {
+      CutRowGroups(file, text, bytes, segments);
+      continue;
+    }
     const ArchiveIndex* index = IndexOf(file);
     if (index == nullptr) {
       const uint64_t count = text.storage == FileText::kPlain ? SegmentsIn(text.bytes, bytes) : 1;
@@ -120,7 +142,11 @@ pb::Piece CutInput::PieceOf(const Segment& segment) const {
 }
 
 uint64_t CutInput::SeekBytes(const Segment& segment) const {
-  if (texts_[segment.file].storage == FileText::kPlain) return segment.bytes();
+  const FileText& text = texts_[segment.file];
+  if (text.storage == FileText::kPlain) return segment.bytes();
+  if (text.storage == FileText::kParquet) {
+    return segment.bytes() + (segment.begin - text.RowGroupAt(segment.begin)) / kPageSkipGain;
+  }
   const pb::RestartPoint* point = PointBefore(segment);
   return point == nullptr ? segment.end
                           : segment.end - point->text_offset() + point->window_bytes();

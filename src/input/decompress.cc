@@ -9,6 +9,7 @@
 
 #include "blob/parallel.h"
 #include "input/decompressor.h"
+#include "input/parquet_file.h"
 
 namespace nightjar {
 namespace {
@@ -44,12 +45,12 @@ bool IsZstd(std::string_view start) {
 }
 
 absl::Status RefuseOtherFormats(const std::string& url, std::string_view start) {
-  static constexpr std::array<std::pair<std::string_view, const char*>, 9> kFormats{{
+  if (StartsLikeParquet(start)) return absl::UnimplementedError(url + " is a Parquet file");
+  static constexpr std::array<std::pair<std::string_view, const char*>, 8> kFormats{{
       {"BZh91AY&SY", "a bzip2 archive"},
       {"\xfd\x37zXZ", "an xz archive"},
       {"\x04\x22\x4d\x18", "an lz4 archive"},
       {"PK\x03\x04", "a zip archive or a spreadsheet"},
-      {"PAR1\x15", "a Parquet file"},
       {"Obj\x01", "an Avro file"},
       {"\xff\xfe", "UTF-16 or UTF-32 text"},
       {"\xfe\xff", "UTF-16 text"},
@@ -102,6 +103,15 @@ void EstimateFromKind(std::span<const BlobInfo> files, std::span<const size_t> k
   }
 }
 
+absl::StatusOr<FileText> MeasureParquet(const BlobInfo& blob) {
+  NJ_ASSIGN_OR_RETURN(const ParquetFile file, ParquetFile::Open(blob));
+  FileText text{FileText::kParquet, std::max<uint64_t>(file.rows() * file.row_bytes(), 1)};
+  for (const uint64_t end : file.group_ends()) {
+    if (end > 0 && end < file.rows()) text.row_groups.push_back(end * file.row_bytes());
+  }
+  return text;
+}
+
 }  // namespace
 
 absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end) {
@@ -133,12 +143,22 @@ absl::StatusOr<std::unique_ptr<BlobReader>> OpenTextAt(const BlobInfo& blob,
   return reader;
 }
 
+uint64_t FileText::RowGroupAt(uint64_t offset) const {
+  const auto after = std::ranges::upper_bound(row_groups, offset);
+  return after == row_groups.begin() ? 0 : *std::prev(after);
+}
+
+uint64_t FileText::CheapOffsetNear(uint64_t offset, uint64_t slack) const {
+  return storage == kParquet && offset - RowGroupAt(offset) < slack ? RowGroupAt(offset) : offset;
+}
+
 pb::Piece FileText::Cut(const BlobInfo& file, uint64_t begin, uint64_t end) const {
   pb::Piece piece;
   piece.set_url(file.url);
   piece.set_file_size(file.size);
   piece.set_file_version(file.version);
-  piece.set_compressed(storage == kCompressed);
+  piece.set_compressed(storage == kCompressed || storage == kParquet);
+  piece.set_parquet(storage == kParquet);
   piece.set_begin(begin);
   piece.set_end(end < bytes ? end : piece.compressed() ? UINT64_MAX : file.size);
   return piece;
@@ -146,7 +166,9 @@ pb::Piece FileText::Cut(const BlobInfo& file, uint64_t begin, uint64_t end) cons
 
 absl::StatusOr<FileText> MeasureText(const BlobInfo& blob) {
   constexpr size_t kSampleBytes = 2 << 20;  // Many of zstd's blocks, which it reads whole.
-  NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(blob, 0));
+  absl::StatusOr<TextStream> opened = OpenText(blob, 0);
+  if (IsParquetRefusal(opened.status())) return MeasureParquet(blob);
+  NJ_ASSIGN_OR_RETURN(const TextStream stream, std::move(opened));
   if (!stream.compressed) return FileText{FileText::kPlain, blob.size};
   Bytes text;
   NJ_ASSIGN_OR_RETURN(const size_t count,

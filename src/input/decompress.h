@@ -1,6 +1,8 @@
 // gzip and zstd, recognised by their first bytes, whatever the file's name.
 #pragma once
 
+#include <absl/strings/match.h>
+
 #include "blob/blob.h"
 #include "protocol/job.pb.h"
 
@@ -16,6 +18,11 @@ struct TextStream {
 // Refuses, by name, the binary formats and encodings that get mistaken for input.
 absl::StatusOr<TextStream> OpenText(const BlobInfo& blob, uint64_t likely_end);
 
+// Whether OpenText failed because the file is Parquet, which has a reader of its own.
+inline bool IsParquetRefusal(const absl::Status& status) {
+  return absl::IsUnimplemented(status) && absl::EndsWith(status.message(), "is a Parquet file");
+}
+
 // An archive's text from `point.record_offset` on.
 absl::StatusOr<std::unique_ptr<BlobReader>> OpenTextAt(const BlobInfo& blob,
                                                        const pb::RestartPoint& point);
@@ -29,9 +36,15 @@ inline constexpr uint64_t kMaxCutArchiveBytes = 256 << 20;
 inline constexpr uint64_t kMaxSeekBytes = uint64_t{2} << 30;
 
 struct FileText {
-  enum Storage { kUnknown, kPlain, kCompressed };  // Small files are not looked into.
+  enum Storage { kUnknown, kPlain, kCompressed, kParquet };  // Small files are not looked into.
   Storage storage = kUnknown;
-  uint64_t bytes = 0;  // After decompression. At least 1.
+  uint64_t bytes = 0;  // After decompression, or by ParquetFile::row_bytes. At least 1.
+  std::vector<uint64_t> row_groups;  // Where each but the first begins, in a Parquet file.
+
+  // Where the row group that holds this offset begins.
+  uint64_t RowGroupAt(uint64_t offset) const;
+  // For a sample: the start of the row group if that is within `slack`, as it is cheaper to read.
+  uint64_t CheapOffsetNear(uint64_t offset, uint64_t slack) const;
 
   // From `begin` up to `end` of this text, or to the real end if `end` reaches `bytes`.
   pb::Piece Cut(const BlobInfo& file, uint64_t begin, uint64_t end) const;

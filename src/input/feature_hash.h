@@ -48,6 +48,12 @@ inline Feature HashNumber(uint64_t seed, double value, std::span<const double> c
   return HashWord(seed, Bucket(value) | reached << kCutsShift);
 }
 
+// Whether to leave a column empty: see pb::ColumnEncoding.dropout. Rows are chosen by their place
+// in the file, so that every reader chooses the same.
+constexpr bool IsDroppedOut(uint64_t seed, uint64_t place) {
+  return HashWord(seed, place) % 8 == 0;
+}
+
 inline constexpr std::string_view kLibsvmColumn = "libsvm";  // Its words are the indices.
 
 }  // namespace nightjar

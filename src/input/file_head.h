@@ -28,4 +28,8 @@ absl::StatusOr<FileLayout> CsvLayout(const FileHead& head);
 absl::StatusOr<FileLayout> CriteoLayout(const FileHead& head);
 absl::StatusOr<FileLayout> RatingsLayout(const FileHead& head);
 
+// These find the spec's columns among the layout's `header_names`: for csv, and for the other two.
+absl::StatusOr<FileLayout> MapColumns(const FileHead& head, FileLayout layout);
+absl::StatusOr<FileLayout> MapFixedColumns(const FileHead& head, FileLayout layout);
+
 }  // namespace nightjar

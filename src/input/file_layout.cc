@@ -97,6 +97,18 @@ absl::StatusOr<FileLayout> DetectLayout(const pb::InputSpec& spec, const pb::Dia
   return layout;
 }
 
+absl::StatusOr<FileLayout> LayoutOfNames(const pb::InputSpec& spec, const pb::Dialect& dialect,
+                                         Labels labels, std::string_view url, const Names& names) {
+  if (spec.format() == pb::InputSpec::LIBSVM) {
+    return absl::InvalidArgumentError("it is a Parquet file, and libsvm has no columns");
+  }
+  if (names.empty()) return absl::InvalidArgumentError("it has no columns");
+  const FileHead head{spec, dialect, labels, url};
+  FileLayout layout{.header_names = names, .fields = static_cast<uint32_t>(names.size())};
+  return (spec.format() == pb::InputSpec::CSV ? MapColumns : MapFixedColumns)(head,
+                                                                              std::move(layout));
+}
+
 Syntax SyntaxOfRecord(std::string_view record, const FileLayout& layout) {
   const bool guessed = !layout.quote_given && layout.syntax.quote == pb::Dialect::DOUBLE;
   if (!guessed || record.find("\\\"") == kNone) return layout.syntax;

@@ -40,6 +40,10 @@ struct FileLayout {
 absl::StatusOr<FileLayout> DetectLayout(const pb::InputSpec& spec, const pb::Dialect& dialect,
                                         Labels labels, std::string_view url, std::string_view head);
 
+// For a file that has no text, and stores the names of its fields.
+absl::StatusOr<FileLayout> LayoutOfNames(const pb::InputSpec& spec, const pb::Dialect& dialect,
+                                         Labels labels, std::string_view url, const Names& names);
+
 // Whether a record of several lines could as well be rows between two stray quotes.
 bool MayBeSeveralRows(std::string_view record, const FileLayout& layout);
 

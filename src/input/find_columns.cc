@@ -6,18 +6,16 @@
 #include <set>
 
 #include "blob/parallel.h"
+#include "input/open_piece.h"
 #include "input/planner.h"
-#include "input/record_scanner.h"
 #include "input/schema.h"
 #include "input/values.h"
 
 namespace nightjar {
 namespace {
 
-absl::StatusOr<FileLayout> LayoutOf(const pb::InputSpec& spec, const BlobInfo& file) {
-  NJ_ASSIGN_OR_RETURN(const auto scanner, RecordScanner::Open(spec, Labels::kRequired,
-                                                              WholeFiles({&file, 1}).pieces(0)));
-  return scanner->layout();
+absl::StatusOr<OpenPiece> OpenFile(const pb::InputSpec& spec, const BlobInfo& file) {
+  return OpenPiece::Open(spec, Labels::kRequired, WholeFiles({&file, 1}).pieces(0));
 }
 
 absl::Status InFile(const BlobInfo& file, const absl::Status& status) {
@@ -37,7 +35,8 @@ void AddColumn(const std::string& name, const std::string& source, bool optional
 absl::Status FindFixedColumns(std::span<const BlobInfo> files, pb::InputSpec& spec) {
   FileLayout layout;
   for (size_t file = 0; file < files.size() && layout.fields == 0; ++file) {
-    NJ_ASSIGN_OR_RETURN(layout, LayoutOf(spec, files[file]));
+    NJ_ASSIGN_OR_RETURN(const OpenPiece open, OpenFile(spec, files[file]));
+    layout = open.layout();
     if (layout.header_names.empty()) continue;
     const NameIndex header(layout.header_names);
     Names given(spec.features().begin(), spec.features().end());
@@ -59,16 +58,57 @@ absl::Status FindFixedColumns(std::span<const BlobInfo> files, pb::InputSpec& sp
   return absl::OkStatus();
 }
 
+// What Parquet files say that each column holds, by its folded name, and the first to say it.
+using StoredTypes = std::map<std::string, std::map<std::string, size_t>>;
+
+void NoteTypes(const ParquetFile& parquet, size_t file, StoredTypes& stored) {
+  for (size_t field = 0; const FieldType& type : parquet.types()) {
+    const std::string& name = parquet.names()[field++];
+    if (type.all_null && !type.is_list) continue;
+    const std::string described = type.all_null ? "lists" : DescribeType(type);
+    size_t& first = stored[FoldName(name)].try_emplace(described, file).first->second;
+    first = std::min(first, file);
+  }
+}
+
+// Refuses a column whose type differs between files, and makes a stored list a list.
+absl::Status FollowStoredType(const std::string& name, std::map<std::string, size_t> types,
+                              std::span<const BlobInfo> files, const SchemaHints& hints,
+                              pb::InputSpec& spec) {
+  const auto is_list = [](const auto& type) { return type.first.starts_with("lists"); };
+  if (std::ranges::count_if(types, is_list) > 1) types.erase("lists");
+  if (types.size() > 1) {
+    const auto& [one, other] = std::pair(*types.begin(), *types.rbegin());
+    return absl::InvalidArgumentError(
+        absl::StrCat("the column ", Excerpt(name), " holds ", one.first, " in ",
+                     files[one.second].url, ", but ", other.first, " in ", files[other.second].url,
+                     ". Give it one type, or leave it out with --ignore"));
+  }
+  const auto names_it = [&](const auto& list) { return FoldName(list.first) == FoldName(name); };
+  if (std::ranges::none_of(types, is_list) || std::ranges::any_of(spec.lists(), names_it)) {
+    return absl::OkStatus();
+  }
+  // The separator serves when the model reads text.
+  const bool known = hints.previous != nullptr && hints.previous->lists().contains(name);
+  (*spec.mutable_lists())[name] = known ? hints.previous->lists().at(name) : ",";
+  return absl::OkStatus();
+}
+
 // Each different list of the names that a file offers, in the order in which they first appear.
 // A folder's key ends in '='. Every file is opened: a column that only one of them has must not be
 // lost.
 absl::StatusOr<std::vector<NameIndex>> ReadHeaders(std::span<const BlobInfo> files,
-                                                   const pb::InputSpec& spec) {
+                                                   const pb::InputSpec& spec,
+                                                   const SchemaHints& hints, StoredTypes& stored) {
   std::mutex mutex;
   std::map<Names, size_t> first_files;
   const auto url = [&](size_t file) -> std::string_view { return files[file].url; };
   NJ_RETURN_IF_ERROR(ForEachUrlInParallel(files.size(), url, [&](size_t file) -> absl::Status {
-    NJ_ASSIGN_OR_RETURN(const FileLayout layout, LayoutOf(spec, files[file]));
+    const absl::StatusOr<OpenPiece> open = OpenFile(spec, files[file]);
+    if (hints.parquet && !(open.ok() && open->parquet))
+      NJ_RETURN_IF_ERROR(RequireParquet(files[file]));
+    NJ_RETURN_IF_ERROR(open.status());
+    const FileLayout& layout = open->layout();
     if (layout.fields == 0) return absl::OkStatus();
     const NameIndex header(layout.header_names);
     if (!spec.weight().empty() && !layout.weight) {
@@ -82,6 +122,7 @@ absl::StatusOr<std::vector<NameIndex>> ReadHeaders(std::span<const BlobInfo> fil
       if (!header.Find(key)) names.push_back(key + '=');
     }
     const std::lock_guard lock(mutex);
+    if (open->parquet) NoteTypes(open->parquet->file(), file, stored);
     size_t& first = first_files.try_emplace(std::move(names), file).first->second;
     first = std::min(first, file);
     return absl::OkStatus();
@@ -125,7 +166,9 @@ std::set<std::string> TellingKeys(std::span<const BlobInfo> files) {
 
 absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& hints,
                             pb::InputSpec& spec) {
-  NJ_ASSIGN_OR_RETURN(const std::vector<NameIndex> headers, ReadHeaders(files, spec));
+  StoredTypes stored;
+  NJ_ASSIGN_OR_RETURN(const std::vector<NameIndex> headers,
+                      ReadHeaders(files, spec, hints, stored));
   if (headers.empty()) return absl::OkStatus();
   const NameIndex all(UnionOf(headers));
   const auto places_of = [&](const auto& names, std::set<uint32_t>& places) -> absl::Status {
@@ -169,6 +212,7 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
       optional |= IsTimeName(name);
       dropout = IsTimeName(name) && hints.infers_types;
     }
+    NJ_RETURN_IF_ERROR(FollowStoredType(name, stored[FoldName(name)], files, hints, spec));
     AddColumn(name, name, optional, spec);
     spec.mutable_encodings()->rbegin()->set_dropout(dropout);
   }

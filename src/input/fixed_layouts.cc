@@ -337,6 +337,15 @@ absl::StatusOr<FileLayout> RatingsLayout(const FileHead& head) {
   return layout;
 }
 
+absl::StatusOr<FileLayout> MapFixedColumns(const FileHead& head, FileLayout layout) {
+  const bool ratings = head.spec.format() == pb::InputSpec::RATINGS;
+  NJ_ASSIGN_OR_RETURN(
+      const std::vector<uint32_t> places,
+      (ratings ? PlaceRatingsHeader : PlaceCriteoHeader)(head, layout.header_names));
+  NJ_RETURN_IF_ERROR(PlaceColumns(head, places, ratings ? 2 : kCriteoColumns, layout));
+  return layout;
+}
+
 Names FixedColumns(pb::InputSpec::Format format) {
   if (format == pb::InputSpec::RATINGS) return {"user", "item"};
   Names names;

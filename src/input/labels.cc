@@ -1,6 +1,7 @@
 #include "input/labels.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 
 #include <algorithm>
 #include <array>
@@ -54,6 +55,16 @@ std::string ClickReader::Fault(std::string_view text) const {
   if (text.empty() || IsNullMarker(text)) return "the label is empty";
   if (text == name_) return "it is a header";
   return "the label " + Excerpt(text) + " is not 0 or 1, -1 or +1, yes or no, or a rate";
+}
+
+std::string RateFault(std::string_view text, float trials) {
+  return absl::StrCat("the label ", Excerpt(text), " is not a number of clicks out of ", trials,
+                      " trials");
+}
+
+std::string WeightFault(std::string_view text) {
+  return ParseNumber(text, kMaxRowWeight) ? "the weight " + Excerpt(text) + " is negative"
+                                          : BadNumber("the weight", text, kMaxRowWeight);
 }
 
 }  // namespace nightjar

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "input/values.h"
 #include "protocol/job.pb.h"
 
 namespace nightjar {
@@ -36,5 +37,15 @@ class ClickReader {
   bool labels_are_rates_;
   std::string name_;  // Of the column. In a stray header, y is no yes.
 };
+
+// Why ReadRate gave nothing.
+std::string RateFault(std::string_view text, float trials);
+
+// A row's weight, or its trials. Nothing for damage.
+inline std::optional<float> ReadWeight(std::string_view text) {
+  const std::optional<double> weight = ParseNumber(text, kMaxRowWeight);
+  return weight >= 0 ? std::optional<float>(weight) : std::nullopt;
+}
+std::string WeightFault(std::string_view text);
 
 }  // namespace nightjar

@@ -13,6 +13,7 @@ struct SchemaHints {
   // That of a warm start's model. The columns that it knows keep their encodings.
   const pb::InputSpec* previous = nullptr;
   bool infers_types = true;  // Otherwise an undeclared column is a category.
+  bool parquet = false;      // The user has said that every file is.
 };
 
 // What a sample shows of the values behind one feature column.

@@ -4,7 +4,9 @@
 #include <deque>
 #include <future>
 
+#include "input/open_piece.h"
 #include "input/packing.h"
+#include "input/parquet_parser.h"
 #include "input/parser.h"
 
 namespace nightjar {
@@ -37,13 +39,15 @@ class SplitReader::Impl {
     while (true) {
       NJ_RETURN_IF_ERROR(OpenPieces());
       if (open_.empty() || consumed == wanted) break;
-      const size_t limit = split_.interleaved() ? turn_records_ - turn_taken_ : kBatchRecords;
-      const std::span<Record> room(batch_.data(), std::min<uint64_t>(limit, wanted - consumed));
-      NJ_ASSIGN_OR_RETURN(const size_t count, open_.front()->Next(room));
-      if (count > 0 && rows != nullptr) NJ_RETURN_IF_ERROR(Parse(room.first(count), *rows));
+      const uint64_t limit = split_.interleaved() ? turn_records_ - turn_taken_ : UINT64_MAX;
+      NJ_ASSIGN_OR_RETURN(const uint64_t count, Take(std::min(limit, wanted - consumed), rows));
       consumed += count;
       position += count;
       MoveOn(count);
+    }
+    // Skipping Parquet only counts. The place is found now, while the caller can afford to wait.
+    for (size_t piece = 0; rows == nullptr && piece < open_.size(); ++piece) {
+      if (open_[piece].parser) NJ_RETURN_IF_ERROR(open_[piece].parser->Prepare());
     }
     return consumed;
   }
@@ -52,7 +56,26 @@ class SplitReader::Impl {
   std::vector<DamagedRecord> damaged;
 
  private:
-  using Opened = absl::StatusOr<std::unique_ptr<RecordScanner>>;
+  using Opened = absl::StatusOr<OpenPiece>;
+
+  struct Source : OpenPiece {
+    std::unique_ptr<ParquetParser> parser;  // Text has one parser for all its pieces.
+  };
+
+  // Up to `most` records of the piece that has the turn. 0 only at its end.
+  absl::StatusOr<uint64_t> Take(uint64_t most, Rows* rows) {
+    const Source& source = open_.front();
+    if (source.parquet && rows == nullptr) return source.parquet->Skip(most);
+    if (source.parquet) {
+      NJ_ASSIGN_OR_RETURN(const size_t count, source.parser->Read(most, *rows, damaged));
+      if (count > 0) rows->stage = static_cast<Rows::Stage>(split_.stage());
+      return count;
+    }
+    const std::span<Record> room(batch_.data(), std::min<uint64_t>(most, kBatchRecords));
+    NJ_ASSIGN_OR_RETURN(const size_t count, source.text->Next(room));
+    if (count > 0 && rows != nullptr) NJ_RETURN_IF_ERROR(Parse(room.first(count), *rows));
+    return count;
+  }
 
   absl::Status OpenPieces() {
     if (!split_.packed().empty()) {
@@ -65,13 +88,14 @@ class SplitReader::Impl {
         const bool early = next_piece_ > 1;
         opening_.push_back(std::async(
             early && IsRemoteUrl(piece.url()) ? std::launch::async : std::launch::deferred,
-            [this, &piece] { return RecordScanner::Open(spec_, labels_, piece); }));
+            [this, &piece] { return OpenPiece::Open(spec_, labels_, piece); }));
       }
       if (opening_.empty()) break;
       Opened scanner = opening_.front().get();
       opening_.pop_front();
       NJ_RETURN_IF_ERROR(scanner.status());
-      open_.push_back(*std::move(scanner));
+      Source& source = open_.emplace_back(Source{*std::move(scanner)});
+      if (source.parquet) source.parser = std::make_unique<ParquetParser>(spec_, *source.parquet);
     }
     return absl::OkStatus();
   }
@@ -86,11 +110,11 @@ class SplitReader::Impl {
     }
     turn_taken_ = 0;
     if (open_.empty()) return;
-    std::swap(open_.front(), *std::ranges::min_element(open_, {}, &RecordScanner::progress));
+    std::swap(open_.front(), *std::ranges::min_element(open_, {}, &Source::progress));
   }
 
   absl::Status Parse(std::span<const Record> records, Rows& rows) {
-    const RecordScanner& scanner = *open_.front();
+    const RecordScanner& scanner = *open_.front().text;
     const size_t first_row = rows.size();
     rejections_.clear();
     parser_->Parse(records, scanner.layout(), rows, rejections_);
@@ -117,7 +141,7 @@ class SplitReader::Impl {
 
   int next_piece_ = 0;
   std::deque<std::future<Opened>> opening_;
-  std::deque<std::unique_ptr<RecordScanner>> open_;  // The front one has the turn.
+  std::deque<Source> open_;  // The front one has the turn.
   size_t turn_records_ = TurnRecords(split_);
   size_t turn_taken_ = 0;
 };

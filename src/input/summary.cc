@@ -31,11 +31,13 @@ std::string FirstFew(Names names) {
 std::string FormatLine(const InputSurvey& survey) {
   const pb::InputSpec& spec = survey.spec;
   const auto lower = [](const std::string& name) { return absl::AsciiStrToLower(name); };
+  const bool parquet = !survey.texts.empty() && survey.texts[0].storage == FileText::kParquet;
+  std::string format = lower(pb::InputSpec::Format_Name(spec.format()));
+  if (parquet) format = spec.format() == pb::InputSpec::CSV ? "parquet" : format + " as parquet";
   std::string line = absl::StrFormat(
       "%s: about %d rows of %s in %d file%s", spec.dialect().held_out() ? "Held out" : "Input",
-      survey.estimated_rows, lower(pb::InputSpec::Format_Name(spec.format())), survey.files.size(),
-      survey.files.size() == 1 ? "" : "s");
-  if (spec.format() != pb::InputSpec::LIBSVM) {
+      survey.estimated_rows, format, survey.files.size(), survey.files.size() == 1 ? "" : "s");
+  if (spec.format() != pb::InputSpec::LIBSVM && !parquet) {
     absl::StrAppend(&line, ", separator ", Excerpt(spec.dialect().separator()), ", quote ",
                     lower(pb::Dialect::Quote_Name(spec.dialect().quote())));
   }

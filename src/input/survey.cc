@@ -50,6 +50,9 @@ absl::StatusOr<Place> CutPlace(const InputSurvey& survey, Sampling sampling, siz
     begin = begin / step % kSamplePlaces * step;
   }
   begin = std::min(begin, text.bytes - std::min(text.bytes, bytes));
+  // In a small input, places that came together would overlap.
+  const uint64_t spacing = survey.text_bytes() / kSamplePlaces;
+  if (spacing > 2 * bytes) begin = text.CheapOffsetNear(begin, spacing / 2);
   return Place{text.Cut(file, begin, begin + bytes), std::min(bytes, text.bytes - begin)};
 }
 

@@ -238,10 +238,7 @@ class TableParser : public Parser {
       const std::string_view text = Text(row, *layout.label);
       const std::optional<float> rate = clicks_.ReadRate(text, weights[row]);
       labels[row] = rate.value_or(ParseNumber(text, kMaxRowWeight) > 0 ? 1 : 0);
-      if (!rate) {
-        Reject(row, absl::StrCat("the label ", Excerpt(text), " is not a number of clicks out of ",
-                                 weights[row], " trials"));
-      }
+      if (!rate) Reject(row, RateFault(text, weights[row]));
     });
   }
 
@@ -279,8 +276,7 @@ class TableParser : public Parser {
     ParseNumbers(source, "the weight", kMaxRowWeight, factors);
     ForEachRow(rows, [&](size_t row) {
       weights[row] *= factors[row];
-      if (factors[row] < 0)
-        Reject(row, "the weight " + Excerpt(Text(row, source)) + " is negative");
+      if (factors[row] < 0) Reject(row, WeightFault(Text(row, source)));
     });
   }
 
@@ -305,13 +301,10 @@ class TableParser : public Parser {
     out.insert(out.end(), features.begin(), features.begin() + count_);
   }
 
-  // The rows are chosen by their place in the file, so that every reader chooses the same.
   static void DropOut(const ColumnEncoder& encoder, std::span<const Record> records,
                       std::vector<Feature>& features) {
-    constexpr uint64_t kOneIn = 8;
     for (size_t row = features.size() - records.size(); const Record& record : records) {
-      if (HashWord(encoder.seed(), record.offset) % kOneIn == 0)
-        features[row] = HashText(encoder.seed(), "");
+      if (IsDroppedOut(encoder.seed(), record.offset)) features[row] = HashText(encoder.seed(), "");
       ++row;
     }
   }

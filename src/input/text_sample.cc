@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "blob/parallel.h"
+#include "input/open_piece.h"
 #include "input/parser.h"
 
 namespace nightjar {
@@ -41,6 +42,27 @@ void AddRecord(std::string_view text, const FileLayout& layout, TextSample& samp
   }
 }
 
+absl::Status AddParquet(ParquetScanner& scanner, TextSample& sample) {
+  const FileLayout& layout = scanner.layout();
+  std::vector<ValueTexts> texts(sample.columns.size() + 1);
+  while (sample.bytes < kMostPieceBytes) {
+    NJ_RETURN_IF_ERROR(scanner.Fill());
+    const size_t rows = scanner.Skip(scanner.available());
+    if (rows == 0) break;
+    sample.bytes += rows * scanner.file().row_bytes();
+    const auto add = [rows](const ParquetColumn& column, ValueTexts& known, Names& values) {
+      known.Update(column);
+      for (size_t row = 0; row < rows; ++row) values.push_back(known.Of(column, row));
+    };
+    if (layout.label) add(scanner.column(*layout.label), texts.back(), sample.labels);
+    if (!layout.label) sample.labels.resize(sample.labels.size() + rows);
+    for (size_t column = 0; column < sample.columns.size(); ++column) {
+      add(scanner.column(layout.columns[column]), texts[column], sample.columns[column]);
+    }
+  }
+  return absl::OkStatus();
+}
+
 void Merge(TextSample from, TextSample& to) {
   std::ranges::move(from.labels, std::back_inserter(to.labels));
   for (size_t column = 0; column < from.columns.size(); ++column) {
@@ -61,13 +83,14 @@ absl::StatusOr<TextSample> ReadText(const pb::Split& split, Labels labels,
   all.columns.resize(PlainColumns(spec));
   std::vector<TextSample> samples(split.pieces_size(), all);
   NJ_RETURN_IF_ERROR(ForEachInParallel(samples.size(), [&](size_t index) -> absl::Status {
-    NJ_ASSIGN_OR_RETURN(const auto scanner,
-                        RecordScanner::Open(spec, labels, split.pieces(static_cast<int>(index))));
+    NJ_ASSIGN_OR_RETURN(const OpenPiece open,
+                        OpenPiece::Open(spec, labels, split.pieces(static_cast<int>(index))));
+    if (open.parquet) return AddParquet(*open.parquet, samples[index]);
     std::array<Record, kBatchRecords> records{};
     for (size_t count = 1; count > 0 && samples[index].bytes < kMostPieceBytes;) {
-      NJ_ASSIGN_OR_RETURN(count, scanner->Next(records));
+      NJ_ASSIGN_OR_RETURN(count, open.text->Next(records));
       for (const Record& record : std::span(records).first(count)) {
-        AddRecord(record.text(), scanner->layout(), samples[index]);
+        AddRecord(record.text(), open.layout(), samples[index]);
       }
     }
     return absl::OkStatus();

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "input/parquet_file.h"
 #include "roles/spawn.h"
 
 namespace nightjar {
@@ -30,6 +31,7 @@ LocalCluster::~LocalCluster() {
     kill(agent_, SIGINT);
     kill(agent_, SIGCONT);
   }
+  StopParquetReader();
   AwaitDescendants();
 }
 

@@ -121,7 +121,7 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
         input.lists().empty() && (ratings || input.features().empty()))) {
     return refuse(
         "--features, --ignore, --numeric, --categorical, --timestamp, --list, --trials and "
-        "--weight are for --format csv");
+        "--weight are for --format csv or parquet");
   }
   if (!input.crosses().empty() && input.format() != pb::InputSpec::CRITEO) {
     return refuse("--cross is for --format csv and criteo");
@@ -139,8 +139,9 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
 
 absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, InputSurvey& eval) {
   // Counts and custom workers are about the values themselves, so their types are never guessed.
-  SchemaHints hints{.infers_types = options.model != pb::JobSpec::COUNT &&
-                                    options.model != pb::JobSpec::CUSTOM};
+  SchemaHints hints{
+      .infers_types = options.model != pb::JobSpec::COUNT && options.model != pb::JobSpec::CUSTOM,
+      .parquet = options.parquet};
   pb::JobSpec previous;
   if (!options.init.empty()) {
     NJ_ASSIGN_OR_RETURN(previous, ReadModelJob(options.init));

@@ -10,6 +10,7 @@
 #include <limits>
 
 #include "gate/findings.h"
+#include "input/parquet_file.h"
 #include "models/model_kind.h"
 #include "protocol/names.h"
 #include "store/job_store.h"
@@ -55,8 +56,10 @@ absl::Status SetFormat(const std::string& text, JobRequest& request) {
                                              text, {{"criteo", pb::InputSpec::CRITEO},
                                                     {"csv", pb::InputSpec::CSV},
                                                     {"libsvm", pb::InputSpec::LIBSVM},
+                                                    {"parquet", pb::InputSpec::CSV},
                                                     {"ratings", pb::InputSpec::RATINGS}}));
   request.job.input.set_format(format);
+  request.job.parquet = text == "parquet";
   if (format == pb::InputSpec::RATINGS) request.job.model = pb::JobSpec::MF;
   return absl::OkStatus();
 }
@@ -131,7 +134,8 @@ std::vector<OptionInfo> MakeTable() {
        Text([](JobRequest& r) { return &r.job.data.emplace_back(); })},
       {"Input", "eval", "PATH", "Held-out files, folders or URLs", kPaths,
        Text([](JobRequest& r) { return &r.job.eval.emplace_back(); })},
-      {"Input", "format", "NAME", "criteo, csv, libsvm or ratings", kValue, SetFormat},
+      {"Input", "format", "NAME",
+       "criteo, csv, libsvm, ratings or parquet (the default for Parquet)", kValue, SetFormat},
 
       {"Model", "model", "NAME", "lr, fm, mf or count (lr; mf for ratings)", kValue, SetModel},
       {"Model", "out", "MODEL", "The model's folder, or s3:// URL", kPath,
@@ -244,7 +248,11 @@ absl::Status CheckInput(const JobOptions& job, bool has_format) {
   const bool custom = job.model == pb::JobSpec::CUSTOM;
   NJ_RETURN_IF_ERROR(Require(custom || !job.data.empty(), "--data is required"));
   NJ_RETURN_IF_ERROR(Require(has_format || job.data.empty(),
-                             "--format is required: criteo, csv, libsvm or ratings"));
+                             "--format is required: criteo, csv, libsvm, ratings or parquet"));
+  NJ_RETURN_IF_ERROR(Require(!job.parquet || !job.input.label().empty(), "Parquet needs --label"));
+  NJ_RETURN_IF_ERROR(
+      Require(!job.parquet || (job.input.field_names().empty() && !job.input.has_dialect()),
+              "Parquet is not text: leave out --columns, --separator and --quote"));
   return CheckInputOptions(job.input);
 }
 
@@ -310,7 +318,10 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
     NJ_RETURN_IF_ERROR(Require(!given("model"), "a custom worker takes no --model"));
     request.job.model = pb::JobSpec::CUSTOM;
   }
-  NJ_RETURN_IF_ERROR(CheckInput(request.job, given("format")));
+  if (!given("format") && IsParquetInput(request.job.data)) {
+    NJ_RETURN_IF_ERROR(SetFormat("parquet", request));
+  }
+  NJ_RETURN_IF_ERROR(CheckInput(request.job, given("format") || request.job.parquet));
   NJ_RETURN_IF_ERROR(CheckModel(request.job));
   NJ_RETURN_IF_ERROR(CheckCluster(request));
   return request;

@@ -14,7 +14,8 @@ namespace nightjar {
 struct JobOptions : ModelChoices {
   std::vector<std::string> data;  // Absolute paths or URLs, like `eval`, `out` and `init`.
   std::vector<std::string> eval;
-  pb::InputSpec input;                         // Everything but its `columns`.
+  pb::InputSpec input;   // Everything but its `columns`.
+  bool parquet = false;  // The format is then CSV, whose columns and options it shares.
   pb::JobSpec::Model model = pb::JobSpec::LR;  // MF when the format is `ratings`, unless given.
   std::string out;
   std::string init;

@@ -8,7 +8,7 @@ from harness import flags
     ("change", "code", "message"),
     [
         ({"data": None}, 2, "--data is required"),
-        ({"format": "parquet"}, 2, "criteo, csv, libsvm, ratings"),
+        ({"format": "avro"}, 2, "criteo, csv, libsvm, parquet, ratings"),
         ({"workers": 0}, 2, "--workers must be a whole number"),
         ({"learning_rate": "nan"}, 2, "--learning-rate must be a number"),
         ({"wrokers": 4}, 2, "--wrokers"),

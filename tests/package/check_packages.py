@@ -35,10 +35,24 @@ def check_aws_program(program):
     assert subprocess.check_output([program], env=settings).startswith(b"id\nkey\n")
 
 
+def check_parquet(nightjar):
+    if not (ROOT / ".tools/pyarrow").exists():
+        return
+    folder = nightjar.parent.parent / "libexec/nightjar"
+    assert str(ROOT) not in run("ldd", folder / "parquet-reader")
+    assert "arrow" not in run("ldd", nightjar)
+    assert "libparquet" in (folder / "arrow/NOTICE").read_text()
+    Path("tables").mkdir()
+    run(ROOT / ".tools/pyarrow/bin/python", ROOT / "tests/cluster/parquet_logs.py", "tables")
+    run(nightjar, "train", "--data", "tables/parts", "--label", "click", "--out", "tabled")
+    assert len(run(nightjar, "predict", "tabled", "--data", "tables/parts").split()) == 30_000
+
+
 def check_main_job(nightjar):
     """Returns the number of clicks in the training data."""
     assert run(nightjar, "--version").startswith("nightjar ")
     check_aws_program(nightjar.parent.parent / "libexec/nightjar/aws-credentials")
+    check_parquet(nightjar)
     run(nightjar, "generate", "clicks", "--out", "logs", "--rows", 200_000, "--test-rows", 20_000)
     run(nightjar, "train", *JOB, "--format", "criteo", "--eval", "logs/test", "--out", "model")
     report = json.loads(Path("model/report.json").read_text())
@@ -79,9 +93,10 @@ def test_pip_install(source, numpy, tmp_path):
         pytest.skip("NumPy 2 was not fetched")
     what = next((ROOT / "dist").glob("*.whl")) if source == "wheel" else f"git+file://{ROOT}"
     aws = f"--config-settings=cmake.define.NIGHTJAR_AWS={ROOT}/.tools/aws"
+    arrow = f"--config-settings=cmake.define.NIGHTJAR_ARROW={ROOT}/.tools/arrow"
     run(interpreter, "-m", "venv", "--system-site-packages", "--without-pip", "venv")
     python, nightjar = tmp_path / "venv/bin/python", tmp_path / "venv/bin/nightjar"
-    run(python, "-m", "pip", "install", *PIP_OFFLINE, aws, what)
+    run(python, "-m", "pip", "install", *PIP_OFFLINE, aws, arrow, what)
     check_main_job(nightjar)
 
     found = run(python, "-c", "import nightjar; nightjar.load('model'); print(nightjar.__file__)")

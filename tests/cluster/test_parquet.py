@@ -1,0 +1,206 @@
+"""Parquet must give what the same rows give as CSV."""
+
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BUILD, ROOT, flags, parent_of, wait_until
+from storage_servers import Proxy, put_s3, start_nginx, start_s3
+
+PYARROW = ROOT / ".tools/pyarrow/bin/python"
+ROWS = 30_000
+COUNT = {"label": "click", "model": "count", "workers": 3, "servers": 2}
+SLOW = {"staleness": 0, "step_rows": 5, "report_interval_ms": 100}
+
+pytestmark = pytest.mark.skipif(
+    not (PYARROW.exists() and (BUILD / "libexec/nightjar/parquet-reader").exists()),
+    reason="Arrow was not fetched",
+)
+
+
+@pytest.fixture(scope="module")
+def logs(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("parquet")
+    subprocess.run([PYARROW, Path(__file__).with_name("parquet_logs.py"), folder], check=True)
+    return folder
+
+
+def count(lab, name, data, **options):
+    lab.train(data=data, out=name, state=f"{name}.state", **COUNT, **options).finish()
+    return sorted(lab.dump(name))
+
+
+def count_text(lab, logs):
+    words = flags(data=logs / "log.csv", format="csv", out="text", matrices=1, **COUNT)
+    lab.run("train", *words, "--list", "tags:|", "--list", "seen:|", "--weights", 1 << 20)
+    return sorted(lab.dump("text"))
+
+
+def inspect(lab, data, *words):
+    return lab.run("inspect", "--data", data, "--label", "click", *words, check=False)
+
+
+def test_every_writer_gives_the_counts_of_csv(lab, logs):
+    expected = count_text(lab, logs)
+    assert len(expected) > ROWS
+    for name in ("spark.parquet", "overflow.parquet", "plain.parquet", "delta.parquet", "parts"):
+        assert count(lab, name, logs / name, matrices=1, weights=1 << 20) == expected, name
+
+
+@pytest.mark.parametrize("storage", ["path", "http", "s3"])
+def test_counts_are_exact_with_workers_and_their_readers_killed(lab, logs, storage):
+    data = logs / "overflow.parquet"  # One row group.
+    if storage == "http":
+        root = start_nginx(lab, lab.folder / "www")
+        (lab.folder / "www/log").write_bytes(data.read_bytes())
+        data = f"{root}/log"
+    elif storage == "s3":
+        root = start_s3(lab)
+        put_s3(lab, f"{root}/log", data.read_bytes())
+        data = f"{root}/log"
+    job = lab.train(data=data, format="parquet", matrices=1, weights=1 << 20, **COUNT, **SLOW)
+    status = job.wait_for_progress()
+    for task in (0, 1, 2, 0):
+        rows = status["rows_trained"] + ROWS // 10
+        status = job.wait_for(lambda status, rows=rows: status["rows_trained"] > rows)
+        worker = status["tasks"][task]["pid"]
+        victim = wait_until(lambda worker=worker: reader_of(worker), "a reader")
+        os.kill(victim if task == 1 else worker, signal.SIGKILL)
+        status = job.wait_for_progress(since=status)
+    job.finish()
+    assert sorted(lab.dump()) == count_text(lab, logs)
+    wait_until(lambda: not any(map(is_reader, lab.living())), "the readers to end")
+
+
+def is_reader(pid):
+    try:
+        return Path(f"/proc/{pid}/comm").read_text() == "parquet-reader\n"
+    except OSError:
+        return False
+
+
+def reader_of(worker):
+    pids = (int(path.name) for path in Path("/proc").glob("[0-9]*"))
+    return next((pid for pid in pids if is_reader(pid) and parent_of(pid) == worker), None)
+
+
+@pytest.mark.parametrize("trained_on", ["log.csv", "spark.parquet"])
+def test_a_model_of_one_format_scores_the_other(lab, logs, trained_on):
+    words = ["--format", "csv", "--label", "click", "--list", "tags:|", "--list", "seen:|"]
+    words += ["--cross", "ad:tags", "--cross", "price:ts", "--eval", logs / "parts"]
+    lab.run("train", "--data", logs / trained_on, *words, "--out", "model")
+    assert json.loads((lab.folder / "model/report.json").read_text())["eval"]["auc"] > 0.6
+    for command in ("predict", "eval"):
+        expected = lab.run(command, "model", "--data", logs / "log.csv").stdout
+        assert command == "eval" or len(set(expected.split())) > ROWS / 2
+        for name in ("spark.parquet", "overflow.parquet", "delta.parquet", "parts"):
+            assert lab.run(command, "model", "--data", logs / name).stdout == expected, name
+
+
+def test_reports_name_the_values(lab, logs):
+    words = ["--label", "click", "--list", "tags:|", "--list", "seen:|", "--out", "model"]
+    lab.run("train", "--data", logs / "parts", *words)
+    for column in ("slot", "seen"):
+        text, parquet = (
+            lab.run("eval", "model", "--by", column, "--data", logs / name).stdout
+            for name in ("log.csv", "spark.parquet")
+        )
+        assert parquet == text
+
+
+def test_the_gate_compares_nights_of_either_format(lab, logs):
+    words = ["--label", "click", "--ignore", "tags,seen", "--out", "model", "--init", "model"]
+    lab.run("train", "--data", logs / "log.csv", "--format", "csv", *words)
+    lab.run("train", "--data", logs / "parts", *words)
+    tiny = lab.run("train", "--data", logs / "frame.parquet", *words[:2], *words[4:], check=False)
+    assert "where a night has had 30000" in tiny.stderr
+
+
+def test_damaged_rows_weights_trials_and_ratings_are_as_in_csv(lab, logs):
+    sums = flags(format="csv", label="click", trials="shown", weight="weight")
+    for name, words in {"sums": sums, "ratings": ["--format", "ratings"]}.items():
+        lab.run("train", "--data", logs / f"{name}.parquet", *words, "--out", name)
+        text = lab.run("eval", name, "--data", logs / f"{name}.csv")
+        parquet = lab.run("eval", name, "--data", logs / f"{name}.parquet")
+        assert parquet.stdout == text.stdout
+        assert name == "ratings" or "sums.parquet, row " in parquet.stderr
+
+
+def test_inspect_shows_the_stored_types(lab, logs):
+    shown = inspect(lab, logs / "parts").stdout
+    assert "rows of parquet in 3 files" in shown
+    types = dict(line.split()[:2] for line in shown.splitlines() if line.startswith("  "))
+    expected = {"price": "numeric", "bid": "numeric", "mobile": "flag", "ts": "hour"}
+    expected |= {"tags": "list", "site": "category"}
+    assert types.items() >= expected.items()
+    assert "__index" not in inspect(lab, logs / "frame.parquet").stdout
+    assert "Some files lack new" in inspect(lab, logs / "grown").stdout
+
+
+def test_an_item_may_hold_the_separator(lab, logs):
+    # The label's total, two lengths and the empty list, and three items.
+    assert len(count(lab, "model", logs / "commas.parquet", weights=1 << 20)) == 7
+
+
+def test_only_the_needed_columns_are_fetched(lab, logs):
+    whole = (logs / "delta.parquet").read_bytes()
+    url = start_nginx(lab, lab.folder / "www")
+    (lab.folder / "www/log.parquet").write_bytes(whole)
+    lab.run("train", *flags(data=logs / "delta.parquet", label="click", features="slot", out="m"))
+    fetched = set()
+
+    def note(request, forward):
+        reply = forward()
+        if found := re.match(r"bytes (\d+)-(\d+)", reply.getheader("Content-Range", "")):
+            fetched.update(range(int(found[1]) // 1000, int(found[2]) // 1000 + 1))
+        return reply
+
+    with Proxy(url, note) as proxy:
+        scores = lab.run("predict", "m", "--data", f"{proxy.url}/log.parquet").stdout.split()
+    assert len(scores) == ROWS
+    assert 0 < 1000 * len(fetched) < len(whole) / 4
+
+
+@pytest.mark.parametrize(
+    ("name", "words", "message"),
+    [
+        ("nested.parquet", [], "'user' holds structs, maps or nested lists"),
+        ("nested.parquet", ["--ignore", "user"], "'grid' holds structs, maps or nested lists"),
+        ("nested.parquet", ["--features", "ad"], None),
+        ("changed", [], "'ad' holds numbers in"),
+        ("sealed.parquet", [], "it is encrypted"),
+        ("secret.parquet", [], "'secret' holds encrypted values"),
+        ("secret.parquet", ["--ignore", "secret"], None),
+        ("log.csv", ["--format", "parquet"], "log.csv is not a Parquet file"),
+        ("log.csv", [], "--format is required"),
+        ("commas.parquet", ["--numeric", "tags"], "'tags' is given two types"),
+        ("ratings.parquet", [], "'click'"),
+    ],
+)
+def test_what_cannot_be_read_is_named(lab, logs, name, words, message):
+    done = inspect(lab, logs / name, *words)
+    assert bool(done.returncode) == bool(message), done.stderr
+    assert (message or "") in done.stderr
+
+
+def test_cut_and_corrupt_files_are_refused(lab, logs):
+    whole = (logs / "spark.parquet").read_bytes()
+    lab.run("train", *flags(data=logs / "spark.parquet", label="click", out="model"))
+
+    def predict(data):
+        (lab.folder / "bad").write_bytes(data)
+        return lab.run("predict", "model", "--data", "bad", check=False)
+
+    for size in (4, 100, len(whole) // 2, len(whole) - 1):
+        assert "truncated" in predict(whole[:size]).stderr
+    assert "footer is corrupt" in predict(whole[:-8] + b"\xff\xff\xff\x7fPAR1").stderr
+    draws = random.Random(3)
+    for _ in range(8):
+        at = draws.randrange(100, len(whole) * 9 // 10)
+        done = predict(whole[:at] + draws.randbytes(200) + whole[at + 200 :])
+        assert done.returncode in (1, 2) and "is corrupt" in done.stderr, done.stderr
