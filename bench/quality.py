@@ -27,7 +27,17 @@ CASES = {
     "sorted": ["clicks"],
     "warm": ["clicks"],
     "ratings": ["ratings"],
+    "crosses": ["clicks", "--interactions", "1"],
+    "fm": ["clicks", "--interactions", "1"],
+    "fm-plain": ["clicks"],  # Against the sequential lr.
 }
+PLANTED_PAIRS = (
+    "C1:C2 C1:C5 C2:C14 C3:C9 C5:C6 C7:C17 C8:C20 C10:C17 C11:C14 C13:C23 C6:I2 C8:I7"
+).split()
+CROSSES = [word for pair in PLANTED_PAIRS for word in ("--cross", pair)]
+FM = ["--model", "fm"]
+FM_GRID = [*FM, "--rates", "0.07", "--betas", "10", "--factor-rates", "0.07,0.14"]
+FM_GRID += ["--pair-rates", "0.05,0.1"]
 CLICK_GRID = ["--rates", "0.05,0.07,0.1", "--betas", "5,20"]
 RATING_GRID = ["--rates", "0.12,0.16,0.2", "--betas", "2", "--l2s", "0.002,0.008", "--epochs", "3"]
 LIBSVM = ["--format", "libsvm"]
@@ -45,6 +55,7 @@ SMALL_CASES: dict[str, tuple[partial[None], list[str], list[str]]] = {
 }
 # These two miss the usual 0.2% (docs/reference/learning.md). Their bounds only catch a regression.
 KNOWN_GAPS = {"unit-rescaled": 0.035, "churn": 0.015}
+TOLERANCES = KNOWN_GAPS | {"fm": 0.005, "fm-plain": 0.003}
 
 
 def sort_by_label(folder: Path) -> None:
@@ -64,13 +75,15 @@ def run_case(name: str, build: Path, rows: int, folder: Path, shape: list[str]) 
     output_of(nightjar, "generate", *CASES[name], "--out", folder, *sizes)
     ratings = name == "ratings"
     common = ["--format", "ratings" if ratings else "criteo", "--eval", folder / "test"]
-    grid = RATING_GRID if ratings else CLICK_GRID
+    common += CROSSES if name == "crosses" else []
+    grid = {"ratings": RATING_GRID, "fm": FM_GRID}.get(name, CLICK_GRID)
     best = tune(build, *common, "--data", folder / "train", *grid)
 
     if name == "sorted":
         sort_by_label(folder / "train")
     parts = sorted((folder / "train").iterdir())
     train = [nightjar, "train", *common, *(shape or ["--workers", "16", "--servers", "4"])]
+    train += FM if name.startswith("fm") else []
     if name == "warm":
         output_of(*train, "--data", *parts[: len(parts) // 2], "--out", folder / "first")
         train += ["--init", folder / "first"]
@@ -117,7 +130,7 @@ def tune(build: Path, *options: object) -> Any:
 
 def compare(name: str, model: Path, best: Any) -> bool:
     ratings = "rmse" in best
-    metric, tolerance = ("rmse", 0.01) if ratings else ("logloss", KNOWN_GAPS.get(name, 0.002))
+    metric, tolerance = ("rmse", 0.01) if ratings else ("logloss", TOLERANCES.get(name, 0.002))
     reference = best[metric]
     report = json.loads((model / "report.json").read_text())
     scores = report["eval"]
