@@ -24,12 +24,10 @@ constexpr size_t kBlockFloats = kBlockRows * kSliceFactors;
 constexpr size_t kTileFields = 3;
 constexpr size_t kTileVectors = 4;
 
-using Row = float __attribute__((vector_size(sizeof(FactorSlice)), may_alias));
+using Row = float __attribute__((vector_size(sizeof(Slice)), may_alias));
 
-HWY_INLINE Row& RowOf(FactorSlice& slice) { return *reinterpret_cast<Row*>(&slice); }
-HWY_INLINE const Row& RowOf(const FactorSlice& slice) {
-  return *reinterpret_cast<const Row*>(&slice);
-}
+HWY_INLINE Row& RowOf(Slice& slice) { return *reinterpret_cast<Row*>(&slice); }
+HWY_INLINE const Row& RowOf(const Slice& slice) { return *reinterpret_cast<const Row*>(&slice); }
 HWY_INLINE float Sum(const Row& x) {
   return ((x[0] + x[4]) + (x[2] + x[6])) + ((x[1] + x[5]) + (x[3] + x[7]));
 }
@@ -43,16 +41,17 @@ struct alignas(64) FieldBlock {
 class Block {
  public:
   // If `both_ways`, a pair's weight counts for each of its fields, and otherwise for the first.
-  Block(const Fields& fields, const FieldRows& rows, SliceWeights model, bool both_ways)
+  Block(const Fields& fields, const FieldRows& rows, std::span<const FactorSlice> slices,
+        std::span<const float> weights, bool both_ways)
       : rows_(rows),
-        factors_(model.factors.data()),
+        slices_(slices.data()),
         size_((fields.size() + kTileFields - 1) / kTileFields * kTileFields),
         bag_(fields.bag()),
         both_ways_(both_ways),
         weights_(size_ * size_),
         sums(size_),
         others(size_) {
-    const float* weight = model.weights.data();
+    const float* weight = weights.data();
     fields.ForEachPair([&](size_t f, size_t g, Key) {
       weights_[f * size_ + g] = *weight * (f == g && !both_ways ? 0.5F : 1);
       if (both_ways) weights_[g * size_ + f] = *weight;
@@ -69,16 +68,17 @@ class Block {
   HWY_INLINE void Gather(size_t first, size_t count) {
     for (size_t f = 0; f < rows_.columns.size(); ++f) {
       const uint32_t* ids = rows_.columns[f].data() + first;
+      __builtin_prefetch(ids + std::min(3 * kBlockRows, rows_.rows - first));
       FieldBlock& field = sums[f];
-      const FactorSlice* factors = factors_;
+      const FactorSlice* slices = slices_;
 #pragma GCC unroll 4
-      for (size_t i = 0; i < count; ++i) field.row(i) = RowOf(factors[ids[i]]);
+      for (size_t i = 0; i < count; ++i) field.row(i) = RowOf(slices[ids[i]].factors);
     }
     for (size_t i = 0; has_bag() && i < count; ++i) {
       Row sum{};
       Row squares{};
       for (size_t at = BagBegin(first + i); at < rows_.bag_ends[first + i]; ++at) {
-        const Row term = RowOf(factors_[rows_.bag_ids[at]]) * rows_.bag_values[at];
+        const Row term = RowOf(slices_[rows_.bag_ids[at]].factors) * rows_.bag_values[at];
         sum += term;
         squares += term * term;
       }
@@ -87,12 +87,23 @@ class Block {
     }
   }
 
-  // others = weights * sums
-  HWY_INLINE void Weigh() {
+  // Asks for the factors of the next block, a few columns at a time, so that it overlaps with
+  // Weigh.
+  HWY_INLINE void Prefetch(size_t first_column, size_t next_row) const {
+    if (next_row + kBlockRows > rows_.rows) return;
+    for (size_t at = first_column; at < rows_.scattered.size(); at += size_ / kTileFields) {
+      const uint32_t* ids = &rows_.columns[rows_.scattered[at]][next_row];
+      for (size_t i = 0; i < kBlockRows; ++i) __builtin_prefetch(&slices_[ids[i]], 0, 2);
+    }
+  }
+
+  // others = weights * sums, for the block that begins at row `first`.
+  HWY_INLINE void Weigh(size_t first) {
     const size_t size = size_;
     const FieldBlock* from = sums.data();
     FieldBlock* to = others.data();
     for (size_t f = 0; f < size; f += kTileFields) {
+      Prefetch(f / kTileFields, first + kBlockRows);
       const float* weights = &weights_[f * size];
       for (size_t at = 0; at < kBlockFloats; at += kTileVectors * kLanes) {
         Vector tile[kTileFields * kTileVectors];
@@ -138,7 +149,7 @@ class Block {
 
  private:
   const FieldRows& rows_;
-  const FactorSlice* factors_;
+  const FactorSlice* slices_;
   size_t size_;  // Fields, padded to whole tiles.
   size_t bag_;
   bool both_ways_;
@@ -152,13 +163,13 @@ class Block {
 
 }  // namespace
 
-void AddTerms(const Fields& fields, const FieldRows& rows, SliceWeights model,
-              std::span<float> margins) {
-  Block block(fields, rows, model, false);
+void AddTerms(const Fields& fields, const FieldRows& rows, std::span<const FactorSlice> slices,
+              std::span<const float> weights, std::span<float> margins) {
+  Block block(fields, rows, slices, weights, false);
   for (size_t first = 0; first < rows.rows; first += kBlockRows) {
     const size_t count = std::min(kBlockRows, rows.rows - first);
     block.Gather(first, count);
-    block.Weigh();
+    block.Weigh(first);
     FieldBlock total;
     for (size_t at = 0; at < kBlockFloats; at += kLanes) {
       Vector sum = hn::Zero(kTag);
@@ -175,31 +186,32 @@ void AddTerms(const Fields& fields, const FieldRows& rows, SliceWeights model,
   }
 }
 
-void AddGradients(const Fields& fields, const FieldRows& rows, SliceWeights model,
-                  std::span<const float> residuals, std::span<FactorSlice> of_factors,
+void AddGradients(const Fields& fields, const FieldRows& rows, std::span<FactorSlice> slices,
+                  std::span<const float> weights, std::span<const float> residuals,
                   std::span<float> of_weights) {
-  Block block(fields, rows, model, true);
+  Block block(fields, rows, slices, weights, true);
   std::vector<float> products(block.size() * block.size());
   float bag_squares = 0;
-  FactorSlice* gradients = of_factors.data();
   for (size_t first = 0; first < rows.rows; first += kBlockRows) {
     const size_t count = std::min(kBlockRows, rows.rows - first);
     float residual[kBlockRows] = {};
     std::copy_n(&residuals[first], count, residual);
     block.Gather(first, count);
-    block.Weigh();
+    block.Weigh(first);
     for (size_t f = 0; f < rows.columns.size(); ++f) {
       const uint32_t* ids = rows.columns[f].data() + first;
       FieldBlock& others = block.others[f];
 #pragma GCC unroll 4
-      for (size_t i = 0; i < count; ++i) RowOf(gradients[ids[i]]) += residual[i] * others.row(i);
+      for (size_t i = 0; i < count; ++i)
+        RowOf(slices[ids[i]].gradient) += residual[i] * others.row(i);
     }
     for (size_t i = 0; block.has_bag() && i < count; ++i) {
       for (size_t at = block.BagBegin(first + i); at < rows.bag_ends[first + i]; ++at) {
         const uint32_t id = rows.bag_ids[at];
         const float value = rows.bag_values[at];
-        const Row itself = block.bag_weight() * value * RowOf(model.factors[id]);
-        RowOf(gradients[id]) += residual[i] * value * (block.others[fields.bag()].row(i) - itself);
+        const Row itself = block.bag_weight() * value * RowOf(slices[id].factors);
+        RowOf(slices[id].gradient) +=
+            residual[i] * value * (block.others[fields.bag()].row(i) - itself);
       }
     }
     for (size_t f = 0; f < fields.size(); ++f) {
@@ -225,15 +237,16 @@ namespace nightjar {
 HWY_EXPORT(AddTerms);
 HWY_EXPORT(AddGradients);
 
-void AddInteractions(const Fields& fields, const FieldRows& rows, SliceWeights model,
+void AddInteractions(const Fields& fields, const FieldRows& rows,
+                     std::span<const FactorSlice> slices, std::span<const float> weights,
                      std::span<float> margins) {
-  HWY_DYNAMIC_DISPATCH(AddTerms)(fields, rows, model, margins);
+  HWY_DYNAMIC_DISPATCH(AddTerms)(fields, rows, slices, weights, margins);
 }
 
-void AddInteractionGradients(const Fields& fields, const FieldRows& rows, SliceWeights model,
-                             std::span<const float> residuals, std::span<FactorSlice> of_factors,
-                             std::span<float> of_weights) {
-  HWY_DYNAMIC_DISPATCH(AddGradients)(fields, rows, model, residuals, of_factors, of_weights);
+void AddInteractionGradients(const Fields& fields, const FieldRows& rows,
+                             std::span<FactorSlice> slices, std::span<const float> weights,
+                             std::span<const float> residuals, std::span<float> of_weights) {
+  HWY_DYNAMIC_DISPATCH(AddGradients)(fields, rows, slices, weights, residuals, of_weights);
 }
 
 }  // namespace nightjar

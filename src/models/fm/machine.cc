@@ -16,6 +16,21 @@ pb::JobSpec LinearJob(pb::JobSpec job) {
   return job;
 }
 
+bool AreZeros(std::span<const float> values) {
+  uint32_t bits = 0;
+  for (const float value : values) bits |= std::bit_cast<uint32_t>(value);
+  return bits == 0;
+}
+
+// A whole slice is the usual case, and needs no call.
+void CopyUpToSlice(const float* from, size_t count, float* to) {
+  if (count >= kSliceFactors) {
+    std::memcpy(to, from, sizeof(Slice));
+  } else {
+    std::copy_n(from, count, to);
+  }
+}
+
 }  // namespace
 
 MachineBatch::MachineBatch(const pb::JobSpec& job)
@@ -27,8 +42,8 @@ MachineBatch::MachineBatch(const pb::JobSpec& job)
       fields_(FieldsOf(job.input())),
       columns_(PlainColumns(job.input())),
       scaler_(job.input()),
-      slices_((rank_ + kSliceFactors - 1) / kSliceFactors),
-      gradients_(slices_.size()) {
+      distinct_(fields_.size()),
+      slices_((rank_ + kSliceFactors - 1) / kSliceFactors) {
   rows_.columns.resize(fields_.own_columns());
   fields_.ForEachPair([&](size_t, size_t, Key key) { pair_keys_.push_back(key); });
   pair_values_.resize(pair_keys_.size());
@@ -36,7 +51,7 @@ MachineBatch::MachineBatch(const pb::JobSpec& job)
 
 void MachineBatch::Clear() {
   linear_.Clear();
-  distinct_.Clear();
+  for (auto& distinct : distinct_) distinct.Clear();
   rows_.rows = 0;
   rows_.bag_ends.clear();
   rows_.bag_ids.clear();
@@ -46,9 +61,10 @@ void MachineBatch::Clear() {
 void MachineBatch::Add(const Rows& rows) {
   if (rows.size() == 0) return;
   linear_.Add(rows);
-  for (size_t column = 0; std::vector<uint32_t> & ids : rows_.columns) {
+  for (size_t column = 0; column < rows_.columns.size(); ++column) {
+    std::vector<uint32_t>& ids = rows_.columns[column];
     if (ids.size() < rows_.rows + rows.size()) ids.resize(rows_.rows + rows.size());
-    distinct_.Add(rows.columns[column++], &ids[rows_.rows]);
+    distinct_[column].Add(rows.columns[column], &ids[rows_.rows]);
   }
   if (fields_.has_bag()) AddToBag(rows);
   rows_.rows += rows.size();
@@ -70,17 +86,37 @@ void MachineBatch::AddToBag(const Rows& rows) {
     rows_.bag_ends.push_back(rows_.bag_values.size());
   }
   rows_.bag_ids.resize(rows_.bag_values.size());
-  distinct_.Add(bag_features_, rows_.bag_ids.data() + before);
+  distinct_.back().Add(bag_features_, rows_.bag_ids.data() + before);
+}
+
+std::span<uint32_t> MachineBatch::IdsOf(size_t field) {
+  if (field == fields_.bag()) return rows_.bag_ids;
+  return std::span(rows_.columns[field]).first(rows_.rows);
 }
 
 // No worker knows which features have factors, so it asks for all. The others read as zeros.
 std::vector<KeyedValues> MachineBatch::Seal() {
+  first_keys_.clear();
+  keys_.clear();
+  uses_.clear();
+  for (size_t field = 0; field < fields_.size(); ++field) {
+    first_keys_.push_back(keys_.size());
+    keys_.insert(keys_.end(), distinct_[field].hashes().begin(), distinct_[field].hashes().end());
+    uses_.resize(keys_.size(),
+                 {.column = static_cast<uint32_t>(field == fields_.bag() ? columns_ : field)});
+    Slot* uses = uses_.data() + first_keys_.back();
+    for (const uint32_t id : IdsOf(field)) ++uses[id].count;
+  }
+  // Columns in the bag are at the start of each row.
+  for (size_t row = 0; fields_.own_columns() < columns_ && row < rows_.rows; ++row) {
+    const uint32_t* ids = &rows_.bag_ids[row == 0 ? 0 : rows_.bag_ends[row - 1]];
+    for (uint32_t column = 0; column < columns_; ++column) uses_[ids[column]].column = column;
+  }
+  factors_.resize(keys_.size() * rank_);
+
   std::vector<KeyedValues> parts = linear_.Seal();
   const int matrices = job_.matrices_size();
-  CountFeatures();
-  factors_.resize(distinct_.hashes().size() * rank_);
-  parts.push_back(
-      {FactorMatrix(matrices), Precision::kBfloat16, distinct_.hashes(), std::span(factors_)});
+  parts.push_back({FactorMatrix(matrices), Precision::kBfloat16, keys_, std::span(factors_)});
   parts.push_back({PairMatrix(matrices), Precision::kFloat32, pair_keys_, std::span(pair_values_)});
   return parts;
 }
@@ -98,10 +134,11 @@ std::span<const float> MachineBatch::Score() {
   for (size_t row = 0, at = 0; row < rows_.rows; ++row) {
     sums.Clear();
     for (size_t f = 0; f < rows_.columns.size(); ++f) {
-      sums.Add(f, &factors_[rows_.columns[f][row] * rank_], 1);
+      sums.Add(f, &factors_[(first_keys_[f] + rows_.columns[f][row]) * rank_], 1);
     }
     for (; fields_.has_bag() && at < rows_.bag_ends[row]; ++at) {
-      sums.Add(fields_.bag(), &factors_[rows_.bag_ids[at] * rank_], rows_.bag_values[at]);
+      sums.Add(fields_.bag(), &factors_[(first_keys_.back() + rows_.bag_ids[at]) * rank_],
+               rows_.bag_values[at]);
     }
     interactions_[row] = sums.Score(weights);
   }
@@ -110,98 +147,97 @@ std::span<const float> MachineBatch::Score() {
 
 double MachineBatch::Learn(const StepContext& step) {
   const std::vector<float> weights = PairWeights();
-  Slice();
+  AssignSlots(step);
   interactions_.assign(rows_.rows, 0);
-  for (const auto& slice : slices_)
-    AddInteractions(fields_, rows_, {slice, weights}, interactions_);
+  for (const auto& slices : slices_)
+    AddInteractions(fields_, rows_, slices, weights, interactions_);
   const double loss = linear_.Learn(step, interactions_);
   std::ranges::fill(pair_values_, 0);
-  for (size_t i = 0; i < slices_.size(); ++i) {
-    gradients_[i].assign(slices_[i].size(), {});
-    AddInteractionGradients(fields_, rows_, {slices_[i], weights}, linear_.residuals(),
-                            gradients_[i], pair_values_);
-    CentreGradients(gradients_[i]);
+  for (auto& slices : slices_) {
+    AddInteractionGradients(fields_, rows_, slices, weights, linear_.residuals(), pair_values_);
+    CentreGradients(slices);
   }
-  ChoosePush(step);
+  WritePush();
   return loss;
 }
 
-void MachineBatch::Slice() {
-  const size_t ids = distinct_.hashes().size();
-  for (size_t first = 0; std::vector<FactorSlice> & slice : slices_) {
-    slice.resize(ids);
-    const size_t count = std::min(kSliceFactors, rank_ - first);
-    for (size_t id = 0; id < ids; ++id) {
-      const float* row = &factors_[id * rank_ + first];
-      if (count == kSliceFactors) {
-        std::memcpy(slice[id].lanes, row, sizeof(FactorSlice));
+// Each time that a feature without factors recurs within a step, it has a small chance of being
+// admitted. So nothing counts features across steps, and one that is seen once never gets factors.
+void MachineBatch::AssignSlots(const StepContext& step) {
+  constexpr size_t kCachedSlots = 400;  // Of one column.
+  const uint64_t seed = Mix64(Mix64(job_.seed() + step.task) + step.number + job_.generation());
+  const uint64_t repeats = job_.repeats_for_factors();
+  slots_.clear();
+  for (uint32_t column = 0; column <= columns_; ++column) slots_.push_back({.column = column});
+  for (auto& slices : slices_) slices.assign(slots_.size(), {});
+  pushed_keys_.clear();
+  rows_.scattered.clear();
+  for (uint32_t field = 0; field < fields_.size(); ++field) {
+    const size_t slots_before = slots_.size();
+    slot_of_id_.resize(distinct_[field].hashes().size());
+    for (size_t key = first_keys_[field]; uint32_t & slot : slot_of_id_) {
+      Slot use = uses_[key];
+      const bool absent = AreZeros(std::span(factors_).subspan(key * rank_, rank_));
+      const uint64_t draw = (Mix64(seed ^ keys_[key]) >> 32) * repeats >> 32;
+      use.admitted = absent && draw + 1 < use.count;
+      if (absent && !use.admitted) {
+        slot = use.column;
+        slots_[slot].count += use.count;
       } else {
-        std::copy_n(row, count, slice[id].lanes);
+        slot = slots_.size();
+        AddSlot(key, use);
       }
+      ++key;
     }
-    first += kSliceFactors;
+    for (uint32_t& id : IdsOf(field)) id = slot_of_id_[id];
+    if (field != fields_.bag() && slots_.size() - slots_before > kCachedSlots) {
+      rows_.scattered.push_back(field);
+    }
   }
 }
 
-void MachineBatch::CountFeatures() {
-  uses_.assign(distinct_.hashes().size(), {.column = static_cast<uint32_t>(columns_)});
-  for (uint32_t column = 0; column < rows_.columns.size(); ++column) {
-    for (const uint32_t id : std::span(rows_.columns[column]).first(rows_.rows)) {
-      uses_[id] = {uses_[id].count + 1, column};
-    }
-  }
-  for (size_t at = 0; const size_t end : rows_.bag_ends) {
-    for (size_t column = fields_.own_columns(); at < end; ++at, ++column) {
-      Use& use = uses_[rows_.bag_ids[at]];
-      use = {use.count + 1, static_cast<uint32_t>(std::min(column, columns_))};
-    }
+void MachineBatch::AddSlot(size_t key, Slot slot) {
+  slots_.push_back(slot);
+  pushed_keys_.push_back(keys_[key]);
+  for (size_t first = 0; first < rank_; first += kSliceFactors) {
+    CopyUpToSlice(&factors_[key * rank_ + first], rank_ - first,
+                  slices_[first / kSliceFactors].emplace_back().factors.data());
   }
 }
 
 // What all values of a column have in common only repeats the other columns' linear weights, and
 // would be missing from a value without factors, such as tomorrow's date. So none of it is learnt.
-void MachineBatch::CentreGradients(std::span<FactorSlice> gradients) const {
-  std::vector<FactorSlice> sums(columns_ + 1);
-  const auto add = [](float scale, FactorSlice from, FactorSlice& to) {
-    for (size_t k = 0; k < kSliceFactors; ++k) to.lanes[k] += scale * from.lanes[k];
+void MachineBatch::CentreGradients(std::span<FactorSlice> slices) const {
+  std::vector<Slice> sums(columns_ + 1);
+  const auto add = [](float scale, Slice from, Slice& to) {
+    for (size_t k = 0; k < kSliceFactors; ++k) to[k] += scale * from[k];
   };
-  for (size_t id = 0; id < uses_.size(); ++id) add(1, gradients[id], sums[uses_[id].column]);
+  for (size_t i = 0; i < slots_.size(); ++i) add(1, slices[i].gradient, sums[slots_[i].column]);
   sums.back() = {};  // The sparse part is no column.
-  const float share = -1 / static_cast<float>(rows_.rows);
-  for (size_t id = 0; id < uses_.size(); ++id) {
-    add(share * static_cast<float>(uses_[id].count), sums[uses_[id].column], gradients[id]);
+  const float share = -1 / static_cast<float>(std::max<size_t>(rows_.rows, 1));
+  for (size_t i = 0; i < slots_.size(); ++i) {
+    add(share * static_cast<float>(slots_[i].count), sums[slots_[i].column], slices[i].gradient);
   }
 }
 
-// A feature without factors is left out of the push, so the servers store nothing for it. Each time
-// that it recurs within a step, it has a small chance of being admitted. So nothing needs to count
-// features across steps, and one that is seen once never gets factors.
-void MachineBatch::ChoosePush(const StepContext& step) {
-  const std::span<const Feature> features = distinct_.hashes();
-  const uint64_t draw = Mix64(Mix64(job_.seed() + step.task) + step.number + job_.generation());
+// Features in shared slots are left out, so the servers store nothing for them.
+void MachineBatch::WritePush() {
   // Factors that are all zero have no gradient, so the first push holds some noise. All steps in
   // flight may admit a feature, and they share that push.
   const float share = static_cast<float>(rows_.rows) / static_cast<float>(RowsInFlight(job_));
-  const float noise =
+  const float deviation =
       kFirstFactor * factor_matrix_.learning_rate() * factor_matrix_.beta() * std::min(share, 1.0F);
-  pushed_keys_.clear();
-  for (size_t id = 0; id < features.size(); ++id) {
-    const uint32_t count = uses_[id].count;
-    const float* factors = &factors_[id * rank_];
-    float* row = &factors_[pushed_keys_.size() * rank_];
-    if (std::any_of(factors, factors + rank_, [](float factor) { return factor != 0; })) {
-      std::fill_n(row, rank_, 0.0F);
-    } else if (count > 1 && Mix64(draw ^ features[id]) % job_.repeats_for_factors() < count - 1) {
-      FillWithNoise(job_.seed(), 0, features[id], noise, {row, rank_});
-    } else {
-      continue;
-    }
-    pushed_keys_.push_back(features[id]);
+  std::vector<float> noise(rank_);
+  for (size_t i = 0; i < pushed_keys_.size(); ++i) {
+    const size_t slot = columns_ + 1 + i;
+    float* row = &factors_[i * rank_];
     for (size_t first = 0; first < rank_; first += kSliceFactors) {
-      const FactorSlice slice = gradients_[first / kSliceFactors][id];
-      for (size_t k = 0; k < std::min(kSliceFactors, rank_ - first); ++k)
-        row[first + k] += slice.lanes[k];
+      CopyUpToSlice(slices_[first / kSliceFactors][slot].gradient.data(), rank_ - first,
+                    row + first);
     }
+    if (!slots_[slot].admitted) continue;
+    FillWithNoise(job_.seed(), 0, pushed_keys_[i], deviation, noise);
+    for (size_t k = 0; k < rank_; ++k) row[k] += noise[k];
   }
 }
 

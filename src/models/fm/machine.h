@@ -20,12 +20,21 @@ class MachineBatch : public Batch {
   std::span<const float> Score() override;
 
  private:
+  // Only features that have factors, or get them in this step, have a slot of their own. The others
+  // of a column share the slot of its number, which keeps the kernels' memory small.
+  struct Slot {
+    uint32_t count = 0;
+    uint32_t column = 0;  // `columns_` for the sparse part.
+    bool admitted = false;
+  };
+
   void AddToBag(const Rows& rows);
+  std::span<uint32_t> IdsOf(size_t field);
   std::vector<float> PairWeights() const;
-  void Slice();
-  void CountFeatures();
-  void CentreGradients(std::span<FactorSlice> gradients) const;
-  void ChoosePush(const StepContext& step);
+  void AssignSlots(const StepContext& step);
+  void AddSlot(size_t key, Slot slot);
+  void CentreGradients(std::span<FactorSlice> slices) const;
+  void WritePush();
 
   const pb::JobSpec& job_;
   const pb::MatrixSpec& factor_matrix_;
@@ -36,22 +45,21 @@ class MachineBatch : public Batch {
   size_t columns_;  // Those that have factors, which crosses do not.
   ValueScaler scaler_;
 
-  Distinct<Feature, uint32_t> distinct_;
-  FieldRows rows_;
+  std::vector<Distinct<Feature, uint32_t>> distinct_;  // By field.
+  FieldRows rows_;  // Its ids are those of `distinct_`, until Learn makes them slots.
   std::vector<Feature> bag_features_;
-  std::vector<float> factors_;  // By id. After Learn, the gradients of `pushed_keys_`.
-  std::vector<Key> pushed_keys_;
+  std::vector<size_t> first_keys_;  // By field.
+  std::vector<Key> keys_;
+  std::vector<Slot> uses_;      // By key.
+  std::vector<float> factors_;  // By key. After Learn, the gradients of `pushed_keys_`.
   std::vector<Key> pair_keys_;
   std::vector<float> pair_values_;
 
-  struct Use {
-    uint32_t count = 0;
-    uint32_t column = 0;  // `columns_` for the sparse part.
-  };
-  std::vector<Use> uses_;                         // By id.
-  std::vector<std::vector<FactorSlice>> slices_;  // These two are [slice][id].
-  std::vector<std::vector<FactorSlice>> gradients_;
-  std::vector<float> interactions_;  // By row.
+  std::vector<Slot> slots_;
+  std::vector<uint32_t> slot_of_id_;
+  std::vector<Key> pushed_keys_;                  // Of the slots that are not shared.
+  std::vector<std::vector<FactorSlice>> slices_;  // [slice][slot]
+  std::vector<float> interactions_;               // By row.
 };
 
 }  // namespace nightjar

@@ -127,29 +127,28 @@ TEST_P(MachineTest, KernelsGiveTheDerivatives) {
     if (fields.has_bag()) rows.bag_ends.push_back(rows.bag_ids.size());
   }
   std::vector<FactorSlice> factors(6);
-  for (Key id = 0; id < factors.size(); ++id) FillWithNoise(1, 0, id, 0.3F, factors[id].lanes);
+  for (Key id = 0; id < factors.size(); ++id) FillWithNoise(1, 0, id, 0.3F, factors[id].factors);
   std::vector<float> weights;
   fields.ForEachPair([&](size_t, size_t, Key) { weights.push_back(0); });
   FillWithNoise(2, 0, 0, 0.3F, weights);
   std::vector<float> residuals(rows.rows);
   FillWithNoise(3, 0, 0, 1, residuals);
-  std::vector<FactorSlice> of_factors(factors.size());
   std::vector<float> of_weights(weights.size());
-  AddInteractionGradients(fields, rows, {factors, weights}, residuals, of_factors, of_weights);
+  AddInteractionGradients(fields, rows, factors, weights, residuals, of_weights);
 
   // The sum is quadratic, so a central difference is exact at any distance.
   const auto slope = [&](float& value) {
     const auto sum_at = [&](float shift) {
       const float saved = std::exchange(value, value + shift);
       std::vector<float> margins(rows.rows);
-      AddInteractions(fields, rows, {factors, weights}, margins);
+      AddInteractions(fields, rows, factors, weights, margins);
       value = saved;
       return std::inner_product(margins.begin(), margins.end(), residuals.begin(), 0.0);
     };
     return sum_at(0.5F) - sum_at(-0.5F);
   };
   for (size_t id = 0; id < factors.size(); ++id) {
-    EXPECT_NEAR(of_factors[id].lanes[id], slope(factors[id].lanes[id]), 1e-3);
+    EXPECT_NEAR(factors[id].gradient[id], slope(factors[id].factors[id]), 1e-3);
   }
   for (size_t i = 0; i < weights.size(); ++i) EXPECT_NEAR(of_weights[i], slope(weights[i]), 1e-3);
 }
