@@ -187,11 +187,12 @@ void AddTerms(const Fields& fields, const FieldRows& rows, std::span<const Facto
 }
 
 void AddGradients(const Fields& fields, const FieldRows& rows, std::span<FactorSlice> slices,
-                  std::span<const float> weights, std::span<const float> residuals,
+                  std::span<const float> weights, std::span<const float> residuals, size_t stride,
                   std::span<float> of_weights) {
   Block block(fields, rows, slices, weights, true);
   std::vector<float> products(block.size() * block.size());
   float bag_squares = 0;
+  size_t sampled_rows = 0;
   for (size_t first = 0; first < rows.rows; first += kBlockRows) {
     const size_t count = std::min(kBlockRows, rows.rows - first);
     float residual[kBlockRows] = {};
@@ -214,6 +215,8 @@ void AddGradients(const Fields& fields, const FieldRows& rows, std::span<FactorS
             residual[i] * value * (block.others[fields.bag()].row(i) - itself);
       }
     }
+    if (first / kBlockRows % stride != 0) continue;
+    sampled_rows += count;
     for (size_t f = 0; f < fields.size(); ++f) {
       for (size_t i = 0; i < kBlockRows; ++i)
         block.others[f].row(i) = residual[i] * block.sums[f].row(i);
@@ -221,10 +224,12 @@ void AddGradients(const Fields& fields, const FieldRows& rows, std::span<FactorS
     block.AddProducts(products.data());
     for (size_t i = 0; i < count; ++i) bag_squares += residual[i] * block.bag_squares[i];
   }
+  const float scale =
+      static_cast<float>(rows.rows) / static_cast<float>(std::max<size_t>(sampled_rows, 1));
   float* gradient = of_weights.data();
   fields.ForEachPair([&](size_t f, size_t g, Key) {
     const float product = products[f * block.size() + g];
-    *gradient++ += f == g ? (product - bag_squares) / 2 : product;
+    *gradient++ += scale * (f == g ? (product - bag_squares) / 2 : product);
   });
 }
 
@@ -245,8 +250,9 @@ void AddInteractions(const Fields& fields, const FieldRows& rows,
 
 void AddInteractionGradients(const Fields& fields, const FieldRows& rows,
                              std::span<FactorSlice> slices, std::span<const float> weights,
-                             std::span<const float> residuals, std::span<float> of_weights) {
-  HWY_DYNAMIC_DISPATCH(AddGradients)(fields, rows, slices, weights, residuals, of_weights);
+                             std::span<const float> residuals, size_t stride,
+                             std::span<float> of_weights) {
+  HWY_DYNAMIC_DISPATCH(AddGradients)(fields, rows, slices, weights, residuals, stride, of_weights);
 }
 
 }  // namespace nightjar

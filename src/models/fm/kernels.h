@@ -34,9 +34,11 @@ void AddInteractions(const Fields& fields, const FieldRows& rows,
                      std::span<const FactorSlice> slices, std::span<const float> weights,
                      std::span<float> margins);
 
-// `residuals` are the derivatives of the rows' losses by their margins.
+// `residuals` are the derivatives of the rows' losses by their margins. `of_weights` is estimated
+// from one in `stride` blocks of rows.
 void AddInteractionGradients(const Fields& fields, const FieldRows& rows,
                              std::span<FactorSlice> slices, std::span<const float> weights,
-                             std::span<const float> residuals, std::span<float> of_weights);
+                             std::span<const float> residuals, size_t stride,
+                             std::span<float> of_weights);
 
 }  // namespace nightjar

@@ -42,16 +42,20 @@ MachineBatch::MachineBatch(const pb::JobSpec& job)
       fields_(FieldsOf(job.input())),
       columns_(PlainColumns(job.input())),
       scaler_(job.input()),
-      distinct_(fields_.size()),
       slices_((rank_ + kSliceFactors - 1) / kSliceFactors) {
   rows_.columns.resize(fields_.own_columns());
+  while (own_columns_.size() < fields_.own_columns()) {
+    own_columns_.emplace_back(factor_matrix_.rows(), std::min(job.step_rows(), kMaxStepRows),
+                              fields_.own_columns());
+  }
   fields_.ForEachPair([&](size_t, size_t, Key key) { pair_keys_.push_back(key); });
   pair_values_.resize(pair_keys_.size());
 }
 
 void MachineBatch::Clear() {
   linear_.Clear();
-  for (auto& distinct : distinct_) distinct.Clear();
+  for (Column& column : own_columns_) column.Clear();
+  bag_.Clear();
   rows_.rows = 0;
   rows_.bag_ends.clear();
   rows_.bag_ids.clear();
@@ -61,10 +65,9 @@ void MachineBatch::Clear() {
 void MachineBatch::Add(const Rows& rows) {
   if (rows.size() == 0) return;
   linear_.Add(rows);
-  for (size_t column = 0; column < rows_.columns.size(); ++column) {
-    std::vector<uint32_t>& ids = rows_.columns[column];
-    if (ids.size() < rows_.rows + rows.size()) ids.resize(rows_.rows + rows.size());
-    distinct_[column].Add(rows.columns[column], &ids[rows_.rows]);
+  for (size_t i = 0; i < own_columns_.size(); ++i) {
+    if (i + 1 < own_columns_.size()) own_columns_[i + 1].Prefetch(rows.size());
+    own_columns_[i].Add(rows.columns[i]);
   }
   if (fields_.has_bag()) AddToBag(rows);
   rows_.rows += rows.size();
@@ -86,32 +89,57 @@ void MachineBatch::AddToBag(const Rows& rows) {
     rows_.bag_ends.push_back(rows_.bag_values.size());
   }
   rows_.bag_ids.resize(rows_.bag_values.size());
-  distinct_.back().Add(bag_features_, rows_.bag_ids.data() + before);
+  bag_.Add(bag_features_, rows_.bag_ids.data() + before);
 }
 
-std::span<uint32_t> MachineBatch::IdsOf(size_t field) {
-  if (field == fields_.bag()) return rows_.bag_ids;
-  return std::span(rows_.columns[field]).first(rows_.rows);
+void MachineBatch::CountUses() {
+  uses_.resize(keys_.size());
+  for (uint32_t i = 0; i < own_columns_.size(); ++i) {
+    const Column& column = own_columns_[i];
+    std::ranges::fill(std::span(uses_).subspan(column.first_place(), column.places()),
+                      Slot{.column = i});
+    Column::ByCode<uint32_t> counts{};
+    const auto deliver = [&](size_t code, size_t key) {
+      uses_[key].count += std::exchange(counts[code], 0);
+    };
+    for (size_t first = 0; first < rows_.rows; first += Column::kBlockRows) {
+      const size_t count = std::min(Column::kBlockRows, rows_.rows - first);
+      for (const uint16_t code : column.codes().subspan(first, count)) ++counts[code];
+      column.ForEachCold(first / Column::kBlockRows, deliver);
+    }
+    column.ForEachHot(deliver);
+  }
+  const std::span<Slot> of_bag = std::span(uses_).subspan(first_bag_key_);
+  std::ranges::fill(of_bag, Slot{.column = static_cast<uint32_t>(columns_)});
+  for (const uint32_t id : rows_.bag_ids) ++of_bag[id].count;
+  // Columns in the bag are at the start of each row.
+  for (size_t row = 0; fields_.own_columns() < columns_ && row < rows_.rows; ++row) {
+    const uint32_t* ids = &rows_.bag_ids[row == 0 ? 0 : rows_.bag_ends[row - 1]];
+    for (uint32_t column = 0; column < columns_; ++column) of_bag[ids[column]].column = column;
+  }
+}
+
+void MachineBatch::WriteIds(size_t column, auto id_of_key) {
+  const Column& own = own_columns_[column];
+  rows_.columns[column].resize(rows_.rows);
+  uint32_t* ids = rows_.columns[column].data();
+  Column::ByCode<uint32_t> table;  // NOLINT(*-member-init)
+  const auto fetch = [&](size_t code, size_t key) { table[code] = id_of_key(key); };
+  own.ForEachHot(fetch);
+  for (size_t first = 0; first < rows_.rows; first += Column::kBlockRows) {
+    own.ForEachCold(first / Column::kBlockRows, fetch);
+    const size_t count = std::min(Column::kBlockRows, rows_.rows - first);
+    for (const uint16_t code : own.codes().subspan(first, count)) *ids++ = table[code];
+  }
 }
 
 // No worker knows which features have factors, so it asks for all. The others read as zeros.
 std::vector<KeyedValues> MachineBatch::Seal() {
-  first_keys_.clear();
   keys_.clear();
-  uses_.clear();
-  for (size_t field = 0; field < fields_.size(); ++field) {
-    first_keys_.push_back(keys_.size());
-    keys_.insert(keys_.end(), distinct_[field].hashes().begin(), distinct_[field].hashes().end());
-    uses_.resize(keys_.size(),
-                 {.column = static_cast<uint32_t>(field == fields_.bag() ? columns_ : field)});
-    Slot* uses = uses_.data() + first_keys_.back();
-    for (const uint32_t id : IdsOf(field)) ++uses[id].count;
-  }
-  // Columns in the bag are at the start of each row.
-  for (size_t row = 0; fields_.own_columns() < columns_ && row < rows_.rows; ++row) {
-    const uint32_t* ids = &rows_.bag_ids[row == 0 ? 0 : rows_.bag_ends[row - 1]];
-    for (uint32_t column = 0; column < columns_; ++column) uses_[ids[column]].column = column;
-  }
+  for (Column& column : own_columns_) column.AssignPlaces(scratch_, keys_);
+  first_bag_key_ = keys_.size();
+  keys_.insert(keys_.end(), bag_.hashes().begin(), bag_.hashes().end());
+  CountUses();
   factors_.resize(keys_.size() * rank_);
 
   std::vector<KeyedValues> parts = linear_.Seal();
@@ -129,15 +157,16 @@ std::vector<float> MachineBatch::PairWeights() const {
 
 std::span<const float> MachineBatch::Score() {
   const std::vector<float> weights = PairWeights();
+  for (size_t i = 0; i < own_columns_.size(); ++i) WriteIds(i, std::identity());
   RowInteractions sums(fields_, rank_);
   interactions_.resize(rows_.rows);
   for (size_t row = 0, at = 0; row < rows_.rows; ++row) {
     sums.Clear();
     for (size_t f = 0; f < rows_.columns.size(); ++f) {
-      sums.Add(f, &factors_[(first_keys_[f] + rows_.columns[f][row]) * rank_], 1);
+      sums.Add(f, &factors_[rows_.columns[f][row] * rank_], 1);
     }
     for (; fields_.has_bag() && at < rows_.bag_ends[row]; ++at) {
-      sums.Add(fields_.bag(), &factors_[(first_keys_.back() + rows_.bag_ids[at]) * rank_],
+      sums.Add(fields_.bag(), &factors_[(first_bag_key_ + rows_.bag_ids[at]) * rank_],
                rows_.bag_values[at]);
     }
     interactions_[row] = sums.Score(weights);
@@ -153,8 +182,11 @@ double MachineBatch::Learn(const StepContext& step) {
     AddInteractions(fields_, rows_, slices, weights, interactions_);
   const double loss = linear_.Learn(step, interactions_);
   std::ranges::fill(pair_values_, 0);
+  // A pair's weight is in every row, so it soon needs only a sample of them.
+  const size_t stride = std::min<size_t>(1 + step.job_rows / 2'000'000, 8);
   for (auto& slices : slices_) {
-    AddInteractionGradients(fields_, rows_, slices, weights, linear_.residuals(), pair_values_);
+    AddInteractionGradients(fields_, rows_, slices, weights, linear_.residuals(), stride,
+                            pair_values_);
     CentreGradients(slices);
   }
   WritePush();
@@ -171,29 +203,31 @@ void MachineBatch::AssignSlots(const StepContext& step) {
   for (uint32_t column = 0; column <= columns_; ++column) slots_.push_back({.column = column});
   for (auto& slices : slices_) slices.assign(slots_.size(), {});
   pushed_keys_.clear();
-  rows_.scattered.clear();
-  for (uint32_t field = 0; field < fields_.size(); ++field) {
-    const size_t slots_before = slots_.size();
-    slot_of_id_.resize(distinct_[field].hashes().size());
-    for (size_t key = first_keys_[field]; uint32_t & slot : slot_of_id_) {
+  slot_of_key_.resize(keys_.size());
+  const auto assign = [&](size_t first, size_t count) {
+    for (size_t key = first; key < first + count; ++key) {
       Slot use = uses_[key];
       const bool absent = AreZeros(std::span(factors_).subspan(key * rank_, rank_));
       const uint64_t draw = (Mix64(seed ^ keys_[key]) >> 32) * repeats >> 32;
       use.admitted = absent && draw + 1 < use.count;
       if (absent && !use.admitted) {
-        slot = use.column;
-        slots_[slot].count += use.count;
+        slot_of_key_[key] = use.column;
+        slots_[use.column].count += use.count;
       } else {
-        slot = slots_.size();
+        slot_of_key_[key] = slots_.size();
         AddSlot(key, use);
       }
-      ++key;
     }
-    for (uint32_t& id : IdsOf(field)) id = slot_of_id_[id];
-    if (field != fields_.bag() && slots_.size() - slots_before > kCachedSlots) {
-      rows_.scattered.push_back(field);
-    }
+  };
+  rows_.scattered.clear();
+  for (uint32_t i = 0; i < own_columns_.size(); ++i) {
+    const size_t slots_before = slots_.size();
+    assign(own_columns_[i].first_place(), own_columns_[i].places());
+    WriteIds(i, [&](size_t key) { return slot_of_key_[key]; });
+    if (slots_.size() - slots_before > kCachedSlots) rows_.scattered.push_back(i);
   }
+  assign(first_bag_key_, keys_.size() - first_bag_key_);
+  for (uint32_t& id : rows_.bag_ids) id = slot_of_key_[first_bag_key_ + id];
 }
 
 void MachineBatch::AddSlot(size_t key, Slot slot) {

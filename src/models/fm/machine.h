@@ -4,6 +4,7 @@
 #include "models/distinct.h"
 #include "models/fm/kernels.h"
 #include "models/lr/logistic.h"
+#include "models/one_hot_column.h"
 #include "models/value_scales.h"
 
 namespace nightjar {
@@ -29,7 +30,8 @@ class MachineBatch : public Batch {
   };
 
   void AddToBag(const Rows& rows);
-  std::span<uint32_t> IdsOf(size_t field);
+  void CountUses();
+  void WriteIds(size_t column, auto id_of_key);
   std::vector<float> PairWeights() const;
   void AssignSlots(const StepContext& step);
   void AddSlot(size_t key, Slot slot);
@@ -45,10 +47,13 @@ class MachineBatch : public Batch {
   size_t columns_;  // Those that have factors, which crosses do not.
   ValueScaler scaler_;
 
-  std::vector<Distinct<Feature, uint32_t>> distinct_;  // By field.
-  FieldRows rows_;  // Its ids are those of `distinct_`, until Learn makes them slots.
+  using Column = OneHotColumn<Key>;
+  std::vector<Column> own_columns_;
+  Distinct<Key, uint32_t> scratch_;
+  Distinct<Feature, uint32_t> bag_;
   std::vector<Feature> bag_features_;
-  std::vector<size_t> first_keys_;  // By field.
+  size_t first_bag_key_ = 0;
+  FieldRows rows_;  // The bag's ids are those of `bag_`, until Learn makes them slots.
   std::vector<Key> keys_;
   std::vector<Slot> uses_;      // By key.
   std::vector<float> factors_;  // By key. After Learn, the gradients of `pushed_keys_`.
@@ -56,7 +61,7 @@ class MachineBatch : public Batch {
   std::vector<float> pair_values_;
 
   std::vector<Slot> slots_;
-  std::vector<uint32_t> slot_of_id_;
+  std::vector<uint32_t> slot_of_key_;
   std::vector<Key> pushed_keys_;                  // Of the slots that are not shared.
   std::vector<std::vector<FactorSlice>> slices_;  // [slice][slot]
   std::vector<float> interactions_;               // By row.

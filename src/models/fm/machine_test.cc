@@ -134,7 +134,7 @@ TEST_P(MachineTest, KernelsGiveTheDerivatives) {
   std::vector<float> residuals(rows.rows);
   FillWithNoise(3, 0, 0, 1, residuals);
   std::vector<float> of_weights(weights.size());
-  AddInteractionGradients(fields, rows, factors, weights, residuals, of_weights);
+  AddInteractionGradients(fields, rows, factors, weights, residuals, 1, of_weights);
 
   // The sum is quadratic, so a central difference is exact at any distance.
   const auto slope = [&](float& value) {
