@@ -19,27 +19,33 @@ from pathlib import Path
 
 from quality import CROSSES, PLANTED_PAIRS
 from train import children_cpu_seconds, output_of
-from versus_vw import token
 
 COLUMNS = [f"I{n}" for n in range(1, 14)] + [f"C{n}" for n in range(1, 27)]
 CROSSED = sorted({name for pair in PLANTED_PAIRS for name in pair.split(":")})
 NAMESPACES = dict(zip(CROSSED, string.ascii_lowercase, strict=False))
 SETTINGS = [
-    "-l 0.2",
     "-l 0.4",
-    "--ftrl --ftrl_alpha 0.07 --ftrl_beta 1",
+    "-l 0.6",
     "--ftrl --ftrl_alpha 0.1 --ftrl_beta 1",
+    "--ftrl --ftrl_alpha 0.14 --ftrl_beta 1",
 ]
 
 
+def token(name: str, value: str) -> str:
+    """Numbers get the planted model's buckets, and an empty field is a value."""
+    if name[0] == "I" and value and int(value) > 2:
+        value = f"b{int(value).bit_length()}"
+    return f"{name}_{value}"
+
+
 def converted(part: Path) -> str:
-    """Each crossed column has a namespace. An empty field is a value, as it is in Nightjar."""
+    """Each crossed column has a namespace."""
     rows = []
     for line in part.read_text().splitlines():
         label, *values = line.split("\t")
         plain, crossed = [], []
-        for column, (name, value) in enumerate(zip(COLUMNS, values, strict=True)):
-            word = token(column, value) if value else f"{column}_"
+        for name, value in zip(COLUMNS, values, strict=True):
+            word = token(name, value)
             if name in NAMESPACES:
                 crossed.append(f"|{NAMESPACES[name]} {word}")
             else:
