@@ -7,6 +7,7 @@ import os
 import random
 import re
 import signal
+import subprocess
 import sys
 
 import numpy as np
@@ -146,3 +147,16 @@ def test_fm_survives_a_killed_worker_and_server(lab):
     assert report["attempts_replaced"] >= 1
     assert report["rows"] == 30_000
     assert report["eval"]["logloss"] < 0.53
+
+
+@pytest.mark.skipif(SANITIZED, reason="quality does not depend on the build")
+@pytest.mark.parametrize(("interactions", "rival", "margin"), [(1, "fm", 1.005), (0, "lr", 1.003)])
+def test_fm_matches_sequential_training(lab, interactions, rival, margin):
+    sizes = {"rows": 400_000, "test_rows": 100_000, "interactions": interactions}
+    lab.run("generate", "clicks", *flags(out="logs", **sizes))
+    logs = lab.folder / "logs"
+    files = {"data": logs / "train", "eval": logs / "test", "format": "criteo"}
+    words = flags(**files, model=rival, rates=0.1, betas=10)
+    best = json.loads(subprocess.check_output([BUILD / "tests/reference/sequential", *words]))
+    scores = lab.train(**files, model="fm", workers=4, servers=2).finish()["eval"]
+    assert scores["logloss"] < margin * best["logloss"]

@@ -40,10 +40,7 @@ float FeaturesInBag(const Rows& sample, const pb::InputSpec& input) {
 class Machine : public ModelKind {
  public:
   ModelTraits traits() const override {
-    return {.score = ScoreType::kLogOdds,
-            .takes_rank = true,
-            .hashes_features = true,
-            .round_trips = 160};
+    return {.score = ScoreType::kLogOdds, .takes_rank = true, .hashes_features = true};
   }
 
   absl::Status CheckFormat(pb::InputSpec::Format format) const override {
@@ -56,12 +53,12 @@ class Machine : public ModelKind {
     const Rows& sample = request.input.sample;
     const float scale = kSmallBag / std::max(FeaturesInBag(sample, job.input()), kSmallBag);
     pb::MatrixSpec& factors = AddSparseMatrix("factors", RankOf(request), job);
-    factors.set_learning_rate(0.12F * scale);
+    factors.set_learning_rate(0.1F * scale);
     factors.set_beta(3 * WeightUnit(sample) / scale);
     factors.set_l2(request.options.l2.value_or(0));
     pb::MatrixSpec& pairs = AddSparseMatrix("pairs", 1, job);
-    pairs.set_learning_rate(0.1F);
-    pairs.set_beta(20 * WeightUnit(sample));
+    pairs.set_learning_rate(0.06F);
+    pairs.set_beta(10 * WeightUnit(sample));
     // A larger input can ask for more evidence, and has more features that would pass on less.
     const double repeats = std::sqrt(static_cast<double>(request.input.estimated_rows)) / 500;
     job.set_repeats_for_factors(std::max(static_cast<uint32_t>(repeats), 4U));

@@ -2,6 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <numeric>
+#include <set>
 
 #include "weights/arithmetic.h"
 
@@ -115,8 +119,7 @@ TEST_P(MachineTest, ScoringAndTrainingFollowTheDefinition) {
   EXPECT_NEAR(batch_.Learn({}), loss, 1e-4 * loss);
 }
 
-TEST_P(MachineTest, KernelsGiveTheDerivatives) {
-  const Fields fields = FieldsOf(job_.input());
+void CheckDerivatives(const Fields& fields) {
   FieldRows rows{.rows = 21, .columns = std::vector<std::vector<uint32_t>>(fields.own_columns())};
   for (uint32_t row = 0, draw = 0; row < rows.rows; ++row) {
     for (auto& column : rows.columns) column.push_back(Mix64(++draw) % 6);
@@ -151,6 +154,14 @@ TEST_P(MachineTest, KernelsGiveTheDerivatives) {
     EXPECT_NEAR(factors[id].gradient[id], slope(factors[id].factors[id]), 1e-3);
   }
   for (size_t i = 0; i < weights.size(); ++i) EXPECT_NEAR(of_weights[i], slope(weights[i]), 1e-3);
+}
+
+TEST_P(MachineTest, KernelsGiveTheDerivativesOnEveryProcessor) {
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    CheckDerivatives(FieldsOf(job_.input()));
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, MachineTest,
