@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "input/column_encoder.h"
 #include "model_io/features.h"
 #include "model_io/table_size.h"
 
@@ -62,7 +63,9 @@ uint64_t NearestDoubling(uint64_t old_rows, uint64_t rows) {
 // Distinct features grow about as the root of the input. Most are too rare to mind a collision.
 uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas) {
   const InputSurvey& input = request.input;
-  const size_t per_row = input.spec.columns_size() +
+  constexpr int kColumnsInCross = 16;  // It has far more values than a column.
+  const int plain = PlainColumns(input.spec);
+  const size_t per_row = plain + kColumnsInCross * (input.spec.columns_size() - plain) +
                          input.sample.features.size() / std::max<size_t>(input.sample.size(), 1);
   const double entries = static_cast<double>(input.estimated_rows) * static_cast<double>(per_row);
   const uint64_t wanted = std::bit_ceil(static_cast<uint64_t>(512 * std::sqrt(entries)));
