@@ -1,8 +1,9 @@
 # Factorization beside its peers
 
-The aim was twice the best peer's speed by the CPU-second, to the same RMSE. **It is missed**: we
-run at about 0.8 of LIBMF. `docs/performance.md` has the current figures. Everything here ran on a
-machine at load 70 to 330 on 32 cores, on 5 million generated ratings unless it says otherwise.
+The aim was twice the best peer's speed by the CPU-second, to the same RMSE. Release 0.1.0 ran at about 0.8
+of LIBMF, which made the aim 2.5 times that release. [Lockstep and fading gradients](#lockstep-and-fading-gradients)
+reached 3.2 to 3.6 times; LIBMF's vector build was not run beside them. `docs/performance.md` has the current figures.
+The first three sections ran on a machine at load 70 to 330 on 32 cores, on 5 million generated ratings unless they say otherwise.
 
 ## Finding the bar
 
@@ -29,7 +30,7 @@ own reader; it was slower, and flattered us.
 | 2 epochs, 1 worker | 4.8 | 0.5226 | No: LIBMF also gets there sooner |
 | 2 epochs, 1 worker, steps of 65,536 | 3.2 | 0.5302 | No |
 | 640 windows (`step-size.md`), 3 workers | 10.4 | 0.5192 | |
-| 640 windows, 1 worker: today's default | 7.9-8.6 | 0.5192 | Yes |
+| 640 windows, 1 worker: the default of 0.1.0 | 7.9-8.6 | 0.5192 | Yes |
 | 320 windows, 1 worker | 5.8 | 0.5192-0.5195 | No |
 
 A step of 3,900 ratings names almost as many rows as it has ids, and each is pulled, pushed, logged
@@ -56,5 +57,33 @@ which 640 were chosen, and the saving does not reach the aim.
 
 The learning itself takes about 0.5 CPU-seconds, against LIBMF's 2 to 3. The rest follows the rows moved, and
 so the number of windows. Twice LIBMF is about 3 CPU-seconds in all, which we only approached by
-giving up RMSE. Not tried: workers that make many updates locally in one large step and push the
-difference, or steps that start small and grow once the factors have left their noise.
+giving up RMSE.
+
+## Lockstep and fading gradients
+
+A throwaway replay of the rule in one process tried each idea over 4 to 100 seeds. On 2 million ratings, 3 epochs:
+
+| Steps | Rows moved for each rating of the input | Median RMSE | Worst |
+| --- | --: | --: | --: |
+| 640, each read one step late: 0.1.0 | 2.13 | 0.5203 | 0.5215 |
+| 160, no delay | 0.88 | 0.5202 | 0.5209 |
+| 160, three steps late | 0.88 | 0.5221 | 0.5227 |
+| 60, no delay | 0.36 | 0.5208 | 0.5320 |
+| 60, with local updates at rate 0.01 / 0.06 | 0.36 | 0.5207 / 0.5232 | 0.5219 / 0.5241 |
+| 122 that start small and grow | 0.57 | 0.5202 | 0.5204 |
+| 80, gradients fading through the second half | 0.47 | 0.5185 | 0.5261 |
+| **100, fading, twice the rate, beta 4, a fifth of the noise** | 0.58 | 0.5164 | 0.5166 |
+
+Delay, not the step's size, was what had needed 640 windows. So up to 8 workers now run at staleness 0, where each step is
+a round trip. The price is that all wait for a lost worker. I expected local updates to be the answer; they only added
+noise. Growing steps cured the late factor, but would need windows that grow with them. A higher rate cures it too, and fading
+removes the jitter that had ruled that out. Over 100 seeds on 500,000 ratings the worst was 0.5% above the median, and 0.2% with 640 delayed windows.
+
+The high rate is less forgiving of delay: 320 windows, three late, gave worst cases 5% above. So jobs with more workers keep 640.
+On MovieLens, less starting noise alone was worth 0.5%. With one epoch of it, sorted by user, the new rule is 0.3% worse than the old.
+
+Two epochs reach 0.5169 on 20 million ratings, which still beats 0.1.0, for about a fifth less. The default stays at three, as
+the only real sample is too small to say what large real inputs need.
+
+With steps this large the gradients' own loop rose to 18% of the job. Giving a row's factors and gradients one cache line
+(7e7bd12) made it 4.5%. Keeping a user's row at one worker was not built: input is not divided by user, and the row would still have to be saved three times.
