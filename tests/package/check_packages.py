@@ -71,6 +71,19 @@ def check_prefix(prefix):
     run(nightjar, "run", job, *JOB, "--out", "counts", "--", "worker/count_clicks")
     counts = [line.split("\t")[1:] for line in run(nightjar, "dump", "counts").splitlines()]
     assert counts == [["0", str(200_000 - clicks)], ["1", str(clicks)]]
+    check_serving(prefix)
+
+
+def check_serving(prefix):
+    run("cmake", "-S", "examples/cpp_serving", "-B", "server", f"-DCMAKE_PREFIX_PATH={prefix}")
+    run("cmake", "--build", "server")
+    Path("ads.csv").write_text("click,site,device,ad\n" + "1,s,d,good\n0,s,d,bad\n" * 500)
+    job = ["--data", "ads.csv", "--format", "csv", "--label", "click", "--accept", "all"]
+    run(prefix / "bin/nightjar", "train", *job, "--out", "ads")
+    assert subprocess.check_output(["server/rank_ads", "ads"], input=b"s d bad good")[:4] == b"good"
+    libraries = run("ldd", "server/rank_ads")
+    for name in "curl", "ssl", "sodium", "sqlite", "spdlog", "zstd", "arrow":
+        assert f"lib{name}" not in libraries
 
 
 def test_cmake_install(tmp_path):
