@@ -243,7 +243,7 @@ and two of the series had `--gradients`. One job failed the fifth promise, throu
 | 800 workers and 64 servers: four storms and two of `master` weather, from 870001 | None failed; 7.6 s. |
 | The six fuzz targets, three minutes each from an empty corpus, under ASan and UBSan | Nothing, in 114,000 runs for text, 2,015,000 for models, 64,000 for streams, 135,000 for recovery, 97,000 for agents and only 997 for frames. |
 | The latest changes to input: 600,000 rows as 150 uneven `.zst` files on three web servers, two of them plain and one gzip; the same sorted by label; and one sorted file | With 26 kills among them, each `count` model had the dump of a calm job on the plain rows. A file touched after it was read failed the job by name, and nothing was published. |
-| The tables of [stalls](../docs/performance.md#stalls-after-a-fault) and [quality](../docs/reference/learning.md#quality) | Measured again. A master's outage stalls for a median of 0.35 s, where it was 0.20; why was not looked into. Quality was measured beside three fault jobs, with the rare case's held-out rows compressed. |
+| The tables of [stalls](../docs/reference/performance.md#stalls-after-a-fault) and [quality](../docs/reference/learning.md#quality) | Measured again. A master's outage stalls for a median of 0.35 s, where it was 0.20; why was not looked into. Quality was measured beside three fault jobs, with the rare case's held-out rows compressed. |
 | In a fresh clone: `./dev demo`, the README's commands locally and on three agents, the two nights and the Python example | All worked. The machine already had the packages. |
 
 ### A full disk that came back

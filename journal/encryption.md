@@ -1,7 +1,7 @@
 # Encryption, job keys and AWS credentials
 
 692b20d proved the secret with a handshake of its own and then sent everything in the clear. Its custom workers held the
-cluster's secret, and its S3 keys had to outlast the job. Current figures are in [the manual](../docs/reference/security.md#cost). Those below are CPU time
+cluster's secret, and its S3 keys had to outlast the job. The final figures are [at the end](#the-cost-as-built). The others are CPU time
 for both ends, from `net_bench` on an EPYC with a load average of 50 to 95, so they are high and they scatter.
 
 ## Cipher and key exchange
@@ -95,3 +95,21 @@ aws-c-auth, against the comments of 1.0.0's `aws/auth/credentials.h`, and its so
 | `AWS_EC2_METADATA_DISABLED=true` leaves the instance's role out. | `credentials_provider_default_chain.c` |
 | Keys that never expire give the largest `uint64_t`. | `credentials_provider_cached.c` |
 | STS's endpoint is taken as a host's name, always on port 443, and `AWS_ENDPOINT_URL` also sets it. | `credentials_utils.c`, `credentials_provider_sts_web_identity.c` |
+
+## The cost as built
+
+CPU time of both ends together, with OpenSSL 3.0 on a busy AMD EPYC, over 800 loopback connections:
+
+| | Within a machine | Encrypted |
+| --- | --: | --: |
+| A frame of 100 bytes and its echo | 31 µs | 50 µs |
+| The same with 10 KB | 34 µs | 70 µs |
+| The same with 100 KB | 93 µs | 327 µs |
+| Opening, using once and closing a connection | 0.6 ms | 0.6 ms |
+| Heap for one end of an idle connection | 1.4 KB | 16 KB |
+
+So each end pays about 5 µs a frame and 0.5 ns a byte. OpenSSL 3.6 takes about 40% of that for a byte, on a processor with VAES.
+
+```sh
+build/bench/net/net_bench --benchmark_filter='connections:800|Reconnect' --benchmark_repetitions=7
+```

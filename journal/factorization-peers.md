@@ -2,7 +2,7 @@
 
 The aim was twice the best peer's speed by the CPU-second, to the same RMSE. Release 0.1.0 ran at about 0.8
 of LIBMF, which made the aim 2.5 times that release. [Lockstep and fading gradients](#lockstep-and-fading-gradients)
-reached 3.2 to 3.6 times; LIBMF's vector build was not run beside them. `docs/performance.md` has the current figures.
+reached 3.2 to 3.6 times; LIBMF's vector build was not run beside them. `docs/reference/performance.md` has the current figures.
 The first three sections ran on a machine at load 70 to 330 on 32 cores, on 5 million generated ratings unless they say otherwise.
 
 ## Finding the bar

@@ -65,3 +65,7 @@ one zstd frame, which only its reader unpacks. The master and the wire did not c
 
 Planning took 7.4 s of a 14.4 s job, and 6.2 s after that change. Sorting each folder's names instead of all paths, and calling `stat` from
 16 threads in batches, made it 3.2 s of 11.4. These are single runs at a load of about 50 on 32 cores, with the files in memory.
+
+## A million files
+
+A million files take 64 MB in the master, 33 MB in a worker, and 265 MB and 3 s in `train` (4 workers, files in memory, a busy 32-core machine).

@@ -43,7 +43,7 @@ What was wrong at first:
 
 The measure is the time for which the job waits for one server alone: commits for its sync, or reads for its
 reply. That covers disk, link and processor without knowing which, and is near zero for all when all are slow.
-The figures are in docs/performance.md. Without a spare, handing over the lead took the cost of a slow link from 63% to 36%.
+The figures are in docs/reference/performance.md. Without a spare, handing over the lead took the cost of a slow link from 63% to 36%.
 With all four disks at a third, nobody moved.
 
 Equal servers are not equal from second to second. On saturated 9 MB/s links one shard's connection starved

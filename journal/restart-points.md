@@ -31,3 +31,13 @@ mend it, at the price of a plan that changes while the job runs.
 
 Three `count` jobs over such archives (gzip, zstd, and zstd with a long window), each with three workers killed, gave the same 2,070,209 counts.
 With drift and a third of the night in one archive, calibration is now 1.003 to 1.012.
+
+## The cost as built
+
+| 3.2 GB of Criteo text | Archive | The first pass | Restart points | Longest stall with 3 workers killed |
+| --- | --: | --: | --: | --: |
+| `gzip -1` | 1.4 GB | 7 s | 1 MB | 0.2 s |
+| `zstd -1` | 1.1 GB | 4 s | 26 MB | 0.3 s |
+| `zstd -1 --long=27` | 1.1 GB | 8 s | 238 MB | 0.1 s |
+
+These are single `count` jobs with 4 workers on a busy 32-core machine. 

@@ -2,7 +2,7 @@
 
 The aim was 2.5 times release 0.1.0 by the CPU-second for `count` and for custom workers, within the
 documented memory. **The memory is met and the speed is missed**: `count` gained 1.7 to 1.8 times, sparse
-floats 1.4 to 1.6, and wide floats little or nothing. `docs/performance.md` has the current figures.
+floats 1.4 to 1.6, and wide floats little or nothing. `docs/reference/performance.md` has the current figures.
 
 ## The problem
 

@@ -148,3 +148,20 @@ The store binds before the processor does. The state is one value of about 100 b
 may have 1.4 MB: about 13,000 workers, by extrapolation. The next design would save each group of tasks under its own key, with the
 master's attempt as the condition of every write. Before that, all-to-all traffic binds: 10,000 workers and 64 servers make 640,000
 connections, and as many frames for each round of steps. That shape was not simulated.
+
+## Safeguards removed, over 1,000 seeds
+
+One run of `tests/sim/remove_safeguards.py`, when the commit bound was still called the ceiling.
+The counts are failing seeds out of 1,000, by the first check that each one failed.
+
+| Removed | Default weathers | `rollback` weather |
+| --- | --- | --- |
+| nothing | passes | passes |
+| fence | superseded is refused (15) | superseded is refused (8) |
+| duplicate check | exactly once (29) | exactly once (4) |
+| sync | job succeeds (132), acknowledged survives (7), copies agree (4), progress in 30 s (2) | job succeeds (347), acknowledged survives (65), copies agree (42), progress in 30 s (1) |
+| second disk | passes | copies agree (3), acknowledged survives (1), job succeeds (1) |
+| ceiling | a ceiling is saved (155) | a ceiling is saved (93) |
+| read gate | staleness bound (753) | staleness bound (769) |
+| same records again | commit succeeds (144) | commit succeeds (172) |
+| save before publish | status never goes back (109), job succeeds (26), one process an attempt (6) | status never goes back (108), job succeeds (23), one process an attempt (5) |
