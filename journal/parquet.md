@@ -57,3 +57,15 @@ options that imitate Spark. No file from Spark or BigQuery themselves was read.
 | Snappy, gzip, Brotli, zstd and both forms of LZ4 are read; LZO is not. | "Reading and writing Parquet files", Compression, arrow.apache.org/docs/8.0/cpp/parquet.html |
 | A list has three levels, or two, or is a bare repeated field, under any names. | parquet-format's `LogicalTypes.md`, Lists. Its rule 4, a struct of one field named `array`, is read here as a list of that field. |
 | The metadata of an encrypted column throws without a key, while other columns stay readable. | Observed only: the test's `secret` file. |
+
+## The cost as built
+
+| CPU time of all processes | zstd text | Parquet |
+| --- | --: | --: |
+| A row of 16 columns whose values repeat | 450 ns | 125 ns |
+| A row of Criteo's layout, where several columns of ids overflow their dictionaries | 570 ns | 710 ns with Snappy, 780 ns with zstd |
+| Sampling 4 million such rows before training | 0.2 s | 3 s |
+| Sampling and reading a file of 20,000 rows | 0.2 s | 0.6 s |
+
+These are single runs of `perf stat build/bench/input_bench --workers 1` on a busy 32-core machine with AVX-512, with pyarrow's row groups of
+a million rows. Cut into twelve pieces, such a group of Criteo rows costs 1,300 ns a row, so write at least as many row groups as there are workers.

@@ -1,4 +1,4 @@
-// How a column's value becomes a feature. Exported models depend on every bit: see docs/schema.md.
+// How a value becomes a feature. Exported models depend on every bit: see docs/reference/schema.md.
 #pragma once
 
 #include <algorithm>
