@@ -7,7 +7,7 @@ set(layers
   "protocol"
   "os"
   "weights log net blob arrow_reader"
-  "shard session master agent store input status generate"
+  "shard session relay master agent store input status generate"
   "client model_io"
   "models"
   "train predict gate"

@@ -18,3 +18,13 @@ foreach(flaw ANNOUNCE_BEFORE_SAVE FOLLOW_OLD_TERM COMMIT_ALONE IGNORE_JOINERS JO
         SERVE_INHERITED_TAIL)
   check_model(${flaw} fails -D${flaw} -DEPOCHS=4 -DATTEMPTS=1)
 endforeach()
+
+function(check_relay name expected)
+  check_model(${name} ${expected} ${ARGN})
+  set_tests_properties(spec_${name} PROPERTIES ENVIRONMENT MODEL=relay)
+endfunction()
+
+check_relay(relays holds)
+foreach(flaw PARTLY_REFUSED BATCH_PASSES_FENCE RELAY_ACKNOWLEDGES SAVES_OF_ANY_ATTEMPT)
+  check_relay(${flaw} fails -D${flaw})
+endforeach()

@@ -50,6 +50,11 @@ void ShardLink::SayHello(Time now, const std::string& address) {
 }
 
 void ShardLink::Retry(Time now) {
+  // With relays a healthy link is also closed, to change its way. The time for which a read had
+  // waited at the bound must not then count as time without a connection.
+  if (job_.relay_group() > 0 && welcomed_ && waiting_since_) {
+    waiting_since_ = std::max(*waiting_since_, unanswered_probes_ > 0 ? first_probe_at_ : now);
+  }
   if (connection_ != 0) network_.Close(std::exchange(connection_, 0));
   welcomed_ = false;
   unanswered_probes_ = 0;

@@ -69,7 +69,8 @@ void Primary::OnHello(ConnectionId connection, const pb::Hello& hello) {
   auto found = sessions_.find(connection);
   if (found == sessions_.end() || found->second.refused) {
     OnClosed(connection);
-    Session fresh{next_session_++, connection, hello.task(), hello.attempt()};
+    Session fresh{next_session_++, connection, hello.task(), hello.attempt(),
+                  hello.relay() && context_.job().relay_group() > 0};
     found = sessions_.emplace(connection, std::move(fresh)).first;
   }
   const Session& session = found->second;
@@ -79,6 +80,7 @@ void Primary::OnHello(ConnectionId connection, const pb::Hello& hello) {
       return EndSession(greeted, *objection);
     }
     greeted.welcomed = true;
+    if (!greeted.relay) own_connections_[greeted.task] = greeted.connection;
     last_heard_[greeted.task] = context_.now;
     pb::Control message;
     *message.mutable_welcome() = committed().Describe(greeted.task);
@@ -92,6 +94,7 @@ bool Primary::OnRequest(ConnectionId connection, uint32_t flags, ByteView step, 
   const auto found = sessions_.find(connection);
   if (found == sessions_.end() || !found->second.welcomed || found->second.refused) return true;
   Session& session = found->second;
+  if (session.relay) return OnBatch(session, flags, step, read);
   last_heard_[session.task] = context_.now;
   if (!step.empty() && !OnStep(session, step)) return false;
   if (!read.empty() && !session.refused && !OnRead(session, read, (flags & kTurn) != 0))
@@ -128,15 +131,18 @@ bool Primary::OnStep(Session& session, ByteView bytes) {
   }
   session.last_push = Barrier();
   turns_.End(session.id);
-  if (tip_.Holds(header)) return true;
-  replicator_.AddStep(step_);
-  tip_.Record(step_);
-  keys_ += CountKeys(step_.sections);
+  if (!tip_.Holds(header)) Admit(session, step_, bytes.size());
+  return true;
+}
+
+void Primary::Admit(Session& session, const Step& step, size_t bytes) {
+  replicator_.AddStep(step);
+  tip_.Record(step);
+  keys_ += CountKeys(step.sections);
   expected_bytes_ -= std::exchange(session.expected_bytes, 0);
   if (replicator_.uncommitted_bytes() > context_.setup.uncommitted_bytes_limit || LacksHeadroom()) {
-    Pause(session, bytes.size());
+    Pause(session, bytes);
   }
-  return true;
 }
 
 bool Primary::OnRead(Session& session, ByteView bytes, bool turn) {
@@ -165,7 +171,8 @@ bool Primary::OnRead(Session& session, ByteView bytes, bool turn) {
     Reply(session, header->id);
     return true;
   }
-  if (session.open_reads.size() >= kMaxOpenReads) return false;
+  const size_t readers = session.relay ? context_.job().relay_group() : 1;
+  if (session.open_reads.size() >= readers * kMaxOpenReads) return false;
   session.open_reads.push_back(header->id);
   gate_.Park({session.connection,
               session.id,
@@ -207,7 +214,9 @@ void Primary::Reply(const Session& session, uint64_t read, Duration parked) {
     replies_.OnSent(session.connection, values.size());
     body = Share(std::move(values));
   }
-  context_.network.Send(session.connection, FrameType::kReply, AsBytes(std::span(&header, 1)),
+  const Bytes longer = session.relay ? HeadForRelay(session, header) : Bytes();
+  context_.network.Send(session.connection, FrameType::kReply,
+                        session.relay ? longer.view() : AsBytes(std::span(&header, 1)),
                         std::move(body));
 }
 

@@ -39,6 +39,7 @@ class Primary {
     ConnectionId connection;
     TaskIndex task;
     AttemptNumber attempt;
+    bool relay = false;
     bool welcomed = false;
     bool refused = false;
     LogIndex last_push = 0;                     // The entry whose commit saves its newest step.
@@ -65,6 +66,11 @@ class Primary {
   LogIndex Barrier();
 
   bool OnStep(Session& session, ByteView bytes);
+  void Admit(Session& session, const Step& step, size_t bytes);
+  bool OnBatch(Session& relay, uint32_t flags, ByteView batch, ByteView read);
+  Bytes HeadForRelay(const Session& relay, const ReplyHeader& header) const;
+  // The session that this attempt has beside any relay, or null.
+  Session* OwnSession(TaskIndex task, AttemptNumber attempt);
   bool OnRead(Session& session, ByteView bytes, bool turn);
   bool ParseRead(ByteView sections);
   void Reply(const Session& session, uint64_t read = 0, Duration parked = {});
@@ -98,6 +104,7 @@ class Primary {
   Time heartbeat_at_;
   LogIndex applied_at_heartbeat_ = 0;
   std::vector<Time> last_heard_;  // For each task.
+  std::vector<ConnectionId> own_connections_ = std::vector<ConnectionId>(tip_.tasks());
   uint64_t keys_ = 0;
 
   // Reused from frame to frame.

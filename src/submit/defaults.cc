@@ -128,6 +128,16 @@ void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capa
   job.set_window_rows(std::clamp<uint64_t>(window - overshoot, 1, job.window_rows()));
 }
 
+// Relays move work from servers to workers, and add to it. That pays only where servers are the
+// limit: they have machines of their own, and many workers send them small steps.
+uint32_t DefaultRelayGroup(const pb::JobSpec& job, const Capacity& capacity) {
+  constexpr uint32_t kFewestWorkers = 32;
+  constexpr uint32_t kLargestStep = 65'536;
+  const bool pays = capacity.server_machines > 0 && job.workers() >= kFewestWorkers &&
+                    job.step_rows() <= kLargestStep;
+  return pays ? std::lround(std::sqrt(job.workers())) : 1;
+}
+
 }  // namespace
 
 absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
@@ -140,6 +150,8 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   job.set_epochs(options.epochs.value_or(kind.DefaultEpochs(input.estimated_rows)));
   NJ_RETURN_IF_ERROR(ChooseShape(options, UsefulWorkers(input, job.epochs()), capacity, job));
   ChooseSteps(options, input, capacity, job);
+  const uint32_t group = options.relay_group.value_or(DefaultRelayGroup(job, capacity));
+  job.set_relay_group(group > 1 ? group : 0);
   if (job.epochs() == 0 || job.step_rows() == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
   }

@@ -198,6 +198,8 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::replicas, 1, 9)},
       {"Shape", "staleness", "N", "How many clocks a read may lag", kValue,
        Whole(&O::staleness, 0, 1'000'000)},
+      {"Shape", "relay-group", "N", "Workers that merge their requests; 1 for no relays", kValue,
+       Whole(&O::relay_group, 1, 256)},
       {"Shape", "report-interval-ms", "N", "How often processes report to the master", kValue,
        Whole(&O::report_interval_ms, 1, 10'000)},
       {"Shape", "snapshot-bytes", "N", "The least log that is worth a snapshot", kValue,

@@ -35,6 +35,7 @@ struct JobOptions : ModelChoices {
   bool no_worse = false;            // Than the model that it would replace.
   std::vector<std::string> accept;  // Checks that may object, by name.
 
+  std::optional<uint32_t> relay_group;
   std::optional<uint32_t> report_interval_ms;
   std::optional<uint64_t> snapshot_log_bytes;
 };

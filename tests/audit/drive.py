@@ -59,6 +59,7 @@ def main() -> None:
     parser.add_argument("--pace", type=float, default=Shape.pace, help="seconds for a step (0.02)")
     parser.add_argument("--bulk-keys", type=int, default=Shape.bulk_keys, help="a step (5000)")
     parser.add_argument("--local", action="store_true", help="use the embedded store, not agents")
+    parser.add_argument("--relay-group", type=int, help="workers that share relays (none)")
     add_gradients_option(parser)
     add_folder_option(parser)
     options = parser.parse_args()
@@ -81,7 +82,7 @@ def main() -> None:
         etcd_members=3 if any("etcd" in name for name in names) else 1,
         namespaces=bool(set(LINKS) & set(names)),
         own_disks=bool(NEED_MOUNTS & set(names)),
-        options=job | {"seed": options.seed},
+        options=job | {"seed": options.seed, "relay_group": options.relay_group},
     )
     with laboratory(options.folder) as lab, audited(lab, shape) as rig:
         for faults in rounds:

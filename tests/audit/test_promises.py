@@ -22,6 +22,10 @@ DRIVES = {
         *("--local", "--gradients", "--hold=1", "--rounds=12", "--overlap=2", "--pace=0.005"),
         *("--faults", "kill-server", "kill-server", "kill-everything", "kill-task"),
     ],
+    "relays": [
+        *("--relay-group=5", "--gradients", "--rounds=6", "--overlap=2"),
+        *("--faults", "kill-task", "pause-task", "kill-server"),
+    ],
     "machines": ["--faults", "machines"],
     "disks": ["--faults", *(name for name in faults.DISKS if name not in faults.NEED_MOUNTS)],
     "mounts": ["--faults", *sorted(faults.NEED_MOUNTS)],

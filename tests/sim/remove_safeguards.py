@@ -22,7 +22,7 @@ SAFEGUARDS = {
         ("src/shard/primary.cc", "    EndSupersededSessions();\n", ""),
     ],
     "duplicate check": [
-        ("src/shard/primary.cc", "  if (tip_.Holds(header)) return true;\n", ""),
+        ("src/shard/primary.cc", "if (!tip_.Holds(header)) Admit", "Admit"),
         ("src/shard/changes.cc", " || ledger_.Holds(step_.header)", ""),
     ],
     "sync": [

@@ -134,6 +134,12 @@ void Outbox::Grants(ConnectionId worker, TaskIndex id, uint64_t first) {
   SendControl(network_, worker, message);
 }
 
+void Outbox::SendRelayAddresses(ConnectionId worker, const pb::RelayAddresses& addresses) {
+  pb::Control message;
+  *message.mutable_relay_addresses() = addresses;
+  SendControl(network_, worker, message);
+}
+
 void Outbox::OrderExport(ConnectionId primary, ShardId shard) {
   pb::Control message;
   message.mutable_export_order()->set_shard(shard);

@@ -29,6 +29,7 @@ class Outbox {
   void Fence(ConnectionId primary, ShardId shard, std::span<const TaskIndex> tasks);
   // The task's grants from this sequence number on.
   void Grants(ConnectionId worker, TaskIndex id, uint64_t first);
+  void SendRelayAddresses(ConnectionId worker, const pb::RelayAddresses& addresses);
   void OrderExport(ConnectionId primary, ShardId shard);
   void OrderScoring(ConnectionId worker, uint32_t split);
   void AnswerQuery(ConnectionId to, const pb::JobStatus& status);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/batch_frames.h"
+
 namespace nightjar {
 namespace {
 
@@ -264,6 +266,7 @@ void Reports::NotePrimary(const pb::CopyReport& copy) {
 
 bool Reports::OnWorker(ConnectionId connection, pb::WorkerReport report) {
   const TaskIndex id = report.task();
+  const bool redialled = SlotOn(connection) != Slot::Worker(id);
   if (!Admit(connection, report.job(), Slot::Worker(id), report.attempt())) return false;
   if (report.known_splits() > GrantCount(cluster_.saved_task(id))) {
     state_.FailOutdated(absl::StrCat("task ", id, " holds splits that it was never granted"));
@@ -283,8 +286,19 @@ bool Reports::OnWorker(ConnectionId connection, pb::WorkerReport report) {
   state_.CountTime(Slot::Worker(id), observed_.workers[id].report.seconds_spent(),
                    report.seconds_spent());
   observed_.workers[id].report = std::move(report);
+  if (redialled && cluster_.job.relay_group() > 0) IntroduceRelays(id);
   if (observed_.workers[id].report.joined() && !cluster_.ending()) NoteProgress(id);
   return true;
+}
+
+void Reports::IntroduceRelays(TaskIndex member) {
+  const RelayGroup group(cluster_.job, member);
+  const auto workers = std::span(cluster_.workers).subspan(group.first, group.size);
+  pb::RelayAddresses addresses;
+  for (const WorkerView& worker : workers) addresses.add_addresses(worker.report.relay_address());
+  for (const WorkerView& worker : workers) {
+    if (worker.connection != 0) outbox_.SendRelayAddresses(worker.connection, addresses);
+  }
 }
 
 void Reports::NoteProgress(TaskIndex id) {

@@ -30,6 +30,7 @@ class Reports {
   void CheckDisks(const pb::AgentReport& report);
   void NoteCopy(ServerId server, const pb::CopyReport& copy);
   void NotePrimary(const pb::CopyReport& copy);
+  void IntroduceRelays(TaskIndex member);
   void NoteProgress(TaskIndex id);
   bool Admit(ConnectionId connection, const std::string& job, Slot slot, AttemptNumber attempt);
   void Hear(Contact& contact, ConnectionId connection, bool typical);

@@ -157,10 +157,10 @@ void Audit::NoteRounded(ShardId shard, std::span<const Section> sections) {
   }
 }
 
-static Tally FirstTally(const Section& push) {
-  if (push.encoding == Encoding::kInt64) return AsSpan<Tally>(push.values)[0];
+static Tally TallyAt(const Section& push, size_t row) {
+  if (push.encoding == Encoding::kInt64) return AsSpan<Tally>(push.values)[row];
   std::array<int64_t, kTallyWidth> values;
-  std::copy_n(AsSpan<int32_t>(push.values).begin(), values.size(), values.begin());
+  std::copy_n(&AsSpan<int32_t>(push.values)[row * kTallyWidth], values.size(), values.begin());
   return std::bit_cast<Tally>(values);
 }
 
@@ -174,20 +174,27 @@ void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<co
   digests.push_back(digest);
   NoteRounded(shard, step);
   if (step.size() == 1 && step[0].matrix == kFloatMatrix) return;  // Merged pushes, not a step.
-  const auto section = std::ranges::find_if(
-      step, [](const Section& each) { return each.matrix == kFirstTally && each.count == 1; });
-  NJ_CHECK(section != step.end());
-  const TaskIndex id = AsSpan<uint32_t>(section->keys)[0];
-  const auto attempt = static_cast<AttemptNumber>(FirstTally(*section).attempts);
+  const auto section = std::ranges::find(step, kFirstTally, &Section::matrix);
+  NJ_CHECK(section != step.end() && (section->count == 1 || scenario_.job.relay_group() > 0));
+  // A batch's first step has the tallies of all its steps.
+  probes.Hit(Probe::kStepsSummed, section->count > 1);
+  for (uint32_t row = 0; row < section->count; ++row) {
+    NoteStep(shard, AsSpan<uint32_t>(section->keys)[row], TallyAt(*section, row));
+  }
+}
+
+void Audit::NoteStep(ShardId shard, TaskIndex id, const Tally& tally) {
+  const auto attempt = static_cast<AttemptNumber>(tally.attempts);
   Task& task = tasks_[id];
   std::vector<AttemptNumber>& applied = task.lines[shard].applied;
-  Require(section->clock == applied.size(), "exactly once", "shard ", shard, " applied step ",
-          section->clock, " of task ", id, " after ", applied.size(), " steps");
-  Require(attempt >= task.attempt, "superseded is refused", "shard ", shard, " applied step ",
-          section->clock, " of task ", id, " from attempt ", attempt, " after attempt ",
-          task.attempt, " took over");
+  const StepNumber step = applied.size();
+  Require(tally.ticks == 1 && tally.stamps == Stamp(id, kFirstTally, step), "exactly once",
+          "shard ", shard, " applied another step of task ", id, " than its next, ", step);
+  Require(attempt >= task.attempt, "superseded is refused", "shard ", shard, " applied step ", step,
+          " of task ", id, " from attempt ", attempt, " after attempt ", task.attempt,
+          " took over");
   applied.push_back(attempt);
-  if (const auto push = task.rounded.find({attempt, section->clock}); push != task.rounded.end()) {
+  if (const auto push = task.rounded.find({attempt, step}); push != task.rounded.end()) {
     const auto [key, gradient] = push->second;
     const uint32_t shards = ShardMap(scenario_.job).shards();
     if (key % shards == shard) owed_[shard][key / shards] += gradient;

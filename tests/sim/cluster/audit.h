@@ -95,6 +95,7 @@ class Audit {
   };
 
   bool MayBeReplaced(const pb::ProcessId& slot, AttemptNumber attempt, const Place& place) const;
+  void NoteStep(ShardId shard, TaskIndex id, const Tally& tally);
   void NoteRounded(ShardId shard, std::span<const Section> sections);
   void CheckTally(TaskIndex task, MatrixId matrix, ShardId shard, const Tally& tally);
   void CheckRise(const char* role, const pb::ProcessStatus& now, const pb::ProcessStatus& before);

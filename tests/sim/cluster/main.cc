@@ -120,6 +120,7 @@ int Main(int argc, char** argv) {
   app.add_option("--workers", options.overrides.workers)->check(CLI::PositiveNumber);
   app.add_option("--servers", options.overrides.servers)->check(CLI::Range(2, 1000));
   app.add_option("--matrices", options.overrides.matrices)->check(CLI::Range(3, 1000));
+  app.add_option("--relay-group", options.overrides.relay_group, "Workers that share relays");
   app.add_option("--steps", options.overrides.steps, "About how many for each task");
   const std::map<std::string, Weather> weathers = {{"calm", Weather::kCalm},
                                                    {"master", Weather::kMasterFaults},
@@ -135,7 +136,9 @@ int Main(int argc, char** argv) {
   if (options.trace > 0) return RunAndReplay(options.first, options).passed ? 0 : 1;
   const Totals totals = RunInParallel(options);
   totals.Print();
-  const bool missed = options.demand_probes && std::ranges::count(totals.reached, 0) > 0;
+  const Probe end = options.overrides.relay_group ? Probe::kCount : Probe::kStepsSummed;
+  const auto demanded = std::span(totals.reached).first(static_cast<size_t>(end));
+  const bool missed = options.demand_probes && std::ranges::count(demanded, 0) > 0;
   return totals.failures > 0 || missed ? 1 : 0;
 }
 

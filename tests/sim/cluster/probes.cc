@@ -6,6 +6,10 @@ void Probes::See(const pb::Control& message) {
   if (message.has_refusal()) {
     Hit(Probe::kSupersededRefusal, message.refusal().reason() == pb::Refusal::SUPERSEDED);
     Hit(Probe::kNotPrimaryRefusal, message.refusal().reason() == pb::Refusal::NOT_PRIMARY);
+    if (message.refusal().reason() == pb::Refusal::BATCH) {
+      Hit(Probe::kBatchOld, message.refusal().detail().ends_with("saved already"));
+      Hit(Probe::kBatchFenced, message.refusal().detail().find("attempt") != std::string::npos);
+    }
   }
   Hit(Probe::kReadDeferred, message.has_read_again());
   Hit(Probe::kSnapshotStreamed, message.replication().has_snapshot());

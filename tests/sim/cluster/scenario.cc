@@ -25,6 +25,7 @@ pb::JobSpec ChooseJob(Random& random, const Overrides& overrides) {
   job.set_workers(overrides.workers.value_or(random.Between(1, 5)));
   job.set_servers(overrides.servers.value_or(random.Between(2, 5)));
   job.set_replicas(job.servers() == 2 || random.OneIn(3) ? 2 : 3);
+  job.set_relay_group(overrides.relay_group.value_or(0));
   job.set_staleness(random.OneOf({0, 0, 1, 2, 5}));
   job.set_epochs(random.Between(1, 2));
   job.set_step_rows(random.Between(2, 8));

@@ -22,6 +22,7 @@ struct Overrides {
   std::optional<uint32_t> servers;
   std::optional<uint32_t> matrices;
   std::optional<uint32_t> steps;
+  std::optional<uint32_t> relay_group;
   std::optional<Weather> weather;
 };
 

@@ -169,7 +169,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   void RunWorker(Child& child, const pb::ProcessId& id) {
     Process& process = *child.process;
     auto workload = std::make_unique<Workload>(stage_.scenario, stage_.audit, process, id,
-                                               stage_.world.random().Next());
+                                               stage_.world.random().Next(), process.name());
     workload->hung = [&process] { return process.hangs > 0; };
     Session& session = process.Host(std::move(workload)).session();
     child.set_master_address = std::bind_front(&Session::SetMasterAddress, &session);

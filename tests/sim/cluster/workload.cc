@@ -24,17 +24,23 @@ std::vector<Key> FloatKeys(const Scenario& scenario, StepNumber step) {
 }  // namespace
 
 Workload::Workload(const Scenario& scenario, Audit& audit, Network& network,
-                   const pb::ProcessId& id, uint64_t seed)
+                   const pb::ProcessId& id, uint64_t seed, const std::string& address)
     : scenario_(scenario),
       audit_(audit),
       task_(id.id()),
       attempt_(id.attempt()),
       floor_(audit.FloorOf(task_)),
       random_(seed),
-      session_(Session::Create({scenario.job, task_, attempt_, seed}, network)),
+      detour_(scenario.job.relay_group() == 0
+                  ? nullptr
+                  : Detour::Create({scenario.job, task_, attempt_, address}, network)),
+      session_(
+          Session::Create({scenario.job, task_, attempt_, seed}, detour_ ? *detour_ : network)),
       step_(scenario.job),
       read_ahead_(scenario.job.rows_in_flight() > 0 ? 0 : random_.Below(2)),
-      blind_(random_.OneIn(6)) {}
+      blind_(random_.OneIn(6)) {
+  if (detour_) detour_->Attach(*session_);
+}
 
 Time Workload::Poll(Time now) {
   if (session_->joined() && !session_->end() && session_->failure().empty() && !hung()) {
@@ -51,7 +57,7 @@ Time Workload::Poll(Time now) {
     if (finished_) Score();
   }
   const bool was_joined = session_->joined();
-  const Time next = session_->Poll(now);
+  const Time next = node().Poll(now);
   if (session_->joined() != was_joined) return now;
   return busy_until_ > now ? std::min(next, *busy_until_) : next;
 }

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "relay/detour.h"
 #include "session/feed_state.h"
 #include "sim/cluster/audit.h"
 
@@ -12,7 +13,7 @@ namespace nightjar::sim {
 class Workload : public Node {
  public:
   Workload(const Scenario& scenario, Audit& audit, Network& network, const pb::ProcessId& id,
-           uint64_t seed);
+           uint64_t seed, const std::string& address = "");
 
   // While this holds, the program stands still and only its session goes on.
   std::function<bool()> hung = [] { return false; };
@@ -20,9 +21,9 @@ class Workload : public Node {
   Session& session() { return *session_; }
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
-    session_->OnFrame(now, connection, type, payload);
+    node().OnFrame(now, connection, type, payload);
   }
-  void OnClosed(Time now, ConnectionId connection) override { session_->OnClosed(now, connection); }
+  void OnClosed(Time now, ConnectionId connection) override { node().OnClosed(now, connection); }
   Time Poll(Time now) override;
 
  private:
@@ -32,6 +33,7 @@ class Workload : public Node {
     std::vector<std::vector<Key>> keys;  // For each tally matrix.
   };
 
+  Node& node() { return detour_ ? static_cast<Node&>(*detour_) : *session_; }
   bool Advance(Time now);
   bool HasTurn(StepNumber step);
   void StartReads(StepNumber through_step);
@@ -50,6 +52,7 @@ class Workload : public Node {
   const AttemptNumber attempt_;
   const Audit::Floor floor_;
   Random random_;
+  const std::unique_ptr<Detour> detour_;  // Null unless the job has relays.
   const std::unique_ptr<Session> session_;
   StepBuilder step_;
   const uint32_t read_ahead_;  // Steps.

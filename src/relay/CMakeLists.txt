@@ -1,0 +1,1 @@
+nightjar_module(relay nightjar_weights)
