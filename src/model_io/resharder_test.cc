@@ -1,6 +1,7 @@
 #include "model_io/resharder.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <filesystem>
 #include <fstream>
@@ -54,6 +55,7 @@ class ResharderTest : public testing::Test {
   // Runs the servers from `first` on together, each loading its own shard.
   static void ExpectSameAsWholeParts(const pb::JobSpec& job, Duration patience,
                                      ServerId first = 0) {
+    spdlog::default_logger();  // ThreadSanitizer cannot see the lock under which it is first made.
     std::vector<std::future<bool>> servers;
     for (ServerId id = first; id < job.servers(); ++id) {
       servers.push_back(std::async(std::launch::async, [&, id] {

@@ -18,8 +18,8 @@ TEST(ThinArray, HoldsWhatAMapDoes) {
       expected[index] = 2;
     for (uint64_t i = 1; i < std::min<uint64_t>(size, 40); ++i) expected[size - i] = 0.5;
     ThinArray array(size, expected.size());
-    for (const auto [index, value] : expected) array.Set(index, value);
-    for (const auto [index, value] : expected) {
+    for (const auto& [index, value] : expected) array.Set(index, value);
+    for (const auto& [index, value] : expected) {
       ASSERT_EQ(*array.Find(index), value);
       for (const Key near : {(index + 1) % size, (index + (uint64_t{1} << 32)) % size}) {
         ASSERT_EQ(*array.Find(near), expected.contains(near) ? expected.at(near) : 0);
