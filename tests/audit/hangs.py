@@ -62,6 +62,12 @@ def watch(job: Job, until=lambda status: False) -> tuple[float, Status]:
             if until(status):
                 break
         time.sleep(0.1)
+    else:  # The job can end between a replacement and the next status.
+        report = job.finish()
+        last |= {
+            "timeline": report["replacements"],
+            "attempts_replaced": report["attempts_replaced"],
+        }
     print(f"longest stall {longest:.1f} s; replaced {last['timeline']}", flush=True)
     return longest, last
 
