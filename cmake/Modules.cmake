@@ -4,6 +4,8 @@
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 set(hot_modules client input log models net os relay session shard train weights)
 
+include(GoogleTest)
+
 add_custom_target(layers COMMAND ${CMAKE_COMMAND} -DSOURCES=${PROJECT_SOURCE_DIR}/src
                                  -P ${PROJECT_SOURCE_DIR}/cmake/CheckLayers.cmake)
 
@@ -33,6 +35,9 @@ function(nightjar_module name)
     add_executable(${name}_test ${tests})
     set_target_properties(${name}_test PROPERTIES UNITY_BUILD ON)
     target_link_libraries(${name}_test PRIVATE nightjar_${name} GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    # A process for each test, so that those which wait or compute for long run side by side.
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                         DISCOVERY_TIMEOUT 120 NO_PRETTY_VALUES
+                         PROPERTIES ENVIRONMENT AWS_EC2_METADATA_DISABLED=true)
   endif()
 endfunction()

@@ -2,12 +2,14 @@
 
 import os
 import signal
+import threading
 import time
 from pathlib import Path
 
 import pytest
 from audit import CountedInput
 from harness import Etcd, parent_of, wait_until
+from storage_servers import Proxy, start_nginx
 
 
 def start_agents(lab, etcd, count, **options):
@@ -106,16 +108,29 @@ def test_sigterm_to_a_server_alone_ends_it(lab, counted):
     counted.check(job)
 
 
-def test_a_late_agent_takes_work_from_shared_machines(lab, etcd, counted):
+def test_a_late_agent_takes_work_from_shared_machines(lab, etcd):
+    logs = CountedInput(lab.folder / "logs", rows=45_000, files=120)
+    started, moved = threading.Event(), threading.Event()
+
+    def dawdle(request, forward):  # Or a fast machine ends the job before a task can move.
+        if started.is_set():
+            moved.wait(0.5)
+        return forward()
+
     start_agents(lab, etcd, 3, cores=1)
-    job = lab.train(**counted.slow_options(store=etcd.url, agents=3))
-    job.wait_for_progress()
-    late = lab.agent(etcd.url, "latecomer", cores=3)
-    status = job.wait_for(
-        lambda now: any(task["pid"] in children_of(late.pid) for task in now["tasks"]), "a move"
-    )
-    assert {entry["cause"] for entry in status["timeline"]} == {"moved"}
-    counted.check(job)
+    with Proxy(start_nginx(lab, logs.folder), dawdle) as proxy:
+        files = [f"{proxy.url}/{path.name}" for path in logs.folder.iterdir()]
+        job = lab.train(**logs.slow_options(data=files, store=etcd.url, agents=3))
+        wait_until(lambda: "Starting" in job.process.output, "the submission")
+        started.set()
+        job.wait_for_progress()
+        late = lab.agent(etcd.url, "latecomer", cores=3)
+        status = job.wait_for(
+            lambda now: any(task["pid"] in children_of(late.pid) for task in now["tasks"]), "a move"
+        )
+        moved.set()
+        assert {entry["cause"] for entry in status["timeline"]} == {"moved"}
+        logs.check(job)
 
 
 def test_train_waits_for_enough_machines_to_keep_copies_apart(lab, etcd, counted):
