@@ -86,7 +86,8 @@ absl::StatusOr<Files> ListGlob(const std::string& url) {
   }
   if (files.empty()) return absl::NotFoundError("no file matches " + url);
   SortNaturally(files);
-  files.erase(std::ranges::unique(files, {}, &BlobInfo::url).begin(), files.end());
+  const auto same = [](const BlobInfo& a, const BlobInfo& b) { return a.url == b.url; };
+  files.erase(std::unique(files.begin(), files.end(), same), files.end());
   return files;
 }
 

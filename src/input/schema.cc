@@ -18,23 +18,24 @@
 namespace nightjar {
 namespace {
 
-using Encoding = pb::ColumnEncoding;
+using pb::ColumnEncoding;
 
 struct NamedEncoding {
   std::string name;
-  Encoding encoding;
+  ColumnEncoding encoding;
 };
 using Encodings = std::vector<NamedEncoding>;  // The features of one column of the input.
 
 // The types that options give, by the column's place in the spec.
-absl::StatusOr<std::map<uint32_t, Encoding>> DeclaredTypes(const pb::InputSpec& spec) {
+absl::StatusOr<std::map<uint32_t, ColumnEncoding>> DeclaredTypes(const pb::InputSpec& spec) {
   const NameIndex columns({spec.columns().begin(), spec.columns().end()});
-  std::map<uint32_t, Encoding> declared;
+  std::map<uint32_t, ColumnEncoding> declared;
   absl::Status status;
-  const auto declare = [&](const std::string& name, Encoding::Type type, const std::string& items) {
+  const auto declare = [&](const std::string& name, ColumnEncoding::Type type,
+                           const std::string& items) {
     const std::optional<uint32_t> column = columns.Find(name);
     if (!column) return;  // It is ignored.
-    Encoding& encoding = declared[*column];
+    ColumnEncoding& encoding = declared[*column];
     if (encoding.declared() && encoding.type() != type) {
       status = absl::InvalidArgumentError("the column " + Excerpt(name) + " is given two types");
     }
@@ -42,14 +43,14 @@ absl::StatusOr<std::map<uint32_t, Encoding>> DeclaredTypes(const pb::InputSpec& 
     encoding.set_type(type);
     encoding.set_list_separator(items);
   };
-  for (const std::string& name : spec.numeric()) declare(name, Encoding::NUMBER, "");
-  for (const std::string& name : spec.categorical()) declare(name, Encoding::CATEGORY, "");
-  for (const std::string& name : spec.timestamps()) declare(name, Encoding::HOUR, "");
-  for (const auto& [name, separator] : spec.lists()) declare(name, Encoding::LIST, separator);
+  for (const std::string& name : spec.numeric()) declare(name, ColumnEncoding::NUMBER, "");
+  for (const std::string& name : spec.categorical()) declare(name, ColumnEncoding::CATEGORY, "");
+  for (const std::string& name : spec.timestamps()) declare(name, ColumnEncoding::HOUR, "");
+  for (const auto& [name, separator] : spec.lists()) declare(name, ColumnEncoding::LIST, separator);
   for (const std::string& name : spec.columns()) {
     if (spec.format() == pb::InputSpec::CSV) break;
     const bool number = spec.format() == pb::InputSpec::CRITEO && name[0] == 'I';
-    declare(name, number ? Encoding::NUMBER : Encoding::CATEGORY, "");
+    declare(name, number ? ColumnEncoding::NUMBER : ColumnEncoding::CATEGORY, "");
   }
   if (!status.ok()) return status;
   return declared;
@@ -62,7 +63,7 @@ class Inheritance {
     std::map<std::string, size_t> of_source;
     Names names;
     for (int column = 0; previous != nullptr && column < PlainColumns(*previous); ++column) {
-      const Encoding& encoding = previous->encodings(column);
+      const ColumnEncoding& encoding = previous->encodings(column);
       const auto [found, is_new] = of_source.try_emplace(encoding.source(), groups_.size());
       if (is_new) names.push_back(previous->columns(column));
       groups_.resize(names.size());
@@ -84,36 +85,36 @@ class Inheritance {
 };
 
 // `encoding` has the declared type, if there is one.
-Encodings NewEncodings(const ColumnSample& column, Encoding encoding, bool infers_type) {
+Encodings NewEncodings(const ColumnSample& column, ColumnEncoding encoding, bool infers_type) {
   const std::string name(column.name);
   const ColumnKind kind = infers_type ? InferKind(column) : ColumnKind::kCategory;
   if (infers_type && kind == ColumnKind::kCategory) {
     encoding.set_empty_spelling(FindEmptySpelling(column));
   }
-  if (kind == ColumnKind::kFlag) encoding.set_type(Encoding::FLAG);
-  if (kind == ColumnKind::kTimestamp) encoding.set_type(Encoding::HOUR);
+  if (kind == ColumnKind::kFlag) encoding.set_type(ColumnEncoding::FLAG);
+  if (kind == ColumnKind::kTimestamp) encoding.set_type(ColumnEncoding::HOUR);
   if (kind == ColumnKind::kNumber || kind == ColumnKind::kNumberAndCategory) {
-    encoding.set_type(Encoding::NUMBER);
+    encoding.set_type(ColumnEncoding::NUMBER);
   }
-  if (encoding.type() == Encoding::NUMBER) {
+  if (encoding.type() == ColumnEncoding::NUMBER) {
     for (const double cut : ChooseCuts(column)) encoding.add_cuts(cut);
   }
   if (kind == ColumnKind::kNumberAndCategory) return {{name, encoding}, {name + ".value", {}}};
-  if (encoding.type() != Encoding::HOUR) return {{name, encoding}};
+  if (encoding.type() != ColumnEncoding::HOUR) return {{name, encoding}};
   const TimeForm form = FindTimeForm(column).value_or(TimeForm{});
   encoding.set_digits(form.digits);
   if (!form.has_weekdays) return {{name, encoding}};
-  Encoding weekday = encoding;
-  weekday.set_type(Encoding::WEEKDAY);
+  ColumnEncoding weekday = encoding;
+  weekday.set_type(ColumnEncoding::WEEKDAY);
   weekday.set_one_day(true);  // Until the input shows more.
   if (!form.has_hours) return {{name, weekday}};
   return {{name, encoding}, {name + ".weekday", weekday}};
 }
 
-absl::Status CheckTypeIsKept(const NamedEncoding& before, const Encoding& declared) {
-  const auto family = [](Encoding::Type type) {
-    if (type == Encoding::FLAG) return Encoding::CATEGORY;
-    return type == Encoding::WEEKDAY ? Encoding::HOUR : type;
+absl::Status CheckTypeIsKept(const NamedEncoding& before, const ColumnEncoding& declared) {
+  const auto family = [](ColumnEncoding::Type type) {
+    if (type == ColumnEncoding::FLAG) return ColumnEncoding::CATEGORY;
+    return type == ColumnEncoding::WEEKDAY ? ColumnEncoding::HOUR : type;
   };
   if (family(before.encoding.type()) == declared.type()) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
@@ -158,9 +159,9 @@ absl::Status ExplainUnknownLabels(const std::map<std::string, double>& counts, d
 }  // namespace
 
 std::string_view TypeName(pb::ColumnEncoding::Type type) {
-  constexpr std::array<std::string_view, Encoding::Type_ARRAYSIZE> kNames{
+  constexpr std::array<std::string_view, ColumnEncoding::Type_ARRAYSIZE> kNames{
       "category", "numeric", "flag", "hour", "weekday", "list", "cross"};
-  return Encoding::Type_IsValid(type) ? kNames[type] : "unknown";
+  return ColumnEncoding::Type_IsValid(type) ? kNames[type] : "unknown";
 }
 
 absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
@@ -182,8 +183,8 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
   const double rows = sample.share > 0 ? static_cast<double>(labels.size()) / sample.share : 0;
   for (int column = 0; column < std::ssize(tonight.names()); ++column) {
     const std::string& name = tonight.names()[column];
-    const Encoding found = spec.encodings(column);
-    const Encoding& given = declared[column];
+    const ColumnEncoding found = spec.encodings(column);
+    const ColumnEncoding& given = declared[column];
     const ColumnSample values{name, sample.columns[column], labels, rows};
     Encodings encodings = inheritance.Of(name, tonight);
     if (encodings.empty()) {
@@ -256,8 +257,8 @@ absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec) {
 absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec) {
   constexpr size_t kFewestRowsToTell = 10;
   for (int column = 0; column < std::ssize(sample.columns); ++column) {
-    Encoding strict = spec.encodings(column);
-    if (strict.declared() || strict.type() == Encoding::CATEGORY) continue;
+    ColumnEncoding strict = spec.encodings(column);
+    if (strict.declared() || strict.type() == ColumnEncoding::CATEGORY) continue;
     strict.set_declared(true);
     const ColumnEncoder encoder("", strict);
     const Names& values = sample.columns[column];
@@ -285,8 +286,8 @@ absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec)
 std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::InputSpec& spec) {
   std::vector<ColumnProfile> profiles;
   std::map<std::string, size_t> first_of_source;
-  for (const Encoding& encoding : spec.encodings()) {
-    if (encoding.type() == Encoding::CROSS) break;
+  for (const ColumnEncoding& encoding : spec.encodings()) {
+    if (encoding.type() == ColumnEncoding::CROSS) break;
     const size_t column =
         first_of_source.try_emplace(encoding.source(), profiles.size()).first->second;
     if (column < profiles.size()) {

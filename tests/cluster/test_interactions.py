@@ -14,9 +14,9 @@ import numpy as np
 import pytest
 from harness import BUILD, SANITIZED, flags
 
-sys.path.insert(0, str(BUILD / "python"))
-
-import nightjar  # noqa: E402
+if not SANITIZED:  # An ordinary interpreter cannot load a sanitized module.
+    sys.path.insert(0, str(BUILD / "python"))
+    import nightjar
 
 CSV = {"format": "csv", "label": "click", "list": "tags:;"}
 BLIND = 0.68  # Without interactions, the labels below are coin tosses.
@@ -58,6 +58,8 @@ def check_all_scorers_agree(lab, report, rows):
     scores = json.loads(lab.run("eval", "model", "--data", "test", "--json").stdout)
     assert math.isclose(scores["logloss"], report["eval"]["logloss"], rel_tol=1e-5)
     printed = np.array(lab.run("predict", "model", "--data", "test").stdout.split(), dtype=float)
+    if SANITIZED:
+        return
     model = nightjar.load(lab.folder / "model")
     values = model.predict({name: [row[name] for row in rows] for name in model.columns})
     assert np.allclose(values, printed, atol=1e-5)

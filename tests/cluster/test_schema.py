@@ -9,11 +9,11 @@ import sys
 from datetime import datetime, timedelta
 
 import numpy as np
-from harness import BUILD, flags
+from harness import BUILD, SANITIZED, flags
 
-sys.path.insert(0, str(BUILD / "python"))
-
-import nightjar  # noqa: E402
+if not SANITIZED:  # An ordinary interpreter cannot load a sanitized module.
+    sys.path.insert(0, str(BUILD / "python"))
+    import nightjar
 
 CSV = {"format": "csv", "label": "click"}
 
@@ -65,6 +65,8 @@ def test_files_and_python_values_are_read_alike(lab):
     assert abs(held_out["calibration"] - 1) < 0.06
     assert math.isclose(scores(lab, "tuesday")["logloss"], held_out["logloss"], rel_tol=1e-3)
 
+    if SANITIZED:
+        return
     # As a data frame holds them: ids beside a missing one are floats.
     model = nightjar.load(lab.folder / "model")
     columns = {name.upper(): [row[name] for row in tuesday] for name in model.columns}
@@ -89,9 +91,11 @@ def test_rows_that_sum_trials_train_like_the_trials(lab):
     refusal = lab.run("train", *flags(**CSV, data="sums", out="model"), check=False)
     assert refusal.returncode == 2 and "--trials" in refusal.stderr
     lab.run("train", *flags(**CSV, data="sums", out="model", trials="shown"))
+    assert abs(scores(lab, "sums")["calibration"] - 1) < 0.06
+    if SANITIZED:
+        return
     predicted = nightjar.load(lab.folder / "model").predict({"ad": list(rates)})
     np.testing.assert_allclose(predicted, list(rates.values()), atol=0.03)
-    assert abs(scores(lab, "sums")["calibration"] - 1) < 0.06
 
 
 def test_a_damaged_line_counts_once_in_several_epochs(lab):
