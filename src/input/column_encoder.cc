@@ -13,7 +13,7 @@
 namespace nightjar {
 namespace {
 
-using Encoding = pb::ColumnEncoding;
+using pb::ColumnEncoding;
 
 // Keeps a list's items apart from the feature of its length, and a misfit apart from any bucket.
 constexpr uint64_t kOtherValues = UINT64_MAX;
@@ -54,30 +54,31 @@ ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& en
 
 std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
   switch (type()) {
-    case Encoding::NUMBER: {
+    case ColumnEncoding::NUMBER: {
       const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber);
       return number ? HashNumber(seed_, *number, cuts()) : EncodeMisfit(text);
     }
-    case Encoding::FLAG: {
+    case ColumnEncoding::FLAG: {
       const std::optional<bool> truth = ParseTruth(text);
       if (truth) return HashText(seed_, *truth ? "1" : "0");
       return IsMissingNumber(text) ? empty_ : EncodeCategory(text);
     }
-    case Encoding::HOUR:
-    case Encoding::WEEKDAY: {
+    case ColumnEncoding::HOUR:
+    case ColumnEncoding::WEEKDAY: {
       const std::optional<Moment> moment = ParseTimestamp(text, encoding_.digits());
       if (!moment) return EncodeMisfit(text);
       if (encoding_.one_day()) return HashWord(seed_, 1);
       // Word 0 is the empty value, which is also the hour of a date.
-      const std::optional<int> part = type() == Encoding::HOUR ? moment->hour : moment->weekday;
+      const std::optional<int> part =
+          type() == ColumnEncoding::HOUR ? moment->hour : moment->weekday;
       return HashWord(seed_, 1 + part.value_or(-1));
     }
-    case Encoding::LIST: {
+    case ColumnEncoding::LIST: {
       size_t items = 0;
       VisitItems(text, [&](std::string_view) { ++items; });
       return EncodeItemCount(items);
     }
-    case Encoding::TEXT: {
+    case ColumnEncoding::TEXT: {
       std::array<char, 24> buffer;  // NOLINT(*-member-init)
       return FeatureOfKeptText(IsNullMarker(text) ? "" : AsWholeNumber(text, buffer));
     }
@@ -136,7 +137,7 @@ void ColumnEncoder::EncodeCross(const Rows& rows, std::vector<Feature>& out) con
 
 std::string ColumnEncoder::Fault(std::string_view text) const {
   const std::string place = absl::StrCat("in column ", source(), ",");
-  if (type() == Encoding::NUMBER) return BadNumber(place, text, kMaxBucketedNumber);
+  if (type() == ColumnEncoding::NUMBER) return BadNumber(place, text, kMaxBucketedNumber);
   return absl::StrCat(place, " ", Excerpt(text), " is not a time like 2024-01-31 18:30:00");
 }
 
@@ -155,7 +156,8 @@ std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec) {
 }
 
 int PlainColumns(const pb::InputSpec& spec) {
-  const auto crosses = std::ranges::count(spec.encodings(), Encoding::CROSS, &Encoding::type);
+  const auto crosses =
+      std::ranges::count(spec.encodings(), ColumnEncoding::CROSS, &ColumnEncoding::type);
   return spec.columns_size() - static_cast<int>(crosses);
 }
 
@@ -167,8 +169,8 @@ absl::Status CheckEncodings(const pb::InputSpec& spec) {
   const auto is_plain = [&](const std::string& name) {
     return std::ranges::find(spec.columns(), name) - spec.columns().begin() < plain;
   };
-  for (int column = 0; const Encoding& encoding : spec.encodings()) {
-    const bool is_cross = encoding.type() == Encoding::CROSS;
+  for (int column = 0; const ColumnEncoding& encoding : spec.encodings()) {
+    const bool is_cross = encoding.type() == ColumnEncoding::CROSS;
     if (is_cross != (column++ >= plain) || is_cross == encoding.crossed().empty() ||
         !std::ranges::all_of(encoding.crossed(), is_plain)) {
       return absl::DataLossError("it lists a cross wrongly");
@@ -178,7 +180,9 @@ absl::Status CheckEncodings(const pb::InputSpec& spec) {
 }
 
 ItemEncoder::ItemEncoder(std::span<const ColumnEncoder> encoders) : encoders_(encoders) {
-  const auto is_list = [&](uint32_t column) { return encoders[column].type() == Encoding::LIST; };
+  const auto is_list = [&](uint32_t column) {
+    return encoders[column].type() == ColumnEncoding::LIST;
+  };
   for (uint32_t column = 0; column < encoders.size(); ++column) {
     if (is_list(column)) lists_.push_back(column);
     if (std::ranges::any_of(encoders[column].crossed(), is_list)) crosses_.push_back(column);
@@ -218,7 +222,7 @@ bool ItemEncoder::AppendCross(const ColumnEncoder& cross, size_t row, Rows& rows
   const size_t first = features.size();
   features.push_back(cross.seed());
   for (const uint32_t column : cross.crossed()) {
-    const bool is_list = encoders_[column].type() == Encoding::LIST;
+    const bool is_list = encoders_[column].type() == ColumnEncoding::LIST;
     const size_t items = is_list ? items_[column].second - items_[column].first : 1;
     const size_t count = (features.size() - first) * items;
     if (count > kMostCrossedItems) return false;
@@ -233,7 +237,7 @@ bool ItemEncoder::AppendCross(const ColumnEncoder& cross, size_t row, Rows& rows
 }
 
 bool HasLists(const pb::InputSpec& spec) {
-  return std::ranges::count(spec.encodings(), Encoding::LIST, &Encoding::type) > 0;
+  return std::ranges::count(spec.encodings(), ColumnEncoding::LIST, &ColumnEncoding::type) > 0;
 }
 
 absl::Status EncodeRow(std::span<const ColumnEncoder> encoders,
@@ -241,7 +245,7 @@ absl::Status EncodeRow(std::span<const ColumnEncoder> encoders,
   rows.columns.resize(encoders.size());
   for (size_t column = 0; column < encoders.size(); ++column) {
     const ColumnEncoder& encoder = encoders[column];
-    if (encoder.type() == Encoding::CROSS) {
+    if (encoder.type() == ColumnEncoding::CROSS) {
       encoder.EncodeCross(rows, rows.columns[column]);
       continue;
     }

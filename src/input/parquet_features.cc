@@ -6,7 +6,7 @@
 namespace nightjar {
 namespace {
 
-using Encoding = pb::ColumnEncoding;
+using pb::ColumnEncoding;
 
 // Each faster way gives what Encode would for the entry's text.
 class EntryEncoder {
@@ -16,9 +16,9 @@ class EntryEncoder {
       : encoder_(encoder), entries_(entries), table_(table) {}
 
   void Fill(std::span<Feature> out) {
-    const Encoding::Type type = encoder_.type();
+    const ColumnEncoding::Type type = encoder_.type();
     const ValueKind kind = entries_.type.kind;
-    if (type == Encoding::CATEGORY && kind != ValueKind::kBoolean) {
+    if (type == ColumnEncoding::CATEGORY && kind != ValueKind::kBoolean) {
       // Only a point or a backslash can make a text another spelling of a value.
       const bool respelt = kind != ValueKind::kText || entries_.text.find('.') != kNone ||
                            entries_.text.find('\\') != kNone;
@@ -27,7 +27,7 @@ class EntryEncoder {
         out[i] = respelt ? encoder_.EncodeCategory(text) : HashText(encoder_.seed(), text);
       }
       encoder_.MergeEmpty(out);
-    } else if (type == Encoding::NUMBER &&
+    } else if (type == ColumnEncoding::NUMBER &&
                (kind == ValueKind::kSigned || kind == ValueKind::kDouble ||
                 kind == ValueKind::kFloat)) {
       for (size_t first = 0; first < out.size(); first += kBatchRecords) {
@@ -36,8 +36,8 @@ class EntryEncoder {
     } else if (TravelsAsText(kind)) {
       for (size_t i = 0; i < out.size(); ++i) out[i] = FromText(i);
     } else {
-      const bool by_hour =
-          kind == ValueKind::kTimestamp && (type == Encoding::HOUR || type == Encoding::WEEKDAY);
+      const bool by_hour = kind == ValueKind::kTimestamp &&
+                           (type == ColumnEncoding::HOUR || type == ColumnEncoding::WEEKDAY);
       FillWithMemos(by_hour ? 3600 * entries_.type.ticks_per_second : 1, out);
     }
   }

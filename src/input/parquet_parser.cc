@@ -6,7 +6,7 @@
 namespace nightjar {
 namespace {
 
-using Encoding = pb::ColumnEncoding;
+using pb::ColumnEncoding;
 
 // Adds `count` elements, and returns them.
 template <typename T>
@@ -75,15 +75,16 @@ void ParquetParser::UpdateLabels() {
 
 void ParquetParser::UpdateFeatures(const ColumnEncoder& encoder, FeatureColumn& features) {
   const ParquetColumn& column = *features.column;
-  if (encoder.type() == Encoding::CROSS) return;
-  if (column.is_list() && encoder.type() == Encoding::TEXT) return features.texts.Update(column);
+  if (encoder.type() == ColumnEncoding::CROSS) return;
+  if (column.is_list() && encoder.type() == ColumnEncoding::TEXT)
+    return features.texts.Update(column);
   if (column.is_list()) {
     features.items.Update(
         column, [&](std::string_view text, uint32_t) { return encoder.EncodeItem(text); });
     return;
   }
   EncodeEntries(encoder, column, features.table);
-  if (encoder.type() == Encoding::LIST) features.texts.Update(column);
+  if (encoder.type() == ColumnEncoding::LIST) features.texts.Update(column);
 }
 
 absl::StatusOr<size_t> ParquetParser::Read(uint64_t most, Rows& rows,
@@ -142,13 +143,14 @@ void ParquetParser::ReadLabels(Rows& rows) {
 
 void ParquetParser::ReadColumn(size_t column, Rows& rows) {
   const ColumnEncoder& encoder = encoders_[column];
-  if (encoder.type() == Encoding::CROSS) return encoder.EncodeCross(rows, rows.columns[column]);
+  if (encoder.type() == ColumnEncoding::CROSS)
+    return encoder.EncodeCross(rows, rows.columns[column]);
   const FeatureColumn& features = features_[column];
   const ParquetColumn& values = *features.column;
   const std::span<Feature> out = Extend(rows.columns[column], size_);
   if (!values.is_list()) Gather(features, out);
   for (size_t row = 0; values.is_list() && row < size_; ++row) {
-    if (encoder.type() == Encoding::TEXT) {
+    if (encoder.type() == ColumnEncoding::TEXT) {
       const std::string text =
           features.texts.Of(values, scanner_.place() + row, features.separator);
       out[row] = encoder.Encode(text).value_or(0);
