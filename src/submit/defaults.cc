@@ -121,8 +121,10 @@ void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capa
   job.set_step_rows(
       options.step_rows.value_or(lockstep.value_or(DefaultStepRows(job, input, capacity, wanted))));
   job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
-  if (job.model() == pb::JobSpec::CUSTOM || lockstep || RowsInFlight(job) <= wanted) return;
-  job.set_rows_in_flight(std::max<uint64_t>(wanted, job.step_rows()));
+  // The bias averages over the rows in flight. With fewer, a tiny night would throw a model's off.
+  const uint64_t in_flight = std::max(wanted, kWindowsInTrip * kLeastStepRows);
+  if (job.model() == pb::JobSpec::CUSTOM || lockstep || RowsInFlight(job) <= in_flight) return;
+  job.set_rows_in_flight(std::max<uint64_t>(in_flight, job.step_rows()));
   // A window closes with the step that fills it, which on average reaches half a step beyond.
   const uint64_t overshoot = std::min<uint64_t>(job.step_rows(), window) / 2;
   job.set_window_rows(std::clamp<uint64_t>(window - overshoot, 1, job.window_rows()));
