@@ -7,7 +7,7 @@ from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from rig import Machine, Rig  # isort: skip
-from harness import wait_until
+from harness import is_alive, wait_until
 from network import HUB
 
 
@@ -85,7 +85,7 @@ def kill_everything(rig: Rig, draw: Random):
     pids = [pid for machine in rig.machines for pid in machine.processes()]
     pids += [member.pid for member in rig.etcd.members] if rig.machines else rig.lab.living()
     rig.signal(SIGKILL, *pids, rig.job.process.pid)
-    wait_until(lambda: not set(pids) & set(rig.lab.living()), "everything to end")
+    wait_until(lambda: not any(map(is_alive, pids)), "everything to end")
     rig.job.process.wait()
     yield f"{len(pids)} processes"
     if rig.machines:

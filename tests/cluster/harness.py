@@ -66,10 +66,13 @@ def flags(**options: object) -> list[str]:
 
 
 def is_alive(pid: int) -> bool:
+    """Until its last thread has ended, a killed process keeps its ports and locks."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except OSError:
         return False
+    first_thread_state, threads = fields[0], int(fields[17])
+    return first_thread_state not in "ZX" or threads > 1
 
 
 def parent_of(pid: int) -> int:
