@@ -8,6 +8,7 @@ import sys
 import tempfile
 import threading
 import time
+import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -182,15 +183,25 @@ def add_gradients_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--gradients", action="store_true", help="load a logistic matrix")
 
 
+def cause_of(error: Exception) -> str:
+    """One short line: the audit's statement that failed, and the end of what it said."""
+    frames = traceback.extract_tb(error.__traceback__)
+    frame = [frame for frame in frames if Path(frame.filename).resolve().parent == HERE][-1]
+    said = " ".join(str(error).split())
+    said = said if len(said) < 400 else f"{said[:100]} ... {said[-300:]}"
+    return f"{Path(frame.filename).name}:{frame.lineno}: {frame.line}: {said}"
+
+
 @contextmanager
 def laboratory(parent: Path | None) -> Iterator[Lab]:
+    """A failure inside ends the program, with its cause as the last line of stderr."""
     lab = Lab(Path(tempfile.mkdtemp(prefix="audit-", dir=parent)).resolve())
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     try:
         yield lab
-    except BaseException:
-        print(f"The records and logs are in {lab.folder}", flush=True)
-        raise
+    except Exception as error:
+        traceback.print_exc()
+        sys.exit(f"The records and logs are in {lab.folder}\n{cause_of(error)}")
     finally:
         lab.close()
         for store in lab.folder.glob("etcd-[0-9]"):  # Each reserves over 100 MB.
@@ -211,4 +222,4 @@ def audited(lab: Lab, shape: Shape, healthy: bool = True) -> Iterator[Rig]:
             machine.disk.remove()
         kept, report = verdict(rig.history())
         print(report, flush=True)
-    assert kept, "a promise was broken"
+    assert kept, [line for line in report.splitlines() if "BROKEN" in line or line[0] == " "]

@@ -36,9 +36,12 @@ DRIVES = {
 def run(script, words, folder, needs_root):
     if needs_root and not can_isolate():
         pytest.skip("needs root, for namespaces")
-    assert (
-        subprocess.run([sys.executable, HERE / script, "--folder", folder, *words]).returncode == 0
-    )
+    command = [sys.executable, HERE / script, "--folder", folder, *words]
+    done = subprocess.run(command, stderr=subprocess.PIPE, text=True)
+    if done.returncode != 0:
+        print(done.stderr[-4000:], file=sys.stderr)
+        cause = done.stderr.strip().rpartition("\n")[2]
+        pytest.fail(cause or f"exit status {done.returncode}", pytrace=False)
 
 
 @pytest.mark.parametrize("name", scenarios.SCENARIOS)
