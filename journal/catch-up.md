@@ -98,6 +98,8 @@ What we got wrong on the way:
 - **Letting every worker in every 5 s**, to keep the job moving. Eight steps of 2.2 MB in 5 s was all that the joiner could take. Workers now
   take turns as the headroom allows, and the guarantee is one step each in 15 s. A joiner too slow even for that does not
   gain: progress within 30 s comes first, and such a machine should be replaced.
+- **Answering a read that had arrived with the step that caused the pause.** The worker's next step then sat out that pause, and its next read
+  the following one. With steps of 30 MB, `slow-joiner-count` showed a wait of 30 s in 5 of 12 unpinned runs. A paused worker's reads now wait too.
 - **Calling a joiner near once everything was sent.** Up to 16 MiB was still on the link, and commits then waited seconds for it. Judging
   by how recently it was sent failed too, since a burst is always recent. Near now means that what is left is no more than it wrote
   in the last quarter of a second, or 256 KiB.

@@ -21,12 +21,12 @@ class OverloadTest : public ServerTest {
     out.Append(AsBytes<uint32_t>(rows));
   }
 
-  void SendStep(Puppet& worker, uint32_t rows) {
+  void SendStep(Puppet& worker, uint32_t rows, const Bytes& read = {}) {
     Bytes step;
     step.Put(StepHeader{0, 1, sent_, Saved(worker)});
     PutRows(step, sent_, sent_ * rows % kRows, rows);
     step.Append(AsBytes<int64_t>(std::vector<int64_t>(size_t{rows} * kWidth, 1)));
-    Send(worker, step, {});
+    Send(worker, step, read);
     ++sent_;
   }
 
@@ -108,6 +108,22 @@ TEST_F(OverloadTest, PausedWorkerGetsHeartbeatsAndIsReadAgain) {
   processes_[2]->Resume();
   Settle();
   EXPECT_EQ(Saved(worker), 6);
+}
+
+TEST_F(OverloadTest, ReadThatCameWithAStepWaitsOutThePauseThatTheStepCaused) {
+  Puppet& worker = Join(0);
+  processes_[2]->Pause();
+  Bytes read;
+  read.Put(ReadHeader{7});
+  PutRows(read, 0, 0, 2);
+  SendStep(worker, kRows);
+  SendStep(worker, kRows, read);
+  Settle();
+  ASSERT_TRUE(master_.reports[0].back_pressure());
+  EXPECT_FALSE(Answered(worker, 7));
+  processes_[2]->Resume();
+  Settle();
+  EXPECT_TRUE(Answered(worker, 7));
 }
 
 TEST_F(OverloadTest, ReadersThatStopHoldLittleMemoryAndDoNotStarveTheOthers) {

@@ -165,7 +165,7 @@ bool Primary::OnRead(Session& session, ByteView bytes, bool turn) {
   }
   if (std::ranges::count(session.open_reads, header->id) > 0) return true;
   if (turn) turns_.End(session.id);
-  if (!turn && !turns_.WeightsLag() &&
+  if (!turn && !session.paused && !turns_.WeightsLag() &&
       std::ranges::all_of(read_sections_, [&](const Section& s) { return gate_.Allows(s); }) &&
       replies_.HasRoom(session.connection, reply_bytes)) {
     Reply(session, header->id);
@@ -226,7 +226,10 @@ bool Primary::AnswerAllowedReads() {
     OnClosed(connection);
   }
   const auto has_room = [this](const ParkedRead& read) {
-    return (!read.turn || turns_.HasRoom()) && replies_.HasRoom(read.connection, read.reply_bytes);
+    if (read.turn && !turns_.HasRoom()) return false;
+    const Session* session = Find(read.connection, read.session);
+    if (session != nullptr && session->paused) return false;
+    return replies_.HasRoom(read.connection, read.reply_bytes);
   };
   if (turns_.WeightsLag()) return false;
   for (const uint64_t start = keys_; keys_ - start < kKeysAnsweredInOnePoll;) {
@@ -313,6 +316,9 @@ void Primary::EndSupersededSessions() {
 }
 
 // This cannot deadlock, because neither commits nor joiners need anything from a worker.
+//
+// Reads that have already arrived wait too. If one were answered, the worker's next step would sit
+// out this pause and its next read the following one, so a single wait would last for two.
 void Primary::Pause(Session& session, size_t step_bytes) {
   if (std::exchange(session.paused, true)) return;
   paused_.push_back({session.connection, context_.now, static_cast<int64_t>(step_bytes)});

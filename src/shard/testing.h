@@ -190,6 +190,10 @@ class ServerTest : public testing::Test {
   static StepNumber Saved(const Puppet& worker) {
     return worker.replies.empty() ? 0 : worker.replies.back().header.saved_steps;
   }
+  static bool Answered(const Puppet& worker, uint64_t id) {
+    return std::ranges::any_of(worker.replies,
+                               [id](const auto& reply) { return reply.header.read == id; });
+  }
   static pb::Refusal::Reason RefusalOf(const Puppet& worker) {
     EXPECT_TRUE(worker.last.has_refusal());
     return worker.last.refusal().reason();

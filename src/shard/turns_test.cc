@@ -18,10 +18,6 @@ class TurnTest : public ServerTest {
     Settle();
     return id;
   }
-  static bool Answered(const Puppet& worker, uint64_t id) {
-    return std::ranges::any_of(worker.replies,
-                               [id](const auto& reply) { return reply.header.read == id; });
-  }
 
   Puppet& first_ = Join(0);
   Puppet& second_ = Join(1);
