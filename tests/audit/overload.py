@@ -2,8 +2,6 @@
 """Scenarios in which a link or a client cannot keep up. That may cost time, and nothing else."""
 
 import argparse
-import os
-import signal
 import subprocess
 import sys
 import time
@@ -88,7 +86,9 @@ def await_successor(job: Job, before: Status, lab: Lab) -> list[str]:
     seconds = time.monotonic() - began
     print(f"in sync after {seconds:.1f} s and {snapshots} snapshots; {rows} rows were trained")
     assert snapshots <= 3  # One for each of its shards.
-    assert job.wait_for_progress(whole)["longest_stall_seconds"] < 30
+    stall = job.wait_for_progress(whole)["longest_stall_seconds"]
+    print(f"the longest stall was {stall:.1f} s")
+    assert stall < 30, stall
     return said
 
 
@@ -96,13 +96,7 @@ def saturated_joiner(model: str, lab: Lab) -> None:
     """Sixteen workers keep the servers busy while one of them is replaced, and loses its files."""
     job = lab.train(workers=16, **generate_logs(model, lab))
     status = job.wait_for(lambda now: now["rows_trained"] > 2 * ROWS, "full tables")
-    pid = status["servers"][1]["pid"]
-    os.kill(pid, signal.SIGSTOP)
-    files = list(lab.folder.glob("state/servers/*/1/shard-*"))
-    assert files
-    for path in files:
-        path.unlink(missing_ok=True)
-    os.kill(pid, signal.SIGKILL)
+    lab.kill_with_its_files(status["servers"][1])
     await_successor(job, status, lab)
 
 

@@ -41,7 +41,7 @@ def run(script, words, folder, needs_root):
     if done.returncode != 0:
         print(done.stderr[-4000:], file=sys.stderr)
         cause = done.stderr.strip().rpartition("\n")[2]
-        pytest.fail(cause or f"exit status {done.returncode}", pytrace=False)
+        pytest.fail(cause or f"exit status {done.returncode}")
 
 
 @pytest.mark.parametrize("name", scenarios.SCENARIOS)

@@ -142,6 +142,18 @@ class Lab:
                 pass
         return pids
 
+    def kill_with_its_files(self, server: Status) -> None:
+        """Its agent is paused meanwhile, or a successor might start on files that are half gone."""
+        agent = parent_of(server["pid"])
+        os.kill(agent, signal.SIGSTOP)
+        os.kill(server["pid"], signal.SIGKILL)
+        wait_until(lambda: not is_alive(server["pid"]), "the server to end")
+        files = list(Path(server["state_dir"]).glob("shard-*"))
+        assert files
+        for file in files:  # Unlinking them can take seconds on a busy disk.
+            file.rename(self.folder / f"lost-{file.name}")
+        os.kill(agent, signal.SIGCONT)
+
     def close(self) -> None:
         for process in self._started:
             process.kill()
