@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -86,6 +87,19 @@ struct HttpTransfer::Handles {
     Pool() { NJ_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK); }
     std::mutex mutex;
     std::vector<std::unique_ptr<Handles>> idle;
+    pid_t owner = getpid();
+
+    std::unique_ptr<Handles> Take() {
+      const std::lock_guard lock(mutex);
+      // After a fork the connections are the parent's, and even closing them would write to them.
+      if (const pid_t self = getpid(); std::exchange(owner, self) != self) {
+        for (auto& handles : std::exchange(idle, {})) std::ignore = handles.release();
+      }
+      if (idle.empty()) return std::make_unique<Handles>();
+      std::unique_ptr<Handles> handles = std::move(idle.back());
+      idle.pop_back();
+      return handles;
+    }
   };
   static Pool& pool() {
     static auto* const instance = new Pool;  // Other threads may outlive static destructors.
@@ -105,12 +119,7 @@ void HttpRequest::SetBody(std::string_view bytes) {
 }
 
 HttpTransfer::HttpTransfer(HttpRequest request) : request_(std::move(request)) {
-  Handles::Pool& pool = Handles::pool();
-  if (const std::lock_guard lock(pool.mutex); !pool.idle.empty()) {
-    handles_ = std::move(pool.idle.back());
-    pool.idle.pop_back();
-  }
-  if (!handles_) handles_ = std::make_unique<Handles>();
+  handles_ = Handles::pool().Take();
   if (request_.bucket != nullptr) aimed_ = request_.bucket->Aim(request_);
   Configure();
   if (aimed_.ok()) curl_multi_add_handle(handles_->multi, handles_->easy);

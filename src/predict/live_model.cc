@@ -1,6 +1,7 @@
 #include "predict/live_model.h"
 
 #include <absl/strings/str_cat.h>
+#include <pthread.h>
 
 #include <condition_variable>
 
@@ -10,6 +11,62 @@
 
 namespace nightjar {
 
+// Only the thread that forks lives on in the child, so no other may hold a lock at that moment.
+class LiveModel::ForkHandlers {
+ public:
+  static ForkHandlers& Get() {
+    static auto* const instance = new ForkHandlers;  // Models may outlive static destructors.
+    return *instance;
+  }
+
+  void Add(LiveModel* model) {
+    const std::lock_guard lock(mutex_);
+    models_.push_back(model);
+    model->StartPolling();
+  }
+  void Remove(LiveModel* model) {
+    const std::lock_guard lock(mutex_);
+    models_.remove(model);
+  }
+
+ private:
+  ForkHandlers() {
+    NJ_CHECK(pthread_atfork([] { Get().Lock(); }, [] { Get().Unlock(); },
+                            [] { Get().ResumeInChild(); }) == 0);
+  }
+
+  void Lock() {
+    mutex_.lock();
+    for (LiveModel* model : models_) {
+      model->refresh_mutex_.lock();
+      model->scorers_mutex_.lock();
+      model->mutex_.lock();
+    }
+  }
+
+  void Unlock() {
+    for (LiveModel* model : models_) {
+      model->mutex_.unlock();
+      model->scorers_mutex_.unlock();
+      model->refresh_mutex_.unlock();
+    }
+    mutex_.unlock();
+  }
+
+  void ResumeInChild() {
+    for (LiveModel* model : models_) {
+      // The parent's threads are not here: their uses will never end, and none can be joined.
+      for (LiveScorer* scorer : model->scorers_) scorer->uses_ = 0;
+      std::ignore = model->poller_.release();
+      model->StartPolling();
+    }
+    Unlock();
+  }
+
+  std::mutex mutex_;
+  std::list<LiveModel*> models_;
+};
+
 absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& url,
                                                            double poll_seconds) {
   constexpr double kLongestPoll = 1e9;
@@ -18,20 +75,23 @@ absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& ur
   }
   NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> first, Model::Load(url));
   // The process may change its folder later.
-  std::unique_ptr<LiveModel> model(new LiveModel(AbsoluteUrl(url), std::move(first)));
-  if (poll_seconds > 0) {
-    model->poller_ = std::jthread([live = model.get(), poll_seconds](const std::stop_token& stop) {
-      live->Poll(stop, poll_seconds);
-    });
-  }
+  std::unique_ptr<LiveModel> model(new LiveModel(AbsoluteUrl(url), poll_seconds, std::move(first)));
+  ForkHandlers::Get().Add(model.get());
   return model;
 }
 
-void LiveModel::Poll(const std::stop_token& stop, double seconds) {
+LiveModel::~LiveModel() { ForkHandlers::Get().Remove(this); }
+
+void LiveModel::StartPolling() {
+  if (poll_seconds_ == 0) return;
+  poller_ = std::make_unique<std::jthread>([this](const std::stop_token& stop) { Poll(stop); });
+}
+
+void LiveModel::Poll(const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stopped;
-  const std::chrono::duration<double> usual(seconds);
+  const std::chrono::duration<double> usual(poll_seconds_);
   for (auto pause = usual;
        !stopped.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); });) {
     const auto start = std::chrono::steady_clock::now();

@@ -16,11 +16,14 @@ class LiveScorer;
 
 // Thread-safe. All the work of a change of version, from reading the new weights to freeing the old
 // ones, falls to the thread that refreshes.
+//
+// A forked child gets a working copy, which polls for itself. `fork` waits for a refresh to end.
 class LiveModel {
  public:
   // Unless `poll_seconds` is 0, a thread of its own refreshes that often.
   static absl::StatusOr<std::unique_ptr<LiveModel>> Open(const std::string& url,
                                                          double poll_seconds);
+  ~LiveModel();
 
   // Whether it moved to another version. After an error, it and all its scorers keep the old one.
   absl::StatusOr<bool> Refresh();
@@ -32,22 +35,26 @@ class LiveModel {
  private:
   friend class LiveScorer;
 
-  LiveModel(std::string url, std::shared_ptr<const Model> model)
-      : url_(std::move(url)), current_(std::move(model)) {}
+  class ForkHandlers;
+
+  LiveModel(std::string url, double poll_seconds, std::shared_ptr<const Model> model)
+      : url_(std::move(url)), poll_seconds_(poll_seconds), current_(std::move(model)) {}
 
   absl::StatusOr<bool> TakeUpCurrentVersion();
   absl::Status CheckCanServe(const pb::JobSpec& job) const;
   absl::Status MoveTo(std::shared_ptr<const Model> model);
-  void Poll(const std::stop_token& stop, double seconds);
+  void StartPolling();
+  void Poll(const std::stop_token& stop);
 
   const std::string url_;
+  const double poll_seconds_;
   std::mutex refresh_mutex_;  // Locked in this order.
   mutable std::mutex scorers_mutex_;
   mutable std::mutex mutex_;
   std::list<LiveScorer*> scorers_;
   std::shared_ptr<const Model> current_;  // These two under `mutex_`.
   absl::Status status_;
-  std::jthread poller_;  // Last, so that it stops first.
+  std::unique_ptr<std::jthread> poller_;  // Last, so that it stops first.
 };
 
 // A ValueScorer that moves with its model. For one thread at a time, which never waits for a lock.

@@ -13,6 +13,7 @@ from ctypes import c_char_p, c_double, c_float, c_int64, c_size_t, c_uint64, c_v
 import numpy as np
 import pytest
 from harness import BUILD, NIGHTJAR, PATIENCE, ROOT, SANITIZED, flags, wait_until
+from storage_servers import start_nginx
 
 if not SANITIZED:
     sys.path.insert(0, str(BUILD / "python"))
@@ -247,3 +248,51 @@ def test_the_example_follows_a_new_night_and_a_rollback(lab):
         lab.run("rollback", "model")
         wait_until(lambda: serves("100000", "1"), "the rollback")
     assert server.returncode == 0
+
+
+# Prints the versions that it sees, for each line of input. With so short a poll, some forks meet a
+# refresh. One of the models is on a web server, to which the parent keeps a connection open.
+FORKING_SERVICE = """
+import ctypes, os, sys
+import nightjar
+
+c = ctypes.CDLL(sys.argv[1])
+c.nightjar_model_open.restype = ctypes.c_void_p
+opened = ctypes.c_void_p(c.nightjar_model_open(b"model", ctypes.c_double(1e-3)))
+models = [nightjar.load(place, poll_seconds=1e-3) for place in ("model", sys.argv[2])]
+for _ in range(10):
+    if os.fork() == 0:
+        assert not any(model.refresh() for model in models)
+        c.nightjar_model_close(opened)
+        del models
+        os._exit(0)
+    assert os.wait()[1] == 0
+if os.fork() != 0:
+    sys.exit(os.wait()[1] != 0)
+assert not any(model.refresh() for model in models * 100)
+for _ in sys.stdin:
+    print(c.nightjar_model_version(opened), *(model.version for model in models), flush=True)
+"""
+
+
+@in_process
+def test_a_forked_child_follows_a_new_night_and_a_rollback(lab):
+    write_log(lab.folder / "monday", 3000, 1)
+    write_log(lab.folder / "tuesday", 3000, 2)
+    train(lab, data="monday", **CSV)
+    url = start_nginx(lab, lab.folder) + "/model"
+    command = [sys.executable, "-c", FORKING_SERVICE, BUILD / "libnightjar_model.so", url]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    env = lab.env | {"PYTHONPATH": str(BUILD / "python")}
+    with subprocess.Popen(command, cwd=lab.folder, env=env, **pipes) as service:
+
+        def serves(version):
+            print(file=service.stdin, flush=True)
+            return service.stdout.readline().split() == [version] * 3
+
+        assert serves("1")
+        train(lab, data="tuesday", **CSV)
+        wait_until(lambda: serves("2"), "the new version")
+        lab.run("rollback", "model")
+        wait_until(lambda: serves("1"), "the rollback")
+    assert service.returncode == 0
