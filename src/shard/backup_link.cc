@@ -32,7 +32,7 @@ BackupLink::BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t
       last_heard_(context.now),
       progressed_at_(context.now),
       log_kept_for_(kLogKeptFor) {
-  pace_.Allow(storage.SlackBytes());
+  pace_.Allow(storage.BacklogBytes());
 }
 
 BackupLink::~BackupLink() { Disconnect(); }

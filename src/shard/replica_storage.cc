@@ -164,8 +164,13 @@ uint64_t ReplicaStorage::SlackBytes() const {
   return std::max(state_->weights->SnapshotBytes(), LeastSnapshotLog(context_.job())) / 4;
 }
 
+// Less than the slack: a log that is short for a disk to keep takes a slow link many seconds.
+uint64_t ReplicaStorage::BacklogBytes() const {
+  return std::max(state_->weights->SnapshotBytes(), LeastSnapshotLog(context_.job()) / 32) / 4;
+}
+
 void ReplicaStorage::RefreshSnapshot() {
-  snapshot_hurried_ = snapshot_underway_ || state_->bytes_since_snapshot > SlackBytes();
+  snapshot_hurried_ = snapshot_underway_ || state_->bytes_since_snapshot > BacklogBytes();
 }
 
 bool ReplicaStorage::SnapshotPieceIsDue() const {

@@ -51,6 +51,8 @@ class ReplicaStorage {
   void Pin(std::optional<LogIndex> index) { pin_ = index; }
   // The amount of log, or of old rows kept for a snapshot, that counts as small for this shard.
   uint64_t SlackBytes() const;
+  // How much log a joiner may be given to replay, on top of a snapshot.
+  uint64_t BacklogBytes() const;
   // About how many bytes the log holds after `index`.
   uint64_t LogBytesAfter(LogIndex index) const;
 
