@@ -1,16 +1,14 @@
 #!/usr/bin/env python3
 """What it costs a job when one server's disk, link or processor falls to a third of its speed.
 
-Every server's disk, or link, is first held to one rate, so that this resource binds the job. A
-processor is slowed by stopping its server two thirds of the time. `link` needs root.
-bench/slow_worker.py measures a slow worker.
+That resource is first held to one rate on every server, so that it binds the job, whatever else
+the host is doing. `link` and `processor` need root. Options that this script does not know go to
+`train`. bench/slow_worker.py measures a slow worker.
 """
 
 import argparse
-import signal
 import subprocess
 import sys
-import threading
 import time
 from pathlib import Path
 
@@ -18,14 +16,17 @@ sys.path[:0] = [
     str(Path(__file__).resolve().parents[1] / "tests" / name) for name in ("cluster", "audit")
 ]
 from harness import BUILD, NIGHTJAR, Etcd, Job, Lab, flags, parent_of  # noqa: E402
-from machines import send, temporary_lab  # noqa: E402
+from machines import Processor, processors, temporary_lab  # noqa: E402
 from network import HUB, HubEtcd, Network, isolate  # noqa: E402
 
-TIME_SLICE = 0.02
+HEALTHY = {"disk": 9e6, "link": 9e6, "processor": 0.12}
 
 
 class Machine:
-    def __init__(self, lab: Lab, store: str, network: Network | None, index: int) -> None:
+    def __init__(
+        self, lab: Lab, store: str, network: Network | None, processor: Processor | None, index: int
+    ) -> None:
+        self._processor = processor
         self._folder = lab.folder / f"machine-{index}"
         self._folder.mkdir()
         self._port = f"port{index}"
@@ -33,24 +34,20 @@ class Machine:
         disk = [f"LD_PRELOAD={BUILD}/libbad_disk.so", f"NIGHTJAR_BAD_DISK={self._folder}"]
         words = flags(store=store, state=self._folder / "state", roles="server", cores=1)
         self.agent = lab.start(*self._inside, "env", *disk, NIGHTJAR, "agent", *words)
+        if processor:
+            processor.run(self.agent.pid)
 
-    def limit(self, resource: str, bytes_per_second: float) -> None:
+    def limit(self, resource: str, rate: float) -> None:
+        if self._processor:
+            self._processor.limit(rate)
         if resource == "disk":
-            (self._folder / "bytes-per-second").write_text(str(bytes_per_second))
+            (self._folder / "bytes-per-second").write_text(str(rate))
         if resource == "link":
-            bucket = f"root tbf rate {bytes_per_second:.0f}bps burst 128k latency 50ms".split()
+            bucket = f"root tbf rate {rate:.0f}bps burst 128k latency 50ms".split()
             for prefix, device in (([], self._port), (self._inside, "eth0")):
                 subprocess.run(
                     [*prefix, "tc", "qdisc", "replace", "dev", device, *bucket], check=True
                 )
-
-
-def throttle(pid: int) -> None:
-    while Path(f"/proc/{pid}").exists():
-        send([pid], signal.SIGSTOP)
-        time.sleep(2 * TIME_SLICE)
-        send([pid], signal.SIGCONT)
-        time.sleep(TIME_SLICE)
 
 
 def rows_per_second(job: Job, seconds: float) -> float:
@@ -67,22 +64,26 @@ def rows_per_second(job: Job, seconds: float) -> float:
     return (more - rows) / (ended - began)
 
 
-def measure(lab: Lab, args: argparse.Namespace) -> None:
+def measure(lab: Lab, args: argparse.Namespace, extra: list[str], cpus: list[Processor]) -> None:
     count = args.servers + args.spares
     network = Network(lab, count) if args.resource == "link" else None
     store = (HubEtcd if network else Etcd)(lab).url
-    machines = [Machine(lab, store, network, index) for index in range(count)]
+    machines = [
+        Machine(lab, store, network, cpus[index] if cpus else None, index) for index in range(count)
+    ]
+    time.sleep(3)  # The agents measure their machines, all alike.
     for machine in machines:
         machine.limit(args.resource, args.rate)
     host = HUB if network else "127.0.0.1"
     lab.agent(store, "hub", roles="master,worker", cores=args.workers + 1, host=host)
     shape = {"workers": args.workers, "servers": args.servers, "weights": args.weights}
     job = lab.train(
+        *extra,
         store=store,
         agents=count + 1,
         data=args.data.resolve(),
         format="criteo",
-        epochs=100_000,
+        epochs=args.epochs,
         **shape,
     )
     job.wait_for_progress()
@@ -92,9 +93,7 @@ def measure(lab: Lab, args: argparse.Namespace) -> None:
     pid = job.wait_for(bool)["servers"][1]["pid"]
     victim = next(machine for machine in machines if machine.agent.pid == parent_of(pid))
     for machine in machines if args.all else [victim]:
-        machine.limit(args.resource, args.rate / 3)
-    if args.resource == "processor":
-        threading.Thread(target=throttle, args=[pid], daemon=True).start()
+        machine.limit(args.resource, args.rate / args.slowdown)
     began, began_at = time.monotonic(), job.wait_for(bool)["seconds"]
     time.sleep(1)
     early = rows_per_second(job, 3)
@@ -109,25 +108,27 @@ def measure(lab: Lab, args: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("data", type=Path, help="Criteo-layout logs, read over and over")
     parser.add_argument("resource", choices=["disk", "link", "processor"])
-    parser.add_argument("--rate", type=float, default=9e6, help="bytes a second of a healthy one")
+    parser.add_argument("--rate", type=float, help="bytes a second, or cores, of a healthy one")
+    parser.add_argument("--epochs", type=int, default=100_000, help="a few make tasks take turns")
+    parser.add_argument("--slowdown", type=float, default=3)
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--spares", type=int, default=1)
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--weights", type=int, default=1 << 20)
-    parser.add_argument(
-        "--all", action="store_true", help="slow every disk or link: nobody should move"
-    )
+    parser.add_argument("--all", action="store_true", help="slow every machine: nobody should move")
     parser.add_argument("--seconds", type=float, default=15, help="of each measurement")
     parser.add_argument("--settled", type=float, default=20, help="from so long after the fault")
     parser.add_argument("--scratch", type=Path, help="for the servers' disks")
-    args = parser.parse_args()
+    args, extra = parser.parse_known_args()
+    args.rate = args.rate or HEALTHY[args.resource]
     if args.resource == "link":
         isolate()
-    with temporary_lab(args.scratch) as lab:
-        measure(lab, args)
+    count = args.servers + args.spares if args.resource == "processor" else 0
+    with processors(count) as cpus, temporary_lab(args.scratch) as lab:
+        measure(lab, args, extra, cpus)
 
 
 if __name__ == "__main__":

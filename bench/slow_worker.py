@@ -1,92 +1,79 @@
 #!/usr/bin/env python3
-"""What a worker at a quarter of the speed costs a 16-worker job. Needs 24 idle cores.
+"""What a worker at a quarter of the speed costs a 16-worker job, from its start to its last row.
 
-Each worker is pinned to a core, and one shares its core with three spinning processes. With the
-work shared perfectly, the job loses 4.7%. Options that this script does not know go to `train`.
+Each worker is held to a part of a core, which needs root. With the work shared perfectly, the job
+loses 4.7%. A busy host changes what a CPU-second achieves, so the cost is also given in the
+CPU-seconds that the workers put to use. Options that this script does not know go to `train`.
 """
 
 import argparse
-import json
-import os
+import contextlib
 import statistics
-import subprocess
-import tempfile
+import sys
 import time
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
+from harness import Lab  # noqa: E402
+from machines import Processor, processors, temporary_lab  # noqa: E402
 
 
-def wait_for_rows(nightjar: Path, state: Path, above: int) -> dict[str, Any]:
-    """Returns as soon as the count changes, so that it belongs to this moment."""
-    while True:
-        words = [str(nightjar), "status", "--json", "--state", str(state)]
-        done = subprocess.run(words, capture_output=True)
-        if done.returncode == 0 and (status := json.loads(done.stdout))["rows_trained"] > above:
-            return dict(status)
+class Speed(NamedTuple):
+    rows: float  # In a second.
+    cores: float  # That the workers used.
 
 
-def pin(pid: int, cores: list[int]) -> None:
-    for thread in Path(f"/proc/{pid}/task").iterdir():
-        try:
-            os.sched_setaffinity(int(thread.name), cores)
-        except ProcessLookupError:
-            pass
+def cpu_seconds(pid: int) -> float:
+    threads = Path(f"/proc/{pid}/task").iterdir()
+    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
 
 
-def rows_per_second(nightjar: Path, state: Path, seconds: float) -> float:
-    time.sleep(1)
-    first = wait_for_rows(nightjar, state, wait_for_rows(nightjar, state, 0)["rows_trained"])
-    start = time.monotonic()
-    time.sleep(seconds)
-    last = wait_for_rows(nightjar, state, wait_for_rows(nightjar, state, 0)["rows_trained"])
-    return float(last["rows_trained"] - first["rows_trained"]) / (time.monotonic() - start)
+def train(lab: Lab, cpus: list[Processor], args: argparse.Namespace, extra: list[str]) -> Speed:
+    shape = {"workers": args.workers, "servers": args.servers, "epochs": args.epochs}
+    job = lab.train(*extra, data=args.data.resolve(), format="criteo", **shape)
+    status = job.wait_for(lambda now: all(task.get("pid") for task in now["tasks"]))
+    pids = [task["pid"] for task in status["tasks"]]
+    for cpu, pid in zip(cpus, pids, strict=True):
+        cpu.run(pid)
+    first = job.wait_for(lambda now: now["rows_trained"] > status["rows_trained"])
+    began, before = time.monotonic(), {pid: cpu_seconds(pid) for pid in pids}
+    after = dict(before)
+    while (now := job.status()) and not all(task["finished"] for task in now["tasks"]):
+        for pid in pids:
+            with contextlib.suppress(OSError):  # It ends with its task.
+                after[pid] = max(after[pid], cpu_seconds(pid))
+        time.sleep(0.1)
+    seconds = time.monotonic() - began
+    rows = job.finish()["rows_trained"] - first["rows_trained"]
+    return Speed(rows / seconds, (sum(after.values()) - sum(before.values())) / seconds)
 
 
-def measure(nightjar: Path, state: Path, rounds: int, seconds: float) -> None:
-    cores = sorted(os.sched_getaffinity(0))
-    status = wait_for_rows(nightjar, state, 0)
-    for task, core in zip(status["tasks"], cores, strict=False):
-        pin(task["pid"], [core])
-    for server in status["servers"]:
-        pin(server["pid"], cores[len(status["tasks"]) :])
-    costs = []
-    for _ in range(rounds):
-        even = rows_per_second(nightjar, state, seconds)
-        spin = ["taskset", "-c", str(cores[0]), "sha1sum", "/dev/zero"]
-        spinners = [subprocess.Popen(spin) for _ in range(3)]
-        try:
-            slowed = rows_per_second(nightjar, state, seconds)
-        finally:
-            for spinner in spinners:
-                spinner.kill()
-                spinner.wait()
-        costs.append(1 - slowed / even)
-        print(f"{even:.0f} rows/s, then {slowed:.0f}: {costs[-1]:.1%}", flush=True)
-    print(f"median cost {statistics.median(costs):.1%}")
+def measure(args: argparse.Namespace, extra: list[str], slowdown: float) -> Speed:
+    with processors(args.workers) as cpus, temporary_lab(args.scratch) as lab:
+        for index, cpu in enumerate(cpus):
+            cpu.limit(args.cores / (slowdown if index == 1 else 1))
+        return train(lab, cpus, args, extra)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("data", type=Path, metavar="DATA", help="Criteo-layout files")
     parser.add_argument("--workers", type=int, default=16)
-    parser.add_argument("--rounds", type=int, default=5)
-    parser.add_argument("--seconds", type=float, default=5)
-    parser.add_argument("--build", type=Path, default=Path(__file__).parents[1] / "build")
+    parser.add_argument("--servers", type=int, default=4)
+    parser.add_argument("--cores", type=float, default=0.16, help="of a healthy worker")
+    parser.add_argument("--epochs", type=int, default=2)
+    parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--scratch", type=Path)
     args, extra = parser.parse_known_args()
-    nightjar = args.build / "nightjar"
-    with tempfile.TemporaryDirectory(dir=args.scratch) as name:
-        state = Path(name) / "state"
-        options = ["--format", "criteo", "--data", args.data, "--out", Path(name) / "model"]
-        options += ["--state", state, "--workers", args.workers, "--servers", args.workers // 2]
-        options += ["--epochs", 1000]
-        words = [str(word) for word in (nightjar, "train", *options, *extra)]
-        job = subprocess.Popen(words, stderr=subprocess.DEVNULL)
-        try:
-            measure(nightjar, state, args.rounds, args.seconds)
-        finally:
-            job.terminate()
-            job.wait()
+    costs = []
+    for _ in range(args.rounds):
+        even, slowed = measure(args, extra, 1), measure(args, extra, 4)
+        costs.append(Speed(1 - slowed.rows / even.rows, 1 - slowed.cores / even.cores))
+        print(f"{even.rows:.0f} rows/s on {even.cores:.2f} cores,", end=" ")
+        print(f"then {slowed.rows:.0f} on {slowed.cores:.2f}", flush=True)
+    rows, cores = map(statistics.median, zip(*costs, strict=True))
+    print(f"median cost {rows:.1%} in rows, {cores:.1%} in CPU-seconds")
 
 
 if __name__ == "__main__":
