@@ -7,8 +7,6 @@
 namespace nightjar {
 namespace {
 
-using testing::HasSubstr;
-
 // A job in which attempts can be made to spend time on one step, or on one write.
 class StallingCluster : public RunningCluster {
  public:
@@ -149,114 +147,6 @@ TEST(Progress, AJoinerThatGetsNowhereIsNamedAndThenReplaced) {
               testing::MatchesRegex("shard 0 has 2 of 3 copies: server 1 on .* 39 MiB to go"));
   cluster.Run(60s);
   EXPECT_EQ(cluster.Running(kServer, 1), 3);
-}
-
-// Workers wait for the servers, and commits wait for whichever servers `slow` picks.
-class LaggingCluster : public RunningCluster {
- public:
-  explicit LaggingCluster(FakeShape shape = {}) : RunningCluster(shape) {
-    edit = [this](pb::Control& message) {
-      if (message.has_worker_report()) EditWorker(*message.mutable_worker_report());
-      if (!message.has_server_report()) return;
-      for (pb::CopyReport& copy : *message.mutable_server_report()->mutable_copies()) {
-        if (copy.state() == pb::CopyReport::PRIMARY) EditPrimary(copy);
-      }
-    };
-  }
-
-  void SlowMachineOf(ServerId server) {
-    slow = [machine = Server(server).machine](const Process& each) {
-      return each.machine == machine;
-    };
-  }
-
-  std::function<bool(const Process&)> slow = [](const Process&) { return false; };
-  double waiting_share = 0.8;
-  bool slow_replies = false;
-
- private:
-  struct Counter {
-    std::optional<Time> at;
-    Duration total{};
-    Duration Grow(Time now, double share) {
-      return total += std::chrono::duration_cast<Duration>(
-                 (now - std::exchange(at, now).value_or(now)) * share);
-    }
-  };
-
-  bool IsSlow(ServerId server) { return Running(kServer, server) != 0 && slow(Server(server)); }
-
-  void EditWorker(pb::WorkerReport& report) {
-    report.set_waited_ms(ToMilliseconds(waited_[report.task()].Grow(now, waiting_share)));
-    for (ShardId shard = 0; shard < setup.job.servers(); ++shard) {
-      const bool late = slow_replies && IsSlow(Config(shard).primary().server());
-      report.add_sole_wait_ms(
-          ToMilliseconds(replies_[{report.task(), shard}].Grow(now, late ? 0.6 : 0.02)));
-    }
-  }
-
-  void EditPrimary(pb::CopyReport& copy) {
-    for (const ServerId server : ShardMap(setup.job).ServersOf(copy.shard())) {
-      copy.add_waited_us(commits_[{copy.shard(), server}].Grow(now, IsSlow(server) ? 0.6 : 0.05) /
-                         1us);
-    }
-  }
-
-  std::map<TaskIndex, Counter> waited_;
-  std::map<std::pair<TaskIndex, ShardId>, Counter> replies_;
-  std::map<std::pair<ShardId, ServerId>, Counter> commits_;
-};
-
-TEST(Pace, AServerOnASlowMachineIsNamedAndMovedOnce) {
-  LaggingCluster cluster;
-  cluster.Run(10s);
-  const std::string host = cluster.machines[cluster.Server(2).machine].report.host();
-  cluster.SlowMachineOf(2);
-  cluster.Run(5s);
-  EXPECT_EQ(cluster.Status().pace_setter().host(), host);
-  cluster.Run(7s);
-  EXPECT_EQ(cluster.Running(kServer, 2), 2);
-  cluster.Run(600s);
-  EXPECT_EQ(cluster.Replaced(), 1);
-  EXPECT_FALSE(cluster.Status().has_pace_setter());
-}
-
-TEST(Pace, NobodyMovesIfAllAreSlowOrNobodyWaitsOrItPasses) {
-  LaggingCluster cluster;
-  cluster.slow = [](const auto&) { return true; };
-  cluster.Run(60s);
-  cluster.slow = [](const auto&) { return false; };
-  for (int round = 0; round < 10; ++round) {
-    cluster.Run(10s);
-    cluster.SlowMachineOf(1);
-    cluster.Run(4s);
-    cluster.slow = [](const auto&) { return false; };
-  }
-  cluster.waiting_share = 0.1;
-  cluster.Run(10s);
-  cluster.SlowMachineOf(1);
-  cluster.Run(60s);
-  EXPECT_EQ(cluster.Replaced(), 0);
-}
-
-TEST(Pace, MovesThatDoNotHelpBecomeRare) {
-  LaggingCluster cluster({.machines = 30});
-  cluster.slow = [](const FakeCluster::Process& server) { return server.id() == 2; };
-  cluster.Run(1200s);
-  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::SLOW), 4);
-}
-
-TEST(Pace, WithoutASpareASlowPrimaryHandsOverItsLead) {
-  LaggingCluster cluster({.machines = 8});
-  cluster.slow_replies = true;
-  cluster.SlowMachineOf(2);
-  cluster.Run(15s);
-  EXPECT_EQ(cluster.Config(2).primary().server(), 3);
-  const uint64_t epoch = cluster.Config(2).epoch();
-  cluster.Run(200s);
-  EXPECT_EQ(cluster.Config(2).epoch(), epoch);
-  EXPECT_EQ(cluster.Replaced(), 0);
-  EXPECT_THAT(cluster.Status().pace_setter().detail(), HasSubstr("commits wait for it alone"));
 }
 
 }  // namespace

@@ -132,7 +132,7 @@ void Replicator::Poll(bool awaited) {
     if (const auto after = backup.link->NeedsAfter()) pin = std::min(*after, pin.value_or(*after));
   }
   storage_.Pin(pin);
-  TimeSoleLaggard();
+  TimeReplicas();
 }
 
 void Replicator::NoteYield() {
@@ -147,24 +147,31 @@ int64_t Replicator::Headroom() const {
   return headroom - static_cast<int64_t>(open_bytes());
 }
 
-absl::InlinedVector<const pb::Member*, 3> Replicator::Lagging() const {
-  absl::InlinedVector<const pb::Member*, 3> lagging;
-  if (sealed_at_.empty()) return lagging;
-  const LogIndex oldest = open_index() - sealed_at_.size();
-  if (storage_.synced() < oldest) lagging.push_back(&self_);
+Replicator::Replicas Replicator::Lacking(LogIndex index) const {
+  Replicas lacking;
+  if (sealed_at_.empty()) return lacking;
+  if (storage_.synced() < index) lacking.push_back(&self_);
   for (const Progress& backup : backups_) {
-    if (backup.counts() && backup.link->synced() < oldest)
-      lagging.push_back(&backup.link->backup());
+    if (backup.counts() && backup.link->synced() < index) lacking.push_back(&backup.link->backup());
   }
-  return lagging;
+  return lacking;
 }
 
-void Replicator::TimeSoleLaggard() {
-  if (sole_laggard_) waited_for_[*sole_laggard_] += context_.now - polled_at_;
-  polled_at_ = context_.now;
-  const auto lagging = Lagging();
-  sole_laggard_.reset();
-  if (lagging.size() == 1) sole_laggard_ = lagging[0]->server();
+Replicator::Replicas Replicator::Lagging() const {
+  return Lacking(open_index() - sealed_at_.size());
+}
+
+void Replicator::TimeReplicas() {
+  const Duration passed = context_.now - std::exchange(polled_at_, context_.now);
+  for (auto& [server, times] : times_) {
+    if (std::exchange(times.is_awaited, false)) times.waited += passed;
+    if (std::exchange(times.is_busy, false)) times.busy += passed;
+  }
+  const Replicas lagging = Lagging();
+  if (lagging.size() == 1) times_[lagging[0]->server()].is_awaited = true;
+  for (const pb::Member* member : Lacking(storage_.state().last())) {
+    times_[member->server()].is_busy = true;
+  }
 }
 
 void Replicator::AdvanceJoin(Progress& backup) {
@@ -182,9 +189,11 @@ void Replicator::Report(pb::CopyReport& replica, pb::ServerReport& report) const
   }
   for (const pb::Member* member : Lagging()) *replica.add_lagging() = *member;
   for (const ServerId server : ShardMap(context_.job()).ServersOf(storage_.shard())) {
-    const auto waited = waited_for_.find(server);
-    replica.add_waited_us(waited == waited_for_.end() ? 0 : waited->second / 1us);
+    const Times times = times_.contains(server) ? times_.at(server) : Times{};
+    replica.add_waited_us(times.waited / 1us);
+    replica.add_busy_us(times.busy / 1us);
   }
+  replica.set_snapshot_bytes(storage_.state().weights->SnapshotBytes());
   for (const Progress& backup : backups_) {
     const BackupLink& link = *backup.link;
     if (!backup.in_sync) {

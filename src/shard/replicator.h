@@ -62,9 +62,12 @@ class Replicator {
   bool OpenIsFull() const;
   void Seal();
   void AdvanceJoin(Progress& backup);
-  // The replicas that have yet to sync the oldest uncommitted entry.
-  absl::InlinedVector<const pb::Member*, 3> Lagging() const;
-  void TimeSoleLaggard();
+  using Replicas = absl::InlinedVector<const pb::Member*, 3>;
+  // Those that commits wait for, and that have yet to sync this entry.
+  Replicas Lacking(LogIndex index) const;
+  // Likewise, for the oldest uncommitted entry.
+  Replicas Lagging() const;
+  void TimeReplicas();
 
   ServerContext& context_;
   ReplicaStorage& storage_;
@@ -82,8 +85,13 @@ class Replicator {
   std::deque<Time> sealed_at_;  // Of this term's uncommitted entries.
   Time committed_at_;           // When the commit index last advanced.
 
-  std::map<ServerId, Duration> waited_for_;  // How long commits waited for that server alone.
-  std::optional<ServerId> sole_laggard_;
+  struct Times {
+    Duration waited{};  // By commits, for this replica alone.
+    Duration busy{};    // With any entry left to sync.
+    bool is_awaited = false;
+    bool is_busy = false;
+  };
+  std::map<ServerId, Times> times_;
   Time polled_at_;
 };
 

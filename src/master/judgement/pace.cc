@@ -6,6 +6,9 @@
 #include <numeric>
 #include <set>
 
+#include "master/judgement/median.h"
+#include "master/judgement/placement.h"
+
 namespace nightjar {
 namespace {
 
@@ -19,21 +22,18 @@ constexpr double kTimesOthers = 3;
 // Workers that wait less than this are not held back by anyone.
 constexpr double kHeldBackShare = 0.25;
 constexpr double kMoreWork = 1.5;  // Times what its peers do.
+constexpr double kBusyMemorySeconds = 5;
+// Tasks that take turns spend most of their waiting on those, and only the rest on replies.
+constexpr double kSlowPrimaryShare = 0.1;
 constexpr int kMostDoublings = 8;
 
-double Median(std::vector<double> values) {
-  const auto middle = values.begin() + std::ssize(values) / 2 - (values.size() % 2 == 0 ? 1 : 0);
-  std::ranges::nth_element(values, middle);
-  return *middle;
-}
-
 // The index of the greatest share, if it is large, and far above the mean of the others.
-std::optional<uint32_t> Outlier(const std::vector<double>& shares) {
+std::optional<uint32_t> Outlier(const std::vector<double>& shares, double least = kLaggingShare) {
   if (shares.size() < 2) return std::nullopt;
   const auto top = std::ranges::max_element(shares);
   const double others =
       (std::reduce(shares.begin(), shares.end()) - *top) / static_cast<double>(shares.size() - 1);
-  if (*top < std::max(kLaggingShare, kTimesOthers * others)) return std::nullopt;
+  if (*top < std::max(least, kTimesOthers * others)) return std::nullopt;
   return static_cast<uint32_t>(top - shares.begin());
 }
 
@@ -44,12 +44,13 @@ bool Laggard::severe() const { return share >= kSevereShare; }
 PaceSurvey::PaceSurvey(const Cluster& cluster)
     : cluster_(cluster), shards_(cluster.shards.size()), tasks_(cluster.workers.size()) {}
 
-void PaceSurvey::SampleShards() {
+void PaceSurvey::SampleShards(Moment last_sample) {
   for (ShardId id = 0; id < shards_.size(); ++id) {
     ShardWaits& waits = shards_[id];
     const pb::CopyReport* report = cluster_.PrimaryReport(id);
-    // Waits during a repair say nothing about the machines.
-    if (report == nullptr || !cluster_.config(id).joining().empty()) {
+    // Waits during a repair say nothing about the machines, even if it fell between two samples.
+    if (report == nullptr || !cluster_.config(id).joining().empty() ||
+        cluster_.shards[id].changed >= last_sample) {
       waits = {};
       continue;
     }
@@ -58,8 +59,11 @@ void PaceSurvey::SampleShards() {
     const Moment reported = cluster_.servers[cluster_.config(id).primary().server()].last_heard;
     waits.keys.Observe(reported, static_cast<double>(report->keys()));
     waits.commits.resize(cluster_.job.replicas());
-    for (int i = 0; i < std::min(report->waited_us_size(), static_cast<int>(waits.commits.size()));
-         ++i) {
+    waits.busy.resize(cluster_.job.replicas(), RecentShare(kBusyMemorySeconds));
+    const int replicas = std::min(
+        {report->waited_us_size(), report->busy_us_size(), static_cast<int>(waits.commits.size())});
+    for (int i = 0; i < replicas; ++i) {
+      waits.busy[i].Observe(reported, static_cast<double>(report->busy_us(i)) / 1e6);
       waits.commits[i].Observe(reported, static_cast<double>(report->waited_us(i)) / 1e6);
     }
   }
@@ -110,6 +114,36 @@ bool PaceSurvey::HasMoreWork(ServerId server) const {
   return keys[server] > kMoreWork * Median(keys);
 }
 
+// The server on a slow machine whose shard this one leads.
+std::optional<ServerId> PaceSurvey::StandsInFor(ServerId server) const {
+  for (const ShardId shard : cluster_.map.ShardsOf(server)) {
+    const ServerId owner = cluster_.map.PreferredPrimary(shard);
+    const MachineView* machine = cluster_.MachineOf(Slot::Server(owner));
+    if (owner != server && cluster_.config(shard).primary().server() == server &&
+        machine != nullptr && FoundSlow(cluster_, *machine)) {
+      return owner;
+    }
+  }
+  return std::nullopt;
+}
+
+// A slow primary makes its backups look busy too, so each server counts with its middle shard.
+std::vector<double> PaceSurvey::LoadsBeside(ServerId laggard) const {
+  std::vector<std::vector<double>> busy(cluster_.servers.size());
+  for (ShardId id = 0; id < shards_.size(); ++id) {
+    if (shards_[id].busy.empty()) continue;
+    auto share = shards_[id].busy.begin();
+    for (const ServerId server : cluster_.map.ServersOf(id))
+      busy[server].push_back((share++)->value());
+  }
+  std::vector<double> loads;
+  loads.reserve(busy.size());
+  for (const auto& shares : busy) loads.push_back(shares.empty() ? 0 : Median(shares));
+  const double own = loads[laggard];
+  for (double& load : loads) load = load < own ? load / own : 1;
+  return loads;
+}
+
 // A slow disk, link or processor delays the commits of all three of a server's shards. The last
 // two also delay its replies as a primary.
 std::optional<Laggard> PaceSurvey::FindServer() const {
@@ -138,10 +172,23 @@ std::optional<Laggard> PaceSurvey::FindServer() const {
   const std::string evidence = absl::StrFormat("%s wait for it alone %.0f%% of the time%s",
                                                slow_commits ? "commits" : "workers", 100 * share,
                                                busy ? ", and it serves the most keys" : "");
+  std::vector<double> loads = LoadsBeside(server);
+  // Replies do not queue behind each other as commits do, so their share is time that is lost.
+  for (ServerId other = 0; other < loads.size() && !slow_commits; ++other) {
+    if (other != server) loads[other] = std::min(loads[other], 1 - share);
+  }
+  if (const auto owner = StandsInFor(server)) {
+    loads[*owner] = std::exchange(loads[server], 1 / kTwoLeads);
+    const std::string detail =
+        absl::StrFormat("server %d leads its shard too, and %s", server.value(), evidence);
+    return Laggard{
+        {Slot::Server(*owner), detail}, share, !HasStopped(server), false, std::move(loads)};
+  }
   return Laggard{{Slot::Server(server), evidence},
                  share,
                  !busy && !HasStopped(server),
-                 slow_replies == server.value()};
+                 Outlier(replies, kSlowPrimaryShare) == server.value(),
+                 std::move(loads)};
 }
 
 std::optional<Laggard> PaceSurvey::FindWorker() const {
@@ -186,8 +233,13 @@ void PaceSurvey::NoteMove(Slot slot) {
 bool PaceSurvey::Survey() {
   const Duration elapsed = cluster_.clock.Since(sampled_);
   if (elapsed < kSampleEvery) return false;
-  sampled_ = cluster_.clock.now();
-  SampleShards();
+  const Moment last_sample = std::exchange(sampled_, cluster_.clock.now());
+  // The processes' totals grew while the master's clock stood still.
+  if (cluster_.clock.awake_since() >= last_sample) {
+    std::ranges::fill(shards_, ShardWaits{});
+    std::ranges::fill(tasks_, TaskWaits{});
+  }
+  SampleShards(last_sample);
   SampleTasks(elapsed);
   std::optional<Laggard> next;
   if (cluster_.phase() == pb::JobStatus::RUNNING && workers_waiting_ >= kHeldBackShare) {

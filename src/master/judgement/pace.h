@@ -8,6 +8,9 @@
 
 namespace nightjar {
 
+// The work of a server that leads a second shard, as a multiple of its usual work.
+constexpr double kTwoLeads = 1.5;
+
 struct Laggard {
   bool severe() const;
 
@@ -17,6 +20,9 @@ struct Laggard {
   bool slow_machine = false;
   bool slow_primary =
       false;  // Workers wait for the shards that it leads, more than for its others.
+  // If it is a server: how much work each server has for its speed, as a multiple of its own. The
+  // share cannot tell that, since a queue forms at the slowest server however small its handicap.
+  std::vector<double> loads = {};
 };
 
 class PaceSurvey {
@@ -28,12 +34,15 @@ class PaceSurvey {
   const std::optional<Laggard>& laggard() const { return laggard_; }
   // Should the slot lag again, the move was probably no cure, so the next one waits longer.
   void NoteMove(Slot slot);
+  // What a server lags by without its lead has to be measured afresh.
+  void NoteHandOver() { laggard_.reset(); }
 
  private:
   struct ShardWaits {
     RecentShare workers;  // For this shard alone, averaged over the workers.
     RecentShare keys{10};
     std::vector<RecentShare> commits;  // For each of its servers alone.
+    std::vector<RecentShare> busy;     // Each of them had entries to sync.
   };
   struct TaskWaits {
     RecentShare waiting;  // For the servers.
@@ -46,10 +55,12 @@ class PaceSurvey {
     Moment last{};
   };
 
-  void SampleShards();
+  void SampleShards(Moment last_sample);
   void SampleTasks(Duration elapsed);
   std::optional<Laggard> FindServer() const;
   std::optional<Laggard> FindWorker() const;
+  std::vector<double> LoadsBeside(ServerId laggard) const;
+  std::optional<ServerId> StandsInFor(ServerId server) const;
   bool HasStopped(ServerId server) const;
   bool HasMoreWork(ServerId server) const;
   Duration Limit(Slot slot) const;

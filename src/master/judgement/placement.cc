@@ -1,9 +1,9 @@
 #include "master/judgement/placement.h"
 
 #include <algorithm>
-#include <cmath>
 #include <tuple>
 
+#include "master/judgement/machine_speeds.h"
 #include "weights/matrix_spec.h"
 
 namespace nightjar {
@@ -145,33 +145,6 @@ std::optional<MachineId> Cheapest(const Cluster& cluster, Slot slot, Cost cost) 
   return best;
 }
 
-// Ranks machines by what their agents measured, in steps so coarse that noise seldom decides.
-class SpeedClasses {
- public:
-  explicit SpeedClasses(const Cluster& cluster) {
-    for (const MachineView& machine : cluster.machines) {
-      best_cpu_ = std::max(best_cpu_, machine.report.cpu_speed());
-      best_disk_ = std::max(best_disk_, machine.report.disk_speed());
-    }
-  }
-
-  // 0 for the best machines. Disks are measured less exactly than processors.
-  int Of(const MachineView& machine) const {
-    return StepsBelow(best_cpu_, machine.report.cpu_speed(), 1.25) +
-           StepsBelow(best_disk_, machine.report.disk_speed(), 2);
-  }
-
- private:
-  static int StepsBelow(uint64_t best, uint64_t own, double step) {
-    if (own == 0) return 0;
-    return static_cast<int>(std::log(static_cast<double>(best) / static_cast<double>(own)) /
-                            std::log(step));
-  }
-
-  uint64_t best_cpu_ = 0;
-  uint64_t best_disk_ = 0;
-};
-
 std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server) {
   if (const auto home = AwaitedDisk(cluster, server)) return home;
   const std::vector<bool> taken = TakenByPeers(cluster, server);
@@ -180,7 +153,7 @@ std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server
   for (MachineId id = 0; id < taken.size(); ++id) {
     if (taken[id]) peers.push_back(&cluster.machines[id]);
   }
-  const SpeedClasses speed(cluster);
+  const MachineSpeeds speed(cluster);
   return Cheapest(cluster, Slot::Server(server), [&](MachineId id, Occupancy others) {
     const MachineView& machine = cluster.machines[id];
     const bool has_disk = machine.HasDisk(server);
@@ -191,7 +164,7 @@ std::optional<MachineId> ChooseForServer(const Cluster& cluster, ServerId server
         std::tuple(needed[id], in_trouble, in_trouble ? machine.disk_failed : std::nullopt,
                    FoundSlow(cluster, machine), !stays, !has_disk, Neighbours(peers, machine),
                    others.full(), others.servers, machine.report.runs_workers(),
-                   machine.hosts_master, speed.Of(machine), others.pressure());
+                   machine.hosts_master, speed.Rank(machine), others.pressure());
     return taken[id] && !machine.report.whole_cluster() ? std::nullopt : std::optional(cost);
   });
 }
@@ -283,13 +256,13 @@ bool FoundSlow(const Cluster& cluster, const MachineView& machine) {
 std::optional<MachineId> ChooseSpareMachine(const Cluster& cluster, Slot slot) {
   const std::vector<bool> taken = slot.is_server() ? TakenByPeers(cluster, slot.id)
                                                    : std::vector<bool>(cluster.machines.size());
-  const SpeedClasses speed(cluster);
+  const MachineSpeeds speed(cluster);
   return Cheapest(cluster, slot, [&](MachineId id, Occupancy others) {
     const MachineView& to = cluster.machines[id];
     const bool spare = &to != cluster.MachineOf(slot) && !others.full() && others.servers == 0 &&
                        !taken[id] && !InTrouble(cluster, to) &&
                        cluster.clock.Since(to.steady_since) >= kProbation;
-    return spare ? std::optional(std::tuple(FoundSlow(cluster, to), to.hosts_master, speed.Of(to),
+    return spare ? std::optional(std::tuple(FoundSlow(cluster, to), to.hosts_master, speed.Rank(to),
                                             others.pressure()))
                  : std::nullopt;
   });

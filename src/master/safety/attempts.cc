@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "master/judgement/placement.h"
+#include "master/judgement/relief.h"
 
 namespace nightjar {
 namespace {
@@ -84,17 +85,13 @@ void Attempts::LeaveSlowMachine() {
   state_.SetPaceSetter(laggard ? std::optional(laggard->who) : std::nullopt);
   if (!laggard || !laggard->slow_machine) return;
   const Slot slot = laggard->who.slot;
-  const MachineView* machine = cluster_.MachineOf(slot);
-  if (machine == nullptr || machine->report.whole_cluster()) return;
-  const bool may_move =
-      !slot.is_server() || (AllServersAreWhole() && cluster_.ReplicasWithout(slot.id) >= 2);
-  auto spare = may_move ? ChooseSpareMachine(cluster_, slot) : std::nullopt;
-  if (spare && FoundSlow(cluster_, cluster_.machines[*spare]) && !laggard->severe()) spare.reset();
-  // A server that cannot move can still hand over its lead, which the mark on its machine causes.
-  if (!spare && (!laggard->slow_primary || FoundSlow(cluster_, *machine))) return;
+  const std::optional<Relief> relief = ChooseRelief(cluster_, *laggard, AllServersAreWhole());
+  if (!relief) return;
+  // The mark on its machine makes a server that stays hand over its lead.
   state_.NoteSlowMachine(cluster_.attempt(slot).machine());
+  if (!relief->move_to) return pace_.NoteHandOver();
   pace_.NoteMove(slot);
-  if (spare) Apply(slot, Decision{{pb::Replacement::SLOW, laggard->who.evidence}, spare});
+  Apply(slot, Decision{{pb::Replacement::SLOW, laggard->who.evidence}, relief->move_to});
 }
 
 void Attempts::SpreadLoad() {
