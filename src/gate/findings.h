@@ -30,12 +30,14 @@ enum class Check {
   kCalibration,
   kWorse,
   kMaxLoss,
-  kOverlap,  // With the files that the parent has trained on. Submit makes this check.
+  // Submit makes the last two checks.
+  kCopies,
+  kOverlap,  // With the files that the parent has trained on.
 };
 inline constexpr std::array kCheckNames = {
     "one-class", "volume",      "click-rate", "lost-clicks", "ratings",          "columns",
     "empty",     "unseen",      "leak",       "no-signal",   "held-out-overlap", "held-out",
-    "constant",  "calibration", "worse",      "max-loss",    "overlap"};
+    "constant",  "calibration", "worse",      "max-loss",    "copies",           "overlap"};
 inline constexpr char kEveryCheck[] = "all";
 
 // Standard errors that count as beyond chance. More than usual, since a log's rows are not

@@ -1,16 +1,19 @@
 #include "gate/gate.h"
 
 #include <google/protobuf/util/json_util.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "gate/held_out_files.h"
 #include "gate/input_checks.h"
 #include "gate/model_checks.h"
 #include "gate/profile.h"
 #include "gate/refusal.h"
 #include "gate/sample_split.h"
 #include "gate/series.h"
+#include "model_io/input_history.h"
 #include "models/model_kind.h"
 
 namespace nightjar {
@@ -112,6 +115,21 @@ bool CanScore(const pb::JobSpec& previous, const pb::JobSpec& job, const pb::Spl
          (rows.size() != old_rows.size() || rows.labels == old_rows.labels);
 }
 
+// On rows that it was trained on, the previous model would beat a better one.
+absl::StatusOr<InputSurvey> RowsNewTo(const std::string& folder, const Manifest& previous,
+                                      const HeldOutFiles& held_out, const pb::JobSpec& job,
+                                      Findings& findings) {
+  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(folder, previous);
+  if (IsTransient(history.status())) return history.status();
+  NJ_ASSIGN_OR_RETURN(InputSurvey rest, held_out.NewTo(history.value_or(pb::InputHistory())));
+  if (rest.estimated_rows > 0) return rest;
+  constexpr char kReason[] =
+      "the previous model was trained on the held-out rows, so the new one cannot be compared with "
+      "it";
+  job.no_worse() ? findings.Add(Check::kHeldOutOverlap, kReason) : spdlog::warn(kReason);
+  return rest;
+}
+
 absl::Status PlanComparison(const Manifest& previous, bool is_init, const InputSurvey& eval,
                             uint64_t rows, pb::JobSpec& job, pb::InputPlan& input_plan) {
   NJ_ASSIGN_OR_RETURN(pb::Split split, SampleSplit(eval, rows));
@@ -183,7 +201,7 @@ nlohmann::ordered_json ToJson(const pb::GateRecord& record) {
 
 }  // namespace
 
-absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
+absl::Status AdmitJob(const InputSurvey& train, const NightFiles& hashed, const InputSurvey& eval,
                       const std::vector<std::string>& accept, pb::JobSpec& job,
                       pb::InputPlan& input_plan) {
   pb::GatePlan& plan = *input_plan.mutable_gate();
@@ -205,14 +223,21 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
     CheckColumnsRemain(parent->index.job().input(), job.input(), plan.parent().sample(), findings);
   }
   CheckHeldOutSample(eval, findings);
-  NJ_RETURN_IF_ERROR(CheckOverlap(train, eval, findings));
+  NJ_ASSIGN_OR_RETURN(const HeldOutFiles held_out, HeldOutFiles::Read(eval));
+  NJ_ASSIGN_OR_RETURN(const std::optional<std::string> in_data, held_out.FindIn(train, hashed));
+  if (in_data) findings.Add(Check::kHeldOutOverlap, *in_data);
+  const std::optional<Manifest>& previous = in_out ? in_out : in_init;
+  InputSurvey compared = eval;
+  if (previous && eval.estimated_rows > 0 && !in_data) {
+    const std::string& folder = in_out ? job.out() : job.init();
+    NJ_ASSIGN_OR_RETURN(compared, RowsNewTo(folder, *previous, held_out, job, findings));
+  }
   const std::vector<Refusal> refusals = findings.Settle(plan);
   if (!refusals.empty()) return RefusedInput(refusals);
 
-  const std::optional<Manifest>& previous = in_out ? in_out : in_init;
-  if (previous && eval.estimated_rows > 0) {
+  if (previous && compared.estimated_rows > 0) {
     const uint64_t rows = RowsWithClicks(plan, 5e3, 100e3, 1e6);
-    NJ_RETURN_IF_ERROR(PlanComparison(*previous, !in_out, eval, rows, job, input_plan));
+    NJ_RETURN_IF_ERROR(PlanComparison(*previous, !in_out, compared, rows, job, input_plan));
   }
   NJ_ASSIGN_OR_RETURN(pb::Split sample, SampleSplit(train, RowsWithClicks(plan, 500, 8e3, 100e3)));
   sample.set_purpose(pb::Split::TRAINING_SAMPLE);

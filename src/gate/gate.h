@@ -4,14 +4,15 @@
 
 #include "input/planner.h"
 #include "model_io/manifest.h"
+#include "model_io/overlap.h"
 #include "protocol/status.pb.h"
 
 namespace nightjar {
 
 // Makes the checks that a sample allows, and fails with RefusedInput if any objects.
 // Adds what the later checks need to `job` and `input_plan`, which are otherwise complete.
-// `eval` may be empty. Blocks on storage.
-absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
+// `hashed` is the training files, or a sample of them. `eval` may be empty. Blocks on storage.
+absl::Status AdmitJob(const InputSurvey& train, const NightFiles& hashed, const InputSurvey& eval,
                       const std::vector<std::string>& accept, pb::JobSpec& job,
                       pb::InputPlan& input_plan);
 

@@ -1,7 +1,5 @@
 #include "gate/input_checks.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 
@@ -161,13 +159,6 @@ void CheckLeaks(const pb::SampleProfile& parent, const pb::SampleProfile& sample
 }
 
 // A file's first and last bytes, which tell it from others of its size.
-absl::StatusOr<std::string> ReadEnds(const BlobInfo& file) {
-  const uint64_t bytes = std::min<uint64_t>(file.size, 32 << 10);
-  NJ_ASSIGN_OR_RETURN(const std::string first, ReadBlobRange(file, 0, bytes));
-  NJ_ASSIGN_OR_RETURN(const std::string last, ReadBlobRange(file, file.size - bytes, file.size));
-  return first + last;
-}
-
 }  // namespace
 
 void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings) {
@@ -218,38 +209,6 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
   std::string reason = "the input lacks the parent's '" + absl::StrJoin(gone, "', '") + "'";
   if (!added.empty()) reason += ", and has a new '" + absl::StrJoin(added, "', '") + "'";
   findings.Add(Check::kColumns, reason);
-}
-
-absl::Status CheckOverlap(const InputSurvey& train, const InputSurvey& eval, Findings& findings) {
-  // Rows of a fixed width can give thousands of files one size.
-  constexpr int kMostFilesRead = 64;
-  constexpr uint64_t kLeastCopyBytes = 1024;  // Smaller files may hold only a header.
-  absl::flat_hash_set<std::string_view> by_url;
-  absl::flat_hash_map<uint64_t, std::vector<const BlobInfo*>> by_size;
-  for (const BlobInfo& file : train.files) {
-    by_url.insert(file.url);
-    if (file.size >= kLeastCopyBytes) by_size[file.size].push_back(&file);
-  }
-  for (const BlobInfo& file : eval.files) {
-    if (!by_url.contains(file.url)) continue;
-    findings.Add(Check::kHeldOutOverlap, "the held-out file " + file.url + " is also in --data");
-    return absl::OkStatus();
-  }
-  int files_read = 0;
-  for (const BlobInfo& file : eval.files) {
-    if (!by_size.contains(file.size) || files_read >= kMostFilesRead) continue;
-    NJ_ASSIGN_OR_RETURN(const std::string ends, ReadEnds(file));
-    for (const BlobInfo* twin : by_size[file.size]) {
-      if (++files_read > kMostFilesRead) break;
-      NJ_ASSIGN_OR_RETURN(const std::string twin_ends, ReadEnds(*twin));
-      if (twin_ends != ends) continue;
-      findings.Add(
-          Check::kHeldOutOverlap,
-          absl::StrFormat("the held-out file %s is the same as %s in --data", file.url, twin->url));
-      return absl::OkStatus();
-    }
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace nightjar

@@ -19,7 +19,4 @@ void CheckHeldOutSample(const InputSurvey& eval, Findings& findings);
 void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonight,
                         const pb::SampleProfile& parent, Findings& findings);
 
-// Objects to held-out files that are among the training files, or are copies of some. Reads them.
-absl::Status CheckOverlap(const InputSurvey& train, const InputSurvey& eval, Findings& findings);
-
 }  // namespace nightjar

@@ -1,185 +1,31 @@
 #include "model_io/input_history.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "blob/parallel.h"
 #include "model_io/cleaning.h"
 
 namespace nightjar {
 namespace {
 
-// Longer than the header of a wide table, which many files share.
-constexpr uint64_t kEndBytes = 16 << 10;
-constexpr uint64_t kComparedBlockBytes = 64 << 10;
-
-uint64_t HashBytes(std::string_view bytes, uint64_t seed = 0) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
-
-// The listing's ETag is a hash of the contents, and objects are not appended to.
-bool IsKnownByTag(const BlobInfo& file) {
-  return file.url.starts_with("s3://") && !file.version.empty();
-}
-
-uint64_t BlocksInMiddle(const BlobInfo& file) {
-  if (IsKnownByTag(file) || file.size <= 2 * kEndBytes) return 0;
-  return (file.size - 2 * kEndBytes - 1) / kComparedBlockBytes + 1;
-}
-
-// Hashes every `stride`th block between the ends of each file in `chosen`. A file's `contents` pick
-// its first block, so that files of fewer blocks than that get their share too.
-absl::StatusOr<std::vector<uint64_t>> HashMiddles(std::span<const BlobInfo> files,
-                                                  const pb::TrainedNight& night,
-                                                  std::span<const size_t> chosen, uint64_t stride) {
-  struct Block {
-    size_t place;  // In `chosen`.
-    uint64_t begin;
-    uint64_t hash = 0;
-  };
-  std::vector<Block> blocks;
-  for (size_t place = 0; place < chosen.size(); ++place) {
-    const uint64_t first = night.contents(static_cast<int>(chosen[place])) % stride;
-    for (uint64_t i = first; i < BlocksInMiddle(files[chosen[place]]); i += stride) {
-      blocks.push_back({place, kEndBytes + i * kComparedBlockBytes});
-    }
-  }
-  const auto file_of = [&](size_t i) -> const BlobInfo& { return files[chosen[blocks[i].place]]; };
-  const auto url = [&](size_t i) -> std::string_view { return file_of(i).url; };
-  NJ_RETURN_IF_ERROR(ForEachUrlInParallel(blocks.size(), url, [&](size_t i) -> absl::Status {
-    const uint64_t begin = blocks[i].begin;
-    NJ_ASSIGN_OR_RETURN(const auto bytes,
-                        ReadBlobRange(file_of(i), begin, begin + kComparedBlockBytes));
-    blocks[i].hash = HashBytes(bytes, begin);
-    return absl::OkStatus();
-  }));
-  std::vector<uint64_t> middles(chosen.size());
-  for (const Block& block : blocks) middles[block.place] += block.hash;
-  return middles;
-}
-
-absl::Status Fingerprint(const BlobInfo& file, uint64_t& contents, uint64_t& start) {
-  if (IsKnownByTag(file)) {
-    contents = start = HashBytes(file.version, file.size);
-    return absl::OkStatus();
-  }
-  const bool small = file.size <= 2 * kEndBytes;
-  NJ_ASSIGN_OR_RETURN(std::string ends, ReadBlobRange(file, 0, small ? file.size : kEndBytes));
-  if (!small) {
-    NJ_ASSIGN_OR_RETURN(const auto tail, ReadBlobRange(file, file.size - kEndBytes, file.size));
-    ends += tail;
-  }
-  contents = HashBytes(ends, file.size);
-  start = HashBytes(std::string_view(ends).substr(0, kEndBytes), HashBytes(file.url));
-  return absl::OkStatus();
-}
-
-// For each of `hashes`, whether some night lists it. Only the smaller side is put in a table.
-template <typename Hashes>
-std::vector<bool> FindListed(const pb::InputHistory& history, const pb::TrainedNight& night,
-                             Hashes hashes) {
-  absl::flat_hash_map<uint64_t, bool> listed;
-  for (const uint64_t hash : hashes(night)) listed[hash] = false;
-  for (const pb::TrainedNight& earlier : history.nights()) {
-    for (const uint64_t hash : hashes(earlier)) {
-      if (const auto found = listed.find(hash); found != listed.end()) found->second = true;
-    }
-  }
-  std::vector<bool> result;
-  for (const uint64_t hash : hashes(night)) result.push_back(listed[hash]);
-  return result;
-}
+uint64_t ChecksumOf(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 }  // namespace
-
-absl::StatusOr<pb::TrainedNight> FingerprintFiles(std::span<const BlobInfo> files,
-                                                  uint64_t most_bytes) {
-  std::vector<uint64_t> contents(files.size());
-  std::vector<uint64_t> starts(files.size());
-  const auto url = [&](size_t i) -> std::string_view { return files[i].url; };
-  NJ_RETURN_IF_ERROR(ForEachUrlInParallel(
-      files.size(), url, [&](size_t i) { return Fingerprint(files[i], contents[i], starts[i]); }));
-  pb::TrainedNight night;
-  night.set_digest(std::reduce(contents.begin(), contents.end()));
-  night.mutable_contents()->Add(contents.begin(), contents.end());
-  night.mutable_starts()->Add(starts.begin(), starts.end());
-
-  uint64_t middle_bytes = 0;
-  for (const BlobInfo& file : files) middle_bytes += BlocksInMiddle(file) > 0 ? file.size : 0;
-  night.set_stride(middle_bytes / most_bytes + 1);
-  std::vector<size_t> all(files.size());
-  std::iota(all.begin(), all.end(), 0);
-  NJ_ASSIGN_OR_RETURN(const auto middles, HashMiddles(files, night, all, night.stride()));
-  night.mutable_middles()->Add(middles.begin(), middles.end());
-  return night;
-}
-
-Overlap FindOverlap(const pb::InputHistory& history, const pb::TrainedNight& night) {
-  const bool same_night =
-      std::ranges::count(history.nights(), night.digest(), &pb::TrainedNight::digest) > 0;
-  const auto contents = FindListed(
-      history, night, [](const auto& of) -> auto& { return of.contents(); });
-  const auto starts = FindListed(
-      history, night, [](const auto& of) -> auto& { return of.starts(); });
-  Overlap overlap;
-  for (size_t i = 0; i < contents.size(); ++i) {
-    if (same_night || contents[i]) {
-      overlap.repeated.push_back(i);
-    } else if (starts[i]) {
-      overlap.changed.push_back(i);
-    }
-  }
-  overlap.whole = !contents.empty() && overlap.repeated.size() == contents.size();
-  return overlap;
-}
-
-absl::StatusOr<std::vector<size_t>> FindEdited(const pb::InputHistory& history,
-                                               const pb::TrainedNight& night,
-                                               std::span<const BlobInfo> files) {
-  absl::flat_hash_set<uint64_t> wanted(night.contents().begin(), night.contents().end());
-  enum State : uint8_t { kUnknown, kEdited, kSame };
-  std::vector<State> states(files.size(), kUnknown);
-  for (const pb::TrainedNight& earlier : history.nights()) {
-    absl::flat_hash_map<uint64_t, std::vector<uint64_t>> middles_by_contents;
-    for (int i = 0; i < std::min(earlier.contents_size(), earlier.middles_size()); ++i) {
-      if (!wanted.contains(earlier.contents(i))) continue;
-      middles_by_contents[earlier.contents(i)].push_back(earlier.middles(i));
-    }
-    if (middles_by_contents.empty() || earlier.stride() == 0) continue;
-    std::vector<size_t> chosen;
-    std::vector<uint64_t> middles;
-    for (int i = 0; i < night.contents_size(); ++i) {
-      if (states[i] == kSame || !middles_by_contents.contains(night.contents(i))) continue;
-      chosen.push_back(i);
-      middles.push_back(night.middles(i));
-    }
-    if (earlier.stride() != night.stride()) {  // The file came with more files then, or fewer.
-      NJ_ASSIGN_OR_RETURN(middles, HashMiddles(files, night, chosen, earlier.stride()));
-    }
-    for (size_t place = 0; place < chosen.size(); ++place) {
-      const auto& known = middles_by_contents[night.contents(static_cast<int>(chosen[place]))];
-      states[chosen[place]] = std::ranges::count(known, middles[place]) > 0 ? kSame : kEdited;
-    }
-  }
-  std::vector<size_t> edited;
-  for (size_t i = 0; i < states.size(); ++i) {
-    if (states[i] == kEdited) edited.push_back(i);
-  }
-  return edited;
-}
 
 void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_listed) {
   size_t listed = night.contents_size();
   for (int i = history.nights_size() - 1; i >= 0; --i) {
     pb::TrainedNight& earlier = *history.mutable_nights(i);
+    if (history.nights_size() - i >= kMostSketchedNights) earlier.clear_sketch();
     listed += earlier.contents_size();
     if (listed <= most_listed) continue;
     earlier.clear_contents();
     earlier.clear_starts();
     earlier.clear_middles();
+    earlier.clear_trailers();
+    earlier.clear_heads();
+    earlier.clear_bodies();
+    earlier.clear_rows();
   }
   *history.add_nights() = std::move(night);
 }
@@ -190,7 +36,7 @@ absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,
   if (manifest.inputs_checksum == 0) return history;
   const std::string url = InputHistoryUrl(FolderOf(model), manifest.job());
   NJ_ASSIGN_OR_RETURN(const std::string bytes, ReadBlob(url));
-  if (HashBytes(bytes) == manifest.inputs_checksum && history.ParseFromString(bytes)) {
+  if (ChecksumOf(bytes) == manifest.inputs_checksum && history.ParseFromString(bytes)) {
     return history;
   }
   return absl::DataLossError(url + ", the list of files that the model holds, is damaged");
@@ -209,7 +55,7 @@ absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job) {
 
 absl::Status WriteInputHistory(const pb::InputHistory& history, pb::JobSpec& job) {
   const std::string bytes = history.SerializeAsString();
-  job.mutable_inputs()->set_history_checksum(HashBytes(bytes));
+  job.mutable_inputs()->set_history_checksum(ChecksumOf(bytes));
   return WriteBlob(InputHistoryUrl(job.out(), job), bytes);
 }
 

@@ -4,6 +4,9 @@
 
 #include <filesystem>
 
+#include "model_io/overlap.h"
+#include "model_io/stored_prints.h"
+
 namespace nightjar {
 namespace {
 
@@ -17,13 +20,19 @@ pb::TrainedNight NightOf(std::initializer_list<uint64_t> files) {
   return night;
 }
 
+Overlap OverlapOf(const pb::InputHistory& history, std::initializer_list<uint64_t> files) {
+  NightFiles night{.files = std::vector<BlobInfo>(files.size()), .hashes = NightOf(files)};
+  night.hashes.mutable_rows()->Resize(static_cast<int>(files.size()), 1);
+  return FindOverlap(history, night).value();
+}
+
 TEST(InputHistory, KnowsOldNightsAsAWholeAndNewOnesFileByFile) {
   pb::InputHistory history;
   for (const uint64_t first : {10, 20, 30}) AddNight(NightOf({first, first + 1}), history, 4);
   EXPECT_TRUE(history.nights(0).contents().empty());
-  EXPECT_TRUE(FindOverlap(history, NightOf({11, 10})).whole);
-  EXPECT_TRUE(FindOverlap(history, NightOf({21, 30})).whole);
-  const Overlap partial = FindOverlap(history, NightOf({40, 20}));
+  EXPECT_TRUE(OverlapOf(history, {11, 10}).whole);
+  EXPECT_TRUE(OverlapOf(history, {21, 30}).whole);
+  const Overlap partial = OverlapOf(history, {40, 20});
   EXPECT_FALSE(partial.whole);
   EXPECT_THAT(partial.repeated, testing::ElementsAre(1));
 }

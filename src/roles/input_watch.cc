@@ -33,8 +33,8 @@ absl::Status CheckSplits(const PlannedSplits& splits) {
 
 absl::Status InputWatch::ListFiles() {
   if (!IsHistoryIncomplete(job_)) return absl::OkStatus();
-  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FilesOf(plan_.train()));
-  return CompleteHistory(files, job_);
+  NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> files, FilesOf(plan_.train()));
+  return CompleteHistory(std::move(files), job_);
 }
 
 absl::Status InputWatch::OnStart() {
@@ -45,7 +45,7 @@ absl::Status InputWatch::OnStart() {
 }
 
 void InputWatch::OnTrained() {
-  if (!unchanged_) unchanged_ = CheckSplits(plan_.train());
+  if (!unchanged_) unchanged_ = AtLowPriority([this] { return CheckSplits(plan_.train()); });
 }
 
 absl::StatusOr<pb::JobSpec> InputWatch::BeforePublishing() {

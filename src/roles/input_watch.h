@@ -13,7 +13,7 @@ class InputWatch {
   InputWatch(pb::JobSpec job, pb::InputPlan plan) : job_(std::move(job)), plan_(std::move(plan)) {}
 
   // Lists the files in the future model's history, if the submission left that to the master. Fails
-  // only if the model to start from has some of them.
+  // only if the model to start from has some of them, or one is a copy of another.
   absl::Status OnStart();
   // Readers cannot see a change to a file that they have finished with, so this looks again.
   void OnTrained();

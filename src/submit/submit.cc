@@ -274,7 +274,8 @@ class Submitter {
       RemoveRestartFiles(job);
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
     }
-    NJ_RETURN_IF_ERROR(AdmitJob(input_->train, input_->eval, request_.job.accept, job, plan));
+    NJ_RETURN_IF_ERROR(
+        AdmitJob(input_->train, night_->Hashed(), input_->eval, request_.job.accept, job, plan));
     NJ_RETURN_IF_ERROR(std::move(*night_).Record(job));
     pb::JobRecord record;
     *record.mutable_spec() = job;

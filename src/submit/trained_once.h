@@ -1,8 +1,8 @@
 // Keeps a model from being trained twice on the same files.
 #pragma once
 
-#include "input/planner.h"
 #include "model_io/input_history.h"
+#include "model_io/overlap.h"
 #include "submit/option_table.h"
 
 namespace nightjar {
@@ -15,10 +15,14 @@ class NightlyInput {
                                            uint64_t listing);
 
   // The model in --out, if the request has been carried out before and that model is its result or
-  // descends from it. An error names the files if the model to start from has only some of them.
+  // descends from it. An error names the files if the model to start from has only some of them,
+  // or if one is a copy of another.
   absl::StatusOr<std::optional<pb::JobSpec>> FindFinished() const;
 
   pb::InputSummary Summary() const;
+
+  // The files whose rows were read: all of them, or a sample.
+  const NightFiles& Hashed() const { return sample_ ? *sample_ : night_; }
 
   // Stores the history of the job's future model. Call after PrepareModelFolders.
   absl::Status Record(pb::JobSpec& job) &&;
@@ -28,12 +32,16 @@ class NightlyInput {
       : request_(&request), train_(&train) {}
 
   absl::StatusOr<std::optional<pb::JobSpec>> FindSameJobInOut() const;
+  absl::StatusOr<std::optional<pb::JobSpec>> FindHolder() const;
   absl::StatusOr<bool> MayLeaveToMaster() const;
+  absl::Status RefuseRepeats(const pb::InputHistory& history, const Overlap& overlap,
+                             const std::string& model) const;
 
   const JobRequest* request_;
   const InputSurvey* train_;
-  pb::TrainedNight night_;
-  bool left_to_master_ = false;  // Then `night_` has no hashes.
+  NightFiles night_;
+  std::optional<NightFiles> sample_;  // Of a night of many files.
+  bool left_to_master_ = false;       // Then `night_` has no files.
   std::optional<pb::JobSpec> parent_;
   pb::InputHistory history_;  // Of the parent.
 };
@@ -43,8 +51,8 @@ class NightlyInput {
 // training.
 bool IsHistoryIncomplete(const pb::JobSpec& job);
 // Notes the finished history in job.inputs. AlreadyExists if the model to start from has some
-// files.
-absl::Status CompleteHistory(std::span<const BlobInfo> files, pb::JobSpec& job);
+// files, or one is a copy of another.
+absl::Status CompleteHistory(std::vector<BlobInfo> files, pb::JobSpec& job);
 
 // Drops an --init that names --out while that holds no model, so that the first night can have the
 // command of every other.

@@ -1,0 +1,151 @@
+"""No row is trained twice, or both trained and held out, however its file was saved."""
+
+import gzip
+import json
+import random
+import shutil
+import subprocess
+
+import pytest
+from harness import flags
+from nights import Site, write
+from storage_servers import put_s3, start_s3
+from test_versions import night, rows_in
+
+HELD = "already holds these files"
+
+
+def lines(seed, count=500):
+    return [f"{row % 2},{seed}-{row}\n" for row in range(count)]
+
+
+def zstd(text):
+    return subprocess.run(["zstd", "-c"], input=text, capture_output=True, check=True).stdout
+
+
+def save(lab, name, rows, pack=bytes):
+    file = lab.folder / name
+    file.parent.mkdir(parents=True, exist_ok=True)
+    file.write_bytes(pack(("y,x\n" + "".join(rows)).encode()))
+
+
+def test_a_night_is_known_however_it_is_saved_again(lab):
+    hours = [lines(hour) for hour in range(3)]
+    for hour, rows in enumerate(hours):
+        save(lab, f"mon/{hour}.csv", rows)
+    save(lab, "tue/0.csv", lines("tue"))
+    night(lab, "mon", warm=False), night(lab, "tue")
+    packs = {
+        "gzip": gzip.compress,
+        "zstd": zstd,
+        "windows": lambda text: b"\xef\xbb\xbf" + text.replace(b",", b";").replace(b"\n", b"\r\n"),
+    }
+    for name, pack in packs.items():
+        for hour, rows in enumerate(hours):
+            save(lab, f"{name}/{hour}", rows, pack)
+        assert HELD in night(lab, name)
+    assert HELD in night(lab, "gzip", warm=False)
+
+    mixed = random.Random(1).sample(sum(hours, []), 1500)
+    save(lab, "mixed/a.csv", mixed[:700]), save(lab, "mixed/b.csv", mixed[700:])
+    assert HELD in night(lab, "mixed")
+    assert "other files" in night(lab, "mixed/a.csv", code=2)
+
+    save(lab, "wed/0.csv", lines("wed"))
+    assert "gzip/1" in night(lab, "gzip/1", "wed", code=2)
+    save(lab, "rotated.gz", hours[2] + lines("late"), gzip.compress)
+    assert "grown" in night(lab, "rotated.gz", code=2)
+    assert rows_in(lab) == 2000
+
+
+def test_a_night_is_known_after_a_move_to_s3(lab):
+    bucket = start_s3(lab)
+    save(lab, "mon/0.csv", lines("mon"))
+    night(lab, "mon")
+    put_s3(lab, bucket + "/mon/0.csv", (lab.folder / "mon/0.csv").read_bytes())
+    assert HELD in night(lab, bucket + "/mon/")
+
+
+def test_a_night_of_many_files_is_known_by_a_sample(lab):
+    for hour in range(1100):
+        save(lab, f"mon/{hour}.csv", lines(hour, 20))
+        save(lab, f"window/{hour + 700}.csv.gz", lines(hour + 700, 20), gzip.compress)
+        save(lab, f"tue/{hour}.csv", lines(f"tue{hour}", 30))
+    night(lab, "mon")
+    assert "already holds rows" in night(lab, "window", code=2)
+    save(lab, "tue/3.csv.gz", lines("tue3", 30), gzip.compress)
+    assert "tue/3.csv.gz" in night(lab, "tue", code=2)
+    (lab.folder / "tue/3.csv.gz").unlink()
+    shutil.copyfile(lab.folder / "tue/3.csv", lab.folder / "tue/5-retry.csv")  # Not in the sample.
+    assert "tue/5-retry.csv" in night(lab, "tue", code=1)
+    assert rows_in(lab) == 22_000
+
+
+@pytest.mark.parametrize(
+    ("rows", "pack"),
+    [
+        (lines("a"), bytes),
+        (lines("a"), gzip.compress),
+        (lines("a")[:300] + ["0"], bytes),  # An upload that broke off.
+        (lines("a") + lines("b"), bytes),  # The hours joined.
+    ],
+    ids=["renamed", "compressed", "cut-short", "joined"],
+)
+def test_a_file_and_its_copy_in_one_night_are_refused(lab, rows, pack):
+    save(lab, "mon/a.csv", lines("a")), save(lab, "mon/b.csv", lines("b"))
+    save(lab, "mon/copy", rows, pack)
+    refusal = night(lab, "mon", code=2)
+    assert "mon/a.csv" in refusal and "mon/copy" in refusal
+    night(lab, "mon", more=["--accept", "copies"])
+
+
+def test_files_that_are_alike_by_chance_are_all_trained(lab):
+    start = lines("the same probes in every file", 1000)
+    for day in "mon", "tue":
+        for hour in range(2):
+            save(lab, f"{day}/{hour}.csv", start + lines(f"{day}{hour}", 1000))
+            save(lab, f"{day}/quiet-{hour}.csv", ["0,a\n", "0,a\n", "1,b\n"])
+            save(lab, f"{day}/silent-{hour}.csv", [])
+        night(lab, day)
+    save(lab, "wed.csv", start + lines("wed", 1000))
+    night(lab, "wed.csv")
+    assert rows_in(lab) == 10_012
+
+
+def test_an_export_of_only_headers_is_not_taken_for_a_rerun(lab):
+    save(lab, "mon/0.csv", lines("mon")), save(lab, "mon/1.csv", []), save(lab, "tue/0.csv", [])
+    night(lab, "mon")
+    assert "no rows" in night(lab, "tue", code=2)
+
+
+SITE = Site(seed=1, rows=12_000, rate=0.15)
+
+
+def train(lab, **options):
+    options = {"format": "csv", "label": "click", "workers": 1, "servers": 2} | options
+    done = lab.run("train", "--json", *flags(**options, out="m", init="m"), check=False)
+    assert done.stdout, done.stderr
+    report = json.loads(done.stdout)
+    return done.returncode, [refusal["check"] for refusal in report["refusals"]], report
+
+
+def test_held_out_rows_are_found_in_the_training_data(lab):
+    (lab.folder / "logs").mkdir()
+    day = write(SITE.day(0), lab.folder / "logs/day.csv").read_text().splitlines(keepends=True)
+    held = write(SITE.day(1, share=0.2), lab.folder / "held.csv")
+    (lab.folder / "logs/more.gz").write_bytes(gzip.compress(held.read_bytes()))
+    assert train(lab, data="logs", eval=held)[:2] == (2, ["held-out-overlap"])
+    held.write_text("".join(day[::10]))
+    assert train(lab, data="logs", eval=held)[:2] == (2, ["held-out-overlap"])
+
+
+def test_the_previous_model_is_not_scored_on_rows_that_it_was_trained_on(lab):
+    days = [write(SITE.day(day), lab.folder / f"{day}.csv") for day in range(4)]
+    (lab.folder / "seen.gz").write_bytes(gzip.compress(days[0].read_bytes()))
+    assert train(lab, data=days[0], epochs=3)[0] == 0
+    seen = {"data": days[1], "eval": "seen.gz", "epochs": 3}
+    assert train(lab, **seen, no_worse=True)[:2] == (2, ["held-out-overlap"])
+    code, _, report = train(lab, **seen)
+    assert code == 0 and "comparison" not in report["gate"]
+    _, _, report = train(lab, data=days[2], eval=[days[1], days[3]])
+    assert int(report["gate"]["comparison"]["rows"]) == len(days[3].read_text().splitlines()) - 1
