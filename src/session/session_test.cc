@@ -15,6 +15,8 @@ constexpr Cursor kSteps[] = {{{0, 0}, {0, 10}}, {{0, 10}, {1, 5}}, {{1, 5}, {1, 
 // Plays the master, and servers "s0" and "s1", each of which leads the shard of its number.
 class SessionTest : public ::testing::Test, public Network {
  protected:
+  explicit SessionTest(pb::JobSpec job = TestJob(2)) : job_(std::move(job)) {}
+
   ConnectionId Connect(const std::string& address) override {
     dialled_.push_back(address);
     return dialled_.size();
@@ -92,7 +94,7 @@ class SessionTest : public ::testing::Test, public Network {
     return session_->StartRead({{RouteKeys(job_, kDense, std::vector<Key>{0, 1}).value()}}).value();
   }
 
-  const pb::JobSpec job_ = TestJob(2);
+  const pb::JobSpec job_;
   const std::unique_ptr<Session> session_ = Session::Create({job_, 0, 2, 1}, *this);
   StepBuilder step_{job_};
   Time now_;
@@ -181,6 +183,30 @@ TEST_F(SessionTest, ResendsToANewPrimaryAndIgnoresAStalePlacement) {
   Tell("s1", WelcomeAfter(0, std::span(kSteps, 1), 3));
   EXPECT_THAT(Sent(), ElementsAre("s1 step1", "s1 step2 read1"));
   EXPECT_THAT(dialled_, ElementsAre("master", "s0", "s1", "s1"));  // One for each shard.
+}
+
+class CustomSessionTest : public SessionTest {
+ protected:
+  CustomSessionTest() : SessionTest(CustomJob()) {}
+
+  static pb::JobSpec CustomJob() {
+    pb::JobSpec job = TestJob(2);
+    job.set_model(pb::JobSpec::CUSTOM);
+    return job;
+  }
+};
+
+// Unlike a trainer, a custom worker may never read, and no other reply would acknowledge the step.
+TEST_F(CustomSessionTest, AStepWithoutAReadAsksToBeAcknowledgedWhenRedoneOrResent) {
+  Join(2, 1);
+  ASSERT_TRUE(Commit(kSteps[1]).ok());
+  StartRead();
+  ASSERT_TRUE(Commit(kSteps[2]).ok());
+  EXPECT_THAT(Sent(), ElementsAre("s0 step2 read1", "s1 step1 ack", "s1 step2 read1"));
+  Appoint(1, 0, 2);
+  EXPECT_THAT(Sent(), ElementsAre("s0 hello1"));
+  Tell("s0", WelcomeAfter(1, std::span(kSteps, 1), 2));
+  EXPECT_THAT(Sent(), ElementsAre("s0 step1 ack", "s0 step2 read1"));
 }
 
 TEST_F(SessionTest, ReportsLostStepsButNotADeposedPrimary) {

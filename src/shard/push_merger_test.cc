@@ -71,6 +71,20 @@ TEST_F(PushMergerTest, RowsAtTheEdgesOfRegionsSurvivePacking) {
             (Totals{{{0, 0}, 1}, {{0, 65535}, 1 + 1}, {{0, 65536}, 1}, {{0, 4 * 65536}, 1}}));
 }
 
+TEST_F(PushMergerTest, CutSumsAreRefused) {
+  const pb::JobSpec job = Job(200'000);
+  PushMerger merger(job);
+  Push(merger, 0, {1, 2, 3, 70'000, 199'999}, 1);
+  Bytes packed;
+  merger.MoveTo(packed);
+  for (size_t size = 8; size <= packed.size(); size += 8) {
+    std::vector<Section> sections;
+    const auto status =
+        ParseSections(job, SectionKind::kStep, packed.view().substr(0, size), sections);
+    EXPECT_EQ(status.ok(), size == packed.size());
+  }
+}
+
 TEST_F(PushMergerTest, AddsPackedAndLooseRowsTogether) {
   const pb::JobSpec job = Job(200'000);
   PushMerger packer(job);

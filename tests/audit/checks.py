@@ -13,7 +13,6 @@ from history import History
 from workload import (
     BULK,
     FIRST_WITNESS,
-    GRADIENTS_SIZE,
     ROWS,
     WEIGHT_UNIT,
     clock_at,
@@ -99,11 +98,11 @@ def each_gradient_counts_once(history: History) -> Violations:
     job = history.job
     if not (history.dump and job.gradients):
         return
-    pushes = np.zeros(GRADIENTS_SIZE, np.int32)
+    pushes = np.zeros(job.weights, np.int32)
     for task in range(job.workers):
         for step in range(history.steps(task, 0)):
-            pushes[gradient_keys(job, task, step, job.bulk_keys)] += 1
-    weights = history.table(BULK, GRADIENTS_SIZE, 1)[:, 0].astype(np.float32) / WEIGHT_UNIT
+            pushes[gradient_keys(job, task, step, job.bulk_keys, job.weights)] += 1
+    weights = history.table(BULK, job.weights, 1)[:, 0].astype(np.float32) / WEIGHT_UNIT
     for key in np.flatnonzero(weights != pushes):
         yield f"weight {key} is {weights[key]} units after {pushes[key]} pushes"
 

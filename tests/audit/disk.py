@@ -1,12 +1,12 @@
 """A small ext4 file system in a file, which can fill up and lose power."""
 
+import os
+import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
 from harness import wait_until
-
-SIZE = 256 << 20
 
 
 def run(*words: object) -> None:
@@ -18,20 +18,23 @@ def can_mount() -> bool:
 
 
 class Disk:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, size: int) -> None:
         self._folder = folder
         self._image = folder.with_suffix(".image")
         self._written = folder.with_suffix(".written")
         folder.mkdir()
-        run("truncate", "--size", SIZE, self._image)
+        run("truncate", "--size", size, self._image)
         run("mkfs.ext4", "-q", "-b", 4096, self._image)
         self._mount()
 
     def _mount(self) -> None:
         # Without the periodic commit, only a sync makes a change last.
-        run("mount", "-o", "loop,commit=3600", self._image, self._folder)
+        run("mount", "-o", "loop,discard,commit=3600", self._image, self._folder)
 
     def fill(self) -> None:
+        with suppress(OSError), (self._folder / "filler").open("ab", buffering=0) as file:
+            # Most of it is only reserved, which costs the host no room.
+            os.posix_fallocate(file.fileno(), 0, max(1, shutil.disk_usage(self._folder).free))
         with suppress(OSError), (self._folder / "filler").open("ab", buffering=0) as file:
             while True:
                 file.write(bytes(1 << 20))

@@ -7,14 +7,23 @@ fault leads one round before any leads a second. The seed fixes the faults, but 
 
 import argparse
 import time
+from dataclasses import replace
 from random import Random
 
-from rig import Rig, Shape, add_folder_option, add_gradients_option, audited, laboratory  # isort: skip
-from faults import DISKS, FAULTS, GROUPS, LINKS, NEED_MOUNTS, PROCESSES
+from rig import Cluster, Rig, Shape, add_folder_option, add_gradients_option, audited, laboratory  # isort: skip
+from faults import DELAYS, DISKS, FAULTS, GROUPS, NEED_MOUNTS, NEED_NETWORK, PROCESSES
 from network import isolate
 
 MACHINES = 6
 SLACK_SECONDS = 20  # Of input, for each round.
+# Two processors for all servers, which the workers overwhelm. Machines are apart, so links encrypt.
+SATURATED = {
+    "machines": ["server"] * 6 + ["master,worker"] * 3,
+    "server_cpus": 2,
+    "namespaces": True,
+    "disk_bytes": 2 << 30,
+}
+LARGE_MODEL = {"workers": 8, "gradients": True, "weights": 32_000_000, "bulk_keys": 150_000}
 
 
 def plan_rounds(names: list[str], options: argparse.Namespace, draw: Random) -> list[list[str]]:
@@ -29,10 +38,11 @@ def plan_rounds(names: list[str], options: argparse.Namespace, draw: Random) -> 
     ]
 
 
-def play_round(rig: Rig, names: list[str], hold: float, draw: Random) -> None:
+def strike(rig: Cluster, names: list[str], hold: float, draw: Random, faults=FAULTS) -> None:
+    """Starts these faults, holds them, and ends them."""
     ongoing = []
     for name in names:
-        fault = FAULTS[name](rig, Random(draw.random()))
+        fault = faults[name](rig, Random(draw.random()))
         rig.say(f"{name}: {next(fault)}")
         ongoing.append(fault)
         time.sleep(draw.choice([0, 0.02, 0.2, 1]) * draw.random())
@@ -41,9 +51,13 @@ def play_round(rig: Rig, names: list[str], hold: float, draw: Random) -> None:
         next(fault, None)
         time.sleep(draw.choice([0, 0.5]) * draw.random())
     rig.say("healed")
+    for machine in rig.machines:
+        assert machine.agent.running(), f"an agent gave up:\n{machine.agent.output[-1000:]}"
+
+
+def play_round(rig: Rig, names: list[str], hold: float, draw: Random) -> None:
+    strike(rig, names, hold, draw)
     with rig.calm():
-        for machine in rig.machines:
-            assert machine.agent.running(), f"an agent gave up:\n{machine.agent.output[-1000:]}"
         rig.recover()
 
 
@@ -60,13 +74,14 @@ def main() -> None:
     parser.add_argument("--bulk-keys", type=int, default=Shape.bulk_keys, help="a step (5000)")
     parser.add_argument("--local", action="store_true", help="use the embedded store, not agents")
     parser.add_argument("--relay-group", type=int, help="workers that share relays (none)")
+    parser.add_argument("--saturated", action="store_true", help="32M weights, few processors")
     add_gradients_option(parser)
     add_folder_option(parser)
     options = parser.parse_args()
     names = [name for word in options.faults for name in GROUPS.get(word, [word])]
     if options.local and not set(names) <= set(PROCESSES):
         parser.error("--local goes only with --faults processes")
-    if (NEED_MOUNTS | set(LINKS)) & set(names):
+    if options.saturated or (NEED_MOUNTS | NEED_NETWORK) & set(names):
         isolate()
 
     draw = Random(options.seed)
@@ -80,10 +95,13 @@ def main() -> None:
         gradients=options.gradients,
         machines=[] if options.local else ["master,server,worker"] * MACHINES,
         etcd_members=3 if any("etcd" in name for name in names) else 1,
-        namespaces=bool(set(LINKS) & set(names)),
+        namespaces=bool(NEED_NETWORK & set(names)),
+        bad_disks=bool(set(DELAYS) & set(names)),
         own_disks=bool(NEED_MOUNTS & set(names)),
         options=job | {"seed": options.seed, "relay_group": options.relay_group},
     )
+    if options.saturated:
+        shape = replace(shape, **SATURATED, **LARGE_MODEL, pace=0.001, seconds=shape.seconds / 40)
     with laboratory(options.folder) as lab, audited(lab, shape) as rig:
         for faults in rounds:
             play_round(rig, faults, options.hold, draw)

@@ -6,62 +6,62 @@ from pathlib import Path
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
-from rig import Machine, Rig  # isort: skip
+from rig import Cluster, Machine  # isort: skip
 from harness import is_alive, wait_until
-from network import HUB
+from network import HUB, limit_link
 
 
-def pick_process(rig: Rig, draw: Random, role: str) -> tuple[str, int | None]:
+def pick_process(rig: Cluster, draw: Random, role: str) -> tuple[str, int | None]:
     status = rig.poller.latest
     process = status["master"] if role == "master" else draw.choice(status[role + "s"])
     return f"{role} {process.get('id', 0)} attempt {process['attempt']}", process["pid"]
 
 
-def kill(role: str, rig: Rig, draw: Random):
+def kill(role: str, rig: Cluster, draw: Random):
     name, pid = pick_process(rig, draw, role)
     rig.signal(SIGKILL, pid)
     yield name
 
 
-def paused(rig: Rig, what: str, *pids: int | None):
+def paused(rig: Cluster, what: str, *pids: int | None):
     rig.signal(SIGSTOP, *pids)
     yield what
     rig.signal(SIGCONT, *pids)
 
 
-def pause(role: str, rig: Rig, draw: Random):
+def pause(role: str, rig: Cluster, draw: Random):
     yield from paused(rig, *pick_process(rig, draw, role))
 
 
-def pause_agent(rig: Rig, draw: Random):
+def pause_agent(rig: Cluster, draw: Random):
     machine = draw.choice(rig.machines)
     yield from paused(rig, f"machine {machine.index}", machine.agent.pid)
 
 
-def pause_machine(rig: Rig, draw: Random):
+def pause_machine(rig: Cluster, draw: Random):
     machine = draw.choice(rig.machines)
     yield from paused(rig, f"machine {machine.index}", *machine.processes())
 
 
-def pause_etcd(rig: Rig, draw: Random):
+def pause_etcd(rig: Cluster, draw: Random):
     index = draw.randrange(len(rig.etcd.members))
     yield from paused(rig, f"member {index}", rig.etcd.members[index].pid)
 
 
-def restart_etcd(rig: Rig) -> None:
+def restart_etcd(rig: Cluster) -> None:
     for index, member in enumerate(rig.etcd.members):
         if not member.running():
             rig.etcd.members[index] = rig.etcd.start_member(index)
 
 
-def kill_etcd(rig: Rig, draw: Random):
+def kill_etcd(rig: Cluster, draw: Random):
     index = draw.randrange(len(rig.etcd.members))
     rig.etcd.members[index].kill()
     yield f"member {index}"
     restart_etcd(rig)
 
 
-def store_outage(rig: Rig, draw: Random):
+def store_outage(rig: Cluster, draw: Random):
     """The store hangs, and then dies together with the workers and a master that could not save."""
     rig.signal(SIGSTOP, *(member.pid for member in rig.etcd.members))
     yield "every etcd member"
@@ -72,7 +72,7 @@ def store_outage(rig: Rig, draw: Random):
     restart_etcd(rig)
 
 
-def end_agent(number: int, rig: Rig, draw: Random):
+def end_agent(number: int, rig: Cluster, draw: Random):
     machine = draw.choice(rig.machines)
     agent = machine.agent
     agent.signal(number)
@@ -81,7 +81,7 @@ def end_agent(number: int, rig: Rig, draw: Random):
     machine.boot()
 
 
-def kill_everything(rig: Rig, draw: Random):
+def kill_everything(rig: Cluster, draw: Random):
     pids = [pid for machine in rig.machines for pid in machine.processes()]
     pids += [member.pid for member in rig.etcd.members] if rig.machines else rig.lab.living()
     rig.signal(SIGKILL, *pids, rig.job.process.pid)
@@ -97,7 +97,7 @@ def kill_everything(rig: Rig, draw: Random):
         rig.submit()
 
 
-def wait_for_etcd(rig: Rig) -> None:
+def wait_for_etcd(rig: Cluster) -> None:
     """`run` gives up if the store does not answer as it starts."""
     rig.signal(SIGCONT, *(member.pid for member in rig.etcd.members))
     wait_until(lambda: rig.etcd._healthy(0), "etcd")
@@ -107,12 +107,15 @@ def copy_files(folder: Path, pattern: str = "shard-*") -> list[Path]:
     return sorted(folder.rglob(pattern))
 
 
-def server_machine(rig: Rig, draw: Random) -> Machine:
+def server_machine(rig: Cluster, draw: Random) -> Machine:
     folder = Path(draw.choice(rig.poller.latest["servers"])["state_dir"])
-    return next(machine for machine in rig.machines if machine.folder in folder.parents)
+    holders = [machine for machine in rig.machines if machine.folder in folder.parents]
+    machine = holders[0] if holders else rig.machines[0]  # The server may have no place yet.
+    (machine.folder / "servers").mkdir(exist_ok=True)
+    return machine
 
 
-def empty_disk(rig: Rig, draw: Random):
+def empty_disk(rig: Cluster, draw: Random):
     machine = server_machine(rig, draw)
     machine.kill()
     if forgets_name := draw.random() < 0.5:
@@ -122,7 +125,7 @@ def empty_disk(rig: Rig, draw: Random):
     machine.boot()
 
 
-def old_disk(rig: Rig, draw: Random):
+def old_disk(rig: Cluster, draw: Random):
     """Kills a machine, and later brings it back with the disk that it had before the fault."""
     machine = server_machine(rig, draw)
     servers, backup = machine.folder / "servers", rig.lab.folder / "backup"
@@ -137,7 +140,7 @@ def old_disk(rig: Rig, draw: Random):
     machine.boot()
 
 
-def damage_files(pattern: str, damage, rig: Rig, draw: Random):
+def damage_files(pattern: str, damage, rig: Cluster, draw: Random):
     machine = server_machine(rig, draw)
     machine.kill()
     files = [file for file in copy_files(machine.folder, pattern) if file.read_bytes().strip(b"\0")]
@@ -159,14 +162,14 @@ def tear_tail(data: bytearray, used: int, draw: Random) -> None:
     data[keep:] = draw.choice([b"", bytes(len(data) - keep), draw.randbytes(len(data) - keep)])
 
 
-def full_disk(rig: Rig, draw: Random):
+def full_disk(rig: Cluster, draw: Random):
     machine = server_machine(rig, draw)
     machine.disk.fill()
     yield f"machine {machine.index}"
     machine.disk.make_room()
 
 
-def power_loss(rig: Rig, draw: Random):
+def power_loss(rig: Cluster, draw: Random):
     machine = server_machine(rig, draw)
     machine.kill()
     machine.disk.lose_power()
@@ -174,20 +177,20 @@ def power_loss(rig: Rig, draw: Random):
     machine.boot()
 
 
-def power_loss_everywhere(rig: Rig, draw: Random):
+def power_loss_everywhere(rig: Cluster, draw: Random):
     for what in kill_everything(rig, draw):
         for machine in rig.machines:
             machine.disk.lose_power()
         yield what
 
 
-def partitioned(rig: Rig, what: str, rules: set[tuple[int, str]]):
+def partitioned(rig: Cluster, what: str, rules: set[tuple[int, str]]):
     rig.network.cut(rules)
     yield what
     rig.network.heal(rules)
 
 
-def partition(directions: list[str], rig: Rig, draw: Random):
+def partition(directions: list[str], rig: Cluster, draw: Random):
     """Cuts some machines off from the others, and at times from etcd."""
     inside = draw.sample(range(len(rig.machines)), draw.choice([1, 1, 2]))
     others = [a for index, a in enumerate(rig.network.addresses) if index not in inside]
@@ -196,10 +199,35 @@ def partition(directions: list[str], rig: Rig, draw: Random):
     yield from partitioned(rig, f"machines {inside} from {others}", rules)
 
 
-def cut_link(rig: Rig, draw: Random):
+def cut_link(rig: Cluster, draw: Random):
     one, other = draw.sample(range(len(rig.machines)), 2)
     rules = {(one, f"{way} {rig.network.addresses[other]}") for way in ("saddr", "daddr")}
     yield from partitioned(rig, f"machines {one} and {other}", rules)
+
+
+def spoil_call(request: str, role: str, rig: Cluster, draw: Random):
+    """A call that has begun to hang never returns, so only the job itself can end this fault."""
+    name, pid = pick_process(rig, draw, role)
+    files = [machine.requests / f"{request}.{pid}" for machine in rig.machines]
+    for file in files:
+        file.touch()
+    yield name
+    for file in files:
+        file.unlink(missing_ok=True)
+
+
+def slow_disk(rig: Cluster, draw: Random):
+    machine, rate = server_machine(rig, draw), draw.choice([1, 5, 20])
+    (machine.requests / "bytes-per-second").write_text(str(rate << 20))
+    yield f"machine {machine.index}, {rate} MiB a second"
+    (machine.requests / "bytes-per-second").unlink(missing_ok=True)
+
+
+def slow_link(rig: Cluster, draw: Random):
+    machine, mbit = draw.choice(rig.machines), draw.choice([2, 20, 100])
+    limit_link(machine.index, mbit)
+    yield f"machine {machine.index}, {mbit} Mbit a second"
+    limit_link(machine.index, 100_000)
 
 
 PROCESSES = {
@@ -233,6 +261,16 @@ LINKS = {
     "mute": partial(partition, ["daddr"]),
     "cut-link": cut_link,
 }
-FAULTS = PROCESSES | MACHINES | DISKS | LINKS
+DELAYS = {
+    "hang-sync": partial(spoil_call, "hang-sync", "server"),
+    "hang-disk": partial(spoil_call, "hang-syncs", "server"),
+    "fail-sync": partial(spoil_call, "fail-sync", "server"),
+    "hang-read": partial(spoil_call, "hang-pread", "task"),
+    "slow-disk": slow_disk,
+    "slow-link": slow_link,
+}
+FAULTS = PROCESSES | MACHINES | DISKS | LINKS | DELAYS
 GROUPS = {"processes": PROCESSES, "machines": MACHINES, "disks": DISKS, "links": LINKS}
+GROUPS |= {"delays": DELAYS}
+NEED_NETWORK = {*LINKS, "slow-link"}
 NEED_MOUNTS = {"full-disk", "power-loss", "power-loss-everywhere"}

@@ -45,6 +45,7 @@ class History:
     dump: Dump | None = None  # None if the job exported nothing.
     calm: list[tuple[float, float]] = field(default_factory=list)  # Times without a fault.
     skew: float = 0.2  # Seconds by which the machines' clocks may differ.
+    workers: int | None = None  # For a built-in trainer, whose workers keep no record.
 
     def __post_init__(self) -> None:
         events = [event for record in self.records for event in record]
@@ -53,9 +54,10 @@ class History:
         self.end = max(event["t"] for event in events)
         workers = [record for record in self.records if record[1:] and record[1]["is"] == "join"]
         self.attempts = sorted(map(Attempt, workers), key=lambda a: (a.task, a.number))
-        if not self.attempts:
+        if not self.attempts and not self.workers:
             raise ValueError("there is no worker's record")
-        self.job = SimpleNamespace(**{"gradients": False} | self.attempts[0].join["job"])
+        job = self.attempts[0].join["job"] if self.attempts else {"workers": self.workers}
+        self.job = SimpleNamespace(**{"gradients": False, "servers": 0, "staleness": 0} | job)
         self.attempts_of: dict[int, list[Attempt]] = defaultdict(list)
         for attempt in self.attempts:
             self.attempts_of[attempt.task].append(attempt)
@@ -85,14 +87,17 @@ class History:
 
 
 def parse_dump(text: str) -> Dump:
-    lines = defaultdict(list)
-    for line in text.splitlines():
-        matrix, _, rest = line.partition("\t")
-        lines[int(matrix)].append(rest)
-    return {
-        matrix: np.loadtxt(io.StringIO("\n".join(rest)), value_type(matrix), ndmin=2)
-        for matrix, rest in lines.items()
-    }
+    """A dump is sorted by matrix, and may have tens of millions of lines."""
+    dump, start = {}, 0
+    while start < len(text):
+        matrix = int(text[start : text.index("\t", start)])
+        last_line = max(start, text.rfind(f"\n{matrix}\t") + 1)
+        end = text.index("\n", last_line) + 1
+        lines = np.loadtxt(io.BytesIO(text[start:end].encode()), value_type(matrix), ndmin=2)
+        assert (lines[:, 0] == matrix).all(), "the dump is out of order"
+        assert len(np.unique(lines[:, 1])) == len(lines), "the dump has a key twice"
+        dump[matrix], start = lines[:, 1:], end
+    return dump
 
 
 def read_records(*folders: Path) -> list[list[Event]]:

@@ -27,6 +27,12 @@ def ip(prefix: list[str], *commands: str) -> None:
     subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
+def limit_link(machine: int, mbit: float) -> None:
+    """Limits what the machine receives."""
+    words = f"qdisc replace dev port{machine} root tbf rate {mbit}mbit burst 128k latency 50ms"
+    subprocess.run(["tc", *words.split()], check=True)
+
+
 def tcp_counter(name: str) -> int:
     """Such as ActiveOpens or OutSegs, for this namespace."""
     names, values = (line.split() for line in open("/proc/net/snmp") if line.startswith("Tcp:"))

@@ -15,12 +15,15 @@ PATIENCE = 20
 
 
 class Poller:
-    def __init__(self, command: list[object], records: Path, interval: float) -> None:
+    def __init__(
+        self, command: list[object], records: Path, interval: float, resumes: bool = False
+    ) -> None:
+        """If the job `resumes` after an end, only `stop` ends the recording."""
         self.latest: dict | None = None  # The last answer, however old.
         self.stop = threading.Event()
         self.between_polls = threading.Lock()  # While it is held, no `status` is running.
         self._command = [*map(str, command), "--json"]
-        self._interval = interval
+        self._interval, self._resumes = interval, resumes
         self._record = Record(records, "status")
 
     def run(self) -> None:
@@ -33,7 +36,7 @@ class Poller:
                 continue
             self._note(asked, status)
             self.latest = status | {"asked": asked}
-            if status["state"] in ENDED:
+            if status["state"] in ENDED and not self._resumes:
                 break
         self._record.close()
 

@@ -90,6 +90,7 @@ class Recorder:
             half_saved += 1
         shape = {"workers": job.workers, "servers": job.servers, "staleness": job.staleness}
         shape |= {"matrices": len(job.matrices), "rows": job.matrices[ROWS].rows}
+        shape |= {"weights": job.matrices[BULK].rows}
         self.record.add(
             "join",
             task=task.id,
@@ -169,7 +170,7 @@ class Recorder:
         """The same in every attempt, since shards may keep different versions of a step."""
         task, count = self.task, self.options.bulk_keys
         if self.gradients:
-            keys = gradient_keys(self.job, task.id, task.step, count)
+            keys = gradient_keys(self.job, task.id, task.step, count, self.job.matrices[BULK].rows)
             task.push(task.route(BULK, keys), np.full(len(keys), GRADIENT), bfloat16=True)
         else:
             draws = np.random.default_rng([task.id, task.step]).random(count)

@@ -9,6 +9,7 @@ import tempfile
 import threading
 import time
 import traceback
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -20,11 +21,21 @@ sys.path.append(str(HERE.parent / "cluster"))
 import workload  # noqa: E402
 from checker import verdict  # noqa: E402
 from disk import Disk  # noqa: E402
-from harness import BUILD, NIGHTJAR, Etcd, Lab, Status, flags, is_alive, wait_until  # noqa: E402
+from harness import (  # noqa: E402
+    BUILD,
+    NIGHTJAR,
+    Etcd,
+    Job,
+    Lab,
+    Status,
+    flags,
+    is_alive,
+    wait_until,
+)
 from history import History, parse_dump, read_records  # noqa: E402
 from network import HubEtcd, Network  # noqa: E402
 from poller import ENDED, Poller  # noqa: E402
-from record import Record  # noqa: E402
+from record import Event, Record  # noqa: E402
 
 PATIENCE = 120  # Seconds. Long enough for the checker to be the judge of a stall.
 
@@ -38,26 +49,39 @@ class Shape:
     pace: float = 0.02
     bulk_keys: int = 5000
     gradients: bool = False
+    weights: int = workload.GRADIENTS_SIZE  # With gradients.
     watch: int = 64
     poll_interval: float = 0.1
     machines: list[str] = field(default_factory=list)  # Each agent's roles. None: a local cluster.
     etcd_members: int = 1
     namespaces: bool = False
     own_disks: bool = False
+    disk_bytes: int = 256 << 20
+    bad_disks: bool = False  # Whether each machine takes the requests of bad_disk.cc.
+    server_cpus: int | None = None  # So many are shared by all machines that run no workers.
     options: dict[str, object] = field(default_factory=dict)  # Of `nightjar run`.
 
 
 class Machine:
     """An agent, what it starts, and its folder."""
 
-    def __init__(self, rig: "Rig", index: int, roles: str) -> None:
+    def __init__(self, rig: "Cluster", index: int, roles: str) -> None:
         self.rig, self.index = rig, index
         self.folder = rig.lab.folder / f"machine-{index}"
-        self.disk = Disk(self.folder) if rig.shape.own_disks else None
+        self.disk = Disk(self.folder, rig.shape.disk_bytes) if rig.shape.own_disks else None
         cores = max(2, -(-(rig.shape.workers + rig.shape.servers) // len(rig.shape.machines)))
         options = flags(store=rig.etcd.url, state=self.folder, roles=roles, cores=cores)
-        prefix = rig.network.prefixes[index] if rig.network else []
-        self._command = [*prefix, NIGHTJAR, "agent", *options, "--", *rig.recorder]
+        prefix = [*rig.network.prefixes[index]] if rig.network else []
+        if rig.shape.server_cpus and "worker" not in roles:
+            cpus = sorted(os.sched_getaffinity(0))[-rig.shape.server_cpus :]
+            prefix += ["taskset", "-c", ",".join(map(str, cpus))]
+        self.requests = rig.lab.folder / f"requests-{index}"
+        if rig.shape.bad_disks:
+            self.requests.mkdir()
+            prefix += ["env", f"LD_PRELOAD={BUILD}/libbad_disk.so"]
+            prefix += [f"NIGHTJAR_BAD_DISK={self.requests}"]
+        program = ["--", *rig.recorder] if rig.recorder else []
+        self._command = [*prefix, NIGHTJAR, "agent", *options, *program]
         self.agent = rig.lab.start(*self._command)
 
     def boot(self) -> None:
@@ -78,37 +102,41 @@ class Machine:
         wait_until(lambda: not any(map(is_alive, pids)), "a machine's processes to end")
 
 
-class Rig:
-    def __init__(self, lab: Lab, shape: Shape) -> None:
-        self.lab, self.shape = lab, shape
-        self.records = lab.folder / "records"
-        self.record = Record(self.records, "driver")
+class Cluster(ABC):
+    """Machines, their store and a job: what the faults act on."""
+
+    job: Job
+
+    def __init__(self, lab: Lab, shape: Shape, recorder: list[object]) -> None:
+        self.lab, self.shape, self.recorder = lab, shape, recorder
         self._began = time.time()
-        lab.env["PYTHONPATH"] = str(BUILD / "python")
-        self.recorder = [sys.executable, HERE / "recorder.py", self.records]
-        self.recorder += flags(pace=shape.pace, bulk_keys=shape.bulk_keys, watch=shape.watch)
-        steps = int(shape.seconds / shape.pace)
-        workload.prepare(
-            lab.folder, shape.workers, shape.servers, steps, shape.matrices, 4, shape.gradients
-        )
         self.network = Network(lab, len(shape.machines)) if shape.namespaces else None
         if shape.machines:
             self.etcd = (HubEtcd if self.network else Etcd)(lab, shape.etcd_members)
         self.machines = [Machine(self, *machine) for machine in enumerate(shape.machines)]
-        self.submit()
-        secret = flags(secret_file=lab.env["NIGHTJAR_SECRET_FILE"] if self.machines else None)
+
+    @abstractmethod
+    def submit(self) -> None:
+        """Starts the job, or takes it up again."""
+
+    def start_recording(self, records: Path, resumes: bool = False) -> None:
+        self.records = records
+        self.record = Record(records, "driver")
+        secret = flags(secret_file=self.lab.env["NIGHTJAR_SECRET_FILE"] if self.machines else None)
         status = [NIGHTJAR, "status", *self.job.where, *secret]
-        self.poller = Poller(status, self.records, shape.poll_interval)
+        self.poller = Poller(status, records, self.shape.poll_interval, resumes)
         self._polling = threading.Thread(target=self.poller.run, daemon=True)
         self._polling.start()
 
-    def submit(self) -> None:
-        """Starts the job, or takes it up again."""
-        options = {"data": self.lab.folder / "input"} | self.shape.options
-        if self.machines:
-            options |= {"store": self.etcd.url, "agents": len(self.machines)}
-        program = [] if self.machines else ["--", *self.recorder]
-        self.job = self.lab.train("job.toml", *program, command="run", **options)
+    def end_recording(self) -> list[list[Event]]:
+        self.poller.stop.set()
+        self._polling.join()
+        self.record.close()
+        return read_records(self.records)
+
+    def remove_disks(self) -> None:
+        for machine in self.machines if self.shape.own_disks else ():
+            machine.disk.remove()
 
     def say(self, text: str) -> None:
         print(f"{time.time() - self._began:6.1f} s  {text}", flush=True)
@@ -125,6 +153,38 @@ class Rig:
     def machine_of(self, pid: int) -> Machine:
         return next(machine for machine in self.machines if pid in machine.processes())
 
+    @contextmanager
+    def calm(self) -> Iterator[None]:
+        """Marks a time without faults, in which every task must advance."""
+        since = time.time()
+        try:
+            yield
+        finally:
+            self.record.add("calm", since=since)
+
+
+class Rig(Cluster):
+    """A job of recorder.py."""
+
+    def __init__(self, lab: Lab, shape: Shape) -> None:
+        records = lab.folder / "records"
+        lab.env["PYTHONPATH"] = str(BUILD / "python")
+        recorder = [sys.executable, HERE / "recorder.py", records]
+        recorder += flags(pace=shape.pace, bulk_keys=shape.bulk_keys, watch=shape.watch)
+        steps = int(shape.seconds / shape.pace)
+        size = (shape.workers, shape.servers, steps, shape.matrices, 4)
+        workload.prepare(lab.folder, *size, shape.gradients, shape.weights)
+        super().__init__(lab, shape, recorder)
+        self.submit()
+        self.start_recording(records)
+
+    def submit(self) -> None:
+        options = {"data": self.lab.folder / "input"} | self.shape.options
+        if self.machines:
+            options |= {"store": self.etcd.url, "agents": len(self.machines)}
+        program = [] if self.machines else ["--", *self.recorder]
+        self.job = self.lab.train("job.toml", *program, command="run", **options)
+
     def wait_for(self, holds: Callable[[Status], object], what: str) -> Status:
         """The first status, asked for from now on, of which it holds."""
         since = time.time()
@@ -136,15 +196,6 @@ class Rig:
             assert not status or status["state"] not in ENDED, f"before {what}: {status}"
             time.sleep(0.02)
         raise AssertionError(f"gave up waiting for {what}: {status and status['explanation']}")
-
-    @contextmanager
-    def calm(self) -> Iterator[None]:
-        """Marks a time without faults, in which every task must advance."""
-        since = time.time()
-        try:
-            yield
-        finally:
-            self.record.add("calm", since=since)
 
     def recover(self) -> Status:
         """Waits until every task has advanced and every copy is in sync."""
@@ -168,11 +219,12 @@ class Rig:
 
     def history(self) -> History:
         """Ends the recording."""
-        self.poller.stop.set()
-        self._polling.join()
-        self.record.close()
-        dump = self.lab.run("dump", self.shape.options.get("out", "model"), check=False)
-        return History(read_records(self.records), parse_dump(dump.stdout) or None)
+        records = self.end_recording()
+        # Without a model most checks pass, so a job that succeeded must have a readable one.
+        succeeded = not self.job.process.running() and self.job.process.wait() == 0
+        dump = self.lab.run("dump", self.shape.options.get("out", "model"), check=succeeded)
+        assert dump.stdout or not succeeded, "the model is empty"
+        return History(records, parse_dump(dump.stdout) or None)
 
 
 def add_folder_option(parser: argparse.ArgumentParser) -> None:
@@ -218,8 +270,7 @@ def audited(lab: Lab, shape: Shape, healthy: bool = True) -> Iterator[Rig]:
             rig.recover()
         yield rig
     finally:
-        for machine in rig.machines if shape.own_disks else ():
-            machine.disk.remove()
+        rig.remove_disks()
         kept, report = verdict(rig.history())
         print(report, flush=True)
     assert kept, [line for line in report.splitlines() if "BROKEN" in line or line[0] == " "]

@@ -251,7 +251,8 @@ def assert_fails_with_no_model(rig: Rig, words: str) -> None:
     rig.say(rig.job.process.output.strip())
     assert words in rig.job.process.output
     # Submitting left the list of input files there, for the model that a resumed job would publish.
-    assert [path.suffix for path in rig.job.out.rglob("*.*")] in ([], [".inputs"])
+    left = [(path.parent.name, path.suffix) for path in rig.job.out.rglob("*") if path.is_file()]
+    assert left in ([], [("versions", ".inputs")])
 
 
 def all_copies_gone(lab: Lab, full: bool) -> None:

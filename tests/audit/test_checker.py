@@ -13,6 +13,7 @@ from workload import (
     AUTHORS,
     BULK,
     FIRST_WITNESS,
+    GRADIENTS_SIZE,
     ROWS,
     WEIGHT_UNIT,
     clock_at,
@@ -104,7 +105,7 @@ def with_authors(run, shard, authors):
 
 def with_gradients(run, error):
     """Gives one weight that many pushes too many."""
-    job = JOB | {"gradients": True}
+    job = JOB | {"gradients": True, "weights": GRADIENTS_SIZE}
     run.first[1]["job"] = job
     keys = [gradient_keys(SimpleNamespace(**job), t, s, 1) for t in range(2) for s in range(6)]
     run.dump[BULK] = np.column_stack(np.unique(keys, return_counts=True)).astype(float)

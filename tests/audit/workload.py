@@ -48,16 +48,16 @@ def mark(task, matrix, clock):
 
 
 @cache
-def strata(first: int, count: int) -> tuple[np.ndarray, np.ndarray]:
+def strata(first: int, count: int, size: int) -> tuple[np.ndarray, np.ndarray]:
     """The starts and widths of ever wider ranges of keys."""
-    spread = (GRADIENTS_SIZE - first - count) * np.linspace(0, 1, count + 1) ** 4
+    spread = (size - first - count) * np.linspace(0, 1, count + 1) ** 4
     edges = first + np.arange(count + 1) + spread.astype(np.int64)
     return edges[:-1], np.diff(edges)
 
 
-def gradient_keys(job, task: int, step: int, count: int) -> np.ndarray:
+def gradient_keys(job, task: int, step: int, count: int, size: int = GRADIENTS_SIZE) -> np.ndarray:
     """Distinct and skewed, and the same in every attempt."""
-    starts, widths = strata(job.workers * job.servers, count)
+    starts, widths = strata(job.workers * job.servers, count, size)
     drawn = starts + (widths * np.random.default_rng([task, step]).random(count)).astype(np.int64)
     return np.concatenate([drawn, task * job.servers + np.arange(job.servers)])
 
@@ -77,7 +77,7 @@ def write_input(folder: Path, rows: int, workers: int) -> None:
 
 
 def job_file(
-    rows: int, workers: int, servers: int, matrices: int, step_rows: int, gradients: bool
+    rows: int, workers: int, servers: int, matrices: int, step_rows: int, weights: int | None
 ) -> str:
     cells = workers * servers
     most_attempts = min(1000, max(8, 500_000 // cells))
@@ -86,8 +86,8 @@ def job_file(
     text = f'format = "libsvm"\nworkers = {workers}\nservers = {servers}\nstep-rows = {step_rows}\n'
     for name, size, width in shapes:
         text += f'\n[[matrix]]\nname = "{name}"\nwidth = {width}\n'
-        if gradients and name == "bulk":
-            text += f'size = {GRADIENTS_SIZE}\nrule = "adagrad"\nlearning-rate = 1e9\n'
+        if weights and name == "bulk":
+            text += f'size = {weights}\nrule = "adagrad"\nlearning-rate = 1e9\n'
         else:
             text += f'size = {size}\nrule = "count"\n'
     return text
@@ -101,6 +101,7 @@ def prepare(
     matrices: int = 6,
     step_rows: int = 8,
     gradients: bool = False,
+    weights: int = GRADIENTS_SIZE,
 ) -> None:
     """Writes folder/input and folder/job.toml."""
     if matrices <= FIRST_WITNESS:
@@ -108,7 +109,7 @@ def prepare(
     rows = workers * steps * step_rows
     write_input(folder / "input", rows, workers)
     (folder / "job.toml").write_text(
-        job_file(rows, workers, servers, matrices, step_rows, gradients)
+        job_file(rows, workers, servers, matrices, step_rows, weights if gradients else None)
     )
 
 
@@ -122,4 +123,5 @@ if __name__ == "__main__":
     parser.add_argument("--steps", type=int, required=True, help="input for so many steps a task")
     parser.add_argument("--matrices", type=int, default=6)
     parser.add_argument("--gradients", action="store_true", help="for up to ten workers")
+    parser.add_argument("--weights", type=int, default=GRADIENTS_SIZE, help="with --gradients")
     prepare(**vars(parser.parse_args()))
