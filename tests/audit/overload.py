@@ -2,14 +2,13 @@
 """Scenarios in which a link or a client cannot keep up. That may cost time, and nothing else."""
 
 import argparse
-import subprocess
 import sys
 import time
 from functools import partial
 
 from rig import Shape, add_folder_option, audited, laboratory  # isort: skip
 from harness import BUILD, NIGHTJAR, Job, Lab, Process, Status, flags
-from network import HubEtcd, Network, isolate
+from network import HubEtcd, Network, isolate, limit_link
 from scenarios import peak_mib
 
 SERVERS = 4
@@ -44,12 +43,6 @@ while not Path("done").exists():
     time.sleep(0.5)
 task.finish()
 """
-
-
-def limit_link(machine: int, mbit: float) -> None:
-    """Limits what the machine receives."""
-    words = f"qdisc replace dev port{machine} root tbf rate {mbit}mbit burst 128k latency 50ms"
-    subprocess.run(["tc", *words.split()], check=True)
 
 
 def assert_only_server_1_was_replaced(status: Status) -> None:

@@ -170,10 +170,7 @@ def clock_stall(lab: Lab, full: bool) -> None:
         victim = status["servers"][status["shards"][0]["primary"]]
         dials, queued = tcp_counter("ActiveOpens"), [0]
         began = time.time()
-        rig.signal(SIGSTOP, victim["pid"])
-        for file in Path(victim["state_dir"]).glob("shard-*"):
-            file.unlink()
-        rig.signal(SIGKILL, victim["pid"])
+        lab.kill_with_its_files(victim)
 
         def rebuilt(status: Status) -> bool:
             queued.extend(server["queued_bytes"] for server in status["servers"])
