@@ -4,6 +4,7 @@
 //   hang-pread.PID, hang-sync.PID   That process's next such call never returns.
 //   hang-syncs.PID                  None of its syncs returns from then on.
 //   bytes-per-second                Every process that watches this folder writes no faster.
+//   seconds-per-write               Each of their writes takes so much longer, whatever its size.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -33,10 +34,14 @@ void HangIf(bool hang) {
 
 void Throttle(size_t bytes) {
   double rate = 0;
-  if (!(std::ifstream(Request("bytes-per-second")) >> rate)) return;
+  double seconds = 0;
+  std::ifstream(Request("seconds-per-write")) >> seconds;
+  if (std::ifstream(Request("bytes-per-second")) >> rate)
+    seconds += static_cast<double>(bytes) / rate;
+  if (seconds == 0) return;
   static std::mutex disk;  // A process's threads share the one disk.
   const std::lock_guard lock(disk);
-  std::this_thread::sleep_for(std::chrono::duration<double>(static_cast<double>(bytes) / rate));
+  std::this_thread::sleep_for(std::chrono::duration<double>(seconds));
 }
 
 }  // namespace

@@ -174,7 +174,8 @@ def slow_machine(role: str, lab: Lab, full: bool) -> None:
     job = lab.train("job.toml", command="run", **options)
     status = job.wait_for(lambda now: all(task["steps"] for task in now["tasks"]), "steps")
     slow = parent_of(status["tasks" if role == "worker" else "servers"][1]["pid"])
-    (folders[slow] / ("slow" if role == "worker" else "bytes-per-second")).write_text("20000")
+    # A limit on bytes would make the log's occasional larger write long enough to be a hang.
+    (folders[slow] / ("slow" if role == "worker" else "seconds-per-write")).write_text("0.2")
 
     def is_victim(entry: dict | None) -> bool:
         return bool(entry) and (entry["role"], entry["id"]) == (role, 1)
