@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <climits>
 #include <csignal>
 
 #include "master/fake_cluster.h"
@@ -19,8 +20,8 @@ class StallingCluster : public RunningCluster {
 
   // The next step of the task takes this long, in whichever attempt tries it.
   void LongStep(TaskIndex task, Duration length) { steps_[task] = {length, tasks[task].steps}; }
-  // Only in this attempt.
-  void Hang(TaskIndex task) { steps_[task] = {1h, tasks[task].steps, true}; }
+  // Only in so many attempts.
+  void Hang(TaskIndex task, int attempts = 1) { steps_[task] = {1h, tasks[task].steps, attempts}; }
   void HangDisk(ServerId server) { disks_[server] = {Server(server).attempt(), now}; }
   bool AllStepsDone() const { return steps_.empty(); }
   Duration TimeToReplace(uint32_t total) {
@@ -31,7 +32,7 @@ class StallingCluster : public RunningCluster {
   struct Step {
     Duration length;
     uint64_t number;
-    bool once = false;
+    int attempts_left = INT_MAX;
     AttemptNumber attempt = 0;
     Time began{};
   };
@@ -41,7 +42,7 @@ class StallingCluster : public RunningCluster {
     if (found == steps_.end()) return;
     Step& step = found->second;
     if (step.attempt != report.attempt()) {
-      if (step.once && step.attempt != 0) step.length = 0s;
+      if (step.attempts_left-- == 0) step.length = 0s;
       step.attempt = report.attempt();
       step.began = now;
     }
@@ -82,6 +83,22 @@ TEST(Progress, EachHangOfATaskCostsTheSame) {
   EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 3);
 }
 
+TEST(Progress, SuccessorsThatHangTooGoWithinThePromise) {
+  for (const uint32_t workers : {1, 4}) {
+    StallingCluster cluster({.workers = workers});
+    cluster.Hang(0, /*attempts=*/3);
+    for (uint32_t round = 1; round <= 3; ++round) EXPECT_LT(cluster.TimeToReplace(round), 17s);
+    EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }), 2s);
+  }
+}
+
+TEST(Progress, AStepOfAnyLengthGetsThroughAfterAFewTries) {
+  StallingCluster cluster;
+  cluster.LongStep(1, 7min);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }, 10min), 10min);
+  EXPECT_EQ(cluster.Replaced(), 4);
+}
+
 TEST(Progress, LongStepsGetThroughAndAreThenExpectedOfAnyTask) {
   StallingCluster cluster;
   for (const TaskIndex task : {1, 1, 2}) {
@@ -89,15 +106,15 @@ TEST(Progress, LongStepsGetThroughAndAreThenExpectedOfAnyTask) {
     EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }, 100s), 100s);
     cluster.Run(30s);
   }
-  EXPECT_EQ(cluster.Replaced(), 2);
+  EXPECT_EQ(cluster.Replaced(), 3);
 }
 
 TEST(Progress, ANewMasterStillGivesASuccessorMoreTime) {
   StallingCluster cluster;
-  cluster.LongStep(1, 15s);
+  cluster.LongStep(1, 14s);
   cluster.TimeToReplace(1);
   cluster.StartMaster();
-  EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }), 17s);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }), 16s);
   EXPECT_EQ(cluster.Replaced(), 1);
 }
 
@@ -107,8 +124,8 @@ TEST(Progress, WhenAllStallAlikeOnlyOneIsTried) {
   cluster.Run(14s);
   EXPECT_EQ(cluster.Replaced(), 0);
   cluster.Run(200s);
-  EXPECT_EQ(cluster.Replaced(), 2);
-  EXPECT_EQ(cluster.Running(kWorker, 0), 3);
+  EXPECT_EQ(cluster.Replaced(), 4);
+  EXPECT_EQ(cluster.Running(kWorker, 0), 5);
 }
 
 TEST(Progress, WhenThatHelpsTheOthersFollowWithinThePromise) {
@@ -124,6 +141,17 @@ TEST(Progress, TwoHungDisksGoTogether) {
   EXPECT_LT(cluster.TimeToReplace(2), 6s);
   EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).in_sync_size() == 3; }), 3s);
   EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::DISK_FAILED), 2);
+}
+
+TEST(Progress, AServerThatHangsWhileItLoadsGoesWithinThePromise) {
+  RunningCluster cluster;
+  cluster.edit = [&, began = cluster.now](pb::Control& message) {
+    const pb::Member& member = message.server_report().member();
+    if (member.server() != 1 || member.attempt() != 2) return;
+    message.mutable_server_report()->set_load_wait_ms(ToMilliseconds(cluster.now - began));
+  };
+  cluster.Exit(cluster.Server(1), SIGKILL);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Running(kServer, 1) == 3; }), 17s);
 }
 
 TEST(Progress, AJoinerThatGetsNowhereIsNamedAndThenReplaced) {

@@ -80,8 +80,8 @@ void ReplicaStorage::Load() {
         // The old weights are freed just before the new ones are made. A virtual machine gives idle
         // free pages back to its host, and getting them again is slow.
         discarded.reset();
-        NJ_ASSIGN_OR_RETURN(*recovered,
-                            RecoverState(context_.setup, shard_, snapshot_file_, log_files_));
+        NJ_ASSIGN_OR_RETURN(*recovered, RecoverState(context_.setup, shard_, snapshot_file_,
+                                                     log_files_, load_progress_));
         return absl::OkStatus();
       },
       [this, recovered] {
@@ -106,7 +106,7 @@ uint64_t ReplicaStorage::LogBytesAfter(LogIndex index) const {
 }
 
 Duration ReplicaStorage::DiskWait() const {
-  return ready() ? context_.now - waiting_for_disk_since_.value_or(context_.now) : Duration{};
+  return failed_ ? Duration{} : context_.now - waiting_for_disk_since_.value_or(context_.now);
 }
 
 void ReplicaStorage::KeepThrough(LogIndex index) {
@@ -133,13 +133,20 @@ void ReplicaStorage::Commit(LogIndex index, std::optional<uint64_t> own_term) {
 }
 
 void ReplicaStorage::Poll() {
-  if (!ready()) return;
+  if (ready()) StartWrites();
+  const uint64_t loaded = load_progress_.records;
+  if (std::exchange(records_loaded_, loaded) != loaded || load_progress_.making_weights) {
+    waiting_for_disk_since_.reset();
+  }
+  if (disk_jobs_ > 0 && !waiting_for_disk_since_) waiting_for_disk_since_ = context_.now;
+}
+
+void ReplicaStorage::StartWrites() {
   if (!writing_through_ && synced_ < state_->last() && !SnapshotIsBehind()) WriteLog();
   if (!snapshot_writing_ && lent_weights_.expired() &&
       (snapshot_underway_ ? SnapshotPieceIsDue() : SnapshotIsDue())) {
     ContinueSnapshot();
   }
-  if (disk_jobs_ > 0 && !waiting_for_disk_since_) waiting_for_disk_since_ = context_.now;
 }
 
 void ReplicaStorage::WriteLog() {

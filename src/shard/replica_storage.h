@@ -57,7 +57,8 @@ class ReplicaStorage {
   uint64_t LogBytesAfter(LogIndex index) const;
 
   bool writing_log() const { return ready() && writing_through_; }
-  // How long the disk has had work to do, and has finished none of it.
+  // How long the disk has had work to do, and has finished none of it. While a replica
+  // loads, each record counts.
   Duration DiskWait() const;
 
   // The first piece discards all that this replica holds. After the last, it loads the snapshot.
@@ -73,6 +74,7 @@ class ReplicaStorage {
   void OnDiskToRead(std::function<absl::Status()> work, std::function<void(bool)> done);
   void Load();
   void Discard();
+  void StartWrites();
   void WriteLog();
   bool SnapshotIsDue() const;
   bool SnapshotIsBehind() const;
@@ -88,6 +90,9 @@ class ReplicaStorage {
   LogFiles log_files_;
   SnapshotFile snapshot_file_;
   absl::Status disk_status_;
+
+  LoadProgress load_progress_;   // Written by the lane.
+  uint64_t records_loaded_ = 0;  // At the last Poll.
 
   std::optional<ShardState> state_;
   std::shared_ptr<Weights> discarded_weights_;  // Freed by the next load.

@@ -78,10 +78,12 @@ class ServerNode final : public Server {
 
   void WatchDisk() {
     const bool was_alarming = std::exchange(disk_wait_, {}) >= kAlarmingDiskWait;
+    load_wait_ = {};
     writing_log_ = false;
     for (const auto& [shard, replica] : replicas_) {
       writing_log_ = writing_log_ || replica.storage().writing_log();
-      disk_wait_ = std::max(disk_wait_, replica.storage().DiskWait());
+      Duration& wait = replica.storage().ready() ? disk_wait_ : load_wait_;
+      wait = std::max(wait, replica.storage().DiskWait());
     }
     if (was_alarming != (disk_wait_ >= kAlarmingDiskWait)) context_.report_soon = true;
   }
@@ -189,6 +191,7 @@ class ServerNode final : public Server {
     report.set_address(context_.setup.address);
     report.set_queued_bytes(context_.parked_bytes);
     report.set_disk_wait_ms(ToMilliseconds(disk_wait_));
+    report.set_load_wait_ms(ToMilliseconds(load_wait_));
     report.set_disk_busy_us(disk_busy_ / 1us);
     VisitTimeSpent(
         [&](const char* name, double spent) { (*report.mutable_seconds_spent())[name] = spent; });
@@ -202,6 +205,7 @@ class ServerNode final : public Server {
   bool writing_log_ = false;
   Duration disk_busy_{};
   Duration disk_wait_{};
+  Duration load_wait_{};
   std::string master_address_;
   ConnectionId master_ = 0;
   Time dial_at_;

@@ -9,8 +9,16 @@
 namespace nightjar {
 namespace {
 
+auto MakeWeights(LoadProgress& progress, const auto& make) {
+  progress.making_weights = true;
+  auto weights = make();
+  progress.making_weights = false;
+  return weights;
+}
+
 absl::StatusOr<std::optional<ShardState>> LoadSnapshot(const ServerSetup& setup, ShardId shard,
-                                                       SnapshotFile& snapshot) {
+                                                       SnapshotFile& snapshot,
+                                                       LoadProgress& progress) {
   NJ_ASSIGN_OR_RETURN(const auto reader, snapshot.Open());
   if (!reader) return std::nullopt;
   NJ_ASSIGN_OR_RETURN(const auto first, reader->Next());
@@ -19,10 +27,12 @@ absl::StatusOr<std::optional<ShardState>> LoadSnapshot(const ServerSetup& setup,
     return absl::DataLossError("it has no ledger");
   }
   NJ_ASSIGN_OR_RETURN(Ledger ledger, Ledger::Load(setup.job, head));
-  NJ_ASSIGN_OR_RETURN(auto weights, setup.create_weights(setup.job, shard));
+  NJ_ASSIGN_OR_RETURN(
+      auto weights, MakeWeights(progress, [&] { return setup.create_weights(setup.job, shard); }));
   while (true) {
     NJ_ASSIGN_OR_RETURN(const auto chunk, reader->Next());
     if (!chunk) break;
+    ++progress.records;
     const absl::Status restored = weights->Restore(RecordPayload(chunk->view()));
     if (!restored.ok()) return absl::DataLossError(restored.message());
   }
@@ -79,9 +89,10 @@ Bytes ShardState::SnapshotHeadRecord() const {
 }
 
 absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId shard,
-                                            SnapshotFile& snapshot, LogFiles& log) {
+                                            SnapshotFile& snapshot, LogFiles& log,
+                                            LoadProgress& progress) {
   std::string snapshot_damage;
-  auto loaded = LoadSnapshot(setup, shard, snapshot);
+  auto loaded = LoadSnapshot(setup, shard, snapshot, progress);
   if (absl::IsDataLoss(loaded.status())) {
     snapshot_damage = absl::StrCat("snapshot: ", loaded.status().message());
     NJ_RETURN_IF_ERROR(snapshot.Remove());
@@ -89,10 +100,12 @@ absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId sh
   }
   NJ_ASSIGN_OR_RETURN(std::optional<ShardState> state, std::move(loaded));
   if (!state) {
-    NJ_ASSIGN_OR_RETURN(auto weights, setup.initial_weights(shard));
+    NJ_ASSIGN_OR_RETURN(auto weights,
+                        MakeWeights(progress, [&] { return setup.initial_weights(shard); }));
     state = ShardState{.ledger = Ledger(setup.job), .weights = std::move(weights)};
   }
   const auto replay = [&](SharedBytes entry) {
+    ++progress.records;
     const LogIndex commit_index = HeaderOf(entry->view()).commit_index;
     state->Append(std::move(entry));
     // DataLoss would be taken for the end of the log, but the entry may be half applied.

@@ -1,6 +1,7 @@
 // A replica's state in memory: what is applied, and the log entries that may not be committed yet.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "log/log_files.h"
@@ -41,9 +42,16 @@ struct RecoveredState {
   LogIndex lost_through = 0;  // As in LogFiles.
 };
 
+// Lets another thread tell a long load from one that hangs.
+struct LoadProgress {
+  std::atomic<uint64_t> records = 0;
+  std::atomic<bool> making_weights = false;  // Takes long, and shows no progress.
+};
+
 // Rebuilds a replica from its files. Damage just shortens its log. That is safe, because a
 // restarted replica is never trusted until its log has been compared with the others.
 absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId shard,
-                                            SnapshotFile& snapshot, LogFiles& log);
+                                            SnapshotFile& snapshot, LogFiles& log,
+                                            LoadProgress& progress);
 
 }  // namespace nightjar

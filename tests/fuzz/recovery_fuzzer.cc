@@ -27,7 +27,10 @@ const ServerSetup& Setup() {
 }
 
 struct Files {
-  absl::StatusOr<RecoveredState> Recover() { return RecoverState(Setup(), 0, snapshot, log); }
+  absl::StatusOr<RecoveredState> Recover() {
+    LoadProgress progress;
+    return RecoverState(Setup(), 0, snapshot, log, progress);
+  }
 
   sim::World world{1, {.disk_block_bytes = 64}};
   sim::SimDisk media{world};

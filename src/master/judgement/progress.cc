@@ -10,7 +10,11 @@ namespace nightjar {
 namespace {
 
 constexpr int kTimesUsual = 2;
+// A hang and an honestly long step look alike until the step ends. So many attempts in a row are
+// cut off in time to keep the promise; only after that is the work taken to be long.
+constexpr uint32_t kHangsInARow = 3;
 constexpr int kTimesPredecessor = 4;
+constexpr uint32_t kMostRaises = 8;
 // Work that honestly takes long is remembered for this many times its length. Start-up does not
 // get faster as a job goes on, so that is remembered for good.
 constexpr int kForgetting = 100;
@@ -18,7 +22,7 @@ constexpr int kNeverForgetting = 1'000'000;
 // One task alone loads the previous model, so it has no peers to be compared with.
 constexpr Duration kUsualComparison = 2 * kPromise;
 
-// A server reports no progress while it loads, so it is given the time that a poor disk needs.
+// Not every part of a load shows progress, so the whole is given the time that a poor disk needs.
 constexpr uint64_t kSlowestLoadBytesPerMs = 20'000;
 
 constexpr std::array<const char*, Stall::kActivities> kDescriptions = {
@@ -105,6 +109,9 @@ std::optional<Stall> ServerStall(const Cluster& cluster, ServerId id) {
   const auto consider = [&](std::optional<Stall> stall) {
     if (stall && stall->lasted > longest.lasted) longest = *stall;
   };
+  // A write that hangs as well is the better evidence.
+  if (longest.lasted < kStallLimit / 2)
+    consider(Stall{Stall::kLoading, Millis(server.report.load_wait_ms())});
   if (server.loading_since)
     consider(LoadingStall(cluster, cluster.clock.Since(*server.loading_since)));
   for (const ShardId shard : cluster.map.ShardsOf(id)) {
@@ -115,6 +122,18 @@ std::optional<Stall> ServerStall(const Cluster& cluster, ServerId id) {
     if (primary != id) consider(FollowerStall(cluster, *report, cluster.Newest(id)));
   }
   return longest;
+}
+
+// The least time for an attempt after `stalls` others were replaced at the same point.
+Duration SuccessorLimit(uint32_t stalls, Stall::Activity activity) {
+  if (stalls == 0) return {};
+  // A step may honestly take minutes, but a disk that needs as long for one write is of no use.
+  if (stalls < kHangsInARow || activity == Stall::kSync) return kUnprovenStallLimit;
+  Duration limit = kPromise;
+  for (uint32_t raises = std::min(stalls - kHangsInARow + 1, kMostRaises); raises > 0; --raises) {
+    limit *= kTimesPredecessor;
+  }
+  return limit;
 }
 
 }  // namespace
@@ -155,7 +174,7 @@ void Progress::Follow(Slot slot) {
   const Watch before = watches_[IndexOf(slot)];
   Watch& now = watches_[IndexOf(slot)] = {.attempt = attempt.number(),
                                           .stall = StallOf(cluster_, slot),
-                                          .on_trial = attempt.stalled_ms() > 0};
+                                          .on_trial = attempt.stalls() > 0};
   if (before.on_trial && !now.on_trial) cured_at_[slot.role] = cluster_.clock.now();
   const bool was_stalled = before.stall && before.attempt == now.attempt;
   const bool goes_on = was_stalled && now.stall && now.stall->activity == before.stall->activity &&
@@ -227,9 +246,7 @@ std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
   const ListeningClock& clock = cluster_.clock;
   const Duration usual = peers.usual ? peers.usual->At(clock.now()) : Duration{};
   const bool proven = peers.usual && awaited && !common;
-  Duration inherited = kTimesPredecessor * Millis(cluster_.attempt(slot).stalled_ms());
-  // A step may honestly take minutes, but a disk that needs as long for one write is of no use.
-  if (activity == Stall::kSync) inherited = std::min(inherited, kUnprovenStallLimit);
+  const Duration inherited = SuccessorLimit(cluster_.attempt(slot).stalls(), activity);
   const Duration limit =
       std::max({proven ? kStallLimit : kUnprovenStallLimit, kTimesUsual * usual, inherited}) +
       2 * clock.lateness() + CrowdingAllowance(*cluster_.MachineOf(slot));

@@ -2,7 +2,7 @@
 //
 // One rule covers every activity. A process is stalled while it spends time on one piece of work
 // without waiting for anyone else. It is hung once that has lasted twice as long as such work has
-// lately taken anywhere in the job, and four times as long as its predecessor was given.
+// lately taken anywhere in the job. If its predecessors were found hung too, it gets longer.
 #pragma once
 
 #include "master/state/cluster.h"

@@ -130,7 +130,7 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
   if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();
   const bool finished = !slot.is_server() && cluster_.task(slot.id).done();
   const bool stalled = verdict.stalled > Duration{};
-  if (stalled) state_.CountStall(slot, verdict.stalled);
+  if (stalled) state_.CountStall(slot);
   if (!finished || stalled) state_.RecordReplacement(slot, verdict);
   state_.EndAttempt(slot);
   if (!finished) state_.NumberNextAttempt(slot);

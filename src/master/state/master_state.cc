@@ -172,13 +172,11 @@ void MasterState::SetAddress(ServerId id, const std::string& address) {
 
 void MasterState::CountCrash(Slot slot) { attempt(slot).set_crashes(attempt(slot).crashes() + 1); }
 
-void MasterState::CountStall(Slot slot, Duration lasted) {
-  attempt(slot).set_stalled_ms(ToMilliseconds(lasted));
-}
+void MasterState::CountStall(Slot slot) { attempt(slot).set_stalls(attempt(slot).stalls() + 1); }
 
 void MasterState::ForgiveCrashes(Slot slot) {
   attempt(slot).clear_crashes();
-  attempt(slot).clear_stalled_ms();
+  attempt(slot).clear_stalls();
 }
 
 void MasterState::SetWhole(ServerId id, bool whole) {

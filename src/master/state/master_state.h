@@ -50,8 +50,8 @@ class MasterState {
   // Adds the slot's current attempt to the record that users see.
   void RecordReplacement(Slot slot, const Verdict& verdict);
   void CountCrash(Slot slot);
-  // Its attempt is about to be replaced for stalling this long. The successor gets more time.
-  void CountStall(Slot slot, Duration lasted);
+  // Its attempt is about to be replaced as hung. The successor gets more time.
+  void CountStall(Slot slot);
   // It has made progress, so its crashes and stalls no longer count against it.
   void ForgiveCrashes(Slot slot);
   void SetWhole(ServerId id, bool whole);

@@ -217,6 +217,8 @@ void Faults::CutFromMaster(Process& victim) {
 }
 
 void Faults::SlowDisk(Process& victim) {
+  // An agent's background work includes finding the master, for all of its processes.
+  if (&victim == machines_[victim.machine()].processes()[0]) stage_.audit.Struck(victim.machine());
   victim.extra_work_delay = random_.OneOf<Duration>({30ms, 300ms, 3s});
   world_.Trace("== disk work at ", victim.name(), " takes ", victim.extra_work_delay / 1ms, " ms");
   Later([&victim] { victim.extra_work_delay = 0s; });
@@ -236,6 +238,25 @@ void Faults::Hang(Process& victim) {
   --hangs_left_;
   victim.hangs = random_.OneOf<uint32_t>({1, UINT32_MAX});
   world_.Trace("== ", victim.name(), " hangs", victim.hangs == 1 ? " once" : "");
+  if (random_.OneIn(2)) HangSuccessor(victim.name());
+}
+
+// Looks out for the next attempt of a process named SLOT.ATTEMPT@MACHINE.
+void Faults::HangSuccessor(const std::string& name) {
+  world_.After(50ms, [this, name] {
+    if (!active_) return;
+    const size_t number = name.find('.') + 1;
+    const std::string next =
+        absl::StrCat(name.substr(0, number), std::stoi(name.substr(number)) + 1, "@");
+    for (const Machine& machine : machines_) {
+      for (Process* process : machine.processes()) {
+        if (!process->name().starts_with(next)) continue;
+        stage_.audit.Struck(*process);
+        return Hang(*process);
+      }
+    }
+    HangSuccessor(name);
+  });
 }
 
 void Faults::Drain(Process& victim) {

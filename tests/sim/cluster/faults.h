@@ -56,6 +56,7 @@ class Faults {
   void SlowDisk(Process& victim);
   void SlowLink(Process& victim);
   void Hang(Process& victim);
+  void HangSuccessor(const std::string& name);
   void Drain(Process& victim);
   void Split(Process& victim);
   void CrashInDiskWork(Process& victim);
@@ -71,7 +72,7 @@ class Faults {
   std::deque<Machine>& machines_;
   Masters& masters_;
   bool active_ = true;
-  uint32_t hangs_left_ = 2;  // The promise has room for two verdicts in a row.
+  uint32_t hangs_left_ = 3;  // A fourth in a row is taken for work that is honestly long.
   std::vector<Fault> menu_;
   Duration mean_gap_;
   Ambush ambush_;
