@@ -9,7 +9,7 @@ enum AgentLane : uint32_t { kCurrentLane, kRegisterLane, kCleanLane };
 
 // An agent rests this many times as long as its last read took, so that a slow store can recover.
 constexpr int kRestPerRead = 4;
-constexpr Duration kLongestRest = 2s;
+constexpr Duration kLongestRest = 5s;
 constexpr Duration kRegisterRetry = 2s;
 
 }  // namespace
@@ -22,7 +22,7 @@ Agent::Agent(AgentSetup setup, Network& network, Background& background, AgentHo
       network_(network),
       background_(background),
       host_(host),
-      election_(machine().name(), jitter_.Next()) {}
+      election_(machine().name(), jitter_.Next(), offer_.runs_master()) {}
 
 void Agent::OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) {
   if (session_) session_->OnFrame(now, connection, type, payload);
@@ -40,6 +40,9 @@ void Agent::OnProcess(Time now, const pb::ProcessReport& change) {
 
 Time Agent::Poll(Time now) {
   if (answer_) OnAnswer(now, *std::exchange(answer_, std::nullopt));
+  if (const auto record = std::exchange(watched_, std::nullopt);
+      record && record->version > version_)
+    OnCurrent({.asked = now, .answered = now, .current = *record});
   const Time wake = session_ ? session_->Poll(now) : Time::max();
   const bool idle = !session_ || session_->processes().active() == 0;
   if (machine().draining() && (idle || now >= drain_deadline_)) exit_.emplace();
@@ -86,12 +89,7 @@ Time Agent::NextRead() const {
   if (reading_) return Time::max();
   if (read_now_) return {};
   const Duration rest = std::min(kRestPerRead * (answered_ - asked_), kLongestRest);
-  const auto due = [&](Election::Need need) {
-    const Duration interval = Election::ReadInterval(current_, need, machine().runs_workers());
-    return answered_ + rest + Jitter(read_seed_).Around(interval);
-  };
-  if (!session_ || !store_works_) return due(Election::kIdle);
-  return std::clamp(session_->doubts_master_at(), due(Election::kSeeking), due(Election::kSettled));
+  return std::max(answered_ + rest, election_.NextRead());
 }
 
 // Reads the current record, after trying to swap it if asked. The read shows who won.
@@ -99,6 +97,7 @@ void Agent::UseStore(Time now, std::optional<CurrentRecord> swap) {
   reading_ = true;
   read_now_ = false;
   asked_ = now;
+  version_when_asked_ = version_;
   auto answer = std::make_shared<absl::StatusOr<CurrentRecord>>();
   background_.Run(
       kCurrentLane,
@@ -113,10 +112,10 @@ void Agent::UseStore(Time now, std::optional<CurrentRecord> swap) {
 void Agent::OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer) {
   reading_ = false;
   const bool is_first = std::exchange(answered_, now) == Time();
-  store_works_ = answer.ok();
-  read_seed_ = jitter_.Next();
+  // The watch may overtake a read. Otherwise a lower version means that the store was restored.
+  if (answer.ok() && answer->version < version_ && version_ != version_when_asked_) return;
   if (answer.ok()) return OnCurrent({.asked = asked_, .answered = now, .current = *answer});
-  election_.StoreFailed();
+  election_.StoreFailed(now);
   if (machine().whole_cluster() && !absl::IsUnavailable(answer.status())) exit_ = answer.status();
   // It was started with the wrong certificate or password.
   if (is_first && absl::IsPermissionDenied(answer.status())) exit_ = answer.status();
@@ -125,8 +124,16 @@ void Agent::OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer) {
 void Agent::OnCurrent(Observation seen) {
   const Time now = seen.answered;
   current_ = seen.current.job;
+  version_ = seen.current.version;
+  FollowJob(now);
+  if (session_) seen.own_master = session_->own_master().StateOf(current_.attempt());
+  std::optional<pb::CurrentJob> claim = election_.Observe(seen);
+  if (claim && !reading_) Claim(now, *std::move(claim));
+}
+
+void Agent::FollowJob(Time now) {
   if (session_ && !session_->IsFor(current_)) LeaveJob();
-  if (seen.current.version == 0) {
+  if (version_ == 0) {
     if (machine().whole_cluster()) exit_.emplace();
     return;
   }
@@ -143,23 +150,22 @@ void Agent::OnCurrent(Observation seen) {
     return;
   }
   JobSession& session = session_ ? *session_ : JoinJob(now);
-  session.FollowMaster(now, current_);
-  if (!offer_.runs_master()) return;
+  session.FollowMaster(current_);
   if (election_.IsMine(current_)) session.own_master().Ensure(now, current_);
-  seen.own_master = session.own_master().StateOf(current_.attempt());
-  std::optional<pb::CurrentJob> claim = election_.Observe(seen);
-  if (!claim) return;
+}
+
+void Agent::Claim(Time now, pb::CurrentJob claim) {
   if (machine().draining()) {
     // Nobody can move this machine's processes while it holds a claim that it does not use.
     if (election_.IsMine(current_)) exit_.emplace();
     return;
   }
-  if (const auto reason = session.own_master().HopelessBecause()) {
+  if (const auto reason = session_->own_master().HopelessBecause()) {
     claim = current_;
-    claim->set_ended(true);
-    claim->set_abandoned(*reason);
+    claim.set_ended(true);
+    claim.set_abandoned(*reason);
   }
-  UseStore(now, CurrentRecord{*std::move(claim), seen.current.version});
+  UseStore(now, CurrentRecord{std::move(claim), version_});
 }
 
 JobSession& Agent::JoinJob(Time now) {

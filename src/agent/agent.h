@@ -28,6 +28,8 @@ class Agent : public Node {
   void OnProcess(Time now, const pb::ProcessReport& change);
   // This agent's master has written its address to the store.
   void OnMasterListens() { read_now_ = true; }
+  // The store's watch has brought a record.
+  void OnWatched(CurrentRecord record) { watched_ = std::move(record); }
   // Has the machine's work moved elsewhere, and then exits.
   void Drain(Time now);
 
@@ -45,6 +47,8 @@ class Agent : public Node {
   void UseStore(Time now, std::optional<CurrentRecord> swap = std::nullopt);
   void OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer);
   void OnCurrent(Observation seen);
+  void FollowJob(Time now);
+  void Claim(Time now, pb::CurrentJob claim);
   JobSession& JoinJob(Time now);
   void LeaveJob();
   void RetireJob();
@@ -61,17 +65,19 @@ class Agent : public Node {
   Time drain_deadline_ = Time::max();
 
   pb::CurrentJob current_;
+  uint64_t version_ = 0;
   std::optional<JobSession> session_;
   std::string cleaned_for_;  // The jobs whose copies the last cleaning kept.
   std::string retired_;
 
   bool reading_ = false;
   bool read_now_ = true;
-  bool store_works_ = true;
-  std::optional<absl::StatusOr<CurrentRecord>> answer_;  // Waits for the next Poll.
+  // These two wait for the next Poll.
+  std::optional<absl::StatusOr<CurrentRecord>> answer_;
+  std::optional<CurrentRecord> watched_;
+  uint64_t version_when_asked_ = 0;
   Time asked_;
   Time answered_;
-  uint64_t read_seed_ = 0;  // Drawn once for each read, so that its time does not wander.
 
   bool registering_ = false;
   Time registered_;

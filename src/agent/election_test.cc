@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/numbers.h"
+
 namespace nightjar {
 namespace {
 
@@ -29,7 +31,7 @@ class ElectionTest : public testing::Test {
     return seen_.answered - start;
   }
 
-  Election election_{"me", 7};
+  Election election_{"me", 7, true};
   Observation seen_;
 };
 
@@ -77,7 +79,7 @@ TEST_F(ElectionTest, ItsOwnPauseDoesNotCountAgainstTheMaster) {
 TEST_F(ElectionTest, ASlowOrFailingStoreDoesNotCountAgainstTheMaster) {
   for (int read = 0; read < 100; ++read) ASSERT_FALSE(ReadAfter(200ms, 2s));
   for (int read = 0; read < 100; ++read) {
-    election_.StoreFailed();
+    election_.StoreFailed(seen_.answered);
     ASSERT_FALSE(ReadAfter(200ms));
   }
 }
@@ -97,9 +99,58 @@ TEST_F(ElectionTest, TakesOverFromAMasterThatNoOtherAgentReaches) {
   EXPECT_TRUE(ReadAfter(0s));
 }
 
-TEST_F(ElectionTest, AllAgentsTogetherReadAtABoundedRate) {
+TEST_F(ElectionTest, GivesALargeClustersNewMasterTimeForTheRush) {
   current().set_agents(900);
-  EXPECT_LT(900 * (1.0s / Election::ReadInterval(current(), Election::kSettled)), 100);
+  current().set_fruitless_claims(1);
+  EXPECT_GT(TimeUntilClaim(), 8s);
+}
+
+// 900 agents that may all run the master see one record at the same moment, and then no other.
+class CrowdTest : public ElectionTest {
+ protected:
+  static constexpr uint32_t kAgents = 900;
+
+  CrowdTest() {
+    current().set_agents(kAgents);
+    current().set_candidates(kAgents);
+  }
+
+  void RunFor(Duration time) {
+    for (uint32_t agent = 0; agent < kAgents; ++agent) {
+      Election election("me", Mix64(agent), true);
+      Observation seen = seen_;
+      bool claims = election.Observe(seen).has_value();
+      while (!claims && election.NextRead() < Time(time)) {
+        seen.asked = seen.answered = election.NextRead();
+        ++reads_;
+        claims = election.Observe(seen).has_value();
+      }
+      claims_ += claims ? 1 : 0;
+    }
+  }
+
+  int reads_ = 0;
+  int claims_ = 0;
+};
+
+TEST_F(CrowdTest, AFewReadsReplaceASilentMaster) {
+  RunFor(5500ms);
+  EXPECT_GT(claims_, 0);
+  EXPECT_LT(reads_, 600);
+}
+
+TEST_F(CrowdTest, OnlyAFewRushForAVacantSeat) {
+  current().clear_agent();
+  RunFor(200ms);
+  EXPECT_GT(claims_, 0);
+  EXPECT_LT(claims_, 25);
+}
+
+TEST_F(CrowdTest, IdleAgentsHardlyReadHoweverSmallTheLastJobWas) {
+  current().set_agents(3);
+  current().set_ended(true);
+  RunFor(60s);
+  EXPECT_LT(reads_, 60 * 100);
 }
 
 }  // namespace

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kBeatInterval = 1s;
 // Beats in which no other machine's agent reported, after which the master calls itself isolated.
 constexpr int kLonelyBeats = 8;
+// A master counts as a success only once it has outlasted the rush of peers that greets it.
+constexpr int kBeatsToSettle = 10;
 
 }  // namespace
 
@@ -23,12 +25,11 @@ void Beat::ApplyTo(pb::CurrentJob& current) const {
   current.clear_page();
   current.clear_page_needs_token();
   current.MergeFrom(news);
-  if (has_saved) current.clear_fruitless_claims();
+  if (settled) current.clear_fruitless_claims();
 }
 
 // Most masters load before their first beat is due, and so spare the store one write.
-Heartbeat::Heartbeat(Time now, Network& network)
-    : network_(network), next_beat_(now + kBeatInterval) {}
+Heartbeat::Heartbeat(Time now) : next_beat_(now + kBeatInterval) {}
 
 void Heartbeat::OnLoaded(std::string address, Duration report_interval) {
   address_ = std::move(address);
@@ -54,21 +55,13 @@ std::optional<Beat> Heartbeat::Poll(Time now, const std::optional<pb::JobStatus>
   said_ended_ = outcome.has_value();
   saved_since_beat_ = false;
   next_beat_ = now + kBeatInterval;
-  Beat beat{.has_saved = has_saved_};
-  if (address_.empty()) return beat;
+  if (address_.empty()) return Beat{};
+  Beat beat{.settled = ++loaded_beats_ > kBeatsToSettle};
   beat.news.set_address(address_);
   beat.news.set_isolated(++lonely_beats_ > kLonelyBeats + report_interval_ / kBeatInterval);
   beat.news.set_ended(said_ended_);
   beat.news.set_succeeded(outcome && outcome->state() == pb::JobStatus::SUCCEEDED);
   return beat;
-}
-
-// An agent that hears its master need not keep reading the store.
-void Heartbeat::OnWritten() {
-  writing_ = false;
-  for (const auto& [connection, is_agent] : is_agent_) {
-    if (is_agent) SendControl(network_, connection, pb::Control());
-  }
 }
 
 }  // namespace nightjar

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kReconnectDelay = 300ms;
 constexpr Duration kWorkerGrace = 10s;
-constexpr Duration kMissedBeat = 1500ms;
 constexpr size_t kMostUnsentBytes = 1 << 20;
 
 }  // namespace
@@ -24,14 +23,12 @@ JobSession::JobSession(Time now, Network& network, Launcher& launcher, pb::Agent
   machine_.set_job(current.job());
 }
 
-void JobSession::FollowMaster(Time now, const pb::CurrentJob& current) {
-  if (current.address().empty()) doubts_master_at_ = {};
+void JobSession::FollowMaster(const pb::CurrentJob& current) {
   if (current.address().empty() || current.attempt() <= master_attempt_) return;
   master_attempt_ = current.attempt();
   master_address_ = current.address();
   Disconnect();
   next_connect_ = {};
-  doubts_master_at_ = now + kMissedBeat;
   launcher_.SetMasterAddress(master_address_);
 }
 
@@ -43,7 +40,6 @@ void JobSession::OnFrame(Time now, ConnectionId connection, FrameType type, Byte
   if (connection != connection_) return;
   const std::optional<pb::Control> message = ParseControl(payload);
   if (type != FrameType::kControl || !message) return Disconnect();
-  if (!ended()) doubts_master_at_ = now + kMissedBeat;
   if (message->has_launch()) {
     const pb::Launch& launch = message->launch();
     const pb::ProcessId::Role role = launch.process().role();
@@ -62,9 +58,7 @@ void JobSession::OnFrame(Time now, ConnectionId connection, FrameType type, Byte
 }
 
 void JobSession::OnClosed(ConnectionId connection) {
-  if (connection != connection_) return;
-  connection_ = 0;
-  doubts_master_at_ = {};
+  if (connection == connection_) connection_ = 0;
 }
 
 Time JobSession::Poll(Time now) {
@@ -117,7 +111,6 @@ void JobSession::End(Time now) {
   if (ended()) return;
   // A server has nothing left to save, while a custom worker may have last things to do.
   kill_at_ = custom_worker_ ? now + kWorkerGrace : now;
-  doubts_master_at_ = {};
   launcher_.WindDown();
   processes_.Close();
   processes_.KillAll(pb::ProcessId::SERVER);

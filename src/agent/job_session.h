@@ -17,7 +17,7 @@ class JobSession {
   bool IsFor(const pb::CurrentJob& current) const {
     return current.job() == machine_.job() && current.run() == run_;
   }
-  void FollowMaster(Time now, const pb::CurrentJob& current);
+  void FollowMaster(const pb::CurrentJob& current);
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload);
   void OnClosed(ConnectionId connection);
   Time Poll(Time now);
@@ -30,8 +30,6 @@ class JobSession {
   ProcessTable& processes() { return processes_; }
   OwnMaster& own_master() { return own_master_; }
   bool ended() const { return kill_at_ != Time::max(); }
-  // From when on it has reason to think that the master has moved, unless it hears from it first.
-  Time doubts_master_at() const { return doubts_master_at_; }
 
  private:
   void Disconnect();
@@ -50,7 +48,6 @@ class JobSession {
   uint32_t master_attempt_ = 0;
   std::string master_address_;
   ConnectionId connection_ = 0;
-  Time doubts_master_at_;
   Time next_connect_;
   Time last_report_;
   Time next_report_;

@@ -44,7 +44,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t partial_frame_bytes() const { return reader_.partial_bytes(); }
   // The node dialled it or has had a frame from it, and so must be told when it closes.
   bool known_to_node() const { return known_to_node_; }
-  bool low_priority() const { return low_priority_; }
+  // Handshakes are costly and come in thousands, and must not hold up the peers that are through.
+  bool low_priority() const { return low_priority_ || state_ == State::kHandshaking; }
   bool used_job_key() const { return used_job_key_; }
 
  private:

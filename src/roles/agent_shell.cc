@@ -35,7 +35,11 @@ class AgentShell : public Node, public AgentHost {
 
   absl::Status Run() {
     loop_->Watch(signals_.get(), [this] { OnSignals(); });
-    loop_->Drive(*this, [this] { return agent_.exit().has_value(); });
+    {
+      const std::jthread current(std::bind_front(&AgentShell::WatchCurrent, this));
+      const std::jthread notice(std::bind_front(&AgentShell::WatchNotice, this));
+      loop_->Drive(*this, [this] { return agent_.exit().has_value(); });
+    }
     loop_->StopBackground();
     children_.reset();
     if (!machine_.whole_cluster()) {
@@ -80,10 +84,7 @@ class AgentShell : public Node, public AgentHost {
                    : spdlog::warn("the store: {}", current.status().ToString());
     }
     if (!current.ok()) return current.status();
-    // Only the master's agent judges the deadline, so that no other machine's clock matters.
-    if (current->record.agent() == machine_.name())
-      store_.EndIfOverdue(current->record).IgnoreError();
-    if (current->record.ended() || !current->exists()) HeedNotice();
+    EndIfOverdue(current->record);
     return CurrentRecord{current->record, current->version};
   }
 
@@ -109,18 +110,34 @@ class AgentShell : public Node, public AgentHost {
   void RemoveServers(const std::string& job) override { setup_.folder.RemoveServers(job); }
 
  private:
+  void WatchCurrent(const std::stop_token& stop) {
+    const auto on_record = [this](const Stored<pb::CurrentJob>& current) {
+      loop_->Post([this, current] { agent_.OnWatched({current.record, current.version}); });
+      EndIfOverdue(current.record);
+    };
+    store_.WatchCurrent(on_record, stop);
+  }
+
+  // Only the master's agent judges the deadline, so that no other machine's clock matters.
+  void EndIfOverdue(const pb::CurrentJob& current) const {
+    if (current.agent() == machine_.name()) store_.EndIfOverdue(current).IgnoreError();
+  }
+
   // Only a machine that runs no workers is likely to get a server.
-  void HeedNotice() {
+  void WatchNotice(const std::stop_token& stop) {
     if (!machine_.runs_servers() || machine_.runs_workers()) return;
-    const absl::StatusOr<Stored<pb::Notice>> notice = store_.ReadNotice();
-    if (!notice.ok() || std::exchange(last_notice_, notice->version) == notice->version) return;
-    const uint64_t bytes = notice->record.server_bytes();
-    const bool fresh = (UnixMillis() - notice->record.unix_ms()) * 1ms < kNoticeLifetime;
-    if (!fresh || bytes > machine_.memory_bytes() / 5 * 4) return;
-    loop_->Post([this, bytes] {
-      warmer_ = {};
-      warmer_ = WarmMemory(bytes);
-    });
+    StoreVersion heeded = kAbsent;
+    const auto on_record = [&](const Stored<pb::Notice>& notice) {
+      const uint64_t bytes = notice.record.server_bytes();
+      const bool fresh = std::exchange(heeded, notice.version) != notice.version &&
+                         (UnixMillis() - notice.record.unix_ms()) * 1ms < kNoticeLifetime;
+      if (!fresh || bytes > machine_.memory_bytes() / 5 * 4) return;
+      loop_->Post([this, bytes] {
+        warmer_ = {};
+        if (!children_) warmer_ = WarmMemory(bytes);
+      });
+    };
+    store_.WatchNotice(on_record, stop);
   }
 
   void OnSignals() {
@@ -149,8 +166,7 @@ class AgentShell : public Node, public AgentHost {
   const JobStore store_;
   const Descriptor signals_;
   const std::unique_ptr<EventLoop> loop_;
-  bool store_works_ = true;  // Only the lane that reads the store uses these two.
-  StoreVersion last_notice_ = kAbsent;
+  bool store_works_ = true;  // Only the lane that reads the store uses this.
   std::jthread warmer_;
   std::optional<Children> children_;
   Agent agent_;

@@ -224,7 +224,7 @@ class MasterShell : public Node, public MasterHost {
   std::string address_;
   std::function<void()> announced_;
   absl::Status result_;
-  Heartbeat heartbeat_{Time::clock::now(), *loop_};
+  Heartbeat heartbeat_{Time::clock::now()};
 };
 
 }  // namespace

@@ -2,9 +2,7 @@
 
 #include <sys/mman.h>
 
-#include <condition_variable>
-#include <mutex>
-
+#include "os/sleep.h"
 #include "store/job_store.h"
 #include "weights/zeroed_memory.h"
 
@@ -20,9 +18,7 @@ std::jthread WarmMemory(uint64_t bytes) {
       madvise(piece.data(), piece.size(), MADV_DONTFORK);
       piece.Touch();
     }
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any().wait_for(lock, stop, kNoticeLifetime, [] { return false; });
+    SleepUnlessStopped(kNoticeLifetime, stop);
   });
 }
 

@@ -4,4 +4,4 @@ find_package(nlohmann_json REQUIRED)
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 nightjar_module(store nightjar_os CURL::libcurl SQLite::SQLite3 nlohmann_json::nlohmann_json
-                absl::str_format PkgConfig::ZSTD PkgConfig::xxhash)
+                absl::random_random absl::str_format PkgConfig::ZSTD PkgConfig::xxhash)

@@ -1,5 +1,6 @@
 #include "store/etcd_gateway.h"
 
+#include <absl/random/random.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -19,6 +20,8 @@ using nlohmann::json;
 constexpr auto kCallLimit = 6s;
 // Doubles after each round of the members, in case etcd is slow rather than gone.
 constexpr std::chrono::milliseconds kFirstTryLimit = 700ms;
+// A stream that a firewall has dropped looks like one without news.
+constexpr std::chrono::seconds kStreamLife = 5min;
 
 size_t AppendTo(char* bytes, size_t /*one*/, size_t size, void* text) {
   static_cast<std::string*>(text)->append(bytes, size);
@@ -90,7 +93,9 @@ std::string PercentDecoded(const std::string& text) {
 
 }  // namespace
 
-EtcdGateway::EtcdGateway(EtcdAddress address) : address_(std::move(address)) {}
+EtcdGateway::EtcdGateway(EtcdAddress address)
+    : address_(std::move(address)),
+      preferred_(absl::Uniform<size_t>(absl::BitGen(), 0, address_.members.size())) {}
 
 EtcdGateway::~EtcdGateway() {
   for (CURL* handle : idle_handles_) curl_easy_cleanup(handle);
@@ -105,7 +110,7 @@ absl::StatusOr<EtcdGateway::Reply> EtcdGateway::Call(const char* method, const j
   absl::Status refusal;
   for (size_t tries = 0;; ++tries) {
     const size_t member = (first + tries) % members.size();
-    attempt.base_url = absl::StrCat(address_.tls ? "https://" : "http://", members[member], "/v3/");
+    attempt.base_url = BaseUrl(member);
     auto reply = PostAsUser(method, body, attempt);
     if (reply.ok()) {
       preferred_ = member;
@@ -124,6 +129,41 @@ absl::StatusOr<EtcdGateway::Reply> EtcdGateway::Call(const char* method, const j
     std::this_thread::sleep_for(200ms);
     attempt.limit = std::min(2 * attempt.limit, 4 * kFirstTryLimit);
   }
+}
+
+void EtcdGateway::Stream(const char* method, const json& request,
+                         const std::function<bool(json)>& on_reply, const std::stop_token& stop) {
+  const size_t member = preferred_;
+  const std::string token = (std::lock_guard(mutex_), token_);
+  const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
+      curl_slist_append(curl_slist_append(nullptr, ("Authorization: " + token).c_str()),
+                        "Grpc-Metadata-Hasleader: true"),  // Or a cut-off member would keep it.
+      curl_slist_free_all);
+  const std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi(curl_multi_init(),
+                                                                    curl_multi_cleanup);
+  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(NewHandle(), curl_easy_cleanup);
+  std::string text;
+  int sends = 0;
+  curl_easy_setopt(handle.get(), CURLOPT_URL, (BaseUrl(member) + method).c_str());
+  curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
+  curl_easy_setopt(handle.get(), CURLOPT_COPYPOSTFIELDS, request.dump().c_str());
+  curl_easy_setopt(handle.get(), CURLOPT_TIMEOUT, static_cast<long>(kStreamLife.count()));
+  curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &text);
+  curl_easy_setopt(handle.get(), CURLOPT_PREREQDATA, &sends);
+  curl_multi_add_handle(multi.get(), handle.get());
+  const std::stop_callback wake(stop, [&] { curl_multi_wakeup(multi.get()); });
+  for (int running = 1; running > 0 && preferred_ == member && !stop.stop_requested();) {
+    curl_multi_poll(multi.get(), nullptr, 0, 1000, nullptr);
+    curl_multi_perform(multi.get(), &running);
+    for (size_t end; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1)) {
+      absl::StatusOr<json> reply = ParseReply(text.substr(0, end));
+      if (!reply.ok() || !on_reply(*std::move(reply))) return;
+    }
+  }
+}
+
+std::string EtcdGateway::BaseUrl(size_t member) const {
+  return absl::StrCat(address_.tls ? "https://" : "http://", address_.members[member], "/v3/");
 }
 
 // Logs in only when etcd asks: at first, and whenever the token has expired.
@@ -200,11 +240,13 @@ absl::StatusOr<json> EtcdGateway::Post(const char* method, const std::string& bo
 
 CURL* EtcdGateway::TakeHandle() {
   const std::lock_guard lock(mutex_);
-  if (!idle_handles_.empty()) {
-    CURL* handle = idle_handles_.back();
-    idle_handles_.pop_back();
-    return handle;
-  }
+  if (idle_handles_.empty()) return NewHandle();
+  CURL* handle = idle_handles_.back();
+  idle_handles_.pop_back();
+  return handle;
+}
+
+CURL* EtcdGateway::NewHandle() const {
   CURL* handle = curl_easy_init();
   NJ_CHECK(handle != nullptr);
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);

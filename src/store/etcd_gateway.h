@@ -2,8 +2,10 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <stop_token>
 
 #include "base/status.h"
 #include "base/time.h"
@@ -37,6 +39,11 @@ class EtcdGateway {
   // they have, a refusal is Unavailable, as the credentials may be in the middle of a rotation.
   absl::StatusOr<Reply> Call(const char* method, const nlohmann::json& request);
 
+  // For a method that keeps replying, on the member that answered the last call. Returns when
+  // `on_reply` is false, on any error, after some minutes, or once calls have left that member.
+  void Stream(const char* method, const nlohmann::json& request,
+              const std::function<bool(nlohmann::json)>& on_reply, const std::stop_token& stop);
+
  private:
   struct Try {
     std::string base_url;
@@ -49,11 +56,13 @@ class EtcdGateway {
   absl::StatusOr<nlohmann::json> Post(const char* method, const std::string& body,
                                       const std::string& token, Try& attempt);
   absl::StatusOr<std::string> LogIn(Try attempt);
+  std::string BaseUrl(size_t member) const;
   void* TakeHandle();
+  void* NewHandle() const;
 
   const EtcdAddress address_;
   std::atomic<bool> accepted_ = false;
-  std::atomic<size_t> preferred_ = 0;
+  std::atomic<size_t> preferred_;  // Random at first, so that the members share the agents.
   std::mutex mutex_;
   std::string token_;
   std::vector<void*> idle_handles_;  // Each keeps its connections open.

@@ -1,3 +1,4 @@
+#include <absl/random/random.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
@@ -9,6 +10,7 @@
 
 #include "os/files.h"
 #include "os/logins.h"
+#include "os/sleep.h"
 #include "store/backends.h"
 #include "store/etcd_gateway.h"
 
@@ -21,6 +23,9 @@ using nlohmann::json;
 constexpr uint64_t kHistoryBytes = 64 << 20;
 constexpr uint64_t kBytesBetweenChecks = 8 << 20;
 constexpr uint64_t kRevisionsBetweenChecks = 1000;
+
+// When a member restarts, its watchers come back over this time.
+constexpr int kWatchRetryMillis = 3000;
 
 // The gateway writes 64-bit numbers as strings, and leaves out zeros and empty fields.
 uint64_t Number(const json& object, const char* name) {
@@ -59,6 +64,13 @@ class EtcdStore final : public Store {
     return EntriesIn(reply.body);
   }
 
+  void Watch(std::string_view key, const OnEntry& on_entry, const std::stop_token& stop) override {
+    absl::BitGen random;
+    do {
+      WatchOnce(key, on_entry, stop);
+    } while (SleepUnlessStopped(absl::Uniform(random, 0, kWatchRetryMillis) * 1ms, stop));
+  }
+
   // Conditional, so that a try that lands late cannot delete a newer value.
   absl::Status Delete(std::string_view key) override {
     NJ_ASSIGN_OR_RETURN(const StoreEntry entry, Get(key));
@@ -94,6 +106,22 @@ class EtcdStore final : public Store {
   }
 
  private:
+  // The read also finds a live member, and logs in.
+  void WatchOnce(std::string_view key, const OnEntry& on_entry, const std::stop_token& stop) {
+    auto now = gateway_.Call("kv/range", {{"key", FullKey(key)}});
+    if (!now.ok()) return;
+    for (StoreEntry& entry : EntriesIn(now->body)) on_entry(std::move(entry));
+    const json watch{
+        {"key", FullKey(key)},
+        {"filters", {"NODELETE"}},
+        {"start_revision", std::to_string(Number(now->body["header"], "revision") + 1)}};
+    const auto on_reply = [&](json reply) {
+      for (json& event : reply["events"]) on_entry(EntryOf(event["kv"]));
+      return !reply.value("canceled", false);
+    };
+    gateway_.Stream("watch", {{"create_request", watch}}, on_reply, stop);
+  }
+
   absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
                                     std::string_view value) override {
     const json put{{"request_put", {{"key", FullKey(key)}, {"value", Encoded(value)}}}};
@@ -143,15 +171,17 @@ class EtcdStore final : public Store {
     return std::to_string(XXH3_64bits(name.data(), name.size()) >> 1 | 1);
   }
 
+  StoreEntry EntryOf(const json& pair) const {
+    return {.key = Decoded(pair, "key").substr(prefix_.size()),
+            .value = Decoded(pair, "value"),
+            .version = Number(pair, "mod_revision"),
+            .history = {Number(pair, "create_revision"), Number(pair, "version")}};
+  }
+
   std::vector<StoreEntry> EntriesIn(const json& range) const {
     std::vector<StoreEntry> entries;
     if (!range.contains("kvs")) return entries;
-    for (const json& entry : range["kvs"]) {
-      entries.push_back({.key = Decoded(entry, "key").substr(prefix_.size()),
-                         .value = Decoded(entry, "value"),
-                         .version = Number(entry, "mod_revision"),
-                         .history = {Number(entry, "create_revision"), Number(entry, "version")}});
-    }
+    for (const json& pair : range["kvs"]) entries.push_back(EntryOf(pair));
     return entries;
   }
 

@@ -35,6 +35,16 @@ absl::StatusOr<Record> ReadExisting(Store& store, const std::string& key) {
   return std::move(stored.record);
 }
 
+template <typename Record>
+void Watch(Store& store, const std::string& key, const JobStore::OnRecord<Record>& on_record,
+           const std::stop_token& stop) {
+  const auto decode = [&](const StoreEntry& entry) {
+    const absl::StatusOr<Stored<Record>> stored = DecodeRecord<Record>(entry);
+    if (stored.ok() && stored->exists()) on_record(*stored);
+  };
+  store.Watch(key, decode, stop);
+}
+
 // Reads a current record whoever wrote it, to judge it.
 absl::StatusOr<Stored<pb::CurrentJob>> DecodeUnverified(StoreEntry entry) {
   entry.signer = Signer::kUs;
@@ -69,6 +79,11 @@ absl::StatusOr<JobStore> JobStore::Open(const std::string& url, const std::strin
 
 absl::StatusOr<Stored<pb::CurrentJob>> JobStore::ReadCurrent() const {
   return Read<pb::CurrentJob>(*store_, kCurrentKey);
+}
+
+void JobStore::WatchCurrent(const OnRecord<pb::CurrentJob>& on_record,
+                            const std::stop_token& stop) const {
+  Watch(*store_, kCurrentKey, on_record, stop);
 }
 
 absl::StatusOr<StoreVersion> JobStore::SwapCurrent(StoreVersion expected,
@@ -121,8 +136,9 @@ absl::Status JobStore::PostNotice(uint64_t server_bytes) const {
   return store_->CompareAndSwap(kNoticeKey, last.version, EncodeRecord(notice)).status();
 }
 
-absl::StatusOr<Stored<pb::Notice>> JobStore::ReadNotice() const {
-  return Read<pb::Notice>(*store_, kNoticeKey);
+void JobStore::WatchNotice(const OnRecord<pb::Notice>& on_record,
+                           const std::stop_token& stop) const {
+  Watch(*store_, kNoticeKey, on_record, stop);
 }
 
 absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const {

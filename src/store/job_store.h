@@ -48,6 +48,10 @@ class JobStore {
   absl::Status CheckHasRoom() const { return store_->CheckHasRoom(); }
 
   absl::StatusOr<Stored<pb::CurrentJob>> ReadCurrent() const;
+  // See Store::Watch. Both watches skip what cannot be read.
+  template <typename Record>
+  using OnRecord = std::function<void(const Stored<Record>&)>;
+  void WatchCurrent(const OnRecord<pb::CurrentJob>& on_record, const std::stop_token& stop) const;
   absl::StatusOr<StoreVersion> SwapCurrent(StoreVersion expected, pb::CurrentJob current) const;
   // Reads, changes and swaps, again if it loses a race. Aborted if `change` returns false.
   absl::Status UpdateCurrent(const std::function<bool(pb::CurrentJob&)>& change) const;
@@ -59,7 +63,7 @@ class JobStore {
   absl::Status Discard(const std::string& job) const;
 
   absl::Status PostNotice(uint64_t server_bytes) const;
-  absl::StatusOr<Stored<pb::Notice>> ReadNotice() const;
+  void WatchNotice(const OnRecord<pb::Notice>& on_record, const std::stop_token& stop) const;
 
   absl::Status WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const;
   absl::StatusOr<pb::JobRecord> ReadJob(const std::string& job) const;

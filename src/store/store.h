@@ -1,7 +1,9 @@
 // The control plane's durable state: small values behind compare-and-swap.
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -57,6 +59,10 @@ class Store {
   // by reading back, so writers that compete must write different values.
   absl::StatusOr<StoreVersion> CompareAndSwap(std::string_view key, StoreVersion expected,
                                               std::string_view value);
+  // Passes on the key's value and its later ones, until stopped. They may come late, twice or not
+  // at all, so only Get tells that nothing has changed.
+  using OnEntry = std::function<void(StoreEntry)>;
+  virtual void Watch(std::string_view key, const OnEntry& on_entry, const std::stop_token& stop);
   // Succeeds if the key is missing.
   virtual absl::Status Delete(std::string_view key) = 0;
 

@@ -89,7 +89,7 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
       if (request.job.model == pb::JobSpec::CUSTOM && !agent.has_program()) {
         agent.mutable_machine()->set_runs_workers(false);
       }
-      offer.push_back(agent.machine());
+      offer.emplace_back(agent.machine()).set_runs_master(agent.runs_master());
     }
     const std::string lacking = Lacking(agents, request);
     // Once it has had to wait, it also waits until no more are arriving.

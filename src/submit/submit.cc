@@ -288,6 +288,7 @@ class Submitter {
     pb::CurrentJob next;
     next.set_job(job.id());
     next.set_agents(static_cast<uint32_t>(offer.size()));
+    next.set_candidates(std::ranges::count_if(offer, &pb::AgentReport::runs_master));
     next.set_report_interval_ms(job.report_interval_ms());
     next.set_custom_worker(job.model() == pb::JobSpec::CUSTOM);
     NJ_RETURN_IF_ERROR(MakeCurrent(std::move(next)));

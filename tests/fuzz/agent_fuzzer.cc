@@ -101,7 +101,7 @@ class AgentRun {
     machine.set_incarnation(shape);
     children_.emplace(master_, setup, current_);
     session_.emplace(now_, master_, *children_, machine, current_);
-    session_->FollowMaster(now_, current_);
+    session_->FollowMaster(current_);
     session_->Poll(now_);
   }
 
@@ -119,7 +119,7 @@ class AgentRun {
       case 2:
         current_.set_attempt(event.who);
         current_.set_address(std::string(event.status % 3, 'm'));
-        session_->FollowMaster(now_, current_);
+        session_->FollowMaster(current_);
         break;
       case 3:
         session_->Drain();

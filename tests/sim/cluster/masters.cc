@@ -17,7 +17,7 @@ class Masters::Host : public Node, public MasterHost {
         attempt_(attempt),
         pid_(static_cast<uint32_t>(masters.hosts_.size() + 1)),
         listens_(std::move(listens)),
-        heartbeat_(stage_.world.now(), self) {
+        heartbeat_(stage_.world.now()) {
     AtStore([this] { TakeOver(); });
   }
 
@@ -182,6 +182,7 @@ Masters::Masters(Stage& stage, std::deque<Machine>& machines)
   current.version = 1;
   current.job.set_job(stage_.scenario.job.id());
   current.job.set_agents(stage_.scenario.server_machines + stage_.scenario.worker_machines);
+  current.job.set_candidates(current.job.agents());
   current.job.set_report_interval_ms(stage_.scenario.job.report_interval_ms());
   stage_.host_master = [this](Process& process, AttemptNumber attempt, auto listens) {
     auto host = std::make_unique<Host>(*this, process, attempt, std::move(listens));

@@ -31,7 +31,10 @@ class SimAgent : public Node, public AgentHost, public Launcher {
       : machine_(machine),
         stage_(machine.stage()),
         self_(self),
-        agent_(SetupFor(machine), self, self, *this) {}
+        agent_(SetupFor(machine), self, self, *this) {
+    // A watch can fail in silence, and then the agent's own reads must do.
+    if (stage_.scenario.weather == Weather::kCalm || !stage_.world.random().OneIn(4)) Watch(0);
+  }
 
   Agent& agent() { return agent_; }
 
@@ -126,6 +129,15 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     std::function<void(const std::string&)> set_master_address;
     bool dismissed = false;
   };
+
+  void Watch(uint64_t seen) {
+    const CurrentRecord& current = stage_.store.current;
+    if (ReachStore().ok() && std::exchange(seen, current.version) != current.version) {
+      self_.Post([this, current] { agent_.OnWatched(current); },
+                 stage_.world.random().Around(stage_.scenario.store_delay));
+    }
+    self_.Post([this, seen] { Watch(seen); }, stage_.world.random().Around(200ms));
+  }
 
   absl::Status ReachStore() const {
     return stage_.ReachesStore(machine_.id()) ? absl::OkStatus()
