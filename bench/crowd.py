@@ -9,6 +9,7 @@ import os
 import signal
 import sys
 import time
+import urllib.request
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
@@ -21,10 +22,21 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def report_load(pid: int, phase: str, seconds: float = 10) -> None:
-    before = cpu_seconds(pid)
+def requests(etcd: Etcd) -> float:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(etcd.url.replace("etcd", "http") + "/metrics") as reply:
+        lines = reply.read().decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith("grpc_server_started"))
+
+
+def report_load(etcd: Etcd, phase: str, seconds: float = 15) -> None:
+    pid = etcd.members[0].pid
+    calls, cpu = requests(etcd), cpu_seconds(pid)
     time.sleep(seconds)
-    print(f"{phase}: etcd uses {(cpu_seconds(pid) - before) / seconds:.2f} cores", flush=True)
+    calls, cpu = requests(etcd) - calls, cpu_seconds(pid) - cpu
+    print(
+        f"{phase}: {calls / seconds:.0f} requests a second, {cpu / seconds:.2f} cores", flush=True
+    )
 
 
 def main() -> None:
@@ -33,10 +45,8 @@ def main() -> None:
     parser.add_argument("--losses", type=int, default=3, help="of the master's machine")
     options = parser.parse_args()
     with temporary_lab() as lab:
+        lab.env["GOMAXPROCS"] = "1"
         etcd = Etcd(lab)
-        member = etcd.members[0].pid
-        for thread in Path(f"/proc/{member}/task").iterdir():
-            os.sched_setaffinity(int(thread.name), [max(os.sched_getaffinity(0))])
         lab.run("generate", "clicks", "--out", "logs", "--rows", 100_000)
         job = {"store": etcd.url, "data": "logs/train", "format": "criteo", "step_rows": 16}
         for index in range(6):
@@ -47,15 +57,19 @@ def main() -> None:
             lab.agent(etcd.url, f"agent-{index}", roles="master,worker", spares=0)
             time.sleep(0.02)
         time.sleep(5)
-        report_load(member, "idle")
+        report_load(etcd, "idle")
 
         start = time.monotonic()
-        long = lab.train(**job, agents=options.agents, servers=3, workers=2, epochs=1000, out="long")
-        status = long.wait_for(lambda status: status["state"] == "running" and status["rows_trained"])
+        long = lab.train(
+            **job, agents=options.agents, servers=3, workers=2, epochs=1000, out="long"
+        )
+        status = long.wait_for(
+            lambda status: status["state"] == "running" and status["rows_trained"]
+        )
         attempt = status["master"]["attempt"]
         print(f"first row after {time.monotonic() - start:.1f} s, under master {attempt}")
         for _ in range(options.losses):
-            report_load(member, "training", 15)
+            report_load(etcd, "training")
             status = wait_until(long.status, "a status")
             start = time.monotonic()
             send(machines_of([status["master"]["pid"]]), signal.SIGKILL)

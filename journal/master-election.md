@@ -76,3 +76,38 @@ look the same. After the last fault the agents then waited 32 or 64 s, against a
 - Chosen: patience grows by four seconds a claim and stops at twelve. A starved master beats while
   it loads, and time in which the store is slow does not count, so a longer wait bought little.
   The four seeds now recover in 13 to 21 s.
+
+## Watching instead of polling
+
+A night with 872 agents and one one-core etcd member never published (`turns.md`). Reading the code afterwards showed three loops that feed themselves:
+
+1. Agents paced their reads by the last job's agent count, so a crowd that arrived after a small job asked thousands of times a second.
+2. One missed beat made every agent doubt. With the right count they then asked about 1,070 times a second, which is what that member could serve.
+   The master's saves queued behind them, so it missed more beats.
+3. A new master met 1,700 handshakes in one turn of its loop, and its patience fell back to 4 s at its first save, before that rush had arrived.
+
+Which of 2 and 3 did most is not known: that night's machines could not be had again.
+
+| Option | Verdict |
+| --- | --- |
+| Poll, and count the registered agents | Not built. With the right count, idle agents still ask 730 times a second, and hear of a job up to 2.6 s late. |
+| Watch a second key that only rings | Not built. Every ring makes all agents read at once, and it cannot be written together with the record. |
+| Watch only while idle or in doubt | Not built. A lost master would make 870 new connections just when its successor needs etcd. |
+| Watch the record for good | **Chosen.** A beat costs etcd about 170 µs an agent, and the master no longer sends its own. The embedded store's watch is a poll. |
+| Let patience double when a deposed master was alive | Not built. One that was paused or cut off is alive too, so three such faults would break the 30 s promise. |
+
+A silent watch proves nothing, since etcd may be down. So a candidate still reads before it claims. But candidates start one after another, 100 ms apart,
+and stand 20 ms apart for a vacant seat, which they now all see at once. Handshakes get 10 ms of each turn. A master counts as settled only after ten beats,
+and until then has 5 ms more for each agent.
+
+`bench/crowd.py`: 870 agents after a job of 7, on a 32-core machine at a load of over 100. One run each.
+
+| | Polling (8c2c6fd) | Watching |
+| --- | --: | --: |
+| Idle: requests a second, and etcd's cores | 1,375 and 0.60 | 147 and 0.22 |
+| Training | 147 and 0.19 | 73 to 109, and 0.22 to 0.27 |
+| Launch to first row | 7.8 s | 2.9 s |
+| Master's machine killed | 4.4 to 5.3 s | 4.6 to 5.3 s |
+
+In the simulator a quarter of the agents have a watch that never delivers. That found a mistake: such an agent waited 1.5 s between reads even when it knew
+that there was no master, and with a flapping store the next master took it for lost.

@@ -1,6 +1,7 @@
 """An etcd that demands TLS, a client certificate and a password."""
 
 import json
+import re
 import ssl
 import subprocess
 import urllib.request
@@ -57,10 +58,18 @@ class GuardedEtcd:
         self.process = self._lab.start("etcd", *options)
         wait_until(lambda: "serving client" in self.process.output, "etcd")
 
-    def call(self, method, **fields):
+    def _open(self, path, body=None):
         handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self._tls)
-        url = f"https://{self.address}/v3/{method}"
-        urllib.request.build_opener(*handlers).open(url, json.dumps(fields).encode()).close()
+        return urllib.request.build_opener(*handlers).open(f"https://{self.address}/{path}", body)
+
+    def call(self, method, **fields):
+        self._open(f"v3/{method}", json.dumps(fields).encode()).close()
+
+    def watchers(self):
+        with self._open("metrics") as reply:
+            return int(
+                re.search(rb"^etcd_debugging_mvcc_watcher_total (.*)", reply.read(), re.M)[1]
+            )
 
     def demand_passwords(self):
         """Alice may use only Nightjar's prefix."""
