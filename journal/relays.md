@@ -67,3 +67,10 @@ So relays are the default on a cluster with at least 32 workers and steps of at 
 
 Numbering keys costs a relay about 8 ns each, for the pull and again for the push; reusing the first would halve that. A group could take one turn together.
 A slow relay may make its shard's server seem slow to the master. Held-out loss with relays was not compared.
+
+## A batch that was applied twice
+
+An audit of saturated servers found 5 of 7,500 steps applied twice, with exit 0. The primary asked for the open log entry once for each member, and that call seals a
+full entry. So a large batch could span two entries. If the lead changed between them, the sums of all members survived with the first one's step, and the others sent theirs again.
+
+The simulator had missed it, since its steps never filled an entry of 1 MiB. Its seeds now choose that size, and 6 of 2,000 fail without the fix.

@@ -58,11 +58,13 @@ bool Primary::OnBatch(Session& relay, uint32_t flags, ByteView batch, ByteView r
     Refuse(relay, {pb::Refusal::BATCH, *fault});
     return true;
   }
+  // Only once: a barrier may seal the entry, and the first step holds the sums of all.
+  if (std::ranges::any_of(members, [](const auto& member) { return member.step.has_value(); }))
+    relay.last_push = Barrier();
   for (const BatchMember& member : members) {
     Session* own = OwnSession(member.header.task, member.header.attempt);
     if (own != nullptr) last_heard_[own->task] = context_.now;
     if (!member.step) continue;
-    relay.last_push = Barrier();
     Admit(relay, *member.step, batch.size());
     if (own == nullptr) continue;
     own->last_push = relay.last_push;

@@ -8,8 +8,7 @@ namespace nightjar {
 namespace {
 
 // An entry costs each replica a sync and two messages. So while nobody waits for its commit, it
-// collects steps up to this size and for this long.
-constexpr size_t kFullEntryBytes = size_t{1} << 20;
+// collects steps for this long, or until it is full.
 constexpr Duration kLongestGathering = 100ms;
 // The more pushes are summed together, the fewer sums there are for each of them to log, send and
 // apply. Turns say when a commit is needed, so a job that takes them can gather for longer.
@@ -90,15 +89,16 @@ void Replicator::AddStep(const Step& step) {
 }
 
 bool Replicator::OpenIsFull() const {
-  return open_ends_window_ || open_.size() >= kFullEntryBytes || merger_.bytes() >= kMostBytesToSum;
+  return open_ends_window_ || open_.size() >= context_.setup.full_entry_bytes ||
+         merger_.bytes() >= kMostBytesToSum;
 }
 
 void Replicator::Seal() {
   AddChange(open_, merger_);
   open_ends_window_ = false;
   // The next entry reserves this much, because growing it would copy its steps again.
-  usual_entry_bytes_ =
-      std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3), 2 * kFullEntryBytes);
+  usual_entry_bytes_ = std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3),
+                                2 * context_.setup.full_entry_bytes);
   const EntryHeader header{term_, open_index(), storage_.state().applied()};
   for (const Progress& backup : backups_) {
     if (!backup.counts()) backup.link->pace().OnLogGrew(context_.now, open_.size());

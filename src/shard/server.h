@@ -29,6 +29,7 @@ struct ServerSetup {
   size_t uncommitted_bytes_limit = size_t{32} << 20;
   size_t reply_bytes_limit = size_t{128} << 20;
   size_t parked_bytes_limit = size_t{64} << 20;  // For the keys of all reads that wait.
+  size_t full_entry_bytes = size_t{1} << 20;     // A log entry of this size takes no more.
 };
 
 class Server : public Node {

@@ -127,7 +127,8 @@ class Masters::Host : public Node, public MasterHost {
   void Show(const pb::JobStatus& status, const pb::JobStatus& before) {
     const Stopwatch stopwatch(masters_.cost_.checking);
     stage_.audit.Shown(status, before);
-    masters_.last_answer_ = status;
+    // A deposed master may wake, and answer an old query, after the job has ended.
+    if (!HasEnded(masters_.last_answer_.state())) masters_.last_answer_ = status;
   }
 
   void TraceReplacements(const pb::JobStatus& summary) {

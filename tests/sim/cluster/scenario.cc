@@ -98,6 +98,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides) {
   parked_bytes_limit = random.OneOf({1, 400, 64 << 20});
   world.disk_block_bytes = random.OneOf({8, 64, 512});
   reply_bytes_limit = random.OneOf({1, 1000, 128 << 20});
+  full_entry_bytes = random.OneOf({64, 600, 1 << 20});
 }
 
 std::string Scenario::Describe() const {

@@ -78,6 +78,7 @@ struct Scenario {
   uint32_t worker_machines;  // If none, workers share the servers' machines.
   uint32_t cores;
   size_t uncommitted_bytes_limit;
+  size_t full_entry_bytes;
   size_t reply_bytes_limit;
   size_t parked_bytes_limit;
 };

@@ -171,7 +171,8 @@ class SimAgent : public Node, public AgentHost, public Launcher {
                       .create_weights = create,
                       .uncommitted_bytes_limit = stage_.scenario.uncommitted_bytes_limit,
                       .reply_bytes_limit = stage_.scenario.reply_bytes_limit,
-                      .parked_bytes_limit = stage_.scenario.parked_bytes_limit};
+                      .parked_bytes_limit = stage_.scenario.parked_bytes_limit,
+                      .full_entry_bytes = stage_.scenario.full_entry_bytes};
     Server& server =
         process.Host(Server::Create(std::move(setup), process, process.Mount(disk), process));
     child.set_master_address = std::bind_front(&Server::SetMasterAddress, &server);
