@@ -7,11 +7,6 @@
 namespace nightjar {
 namespace {
 
-// How much may be sent and not yet acknowledged. This bounds the memory at both ends.
-constexpr size_t kWindowBytes = size_t{16} << 20;
-constexpr size_t kReadBytes = size_t{4} << 20;
-// The backup acknowledges whole pieces, so on a slow link large ones would look like no progress.
-constexpr size_t kSnapshotPieceBytes = size_t{1} << 20;
 constexpr Duration kRetryDelay = 150ms;
 constexpr Duration kLogKeptFor = 10s;
 // A backup is near if it has no more left to sync than it has just written in this time, or than
@@ -187,13 +182,15 @@ void BackupLink::Poll() {
 }
 
 void BackupLink::SendSnapshot() {
-  if (reading_ || snapshot_sent_ - snapshot_written_ >= kWindowBytes) return;
+  if (reading_ || snapshot_sent_ - snapshot_written_ >= context_.setup.limits.unacknowledged_bytes)
+    return;
   if (!snapshot_) {
     progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
     if (storage_.snapshot_underway()) return storage_.RefreshSnapshot();
     sent_ = storage_.state().snapshot_index;
   }
-  storage_.ReadSnapshot(snapshot_, kReadBytes, WhileOpen([this](ReplicaStorage::SnapshotRun run) {
+  storage_.ReadSnapshot(snapshot_, context_.setup.limits.disk_read_bytes,
+                        WhileOpen([this](ReplicaStorage::SnapshotRun run) {
                           if (!run.reader) return Disconnect();
                           SendSnapshotPieces(run.records.view(), run.last);
                           snapshot_ = run.last ? nullptr : std::move(run.reader);
@@ -203,7 +200,7 @@ void BackupLink::SendSnapshot() {
 
 void BackupLink::SendSnapshotPieces(ByteView records, bool last) {
   do {
-    const ByteView data = records.substr(0, kSnapshotPieceBytes);
+    const ByteView data = records.substr(0, context_.setup.limits.snapshot_piece_bytes);
     records.remove_prefix(data.size());
     pb::Replication message;
     pb::SnapshotPiece& piece = *message.mutable_snapshot();
@@ -217,13 +214,14 @@ void BackupLink::SendSnapshotPieces(ByteView records, bool last) {
 
 void BackupLink::SendEntries() {
   const ShardState& state = storage_.state();
-  while (!reading_ && sent_ < state.last() && unsynced_bytes_ < kWindowBytes) {
+  while (!reading_ && sent_ < state.last() &&
+         unsynced_bytes_ < context_.setup.limits.unacknowledged_bytes) {
     if (sent_ >= state.applied()) {
       SendEntry(state.TailEntry(sent_ + 1));
       continue;
     }
     if (sent_ < storage_.dropped_through()) return Disconnect();
-    storage_.ReadLog(sent_ + 1, kReadBytes,
+    storage_.ReadLog(sent_ + 1, context_.setup.limits.disk_read_bytes,
                      WhileOpen([this, wanted = state.applied()](std::vector<SharedBytes> entries) {
                        if (entries.empty()) return Disconnect();
                        for (const SharedBytes& entry : entries) SendEntry(entry);
@@ -233,7 +231,7 @@ void BackupLink::SendEntries() {
   }
   if (sent_ >= state.applied()) {
     reached_commit_index_ = true;
-  } else if (unsynced_bytes_ >= kWindowBytes) {
+  } else if (unsynced_bytes_ >= context_.setup.limits.unacknowledged_bytes) {
     reached_commit_index_ = false;
   }
 }

@@ -9,8 +9,6 @@
 namespace nightjar {
 namespace {
 
-// Reads that become allowed together are answered a few at a time, between other work.
-constexpr uint64_t kKeysAnsweredInOnePoll = 100'000;
 constexpr Duration kQuietTask = 750ms;
 // Even the slowest joiner lets each worker send a step this often.
 constexpr Duration kLongestYield = 15s;
@@ -140,7 +138,8 @@ void Primary::Admit(Session& session, const Step& step, size_t bytes) {
   tip_.Record(step);
   keys_ += CountKeys(step.sections);
   expected_bytes_ -= std::exchange(session.expected_bytes, 0);
-  if (replicator_.uncommitted_bytes() > context_.setup.uncommitted_bytes_limit || LacksHeadroom()) {
+  if (replicator_.uncommitted_bytes() > context_.setup.limits.uncommitted_bytes ||
+      LacksHeadroom()) {
     Pause(session, bytes);
   }
 }
@@ -232,7 +231,7 @@ bool Primary::AnswerAllowedReads() {
     return replies_.HasRoom(read.connection, read.reply_bytes);
   };
   if (turns_.WeightsLag()) return false;
-  for (const uint64_t start = keys_; keys_ - start < kKeysAnsweredInOnePoll;) {
+  for (const uint64_t start = keys_; keys_ - start < context_.setup.limits.keys_in_one_poll;) {
     const std::optional<ParkedRead> read = gate_.TakeAllowed(has_room);
     if (!read) return false;
     Session* session = Find(read->connection, read->session);
@@ -338,7 +337,7 @@ void Primary::ResumeFirst() {
 // While training yields to a joiner, workers are resumed in turn, as the headroom allows. Resuming
 // all at once would let in a burst of steps, and then stop the job until the joiner had them.
 void Primary::ReviewPauses() {
-  if (replicator_.uncommitted_bytes() <= context_.setup.uncommitted_bytes_limit / 2) {
+  if (replicator_.uncommitted_bytes() <= context_.setup.limits.uncommitted_bytes / 2) {
     while (!paused_.empty() &&
            (!LacksHeadroom() || context_.now - paused_.front().since >= kLongestYield)) {
       ResumeFirst();

@@ -17,7 +17,7 @@ void ReadGate::Refund(const ParkedRead& read) {
 
 void ReadGate::Park(ParkedRead read, ByteView sections) {
   // A turn has no keys, and would lose its place in the queue if it had to be sent again.
-  if (read.turn || context_.parked_bytes + sections.size() <= context_.setup.parked_bytes_limit) {
+  if (read.turn || context_.parked_bytes + sections.size() <= context_.setup.limits.parked_bytes) {
     context_.parked_bytes += sections.size();
     read.sections = Bytes(sections);
   }

@@ -14,8 +14,6 @@ constexpr Duration kLongestGathering = 100ms;
 // apply. Turns say when a commit is needed, so a job that takes them can gather for longer.
 constexpr size_t kMostBytesToSum = size_t{8} << 20;
 constexpr Duration kLongestGatheringWithTurns = 400ms;
-// An entry that went on into the next window would split that one's sums in two.
-constexpr size_t kSumsWorthAnEntry = size_t{128} << 10;
 // Training yields in short bursts. Reports smooth over the gaps between them.
 constexpr Duration kYieldReportedFor = 2s;
 
@@ -83,13 +81,13 @@ void Replicator::AddStep(const Step& step) {
   *window_rows_ += step.header.summary.rows;
   if (*window_rows_ < context_.job().window_rows()) return AddChange(open_, unmerged_);
   // This step closes the optimizer's window, so the sums so far must be logged with it.
-  open_ends_window_ = merger_.bytes() >= kSumsWorthAnEntry;
+  open_ends_window_ = merger_.bytes() >= context_.setup.limits.sums_worth_an_entry;
   AddChange(open_, unmerged_, merger_);
   window_rows_ = 0;
 }
 
 bool Replicator::OpenIsFull() const {
-  return open_ends_window_ || open_.size() >= context_.setup.full_entry_bytes ||
+  return open_ends_window_ || open_.size() >= context_.setup.limits.full_entry_bytes ||
          merger_.bytes() >= kMostBytesToSum;
 }
 
@@ -98,7 +96,7 @@ void Replicator::Seal() {
   open_ends_window_ = false;
   // The next entry reserves this much, because growing it would copy its steps again.
   usual_entry_bytes_ = std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3),
-                                2 * context_.setup.full_entry_bytes);
+                                2 * context_.setup.limits.full_entry_bytes);
   const EntryHeader header{term_, open_index(), storage_.state().applied()};
   for (const Progress& backup : backups_) {
     if (!backup.counts()) backup.link->pace().OnLogGrew(context_.now, open_.size());

@@ -10,7 +10,8 @@ constexpr Duration kStoppedReadingAfter = 2s;
 
 bool ReplyBudget::HasRoom(ConnectionId connection, size_t reply_bytes) {
   if (context_.network.UnsentBytes(connection) > small_bytes()) return false;
-  if (reply_bytes <= small_bytes() || unsent_bytes_ < context_.setup.reply_bytes_limit) return true;
+  if (reply_bytes <= small_bytes() || unsent_bytes_ < context_.setup.limits.reply_bytes)
+    return true;
   wanted_ = true;
   return false;
 }

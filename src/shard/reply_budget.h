@@ -28,7 +28,7 @@ class ReplyBudget {
     Time moved_at;
   };
 
-  size_t small_bytes() const { return context_.setup.reply_bytes_limit / 128; }
+  size_t small_bytes() const { return context_.setup.limits.reply_bytes / 128; }
 
   ServerContext& context_;
   std::map<ConnectionId, Backlog> backlogs_;  // Of the connections that were sent a large reply.

@@ -12,6 +12,26 @@
 
 namespace nightjar {
 
+// Sizes at which a server takes another path. The simulator's data is tiny, so it shrinks them.
+struct ServerLimits {
+  // For each shard that it leads: steps that are not committed, and replies that are not sent.
+  size_t uncommitted_bytes = size_t{32} << 20;
+  size_t reply_bytes = size_t{128} << 20;
+  size_t parked_bytes = size_t{64} << 20;  // For the keys of all reads that wait.
+  // Reads that become allowed together are answered a few at a time, between other work.
+  size_t keys_in_one_poll = 100'000;
+
+  size_t full_entry_bytes = size_t{1} << 20;
+  // A log entry that went on into the optimizer's next window would split that one's sums in two.
+  size_t sums_worth_an_entry = size_t{128} << 10;
+
+  // How much a backup may be sent and not yet acknowledge. This bounds the memory at both ends.
+  size_t unacknowledged_bytes = size_t{16} << 20;
+  size_t disk_read_bytes = size_t{4} << 20;
+  // A backup acknowledges whole pieces, so on a slow link large ones would look like no progress.
+  size_t snapshot_piece_bytes = size_t{1} << 20;
+};
+
 struct ServerSetup {
   pb::JobSpec job;
   ServerId id = 0;
@@ -25,11 +45,7 @@ struct ServerSetup {
   // Makes the empty weights into which a snapshot is restored.
   std::function<decltype(Weights::Create)> create_weights = Weights::Create;
 
-  // For each shard that it leads: steps that are not committed, and replies that are not sent.
-  size_t uncommitted_bytes_limit = size_t{32} << 20;
-  size_t reply_bytes_limit = size_t{128} << 20;
-  size_t parked_bytes_limit = size_t{64} << 20;  // For the keys of all reads that wait.
-  size_t full_entry_bytes = size_t{1} << 20;     // A log entry of this size takes no more.
+  ServerLimits limits;
 };
 
 class Server : public Node {

@@ -92,8 +92,8 @@ class ServerTest : public testing::Test {
     const std::string name = absl::StrCat("server", id);
     sim::Process& process = *(processes_[id] = &world_.Spawn(name, id));
     ServerSetup setup{job_, id, ++attempts_[id], name, id};
-    setup.uncommitted_bytes_limit = kQueueBytes;
-    setup.reply_bytes_limit = kQueueBytes;
+    setup.limits.uncommitted_bytes = kQueueBytes;
+    setup.limits.reply_bytes = kQueueBytes;
     setup.initial_weights = [this, id](ShardId shard) {
       auto weights = Weights::Create(job_, shard);
       if (shard == 0) first_weights_[id] = weights->get();

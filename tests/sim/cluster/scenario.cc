@@ -94,11 +94,16 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides) {
   const bool shared = one_machine || (job.workers() < 100 && random.OneIn(2));
   worker_machines = shared ? 0 : random.Between(job.workers() * 3 / 4 + 1, job.workers() + 2);
   cores = job.workers() < 100 ? random.OneOf({1, 8}) : 1;
-  uncommitted_bytes_limit = random.OneOf({1, 2000, 32 << 20});
-  parked_bytes_limit = random.OneOf({1, 400, 64 << 20});
+  limits.uncommitted_bytes = random.OneOf({1, 2000, 32 << 20});
+  limits.parked_bytes = random.OneOf({1, 400, 64 << 20});
   world.disk_block_bytes = random.OneOf({8, 64, 512});
-  reply_bytes_limit = random.OneOf({1, 1000, 128 << 20});
-  full_entry_bytes = random.OneOf({64, 600, 1 << 20});
+  limits.reply_bytes = random.OneOf({1, 1000, 128 << 20});
+  limits.full_entry_bytes = random.OneOf({64, 600, 1 << 20});
+  limits.keys_in_one_poll = random.OneOf({1, 100'000});
+  limits.sums_worth_an_entry = random.OneOf({1, 128 << 10});
+  limits.unacknowledged_bytes = random.OneOf({8000, 16 << 20});
+  limits.disk_read_bytes = random.OneOf({2000, 4 << 20});
+  limits.snapshot_piece_bytes = random.OneOf({300, 1 << 20});
 }
 
 std::string Scenario::Describe() const {

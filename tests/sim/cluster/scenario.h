@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/shard_map.h"
+#include "shard/server.h"
 #include "sim/world/world.h"
 
 namespace nightjar::sim {
@@ -77,10 +78,7 @@ struct Scenario {
   uint32_t server_machines;
   uint32_t worker_machines;  // If none, workers share the servers' machines.
   uint32_t cores;
-  size_t uncommitted_bytes_limit;
-  size_t full_entry_bytes;
-  size_t reply_bytes_limit;
-  size_t parked_bytes_limit;
+  ServerLimits limits;
 };
 
 }  // namespace nightjar::sim

@@ -169,10 +169,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
                       .initial_weights = std::bind_front(create, std::cref(stage_.scenario.job)),
                       .export_part = std::bind_front(&Audit::Export, &stage_.audit),
                       .create_weights = create,
-                      .uncommitted_bytes_limit = stage_.scenario.uncommitted_bytes_limit,
-                      .reply_bytes_limit = stage_.scenario.reply_bytes_limit,
-                      .parked_bytes_limit = stage_.scenario.parked_bytes_limit,
-                      .full_entry_bytes = stage_.scenario.full_entry_bytes};
+                      .limits = stage_.scenario.limits};
     Server& server =
         process.Host(Server::Create(std::move(setup), process, process.Mount(disk), process));
     child.set_master_address = std::bind_front(&Server::SetMasterAddress, &server);
