@@ -1,8 +1,9 @@
-// Preloaded into a job's processes, it makes their file calls hang or slow down on request.
+// Preloaded into a job's processes, it makes their file calls hang, fail or slow down on request.
 // Requests are files in the folder that NIGHTJAR_BAD_DISK names:
 //
 //   hang-pread.PID, hang-sync.PID   That process's next such call never returns.
 //   hang-syncs.PID                  None of its syncs returns from then on.
+//   fail-sync.PID                   Its next sync fails.
 //   bytes-per-second                Every process that watches this folder writes no faster.
 //   seconds-per-write               Each of their writes takes so much longer, whatever its size.
 #include <sys/syscall.h>
@@ -23,8 +24,8 @@ std::string Request(const std::string& name) {
   return std::string(folder != nullptr ? folder : ".") + "/" + name;
 }
 
-bool Asked(const std::string& call) {
-  return unlink(Request("hang-" + call + "." + std::to_string(getpid())).c_str()) == 0;
+bool Asked(const std::string& fault) {
+  return unlink(Request(fault + "." + std::to_string(getpid())).c_str()) == 0;
 }
 
 void HangIf(bool hang) {
@@ -48,7 +49,7 @@ void Throttle(size_t bytes) {
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved.
 extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
-  HangIf(Asked("pread"));
+  HangIf(Asked("hang-pread"));
   return syscall(SYS_pread64, fd, bytes, size, offset);
 }
 
@@ -59,8 +60,12 @@ extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) 
 
 extern "C" int fdatasync(int fd) {
   static std::atomic<bool> all_hang;
-  if (Asked("syncs")) all_hang = true;
-  HangIf(all_hang || Asked("sync"));
+  if (Asked("hang-syncs")) all_hang = true;
+  HangIf(all_hang || Asked("hang-sync"));
+  if (Asked("fail-sync")) {
+    errno = EIO;
+    return -1;
+  }
   return static_cast<int>(syscall(SYS_fdatasync, fd));
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

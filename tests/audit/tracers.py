@@ -42,11 +42,12 @@ def has_cycle(night: int) -> bool:
 class Tracers:
     rows: int  # In a night; under 2**28.
     model: str = "lr"
+    nights: int = 4  # The most that a model will hold.
 
     @property
     def weights(self) -> int:
-        """Four nights fill under half of them."""
-        return 8 * len(COLUMNS) * self.rows
+        """The nights fill under half of them."""
+        return 2 * self.nights * len(COLUMNS) * self.rows
 
     def options(self) -> dict[str, object]:
         learning = {"weights": self.weights, "learning_rate": 1e9} if self.model == "lr" else {}

@@ -24,7 +24,7 @@ from checker import evidence
 from checks import violations
 from drive import SATURATED, strike
 from faults import DISKS, FAULTS, paused
-from harness import BUILD, NIGHTJAR, Lab, free_ports
+from harness import BUILD, NIGHTJAR, Lab, free_ports, wait_until
 from history import History
 from network import HUB, isolate
 from poller import ENDED
@@ -38,7 +38,7 @@ NIGHTS = 4
 WORKERS = 8
 HELD_OUT_ROWS = 50_000
 REFUSED = 3
-STEP_ROWS = [None, 20_000, 100_000]  # Ten turns; two or so; one.
+STEP_ROWS = [None, 20_000, 100_000]  # By default there are ten turns, and fewer for larger steps.
 LONGEST_HOLD = 5
 SAMPLED_ROWS = 2000
 
@@ -49,7 +49,9 @@ class Reader(threading.Thread):
     def __init__(self, folder: Path, tracers: Tracers) -> None:
         super().__init__(daemon=True)
         rows = slice(None, None, max(1, tracers.rows // SAMPLED_ROWS))
-        self.keys = np.concatenate([tracers.keys(night)[0, rows] for night in range(NIGHTS)])
+        self.keys = np.concatenate(
+            [tracers.keys(night)[0, rows] for night in range(tracers.nights)]
+        )
         self.folder, self.stop = folder, threading.Event()
         self.seen: list[bytes] = []
         self.errors: list[str] = []
@@ -74,10 +76,11 @@ class Reader(threading.Thread):
 class Week(Cluster):
     def __init__(self, lab: Lab, options: argparse.Namespace) -> None:
         self.draw = Random(options.seed)
-        self.tracers = Tracers(options.rows, options.model)
+        nights = 1 if options.one_night else NIGHTS
+        self.tracers = Tracers(options.rows // nights, options.model, nights)
         self.names, self.rounds = options.faults, options.rounds
         self.storage = lab.folder / "storage"
-        for night in range(NIGHTS):
+        for night in range(nights):
             self.tracers.write(night, self.storage / str(night))
         Tracers(HELD_OUT_ROWS).write(HELD_OUT_NIGHT, self.storage / "held-out")
         shape = Shape(etcd_members=3, own_disks=True, bad_disks=True, **SATURATED)
@@ -208,12 +211,12 @@ class Week(Cluster):
         self.reader.start()
         try:
             yield
+            wait_until(lambda: self.reader.seen[-1:] == self.published[-1:], "the last model", 30)
         finally:
             self.reader.stop.set()
             self.reader.join()
         assert not self.reader.errors, self.reader.errors[:3]
         published = iter(self.published)
-        assert self.reader.seen, "the reader met no model"
         assert all(sample in published for sample in self.reader.seen), "it met a stray model"
         print(f"the reader met {len(self.reader.seen)} models, each whole and in order")
 
@@ -245,6 +248,8 @@ REPEAT_THE_COMMAND = {*WEEK_FAULTS, "kill-everything", "power-loss-everywhere"} 
 def live_through(week: Week) -> None:
     first = week.train(0)["version"]
     week.expect(0)
+    if week.tracers.nights == 1:
+        return
     second = week.train(1)["version"]
     week.expect(0, 1)
     week.repeat()
@@ -280,7 +285,10 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=time.time_ns() % 10**6, help="(a new one)")
     parser.add_argument("--faults", nargs="+", choices=names, default=names)
     parser.add_argument("--rounds", type=int, default=12, help="the most for one job (12)")
-    parser.add_argument("--rows", type=int, default=2_000_000, help="in a night (2,000,000)")
+    parser.add_argument("--rows", type=int, default=8_000_000, help="in all (8,000,000)")
+    parser.add_argument(
+        "--one-night", action="store_true", help="so more large steps are in flight"
+    )
     parser.add_argument("--model", choices=["lr", "count"], default="lr")
     parser.add_argument("--web", action="store_true", help="keep input and models on nginx")
     add_folder_option(parser)
