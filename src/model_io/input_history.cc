@@ -16,7 +16,10 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
   size_t listed = night.contents_size();
   for (int i = history.nights_size() - 1; i >= 0; --i) {
     pb::TrainedNight& earlier = *history.mutable_nights(i);
-    if (history.nights_size() - i >= kMostSketchedNights) earlier.clear_sketch();
+    if (history.nights_size() - i >= kMostSketchedNights) {
+      earlier.clear_sketch();
+      earlier.clear_run_sketch();
+    }
     listed += earlier.contents_size();
     if (listed <= most_listed) continue;
     earlier.clear_contents();

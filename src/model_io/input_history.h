@@ -8,7 +8,7 @@ namespace nightjar {
 
 // The newest nights list this many files, in 50 bytes each. Older ones are known only as a whole.
 constexpr size_t kMostListedFiles = 4'000'000;
-constexpr int kMostSketchedNights = 100;  // A sketch takes 16 KiB.
+constexpr int kMostSketchedNights = 100;  // A night's sketches take 32 KiB.
 
 void AddNight(pb::TrainedNight night, pb::InputHistory& history,
               size_t most_listed = kMostListedFiles);

@@ -1,6 +1,9 @@
 #include "model_io/input_history.h"
 
+#include <absl/strings/str_cat.h>
 #include <gmock/gmock.h>
+#include <isa-l/igzip_lib.h>
+#include <zstd.h>
 
 #include <filesystem>
 
@@ -55,6 +58,56 @@ TEST(InputHistory, FindsAnEditInANightTooLargeToReadWhole) {
   EXPECT_THAT(edited_among({write("copy", text)}), testing::IsEmpty());
   text.replace(1 << 20, 5 << 16, 5 << 16, 'x');
   EXPECT_THAT(edited_among({files[1], write("a", text)}), testing::ElementsAre(1));
+  std::filesystem::remove_all(folder);
+}
+
+std::string Gzip(std::string text) {
+  std::string out(2 * text.size(), '\0');
+  const auto stream = std::make_unique<isal_zstream>();
+  isal_deflate_stateless_init(stream.get());
+  stream->gzip_flag = IGZIP_GZIP;
+  stream->next_in = reinterpret_cast<uint8_t*>(text.data());
+  stream->avail_in = text.size();
+  stream->next_out = reinterpret_cast<uint8_t*>(out.data());
+  stream->avail_out = out.size();
+  EXPECT_EQ(isal_deflate_stateless(stream.get()), COMP_OK);
+  return out.substr(0, stream->total_out);
+}
+
+// With a checksum, as the zstd program writes it.
+std::string Zstd(const std::string& text) {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                     ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  std::string out(ZSTD_compressBound(text.size()), '\0');
+  out.resize(ZSTD_compress2(context.get(), out.data(), out.size(), text.data(), text.size()));
+  return out;
+}
+
+TEST(InputHistory, KnowsANightTooLargeToReadWholeInAnyCompression) {
+  const std::string folder = testing::TempDir() + "packed-" + std::to_string(getpid());
+  std::string text = "y,x\n";
+  for (int row = 0; row < 400'000; ++row)
+    absl::StrAppend(&text, row % 2, ",", row, std::string(40, 'x'), "\n");
+  std::string corrected = text;
+  corrected[corrected.rfind("0,399990")] = '1';
+  pb::InputSpec spec;
+  spec.set_format(pb::InputSpec::CSV);
+  spec.set_label("y");
+  const auto read = [&](const char* name, const std::string& stored) {
+    EXPECT_EQ(WriteBlob(JoinUrl(folder, name), stored), absl::OkStatus());
+    return NightFiles::Read(SurveyInput({JoinUrl(folder, name)}, spec).value(), 1 << 20).value();
+  };
+  const std::vector nights = {read("plain", text), read("gzip", Gzip(text)),
+                              read("zstd", Zstd(text))};
+  const NightFiles other = read("corrected", Zstd(corrected));
+  for (const NightFiles& first : nights) {
+    ASSERT_EQ(first.hashes.bodies(0), 0);
+    pb::InputHistory history;
+    AddNight(first.hashes, history);
+    for (const NightFiles& again : nights) EXPECT_TRUE(FindOverlap(history, again).value().whole);
+    EXPECT_THAT(FindOverlap(history, other).value().alike, testing::ElementsAre(0));
+  }
   std::filesystem::remove_all(folder);
 }
 

@@ -79,7 +79,7 @@ absl::StatusOr<Match> MatchTwin(const NightFiles& night, int index, const Twin& 
   if (known && night.hashes.bodies(index) != 0) {
     if (night.hashes.rows(index) <= earlier.rows(twin.index)) {
       // The first piece of a file that was cut up, unless the sketches are there to tell.
-      const bool sketched = !earlier.sketch().empty() && !night.hashes.sketch().empty();
+      const bool sketched = !earlier.run_sketch().empty() && !night.hashes.run_sketch().empty();
       const bool shorter = 3 * night.hashes.rows(index) < 2 * earlier.rows(twin.index);
       return shorter && !sketched && !twin.common ? Match::kAlike : Match::kNone;
     }

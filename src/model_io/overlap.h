@@ -34,7 +34,7 @@ struct Overlap {
   std::vector<size_t> repeated;  // The files that it has.
   std::vector<size_t> changed;   // Those that have since grown, or been corrected.
   std::vector<size_t> alike;     // Those that begin like one of its own, and may not end so.
-  bool regrouped = false;  // This night or one of its own holds the other's rows, in other files.
+  bool regrouped = false;        // One of its nights shares many rows with this, in whatever files.
 
   // The files of all three lists, in order.
   std::vector<size_t> Files() const;

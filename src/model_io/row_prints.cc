@@ -89,20 +89,39 @@ struct FilePrint {
   uint64_t rows = 0;
 };
 
-absl::StatusOr<FilePrint> ReadPrint(RowHashes& rows, Sketch& sketch) {
+absl::StatusOr<FilePrint> ReadPrint(RowHashes& rows, Sketch& sketch, Sketch& runs) {
+  constexpr uint64_t kRunRows = 32;
   FilePrint print;
+  uint64_t run = 0;
   Body body;
   while (true) {
     NJ_ASSIGN_OR_RETURN(const std::optional<RowHash> row, rows.Next());
     if (!row) break;
     body.Add(*row);
     sketch.Add(row->hash);
+    run = (run << 64 / kRunRows) + row->hash;  // Older rows are shifted out.
+    if (body.rows() >= kRunRows) runs.Add(Mix64(run));
     if (print.head == 0 && body.has_head()) print.head = body.hash();
   }
   print.rows = body.rows();
   if (rows.saw_all()) print.body = body.hash();
   if (rows.saw_all() && print.head == 0 && body.is_distinctive()) print.head = body.hash();
   return print;
+}
+
+// The share of the smaller of two sketched sets that is in the other. 0 if it is too few to tell.
+using Sketched = google::protobuf::RepeatedField<uint64_t>;
+double SharedPart(const Sketched& a, const Sketched& b) {
+  constexpr size_t kFewestShared = 10;
+  std::vector<uint64_t> both;
+  std::ranges::set_intersection(a, b, std::back_inserter(both));
+  if (both.size() < kFewestShared) return 0;
+  // Up to the lower of their last hashes, both sketches have all of their sets.
+  const uint64_t bound = std::min(*a.rbegin(), *b.rbegin());
+  const auto count = [bound](const Sketched& sketch) {
+    return std::ranges::upper_bound(sketch, bound) - sketch.begin();
+  };
+  return static_cast<double>(both.size()) / static_cast<double>(std::min(count(a), count(b)));
 }
 
 }  // namespace
@@ -123,6 +142,7 @@ absl::Status FingerprintRows(std::span<const BlobInfo> files, const pb::InputSpe
 
   std::vector<FilePrint> prints(files.size());
   Sketch sketch;
+  Sketch runs;
   std::mutex mutex;
   const auto read = [&](size_t index) -> absl::Status {
     const BlobInfo& file = files[index];
@@ -132,9 +152,11 @@ absl::Status FingerprintRows(std::span<const BlobInfo> files, const pb::InputSpe
     NJ_ASSIGN_OR_RETURN(RowHashes rows, RowHashes::Open(spec, file, kLeastBytesOfFile + bytes));
     if (skips_parquet && rows.is_parquet()) return absl::OkStatus();
     Sketch of_file;
-    NJ_ASSIGN_OR_RETURN(prints[index], ReadPrint(rows, of_file));
+    Sketch runs_of_file;
+    NJ_ASSIGN_OR_RETURN(prints[index], ReadPrint(rows, of_file, runs_of_file));
     const std::scoped_lock lock(mutex);
     sketch.Merge(of_file);
+    runs.Merge(runs_of_file);
     return absl::OkStatus();
   };
   const auto url = [&](size_t index) -> std::string_view { return files[index].url; };
@@ -152,6 +174,7 @@ absl::Status FingerprintRows(std::span<const BlobInfo> files, const pb::InputSpe
   }
   const uint64_t in_any_order = sketch.sum();
   for (const uint64_t hash : std::move(sketch).Finish()) night.add_sketch(hash);
+  for (const uint64_t hash : std::move(runs).Finish()) night.add_run_sketch(hash);
   // Where rows recur, two nights may have the same ones by chance, but not in the same order.
   if (std::ranges::count(night.bodies(), 0) == 0) {
     night.set_all_rows(night.sketch().empty() ? bodies : in_any_order);
@@ -183,18 +206,10 @@ absl::StatusOr<bool> IsCopy(const BlobInfo& a, const BlobInfo& b, const pb::Inpu
   }
 }
 
+// Logs of totals have many of the same rows every night, but hardly in long runs.
 bool SharesRows(const pb::TrainedNight& a, const pb::TrainedNight& b) {
-  constexpr ptrdiff_t kFewestShared = 10;
-  if (a.sketch().empty() || b.sketch().empty()) return false;
-  // Up to the lower of their last hashes, both sketches have all of their nights' rows.
-  const uint64_t bound = std::min(*a.sketch().rbegin(), *b.sketch().rbegin());
-  const auto count = [bound](const pb::TrainedNight& night) {
-    return std::ranges::upper_bound(night.sketch(), bound) - night.sketch().begin();
-  };
-  std::vector<uint64_t> both;
-  std::ranges::set_intersection(a.sketch(), b.sketch(), std::back_inserter(both));
-  const ptrdiff_t shared = std::ssize(both);
-  return shared >= kFewestShared && 10 * shared >= 9 * std::min(count(a), count(b));
+  return SharedPart(a.sketch(), b.sketch()) >= 0.9 ||
+         SharedPart(a.run_sketch(), b.run_sketch()) >= 0.2;
 }
 
 }  // namespace nightjar

@@ -20,7 +20,8 @@ absl::StatusOr<bool> Extends(const BlobInfo& file, const pb::InputSpec& spec,
 // Whether one of the files has all the rows of the other at its start, and they are no coincidence.
 absl::StatusOr<bool> IsCopy(const BlobInfo& a, const BlobInfo& b, const pb::InputSpec& spec);
 
-// Whether nearly all rows of one night are in the other, in whatever files and order.
+// Whether nearly all rows of one night are in the other, in whatever files and order, or a fifth of
+// them in the same order.
 bool SharesRows(const pb::TrainedNight& a, const pb::TrainedNight& b);
 
 }  // namespace nightjar

@@ -59,7 +59,7 @@ std::string NameSome(const NightFiles& night, const std::vector<size_t>& files) 
 absl::Status AlreadyHolds(const std::string& model, const std::string& what) {
   return absl::InvalidArgumentError(
       absl::StrCat("the model in ", model, " already holds ", what,
-                   ". Leave them out, roll the model back to before them, or train on their rows "
+                   ". Leave those rows out, roll the model back to before them, or train on them "
                    "again with --accept overlap"));
 }
 

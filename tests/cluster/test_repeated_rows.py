@@ -7,6 +7,7 @@ import shutil
 import subprocess
 
 import pytest
+import test_parquet
 from harness import flags
 from nights import Site, write
 from storage_servers import put_s3, start_s3
@@ -56,6 +57,17 @@ def test_a_night_is_known_however_it_is_saved_again(lab):
     save(lab, "rotated.gz", hours[2] + lines("late"), gzip.compress)
     assert "grown" in night(lab, "rotated.gz", code=2)
     assert rows_in(lab) == 2000
+
+
+def test_exports_whose_hours_overlap_are_refused(lab):
+    draw = random.Random(1)
+    log = [f"{draw.randrange(2)},site-{draw.randrange(5)}\n" for _ in range(9000)]
+    save(lab, "mon.csv", log[:4000])
+    save(lab, "tue.csv", log[2000:6000])
+    save(lab, "wed.csv", log[4000:8000])
+    night(lab, "mon.csv")
+    assert "already holds rows" in night(lab, "tue.csv", code=2)
+    night(lab, "wed.csv")  # Each of its rows is like one of Monday's.
 
 
 def test_a_night_is_known_after_a_move_to_s3(lab):
@@ -149,3 +161,14 @@ def test_the_previous_model_is_not_scored_on_rows_that_it_was_trained_on(lab):
     assert code == 0 and "comparison" not in report["gate"]
     _, _, report = train(lab, data=days[2], eval=[days[1], days[3]])
     assert int(report["gate"]["comparison"]["rows"]) == len(days[3].read_text().splitlines()) - 1
+
+
+@pytest.mark.skipif(*test_parquet.pytestmark.args, **test_parquet.pytestmark.kwargs)
+def test_a_night_is_known_as_parquet_of_any_compression(lab):
+    save(lab, "mon.csv", lines("mon"))
+    script = """from pyarrow import csv, parquet
+for codec in "snappy", "zstd":
+    parquet.write_table(csv.read_csv("mon.csv"), codec + ".parquet", compression=codec)"""
+    subprocess.run([test_parquet.PYARROW, "-c", script], cwd=lab.folder, check=True)
+    night(lab, "snappy.parquet")
+    assert HELD in night(lab, "zstd.parquet") and HELD in night(lab, "mon.csv")
