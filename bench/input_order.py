@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Compares default training with tuned sequential AdaGrad, on input whose order matters.
 
-The sequential learner gets drifting rows in order, and the others shuffled.
+The sequential learner gets drifting rows in order, and the others shuffled. Its loss is taken at the
+bias that suits the held-out rows, so that a cycle does not lower the bar.
 Unknown options go to `train`; without any, it gets 8 workers and 2 servers.
 Each case generates its own data in SCRATCH (some 600 bytes a row) and removes it.
 """
@@ -35,6 +36,7 @@ def daily_cycle(hour: int) -> float:
 @dataclass
 class Case:
     drift: float = 0
+    viral: float = 0
     kept: Thinning = lambda hour: 1
     late: bool = False  # The last hour's clicks have not been joined.
     kinds: int = 1  # Runs of hours, each from a planted model of its own.
@@ -48,6 +50,9 @@ CASES = {
     "drift": Case(drift=0.5),
     "drift-archive": Case(drift=0.5, archived_hours=8),
     "cycle-drift": Case(drift=0.5, kept=daily_cycle),
+    "late-drift": Case(drift=0.5, kept=daily_cycle, late=True),
+    "viral": Case(viral=0.3),
+    "cycle-viral": Case(viral=0.3, kept=daily_cycle),
 }
 
 
@@ -70,6 +75,7 @@ def generate(args: argparse.Namespace, case: Case, folder: Path) -> tuple[list[L
         files = HOURS // case.kinds
         sizes = ["--rows", args.rows // case.kinds, "--test-rows", TEST_ROWS // case.kinds]
         model = ["--seed", args.seed + kind, "--drift", case.drift, "--files", files]
+        model += ["--viral", case.viral]
         output_of(args.build / "nightjar", "generate", "clicks", "--out", folder, *sizes, *model)
         held_out = [line for part in sorted((folder / "test").iterdir()) for line in take(part)]
         for index, part in enumerate(sorted((folder / "train").iterdir())):
@@ -99,7 +105,7 @@ def run_case(name: str, args: argparse.Namespace, folder: Path, shape: list[str]
     (folder / "test.tsv").write_bytes(b"".join(test))
     common = ["--format", "criteo", "--eval", folder / "test.tsv"]
     suited = folder / "hours"
-    if not case.drift:
+    if not (case.drift or case.viral):
         rows = [line for lines in hours for line in lines]
         random.Random(args.seed).shuffle(rows)
         suited = folder / "shuffled.tsv"
@@ -107,22 +113,21 @@ def run_case(name: str, args: argparse.Namespace, folder: Path, shape: list[str]
     sequential = output_of(
         args.build / "tests/reference/sequential", *common, "--data", suited, *GRID
     )
-    best = json.loads(sequential.splitlines()[-1])
+    best = min(map(json.loads, sequential.splitlines()), key=lambda run: run["recalibrated"])
 
     files = ["--data", folder / "hours", "--out", folder / "model"]
     output_of(args.build / "nightjar", "train", *common, *files, *shape)
     scores = json.loads((folder / "model/report.json").read_text())["eval"]
-    excess = scores["logloss"] / best["logloss"] - 1
+    excess = scores["logloss"] / best["recalibrated"] - 1
     print(
-        f"{name:<14}logloss {scores['logloss']:.5f}, sequential {best['logloss']:.5f},",
+        f"{name:<14}logloss {scores['logloss']:.5f}, sequential {best['recalibrated']:.5f},",
         f"{excess:+.3%}, calibration {scores['calibration']:.3f},",
         f"sequential {best['calibration']:.3f}",
         flush=True,
     )
     missing = case.kept(HOURS - 1) / sum(map(case.kept, range(HOURS))) if case.late else 0
-    calibrated = abs(scores["calibration"] + missing - 1) <= 0.03
-    # One day cannot tell how much of a change in the click rate is drift, and how much a cycle.
-    return bool(excess <= TOLERANCE and (calibrated or name == "cycle-drift"))
+    calibrated = 0.97 - missing <= scores["calibration"] <= 1.03
+    return bool(excess <= TOLERANCE and calibrated)
 
 
 def main() -> None:

@@ -16,8 +16,9 @@ struct Rows {
   // Where the click rate varies along the input, a built-in trainer's night ends in two stages.
   enum class Stage : uint8_t {
     kOrdinary,
-    kLastHours,  // Their click rate is no guide to the next day's.
-    kClosing,    // A sample of the whole night, which is.
+    kLastHours,     // Their click rate is no guide to the next day's.
+    kClosing,       // A sample of the whole night, which is.
+    kStaleClosing,  // The same, where features' effects have drifted since.
   };
 
   std::vector<float> labels;   // From 0 to 1, or the rating. One for each row.
@@ -33,6 +34,7 @@ struct Rows {
   uint32_t skipped_clicks = 0;  // Those among them whose label shows a click.
 
   Stage stage = Stage::kOrdinary;  // Of the last row.
+  float drift_since = 0;  // How far the log odds of a click have moved since that row's time.
 
   size_t size() const { return labels.size(); }
 

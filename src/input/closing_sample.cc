@@ -1,117 +1,17 @@
 #include "input/closing_sample.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <set>
 
-#include "blob/parallel.h"
-#include "input/column_names.h"
+#include "input/daily_drift.h"
 
 namespace nightjar {
 namespace {
 
-constexpr int kPlaces = 72;
-// Reading at one place ends with its share of these clicks, or with this many bytes or files.
-constexpr double kClicks = 30'000;
-constexpr uint64_t kPlaceBytes = 2 << 20;
-constexpr int kPlaceFiles = 128;
-constexpr uint64_t kComparedRecords = 256;
-constexpr size_t kComparedFeatures = 16'384;
-
-struct PlaceTally {
-  double rows = 0;
-  double clicks = 0;
-  double times = 0;  // The sum of each row's time: the share of the input that lies before it.
-
-  void Add(const PlaceTally& other) {
-    rows += other.rows;
-    clicks += other.clicks;
-    times += other.times;
-  }
-  double rate() const { return clicks / rows; }
-  double time() const { return times / rows; }
-};
-
-struct SampledPlace {
-  double time = 0;
-  pb::Split split;
-  PlaceTally tally;
-  absl::flat_hash_map<Feature, float> shares;  // Of the features in its first rows.
-  std::optional<Feature> hour;                 // That most of those have.
-};
-
-// The column that gives the hour, unless the input is known to span several days.
-std::optional<int> HourColumn(const pb::InputSpec& spec) {
-  constexpr std::array<std::string_view, 2> kWords{"hour", "hr"};
-  std::optional<int> found;
-  for (int column = 0; column < spec.encodings_size(); ++column) {
-    const pb::ColumnEncoding& encoding = spec.encodings(column);
-    if (encoding.type() == pb::ColumnEncoding::WEEKDAY && !encoding.one_day()) return std::nullopt;
-    const bool is_hour =
-        encoding.type() == pb::ColumnEncoding::HOUR || NameHasWord(encoding.source(), kWords);
-    if (is_hour && !found) found = column;
-  }
-  return found;
-}
-
-std::optional<Feature> Majority(std::vector<Feature> features) {
-  if (features.empty()) return std::nullopt;
-  std::ranges::sort(features);
-  const Feature median = features[features.size() / 2];
-  const bool has_most = 2 * std::ranges::count(features, median) > std::ssize(features);
-  return has_most ? std::optional(median) : std::nullopt;
-}
-
-std::vector<SampledPlace> ChoosePlaces(const CutInput& input, std::span<const Segment> segments) {
-  double total = 0;
-  for (const Segment& segment : segments) total += static_cast<double>(segment.bytes());
-  std::vector<SampledPlace> places;
-  double before = 0;
-  uint64_t room = 0;
-  for (const Segment& segment : segments) {
-    const double time = before / total;
-    before += static_cast<double>(segment.bytes());
-    if (places.empty() || std::floor(time * kPlaces) > std::floor(places.back().time * kPlaces)) {
-      places.push_back({.time = time});
-      room = kPlaceBytes;
-    }
-    if (room == 0 || places.back().split.pieces_size() == kPlaceFiles) continue;
-    const Segment head{segment.file, segment.begin, std::min(segment.end, segment.begin + room)};
-    if (input.SeekBytes(head) > kMaxCutArchiveBytes) continue;
-    *places.back().split.add_pieces() = input.PieceOf(head);
-    room -= head.bytes();
-  }
-  return places;
-}
-
-void CountFeatures(const Rows& rows, SampledPlace& place) {
-  std::vector<Feature> features(rows.features.begin(), rows.features.end());
-  for (const auto& column : rows.columns)
-    features.insert(features.end(), column.begin(), column.end());
-  features.resize(std::min(features.size(), kComparedFeatures));
-  for (const Feature feature : features) {
-    place.shares[feature] += 1 / static_cast<float>(features.size());
-  }
-}
-
-absl::Status ReadPlace(const pb::InputSpec& spec, double clicks, SampledPlace& place) {
-  SplitReader reader(spec, std::move(place.split));
-  for (Rows rows; place.tally.clicks < clicks; rows.clear()) {
-    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kComparedRecords, rows));
-    if (records == 0) break;
-    if (place.shares.empty()) {
-      CountFeatures(rows, place);
-      if (const auto column = HourColumn(spec)) place.hour = Majority(rows.columns[*column]);
-    }
-    const auto count = static_cast<double>(rows.size());
-    place.tally.Add(
-        {count, std::reduce(rows.labels.begin(), rows.labels.end(), 0.0), count * place.time});
-  }
-  return absl::OkStatus();
-}
+constexpr SampleSize kSampleForCourse{.clicks = 30'000, .bytes = 144 << 20};
+constexpr SampleSize kSampleForDrift{.clicks = 400'000, .bytes = 1 << 30};
+constexpr double kHarmfulDrift = 0.07;  // Old rows then cost about as much as they teach.
 
 // Whether a few places have far less in common with the next one than is usual.
 bool HasRunsOfKinds(std::span<const SampledPlace> places) {
@@ -161,10 +61,17 @@ struct Trend {
   }
 };
 
-Trend FitTrend(std::span<const SampledPlace> places, const PlaceTally& all, size_t count) {
+PlaceTally Sum(std::span<const PlaceTally> tallies) {
+  PlaceTally all;
+  for (const PlaceTally& tally : tallies) all.Add(tally);
+  return all;
+}
+
+Trend FitTrend(std::span<const PlaceTally> places, size_t count) {
+  const PlaceTally all = Sum(places);
   std::vector<PlaceTally> periods(std::min(count, places.size()));
   for (size_t i = 0; i < places.size(); ++i) {
-    periods[i * periods.size() / places.size()].Add(places[i].tally);
+    periods[i * periods.size() / places.size()].Add(places[i]);
   }
   const double variance = all.rate() * (1 - all.rate());
   if (periods.size() < 3 || variance <= 0) return {};
@@ -187,27 +94,37 @@ Trend FitTrend(std::span<const SampledPlace> places, const PlaceTally& all, size
           .freedom = static_cast<double>(periods.size() - 2)};
 }
 
+// Few periods show a slow cycle best, and many a single odd hour.
+bool LeavesItsTrend(std::span<const PlaceTally> places, double bend) {
+  return FitTrend(places, 6).Strays(bend) || FitTrend(places, 24).Strays(bend);
+}
+
 }  // namespace
 
 absl::StatusOr<Course> FindCourse(const CutInput& input, std::span<const Segment> segments) {
-  std::vector<SampledPlace> places = ChoosePlaces(input, segments);
-  const double clicks = kClicks / static_cast<double>(std::max<size_t>(places.size(), 1));
-  NJ_RETURN_IF_ERROR(ForEachInParallel(
-      places.size(), [&](size_t place) { return ReadPlace(input.spec(), clicks, places[place]); }));
-  std::erase_if(places, [](const SampledPlace& place) { return place.tally.rows == 0; });
+  NJ_ASSIGN_OR_RETURN(const auto places, SamplePlaces(input, segments, kSampleForCourse));
   if (places.empty()) return Course::kSteady;
   if (HasRunsOfKinds(places)) return Course::kRunsOfKinds;
-  PlaceTally all;
-  for (const SampledPlace& place : places) all.Add(place.tally);
-  // Few periods show a slow cycle best, and many a single odd hour.
-  const Trend coarse = FitTrend(places, all, 6);
-  const Trend fine = FitTrend(places, all, 24);
-  if (fine.IsSteep()) return Course::kRunsOfKinds;
+  std::vector<PlaceTally> tallies;
+  for (const SampledPlace& place : places) tallies.push_back(place.tally);
+  const Trend trend = FitTrend(tallies, 24);
+  if (trend.IsSteep()) return Course::kRunsOfKinds;
   // A day nearly always has a cycle, so there it is drift that needs the evidence.
   const bool is_day = FollowsTheClock(places);
-  if (is_day && all.clicks < kClicks / 2 && fine.explained < 100) return Course::kUnevenRate;
+  if (is_day && Sum(tallies).clicks < kSampleForCourse.clicks / 2 && trend.explained < 100) {
+    return Course::kUnevenRate;
+  }
   const double bend = is_day ? 0.03 : 0.1;
-  return coarse.Strays(bend) || fine.Strays(bend) ? Course::kUnevenRate : Course::kSteady;
+  const bool uneven =
+      LeavesItsTrend(tallies, bend) && LeavesItsTrend(PlaceModel(places).TalliesAtOneMix(), bend);
+  return uneven ? Course::kUnevenRate : Course::kSteady;
+}
+
+absl::StatusOr<Drift> MeasureDrift(const CutInput& input, std::span<const Segment> segments) {
+  NJ_ASSIGN_OR_RETURN(const auto places, SamplePlaces(input, segments, kSampleForDrift));
+  const PlaceModel model(places);
+  const double of_effects = model.DriftOfEffects();
+  return Drift{DriftBeyondMean(model.levels(), of_effects), of_effects > kHarmfulDrift};
 }
 
 std::vector<Segment> HoldBack(double share, uint64_t least_bytes, std::vector<Segment>& segments) {

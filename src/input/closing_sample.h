@@ -16,6 +16,15 @@ enum class Course {
 // Reads the heads of some of the segments, which are all of the input, in order.
 absl::StatusOr<Course> FindCourse(const CutInput& input, std::span<const Segment> segments);
 
+// What has changed since the rows of a closing sample, which are half a day old on average.
+struct Drift {
+  double level = 0;         // The log odds of a click.
+  bool of_effects = false;  // Enough that old rows would harm the weights.
+};
+
+// For an uneven rate. It reads more than FindCourse.
+absl::StatusOr<Drift> MeasureDrift(const CutInput& input, std::span<const Segment> segments);
+
 // Takes `share` of the text out of `segments`, and returns it in order, in bits of at least
 // `least_bytes` where the files allow. Each is the head of a segment, which is cheap to reach.
 std::vector<Segment> HoldBack(double share, uint64_t least_bytes, std::vector<Segment>& segments);

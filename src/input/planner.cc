@@ -42,6 +42,7 @@ class SplitMaker {
   SplitMaker(const CutInput& input, bool held_out) : input_(input), held_out_(held_out) {}
 
   void BeginStage(Rows::Stage stage) { stage_ = stage; }
+  void SetDriftSince(double drift) { drift_since_ = static_cast<float>(drift); }
   Splits Take() { return std::move(splits_); }
 
   // Small segments share a split.
@@ -91,6 +92,7 @@ class SplitMaker {
     pb::Split split;
     split.set_interleaved(interleaved);
     split.set_stage(static_cast<uint32_t>(stage_));
+    split.set_drift_since(drift_since_);
     for (const Segment& segment : segments) {
       pb::Piece& piece = *split.add_pieces() = input_.PieceOf(segment);
       if (held_out_) *piece.mutable_held_out_dialect() = input_.spec().dialect();
@@ -101,6 +103,7 @@ class SplitMaker {
   const CutInput& input_;
   const bool held_out_;
   Rows::Stage stage_ = Rows::Stage::kOrdinary;
+  float drift_since_ = 0;
   Splits splits_;
 };
 
@@ -187,6 +190,10 @@ absl::StatusOr<Splits> PlanTraining(const InputSurvey& train, const pb::JobSpec&
   if (LearnsClicks(train, job)) {
     NJ_ASSIGN_OR_RETURN(course, FindCourse(input, segments));
   }
+  Drift drift;
+  if (course == Course::kUnevenRate) {
+    NJ_ASSIGN_OR_RETURN(drift, MeasureDrift(input, segments));
+  }
   const auto [share, staged] = ChooseClosing(train, job, course);
   const std::vector<Segment> closing =
       input.Divide(HoldBack(share, kMinSplitBytes / 4, segments), MixedPieceBytes(train, job));
@@ -196,11 +203,18 @@ absl::StatusOr<Splits> PlanTraining(const InputSurvey& train, const pb::JobSpec&
                                                : "the input has runs of different kinds",
                  100 * share);
   }
+  if (std::abs(drift.level) >= 0.005) {
+    spdlog::info(
+        "drift leaves the odds of a click {:+.0f}% from their mean, which the model follows",
+        100 * std::expm1(drift.level));
+  }
   const size_t ordinary = staged ? segments.size() * 2 / 3 : segments.size();
   maker.AddInOrder(std::span(segments).first(ordinary), split_bytes);
   if (staged) maker.BeginStage(Rows::Stage::kLastHours);
   maker.AddInOrder(std::span(segments).subspan(ordinary), split_bytes);
-  if (staged) maker.BeginStage(Rows::Stage::kClosing);
+  if (staged)
+    maker.BeginStage(drift.of_effects ? Rows::Stage::kStaleClosing : Rows::Stage::kClosing);
+  maker.SetDriftSince(drift.level);
   maker.AddMixed(closing, split_bytes, job.workers());
   return maker.Take();
 }

@@ -331,7 +331,9 @@ class ClosingSampleTest : public PlannerTest {
       std::bernoulli_distribution click(click_rate(hour));
       std::string text;
       for (int row = 0; row < kRows / 24 / files_an_hour; ++row) {
-        absl::StrAppend(&text, click(random) ? 1 : 0, ",hour-of-day-", hour, ",", row, "\n");
+        const bool viral = hour >= viral_from_ && row % 3 == 0;
+        const bool clicked = click(random) || (viral && random() % 3 == 0);
+        absl::StrAppend(&text, clicked ? 1 : 0, ",hour-of-day-", hour, ",", viral ? -1 : row, "\n");
       }
       all += text;
       folder_.Write(absl::StrCat("part-", file), compress(header + text));
@@ -354,6 +356,7 @@ class ClosingSampleTest : public PlannerTest {
   static double Cycle(int hour) { return 0.2 + 0.05 * std::sin(hour * 0.26); }
 
   std::string hour_column_ = "a";
+  int viral_from_ = 24;  // From this hour on, a third of the rows have a much clicked value.
 };
 
 TEST_F(ClosingSampleTest, EndsADailyCycleOnManyHours) {
@@ -366,6 +369,12 @@ TEST_F(ClosingSampleTest, EndsDriftOnItsLastHourUnlessThatLacksItsClicks) {
   EXPECT_EQ(HoursAtTheEnd([](int hour) { return 0.2 - hour * 0.002; }, 1, Plain), 1);
   EXPECT_GE(HoursAtTheEnd([](int hour) { return hour < 23 ? 0.2 - hour * 0.002 : 0; }, 1, Plain),
             6);
+}
+
+TEST_F(ClosingSampleTest, KeepsTheOrderWhereANewValueExplainsTheClickRate) {
+  viral_from_ = 12;
+  EXPECT_EQ(HoursAtTheEnd([](int) { return 0.2; }, 1, Plain), 1);
+  EXPECT_GE(HoursAtTheEnd(Cycle, 1, Plain), 6);
 }
 
 TEST_F(ClosingSampleTest, MixesRowsThatAreSortedByWhatPredictsTheirLabel) {

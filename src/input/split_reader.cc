@@ -68,7 +68,7 @@ class SplitReader::Impl {
     if (source.parquet && rows == nullptr) return source.parquet->Skip(most);
     if (source.parquet) {
       NJ_ASSIGN_OR_RETURN(const size_t count, source.parser->Read(most, *rows, damaged));
-      if (count > 0) rows->stage = static_cast<Rows::Stage>(split_.stage());
+      if (count > 0) Stamp(*rows);
       return count;
     }
     const std::span<Record> room(batch_.data(), std::min<uint64_t>(most, kBatchRecords));
@@ -128,8 +128,13 @@ class SplitReader::Impl {
           {first_row + rejection.record - earlier++, place + ": " + rejection.reason});
     }
     rows.skipped += rejections_.size();
-    rows.stage = static_cast<Rows::Stage>(split_.stage());
+    Stamp(rows);
     return absl::OkStatus();
+  }
+
+  void Stamp(Rows& rows) const {
+    rows.stage = static_cast<Rows::Stage>(split_.stage());
+    rows.drift_since = split_.drift_since();
   }
 
   pb::InputSpec spec_;

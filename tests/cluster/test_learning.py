@@ -108,6 +108,29 @@ def test_a_daily_cycle_is_calibrated_to_the_whole_day(lab, late, rows):
     assert scores["calibration"] == pytest.approx(0.97 if late else 1, abs=0.03)
 
 
+@pytest.mark.parametrize("trend", [-0.5, 0.5])
+def test_a_daily_cycle_with_drift_is_calibrated_to_the_next_day(lab, trend):
+    random = np.random.default_rng(1)
+    changes = trend + random.normal(0, 0.8, 10)
+
+    def hour_of_rows(hour, time):
+        ads = random.integers(10, size=30_000)
+        margins = ads / 10 - 1.2 + changes[ads] * time + 0.3 * np.sin(2 * np.pi * (hour - 4) / 24)
+        clicks = random.random(len(ads)) < 1 / (1 + np.exp(-margins))
+        rows = zip(clicks.tolist(), ads.tolist(), strict=True)
+        return "".join(f"{click:d},ad{ad}\n" for click, ad in rows)
+
+    (lab.folder / "logs").mkdir()
+    for hour in range(24):
+        text = hour_of_rows(hour, time=(hour + 0.5) / 24)
+        (lab.folder / f"logs/{hour:02}.csv").write_text("click,ad\n" + text)
+    next_day = "".join(hour_of_rows(hour, time=1) for hour in range(24))
+    (lab.folder / "next.csv").write_text("click,ad\n" + next_day)
+    files = {"data": lab.folder / "logs", "eval": lab.folder / "next.csv"}
+    scores = run_reference("replay", **files, format="csv", label="click", workers=4)["eval"]
+    assert scores["calibration"] == pytest.approx(1, abs=0.03)
+
+
 def test_a_nights_date_takes_no_share_of_the_bias(lab):
     random = np.random.default_rng(1)
     for night, rate in enumerate([0.1, 0.14]):

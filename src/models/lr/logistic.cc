@@ -12,8 +12,6 @@ namespace {
 constexpr float kBeyondChance = 16;
 constexpr float kPrior = 0.25F;           // A curvature that keeps a shift finite.
 constexpr float kLeastCurvature = 1e-9F;  // Rows may all weigh nothing.
-// The closing sample's rows are old. At full weight they would undo what was learnt of drift.
-constexpr float kClosingGradient = 0.2F;
 
 float ShortestHorizon(const pb::JobSpec& job) {
   return 1.5F * static_cast<float>(RowsInFlight(job));
@@ -47,11 +45,16 @@ float WeightsShare(const pb::JobSpec& job, float so_far, float row_curvature) {
 void LogisticBatch::Clear() {
   design_->Clear();
   targets_.Clear();
+  drifts_.clear();
 }
 
 void LogisticBatch::Add(const Rows& rows) {
   design_->Add(rows);
   if (rows.size() > 0) stage_ = targets_.size() == 0 ? rows.stage : std::min(stage_, rows.stage);
+  if (rows.drift_since != 0) {
+    drifts_.resize(targets_.size());
+    drifts_.resize(targets_.size() + rows.size(), rows.drift_since);
+  }
   targets_.Add(rows);
 }
 
@@ -69,10 +72,13 @@ std::span<const float> LogisticBatch::Score(std::span<const float> terms) {
 
 double LogisticBatch::Learn(const StepContext& step, std::span<const float> terms) {
   const auto so_far = static_cast<float>(step.job_rows);
-  const double loss = SumLogLoss(Score(terms), targets_);
+  Score(terms);
+  // The model is for tomorrow, so old rows are fitted without the drift that has come since.
+  for (size_t row = 0; row < drifts_.size(); ++row) margins_[row] -= drifts_[row];
+  const double loss = SumLogLoss(margins_, targets_);
   rows_seen_ += static_cast<double>(targets_.size());
   entries_seen_ += static_cast<double>(design_->entries());
-  const bool closing = stage_ == Rows::Stage::kClosing;
+  const bool closing = stage_ >= Rows::Stage::kClosing;
   closing_since_ = closing ? std::optional(closing_since_.value_or(so_far)) : std::nullopt;
   const Slope uncentred = SlopesAt(0);
   bias_ = Centre(uncentred, so_far);
@@ -81,14 +87,11 @@ double LogisticBatch::Learn(const StepContext& step, std::span<const float> term
     bias_ -= drift_.PerStep(*design_, parts_, targets_.size(), step.number) /
              static_cast<float>(job_.workers());
   }
-  const float share = closing ? kClosingGradient : 1;
-  if (closing) {
-    for (float& residual : residuals_) residual *= share;
-  }
   std::ranges::fill(values_, 0);
   design_->MultiplyTransposed(residuals_, values_);
   // Centring hides the effect of a feature that all of the step's rows share.
-  for (const size_t place : design_->GroupingPlaces()) values_[place] = share * uncentred.gradient;
+  for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
+  if (stage_ == Rows::Stage::kStaleClosing) SpareCommonFeatures();
   // Tonight's date must not take a share of the bias, which tomorrow's rows would then lack.
   for (const size_t place : design_->ConstantPlaces()) values_[place] = 0;
   return loss;
@@ -129,6 +132,18 @@ float LogisticBatch::Horizon(Slope slope, float so_far) const {
     return std::clamp((so_far - *closing_since_) / 3, ShortestHorizon(job_), usual);
   }
   return std::max(usual, GroupStandsOut(slope) ? so_far : 0);
+}
+
+// Old rows would undo what common features have learnt of drift, but are all that a rare one has.
+// So each feature gets the mean of its rows' gradients, not their sum.
+void LogisticBatch::SpareCommonFeatures() {
+  counts_.assign(values_.size(), 0);
+  design_->Count(counts_);
+  for (size_t place = 0; place < values_.size(); ++place) {
+    values_[place] /= static_cast<float>(std::max<int64_t>(counts_[place], 1));
+  }
+  constexpr float kForOtherTerms = 0.2F;  // Which only features that are not rare have.
+  for (float& residual : residuals_) residual *= kForOtherTerms;
 }
 
 bool LogisticBatch::IsWide() const { return entries_seen_ > kWideRowFeatures * rows_seen_; }

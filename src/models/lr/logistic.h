@@ -26,6 +26,7 @@ class LogisticBatch : public Batch {
  private:
   float Centre(Slope slope, float so_far);
   float Horizon(Slope slope, float so_far) const;
+  void SpareCommonFeatures();
   bool IsWide() const;
   bool GroupStandsOut(Slope slope) const;
   float Approach(Slope& slope);
@@ -34,7 +35,9 @@ class LogisticBatch : public Batch {
   const pb::JobSpec& job_;
   std::unique_ptr<DesignMatrix> design_;
   Targets targets_;
+  std::vector<float> drifts_;  // Rows::drift_since by row, up to the last that has any.
   std::vector<float> values_;  // By place: weights, then gradients.
+  std::vector<int64_t> counts_;
   float bias_ = 0;
   std::vector<KeyedValues> parts_;
   std::vector<float> margins_;
