@@ -153,11 +153,17 @@ int Main(int argc, char** argv) {
   std::optional<double> delay;
   std::optional<float> beta;
   size_t lanes = 1;
+  uint32_t cores = 32;
+  std::optional<double> in_flight;
+  std::optional<double> window;
   data.AddOptions(app);
   AddJobOptions(app, options);
   fresh.AddOptions(app);
   app.add_option("--beta", beta);
   app.add_option("--delay", delay, "In windows. Default: the most that turns and the bound allow");
+  app.add_option("--cores", cores, "Of the cluster whose defaults the job gets");
+  app.add_option("--in-flight", in_flight, "The limit on rows in flight, as a share of the job");
+  app.add_option("--window", window, "As a share of the job");
   app.add_option("--threads", lanes, "At most one for each worker");
   CLI11_PARSE(app, argc, argv);
 
@@ -166,8 +172,12 @@ int Main(int argc, char** argv) {
   if (fresh.rows > 0) train.estimated_rows = fresh.rows;
   options.model = data.model();
   pb::JobSpec job;
-  const absl::Status status = CompleteJob(options, train, {32, uint64_t{64} << 30}, nullptr, job);
+  const absl::Status status =
+      CompleteJob(options, train, {cores, uint64_t{cores} << 31}, nullptr, job);
   if (!status.ok()) throw std::runtime_error(std::string(status.message()));
+  const auto rows = static_cast<double>(train.estimated_rows * job.epochs());
+  if (in_flight) job.set_rows_in_flight(std::llround(*in_flight * rows));
+  if (window) job.set_window_rows(std::llround(*window * rows));
   job.set_servers(1);
   job.set_out(std::filesystem::temp_directory_path());  // For the restart points of archives.
   for (auto& matrix : *job.mutable_matrices()) matrix.set_beta(beta.value_or(matrix.beta()));

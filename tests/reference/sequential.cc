@@ -12,7 +12,7 @@
 #include <random>
 
 #include "base/vectorize.h"
-#include "data_set.h"
+#include "fresh_clicks.h"
 
 namespace nightjar {
 namespace {
@@ -35,12 +35,35 @@ struct Tally {
   double loss = 0;
   double predicted = 0;
   double real = 0;
+  std::vector<float> predictions;
 
   void Add(double row_loss, double prediction, double label) {
     rows += 1;
     loss += row_loss;
     predicted += prediction;
     real += label;
+    predictions.push_back(static_cast<float>(prediction));
+  }
+
+  // The log loss, had the bias suited the held-out rows.
+  double RecalibratedLoss() const {
+    double shift = 0;
+    double change = 0;
+    for (int round = 0; round < 6; ++round) {  // Newton's method.
+      const double factor = std::exp(shift);
+      double gradient = -real;
+      double curvature = 1e-9;
+      change = -shift * real;
+      for (const double before : predictions) {
+        const double norm = 1 + before * (factor - 1);
+        const double chance = before * factor / norm;
+        change += std::log(norm);
+        gradient += chance;
+        curvature += chance * (1 - chance);
+      }
+      shift -= std::clamp(gradient / curvature, -1.0, 1.0);
+    }
+    return (loss + change) / rows;
   }
 };
 
@@ -216,13 +239,17 @@ class Factorization {
 };
 
 template <typename Learner>
-Tally TrainAndScore(const DataSet& data, const Settings& settings, int epochs) {
-  Learner learner(settings, data.train().estimated_rows);
-  for (int epoch = 0; epoch < epochs; ++epoch) {
-    ReadAll(data.train(), [&](const Rows& rows) {
-      for (size_t row = 0; row < rows.size(); ++row) learner.Visit(rows, row, nullptr);
-    });
+Tally TrainAndScore(const DataSet& data, const FreshClicks& fresh, const Settings& settings,
+                    int epochs) {
+  Learner learner(settings, std::max(data.train().estimated_rows, fresh.rows));
+  const auto learn = [&](const Rows& rows) {
+    for (size_t row = 0; row < rows.size(); ++row) learner.Visit(rows, row, nullptr);
+  };
+  constexpr uint32_t kFreshRows = 16'384;
+  for (uint64_t first = 0; first < fresh.rows; first += kFreshRows) {
+    fresh.Read(data.train().spec, first, kFreshRows, learn);
   }
+  for (int epoch = 0; fresh.rows == 0 && epoch < epochs; ++epoch) ReadAll(data.train(), learn);
   Tally tally;
   ReadAll(data.test(), [&](const Rows& rows) {
     for (size_t row = 0; row < rows.size(); ++row) learner.Visit(rows, row, &tally);
@@ -230,12 +257,14 @@ Tally TrainAndScore(const DataSet& data, const Settings& settings, int epochs) {
   return tally;
 }
 
-void Tune(const DataSet& data, const std::vector<Settings>& grid, int epochs) {
+void Tune(const DataSet& data, const FreshClicks& fresh, const std::vector<Settings>& grid,
+          int epochs) {
   auto run = data.ratings() ? TrainAndScore<Factorization> : TrainAndScore<Logistic>;
   if (data.model() == pb::JobSpec::FM) run = TrainAndScore<Machine>;
   std::vector<std::future<Tally>> tallies;
   for (const Settings& settings : grid) {
-    tallies.push_back(std::async(std::launch::async, run, std::cref(data), settings, epochs));
+    tallies.push_back(
+        std::async(std::launch::async, run, std::cref(data), std::cref(fresh), settings, epochs));
   }
   std::multimap<double, std::string, std::greater<>> lines;
   for (size_t i = 0; i < grid.size(); ++i) {
@@ -243,11 +272,12 @@ void Tune(const DataSet& data, const std::vector<Settings>& grid, int epochs) {
     const double mean = tally.loss / tally.rows;
     const double loss = data.ratings() ? std::sqrt(mean) : mean;
     lines.emplace(
-        loss, absl::StrFormat(
-                  R"({"%s": %.6f, "calibration": %.4f, "rate": %g, "beta": %g, "l2": %g, )"
-                  R"("factor_rate": %g, "pair_rate": %g})",
-                  data.ratings() ? "rmse" : "logloss", loss, tally.predicted / tally.real,
-                  grid[i].rate, grid[i].beta, grid[i].l2, grid[i].factor_rate, grid[i].pair_rate));
+        loss,
+        absl::StrFormat(R"({"%s": %.6f, "calibration": %.4f, "rate": %g, "beta": %g, "l2": %g, )"
+                        R"("factor_rate": %g, "pair_rate": %g, "recalibrated": %.6f})",
+                        data.ratings() ? "rmse" : "logloss", loss, tally.predicted / tally.real,
+                        grid[i].rate, grid[i].beta, grid[i].l2, grid[i].factor_rate,
+                        grid[i].pair_rate, data.ratings() ? loss : tally.RecalibratedLoss()));
   }
   for (const auto& [loss, line] : lines) std::cout << line << '\n';
 }
@@ -262,7 +292,9 @@ int Main(int argc, char** argv) {
   std::vector<float> pair_rates = {0.1F};
   Settings settings{.rank = 8, .factor_beta = 1, .pair_weight = 0.1F, .least_count = 20};
   int epochs = 1;
+  FreshClicks fresh;
   data.AddOptions(app);
+  fresh.AddOptions(app);
   app.add_option("--rates", rates)->delimiter(',');
   app.add_option("--betas", betas)->delimiter(',');
   app.add_option("--l2s", l2s)->delimiter(',');
@@ -286,7 +318,7 @@ int Main(int argc, char** argv) {
   vary(&Settings::l2, l2s);
   vary(&Settings::factor_rate, factor_rates);
   vary(&Settings::pair_rate, pair_rates);
-  Tune(data, grid, epochs);
+  Tune(data, fresh, grid, epochs);
   return 0;
 }
 

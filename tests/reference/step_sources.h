@@ -1,15 +1,9 @@
 // Where a replay's steps get their rows.
 #pragma once
 
-#include <absl/strings/str_format.h>
-#include <unistd.h>
-
 #include <atomic>
-#include <filesystem>
-#include <fstream>
 
-#include "data_set.h"
-#include "generate/clicks.h"
+#include "fresh_clicks.h"
 #include "models/batch.h"
 
 namespace nightjar {
@@ -60,50 +54,18 @@ class GrantedSplits : public StepSource {
   std::atomic<int> granted_ = 0;
 };
 
-// For more rows than the disk holds: the options of `nightjar generate clicks`.
-struct FreshClicks {
-  uint64_t rows = 0;
-  uint64_t seed = 1;
-  ClickOptions clicks;
-
-  void AddOptions(CLI::App& app) {
-    app.add_option("--fresh-rows", rows, "Generate this many clicks instead of reading --data");
-    app.add_option("--fresh-seed", seed);
-    app.add_option("--click-rate", clicks.click_rate);
-    app.add_option("--correlation", clicks.correlation);
-    app.add_option("--tail", clicks.tail);
-    app.add_option("--interactions", clicks.interactions);
-  }
-};
-
-// Each step's text passes through a temporary file, and so through the real parser.
 class GeneratedSteps : public StepSource {
  public:
-  GeneratedSteps(const pb::JobSpec& job, const FreshClicks& fresh)
-      : job_(job), rows_(fresh.rows), source_(PlantClicks(fresh.clicks, fresh.seed)) {}
+  GeneratedSteps(const pb::JobSpec& job, const FreshClicks& fresh) : job_(job), fresh_(fresh) {}
 
   uint32_t Fill(uint64_t step, Batch& batch) override {
-    if (step * job_.step_rows() >= rows_) return 0;
-    const std::string path = std::filesystem::temp_directory_path() /
-                             absl::StrFormat("nightjar-replay-%d-%d.tsv", getpid(), step);
-    std::ofstream file(path);
-    Draws draws(~step);
-    Bytes text;
-    for (uint32_t row = 0; row < job_.step_rows(); row += kChunkRows, text.Resize(0)) {
-      source_->AppendRows(std::min<uint32_t>(kChunkRows, job_.step_rows() - row), 0, draws, text);
-      file << text.view();
-    }
-    file.close();
-    SplitReader reader(job_.input(), WholeFiles(OrThrow(ListBlobs(path))));
-    const uint32_t rows = Take(reader, job_.step_rows(), batch);
-    std::filesystem::remove(path);
-    return rows;
+    return fresh_.Read(job_.input(), step * job_.step_rows(), job_.step_rows(),
+                       [&](const Rows& rows) { batch.Add(rows); });
   }
 
  private:
   const pb::JobSpec& job_;
-  uint64_t rows_;
-  std::unique_ptr<LogSource> source_;
+  const FreshClicks& fresh_;
 };
 
 inline std::unique_ptr<StepSource> MakeStepSource(const pb::JobSpec& job, const InputSurvey& train,
