@@ -4,7 +4,7 @@ The recorder, checker and fault drivers in `tests/audit` were written apart from
 documents and public interfaces. They use one inside fact: a dense matrix deals key k to shard
 k % servers. All but [the last section](#on-twelve-machines) ran on one shared 32-core machine: the first audit at a load of 80 to 320,
 between commits 6270248 and 0d900da, and then [the closing audit](#the-closing-audit).
-The latest is [the second closing audit](#the-second-closing-audit), of e55442c.
+The latest is [the audit under saturation](#under-saturation), which found an update applied twice.
 
 ## What a record has to prove
 
@@ -18,32 +18,43 @@ stalest cell, which decides the third promise, and one at random. A step takes a
 
 ## Promises, and what checks each
 
-| Promise | Made in | Checked by |
+`everything.py` runs all in the first table. The audit does not repeat the second: those rest on their authors' tests.
+
+| Promise | Made in | Checked from outside by |
 | --- | --- | --- |
-| The five | promises.md | Every run below |
-| Each input row once; a redone step covers the same rows | architecture.md, client.md | Every run |
-| A read shows nothing that is later lost; one attempt is one process; status shows only saved clocks | promises.md | Every run |
-| Disk faults take a copy out of service, and it catches up | architecture.md | `drive.py --faults disks` |
-| A job resumes after power loss everywhere, and outlives an etcd member and `run` | operations.md | `drive.py` |
-| A lost shard, or an old store, stops the job with its cause and no model | liveness.md | `all-copies-gone`, `all-disks-old`, `old-store` |
-| A worker that reports is never replaced | liveness.md | `report-storm`, `clock-stall` |
-| Queues are bounded | architecture.md | `clock-stall`, which stays far below the bounds |
-| A superseded worker, primary or master exits | client.md, operations.md | `zombie-*` |
-| The model is whole although the master or a server dies in export | models.md | `*-dies-in-export`, `hail.py` |
-| A rolled-back disk that returns alone loses nothing | promises.md | `lone-old-disk`. It failed on the build before a lone disk needed proof |
-| No process is left behind; exit codes; cancel and resume; loopback and the secret; draining; the quality gate; the same dump for any shape; the previous model stays whole | operations.md, models.md | [As a user](#as-a-demanding-user), and `tests/cluster` |
-| Input is read once or refused clearly; versions are refused by name; a stalled job says why | input.md, network-and-store.md, liveness.md | As a user, which found most of the faults |
-| Frame and line limits; the 2 GiB archive limit; the page's limits on connections | network-and-store.md, input.md, watching.md | Only their authors' tests and the fuzzers |
-| Merged and deferred gradients count once, on every copy that comes to lead | architecture.md | `--gradients`. AdaGrad's squares, and wide or sparse floats, only by unit tests and the simulator |
-| A failed `fdatasync` | network-and-store.md | Not from outside, apart from a full disk |
-| Warm starts; L1; the model format and the feature hash; the page's token and metrics | nightly.md, models.md, model-format.md, watching.md | As a user |
-| Quality near sequential training; the page's drawing; packages | learning.md, watching.md, install.md | Only their authors' tests, and four public samples [below](#as-a-new-user) |
-| Speed, memory and disk | performance.md, sizing.md | Benchmarks, which the audit did not repeat |
-| HTTPS input and output, with `SSL_CERT_FILE` | input.md | `test_storage.py`: it trains, replaces a model, and refuses an unknown certificate and one for another host |
-| `deploy/` | large-runs.md | `test_deploy.py`, on one machine that has the packages, with one etcd member |
-| The Slurm script | operations.md | **No test**, only its author's run |
-| Amazon's S3 | input.md | **Nothing.** The tests use SeaweedFS |
-| 3 TB on 800 workers and 64 servers in under three hours | The goal | **Nothing.** It is extrapolated from an eighth of the servers |
+| Acknowledged updates survive a server, the master, and power loss everywhere | The goal, promises.md | Every `drive.py`, `hail.py` and scenario: the authors table against each acknowledgement |
+| Each (task, matrix, clock) once; superseded attempts are refused | The same | The same: counts and marks on every shard; `zombie-*` |
+| No pull is staler than the bound, or shows what is later lost | The same | The same: the stalest cell of every read |
+| Status never goes back, and shows only saved clocks; one attempt is one process | The same | The poller, in those and in `week.py`, across `cancel` and resume too |
+| Every task advances within 30 s of the last fault | The same | Every time without faults in those records |
+| Report storms replace nobody; a restarted server is not overwhelmed | The goal | `report-storm`, `clock-stall` |
+| Each row once in a built-in trainer, with turns, large steps, archives, a closing sample and a warm start on other servers | README, input.md, learning.md | `week.py`: every weight of the model. A row trained both in its place and in the closing sample shows only in `rows_trained` |
+| A redone step covers the same rows | recovery.md | Every record of `recorder.py` |
+| Merged and deferred gradients count once; a relay's batch is applied whole | architecture.md | `--gradients`, `--relay-group`, `--saturated`. AdaGrad's squares, and wide or sparse floats, only by unit tests and the simulator |
+| Old, empty, damaged and full disks, and a failed sync, cost no update | recovery.md | `drive.py --faults disks fail-sync`, `lone-old-disk` |
+| A hung or slow process, disk or link costs only time | liveness.md | `drive.py --faults delays`, `hangs.py`, `overload.py` |
+| Queues are bounded, and a joiner catches up | architecture.md, recovery.md | `overload.py`, `clock-stall` |
+| A job outlives etcd's members, its agents and its command; drains lose nothing | running-a-cluster.md | `drive.py --faults machines`, `week.py` |
+| A lost shard, or an old store, stops the job with its cause and no model | recovery.md | `all-copies-gone`, `all-disks-old`, `old-store` |
+| Publishing, rollback and promotion are atomic, and a reader follows them | versions.md, serving.md | `week.py` kills each, on a path and on nginx, under a reader; `*-dies-in-export` |
+| A repeated command resumes a night and never trains it twice; a rolled-back night can be trained again | nightly.md, versions.md | `week.py` |
+| A refused model is not published, and a job does not undo a rollback | gate.md, versions.md | `week.py`: `max-loss` and `parent` |
+| Held-out rows are scored once | options.md | `week.py`, by their number |
+| The feature hash and the keys | schema.md, model-format.md | `tracers.py` computes them from those pages |
+
+| Promise | Made in | Checked only by |
+| --- | --- | --- |
+| Input is read as written, or refused by name; Parquet equals CSV | schema.md, input.md, parquet.md | `tests/cluster`, and [tries as a user](#limits-that-were-faults) |
+| The gate's other checks | gate.md | `test_gate.py`, `bench/gate_months.py`, and the same tries |
+| Encryption, the job's key, signed records, no password in logs | security.md, network-and-store.md | `test_encryption.py`, `test_job_key.py`, `test_secret.py`. The audit's links are encrypted, but it does not look at their bytes |
+| The queue and deadlines | jobs.md | `test_queue.py` |
+| C, Python and the command predict alike; the page, metrics and alerts | serving.md, watching.md | `test_serving.py`, `test_watch.py`, `test_alerts.py` |
+| Models and jobs of 0.1.0 open | CHANGELOG.md | `test_released.py` |
+| Publishing to S3 | versions.md | `test_storage.py`, on SeaweedFS. **Nothing** on Amazon's |
+| Frame and line limits | network-and-store.md, input.md | Unit tests and the fuzzers |
+| Quality, speed, memory and disk | learning.md, performance.md, sizing.md | Benchmarks |
+| Helm, systemd and Slurm | deploy.md | `test_schedulers.py`, in part; Slurm has **no test** |
+| The full night in under three hours | The goal | The runs in large-runs.md |
 
 ## Runs
 
@@ -321,3 +332,61 @@ In `old-store` the job rightly refused a store that had become empty. The test h
 without one. The swaps now wait for the poller, and the manual warns users. Another reader found the test as strict; it then passed ten times of ten.
 
 On the twelve machines, the record of the lone disk's rollback went with a machine that was destroyed later. Status shows the shard refusing that disk.
+
+## Under saturation
+
+Made apart from the authors of the system and of the checker, from 8c2c6fd on, on one machine at a load of 30 to 200. Every earlier audit had small steps and idle servers.
+`drive.py --saturated` gives all servers two processors, 32 million weights, and eight workers that push 150,000 keys a step without a pause, through relays and over encrypted links.
+
+The checker had one hole: if `dump` failed after a successful job, the run passed with "exactly once" not checked. That now fails.
+
+### A batch in two entries
+
+The first saturated run (seed 910002) **broke the second promise**: 5 of 7,506 steps were applied twice at one shard, and the job succeeded. My first guess was the
+switch from a relay to a direct link. But each doubled step came from a task that is not the first of its group, and the three that I timed fell on a change of primary.
+A batch's first step carries the sums of all, and a full log entry was sealed between its steps. When only that entry survived, the other members sent their steps again.
+Small steps never fill an entry, so the simulator, Spin and the unsaturated run of the same faults (910001) all passed. With one barrier for a batch, seed 910002 passed. The fix is 79b4e0e.
+
+### A parent that moved
+
+In `week.py --web --seed 910005`, a rollback during a night was followed by the loss of two servers. Their successors refused to load the warm start's model, although
+its parts were still there, and were retried as failing disks. **The job stood still for the 120 s that the audit waited.**
+
+### Each row of a logistic model
+
+`count` takes no turns, so it cannot vouch for the logistic trainer. `tracers.py` gives each row four values of its own, under a rate so high that a row moves each of their weights by 0.05.
+A lost row leaves 0 and a doubled one 0.1. It finds a missing night, an extra night and one file trained twice. I had forgotten that a closing sample moves weights by a fifth, which the first check reported as a fault.
+
+### Limits that were faults
+
+Each was reproduced with default settings, on 8c2c6fd.
+
+| The manual's limit | What happened |
+| --- | --- |
+| Lines above a header are passed over | Five good rows above a second file's header vanished, uncounted. |
+| A column that empties within an archive is left to `worse` | That needs `--eval`. A night refused as plain text was published as gzip. So was one whose last file renamed a column. |
+| The previous model is scored only with `--eval` | Without it, a night with two shuffled columns was published. |
+| A promoted version lacks later nights | `promote` dropped a night without a word. |
+| A job that does not start from `--out` replaces the model there | A forgotten `--init` replaced three nights with one, without a word. |
+| A large night is compared in blocks | Two of five corrections of 20 labels were taken for the old file. |
+| After `fork`, open the model anew | The child served a rolled-back version for good. |
+| Rollback checks only sizes | It made a damaged version current. |
+
+### Tests changed since 692b20d
+
+| Test | Verdict |
+| --- | --- |
+| `one-shard-backs-up`, with twice the keys | As strict. A key takes half the bytes; the queue, the link and the wait are the same. |
+| `hangs.watch` | Stricter: it takes every replacement from the report, and demands success. |
+| The late agent | As strict: the same assertions, on slower input. |
+| `assert_fails_with_no_model` | It allowed a `.inputs` file anywhere. Now only in `versions`, and no file without an ending either. |
+| `Audit::Applied` | As strict. It judges each step of a batch by the stamp that was applied, where it trusted the header's clock. |
+| `GiveTheSameBitsOnAnyProcessor` | As strict for weights and optimizer state; it no longer pins a snapshot's layout. Its hash is indeed that of 692b20d's library. |
+| The merger | Distinct keys replace a loose bound on bytes, which is stricter. **The test of cut sums was lost**, and is back. |
+| Two session tests without `ack` | Right for trainers, but **nothing checked any more that a custom worker's step asks for one**. A new test does, for redone and resent steps. |
+| The pacer's deadline | The rule changed on purpose. The new test is exact, where the old was one-sided. |
+| The recorder pulls while held | As strict: without the fence, `zombie-meets-fence` still fails. |
+| The first night's diverged model | As strict. With the old options the model was within 2.4% of a constant in six runs, so the gate was right to pass it; with the new, 17 to 101% above. |
+| `thread_sanitizer.supp` | Narrow: one function of Abseil, which returns a copy from its static table. |
+| `is_alive`, `kill_with_its_files` | As strict; no limit changed. |
+| `slow-disk`, slowed by the write | Easier: it no longer meets a write long enough to be a hang. `drive.py` still limits bytes, but does not check the cause. |
