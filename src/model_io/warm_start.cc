@@ -11,6 +11,7 @@
 #include "model_io/part_file.h"
 #include "model_io/row_importer.h"
 #include "model_io/table_size.h"
+#include "model_io/versions.h"
 
 namespace nightjar {
 namespace {
@@ -69,6 +70,16 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
   return absl::OkStatus();
 }
 
+// Another version may have become current meanwhile. A copy that started from that one would differ
+// from its peers without anyone noticing.
+absl::StatusOr<Manifest> ReadParent(const pb::JobSpec& job) {
+  absl::StatusOr<Manifest> parent = ReadVersionOfJob(job.init(), job.init_job());
+  if (!absl::IsNotFound(parent.status())) return parent;
+  return absl::FailedPreconditionError(
+      job.init() +
+      " no longer keeps the version that this job started from; start it again with --fresh");
+}
+
 }  // namespace
 
 absl::StatusOr<pb::JobSpec> ReadModelJob(const std::string& url) {
@@ -118,13 +129,8 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
                                                         Resharder* resharder) {
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, Weights::Create(job, shard));
   if (job.init().empty()) return weights;
-  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(job.init()));
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadParent(job));
   const pb::JobSpec& old = manifest.index.job();
-  // A copy that started from another model would differ from its peers without anyone noticing.
-  if (old.id() != job.init_job()) {
-    return absl::FailedPreconditionError("the model in " + job.init() +
-                                         " was replaced after this job started from it");
-  }
   NJ_RETURN_IF_ERROR(CheckSuits(old, job));
   RowImporter importer(old, job, shard, *weights);
   for (const pb::ModelPart& part : manifest.index.parts()) {

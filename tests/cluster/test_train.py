@@ -243,3 +243,16 @@ def test_failed_export_resumes_once_the_folder_is_repaired(lab, counted):
     job = lab.train(**counted.slow_options())
     counted.check(job)
     assert "Resuming" in job.process.output
+
+
+def test_a_warm_job_keeps_its_parent_when_that_folder_moves_on(lab, counted):
+    for rows in 100, 200:
+        earlier = CountedInput(lab.folder / f"night-{rows}", rows, seed=rows)
+        lab.run("train", *flags(**earlier.options(init="parent", out="parent")))
+    job = lab.train(**counted.slow_options(init="parent"))
+    status = job.wait_for_progress()
+    lab.run("rollback", "parent")
+    for server in status["servers"]:
+        os.kill(server["pid"], signal.SIGKILL)
+    job.finish()
+    assert max(int(line[2]) for line in lab.dump()) == 300 + counted.rows
