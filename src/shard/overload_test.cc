@@ -39,13 +39,13 @@ class OverloadTest : public ServerTest {
     return false;
   }
 
-  void AddJoinerBehindSlowLink(Puppet& worker) {
+  void AddJoinerBehindSlowLink(Puppet& worker, uint64_t bytes_per_second = 1 << 20) {
     processes_[2]->Kill();
     Place(0, {0, 1});
     Train(worker, 4s, [] { return false; });
     disks_[2].Restore({});
     Start(2);
-    processes_[2]->link_bytes_per_second = 1 << 20;
+    processes_[2]->link_bytes_per_second = bytes_per_second;
     Place(0, {0, 1}, {2});
   }
 
@@ -70,6 +70,22 @@ TEST_F(OverloadTest, JoinerSlowerThanTheLogCatchesUpWhileTrainingGoesOn) {
   EXPECT_GT(Saved(worker), before + 10);
   // It was sent one snapshot, and what the log grew by meanwhile.
   EXPECT_LT(report.catch_up(0).bytes_done(), 6 * kShardBytes);
+}
+
+TEST_F(OverloadTest, AWorkerYieldsUntil15SecondsAfterItsLastReadAndNoLonger) {
+  Puppet& worker = Join(0);
+  AddJoinerBehindSlowLink(worker, 220'000);
+  AskForEverything(worker);
+  world_.RunFor(7s);
+  Bytes read;
+  read.Put(ReadHeader{7});
+  PutRows(read, 0, 0, 2);
+  SendStep(worker, kRows, read);
+  world_.RunFor(7s);
+  EXPECT_FALSE(Answered(worker, 7));
+  world_.RunFor(2s);
+  EXPECT_TRUE(Answered(worker, 7));
+  EXPECT_EQ(master_.reports[0].catch_up(0).phase(), pb::CatchUp::SNAPSHOT);
 }
 
 TEST_F(OverloadTest, HungJoinerNeitherHoldsTrainingBackNorFillsTheDisk) {
@@ -108,22 +124,6 @@ TEST_F(OverloadTest, PausedWorkerGetsHeartbeatsAndIsReadAgain) {
   processes_[2]->Resume();
   Settle();
   EXPECT_EQ(Saved(worker), 6);
-}
-
-TEST_F(OverloadTest, ReadThatCameWithAStepWaitsOutThePauseThatTheStepCaused) {
-  Puppet& worker = Join(0);
-  processes_[2]->Pause();
-  Bytes read;
-  read.Put(ReadHeader{7});
-  PutRows(read, 0, 0, 2);
-  SendStep(worker, kRows);
-  SendStep(worker, kRows, read);
-  Settle();
-  ASSERT_TRUE(master_.reports[0].back_pressure());
-  EXPECT_FALSE(Answered(worker, 7));
-  processes_[2]->Resume();
-  Settle();
-  EXPECT_TRUE(Answered(worker, 7));
 }
 
 TEST_F(OverloadTest, ReadersThatStopHoldLittleMemoryAndDoNotStarveTheOthers) {

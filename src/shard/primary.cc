@@ -138,9 +138,10 @@ void Primary::Admit(Session& session, const Step& step, size_t bytes) {
   tip_.Record(step);
   keys_ += CountKeys(step.sections);
   expected_bytes_ -= std::exchange(session.expected_bytes, 0);
+  const Time began = std::exchange(session.read_at, std::nullopt).value_or(context_.now);
   if (replicator_.uncommitted_bytes() > context_.setup.limits.uncommitted_bytes ||
       LacksHeadroom()) {
-    Pause(session, bytes);
+    Pause(session, began, bytes);
   }
 }
 
@@ -164,9 +165,10 @@ bool Primary::OnRead(Session& session, ByteView bytes, bool turn) {
   }
   if (std::ranges::count(session.open_reads, header->id) > 0) return true;
   if (turn) turns_.End(session.id);
-  if (!turn && !session.paused && !turns_.WeightsLag() &&
+  if (!turn && !session.yields && !turns_.WeightsLag() &&
       std::ranges::all_of(read_sections_, [&](const Section& s) { return gate_.Allows(s); }) &&
       replies_.HasRoom(session.connection, reply_bytes)) {
+    session.read_at = context_.now;
     Reply(session, header->id);
     return true;
   }
@@ -227,7 +229,7 @@ bool Primary::AnswerAllowedReads() {
   const auto has_room = [this](const ParkedRead& read) {
     if (read.turn && !turns_.HasRoom()) return false;
     const Session* session = Find(read.connection, read.session);
-    if (session != nullptr && session->paused) return false;
+    if (session != nullptr && session->yields) return false;
     return replies_.HasRoom(read.connection, read.reply_bytes);
   };
   if (turns_.WeightsLag()) return false;
@@ -241,6 +243,7 @@ bool Primary::AnswerAllowedReads() {
     if (read->sections) {
       if (read->turn) turns_.Give(session->id, session->task);
       NJ_CHECK(ParseRead(read->sections->view()));
+      session->read_at = context_.now;
       Reply(*session, read->id, read->allowed - read->arrived);
       continue;
     }
@@ -316,17 +319,19 @@ void Primary::EndSupersededSessions() {
 
 // This cannot deadlock, because neither commits nor joiners need anything from a worker.
 //
-// Reads that have already arrived wait too. If one were answered, the worker's next step would sit
-// out this pause and its next read the following one, so a single wait would last for two.
-void Primary::Pause(Session& session, size_t step_bytes) {
+// A yield counts from when the step began, since its way here is part of the worker's wait. Reads
+// that came with the step yield too, or the next step would begin, and count, during this yield.
+void Primary::Pause(Session& session, Time step_began, size_t step_bytes) {
   if (std::exchange(session.paused, true)) return;
-  paused_.push_back({session.connection, context_.now, static_cast<int64_t>(step_bytes)});
+  session.yields = LacksHeadroom();
+  paused_.insert(std::ranges::upper_bound(paused_, step_began, {}, &Paused::since),
+                 {session.connection, step_began, static_cast<int64_t>(step_bytes)});
   context_.network.SetReading(session.connection, false);
 }
 
 void Primary::ResumeFirst() {
   Session& session = sessions_.at(paused_.front().connection);
-  session.paused = false;
+  session.paused = session.yields = false;
   expected_bytes_ -= std::exchange(session.expected_bytes, paused_.front().step_bytes);
   expected_bytes_ += session.expected_bytes;
   paused_.pop_front();

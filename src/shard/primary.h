@@ -45,7 +45,9 @@ class Primary {
     LogIndex last_push = 0;                     // The entry whose commit saves its newest step.
     std::optional<LogIndex> acknowledge_after;  // An acknowledgement waits for this entry.
     std::vector<uint64_t> open_reads;
+    std::optional<Time> read_at;  // When a read was last answered, if one was since its last step.
     bool paused = false;
+    bool yields = false;             // It was paused for a joiner's sake.
     size_t partial_frame_bytes = 0;  // At the last round of heartbeats.
     // If it was resumed and has sent no step since: the likely size of that step.
     int64_t expected_bytes = 0;
@@ -55,7 +57,7 @@ class Primary {
   // Back-pressure: a connection that is not being read.
   struct Paused {
     ConnectionId connection;
-    Time since;
+    Time since;          // When its last step began.
     int64_t step_bytes;  // Of its last step.
   };
 
@@ -81,7 +83,7 @@ class Primary {
   void EndSession(const Session& session, const Ledger::Objection& objection, StepNumber step = 0);
   void EndSupersededSessions();
   bool LacksHeadroom() const { return replicator_.Headroom() < expected_bytes_; }
-  void Pause(Session& session, size_t step_bytes);
+  void Pause(Session& session, Time step_began, size_t step_bytes);
   void ResumeFirst();
   void ReviewPauses();
   void SendHeartbeats();
@@ -99,7 +101,7 @@ class Primary {
   std::map<ConnectionId, Session> sessions_;
   uint64_t next_session_ = 1;
   std::multimap<LogIndex, std::function<void()>> answers_;
-  std::deque<Paused> paused_;   // Longest paused first.
+  std::deque<Paused> paused_;   // Earliest `since` first.
   int64_t expected_bytes_ = 0;  // The sum of the sessions' expected_bytes.
   Time heartbeat_at_;
   LogIndex applied_at_heartbeat_ = 0;
