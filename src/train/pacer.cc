@@ -8,6 +8,7 @@ namespace {
 // Leaves most of the promised 30 s for a sudden slowdown, with two steps already parsed.
 constexpr double kLongestPeriod = 4;  // Seconds.
 constexpr double kFewestRows = 1024;  // Fewer would make a step no quicker.
+constexpr double kSlowSpeed = 0.7;
 }  // namespace
 
 void Pacer::Speed::Add(uint64_t more_rows, Duration time) {
@@ -28,7 +29,9 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
   // A task that holds the others back also drags the average down, so it must aim well below it.
   const bool holding = pace.parked.count() == 0 && 2 * pace.others_parked >= workers_;
   const double average = job_.rows / job_.seconds / workers_;
-  const double share = (holding ? 0.5 : 0.92) * own_.rows / own_.seconds / average;
+  const double speed = own_.rows / own_.seconds / average;
+  slow_ = speed < kSlowSpeed;
+  const double share = (holding ? 0.5 : 0.92) * speed;
   const double fair = std::clamp(share, 1.0 / 16, 1.0) * step_rows_;
   const double timely = std::max(kLongestPeriod * average, kFewestRows);
   const std::chrono::duration<double> period(std::min<double>(step_rows_, timely) / average);

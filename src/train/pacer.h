@@ -24,6 +24,8 @@ class Pacer {
       : step_rows_(step_rows), workers_(workers), quota_(std::min(step_rows, kFirstQuota)) {}
 
   size_t quota() const { return quota_; }
+  // It would fall behind the average worker even if it never had to wait.
+  bool slow() const { return slow_; }
   // For sudden trouble, such as input that slows to a trickle. Ending the step early keeps this
   // task's clock near the others', so that they need not wait for it.
   Duration deadline() const { return std::max<Duration>(500ms, usual_period_ * 3 / 2); }
@@ -43,6 +45,7 @@ class Pacer {
   uint32_t step_rows_;
   uint32_t workers_;
   size_t quota_;
+  bool slow_ = false;
   Speed own_;
   Speed job_;
   std::optional<uint64_t> job_rows_;

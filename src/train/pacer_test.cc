@@ -46,6 +46,18 @@ TEST(Pacer, LargeStepsShrinkUntilEachTakesAFewSecondsOfASlowJob) {
   EXPECT_NEAR(pacer.quota(), 40'000, 400);
 }
 
+TEST(Pacer, OnlyItsOwnTimeMakesATaskSlow) {
+  for (const Duration waited : {0ms, 48ms}) {
+    Pacer pacer(kRows, kWorkers);
+    Pace pace;
+    for (int i = 0; i < 5; ++i) {
+      pace.job_rows += 4 * kWorkers * kRows;
+      pacer.Observe({kRows, 64ms, waited}, pace);
+    }
+    EXPECT_EQ(pacer.slow(), waited == 0ms);
+  }
+}
+
 TEST(Pacer, StepsHaveAFloor) { EXPECT_EQ(SettledQuota(1ms, 16ms), kRows / 16); }
 
 TEST(Pacer, OnlyATaskBelowTheMeanSkipsAndNeverBeyondTheBound) {

@@ -24,6 +24,8 @@ struct Step {
   std::vector<KeyedValues> parts;
   std::vector<KeySet> keys;  // One for each part.
   std::optional<Pulled> pulled;
+  Time received;
+  Time pushed;
 };
 
 void AddLabels(const Rows& rows, LabelSums& sums) {
@@ -64,8 +66,11 @@ class Trainer {
       const Time filled = Time::clock::now();
       traded.get();
       const Time done = Time::clock::now();
-      pacer_.Observe({next_.summary.rows, done - std::exchange(last, done), done - filled},
-                     task_.pace());
+      // Computing that outlasts the parsing is this task's own time, not the servers'.
+      const Duration computed = std::max(filled, now_.pushed) - std::max(filled, now_.received);
+      pacer_.Observe(
+          {next_.summary.rows, done - std::exchange(last, done), done - filled - computed},
+          task_.pace());
     }
   }
 
@@ -118,9 +123,10 @@ class Trainer {
       task_.AwaitTurn();
     }
     Pull(step);
-    Receive(step);
+    step.received = Receive(step);
     step.summary.loss = step.batch->Learn({task_.id(), task_.step(), task_.pace().job_rows});
     Push(step);
+    step.pushed = Time::clock::now();
     task_.CountLabels(step.labels);
     const uint32_t skipped = MustSkip() ? Behind() : 0;
     const Spending saving(Activity::kAwaitingSave);
@@ -145,9 +151,10 @@ class Trainer {
 
   uint32_t Behind() const { return StepsBehind(task_.step(), task_.pace(), task_.job().staleness); }
 
-  // Skipping any sooner would speed up all clocks, and so shorten the time that the bound covers.
+  // If every task skipped sooner, all clocks would speed up, and the bound would cover less time. A
+  // slow one must, or the others would reach the bound during its next step.
   bool MustSkip() const {
-    return Behind() == task_.job().staleness && !task_.redo(task_.step() + 1);
+    return (pacer_.slow() || Behind() == task_.job().staleness) && !task_.redo(task_.step() + 1);
   }
 
   // They tick what an empty batch does, which is how a later attempt would redo them.
@@ -186,15 +193,18 @@ class Trainer {
     step.pulled = task_.Pull(step.keys, options);
   }
 
-  static void Receive(Step& step) {
+  // Returns when the reply came.
+  static Time Receive(Step& step) {
     {
       const Spending waiting(Activity::kAwaitingRead);
       step.pulled->Wait();
     }
+    const Time received = Time::clock::now();
     for (size_t i = 0; i < step.parts.size(); ++i) {
       std::visit([&](auto values) { step.pulled->Get(i, values); }, step.parts[i].values);
     }
     step.pulled.reset();
+    return received;
   }
 
   void Push(const Step& step) {
