@@ -35,6 +35,7 @@ class Processor:
     def __init__(self, group: Path) -> None:
         self._group = group
         (group / "cpu.cfs_period_us").write_text(str(self.PERIOD_US))
+        (group / "cpu.shares").write_text("16384")  # So that it need not queue for its part.
 
     def limit(self, cores: float) -> None:
         (self._group / "cpu.cfs_quota_us").write_text(str(round(cores * self.PERIOD_US)))

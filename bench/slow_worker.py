@@ -34,7 +34,7 @@ def train(lab: Lab, cpus: list[Processor], args: argparse.Namespace, extra: list
     job = lab.train(*extra, data=args.data.resolve(), format="criteo", **shape)
     status = job.wait_for(lambda now: all(task.get("pid") for task in now["tasks"]))
     pids = [task["pid"] for task in status["tasks"]]
-    for cpu, pid in zip(cpus, pids, strict=True):
+    for cpu, pid in zip(cpus, pids + [each["pid"] for each in status["servers"]], strict=True):
         cpu.run(pid)
     first = job.wait_for(lambda now: now["rows_trained"] > status["rows_trained"])
     began, before = time.monotonic(), {pid: cpu_seconds(pid) for pid in pids}
@@ -50,9 +50,10 @@ def train(lab: Lab, cpus: list[Processor], args: argparse.Namespace, extra: list
 
 
 def measure(args: argparse.Namespace, extra: list[str], slowdown: float) -> Speed:
-    with processors(args.workers) as cpus, temporary_lab(args.scratch) as lab:
+    with processors(args.workers + args.servers) as cpus, temporary_lab(args.scratch) as lab:
         for index, cpu in enumerate(cpus):
-            cpu.limit(args.cores / (slowdown if index == 1 else 1))
+            cpu.limit(args.cores if index < args.workers else 1)
+        cpus[1].limit(args.cores / slowdown)
         return train(lab, cpus, args, extra)
 
 
@@ -62,7 +63,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--cores", type=float, default=0.16, help="of a healthy worker")
-    parser.add_argument("--epochs", type=int, default=2)
+    parser.add_argument("--epochs", type=int, default=3)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--scratch", type=Path)
     args, extra = parser.parse_known_args()
