@@ -2,15 +2,19 @@
 """What a worker at a quarter of the speed costs a 16-worker job, from its start to its last row.
 
 Each worker is held to a part of a core, which needs root. With the work shared perfectly, the job
-loses 4.7%. A busy host changes what a CPU-second achieves, so the cost is also given in the
-CPU-seconds that the workers put to use. Options that this script does not know go to `train`.
+loses 4.7%. A busy host changes what a CPU-second achieves, so a job with equal workers runs at the
+same time, and the cost is also given in the CPU-seconds that the workers put to use. Options that
+this script does not know go to `train`.
 """
 
 import argparse
 import contextlib
+import os
 import statistics
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,8 +29,8 @@ class Speed(NamedTuple):
 
 
 def cpu_seconds(pid: int) -> float:
-    threads = Path(f"/proc/{pid}/task").iterdir()
-    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
+    user, system = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
 
 def train(lab: Lab, cpus: list[Processor], args: argparse.Namespace, extra: list[str]) -> Speed:
@@ -69,7 +73,8 @@ def main() -> None:
     args, extra = parser.parse_known_args()
     costs = []
     for _ in range(args.rounds):
-        even, slowed = measure(args, extra, 1), measure(args, extra, 4)
+        with ThreadPoolExecutor() as pool:
+            even, slowed = pool.map(partial(measure, args, extra), [1, 4])
         costs.append(Speed(1 - slowed.rows / even.rows, 1 - slowed.cores / even.cores))
         print(f"{even.rows:.0f} rows/s on {even.cores:.2f} cores,", end=" ")
         print(f"then {slowed.rows:.0f} on {slowed.cores:.2f}", flush=True)
