@@ -59,6 +59,7 @@ class Disk:
     def remove(self) -> None:
         """Leaves the logs in the folder."""
         logs = self._folder.with_suffix(".logs")
+        (self._folder / "logs").mkdir(exist_ok=True)
         run("cp", "-r", self._folder / "logs", logs)
         run("umount", "--lazy", self._folder)
         logs.rename(self._folder / "logs")

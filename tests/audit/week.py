@@ -104,7 +104,8 @@ class Week(Cluster):
         """Strikes until the night ends with this exit code. Returns the newest version's report."""
         self.jobs += 1
         self.options = self.tracers.options() | more
-        self.options |= {"data": f"{self.place}/{night}/", "eval": f"{self.place}/held-out/"}
+        held_out = f"{self.place}/held-out/" if self.tracers.model == "lr" else None
+        self.options |= {"data": f"{self.place}/{night}/", "eval": held_out}
         self.options |= {"out": self.out, "init": self.out, "store": self.etcd.url}
         self.options |= {"agents": len(self.machines), "workers": WORKERS, "relay_group": 3}
         self.options |= {"servers": self.draw.choice([3, 4, 4]), "snapshot_bytes": 8 << 20}
@@ -136,7 +137,7 @@ class Week(Cluster):
         report = self.versions()[0]
         counts = report["rows_trained"], report["rows_skipped"]
         assert counts == (self.tracers.rows, 0), counts
-        assert self.tracers.model == "count" or int(report["eval"]["rows"]) == HELD_OUT_ROWS
+        assert not held_out or int(report["eval"]["rows"]) == HELD_OUT_ROWS
         return report
 
     def wait(self, holds, code: int | None = None) -> bool:
