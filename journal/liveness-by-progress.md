@@ -13,7 +13,8 @@ stall is the time in which status shows no new step, so it can be up to a report
 | One sync | 16.5 s | 4.3 s |
 | One sync on each of two servers | Over 30 s | 4.3 s |
 | Every sync on two servers | Not run | 4.3 s |
-| A sync on all four servers | Not run | 14.5 s |
+| A sync on all four servers | Not run | 5.2 s |
+| Every sync on all four | Not run | 5.4 s |
 
 With the new verdicts switched off, 23 of 600 simulator seeds fail.
 
@@ -23,13 +24,37 @@ Each process times its own unaided work, and the master compares that with what 
 The servers' word that reads wait for a task is not enough: it cannot tell a task that computes from one that
 waits for another shard, and it is silent when the last task hangs. It only chooses between the short limit and the long one.
 
-A hang and an honest long step look alike until the step ends. So the first verdict may be wrong, the successor
-gets four times as long, and a step that finishes raises the limit for everyone. Doubling would cut a 60 s step off four
-times, for 75 s; quadrupling does so twice, for 25 s. The price: a successor that hangs again before its first step costs
-20 s, and a third 80 s. A program that always hangs at one step is retried ever more rarely, and never fails the job.
+### A successor that hangs too
 
-When all disks hang, nothing shows that the wait is unusual, and replacing them takes shards down to their
-disks. I left that case at the long limit, above the 10 s of other hangs.
+A hang and an honest long step look alike until the step ends. To keep the promise after any number of hangs, the master would
+have to cut off every attempt within 30 s, and so kill a long step for ever. One of the two must give way after some number of attempts.
+
+| Limits for attempts 1, 2, 3, 4 | Hangs in a row within the promise | Lost on a lone 60 s step |
+| --- | --: | --- |
+| 5 s, doubling | 3, but 1 if the first limit was 15 s | 75 s, 4 restarts |
+| 5 s, quadrupling (built first) | 2, but 1 likewise | 25 s, 2 restarts |
+| 5 or 15 s, 15 s, 15 s, 2 min (chosen, 6d52370) | 3 | 35 s, 3 restarts |
+
+Quadrupling also multiplied the predecessor's allowances, and the whole of an outage that it had sat through. Once the simulator hung successors on
+purpose, 2 of 4,000 storms broke the promise under it, and none of 5,000 under the chosen limits, which depend only on the count.
+
+I considered two other ways, and built neither. Processor time does not tell the cases apart: honest steps wait for devices, and hangs spin.
+Leaving the fenced attempt running would show whether its step ever ends, but it keeps the memory and locks that its successor needs, and
+successors would still be cut off every 15 s until then.
+
+### Every disk at once
+
+No peer then shows that the wait is unusual, and the likeliest cause is a pause of shared storage. Restarting every server in such a pause
+only adds a reload, so at first this case waited for the long limit: 14.5 s. A shorter limit would have bought the target with those restarts.
+The agent now supplies the missing evidence, by making a write of its own. It is as large as the server's may be, since a small one would
+overtake honest large writes on disks that are merely slow. If the agent's write hangs too, a restart would not help, and the long limit stands.
+
+### Loading
+
+A load was timed as a whole, against 20 MB/s, so a hang in it cost over 40 s even in the simulator's tiny jobs (2 of 100,000 seeds). Now each record
+counts as progress. Making the weights, which includes reading a warm start, still shows none and keeps the old allowance.
+
+### Mistakes
 
 What was wrong at first:
 
@@ -37,6 +62,8 @@ What was wrong at first:
 - One late report restarted the count, so a stall could escape for good. Witnessed time now accumulates.
 - A joiner's honest 6 s write of its backlog was taken for a hang. A disk gets the short limit only if commits wait for it.
 - A read that hung on a primary showed as no disk wait, so its healthy joiner was replaced again and again.
+- The slow-disk scenario allowed 20 KB/s, so the log's occasional padded write of 128 KiB was rightly found hung. It now delays each write by 0.2 s.
+  Counting part of a write as progress would be wrong: commits would wait just as long, and nothing would end that.
 - A master paused together with a server believed that server's queued complaints about its peers.
 
 ## Slow

@@ -5,7 +5,7 @@
 namespace nightjar {
 namespace {
 
-enum AgentLane : uint32_t { kCurrentLane, kRegisterLane, kCleanLane };
+enum AgentLane : uint32_t { kCurrentLane, kRegisterLane, kCleanLane, kDiskLane };
 
 // An agent rests this many times as long as its last read took, so that a slow store can recover.
 constexpr int kRestPerRead = 4;
@@ -48,6 +48,7 @@ Time Agent::Poll(Time now) {
   if (machine().draining() && (idle || now >= drain_deadline_)) exit_.emplace();
   if (idle && current_.ended()) RetireJob();
   if (exit_) return Time::max();
+  if (session_ && session_->disk_trial() && !trying_disk_) TryDisk(*session_->disk_trial());
   if (now >= NextRead()) UseStore(now);
   if (now >= NextRegistration()) Register(now);
   return std::min({wake, drain_deadline_, NextRead(), NextRegistration()});
@@ -82,6 +83,17 @@ void Agent::Register(Time now) {
       [this, status] {
         registering_ = false;
         register_after_ = jitter_.Around(status->ok() ? renewal_ : kRegisterRetry);
+      });
+}
+
+void Agent::TryDisk(uint64_t bytes) {
+  trying_disk_ = true;
+  auto status = std::make_shared<absl::Status>();
+  background_.Run(
+      kDiskLane, [&host = host_, bytes, status] { *status = host.TryDisk(bytes); },
+      [this, status] {
+        trying_disk_ = false;
+        if (session_) session_->OnDiskTried(status->ok());
       });
 }
 

@@ -44,6 +44,7 @@ class Agent : public Node {
   Time NextRead() const;
   Time NextRegistration() const;
   void Register(Time now);
+  void TryDisk(uint64_t bytes);
   void UseStore(Time now, std::optional<CurrentRecord> swap = std::nullopt);
   void OnAnswer(Time now, const absl::StatusOr<CurrentRecord>& answer);
   void OnCurrent(Observation seen);
@@ -79,6 +80,7 @@ class Agent : public Node {
   Time asked_;
   Time answered_;
 
+  bool trying_disk_ = false;
   bool registering_ = false;
   Time registered_;
   Duration register_after_{};

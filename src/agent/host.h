@@ -46,6 +46,8 @@ class AgentHost {
   // Aborted if the record has changed. After any other error, the swap may have happened.
   virtual absl::Status SwapCurrent(uint64_t expected, const pb::CurrentJob& job) = 0;
   virtual absl::Status Register(pb::AgentRecord agent) = 0;
+  // Writes and syncs so many bytes on the servers' disk.
+  virtual absl::Status TryDisk(uint64_t bytes) = 0;
   virtual void RemoveSpentJobs(const pb::CurrentJob& current) = 0;
   virtual void RemoveServers(const std::string& job) = 0;
 };

@@ -52,6 +52,8 @@ void JobSession::OnFrame(Time now, ConnectionId connection, FrameType type, Byte
     }
   } else if (message->has_stop()) {
     processes_.Stop(message->stop().process());
+  } else if (message->has_disk_trial()) {
+    disk_trial_ = std::min<uint64_t>(message->disk_trial().bytes(), kMaxFrameBytes);
   } else if (message->dismiss().job_ended()) {
     End(now);
   }
@@ -88,6 +90,7 @@ void JobSession::Report(Time now) {
   pb::Control message;
   pb::AgentReport& report = *message.mutable_agent_report();
   report = machine_;
+  report.set_disk_answered(std::exchange(disk_answered_, false));
   launcher_.Describe(report);
   processes_.FillReport(report);
   if (network_.UnsentBytes(connection_) < kMostUnsentBytes)
@@ -99,6 +102,12 @@ void JobSession::Report(Time now) {
     const Duration least = 5ms + Duration(200us) * static_cast<int>(processes_.active());
     next_report_ = std::min(next_report_, now + std::max(least, (now - started_) / 100));
   }
+}
+
+void JobSession::OnDiskTried(bool answered) {
+  if (!std::exchange(disk_trial_, std::nullopt) || !answered) return;
+  disk_answered_ = true;
+  next_report_ = {};
 }
 
 void JobSession::Drain() {

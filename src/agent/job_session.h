@@ -27,6 +27,10 @@ class JobSession {
   // Lets custom workers finish for a moment, and kills the other workers and the servers.
   void End(Time now);
 
+  // The bytes that the master wants written, to see whether the disk answers.
+  std::optional<uint64_t> disk_trial() const { return disk_trial_; }
+  void OnDiskTried(bool answered);
+
   ProcessTable& processes() { return processes_; }
   OwnMaster& own_master() { return own_master_; }
   bool ended() const { return kill_at_ != Time::max(); }
@@ -52,6 +56,8 @@ class JobSession {
   Time last_report_;
   Time next_report_;
   Time kill_at_ = Time::max();
+  std::optional<uint64_t> disk_trial_;
+  bool disk_answered_ = false;  // Since the last report.
 };
 
 }  // namespace nightjar

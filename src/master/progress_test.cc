@@ -15,14 +15,19 @@ class StallingCluster : public RunningCluster {
     edit = [this](pb::Control& message) {
       if (message.has_worker_report()) EditWorker(*message.mutable_worker_report());
       if (message.has_server_report()) EditServer(*message.mutable_server_report());
+      if (message.has_agent_report())
+        message.mutable_agent_report()->set_disk_answered(disks_answer);
     };
   }
+
+  bool disks_answer = false;  // The agents' trials.
 
   // The next step of the task takes this long, in whichever attempt tries it.
   void LongStep(TaskIndex task, Duration length) { steps_[task] = {length, tasks[task].steps}; }
   // Only in so many attempts.
   void Hang(TaskIndex task, int attempts = 1) { steps_[task] = {1h, tasks[task].steps, attempts}; }
   void HangDisk(ServerId server) { disks_[server] = {Server(server).attempt(), now}; }
+  void HealDisks() { disks_.clear(); }
   bool AllStepsDone() const { return steps_.empty(); }
   Duration TimeToReplace(uint32_t total) {
     return RunUntil([&] { return Replaced() >= total; });
@@ -141,6 +146,24 @@ TEST(Progress, TwoHungDisksGoTogether) {
   EXPECT_LT(cluster.TimeToReplace(2), 6s);
   EXPECT_LT(cluster.RunUntil([&] { return cluster.Config(0).in_sync_size() == 3; }), 3s);
   EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::DISK_FAILED), 2);
+}
+
+TEST(Progress, WhenAllWritesHangOnDisksThatAnswerEvenTheLastReplicasGo) {
+  StallingCluster cluster;
+  cluster.disks_answer = true;
+  for (ServerId id = 0; id < 4; ++id) cluster.HangDisk(id);
+  EXPECT_LT(cluster.TimeToReplace(4), 7s);
+}
+
+TEST(Progress, APauseOfEveryDiskIsWaitedOut) {
+  StallingCluster cluster;
+  for (ServerId id = 0; id < 4; ++id) cluster.HangDisk(id);
+  cluster.Run(12s);
+  cluster.disks_answer = true;
+  cluster.Run(1500ms);
+  cluster.HealDisks();
+  cluster.Run(30s);
+  EXPECT_EQ(cluster.Replaced(), 0);
 }
 
 TEST(Progress, AServerThatHangsWhileItLoadsGoesWithinThePromise) {

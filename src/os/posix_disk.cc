@@ -211,6 +211,16 @@ class PosixDisk final : public Disk {
 
 }  // namespace
 
+absl::Status TryPosixDisk(const fs::path& folder, uint64_t bytes) {
+  const fs::path path = folder / "disk-trial";
+  NJ_ASSIGN_OR_RETURN(DirectFile opened, DirectFile::Open(path, O_RDWR | O_CREAT | O_TRUNC));
+  NJ_RETURN_IF_ERROR(opened.Check(unlink(path.c_str()) == 0, "remove"));
+  PosixAppendFile file(std::move(opened), 0, {});
+  const std::string block(kBlockBytes, '\xff');
+  NJ_RETURN_IF_ERROR(file.Append(std::vector<ByteView>(CeilToBlock(bytes) / kBlockBytes, block)));
+  return file.Sync();
+}
+
 // Folders that cannot be read or synced are not ours, so they are not new.
 void SyncPathTo(const fs::path& path) {
   std::error_code error;

@@ -10,6 +10,7 @@
 #include "agent/agent.h"
 #include "os/logins.h"
 #include "os/machine.h"
+#include "os/posix_disk.h"
 #include "os/process.h"
 #include "roles/children.h"
 #include "roles/memory_warmer.h"
@@ -102,6 +103,10 @@ class AgentShell : public Node, public AgentHost {
     if (!status.ok()) spdlog::warn("cannot register: {}", status.ToString());
     NoteAgentHealth(setup_.folder, status);
     return status;
+  }
+
+  absl::Status TryDisk(uint64_t bytes) override {
+    return TryPosixDisk(setup_.folder.root(), bytes);
   }
 
   void RemoveSpentJobs(const pb::CurrentJob& current) override {

@@ -109,6 +109,10 @@ Duration ReplicaStorage::DiskWait() const {
   return failed_ ? Duration{} : context_.now - waiting_for_disk_since_.value_or(context_.now);
 }
 
+uint64_t ReplicaStorage::LargestWriteBytes() const {
+  return kSnapshotWriteBytes + (ready() ? state_->tail_bytes : 0);
+}
+
 void ReplicaStorage::KeepThrough(LogIndex index) {
   if (index >= state_->last()) return;
   if (index < state_->applied()) {

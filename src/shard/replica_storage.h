@@ -60,6 +60,8 @@ class ReplicaStorage {
   // How long the disk has had work to do, and has finished none of it. While a replica
   // loads, each record counts.
   Duration DiskWait() const;
+  // No single piece of that work writes more.
+  uint64_t LargestWriteBytes() const;
 
   // The first piece discards all that this replica holds. After the last, it loads the snapshot.
   void ReceiveSnapshot(const pb::SnapshotPiece& piece, std::function<void()> written);

@@ -195,7 +195,11 @@ class ServerNode final : public Server {
     report.set_disk_busy_us(disk_busy_ / 1us);
     VisitTimeSpent(
         [&](const char* name, double spent) { (*report.mutable_seconds_spent())[name] = spent; });
-    for (const auto& [shard, replica] : replicas_) replica.Report(report);
+    for (const auto& [shard, replica] : replicas_) {
+      replica.Report(report);
+      report.set_disk_wait_bytes(
+          std::max(report.disk_wait_bytes(), replica.storage().LargestWriteBytes()));
+    }
     context_.Send(master_, message);
   }
 

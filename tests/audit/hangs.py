@@ -154,9 +154,7 @@ def hung_syncs(count: int, lab: Lab, full: bool, call: str = "sync") -> None:
             stall, status = watch(rig.job, repaired)
             rig.recover()
         rig.finish()
-        # When every disk hangs, no peer shows that the wait is unusual, so only the promise holds.
-        if count < 4:
-            assert stall < LONGEST_STALL and causes(status) == ["disk_failed"] * count
+        assert stall < LONGEST_STALL and causes(status) == ["disk_failed"] * count
 
 
 def slow_machine(role: str, lab: Lab, full: bool) -> None:
@@ -202,6 +200,7 @@ HANGS = {
     "two-hung-syncs": partial(hung_syncs, 2),
     "two-hung-disks": partial(hung_syncs, 2, call="syncs"),
     "every-disk-hangs": partial(hung_syncs, 4),
+    "every-sync-hangs": partial(hung_syncs, 4, call="syncs"),
     "slow-worker": partial(slow_machine, "worker"),
     "slow-disk": partial(slow_machine, "server"),
 }

@@ -149,6 +149,10 @@ std::optional<Stall> StallOf(const Cluster& cluster, Slot slot) {
   return slot.is_server() ? ServerStall(cluster, slot.id) : WorkerStall(cluster, slot.id);
 }
 
+bool HangsOnWorkingDisk(const ServerView& server) {
+  return server.disk_answered && server.last_heard - *server.disk_answered >= kDiskBacklog;
+}
+
 Progress::Progress(const Cluster& cluster) : cluster_(cluster), watches_(cluster.slots.size()) {
   Learn(Stall::kSync, {});
   if (cluster.job.model() != pb::JobSpec::CUSTOM) Learn(Stall::kStarting, {});
@@ -222,6 +226,7 @@ void Progress::Survey() {
 // Nearly all are stalled alike, as in an outage of the input's storage, and no replacement has yet
 // been seen to help.
 bool Progress::SharesCause(Slot slot, const Stall& stall) const {
+  if (slot.is_server() && HangsOnWorkingDisk(cluster_.servers[slot.id])) return false;
   const uint32_t stalled = peers_[stall.activity].stalled;
   const std::optional<Moment>& cured = cured_at_[slot.role];
   const bool curable = cured && cluster_.clock.Since(*cured) >= kStallLimit / 2 &&
@@ -247,9 +252,12 @@ std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
   const Duration usual = peers.usual ? peers.usual->At(clock.now()) : Duration{};
   const bool proven = peers.usual && awaited && !common;
   const Duration inherited = SuccessorLimit(cluster_.attempt(slot).stalls(), activity);
+  // Late reports hint at a busy cluster, which cannot explain why a later write has finished.
+  const bool overtaken = slot.is_server() && HangsOnWorkingDisk(cluster_.servers[slot.id]);
+  const Duration lateness = overtaken ? Duration{} : clock.lateness();
   const Duration limit =
       std::max({proven ? kStallLimit : kUnprovenStallLimit, kTimesUsual * usual, inherited}) +
-      2 * clock.lateness() + CrowdingAllowance(*cluster_.MachineOf(slot));
+      2 * lateness + CrowdingAllowance(*cluster_.MachineOf(slot));
   if (watch.witnessed < limit) return std::nullopt;
   return Verdict{
       .cause = activity == Stall::kSync ? pb::Replacement::DISK_FAILED : pb::Replacement::HUNG,

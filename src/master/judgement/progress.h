@@ -31,6 +31,9 @@ struct Stall {
 // What this attempt is doing by itself, and for how long it has been at it.
 std::optional<Stall> StallOf(const Cluster& cluster, Slot slot);
 
+// Its write goes nowhere, though the disk has finished a later one: a new process would do better.
+bool HangsOnWorkingDisk(const ServerView& server);
+
 class Progress {
  public:
   explicit Progress(const Cluster& cluster);

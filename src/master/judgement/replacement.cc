@@ -86,6 +86,7 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
     const bool dispensable = verdict->certain || others > 0 ||
                              verdict->cause == pb::Replacement::STOPPED ||
                              verdict->stalled >= kLastReplicaLimit ||
+                             (verdict->stalled > Duration{} && HangsOnWorkingDisk(server)) ||
                              (cluster.clock.Since(server.last_heard) >= kLastReplicaLimit &&
                               AnotherDiskIsBack(cluster, id));
     if (dispensable) return Decision{*verdict};

@@ -88,6 +88,7 @@ struct ServerView : ProcessView {
   pb::ServerReport report;
   std::optional<MachineId> former_machine;  // Of the attempt before it.
   std::optional<Moment> loading_since;      // Some replica has been reading its disk.
+  std::optional<Moment> disk_answered;      // To its agent, while its own write was overdue.
   std::optional<Moment> whole_since;        // In sync for all its shards.
 };
 

@@ -94,6 +94,12 @@ bool Outbox::Dismiss(const Supersession& old) {
   return true;
 }
 
+void Outbox::OrderDiskTrial(ConnectionId agent, uint64_t bytes) {
+  pb::Control message;
+  message.mutable_disk_trial()->set_bytes(bytes);
+  SendControl(network_, agent, message);
+}
+
 void Outbox::DismissAtEnd(ConnectionId to) { SendDismissal(to, "the job has ended", true); }
 
 void Outbox::DismissStranger(ConnectionId to) {

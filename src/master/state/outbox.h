@@ -22,6 +22,7 @@ class Outbox {
   // These two send nothing, and return false, until the attempt's end is saved.
   bool Stop(ConnectionId agent, const Supersession& old);
   bool Dismiss(const Supersession& old);
+  void OrderDiskTrial(ConnectionId agent, uint64_t bytes);
   void DismissAtEnd(ConnectionId to);
   void DismissStranger(ConnectionId to);
 

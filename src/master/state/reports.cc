@@ -121,6 +121,7 @@ void Reports::OnAgent(ConnectionId connection, pb::AgentReport report) {
   machine.hosts_master = report.host() == cluster_.draft.summary().master().host();
   machine.report = std::move(report);
   CheckDisks(machine.report);
+  if (machine.report.disk_answered()) NoteDiskAnswered(machine);
   NoteProcesses(id);
 }
 
@@ -132,6 +133,25 @@ void Reports::CheckDisks(const pb::AgentReport& report) {
       state_.FailOutdated(
           absl::StrCat("server ", server, " was never started, yet has files on ", report.host()));
     }
+  }
+}
+
+void Reports::NoteDiskAnswered(const MachineView& machine) {
+  for (const ServerId id : machine.servers) {
+    ServerView& server = observed_.servers[id];
+    if (Millis(server.report.disk_wait_ms()) >= kOverdueWrite && !server.disk_answered) {
+      server.disk_answered = cluster_.clock.now();
+    }
+  }
+}
+
+void Reports::NoteDiskWait(ServerId id, const pb::ServerReport& report) {
+  ServerView& server = observed_.servers[id];
+  if (report.disk_wait_ms() < server.report.disk_wait_ms()) server.disk_answered.reset();
+  if (Millis(report.disk_wait_ms()) < kOverdueWrite || server.disk_answered) return;
+  const MachineView* machine = cluster_.MachineOf(Slot::Server(id));
+  if (machine != nullptr && machine->connection != 0) {
+    outbox_.OrderDiskTrial(machine->connection, report.disk_wait_bytes());
   }
 }
 
@@ -210,6 +230,7 @@ bool Reports::OnServer(ConnectionId connection, pb::ServerReport report) {
     server.loading_since = cluster_.clock.now();
   }
   state_.CountTime(Slot::Server(id), server.report.seconds_spent(), report.seconds_spent());
+  NoteDiskWait(id, report);
   server.report = std::move(report);
   for (const ShardId shard : cluster_.map.ShardsOf(id)) {
     const pb::CopyReport* copy = cluster_.PrimaryReport(shard);

@@ -28,6 +28,8 @@ class Reports {
   void NoteProcesses(MachineId id);
   void NoteProcess(MachineId id, const pb::ProcessReport& process);
   void CheckDisks(const pb::AgentReport& report);
+  void NoteDiskAnswered(const MachineView& machine);
+  void NoteDiskWait(ServerId id, const pb::ServerReport& report);
   void NoteCopy(ServerId server, const pb::CopyReport& copy);
   void NotePrimary(const pb::CopyReport& copy);
   void IntroduceRelays(TaskIndex member);

@@ -19,6 +19,10 @@ constexpr Duration kOneFault = kPromise / 3;
 constexpr Duration kStallLimit = kOneFault / 2;
 // Where nothing shows that, or nobody is waiting for it yet: all that is left after another fault.
 constexpr Duration kUnprovenStallLimit = kPromise - kOneFault - kStallLimit;
+// A write is overdue after so long, and the server's agent is asked to make one like it.
+constexpr Duration kOverdueWrite = kStallLimit / 2;
+// If that gets through, so should the server's. A disk that wakes from a pause has a backlog.
+constexpr Duration kDiskBacklog = kOneFault / 5;
 // A process that stays slower than its peers for this long is moved.
 constexpr Duration kSlowLimit = kOneFault * 3 / 5;
 

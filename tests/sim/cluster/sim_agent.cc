@@ -70,6 +70,8 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     return loses_reply ? absl::UnavailableError("the reply was lost") : absl::OkStatus();
   }
   absl::Status Register(pb::AgentRecord) override { return ReachStore(); }
+  // A simulated hang is the process's, never the disk's.
+  absl::Status TryDisk(uint64_t) override { return absl::OkStatus(); }
   // A run has one job, and ends with it.
   void RemoveSpentJobs(const pb::CurrentJob&) override {}
   void RemoveServers(const std::string&) override {}
