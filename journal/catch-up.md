@@ -98,8 +98,6 @@ What we got wrong on the way:
 - **Letting every worker in every 5 s**, to keep the job moving. Eight steps of 2.2 MB in 5 s was all that the joiner could take. Workers now
   take turns as the headroom allows, and the guarantee is one step each in 15 s. A joiner too slow even for that does not
   gain: progress within 30 s comes first, and such a machine should be replaced.
-- **Answering a read that had arrived with the step that caused the pause.** The worker's next step then sat out that pause, and its next read
-  the following one. With steps of 30 MB, `slow-joiner-count` showed a wait of 30 s in 5 of 12 unpinned runs. A paused worker's reads now wait too.
 - **Calling a joiner near once everything was sent.** Up to 16 MiB was still on the link, and commits then waited seconds for it. Judging
   by how recently it was sent failed too, since a burst is always recent. Near now means that what is left is no more than it wrote
   in the last quarter of a second, or 256 KiB.
@@ -109,6 +107,24 @@ What we got wrong on the way:
 
 Feeding from a backup is still not built. On the slow link the joiner's own link is the limit, and another source cannot widen it.
 It could shorten the 5 to 6 s of the saturated cases, by relieving the primary that leads two shards. That was not measured.
+
+### Large steps
+
+Once steps had grown to 30 MB, `slow-joiner-count` began to miss the 30 s promise. A trace of each worker's waits showed three causes:
+
+1. A read that arrived with the step that caused a pause was answered. The next step then sat out that pause, and the next read the following one.
+2. A step took up to 8 s to arrive, and the 15 s came on top.
+3. One shard's commits wait for the joiner as soon as it is near there, while its other two shards still fill its link.
+
+The longest wait of each run, on a 32-core host at a load of 30 to 600:
+
+| Variant | Runs | Over 30 s | Over 20 s | Longest |
+| --- | --: | --: | --: | --- |
+| Before, on all cores | 12 | 5 | | Not recorded |
+| Every paused worker's reads wait (3bb2f6f) | 38 | 1 | 10 | 30.6 s |
+| **Reads wait only in a yield, which counts from the step's last read** (77b0897) | 36 | 0 | 4 | 24.4 s |
+
+The third cause remains. Its cure would be to count a joiner only when it is near on all its shards, which leaves a shard short of a replica for longer.
 
 ## Repeated work
 

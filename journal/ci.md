@@ -41,6 +41,12 @@ two headers define.
 A fuzzer had stopped compiling, because no ordinary build holds the fuzzers. clang-tidy now reads
 them with their real flags.
 
+## When a killed process has ended
+
+The fault driver waited for a killed etcd's environment to vanish from `/proc`, and then restarted it unless it was running. But the
+environment goes with the first thread, and `waitpid` waits for the last: asked at that moment, it said "running" 20 times of 20.
+On a busy machine the gap outlasted the driver's polling, and etcd stayed down. The harness now counts threads.
+
 ## Fuzzers and safeguards in CI
 
 libFuzzer would have needed a fourth build, with clang. A driver that makes each input from its
