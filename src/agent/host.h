@@ -19,6 +19,8 @@ class Launcher {
   virtual absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t neighbours) = 0;
   // The process may run on for a moment.
   virtual void Kill(Pid pid) = 0;
+  // Deletes the folder of a server that is not running here.
+  virtual void RemoveServer(uint32_t id) = 0;
   // For every process, including those yet to start.
   virtual void SetMasterAddress(const std::string& address) = 0;
   // No more launches are expected, and what runs should go on until it is killed.

@@ -50,6 +50,8 @@ void JobSession::OnFrame(Time now, ConnectionId connection, FrameType type, Byte
         launch.job().id() == machine_.job()) {
       processes_.Launch(launch);
     }
+  } else if (message->has_discard()) {
+    processes_.Discard(message->discard().server());
   } else if (message->has_stop()) {
     processes_.Stop(message->stop().process());
   } else if (message->has_disk_trial()) {

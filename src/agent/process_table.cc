@@ -1,5 +1,7 @@
 #include "agent/process_table.h"
 
+#include <algorithm>
+
 namespace nightjar {
 namespace {
 constexpr int kStartsPerTurn = 8;  // Keeps reports flowing while hundreds start.
@@ -19,6 +21,16 @@ void ProcessTable::Stop(const pb::ProcessId& process) {
   const auto listed = listed_.extract(id);
   if (!listed || listed.mapped().state() == pb::ProcessReport::EXITED) return;
   if (listed.mapped().pid() != 0) launcher_.Kill(listed.mapped().pid());
+}
+
+void ProcessTable::Discard(uint32_t server) {
+  const auto uses_it = [server](const pb::ProcessId& process) {
+    return process.role() == pb::ProcessId::SERVER && process.id() == server;
+  };
+  if (std::ranges::none_of(queue_, uses_it, &pb::Launch::process) &&
+      std::ranges::none_of(living_, [&](const auto& each) { return uses_it(each.second); })) {
+    launcher_.RemoveServer(server);
+  }
 }
 
 bool ProcessTable::StartSome() {

@@ -19,6 +19,8 @@ class ProcessTable {
   void Launch(const pb::Launch& launch);
   // Kills it, and leaves it out of reports.
   void Stop(const pb::ProcessId& process);
+  // Deletes the server's folder, unless an attempt of it is here.
+  void Discard(uint32_t server);
   // Starts a few of the queued processes. Returns whether more could start now.
   bool StartSome();
   void OnProcess(const pb::ProcessReport& change);

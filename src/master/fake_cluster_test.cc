@@ -241,6 +241,10 @@ void FakeCluster::StepAgent(size_t index) {
   if (machine.muted) return;
   for (const pb::Control& message : std::exchange(machine.inbox, {})) {
     if (message.has_launch()) Launch(index, message.launch());
+    if (message.has_discard()) {
+      machine.disks.erase(message.discard().server());
+      machine.disks_with_data.erase(message.discard().server());
+    }
     if (!message.has_stop()) continue;
     processes.remove_if([&](Process& process) {
       const bool named =

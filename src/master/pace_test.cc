@@ -83,6 +83,23 @@ TEST(Pace, AServerOnASlowMachineIsNamedAndMovedOnce) {
   EXPECT_FALSE(cluster.Status().has_pace_setter());
 }
 
+TEST(Pace, TheOldFolderGoesOnlyOnceTheStoreKnowsThatItsSuccessorIsInSync) {
+  LaggingCluster cluster;
+  const auto& disks = cluster.machines[cluster.Server(2).machine].disks;
+  cluster.joiners_catch_up = false;
+  cluster.SlowMachineOf(2);
+  cluster.Run(25s);
+  ASSERT_EQ(cluster.Running(kServer, 2), 2);
+  EXPECT_TRUE(disks.contains(2));
+  cluster.joiners_catch_up = cluster.store_stalled = true;
+  cluster.Run(20s);
+  EXPECT_TRUE(disks.contains(2));
+  cluster.store_stalled = false;
+  cluster.Run(10s);
+  EXPECT_TRUE(disks.empty());
+  EXPECT_TRUE(cluster.machines[cluster.Server(2).machine].disks.contains(2));
+}
+
 TEST(Pace, NobodyMovesIfAllAreSlowOrNobodyWaitsOrItPasses) {
   LaggingCluster cluster;
   cluster.slow = [](const auto&) { return true; };

@@ -84,6 +84,17 @@ fs::path Children::LogOf(const pb::ProcessId& process) const {
 // The whole group, since a custom worker may be a wrapper script.
 void Children::Kill(Pid pid) { kill(-static_cast<pid_t>(pid), SIGKILL); }
 
+void Children::RemoveServer(uint32_t id) {
+  const absl::StatusOr<fs::path> aside = setup_.folder.SetServerAside(job_, id);
+  server_disks_ = setup_.folder.ServersOf(job_);
+  if (!aside.ok()) return;
+  spdlog::info("removing the files of server {}, which has moved", id);
+  remover_.Run(0, [folder = *aside] {
+    std::error_code ignored;
+    fs::remove_all(folder, ignored);
+  });
+}
+
 void Children::SetMasterAddress(const std::string& address) {
   spdlog::info("the master is at {}", address);
   if (std::exchange(*news_.mutable_master_address(), address) != address) TellAll();

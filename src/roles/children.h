@@ -5,6 +5,7 @@
 
 #include "agent/host.h"
 #include "net/event_loop.h"
+#include "net/lanes.h"
 #include "roles/oom_watch.h"
 #include "roles/spawn.h"
 #include "store/state_folder.h"
@@ -31,6 +32,7 @@ class Children : public Launcher {
 
   absl::StatusOr<pb::ProcessReport> Start(const pb::Launch& launch, size_t neighbours) override;
   void Kill(Pid pid) override;
+  void RemoveServer(uint32_t id) override;
   void SetMasterAddress(const std::string& address) override;
   void WindDown() override;
   void Describe(pb::AgentReport& report) override;
@@ -69,6 +71,7 @@ class Children : public Launcher {
   Time spares_due_ = Time::max();
   uint32_t spares_made_ = 0;
   std::vector<uint32_t> server_disks_;
+  Lanes remover_;
 };
 
 }  // namespace nightjar

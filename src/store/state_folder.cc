@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "os/files.h"
+#include "os/process.h"
 #include "protocol/names.h"
 #include "store/earlier_jobs.h"
 
@@ -77,6 +78,13 @@ absl::Status StateFolder::PrepareServer(const std::string& job, uint32_t id) con
   const fs::path mark = server(job, id) / kSequenceFile;
   const Descriptor file(open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
   return file ? absl::OkStatus() : FileError("create", mark);
+}
+
+absl::StatusOr<fs::path> StateFolder::SetServerAside(const std::string& job, uint32_t id) const {
+  const fs::path aside = OfJob("servers", job) / absl::StrCat("spent-", RandomHex(4));
+  if (rename(server(job, id).c_str(), aside.c_str()) != 0)
+    return FileError("move", server(job, id));
+  return aside;
 }
 
 void StateFolder::RemoveServers(const std::string& job) const { RemoveTree(OfJob("servers", job)); }

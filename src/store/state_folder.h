@@ -40,6 +40,8 @@ class StateFolder {
   // Creates the server's folder, with an empty mark for NoteStoreSequence.
   absl::Status PrepareServer(const std::string& job, uint32_t id) const;
 
+  // Takes the server's folder out of use at once. Returns where it went, to be removed at leisure.
+  absl::StatusOr<Path> SetServerAside(const std::string& job, uint32_t id) const;
   void RemoveServers(const std::string& job) const;
   void RemoveServersOfOtherJobs(const std::string& job) const;
   // Removes the servers of earlier jobs that cannot be resumed, and all but the latest of their

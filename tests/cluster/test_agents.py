@@ -100,6 +100,19 @@ def test_sigterm_to_an_agent_and_all_its_children_drains_too(lab, etcd, counted)
     counted.check(job)
 
 
+def test_a_machine_that_returns_drops_the_files_of_a_server_that_has_moved(lab, etcd, counted):
+    agents = start_agents(lab, etcd, 4)
+    job = lab.train(**counted.slow_options(store=etcd.url, agents=4, epochs=100_000))
+    server = job.wait_for_progress()["servers"][0]
+    folder = Path(server["state_dir"])
+    agents[parent_of(server["pid"])].kill()
+    job.wait_for(lambda now: now["servers"][0]["pid"] not in (None, server["pid"]), "a successor")
+    assert folder.exists()
+    lab.agent(etcd.url, folder.parents[2].name)
+    wait_until(lambda: not any(folder.parent.iterdir()), "the old files to be removed")
+    job.wait_for_progress(since=job.wait_for(bool))
+
+
 def test_sigterm_to_a_server_alone_ends_it(lab, counted):
     job = lab.train(**counted.slow_options())
     os.kill(job.wait_for_progress()["servers"][0]["pid"], signal.SIGTERM)

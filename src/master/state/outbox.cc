@@ -88,6 +88,12 @@ bool Outbox::Stop(ConnectionId agent, const Supersession& old) {
   return true;
 }
 
+void Outbox::Discard(ConnectionId agent, ServerId server) {
+  pb::Control message;
+  message.mutable_discard()->set_server(server);
+  SendControl(network_, agent, message);
+}
+
 bool Outbox::Dismiss(const Supersession& old) {
   if (!IsOver(old)) return false;
   SendDismissal(old.connection, "this attempt has been superseded", false);

@@ -23,6 +23,7 @@ class Outbox {
   bool Stop(ConnectionId agent, const Supersession& old);
   bool Dismiss(const Supersession& old);
   void OrderDiskTrial(ConnectionId agent, uint64_t bytes);
+  void Discard(ConnectionId agent, ServerId server);
   void DismissAtEnd(ConnectionId to);
   void DismissStranger(ConnectionId to);
 

@@ -34,6 +34,24 @@ void AddStepTimes(const pb::WorkerReport& before, const pb::WorkerReport& after,
   }
 }
 
+// The server has been in sync on another machine for a while, as has every other replica of its
+// shards, and the store says so. No recovery could use these files.
+bool IsSpentDisk(const Cluster& cluster, MachineId machine, ServerId server) {
+  if (server >= cluster.servers.size() || !cluster.StoreIsTrusted() || cluster.ending())
+    return false;
+  const std::optional<Moment>& whole = cluster.servers[server].whole_since;
+  if (!whole || cluster.clock.Since(*whole) < kStallLimit) return false;
+  const MachineId home = cluster.attempt(Slot::Server(server)).machine();
+  const auto is_home = [&](const pb::ReplicaDisk& disk) {
+    return disk.server() == server && disk.machine() == home;
+  };
+  return home != machine && std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+           const auto& disks = cluster.saved().shards(static_cast<int>(shard)).in_sync_disks();
+           return std::cmp_equal(disks.size(), cluster.job.replicas()) &&
+                  std::ranges::any_of(disks, is_home);
+         });
+}
+
 void AddSoleWaits(const pb::WorkerReport& before, const pb::WorkerReport& after,
                   std::span<ShardView> shards) {
   const int count = std::min(
@@ -123,6 +141,9 @@ void Reports::OnAgent(ConnectionId connection, pb::AgentReport report) {
   CheckDisks(machine.report);
   if (machine.report.disk_answered()) NoteDiskAnswered(machine);
   NoteProcesses(id);
+  for (const ServerId server : machine.report.server_disks()) {
+    if (IsSpentDisk(cluster_, id, server)) outbox_.Discard(connection, server);
+  }
 }
 
 void Reports::CheckDisks(const pb::AgentReport& report) {

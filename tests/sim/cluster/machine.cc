@@ -51,6 +51,12 @@ SimDisk& Machine::TakeFolder(ServerId server, AttemptNumber attempt, Process& pr
   return disks_.try_emplace(server, stage_.world).first->second;
 }
 
+void Machine::RemoveFolder(ServerId server) {
+  stage_.audit.Require(this->server(server) == nullptr, "one process a folder", host(),
+                       " removes a running server's");
+  if (folders_.erase(server) > 0) disks_.at(server).Restore({});
+}
+
 void Machine::LosePower() {
   const std::vector<Process*> live = processes();
   for (auto process = live.rbegin(); process != live.rend(); ++process) (*process)->PowerOff();

@@ -27,6 +27,7 @@ class Machine {
   // A process that dies with the agent.
   Process& Spawn(std::string name);
   SimDisk& TakeFolder(ServerId server, AttemptNumber attempt, Process& process);
+  void RemoveFolder(ServerId server);
   // Its agent drains, and then exits.
   void GiveNotice();
   // Ends an agent that drains, since that cannot be called off.

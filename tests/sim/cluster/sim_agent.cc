@@ -117,6 +117,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     for (const auto& [pid, child] : children_) TellMasterAddress(*child);
   }
 
+  void RemoveServer(uint32_t id) override { machine_.RemoveFolder(id); }
   void WindDown() override {}
 
   void Describe(pb::AgentReport& report) override {
