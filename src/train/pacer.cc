@@ -9,6 +9,9 @@ namespace {
 constexpr double kLongestPeriod = 4;  // Seconds.
 constexpr double kFewestRows = 1024;  // Fewer would make a step no quicker.
 constexpr double kSlowSpeed = 0.7;
+// At the start few rows are saved, so the average seems low, and a slow task would take whole
+// steps.
+constexpr double kMostGrowth = 2.5;
 }  // namespace
 
 void Pacer::Speed::Add(uint64_t more_rows, Duration time) {
@@ -36,7 +39,8 @@ void Pacer::Observe(const Step& step, const Pace& pace) {
   const double timely = std::max(kLongestPeriod * average, kFewestRows);
   const std::chrono::duration<double> period(std::min<double>(step_rows_, timely) / average);
   usual_period_ = std::chrono::duration_cast<Duration>(period);
-  quota_ = static_cast<size_t>(std::ceil(std::min(fair, timely)));
+  quota_ = static_cast<size_t>(
+      std::ceil(std::min({fair, timely, kMostGrowth * static_cast<double>(quota_)})));
 }
 
 uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {

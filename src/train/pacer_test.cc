@@ -58,6 +58,14 @@ TEST(Pacer, OnlyItsOwnTimeMakesATaskSlow) {
   }
 }
 
+TEST(Pacer, OneLookAtAJobThatIsStartingDoesNotMakeAStepWhole) {
+  Pacer pacer(500'000, kWorkers);
+  pacer.Observe({32768, 200ms, 0s}, {});
+  pacer.Observe({32768, 200ms, 0s}, {.job_rows = kWorkers * 24000});
+  EXPECT_GT(pacer.quota(), 32768);
+  EXPECT_LT(pacer.quota(), 500'000 / 4);
+}
+
 TEST(Pacer, StepsHaveAFloor) { EXPECT_EQ(SettledQuota(1ms, 16ms), kRows / 16); }
 
 TEST(Pacer, OnlyATaskBelowTheMeanSkipsAndNeverBeyondTheBound) {
