@@ -19,6 +19,7 @@ struct ModelOptions {
   std::vector<std::string> data;
   OptionTexts reading;
   std::string by;
+  std::optional<double> max_damaged;
   uint64_t row = 0;
   bool json = false;
 };
@@ -38,7 +39,7 @@ absl::StatusOr<ScoredFiles> FilesOf(const ModelOptions& options, PipedInput& pip
     if (applied.ok()) continue;
     return absl::InvalidArgumentError(absl::StrCat("--", option.name, " ", applied.message()));
   }
-  ScoredFiles files{options.data, request.job.input};
+  ScoredFiles files{options.data, request.job.input, options.max_damaged};
   if (files.paths.empty()) {
     if (isatty(STDIN_FILENO) != 0) {
       return absl::InvalidArgumentError("--data is required, unless rows are piped in");
@@ -108,6 +109,10 @@ void AddModelCommands(CLI::App& app) {
           ->type_name(info.placeholder);
     }
   }
+  eval->add_option("--max-damaged", options->max_damaged,
+                   "Fail above this share of damaged lines (default: as in training)")
+      ->type_name("SHARE")
+      ->check(CLI::Range(0.0, 1.0).description(""));
   eval->add_option("--by", options->by, "Also score each value of this column")->type_name("COL");
   eval->add_flag("--json", options->json, "Print the scores as JSON");
   explain->add_option("--row", options->row, "Explain the prediction for this row, counted from 1")

@@ -20,9 +20,7 @@ constexpr uint64_t kOtherValues = UINT64_MAX;
 
 // Takes off the spaces, and then one pair of any of the `opening` and `closing` characters.
 std::string_view Unwrap(std::string_view text, std::string_view opening, std::string_view closing) {
-  constexpr std::string_view kSpaces = " \t\r\n";
-  text.remove_prefix(std::min(text.find_first_not_of(kSpaces), text.size()));
-  text = text.substr(0, text.find_last_not_of(kSpaces) + 1);
+  text = WithoutSpaces(text);
   const size_t pair = text.size() < 2 ? std::string_view::npos : opening.find(text[0]);
   const bool wrapped = pair != std::string_view::npos && text.back() == closing[pair];
   return wrapped ? text.substr(1, text.size() - 2) : text;
@@ -43,6 +41,13 @@ Feature HashItem(uint64_t seed, std::string_view item) {
 
 }  // namespace
 
+std::optional<double> ReadNumber(std::string_view text, pb::ColumnEncoding::Comma comma) {
+  const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber);
+  if (number || comma == ColumnEncoding::UNCLEAR) return number;
+  return ParseFormatted(text, kMaxBucketedNumber,
+                        comma == ColumnEncoding::DECIMAL ? Comma::kDecimal : Comma::kThousands);
+}
+
 ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding,
                              std::vector<uint32_t> crossed)
     : encoding_(encoding),
@@ -53,24 +58,30 @@ ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& en
       crossed_(std::move(crossed)) {}
 
 std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
+  if (passing()) return empty_;
   switch (type()) {
     case ColumnEncoding::NUMBER: {
-      const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber);
+      const std::optional<double> number = ReadNumber(text, encoding_.comma());
       return number ? HashNumber(seed_, *number, cuts()) : EncodeMisfit(text);
     }
     case ColumnEncoding::FLAG: {
-      const std::optional<bool> truth = ParseTruth(text);
-      if (truth) return HashText(seed_, *truth ? "1" : "0");
-      return IsMissingNumber(text) ? empty_ : EncodeCategory(text);
+      const std::optional<bool> truth = ParseFlag(text);
+      return truth ? HashText(seed_, *truth ? "1" : "0") : EncodeMisfit(text);
     }
     case ColumnEncoding::HOUR:
     case ColumnEncoding::WEEKDAY: {
       const std::optional<Moment> moment = ParseTimestamp(text, encoding_.digits());
-      if (!moment) return EncodeMisfit(text);
+      // A number that is no Unix time, such as 20240131 or a spreadsheet's count of days.
+      const bool implausible = moment && moment->year == 1970 && !encoding_.declared() &&
+                               ParseNumber(text, kMaxBucketedNumber) > 0;
+      if (!moment || implausible) return EncodeMisfit(text);
       if (encoding_.one_day()) return HashWord(seed_, 1);
+      if (type() == ColumnEncoding::WEEKDAY && !moment->weekday) return EncodeMisfit(text);
       // Word 0 is the empty value, which is also the hour of a date.
-      const std::optional<int> part =
-          type() == ColumnEncoding::HOUR ? moment->hour : moment->weekday;
+      std::optional<int> part = type() == ColumnEncoding::HOUR ? moment->hour : moment->weekday;
+      if (part && (encoding_.unseen_weekdays() >> *part & 1) != 0) {
+        part = static_cast<int>(encoding_.last_weekday() % 7);
+      }
       return HashWord(seed_, 1 + part.value_or(-1));
     }
     case ColumnEncoding::LIST: {
@@ -96,8 +107,13 @@ Feature ColumnEncoder::EncodeRespelt(std::string_view text) const {
 }
 
 std::optional<Feature> ColumnEncoder::EncodeMisfit(std::string_view text) const {
+  text = WithoutSpaces(text);
   if (IsMissingNumber(text)) return empty_;
   if (encoding_.declared()) return std::nullopt;
+  // A ratio may be infinite too rarely for the sample to show it.
+  const bool known = encoding_.any_text() || std::ranges::count(encoding_.words(), text) > 0 ||
+                     text == "inf" || text == "-inf" || text == "Infinity" || text == "-Infinity";
+  if (!known) return std::nullopt;
   return HashText(HashWord(seed_, kOtherValues), text);
 }
 
@@ -138,6 +154,9 @@ void ColumnEncoder::EncodeCross(const Rows& rows, std::vector<Feature>& out) con
 std::string ColumnEncoder::Fault(std::string_view text) const {
   const std::string place = absl::StrCat("in column ", source(), ",");
   if (type() == ColumnEncoding::NUMBER) return BadNumber(place, text, kMaxBucketedNumber);
+  if (type() == ColumnEncoding::FLAG) {
+    return absl::StrCat(place, " ", Excerpt(text), " is neither true nor false");
+  }
   return absl::StrCat(place, " ", Excerpt(text), " is not a time like 2024-01-31 18:30:00");
 }
 

@@ -22,7 +22,7 @@ class ColumnEncoder {
                 std::vector<uint32_t> crossed = {});
 
   // The feature of a value, without the file's quotes. An empty or absent value of any type gives
-  // HashText(seed(), ""). Nothing if the value does not fit a declared type.
+  // HashText(seed(), ""). Nothing if the value does not fit the type.
   std::optional<Feature> Encode(std::string_view text) const;
 
   // Encode for a CATEGORY column, in two steps that a batch can take one after the other.
@@ -54,6 +54,7 @@ class ColumnEncoder {
   // The column of the input that it reads. Several encoders may read one.
   const std::string& source() const { return encoding_.source(); }
   pb::ColumnEncoding::Type type() const { return encoding_.type(); }
+  bool passing() const { return encoding_.passing(); }  // Encode then ignores the text.
   std::span<const uint32_t> crossed() const { return crossed_; }
   uint64_t seed() const { return seed_; }
   std::span<const double> cuts() const {
@@ -71,6 +72,9 @@ class ColumnEncoder {
   Feature spelt_empty_;
   std::vector<uint32_t> crossed_;
 };
+
+// What a NUMBER column makes of a value.
+std::optional<double> ReadNumber(std::string_view text, pb::ColumnEncoding::Comma comma);
 
 // One for each of the spec's columns.
 std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec);

@@ -6,8 +6,10 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <set>
 
+#include "input/column_encoder.h"
 #include "input/column_names.h"
 #include "input/feature_hash.h"
 #include "input/timestamps.h"
@@ -39,7 +41,7 @@ Numbers ReadNumbers(const ColumnSample& column) {
   Numbers numbers;
   for (size_t row = 0; row < column.values.size(); ++row) {
     const std::string& text = column.values[row];
-    const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber);
+    const std::optional<double> number = ReadNumber(text, column.comma);
     if (!number) {
       if (IsMissingNumber(text)) continue;
       ++numbers.others;
@@ -55,15 +57,6 @@ Numbers ReadNumbers(const ColumnSample& column) {
     ++numbers.rows;
   }
   return numbers;
-}
-
-bool IsIdName(std::string_view name) {
-  constexpr std::array<std::string_view, 12> kWords{"id",  "ids",     "key",   "code",
-                                                    "zip", "zipcode", "hash",  "version",
-                                                    "ip",  "sku",     "index", "postcode"};
-  const std::string folded = FoldName(name);
-  return NameHasWord(name, kWords) ||
-         (folded.ends_with("id") && !folded.ends_with("bid") && !folded.ends_with("paid"));
 }
 
 bool IsMeasurementName(std::string_view name) {
@@ -133,7 +126,89 @@ bool HasCrowdedBucket(const Numbers& numbers) {
   });
 }
 
+std::optional<TimeForm> TryTimeForm(const ColumnSample& column, pb::ColumnEncoding::Digits digits) {
+  TimeForm form{.digits = digits, .has_hours = false, .has_weekdays = false, .written = true};
+  double present = 0;
+  double plausible = 0;
+  for (const std::string& text : column.values) {
+    if (IsMissingNumber(text)) continue;
+    ++present;
+    const std::optional<Moment> moment = ParseTimestamp(text, digits);
+    if (!moment || moment->year.value_or(2000) < 1990 || moment->year > 2060) {
+      if (present - plausible > (1 - kNearlyAll) * static_cast<double>(column.values.size())) break;
+      continue;
+    }
+    ++plausible;
+    form.has_hours |= moment->hour.has_value();
+    form.has_weekdays |= moment->weekday.has_value();
+    form.written &= moment->year && text.find_first_of("-/.,") <= 4;
+  }
+  return plausible > 0 && plausible >= kNearlyAll * present ? std::optional(form) : std::nullopt;
+}
+
 }  // namespace
+
+bool IsIdName(std::string_view name) {
+  constexpr std::array<std::string_view, 12> kWords{"id",  "ids",     "key",   "code",
+                                                    "zip", "zipcode", "hash",  "version",
+                                                    "ip",  "sku",     "index", "postcode"};
+  const std::string folded = FoldName(name);
+  return NameHasWord(name, kWords) ||
+         (folded.ends_with("id") && !folded.ends_with("bid") && !folded.ends_with("paid"));
+}
+
+pb::ColumnEncoding::Comma FindComma(std::span<const std::string> values) {
+  bool has_commas = false;
+  bool thousands = false;
+  bool decimal = false;
+  bool has_small_integers = false;
+  bool has_others = false;
+  for (const std::string& text : values) {
+    const size_t comma = text.rfind(',');
+    has_commas |= comma != std::string::npos;
+    const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber);
+    if (!number) continue;
+    const size_t point = text.rfind('.');
+    if (comma != std::string::npos) {
+      const bool groups = text.find(',') < comma || (point != std::string::npos && point > comma);
+      (groups ? thousands : decimal) = true;
+    } else if (*number != 0) {
+      const bool small = *number == std::trunc(*number) && std::abs(*number) < 1000;
+      (small ? has_small_integers : has_others) = true;
+    }
+  }
+  // Beside 12 and 987, a writer who meant 1,234 as a fraction would have written 1,2 too.
+  thousands |= has_commas && !decimal && has_small_integers && !has_others;
+  if (thousands == decimal) return pb::ColumnEncoding::UNCLEAR;
+  return thousands ? pb::ColumnEncoding::THOUSANDS : pb::ColumnEncoding::DECIMAL;
+}
+
+void AllowWords(const ColumnSample& column, bool is_new, pb::ColumnEncoding& encoding) {
+  constexpr size_t kMostWords = 32;
+  constexpr double kNegligible = 0.002;
+  if (encoding.declared()) return;
+  const ColumnEncoder encoder("", encoding);
+  std::map<std::string_view, int> words;
+  for (const std::string& text : column.values) {
+    if (!encoder.Encode(text)) ++words[WithoutSpaces(text)];
+  }
+  // The share of words seen once is about that of the words which the sample missed.
+  const size_t once = std::ranges::count(std::views::values(words), 1);
+  const bool varied =
+      once > kMostPlaceholders &&
+      static_cast<double>(once) > kNegligible * static_cast<double>(column.values.size());
+  if (varied || words.size() + encoding.words_size() > kMostWords) {
+    encoding.set_any_text(is_new || encoding.any_text());
+    return;
+  }
+  if (!is_new && words.size() > kMostPlaceholders) return;
+  for (const auto& [word, rows] : words) {
+    // With a digit, it is a value in a form that is not understood.
+    if (std::ranges::none_of(word, absl::ascii_isdigit) || (is_new && rows > 1)) {
+      encoding.add_words(std::string(word));
+    }
+  }
+}
 
 std::string FindEmptySpelling(const ColumnSample& column) {
   if (std::ranges::count(column.values, "") > 0) return "";
@@ -149,40 +224,45 @@ std::string FindEmptySpelling(const ColumnSample& column) {
 }
 
 std::optional<TimeForm> FindTimeForm(const ColumnSample& column) {
+  using pb::ColumnEncoding;
+  std::optional<TimeForm> form;
   for (const auto digits :
-       {pb::ColumnEncoding::YYYYMMDD, pb::ColumnEncoding::YYMMDDHH, pb::ColumnEncoding::EPOCH}) {
-    TimeForm form{.digits = digits, .has_hours = false, .has_weekdays = false, .written = true};
-    double present = 0;
-    double plausible = 0;
-    for (const std::string& text : column.values) {
-      if (IsMissingNumber(text)) continue;
-      ++present;
-      const std::optional<Moment> moment = ParseTimestamp(text, digits);
-      if (!moment || moment->year.value_or(2000) < 1990 || moment->year > 2060) continue;
-      ++plausible;
-      form.has_hours |= moment->hour.has_value();
-      form.has_weekdays |= moment->weekday.has_value();
-      form.written &= moment->year && text.find_first_of("-/.") <= 4;
-    }
-    if (form.written) form.digits = pb::ColumnEncoding::EPOCH;
-    if (plausible > 0 && plausible >= kNearlyAll * present) return form;
+       {ColumnEncoding::YYYYMMDD, ColumnEncoding::YYMMDDHH, ColumnEncoding::EPOCH}) {
+    if (!form) form = TryTimeForm(column, digits);
   }
-  return std::nullopt;
+  if (form && form->written) form->digits = ColumnEncoding::EPOCH;
+  if (form && form->has_weekdays) return form;
+  const auto month_first = TryTimeForm(column, ColumnEncoding::MONTH_FIRST);
+  const auto day_first = TryTimeForm(column, ColumnEncoding::DAY_FIRST);
+  if (month_first.has_value() != day_first.has_value())
+    return month_first ? month_first : day_first;
+  constexpr std::array<std::string_view, 4> kWords{"date", "datetime", "timestamp", "ts"};
+  if (form || !NameHasWord(column.name, kWords)) return form;
+  return TryTimeForm(column, ColumnEncoding::SERIAL);
 }
 
-bool IsOneDay(const ColumnSample& column, pb::ColumnEncoding::Digits digits) {
+void NoteWeekdays(const ColumnSample& column, pb::ColumnEncoding& encoding) {
+  constexpr uint32_t kWeek = 0x7f;
   std::array<double, 7> rows{};
   double all = 0;
   for (const std::string& text : column.values) {
-    const std::optional<Moment> moment = ParseTimestamp(text, digits);
+    const std::optional<Moment> moment = ParseTimestamp(text, encoding.digits());
     if (!moment || !moment->weekday) continue;
     ++rows[*moment->weekday];
     ++all;
   }
+  uint32_t unseen = encoding.one_day() ? kWeek : encoding.unseen_weekdays();
   for (size_t day = 0; day < rows.size(); ++day) {
-    if (rows[day] + rows[(day + 1) % rows.size()] >= kNearlyAll * all) return true;
+    if (rows[day] + rows[(day + 1) % rows.size()] >= kNearlyAll * all) return;
+    if (rows[day] >= all / 50) unseen &= ~(1U << day);
   }
-  return false;
+  encoding.set_one_day(false);
+  encoding.set_unseen_weekdays(unseen);
+  for (uint32_t day = 0; day < rows.size(); ++day) {
+    if (rows[day] >= all / 50 && rows[(day + 1) % rows.size()] < all / 50) {
+      encoding.set_last_weekday(day);
+    }
+  }
 }
 
 ColumnKind InferKind(const ColumnSample& column) {

@@ -18,6 +18,7 @@ struct ColumnSample {
   std::span<const std::string> values;
   std::span<const float> labels;  // One for each value.
   double rows = 0;                // Estimated, in the whole input.
+  pb::ColumnEncoding::Comma comma = pb::ColumnEncoding::UNCLEAR;
 };
 
 enum class ColumnKind {
@@ -29,6 +30,15 @@ enum class ColumnKind {
 };
 
 ColumnKind InferKind(const ColumnSample& column);
+
+bool IsIdName(std::string_view name);
+
+// What the column's other values show of the comma in 1,234.
+pb::ColumnEncoding::Comma FindComma(std::span<const std::string> values);
+
+// Lets a column of numbers or times keep the text that the sample has among them. One that a
+// model already knows may gain a few words, as more would mean that its format has changed.
+void AllowWords(const ColumnSample& column, bool is_new, pb::ColumnEncoding& encoding);
 
 // The word that a category has in place of empty values, if any. A data frame turns it into NaN.
 std::string FindEmptySpelling(const ColumnSample& column);
@@ -43,8 +53,8 @@ struct TimeForm {
 // The form under which nearly all of the values are plausible times, if there is one.
 std::optional<TimeForm> FindTimeForm(const ColumnSample& column);
 
-// Whether the times fall on one weekday or on two in a row, as those of one night's log do.
-bool IsOneDay(const ColumnSample& column, pb::ColumnEncoding::Digits digits);
+// Tells the input's weekdays apart, unless they are one or two in a row, as in one night's log.
+void NoteWeekdays(const ColumnSample& column, pb::ColumnEncoding& encoding);
 
 // Bounds that divide the crowded powers of two into slices with about equal shares of the rows.
 std::vector<double> ChooseCuts(const ColumnSample& column);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "input/file_head.h"
+#include "input/labels.h"
 #include "input/values.h"
 
 namespace nightjar {
@@ -41,6 +42,27 @@ absl::StatusOr<FileLayout> LayoutOfFormat(const FileHead& head) {
     default:
       return FileLayout{};
   }
+}
+
+// As where a log was cut and joined, or a writer repeats its header. A title has no label, or fills
+// few fields.
+bool HasRowsAboveHeader(const FileHead& head, const FileLayout& layout) {
+  const std::optional<uint32_t> label =
+      layout.label && layout.label->field ? layout.label->field
+                                          : NameIndex(layout.header_names).Find(head.spec.label());
+  const ClickReader clicks(head.spec);
+  for (const std::string_view line : head.lines) {
+    if (line.starts_with(layout.header)) break;
+    const Names values = ValuesOf(line, layout.syntax);
+    const bool whole = values.size() == layout.header_names.size();
+    const bool full = whole && 2 * std::ranges::count(values, "") < std::ssize(values);
+    if (!label && full) return true;
+    if (!label || *label >= values.size() || values.size() == 1) continue;
+    if (ParseNumber(values[*label], kMaxRowWeight) || (full && clicks.Read(values[*label]))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -92,6 +114,7 @@ absl::StatusOr<FileLayout> DetectLayout(const pb::InputSpec& spec, const pb::Dia
     return absl::InvalidArgumentError("its lines end in a bare CR; save it with LF or CRLF");
   }
   NJ_ASSIGN_OR_RETURN(FileLayout layout, LayoutOfFormat(head));
+  if (layout.data_begin > 0 && HasRowsAboveHeader(head, layout)) layout.data_begin = 0;
   layout.multiline &= dialect.quote() != pb::Dialect::NONE;
   layout.quote_given = dialect.quote_given();
   return layout;

@@ -24,7 +24,7 @@ struct FileLayout {
   bool multiline = false;    // Quoted fields may hold newlines.
   bool quote_given = false;  // So a quoted field may hold even lines that look like rows.
   std::string header;        // Its text, since joined files repeat it.
-  uint64_t data_begin = 0;   // Just after the header.
+  uint64_t data_begin = 0;   // Just after the header, unless there are rows above it.
   Names header_names;        // From the header, or from --columns.
 
   uint32_t fields = 0;  // 0 for libsvm, and for a file with no text.

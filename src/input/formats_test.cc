@@ -97,7 +97,7 @@ TEST(Criteo, EveryInstructionSetMatchesThePlainHash) {
 TEST(Criteo, RefusesWrongFieldCountsAndNumbers) {
   const std::string rest(38, '\t');
   std::string text = "1\t5" + rest + "\t\n1" + rest + "\n";
-  for (const char* number : {"x", "inf", "1e30", "-", "5-", "--5", "1x", "\xb1", ":", "/"}) {
+  for (const char* number : {"x", "inf", "1e30", "-", "-5-", "--5", "1x", "\xb1", ":", "/"}) {
     absl::StrAppend(&text, "1\t", number, rest, "\n");
   }
   const TestRecords records = Parse(kCriteo, text + "0\t5" + rest);

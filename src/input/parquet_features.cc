@@ -18,7 +18,9 @@ class EntryEncoder {
   void Fill(std::span<Feature> out) {
     const ColumnEncoding::Type type = encoder_.type();
     const ValueKind kind = entries_.type.kind;
-    if (type == ColumnEncoding::CATEGORY && kind != ValueKind::kBoolean) {
+    if (encoder_.passing()) {
+      std::ranges::fill(out, encoder_.Encode("").value_or(0));
+    } else if (type == ColumnEncoding::CATEGORY && kind != ValueKind::kBoolean) {
       // Only a point or a backslash can make a text another spelling of a value.
       const bool respelt = kind != ValueKind::kText || entries_.text.find('.') != kNone ||
                            entries_.text.find('\\') != kNone;

@@ -13,6 +13,8 @@
 #include "input/column_types.h"
 #include "input/crosses.h"
 #include "input/labels.h"
+#include "input/passing_columns.h"
+#include "input/spelling.h"
 #include "input/values.h"
 
 namespace nightjar {
@@ -181,23 +183,39 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
   const Inheritance inheritance(hints.previous);
   const NameIndex tonight({spec.columns().begin(), spec.columns().end()});
   const double rows = sample.share > 0 ? static_cast<double>(labels.size()) / sample.share : 0;
+  const SampleOrder order = OrderOf(sample, tonight.names());
   for (int column = 0; column < std::ssize(tonight.names()); ++column) {
     const std::string& name = tonight.names()[column];
     const ColumnEncoding found = spec.encodings(column);
     const ColumnEncoding& given = declared[column];
-    const ColumnSample values{name, sample.columns[column], labels, rows};
     Encodings encodings = inheritance.Of(name, tonight);
-    if (encodings.empty()) {
+    const bool is_new = encodings.empty();
+    ColumnSample values{name, sample.columns[column], labels, rows};
+    if (!is_new) values.comma = encodings[0].encoding.comma();
+    if (values.comma == ColumnEncoding::UNCLEAR) values.comma = FindComma(values.values);
+    if (is_new) {
       encodings = NewEncodings(values, given, hints.infers_types && !given.declared());
     } else if (given.declared()) {
       NJ_RETURN_IF_ERROR(CheckTypeIsKept(encodings[0], given));
       encodings[0].encoding.set_list_separator(given.list_separator());
     }
+    const Passing passing = hints.infers_types && !given.declared()
+                                ? JudgePassing(values, encodings[0].encoding, order)
+                                : Passing{};
     for (bool first = true; auto& [feature_name, encoding] : encodings) {
+      encoding.set_passing(passing.is_passing);
+      encoding.mutable_runs()->Assign(passing.runs.begin(), passing.runs.end());
       encoding.set_source(found.source());
       encoding.set_optional(found.optional());
       encoding.set_dropout(found.dropout());
-      if (encoding.one_day()) encoding.set_one_day(IsOneDay(values, encoding.digits()));
+      if (encoding.type() == ColumnEncoding::WEEKDAY) NoteWeekdays(values, encoding);
+      if (encoding.type() == ColumnEncoding::NUMBER) encoding.set_comma(values.comma);
+      if (encoding.type() != ColumnEncoding::CATEGORY) {
+        AllowWords(values, is_new, encoding);
+      } else if (first && hints.infers_types && !given.declared() && !encoding.verbatim()) {
+        encoding.set_spelling(FindSpelling(values.values));
+        NJ_RETURN_IF_ERROR(CheckIdsAreWhole(values.values, name));
+      }
       *(first ? spec.mutable_columns(column) : spec.add_columns()) = feature_name;
       *(first ? spec.mutable_encodings(column) : spec.add_encodings()) = encoding;
       first = false;
@@ -258,6 +276,8 @@ absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec)
   constexpr size_t kFewestRowsToTell = 10;
   for (int column = 0; column < std::ssize(sample.columns); ++column) {
     ColumnEncoding strict = spec.encodings(column);
+    if (spec.dialect().held_out())
+      NJ_RETURN_IF_ERROR(CheckSpelling(sample.columns[column], strict));
     if (strict.declared() || strict.type() == ColumnEncoding::CATEGORY) continue;
     strict.set_declared(true);
     const ColumnEncoder encoder("", strict);
@@ -294,7 +314,9 @@ std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::In
       profiles.push_back(profiles[column]);
       continue;
     }
-    const ColumnEncoder encoder("", encoding);
+    ColumnEncoding read = encoding;
+    read.clear_passing();
+    const ColumnEncoder encoder("", read);
     const Feature empty = HashText(encoder.seed(), "");
     ColumnProfile& profile = profiles.emplace_back();
     absl::flat_hash_set<Feature> distinct;

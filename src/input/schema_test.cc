@@ -176,6 +176,11 @@ TEST(Schema, TimestampsGiveTheHourAndTheWeekday) {
                                                {"1709231400", Encoding::EPOCH},
                                                {"1709231400000.0", Encoding::EPOCH},
                                                {"20240229183000", Encoding::YYYYMMDD},
+                                               {"Thu, 29 Feb 2024 18:30:00 GMT", Encoding::EPOCH},
+                                               {"29-FEB-24 18:30", Encoding::EPOCH},
+                                               {"2/29/24 18:30", Encoding::MONTH_FIRST},
+                                               {"29.02.2024 18:30", Encoding::DAY_FIRST},
+                                               {"45351.77", Encoding::SERIAL},
                                                {"24022918", Encoding::YYMMDDHH}}) {
     const Moment moment = ParseTimestamp(text, digits).value_or(Moment{});
     EXPECT_EQ(std::pair(moment.weekday, moment.hour),
@@ -183,7 +188,7 @@ TEST(Schema, TimestampsGiveTheHourAndTheWeekday) {
         << text;
   }
   for (const char* text :
-       {"2023-02-29", "2024-01-01 25:00", "2024-01-01 18:30 PM", "x", "a:b", "1/2/24 6:30"}) {
+       {"2023-02-29", "2024-01-01 25:00", "2024-01-01 18:30 PM", "x", "a:b", "1.2.24"}) {
     EXPECT_FALSE(ParseTimestamp(text, Encoding::EPOCH)) << text;
   }
   const Reading model = Train("click,when\n1,2024-02-29 18:30:00\n0,2024-03-03 18:30:00\n");
@@ -209,6 +214,135 @@ TEST(Schema, AMeasurementMayHaveAWordForItsAbsence) {
   EXPECT_EQ(model.spec().encodings(0).type(), Encoding::NUMBER);
   const std::string words = Column("x", [](double) { return std::pair(std::string("-"), 0.3); });
   EXPECT_THAT(Refusal(words, model.spec()), HasSubstr("no longer have the type"));
+}
+
+// Rows in order, of which a fifth are clicks.
+std::string Night(const std::string& names, absl::FunctionRef<std::string(int)> values) {
+  std::string text = "click," + names + "\n";
+  for (int row = 0; row < 2400; ++row) {
+    absl::StrAppend(&text, row % 5 == 0 ? 1 : 0, ",", values(row), "\n");
+  }
+  return text;
+}
+
+Reading TrainOn(const Reading& parent, const std::string& text) {
+  return Read({{"file", text}}, Options(), {}, {.previous = &parent.spec()}).value();
+}
+
+bool IsPassing(const Reading& model) { return model.spec().encodings(0).passing(); }
+
+TEST(Schema, ValuesThatPassWithTimeAreOneFeature) {
+  const auto batches = [](int row) { return absl::StrCat("b", row / 300); };
+  const auto timed = [&](int row) { return absl::StrCat(batches(row), ",", row / 100); };
+  for (const std::string& text : {
+           Night("batch_id", batches),
+           Night("x,hour", timed),
+           Night("day", [](int row) { return row % 3 == 0 ? "05" : "06"; }),
+           Night("x", [](int row) { return absl::StrCat("logs/2027-01-05/", row / 1200); }),
+           Night("x", [](int row) { return absl::StrCat(100 + row * 0.25); }),
+           Night("total", [](int row) { return absl::StrCat(row % 800 * 3); }),
+       }) {
+    const Reading model = Train(text);
+    EXPECT_TRUE(IsPassing(model)) << text.substr(0, 50);
+    EXPECT_EQ(model.records.front().features[0], model.records.back().features[0]);
+    EXPECT_THAT(SummarizeInput(model.survey), HasSubstr("Nothing is learnt from"));
+  }
+  const Reading monday = Train(Night("x", batches));
+  EXPECT_FALSE(IsPassing(monday));
+  EXPECT_FALSE(IsPassing(TrainOn(monday, Night("x", batches))));
+  EXPECT_TRUE(IsPassing(TrainOn(monday, Night("x", [&](int row) { return batches(row + 2400); }))));
+}
+
+TEST(Schema, SortKeysAndCyclesDoNotPass) {
+  for (const std::string& text : {
+           Night("site", [](int row) { return absl::StrCat("s", row / 300); }),
+           Night("price", [](int row) { return absl::StrCat(row * 0.25); }),
+           Night("hour,ts",
+                 [](int row) { return absl::StrCat(row / 100, ",", 1'700'000'000 + row); }),
+           Night("day", [](int row) { return absl::StrCat(row / 343); }),
+           Night("rare,hour", [](int row) { return absl::StrCat(row % 500 == 0, ",", row / 100); }),
+           Night("batch", [](int row) { return absl::StrCat(row % 7); }),
+       }) {
+    EXPECT_FALSE(IsPassing(Train(text))) << text.substr(0, 50);
+  }
+  pb::InputSpec options = Options();
+  options.add_categorical("batch");
+  EXPECT_FALSE(
+      IsPassing(Train(Night("batch", [](int row) { return absl::StrCat(row / 300); }), options)));
+}
+
+TEST(Schema, AWeekdayThatWasNeverSeenIsReadAsTheLast) {
+  const Reading model =
+      Train(Night("date", [](int row) { return absl::StrCat("2027-01-0", 1 + row / 600); }));
+  const TestRecords days = Score(model, "click,date\n0,2027-01-03\n0,2027-01-04\n0,2027-01-05\n");
+  EXPECT_NE(days[0], days[1]);
+  EXPECT_EQ(days[1], days[2]);
+}
+
+TEST(Schema, TextAmongNumbersIsDamageUnlessTrainingHadIt) {
+  const auto prices = [](int row) {
+    return row % 9 == 0 ? "free" : absl::StrCat(row * 7 % 500, ".5");
+  };
+  const Reading model = Train(Night("price", prices));
+  const TestRecords records =
+      Score(model, "click,price\n,USD\n0,free\n0,inf\n0,#DIV/0!\n0,1.5kg\n", Labels::kIgnored);
+  for (size_t row = 0; row < 5; ++row) EXPECT_EQ(records[row].label.has_value(), row % 4 != 0);
+
+  const auto units = [&](int row) { return row % 4 == 0 ? absl::StrCat(row, "kg") : prices(row); };
+  EXPECT_EQ(std::ranges::count(TrainOn(model, Night("price", units)).records, TestRecord{}), 600);
+}
+
+TEST(Schema, OtherValuesShowWhatACommaIs) {
+  const auto views = [](const char* format) {
+    return Train(Night("views", [&](int row) {
+      const int count = row * 7 % 3000;
+      return count < 1000 ? absl::StrCat(count)
+                          : absl::StrFormat("\"%d%s%03d\"", count / 1000, format, count % 1000);
+    }));
+  };
+  EXPECT_TRUE(views(",").records == views("").records);
+  const Reading german = Train("click;x\n1;0,5\n0;1,125\n0;1,25\n");
+  EXPECT_EQ(german.records, Score(german, "click,x\n1,0.5\n0,1.125\n0,1.25\n"));
+}
+
+TEST(Schema, RowsAboveAHeaderAreRead) {
+  const Reading model = Train("click,a,b\n1,x,y\n0,z,y\n");
+  EXPECT_EQ(Train("1,x,y\nclick,a,b\n0,z,y\n").records, model.records);
+  EXPECT_EQ(Train("Report,,\nPeriod:,May,\nclick,a,b\n1,x,y\n0,z,y\n").records, model.records);
+  EXPECT_EQ(Train("1,x\nclick,a,b\n0,z,y\n").records, (TestRecords{{}, model.records[1]}));
+  EXPECT_EQ(Score(model, "x,y\na,b\nz,y\n", Labels::kIgnored).size(), 2);
+  const TestFolder folder;
+  const BlobInfo file = folder.Write("file", "1,x,y\nclick,a,b\n0,z,y\n");
+  EXPECT_EQ(ReadInPieces(model.spec(), file, 3, 10).value(), model.records);
+}
+
+TEST(Schema, ValuesThatAnotherWriterRespeltAreReadOrRefused) {
+  const auto column = [](const std::string& even, const std::string& odd) {
+    return Night("x", [&](int row) { return row % 2 == 0 ? even : odd; });
+  };
+  const auto refusal = [](const std::string& trained, const std::string& scored) {
+    return Refusal(scored, Train(trained).spec());
+  };
+  const Reading flags = Train(column("True", "False"));
+  EXPECT_TRUE(Score(flags, column("t", "f")) == flags.records);
+  EXPECT_THAT(Refusal(column("WAHR", "FALSCH"), flags.spec()), HasSubstr("neither true nor"));
+  EXPECT_THAT(refusal(column("1", "0"), column("True", "False")), HasSubstr("plain digits"));
+  EXPECT_THAT(refusal(column("1234", "7"), column("\"1,234\"", "7")), HasSubstr("plain digits"));
+  EXPECT_THAT(refusal(column("00501", "10001"), column("501", "10001")),
+              HasSubstr("leading zeros"));
+  EXPECT_THAT(refusal(column("café", "bar"), column("caf\xe9", "bar")), HasSubstr("UTF-8"));
+  EXPECT_THAT(refusal(column("1", "0"), column("new", "7.0")), "OK");
+  EXPECT_THAT(refusal(column("00501", "10001"), column("10002", "10001")), "OK");
+  for (const char* rounded : {"1.23457E+11", "1.2345678901234568e+17"}) {
+    EXPECT_THAT(Refusal(column(rounded, "7")), HasSubstr("lost digits"));
+  }
+
+  const std::string days = column("2027-01-13 10:00", "2027-01-16 11:00");
+  const Reading excel = Train(column("1/13/27 10:00", "1/16/27 11:00"));
+  EXPECT_TRUE(excel.records == Train(days).records);
+  for (const char* time : {"1/13/2027 10:00", "46400.5", "20270113"}) {
+    EXPECT_THAT(refusal(days, column(time, time)), HasSubstr("is not a time")) << time;
+  }
 }
 
 TEST(Schema, SparksQuotesAreReadWhereTheSampleHadNone) {

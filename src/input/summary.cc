@@ -77,11 +77,18 @@ std::string Notes(const InputSurvey& survey) {
   constexpr uint64_t kFewestRowsToTell = 100;
   Names unique;
   Names lacking;
+  Names passing;
+  Names mixed;
   for (int column = 0; column < std::ssize(survey.columns); ++column) {
     const pb::ColumnEncoding& encoding = survey.spec.encodings(column);
     const ColumnProfile& profile = survey.columns[column];
     const uint64_t present = profile.rows - profile.empty;
     if (encoding.optional() && profile.empty > 0) lacking.push_back(Printable(encoding.source()));
+    if (encoding.any_text()) mixed.push_back(Printable(encoding.source()));
+    if (encoding.passing()) {
+      passing.push_back(Printable(survey.spec.columns(column)));
+      continue;
+    }
     if (survey.spec.format() == pb::InputSpec::CSV &&
         encoding.type() == pb::ColumnEncoding::CATEGORY && present >= kFewestRowsToTell &&
         10 * profile.distinct > 9 * present) {
@@ -93,6 +100,15 @@ std::string Notes(const InputSurvey& survey) {
     absl::StrAppend(&notes, "The values of ", FirstFew(unique),
                     " hardly repeat in the sample, and a value seen once teaches nothing. "
                     "See --list, --numeric and --ignore.\n");
+  }
+  if (!passing.empty()) {
+    absl::StrAppend(&notes, "Nothing is learnt from ", FirstFew(passing),
+                    ", whose values pass with time. If they come back, declare the type with "
+                    "--categorical or --numeric.\n");
+  }
+  if (!mixed.empty()) {
+    absl::StrAppend(&notes, "There is other text among the values of ", FirstFew(mixed),
+                    ", and each text is a category. With --numeric or --timestamp it is damage.\n");
   }
   if (std::ranges::any_of(survey.spec.encodings(), &pb::ColumnEncoding::one_day) &&
       !survey.spec.dialect().held_out()) {

@@ -37,6 +37,10 @@ struct Place {
   uint64_t text_bytes = 0;
 };
 
+bool IsDeep(const FileText& text) {
+  return text.storage == FileText::kCompressed && text.bytes > kShallowBytes;
+}
+
 absl::StatusOr<Place> CutPlace(const InputSurvey& survey, Sampling sampling, size_t index,
                                uint64_t begin) {
   const uint64_t bytes = sampling.bytes;
@@ -81,11 +85,13 @@ absl::StatusOr<std::vector<Place>> ChoosePlaces(const InputSurvey& survey, Sampl
 absl::StatusOr<std::vector<Sample>> ReadSamples(const InputSurvey& survey, Sampling sampling) {
   NJ_ASSIGN_OR_RETURN(const std::vector<Place> places, ChoosePlaces(survey, sampling));
   std::vector<Sample> samples(places.size());
+  pb::InputSpec spec = survey.spec;  // The gate watches even the columns that teach nothing.
+  for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) encoding.clear_passing();
   NJ_RETURN_IF_ERROR(ForEachInParallel(places.size(), [&](size_t index) {
     pb::Split split;
     *split.add_pieces() = places[index].piece;
     samples[index].text_bytes = places[index].text_bytes;
-    SplitReader reader(survey.spec, std::move(split), sampling.labels);
+    SplitReader reader(spec, std::move(split), sampling.labels);
     return reader.Read(sampling.bytes, samples[index].rows).status();
   }));
   return samples;
@@ -114,6 +120,7 @@ absl::StatusOr<TextSample> SampleText(Labels labels, InputSurvey& survey) {
         bytes * kSamplePlaces >= total || bytes * 8 > kMaxLineBytes / 8) {
       sample.share =
           whole ? 1 : std::min(1.0, static_cast<double>(sample.bytes) / static_cast<double>(total));
+      sample.heads_only = !whole && std::ranges::any_of(survey.texts, IsDeep);
       return sample;
     }
   }
@@ -180,10 +187,7 @@ absl::Status LookIntoUniformArchives(InputSurvey& survey) {
   const auto uniform = [&] {
     return survey.sample.size() > 0 && SquaredDeviations(survey.sample.labels) == 0;
   };
-  const auto is_deep = [](const FileText& text) {
-    return text.storage == FileText::kCompressed && text.bytes > kShallowBytes;
-  };
-  if (!uniform() || std::ranges::none_of(survey.texts, is_deep)) return absl::OkStatus();
+  if (!uniform() || std::ranges::none_of(survey.texts, IsDeep)) return absl::OkStatus();
   NJ_RETURN_IF_ERROR(SampleRows(Labels::kRequired, kMaxCutArchiveBytes, survey));
   if (uniform()) {
     spdlog::warn(

@@ -283,7 +283,7 @@ class TableParser : public Parser {
   // Gives what the column's encoder would, by faster means for the common values.
   void EncodeColumn(size_t column, const ValueSource& source, std::vector<Feature>& out) {
     const ColumnEncoder& encoder = encoders_[column];
-    if (!source.field) {
+    if (!source.field || encoder.passing()) {
       const std::optional<Feature> feature = encoder.Encode(source.constant);
       out.insert(out.end(), count_, feature.value_or(0));
       if (feature) return;

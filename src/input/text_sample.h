@@ -20,7 +20,8 @@ struct TextSample {
   uint64_t escaped = 0;        // that hold a backslash,
   uint64_t escaped_nulls = 0;  // and that hold Snowflake's \\N.
   uint64_t bytes = 0;
-  double share = 1;  // Of the whole input. Left to the caller.
+  double share = 1;         // Of the whole input. This and the next are left to the caller.
+  bool heads_only = false;  // Of large archives, so a column may vary more than it seems to.
 };
 
 // Reads the pieces of `split`, and sets the spec's quoting to the one under which they read best.

@@ -5,6 +5,7 @@
 #include <array>
 #include <charconv>
 #include <chrono>
+#include <cmath>
 
 #include "input/values.h"
 
@@ -82,25 +83,45 @@ std::optional<Moment> ParseWritten(std::string_view text) {
   return ParseTimeOn(year, month, day, text);
 }
 
-// 31/Jan/2024:18:30:00 as web servers write it, 1/31/2024 6:30 PM, 31.01.2024 18:30, or 18:30.
-// One night's log cannot tell a month in digits from a day, so those give only the hour.
-std::optional<Moment> ParseYearLast(std::string_view text) {
-  constexpr std::string_view kMonths = "JanFebMarAprMayJunJulAugSepOctNovDec";
+// 31/Jan/2024:18:30:00 as web servers write it, Wed, 31 Jan 2024, 31-Jan-24, 1/31/24 6:30 PM,
+// 31.01.2024 18:30, or 18:30. Unless `digits` tells the month from the day, only the hour is known.
+std::optional<Moment> ParseYearLast(std::string_view text, pb::ColumnEncoding::Digits digits) {
+  constexpr std::string_view kMonths = "janfebmaraprmayjunjulaugsepoctnovdec";
+  if (text.size() > 5 && absl::ascii_isalpha(text[0]) && text[3] == ',') text.remove_prefix(5);
   std::optional<int> year;
   if (text.find(':') > 2) {
-    const int day = TakeNumber(text, 2);
+    int day = TakeNumber(text, 2);
     const char mark = text.empty() ? '\0' : text[0];
-    if (day < 1 || (!Take(text, '/') && !Take(text, '.') && !Take(text, '-'))) return std::nullopt;
-    const size_t name = text.size() > 3 ? kMonths.find(text.substr(0, 3)) : std::string_view::npos;
-    const bool named = name < kMonths.size() && name % 3 == 0;
+    if (day < 1 || std::string_view("/.- ").find(mark) == std::string_view::npos)
+      return std::nullopt;
+    text.remove_prefix(1);
+    const size_t name = kMonths.find(absl::AsciiStrToLower(std::string(text.substr(0, 3))));
+    const bool named = text.size() > 3 && name < kMonths.size() && name % 3 == 0;
     if (named) text.remove_prefix(3);
-    if ((!named && TakeNumber(text, 2) < 1) || !Take(text, mark)) return std::nullopt;
+    int month = named ? static_cast<int>(name / 3 + 1) : TakeNumber(text, 2);
+    if (month < 1 || (mark == ' ' && !named) || !Take(text, mark)) return std::nullopt;
+    const size_t before = text.size();
     year = TakeNumber(text, 4);
-    if (*year < 1000 || (!Take(text, ' ') && !Take(text, ':'))) return std::nullopt;
-    if (named) return ParseTimeOn(*year, static_cast<int>(name / 3 + 1), day, text);
+    // 1.2.24 is more likely a version.
+    if (before - text.size() == 2 && (named || mark == '/' || !text.empty())) *year += 2000;
+    if (*year < 1000 || !(text.empty() || Take(text, ' ') || Take(text, ':'))) return std::nullopt;
+    const bool month_first = !named && digits == pb::ColumnEncoding::MONTH_FIRST;
+    if (month_first) std::swap(day, month);
+    if (named || month_first || digits == pb::ColumnEncoding::DAY_FIRST) {
+      return text.empty() ? MomentOf(*year, month, day, std::nullopt)
+                          : ParseTimeOn(*year, month, day, text);
+    }
   }
   const std::optional<Moment> time = ParseTimeOn(2000, 1, 1, text);
   return time ? std::optional(Moment{.year = year, .hour = time->hour}) : std::nullopt;
+}
+
+std::optional<Moment> ParseSerial(std::string_view text) {
+  constexpr double kDaysTo1970 = 25569;
+  const std::optional<double> days = ParseNumber(text, 1e5);
+  if (!days) return std::nullopt;
+  const chrono::seconds since(std::llround((*days - kDaysTo1970) * 86400));
+  return MomentOf(chrono::sys_seconds(since));
 }
 
 std::optional<Moment> ParseEpoch(std::string_view text) {
@@ -129,9 +150,16 @@ std::optional<Moment> ParseCompact(std::string_view text, bool has_century) {
 }  // namespace
 
 std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::Digits digits) {
-  if (text.size() >= 8 && text.find_first_of("-/") == 4) return ParseWritten(text);
-  if (text.find(':') != std::string_view::npos) return ParseYearLast(text);
-  if (digits == pb::ColumnEncoding::EPOCH) return ParseEpoch(text);
+  if (text.size() >= 8 && text.find_first_of("-/") == 4 && absl::ascii_isdigit(text[2]))
+    return ParseWritten(text);
+  const auto is_mark = [](char c) { return c == ':' || c == '/' || c == '-' || c == ' '; };
+  if (std::ranges::any_of(text, is_mark) || std::ranges::count(text, '.') > 1) {
+    return ParseYearLast(text, digits);
+  }
+  if (digits == pb::ColumnEncoding::SERIAL) return ParseSerial(text);
+  if (digits != pb::ColumnEncoding::YYYYMMDD && digits != pb::ColumnEncoding::YYMMDDHH) {
+    return ParseEpoch(text);
+  }
   return ParseCompact(text, digits == pb::ColumnEncoding::YYYYMMDD);
 }
 

@@ -1,6 +1,7 @@
 // Numbers and absent values, as every format spells them. Each function gives nothing for damage.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -21,10 +22,21 @@ inline bool TakePrefix(std::string_view& text, std::string_view prefix) {
   return true;
 }
 
+inline std::string_view WithoutSpaces(std::string_view text) {
+  constexpr std::string_view kSpaces = " \t\r\n";
+  text.remove_prefix(std::min(text.find_first_not_of(kSpaces), text.size()));
+  return text.substr(0, text.find_last_not_of(kSpaces) + 1);
+}
+
+enum class Comma { kUnclear, kThousands, kDecimal };  // That of 1,234.
+
+// As spreadsheets and reports write numbers: $12.50, 3.5%, (1.5), 1.5-, 1,234.56 or 1 234,56.
+std::optional<double> ParseFormatted(std::string_view written, double limit, Comma comma);
+
 std::optional<double> ParseLongNumber(std::string_view text, double limit);
 
-// A decimal number of at most `limit` in magnitude. Takes a decimal comma, unless it could be a
-// thousands separator, and the forms $12.50, 3.5% and 1,234.56.
+// A number of at most `limit` in magnitude, plain or formatted. Takes a decimal comma, unless it
+// could be a thousands separator.
 inline std::optional<double> ParseNumber(std::string_view text, double limit) {
   // A digit, a point and one or two more, as in nearly every rating. The division rounds correctly.
   if ((text.size() == 3 || text.size() == 4) && text[1] == '.') {
@@ -44,6 +56,11 @@ inline bool IsNullMarker(std::string_view text) { return text == "\\N" || text =
 
 // From true or false in any case.
 std::optional<bool> ParseTruth(std::string_view text);
+
+// Also from 1 or 0, yes or no, and the initials that databases write.
+std::optional<bool> ParseFlag(std::string_view text);
+
+bool IsUtf8(const std::string& text);
 
 // The digits of a whole number that was written as a float, such as 7.0 or 1.2345678E7. Any other
 // text is returned as it is. The result may lie in `buffer`.

@@ -21,8 +21,36 @@ TEST(ParseNumber, ReadsMoneyPercentagesAndThousands) {
   EXPECT_EQ(ParseNumber("1,234.5", 1e9), 1234.5);
   EXPECT_EQ(ParseNumber("−1.5", 1e9), -1.5);
   EXPECT_EQ(ParseNumber("12.5%", 1), 0.125);
-  for (const char* text : {"$", "%", "$5%", "$1,234", "1,234,567", "1,23.5", "1234,567.0", "1,2.5",
-                           "1.5,2.5", "$inf", "$--5", "$1e10"}) {
+  for (const char* text :
+       {"(1234.5)", "1234.5-", "－１２３４．５", "($1,234.50)", " $(1,234.50) ", "-1.234,5 €",
+        "-1 234,5", "-1\u202f234,5", "-1'234.5", "¥-1,234.5", "-١٢٣٤٫٥", "(123,450.0%)"}) {
+    EXPECT_EQ(ParseNumber(text, 1e9), -1234.5) << text;
+  }
+  EXPECT_EQ(ParseNumber("1,234,567", 1e9), 1234567);
+  EXPECT_EQ(ParseNumber("12,5 %", 1), 0.125);
+  EXPECT_EQ(ParseFormatted("$1,234", 1e9, Comma::kThousands), 1234);
+  EXPECT_EQ(ParseFormatted("$1,234", 1e9, Comma::kDecimal), 1.234);
+  for (const char* text : {"$",
+                           "%",
+                           "$5%",
+                           "$1,234",
+                           "1,23.5",
+                           "1234,567.0",
+                           "1,2.5",
+                           "1.5,2.5",
+                           "$inf",
+                           "$--5",
+                           "$1e10",
+                           "(-1)",
+                           "-1-",
+                           "+-1",
+                           "1-2",
+                           "1 2",
+                           "(",
+                           "()",
+                           "192.168.100.200",
+                           "1,234,56",
+                           "\xef\xbc"}) {
     EXPECT_FALSE(ParseNumber(text, 1e9)) << text;
   }
 }

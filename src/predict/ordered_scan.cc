@@ -97,7 +97,7 @@ absl::StatusOr<uint64_t> OrderedScan::ReadBatch(SplitReader& reader, uint64_t re
 }
 
 absl::Status OrderedScan::Run(const std::function<absl::Status(size_t split)>& scan_split) {
-  return ForEachInParallel(splits_.size(), [&](size_t split) {
+  const absl::Status outcome = ForEachInParallel(splits_.size(), [&](size_t split) {
     absl::Status status = scan_split(split);
     AwaitTurn(split).IgnoreError();
     const std::lock_guard lock(mutex_);
@@ -106,6 +106,8 @@ absl::Status OrderedScan::Run(const std::function<absl::Status(size_t split)>& s
     turn_changed_.notify_all();
     return failure_;
   });
+  if (damaged_ > kLoggedDamage) spdlog::warn("{} lines in all are damaged", damaged_.load());
+  return outcome;
 }
 
 absl::Status OrderedScan::Read(size_t split, const Visit& visit) {

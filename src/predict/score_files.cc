@@ -1,5 +1,7 @@
 #include "predict/score_files.h"
 
+#include <absl/strings/str_format.h>
+
 #include <charconv>
 
 #include "predict/grouped_sums.h"
@@ -63,6 +65,14 @@ absl::StatusOr<Evaluation> EvaluateFiles(const std::string& url, const ScoredFil
   }));
   const Metrics metrics = Summarize(total);
   if (!metrics.loss()) return absl::InvalidArgumentError("the data has no rows to score");
+  const double limit = files.max_damaged_share.value_or(model->job().input().max_damaged_share());
+  const uint64_t lines = metrics.rows + metrics.rows_skipped;
+  if (static_cast<double>(metrics.rows_skipped) >
+      std::max(limit * static_cast<double>(lines), 1.0)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("%d of %d lines are damaged, more than the %g%% that --max-damaged allows",
+                        metrics.rows_skipped, lines, 100 * limit));
+  }
   return Evaluation{metrics, std::move(all_groups).Finish()};
 }
 

@@ -9,6 +9,7 @@ import sys
 from datetime import datetime, timedelta
 
 import numpy as np
+import pytest
 from harness import BUILD, SANITIZED, flags
 
 if not SANITIZED:  # An ordinary interpreter cannot load a sanitized module.
@@ -103,3 +104,46 @@ def test_a_damaged_line_counts_once_in_several_epochs(lab):
     trained = lab.run("train", *flags(**CSV, data="log", out="model", epochs=3))
     assert "Skipped 1 damaged" in trained.stderr
     assert json.loads((lab.folder / "model/report.json").read_text())["rows_skipped"] == 1
+
+
+def test_dates_and_counters_leave_the_next_day_its_bias(lab):
+    def day(number):
+        for row, values in enumerate(day_of_rows(number, 6000)):
+            passing = {
+                "day": number,
+                "batch": f"b{number}-{row // 750}",
+                "x": 6000.5 * number + row,
+            }
+            yield {"click": values["click"], "size": values["size"]} | passing
+
+    save(lab.folder / "6", list(day(6)))
+    save(lab.folder / "late", [row | {"day": 5, "batch": "b5-7", "x": 35000} for row in day(6)])
+    for number, init in (4, None), (5, "model"):
+        save(lab.folder / str(number), list(day(number)))
+        trained = lab.run("train", *flags(**CSV, data=number, out="model", init=init))
+        assert "Nothing is learnt from day, batch, x," in trained.stderr
+    assert scores(lab, "6") == scores(lab, "late")
+    assert scores(lab, "6")["auc"] > 0.65
+
+
+def test_numbers_as_reports_write_them_are_read_or_named(lab):
+    rows = [{"click": row["click"], "size": row["size"] - 1000} for row in day_of_rows(4, 3000)]
+    save(lab.folder / "night", rows)
+    lab.run("train", *flags(**CSV, data="night", out="model"))
+    texts = ["cm", "-1.5", "(1.5)", "1.5-", "\uff0d\uff11\uff0e\uff15", "-1,50 €", "-150%", "1.5cm"]
+    save(lab.folder / "report", [{"click": 1, "size": text} for text in texts])
+    done = lab.run("predict", "model", "--data", "report")
+    units, *same, last = done.stdout.split()
+    assert (units, last) == ("nan", "nan") and same == [same[0]] * 6 and same[0] != "nan"
+    assert "in column size, 'cm'" in done.stderr
+
+    refused = lab.run("eval", "model", "--data", "report", check=False)
+    assert refused.returncode == 2 and "2 of 8 lines are damaged" in refused.stderr
+    allowed = lab.run("eval", "model", "--data", "report", "--max-damaged", 0.3, "--json")
+    assert json.loads(allowed.stdout)["rows_skipped"] == 2
+    if SANITIZED:
+        return
+    model = nightjar.load(lab.folder / "model")
+    np.testing.assert_array_equal(model.predict({"size": texts[1:-1]}), np.array(same, np.float32))
+    with pytest.raises(nightjar.Error, match="in column size, 'cm'"):
+        model.predict({"size": texts})
