@@ -41,3 +41,15 @@ With drift and a third of the night in one archive, calibration is now 1.003 to 
 | `zstd -1 --long=27` | 1.1 GB | 8 s | 238 MB | 0.1 s |
 
 These are single `count` jobs with 4 workers on a busy 32-core machine. 
+
+## Past 32 bits
+
+`bench/huge_archive.py --compressor CMD` makes one gzip member or zstd frame of 6 GiB, and kills a worker at 30, 50, 70 and 80% of the rows, the
+last two beyond 4 GiB of the archive. Every block of 100,000 rows had its exact count, and a click model its exact number of rows. Nothing had to be mended.
+
+| Compressor | Archive | Text | Rows | Whole job: `count`, `lr` | Longest stall of any task |
+| --- | --: | --: | --: | --: | --: |
+| `pigz -1` | 6.4 GB | 25 GB | 96,000,000 | 41 s, 48 s | 1.1 s |
+| `zstd -1` | 6.4 GB | 32 GB | 122,600,000 | 31 s, 29 s | 0.7 s |
+
+These are single runs from a local disk, with 3 workers on a 32-core machine at a load of over 100.

@@ -64,3 +64,23 @@ CPU nanoseconds a row on an otherwise idle AMD EPYC, d66a59e against df8b717, as
 
 The ranges overlap, but Criteo's 4% agrees with the instruction count, so it is probably real. The likely cause is that the scan
 of each line now also looks for points and backslashes, which tell a batch that may hold `7.0` or `\N`.
+
+## Columns that pass with time
+
+Zeroing the gradient of a constant column was not enough. The table has the next day's calibration against the true chances, for two sites and two nights
+of 100,000 rows each, with a daily cycle.
+
+| Extra column | Before | With its values made one feature |
+| --- | --: | --: |
+| None | 0.93-1.00 | 0.93-1.00 |
+| A batch number, 8 a night | 1.15-1.25 | 0.93-0.98 |
+| A rising integer; a rising decimal | 0.99-1.09; 0.96-1.15 | 0.93-0.98; 0.92-1.01 |
+| A new id each hour, under a name that says nothing | 1.05-1.20 | 1.06-1.16, and 0.93-1.00 from the second night |
+| A `day=` folder | 0.93-1.00 | 0.93-1.00 |
+
+So what remains is the spread of the bias in a small night, which no column causes. Within one night a batch number looks like a sort key such as the site,
+and dropping that would cost far more, so it takes a second sign. Centring such a column's weights would need none, but was not built: it does nothing
+for a counter, whose last bucket is served, nor for a new value that collides with a trained weight.
+
+Text among undeclared numbers used to be a category, so `(1.5)` or a row of units was scored in silence. Only the words of the training sample now are.
+An ordinary row of decimals costs 1,812 instructions, before and after.

@@ -130,7 +130,7 @@ bool TellsLabel(const ColumnSample& column) {
 
 bool IsCounter(const ColumnSample& column, bool was_passing, SampleOrder order) {
   const std::vector<double> numbers = NumbersOf(column);
-  if (numbers.size() < kFewestRows || std::ranges::max(numbers) <= 24) return false;
+  if (2 * numbers.size() < column.values.size() || std::ranges::max(numbers) <= 24) return false;
   // Over the whole input, or within each of its files.
   if (!RisesOver(numbers, numbers.size() / 16, 0.9) && !RisesOver(numbers, 1, kNearlyAll)) {
     return false;
@@ -176,7 +176,9 @@ Passing JudgePassing(const ColumnSample& column, const pb::ColumnEncoding& encod
   const bool is_number = encoding.type() == pb::ColumnEncoding::NUMBER;
   if (encoding.declared() || IsHourName(column.name)) return {};
   if (!is_number && encoding.type() != pb::ColumnEncoding::CATEGORY) return {};
-  if (is_number && IsCounter(column, encoding.passing(), order)) return {.is_passing = true};
+  // Without such a sign, rising ids are taken for the key by which the input is sorted.
+  const bool may_count = is_number || order.by_time || IsCounterName(column.name);
+  if (may_count && IsCounter(column, encoding.passing(), order)) return {.is_passing = true};
 
   const std::vector<std::string_view> runs = FindRuns(column.values);
   const bool is_calendar = IsCalendarName(column.name);

@@ -240,6 +240,7 @@ TEST(Schema, ValuesThatPassWithTimeAreOneFeature) {
            Night("day", [](int row) { return row % 3 == 0 ? "05" : "06"; }),
            Night("x", [](int row) { return absl::StrCat("logs/2027-01-05/", row / 1200); }),
            Night("x", [](int row) { return absl::StrCat(100 + row * 0.25); }),
+           Night("seq_id", [](int row) { return absl::StrCat(row / 10); }),
            Night("total", [](int row) { return absl::StrCat(row % 800 * 3); }),
        }) {
     const Reading model = Train(text);
@@ -257,6 +258,7 @@ TEST(Schema, SortKeysAndCyclesDoNotPass) {
   for (const std::string& text : {
            Night("site", [](int row) { return absl::StrCat("s", row / 300); }),
            Night("price", [](int row) { return absl::StrCat(row * 0.25); }),
+           Night("site", [](int row) { return absl::StrCat(row / 10); }),
            Night("hour,ts",
                  [](int row) { return absl::StrCat(row / 100, ",", 1'700'000'000 + row); }),
            Night("day", [](int row) { return absl::StrCat(row / 343); }),

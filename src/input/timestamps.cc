@@ -150,12 +150,11 @@ std::optional<Moment> ParseCompact(std::string_view text, bool has_century) {
 }  // namespace
 
 std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::Digits digits) {
-  if (text.size() >= 8 && text.find_first_of("-/") == 4 && absl::ascii_isdigit(text[2]))
+  const size_t mark = std::ranges::find_if_not(text, absl::ascii_isdigit) - text.begin();
+  if (mark == 4 && text.size() >= 8 && (text[4] == '-' || text[4] == '/'))
     return ParseWritten(text);
-  const auto is_mark = [](char c) { return c == ':' || c == '/' || c == '-' || c == ' '; };
-  if (std::ranges::any_of(text, is_mark) || std::ranges::count(text, '.') > 1) {
+  if (mark <= 2 && mark < text.size() && !ParseNumber(text, 1e19))
     return ParseYearLast(text, digits);
-  }
   if (digits == pb::ColumnEncoding::SERIAL) return ParseSerial(text);
   if (digits != pb::ColumnEncoding::YYYYMMDD && digits != pb::ColumnEncoding::YYMMDDHH) {
     return ParseEpoch(text);

@@ -112,7 +112,7 @@ def test_dates_and_counters_leave_the_next_day_its_bias(lab):
             passing = {
                 "day": number,
                 "batch": f"b{number}-{row // 750}",
-                "x": 6000.5 * number + row,
+                "x": 6000 * number + row + 0.5,
             }
             yield {"click": values["click"], "size": values["size"]} | passing
 
