@@ -122,7 +122,8 @@ def test_dates_and_counters_leave_the_next_day_its_bias(lab):
         save(lab.folder / str(number), list(day(number)))
         trained = lab.run("train", *flags(**CSV, data=number, out="model", init=init))
         assert "Nothing is learnt from day, batch, x," in trained.stderr
-    assert scores(lab, "6") == scores(lab, "late")
+    today, late = (lab.run("predict", "model", "--data", name).stdout for name in ("6", "late"))
+    assert today.split() == late.split()
     assert scores(lab, "6")["auc"] > 0.65
 
 
