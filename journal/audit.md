@@ -351,11 +351,27 @@ Small steps never fill an entry, so the simulator, Spin and the unsaturated run 
 
 In `week.py --web --seed 910005`, a rollback during a night was followed by the loss of two servers. Their successors refused to load the warm start's model, although
 its parts were still there, and were retried as failing disks. **The job stood still for the 120 s that the audit waited.**
+Since dc0039b a job keeps to its parent, and that seed passed. The driver has since changed how it draws faults.
 
 ### Each row of a logistic model
 
 `count` takes no turns, so it cannot vouch for the logistic trainer. `tracers.py` gives each row four values of its own, under a rate so high that a row moves each of their weights by 0.05.
 A lost row leaves 0 and a doubled one 0.1. It finds a missing night, an extra night and one file trained twice. I had forgotten that a closing sample moves weights by a fifth, which the first check reported as a fault.
+
+### Runs with those faults mended
+
+| Run | Commit | Seeds | Faults | Longest stall | Result |
+| --- | --- | --- | --: | --: | --- |
+| `drive.py --saturated`, with relays and without | 7da805d, 294ebed | 920001, 950001 | 98 | 18.0 s | Kept |
+| `drive.py`, aimed at etcd, masters and links | 7da805d | 920002 | 145 | 10.5 s | Kept |
+| `drive.py`, all kinds | 3afe903 | 940600 | 65 | 13.4 s | Kept |
+| `week.py`: one large night, counts, and twice on nginx | 7da805d to 294ebed | 920003, 940300, 940200, 910005 | 178 | 9.4 s | Kept |
+| `hail.py`, 20 jobs | 294ebed | From 950100 | | | Kept |
+| Every scenario, small | 3afe903 | | | | Passed |
+| Simulator | 7da805d, 3afe903 | 3,000 from 930001 with relays; 5,000 from 940000 | | 25.3 s | Kept |
+| Simulator | 294ebed | 8,000 from 960001 | | Over 30 s | **Two failed** |
+
+In seed 967579 two servers hang as the job starts, its only worker is set to hang too, and no task has stepped 30 s after the last fault. In 962710 a healthy server is replaced during an export, after its only peer was lost.
 
 ### Limits that were faults
 

@@ -75,7 +75,7 @@ class Reader(threading.Thread):
 
 class Week(Cluster):
     def __init__(self, lab: Lab, options: argparse.Namespace) -> None:
-        self.draw = Random(options.seed)
+        self.seed = options.seed
         nights = 1 if options.one_night else NIGHTS
         self.tracers = Tracers(options.rows // nights, options.model, nights)
         self.names, self.rounds = options.faults, options.rounds
@@ -103,6 +103,7 @@ class Week(Cluster):
     def train(self, night: int, code: int = 0, meanwhile=None, **more: object) -> dict:
         """Strikes until the night ends with this exit code. Returns the newest version's report."""
         self.jobs += 1
+        self.draw = Random(f"{self.seed} {self.jobs}")  # However many rounds the last job had.
         self.options = self.tracers.options() | more
         held_out = f"{self.place}/held-out/" if self.tracers.model == "lr" else None
         self.options |= {"data": f"{self.place}/{night}/", "eval": held_out}
@@ -131,8 +132,6 @@ class Week(Cluster):
                 f"{len(history.polls)} status answers; longest stall {stall} s; {found}", flush=True
             )
         assert not found, "a promise was broken"
-        if meanwhile and "was replaced after this job started" in self.job.process.output:
-            return {}  # A server had yet to load the model, or to load it again.
         assert self.job.process.wait() == code, self.job.process.output
         report = self.versions()[0]
         counts = report["rows_trained"], report["rows_skipped"]
@@ -184,11 +183,11 @@ class Week(Cluster):
 
     def switch(self, command: str, version: int) -> None:
         """Kills a rollback or a promotion ever later, until it has taken effect."""
-        before, delay = self.current(), 0.002
+        before, delay, draw = self.current(), 0.002, Random(self.seed + version)
         while (now := self.current()) != version:
             assert now == before, f"{command} left version {now}"
             process = self.lab.start(NIGHTJAR, command, self.out, version)
-            time.sleep(delay := delay * self.draw.uniform(1, 1.3))
+            time.sleep(delay := delay * draw.uniform(1, 1.3))
             assert process.running() or process.wait() == 0, process.output
             process.kill()
         print(f"{command} to version {version} took effect within {delay:.3f} s", flush=True)
@@ -269,7 +268,7 @@ def live_through(week: Week) -> None:
 
     # Publishing this night would undo the rollback.
     report = week.train(3, REFUSED, meanwhile=lambda: week.switch("rollback", second))
-    assert not report or [refusal["check"] for refusal in report["refusals"]] == ["parent"]
+    assert [refusal["check"] for refusal in report["refusals"]] == ["parent"]
     week.expect(0, 1)
     week.train(3)
     week.expect(0, 1, 3)
