@@ -105,26 +105,12 @@ What we got wrong on the way:
   disk. The wait now counts from the last commit.
 - **Hearing a peer only by whole frames.** A frame of a few megabytes on a shared slow link was seconds of silence. Part of a frame now counts.
 
-Feeding from a backup is still not built. On the slow link the joiner's own link is the limit, and another source cannot widen it.
-It could shorten the 5 to 6 s of the saturated cases, by relieving the primary that leads two shards. That was not measured.
+A small shard had a further cause. A fresh snapshot was written only after 64 MiB of log, and the allowance was as large, so a
+2 MB shard's joiner replayed thirty times its size. Both are now a quarter of the snapshot, and at least 2 MiB (864dcc3). In one run each, the saturated
+`count` case took 2.3 s, and the slow joiners 27 and 30 s. A server that moved on 9 MB/s links was in sync within 10 s.
 
-### Large steps
-
-Once steps had grown to 30 MB, `slow-joiner-count` began to miss the 30 s promise. A trace of each worker's waits showed three causes:
-
-1. A read that arrived with the step that caused a pause was answered. The next step then sat out that pause, and the next read the following one.
-2. A step took up to 8 s to arrive, and the 15 s came on top.
-3. One shard's commits wait for the joiner as soon as it is near there, while its other two shards still fill its link.
-
-The longest wait of each run, on a 32-core host at a load of 30 to 600:
-
-| Variant | Runs | Over 30 s | Over 20 s | Longest |
-| --- | --: | --: | --: | --- |
-| Before, on all cores | 12 | 5 | | Not recorded |
-| Every paused worker's reads wait (3bb2f6f) | 38 | 1 | 10 | 30.6 s |
-| **Reads wait only in a yield, which counts from the step's last read** (77b0897) | 36 | 0 | 4 | 24.4 s |
-
-The third cause remains. Its cure would be to count a joiner only when it is near on all its shards, which leaves a shard short of a replica for longer.
+Feeding from a backup is still not built. On a slow link or disk the joiner itself is the limit, and another source cannot widen it.
+In the saturated case it could save only part of those 2.3 s, and on large shards the quarter estimated above. That does not pay for a second kind of stream.
 
 ## Repeated work
 

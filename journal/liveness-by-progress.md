@@ -89,5 +89,4 @@ that long over every commit, and was never moved.
 The simulator found two more: a task that catches up keeps the others waiting without being slow, and
 acknowledgements can come last from one shard merely by their phase. Workers now time only reads that went to several shards.
 
-A server that moves is ended first and copied afterwards, so its neighbour leads two shards meanwhile. That costs a third
-until the copy is done, which on 9 MB/s links is well after 20 s.
+A server that moves is ended first and copied afterwards, so its neighbour leads two shards meanwhile. `slow-machines.md` weighs that cost.
