@@ -37,7 +37,7 @@ def run_month(options: argparse.Namespace, seed: int) -> list[dict[str, Any]]:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         for day in range(options.nights):
-            tried = [*FAULTS] if day in options.fault_nights else []
+            tried = options.faults if day in options.fault_nights else []
             for fault in [*tried, None]:
                 log, later = site.day(day), site.day(day + 1, share=0.2)
                 out = folder / "model"
@@ -53,6 +53,7 @@ def run_month(options: argparse.Namespace, seed: int) -> list[dict[str, Any]]:
                     {"seed": seed, "day": day, "fault": fault, "refusals": report["refusals"]}
                     | {"rows": site.rows, "clicks": round(site.rows * site.rate)}
                     | {"comparison": report.get("gate", {}).get("comparison")}
+                    | {"totals": report.get("gate", {}).get("nights", [None])[-1]}
                     | {"eval": report.get("eval")}
                 )
     return results
@@ -63,6 +64,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 20], metavar=("FIRST", "END"))
     parser.add_argument("--nights", type=int, default=30)
     parser.add_argument("--fault-nights", type=int, nargs="*", default=[1, 12])
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=[*FAULTS], metavar="NAME")
     parser.add_argument("--cold", action="store_true", help="train each night without --init")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--save", type=Path, help="write every result here, as JSON")
@@ -73,7 +75,7 @@ def main() -> None:
     if options.save:
         options.save.write_text(json.dumps(results))
 
-    for fault in [None, *FAULTS]:
+    for fault in [None, *options.faults]:
         nights = [night for night in results if night["fault"] == fault]
         refused = [night for night in nights if night["refusals"]]
         checks = Counter(each["check"] for night in refused for each in night["refusals"])

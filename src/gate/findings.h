@@ -16,6 +16,9 @@ namespace nightjar {
 enum class Check {
   kOneClass,
   kVolume,
+  kHours,
+  kRepeats,
+  kColdStart,
   kClickRate,
   kLostClicks,
   kRatings,
@@ -35,9 +38,10 @@ enum class Check {
   kOverlap,  // With the files that the parent has trained on.
 };
 inline constexpr std::array kCheckNames = {
-    "one-class", "volume",      "click-rate", "lost-clicks", "ratings",          "columns",
-    "empty",     "unseen",      "leak",       "no-signal",   "held-out-overlap", "held-out",
-    "constant",  "calibration", "worse",      "max-loss",    "copies",           "overlap"};
+    "one-class",   "volume",           "hours",    "repeats",  "cold-start",  "click-rate",
+    "lost-clicks", "ratings",          "columns",  "empty",    "unseen",      "leak",
+    "no-signal",   "held-out-overlap", "held-out", "constant", "calibration", "worse",
+    "max-loss",    "copies",           "overlap"};
 inline constexpr char kEveryCheck[] = "all";
 
 // Standard errors that count as beyond chance. More than usual, since a log's rows are not

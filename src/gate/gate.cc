@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gate/held_out_files.h"
+#include "gate/hours.h"
 #include "gate/input_checks.h"
 #include "gate/model_checks.h"
 #include "gate/profile.h"
@@ -72,6 +73,7 @@ void ForgetRecodedValues(const pb::InputSpec& before, const pb::InputSpec& tonig
     const pb::ColumnEncoding is = EncodingOf(tonight, column.name());
     if (was.type() == is.type() && std::ranges::equal(was.cuts(), is.cuts())) continue;
     column.clear_frequent();
+    column.clear_frequent_shares();
     column.clear_frequent_per_row();
   }
 }
@@ -88,14 +90,14 @@ bool LooksLikeNextNight(const pb::InputSpec& before, const pb::GateRecord& paren
 // A warm start's parent is the model that it starts from. Any other job may be an experiment that
 // only reuses the folder, so it has a parent only if its rows have the same values. Even then it
 // may differ in size and click rate, unless something shows that it is a scheduled job.
-void FindParent(const pb::JobSpec& job, const InputSurvey& input,
+void FindParent(const pb::JobSpec& job, const InputSurvey& input, const Rows& sample,
                 const std::optional<Manifest>& candidate, pb::GatePlan& plan) {
   const bool warm = !job.init().empty();
   const bool alike = candidate && (warm || PredictSameThing(candidate->index.job(), job));
   pb::GateRecord parent = alike ? GateRecordOf(candidate->text) : pb::GateRecord();
   if (alike)
     ForgetRecodedValues(candidate->index.job().input(), job.input(), *parent.mutable_sample());
-  *plan.mutable_sample() = ProfileSample(job.input(), input.sample, parent.sample());
+  *plan.mutable_sample() = ProfileSample(job.input(), sample, parent.sample());
   if (!alike || !(warm || SharesVocabulary(parent.sample(), plan.sample()))) return;
   *plan.mutable_parent() = parent;
   plan.set_parent_binds(warm || job.no_worse() || job.max_loss() != 0 ||
@@ -155,7 +157,8 @@ absl::Status PlanComparison(const Manifest& previous, bool is_init, const InputS
 
 pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
                           const Evidence& evidence) {
-  const pb::Night night = NightOf(job, evidence);
+  pb::Night night = NightOf(job, evidence);
+  *night.mutable_hours() = plan.hours();
   pb::GateRecord record;
   Nights& nights = *record.mutable_nights() = plan.parent().nights();
   const bool ratings = job.input().format() == pb::InputSpec::RATINGS;
@@ -163,6 +166,7 @@ pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
       (OddVolume(nights, night.rows(), 1) || (!ratings && OddClickRate(nights, night)))) {
     nights.Clear();
   }
+  night.set_rate_jumped(!ratings && OddClickRate(nights, night).has_value());
   // The same rows again, with other options, are not another night.
   const auto repeated = std::ranges::find_if(nights, [&](const pb::Night& earlier) {
     return earlier.rows() == night.rows() &&
@@ -215,12 +219,19 @@ absl::Status AdmitJob(const InputSurvey& train, const NightFiles& hashed, const 
   NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> in_init,
                       job.init() == job.out() ? in_out : ModelIn(job.init()));
   const std::optional<Manifest>& parent = in_init ? in_init : in_out;
-  FindParent(job, train, parent, plan);
+  NJ_ASSIGN_OR_RETURN(const SpreadRows spread, SampleEvenly(train, input_plan.train()));
+  FindParent(job, train, spread.rows, parent, plan);
+  CountHoursInNames(train.files, *plan.mutable_hours());
+  CountHoursInColumns(train.spec, spread, *plan.mutable_hours());
+  KeepClocks(plan.parent().nights(), *plan.mutable_hours());
 
   Findings findings;
   CheckSample(train, plan, findings);
   if (parent && plan.parent_binds()) {
     CheckColumnsRemain(parent->index.job().input(), job.input(), plan.parent().sample(), findings);
+    if (job.init().empty() && parent->parent_number != 0) {
+      CheckColdStart(train, plan.parent().nights(), findings);
+    }
   }
   CheckHeldOutSample(eval, findings);
   NJ_ASSIGN_OR_RETURN(const HeldOutFiles held_out, HeldOutFiles::Read(eval));

@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "gate/hours.h"
 #include "gate/profile.h"
 #include "gate/series.h"
 #include "input/column_encoder.h"
+#include "input/column_names.h"
 
 namespace nightjar {
 namespace {
@@ -18,6 +20,7 @@ constexpr double kEstimateDoubt = 2;
 // A sample comes from few places, so its click rate must be further off than the exact one.
 constexpr double kSampleRateFactor = 2.5;
 constexpr double kRatingSpreadFactor = 1.7;
+constexpr uint32_t kManyValues = 5;
 
 pb::Night AsNight(const pb::SampleProfile& sample) {
   pb::Night night;
@@ -56,7 +59,8 @@ void CheckSampledLabels(const InputSurvey& input, const pb::GatePlan& plan, Find
 // Whether a share of the rows has grown by a large step, or has taken most of what was left.
 bool ShareJumped(double before, double now, double rows) {
   const double rise = now - before;
-  const bool large = rise > 0.3 || (rise > 0.05 && rise > 0.8 * (1 - before));
+  const bool large =
+      rise > (before < 0.01 ? 0.15 : 0.3) || (rise > 0.05 && rise > 0.8 * (1 - before));
   const double pooled = (before + now) / 2;
   return large && rise > kSureDeviations * std::sqrt(2 * pooled * (1 - pooled) / rows);
 }
@@ -72,7 +76,6 @@ bool CheckFilled(const pb::ColumnProfile& before, const pb::ColumnProfile& now, 
   }
   // Such as "unknown", which a failed join writes. But of a few values, such as an app's releases,
   // one may take over.
-  constexpr uint32_t kManyValues = 5;
   if (!before.grouped() && before.values() >= kManyValues && before.commonest() < 0.7 &&
       now.commonest() > 0.99) {
     findings.Add(Check::kEmpty, absl::StrFormat("column '%s' now has only one value", now.name()));
@@ -91,8 +94,19 @@ bool Predicts(const pb::ColumnProfile& column, const pb::SampleProfile& sample) 
          deviation > std::min(mean, sample.label_deviation()) / 10;
 }
 
-// A column such as the time has new values every night. The first night cannot show that, so on
-// the second only a column that predicts the label counts, or half of all columns at once.
+// Whether a few values fill most of the column, as ids that last only a day seldom do.
+bool HasFewValues(const pb::ColumnProfile* column) {
+  return column->frequent_per_row() > 0.5 && !IsTimeName(column->name());
+}
+
+// A number that has changed its unit spreads over many buckets still. A counter that runs on
+// does not.
+bool IsRescaled(const pb::ColumnProfile& now) {
+  return !now.frequent_shares().empty() && now.values() >= kManyValues && now.commonest() < 0.5;
+}
+
+// A column such as the time has new values every night. The first night cannot show that, so the
+// second needs more: a column that predicts the label, a number, or several columns at once.
 void CheckValues(const pb::SampleProfile& parent, const pb::SampleProfile& sample,
                  Findings& findings) {
   constexpr double kLost = 0.1;
@@ -109,8 +123,12 @@ void CheckValues(const pb::SampleProfile& parent, const pb::SampleProfile& sampl
   }
   const bool wholesale =
       lost.size() == compared || (lost.size() > 2 && 2 * lost.size() >= compared);
+  const bool swapped = std::ranges::count_if(lost, HasFewValues) >= 2;
   for (const pb::ColumnProfile* before : lost) {
-    if (before->has_kept() ? before->kept() >= kSteady : wholesale || Predicts(*before, parent)) {
+    const bool telling = wholesale || Predicts(*before, parent) ||
+                         (swapped && HasFewValues(before)) ||
+                         IsRescaled(*FindColumn(sample, before->name()));
+    if (before->has_kept() ? before->kept() >= kSteady : telling) {
       findings.Add(Check::kUnseen,
                    absl::StrFormat("the usual values of '%s' are gone, and others take their place",
                                    before->name()));
@@ -129,6 +147,18 @@ void CheckRowLength(const pb::SampleProfile& parent, const pb::SampleProfile& sa
   if (now >= before * kLeastShareLeft || before - now <= kSureDeviations * error) return;
   findings.Add(Check::kEmpty,
                absl::StrFormat("a row has %.3g features, down from %.3g", now, before));
+}
+
+// A join that matches twice, or a batch that was delivered again. Rows of few columns also repeat
+// by chance, and more so in a larger sample, though at most in proportion.
+void CheckRepeats(const pb::SampleProfile& parent, const pb::SampleProfile& sample,
+                  Findings& findings) {
+  constexpr double kLeastRise = 0.2;
+  const double growth = static_cast<double>(sample.rows()) / static_cast<double>(parent.rows());
+  if (sample.repeated() <= parent.repeated() * std::max(growth, 1.0) + kLeastRise) return;
+  findings.Add(Check::kRepeats,
+               absl::StrFormat("%.0f%% of the sampled rows repeat an earlier one, up from %.0f%%",
+                               100 * sample.repeated(), 100 * parent.repeated()));
 }
 
 // Some data is that easy, so a column is measured against the parent's best.
@@ -173,9 +203,24 @@ void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& f
   if (const auto reason = OddVolume(plan.parent().nights(), input.estimated_rows, kEstimateDoubt)) {
     findings.Add(Check::kVolume, *reason);
   }
+  if (const auto reason = MissingHours(plan.parent().nights(), plan.hours())) {
+    findings.Add(Check::kHours, *reason);
+  }
   if (!comparable) return;
+  CheckRepeats(parent, plan.sample(), findings);
   CheckValues(parent, plan.sample(), findings);
   CheckRowLength(parent, plan.sample(), findings);
+}
+
+// Input of about the series' size is a deliberate new start.
+void CheckColdStart(const InputSurvey& input, const Nights& nights, Findings& findings) {
+  uint64_t rows = 0;
+  for (const pb::Night& night : nights) rows += night.rows();
+  if (nights.size() < 2 || 5 * input.estimated_rows >= 4 * rows) return;
+  findings.Add(Check::kColdStart,
+               absl::StrFormat("without --init, a model of about %d rows would replace one that "
+                               "has learnt from at least %d, over %d nights",
+                               input.estimated_rows, rows, nights.size()));
 }
 
 // One bad block can spoil a share of the sample, so this leaves close cases to the exact count.
@@ -193,6 +238,7 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
     return std::ranges::count(names, name) > 0;
   };
   std::vector<std::string> gone;
+  std::vector<std::string> patchy;
   for (int column = 0, plain = PlainColumns(before); column < plain; ++column) {
     const std::string& name = before.columns(column);
     const pb::ColumnProfile* profile = FindColumn(parent, name);
@@ -200,6 +246,14 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
     const bool left_out = among(tonight.ignore(), name) ||
                           !(tonight.features().empty() || among(tonight.features(), name));
     if (!among(tonight.columns(), name) && !left_out && !was_empty) gone.push_back(name);
+    const pb::ColumnEncoding now = EncodingOf(tonight, name);
+    if (now.optional() && !now.dropout() && !EncodingOf(before, name).optional() && !was_empty) {
+      patchy.push_back(name);
+    }
+  }
+  if (!patchy.empty()) {
+    findings.Add(Check::kColumns,
+                 "some files lack the parent's '" + absl::StrJoin(patchy, "', '") + "'");
   }
   if (gone.empty()) return;
   std::vector<std::string> added;

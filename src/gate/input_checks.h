@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gate/findings.h"
+#include "gate/series.h"
 #include "input/planner.h"
 
 namespace nightjar {
@@ -11,6 +12,9 @@ constexpr uint64_t kLeastRowsForTwoClasses = 100;
 
 // `plan` holds the profile of the survey's sample, and the parent's record.
 void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings);
+
+// For a job without --init that would replace a model of these nights, each built on the last.
+void CheckColdStart(const InputSurvey& input, const Nights& nights, Findings& findings);
 
 // `eval` may be empty.
 void CheckHeldOutSample(const InputSurvey& eval, Findings& findings);

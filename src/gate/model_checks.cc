@@ -56,20 +56,50 @@ void CheckEase(const pb::GatePlan& plan, const pb::Night& night, Findings& findi
                                night.relative_loss(), nights.rbegin()->relative_loss()));
 }
 
-// Labels that were joined to the wrong rows leave every total and every column as it was.
-void CheckSignal(const Nights& nights, const pb::Night& night, Findings& findings) {
+// Each row is scored before it is trained, so a warm start's loss shows how well the parent's
+// knowledge fits tonight's rows. Tells whether that gain over a constant has fallen far, and
+// surely.
+bool LostSignal(const pb::Night& earlier, const pb::Night& night, bool warm) {
+  constexpr double kLeastShareKept = 0.6;
+  if (earlier.relative_loss() == 0 || earlier.relative_loss() >= 0.99) return false;
   const double nats = Entropy(night.label_mean()) * static_cast<double>(night.rows());
-  const auto much_easier = [&](const pb::Night& earlier) {
-    return earlier.relative_loss() > 0 && earlier.relative_loss() < 0.99 &&
-           (night.relative_loss() - earlier.relative_loss()) * nats > 4 * kSureNats;
-  };
-  // The first night of a series began with nothing, so only most nights need to have been easier.
-  if (night.relative_loss() < 1 || 2 * std::ranges::count_if(nights, much_easier) <= nights.size())
-    return;
+  const double usual = (1 - earlier.relative_loss()) * nats;
+  const double gain = (1 - night.relative_loss()) * nats;
+  if (usual - gain <= 4 * kSureNats) return false;
+  // A gain's variance is about twice itself. Without a parent, a smaller night gains less.
+  return gain <= 0 || (warm && gain < kLeastShareKept * usual - 3 * std::sqrt(2 * usual));
+}
+
+bool MostWereEasier(const Nights& nights, const pb::Night& night, bool warm) {
+  const auto easier = [&](const pb::Night& earlier) { return LostSignal(earlier, night, warm); };
+  return 2 * std::ranges::count_if(nights, easier) > nights.size();
+}
+
+bool SomeColumnPredicts(const pb::SampleProfile& sample) {
+  return std::ranges::any_of(sample.columns(), [](const pb::ColumnProfile& column) {
+    return !column.grouped() && column.explained() > 0;
+  });
+}
+
+// Labels or columns that were joined to the wrong rows leave every total and every share as it was.
+void CheckSignal(const pb::GatePlan& plan, const pb::Night& night, bool warm, Findings& findings) {
+  const Nights& nights = plan.parent().nights();
+  if (nights.empty() || night.relative_loss() == 0) return;
+  const pb::Night& last = *nights.rbegin();
+  // A fall that the parent shares has been accepted.
+  const bool accepted = !LostSignal(last, night, warm) && last.relative_loss() > 0 &&
+                        MostWereEasier(nights, last, warm);
+  const bool fell = MostWereEasier(nights, night, warm) && !accepted;
+  // A first night began with nothing, so its loss hides its signal. Its columns show it.
+  const double nats = Entropy(night.label_mean()) * static_cast<double>(night.rows());
+  const bool vanished =
+      warm && nights.size() <= 2 && (night.relative_loss() - 1) * nats > 2 * kSureNats &&
+      SomeColumnPredicts(plan.parent().sample()) && !SomeColumnPredicts(plan.sample());
+  if (!fell && !vanished) return;
   findings.Add(Check::kNoSignal,
                absl::StrFormat("the training loss is %.3f of a constant's, and the parent's was "
-                               "%.3f: the labels may not belong to their rows",
-                               night.relative_loss(), nights.rbegin()->relative_loss()));
+                               "%.3f: the labels, or some columns, may be on the wrong rows",
+                               night.relative_loss(), last.relative_loss()));
 }
 
 void CheckTotals(const pb::JobSpec& job, const pb::GatePlan& plan, const pb::Night& night,
@@ -89,7 +119,7 @@ void CheckTotals(const pb::JobSpec& job, const pb::GatePlan& plan, const pb::Nig
   }
   if (const auto reason = OddClickRate(nights, night)) findings.Add(Check::kClickRate, *reason);
   CheckEase(plan, night, findings);
-  CheckSignal(nights, night, findings);
+  CheckSignal(plan, night, !job.init().empty(), findings);
 }
 
 // A model is as noisy as its night had few clicks, however many rows then score it.

@@ -36,7 +36,8 @@ using ShortHash = uint32_t;
 
 // Even rows choose the values and odd rows measure them. One set of rows for both would overstate
 // values that are frequent in the sample only by chance.
-void NoteFrequentValues(const ValueTallies& values, double rows, pb::ColumnProfile& column) {
+void NoteFrequentValues(const ValueTallies& values, double rows, bool numeric,
+                        pb::ColumnProfile& column) {
   std::vector<std::pair<double, Feature>> ranking;
   for (const auto& [value, tally] : values)
     ranking.emplace_back(tally.odd_rows - tally.rows, value);
@@ -44,29 +45,38 @@ void NoteFrequentValues(const ValueTallies& values, double rows, pb::ColumnProfi
   std::ranges::partial_sort(ranking, ranking.begin() + static_cast<ptrdiff_t>(count));
   ranking.resize(count);
   std::vector<ShortHash> hashes;
+  std::string shares;
   double hits = 0;
   for (const auto& [rank, value] : ranking) {
     hashes.push_back(static_cast<ShortHash>(value));
     hits += values.at(value).odd_rows;
+    shares += static_cast<char>(std::lround(values.at(value).rows / rows * UINT8_MAX));
   }
   if (hits < kTellingCount) return;
   column.set_frequent(hashes.data(), hashes.size() * sizeof(ShortHash));
+  if (numeric) column.set_frequent_shares(shares);
   column.set_frequent_per_row(static_cast<float>(hits / std::floor(rows / 2)));
 }
 
 void NoteKeptValues(const ValueTallies& values, double rows, const pb::ColumnProfile* before,
                     pb::ColumnProfile& column) {
   if (before == nullptr || !(before->frequent_per_row() * rows >= kTellingCount)) return;
-  absl::flat_hash_set<ShortHash> frequent;
+  // The buckets of a number's old tail would take in much of it after a change of unit, so each
+  // counts for no more rows than it had.
+  const std::string& shares = before->frequent_shares();
+  absl::flat_hash_map<ShortHash, double> most_rows;
   for (size_t at = 0; at + sizeof(ShortHash) <= before->frequent().size();
        at += sizeof(ShortHash)) {
     ShortHash hash = 0;
     std::memcpy(&hash, &before->frequent()[at], sizeof hash);
-    frequent.insert(hash);
+    const size_t rank = at / sizeof(ShortHash);
+    most_rows[hash] =
+        rank < shares.size() ? rows * static_cast<uint8_t>(shares[rank]) / UINT8_MAX : HUGE_VAL;
   }
   double hits = 0;
   for (const auto& [value, tally] : values) {
-    if (frequent.contains(static_cast<ShortHash>(value))) hits += tally.rows;
+    const auto found = most_rows.find(static_cast<ShortHash>(value));
+    if (found != most_rows.end()) hits += std::min(tally.rows, found->second);
   }
   column.set_kept(static_cast<float>(hits / rows / before->frequent_per_row()));
 }
@@ -113,9 +123,9 @@ std::vector<ValueTally> PoolRareValues(const ValueTallies& values) {
   return groups;
 }
 
-void ProfileColumn(const std::string& name, const std::vector<Feature>& features,
-                   const std::vector<float>& labels, const pb::SampleProfile& parent,
-                   pb::SampleProfile& sample) {
+void ProfileColumn(const std::string& name, pb::ColumnEncoding::Type type,
+                   const std::vector<Feature>& features, const std::vector<float>& labels,
+                   const pb::SampleProfile& parent, pb::SampleProfile& sample) {
   const auto rows = static_cast<double>(features.size());
   ValueTallies values;
   double repeats = 0;
@@ -134,13 +144,14 @@ void ProfileColumn(const std::string& name, const std::vector<Feature>& features
   column.set_name(name);
   column.set_values(values.size());
   column.set_commonest(static_cast<float>(commonest));
-  column.set_grouped((repeats + 1) / rows >= (1 + chance_of_repeat) / 2);
+  column.set_grouped(type == pb::ColumnEncoding::HOUR || type == pb::ColumnEncoding::WEEKDAY ||
+                     (repeats + 1) / rows >= (1 + chance_of_repeat) / 2);
   column.set_explained(static_cast<float>(power.explained));
   column.set_certain(static_cast<float>(power.certain));
   if (const auto empty = values.extract(HashText(ColumnSeed(name), ""))) {
     column.set_empty(static_cast<float>(empty.mapped().rows / rows));
   }
-  NoteFrequentValues(values, rows, column);
+  NoteFrequentValues(values, rows, type == pb::ColumnEncoding::NUMBER, column);
   NoteKeptValues(values, rows, FindColumn(parent, name), column);
 }
 
@@ -173,8 +184,19 @@ void ProfileListedFeatures(const Rows& rows, const pb::SampleProfile& parent,
   column.set_name(std::string(kLibsvmColumn));
   column.set_explained(static_cast<float>(best.explained));
   column.set_certain(static_cast<float>(best.certain));
-  NoteFrequentValues(features, count, column);
+  NoteFrequentValues(features, count, /*numeric=*/false, column);
   NoteKeptValues(features, count, FindColumn(parent, column.name()), column);
+}
+
+uint64_t HashRow(const Rows& rows, size_t row) {
+  uint64_t hash = std::bit_cast<uint32_t>(rows.labels[row]);
+  for (const auto& column : rows.columns) hash = HashWord(hash, column[row]);
+  if (rows.row_ends.empty()) return hash;
+  for (size_t entry = row == 0 ? 0 : rows.row_ends[row - 1]; entry < rows.row_ends[row]; ++entry) {
+    hash =
+        HashWord(HashWord(hash, rows.features[entry]), std::bit_cast<uint32_t>(rows.values[entry]));
+  }
+  return hash;
 }
 
 }  // namespace
@@ -192,13 +214,13 @@ pb::SampleProfile ProfileSample(const pb::InputSpec& spec, const Rows& rows,
   sample.set_label_mean(sum / count);
   sample.set_label_deviation(std::sqrt(squares / count));
   if (rows.size() < kLeastProfileRows) return sample;
+  absl::flat_hash_set<uint64_t> distinct;
+  for (size_t row = 0; row < rows.size(); ++row) distinct.insert(HashRow(rows, row));
+  sample.set_repeated(static_cast<float>(1 - static_cast<double>(distinct.size()) / count));
   if (spec.format() == pb::InputSpec::LIBSVM) ProfileListedFeatures(rows, parent, sample);
   for (int column = 0, plain = PlainColumns(spec); column < plain; ++column) {
-    ProfileColumn(spec.columns(column), rows.columns[column], rows.labels, parent, sample);
     const pb::ColumnEncoding::Type type = EncodingOf(spec, spec.columns(column)).type();
-    if (type == pb::ColumnEncoding::HOUR || type == pb::ColumnEncoding::WEEKDAY) {
-      sample.mutable_columns()->rbegin()->set_grouped(true);
-    }
+    ProfileColumn(spec.columns(column), type, rows.columns[column], rows.labels, parent, sample);
   }
   return sample;
 }

@@ -1,13 +1,74 @@
 #include "gate/sample_split.h"
 
+#include <algorithm>
 #include <map>
 
 #include "blob/parallel.h"
+#include "gate/profile.h"
+#include "input/more_rows.h"
+#include "input/packing.h"
 
 namespace nightjar {
+namespace {
+
+constexpr uint64_t kPlaces = 32;
+constexpr uint64_t kPieceBytes = 32 << 10;
+
+// Short pieces at even steps through the splits' text. Two never overlap.
+absl::StatusOr<std::vector<pb::Piece>> SpreadPieces(const PlannedSplits& splits, uint64_t total) {
+  constexpr uint64_t kCheapSeekBytes = 2 << 20;
+  const uint64_t step = std::max(total / kPlaces, kPieceBytes);
+  std::vector<pb::Piece> spread;
+  uint64_t offset = 0;  // Of the next place, from the start of the piece in hand.
+  for (const pb::Split& packed : splits) {
+    NJ_ASSIGN_OR_RETURN(const pb::Split split, UnpackSplit(packed));
+    for (const pb::Piece& piece : split.pieces()) {
+      for (; offset < piece.text_bytes(); offset += step) {
+        const uint64_t entry = piece.restart().text_offset();
+        const uint64_t wanted = piece.begin() + offset;
+        const bool cheap =
+            !piece.compressed() || piece.parquet() || wanted - entry <= kCheapSeekBytes;
+        pb::Piece& place = spread.emplace_back(piece);
+        place.set_begin(cheap ? wanted : entry);
+        place.set_end(std::min(place.begin() + kPieceBytes, piece.end()));
+      }
+      offset -= piece.text_bytes();
+    }
+  }
+  const auto place_of = [](const pb::Piece& piece) {
+    return std::pair<std::string_view, uint64_t>(piece.url(), piece.begin());
+  };
+  const auto overlap = [](const pb::Piece& a, const pb::Piece& b) {
+    return a.url() == b.url() && b.begin() < a.end();
+  };
+  std::ranges::sort(spread, {}, place_of);
+  spread.erase(std::ranges::unique(spread, overlap).begin(), spread.end());
+  return spread;
+}
+
+}  // namespace
+
+absl::StatusOr<SpreadRows> SampleEvenly(const InputSurvey& input, const PlannedSplits& splits) {
+  const uint64_t rows = input.sample.size();
+  const bool has_archives =
+      std::ranges::count(input.texts, FileText::kCompressed, &FileText::storage) > 0;
+  if (input.text_bytes() <= 1 << 20) return SpreadRows{input.sample, rows};
+  if (!has_archives) return SpreadRows{input.sample, kPlaces};
+  NJ_ASSIGN_OR_RETURN(const std::vector<pb::Piece> pieces,
+                      SpreadPieces(splits, input.text_bytes()));
+  std::vector<Rows> samples(pieces.size());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(pieces.size(), [&](size_t i) {
+    pb::Split split;
+    *split.add_pieces() = pieces[i];
+    return SplitReader(input.spec, std::move(split)).Read(kPieceBytes, samples[i]).status();
+  }));
+  SpreadRows spread{.places = pieces.size()};
+  for (const Rows& sample : samples) AppendRows(sample, spread.rows);
+  // The survey reads further where rows are long.
+  return spread.rows.size() >= kLeastProfileRows ? spread : SpreadRows{input.sample, 1};
+}
 
 absl::StatusOr<pb::Split> SampleSplit(const InputSurvey& input, uint64_t rows) {
-  constexpr uint64_t kPlaces = 32;
   constexpr size_t kMostWholeFiles = 256;  // The split travels with each process's launch.
   if (input.estimated_rows <= rows && input.files.size() <= kMostWholeFiles) {
     return WholeFiles(input.files);

@@ -45,6 +45,28 @@ TEST(SeriesTest, FewClicksDifferOnlyByChance) {
   EXPECT_FALSE(OddClickRate(MakeWeek(), MakeNight(400, 0.02)));
 }
 
+TEST(SeriesTest, OneUnluckyNightOfFewClicksDoesNotHideHalfOfThemLost) {
+  Nights nights;
+  for (const double clicks : {100, 108, 78, 95, 112, 101, 97}) {
+    *nights.Add() = MakeNight(2000, clicks / 2000);
+  }
+  EXPECT_TRUE(OddClickRate(nights, MakeNight(2000, 0.025)));
+  EXPECT_FALSE(OddClickRate(nights, MakeNight(2000, 0.037)));
+  *nights.Add() = MakeNight(2000, 0.028);
+  nights.rbegin()->set_rate_jumped(true);
+  EXPECT_FALSE(OddClickRate(nights, MakeNight(2000, 0.022)));
+}
+
+TEST(SeriesTest, SmallJobsHaveAnySizeUntilAWeekAgrees) {
+  Nights nights;
+  for (int day = 0; day < 7; ++day) {
+    EXPECT_FALSE(OddVolume(nights, 80, 1));
+    *nights.Add() = MakeNight(2000, 0.05);
+  }
+  EXPECT_TRUE(OddVolume(nights, 80, 1));
+  EXPECT_FALSE(OddVolume(nights, 800, 1));
+}
+
 TEST(SeriesTest, RatingsOnAnotherScaleDoNotFit) {
   Nights nights;
   *nights.Add() = MakeNight(100'000, 3.5);

@@ -99,7 +99,11 @@ FAULTS: dict[str, tuple[str, Callable[[Log], Log]]] = {
         "click-rate",
         lambda log: where(log, every(log, 2) | (log["click"] == 1)),
     ),
-    "one hour": ("volume", lambda log: where(log, log["hour"] == 12)),
+    "one hour": ("hours", lambda log: where(log, log["hour"] == 12)),
+    "the morning lost": ("hours", lambda log: where(log, log["hour"] >= 12)),
+    "every other hour lost": ("hours", lambda log: where(log, log["hour"] % 2 == 0)),
+    "rows doubled": ("repeats", lambda log: {name: np.repeat(log[name], 2) for name in log}),
+    "a unit changed": ("unseen", lambda log: log | {"price": (100 * log["price"]).round()}),
     "two columns empty": ("empty", lambda log: filled(log, "", "site", "geo")),
     "a failed join": ("empty", lambda log: filled(log, "unknown", "campaign")),
     "a column renamed": (
@@ -119,4 +123,9 @@ FAULTS: dict[str, tuple[str, Callable[[Log], Log]]] = {
         ),
     ),
     "labels shuffled": ("no-signal", lambda log: log | {"click": shuffled(log["click"])}),
+    "two columns shuffled": (
+        "no-signal",
+        lambda log: log | {name: shuffled(log[name]) for name in ("site", "campaign")},
+    ),
+    "labels a row late": ("no-signal", lambda log: log | {"click": np.roll(log["click"], 1)}),
 }

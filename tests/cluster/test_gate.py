@@ -51,7 +51,8 @@ def good(lab, first_model):
     return current(lab)
 
 
-@pytest.mark.parametrize("fault", FAULTS)
+# Shuffled columns need more rows: see test_gate_series.py.
+@pytest.mark.parametrize("fault", [name for name in FAULTS if name != "two columns shuffled"])
 def test_a_bad_night_is_refused_by_name(lab, good, fault):
     check, spoil = FAULTS[fault]
     options = night(lab, 1, spoil) | {"eval": None}

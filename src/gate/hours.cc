@@ -1,0 +1,214 @@
+#include "gate/hours.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "input/column_encoder.h"
+#include "input/column_names.h"
+
+namespace nightjar {
+namespace {
+
+constexpr int kHoursOfADay = 24;
+constexpr double kWholeShare = 255;  // A share is stored in a byte.
+using ByHour = std::array<double, kHoursOfADay>;
+
+pb::HourCount CountOf(const std::string& source, const ByHour& sizes) {
+  const double total = std::reduce(sizes.begin(), sizes.end());
+  pb::HourCount count;
+  count.set_source(source);
+  for (const double size : sizes) {
+    const double share = size == 0 ? 0 : std::max(std::round(size / total * kWholeShare), 1.0);
+    count.mutable_shares()->push_back(static_cast<char>(static_cast<uint8_t>(share)));
+  }
+  return count;
+}
+
+double ShareOf(const pb::HourCount& count, size_t hour) {
+  if (hour >= count.shares().size()) return 0;
+  return static_cast<uint8_t>(count.shares()[hour]) / kWholeShare;
+}
+
+auto HoursIn(const pb::HourCount& count) {
+  return std::ssize(count.shares()) - std::ranges::count(count.shares(), 0);
+}
+
+// A sample passes over quiet hours. Names miss none, but may number something else.
+bool SpansADay(const pb::HourCount& count) {
+  return count.places() > 0 ? HoursIn(count) >= 14 : HoursIn(count) >= 20 && ShareOf(count, 23) > 0;
+}
+
+// The hour in a run of digits, which has `before` and `after` it in a file's or a folder's name.
+std::optional<int> HourInDigits(std::string_view before, std::string_view digits,
+                                std::string_view after) {
+  if (digits.size() >= 10 && digits.starts_with("20")) {  // YYYYMMDDHH
+    digits = digits.substr(8, 2);
+  } else if (before.ends_with("#T") || (before.ends_with("#_") && digits.size() == 6)) {  // HHMMSS
+    digits = digits.substr(0, 2);
+  } else if (digits.size() > 2 && !after.empty() && after[0] != '.') {
+    return std::nullopt;  // Such as Spark's parts, whose number follows the day's size.
+  }
+  int hour = 0;
+  if (!absl::SimpleAtoi(std::string(digits), &hour) || hour >= kHoursOfADay) return std::nullopt;
+  return hour;
+}
+
+// Each goes by its place in the path, such as "hour=#/*", where # stands for digits.
+std::vector<std::pair<std::string, int>> HoursInPath(const std::string& url) {
+  std::vector<std::pair<std::string, int>> hours;
+  const std::vector<std::string> names = absl::StrSplit(url, '/');
+  std::string below;
+  for (auto name = names.rbegin(); name != names.rend(); ++name, below += "/*") {
+    std::string shape;
+    for (std::string_view rest = *name; !rest.empty();) {
+      const std::string_view digits = rest.substr(0, rest.find_first_not_of("0123456789"));
+      if (digits.empty()) {
+        shape += rest[0];
+        rest.remove_prefix(1);
+        continue;
+      }
+      rest.remove_prefix(digits.size());
+      const std::optional<int> hour = HourInDigits(shape, digits, rest);
+      shape += '#';
+      if (hour) hours.emplace_back(shape + below, *hour);
+    }
+  }
+  return hours;
+}
+
+// As `split` leaves them: pieces of one size, and a shorter last one. Their number is chance.
+bool AreCutBySize(const ByHour& sizes) {
+  const auto [least, most] = std::ranges::minmax(std::span(sizes).first(kHoursOfADay - 1));
+  return least > 0.97 * most && sizes.back() < 0.97 * least;
+}
+
+// The hour that each of a column's features stands for. Empty if the column gives none.
+absl::flat_hash_map<Feature, int> HoursByFeature(const ColumnEncoder& encoder) {
+  constexpr std::array<std::string_view, 2> kHourWords{"hour", "hr"};
+  const bool is_time = encoder.type() == pb::ColumnEncoding::HOUR;
+  const bool is_hour =
+      encoder.type() == pb::ColumnEncoding::CATEGORY && NameHasWord(encoder.source(), kHourWords);
+  absl::flat_hash_map<Feature, int> hours;
+  for (int hour = 0; hour < kHoursOfADay && (is_time || is_hour); ++hour) {
+    for (const std::string& text : {absl::StrCat(hour), absl::StrFormat("%02d", hour)}) {
+      if (const auto feature = encoder.Encode(is_time ? text + ":00:00" : text)) {
+        hours.emplace(*feature, hour);
+      }
+    }
+  }
+  return hours;
+}
+
+// Oldest first.
+std::vector<const pb::HourCount*> EarlierCounts(const Nights& nights, const std::string& source) {
+  std::vector<const pb::HourCount*> earlier;
+  for (const pb::Night& night : nights) {
+    const auto found = std::ranges::find(night.hours(), source, &pb::HourCount::source);
+    if (found != night.hours().end()) earlier.push_back(&*found);
+  }
+  return earlier;
+}
+
+double LostShare(const pb::HourCount& before, const pb::HourCount& now) {
+  double lost = 0;
+  for (int hour = 0; hour < kHoursOfADay; ++hour) {
+    if (ShareOf(now, hour) == 0) lost += ShareOf(before, hour);
+  }
+  return lost;
+}
+
+// An hour or two may go, as when the clocks change. A sample may also pass some over.
+bool Covers(const pb::HourCount& before, const pb::HourCount& now) {
+  constexpr double kMostLost = 0.1;
+  if (!SpansADay(before) && HoursIn(now) >= HoursIn(before)) return true;
+  const auto places = static_cast<double>(std::min(before.places(), now.places()));
+  const double lost = LostShare(before, now);
+  if (places == 0) return lost <= kMostLost;
+  // Evenly spaced places miss only quiet hours. The rows of a tiny night fall where they like.
+  const double rows = static_cast<double>(std::min(before.rows(), now.rows()));
+  return lost <= kMostLost + 4 / places || std::pow(std::max(1 - lost, 0.0), rows) > 1e-9;
+}
+
+// Such as "0-5, 9".
+std::string ListLostHours(const pb::HourCount& now) {
+  std::vector<std::string> runs;
+  for (int hour = 0; hour < kHoursOfADay; ++hour) {
+    if (ShareOf(now, hour) > 0) continue;
+    const int first = hour;
+    while (hour + 1 < kHoursOfADay && ShareOf(now, hour + 1) == 0) ++hour;
+    runs.push_back(first == hour ? absl::StrCat(hour) : absl::StrCat(first, "-", hour));
+  }
+  return absl::StrJoin(runs, ", ");
+}
+
+}  // namespace
+
+void CountHoursInNames(std::span<const BlobInfo> files, HourCounts& counts) {
+  struct Tally {
+    size_t files = 0;
+    ByHour bytes{};
+  };
+  std::map<std::string, Tally> tallies;
+  for (const BlobInfo& file : files) {
+    for (const auto& [place, hour] : HoursInPath(file.url)) {
+      if (&file != files.data() && !tallies.contains(place)) continue;
+      ++tallies[place].files;
+      tallies[place].bytes.at(hour) += static_cast<double>(file.size);
+    }
+  }
+  for (const auto& [place, tally] : tallies) {
+    if (tally.files < files.size() || AreCutBySize(tally.bytes)) continue;
+    *counts.Add() = CountOf("the names " + place, tally.bytes);
+  }
+}
+
+void CountHoursInColumns(const pb::InputSpec& spec, const SpreadRows& sample, HourCounts& counts) {
+  const std::vector<ColumnEncoder> encoders = MakeEncoders(spec);
+  for (size_t column = 0; column < sample.rows.columns.size(); ++column) {
+    const absl::flat_hash_map<Feature, int> hours = HoursByFeature(encoders[column]);
+    if (hours.empty()) continue;
+    ByHour rows{};
+    for (const Feature feature : sample.rows.columns[column]) {
+      if (const auto found = hours.find(feature); found != hours.end()) ++rows.at(found->second);
+    }
+    const auto counted = static_cast<size_t>(std::reduce(rows.begin(), rows.end()));
+    if (2 * counted <= sample.rows.size()) continue;
+    pb::HourCount& count = *counts.Add() =
+        CountOf("column '" + encoders[column].source() + "'", rows);
+    count.set_rows(counted);
+    count.set_places(sample.places);
+  }
+}
+
+void KeepClocks(const Nights& nights, HourCounts& counts) {
+  const auto is_no_clock = [&](const pb::HourCount& count) {
+    const auto spans = [](const pb::HourCount* earlier) { return SpansADay(*earlier); };
+    return !SpansADay(count) && std::ranges::none_of(EarlierCounts(nights, count.source()), spans);
+  };
+  counts.erase(std::remove_if(counts.begin(), counts.end(), is_no_clock), counts.end());
+}
+
+std::optional<std::string> MissingHours(const Nights& nights, const HourCounts& tonight) {
+  for (const pb::HourCount& now : tonight) {
+    const std::vector<const pb::HourCount*> earlier = EarlierCounts(nights, now.source());
+    const auto covered = [&](const pb::HourCount* before) { return Covers(*before, now); };
+    // A number that only now and then runs to 23 is no hour.
+    const auto days = std::ranges::count_if(earlier, [](auto* count) { return SpansADay(*count); });
+    if (2 * days <= nights.size() || std::ranges::any_of(earlier, covered)) continue;
+    return absl::StrFormat(
+        "going by %s, the hours %s are missing, which held %.0f%% of the parent's input",
+        now.source(), ListLostHours(now), 100 * std::min(LostShare(*earlier.back(), now), 1.0));
+  }
+  return std::nullopt;
+}
+
+}  // namespace nightjar
