@@ -46,6 +46,47 @@ again. None of 60 ordinary second nights was refused with it.
 We had expected `worse` to catch shuffled labels, but one bad night hardly dents a warm model: it caught 3 of 24.
 `no-signal` looks at the loss during training instead.
 
+## Why those were missed
+
+The runs below are of seeds 100-129, for 14 nights. No threshold was set on them. None of the 420 ordinary nights was refused.
+
+| Fault | Refused, of 60 | Missed |
+| --- | --: | --- |
+| One hour of 24; the morning lost; rows doubled; a unit changed; two columns swapped | 60 each | |
+| Half the clicks lost | 56 | At 23 to 35 clicks a night |
+| Labels a row late | 40 | At up to 613 |
+| Two columns shuffled | 19 | At up to 4,618 |
+
+**Hours.** A total cannot tell half a day from a weekend, and small series were exempt from `volume`. `hours` looks at
+which hours there are. Counting them in the workers would be exact, but would widen every step; names are exact already,
+and 32 evenly spaced places miss only quiet hours. Archives are entered at the plan's restart points, so every check now sees all through them.
+
+**Clicks.** More history made the gate weaker: a night passed if it was near any of 14, and the unluckiest of those was near half.
+We drew the counts alone for 20,000 of the bench's sites, with a copy of the rule in NumPy:
+
+| Rule | False refusals in 1,000 nights | Caught on night 2 | On night 13 |
+| --- | --: | --: | --: |
+| Each night alone, 5 standard errors | 0.02 | 75% | 65% |
+| Each alone, 3.5 | 0.11 | 86% | 76% |
+| Like nights pooled, 4 | 0.22 | 82% | 90% |
+| Pooled, 3.5 for a fall and 4 for a rise (chosen) | 0.40 | 86% | 93% |
+| Pooled, 3 | 1.19 | 89% | 95% |
+
+| Clicks a night | Under 50 | To 100 | To 200 | To 500 | More |
+| --- | --: | --: | --: | --: | --: |
+| Caught on night 2 | 13% | 52% | 86% | 98% | 99.4% |
+| On night 13 | 34% | 84% | 98% | 99.6% | 100% |
+
+No rule does much better. Suppose that the true rate were known and never moved. The most powerful test of a Poisson count,
+at 0.3 false refusals in 1,000, then catches 14% at 20 clicks, 53% at 40, 83% at 60 and 99% at 100.
+The misses at large sites are first weekends whose rate is a quarter higher, so that half of it looks like a low weekend.
+A factor of 1.4 caught those too, and doubled the false refusals. We did not build a test of the parent's calibration: its predicted clicks
+correct for the mix of traffic, but the noise is in the count itself.
+
+**Signal.** A first night's loss hides its signal, as it begins with nothing, so most second nights with shuffled labels passed.
+Its sample's columns now stand in for it. Without held-out rows the two models cannot be compared fairly, since only one has seen the rows.
+But the loss during training is the parent's, kept up to date, on unseen rows. With two columns shuffled, its gain fell from 6.4% to 2.1% on 200,000 rows.
+
 ## Cost
 
 On 4M rows with 100M weights and 4 workers, on a loaded machine, the comparison first took 666,000 rows and added 2.4
