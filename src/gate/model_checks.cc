@@ -96,7 +96,8 @@ void CheckSignal(const pb::GatePlan& plan, const pb::Night& night, bool warm, Fi
       warm && nights.size() <= 2 && (night.relative_loss() - 1) * nats > 2 * kSureNats &&
       SomeColumnPredicts(plan.parent().sample()) && !SomeColumnPredicts(plan.sample());
   if (!fell && !vanished) return;
-  findings.Add(Check::kNoSignal,
+  // Dropping a column on purpose loses some signal too, and --accept worse must cover that.
+  findings.Add(night.relative_loss() < 1 ? Check::kWorse : Check::kNoSignal,
                absl::StrFormat("the training loss is %.3f of a constant's, and the parent's was "
                                "%.3f: the labels, or some columns, may be on the wrong rows",
                                night.relative_loss(), last.relative_loss()));

@@ -126,23 +126,6 @@ absl::StatusOr<TextSample> SampleText(Labels labels, InputSurvey& survey) {
   }
 }
 
-template <typename T>
-void Append(const std::vector<T>& from, std::vector<T>& to) {
-  to.insert(to.end(), from.begin(), from.end());
-}
-
-void Append(const Rows& from, Rows& to) {
-  Append(from.labels, to.labels);
-  Append(from.weights, to.weights);
-  to.columns.resize(from.columns.size());
-  for (size_t i = 0; i < from.columns.size(); ++i) Append(from.columns[i], to.columns[i]);
-  for (const uint32_t end : from.row_ends) to.row_ends.push_back(to.features.size() + end);
-  Append(from.features, to.features);
-  Append(from.values, to.values);
-  to.skipped += from.skipped;
-  to.skipped_clicks += from.skipped_clicks;
-}
-
 double SquaredDeviations(const std::vector<float>& labels) {
   const double mean =
       std::accumulate(labels.begin(), labels.end(), 0.0) / static_cast<double>(labels.size());
@@ -168,7 +151,7 @@ absl::Status SampleRows(Labels labels, uint64_t depth, InputSurvey& survey) {
     survey.sample = {};
     sampled_bytes = 0;
     for (const Sample& sample : samples) {
-      Append(sample.rows, survey.sample);
+      AppendRows(sample.rows, survey.sample);
       sampled_bytes += static_cast<double>(sample.text_bytes);
     }
     if (survey.sample.size() + survey.sample.skipped >= kEnoughRecords ||
@@ -221,7 +204,7 @@ absl::StatusOr<Rows> SampleMoreRows(const InputSurvey& survey, uint64_t bytes) {
   NJ_ASSIGN_OR_RETURN(const auto samples,
                       ReadSamples(survey, {Labels::kRequired, bytes / kSamplePlaces, bytes}));
   Rows rows;
-  for (const Sample& sample : samples) Append(sample.rows, rows);
+  for (const Sample& sample : samples) AppendRows(sample.rows, rows);
   return rows;
 }
 

@@ -124,7 +124,7 @@ FAULTS: dict[str, tuple[str, Callable[[Log], Log]]] = {
     ),
     "labels shuffled": ("no-signal", lambda log: log | {"click": shuffled(log["click"])}),
     "two columns shuffled": (
-        "no-signal",
+        "worse",
         lambda log: log | {name: shuffled(log[name]) for name in ("site", "campaign")},
     ),
     "labels a row late": ("no-signal", lambda log: log | {"click": np.roll(log["click"], 1)}),
