@@ -26,6 +26,12 @@ Readers do not fall back to an earlier version by themselves. That would answer 
 
 `--keep` is remembered in the folder. Otherwise one manual run without it would delete a month of versions.
 
+nginx cannot be asked to flush, so there a publication keeps earlier versions back to one that is two minutes old. With `--keep 0`, or two quick
+publications, it used to delete the only model on disk. Waiting for the flush instead would add that wait to every job. The cost is the room of one more model.
+
+`rollback` and `promote` checked only sizes, and swapped a working model for one with three flipped bytes. They now read it all. Publishing still checks only sizes,
+since it is on the critical path. A bare `promote` also used to drop the nights published since the refusal.
+
 `versions_test.cc` intercepts `rename`, `unlink` and each HTTP request that changes something, and stops the writer before each in
 turn, either for good or while a rival runs. The same tests run on nginx and SeaweedFS.
 
@@ -37,17 +43,20 @@ turn, either for good or while a rival runs. The same tests run on nginx and Sea
 | Name, size and time | A retry downloads the night again, or the logs are mounted elsewhere: it is trained twice. |
 | A hash of everything | The answer is needed before training, and a night is a terabyte. |
 | Size and both ends | Labels corrected from 0 to 1 keep the size, and often the ends. The rerun exited 0 with the old labels in the model. |
-| Those, and 256 MiB of the night in blocks of 64 KiB (chosen, with the rows below) | A few rows are edited in a larger night. Archives end in a checksum, so their ends tell. |
+| Those, and 256 MiB of the night in blocks of 64 KiB (chosen, with the rows below) | A few rows are edited in a copy of a larger night. Archives end in a checksum, so their ends tell. |
 
 The ends stay the identity, and the blocks only tell an edited file from an untouched one. Their spacing depends on the night's size, so
 each night records it, and a file that comes again in other company is read again at the old spacing.
+
+The blocks often missed 20 corrected labels, and the rerun exited 0. So each file's time or ETag is recorded too. If it has changed at the same path, only a hash of the
+whole file proves a repeat. Without one the answer is exit code 2, even for a night that was merely downloaded again: a false alarm costs less than a lost correction.
 
 A second hash, of the name and the start, catches a log that was still being written when it was trained. On S3 the listing's ETag
 stands in for both, as two requests for each of a million objects would take longer than the training. Files with no rows are alike
 on every night, so an overlap is reported only for files that have some.
 
 Each version has one list for its whole ancestry, so rollback, refusal and a start from another folder need no code of their own.
-It costs 24 bytes a file, or 50 with hashes of rows. A million files a night would make 8.8 GB in a year, so nights beyond the latest 4 million files keep only
+It costs 32 bytes a file, or 58 with hashes of rows. A million files a night would make 12 GB in a year, so nights beyond the latest 4 million files keep only
 one digest each, which still recognises an exact rerun.
 
 With 300,000 small local files, on a shared 32-core machine, one run each: `inspect`, which only lists and samples, took 2.0 s, and

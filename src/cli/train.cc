@@ -118,6 +118,8 @@ absl::Status Conclude(const JobRequest& request, const pb::JobSpec& job, pb::Job
       outcome.set_state(pb::JobStatus::SUCCEEDED);
     } else if (const std::optional<Manifest> refused = RefusedVersion(job)) {
       return RefusedModel(job.out(), *refused);
+    } else if (outcome.input_refused()) {
+      return absl::InvalidArgumentError(outcome.explanation());
     }
   }
   if (!request.json || outcome.state() != pb::JobStatus::SUCCEEDED) {
@@ -126,6 +128,11 @@ absl::Status Conclude(const JobRequest& request, const pb::JobSpec& job, pb::Job
   NJ_ASSIGN_OR_RETURN(const Manifest published, ReadManifest(job.out()));
   std::cout << published.text;
   return absl::OkStatus();
+}
+
+bool WasRefused(const pb::JobSpec& job, const pb::JobStatus& outcome) {
+  return outcome.state() == pb::JobStatus::FAILED &&
+         (outcome.input_refused() || RefusedVersion(job));
 }
 
 absl::Status ConcludeWithoutTraining(const JobRequest& request) {
@@ -146,8 +153,7 @@ absl::Status TrainOnAgents(const JobRequest& request) {
   if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, nullptr));
-  if (outcome.state() == pb::JobStatus::FAILED && submission.job.model() != pb::JobSpec::CUSTOM &&
-      RefusedVersion(submission.job)) {
+  if (submission.job.model() != pb::JobSpec::CUSTOM && WasRefused(submission.job, outcome)) {
     store.Discard(submission.job.id()).IgnoreError();  // There is nothing left to resume.
   }
   return Conclude(request, submission.job, outcome);
@@ -165,7 +171,7 @@ absl::Status RunInFolder(const JobRequest& request, const std::vector<std::strin
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
                       Follow(ClusterView(store), submission.job, &cluster));
   const bool failed = outcome.state() == pb::JobStatus::FAILED;
-  const bool refused = failed && RefusedVersion(submission.job);
+  const bool refused = WasRefused(submission.job, outcome);
   const bool discarded = refused && program.empty() && store.Discard(submission.job.id()).ok();
   if (outcome.state() == pb::JobStatus::SUCCEEDED || discarded) {
     folder.RemoveServers(submission.job.id());

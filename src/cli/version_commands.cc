@@ -60,6 +60,7 @@ absl::Status ListKeptVersions(const VersionOptions& options) {
 
 absl::Status AnnounceChange(const absl::StatusOr<VersionChange>& change) {
   NJ_RETURN_IF_ERROR(change.status());
+  for (const std::string& damage : change->passed_over) absl::PrintF("Passed over %s\n", damage);
   if (change->from == change->to) {
     absl::PrintF("Version %d is already current.\n", change->to);
   } else if (change->from == 0) {
@@ -67,6 +68,8 @@ absl::Status AnnounceChange(const absl::StatusOr<VersionChange>& change) {
   } else {
     absl::PrintF("Version %d is now current, in place of version %d.\n", change->to, change->from);
   }
+  if (!change->lost_nights.empty()) absl::PrintF("The model no longer holds the nights of:\n");
+  for (const std::string& night : change->lost_nights) absl::PrintF("  %s\n", night);
   return absl::OkStatus();
 }
 

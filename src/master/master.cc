@@ -64,7 +64,7 @@ class MasterImpl final : public Master {
   }
 
   void Cancel() override { state_.End(pb::JobStatus::CANCELLED, "the job was cancelled"); }
-  void Fail(const std::string& cause) override { state_.Fail(cause); }
+  void Fail(const absl::Status& cause) override { state_.EndWith(cause); }
   bool deposed() const override { return store_.deposed(); }
   const std::optional<pb::JobStatus>& outcome() const override { return outcome_; }
 

@@ -56,7 +56,8 @@ class Master : public Node {
   // `answer` runs after a save that starts after this call; never, if this master is deposed.
   virtual void QueryStatus(std::function<void(const pb::JobStatus&)> answer) = 0;
   virtual void Cancel() = 0;
-  virtual void Fail(const std::string& cause) = 0;
+  // AlreadyExists, here or from publishing, means that the input repeats rows.
+  virtual void Fail(const absl::Status& cause) = 0;
 
   // Another master has taken over. This one sends nothing more, and its process should exit.
   virtual bool deposed() const = 0;

@@ -26,6 +26,7 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
     earlier.clear_starts();
     earlier.clear_middles();
     earlier.clear_trailers();
+    earlier.clear_stamps();
     earlier.clear_heads();
     earlier.clear_bodies();
     earlier.clear_rows();

@@ -84,6 +84,43 @@ std::string Zstd(const std::string& text) {
   return out;
 }
 
+TEST(InputHistory, DoubtsALargeFileThatWasWrittenAgainUnlessAChecksumCoversIt) {
+  const std::string url = testing::TempDir() + "rewritten-" + std::to_string(getpid());
+  std::string text = "y,x\n";
+  for (uint64_t row = 0; row < 200'000; ++row) absl::StrAppend(&text, "0,", row * row * row, "\n");
+  pb::InputSpec spec;
+  spec.set_format(pb::InputSpec::CSV);
+  spec.set_label("y");
+  const auto write = [&](const std::string& stored, int day) {
+    EXPECT_EQ(WriteBlob(url, stored), absl::OkStatus());
+    std::filesystem::last_write_time(
+        url, std::filesystem::file_time_type::clock::now() - std::chrono::days(day));
+    NightFiles night = NightFiles::Read(SurveyInput({url}, spec).value(), 1 << 18).value();
+    night.hashes.mutable_bodies()->Set(0, 0);  // As if there were too many rows to read.
+    night.hashes.clear_all_rows();
+    return night;
+  };
+  pb::InputHistory history;
+  const NightFiles first = write(text, 9);
+  AddNight(first.hashes, history);
+  EXPECT_TRUE(FindOverlap(history, first).value().whole);
+  int unseen_edits = 0;
+  for (const size_t block : {10, 11, 12}) {
+    std::string corrected = text;
+    corrected[corrected.find("\n0,", block << 16) + 1] = '1';
+    const Overlap overlap = FindOverlap(history, write(corrected, 8)).value();
+    EXPECT_FALSE(overlap.whole);
+    unseen_edits += static_cast<int>(overlap.rewritten.size());
+  }
+  EXPECT_GE(unseen_edits, 2);
+
+  history.Clear();
+  AddNight(write(Gzip(text), 7).hashes, history);
+  ASSERT_GT(history.nights(0).stride(), 1);
+  EXPECT_TRUE(FindOverlap(history, write(Gzip(text), 6)).value().whole);
+  std::filesystem::remove(url);
+}
+
 TEST(InputHistory, KnowsANightTooLargeToReadWholeInAnyCompression) {
   const std::string folder = testing::TempDir() + "packed-" + std::to_string(getpid());
   std::string text = "y,x\n";

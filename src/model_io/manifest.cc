@@ -138,6 +138,10 @@ void ParseVersionFields(const Json& json, Manifest& manifest) {
   if (const Json& sum = Member(Member(json, "inputs"), "history_checksum"); !sum.is_null()) {
     manifest.inputs_checksum = ParseDecimal(sum);
   }
+  for (const Json& path : Member(Member(json, "inputs"), "data")) manifest.data.push_back(path);
+  if (const Json& time = Member(json, "finished"); time.is_string()) {
+    absl::ParseTime(absl::RFC3339_sec, time.get<std::string>(), &manifest.finished, nullptr);
+  }
   if (const Json& history = Member(json, "history"); !history.is_null()) {
     manifest.history = {.generation = ParseDecimal(history.at("generation")),
                         .keep = history.at("keep"),

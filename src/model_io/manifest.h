@@ -2,6 +2,8 @@
 // file publishes both.
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -56,7 +58,9 @@ struct Manifest {
   std::vector<Refusal> refusals;
   bool promoted = false;  // A user asked to publish it despite its refusals.
   std::optional<History> history;
-  uint64_t inputs_checksum = 0;  // See pb::InputSummary.
+  uint64_t inputs_checksum = 0;   // See pb::InputSummary.
+  std::vector<std::string> data;  // What it was given as --data.
+  absl::Time finished = absl::InfinitePast();
 
   const pb::JobSpec& job() const { return index.job(); }
 };

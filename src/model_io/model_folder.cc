@@ -55,6 +55,14 @@ absl::Status CheckWhole(const std::string& folder, const Manifest& version) {
   });
 }
 
+absl::Status VerifyChecksums(const std::string& folder, const Manifest& version) {
+  NJ_RETURN_IF_ERROR(CheckWhole(folder, version));
+  return ForEachInParallel(size_t{2} * version.index.parts_size(), [&](size_t i) {
+    const PartKind kind = i % 2 == 0 ? PartKind::kWeights : PartKind::kState;
+    return VerifyPartFile(FileOf(folder, version.index.parts(static_cast<int>(i / 2)), kind));
+  });
+}
+
 absl::StatusOr<ModelFolder> ModelFolder::Read(const std::string& url) {
   ModelFolder folder;
   folder.url_ = url;

@@ -16,6 +16,8 @@ enum class VersionState { kCurrent, kEarlier, kRefused, kRolledBack };
 
 // DataLoss if a part of the version is missing or has the wrong size.
 absl::Status CheckWhole(const std::string& folder, const Manifest& version);
+// The same, and if a checksum is wrong. Reads the whole model.
+absl::Status VerifyChecksums(const std::string& folder, const Manifest& version);
 
 class ModelFolder {
  public:

@@ -71,7 +71,7 @@ absl::flat_hash_map<uint64_t, Twin> FindTwins(const pb::InputHistory& history, c
   return twins;
 }
 
-enum class Match : uint8_t { kNone, kRepeated, kChanged, kAlike };
+enum class Match : uint8_t { kNone, kRepeated, kChanged, kAlike, kRewritten };
 
 absl::StatusOr<Match> MatchTwin(const NightFiles& night, int index, const Twin& twin) {
   const Night& earlier = *twin.night;
@@ -106,6 +106,30 @@ absl::Status Verify(const NightFiles& night, const absl::flat_hash_map<uint64_t,
     const int index = alike[place];
     const Twin& twin = twins.at(night.hashes.heads(index));
     NJ_ASSIGN_OR_RETURN(const bool same, HasSameText(night.files[index], *twin.night, twin.index));
+    if (same) matches[index] = Match::kRepeated;
+    return absl::OkStatus();
+  });
+}
+
+// A correction can miss every block that was compared, so a file that was written again is a repeat
+// only if a hash of all of it says so.
+absl::Status DoubtRewritten(const pb::InputHistory& history, const NightFiles& night,
+                            const std::vector<bool>& same_rows, std::vector<Match>& matches) {
+  std::vector<Rewritten> doubts = FindRewritten(history, night.hashes, night.files);
+  std::erase_if(doubts, [&](const Rewritten& file) {
+    return same_rows[file.index] || matches[file.index] != Match::kRepeated;
+  });
+  const bool may_be_rerun =
+      std::ranges::all_of(matches, [](Match match) { return match == Match::kRepeated; });
+  uint64_t bytes = 0;
+  for (const Rewritten& file : doubts) {
+    matches[file.index] = Match::kRewritten;
+    bytes += night.files[file.index].size;
+  }
+  if (!may_be_rerun || bytes > kMostVerifiedBytes) return absl::OkStatus();
+  return ForEachInParallel(doubts.size(), [&](size_t place) -> absl::Status {
+    const auto [index, trailer] = doubts[place];
+    NJ_ASSIGN_OR_RETURN(const bool same, IsVouchedFor(night.files[index], trailer));
     if (same) matches[index] = Match::kRepeated;
     return absl::OkStatus();
   });
@@ -210,6 +234,7 @@ std::vector<size_t> Overlap::Files() const {
   std::vector<size_t> files = repeated;
   files.insert(files.end(), changed.begin(), changed.end());
   files.insert(files.end(), alike.begin(), alike.end());
+  files.insert(files.end(), rewritten.begin(), rewritten.end());
   std::ranges::sort(files);
   return files;
 }
@@ -241,6 +266,7 @@ absl::StatusOr<Overlap> FindOverlap(const pb::InputHistory& history, const Night
       if (!bodies[index]) matches[index] = Match::kChanged;
     }
     NJ_RETURN_IF_ERROR(Verify(night, twins, matches));
+    NJ_RETURN_IF_ERROR(DoubtRewritten(history, night, bodies, matches));
   }
 
   Overlap overlap;
@@ -248,6 +274,7 @@ absl::StatusOr<Overlap> FindOverlap(const pb::InputHistory& history, const Night
     if (matches[i] == Match::kRepeated) overlap.repeated.push_back(i);
     if (matches[i] == Match::kChanged) overlap.changed.push_back(i);
     if (matches[i] == Match::kAlike) overlap.alike.push_back(i);
+    if (matches[i] == Match::kRewritten) overlap.rewritten.push_back(i);
   }
   const bool all_repeated = overlap.repeated.size() == matches.size();
   DropQuietHours(night, overlap.repeated);

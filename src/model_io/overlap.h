@@ -30,13 +30,14 @@ struct NightFiles {
 
 // Files are given by their indexes in the night.
 struct Overlap {
-  bool whole = false;            // The history has every row.
-  std::vector<size_t> repeated;  // The files that it has.
-  std::vector<size_t> changed;   // Those that have since grown, or been corrected.
-  std::vector<size_t> alike;     // Those that begin like one of its own, and may not end so.
-  bool regrouped = false;        // One of its nights shares many rows with this, in whatever files.
+  bool whole = false;             // The history has every row.
+  std::vector<size_t> repeated;   // The files that it has.
+  std::vector<size_t> changed;    // Those that have since grown, or been corrected.
+  std::vector<size_t> alike;      // Those that begin like one of its own, and may not end so.
+  std::vector<size_t> rewritten;  // Those that were written again, perhaps with corrections.
+  bool regrouped = false;  // One of its nights shares many rows with this, in whatever files.
 
-  // The files of all three lists, in order.
+  // The files of all the lists, in order.
   std::vector<size_t> Files() const;
   bool any() const { return whole || regrouped || !Files().empty(); }
 };

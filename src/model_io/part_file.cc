@@ -152,6 +152,19 @@ absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file) {
   return blob;
 }
 
+absl::Status VerifyPartFile(const PartFile& file) {
+  NJ_ASSIGN_OR_RETURN(const BlobInfo blob, FindPartFile(file));
+  NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob));
+  Checksum checksum;
+  for (std::string buffer(kWriteBytes, '\0');;) {
+    NJ_ASSIGN_OR_RETURN(const size_t count, reader->Read(buffer));
+    if (count == 0) break;
+    checksum.Add({buffer.data(), count});
+  }
+  return checksum.value() == file.checksum ? absl::OkStatus()
+                                           : Damaged(file, "its checksum is wrong");
+}
+
 absl::Status ReadPart(const std::string& folder, const pb::JobSpec& job, const pb::ModelPart& part,
                       PartKind kind, const PlaneVisitor& visit) {
   return ReadPartFile(FileOf(folder, part, kind), job, part.shard(), visit);

@@ -46,6 +46,9 @@ absl::Status WritePart(const pb::JobSpec& job, const Weights& weights, pb::Model
 // The error names the file if it is missing or has the wrong size.
 absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file);
 
+// Reads the whole file. DataLoss if its checksum is wrong.
+absl::Status VerifyPartFile(const PartFile& file);
+
 // It sees only rows that suit the job and shard. They are sound only if the whole read succeeds.
 using PlaneVisitor = std::function<absl::Status(Plane, const RowBatch&)>;
 

@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <isa-l/crc.h>
 
+#include <map>
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -82,6 +84,45 @@ absl::Status Fingerprint(const BlobInfo& file, uint64_t& contents, uint64_t& sta
   return absl::OkStatus();
 }
 
+struct TextPrint {
+  uint64_t size = 0;
+  uint32_t gzip_checksum = 0;
+  uint32_t zstd_checksum = 0;
+  uint64_t contents = 0;
+  std::vector<uint64_t> blocks;
+
+  bool Matches(uint64_t trailer) const {
+    return trailer == (size << 32 | gzip_checksum) || trailer >> 32 == zstd_checksum;
+  }
+};
+
+absl::StatusOr<TextPrint> ReadTextPrint(BlobReader& reader) {
+  uint32_t gzip_checksum = 0;
+  XXH64_state_t zstd_checksum;
+  XXH64_reset(&zstd_checksum, 0);
+  uint64_t size = 0;
+  std::string head;
+  std::string tail;
+  std::vector<uint64_t> blocks;
+  for (std::string block(kEndBytes, '\0');; block.resize(kComparedBlockBytes)) {
+    NJ_ASSIGN_OR_RETURN(const size_t count, ReadFully(reader, block));
+    if (count == 0) break;
+    const std::string_view bytes(block.data(), count);
+    gzip_checksum = crc32_gzip_refl(gzip_checksum, reinterpret_cast<uint8_t*>(block.data()), count);
+    XXH64_update(&zstd_checksum, bytes.data(), count);
+    if (size == 0) {
+      head = bytes;
+    } else {
+      blocks.push_back(HashBytes(bytes, size));
+      tail += bytes.substr(count - std::min(count, kEndBytes));
+      tail.erase(0, tail.size() - std::min(tail.size(), kEndBytes));
+    }
+    size += count;
+  }
+  return TextPrint{size, gzip_checksum, static_cast<uint32_t>(XXH64_digest(&zstd_checksum)),
+                   HashBytes(head + tail, size), std::move(blocks)};
+}
+
 }  // namespace
 
 absl::StatusOr<pb::TrainedNight> FingerprintFiles(std::span<const BlobInfo> files,
@@ -98,6 +139,7 @@ absl::StatusOr<pb::TrainedNight> FingerprintFiles(std::span<const BlobInfo> file
   night.mutable_contents()->Add(contents.begin(), contents.end());
   night.mutable_starts()->Add(starts.begin(), starts.end());
   night.mutable_trailers()->Add(trailers.begin(), trailers.end());
+  for (const BlobInfo& file : files) night.add_stamps(HashBytes(file.version));
 
   uint64_t middle_bytes = 0;
   for (const BlobInfo& file : files) middle_bytes += BlocksInMiddle(file) > 0 ? file.size : 0;
@@ -144,43 +186,56 @@ absl::StatusOr<std::vector<size_t>> FindEdited(const pb::InputHistory& history,
   return edited;
 }
 
+std::vector<Rewritten> FindRewritten(const pb::InputHistory& history, const pb::TrainedNight& night,
+                                     std::span<const BlobInfo> files) {
+  absl::flat_hash_map<uint64_t, int> by_start;
+  for (int i = 0; i < night.stamps_size(); ++i) {
+    if (BlocksInMiddle(files[i]) > 0) by_start[night.starts(i)] = i;
+  }
+  std::map<size_t, uint64_t> trailers;
+  for (const pb::TrainedNight& earlier : history.nights()) {
+    if (earlier.stride() == 0) continue;
+    for (int i = 0; i < earlier.stamps_size(); ++i) {
+      const auto found = by_start.find(earlier.starts(i));
+      if (found == by_start.end() || night.contents(found->second) != earlier.contents(i)) continue;
+      const int index = found->second;
+      if (earlier.stride() == 1 || earlier.stamps(i) == night.stamps(index)) {
+        trailers.erase(index);
+        by_start.erase(found);
+      } else {
+        trailers[index] = i < earlier.trailers_size() ? earlier.trailers(i) : 0;
+      }
+    }
+  }
+  std::vector<Rewritten> rewritten;
+  rewritten.reserve(trailers.size());
+  for (const auto& [index, trailer] : trailers) rewritten.push_back({index, trailer});
+  return rewritten;
+}
+
+absl::StatusOr<bool> IsVouchedFor(const BlobInfo& file, uint64_t trailer) {
+  if (trailer == 0) return false;
+  absl::StatusOr<TextStream> text = OpenText(file, UINT64_MAX);
+  if (IsParquetRefusal(text.status())) return false;
+  NJ_RETURN_IF_ERROR(text.status());
+  if (!text->compressed) return false;
+  NJ_ASSIGN_OR_RETURN(const TextPrint print, ReadTextPrint(*text->reader));
+  return print.Matches(trailer);
+}
+
 absl::StatusOr<bool> HasSameText(const BlobInfo& file, const pb::TrainedNight& earlier, int index) {
   if (earlier.stride() == 0 || earlier.trailers(index) == 0) return false;
   absl::StatusOr<TextStream> text = OpenText(file, UINT64_MAX);
   if (IsParquetRefusal(text.status())) return false;
   NJ_RETURN_IF_ERROR(text.status());
-  uint32_t gzip_checksum = 0;
-  XXH64_state_t zstd_checksum;
-  XXH64_reset(&zstd_checksum, 0);
-  uint64_t size = 0;
-  std::string head;
-  std::string tail;
-  std::vector<uint64_t> blocks;
-  for (std::string block(kEndBytes, '\0');; block.resize(kComparedBlockBytes)) {
-    NJ_ASSIGN_OR_RETURN(const size_t count, ReadFully(*text->reader, block));
-    if (count == 0) break;
-    const std::string_view bytes(block.data(), count);
-    gzip_checksum = crc32_gzip_refl(gzip_checksum, reinterpret_cast<uint8_t*>(block.data()), count);
-    XXH64_update(&zstd_checksum, bytes.data(), count);
-    if (size == 0) {
-      head = bytes;
-    } else {
-      blocks.push_back(HashBytes(bytes, size));
-      tail += bytes.substr(count - std::min(count, kEndBytes));
-      tail.erase(0, tail.size() - std::min(tail.size(), kEndBytes));
-    }
-    size += count;
-  }
-  const uint64_t trailer = earlier.trailers(index);
-  if (trailer == (size << 32 | gzip_checksum)) return true;
-  if (trailer >> 32 == static_cast<uint32_t>(XXH64_digest(&zstd_checksum))) return true;
-  const uint64_t contents = HashBytes(head + tail, size);
+  NJ_ASSIGN_OR_RETURN(const TextPrint print, ReadTextPrint(*text->reader));
+  if (print.Matches(earlier.trailers(index))) return true;
   uint64_t middle = 0;
-  for (uint64_t i = contents % earlier.stride(); i < BlocksInMiddle({.size = size});
+  for (uint64_t i = print.contents % earlier.stride(); i < BlocksInMiddle({.size = print.size});
        i += earlier.stride()) {
-    middle += blocks[i];
+    middle += print.blocks[i];
   }
-  return contents == earlier.contents(index) && middle == earlier.middles(index);
+  return print.contents == earlier.contents(index) && middle == earlier.middles(index);
 }
 
 }  // namespace nightjar

@@ -3,9 +3,13 @@
 #include <absl/functional/function_ref.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
+#include <absl/time/clock.h>
+
+#include <nlohmann/json.hpp>
 
 #include "blob/blob.h"
 #include "model_io/cleaning.h"
+#include "model_io/input_history.h"
 
 namespace nightjar {
 namespace {
@@ -45,13 +49,24 @@ History HistoryWith(const ModelFolder& folder, const Manifest& next) {
   return history;
 }
 
+// A web server answers before its disk has a file. Linux takes up to 35 seconds to write one out.
+bool MayBeUnwritten(const ModelFolder& folder, const Manifest& version) {
+  constexpr absl::Duration kWritebackTime = absl::Minutes(2);
+  return IsWebUrl(folder.url()) && absl::Now() - version.finished < kWritebackTime;
+}
+
+// Whatever `keep` says, some version must stay that would survive a loss of power.
 // A damaged version does not count towards `keep`, or it could push out the last good one.
 absl::Status DropOldVersions(const ModelFolder& folder, History& history) {
   size_t length = 0;
-  for (uint32_t whole = 0; whole < history.keep && length < history.earlier.size(); ++length) {
-    const absl::Status status = CheckWhole(folder.url(), *folder.Find(history.earlier[length]));
+  uint32_t whole = 0;
+  bool has_durable = !IsWebUrl(folder.url());
+  while ((whole < history.keep || !has_durable) && length < history.earlier.size()) {
+    const Manifest& version = *folder.Find(history.earlier[length++]);
+    const absl::Status status = CheckWhole(folder.url(), version);
     if (!absl::IsDataLoss(status)) NJ_RETURN_IF_ERROR(status);
     whole += status.ok() ? 1 : 0;
+    has_durable |= status.ok() && !MayBeUnwritten(folder, version);
   }
   history.earlier.resize(length);
   history.set_aside.resize(std::min<size_t>(history.set_aside.size(), history.keep));
@@ -128,14 +143,76 @@ absl::Status AdvancePublication(const ModelFolder& folder, const pb::JobSpec& jo
   return own == nullptr ? AddVersion(folder, job, fresh) : SwapIn(folder, job, *own);
 }
 
-absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder) {
+absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder,
+                                         std::vector<std::string>& passed_over) {
   for (const uint32_t number : folder.history().earlier) {
     if (folder.Find(number) == nullptr) continue;
-    const absl::Status status = CheckWhole(folder.url(), *folder.Find(number));
+    const absl::Status status = VerifyChecksums(folder.url(), *folder.Find(number));
     if (status.ok()) return number;
     if (!absl::IsDataLoss(status)) return status;
+    passed_over.push_back(absl::StrCat("version ", number, ": ", status.message()));
   }
-  return absl::FailedPreconditionError(folder.url() + " keeps no earlier version that is whole");
+  passed_over.insert(passed_over.begin(), folder.url() + " keeps no earlier version that is whole");
+  return absl::FailedPreconditionError(absl::StrJoin(passed_over, "; "));
+}
+
+// Empty if it started from nothing.
+std::string ParentJob(const Manifest& version) {
+  const nlohmann::json job = nlohmann::json::parse(version.text)["parent"]["job"];
+  return job.is_string() ? job.get<std::string>() : "";
+}
+
+// The current version or, if report.json is lost, the one that most likely was.
+const Manifest* LastPublished(const ModelFolder& folder) {
+  if (folder.current() != nullptr || folder.history().earlier.empty()) return folder.current();
+  return folder.Find(folder.history().earlier.front());
+}
+
+// Describes the nights that the model would no longer hold with `next` as its current version.
+std::vector<std::string> LostNights(const ModelFolder& folder, const Manifest& next) {
+  const Manifest* last = LastPublished(folder);
+  if (last == nullptr || last == &next || last->job().id() == ParentJob(next)) return {};
+  const auto held = ReadInputHistory(folder.url(), *last);
+  const auto kept = ReadInputHistory(folder.url(), next);
+  std::vector<std::string> jobs;
+  if (held.ok() && kept.ok() && !held->nights().empty()) {
+    for (const pb::TrainedNight& night : held->nights()) {
+      const auto same = [&](const pb::TrainedNight& other) {
+        return other.job() == night.job() ||
+               (night.digest() != 0 && other.digest() == night.digest() &&
+                std::ranges::equal(other.middles(), night.middles()));
+      };
+      if (std::ranges::none_of(kept->nights(), same) && !night.job().empty()) {
+        jobs.push_back(night.job());
+      }
+    }
+  } else if (last->number > next.number) {  // A damaged list must not stand in a rollback's way.
+    jobs.push_back(last->job().id());
+  }
+  std::vector<std::string> nights;
+  for (const std::string& job : jobs) {
+    const Manifest* version = folder.FindJob(job);
+    std::string& text = nights.emplace_back(
+        version != nullptr ? absl::StrCat("version ", version->number) : "job " + job);
+    if (version == nullptr || version->data.empty()) continue;
+    absl::StrAppend(&text, " (", version->data[0], version->data.size() > 1 ? ", ...)" : ")");
+  }
+  return nights;
+}
+
+// Promoting it would lose a later night, or undo a rollback.
+absl::Status CheckNotOvertaken(const ModelFolder& folder, const Manifest& refused) {
+  const Manifest* last = LastPublished(folder);
+  const std::string parent = ParentJob(refused);
+  if (last == nullptr || last == &refused) return absl::OkStatus();
+  if (last->job().id() == parent) return absl::OkStatus();
+  // One that did not start from this folder was to replace the model anyway.
+  if (folder.FindJob(parent) == nullptr && last->number < refused.number) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat(
+      "the latest refused version, ", refused.number, ", was not trained from version ",
+      last->number, ", which is current. Train its night again with --accept or, to ",
+      "replace version ", last->number, " and lose what it added, name it: nightjar promote ",
+      folder.url(), " ", refused.number));
 }
 
 // A repeated promotion must find its own work done, and not go on to an older refusal.
@@ -149,7 +226,8 @@ absl::StatusOr<uint32_t> LatestRefusal(const ModelFolder& folder) {
   return absl::FailedPreconditionError(folder.url() + " keeps no refused version to promote");
 }
 
-absl::Status MakeCurrent(const ModelFolder& folder, uint32_t number, bool despite_refusals) {
+absl::StatusOr<const Manifest*> FindKept(const ModelFolder& folder, uint32_t number,
+                                         bool despite_refusals) {
   const Manifest* found = folder.Find(number);
   const std::optional<VersionState> state =
       found != nullptr ? folder.StateOf(*found) : std::nullopt;
@@ -161,20 +239,24 @@ absl::Status MakeCurrent(const ModelFolder& folder, uint32_t number, bool despit
     return absl::FailedPreconditionError(absl::StrCat(
         "version ", number, " was refused, so only `nightjar promote` can publish it"));
   }
-  NJ_RETURN_IF_ERROR(CheckWhole(folder.url(), *found));
+  return found;
+}
+
+absl::Status MakeCurrent(const ModelFolder& folder, Manifest version) {
+  const std::optional<VersionState> state = folder.StateOf(version);
   if (state == VersionState::kCurrent) return absl::OkStatus();
-  Manifest version = *found;
   if (state == VersionState::kRefused && !std::exchange(version.promoted, true)) {
     // From here on, RemoveOldRefusals spares it.
-    NJ_RETURN_IF_ERROR(folder.SwapVersion(number, Reformat(version)));
+    NJ_RETURN_IF_ERROR(folder.SwapVersion(version.number, Reformat(version)));
   }
   NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
   return folder.SwapCurrent(version, HistoryWith(folder, version));
 }
 
 absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint32_t> number,
-                                     absl::StatusOr<uint32_t> (*by_default)(const ModelFolder&),
-                                     bool despite_refusals) {
+                                     bool promoting) {
+  const bool named = number.has_value();
+  bool verified = false;
   VersionChange change;
   NJ_RETURN_IF_ERROR(Update(url, [&](const ModelFolder& folder) -> absl::Status {
     if (folder.versions().empty()) {
@@ -182,10 +264,18 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
     }
     // Chosen once: after a lost race, a second choice could go back twice.
     if (!number) {
-      NJ_ASSIGN_OR_RETURN(number, by_default(folder));
+      NJ_ASSIGN_OR_RETURN(
+          number, promoting ? LatestRefusal(folder) : PreviousVersion(folder, change.passed_over));
+      verified = !promoting;
     }
-    change = {folder.current() != nullptr ? folder.current()->number : 0, *number};
-    return MakeCurrent(folder, *number, despite_refusals);
+    NJ_ASSIGN_OR_RETURN(const Manifest* version, FindKept(folder, *number, promoting));
+    if (promoting && !named) NJ_RETURN_IF_ERROR(CheckNotOvertaken(folder, *version));
+    NJ_RETURN_IF_ERROR(std::exchange(verified, true) ? CheckWhole(url, *version)
+                                                     : VerifyChecksums(url, *version));
+    change.from = folder.current() != nullptr ? folder.current()->number : 0;
+    change.to = *number;
+    change.lost_nights = LostNights(folder, *version);
+    return MakeCurrent(folder, *version);
   }));
   return change;
 }
@@ -212,11 +302,11 @@ absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::str
 }
 
 absl::StatusOr<VersionChange> RollBack(const std::string& folder, std::optional<uint32_t> number) {
-  return Choose(folder, number, PreviousVersion, /*despite_refusals=*/false);
+  return Choose(folder, number, /*promoting=*/false);
 }
 
 absl::StatusOr<VersionChange> Promote(const std::string& folder, std::optional<uint32_t> number) {
-  return Choose(folder, number, LatestRefusal, /*despite_refusals=*/true);
+  return Choose(folder, number, /*promoting=*/true);
 }
 
 }  // namespace nightjar

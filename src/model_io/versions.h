@@ -19,13 +19,16 @@ absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::str
 struct VersionChange {
   uint32_t from = 0;  // 0 if there was no current model, or its report.json was damaged.
   uint32_t to = 0;
+  std::vector<std::string> passed_over;  // What is wrong with each later version that was tried.
+  std::vector<std::string> lost_nights;  // Those that `from` holds and `to` does not.
 };
 
-// Makes a version current that has been so before: by default, the latest earlier one that is
-// whole.
+// Makes a version current that has been so before: by default, the latest earlier one whose
+// checksums are right.
 absl::StatusOr<VersionChange> RollBack(const std::string& folder, std::optional<uint32_t> number);
 
-// Makes a version current despite its refusals: by default, the latest that was refused.
+// Makes a version current despite its refusals: by default, the latest that was refused, unless
+// another has become current since.
 absl::StatusOr<VersionChange> Promote(const std::string& folder, std::optional<uint32_t> number);
 
 }  // namespace nightjar

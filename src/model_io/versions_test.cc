@@ -89,6 +89,7 @@ class VersionsTest : public testing::Test {
     pb::JobSpec& job = night.job;
     job.set_id(std::to_string(++jobs_));
     job.set_out(out_);
+    night.report.details = R"({"finished": "2020-01-01T00:00:00Z"})";  // Long since on disk.
     if (keep) job.set_keep(*keep);
     if (warm) job.set_init(out_);
     EXPECT_EQ(PrepareModelFolders(job), absl::OkStatus());
@@ -168,9 +169,49 @@ TEST_F(VersionsTest, KeepsAsManyAsWereLastAskedFor) {
   Publish(1, std::nullopt);
   EXPECT_EQ(Kept(), "3e 4e 5e 6c");
   Publish(1, 0);
-  EXPECT_EQ(Kept(), "7c");
-  EXPECT_EQ(Files("parts"), 2);
-  EXPECT_EQ(Files("versions"), 1);
+  EXPECT_EQ(Kept(), IsWebUrl(out_) ? "6e 7c" : "7c");
+  EXPECT_EQ(Files("parts"), IsWebUrl(out_) ? 4 : 2);
+  EXPECT_EQ(Files("versions"), IsWebUrl(out_) ? 2 : 1);
+}
+
+TEST_F(VersionsTest, KeepsOneThatAWebServerHasHadTimeToWriteOut) {
+  Publish(2);
+  for (int i = 0; i < 2; ++i) {
+    Night night = Train();
+    night.report.details = R"({"finished": "2999-01-01T00:00:00Z"})";
+    ASSERT_EQ(night.Publish(), absl::OkStatus());
+  }
+  EXPECT_EQ(Kept(), IsWebUrl(out_) ? "2e 3e 4c" : "3e 4c");
+  Publish(2);
+  EXPECT_EQ(Kept(), "5e 6c");
+}
+
+TEST_F(VersionsTest, NeverSwapsInAVersionWithAWrongChecksum) {
+  Publish(3, 5);
+  Refuse();
+  const ModelFolder folder = ModelFolder::Read(out_).value();
+  for (const auto& [number, kind] : {std::pair(2, PartKind::kWeights), {4, PartKind::kState}}) {
+    const std::string url = FileOf(out_, folder.Find(number)->index.parts(0), kind).url;
+    std::string bytes = ReadBlob(url).value();
+    bytes.back() ^= 1;
+    ASSERT_EQ(WriteBlob(url, bytes), absl::OkStatus());
+  }
+  EXPECT_THAT(RollBack(out_, 2).status().ToString(), HasSubstr("checksum"));
+  EXPECT_THAT(Promote(out_, {}).status().ToString(), HasSubstr("checksum"));
+  EXPECT_EQ(Kept(), "1e 2e 3c 4x");
+  const VersionChange change = RollBack(out_, {}).value();
+  EXPECT_EQ(change.to, 1);
+  EXPECT_THAT(change.passed_over, testing::ElementsAre(HasSubstr("version 2")));
+}
+
+TEST_F(VersionsTest, APromotionMayPauseAtAnyPointWithoutLosingALaterNight) {
+  AtEveryPoint(
+      [&] {
+        Publish(1);
+        Refuse();
+      },
+      [&] { Promote(out_, {}).IgnoreError(); }, [&] { Publish(1); },
+      [&] { EXPECT_THAT(Kept(), testing::EndsWith("3c")); });
 }
 
 TEST_F(VersionsTest, RollsBackFurtherEachTimeAndNeverToWhatItLeft) {
@@ -201,6 +242,7 @@ TEST_F(VersionsTest, AJobWhoseParentWasRolledBackIsRefused) {
   const Night night = Train(1, /*warm=*/true);
   ASSERT_TRUE(RollBack(out_, {}).ok());
   EXPECT_THAT(night.Publish().ToString(), HasSubstr("(parent)"));
+  EXPECT_TRUE(absl::IsInvalidArgument(Promote(out_, {}).status()));
   EXPECT_EQ(Kept(), "1c 2b 3x");
 }
 

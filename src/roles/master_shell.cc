@@ -144,7 +144,7 @@ class MasterShell : public Node, public MasterHost {
     InBackground(
         kPublishLane, [this] { return input_->OnStart(); },
         [this](const absl::Status& status) {
-          if (!status.ok()) master_->Fail(std::string(status.message()));
+          if (!status.ok()) master_->Fail(status);
         });
     spdlog::info("listening on {}", address_);
     heartbeat_.OnLoaded(address_, seat_.job_record().spec().report_interval_ms() * 1ms);

@@ -78,6 +78,9 @@ absl::Status RefuseOverlap(const NightFiles& night, const std::string& model,
   }
   if (!overlap.changed.empty())
     return refuse(overlap.changed, ", which have since grown or changed");
+  if (!overlap.rewritten.empty()) {
+    return refuse(overlap.rewritten, ", which have since been written again and may have changed");
+  }
   if (!overlap.repeated.empty()) return refuse(overlap.repeated, "");
   return overlap.regrouped ? AlreadyHolds(model, kRegrouped) : absl::OkStatus();
 }

@@ -163,3 +163,10 @@ def put_s3(lab: Lab, url: str, data: bytes, check: bool = True) -> bool:
     stored = call_s3(lab, "PUT", url, data).returncode == 0
     assert stored or not check
     return stored
+
+
+def age_versions(folder: Path) -> None:
+    """Makes a model's versions look old enough for a web server to have written them to disk."""
+    for file in [*folder.glob("report.json"), *folder.glob("versions/*.json")]:
+        report = json.loads(file.read_text())
+        file.write_text(json.dumps(report | {"finished": "2020-01-01T00:00:00Z"}))

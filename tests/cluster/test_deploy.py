@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from harness import NIGHTJAR, ROOT, SANITIZED, Job, flags, free_ports, wait_until
-from storage_servers import answers
+from storage_servers import age_versions, answers
 
 DEPLOY = ROOT / "deploy"
 ROWS = 1_000_000  # The least for two storage hosts.
@@ -40,7 +40,8 @@ def test_a_night_from_a_bundle_on_several_storage_hosts(lab, etcd):
         lab.agent(etcd.url, f"machine-{index}")
 
     out = f"http://{front}/models/night"
-    for _ in range(2):  # The second replaces the first, whose parts are on other hosts.
+    for _ in range(3):  # The third removes the first, whose parts are on other hosts.
+        age_versions(lab.folder / "storage-2/files/models/night")
         job = lab.train(
             "night.toml", store=etcd.url, out=out, servers=3, workers=2, fresh=True, keep=0
         )
@@ -54,7 +55,7 @@ def test_a_night_from_a_bundle_on_several_storage_hosts(lab, etcd):
     assert min(spent["workers"][name] for name in ("input", "parsing", "computing")) > 0
     assert 0 < spent["servers"]["serving"] < spent["servers"]["elapsed"]
     parts = [len(list(lab.folder.glob(f"storage-{index}/**/*.weights"))) for index in range(3)]
-    assert parts == [2, 1, 0]
+    assert parts == [4, 2, 0]
     score = lab.run("eval", out, "--data", f"http://{hosts[0]}/test/", "--json").stdout
     assert json.loads(score)["logloss"] == pytest.approx(report["eval"]["logloss"])
 

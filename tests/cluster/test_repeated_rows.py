@@ -89,7 +89,7 @@ def test_a_night_of_many_files_is_known_by_a_sample(lab):
     assert "tue/3.csv.gz" in night(lab, "tue", code=2)
     (lab.folder / "tue/3.csv.gz").unlink()
     shutil.copyfile(lab.folder / "tue/3.csv", lab.folder / "tue/5-retry.csv")  # Not in the sample.
-    assert "tue/5-retry.csv" in night(lab, "tue", code=1)
+    assert "tue/5-retry.csv" in night(lab, "tue", code=2)
     assert rows_in(lab) == 22_000
 
 

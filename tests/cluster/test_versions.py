@@ -5,7 +5,7 @@ import os
 import shutil
 
 import pytest
-from storage_servers import start_nginx, start_s3
+from storage_servers import age_versions, start_nginx, start_s3
 
 
 def write_night(lab, name, hours=2, rows=50, seed=None):
@@ -40,6 +40,7 @@ def test_a_week_with_reruns_and_a_rollback(lab, storage):
     for day in "mon", "tue", "wed":
         write_night(lab, day)
         night(lab, day, out=out, more=["--keep", 1] if day == "mon" else [])
+        age_versions(lab.folder / "www/m")
     assert states(lab, out) == {3: "current", 2: "earlier"}
     for day in "mon", "wed":
         assert "already holds" in night(lab, day, out=out)
@@ -81,7 +82,8 @@ def test_the_master_compares_the_files_of_a_large_night(lab):
     night(lab, "mon")
     assert "already holds these" in night(lab, "mon")
     shutil.copyfile(lab.folder / "mon/7.csv", lab.folder / "tue/3-again.csv")  # Not in the sample.
-    refusal = night(lab, "tue", code=1)
+    refusal = night(lab, "tue", code=2)
+    assert "already holds 1 of" in night(lab, "tue", code=2)
     assert "already holds 1 of these 1101 files" in refusal and "tue/3-again.csv" in refusal
     assert rows_in(lab) == 2200
     (lab.folder / "tue/3-again.csv").unlink()
@@ -142,12 +144,29 @@ def test_a_refused_night_is_not_held_until_it_is_promoted(lab):
     assert (matrix["l1"], matrix["l2"], matrix["learning_rate"]) == (0.5, 0, 0.125)
 
 
+def test_a_promotion_that_would_lose_a_later_night_must_name_its_version(lab):
+    lab.run(
+        "generate", "clicks", "--out", "logs", "--rows", 12000, "--test-rows", 2000, "--files", 3
+    )
+    first, second, third = sorted((lab.folder / "logs/train").iterdir())
+    train = ["train", "--format", "criteo", "--eval", "logs/test", "--out", "m", "--init", "m"]
+    train += ["--workers", 1, "--servers", 2]
+    lab.run(*train, "--data", first, "--accept", "all")
+    assert lab.run(*train, "--data", second, "--max-loss", 0.001, check=False).returncode == 3
+    lab.run(*train, "--data", third, "--accept", "all")
+    refusal = lab.run("promote", "m", check=False)
+    assert refusal.returncode == 2 and "version 3" in refusal.stderr
+    assert states(lab, "m")[3] == "current"
+    said = lab.run("promote", "m", 2).stdout
+    assert said.endswith(f"no longer holds the nights of:\n  version 3 ({third})\n")
+
+
 @pytest.mark.parametrize("lost", ["parts", "everything"])
 def test_a_storage_host_loses_power_just_after_publishing(lab, lost):
     out = start_nginx(lab, lab.folder / "www") + "/model"
     folder = lab.folder / "www/model"
     write_night(lab, "mon"), write_night(lab, "tue")
-    night(lab, "mon", out=out)
+    night(lab, "mon", out=out, more=["--keep", 0])
     on_disk = set(folder.rglob("*")) - {folder / "report.json"}
     night(lab, "tue", out=out)
     for file in set(folder.rglob("*")) - on_disk:

@@ -73,14 +73,21 @@ void MasterState::BeginPublishing(const pb::EvalSums& eval) {
 void MasterState::FinishPublishing(const absl::Status& result) {
   draft_.clear_publishing();
   draft_.clear_eval();
+  EndWith(result);
+}
+
+void MasterState::EndWith(const absl::Status& result) {
+  if (cluster_.ending() || draft_.publishing()) return;
   End(result.ok() ? pb::JobStatus::SUCCEEDED : pb::JobStatus::FAILED,
       std::string(result.message()));
+  summary().set_input_refused(absl::IsAlreadyExists(result));
 }
 
 void MasterState::End(pb::JobStatus::State state, const std::string& explanation) {
   if (cluster_.ending() || draft_.publishing()) return;
   summary().set_state(state);
   summary().set_explanation(explanation);
+  summary().clear_input_refused();
   store_.SaveSoon();
 }
 

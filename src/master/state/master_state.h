@@ -32,6 +32,7 @@ class MasterState {
   void FinishPublishing(const absl::Status& result);
   // The first cause stands. Once publishing has begun, only its result ends the job.
   void End(pb::JobStatus::State state, const std::string& explanation);
+  void EndWith(const absl::Status& result);
   void Fail(const std::string& cause) { End(pb::JobStatus::FAILED, cause); }
   // The cluster knows of a decision that the store does not, so this state must never be resumed.
   void FailOutdated(const std::string& evidence);
