@@ -90,3 +90,10 @@ The simulator found two more: a task that catches up keeps the others waiting wi
 acknowledgements can come last from one shard merely by their phase. Workers now time only reads that went to several shards.
 
 A server that moves is ended first and copied afterwards, so its neighbour leads two shards meanwhile. `slow-machines.md` weighs that cost.
+
+## Four more from new seeds
+
+- **Lateness was added to the 15 s floor,** which is already all that the promise leaves after another fault. Two hangs in series then took over 30 s (seed 967579). It now adds only to the 5 s floor.
+- **An export was timed while its shard could not commit,** so the healthy primary went in place of its lost backup (6775).
+- **A joiner that hung in a snapshot had two stalls,** its own and its primary's view of it. Each report made the other the longer, and each change dropped the time witnessed so far (2627). Only its own now counts.
+- **A hung server's machine was avoided although its agent had just shown the disk to work.** When all four hung, two successors had to be moved back to their disks.

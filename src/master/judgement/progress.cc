@@ -56,7 +56,11 @@ std::optional<Stall> WorkerStall(const Cluster& cluster, TaskIndex id) {
 
 // An export reports no progress, so it is timed against the shards that have finished. Once tries
 // have used up the promise, each further one gets longer.
-std::optional<Stall> ExportStall(const Cluster& cluster, ShardId shard) {
+std::optional<Stall> ExportStall(const Cluster& cluster, const pb::CopyReport& report) {
+  const ShardId shard = report.shard();
+  // It cannot begin while its commits wait for a backup.
+  if (!report.serving() || Millis(report.commit_wait_ms()) > cluster.clock.overdue())
+    return std::nullopt;
   if (cluster.phase() != pb::JobStatus::EXPORTING || cluster.shard(shard).has_part() ||
       std::ranges::none_of(cluster.draft.shards(), &pb::ShardState::has_part)) {
     return std::nullopt;
@@ -83,8 +87,9 @@ std::optional<Stall> FollowerStall(const Cluster& cluster, const pb::CopyReport&
   const auto disk_waits = [&](const ServerView& server) {
     return Millis(server.report.disk_wait_ms()) > cluster.clock.overdue();
   };
-  if (!cluster.Responsive(primary) || disk_waits(primary) ||
-      disk_waits(cluster.servers[follower.server()]))
+  const ServerView& own = cluster.servers[follower.server()];
+  if (!cluster.Responsive(primary) || disk_waits(primary) || disk_waits(own) ||
+      Millis(own.report.load_wait_ms()) > cluster.clock.overdue())
     return std::nullopt;
   Duration lasted{};
   bool loading = false;
@@ -118,7 +123,7 @@ std::optional<Stall> ServerStall(const Cluster& cluster, ServerId id) {
     const pb::CopyReport* report = cluster.ReportInEpoch(shard);
     if (report == nullptr) continue;
     const ServerId primary = cluster.config(shard).primary().server();
-    if (primary == id) consider(ExportStall(cluster, shard));
+    if (primary == id) consider(ExportStall(cluster, *report));
     if (primary != id) consider(FollowerStall(cluster, *report, cluster.Newest(id)));
   }
   return longest;
@@ -255,9 +260,10 @@ std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
   // Late reports hint at a busy cluster, which cannot explain why a later write has finished.
   const bool overtaken = slot.is_server() && HangsOnWorkingDisk(cluster_.servers[slot.id]);
   const Duration lateness = overtaken ? Duration{} : clock.lateness();
-  const Duration limit =
-      std::max({proven ? kStallLimit : kUnprovenStallLimit, kTimesUsual * usual, inherited}) +
-      2 * lateness + CrowdingAllowance(*cluster_.MachineOf(slot));
+  // The longer limits already use all that the promise leaves, so lateness does not add to them.
+  const Duration limit = std::max({std::max(kStallLimit, kTimesUsual * usual) + 2 * lateness,
+                                   proven ? Duration{} : kUnprovenStallLimit, inherited}) +
+                         CrowdingAllowance(*cluster_.MachineOf(slot));
   if (watch.witnessed < limit) return std::nullopt;
   return Verdict{
       .cause = activity == Stall::kSync ? pb::Replacement::DISK_FAILED : pb::Replacement::HUNG,
