@@ -10,6 +10,7 @@ import argparse
 import json
 import sys
 import tempfile
+from datetime import date, timedelta
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -108,7 +109,7 @@ def run_churn(build: Path, nights: int, folder: Path, shape: list[str]) -> bool:
     model, logs = folder / "model", folder / "train"
     logs.mkdir()
     for night in range(nights):
-        data = logs / f"{night:04}.csv"
+        data = logs / f"{date(2027, 1, 1) + timedelta(night)}.csv"
         churning_night(data, 50_000, night)
         options = [*CSV, *shape, "--data", data, "--out", model]
         if night == nights - 1:

@@ -10,19 +10,20 @@
 namespace nightjar {
 namespace {
 
-// A row's first sum speaks for all. It becomes zero if the row has been idle for `limit` jobs.
+// A row's first sum speaks for all. It becomes zero if the row has been idle for `limit` days.
 // Returns how many have.
 NJ_VECTORIZED size_t AgeRows(std::span<float> sums, size_t width, bool marked, uint32_t limit,
-                             uint32_t doublings) {
+                             Idleness more) {
   const uint32_t mark_mask = marked ? UINT32_MAX : 0;
   uint32_t expired = 0;
   for (size_t row = 0, rows = sums.size() / width; row < rows; ++row) {
     float& sum = sums[row * width];
     const Idleness idle =
         IdlenessOf(std::bit_cast<float>(std::bit_cast<uint32_t>(sum) & mark_mask));
-    const float aged = MarkIdle(sum, {idle.jobs + 1, idle.doublings + doublings});
-    sum = idle.jobs < limit ? aged : 0;
-    expired += idle.jobs < limit ? 0 : 1;
+    const uint32_t days = idle.days + more.days;
+    const float aged = MarkIdle(sum, {days, idle.doublings + more.doublings});
+    sum = days <= limit ? aged : 0;
+    expired += days <= limit ? 0 : 1;
   }
   return expired;
 }
@@ -94,9 +95,10 @@ absl::Status RowImporter::ImportAged(const RowBatch& squares) {
   }
   std::vector<float> sums(old_sums.begin(), old_sums.end());
   const size_t width = job_.matrices(matrix).width();
-  const uint32_t limit = expire_after < kMaxIdleJobs ? expire_after : UINT32_MAX;
+  const uint32_t limit = expire_after < kMaxIdleDays ? expire_after : UINT32_MAX;
   std::vector<Key> expired;
-  const size_t count = AgeRows(sums, width, marked, limit, doublings_[matrix]);
+  const uint32_t days = job_.day() != old_.day() ? 1 : 0;
+  const size_t count = AgeRows(sums, width, marked, limit, {days, doublings_[matrix]});
   for (size_t row = 0; expired.size() < count; ++row) {
     if (std::bit_cast<uint32_t>(sums[row * width]) != 0) continue;
     std::fill_n(sums.data() + row * width, width, 0.0F);

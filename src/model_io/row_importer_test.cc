@@ -17,6 +17,7 @@ class Night {
       : job_(TestJob(servers, {TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, rows, 1)})) {
     job_.mutable_matrices(0)->set_summed_rows(1);
     job_.mutable_matrices(0)->set_expire_after(expire_after);
+    job_.set_day(last == nullptr ? 1 : last->job_.day() + 1);
     for (ShardId shard = 0; shard < servers; ++shard) {
       shards_.push_back(Weights::Create(job_, shard).value());
       if (last != nullptr) Import(*last, shard);
@@ -99,11 +100,11 @@ TEST(RowImporter, AWeightExpiresOnlyAfterSoManyJobsWithoutAGradient) {
 }
 
 TEST(RowImporter, ExpiryCanBeTurnedOff) {
-  auto night = std::make_unique<Night>(1, 10, kMaxIdleJobs);
+  auto night = std::make_unique<Night>(1, 10, kMaxIdleDays);
   night->Push(1, 1);
   const float weight = night->Read(1);
   for (int job = 0; job < 300; ++job) {
-    night = std::make_unique<Night>(1, 10, kMaxIdleJobs, night.get());
+    night = std::make_unique<Night>(1, 10, kMaxIdleDays, night.get());
   }
   EXPECT_EQ(night->Read(1), weight);
 }

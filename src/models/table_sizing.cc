@@ -1,7 +1,10 @@
 #include "models/table_sizing.h"
 
+#include <absl/time/clock.h>
+
 #include <bit>
 #include <cmath>
+#include <regex>
 
 #include "input/column_encoder.h"
 #include "model_io/features.h"
@@ -12,9 +15,8 @@ namespace {
 
 constexpr uint64_t kLeastWeights = uint64_t{1} << 20;
 constexpr uint32_t kDefaultExpiry = 30;
-constexpr double kTooFull = 0.4;
-constexpr double kLoadAfterGrowth = 0.3;  // Features for each weight.
-constexpr uint32_t kMostDoublings = 3;    // In one night: each also doubles the model's files.
+constexpr uint64_t kCheapWeights = uint64_t{1} << 25;
+constexpr uint32_t kMostDoublings = 3;  // In one night: each also doubles the model's files.
 
 uint64_t AffordableWeights(const ModelRequest& request, uint32_t replicas) {
   constexpr uint64_t kBytesPerWeight = 10;
@@ -34,16 +36,21 @@ bool HadDefaultSize(const pb::JobSpec& previous, const pb::MatrixSpec& matrix) {
   return weights >= kLeastWeights && std::has_single_bit(weights);
 }
 
+// A new id that collides starts from another's weight, and with its slowed rate. So a table is kept
+// emptier while room is cheap.
+double TooFull(uint64_t weights) { return 3 * weights < 2 * kCheapWeights ? 0.15 : 0.4; }
+
 // Enough for the features that the model holds, and within a factor of two of what a cold start on
 // tonight's input would choose.
 uint32_t NeededDoublings(const ModelRequest& request, uint32_t replicas) {
   const uint64_t weights = TotalWeights(*request.previous);
   const double fullness = request.previous->fullness();
-  const double load = fullness > kTooFull ? -std::log1p(-fullness) : 0;
+  const double load =
+      fullness > TooFull(weights) ? -std::log1p(-fullness) : 0;  // Features a weight.
   uint32_t doublings = 0;
   for (; doublings < kMostDoublings; ++doublings) {
     const uint64_t size = weights << doublings;
-    const bool crowded = load / (1 << doublings) > kLoadAfterGrowth;
+    const bool crowded = load / (1 << doublings) > 0.75 * TooFull(size);
     const bool outgrown = 3 * size < DefaultWeights(request, replicas);
     if (!(crowded || outgrown) || 2 * size > AffordableWeights(request, replicas)) break;
   }
@@ -56,6 +63,17 @@ uint64_t NearestDoubling(uint64_t old_rows, uint64_t rows) {
   const double doublings = std::round(std::log2(ratio));
   const bool near = doublings >= 0 && std::abs(ratio / std::exp2(doublings) - 1) < 0.01;
   return near ? DoubledRows(old_rows, static_cast<uint32_t>(doublings)) : rows;
+}
+
+// Hourly jobs must not age the weights by the hour, whereas a backfill has many days in one.
+uint32_t DayOf(const InputSurvey& input) {
+  const std::regex date(R"(\D(20\d\d)(?:[-/_]|/month=)?(0[1-9]|1[0-2])(?:[-/_]|/day=)?([0-3]\d))");
+  std::string day = absl::FormatTime("%Y%m%d", absl::Now(), absl::UTCTimeZone());
+  const std::string url = input.files.empty() ? "" : input.files.back().url;
+  for (std::sregex_iterator found(url.begin(), url.end(), date), end; found != end; ++found) {
+    day = found->format("$1$2$3");
+  }
+  return std::stoi(day);
 }
 
 }  // namespace
@@ -75,6 +93,7 @@ uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas) {
 void RenewTable(const ModelRequest& request, pb::JobSpec& job) {
   const ModelChoices& options = request.options;
   const pb::JobSpec* previous = request.previous;
+  job.set_day(DayOf(request.input));
   for (int i = 0; i < job.matrices_size(); ++i) {
     pb::MatrixSpec& matrix = *job.mutable_matrices(i);
     // Factors expire together with the linear weights, which come first.

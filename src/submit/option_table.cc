@@ -150,8 +150,8 @@ std::vector<OptionInfo> MakeTable() {
       {"Model", "matrices", "N", "Columns are dealt to this many matrices in turn", kValue,
        Whole(&O::matrices, 1, kMaxMatrices)},
       {"Model", "expire-after", "N",
-       "lr, fm: a warm start drops weights unused for N jobs (30; 255 for never)", kValue,
-       Whole(&O::expire_after, 1, kMaxIdleJobs)},
+       "lr, fm: a warm start drops weights unused for N days (30; 255 for never)", kValue,
+       Whole(&O::expire_after, 1, kMaxIdleDays)},
       {"Model", "rank", "N", "fm, mf: factors for each feature, user or item (8)", kValue,
        Whole(&O::rank, 1, 4096)},
 

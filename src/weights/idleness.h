@@ -12,10 +12,10 @@
 namespace nightjar {
 
 constexpr uint32_t kIdleBit = 1;
-constexpr uint32_t kMaxIdleJobs = 255;
+constexpr uint32_t kMaxIdleDays = 255;
 
 struct Idleness {
-  uint32_t jobs = 0;       // Warm starts since its last gradient.
+  uint32_t days = 0;       // With a warm start, since its last gradient.
   uint32_t doublings = 0;  // Of the table in that time. Each made two copies of the weight.
 };
 
@@ -23,14 +23,14 @@ struct Idleness {
 inline Idleness IdlenessOf(float squares) {
   auto bits = std::bit_cast<uint32_t>(squares);
   bits *= bits & kIdleBit;  // Not a branch: idle weights lie anywhere.
-  return {.jobs = bits >> 1 & 0xff, .doublings = bits >> 9 & 0xf};
+  return {.days = bits >> 1 & 0xff, .doublings = bits >> 9 & 0xf};
 }
 
 inline float MarkIdle(float squares, Idleness idleness) {
   const auto bits =
       std::min(std::bit_cast<uint32_t>(squares), std::bit_cast<uint32_t>(kLargestSquares / 2));
   return std::bit_cast<float>((bits & ~0x1fffU) | std::min(idleness.doublings, 0xfU) << 9 |
-                              std::min(idleness.jobs, kMaxIdleJobs) << 1 | kIdleBit);
+                              std::min(idleness.days, kMaxIdleDays) << 1 | kIdleBit);
 }
 
 }  // namespace nightjar

@@ -67,20 +67,26 @@ def test_a_full_table_grows_and_idle_weights_expire(lab):
         return json.loads((lab.folder / name / "report.json").read_text())
 
     for number in 0, 5:  # These have no id in common.
-        churning_night(lab.folder / f"{number}.csv", 100_000, number)
+        churning_night(lab.folder / f"{number}.csv", 15_000, number)
     churning_night(lab.folder / "held.csv", 20_000, 0, seed=1)
-    (lab.folder / "row.csv").write_text("".join((lab.folder / "0.csv").open().readlines()[:50]))
-    night("first", "0.csv", expire_after=2)
-    full = night("full", "5.csv", init="first")
+    (lab.folder / "5.csv").rename(lab.folder / "2027-01-02.csv")
+    (lab.folder / "0.csv").rename(first := lab.folder / "2027-01-01.csv")
+    for name in "2027-01-03T00", "2027-01-03T01", "20270104":
+        (lab.folder / f"{name}.csv").write_text("".join(first.open().readlines()[:50]))
+    night("first", "2027-01-01.csv", expire_after=2)
+    full = night("full", "2027-01-02.csv", init="first")
     assert full["table"]["weights"] == 2**20
-    assert full["table"]["fullness"] > 0.4
+    assert full["table"]["fullness"] > 0.15
 
-    grown = night("grown", "row.csv", init="full", learning_rate=1e-9, servers=4)
+    grown = night("grown", "2027-01-03T00.csv", init="full", learning_rate=1e-9, servers=4)
     assert grown["table"]["weights"] == 2**21 - 1
     assert grown["table"]["used"] == pytest.approx(full["table"]["used"], rel=0.001)
     assert grown["eval"]["auc"] == pytest.approx(full["eval"]["auc"], abs=0.001)
 
-    later = night("later", "row.csv", init="grown", learning_rate=1e-9)
+    hourly = night("hourly", "2027-01-03T01.csv", init="grown", learning_rate=1e-9)
+    assert hourly["table"]["used"] == pytest.approx(grown["table"]["used"], rel=0.001)
+
+    later = night("later", "20270104.csv", init="hourly", learning_rate=1e-9)
     assert later["table"]["weights"] == grown["table"]["weights"]
     assert later["table"]["used"] < 0.65 * grown["table"]["used"]
     assert later["eval"]["auc"] < grown["eval"]["auc"] - 0.02  # The first night is forgotten.
