@@ -24,6 +24,7 @@ constexpr uint64_t kMostStepText = 160 << 20;  // Bytes.
 constexpr uint64_t kWindowsInTrip = 4;
 constexpr uint64_t kLargestWindow = 26'000'000;  // Rows. More has not been shown to be harmless.
 constexpr uint32_t kMostInLockstep = 8;          // With more workers, turns allow steps as large.
+constexpr uint32_t kManyWorkers = 64;
 constexpr uint32_t kCustomStepRows = 4096;
 
 absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format) {
@@ -112,10 +113,17 @@ std::optional<uint32_t> LockstepRows(const JobOptions& options, const pb::JobSpe
 void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capacity& capacity,
                  pb::JobSpec& job) {
   const uint64_t rows = input.estimated_rows * job.epochs();
-  const uint64_t trip_rows = rows / KindOf(job.model()).traits().round_trips;
-  const uint64_t window = std::min(trip_rows / kWindowsInTrip, kLargestWindow);
+  const ModelTraits traits = KindOf(job.model()).traits();
+  const uint64_t trip_rows = rows / traits.round_trips;
+  uint64_t window = std::min(trip_rows / kWindowsInTrip, kLargestWindow);
   // A turn also covers the time before its read is answered, so it allows for one more window.
-  const uint64_t wanted = window * (kWindowsInTrip + 1);
+  uint64_t wanted = window * (kWindowsInTrip + 1);
+  // Many workers come close to the worst delay, and their small steps never close a window early.
+  // Correlated columns need less of the first, and a late value more windows: see journal/delay.md.
+  if (traits.hashes_features && job.workers() > kManyWorkers) {
+    wanted = std::min(wanted, trip_rows);
+    window = std::min(window, trip_rows / kWindowsInTrip / 2);
+  }
   const std::optional<uint32_t> lockstep = LockstepRows(options, job, rows);
   job.set_staleness(options.staleness.value_or(lockstep ? 0 : kDefaultStaleness));
   job.set_step_rows(

@@ -43,8 +43,9 @@ TEST(CompleteJob, TurnsLetManyWorkersTakeLargeStepsWithoutDelayingTheWeights) {
   const pb::JobSpec night = *Complete({.workers = 800}, 12'000'000'000, cluster);
   EXPECT_GT(night.step_rows(), 400'000);
   EXPECT_EQ(night.rows_in_flight(), 130'000'000);
-  EXPECT_EQ(night.window_rows() + night.step_rows() / 2, 26'000'000);
-  EXPECT_EQ(Complete({.workers = 800}, 100'000'000)->rows_in_flight(), 100'000'000 / 64);
+  EXPECT_EQ(night.window_rows() + night.step_rows() / 2, 12'000'000'000 / 640);
+  EXPECT_EQ(Complete({.workers = 800}, 80'000'000)->rows_in_flight(), 1'000'000);
+  EXPECT_EQ(Complete({.workers = 24}, 64'000'000)->rows_in_flight(), 1'000'000);
 }
 
 TEST(CompleteJob, OnlyManyWorkersWithSmallStepsOnAClusterGetRelays) {
