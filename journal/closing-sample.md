@@ -71,8 +71,32 @@ A file sorted by a strong column also has a steady trend, and calibrated at 1.77
 Drifting jobs of 480,000 rows calibrated at 1.04 to 1.08, as the bias averaged over a sixth of the night. Its horizon now follows the clicks
 that it needs to be calm, not a fixed number of rows: 1.011 and 1.017.
 
+## The level that drift has reached
+
+With drift and a cycle, the closing sample left the model at the night's mean rate, 13% above the next day's. A cycle ends the day where it
+began, so the planner now fits waves and a line to the hours' levels, and the closing rows are fitted without half the line's rise.
+
+- **Who measures.** Workers see every label, but tallies on the servers would change the model's format, and through the master they come
+  too late, as closing splits are granted ahead. Neither was built. The planner reads up to 400,000 clicks, only where the rate is uneven.
+- **Not the raw rate.** A viral value also leaves a gap, which its weight already explains. So a level is the intercept of a place in a small
+  logistic regression. The same model stopped a viral value from passing for a cycle: +0.04% on that case.
+- **Other gaps.** Late clicks, a step at midnight and part of a day change all rows alike, whereas drift changes features one by one. Without
+  that sign, the levels must fit a smooth cycle and a line, and no single longer wave.
+
+The sequential learner's poor calibration had flattered the loss: against it at its best bias, the old −0.9% was a loss. Replays, 4.8M rows:
+
+| Gradients of the closing sample | Cycle and drift | Cycle | Cycle, with an hour column |
+| --- | --: | --: | --: |
+| In full (**chosen where effects hold still**) | 0.30507 | 0.34708 | 0.34574 |
+| A fifth, as before | 0.30131 | 0.34709 | 0.34611 |
+| None | 0.30039 | 0.34737 | |
+| Over the root of a feature's rows in the step | 0.30046 | 0.34712 | 0.34623 |
+| Over their number (**chosen where they drift**) | 0.30032 | 0.34723 | 0.34636 |
+
+Real runs of seeds 1 and 3 to 8 calibrated at 1.016, 1.009, 1.009, 0.941, 1.020, 1.001 and 0.974, and lost 0.16 to 0.27%.
+
 ## Not solved
 
-With both drift and a cycle, the model is calibrated to the night's mean rate, 13% above the drifted one. The gap between the first hour and the last would measure the drift, but
-a last hour that lacks a fifth of its clicks shows the same gap, and must not move the model. We did not build that. A small input of that kind also
-loses the gain of time order. A rate that drifts up and then down again is taken for a cycle.
+Drift that bends looks like a cycle. In the seed that missed, the rate rose by 27%, and ever faster. Only the previous night's cycle could
+tell the two apart. At a click rate of 1%, the planner's gigabyte holds 40,000 clicks, so by our arithmetic the level is uncertain by 3%.
+An input too small for a short closing sample loses the gain of time order.

@@ -16,7 +16,8 @@ and double every night.
 | Decay the sum of squares, and drop small ones | The rates change, and an id that was clicked outlives one that was not. |
 | The low 13 bits of the sum of squares (cc87715) | A warm start rounds that sum by up to 0.1%, and a fold clears one bit. |
 
-Age counts warm starts and not days, so that a backfill gives the same model as the nights themselves.
+Age first counted warm starts, so hourly jobs forgot a feature after 30 hours. By the clock alone, a backfill would never expire anything.
+So it counts changes of the date in the input's name, or of today's date if there is none.
 
 40 nights of 50,000 rows, in which a fifth of the ids are new each night; one run each:
 
@@ -30,5 +31,9 @@ Age counts warm starts and not days, so that a backfill gives the same model as 
 | The same, tuned: rate 0.4, beta 5 | 67M | | 0.5065 |
 
 Expiry after 7 wins here, as no id ever returns. The default is 30, so that weekly and monthly visitors
-keep their weights. Most of the gap to the tuned learner is the rate, as these planted weights are
-large.
+keep their weights.
+
+The gap of 1.9% to the tuned learner has two causes. Collisions cost 0.4%, so a table of under 2²⁵ weights now grows at 15% full, not 40%.
+The rest is tuning, as these planted weights are three times what the defaults expect: with room and equal settings, the two learners
+are 0.08% apart. `--learning-rate 0.4` wins back half (0.5100), and the rest is presumably beta. A warm start could estimate both from
+the model's weights. We did not build that.

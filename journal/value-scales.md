@@ -32,5 +32,6 @@ The scales travel in the job's record, and 65,536 would come close to etcd's lim
 
 **What remains.** A feature too rare for the sample has no known unit. Its sign
 cannot diverge, and costs 0.7% here.
-To do better the servers would keep each weight's largest value, as normalized AdaGrad does, at half as
-much memory again and a second number on the wire. We did not build it.
+But that yardstick is handed the plain values, and so knows the unit of a feature that it has seen once.
+On the files that Nightjar reads, where it scores 0.5272, tuned sequential AdaGrad scores 0.6432. Vowpal Wabbit 9.10, which keeps each weight's
+largest value, scores 0.5493 at the best of eight rates. So we did not build its normalized update.
