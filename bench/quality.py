@@ -55,7 +55,7 @@ SMALL_CASES: dict[str, tuple[partial[None], list[str], list[str]]] = {
     "wide": (partial(wide_table, rows=20_000, columns=20_000, values=10), CSV, WIDE_GRID),
 }
 # These two miss the usual 0.2% (docs/reference/learning.md). Their bounds only catch a regression.
-KNOWN_GAPS = {"unit-rescaled": 0.035, "churn": 0.015}
+KNOWN_GAPS = {"unit-rescaled": 0.008, "churn": 0.015}
 TOLERANCES = KNOWN_GAPS | {"fm": 0.005, "fm-plain": 0.003}
 
 
