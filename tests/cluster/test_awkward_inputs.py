@@ -67,7 +67,7 @@ def test_a_full_table_grows_and_idle_weights_expire(lab):
         return json.loads((lab.folder / name / "report.json").read_text())
 
     for number in 0, 5:  # These have no id in common.
-        churning_night(lab.folder / f"{number}.csv", 15_000, number)
+        churning_night(lab.folder / f"{number}.csv", 17_000, number)
     churning_night(lab.folder / "held.csv", 20_000, 0, seed=1)
     (lab.folder / "5.csv").rename(lab.folder / "2027-01-02.csv")
     (lab.folder / "0.csv").rename(first := lab.folder / "2027-01-01.csv")
