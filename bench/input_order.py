@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Compares default training with tuned sequential AdaGrad, on input whose order matters.
 
-The sequential learner gets drifting rows in order, and the others shuffled. Its loss is taken at the
-bias that suits the held-out rows, so that a cycle does not lower the bar.
+The sequential learner gets drifting rows in order, and the others shuffled. Its loss is taken at
+the bias that suits the held-out rows, so that a cycle does not lower the bar.
 Unknown options go to `train`; without any, it gets 8 workers and 2 servers.
 Each case generates its own data in SCRATCH (some 600 bytes a row) and removes it.
 """

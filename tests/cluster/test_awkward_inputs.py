@@ -80,7 +80,8 @@ def test_a_full_table_grows_and_idle_weights_expire(lab):
 
     grown = night("grown", "2027-01-03T00.csv", init="full", learning_rate=1e-9, servers=4)
     assert grown["table"]["weights"] == 2**21 - 1
-    assert grown["table"]["used"] == pytest.approx(full["table"]["used"], rel=0.001)
+    # Each of the 490 features in these rows may make half a weight whole.
+    assert grown["table"]["used"] == pytest.approx(full["table"]["used"], abs=250)
     assert grown["eval"]["auc"] == pytest.approx(full["eval"]["auc"], abs=0.001)
 
     hourly = night("hourly", "2027-01-03T01.csv", init="grown", learning_rate=1e-9)
