@@ -97,7 +97,7 @@ absl::Status RowImporter::ImportAged(const RowBatch& squares) {
   const size_t width = job_.matrices(matrix).width();
   const uint32_t limit = expire_after < kMaxIdleDays ? expire_after : UINT32_MAX;
   std::vector<Key> expired;
-  const uint32_t days = job_.day() != old_.day() ? 1 : 0;
+  const uint32_t days = job_.matrices(matrix).day() != old_.matrices(matrix).day() ? 1 : 0;
   const size_t count = AgeRows(sums, width, marked, limit, {days, doublings_[matrix]});
   for (size_t row = 0; expired.size() < count; ++row) {
     if (std::bit_cast<uint32_t>(sums[row * width]) != 0) continue;

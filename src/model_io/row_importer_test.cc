@@ -17,7 +17,7 @@ class Night {
       : job_(TestJob(servers, {TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, rows, 1)})) {
     job_.mutable_matrices(0)->set_summed_rows(1);
     job_.mutable_matrices(0)->set_expire_after(expire_after);
-    job_.set_day(last == nullptr ? 1 : last->job_.day() + 1);
+    job_.mutable_matrices(0)->set_day(last == nullptr ? 1 : last->matrix().day() + 1);
     for (ShardId shard = 0; shard < servers; ++shard) {
       shards_.push_back(Weights::Create(job_, shard).value());
       if (last != nullptr) Import(*last, shard);

@@ -93,9 +93,10 @@ uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas) {
 void RenewTable(const ModelRequest& request, pb::JobSpec& job) {
   const ModelChoices& options = request.options;
   const pb::JobSpec* previous = request.previous;
-  job.set_day(DayOf(request.input));
+  const uint32_t day = DayOf(request.input);
   for (int i = 0; i < job.matrices_size(); ++i) {
     pb::MatrixSpec& matrix = *job.mutable_matrices(i);
+    matrix.set_day(day);
     // Factors expire together with the linear weights, which come first.
     if (i >= LinearMatrices(job)) matrix.set_expire_after(job.matrices(0).expire_after());
     if (!IsPacked(matrix)) continue;
