@@ -33,7 +33,7 @@ So it counts changes of the date in the input's name, or of today's date if ther
 Expiry after 7 wins here, as no id ever returns. The default is 30, so that weekly and monthly visitors
 keep their weights.
 
-The gap of 1.9% to the tuned learner has two causes. Collisions cost 0.4%, so a table of under 2²⁵ weights now grows at 15% full, not 40%.
+The gap of 1.9% to the tuned learner has two causes. Collisions cost 0.4%, so a table of under 2²⁵ weights now grows at 15% full, not 40%: 0.5143.
 The rest is tuning, as these planted weights are three times what the defaults expect: with room and equal settings, the two learners
 are 0.08% apart. `--learning-rate 0.4` wins back half (0.5100), and the rest is presumably beta. A warm start could estimate both from
 the model's weights. We did not build that.
