@@ -1,4 +1,4 @@
-// Edits frames on their way to the real master, servers and sessions of a simulated job, with or
+// Edits frames on their way to the real master, servers, relays and sessions of a simulated job, with or
 // without other faults. Peers are trusted, so a lie may spoil the job. It must not crash or hang a
 // process. The first eight bytes choose the job. FRAMES_FUZZER_TRACE=1 prints the run.
 #include <spdlog/spdlog.h>
@@ -57,8 +57,9 @@ class Editor {
 
 void Run(uint64_t seed, std::vector<Edit> edits) {
   const Weather weather = seed % 2 == 0 ? Weather::kCalm : Weather::kStorm;
-  Scenario scenario(seed,
-                    {.workers = 2, .servers = 3, .matrices = 3, .steps = 8, .weather = weather});
+  Overrides shape{.workers = 2, .servers = 3, .matrices = 3, .steps = 8, .weather = weather};
+  if (seed % 4 >= 2) shape.relay_group = 2;
+  Scenario scenario(seed, shape);
   scenario.step_time = 20ms;
   scenario.world.tamper = Editor(std::move(edits));
   const bool trace = std::getenv("FRAMES_FUZZER_TRACE") != nullptr;
