@@ -6,7 +6,6 @@
 #include <array>
 #include <cmath>
 #include <map>
-#include <ranges>
 #include <set>
 
 #include "input/column_encoder.h"
@@ -193,7 +192,7 @@ void AllowWords(const ColumnSample& column, bool is_new, pb::ColumnEncoding& enc
     if (!encoder.Encode(text)) ++words[WithoutSpaces(text)];
   }
   // The share of words seen once is about that of the words which the sample missed.
-  const size_t once = std::ranges::count(std::views::values(words), 1);
+  const size_t once = std::ranges::count(words, 1, &decltype(words)::value_type::second);
   const bool varied =
       once > kMostPlaceholders &&
       static_cast<double>(once) > kNegligible * static_cast<double>(column.values.size());
