@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
 #include <xxhash.h>
 
@@ -41,6 +42,11 @@ std::string Decoded(const json& object, const char* name) {
 
 std::string Encoded(std::string_view bytes) {
   return absl::Base64Escape({bytes.data(), bytes.size()});
+}
+
+// The gateway turns a refusal into Unavailable once any call has been accepted.
+bool IsDenied(const absl::Status& status) {
+  return absl::StrContains(status.message(), "permission denied");
 }
 
 class EtcdStore final : public Store {
@@ -87,19 +93,29 @@ class EtcdStore final : public Store {
     return absl::IsAlreadyExists(granted) ? absl::OkStatus() : granted;
   }
 
+  // The list saves a call for each live key, but only the leader can say that a lease is gone. A
+  // member's list may lag, and recent releases refuse it if any lease holds another user's key.
   absl::StatusOr<std::vector<bool>> AreLeased(const std::vector<StoreEntry>& entries) override {
-    NJ_ASSIGN_OR_RETURN(auto reply, gateway_.Call("kv/lease/leases", json::object()));
-    std::set<std::string> leases;
-    for (const json& lease : reply.body["leases"]) leases.insert(lease.value("ID", ""));
+    std::set<std::string> listed;
+    if (auto list = gateway_.Call("kv/lease/leases", json::object()); !IsDenied(list.status())) {
+      NJ_RETURN_IF_ERROR(list.status());
+      for (const json& lease : list->body["leases"]) listed.insert(lease.value("ID", ""));
+    }
     std::vector<bool> leased;
-    for (const StoreEntry& entry : entries) leased.push_back(leases.contains(LeaseOf(entry.key)));
+    for (const StoreEntry& entry : entries) {
+      leased.push_back(listed.contains(LeaseOf(entry.key)));
+      if (leased.back()) continue;
+      NJ_ASSIGN_OR_RETURN(const auto lease,
+                          gateway_.Call("kv/lease/timetolive", {{"ID", LeaseOf(entry.key)}}));
+      leased.back() = Number(lease.body, "grantedTTL") > 0;
+    }
     return leased;
   }
 
   absl::Status CheckHasRoom() override {
     auto status = gateway_.Call("maintenance/status", json::object());
     // Some releases of etcd tell only their root user.
-    if (absl::StrContains(status.status().message(), "permission denied")) return absl::OkStatus();
+    if (IsDenied(status.status())) return absl::OkStatus();
     NJ_RETURN_IF_ERROR(status.status());
     const bool full = absl::StrContains(status->body["errors"].dump(), "NOSPACE");
     return full ? absl::UnavailableError(absl::StrCat("etcd: ", kEtcdIsFull)) : absl::OkStatus();
@@ -160,7 +176,11 @@ class EtcdStore final : public Store {
     const auto status = gateway_.Call("maintenance/status", json::object());
     if (!status.ok() || Number(status->body, "dbSizeInUse") < kHistoryBytes) return;
     const json request{{"revision", std::to_string(Number(status->body["header"], "revision"))}};
-    gateway_.Call("kv/compaction", request).IgnoreError();
+    if (IsDenied(gateway_.Call("kv/compaction", request).status())) {
+      spdlog::warn(
+          "this etcd lets only its root user drop old history, so it will fill up unless it runs "
+          "with --auto-compaction-retention=1h");
+    }
   }
 
   std::string FullKey(std::string_view key) const { return Encoded(prefix_ + std::string(key)); }

@@ -1,6 +1,10 @@
 """Every command against a guarded etcd."""
 
+import contextlib
+import http.client
+import http.server
 import json
+import threading
 
 import pytest
 from guarded_etcd import PASSWORD, GuardedEtcd
@@ -62,3 +66,42 @@ def test_each_mistake_is_named(lab, guarded):
         for command in ["jobs"], ["agent", "--state", "machine", "--roles", "worker"]:
             done = lab.run(*command, *words, check=False)
             assert done.returncode != 0 and message in done.stderr, (mistake, done.stderr)
+
+
+def post(address, path, body):
+    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+        connection.request("POST", path, body)
+        return connection.getresponse().read()
+
+
+class RecentEtcd(http.server.BaseHTTPRequestHandler):
+    """Refuses the list of leases, as etcd does from 3.5.28 on if one holds another user's key."""
+
+    def do_POST(self):  # noqa: N802
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        reply = post(self.server.upstream, self.path, body)
+        if self.path.endswith("/leases"):
+            reply = b'{"code": 7, "message": "etcdserver: permission denied"}'
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(reply)
+
+
+def test_live_agents_are_known_without_the_list_of_leases(lab, etcd):
+    address = etcd.url.removeprefix("etcd://")
+
+    def count(store):
+        return len(json.loads(lab.run("agents", "--json", "--store", store).stdout))
+
+    (lab.folder / "shared-secret").write_text("the cluster's secret")
+    agents = [lab.agent(etcd.url, name) for name in "ab"]
+    wait_until(lambda: count(etcd.url) == 2, "the agents")
+    for agent in agents:
+        agent.kill()  # Their leases last two minutes.
+    lease = json.loads(post(address, "/v3/kv/lease/leases", "{}"))["leases"][0]
+    post(address, "/v3/kv/lease/revoke", json.dumps(lease))
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), RecentEtcd) as recent:
+        recent.upstream = address
+        threading.Thread(target=recent.serve_forever, daemon=True).start()
+        assert count(f"etcd://127.0.0.1:{recent.server_port}") == 1
+        recent.shutdown()
