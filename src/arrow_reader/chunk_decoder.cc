@@ -252,6 +252,7 @@ class TypedDecoder : public ChunkDecoder {
         return;
       }
       const auto& repetitions = scratch().repetitions;
+      if (first == 0 && repetitions[0] != 0) throw std::runtime_error("it starts inside a list");
       for (int64_t i = first == 0 ? 1 : 0; i < count; ++i) {
         if (repetitions[i] == 0) row_ends_.push_back(first + i);
       }

@@ -15,6 +15,9 @@
 namespace nightjar::arrow_reader {
 namespace {
 
+using Writer = parquet::ApplicationVersion;
+
+constexpr uint64_t kPageHeaderBytes = 100;
 constexpr int64_t kLeastBlockBytes = 256 << 10;
 // Requests are slow, so a remote row group is fetched in blocks of this much for all its columns.
 constexpr int64_t kBlocksBytes = 64 << 20;
@@ -97,6 +100,8 @@ class Conversation {
     Buffers buffers = file_->Fetch(starts);
     parquet::ReaderProperties properties(arrow::system_memory_pool());
     properties.set_page_checksum_verification(true);
+    // Arrow before 3.0 marked its compressed pages of version 2 as not compressed.
+    const bool always_compressed = WrittenBefore(Writer::PARQUET_CPP_10353_FIXED_VERSION());
     std::vector<std::unique_ptr<ChunkDecoder>> decoders;
     for (size_t i = 0; i < fields_.size(); ++i) {
       NotePlace(group, i);
@@ -109,7 +114,7 @@ class Conversation {
         return parquet::PageReader::Open(
             std::make_shared<ChunkStream>(*file_, range, arrow::SliceBuffer(buffers[i], held),
                                           block),
-            chunk->num_values(), chunk->compression(), properties, column);
+            chunk->num_values(), chunk->compression(), properties, column, always_compressed);
       };
       const uint64_t data = std::min<uint64_t>(chunk->data_page_offset(), chunks[i].end);
       ChunkPages pages{data > chunks[i].begin ? pages_of({chunks[i].begin, data}) : nullptr,
@@ -129,7 +134,13 @@ class Conversation {
     if (begin > file_->size() || bytes > file_->size() - begin || !chunk.file_path().empty()) {
       throw std::runtime_error("it lies outside the file");
     }
-    return {begin, begin + bytes};
+    // Early parquet-mr left the header of the dictionary's page out of the size.
+    const uint64_t more = WrittenBefore(Writer::PARQUET_816_FIXED_VERSION()) ? kPageHeaderBytes : 0;
+    return {begin, std::min(begin + bytes + more, file_->size())};
+  }
+
+  bool WrittenBefore(const Writer& fixed) const {
+    return footer_->metadata->writer_version().VersionLt(fixed);
   }
 
   void NotePlace(int group, size_t column) {

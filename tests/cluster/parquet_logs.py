@@ -161,6 +161,21 @@ def write_encrypted(folder):
         pq.write_table(table, folder / f"{name}.parquet", encryption_properties=properties)
 
 
+def write_as_arrow_2(folder):
+    """That release marked its compressed pages of version 2 as not compressed."""
+    path = folder / "arrow-2.parquet"
+    table = pa.table({"click": [0, 1] * 500, "ad": ["a", "b", "c", "d"] * 250})
+    table.to_pandas().to_csv(folder / "arrow-2.csv", index=False)
+    pq.write_table(
+        table, path, data_page_version="2.0", use_dictionary=False, write_statistics=False
+    )
+    writer = pq.read_metadata(path).created_by.encode()
+    data = path.read_bytes().replace(writer, b"parquet-cpp version 1.5.1".ljust(len(writer)))
+    compressed, plain = b"\x15\x00\x11\x1c\x00", b"\x15\x00\x12\x1c\x00"  # A page header's end.
+    assert data.count(compressed) == 2
+    path.write_bytes(data.replace(compressed, plain))
+
+
 if __name__ == "__main__":
-    for write_files in (write_logs, write_small_files, write_encrypted):
+    for write_files in (write_logs, write_small_files, write_encrypted, write_as_arrow_2):
         write_files(Path(sys.argv[1]))

@@ -142,6 +142,11 @@ def test_inspect_shows_the_stored_types(lab, logs):
     assert "Some files lack new" in inspect(lab, logs / "grown").stdout
 
 
+def test_pages_that_arrow_2_mislabelled_are_read(lab, logs):
+    expected = count(lab, "text", logs / "arrow-2.csv", format="csv")
+    assert count(lab, "old", logs / "arrow-2.parquet") == expected
+
+
 def test_an_item_may_hold_the_separator(lab, logs):
     # The label's total, two lengths and the empty list, and three items.
     assert len(count(lab, "model", logs / "commas.parquet", weights=1 << 20)) == 7
