@@ -31,6 +31,21 @@ std::string PercentDecoded(std::string_view text) {
 
 }  // namespace
 
+std::string NameInUtf8(std::string name) {
+  if (IsUtf8(name)) return name;
+  std::string utf8;
+  for (const unsigned char code : name) {
+    if (code >= 0x80) utf8 += static_cast<char>(0xc0 | code >> 6);
+    utf8 += static_cast<char>(code >= 0x80 ? code & 0xbf : code);
+  }
+  return utf8;
+}
+
+Names NamesInUtf8(Names names) {
+  for (std::string& name : names) name = NameInUtf8(std::move(name));
+  return names;
+}
+
 std::string FoldName(std::string_view name) {
   const size_t point = name.rfind('.');
   if (point != std::string_view::npos && point + 1 < name.size() &&
@@ -124,7 +139,7 @@ FolderValues::FolderValues(std::string_view url) {
        url.remove_prefix(slash + 1)) {
     const size_t equals = url.substr(0, slash).find('=');
     if (equals == 0 || equals == std::string_view::npos) continue;
-    std::string key = PercentDecoded(url.substr(0, equals));
+    std::string key = NameInUtf8(PercentDecoded(url.substr(0, equals)));
     const std::string value = PercentDecoded(url.substr(equals + 1, slash - equals - 1));
     const size_t place = std::ranges::find(keys, key) - keys.begin();
     if (place == keys.size()) keys.push_back(std::move(key));

@@ -14,6 +14,10 @@ namespace nightjar {
 
 using Names = std::vector<std::string>;
 
+// Names are stored as UTF-8. One that is not is taken for Latin-1, as Excel saves it in the West.
+std::string NameInUtf8(std::string name);
+Names NamesInUtf8(Names names);
+
 // Lower case, without spaces or punctuation, and without Hive's "table." in front. Writers change
 // these on the way: Snowflake turns ad_id into AD_ID.
 std::string FoldName(std::string_view name);

@@ -56,7 +56,7 @@ std::optional<FileLayout> FindHeader(const FileHead& head) {
     std::optional<FileLayout> found;
     for (const Syntax& syntax : head.Syntaxes()) {
       if (found && syntax.separator == " ") continue;
-      const Names values = ValuesOf(line, syntax);
+      const Names values = NamesInUtf8(ValuesOf(line, syntax));
       const bool is_prose = syntax.separator == " " &&
                             (!is_first || (head.lines.size() > 1 &&
                                            CountFields(head.lines[1], syntax) != values.size()));

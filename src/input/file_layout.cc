@@ -87,7 +87,7 @@ void FileHead::TakeHeader(std::string_view line, FileLayout& layout) const {
       end.kind == FieldsEnd::kRecordEnd ? end.length : std::min(line.find('\n'), line.size());
   layout.header = line.substr(0, length);
   if (layout.header.ends_with('\r')) layout.header.pop_back();
-  layout.header_names = ValuesOf(line, layout.syntax);
+  layout.header_names = NamesInUtf8(ValuesOf(line, layout.syntax));
   layout.data_begin = std::min(text.size() - line.size() + length + 1, text.size());
 }
 

@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "blob/parallel.h"
+#include "input/column_names.h"
 #include "input/listing.h"
 #include "os/companion.h"
 
@@ -130,7 +131,7 @@ absl::StatusOr<ParquetFile> ParquetFile::Open(const BlobInfo& blob) {
   std::partial_sum(group_rows.begin(), group_rows.end(), std::back_inserter(file.group_ends_));
   for (const FieldType& type : file.message_.TakeArray<FieldType>()) {
     file.types_.push_back(type);
-    file.names_.emplace_back(file.message_.TakeText());
+    file.names_.push_back(NameInUtf8(std::string(file.message_.TakeText())));
   }
   return file;
 }

@@ -1,5 +1,6 @@
 #include "input/planner.h"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "input/closing_sample.h"
 #include "input/cut_input.h"
 #include "input/packing.h"
+#include "input/values.h"
 #include "os/machine.h"
 #include "protocol/data_frames.h"
 
@@ -235,6 +237,13 @@ absl::StatusOr<Splits> CutSplits(const InputSurvey& survey, uint32_t workers) {
 
 absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSurvey& eval,
                                         const pb::JobSpec& job) {
+  for (const InputSurvey* input : {&train, &eval}) {
+    for (const BlobInfo& file : input->files) {
+      if (IsUtf8(file.url)) continue;  // As a job's records must be.
+      return absl::InvalidArgumentError("the path " + absl::CHexEscape(file.url) +
+                                        " is not UTF-8: rename it");
+    }
+  }
   CutInput train_input(train);
   CutInput eval_input(eval);
   RestartFile states(job);

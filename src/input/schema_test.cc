@@ -80,6 +80,20 @@ Encoding::Type TypeOf(const std::string& name, const char* format, double scale,
   return Train(Column(name, row)).spec().encodings(0).type();
 }
 
+TEST(Schema, AHeaderInLatin1NamesTheSameColumns) {
+  pb::InputSpec spec = Options();
+  spec.set_label("cliqué");
+  const std::string rows = "1,a\n0,b\n";
+  const Reading latin1 = Train("cliqu\xe9,r\xe9gion\n" + rows, spec);
+  EXPECT_THAT(latin1.spec().columns(), ElementsAre("région"));
+  EXPECT_TRUE(latin1.records == Train("cliqué,région\n" + rows, spec).records);
+}
+
+TEST(Schema, APathThatCannotBeStoredIsRefusedBeforeTraining) {
+  const InputSurvey survey = Read({{"ao\xfbt", "click,ad\n1,a\n0,b\n"}}).value().survey;
+  EXPECT_THAT(PlanInput(survey, {}, {}).status().ToString(), HasSubstr("is not UTF-8"));
+}
+
 TEST(Schema, TellsMeasurementsFromIds) {
   EXPECT_EQ(TypeOf("x", "%.3f", 5, false), Encoding::NUMBER);
   EXPECT_EQ(TypeOf("x", "%.0f", 1e5, true), Encoding::NUMBER);

@@ -1,6 +1,6 @@
-// Edits frames on their way to the real master, servers, relays and sessions of a simulated job, with or
-// without other faults. Peers are trusted, so a lie may spoil the job. It must not crash or hang a
-// process. The first eight bytes choose the job. FRAMES_FUZZER_TRACE=1 prints the run.
+// Edits frames on their way to the real master, servers, relays and sessions of a simulated job,
+// with or without other faults. Peers are trusted, so a lie may spoil the job. It must not crash or
+// hang a process. The first eight bytes choose the job. FRAMES_FUZZER_TRACE=1 prints the run.
 #include <spdlog/spdlog.h>
 
 #include <iostream>

@@ -1,6 +1,7 @@
-// Takes any bytes, text or Parquet, through what a job does with a file: it infers the schema, reads
-// the rows whole and in pieces, and hashes them. The first byte picks the format and the pieces.
-// Parquet is decoded in another process, which only the seeds lead into: see samples/make.py.
+// Takes any bytes, text or Parquet, through what a job does with a file: it infers the schema,
+// reads the rows whole and in pieces, and hashes them. The first byte picks the format and the
+// pieces. Parquet is decoded in another process, which only the seeds lead into: see
+// samples/make.py.
 #include <spdlog/spdlog.h>
 
 #include <cmath>

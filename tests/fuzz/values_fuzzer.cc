@@ -42,7 +42,8 @@ void CheckTimestamp(std::string_view text) {
 extern "C" int LLVMFuzzerInitialize(int* /*argc*/, char*** /*argv*/) {
   const char* folder = std::getenv("FUZZER_SEEDS");
   if (folder == nullptr) return 0;
-  for (int name = 0; const char* seed :
+  for (int name = 0;
+       const char* seed :
        {"4.25", "-1.2345678E7", "7.000", "($1,234.50)", "1 234,56 €", "１２％", "1706725800123",
         "20240131183000", "45322.77", "2024-01-31T18:30:00.5+05:30", "1/31/2024 6:30 PM"}) {
     NJ_CHECK(nightjar::WriteBlob(absl::StrCat(folder, "/", name++), seed).ok());
