@@ -66,6 +66,10 @@ And traffic that peaks in the evening squeezes the cycle into something like a l
 The planner now reads 30,000 clicks however few the places are. Where a column shows that the input is one day in order, it asks for evidence
 of drift, not of a cycle.
 
+A strong trend still passed for that evidence. On twelve sites of 100,000 rows, three nights each, 5 nights so ended in file order, three of them
+at 0.89 to 0.91. Now only drift in features' effects counts. Against the day's own click rate, the three nights' means are 0.985, 1.000 and 0.993,
+with deviations of 2.5%, 1.6% and 1.8%.
+
 A file sorted by a strong column also has a steady trend, and calibrated at 1.77. A rate that triples now counts as runs of kinds: 0.98.
 
 Drifting jobs of 480,000 rows calibrated at 1.04 to 1.08, as the bias averaged over a sixth of the night. Its horizon now follows the clicks

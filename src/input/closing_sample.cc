@@ -109,9 +109,11 @@ absl::StatusOr<Course> FindCourse(const CutInput& input, std::span<const Segment
   for (const SampledPlace& place : places) tallies.push_back(place.tally);
   const Trend trend = FitTrend(tallies, 24);
   if (trend.IsSteep()) return Course::kRunsOfKinds;
-  // A day nearly always has a cycle, so there it is drift that needs the evidence.
+  // A day nearly always has a cycle, so there it is drift that needs the evidence. A trend is
+  // none: where traffic peaks in the evening, few clicks cannot tell a cycle from a line.
   const bool is_day = FollowsTheClock(places);
-  if (is_day && Sum(tallies).clicks < kSampleForCourse.clicks / 2 && trend.explained < 100) {
+  if (is_day && Sum(tallies).clicks < kSampleForCourse.clicks / 2 &&
+      PlaceModel(places).DriftOfEffects() == 0) {
     return Course::kUnevenRate;
   }
   const double bend = is_day ? 0.03 : 0.1;

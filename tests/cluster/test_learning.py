@@ -131,6 +131,18 @@ def test_a_daily_cycle_with_drift_is_calibrated_to_the_next_day(lab, trend):
     assert scores["calibration"] == pytest.approx(1, abs=0.03)
 
 
+def test_a_small_day_whose_cycle_looks_like_a_trend_is_calibrated_to_all_of_it(lab):
+    random = np.random.default_rng(1)
+    files = {"data": lab.folder / "today.csv", "eval": lab.folder / "tomorrow.csv"}
+    for path in files.values():
+        hours = np.sort(random.integers(24, size=100_000))
+        clicks = random.random(len(hours)) < 0.15 - hours * 0.003
+        rows = (f"{click:d},{hours[i]},ad{i % 7}\n" for i, click in enumerate(clicks.tolist()))
+        path.write_text("click,hour,ad\n" + "".join(rows))
+    scores = run_reference("replay", **files, format="csv", label="click")["eval"]
+    assert scores["calibration"] == pytest.approx(1, abs=0.05)
+
+
 def test_a_nights_date_takes_no_share_of_the_bias(lab):
     random = np.random.default_rng(1)
     for night, rate in enumerate([0.1, 0.14]):
