@@ -30,6 +30,9 @@ class BlobReader {
   // Fills a prefix of `buffer` and returns its length, which is 0 only at the end of the file.
   // kFailedPrecondition if the file has changed.
   virtual absl::StatusOr<size_t> Read(std::span<char> buffer) = 0;
+  // From now on, fetches up to this many stored bytes before they are asked for, as far as the
+  // likely end. For a local file the kernel does that anyway.
+  virtual void Prefetch(size_t /*bytes*/) {}
 };
 
 // Writes a file in bounded memory. Not thread-safe. Nothing shows under its name before Commit,

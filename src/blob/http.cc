@@ -6,10 +6,10 @@
 
 #include <algorithm>
 #include <array>
+#include <condition_variable>
 #include <mutex>
 #include <pugixml.hpp>
 #include <random>
-#include <thread>
 
 #include "base/time.h"
 #include "blob/blob.h"
@@ -236,6 +236,8 @@ absl::Status HttpTransfer::WaitForBody() {
     if (now - moved_at > patience) {
       return absl::UnavailableError(request_.name + ": the server stopped responding");
     }
+    if (stop_.stop_requested()) return absl::CancelledError();
+    const std::stop_callback wake(stop_, [this] { curl_multi_wakeup(handles_->multi); });
     curl_multi_poll(handles_->multi, nullptr, 0, 1000, nullptr);
   }
   return received_ ? absl::OkStatus() : Outcome();
@@ -329,15 +331,17 @@ std::string HttpTransfer::final_url() const {
   return WithoutLogin(url);
 }
 
-bool Backoff::Retry(const absl::Status& status, Duration patience) {
+bool Backoff::Retry(const absl::Status& status, Duration patience, const std::stop_token& stop) {
   if (!IsTransient(status) || slept_ >= patience) return false;
   longest_ = std::min<Duration>(2 * longest_, 5s);
   std::random_device random;
   const auto pause = std::chrono::duration_cast<Duration>(
       longest_ * std::uniform_real_distribution(0.5, 1.0)(random));
-  std::this_thread::sleep_for(pause);
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, pause, [] { return false; });
   slept_ += pause;
-  return true;
+  return !stop.stop_requested();
 }
 
 absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -59,6 +60,8 @@ class HttpTransfer {
   // 0 at the end of the body.
   absl::StatusOr<size_t> Read(std::span<char> buffer);
   absl::StatusOr<std::string> ReadAll(size_t limit);
+  // Once a stop is requested, the calls above give kCancelled instead of waiting.
+  void StopOn(std::stop_token stop) { stop_ = std::move(stop); }
 
   long code() const;
   std::string header(const char* name) const;  // Empty if absent.
@@ -77,6 +80,7 @@ class HttpTransfer {
   HttpRequest request_;
   std::unique_ptr<Handles> handles_;
   absl::Status aimed_;
+  std::stop_token stop_;
   curl_slist* headers_ = nullptr;
   uint64_t sent_ = 0;
   absl::Status body_failure_;
@@ -98,7 +102,7 @@ class Backoff {
 
   // Sleeps and returns true if `status` deserves another try. Only the sleeps use up `patience`,
   // so a process that was paused still has its tries.
-  bool Retry(const absl::Status& status, Duration patience);
+  bool Retry(const absl::Status& status, Duration patience, const std::stop_token& stop = {});
 
  private:
   Duration longest_ = 25ms;

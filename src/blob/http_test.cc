@@ -74,6 +74,44 @@ TEST_F(HttpTest, ResumesAStalledTransfer) {
   EXPECT_EQ(requests_, 2);
 }
 
+TEST_F(HttpTest, PrefetchesAcrossBrokenConnectionsAndReadsOnBeyondTheLikelyEnd) {
+  server_.Get("/file",
+              [&](const Request&, Response& response) { Send(response, "\"v1\"", 177'777); });
+  const auto reader = OpenBlob(Start(), 0, 900'001).value();
+  std::string read(bytes_.size() + 1, 0);
+  ASSERT_EQ(ReadFully(*reader, std::span(read).first(11)).value(), 11);
+  reader->Prefetch(1);
+  read.resize(11 + ReadFully(*reader, std::span(read).subspan(11)).value());
+  EXPECT_TRUE(read == bytes_);
+}
+
+TEST_F(HttpTest, APrefetchGivesItsBytesBeforeItsError) {
+  server_.Get("/file", [&](const Request&, Response& response) {
+    Send(response, ++requests_ == 1 ? "\"v1\"" : "\"v2\"", 1000);
+  });
+  const auto reader = OpenBlob(Start()).value();
+  reader->Prefetch(1 << 20);
+  while (requests_ < 2) std::this_thread::yield();
+  std::string read(1000, 0);
+  ASSERT_EQ(ReadFully(*reader, read).value(), 1000);
+  EXPECT_EQ(read, bytes_.substr(0, 1000));
+  EXPECT_TRUE(absl::IsFailedPrecondition(reader->Read(read).status()));
+}
+
+TEST_F(HttpTest, ClosingAReaderEndsItsStalledPrefetch) {
+  server_.Get("/file",
+              [&, finished = finished_.get_future().share()](const Request&, Response& response) {
+                ++requests_;
+                Send(response, "\"v1\"", 1000, [finished] { finished.wait(); });
+              });
+  auto reader = OpenBlob(Start()).value();
+  reader->Prefetch(1 << 20);
+  std::string read(1000, 0);
+  ASSERT_EQ(ReadFully(*reader, read).value(), 1000);
+  reader.reset();
+  EXPECT_EQ(requests_, 1);
+}
+
 TEST_F(HttpTest, NeverJoinsTwoVersions) {
   server_.Get("/file", [&](const Request&, Response& response) {
     Send(response, ++requests_ == 1 ? "\"v1\"" : "\"v2\"", 1000);

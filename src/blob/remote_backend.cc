@@ -7,6 +7,8 @@
 #include <optional>
 
 #include "base/time_spent.h"
+#include "blob/prefetcher.h"
+
 namespace nightjar {
 namespace {
 
@@ -20,27 +22,46 @@ class RangeReader : public BlobReader {
         range_end_(std::max(begin, likely_end)) {}
 
   absl::StatusOr<size_t> Read(std::span<char> buffer) override {
-    if (offset_ == blob_.size) return 0;
     const Spending spending(Activity::kInput);
-    Backoff backoff;
-    while (true) {
-      absl::StatusOr<size_t> count = TryRead(buffer);
-      if (count.ok()) return count;
-      transfer_.reset();
-      if (!backoff.Retry(count.status(), Backoff::kPatient)) return count;
+    if (prefetcher_) {
+      NJ_ASSIGN_OR_RETURN(const size_t count, prefetcher_->Read(buffer));
+      if (count > 0) return count;
+      prefetcher_.reset();
     }
+    return offset_ == blob_.size ? 0 : ReadPatiently(buffer, {});
+  }
+
+  void Prefetch(size_t bytes) override {
+    if (prefetcher_ || range_end_ - offset_ < kLeastPrefetchBytes) return;
+    prefetcher_.emplace(
+        [this, end = range_end_](std::span<char> buffer, const std::stop_token& stop) {
+          return offset_ >= end ? 0 : ReadPatiently(buffer, stop);
+        },
+        bytes);
   }
 
  private:
   static constexpr uint64_t kMaxExtraBytes = 8 << 20;
+  static constexpr uint64_t kLeastPrefetchBytes = 64 << 10;  // Less fits in the socket's buffer.
 
-  absl::StatusOr<size_t> TryRead(std::span<char> buffer) {
+  absl::StatusOr<size_t> ReadPatiently(std::span<char> buffer, const std::stop_token& stop) {
+    Backoff backoff;
+    while (true) {
+      absl::StatusOr<size_t> count = TryRead(buffer, stop);
+      if (count.ok()) return count;
+      transfer_.reset();
+      if (!backoff.Retry(count.status(), Backoff::kPatient, stop)) return count;
+    }
+  }
+
+  absl::StatusOr<size_t> TryRead(std::span<char> buffer, const std::stop_token& stop) {
     if (offset_ == range_end_) {
       transfer_.reset();
       range_end_ = std::min(blob_.size, offset_ + extra_bytes_);
       extra_bytes_ = std::min(4 * extra_bytes_, kMaxExtraBytes);
     }
-    if (!transfer_) NJ_RETURN_IF_ERROR(Request(buffer));
+    if (!transfer_) NJ_RETURN_IF_ERROR(Request(buffer, stop));
+    transfer_->StopOn(stop);
     NJ_ASSIGN_OR_RETURN(const size_t count, ReadSome(buffer, range_end_ - offset_));
     offset_ += count;
     return count;
@@ -53,10 +74,11 @@ class RangeReader : public BlobReader {
     return count;
   }
 
-  absl::Status Request(std::span<char> scratch) {
+  absl::Status Request(std::span<char> scratch, const std::stop_token& stop) {
     HttpRequest request = request_;
     request.headers.push_back(absl::StrCat("Range: bytes=", offset_, "-", range_end_ - 1));
-    const absl::Status status = transfer_.emplace(std::move(request)).Start();
+    transfer_.emplace(std::move(request)).StopOn(stop);
+    const absl::Status status = transfer_->Start();
     if (absl::IsFailedPrecondition(status)) return BlobChanged(blob_.url);
     NJ_RETURN_IF_ERROR(status);
     if (VersionOf(*transfer_) != blob_.version) return BlobChanged(blob_.url);
@@ -85,6 +107,7 @@ class RangeReader : public BlobReader {
   uint64_t range_end_;
   uint64_t extra_bytes_ = 16 << 10;  // The next range beyond the likely end.
   std::optional<HttpTransfer> transfer_;
+  std::optional<Prefetcher> prefetcher_;  // While it exists, only its thread uses the above.
 };
 
 }  // namespace

@@ -16,6 +16,7 @@ constexpr Duration kBriefSeek = 100ms;
 absl::StatusOr<SplitReader> OpenAt(const pb::InputSpec& spec, const pb::Split& split,
                                    uint64_t record) {
   SplitReader reader(spec, split);
+  reader.Prefetch();
   NJ_ASSIGN_OR_RETURN(const uint64_t skipped, reader.Skip(record));
   if (skipped == record) return reader;
   return absl::DataLossError(absl::StrCat("a split has ", skipped, " records, but ", record,
@@ -121,7 +122,6 @@ class Feed::Impl {
     if (!next_reader_.valid()) OpenAhead(state_.position(), std::launch::deferred);
     reader_ = CheckInput(*worker_, next_reader_.get());
     state_.Opened();
-    OpenAhead({state_.position().split + 1, 0});
   }
 
   // Does nothing if that split has not been granted.
@@ -133,6 +133,8 @@ class Feed::Impl {
   }
 
   void ReadRecords(uint64_t wanted, Rows& rows) {
+    // The master often grants the next split only when it hears that this one was begun.
+    if (!next_reader_.valid()) OpenAhead({state_.position().split + 1, 0});
     const Spending spending(Activity::kParsing);
     const uint64_t read = CheckInput(*worker_, reader_->Read(wanted, rows));
     const std::span<const DamagedRecord> damaged = reader_->damaged();

@@ -32,6 +32,7 @@ class RewoundReader : public BlobReader {
     start_.erase(0, count);
     return count;
   }
+  void Prefetch(size_t bytes) override { rest_->Prefetch(bytes); }
 
  private:
   std::string start_;

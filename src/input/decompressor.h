@@ -21,6 +21,7 @@ class Decompressor : public BlobReader {
       : stored_(std::move(stored)), url_(blob.url), size_(blob.size) {}
 
   absl::StatusOr<size_t> Read(std::span<char> buffer) final;
+  void Prefetch(size_t bytes) final { stored_->Prefetch(bytes); }
 
   // Before the first Read: reports restart points about `spacing` bytes of text apart. They are
   // further apart where the archive's window makes each of them large.

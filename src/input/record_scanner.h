@@ -37,6 +37,9 @@ class RecordScanner {
   // They lie in one buffer, in order, until the next call.
   absl::StatusOr<size_t> Next(std::span<Record> records) { return NextBefore(end_, records); }
 
+  // See BlobReader::Prefetch.
+  void Prefetch(size_t bytes) { reader_->Prefetch(bytes); }
+
   // The file with the record's line or, if the piece starts mid-file, its byte offset.
   std::string Locate(const Record& record) const;
 

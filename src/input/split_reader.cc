@@ -13,6 +13,17 @@ namespace nightjar {
 namespace {
 
 constexpr size_t kRemotePiecesAhead = 8;  // Opened early, or small files would wait in turn.
+constexpr size_t kPrefetchBytes = 32 << 20;
+
+// A piece's share of that.
+size_t PrefetchBytes(const pb::Split& split, const pb::Piece& piece) {
+  const size_t pieces = split.pieces_size();
+  const size_t share =
+      kPrefetchBytes / (split.interleaved() ? pieces : std::min(pieces, kRemotePiecesAhead + 1));
+  // Nobody knows which stored byte ends such a piece, and what is fetched beyond it is wasted.
+  const bool ends_inside_archive = piece.compressed() && piece.end() != UINT64_MAX;
+  return ends_inside_archive ? std::min<uint64_t>(share, piece.text_bytes() / 32) : share;
+}
 
 // From each piece of an interleaved split. Long turns are cheaper, but a small job's steps would
 // often hold one label only. An archive's pieces are large even in a small job.
@@ -52,6 +63,7 @@ class SplitReader::Impl {
     return consumed;
   }
 
+  bool prefetches = false;
   uint64_t position = 0;
   std::vector<DamagedRecord> damaged;
 
@@ -77,6 +89,12 @@ class SplitReader::Impl {
     return count;
   }
 
+  Opened Open(const pb::Piece& piece) const {
+    NJ_ASSIGN_OR_RETURN(OpenPiece open, OpenPiece::Open(spec_, labels_, piece));
+    if (prefetches && open.text) open.text->Prefetch(PrefetchBytes(split_, piece));
+    return open;
+  }
+
   absl::Status OpenPieces() {
     if (!split_.packed().empty()) {
       NJ_ASSIGN_OR_RETURN(split_, UnpackSplit(split_));
@@ -88,7 +106,7 @@ class SplitReader::Impl {
         const bool early = next_piece_ > 1;
         opening_.push_back(std::async(
             early && IsRemoteUrl(piece.url()) ? std::launch::async : std::launch::deferred,
-            [this, &piece] { return OpenPiece::Open(spec_, labels_, piece); }));
+            [this, &piece] { return Open(piece); }));
       }
       if (opening_.empty()) break;
       Opened scanner = opening_.front().get();
@@ -156,6 +174,8 @@ SplitReader::SplitReader(const pb::InputSpec& spec, pb::Split split, Labels labe
 SplitReader::SplitReader(SplitReader&&) noexcept = default;
 SplitReader& SplitReader::operator=(SplitReader&&) noexcept = default;
 SplitReader::~SplitReader() = default;
+
+void SplitReader::Prefetch() { impl_->prefetches = true; }
 
 absl::StatusOr<uint64_t> SplitReader::Read(uint64_t records, Rows& rows) {
   return impl_->Consume(records, &rows);

@@ -32,6 +32,10 @@ class SplitReader {
   SplitReader& operator=(SplitReader&&) noexcept;
   ~SplitReader();
 
+  // Before the first Read or Skip, for a caller that will read the whole split: remote text is then
+  // fetched in the background, at most 32 MiB ahead.
+  void Prefetch();
+
   // Consumes up to `records` records, appending the sound ones to `rows` and counting the others
   // in `rows.skipped`. Returns how many it consumed: fewer only at the end of the split.
   // About 512 a call keeps the rows in cache.
