@@ -22,7 +22,12 @@ absl::StatusOr<std::vector<pb::Piece>> SpreadPieces(const PlannedSplits& splits,
   uint64_t offset = 0;  // Of the next place, from the start of the piece in hand.
   for (const pb::Split& packed : splits) {
     NJ_ASSIGN_OR_RETURN(const pb::Split split, UnpackSplit(packed));
-    for (const pb::Piece& piece : split.pieces()) {
+    for (pb::Piece piece : split.pieces()) {
+      // A whole file may be an archive that nobody has opened. Reading from the start suits both.
+      if (!piece.compressed() && piece.begin() == 0 && piece.end() >= piece.file_size()) {
+        piece.set_compressed(true);
+        piece.set_end(UINT64_MAX);
+      }
       for (; offset < piece.text_bytes(); offset += step) {
         const uint64_t entry = piece.restart().text_offset();
         const uint64_t wanted = piece.begin() + offset;
@@ -89,9 +94,7 @@ absl::StatusOr<pb::Split> SampleSplit(const InputSurvey& input, uint64_t rows) {
   const std::vector chosen(offsets_in_file.begin(), offsets_in_file.end());
   std::vector<FileText> texts(chosen.size());
   NJ_RETURN_IF_ERROR(ForEachInParallel(chosen.size(), [&](size_t i) -> absl::Status {
-    texts[i] = input.texts[chosen[i].first];
-    if (texts[i].storage != FileText::kUnknown) return absl::OkStatus();
-    NJ_ASSIGN_OR_RETURN(texts[i], MeasureText(input.files[chosen[i].first]));
+    NJ_ASSIGN_OR_RETURN(texts[i], input.TextOf(chosen[i].first, bytes * chosen[i].second.size()));
     return absl::OkStatus();
   }));
   pb::Split split;

@@ -28,6 +28,8 @@ struct InputSurvey {
   bool sorted_by_label = false;
 
   uint64_t text_bytes() const;
+  // A file's entry of `texts`, with its storage known, for cutting within its first `depth` bytes.
+  absl::StatusOr<FileText> TextOf(size_t file, uint64_t depth) const;
 };
 
 // Lists `paths` (files, folders or URLs) and samples them. Resolves the schema, unless `spec` has

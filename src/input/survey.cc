@@ -45,10 +45,8 @@ absl::StatusOr<Place> CutPlace(const InputSurvey& survey, Sampling sampling, siz
                                uint64_t begin) {
   const uint64_t bytes = sampling.bytes;
   const BlobInfo& file = survey.files[index];
-  FileText text = survey.texts[index];
-  if (text.storage == FileText::kUnknown) {
-    NJ_ASSIGN_OR_RETURN(text, MeasureText(file));
-  }
+  const uint64_t depth = std::max(sampling.depth, kSamplePlaces * std::max(bytes, kSampleBytes));
+  NJ_ASSIGN_OR_RETURN(const FileText text, survey.TextOf(index, depth));
   if (text.storage == FileText::kCompressed && text.bytes > sampling.depth) {
     const uint64_t step = std::max(bytes, kSampleBytes);
     begin = begin / step % kSamplePlaces * step;
@@ -198,6 +196,16 @@ uint64_t InputSurvey::text_bytes() const {
   uint64_t total = 0;
   for (const FileText& text : texts) total += text.bytes;
   return total;
+}
+
+// An archive's text is no shorter than the archive, so a large one need not be measured.
+absl::StatusOr<FileText> InputSurvey::TextOf(size_t file, uint64_t depth) const {
+  if (texts[file].storage != FileText::kUnknown) return texts[file];
+  if (std::min(files[file].size, texts[file].bytes) > 2 * depth) {
+    const absl::StatusOr<TextStream> text = OpenText(files[file], 0);
+    if (text.ok() && text->compressed) return FileText{FileText::kCompressed, texts[file].bytes};
+  }
+  return MeasureText(files[file]);
 }
 
 absl::StatusOr<Rows> SampleMoreRows(const InputSurvey& survey, uint64_t bytes) {

@@ -92,3 +92,11 @@ def test_a_night_without_init_does_not_end_a_series(lab):
     assert train(lab, data=days[2])[:2] == (2, ["cold-start"])
     other = write(Site(seed=3, rows=300, rate=0.3).day(0), lab.folder / "experiment.csv")
     assert train(lab, data=other)[:2] == (0, [])
+
+
+def test_a_night_of_more_archives_than_the_survey_opens(lab):
+    log = without_hours(LARGE.day(0))
+    turn = np.arange(len(log["site"])) % 70
+    for number in range(70):
+        archive(where(log, turn == number), lab.folder / f"part{number}", 0)
+    assert train(lab, data=lab.folder / "part*.gz")[:2] == (0, [])
