@@ -4,6 +4,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "blob/kept_heads.h"
 #include "blob/parallel.h"
 #include "blob/remote_backend.h"
 
@@ -75,8 +76,12 @@ absl::StatusOr<std::vector<std::string>> ListNames(const std::string& folder) {
 
 absl::StatusOr<std::unique_ptr<BlobReader>> OpenBlob(const BlobInfo& blob, uint64_t begin,
                                                      uint64_t likely_end) {
-  return BackendOf(blob.url).Open(blob, std::min(begin, blob.size),
-                                  std::min(likely_end, blob.size));
+  BlobBackend& backend = BackendOf(blob.url);
+  likely_end = std::min(likely_end, blob.size);
+  if (begin == 0 && IsRemoteUrl(blob.url)) {
+    if (auto reader = KeptHeads::Open(backend, blob, likely_end)) return reader;
+  }
+  return backend.Open(blob, std::min(begin, blob.size), likely_end);
 }
 
 absl::StatusOr<size_t> ReadFully(BlobReader& reader, std::span<char> buffer) {
@@ -92,7 +97,8 @@ absl::StatusOr<size_t> ReadFully(BlobReader& reader, std::span<char> buffer) {
 absl::StatusOr<std::string> ReadBlobRange(const BlobInfo& blob, uint64_t begin, uint64_t end) {
   end = std::min(end, blob.size);
   if (begin >= end) return std::string();
-  NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob, begin, end));
+  // Never from kept heads: a small file can be replaced within one tick of its version.
+  NJ_ASSIGN_OR_RETURN(const auto reader, BackendOf(blob.url).Open(blob, begin, end));
   std::string bytes(end - begin, '\0');
   NJ_ASSIGN_OR_RETURN(const size_t count, ReadFully(*reader, bytes));
   if (count < bytes.size()) return BlobChanged(blob.url);

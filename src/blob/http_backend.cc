@@ -5,35 +5,12 @@
 
 #include "blob/open_file.h"
 #include "blob/parallel.h"
+#include "blob/put_writer.h"
 #include "blob/remote_backend.h"
 #include "os/logins.h"
 
 namespace nightjar {
 namespace {
-
-// PUT cannot resume, so the body waits in an unnamed file, from which it can be sent again.
-class PutWriter : public BlobWriter {
- public:
-  PutWriter(HttpRequest request, OpenFile spool)
-      : request_(std::move(request)), spool_(std::move(spool)) {
-    request_.body = [this](uint64_t offset, std::span<char> buffer) {
-      return spool_.ReadAt(offset, buffer);
-    };
-  }
-
-  absl::Status Append(std::string_view bytes) override {
-    request_.body_size += bytes.size();
-    failure_.Update(spool_.Write(bytes));
-    return failure_;
-  }
-
-  absl::Status Commit() override { return failure_.ok() ? Fetch(request_).status() : failure_; }
-
- private:
-  HttpRequest request_;
-  OpenFile spool_;
-  absl::Status failure_;
-};
 
 // The links of an index page that name its own files and folders.
 std::vector<std::string> EntriesOf(std::string_view page) {
@@ -78,7 +55,7 @@ class Http : public RemoteBackend {
     const std::string folder = Environment("TMPDIR");
     NJ_ASSIGN_OR_RETURN(OpenFile spool,
                         OpenFile::Open(folder.empty() ? "/var/tmp" : folder, O_TMPFILE | O_RDWR));
-    return std::make_unique<PutWriter>(MakeRequest(url, "PUT"), std::move(spool));
+    return MakePutWriter(MakeRequest(url, "PUT"), std::move(spool));
   }
 
  private:

@@ -63,8 +63,26 @@ inline absl::Status ForEachUrlInParallel(size_t count,
   std::vector<size_t> order(count);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, url);
-  return ForEachInBatches(
-      count, [&](size_t place) { return job(order[place]); }, kThreadsForRequests);
+  // Each thread has a stretch of its own, so that all hosts are met at once: the first contact with
+  // one can take as long as hundreds of requests. Threads that finish help the others.
+  const size_t lanes = std::min(count, kThreadsForRequests);
+  const size_t length = (count + lanes - 1) / lanes;
+  std::vector<std::atomic<size_t>> taken(lanes);
+  std::atomic<bool> failed = false;
+  const auto work = [&](size_t own) {
+    for (size_t turn = 0; turn < lanes; ++turn) {
+      const size_t lane = (own + turn) % lanes;
+      for (size_t step = 0; !failed && (step = taken[lane]++) < length;) {
+        if (lane * length + step >= count) break;
+        absl::Status status = job(order[lane * length + step]);
+        if (status.ok()) continue;
+        failed = true;
+        return status;
+      }
+    }
+    return absl::OkStatus();
+  };
+  return ForEachInParallel(lanes, work, lanes);
 }
 
 }  // namespace nightjar

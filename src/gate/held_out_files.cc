@@ -34,7 +34,9 @@ std::vector<BlobInfo> Suspects(const InputSurvey& train, const InputSurvey& eval
 }  // namespace
 
 absl::StatusOr<HeldOutFiles> HeldOutFiles::Read(const InputSurvey& eval) {
-  NJ_ASSIGN_OR_RETURN(NightFiles hashed, NightFiles::Read(eval, kMostBytesRead));
+  // The middle of a large file matters only if a night has its ends, and is read then.
+  const uint64_t most_bytes = eval.text_bytes() <= kMostBytesRead ? kMostBytesRead : 1;
+  NJ_ASSIGN_OR_RETURN(NightFiles hashed, NightFiles::Read(eval, most_bytes));
   return HeldOutFiles(eval, std::move(hashed));
 }
 

@@ -6,6 +6,7 @@
 
 #include <iostream>
 
+#include "blob/kept_heads.h"
 #include "gate/gate.h"
 #include "input/archive_index.h"
 #include "input/summary.h"
@@ -327,6 +328,7 @@ class Submitter {
   const pb::CurrentJob* own_ = nullptr;  // Within `current_`.
   pb::JobRecord stored_;                 // Of that job, unless the request is fresh.
   bool resumes_ = false;
+  const KeptHeads heads_;
   std::optional<Input> input_;
   std::optional<NightlyInput> night_;
 };
