@@ -72,7 +72,7 @@ class AgentShell : public Node, public AgentHost {
     setup.common.set_logins(job.logins());
     if (!machine_.whole_cluster()) setup.earlier_cpu_seconds = OwnCpuSeconds();
     setup.on_master_listens = [this] { agent_.OnMasterListens(); };
-    setup.before_server = [this] { warmer_ = {}; };
+    setup.before_work = [this] { warmer_ = {}; };
     return children_.emplace(*loop_, std::move(setup), job);
   }
 
@@ -128,15 +128,15 @@ class AgentShell : public Node, public AgentHost {
     if (current.agent() == machine_.name()) store_.EndIfOverdue(current).IgnoreError();
   }
 
-  // Only a machine that runs no workers is likely to get a server.
   void WatchNotice(const std::stop_token& stop) {
-    if (!machine_.runs_servers() || machine_.runs_workers()) return;
+    if (!machine_.runs_servers() || machine_.whole_cluster()) return;
     StoreVersion heeded = kAbsent;
     const auto on_record = [&](const Stored<pb::Notice>& notice) {
       const uint64_t bytes = notice.record.server_bytes();
       const bool fresh = std::exchange(heeded, notice.version) != notice.version &&
                          (UnixMillis() - notice.record.unix_ms()) * 1ms < kNoticeLifetime;
       if (!fresh || bytes > machine_.memory_bytes() / 5 * 4) return;
+      if (machine_.runs_workers() && !notice.record.beside_workers()) return;
       loop_->Post([this, bytes] {
         warmer_ = {};
         if (!children_) warmer_ = WarmMemory(bytes);

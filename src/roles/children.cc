@@ -125,8 +125,8 @@ absl::StatusOr<pb::ProcessReport> Children::Start(const pb::Launch& launch, size
 absl::StatusOr<pb::ProcessReport> Children::TryStart(const pb::Launch& launch, size_t neighbours) {
   const pb::ProcessId& process = launch.process();
   pb::ProcessReport report;
+  if (process.role() != pb::ProcessId::MASTER) setup_.before_work();
   if (process.role() == pb::ProcessId::SERVER) {
-    setup_.before_server();
     NJ_RETURN_IF_ERROR(setup_.folder.PrepareServer(job_, process.id()));
     server_disks_ = setup_.folder.ServersOf(job_);
     report.set_state_dir(setup_.folder.server(job_, process.id()));

@@ -22,7 +22,7 @@ struct ChildSetup {
   uint32_t server_spares = 0;
   double earlier_cpu_seconds = 0;  // What the agent had used before this job.
   std::function<void()> on_master_listens;
-  std::function<void()> before_server = [] {};
+  std::function<void()> before_work = [] {};  // Of a server or a worker.
 };
 
 class Children : public Launcher {

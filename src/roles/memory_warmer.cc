@@ -10,10 +10,11 @@ namespace nightjar {
 
 std::jthread WarmMemory(uint64_t bytes) {
   return std::jthread([bytes](const std::stop_token& stop) {
-    constexpr size_t kPieceBytes = 16 << 20;
+    constexpr size_t kPieceBytes = 256 << 20;
     std::vector<ZeroedMemory> pieces;
     while (pieces.size() * kPieceBytes < bytes && !stop.stop_requested()) {
-      const ZeroedMemory& piece = pieces.emplace_back(kPieceBytes);
+      const ZeroedMemory& piece =
+          pieces.emplace_back(std::min(kPieceBytes, bytes - pieces.size() * kPieceBytes));
       if (piece.data() == nullptr) return;
       madvise(piece.data(), piece.size(), MADV_DONTFORK);
       piece.Touch();

@@ -128,10 +128,11 @@ absl::Status JobStore::Discard(const std::string& job) const {
   return UpdateCurrent([&](pb::CurrentJob& current) { return DiscardCopies(current, job); });
 }
 
-absl::Status JobStore::PostNotice(uint64_t server_bytes) const {
+absl::Status JobStore::PostNotice(uint64_t server_bytes, bool beside_workers) const {
   pb::Notice notice;
   notice.set_unix_ms(UnixMillis());
   notice.set_server_bytes(server_bytes);
+  notice.set_beside_workers(beside_workers);
   NJ_ASSIGN_OR_RETURN(const StoreEntry last, store_->Get(kNoticeKey));
   return store_->CompareAndSwap(kNoticeKey, last.version, EncodeRecord(notice)).status();
 }

@@ -62,7 +62,7 @@ class JobStore {
   // Has the agents delete the copies of an ended job. Aborted if there is no such job.
   absl::Status Discard(const std::string& job) const;
 
-  absl::Status PostNotice(uint64_t server_bytes) const;
+  absl::Status PostNotice(uint64_t server_bytes, bool beside_workers) const;
   void WatchNotice(const OnRecord<pb::Notice>& on_record, const std::stop_token& stop) const;
 
   absl::Status WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const;

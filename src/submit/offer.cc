@@ -131,11 +131,24 @@ void GiveNotice(const JobStore& store, const JobOptions& options) {
   }
   uint64_t last_weights = 0;
   for (const pb::MatrixSpec& matrix : last.matrices()) last_weights += matrix.rows();
-  const uint32_t servers = options.servers.value_or(last.servers());
+  const uint64_t table_bytes = options.weights.value_or(last_weights) * kWeightBytes;
+  if (table_bytes < kLeastBytes) return;
+  Offer offer;
+  for (const pb::AgentRecord& agent : store.LiveAgents().value_or(LiveAgentList()).ours) {
+    offer.push_back(agent.machine());
+  }
+  const Capacity capacity = CapacityOf(offer);
+  // A large job takes about a server for every four cores.
+  const uint32_t likely =
+      std::min(std::max(capacity.worker_cores / 4, 3U), capacity.server_machines);
+  const uint32_t servers = options.servers.value_or(last.servers() > 0 ? last.servers() : likely);
   if (servers == 0) return;
-  const uint64_t bytes = options.weights.value_or(last_weights) / servers * kWeightBytes *
-                         std::min(options.replicas.value_or(3), servers);
-  if (bytes >= kLeastBytes) store.PostNotice(bytes).IgnoreError();
+  const uint64_t bytes = table_bytes / servers * std::min(options.replicas.value_or(3), servers);
+  const auto apart = std::ranges::count_if(offer, [](const pb::AgentReport& machine) {
+    return machine.runs_servers() && !machine.runs_workers();
+  });
+  const bool beside_workers = apart < servers && capacity.server_machines <= 4 * servers;
+  if (bytes >= kLeastBytes) store.PostNotice(bytes, beside_workers).IgnoreError();
 }
 
 Capacity CapacityOf(const Offer& offer) {

@@ -2,8 +2,12 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <cstring>
+#include <thread>
+#include <vector>
 
 #include "base/status.h"
 
@@ -31,8 +35,23 @@ ZeroedMemory::ZeroedMemory(size_t size) : size_(size) {
   madvise(data(), mapped_bytes, MADV_HUGEPAGE);
 }
 
+// A virtual machine's fresh page costs a fault in its host, and each core can wait for its own.
 void ZeroedMemory::Touch() const {
-  for (size_t offset = 0; offset < size_; offset += kPage) data<volatile char>()[offset] = 0;
+  constexpr size_t kMostThreads = 8;
+  constexpr size_t kBytesWorthAThread = 32 << 20;
+  std::atomic<size_t> next = 0;
+  const auto touch = [&] {
+    for (size_t begin = 0; (begin = next.fetch_add(kHugePage)) < size_;) {
+      for (size_t offset = begin; offset < std::min(begin + kHugePage, size_); offset += kPage) {
+        data<volatile char>()[offset] = 0;
+      }
+    }
+  };
+  const size_t threads = std::min<size_t>(
+      {kMostThreads, std::thread::hardware_concurrency(), size_ / kBytesWorthAThread});
+  std::vector<std::jthread> helpers;
+  while (helpers.size() + 1 < threads) helpers.emplace_back(touch);
+  touch();
 }
 
 void ZeroedMemory::Release::operator()(void* allocation) const {
