@@ -2,7 +2,7 @@
 # only from those that read and score a model, and the linker drops the rest of even these.
 set(sources
   base/status.cc base/time_spent.cc
-  blob/blob.cc blob/local_backend.cc blob/open_file.cc
+  blob/blob.cc blob/kept_heads.cc blob/local_backend.cc blob/open_file.cc
   input/column_encoder.cc input/column_names.cc input/kept_text.cc input/timestamps.cc input/values.cc
   model_io/manifest.cc model_io/metrics.cc model_io/part_file.cc model_io/table_size.cc
   models/value_scales.cc
