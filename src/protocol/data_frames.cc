@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "protocol/numbered_rows.h"
 #include "protocol/packed_rows.h"
 
 namespace nightjar {
@@ -9,7 +10,7 @@ namespace {
 
 bool Suits(const pb::MatrixSpec& matrix, SectionKind kind, Encoding encoding) {
   if (matrix.rule() == pb::MatrixSpec::INTEGER_SUM) {
-    return kind == SectionKind::kStep ? IsInteger(encoding) : encoding == Encoding::kInt64;
+    return kind != SectionKind::kRead ? IsInteger(encoding) : encoding == Encoding::kInt64;
   }
   return encoding == Encoding::kFloat32 || encoding == Encoding::kBfloat16;
 }
@@ -33,6 +34,10 @@ std::optional<ByteView> TakeKeys(const pb::JobSpec& job, SectionKind kind,
   if (header.form == KeyForm::kRecalled && kind == SectionKind::kStep) {
     return reader.TakePadded(sizeof(KeyReference));
   }
+  if (header.form == KeyForm::kNumbered && kind == SectionKind::kLoggedStep) {
+    const auto numbering = ByteReader(reader).Take<NumberingHeader>();
+    if (numbering) return reader.TakePadded(NumberedRowsBytes(*numbering, header.count));
+  }
   return std::nullopt;
 }
 
@@ -54,7 +59,7 @@ absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView by
     if (!Suits(matrix, kind, header->encoding)) {
       return absl::InvalidArgumentError("wrong value type for matrix " + matrix.name());
     }
-    const bool is_step = kind == SectionKind::kStep;
+    const bool is_step = kind != SectionKind::kRead;
     if (is_step && !sections.empty() && sections.back().matrix > header->matrix) {
       return absl::InvalidArgumentError("a step's sections are out of order");
     }

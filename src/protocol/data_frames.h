@@ -35,6 +35,7 @@ enum class KeyForm : uint8_t {
   kPlain = 0,     // 32-bit rows of the shard if the matrix is dense, else 64-bit keys.
   kPacked = 1,    // See packed_rows.h.
   kRecalled = 2,  // A KeyReference, which is never logged. See recent_keys.h.
+  kNumbered = 3,  // Only in the log. See numbered_rows.h.
 };
 
 struct KeyReference {
@@ -102,7 +103,7 @@ struct ReplyHeader {
 
 // Points into a frame or a log entry.
 struct Section : SectionHeader {
-  ByteView keys;          // Plain. In any other form, empty until they are unpacked or recalled.
+  ByteView keys;          // Plain. In any other form, empty unless they are unpacked or recalled.
   ByteView values;        // count * width of them; empty in a read.
   ByteView coded_keys;    // In any other form.
   bool distinct = false;  // Known to repeat no key, nor one of another section beside it.
@@ -123,7 +124,7 @@ inline uint64_t CountKeys(std::span<const Section> sections) {
   return keys;
 }
 
-enum class SectionKind { kStep, kRead };
+enum class SectionKind { kStep, kLoggedStep, kRead };
 
 // Replaces `sections` with those in `bytes`. Checks their layout, matrices and encodings, but not
 // their keys or values. A step's labels go to `labels`, and are an error if that is null.

@@ -19,14 +19,14 @@ std::vector<uint32_t> Ticked(std::span<const Section> sections) {
 
 }  // namespace
 
-absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step) {
+absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step, SectionKind kind) {
   ByteReader reader(bytes);
   const auto header = reader.Take<StepHeader>();
   if (!header || header->task >= job.workers()) {
     return absl::InvalidArgumentError("a step names no task of this job");
   }
   step.header = *header;
-  return ParseSections(job, SectionKind::kStep, reader.rest(), step.sections, &step.labels);
+  return ParseSections(job, kind, reader.rest(), step.sections, &step.labels);
 }
 
 Ledger::Ledger(const pb::JobSpec& job)

@@ -17,7 +17,8 @@ struct Step {
 };
 
 // Reuses `step`'s memory. The step points into `bytes`.
-absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step);
+absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step,
+                       SectionKind kind = SectionKind::kStep);
 
 struct TaskFence {
   TaskIndex task = 0;

@@ -70,14 +70,20 @@ Bytes& Replicator::OpenEntry() {
 }
 
 void Replicator::AddStep(const Step& step) {
+  Weights& weights = *storage_.state().weights;
+  if (!window_rows_) {  // The term's first step: earlier ones have been applied, or never will be.
+    window_rows_ = weights.WindowRows();
+    weights.CancelNumbers();
+  }
   unmerged_ = step;
-  for (Section& section : unmerged_.sections) {
+  numbered_.resize(step.sections.size());
+  for (auto numbered = numbered_.begin(); Section & section : unmerged_.sections) {
+    weights.Number(section, *numbered++);
     if (!merger_.Take(section)) continue;
     section.count = 0;
     section.form = KeyForm::kPlain;
     section.keys = section.values = {};
   }
-  if (!window_rows_) window_rows_ = storage_.state().weights->WindowRows();
   *window_rows_ += step.header.summary.rows;
   if (*window_rows_ < context_.job().window_rows()) return AddChange(open_, unmerged_);
   // This step closes the optimizer's window, so the sums so far must be logged with it.

@@ -79,6 +79,7 @@ class Replicator {
   PushMerger merger_;  // The open entry's summed pushes, which are added when it is sealed.
   bool open_ends_window_ = false;
   Step unmerged_;
+  std::vector<Bytes> numbered_;          // For each of its sections.
   std::optional<uint64_t> window_rows_;  // Weights::WindowRows() after all admitted steps.
   Time opened_at_;
   size_t usual_entry_bytes_ = 0;

@@ -1,5 +1,7 @@
 #include "weights/key_index.h"
 
+#include <utility>
+
 #include "base/status.h"
 #include "base/vectorize.h"
 
@@ -67,23 +69,56 @@ NJ_VECTORIZED void KeyIndex::FindOrAdd(Search& search) {
   search.absent = added;
 }
 
+void KeyIndex::Append(std::span<const Key> keys) {
+  records_.GrowTo((size_ + keys.size()) * stride_);
+  char* record = records_.data() + size_ * stride_;
+  size_ += keys.size();
+  for (const size_t stride = stride_; const Key key : keys) {
+    std::memcpy(std::exchange(record, record + stride), &key, sizeof key);
+  }
+}
+
+void KeyIndex::Truncate(size_t size) {
+  size_ = size;
+  if (indexed_ > size) ClearBuckets();
+}
+
+void KeyIndex::ClearBuckets() {
+  std::memset(buckets_.data(), 0, buckets_.size());
+  indexed_ = 0;
+}
+
 // The rows hold the keys, so the table is rebuilt in place: a second one beside it would set the
 // server's peak memory, and fresh pages cost more than the hashing.
-void KeyIndex::Grow() {
-  constexpr size_t kAhead = 64;
+NJ_VECTORIZED void KeyIndex::Complete() {
   constexpr size_t kMostRows = kAbsent - 1;
   if (size_ > kMostRows) FailOutOfMemory();
-  std::memset(buckets_.data(), 0, buckets_.size());
-  buckets_.GrowTo(2 * buckets_.size());
-  --shift_;
-  most_ = std::min(2 * most_, kMostRows);
-  for (size_t place = 0; place < size_; ++place) {
-    Prefetch(KeyAt(std::min(place + kAhead, size_ - 1)));
-    const uint64_t hash = Mix64(KeyAt(place));
-    size_t i = Home(hash);
-    while (buckets()[i].count == kSlots) i = Next(i);
-    buckets()[i].Add(hash, static_cast<Place>(place));
+  if (size_ > most_) {
+    ClearBuckets();
+    for (; size_ > most_; most_ = std::min(2 * most_, kMostRows)) --shift_;
+    buckets_.GrowTo(sizeof(Bucket) << (64 - shift_));
   }
+  // While one run of keys is added, the buckets of the next are on their way.
+  constexpr size_t kRun = 64;
+  uint64_t hashes[2][kRun];
+  const auto hash_run = [&](size_t first) __attribute__((always_inline)) {
+    uint64_t* run = hashes[first / kRun % 2];
+    const size_t count = std::min(kRun, size_ - std::min(first, size_));
+    for (size_t i = 0; i < count; ++i) run[i] = KeyAt(first + i);
+    for (size_t i = 0; i < count; ++i) run[i] = Mix64(run[i]);
+    for (size_t i = 0; i < count; ++i) PrefetchFar(buckets() + Home(run[i]));
+  };
+  hash_run(indexed_);
+  for (size_t first = indexed_; first < size_; first += kRun) {
+    hash_run(first + kRun);
+    const uint64_t* run = hashes[first / kRun % 2];
+    for (size_t i = 0, count = std::min(kRun, size_ - first); i < count; ++i) {
+      size_t bucket = Home(run[i]);
+      while (buckets()[bucket].count == kSlots) bucket = Next(bucket);
+      buckets()[bucket].Add(run[i], static_cast<Place>(first + i));
+    }
+  }
+  indexed_ = size_;
 }
 
 }  // namespace nightjar

@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstring>
 #include <limits>
+#include <span>
 
 #include "base/numbers.h"
 #include "nightjar/types.h"
@@ -40,6 +41,14 @@ class KeyIndex {
     std::memcpy(&key, RowAt(place) - sizeof key, sizeof key);
     return key;
   }
+
+  // Adds rows for keys that have none, but leaves them out of the hash table. Complete must then
+  // precede any search.
+  void Append(std::span<const Key> keys);
+  size_t unindexed() const { return size_ - indexed_; }
+  void Complete();
+  // Drops the later rows, which must be zeros. Complete must follow this too.
+  void Truncate(size_t size);
 
   void Prefetch(Key key) const { PrefetchFar(buckets() + Home(Mix64(key))); }
   Place Find(Key key) const { return Probe(key, Mix64(key)).place; }
@@ -120,15 +129,17 @@ class KeyIndex {
     records_.GrowTo(size_ * stride_);
     std::memcpy(RowAt(added) - sizeof key, &key, sizeof key);
     bucket->Add(hash, added);
-    if (size_ > most_) Grow();
+    indexed_ = size_;
+    if (size_ > most_) Complete();
     return added;
   }
 
   uint64_t WrongGuesses(const Search& search) const;
-  void Grow();
+  void ClearBuckets();
 
   size_t stride_;
   size_t size_ = 0;
+  size_t indexed_ = 0;
   size_t most_ = 16;  // Two thirds of the slots.
   uint64_t shift_ = 63;
   ZeroedMemory buckets_{2 * sizeof(Bucket)};

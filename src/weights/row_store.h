@@ -18,12 +18,16 @@ struct LocatedRows : KeyIndex::Search {
 
 // A row lives at its own number, or at a place that an index gives out on the first push: that
 // serves sparse matrices, and also those whose untouched rows are noise instead of zeros.
+//
+// A primary numbers new rows when it logs a push. They are reserved until that push is applied, and
+// meanwhile count as absent.
 class RowStore {
  public:
   RowStore(const Slice& slice, size_t row_bytes)
       : sparse_(slice.sparse),
         indexed_(slice.sparse || slice.spec.init_scale() > 0),
         row_bytes_(row_bytes),
+        most_unindexed_(slice.most_unindexed),
         batch_rows_(std::clamp<size_t>(kBatchValues / slice.spec.width(), 1, kBatchRows)),
         direct_rows_(indexed_ ? 0 : slice.rows),
         direct_(direct_rows_ * row_bytes),
@@ -34,14 +38,26 @@ class RowStore {
 
   bool has_memory() const { return direct_.data() != nullptr; }
   bool indexed() const { return indexed_; }
-  size_t size() const { return indexed_ ? index_.size() : direct_rows_; }
+  size_t size() const { return indexed_ ? index_.size() - reserved_ : direct_rows_; }
   size_t batch_rows() const { return batch_rows_; }
   size_t stride() const { return indexed_ ? index_.stride() : row_bytes_; }
   char* At(size_t place) const {
     return indexed_ ? index_.RowAt(place) : direct_.data() + place * row_bytes_;
   }
   Key KeyAt(size_t place) const { return indexed_ ? index_.KeyAt(place) : place; }
-  size_t FindOrAdd(Key key) { return indexed_ ? index_.FindOrAdd(key) : key; }
+  size_t FindOrAdd(Key key);
+
+  // See Weights and Table. These are for an indexed store.
+  void Number(Section& section, Bytes& numbers);
+  void CancelNumbers();
+  bool IsNext(const NumberingHeader& numbering) const {
+    return numbering.known == size() && numbering.order == order_;
+  }
+  void CompleteIndex() {
+    if (index_.unindexed() > 0) index_.Complete();
+  }
+  // Must precede ForNumbered.
+  void AddRows(const NumberedRows& rows);
 
   static void PrefetchBytes(const char* first, size_t bytes) {
     const char* last = first + std::min(bytes, kMostPrefetched) - 1;
@@ -51,6 +67,7 @@ class RowStore {
 
   void Prefetch(Key key) const { indexed_ ? index_.Prefetch(key) : PrefetchFar(At(key)); }
   void Prefetch(const Section& section) const {
+    if (section.form == KeyForm::kNumbered) return;
     for (size_t i = 0; i < std::min<size_t>(section.count, batch_rows_); ++i) {
       Prefetch(KeyIn(section, i));
     }
@@ -62,6 +79,7 @@ class RowStore {
   void ForRead(const Section& section, size_t bytes, Visit visit) const {
     ForEachBatch(section, bytes, [&](LocatedRows& batch) {
       if (indexed_) index_.Find(batch);
+      if (reserved_ > 0) batch.absent |= ReservedIn(batch);
       FindAddresses(batch);
       ForEachBit(batch.absent, [&](size_t i) { batch.rows[i] = zeros_.data(); });
       visit(batch);
@@ -70,11 +88,31 @@ class RowStore {
   // Here it is added.
   template <typename Visit>
   void ForPush(const Section& section, size_t bytes, Visit visit) {
+    CancelNumbers();
+    CompleteIndex();
     ForEachBatch(section, bytes, [&](LocatedRows& batch) {
       if (indexed_) index_.FindOrAdd(batch);
+      ForEachBit(batch.absent,
+                 [&](size_t i) { order_ += OrderOf(batch.places[i], batch.keys[i]); });
       FindAddresses(batch);
       visit(batch);
     });
+  }
+  // Here it is present, and the batches lack their keys.
+  template <typename Visit>
+  void ForNumbered(std::span<const uint32_t> numbers, size_t bytes, Visit visit) {
+    const auto prefetch = [&, rows = At(0), step = stride()](size_t first) {
+      const size_t end = std::min(first + batch_rows_, numbers.size());
+      for (size_t i = first; i < end; ++i) PrefetchBytes(rows + numbers[i] * step, bytes);
+    };
+    prefetch(0);
+    for (LocatedRows batch; batch.first < numbers.size(); batch.first += batch.count) {
+      batch.count = std::min(batch_rows_, numbers.size() - batch.first);
+      prefetch(batch.first + batch.count);
+      std::copy_n(&numbers[batch.first], batch.count, batch.places);
+      FindAddresses(batch);
+      visit(batch);
+    }
   }
 
   // Fills in a batch's rows from its places.
@@ -87,6 +125,13 @@ class RowStore {
   }
 
  private:
+  // A row's share in NumberingHeader::order.
+  static uint64_t OrderOf(uint64_t place, Key key) {
+    return Mix64(key + place * 0x9e3779b97f4a7c15);
+  }
+  static uint64_t OrderOf(uint64_t first_place, std::span<const Key> keys);
+  uint64_t ReservedIn(const LocatedRows& batch) const;
+
   Key KeyIn(const Section& section, size_t i) const {
     return sparse_ ? AsSpan<Key>(section.keys)[i] : AsSpan<uint32_t>(section.keys)[i];
   }
@@ -132,11 +177,15 @@ class RowStore {
   const bool sparse_;
   const bool indexed_;
   const size_t row_bytes_;
+  const size_t most_unindexed_;
   const size_t batch_rows_;
   const size_t direct_rows_;
   ZeroedMemory direct_;
   ZeroedMemory zeros_;
   KeyIndex index_;
+  size_t reserved_ = 0;  // The index's last rows.
+  uint64_t order_ = 0;   // Of the others.
+  uint64_t reserved_order_ = 0;
 };
 
 }  // namespace nightjar

@@ -50,26 +50,37 @@ class RowTable final : public Table {
 
   void Prefetch(const Section& section) const override { store_.Prefetch(section); }
 
+  void Number(Section& section, Bytes& numbers) override {
+    if (store_.indexed()) store_.Number(section, numbers);
+  }
+  void CancelNumbers() override { store_.CancelNumbers(); }
+  bool IsNext(const NumberingHeader& numbering) const override {
+    return store_.indexed() && store_.IsNext(numbering);
+  }
+  void CompleteIndex() override { store_.CompleteIndex(); }
+
   void Apply(const Section& section) override {
     Floats decoded(batch_values_);
-    const size_t pushed_bytes = width_ * ValueBytes(section.encoding);
-    store_.ForPush(section, adagrad_ ? sizeof(Mark) : row_bytes_, [&](const LocatedRows& batch) {
-      if (noisy_) {
-        ForEachBit(batch.absent,
-                   [&](size_t i) { AddNoise(batch.keys[i], ValuesOf(batch.rows[i])); });
-      }
-      if (!adagrad_) RememberForSnapshot(batch);
-      const char* pushed = section.values.data() + batch.first * pushed_bytes;
-      if (IsInteger(section.encoding)) return AddIntegers(batch, section.encoding, pushed);
-      const auto* floats = reinterpret_cast<const float*>(pushed);
-      if (section.encoding != Encoding::kFloat32) {
-        DecodeFloats(section.encoding, pushed, batch.count * width_, decoded.data());
-        floats = decoded.data();
-      }
-      if (adagrad_) return AddToWindow(batch, floats);
-      AddToRows(floats, width_, kLargestValue, {batch.addresses()});
-    });
+    const size_t needed = adagrad_ ? sizeof(Mark) : row_bytes_;
     pushed_rows_ += section.count;
+    if (section.form != KeyForm::kNumbered) {
+      return store_.ForPush(section, needed, [&](const LocatedRows& batch) {
+        ForEachBit(noisy_ ? batch.absent : 0,
+                   [&](size_t i) { AddNoise(batch.keys[i], ValuesOf(batch.rows[i])); });
+        Add(section, batch, decoded.data());
+      });
+    }
+    const NumberedRows rows(section.coded_keys);
+    store_.AddRows(rows);
+    for (size_t i = 0; noisy_ && i < rows.added; ++i) {
+      AddNoise(rows.keys[i], ValuesOf(store_.At(rows.known + i)));
+    }
+    store_.ForNumbered(rows.numbers, needed, [&](LocatedRows& batch) {
+      for (size_t i = 0; slice_.summed_below > 0 && i < batch.count; ++i) {
+        batch.keys[i] = store_.KeyAt(batch.places[i]);
+      }
+      Add(section, batch, decoded.data());
+    });
   }
 
   void Read(const Section& section, char* out) const override {
@@ -240,6 +251,21 @@ class RowTable final : public Table {
                   std::span(zeros, width_).subspan(slice_.spec.bias_values()));
   }
 
+  // `decoded` has room for the batch's values.
+  void Add(const Section& section, const LocatedRows& batch, float* decoded) {
+    if (!adagrad_) RememberForSnapshot(batch);
+    const char* pushed =
+        section.values.data() + batch.first * width_ * ValueBytes(section.encoding);
+    if (IsInteger(section.encoding)) return AddIntegers(batch, section.encoding, pushed);
+    const auto* floats = reinterpret_cast<const float*>(pushed);
+    if (section.encoding != Encoding::kFloat32) {
+      DecodeFloats(section.encoding, pushed, batch.count * width_, decoded);
+      floats = decoded;
+    }
+    if (adagrad_) return AddToWindow(batch, floats);
+    AddToRows(floats, width_, kLargestValue, {batch.addresses()});
+  }
+
   void AddIntegers(const LocatedRows& batch, Encoding encoding, const char* pushed) const {
     if (encoding == Encoding::kInt64) {
       return AddToRows(reinterpret_cast<const uint64_t*>(pushed), width_, {batch.addresses()});
@@ -273,7 +299,7 @@ class RowTable final : public Table {
     };
     size_t added = 0;
     for (size_t i = 0; i < batch.count; ++i) {
-      if (batch.keys[i] >= slice_.summed_below) [[likely]] {
+      if (slice_.summed_below == 0 || batch.keys[i] >= slice_.summed_below) [[likely]] {
         sums[i] = Open(batch.rows[i], batch.places[i], size);
         continue;
       }

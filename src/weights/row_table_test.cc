@@ -73,6 +73,100 @@ TEST(RowTable, RestoresTheOpenWindowOfRelease010) {
               testing::ElementsAre(1 - 4 / 51.0F, 2 - 3 / 51.0F, 5, 6));
 }
 
+// A step as a primary logs it.
+struct NumberedStep {
+  NumberedStep(TestStep plain, Weights& primary)
+      : step(std::move(plain)),
+        sections(step.sections().begin(), step.sections().end()),
+        numbers(sections.size()) {
+    for (size_t i = 0; i < sections.size(); ++i) primary.Number(sections[i], numbers[i]);
+  }
+  void ApplyTo(Weights& weights) const {
+    ASSERT_TRUE(weights.Check(sections).ok());
+    weights.Apply(sections, 0);
+  }
+
+  TestStep step;
+  std::vector<Section> sections;
+  std::vector<Bytes> numbers;
+};
+
+std::unique_ptr<Weights> CopyOf(const pb::JobSpec& job, Weights& weights) {
+  auto copy = Weights::Create(job, 0).value();
+  weights.BeginSnapshot();
+  while (const auto chunk = weights.NextSnapshotChunk())
+    NJ_CHECK(copy->Restore(chunk->view()).ok());
+  return copy;
+}
+
+// What a read of the step's keys gives, and then an export.
+std::string Visible(const Weights& weights, const TestStep& step) {
+  Bytes out;
+  weights.Read(step.sections(), out);
+  NJ_CHECK(weights
+               .Export(Plane::kValues,
+                       [&](const RowBatch& rows) {
+                         out.Append(AsBytes(rows.keys));
+                         out.Append(rows.values);
+                         return absl::OkStatus();
+                       })
+               .ok());
+  return std::string(out.view());
+}
+
+TEST(RowTable, NumberedStepsGiveWhatKeysDoWhileThePrimaryChanges) {
+  pb::JobSpec job = MixedJob(1, 4000);
+  job.mutable_matrices(1)->set_summed_rows(5);
+  const auto plain = Weights::Create(job, 0).value();
+  std::array replicas{CopyOf(job, *plain), CopyOf(job, *plain), CopyOf(job, *plain)};
+  std::mt19937_64 random(1);
+  for (int term = 0; term < 20; ++term) {
+    Weights& primary = *replicas[random() % 2];
+    primary.CancelNumbers();
+    std::vector<NumberedStep> log;
+    while (log.size() < 4) log.emplace_back(RandomStep(job, 0, random() % 300, random), primary);
+    ASSERT_EQ(log[0].sections[1].form, KeyForm::kNumbered);
+    for (const NumberedStep& committed : std::span(log).first(random() % 5)) {
+      committed.step.ApplyTo(*plain);
+      for (const auto& replica : replicas) committed.ApplyTo(*replica);
+    }
+    if (term % 3 == 0) replicas[2] = CopyOf(job, primary);
+    for (const auto& replica : replicas) {
+      ASSERT_TRUE(Visible(*replica, log.back().step) == Visible(*plain, log.back().step));
+    }
+  }
+}
+
+TEST(RowTable, ABackupIndexesItsRowsOnceManyAreWaiting) {
+  // So many matrices share the allowance that each may leave only 2,048 rows out.
+  const pb::JobSpec job = TestJob(1, std::vector(4096, TestMatrix(Spec::FLOAT_SUM, 0, 1)));
+  const auto primary = Weights::Create(job, 0).value();
+  const auto backup = Weights::Create(job, 0).value();
+  std::vector<Key> keys(1000);
+  for (Key first = 0; first < 10'000; first += keys.size()) {
+    std::iota(keys.begin(), keys.end(), first);
+    const std::vector<float> values(keys.begin(), keys.end());
+    TestStep step(job);
+    step.Add(0, keys, values).Add(0, keys, values);
+    const NumberedStep numbered(std::move(step), *primary);
+    numbered.ApplyTo(*primary);
+    numbered.ApplyTo(*backup);
+  }
+  EXPECT_THAT(ReadRows<float>(job, *backup, 0, {7, 5000, 9999, 10'000}),
+              testing::ElementsAre(14, 10'000, 19'998, 0));
+}
+
+TEST(RowTable, RefusesNumbersFromATableWithAnotherOrder) {
+  const pb::JobSpec job = TestJob(1, {TestMatrix(Spec::FLOAT_SUM, 0, 1)});
+  const auto primary = Weights::Create(job, 0).value();
+  const auto backup = Weights::Create(job, 0).value();
+  TestStep(job).Add<float>(0, {7, 9}, {1, 1}).ApplyTo(*primary);
+  TestStep(job).Add<float>(0, {9, 7}, {1, 1}).ApplyTo(*backup);
+  const NumberedStep step(std::move(TestStep(job).Add<float>(0, {7}, {1})), *primary);
+  EXPECT_TRUE(primary->Check(step.sections).ok());
+  EXPECT_TRUE(absl::IsDataLoss(backup->Check(step.sections)));
+}
+
 TEST(AllHashTo, AgreesWithTheShardMap) {
   for (const uint32_t shards : {1, 2, 3, 6, 7, 64, 1000}) {
     const pb::JobSpec job = TestJob(shards, {TestMatrix(Spec::FLOAT_SUM, 0, 1)});

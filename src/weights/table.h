@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "protocol/numbered_rows.h"
 #include "weights/arithmetic.h"
 #include "weights/row_block.h"
 #include "weights/weights.h"
@@ -18,8 +19,9 @@ struct Slice {
   ShardMap map;
   uint64_t seed = 0;
   bool sparse = false;
-  uint64_t rows = 0;          // Of a dense matrix, in this shard.
-  uint64_t summed_below = 0;  // Keys below this, as sections give them, are plain sums.
+  uint64_t rows = 0;            // Of a dense matrix, in this shard.
+  uint64_t summed_below = 0;    // Keys below this, as sections give them, are plain sums.
+  uint64_t most_unindexed = 0;  // Rows that may wait for Table::CompleteIndex.
 
   bool adagrad() const { return spec.rule() == pb::MatrixSpec::WINDOW_ADAGRAD; }
   bool HoldsAll(std::span<const Key> keys) const {
@@ -46,6 +48,13 @@ class Table {
   virtual void Apply(const Section& section) = 0;
   virtual void Read(const Section& section, char* out) const = 0;
   virtual void CloseWindow() = 0;
+
+  // See Weights. Only a table that finds its rows through an index numbers them.
+  virtual void Number(Section& /*section*/, Bytes& /*numbers*/) {}
+  virtual void CancelNumbers() {}
+  virtual bool IsNext(const NumberingHeader& /*numbering*/) const { return false; }
+  // Must precede Read. A replica that only applies numbered rows has no other use for an index.
+  virtual void CompleteIndex() {}
 
   // Like Apply, but the work may wait for Settle, which must precede Apply, Read, BeginSnapshot and
   // Export. It is cheaper if many keys come between.

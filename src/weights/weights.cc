@@ -15,6 +15,8 @@ constexpr uint32_t kSnapshotVersion = 1;
 constexpr size_t kChunkBytes = size_t{1} << 20;
 constexpr int kBlocksPerChunk = 16;  // Bounds the time of a call that finds few rows to write.
 constexpr uint64_t kLeastRowsToDefer = 1 << 20;  // Fewer stay in cache anyway.
+// In all matrices. A backup that takes over first spends about a tenth of a second on this many.
+constexpr uint64_t kMostUnindexedRows = 8 << 20;
 constexpr size_t kLeastBytesToTouch = size_t{64} << 20;
 
 struct ChunkHeader {
@@ -27,6 +29,7 @@ Slice SliceOf(const pb::JobSpec& job, MatrixId matrix, ShardId shard) {
   const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
   Slice slice{spec, matrix, shard, ShardMap(job), job.seed(), IsSparse(spec)};
   slice.summed_below = spec.summed_rows();
+  slice.most_unindexed = kMostUnindexedRows / job.matrices_size();
   if (!slice.sparse) {
     slice.rows = slice.map.RowsIn(spec, shard);
     slice.summed_below = std::min(slice.rows, slice.map.KeysBelow(slice.summed_below, shard));
@@ -62,11 +65,17 @@ class ShardWeights final : public Weights {
   }
 
   absl::Status Check(std::span<const Section> sections) const override {
+    const Section* last_numbered = nullptr;
     for (const Section& section : sections) {
-      if (section.count == 0) continue;
       const Slice& slice = slices_[section.matrix];
-      if (slice.sparse ? !slice.HoldsAll(AsSpan<Key>(section.keys))
-                       : HighestRow(AsSpan<uint32_t>(section.keys)) >= slice.rows) {
+      if (section.count == 0) continue;
+      if (section.form == KeyForm::kNumbered) {
+        if (!FollowsOn(section, std::exchange(last_numbered, &section))) {
+          return absl::DataLossError("the rows of matrix " + slice.spec.name() +
+                                     " were numbered differently");
+        }
+      } else if (slice.sparse ? !slice.HoldsAll(AsSpan<Key>(section.keys))
+                              : HighestRow(AsSpan<uint32_t>(section.keys)) >= slice.rows) {
         return absl::InvalidArgumentError(
             absl::StrCat("a key of matrix ", slice.spec.name(), " is not in shard ", slice.shard));
       }
@@ -76,6 +85,14 @@ class ShardWeights final : public Weights {
       }
     }
     return absl::OkStatus();
+  }
+
+  void Number(Section& section, Bytes& numbers) override {
+    if (section.count > 0) tables_[section.matrix]->Number(section, numbers);
+  }
+
+  void CancelNumbers() override {
+    for (const auto& table : tables_) table->CancelNumbers();
   }
 
   void Apply(std::span<const Section> sections, uint32_t rows) override {
@@ -102,6 +119,7 @@ class ShardWeights final : public Weights {
 
   void Read(std::span<const Section> sections, Bytes& out) const override {
     Settle();
+    CompleteIndexes(sections);
     ForEachSection(sections, [&](const Table& table, const Section& section) {
       const size_t values = size_t{section.count} * slices_[section.matrix].spec.width();
       table.Read(section, out.ExtendPadded(values * ValueBytes(section.encoding)));
@@ -192,6 +210,25 @@ class ShardWeights final : public Weights {
     const std::lock_guard lock(settling_);
     if (std::exchange(unread_keys_, 0) <= defer_after_) return;
     for (const auto& table : tables_) table->Settle();
+  }
+
+  void CompleteIndexes(std::span<const Section> sections) const {
+    const std::lock_guard lock(settling_);
+    for (const Section& section : sections) tables_[section.matrix]->CompleteIndex();
+  }
+
+  // `before` is the step's last numbered section before this one, if any.
+  bool FollowsOn(const Section& section, const Section* before) const {
+    const NumberedRows rows(section.coded_keys);
+    if (HighestRow(rows.numbers) >= uint64_t{rows.known} + rows.added ||
+        !slices_[section.matrix].HoldsAll(rows.keys)) {
+      return false;
+    }
+    if (before == nullptr || before->matrix != section.matrix) {
+      return tables_[section.matrix]->IsNext(rows);
+    }
+    const NumberedRows earlier(before->coded_keys);
+    return rows.known == earlier.known + earlier.added;
   }
 
   // Asks for memory some way ahead of the work, however many sections that spans.

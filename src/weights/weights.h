@@ -26,8 +26,15 @@ class Weights {
   static absl::StatusOr<std::unique_ptr<Weights>> Create(const pb::JobSpec& job, ShardId shard);
   virtual ~Weights() = default;
 
-  // Refuses keys that this shard does not hold, and values that are not finite.
+  // Refuses keys that this shard does not hold, values that are not finite, and row numbers that
+  // do not follow from the rows it has.
   virtual absl::Status Check(std::span<const Section> sections) const = 0;
+  // Gives a checked section row numbers in place of its keys, if that makes it cheaper to apply.
+  // They are kept in `numbers`. Sections must be applied in the order in which they were numbered.
+  virtual void Number(Section& section, Bytes& numbers) = 0;
+  // Call before numbering more if some numbered sections will never be applied. Reads, snapshots
+  // and exports see nothing of those either way.
+  virtual void CancelNumbers() = 0;
   // Applies one checked step, which covers `rows` rows of input.
   virtual void Apply(std::span<const Section> sections, uint32_t rows) = 0;
   // How many rows the open window covers, if windows count rows.

@@ -39,6 +39,8 @@ class AuditedWeights : public Weights {
   absl::Status Check(std::span<const Section> sections) const override {
     return real_->Check(sections);
   }
+  void Number(Section& section, Bytes& numbers) override { real_->Number(section, numbers); }
+  void CancelNumbers() override { real_->CancelNumbers(); }
   uint64_t WindowRows() const override { return real_->WindowRows(); }
   void Read(std::span<const Section> sections, Bytes& out) const override {
     real_->Read(sections, out);
