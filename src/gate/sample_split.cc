@@ -47,7 +47,7 @@ absl::StatusOr<std::vector<pb::Piece>> SpreadPieces(const PlannedSplits& splits,
     return a.url() == b.url() && b.begin() < a.end();
   };
   std::ranges::sort(spread, {}, place_of);
-  spread.erase(std::ranges::unique(spread, overlap).begin(), spread.end());
+  spread.erase(std::unique(spread.begin(), spread.end(), overlap), spread.end());
   return spread;
 }
 

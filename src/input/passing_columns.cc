@@ -16,9 +16,9 @@ namespace {
 
 using Values = std::span<const std::string>;
 
-constexpr size_t kFewestRows = 200;
-constexpr size_t kMostRuns = 31;     // A sample of 32 places sees many of a sort key's values once.
-constexpr double kNearlyAll = 0.99;  // The others may be late arrivals.
+constexpr size_t kRowsToJudge = 200;
+constexpr size_t kMostRuns = 31;  // A sample of 32 places sees many of a sort key's values once.
+constexpr double kPassingShare = 0.99;  // The others may be late arrivals.
 
 double Share(size_t part, size_t whole) {
   return static_cast<double>(part) / static_cast<double>(std::max<size_t>(whole, 1));
@@ -52,7 +52,7 @@ std::vector<std::string_view> FindRuns(Values values) {
     if (std::ranges::count(runs, commonest) > 0 || runs.size() == kMostRuns) return {};
     runs.push_back(commonest);
   }
-  if (Share(strays, values.size()) > 1 - kNearlyAll) runs.clear();
+  if (Share(strays, values.size()) > 1 - kPassingShare) runs.clear();
   return runs;
 }
 
@@ -132,7 +132,7 @@ bool IsCounter(const ColumnSample& column, bool was_passing, SampleOrder order) 
   const std::vector<double> numbers = NumbersOf(column);
   if (2 * numbers.size() < column.values.size() || std::ranges::max(numbers) <= 24) return false;
   // Over the whole input, or within each of its files.
-  if (!RisesOver(numbers, numbers.size() / 16, 0.9) && !RisesOver(numbers, 1, kNearlyAll)) {
+  if (!RisesOver(numbers, numbers.size() / 16, 0.9) && !RisesOver(numbers, 1, kPassingShare)) {
     return false;
   }
   if (was_passing || order.by_time || IsCounterName(column.name)) return true;
@@ -157,20 +157,20 @@ SampleOrder OrderOf(const TextSample& sample, const Names& columns) {
   SampleOrder order{.heads_only = sample.heads_only};
   for (size_t column = 0; column < columns.size() && !order.by_time; ++column) {
     const Values values = sample.columns[column];
-    if (values.size() < kFewestRows) break;
+    if (values.size() < kRowsToJudge) break;
     const bool is_time = IsTimeName(columns[column]) && !IsIdName(columns[column]);
     if (!is_time && !(values[0].find(':') != std::string::npos && HoldsDate(values[0]))) continue;
     // Times that are written alike sort by their length, and then as text.
     std::vector<std::pair<size_t, std::string_view>> times;
     for (const std::string& text : values) times.emplace_back(text.size(), text);
-    order.by_time = RisesOver(times, times.size() / 4, kNearlyAll);
+    order.by_time = RisesOver(times, times.size() / 4, kPassingShare);
   }
   return order;
 }
 
 Passing JudgePassing(const ColumnSample& column, const pb::ColumnEncoding& encoding,
                      SampleOrder order) {
-  if (column.values.size() < kFewestRows) {
+  if (column.values.size() < kRowsToJudge) {
     return {encoding.passing(), {encoding.runs().begin(), encoding.runs().end()}};
   }
   const bool is_number = encoding.type() == pb::ColumnEncoding::NUMBER;
