@@ -38,6 +38,13 @@ TEST(Placement, WaitsOnlyBrieflyForAgentsOnceNearlyAllAreThere) {
   EXPECT_LT(cluster.RunUntil([&] { return cluster.Find(kWorker, 0) != nullptr; }), 2s);
 }
 
+TEST(Placement, DoesNotWaitForMoreAgentsThanItWasSubmittedTo) {
+  FakeCluster cluster({.workers = 400, .servers = 3, .machines = 20});
+  cluster.setup.agents = 20;
+  cluster.StartMaster();
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Find(kWorker, 0) != nullptr; }), 900ms);
+}
+
 TEST(Placement, ServersWithMachinesOfTheirOwnStartWhileOtherAgentsArrive) {
   FakeCluster cluster({.workers = 400, .servers = 3, .machines = 5});
   for (size_t id = 0; id < 3; ++id) cluster.machines[id].report.set_runs_workers(false);

@@ -159,7 +159,9 @@ bool AgentsAreStillArriving(const Cluster& cluster) {
   const Duration wait = nearly_all
                             ? kGatherFor
                             : std::min(kGatherFor + kGatherPerProcess * processes, kLongestGather);
-  return machines == 0 || quiet < (enough ? kTick : wait);
+  // A job that has run may have more agents by now than it was submitted to.
+  const bool all = nearly_all && machines >= cluster.expected_agents && !cluster.draft.opened();
+  return machines == 0 || quiet < (enough || all ? kTick : wait);
 }
 
 bool ServersAgentsHaveArrived(const Cluster& cluster) {
