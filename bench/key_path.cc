@@ -101,7 +101,7 @@ void TimeWorker(const Options& options) {
     for (ShardId shard = 0; shard < options.shards; ++shard) {
       size_t bytes = 0;
       for (const ReadPart& part : parts) bytes += PadTo8(part.keys->CountIn(shard) * size_t{2});
-      NJ_CHECK(read.Accept({.shard = shard}, ByteView(ones).substr(0, bytes)));
+      NJ_CHECK(read.Accept({.shard = shard}, Bytes(ByteView(ones).substr(0, bytes))));
     }
     for (size_t part = 0; part < parts.size(); ++part) NJ_CHECK(read.Get(part, values).ok());
     watch.Lap("receive");

@@ -71,7 +71,7 @@ void WholeStep(benchmark::State& state) {
       read.AppendRequest(shard, 1, frame);
       size_t bytes = 0;
       for (const ReadPart& part : parts) bytes += PadTo8(part.keys->CountIn(shard) * sizeof(float));
-      NJ_CHECK(read.Accept({.shard = shard++}, ByteView(zeros).substr(0, bytes)));
+      NJ_CHECK(read.Accept({.shard = shard++}, Bytes(ByteView(zeros).substr(0, bytes))));
     }
     for (MatrixId m = 0; m < kMatrices; ++m) NJ_CHECK(read.Get(m, values).ok());
   }

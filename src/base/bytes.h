@@ -29,27 +29,35 @@ class Bytes {
     return *this;
   }
 
-  char* data() { return data_.get(); }
-  const char* data() const { return data_.get(); }
+  char* data() { return data_; }
+  const char* data() const { return data_; }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
-  ByteView view() const { return {data_.get(), size_}; }
+  ByteView view() const { return {data_, size_}; }
 
   void Reserve(size_t capacity) {
     if (capacity <= capacity_) return;
     auto larger = std::make_unique_for_overwrite<char[]>(capacity);
-    if (size_ > 0) std::memcpy(larger.get(), data_.get(), size_);
-    data_ = std::move(larger);
+    if (size_ > 0) std::memcpy(larger.get(), data_, size_);
+    memory_ = std::move(larger);
+    data_ = memory_.get();
     capacity_ = capacity;
   }
   void Resize(size_t size) {
     if (size > capacity_) Reserve(std::max(size, 2 * capacity_));
     size_ = size;
   }
+  // Leaves only `part` of it, which must start on an 8-byte boundary.
+  void Narrow(ByteView part) {
+    const size_t skipped = part.data() - data_;
+    data_ += skipped;
+    capacity_ -= skipped;
+    size_ = part.size();
+  }
   // Adds `size` bytes for the caller to fill. Growth invalidates earlier pointers.
   char* Extend(size_t size) {
     Resize(size_ + size);
-    return data_.get() + size_ - size;
+    return data_ + size_ - size;
   }
   // Likewise, followed by zeros up to a multiple of 8.
   char* ExtendPadded(size_t size) {
@@ -71,12 +79,14 @@ class Bytes {
 
  private:
   void swap(Bytes& other) noexcept {
+    std::swap(memory_, other.memory_);
     std::swap(data_, other.data_);
     std::swap(size_, other.size_);
     std::swap(capacity_, other.capacity_);
   }
 
-  std::unique_ptr<char[]> data_;
+  std::unique_ptr<char[]> memory_;
+  char* data_ = nullptr;
   size_t size_ = 0;
   size_t capacity_ = 0;
 };

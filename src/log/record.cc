@@ -2,6 +2,9 @@
 
 #include <absl/strings/str_cat.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // The same hashes, with the widest vectors that the processor has.
+#endif
 
 namespace nightjar {
 namespace {
@@ -40,10 +43,18 @@ Bytes SealRecord(Bytes record) {
 }
 
 Bytes MakeRecord(ByteView payload) {
-  Bytes record = StartRecord();
+  Bytes record;
   record.Reserve(kRecordHeaderBytes + PadTo8(payload.size()));
-  record.Append(payload);
-  return SealRecord(std::move(record));
+  AppendRecord(payload, record);
+  return record;
+}
+
+void AppendRecord(ByteView payload, Bytes& records) {
+  const size_t start = records.size();
+  records.Put(RecordHeader{0, payload.size()});
+  records.AppendPadded(payload);
+  const uint64_t checksum = Checksum(records.view().substr(start));
+  std::memcpy(records.data() + start, &checksum, sizeof checksum);
 }
 
 bool IsIntactRecord(ByteView record) {

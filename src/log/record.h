@@ -18,6 +18,7 @@ constexpr size_t kRecordHeaderBytes = 16;
 Bytes StartRecord();
 Bytes SealRecord(Bytes record);
 Bytes MakeRecord(ByteView payload);
+void AppendRecord(ByteView payload, Bytes& records);
 bool IsIntactRecord(ByteView record);
 // `record` must be intact.
 ByteView RecordPayload(ByteView record);

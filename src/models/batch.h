@@ -43,6 +43,8 @@ class Batch {
   virtual void Add(const Rows& rows) = 0;
   // Every matrix has at least one part. They are valid until Clear.
   virtual std::vector<KeyedValues> Seal() = 0;
+  // If it has no use for pulled values: how many of a part's first keys to pull all the same.
+  virtual std::optional<size_t> TokenPull() const { return std::nullopt; }
   // Replaces the parts' values with what to push, and returns the rows' summed loss.
   virtual double Learn(const StepContext& step) = 0;
   // After Learn: what to push in place of this matrix's only part, if it has fewer keys.

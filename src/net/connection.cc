@@ -145,6 +145,7 @@ void Connection::Read(std::span<char> scratch, FrameReader::Deliver deliver) {
 }
 
 bool Connection::ReadPlain(std::span<char> scratch, FrameReader::Deliver deliver) {
+  scratch = scratch.first(reader_.ScratchWanted(scratch.size()));
   const size_t room = reader_.Gap().size() + scratch.size();
   const auto count = ReadInto(reader_.Gap(), scratch);
   if (count) Received(*count, scratch, deliver);

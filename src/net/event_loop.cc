@@ -126,6 +126,10 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
     return connection != nullptr ? connection->partial_frame_bytes() : 0;
   }
 
+  Bytes Keep(ByteView part) override {
+    return reading_ != nullptr ? reading_->TakeDelivered(part) : Bytes(part);
+  }
+
  private:
   struct Watched {
     asio::posix::stream_descriptor descriptor;
@@ -190,10 +194,12 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   void ReadFirst(Node& node, std::deque<std::shared_ptr<Connection>>& queue) {
     Connection& connection = *queue.front();
     const Time now = Now();
+    reading_ = &connection;
     connection.Read({scratch_.data(), scratch_.size()}, [&](FrameType type, ByteView payload) {
       node.OnFrame(now, connection.id(), type, payload);
       return true;
     });
+    reading_ = nullptr;
     queue.pop_front();
   }
 
@@ -239,6 +245,7 @@ class AsioLoop final : public EventLoop, public Connection::Owner {
   absl::flat_hash_map<int, std::shared_ptr<Watched>> watches_;
   ConnectionId last_id_ = 0;
   Bytes scratch_;
+  Connection* reading_ = nullptr;  // While its frames are delivered.
 
   std::deque<std::shared_ptr<Connection>> readable_;
   std::deque<std::shared_ptr<Connection>> readable_later_;

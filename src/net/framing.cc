@@ -2,6 +2,9 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <functional>
+#include <utility>
+
 namespace nightjar {
 namespace {
 
@@ -11,6 +14,9 @@ struct FrameHeader {
 };
 
 constexpr size_t kCoalescedBytes = 16 << 10;
+constexpr size_t kLargeFrameBytes = 64 << 10;
+constexpr size_t kPeekBytes = 4 << 10;
+constexpr int kPeeksAfterLargeFrame = 8;  // Small frames come between large ones.
 
 FrameHeader HeaderOf(ByteView frame) {
   FrameHeader header{};
@@ -43,9 +49,13 @@ absl::Status FrameReader::Received(size_t count, const char* scratch, Deliver de
     // A header that came in two parts: rare enough to pay for a copy.
     kept.Append(rest);
     rest = kept.view();
-  } else if (!kept.empty() && !HandOver(kept.view(), deliver)) {
-    return absl::OkStatus();
+  } else if (!kept.empty()) {
+    delivered_ = std::move(kept);
+    const bool more = HandOver(delivered_.view(), deliver);
+    delivered_ = {};
+    if (!more) return absl::OkStatus();
   }
+  large_frames_expected_ = std::max(large_frames_expected_ - 1, 0);
   while (rest.size() >= FrameBytes(rest)) {
     if (!HandOver(rest, deliver)) return absl::OkStatus();
     rest.remove_prefix(FrameBytes(rest));
@@ -60,7 +70,22 @@ absl::Status FrameReader::Keep(ByteView start) {
   }
   unfinished_.Resize(FrameBytes(start));
   filled_ = start.copy(unfinished_.data(), start.size());
+  if (unfinished_.size() >= kLargeFrameBytes) large_frames_expected_ = kPeeksAfterLargeFrame;
   return absl::OkStatus();
+}
+
+Bytes FrameReader::TakeDelivered(ByteView part) {
+  const std::less before;
+  if (before(part.data(), delivered_.data()) ||
+      !before(part.data(), delivered_.data() + delivered_.size())) {
+    return Bytes(part);
+  }
+  delivered_.Narrow(part);
+  return std::exchange(delivered_, {});
+}
+
+size_t FrameReader::ScratchWanted(size_t most) const {
+  return large_frames_expected_ > 0 ? std::min(most, kPeekBytes) : most;
 }
 
 void SendQueue::Add(FrameType type, ByteView head, SharedBytes body) {

@@ -23,12 +23,19 @@ class FrameReader {
   // `count` bytes arrived, in Gap() and then in `scratch`, which is aligned to 8 bytes.
   absl::Status Received(size_t count, const char* scratch, Deliver deliver);
   size_t partial_bytes() const { return filled_; }
+  // See Network::Keep.
+  Bytes TakeDelivered(ByteView part);
+  // How much scratch space to fill. Among large frames a little is best: it shows the next one's
+  // size, and the rest of that frame can then be received in place.
+  size_t ScratchWanted(size_t most) const;
 
  private:
   absl::Status Keep(ByteView start);
 
   Bytes unfinished_;  // Sized for the whole frame, or for the header until that is complete.
   size_t filled_ = 0;
+  Bytes delivered_;  // Formerly unfinished, while it is handed over.
+  int large_frames_expected_ = 0;
 };
 
 // Frames that the kernel has not yet taken. Bodies are shared, not copied.

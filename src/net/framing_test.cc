@@ -23,7 +23,13 @@ absl::Status Feed(FrameReader& reader, ByteView bytes, std::vector<std::string>&
   const Bytes scratch(bytes.substr(bytes.copy(gap.data(), gap.size())));
   return reader.Received(bytes.size(), scratch.data(), [&](FrameType, ByteView payload) {
     EXPECT_EQ(reinterpret_cast<uintptr_t>(payload.data()) % 8, 0);
-    frames.emplace_back(payload);
+    // Every other frame is taken over, without its first word.
+    if (frames.size() % 2 == 0 || payload.size() < 8) {
+      frames.emplace_back(payload);
+    } else {
+      frames.emplace_back(payload.substr(0, 8));
+      frames.back() += reader.TakeDelivered(payload.substr(8)).view();
+    }
     return true;
   });
 }

@@ -43,6 +43,9 @@ class Network {
   // How much has arrived of a frame that is not yet whole. On a slow link, this shows that the peer
   // is alive long before the frame does.
   virtual size_t PartialFrameBytes(ConnectionId /*connection*/) const { return 0; }
+  // Keeps part of the frame that is being delivered, if possible without copying it. The frame must
+  // not be used after that.
+  virtual Bytes Keep(ByteView part) { return Bytes(part); }
 };
 
 // A state machine. All calls come from one thread at a time.

@@ -232,8 +232,8 @@ TEST(Read, ReturnsValuesInTheOrderOfTheKeys) {
     Bytes reply;
     for (const Section& section : SectionsOf(job, frame)) reply.AppendPadded(section.values);
     EXPECT_EQ(read.Awaits(shard), !reply.empty());
-    EXPECT_FALSE(read.Accept({.shard = shard}, "wrong"));
-    EXPECT_TRUE(read.Accept({.shard = shard++}, reply.view()));
+    EXPECT_FALSE(read.Accept({.shard = shard}, Bytes("wrong")));
+    EXPECT_TRUE(read.Accept({.shard = shard++}, Bytes(reply.view())));
   }
   std::vector<float> floats(5);
   std::vector<int64_t> integers(3);
@@ -262,7 +262,7 @@ TEST(Read, ReturnsPackedRowsValuesInTheOrderOfTheKeys) {
     for (ShardId shard = 0; const Bytes& frame : step.Build({}, std::vector<TaskClock>(3))) {
       Bytes reply;
       reply.AppendPadded(SectionsOf(job, frame)[0].values);
-      ASSERT_TRUE(read.Accept({.shard = shard++}, reply.view()));
+      ASSERT_TRUE(read.Accept({.shard = shard++}, Bytes(reply.view())));
     }
     std::vector<float> pulled(pushed.size());
     ASSERT_TRUE(read.Get(0, pulled).ok());
@@ -285,9 +285,9 @@ TEST(Read, TakesAReplyWithoutItsZerosButNotACutOne) {
 
   Read read = Read::Create(job, {{keys, 0, Encoding::kBfloat16}}, 0).value();
   for (size_t size = 0; size < sparse.size(); size += 8) {
-    EXPECT_FALSE(read.Accept({}, sparse.view().substr(0, size)));
+    EXPECT_FALSE(read.Accept({}, Bytes(sparse.view().substr(0, size))));
   }
-  ASSERT_TRUE(read.Accept({}, sparse.view()));
+  ASSERT_TRUE(read.Accept({}, Bytes(sparse.view())));
   std::vector<float> pulled(weights.size());
   ASSERT_TRUE(read.Get(0, pulled).ok());
   EXPECT_EQ(pulled, expected);

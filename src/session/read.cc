@@ -54,10 +54,11 @@ void Read::AppendRequest(ShardId shard, ReadId id, Bytes& frame) const {
   }
 }
 
-bool Read::Accept(const ReplyHeader& header, ByteView values) {
+bool Read::Accept(const ReplyHeader& header, Bytes values) {
   Share& share = shards_[header.shard];
-  std::optional<Bytes> whole =
-      values.size() == share.reply_bytes ? Bytes(values) : RestoreZeros(values, share.reply_bytes);
+  std::optional<Bytes> whole = values.size() == share.reply_bytes
+                                   ? std::move(values)
+                                   : RestoreZeros(values.view(), share.reply_bytes);
   if (!whole) return false;
   if (!std::exchange(share.awaited, false)) return true;
   share.reply = *std::move(whole);

@@ -26,7 +26,7 @@ class Read {
   bool answered() const { return unanswered_ == 0; }
   void AppendRequest(ShardId shard, ReadId id, Bytes& frame) const;
   // False if `values` are not of the size that was asked for.
-  bool Accept(const ReplyHeader& header, ByteView values);
+  bool Accept(const ReplyHeader& header, Bytes values);
 
   // Once answered: the values of parts[part], in the order in which its keys were given.
   absl::Status Get(size_t part, std::span<float> values) const;

@@ -87,7 +87,7 @@ bool ShardLink::OnReply(Time now, const ReplyHeader& header, ByteView values) {
   if (header.saved_steps > std::max(saved_steps_, outbox_.next_step())) return false;
   if (const auto open = outbox_.reads.find(header.read); open != outbox_.reads.end()) {
     Read& read = open->second.read;
-    if (!read.Accept(header, values)) return false;
+    if (!read.Accept(header, network_.Keep(values))) return false;
     if (read.answered() && open->second.abandoned) outbox_.reads.erase(open);
   }
   failures_ = 0;

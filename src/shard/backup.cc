@@ -35,7 +35,7 @@ bool Backup::OnEntry(ConnectionId connection, const EntryFrameHeader& header, By
       !IsIntactRecord(entry) || HeaderOf(entry).index != storage_.state().last() + 1) {
     return false;
   }
-  storage_.Append(Share(Bytes(entry)));
+  storage_.Append(Share(context_.network.Keep(entry)));
   stream_->commit_index = header.commit_index;
   return true;
 }

@@ -222,7 +222,8 @@ void ReplicaStorage::ContinueSnapshot() {
   OnDisk(
       [this, first, last, chunks, records] {
         if (first) NJ_RETURN_IF_ERROR(snapshot_file_.Begin());
-        for (const Bytes& chunk : *chunks) records->Append(MakeRecord(chunk.view()).view());
+        records->Reserve(2 * kSnapshotWriteBytes);
+        for (const Bytes& chunk : *chunks) AppendRecord(chunk.view(), *records);
         NJ_RETURN_IF_ERROR(snapshot_file_.Write(records->view()));
         return last ? snapshot_file_.Finish() : absl::OkStatus();
       },

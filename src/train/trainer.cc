@@ -190,7 +190,13 @@ class Trainer {
   void Pull(Step& step) {
     PullOptions options;
     for (const KeyedValues& part : step.parts) options.precisions.push_back(part.precision);
-    step.pulled = task_.Pull(step.keys, options);
+    std::vector<KeySet> keys = step.keys;
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const KeyedValues& part = step.parts[i];
+      const size_t count = step.batch->TokenPull().value_or(part.keys.size());
+      if (count < part.keys.size()) keys[i] = task_.Route(part.matrix, part.keys.first(count));
+    }
+    step.pulled = task_.Pull(keys, options);
   }
 
   // Returns when the reply came.
@@ -200,7 +206,7 @@ class Trainer {
       step.pulled->Wait();
     }
     const Time received = Time::clock::now();
-    for (size_t i = 0; i < step.parts.size(); ++i) {
+    for (size_t i = 0; i < step.parts.size() && !step.batch->TokenPull(); ++i) {
       std::visit([&](auto values) { step.pulled->Get(i, values); }, step.parts[i].values);
     }
     step.pulled.reset();

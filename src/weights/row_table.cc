@@ -25,6 +25,14 @@ Mark& MarkOf(char* row) { return *reinterpret_cast<Mark*>(row); }
 // arithmetic.
 using Floats = absl::FixedArray<float, RowStore::kBatchValues>;
 
+// Looks only at the first 4 bytes of each.
+bool MayHaveZeroRow(ByteView rows, size_t row_bytes) {
+  const auto words = AsSpan<uint32_t>(rows);
+  bool found = false;
+  for (size_t i = 0; i < words.size(); i += row_bytes / sizeof(uint32_t)) found |= words[i] == 0;
+  return found;
+}
+
 struct Window {
   size_t size = 0;
   ZeroedMemory places;
@@ -368,6 +376,9 @@ class RowTable final : public Table {
 
   RowBatch Collect(RowCollector& collector, ByteView block, size_t row_bytes, size_t first,
                    std::span<const Key> keys, bool keep_zeros) const {
+    if (store_.indexed() && (keep_zeros || !MayHaveZeroRow(block, row_bytes))) {
+      return {slice_.matrix, keys, block};
+    }
     return collector.Collect(slice_.matrix, block, row_bytes, first,
                              store_.indexed() ? keys.data() : nullptr, keep_zeros);
   }

@@ -5,8 +5,6 @@
 
 namespace nightjar {
 
-// It pulls the counts as a learner would, and has no use for them: a run of `count` is an audit of
-// the path that training takes.
 class CountingBatch : public Batch {
  public:
   explicit CountingBatch(const pb::JobSpec& job) : design_(DesignMatrix::Create(job)) {}
@@ -22,6 +20,8 @@ class CountingBatch : public Batch {
   std::vector<KeyedValues> Seal() override {
     return design_->Seal(Precision::kFloat32, counts_, bias_);
   }
+  // Enough to reach every shard, and for a run with small steps to audit the path of a learner.
+  std::optional<size_t> TokenPull() const override { return 16384; }
   double Learn(const StepContext& /*step*/) override {
     std::ranges::fill(counts_, 0);
     design_->Count(counts_);
