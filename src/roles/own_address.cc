@@ -17,7 +17,7 @@ constexpr char kLoopback[] = "127.0.0.1";
 constexpr char kEveryInterface[] = "0.0.0.0";
 
 bool IsLoopback(const std::string& host) {
-  return host == "localhost" || absl::StartsWith(host, "127.");
+  return host == "localhost" || host == "::1" || absl::StartsWith(host, "127.");
 }
 
 // Connecting a datagram socket picks a route and sends nothing.
@@ -59,9 +59,10 @@ std::string MachineName() {
 pb::ListenSpec CompleteListenSpec(pb::ListenSpec given, const std::string& store_url) {
   const std::string advertised = given.advertised_host();
   if (given.host().empty()) {
+    const char* every_interface = absl::StrContains(advertised, ':') ? "::" : kEveryInterface;
     given.set_host(advertised.empty()       ? DefaultHost(store_url)
                    : IsLoopback(advertised) ? advertised
-                                            : kEveryInterface);
+                                            : every_interface);
   }
   if (advertised.empty()) {
     given.set_advertised_host(given.host() == kEveryInterface ? MachineName() : given.host());
