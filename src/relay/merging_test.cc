@@ -78,6 +78,11 @@ TEST_F(Merging, WidensNarrowIntegersOnlyIfASumNeedsIt) {
             std::vector{INT32_MIN - 1L});
 }
 
+TEST_F(Merging, StepsThatOnlyTickStillDo) {
+  const Bytes tick = Push<uint32_t, float>({3, 0, kSums}, {}, {});
+  for (const Parcel& step : Sum(tick, tick)) EXPECT_EQ(step.sections.at(0).clock, 3U);
+}
+
 TEST_F(Merging, GivesPushesOnlyToAStepThatTicksTheirMatrix) {
   const auto steps = Sum(Push<uint32_t, float>({0, 0, kSums}, {1}, {2}),
                          Push<uint32_t, float>({0, 0, kGradients}, {1}, {3}));

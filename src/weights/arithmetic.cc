@@ -84,7 +84,7 @@ void FillWithNoise(uint64_t seed, MatrixId matrix, Key key, float scale, std::sp
 NJ_VECTORIZED void DecodeFloats(Encoding encoding, const char* encoded, size_t count,
                                 float* values) {
   if (encoding == Encoding::kFloat32) {
-    std::memcpy(values, encoded, count * sizeof(float));
+    if (count > 0) std::memcpy(values, encoded, count * sizeof(float));
     return;
   }
   const auto* halves = reinterpret_cast<const uint16_t*>(encoded);
@@ -94,7 +94,7 @@ NJ_VECTORIZED void DecodeFloats(Encoding encoding, const char* encoded, size_t c
 NJ_VECTORIZED void EncodeFloats(Encoding encoding, const float* values, size_t count,
                                 char* encoded) {
   if (encoding == Encoding::kFloat32) {
-    std::memcpy(encoded, values, count * sizeof(float));
+    if (count > 0) std::memcpy(encoded, values, count * sizeof(float));
     return;
   }
   auto* halves = reinterpret_cast<uint16_t*>(encoded);
