@@ -70,3 +70,57 @@ master treats as an old disk.
 - The manifest's swap on a path needs a fresh listing of its folder. NFS's caching was not checked.
 - etcd's delete does nothing if the key changes between its read and its write, and still succeeds.
 - etcd's space alarm must be cleared by hand. Until then writes are retried.
+
+## Since 0.1.0
+
+Read again by someone who had written none of it. Sources:
+
+- etcd: its source at 3.4.45, 3.5.33, 3.6.14 and 3.7.1. **Nothing newer than 3.4.23 was run**: Debian 12 has that, and
+  conda-forge stops at 3.4.16.
+- Parquet: `parquet.thrift` and `LogicalTypes.md`; Arrow's `file_reader.cc`, `column_reader.cc` and `metadata.cc`; and the
+  sample files of `apache/parquet-testing`, each read in two pieces and compared with pyarrow, value by value.
+- OpenSSL 3.0's pages on pre-shared keys, `SSL_key_update` and `SSL_pending`. aws-c-auth 0.10.4's source.
+- S3's texts on ETags and `ListMultipartUploads`, and Kubernetes' on pod failure policies, only as excerpts. Kubernetes'
+  pull request 126096.
+
+| Assumed | Found | Fix | Test |
+| --- | --- | --- | --- |
+| Any user may list etcd's leases. | From 3.4.42, 3.5.28 and 3.6.9, not if a lease holds another user's key. No job could then start on a shared etcd. The list is also one member's, and may lag. | Ask the leader about each lease that is not listed. | `test_live_agents_are_known_without_the_list_of_leases`, through a stand-in |
+| Any user may compact. | In those releases only root may, and before 3.6.9, 3.6 tells only root its size. The refusal was ignored, so etcd would fill up. | Nightjar cannot. A refused compaction warns, and the manual names etcd's own option. | None |
+| Arrow's page reader needs only the codec. | Its file reader also knows that Arrow before 3.0 mislabelled compressed pages of version 2, and that parquet-mr before 1.2.9 gave too small a size. We called such files corrupt. | The same two allowances. | `test_pages_that_arrow_2_mislabelled_are_read`; `nation.dict-malformed.parquet`, by hand |
+| Arrow refuses a chunk that starts inside a list. | Only its record reader does. We took the fragment for a row. | Refuse it. | `ARROW-GH-45185.parquet`, by hand |
+| A pod's address is IPv4. | With an IPv6 `--host` an agent listened only on IPv4. | Listen in the same family. | `ListensInTheFamilyOfTheHostThatOthersDial` |
+| A protocol buffer's string may hold any name. | It must be UTF-8. A header in Latin-1 made the job's record unreadable, in 0.1.0 too. | Convert names, and refuse such paths. | `AHeaderInLatin1NamesTheSameColumns` |
+
+| System | Holds |
+| --- | --- |
+| etcd | A watch goes on after its request's body ends. `hasleader` ends it on a member without a leader. A refused watch says `canceled`, and we read again. 3.7's gateway keeps the paths, the field names, the omitted zeros and the error texts that we match. |
+| Parquet | 60 sample files agree with pyarrow. Pages with wrong checksums are refused. A missing null count is not taken for 0. The page filter counts values, which are rows outside lists. |
+| OpenSSL | It owns the sessions that the callbacks return. Both ciphers use SHA-256, so a second call for the key needs no other. A key counts as a resumed session. Without read-ahead, `SSL_pending` sees all that is buffered. A key update takes effect with the next write, and none is ever half done. |
+| S3 | Uploads are listed 1,000 at a time. Under KMS or in parts, an ETag is no MD5, so a copy is known only by its rows. |
+| Kubernetes | Failure rules apply in order, so an evicted pod's code 130 is ignored. As process 1 of its own namespace, an agent passes its probe, drains on SIGTERM and leaves exact counts. Services' variables collide with none of ours. |
+
+Limits:
+
+- A footer whose row count differs from its row groups' is refused, though Arrow reads it (`repeated_no_annotation.parquet`).
+  Spark's INT96 for the year 290,000 comes out as another year.
+- A list of structs with one field, in the old two-level form, is read as a list of that field.
+- An S3 look-alike that gives one ETag to different objects of one size would have them taken for copies.
+- S3's region and endpoint are not taken from a profile. AWS's library also applies `AWS_ENDPOINT_URL` to STS, as a host's
+  name, so with a role give `AWS_ENDPOINT_URL_S3` instead. Its chain goes on to the machine's role if a profile fails.
+- The CronJob works out yesterday when its pod starts. A pod replaced after midnight UTC submits the next day instead of
+  following its own job.
+
+### Fuzzing
+
+Each target ran for at least four minutes under libFuzzer, ASan and UBSan. That found the header above, and a `memcpy` from
+null when a relay sums steps that only tick. The frames' target runs only four jobs a second that way, and its jobs never left
+out zeros, hence `sections_fuzzer`. Without guidance or sanitizers, 40,000 edited jobs and 20,000 archives also passed, and so
+did 15,000 edited tables against a sanitized Parquet reader. Arrow itself is not instrumented.
+
+### 0.1.0's commands
+
+Its README's and manual's `train`, `run`, `eval`, `predict`, `dump`, `status` and `cancel`, its job files, and its Python and
+C++ workers ran against this build. No option or field of the report is gone. Its model gave the same `predict` and `dump`, byte
+for byte, and a warm start. Its jobs resumed to exact counts: killed on a local cluster, and killed or cancelled on agents with
+etcd. Only `cold-start` lacked an upgrade step. The benchmarks, the Slurm script and the packaging were not run.

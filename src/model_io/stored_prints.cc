@@ -23,7 +23,8 @@ uint64_t HashBytes(std::string_view bytes, uint64_t seed = 0) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-// The listing's ETag is a hash of the contents, and objects are not appended to.
+// Objects with one ETag have the same contents, and are not appended to. A copy may get another
+// ETag, as under KMS, and is then known by its rows.
 bool IsKnownByTag(const BlobInfo& file) {
   return file.url.starts_with("s3://") && !file.version.empty();
 }

@@ -39,7 +39,8 @@ nightly:
   job: ""
   schedule: "0 2 * * *"
   timeZone: Etc/UTC
-  # Replaces the job file's `data`. It is a format of date(1), filled in with yesterday's date.
+  # Replaces the job file's `data`. It is a format of date(1), filled in with yesterday's date
+  # in UTC, whatever the time zone above.
   data: ""  # Such as s3://logs/%Y-%m-%d/
   deadline: 6h
   # Whose job it is, in the queue. By default, the release's name.
