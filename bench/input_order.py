@@ -41,6 +41,7 @@ class Case:
     late: bool = False  # The last hour's clicks have not been joined.
     kinds: int = 1  # Runs of hours, each from a planted model of its own.
     archived_hours: int = 0  # The first ones, which share one archive.
+    days: int = 1  # Each is a warm start from the one before.
 
 
 CASES = {
@@ -50,6 +51,7 @@ CASES = {
     "drift": Case(drift=0.5),
     "drift-archive": Case(drift=0.5, archived_hours=8),
     "cycle-drift": Case(drift=0.5, kept=daily_cycle),
+    "cycle-drift-warm": Case(drift=0.5, kept=daily_cycle, days=2),
     "late-drift": Case(drift=0.5, kept=daily_cycle, late=True),
     "viral": Case(viral=0.3),
     "cycle-viral": Case(viral=0.3, kept=daily_cycle),
@@ -72,9 +74,14 @@ def generate(args: argparse.Namespace, case: Case, folder: Path) -> tuple[list[L
     hours: list[Lines] = []
     test: Lines = []
     for kind in range(case.kinds):
-        files = HOURS // case.kinds
-        sizes = ["--rows", args.rows // case.kinds, "--test-rows", TEST_ROWS // case.kinds]
-        model = ["--seed", args.seed + kind, "--drift", case.drift, "--files", files]
+        files = case.days * HOURS // case.kinds
+        sizes = [
+            "--rows",
+            case.days * args.rows // case.kinds,
+            "--test-rows",
+            TEST_ROWS // case.kinds,
+        ]
+        model = ["--seed", args.seed + kind, "--drift", case.days * case.drift, "--files", files]
         model += ["--viral", case.viral]
         output_of(args.build / "nightjar", "generate", "clicks", "--out", folder, *sizes, *model)
         held_out = [line for part in sorted((folder / "test").iterdir()) for line in take(part)]
@@ -115,12 +122,17 @@ def run_case(name: str, args: argparse.Namespace, folder: Path, shape: list[str]
     )
     best = min(map(json.loads, sequential.splitlines()), key=lambda run: run["recalibrated"])
 
-    files = ["--data", folder / "hours", "--out", folder / "model"]
-    output_of(args.build / "nightjar", "train", *common, *files, *shape)
+    train = [args.build / "nightjar", "train", "--out", folder / "model", *shape]
+    places = sorted((folder / "hours").iterdir())
+    for _ in range(case.days - 1):
+        output_of(*train, "--format", "criteo", "--data", *places[:HOURS])
+        train += ["--init", folder / "model"]
+        places = places[HOURS:]
+    output_of(*train, *common, "--data", *places)
     scores = json.loads((folder / "model/report.json").read_text())["eval"]
     excess = scores["logloss"] / best["recalibrated"] - 1
     print(
-        f"{name:<14}logloss {scores['logloss']:.5f}, sequential {best['recalibrated']:.5f},",
+        f"{name:<17}logloss {scores['logloss']:.5f}, sequential {best['recalibrated']:.5f},",
         f"{excess:+.3%}, calibration {scores['calibration']:.3f},",
         f"sequential {best['calibration']:.3f}",
         flush=True,

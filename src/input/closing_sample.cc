@@ -122,11 +122,13 @@ absl::StatusOr<Course> FindCourse(const CutInput& input, std::span<const Segment
   return uneven ? Course::kUnevenRate : Course::kSteady;
 }
 
-absl::StatusOr<Drift> MeasureDrift(const CutInput& input, std::span<const Segment> segments) {
+absl::StatusOr<Drift> MeasureDrift(const CutInput& input, std::span<const Segment> segments,
+                                   std::optional<double> rise_before) {
   NJ_ASSIGN_OR_RETURN(const auto places, SamplePlaces(input, segments, kSampleForDrift));
   const PlaceModel model(places);
   const double of_effects = model.DriftOfEffects();
-  return Drift{DriftBeyondMean(model.levels(), of_effects), of_effects > kHarmfulDrift};
+  const std::optional<double> rise = RiseByDrift(model.levels(), of_effects);
+  return Drift{rise ? DriftBeyondMean(*rise, rise_before) : 0, of_effects > kHarmfulDrift, rise};
 }
 
 std::vector<Segment> HoldBack(double share, uint64_t least_bytes, std::vector<Segment>& segments) {

@@ -2,6 +2,8 @@
 // input's end is unlike its whole, a share of it is drawn evenly from all parts and trained last.
 #pragma once
 
+#include <optional>
+
 #include "input/cut_input.h"
 
 namespace nightjar {
@@ -20,10 +22,13 @@ absl::StatusOr<Course> FindCourse(const CutInput& input, std::span<const Segment
 struct Drift {
   double level = 0;         // The log odds of a click.
   bool of_effects = false;  // Enough that old rows would harm the weights.
+  std::optional<double>
+      rise;  // In the level, from the input's start to its end. For the next night.
 };
 
 // For an uneven rate. It reads more than FindCourse.
-absl::StatusOr<Drift> MeasureDrift(const CutInput& input, std::span<const Segment> segments);
+absl::StatusOr<Drift> MeasureDrift(const CutInput& input, std::span<const Segment> segments,
+                                   std::optional<double> rise_before);
 
 // Takes `share` of the text out of `segments`, and returns it in order, in bits of at least
 // `least_bytes` where the files allow. Each is the head of a segment, which is cheap to reach.

@@ -108,9 +108,10 @@ std::vector<Segment> CutInput::Divide(std::span<const Segment> segments, uint64_
   constexpr uint64_t kShortSeekBytes = 32 << 20;
   std::vector<Segment> divided;
   for (const Segment& segment : segments) {
-    const bool plain = texts_[segment.file].storage == FileText::kPlain;
     const bool cheap = segments.size() < kFewSegments && SeekBytes(segment) < kShortSeekBytes;
-    const uint64_t most = plain ? UINT64_MAX : cheap ? kFewSegments / segments.size() : 1;
+    const uint64_t most = IsPlain(segment) ? UINT64_MAX
+                          : cheap          ? kFewSegments / segments.size()
+                                           : 1;
     CutEvenly(segment, std::min(SegmentsIn(segment.bytes(), bytes), most), divided);
   }
   return divided;

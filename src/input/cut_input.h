@@ -33,6 +33,9 @@ class CutInput {
   // small archives.
   std::vector<Segment> Divide(std::span<const Segment> segments, uint64_t bytes) const;
 
+  bool IsPlain(const Segment& segment) const {
+    return texts_[segment.file].storage == FileText::kPlain;
+  }
   pb::Piece PieceOf(const Segment& segment) const;
   // How much text a reader decompresses or scans to get to the segment's end.
   uint64_t SeekBytes(const Segment& segment) const;

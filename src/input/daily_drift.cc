@@ -117,14 +117,23 @@ bool IsPlainlyDrift(std::span<const Level> hours) {
 
 }  // namespace
 
-double DriftBeyondMean(std::span<const Level> levels, double drift_of_effects) {
-  const std::vector<Level> hours = ByHour(levels, kHours - kHoursOfLateClicks);
-  if (hours.size() < 10) return 0;
-  const WaveFit::Line line = FitCycleAndLine(hours);
+std::optional<double> RiseByDrift(std::span<const Level> levels, double drift_of_effects) {
+  const std::vector<Level> early = ByHour(levels, kHours - kHoursOfLateClicks);
+  if (early.size() < 10) return std::nullopt;
+  const std::vector<Level> hours = ByHour(levels, kHours);
+  WaveFit::Line line = FitCycleAndLine(early);
+  // The last hours nearly halve the slope's error, so they count unless they contradict the others.
+  const WaveFit::Line whole = FitCycleAndLine(hours);
+  if (std::pow(whole.slope - line.slope, 2) < 4 * (line.variance - whole.variance)) line = whole;
   // Drift changes features one by one, whereas the other causes of a gap change all rows alike.
   const bool effects_explain_it = std::abs(line.slope) < 4 * drift_of_effects;
-  if (!effects_explain_it && !IsPlainlyDrift(ByHour(levels, kHours))) return 0;
-  return line.slope / 2 * std::max(1 - line.variance / (line.slope * line.slope + 1e-12), 0.0);
+  if (!effects_explain_it && !IsPlainlyDrift(hours)) return std::nullopt;
+  return line.slope * std::max(1 - line.variance / (line.slope * line.slope + 1e-12), 0.0);
+}
+
+// Exact for a parabola through the three midnights.
+double DriftBeyondMean(double rise, std::optional<double> rise_before) {
+  return rise / 2 + (rise - rise_before.value_or(rise)) / 12;
 }
 
 }  // namespace nightjar

@@ -17,13 +17,18 @@ double Wave(double days) {
   return 0.25 * std::sin(angle - 1) + 0.05 * std::cos(2 * angle);
 }
 
-double DriftOf(const std::function<double(double time)>& level_at, double effects,
-               double clicks = 400'000) {
+double RiseOf(const std::function<double(double time)>& level_at, double effects,
+              double clicks = 400'000) {
   std::vector<Level> levels;
   for (int place = 0; place < 72; ++place) {
     levels.push_back({place / 72.0, level_at(place / 72.0) - 2, clicks / 72});
   }
-  return DriftBeyondMean(levels, effects);
+  return RiseByDrift(levels, effects).value_or(0);
+}
+
+double DriftOf(const std::function<double(double time)>& level_at, double effects,
+               double clicks = 400'000) {
+  return DriftBeyondMean(RiseOf(level_at, effects, clicks), std::nullopt);
 }
 
 TEST(DailyDrift, IsHalfTheGapThatACycleLeaves) {
@@ -40,6 +45,16 @@ TEST(DailyDrift, IsFoundInSeveralDays) {
       return 0.25 * std::sin(2 * std::numbers::pi * days * time) + 0.2 * time;
     };
     EXPECT_NEAR(DriftOf(level, kEffectsDrift), 0.1, 0.005) << days;
+  }
+}
+
+TEST(DailyDrift, FollowsABendWithTheDayBefore) {
+  for (const double bend : {-0.3, 0.3}) {
+    const auto drift = [=](double time) { return bend * (2 * time + time * time); };
+    const auto rise = [&](double day) {
+      return RiseOf([&](double time) { return Wave(time) + drift(day + time); }, kEffectsDrift);
+    };
+    EXPECT_NEAR(DriftBeyondMean(rise(0), rise(-1)), drift(1) - bend * 4 / 3, 0.005);
   }
 }
 
@@ -67,7 +82,7 @@ TEST(DailyDrift, IsNotSeenInOtherGaps) {
 
 TEST(DailyDrift, NeedsEnoughClicks) {
   EXPECT_EQ(DriftOf([](double time) { return Wave(time) + 0.1 * time; }, kEffectsDrift, 2000), 0);
-  EXPECT_EQ(DriftBeyondMean({}, kEffectsDrift), 0);
+  EXPECT_EQ(RiseByDrift({}, kEffectsDrift), std::nullopt);
 }
 
 }  // namespace

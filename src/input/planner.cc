@@ -11,6 +11,7 @@
 #include "blob/parallel.h"
 #include "input/closing_sample.h"
 #include "input/cut_input.h"
+#include "input/label_runs.h"
 #include "input/packing.h"
 #include "input/values.h"
 #include "os/machine.h"
@@ -38,6 +39,17 @@ uint64_t SplitBytes(const InputSurvey& survey, uint32_t workers) {
   return std::max(std::clamp(share, kMinSplitBytes, kMaxSplitBytes), DivideUp(total, kMaxSplits));
 }
 
+// Steps through the segments by the golden ratio, so that every stretch of the new order draws
+// evenly on the whole input.
+std::vector<Segment> Mix(std::span<const Segment> segments) {
+  const size_t count = segments.size();
+  auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
+  while (count > 0 && std::gcd(stride, count) != 1) ++stride;
+  std::vector<Segment> mixed(count);
+  for (size_t i = 0; i < count; ++i) mixed[i] = segments[i * stride % count];
+  return mixed;
+}
+
 // Makes splits of one input's segments.
 class SplitMaker {
  public:
@@ -60,16 +72,11 @@ class SplitMaker {
     }
   }
 
-  // Steps through the segments by the golden ratio, so that every stretch of the new order draws
-  // evenly on the whole input.
   void AddMixed(std::span<const Segment> segments, uint64_t split_bytes, size_t fewest_splits) {
     const size_t count = segments.size();
-    auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
-    while (count > 0 && std::gcd(stride, count) != 1) ++stride;
-    std::vector<Segment> mixed;
+    const std::vector<Segment> mixed = Mix(segments);
     uint64_t bytes = 0;
-    for (size_t i = 0; i < count; ++i)
-      bytes += mixed.emplace_back(segments[i * stride % count]).bytes();
+    for (const Segment& segment : segments) bytes += segment.bytes();
     // Tiny files mix well enough one after another.
     if (bytes < count * kFileCostBytes / 4) return AddInOrder(mixed, split_bytes);
     // Segments of archives may be large, and every worker must still get some splits.
@@ -78,6 +85,18 @@ class SplitMaker {
     for (size_t i = 0; i < splits; ++i) {
       const size_t begin = i * count / splits;
       AddInterleaved(std::span(mixed).subspan(begin, (i + 1) * count / splits - begin));
+    }
+  }
+
+  void AddBalanced(const SegmentsByLabel& by_label, size_t splits) {
+    auto portions = Apportion(Mix(by_label[0]), splits);
+    const auto clicks = Apportion(Mix(by_label[1]), splits);
+    for (size_t i = 0; i < splits; ++i) {
+      std::vector<Segment>& pieces = portions[i];
+      pieces.insert(pieces.end(), clicks[i].begin(), clicks[i].end());
+      // The reader sizes its turns by the first piece.
+      std::ranges::stable_sort(pieces, std::greater(), &Segment::bytes);
+      if (!pieces.empty()) AddInterleaved(pieces);
     }
   }
 
@@ -109,7 +128,7 @@ class SplitMaker {
   Splits splits_;
 };
 
-// A mixed split's share of clicks can be off by a whole piece, so the bias must average over many.
+// Mixed splits differ from each other, so the bias must average over many.
 uint64_t MixedPieceBytes(const InputSurvey& train, const pb::JobSpec& job) {
   return std::max(SplitBytes(train, std::max(job.workers(), 16U)) / kInterleavedPieces,
                   DivideUp(train.text_bytes(), kMaxSplits));
@@ -145,7 +164,10 @@ bool IndexSpeedsScoring(const InputSurvey& eval) {
   constexpr uint64_t kTimesFaster = 3;
   uint64_t largest = 0;
   for (const FileText& text : eval.texts) largest = std::max(largest, text.bytes);
-  const uint64_t cores = std::min<uint64_t>(DescribeMachine("/").cores(), kUsualThreads);
+  // Remote files come through one link, however many cores there are.
+  const bool remote = !eval.files.empty() && IsRemoteUrl(eval.files[0].url);
+  const uint64_t cores =
+      remote ? 1 : std::min<uint64_t>(DescribeMachine("/").cores(), kUsualThreads);
   return largest > kMaxSeekBytes || eval.text_bytes() / cores < kTimesFaster * largest;
 }
 
@@ -178,13 +200,21 @@ Closing ChooseClosing(const InputSurvey& train, const pb::JobSpec& job, Course c
 }
 
 absl::StatusOr<Splits> PlanTraining(const InputSurvey& train, const pb::JobSpec& job,
-                                    CutInput& input) {
+                                    CutInput& input, pb::InputPlan& plan) {
   const uint64_t in_gap = std::max(ArchivePieces(train, job), kPiecesInGap);
   const uint64_t split_bytes = SplitBytes(train, job.workers());
   SplitMaker maker(input, false);
   if (train.sorted_by_label) {
     NJ_ASSIGN_OR_RETURN(const auto segments, input.Cut(MixedPieceBytes(train, job), in_gap));
-    maker.AddMixed(segments, split_bytes, 1);
+    std::optional<SegmentsByLabel> by_label;
+    if (LearnsClicks(train, job)) {
+      NJ_ASSIGN_OR_RETURN(by_label, SeparateLabels(train, input, segments));
+    }
+    if (by_label) {
+      maker.AddBalanced(*by_label, DivideUp(segments.size(), kInterleavedPieces));
+    } else {
+      maker.AddMixed(segments, split_bytes, 1);
+    }
     return maker.Take();
   }
   NJ_ASSIGN_OR_RETURN(auto segments, input.Cut(split_bytes, in_gap));
@@ -194,7 +224,9 @@ absl::StatusOr<Splits> PlanTraining(const InputSurvey& train, const pb::JobSpec&
   }
   Drift drift;
   if (course == Course::kUnevenRate) {
-    NJ_ASSIGN_OR_RETURN(drift, MeasureDrift(input, segments));
+    const auto before = job.has_parent_rise() ? std::optional(job.parent_rise()) : std::nullopt;
+    NJ_ASSIGN_OR_RETURN(drift, MeasureDrift(input, segments, before));
+    if (drift.rise) plan.set_rise(static_cast<float>(*drift.rise));
   }
   const auto [share, staged] = ChooseClosing(train, job, course);
   const std::vector<Segment> closing =
@@ -253,10 +285,10 @@ absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSur
     NJ_RETURN_IF_ERROR(IndexLargeArchives(eval, job, 1, eval_input, states));
   }
   NJ_RETURN_IF_ERROR(states.Commit({train_input.indexes(), eval_input.indexes()}));
-  NJ_ASSIGN_OR_RETURN(Splits train_splits, PlanTraining(train, job, train_input));
+  pb::InputPlan plan;
+  NJ_ASSIGN_OR_RETURN(Splits train_splits, PlanTraining(train, job, train_input, plan));
   NJ_ASSIGN_OR_RETURN(Splits eval_splits,
                       PlanInOrder(eval_input, SplitBytes(eval, job.workers()), true));
-  pb::InputPlan plan;
   for (pb::Split& split : train_splits) *plan.add_train() = std::move(split);
   for (pb::Split& split : eval_splits) *plan.add_eval() = std::move(split);
   plan.set_estimated_rows(train.estimated_rows);

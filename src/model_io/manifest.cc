@@ -34,6 +34,7 @@ Json IndexToJson(const pb::ModelIndex& index) {
                             "highest_rating", "factor_l2", "input", "matrices"}) {
     kept[field] = job[field];
   }
+  if (job.contains("rise")) kept["rise"] = job["rise"];
   job = kept;
   return json;
 }

@@ -1,6 +1,7 @@
 #include "submit/defaults.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/time/civil_time.h>
 
 #include <algorithm>
 #include <cmath>
@@ -148,6 +149,11 @@ uint32_t DefaultRelayGroup(const pb::JobSpec& job, const Capacity& capacity) {
   return pays ? std::lround(std::sqrt(job.workers())) : 1;
 }
 
+absl::CivilDay DayOf(const pb::JobSpec& job) {
+  const auto day = static_cast<int>(job.matrices(0).day());
+  return absl::CivilDay(day / 10'000, day / 100 % 100, day % 100);
+}
+
 }  // namespace
 
 absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
@@ -170,6 +176,9 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));
   if (previous != nullptr && !options.gives_shape()) AdoptMatrices(*previous, job);
   if (kind.traits().hashes_features) RenewTable(request, job);
+  if (previous != nullptr && previous->has_rise() && DayOf(job) - DayOf(*previous) <= 1) {
+    job.set_parent_rise(previous->rise());
+  }
   return absl::OkStatus();
 }
 

@@ -274,6 +274,7 @@ class Submitter {
     if (!request_.job.data.empty()) {
       RemoveRestartFiles(job);
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
+      if (plan.has_rise()) job.set_rise(plan.rise());
     }
     NJ_RETURN_IF_ERROR(
         AdmitJob(input_->train, night_->Hashed(), input_->eval, request_.job.accept, job, plan));

@@ -87,6 +87,16 @@ def test_input_sorted_by_label_stays_calibrated(lab, workers):
     assert scores["calibration"] == pytest.approx(1, abs=0.04)
 
 
+def test_rare_clicks_sorted_by_label_are_calibrated_as_if_unsorted(lab):
+    files = generate(lab, rows=300_000, click_rate=0.02)
+    unsorted = run_reference("replay", **files, workers=4)["eval"]
+    data = lab.folder / "sorted.tsv"
+    data.write_text("".join(sorted(lines_of(files["data"]), key=lambda line: line[0])))
+    scores = run_reference("replay", **(files | {"data": data}), workers=4)["eval"]
+    assert scores["calibration"] == pytest.approx(unsorted["calibration"], abs=0.05)
+    assert scores["logloss"] < 1.005 * unsorted["logloss"]
+
+
 @pytest.mark.parametrize(("late", "rows"), [(False, 10_000), (True, 10_000), (True, 50_000)])
 def test_a_daily_cycle_is_calibrated_to_the_whole_day(lab, late, rows):
     random = np.random.default_rng(1)
@@ -129,6 +139,31 @@ def test_a_daily_cycle_with_drift_is_calibrated_to_the_next_day(lab, trend):
     files = {"data": lab.folder / "logs", "eval": lab.folder / "next.csv"}
     scores = run_reference("replay", **files, format="csv", label="click", workers=4)["eval"]
     assert scores["calibration"] == pytest.approx(1, abs=0.03)
+
+
+def test_a_warm_start_follows_drift_that_speeds_up_under_a_cycle(lab):
+    random = np.random.default_rng(1)
+    effects = np.linspace(-2.3, -0.3, 10)
+    changes = 0.4 * np.array([1, -1, -1, 1, 0, 0, 1, -1, -1, 1])
+
+    def write_day(name, time_of):
+        lines = ["click,ad\n"]
+        for hour in range(24):
+            ads = random.integers(10, size=30_000)
+            time = time_of(hour)
+            margins = changes[ads] * time + 0.6 * time**2 + 0.3 * np.sin(2 * np.pi * hour / 24)
+            clicks = random.random(len(ads)) < 1 / (1 + np.exp(-effects[ads] - margins))
+            lines += map("{:d},ad{}\n".format, clicks.tolist(), ads.tolist())
+        (lab.folder / name).write_text("".join(lines))
+
+    write_day("first.csv", lambda hour: (hour + 0.5) / 24 - 1)
+    write_day("second.csv", lambda hour: (hour + 0.5) / 24)
+    write_day("next.csv", lambda hour: 1)
+    options = {"format": "csv", "label": "click", "out": "model", **SHAPE}
+    lab.run("train", *flags(data="first.csv", **options))
+    lab.run("train", *flags(data="second.csv", eval="next.csv", init="model", **options))
+    report = json.loads((lab.folder / "model/report.json").read_text())
+    assert report["eval"]["calibration"] == pytest.approx(1, abs=0.03)
 
 
 def test_a_small_day_whose_cycle_looks_like_a_trend_is_calibrated_to_all_of_it(lab):

@@ -1,0 +1,141 @@
+#include "input/label_runs.h"
+
+#include <algorithm>
+
+#include "blob/parallel.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint64_t kReaches = 256;
+constexpr size_t kMostFiles = 1024;
+constexpr size_t kMostArchiveEnds = 64;  // To reach one may take a pass over the archive.
+constexpr uint64_t kMostSeekBytes = 64 << 20;
+constexpr uint64_t kRowsInLook = 8;
+
+// Part of a file, in which the label is taken to change once at most.
+struct Reach {
+  std::span<const Segment> segments;
+  bool starts_with_click = false;
+  uint64_t change = UINT64_MAX;
+
+  size_t file() const { return segments.front().file; }
+  uint64_t begin() const { return segments.front().begin; }
+  uint64_t end() const { return segments.back().end; }
+};
+
+std::vector<Reach> ChooseReaches(std::span<const Segment> segments, uint64_t bytes) {
+  std::vector<Reach> reaches;
+  for (size_t first = 0, next = 1; first < segments.size(); ++next) {
+    if (next < segments.size() && segments[next].file == segments[first].file &&
+        segments[next].begin - segments[first].begin < bytes) {
+      continue;
+    }
+    reaches.push_back({segments.subspan(first, next - first)});
+    first = next;
+  }
+  return reaches;
+}
+
+class LabelReader {
+ public:
+  LabelReader(const CutInput& input, uint64_t row_bytes) : input_(input), row_bytes_(row_bytes) {}
+
+  absl::Status ReadStart(Reach& reach) const {
+    NJ_ASSIGN_OR_RETURN(const auto labels, LabelsAt(reach.file(), reach.begin()));
+    reach.starts_with_click = !labels.empty() && labels.front() > 0;
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<bool> EndsOtherwise(const Reach& reach) const {
+    const uint64_t last = reach.end() - std::min(reach.end(), kRowsInLook * row_bytes_);
+    NJ_ASSIGN_OR_RETURN(const auto labels, LabelsAt(reach.file(), last));
+    return !labels.empty() && (labels.back() > 0) != reach.starts_with_click;
+  }
+
+  // By bisection.
+  absl::Status FindChange(Reach& reach) const {
+    uint64_t low = reach.begin();
+    uint64_t high = reach.end();
+    while (high - low > row_bytes_) {
+      const uint64_t middle = low + (high - low) / 2;
+      NJ_ASSIGN_OR_RETURN(const auto labels, LabelsAt(reach.file(), middle));
+      const bool same = !labels.empty() && (labels.front() > 0) == reach.starts_with_click;
+      (same ? low : high) = middle;
+    }
+    reach.change = high;
+    return absl::OkStatus();
+  }
+
+ private:
+  absl::StatusOr<std::vector<float>> LabelsAt(size_t file, uint64_t offset) const {
+    pb::Split split;
+    *split.add_pieces() = input_.PieceOf({file, offset, offset + kRowsInLook * row_bytes_});
+    Rows rows;
+    SplitReader reader(input_.spec(), std::move(split));
+    NJ_RETURN_IF_ERROR(reader.Read(8 * kRowsInLook, rows).status());
+    return std::move(rows.labels);
+  }
+
+  const CutInput& input_;
+  const uint64_t row_bytes_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::optional<SegmentsByLabel>> SeparateLabels(const InputSurvey& survey,
+                                                              const CutInput& input,
+                                                              std::span<const Segment> segments) {
+  const auto is_costly = [&](const Segment& segment) {
+    return !input.IsPlain(segment) && input.SeekBytes(segment) > kMostSeekBytes;
+  };
+  if (survey.files.size() > kMostFiles || std::ranges::any_of(segments, is_costly)) {
+    return std::nullopt;
+  }
+  const uint64_t total = survey.text_bytes();
+  const LabelReader reader(input, total / std::max<uint64_t>(survey.estimated_rows, 1) + 1);
+  std::vector<Reach> reaches = ChooseReaches(segments, total / kReaches);
+  NJ_RETURN_IF_ERROR(
+      ForEachInParallel(reaches.size(), [&](size_t i) { return reader.ReadStart(reaches[i]); }));
+  NJ_RETURN_IF_ERROR(ForEachInParallel(reaches.size(), [&](size_t i) -> absl::Status {
+    Reach& reach = reaches[i];
+    bool changes = false;
+    if (i + 1 < reaches.size() && reaches[i + 1].file() == reach.file()) {
+      changes = reaches[i + 1].starts_with_click != reach.starts_with_click;
+    } else if (input.IsPlain(reach.segments.back()) || survey.files.size() <= kMostArchiveEnds) {
+      NJ_ASSIGN_OR_RETURN(changes, reader.EndsOtherwise(reach));
+    }
+    return changes ? reader.FindChange(reach) : absl::OkStatus();
+  }));
+
+  SegmentsByLabel by_label;
+  for (const Reach& reach : reaches) {
+    const size_t first = reach.starts_with_click ? 1 : 0;
+    for (const auto& [file, begin, end] : reach.segments) {
+      const uint64_t change = std::clamp(reach.change, begin, end);
+      if (begin < change) by_label[first].push_back({file, begin, change});
+      if (change < end) by_label[1 - first].push_back({file, change, end});
+    }
+  }
+  return by_label;
+}
+
+std::vector<std::vector<Segment>> Apportion(std::span<const Segment> segments, size_t count) {
+  uint64_t total = 0;
+  for (const Segment& segment : segments) total += segment.bytes();
+  std::vector<std::vector<Segment>> portions(count);
+  size_t portion = 0;
+  uint64_t dealt = 0;
+  for (Segment rest : segments) {
+    while (rest.bytes() > 0) {
+      while (total * (portion + 1) / count == dealt) ++portion;
+      const uint64_t bytes = std::min(total * (portion + 1) / count - dealt, rest.bytes());
+      portions[portion].push_back({rest.file, rest.begin, rest.begin + bytes});
+      rest.begin += bytes;
+      dealt += bytes;
+    }
+  }
+  return portions;
+}
+
+}  // namespace nightjar

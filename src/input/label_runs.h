@@ -1,0 +1,24 @@
+// Input that is sorted by label is trained in splits that each draw on many places. Left to chance,
+// a split's share of clicks is off by a whole piece, and the last splits leave their error in the
+// bias. So the planner finds where the label changes, and gives each split its share of both kinds.
+#pragma once
+
+#include <optional>
+
+#include "input/cut_input.h"
+
+namespace nightjar {
+
+// The segments without clicks, then those with. A short run may be taken for its surroundings.
+using SegmentsByLabel = std::array<std::vector<Segment>, 2>;
+
+// Cuts `segments`, which are all of the input, in order, where the label changes. Gives nothing if
+// that would cost too much: with thousands of files, or archives that are slow to seek in.
+absl::StatusOr<std::optional<SegmentsByLabel>> SeparateLabels(const InputSurvey& survey,
+                                                              const CutInput& input,
+                                                              std::span<const Segment> segments);
+
+// Cuts `segments` into `count` portions of equal bytes, in order.
+std::vector<std::vector<Segment>> Apportion(std::span<const Segment> segments, size_t count);
+
+}  // namespace nightjar
