@@ -119,7 +119,7 @@ class OneHotColumns : public DesignMatrix {
     for (size_t i = 0; const pb::MatrixSpec& matrix : job_.matrices()) {
       for (const size_t end = i + matrix.columns_size(); i < end; ++i) {
         Column& column = columns_[i];
-        column.AssignPlaces(distinct_, keys_);
+        column.AssignPlaces(numbering_, keys_);
         histories_[i].Add(column.codes(),
                           column.places() == 1 ? std::optional(keys_.back()) : std::nullopt);
       }
@@ -200,7 +200,7 @@ class OneHotColumns : public DesignMatrix {
   std::vector<uint32_t> sources_;  // Indices in Rows::columns.
   std::vector<ColumnHistory> histories_;
   size_t rows_ = 0;
-  Distinct<StoredKey, uint32_t> distinct_;
+  KeyNumbering<StoredKey> numbering_;
 };
 
 // libsvm: each row lists its features and their values.

@@ -54,24 +54,14 @@ void OneHotColumn<StoredKey>::Add(std::span<const Feature> features) {
 }
 
 template <typename StoredKey>
-void OneHotColumn<StoredKey>::AssignPlaces(Distinct<StoredKey, uint32_t>& scratch,
+void OneHotColumn<StoredKey>::AssignPlaces(KeyNumbering<StoredKey>& numbering,
                                            std::vector<Key>& keys) {
   block_starts_.push_back(cold_count_);
   first_place_ = keys.size();
   for (const uint16_t slot : hot_.taken()) keys.push_back(hot_.keys[slot]);
-  if (cold_count_ == 0) {
-    cold_places_ = 0;
-    return;
-  }
-  scratch.Clear(std::min(cold_places_, cold_count_));
-  std::array<uint32_t, kBlockRows> ids;  // NOLINT(*-member-init)
-  for (size_t done = 0; done < cold_count_; done += ids.size()) {
-    const auto run = std::span(cold_).subspan(done, std::min(ids.size(), cold_count_ - done));
-    scratch.Add(run, ids.data());
-    std::copy_n(ids.begin(), run.size(), run.begin());
-  }
-  cold_places_ = scratch.hashes().size();
-  keys.insert(keys.end(), scratch.hashes().begin(), scratch.hashes().end());
+  const size_t first_cold = keys.size();
+  numbering.Number(std::span(cold_).first(cold_count_), cold_places_, keys);
+  cold_places_ = keys.size() - first_cold;
 }
 
 template class OneHotColumn<uint32_t>;

@@ -10,8 +10,8 @@
 #include <span>
 #include <vector>
 
-#include "models/distinct.h"
 #include "models/hot_keys.h"
+#include "models/key_numbering.h"
 #include "nightjar/types.h"
 
 namespace nightjar {
@@ -33,7 +33,7 @@ class OneHotColumn {
   // Asks for the memory that the next Add of this size will write.
   void Prefetch(size_t rows) const;
   // Ends the adding, and appends the distinct keys to `keys`. Their indices there are their places.
-  void AssignPlaces(Distinct<StoredKey, uint32_t>& scratch, std::vector<Key>& keys);
+  void AssignPlaces(KeyNumbering<StoredKey>& numbering, std::vector<Key>& keys);
 
   size_t first_place() const { return first_place_; }
   size_t places() const { return hot_.taken().size() + cold_places_; }

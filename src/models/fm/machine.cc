@@ -136,7 +136,7 @@ void MachineBatch::WriteIds(size_t column, auto id_of_key) {
 // No worker knows which features have factors, so it asks for all. The others read as zeros.
 std::vector<KeyedValues> MachineBatch::Seal() {
   keys_.clear();
-  for (Column& column : own_columns_) column.AssignPlaces(scratch_, keys_);
+  for (Column& column : own_columns_) column.AssignPlaces(numbering_, keys_);
   first_bag_key_ = keys_.size();
   keys_.insert(keys_.end(), bag_.hashes().begin(), bag_.hashes().end());
   CountUses();

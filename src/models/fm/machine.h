@@ -49,7 +49,7 @@ class MachineBatch : public Batch {
 
   using Column = OneHotColumn<Key>;
   std::vector<Column> own_columns_;
-  Distinct<Key, uint32_t> scratch_;
+  KeyNumbering<Key> numbering_;
   Distinct<Feature, uint32_t> bag_;
   std::vector<Feature> bag_features_;
   size_t first_bag_key_ = 0;
