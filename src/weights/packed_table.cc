@@ -90,7 +90,7 @@ class PackedTable final : public Table {
         matrix_(slice.matrix),
         rule_(slice.spec),
         queue_(slice.rows),
-        windows_(slice.rows, RegionsOf(slice.map, slice.spec)) {}
+        windows_(slice.most_queued, RegionsOf(slice.map, slice.spec)) {}
 
   void Prefetch(const Section& section) const override {
     const auto rows = AsSpan<uint32_t>(section.keys);

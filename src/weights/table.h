@@ -22,6 +22,7 @@ struct Slice {
   uint64_t rows = 0;            // Of a dense matrix, in this shard.
   uint64_t summed_below = 0;    // Keys below this, as sections give them, are plain sums.
   uint64_t most_unindexed = 0;  // Rows that may wait for Table::CompleteIndex.
+  uint64_t most_queued = 0;     // Sums that a packed table may hold back in whole windows.
 
   bool adagrad() const { return spec.rule() == pb::MatrixSpec::WINDOW_ADAGRAD; }
   bool HoldsAll(std::span<const Key> keys) const {

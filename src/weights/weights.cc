@@ -37,6 +37,12 @@ Slice SliceOf(const pb::JobSpec& job, MatrixId matrix, ShardId shard) {
   return slice;
 }
 
+// The more sums a backup applies together, the more of them share a cache line. A large shard can
+// spare half a byte a row for them, and a small one 16 MB.
+uint64_t RowsPerQueuedSum(uint64_t packed_rows) {
+  return std::clamp<uint64_t>(packed_rows >> 22, 2, 8);
+}
+
 class ShardWeights final : public Weights {
  public:
   ShardWeights(const pb::JobSpec& job, ShardId shard)
@@ -55,7 +61,8 @@ class ShardWeights final : public Weights {
     if (slots == nullptr) return false;
     // Or the first steps would fault it all in, and the server would fall silent for seconds.
     if (packed_memory_.size() >= kLeastBytesToTouch) packed_memory_.Touch();
-    for (const Slice& slice : slices_) {
+    for (Slice& slice : slices_) {
+      slice.most_queued = slice.rows / RowsPerQueuedSum(packed_rows);
       tables_.push_back(IsPacked(slice.spec) ? MakePackedTable(slice, slots) : MakeRowTable(slice));
       if (tables_.back() == nullptr) return false;
       if (IsPacked(slice.spec)) slots += slice.rows;

@@ -301,7 +301,7 @@ TEST(Weights, QueuedWindowsEndUpTheSame) {
     std::vector<uint32_t> rows;
     std::vector<uint16_t> lows;
     std::vector<uint16_t> sums;
-    for (uint32_t row = window == 50 ? 0 : 3; row < kRows; row += 1 + random() % 200) {
+    for (uint32_t row = window == 50 ? 0 : 3; row < kRows; row += 1 + random() % 50) {
       ++counts[row >> kRegionBits];
       rows.push_back(row);
       lows.push_back(static_cast<uint16_t>(row));

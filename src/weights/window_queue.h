@@ -10,10 +10,10 @@
 
 namespace nightjar {
 
-// Takes half a byte for each row of the table, and one window more.
+// Takes four bytes a sum.
 class WindowQueue {
  public:
-  WindowQueue(uint64_t rows, size_t regions) : most_sums_(rows / 8), regions_(regions) {}
+  WindowQueue(uint64_t most_sums, size_t regions) : most_sums_(most_sums), regions_(regions) {}
 
   bool empty() const { return windows_.empty(); }
   bool full() const { return sums_ >= most_sums_; }
