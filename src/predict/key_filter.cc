@@ -20,20 +20,21 @@ KeyFilter::KeyFilter(const pb::JobSpec& job) : job_(job) {
   const uint64_t most_bits = kMostFilterBits / job.matrices_size();
   for (const pb::MatrixSpec& spec : job.matrices()) {
     const uint64_t bits = std::min(IsSparse(spec) ? kSparseFilterBits : spec.rows(), most_bits);
-    matrices_.push_back({IsSparse(spec) ? 0 : ShardMap(job).RowsIn(spec, 0),
-                         std::vector<std::atomic<uint64_t>>(std::bit_ceil(bits / kWordBits))});
+    const uint64_t words = std::bit_ceil(bits / kWordBits);
+    const uint64_t shard_rows = IsSparse(spec) ? 0 : ShardMap(job).RowsIn(spec, 0);
+    matrices_.push_back(
+        {{shard_rows, words * kWordBits - 1}, std::vector<std::atomic<uint64_t>>(words)});
   }
 }
 
-uint64_t KeyFilter::Matrix::Bit(Key stored, ShardId shard) const {
-  const uint64_t place = shard_rows == 0 ? Mix64(stored) : shard * shard_rows + stored;
-  return place & (words.size() * kWordBits - 1);
+inline uint64_t KeyFilter::BitMap::Of(Key stored, ShardId shard) const {
+  return (shard_rows == 0 ? Mix64(stored) : shard * shard_rows + stored) & last_bit;
 }
 
 uint64_t KeyFilter::BitOfKey(MatrixId matrix, Key key) const {
-  const Matrix& bits = matrices_[matrix];
-  if (bits.shard_rows == 0) return bits.Bit(key, 0);
-  return bits.Bit(key / ShardMap(job_).shards(), key % ShardMap(job_).shards());
+  const BitMap& bits = matrices_[matrix].bits;
+  if (bits.shard_rows == 0) return bits.Of(key, 0);
+  return bits.Of(key / ShardMap(job_).shards(), key % ShardMap(job_).shards());
 }
 
 void KeyFilter::Set(MatrixId matrix, uint64_t bit) {
@@ -64,14 +65,22 @@ RowBatch KeyFilter::Select(const RowBatch& rows, ShardId shard, std::vector<Key>
                            Bytes& values) const {
   const Matrix& matrix = matrices_[rows.matrix];
   const size_t row_bytes = RowBytes(job_.matrices(static_cast<int>(rows.matrix)));
-  keys.clear();
+  // This sees every row of the model, so it only notes the places of the few that are wanted.
+  keys.resize(rows.keys.size());
+  const std::atomic<uint64_t>* const words = matrix.words.data();
+  const BitMap bits = matrix.bits;
+  size_t count = 0;
+  Key* const places = keys.data();
+  for (size_t place = 0; const Key key : rows.keys) {
+    const uint64_t bit = bits.Of(key, shard);
+    places[count] = place++;
+    count += words[bit / kWordBits].load(std::memory_order_relaxed) >> bit % kWordBits & 1;
+  }
+  keys.resize(count);
   values.Resize(0);
-  for (size_t i = 0; i < rows.keys.size(); ++i) {
-    const uint64_t bit = matrix.Bit(rows.keys[i], shard);
-    const uint64_t word = matrix.words[bit / kWordBits].load(std::memory_order_relaxed);
-    if ((word >> bit % kWordBits & 1) == 0) continue;
-    keys.push_back(rows.keys[i]);
-    rows.values.copy(values.Extend(row_bytes), row_bytes, i * row_bytes);
+  for (Key& key : keys) {
+    rows.values.copy(values.Extend(row_bytes), row_bytes, key * row_bytes);
+    key = rows.keys[key];
   }
   return {rows.matrix, keys, values.view()};
 }

@@ -23,12 +23,16 @@ class KeyFilter {
   RowBatch Select(const RowBatch& rows, ShardId shard, std::vector<Key>& keys, Bytes& values) const;
 
  private:
-  struct Matrix {
+  struct BitMap {
     uint64_t shard_rows = 0;  // 0 if sparse.
-    std::vector<std::atomic<uint64_t>> words;
+    uint64_t last_bit = 0;
 
     // `stored` is what a part holds: a sparse matrix's key, or a dense one's row in the shard.
-    uint64_t Bit(Key stored, ShardId shard) const;
+    uint64_t Of(Key stored, ShardId shard) const;
+  };
+  struct Matrix {
+    BitMap bits;
+    std::vector<std::atomic<uint64_t>> words;
   };
 
   uint64_t BitOfKey(MatrixId matrix, Key key) const;
