@@ -50,6 +50,13 @@ std::vector<Segment> Mix(std::span<const Segment> segments) {
   return mixed;
 }
 
+// Scoring a split takes a request to every shard, however few its rows are.
+uint64_t ScoredSplitBytes(const InputSurvey& eval, uint32_t workers) {
+  constexpr uint64_t kWorthARound = 4 << 20;
+  constexpr uint32_t kFewWorkers = 4;
+  return std::max(SplitBytes(eval, workers), std::min(SplitBytes(eval, kFewWorkers), kWorthARound));
+}
+
 // Makes splits of one input's segments.
 class SplitMaker {
  public:
@@ -288,7 +295,7 @@ absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSur
   pb::InputPlan plan;
   NJ_ASSIGN_OR_RETURN(Splits train_splits, PlanTraining(train, job, train_input, plan));
   NJ_ASSIGN_OR_RETURN(Splits eval_splits,
-                      PlanInOrder(eval_input, SplitBytes(eval, job.workers()), true));
+                      PlanInOrder(eval_input, ScoredSplitBytes(eval, job.workers()), true));
   for (pb::Split& split : train_splits) *plan.add_train() = std::move(split);
   for (pb::Split& split : eval_splits) *plan.add_eval() = std::move(split);
   plan.set_estimated_rows(train.estimated_rows);
