@@ -12,16 +12,19 @@ namespace {
 
 using namespace std::string_literals;
 
-std::string BlockHeader(Type type, size_t bytes) {
-  const size_t header = bytes << 3 | size_t{type} << 1;
-  return {reinterpret_cast<const char*>(&header), kBlockHeaderBytes};
+// For blocks and for their literals. Treeless literals use the last tree.
+enum Type : uint8_t { kRaw, kRle, kCompressed, kTreeless };
+
+// The little-endian number at `at`, with zeros for bytes beyond the end.
+uint64_t NumberAt(std::string_view bytes, size_t at) {
+  uint64_t number = 0;
+  if (at < bytes.size()) bytes.copy(reinterpret_cast<char*>(&number), sizeof number, at);
+  return number;
 }
 
-std::string CompressedBlock(const std::string& content) {
-  return BlockHeader(kCompressed, content.size()) + content;
+uint64_t Bits(uint64_t number, int first, int count) {
+  return number >> first & ((uint64_t{1} << count) - 1);
 }
-
-}  // namespace
 
 size_t LiteralsSectionBytes(uint64_t header) {
   const uint64_t type = Bits(header, 0, 2);
@@ -36,13 +39,16 @@ size_t LiteralsSectionBytes(uint64_t header) {
   return bytes + (bytes == 1 ? Bits(header, 3, 5) : Bits(header, 4, 8 * bytes - 4));
 }
 
-SequenceCount ParseSequenceCount(std::string_view section) {
-  const uint64_t header = NumberAt(section, 0);
-  const uint64_t first = Bits(header, 0, 8);
-  if (first < 128) return {first, 1};
-  if (first < 255) return {(first - 128) << 8 | Bits(header, 8, 8), 2};
-  return {0x7f00 + Bits(header, 8, 16), 3};
+std::string BlockHeader(Type type, size_t bytes) {
+  const size_t header = bytes << 3 | size_t{type} << 1;
+  return {reinterpret_cast<const char*>(&header), kBlockHeaderBytes};
 }
+
+std::string CompressedBlock(const std::string& content) {
+  return BlockHeader(kCompressed, content.size()) + content;
+}
+
+}  // namespace
 
 Block ParseBlock(std::string_view stored) {
   const uint64_t header = NumberAt(stored, 0);
@@ -53,11 +59,11 @@ Block ParseBlock(std::string_view stored) {
   const std::string_view content = stored.substr(0, block.bytes).substr(kBlockHeaderBytes);
   const size_t literals = LiteralsSectionBytes(NumberAt(content, 0));
   if (Bits(NumberAt(content, 0), 0, 2) == kCompressed) block.tree = content.substr(0, literals);
-  const auto [sequences, bytes] =
-      ParseSequenceCount(content.substr(std::min(literals, content.size())));
-  const uint64_t modes = NumberAt(content, literals + bytes);
+  const uint64_t sequences = NumberAt(content, literals);
+  const uint64_t first = Bits(sequences, 0, 8);
+  const uint64_t modes = Bits(sequences, first < 128 ? 8 : first < 255 ? 16 : 24, 8);
   constexpr uint64_t kRepeatMode = 3;
-  block.own_tables = sequences > 0 && Bits(modes, 2, 2) != kRepeatMode &&
+  block.own_tables = first > 0 && Bits(modes, 2, 2) != kRepeatMode &&
                      Bits(modes, 4, 2) != kRepeatMode && Bits(modes, 6, 2) != kRepeatMode;
   return block;
 }

@@ -1,4 +1,4 @@
-// The layout of zstd's blocks (RFC 8878), and how to restart inside a frame.
+// The little of zstd's format (RFC 8878) that it takes to restart inside a frame.
 //
 // Besides a window of text, a block may depend on the last Huffman tree, the last three FSE tables
 // and the three latest offsets. libzstd can neither save nor load those. So a restart decodes a
@@ -6,7 +6,6 @@
 // blocks then supply the real window without disturbing them, and the archive's own blocks follow.
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -14,29 +13,6 @@ namespace nightjar::zstd {
 
 inline constexpr size_t kBlockHeaderBytes = 3;
 inline constexpr size_t kMaxBlockBytes = 128 << 10;
-
-// For blocks and for their literals. Treeless literals use the last tree.
-enum Type : uint8_t { kRaw, kRle, kCompressed, kTreeless };
-
-// The little-endian number at `at`, with zeros for bytes beyond the end.
-inline uint64_t NumberAt(std::string_view bytes, size_t at) {
-  uint64_t number = 0;
-  if (at < bytes.size()) bytes.copy(reinterpret_cast<char*>(&number), sizeof number, at);
-  return number;
-}
-
-constexpr uint64_t Bits(uint64_t number, int first, int count) {
-  return number >> first & ((uint64_t{1} << count) - 1);
-}
-
-// A compressed block is a literals section, which starts with `header`, and a sequences section.
-size_t LiteralsSectionBytes(uint64_t header);
-
-struct SequenceCount {
-  size_t count;
-  size_t bytes;  // That say so.
-};
-SequenceCount ParseSequenceCount(std::string_view section);
 
 struct Block {
   size_t bytes = 0;  // With its header.
