@@ -17,6 +17,8 @@ struct ValueSource {
   std::optional<uint32_t> field;
   std::string constant;  // A folder's value, or empty for an optional column that the file lacks.
   bool dropout = false;  // The constant is to be empty in some rows: see pb::ColumnEncoding.
+
+  bool operator==(const ValueSource&) const = default;
 };
 
 struct FileLayout {
@@ -34,6 +36,8 @@ struct FileLayout {
   std::optional<ValueSource> weight;
   std::optional<ValueSource> trials;
   std::vector<ValueSource> columns;  // One for each encoding, or for each of FixedColumns.
+
+  bool operator==(const FileLayout&) const = default;
 };
 
 // `head` is the first few whole lines of the file at `url`. The error does not name the file.

@@ -36,6 +36,7 @@ struct Syntax {
   }
   // A line without this character ends its record.
   char opener() const { return quote == pb::Dialect::ESCAPED ? '\\' : '"'; }
+  bool operator==(const Syntax&) const = default;
 };
 
 struct Field {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <future>
 
+#include "input/mixed_batch.h"
 #include "input/open_piece.h"
 #include "input/packing.h"
 #include "input/parquet_parser.h"
@@ -25,7 +26,7 @@ size_t PrefetchBytes(const pb::Split& split, const pb::Piece& piece) {
   return ends_inside_archive ? std::min<uint64_t>(share, piece.text_bytes() / 32) : share;
 }
 
-// From each piece of an interleaved split. Long turns are cheaper, but a small job's steps would
+// From each piece of an interleaved split. With longer turns, a small job's steps would
 // often hold one label only. An archive's pieces are large even in a small job.
 size_t TurnRecords(const pb::Split& split) {
   if (split.pieces().empty() || split.pieces(0).compressed()) return 2;
@@ -48,7 +49,7 @@ class SplitReader::Impl {
     if (rows != nullptr) rows->columns.resize(spec_.columns_size());
     uint64_t consumed = 0;
     while (true) {
-      NJ_RETURN_IF_ERROR(OpenPieces());
+      if (open_.empty()) NJ_RETURN_IF_ERROR(OpenPieces());
       if (open_.empty() || consumed == wanted) break;
       const uint64_t limit = split_.interleaved() ? turn_records_ - turn_taken_ : UINT64_MAX;
       NJ_ASSIGN_OR_RETURN(const uint64_t count, Take(std::min(limit, wanted - consumed), rows));
@@ -56,9 +57,10 @@ class SplitReader::Impl {
       position += count;
       MoveOn(count);
     }
+    if (rows != nullptr) NJ_RETURN_IF_ERROR(ParseMixed(*rows));
     // Skipping Parquet only counts. The place is found now, while the caller can afford to wait.
     for (size_t piece = 0; rows == nullptr && piece < open_.size(); ++piece) {
-      if (open_[piece].parser) NJ_RETURN_IF_ERROR(open_[piece].parser->Prepare());
+      if (open_[piece]->parser) NJ_RETURN_IF_ERROR(open_[piece]->parser->Prepare());
     }
     return consumed;
   }
@@ -72,20 +74,34 @@ class SplitReader::Impl {
 
   struct Source : OpenPiece {
     std::unique_ptr<ParquetParser> parser;  // Text has one parser for all its pieces.
+    size_t layout_id = 0;                   // The same for open pieces of text with equal layouts.
   };
 
   // Up to `most` records of the piece that has the turn. 0 only at its end.
   absl::StatusOr<uint64_t> Take(uint64_t most, Rows* rows) {
-    const Source& source = open_.front();
+    const Source& source = *open_.front();
     if (source.parquet && rows == nullptr) return source.parquet->Skip(most);
+    if (rows != nullptr && (mixed_.full() || source.layout_id != mixed_layout_id_)) {
+      NJ_RETURN_IF_ERROR(ParseMixed(*rows));
+      mixed_layout_id_ = source.layout_id;
+    }
     if (source.parquet) {
       NJ_ASSIGN_OR_RETURN(const size_t count, source.parser->Read(most, *rows, damaged));
       if (count > 0) Stamp(*rows);
       return count;
     }
-    const std::span<Record> room(batch_.data(), std::min<uint64_t>(most, kBatchRecords));
+    const std::span<Record> room(batch_.data(),
+                                 std::min<uint64_t>(most, kBatchRecords - mixed_.size()));
     NJ_ASSIGN_OR_RETURN(const size_t count, source.text->Next(room));
-    if (count > 0 && rows != nullptr) NJ_RETURN_IF_ERROR(Parse(room.first(count), *rows));
+    if (rows == nullptr) return count;
+    if (count == 0) {
+      NJ_RETURN_IF_ERROR(ParseMixed(*rows));  // The scanner is about to go.
+    } else if (split_.interleaved()) {
+      mixed_.Add(room.first(count), *source.text);
+    } else {
+      NJ_RETURN_IF_ERROR(Parse(
+          room.first(count), [&](size_t) -> auto& { return *source.text; }, *rows));
+    }
     return count;
   }
 
@@ -112,8 +128,15 @@ class SplitReader::Impl {
       Opened scanner = opening_.front().get();
       opening_.pop_front();
       NJ_RETURN_IF_ERROR(scanner.status());
-      Source& source = open_.emplace_back(Source{*std::move(scanner)});
-      if (source.parquet) source.parser = std::make_unique<ParquetParser>(spec_, *source.parquet);
+      auto source = std::make_unique<Source>(Source{*std::move(scanner), nullptr, open_.size()});
+      if (source->parquet)
+        source->parser = std::make_unique<ParquetParser>(spec_, *source->parquet);
+      const auto alike = std::ranges::find_if(open_, [&](const auto& other) {
+        return source->text && other->text && source->layout() == other->layout();
+      });
+      if (alike != open_.end()) source->layout_id = (*alike)->layout_id;
+      progress_.push_back(source->progress());
+      open_.push_back(std::move(source));
     }
     return absl::OkStatus();
   }
@@ -122,22 +145,33 @@ class SplitReader::Impl {
   void MoveOn(size_t records_taken) {
     turn_taken_ += records_taken;
     if (records_taken == 0) {
-      open_.pop_front();
+      open_.erase(open_.begin());
+      progress_.erase(progress_.begin());
     } else if (!split_.interleaved() || turn_taken_ < turn_records_) {
       return;
+    } else {
+      progress_.front() = open_.front()->progress();
     }
     turn_taken_ = 0;
     if (open_.empty()) return;
-    std::swap(open_.front(), *std::ranges::min_element(open_, {}, &Source::progress));
+    const size_t next = std::ranges::min_element(progress_) - progress_.begin();
+    std::swap(open_.front(), open_[next]);
+    std::swap(progress_.front(), progress_[next]);
   }
 
-  absl::Status Parse(std::span<const Record> records, Rows& rows) {
-    const RecordScanner& scanner = *open_.front().text;
+  absl::Status ParseMixed(Rows& rows) {
+    if (mixed_.size() == 0) return absl::OkStatus();
+    return Parse(
+        mixed_.Take(), [&](size_t record) -> auto& { return mixed_.scanner(record); }, rows);
+  }
+
+  absl::Status Parse(std::span<const Record> records,
+                     absl::FunctionRef<const RecordScanner&(size_t)> scanner_of, Rows& rows) {
     const size_t first_row = rows.size();
     rejections_.clear();
-    parser_->Parse(records, scanner.layout(), rows, rejections_);
+    parser_->Parse(records, scanner_of(0).layout(), rows, rejections_);
     for (size_t earlier = 0; const Rejection& rejection : rejections_) {
-      const std::string place = scanner.Locate(records[rejection.record]);
+      const std::string place = scanner_of(rejection.record).Locate(records[rejection.record]);
       if (rejection.is_other_header) {
         return absl::InvalidArgumentError(
             place + ": this header differs from the file's first; keep the joined files apart");
@@ -164,7 +198,10 @@ class SplitReader::Impl {
 
   int next_piece_ = 0;
   std::deque<std::future<Opened>> opening_;
-  std::deque<Source> open_;  // The front one has the turn.
+  std::vector<std::unique_ptr<Source>> open_;  // The front one has the turn.
+  std::vector<double> progress_;               // Of each, when its last turn ended.
+  MixedBatch mixed_;                           // Empty between calls.
+  size_t mixed_layout_id_ = 0;
   size_t turn_records_ = TurnRecords(split_);
   size_t turn_taken_ = 0;
 };
