@@ -30,6 +30,9 @@ class BlobReader {
   // Fills a prefix of `buffer` and returns its length, which is 0 only at the end of the file.
   // kFailedPrecondition if the file has changed.
   virtual absl::StatusOr<size_t> Read(std::span<char> buffer) = 0;
+  // Like Read without the copy, if the reader holds bytes of its own: they last until its next
+  // call. Otherwise it gives none, and Read must be asked.
+  virtual std::span<char> Borrow() { return {}; }
   // From now on, fetches up to this many stored bytes before they are asked for, as far as the
   // likely end. For a local file the kernel does that anyway.
   virtual void Prefetch(size_t /*bytes*/) {}

@@ -29,25 +29,33 @@ void Prefetcher::Fetch(const Source& source, const std::stop_token& stop) {
   }
 }
 
-absl::StatusOr<size_t> Prefetcher::Read(std::span<char> buffer) {
-  std::unique_lock lock(mutex_);
-  const auto has_bytes = [this] {
-    return !blocks_.empty() && blocks_.front().taken < blocks_.front().filled;
-  };
-  arrived_.wait(lock, [&] { return has_bytes() || end_; });
-  if (!has_bytes()) {
-    NJ_RETURN_IF_ERROR(*end_);
-    return 0;
-  }
-  Block& block = blocks_.front();
-  const size_t count = std::min(buffer.size(), block.filled - block.taken);
-  std::memcpy(buffer.data(), block.data.get() + block.taken, count);
-  block.taken += count;
-  if (block.taken == kBlockBytes) {
+// Under the lock. Frees a block that has been taken, as nobody borrows from it any more.
+bool Prefetcher::HasBytes() {
+  if (!blocks_.empty() && blocks_.front().taken == kBlockBytes) {
     blocks_.pop_front();
     if (WantsMore()) drained_.notify_one();
   }
-  return count;
+  return !blocks_.empty() && blocks_.front().taken < blocks_.front().filled;
+}
+
+std::span<char> Prefetcher::Borrow(size_t most) {
+  const std::lock_guard lock(mutex_);
+  if (!HasBytes()) return {};
+  Block& block = blocks_.front();
+  const std::span bytes(&block.data[block.taken], std::min(most, block.filled - block.taken));
+  block.taken += bytes.size();
+  return bytes;
+}
+
+absl::StatusOr<size_t> Prefetcher::Read(std::span<char> buffer) {
+  {
+    std::unique_lock lock(mutex_);
+    arrived_.wait(lock, [this] { return HasBytes() || end_; });
+    if (!HasBytes()) NJ_RETURN_IF_ERROR(*end_);
+  }
+  const std::span<char> bytes = Borrow(buffer.size());
+  std::copy(bytes.begin(), bytes.end(), buffer.begin());
+  return bytes.size();
 }
 
 }  // namespace nightjar

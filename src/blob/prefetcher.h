@@ -4,11 +4,12 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <thread>
 
-#include "base/bytes.h"
 #include "base/status.h"
 
 namespace nightjar {
@@ -25,6 +26,8 @@ class Prefetcher {
 
   // Gives what the source gave, in order: its end or its error comes after all of its bytes.
   absl::StatusOr<size_t> Read(std::span<char> buffer);
+  // Up to `most` of the bytes that have arrived. They last until the next call.
+  std::span<char> Borrow(size_t most = kBlockBytes);
 
  private:
   struct Block {
@@ -34,6 +37,7 @@ class Prefetcher {
   };
 
   void Fetch(const Source& source, const std::stop_token& stop);
+  bool HasBytes();
   // The thread sleeps until this holds, so that it wakes once for several blocks.
   bool WantsMore() const { return blocks_.size() < most_blocks_ - most_blocks_ / 8; }
 

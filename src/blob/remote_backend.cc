@@ -31,6 +31,10 @@ class RangeReader : public BlobReader {
     return offset_ == blob_.size ? 0 : ReadPatiently(buffer, {});
   }
 
+  std::span<char> Borrow() override {
+    return prefetcher_ ? prefetcher_->Borrow() : std::span<char>();
+  }
+
   void Prefetch(size_t bytes) override {
     if (prefetcher_ || range_end_ - offset_ < kLeastPrefetchBytes) return;
     prefetcher_.emplace(

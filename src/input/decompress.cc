@@ -32,6 +32,7 @@ class RewoundReader : public BlobReader {
     start_.erase(0, count);
     return count;
   }
+  std::span<char> Borrow() override { return start_.empty() ? rest_->Borrow() : std::span<char>(); }
   void Prefetch(size_t bytes) override { rest_->Prefetch(bytes); }
 
  private:

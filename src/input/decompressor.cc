@@ -27,8 +27,13 @@ absl::StatusOr<size_t> Decompressor::Read(std::span<char> buffer) {
 }
 
 absl::Status Decompressor::Fetch(size_t bytes) {
+  if (input_.empty()) {
+    input_ = stored_->Borrow();
+    fetched_ += input_.size();
+  }
   const size_t kept = input_.size();
   if (kept >= bytes) return absl::OkStatus();
+  block_.Reserve(kept);  // Moves nothing if `input_` lies there.
   if (kept > 0) std::memmove(block_.data(), input_.data(), kept);
   block_.Resize(kept);
   const size_t room = std::max(bytes, std::min<size_t>(size_, kStoredBlockBytes));
