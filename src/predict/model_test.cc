@@ -160,11 +160,15 @@ TEST_F(ModelTest, WarmStartEqualsOneLongRunOnAnyNumberOfServers) {
   }
 }
 
-TEST_F(ModelTest, WarmStartRefusesAnotherShapeAndAReplacedModel) {
+TEST_F(ModelTest, WarmStartRefusesAnotherShapeAndAParentThatIsGone) {
   Publish(Submit(2));
   pb::JobSpec job = Submit(2, "next", "model");
+  pb::JobSpec keeper = Submit(2);
+  keeper.set_keep(1);
+  Publish(keeper);
+  EXPECT_TRUE(InitialWeights(job, 0).ok());
   Publish(Submit(2));
-  EXPECT_THAT(InitialWeights(job, 0).status().ToString(), HasSubstr("was replaced"));
+  EXPECT_THAT(InitialWeights(job, 0).status().ToString(), HasSubstr("no longer keeps"));
   job.mutable_matrices(1)->set_width(4);
   EXPECT_THAT(PrepareModelFolders(job).ToString(), HasSubstr("width 3"));
 }

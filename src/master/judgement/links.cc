@@ -65,6 +65,13 @@ std::vector<Blame> Links::BlameAmongServers() const {
   return blames;
 }
 
+// A busy primary is late for everyone. An idle one has no excuse.
+bool Links::IsIdle(ShardId shard) const {
+  if (cluster_.PrimaryReport(shard) == nullptr || !cluster_.shards[shard].calm_since) return false;
+  const ServerView& primary = cluster_.servers[cluster_.config(shard).primary().server()];
+  return primary.last_heard - cluster_.shards[shard].active >= cluster_.clock.overdue();
+}
+
 std::vector<Links::Complaint> Links::Complaints() const {
   std::vector<Complaint> complaints;
   for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
@@ -76,15 +83,13 @@ std::vector<Links::Complaint> Links::Complaints() const {
       const ServerId server = cluster_.config(wait.shard()).primary().server();
       const ServerView& primary = cluster_.servers[server];
       if (!shard.calm_since || !cluster_.Responsive(primary)) continue;
-      // A busy primary is late for everyone. An idle one has no excuse.
-      const bool idle = primary.last_heard - shard.active >= cluster_.clock.overdue();
       const Moment began = worker.last_heard - Millis(wait.ms());
       const bool ever_worked = worker.report.joined() && began > *shard.calm_since + 2 * kTick;
       const Duration lasted =
           worker.last_heard -
           std::max({began, *shard.calm_since, primary.steady_since, worker.steady_since});
       const Duration limit = Limit(Slot::Worker(task), Slot::Server(server), ever_worked);
-      complaints.push_back({task, server, idle && lasted >= limit});
+      complaints.push_back({task, server, IsIdle(wait.shard()) && lasted >= limit});
     }
   }
   return complaints;
@@ -98,6 +103,12 @@ bool Links::Isolated(ServerId server, const std::set<MachineId>& complaining) co
 }
 
 std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
+  // In a large job every worker can be waiting for every shard, and reviews come in bursts.
+  if (cluster_.clock.Since(last_hearing_) < kTick) return {};
+  last_hearing_ = cluster_.clock.now();
+  bool any_idle = false;
+  for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard) any_idle |= IsIdle(shard);
+  if (!any_idle) return {};
   const std::vector<Complaint> complaints = Complaints();
   if (std::ranges::none_of(complaints, &Complaint::proven)) return {};
   const auto machine_of = [&](TaskIndex task) { return cluster_.task(task).attempt().machine(); };

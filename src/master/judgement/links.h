@@ -34,11 +34,13 @@ class Links {
   };
 
   Duration Limit(Slot a, Slot b, bool ever_worked) const;
+  bool IsIdle(ShardId shard) const;
   std::vector<Complaint> Complaints() const;
   bool Isolated(ServerId server, const std::set<MachineId>& complaining) const;
 
   const Cluster& cluster_;
   std::vector<History> history_;
+  Moment last_hearing_{};
 };
 
 }  // namespace nightjar
