@@ -10,11 +10,13 @@ namespace nightjar {
 namespace {
 
 void Run(const std::string& keys_file, size_t keys_in_step, const std::string& result_file) {
-  std::vector<Key> all(std::filesystem::file_size(keys_file) / sizeof(Key));
-  std::ifstream(keys_file, std::ios::binary)
-      .read(reinterpret_cast<char*>(all.data()), std::ssize(all) * std::streamsize{sizeof(Key)});
-  const size_t steps = all.size() / keys_in_step;
   Task task = Task::Join();
+  std::vector<Key> all(std::filesystem::file_size(keys_file) / sizeof(Key) / task.job().workers);
+  const std::streamsize bytes = std::ssize(all) * std::streamsize{sizeof(Key)};
+  std::ifstream(keys_file, std::ios::binary)
+      .seekg(task.id() * bytes)
+      .read(reinterpret_cast<char*>(all.data()), bytes);
+  const size_t steps = all.size() / keys_in_step;
   const auto route = [&](size_t step) {
     return task.Route(0, std::span(all).subspan(step % steps * keys_in_step, keys_in_step));
   };
@@ -35,8 +37,8 @@ void Run(const std::string& keys_file, size_t keys_in_step, const std::string& r
   }
   task.WaitUntilSaved(steps - 1);
   const std::chrono::duration<double> wall = std::chrono::steady_clock::now() - start;
-  std::ofstream(result_file) << wall.count() << ' '
-                             << static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
+  const double cpu = static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
+  if (task.id() == 0) std::ofstream(result_file) << wall.count() << ' ' << cpu;
   task.Finish();
 }
 

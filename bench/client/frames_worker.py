@@ -8,8 +8,10 @@ import numpy as np
 
 import nightjar
 
-steps = np.fromfile(sys.argv[1], dtype=np.uint64).reshape(-1, int(sys.argv[2]))
 task = nightjar.join()
+size = Path(sys.argv[1]).stat().st_size // task.job.workers
+steps = np.fromfile(sys.argv[1], np.uint64, size // 8, offset=task.id * size)
+steps = steps.reshape(-1, int(sys.argv[2]))
 ones = np.ones((steps.shape[1], task.job.matrices[0].width), dtype=np.float32)
 
 start, cpu_start = time.monotonic(), time.process_time()
@@ -23,5 +25,6 @@ for step in range(len(steps)):
     task.commit()
     keys = following
 task.wait_until_saved(len(steps) - 1)
-Path(sys.argv[3]).write_text(f"{time.monotonic() - start} {time.process_time() - cpu_start}")
+if task.id == 0:
+    Path(sys.argv[3]).write_text(f"{time.monotonic() - start} {time.process_time() - cpu_start}")
 task.finish()

@@ -1,7 +1,7 @@
-"""Times one Python worker against one C++ worker, which pull and push the same skewed keys.
+"""Times Python workers against C++ workers, which pull and push the same skewed keys.
 
 Each run is a real job, and its exported sums are checked. Run it with BUILD/python on PYTHONPATH.
-It prints the time of the worker's loop, and the CPU time of the whole job from launch to model.
+It prints the time of one worker's loop, and the CPU time of the whole job from launch to model.
 """
 
 import argparse
@@ -51,7 +51,7 @@ def run(args: argparse.Namespace, worker: list[str], keys: Path) -> Seconds:
         folder = Path(name)
         matrix = f"width = {args.width}" + ("" if args.sparse else f"\nsize = {args.rows}")
         (folder / "job.toml").write_text(
-            f'workers = 1\nservers = 4\n[[matrix]]\nname = "m"\n{matrix}'
+            f'workers = {args.workers}\nservers = 4\n[[matrix]]\nname = "m"\n{matrix}'
         )
         command = [args.build / "nightjar", "run", folder / "job.toml", "--out", folder / "model"]
         command += ["--", *worker, keys, str(args.keys), folder / "result"]
@@ -75,9 +75,12 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=1 << 22, help="that keys are drawn from")
     parser.add_argument("--sparse", action="store_true", help="the matrix has no size")
     parser.add_argument("--width", type=int, default=1)
-    parser.add_argument("--steps", type=int, default=300)
+    parser.add_argument("--steps", type=int, default=300, help="of all workers together")
+    parser.add_argument("--workers", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=5)
     args = parser.parse_args()
+    if args.steps % args.workers != 0:
+        parser.error("--steps must be a multiple of --workers")
     if args.distinct and args.keys > args.rows // 4:
         parser.error("--distinct needs four times as many --rows as --keys")
     workers = {

@@ -9,7 +9,7 @@ namespace {
 
 struct ChangeHeader {
   // A kStepAndSums holds a whole kStep change, and then what a kSums does.
-  enum Kind : uint32_t { kStep = 1, kFence = 2, kSums = 3, kStepAndSums = 4 };
+  enum Kind : uint32_t { kStep = 1, kFence = 2, kSums = 3, kStepAndSums = 4, kRowSums = 5 };
   uint32_t kind;
   uint32_t size;
 };
@@ -55,6 +55,9 @@ class Player {
         return ParseSums(job_, bytes, sums_) && PlayPushes(sums_, 0);
       case ChangeHeader::kStepAndSums:
         return PlayStepAndSums(bytes);
+      case ChangeHeader::kRowSums:
+        return ParseSections(job_, SectionKind::kLoggedStep, bytes, sums_).ok() &&
+               PlayPushes(sums_, 0);
       default:
         return false;
     }
@@ -127,6 +130,11 @@ void AddChange(Bytes& entry, const Step& step) {
 
 void AddChange(Bytes& entry, PushMerger& sums) {
   if (sums.bytes() > 0) AddChange(entry, ChangeHeader::kSums, [&] { sums.MoveTo(entry); });
+}
+
+void AddChange(Bytes& entry, RowMerger& sums, Weights& weights) {
+  if (sums.bytes() == 0) return;
+  AddChange(entry, ChangeHeader::kRowSums, [&] { sums.MoveTo(weights, entry); });
 }
 
 void AddChange(Bytes& entry, const Step& step, PushMerger& sums) {

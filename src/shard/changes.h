@@ -5,6 +5,7 @@
 #include "log/log_entry.h"
 #include "shard/ledger.h"
 #include "shard/push_merger.h"
+#include "shard/row_merger.h"
 #include "weights/weights.h"
 
 namespace nightjar {
@@ -13,6 +14,7 @@ void AddChange(Bytes& entry, const Step& step);
 void AddChange(Bytes& entry, const TaskFence& fence);
 // Moves the merger's sums into the entry, and leaves the merger empty.
 void AddChange(Bytes& entry, PushMerger& sums);
+void AddChange(Bytes& entry, RowMerger& sums, Weights& weights);
 // Both, for a step that closes the optimizer's window. The sums are then the window's last pushes,
 // so a table can add and fold them in one visit to each row.
 void AddChange(Bytes& entry, const Step& step, PushMerger& sums);

@@ -26,7 +26,8 @@ Replicator::Replicator(ServerContext& context, ReplicaStorage& storage,
       self_(context.self()),
       term_(config.term()),
       first_index_(open_index()),
-      merger_(context.job()) {
+      merger_(context.job()),
+      row_merger_(context.job(), context.setup.limits.least_keys_to_sum) {
   Reconfigure(config);
   // As in Raft, entries of earlier terms are committed only by committing one of this term.
   OpenEntry();
@@ -76,16 +77,19 @@ void Replicator::AddStep(const Step& step) {
     weights.CancelNumbers();
   }
   unmerged_ = step;
-  numbered_.resize(step.sections.size());
-  for (auto numbered = numbered_.begin(); Section & section : unmerged_.sections) {
-    weights.Number(section, *numbered++);
-    if (!merger_.Take(section)) continue;
+  for (Section& section : unmerged_.sections) {
+    if (!merger_.Take(section) && !row_merger_.Take(section)) continue;
     section.count = 0;
     section.form = KeyForm::kPlain;
     section.keys = section.values = {};
   }
   *window_rows_ += step.header.summary.rows;
-  if (*window_rows_ < context_.job().window_rows()) return AddChange(open_, unmerged_);
+  const bool closes_window = *window_rows_ >= context_.job().window_rows();
+  if (closes_window && row_merger_.has_gradients()) AddChange(open_, row_merger_, weights);
+  // Only now: rows must be numbered in the order in which they are logged.
+  numbered_.resize(step.sections.size());
+  for (size_t i = 0; i < numbered_.size(); ++i) weights.Number(unmerged_.sections[i], numbered_[i]);
+  if (!closes_window) return AddChange(open_, unmerged_);
   // This step closes the optimizer's window, so the sums so far must be logged with it.
   open_ends_window_ = merger_.bytes() >= context_.setup.limits.sums_worth_an_entry;
   AddChange(open_, unmerged_, merger_);
@@ -94,11 +98,13 @@ void Replicator::AddStep(const Step& step) {
 
 bool Replicator::OpenIsFull() const {
   return open_ends_window_ || open_.size() >= context_.setup.limits.full_entry_bytes ||
-         merger_.bytes() >= kMostBytesToSum;
+         merger_.bytes() >= kMostBytesToSum ||
+         row_merger_.bytes() >= context_.setup.limits.most_summed_bytes;
 }
 
 void Replicator::Seal() {
   AddChange(open_, merger_);
+  AddChange(open_, row_merger_, *storage_.state().weights);
   open_ends_window_ = false;
   // The next entry reserves this much, because growing it would copy its steps again.
   usual_entry_bytes_ = std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3),

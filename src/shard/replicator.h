@@ -8,6 +8,7 @@
 
 #include "shard/backup_link.h"
 #include "shard/push_merger.h"
+#include "shard/row_merger.h"
 
 namespace nightjar {
 
@@ -58,7 +59,7 @@ class Replicator {
     }
   };
 
-  size_t open_bytes() const { return open_.size() + merger_.bytes(); }
+  size_t open_bytes() const { return open_.size() + merger_.bytes() + row_merger_.bytes(); }
   bool OpenIsFull() const;
   void Seal();
   void AdvanceJoin(Progress& backup);
@@ -76,7 +77,8 @@ class Replicator {
   const LogIndex first_index_;
   std::vector<Progress> backups_;
   Bytes open_;
-  PushMerger merger_;  // The open entry's summed pushes, which are added when it is sealed.
+  PushMerger merger_;     // The open entry's summed pushes, which are added when it is sealed.
+  RowMerger row_merger_;  // Likewise.
   bool open_ends_window_ = false;
   Step unmerged_;
   std::vector<Bytes> numbered_;          // For each of its sections.

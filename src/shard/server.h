@@ -25,6 +25,10 @@ struct ServerLimits {
   // A log entry that went on into the optimizer's next window would split that one's sums in two.
   size_t sums_worth_an_entry = size_t{128} << 10;
 
+  // For RowMerger: of a section, and of an entry's sums.
+  size_t least_keys_to_sum = 128;
+  size_t most_summed_bytes = size_t{8} << 20;
+
   // How much a backup may be sent and not yet acknowledge. This bounds the memory at both ends.
   size_t unacknowledged_bytes = size_t{16} << 20;
   size_t disk_read_bytes = size_t{4} << 20;

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <limits>
 #include <span>
+#include <string_view>
 
 #include "base/numbers.h"
 #include "nightjar/types.h"
@@ -34,6 +35,7 @@ class KeyIndex {
 
   size_t size() const { return size_; }
   size_t stride() const { return stride_; }  // From one row to the next.
+  std::string_view records() const { return {records_.data(), size_ * stride_}; }
   // A row starts as zeros. Adding a key may move all rows.
   char* RowAt(size_t place) const { return records_.data() + place * stride_ + sizeof(Key); }
   Key KeyAt(size_t place) const {

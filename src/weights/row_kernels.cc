@@ -119,7 +119,14 @@ NJ_VECTORIZED void AddToRows(const float* from, size_t width, float limit, Scatt
       });
 }
 
-NJ_VECTORIZED void AddToRows(const uint64_t* from, size_t width, ScatteredRows to) {
+NJ_VECTORIZED void AddToRows(Encoding encoding, const char* integers, size_t width,
+                             ScatteredRows to) {
+  const auto* from = reinterpret_cast<const uint64_t*>(integers);
+  absl::FixedArray<uint64_t, 2048> wide(encoding == Encoding::kInt32 ? to.rows.size() * width : 0);
+  if (!wide.empty()) {
+    std::copy_n(reinterpret_cast<const int32_t*>(integers), wide.size(), wide.data());
+    from = wide.data();
+  }
   ChangeRows(to.rows.size(), width, Each(from, width), Each<uint64_t>(to),
              [](const auto& given, auto& held) { held += given; });
 }

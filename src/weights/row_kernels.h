@@ -20,7 +20,7 @@ void ScatterRows(const float* from, size_t width, ScatteredRows to);
 
 // A row may be listed several times. Sums stop at ±`limit`, or wrap.
 void AddToRows(const float* from, size_t width, float limit, ScatteredRows to);
-void AddToRows(const uint64_t* from, size_t width, ScatteredRows to);
+void AddToRows(Encoding encoding, const char* integers, size_t width, ScatteredRows to);
 
 // Between some rows of a worker's array and their values in a frame. The array holds floats under
 // kBfloat16, and otherwise the encoding's own type.

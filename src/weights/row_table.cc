@@ -59,7 +59,8 @@ class RowTable final : public Table {
   void Prefetch(const Section& section) const override { store_.Prefetch(section); }
 
   void Number(Section& section, Bytes& numbers) override {
-    if (store_.indexed()) store_.Number(section, numbers);
+    // Numbers could double the size of narrower dense rows, and an entry must fit in a frame.
+    if (slice_.sparse || (noisy_ && width_ >= 4)) store_.Number(section, numbers);
   }
   void CancelNumbers() override { store_.CancelNumbers(); }
   bool IsNext(const NumberingHeader& numbering) const override {
@@ -264,7 +265,9 @@ class RowTable final : public Table {
     if (!adagrad_) RememberForSnapshot(batch);
     const char* pushed =
         section.values.data() + batch.first * width_ * ValueBytes(section.encoding);
-    if (IsInteger(section.encoding)) return AddIntegers(batch, section.encoding, pushed);
+    if (IsInteger(section.encoding)) {
+      return AddToRows(section.encoding, pushed, width_, {batch.addresses()});
+    }
     const auto* floats = reinterpret_cast<const float*>(pushed);
     if (section.encoding != Encoding::kFloat32) {
       DecodeFloats(section.encoding, pushed, batch.count * width_, decoded);
@@ -272,15 +275,6 @@ class RowTable final : public Table {
     }
     if (adagrad_) return AddToWindow(batch, floats);
     AddToRows(floats, width_, kLargestValue, {batch.addresses()});
-  }
-
-  void AddIntegers(const LocatedRows& batch, Encoding encoding, const char* pushed) const {
-    if (encoding == Encoding::kInt64) {
-      return AddToRows(reinterpret_cast<const uint64_t*>(pushed), width_, {batch.addresses()});
-    }
-    absl::FixedArray<uint64_t, RowStore::kBatchValues> wide(batch.count * width_);
-    std::copy_n(reinterpret_cast<const int32_t*>(pushed), wide.size(), wide.data());
-    AddToRows(wide.data(), width_, {batch.addresses()});
   }
 
   void MakeRoomInWindow(size_t rows) {

@@ -173,7 +173,7 @@ void Audit::Applied(ShardId shard, uint64_t index, uint64_t digest, std::span<co
   }
   digests.push_back(digest);
   NoteRounded(shard, step);
-  if (step.size() == 1 && step[0].matrix == kFloatMatrix) return;  // Merged pushes, not a step.
+  if (!step.empty() && step.back().matrix < kFirstTally) return;  // Merged pushes, not a step.
   const auto section = std::ranges::find(step, kFirstTally, &Section::matrix);
   NJ_CHECK(section != step.end() && (section->count == 1 || scenario_.job.relay_group() > 0));
   // A batch's first step has the tallies of all its steps.

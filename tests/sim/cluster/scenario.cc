@@ -101,6 +101,9 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides) {
   limits.full_entry_bytes = random.OneOf({64, 600, 1 << 20});
   limits.keys_in_one_poll = random.OneOf({1, 100'000});
   limits.sums_worth_an_entry = random.OneOf({1, 128 << 10});
+  // The audit finds each step by its tally, which must stay in it. A relay sends several together.
+  if (job.seed() % 2 == 0) limits.least_keys_to_sum = std::max(job.relay_group(), 1U) + 1;
+  if (job.seed() % 4 == 0) limits.most_summed_bytes = 100;
   limits.unacknowledged_bytes = random.OneOf({8000, 16 << 20});
   limits.disk_read_bytes = random.OneOf({2000, 4 << 20});
   limits.snapshot_piece_bytes = random.OneOf({300, 1 << 20});

@@ -1,0 +1,133 @@
+#include "shard/row_merger.h"
+
+#include "base/time_spent.h"
+#include "weights/arithmetic.h"
+#include "weights/row_kernels.h"
+
+namespace nightjar {
+namespace {
+
+// Where summing does not pay, this many sections pass for each that was tried.
+constexpr size_t kSkippedForEachTried = 16;
+// With the largest step beside them, the sums must still fit in a frame.
+constexpr size_t kMostHeldBytes = size_t{16} << 20;
+
+// Summing pays if it leaves no more than this share of the rows. Narrow ones are cheap to
+// replicate.
+size_t MostPercentLeft(const pb::MatrixSpec& matrix) { return RowBytes(matrix) < 16 ? 30 : 80; }
+
+template <typename From, typename To>
+void ConvertAll(ByteView from, Bytes& to) {
+  const auto numbers = AsSpan<From>(from);
+  to.Resize(0);
+  std::ranges::transform(numbers, reinterpret_cast<To*>(to.Extend(numbers.size() * sizeof(To))),
+                         [](From number) { return static_cast<To>(number); });
+}
+
+bool FitIn32Bits(ByteView integers) {
+  int64_t lost = 0;
+  for (const int64_t value : AsSpan<int64_t>(integers)) lost |= value ^ static_cast<int32_t>(value);
+  return lost == 0;
+}
+
+}  // namespace
+
+bool RowMerger::Take(const Section& section) {
+  // A lone worker's sums stay the same from run to run. A window that counts steps instead of rows
+  // would count the sums as one. Sums of bfloat16 would be twice as long, or rounded again.
+  if (section.count < least_keys_ || job_.workers() == 1 || job_.window_rows() == 0 ||
+      section.encoding == Encoding::kBfloat16) {
+    return false;
+  }
+  const pb::MatrixSpec& matrix = job_.matrices(section.matrix);
+  const size_t sum_bytes = KeyBytes(matrix) + RowBytes(matrix);
+  if (bytes_ + section.count * sum_bytes > kMostHeldBytes) return false;
+  Sums& sums = matrices_[section.matrix];
+  if (sums.sections_to_skip > 0) {
+    --sums.sections_to_skip;
+    return false;
+  }
+  const Spending spending(Activity::kMerging);
+  const size_t known = sums.keys.size();
+  KeyIndex::Search searches[2];
+  const auto take_keys = [&](size_t first, KeyIndex::Search& search) {
+    search.count = std::min(KeyIndex::Search::kMostKeys, section.count - first);
+    if (IsSparse(matrix)) {
+      std::copy_n(AsSpan<Key>(section.keys).data() + first, search.count, search.keys);
+    } else {
+      std::copy_n(AsSpan<uint32_t>(section.keys).data() + first, search.count, search.keys);
+    }
+    KeyIndex::Hash(search);
+  };
+  KeyIndex::Search* now = &searches[0];
+  KeyIndex::Search* next = &searches[1];
+  take_keys(0, *now);
+  for (size_t first = 0; now->count > 0; first += now->count, std::swap(now, next)) {
+    take_keys(first + now->count, *next);
+    sums.keys.Guess(*now, 0, *next);
+    sums.keys.FindOrAdd(*now);
+    Add(section, *now, first, sums);
+  }
+  sums.pushes += section.count;
+  ++sums.sections;
+  sums.has_int64 |= section.encoding == Encoding::kInt64;
+  bytes_ += (sums.keys.size() - known) * sum_bytes;
+  has_gradients_ |= matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD;
+  return true;
+}
+
+// `search` holds the section's keys from `first` on.
+void RowMerger::Add(const Section& section, const KeyIndex::Search& search, size_t first,
+                    Sums& sums) const {
+  const size_t width = job_.matrices(section.matrix).width();
+  const size_t row_bytes = RowBytes(job_.matrices(section.matrix));
+  const size_t fresh_bytes = sums.keys.size() * row_bytes - sums.rows.size();
+  std::memset(sums.rows.Extend(fresh_bytes), 0, fresh_bytes);
+  char* rows[KeyIndex::Search::kMostKeys];
+  for (size_t i = 0; i < search.count; ++i)
+    rows[i] = sums.rows.data() + search.places[i] * row_bytes;
+  const ScatteredRows to{{rows, search.count}};
+  const char* pushed = section.values.data() + first * width * ValueBytes(section.encoding);
+  if (IsInteger(section.encoding)) return AddToRows(section.encoding, pushed, width, to);
+  AddToRows(reinterpret_cast<const float*>(pushed), width, kLargestValue, to);
+}
+
+void RowMerger::MoveTo(Weights& weights, Bytes& out) {
+  const Spending spending(Activity::kMerging);
+  out.Reserve(out.size() + bytes_ + bytes_ / 2);
+  for (auto& [matrix, sums] : matrices_) {
+    if (sums.pushes == 0) continue;
+    Section section = SectionOf(matrix, sums);
+    weights.Number(section, numbers_);
+    AppendSection(section, out);
+    if (100 * sums.keys.size() > MostPercentLeft(job_.matrices(matrix)) * sums.pushes) {
+      sums.sections_to_skip = kSkippedForEachTried * sums.sections;
+    }
+    sums.keys.Truncate(0);
+    sums.rows.Resize(0);
+    sums.pushes = sums.sections = 0;
+    sums.has_int64 = false;
+  }
+  bytes_ = 0;
+  has_gradients_ = false;
+}
+
+Section RowMerger::SectionOf(uint16_t matrix, const Sums& sums) {
+  const pb::MatrixSpec& spec = job_.matrices(matrix);
+  Section section{{.count = static_cast<uint32_t>(sums.keys.size()), .matrix = matrix}};
+  section.keys = sums.keys.records();
+  if (!IsSparse(spec)) {
+    ConvertAll<Key, uint32_t>(section.keys, keys_);
+    section.keys = keys_.view();
+  }
+  section.values = sums.rows.view();
+  if (spec.rule() != pb::MatrixSpec::INTEGER_SUM) return section;
+  section.encoding = Encoding::kInt64;
+  if (sums.has_int64 || !FitIn32Bits(section.values)) return section;
+  ConvertAll<int64_t, int32_t>(section.values, narrow_);
+  section.encoding = Encoding::kInt32;
+  section.values = narrow_.view();
+  return section;
+}
+
+}  // namespace nightjar
