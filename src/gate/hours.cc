@@ -47,10 +47,13 @@ bool SpansADay(const pb::HourCount& count) {
   return count.places() > 0 ? HoursIn(count) >= 14 : HoursIn(count) >= 20 && ShareOf(count, 23) > 0;
 }
 
+// YYYYMMDDHH, and perhaps more.
+bool IsStamp(std::string_view digits) { return digits.size() >= 10 && digits.starts_with("20"); }
+
 // The hour in a run of digits, which has `before` and `after` it in a file's or a folder's name.
 std::optional<int> HourInDigits(std::string_view before, std::string_view digits,
                                 std::string_view after) {
-  if (digits.size() >= 10 && digits.starts_with("20")) {  // YYYYMMDDHH
+  if (IsStamp(digits)) {
     digits = digits.substr(8, 2);
   } else if (before.ends_with("#T") || (before.ends_with("#_") && digits.size() == 6)) {  // HHMMSS
     digits = digits.substr(0, 2);
@@ -62,9 +65,21 @@ std::optional<int> HourInDigits(std::string_view before, std::string_view digits
   return hour;
 }
 
-// Each goes by its place in the path, such as "hour=#/*", where # stands for digits.
-std::vector<std::pair<std::string, int>> HoursInPath(const std::string& url) {
-  std::vector<std::pair<std::string, int>> hours;
+// Whether the digits follow a word, such as "part-", that says nothing of time.
+bool CountsThings(std::string_view before, std::string_view digits) {
+  const Names words = WordsOfName(before.substr(before.rfind('#') + 1));
+  const auto is_word = [](const std::string& word) { return word.size() > 1; };  // Not T or h.
+  return std::ranges::any_of(words, is_word) && !IsTimeName(words.back()) && !IsStamp(digits);
+}
+
+struct HourInPath {
+  std::string place;  // Such as "hour=#/*", where # stands for digits.
+  int hour;
+  bool counts_things;
+};
+
+std::vector<HourInPath> HoursInPath(const std::string& url) {
+  std::vector<HourInPath> hours;
   const std::vector<std::string> names = absl::StrSplit(url, '/');
   std::string below;
   for (auto name = names.rbegin(); name != names.rend(); ++name, below += "/*") {
@@ -78,8 +93,9 @@ std::vector<std::pair<std::string, int>> HoursInPath(const std::string& url) {
       }
       rest.remove_prefix(digits.size());
       const std::optional<int> hour = HourInDigits(shape, digits, rest);
+      if (hour)
+        hours.push_back({absl::StrCat(shape, "#", below), *hour, CountsThings(shape, digits)});
       shape += '#';
-      if (hour) hours.emplace_back(shape + below, *hour);
     }
   }
   return hours;
@@ -89,6 +105,12 @@ std::vector<std::pair<std::string, int>> HoursInPath(const std::string& url) {
 bool AreCutBySize(const ByHour& sizes) {
   const auto [least, most] = std::ranges::minmax(std::span(sizes).first(kHoursOfADay - 1));
   return least > 0.97 * most && sizes.back() < 0.97 * least;
+}
+
+// As when rows are dealt to 24 parts. Traffic varies more over a day.
+bool AreLevel(const ByHour& sizes) {
+  const auto [least, most] = std::ranges::minmax(sizes);
+  return least > 0.75 * most;
 }
 
 // The hour that each of a column's features stands for. Empty if the column gives none.
@@ -156,17 +178,21 @@ void CountHoursInNames(std::span<const BlobInfo> files, HourCounts& counts) {
   struct Tally {
     size_t files = 0;
     ByHour bytes{};
+    bool counts_things = false;
   };
   std::map<std::string, Tally> tallies;
   for (const BlobInfo& file : files) {
-    for (const auto& [place, hour] : HoursInPath(file.url)) {
+    for (const auto& [place, hour, counts_things] : HoursInPath(file.url)) {
       if (&file != files.data() && !tallies.contains(place)) continue;
-      ++tallies[place].files;
-      tallies[place].bytes.at(hour) += static_cast<double>(file.size);
+      Tally& tally = tallies[place];
+      ++tally.files;
+      tally.counts_things = counts_things;
+      tally.bytes.at(hour) += static_cast<double>(file.size);
     }
   }
   for (const auto& [place, tally] : tallies) {
     if (tally.files < files.size() || AreCutBySize(tally.bytes)) continue;
+    if (tally.counts_things && AreLevel(tally.bytes)) continue;
     *counts.Add() = CountOf("the names " + place, tally.bytes);
   }
 }

@@ -51,5 +51,20 @@ TEST(HoursTest, PartsWhoseNumberFollowsTheSizeAreNoHours) {
   EXPECT_FALSE(MissingHours(chance, NumberedFiles("/x%02d", 0, 12)));
 }
 
+TEST(HoursTest, PartsOfOneSizeAreNoHoursUnlessTheirNamesSaySo) {
+  const auto misses_hours = [](const FileFormat& format) {
+    Nights nights;
+    Remember(NumberedFiles(format, 0, 24), nights);
+    return MissingHours(nights, NumberedFiles(format, 0, 16)).has_value();
+  };
+  EXPECT_FALSE(misses_hours("/part-r-%05d"));
+  EXPECT_FALSE(misses_hours("/shard=%d/a.csv"));
+  EXPECT_FALSE(misses_hours("/2024-03-09/export-%012d.csv"));
+  EXPECT_TRUE(misses_hours("/hr=%d/a.csv"));
+  EXPECT_TRUE(misses_hours("/logs/%02d.csv"));
+  EXPECT_TRUE(misses_hours("/clicks-2024-03-09-%02d.csv"));
+  EXPECT_TRUE(misses_hours("/clicks-20240309%02d.csv"));
+}
+
 }  // namespace
 }  // namespace nightjar

@@ -69,6 +69,19 @@ def test_a_column_that_empties_deep_in_an_archive(lab):
     assert train(lab, data=data, init="model")[:2] == (2, ["empty"])
 
 
+def test_a_date_is_not_empty_once_it_is_seen_to_pass(lab):
+    for day in range(2):  # Only the second night's new value shows what this column is.
+        log = SITE.day(day)
+        log["export"] = np.full(len(log["click"]), "ab"[day])
+        assert train(lab, data=write(log, lab.folder / f"{day}.csv"), init="model")[:2] == (0, [])
+
+
+def test_a_sliver_of_a_day_is_refused_though_it_has_every_hour(lab):
+    assert train(lab, data=write(SITE.day(0), lab.folder / "first.csv"), init="model")[0] == 0
+    sliver = write(SITE.day(1, share=1 / 24), lab.folder / "sliver.csv")
+    assert train(lab, data=sliver, init="model")[:2] == (2, ["volume"])
+
+
 def test_a_column_that_is_renamed_in_the_last_file(lab):
     save = by_hour("{hour}.csv")
     assert train(lab, data=save(SITE.day(0), lab.folder / "first", 0), init="model")[0] == 0
