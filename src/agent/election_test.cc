@@ -122,6 +122,7 @@ class CrowdTest : public ElectionTest {
       bool claims = election.Observe(seen).has_value();
       while (!claims && election.NextRead() < Time(time)) {
         seen.asked = seen.answered = election.NextRead();
+        if (master_beats_) ++seen.current.version;
         ++reads_;
         claims = election.Observe(seen).has_value();
       }
@@ -129,6 +130,7 @@ class CrowdTest : public ElectionTest {
     }
   }
 
+  bool master_beats_ = false;
   int reads_ = 0;
   int claims_ = 0;
 };
@@ -137,6 +139,13 @@ TEST_F(CrowdTest, AFewReadsReplaceASilentMaster) {
   RunFor(5500ms);
   EXPECT_GT(claims_, 0);
   EXPECT_LT(reads_, 600);
+}
+
+TEST_F(CrowdTest, AgentsWhoseWatchesAreSilentReadAtABoundedRate) {
+  master_beats_ = true;
+  RunFor(60s);
+  EXPECT_EQ(claims_, 0);
+  EXPECT_LT(reads_, 60 * 100);
 }
 
 TEST_F(CrowdTest, OnlyAFewRushForAVacantSeat) {

@@ -157,7 +157,7 @@ def hung_syncs(count: int, lab: Lab, full: bool, call: str = "sync") -> None:
         assert stall < LONGEST_STALL and causes(status) == ["disk_failed"] * count
 
 
-def slow_machine(role: str, lab: Lab, full: bool) -> None:
+def slow_machine(role: str, request: str, value: float, lab: Lab, full: bool) -> None:
     """A worker's machine, or a server's disk, turns slow beside a spare one. It moves there."""
     lines = "if pathlib.Path(os.environ['NIGHTJAR_BAD_DISK'], 'slow').exists(): time.sleep(0.3)"
     program = write_worker(lab, "", lines, steps=10**9)
@@ -172,15 +172,17 @@ def slow_machine(role: str, lab: Lab, full: bool) -> None:
     job = lab.train("job.toml", command="run", **options)
     status = job.wait_for(lambda now: all(task["steps"] for task in now["tasks"]), "steps")
     slow = parent_of(status["tasks" if role == "worker" else "servers"][1]["pid"])
-    # A limit on bytes would make the log's occasional larger write long enough to be a hang.
-    (folders[slow] / ("slow" if role == "worker" else "seconds-per-write")).write_text("0.2")
+    (folders[slow] / request).write_text(str(value))
 
     def is_victim(entry: dict | None) -> bool:
         return bool(entry) and (entry["role"], entry["id"]) == (role, 1)
 
-    print(job.wait_for(lambda now: is_victim(now["pace_setter"]), "its name")["pace_setter"])
+    # Under a limit on bytes, the log's occasional larger write lasts long enough to be a hang.
+    may_hang = request == "bytes-per-second"
+    if not may_hang:
+        print(job.wait_for(lambda now: is_victim(now["pace_setter"]), "its name")["pace_setter"])
     status = job.wait_for(lambda now: any(map(is_victim, now["timeline"])), "its move")
-    assert causes(status) == ["slow"]
+    assert causes(status) == ["slow"] or (may_hang and causes(status) == ["disk_failed"])
 
     def settled(now: Status) -> bool:
         pairs = zip(status["tasks"], now["tasks"], strict=True)
@@ -201,6 +203,7 @@ HANGS = {
     "two-hung-disks": partial(hung_syncs, 2, call="syncs"),
     "every-disk-hangs": partial(hung_syncs, 4),
     "every-sync-hangs": partial(hung_syncs, 4, call="syncs"),
-    "slow-worker": partial(slow_machine, "worker"),
-    "slow-disk": partial(slow_machine, "server"),
+    "slow-worker": partial(slow_machine, "worker", "slow", 1),
+    "slow-disk": partial(slow_machine, "server", "seconds-per-write", 0.2),
+    "throttled-disk": partial(slow_machine, "server", "bytes-per-second", 20_000),
 }

@@ -217,9 +217,10 @@ void Faults::CutFromMaster(Process& victim) {
 }
 
 void Faults::SlowDisk(Process& victim) {
-  // An agent's background work includes finding the master, for all of its processes.
-  if (&victim == machines_[victim.machine()].processes()[0]) stage_.audit.Struck(victim.machine());
   victim.extra_work_delay = random_.OneOf<Duration>({30ms, 300ms, 3s});
+  // An agent's background work includes finding the master, for all of its processes.
+  const bool is_agent = &victim == machines_[victim.machine()].processes()[0];
+  if (is_agent && victim.extra_work_delay > 1s) stage_.audit.Struck(victim.machine());
   world_.Trace("== disk work at ", victim.name(), " takes ", victim.extra_work_delay / 1ms, " ms");
   Later([&victim] { victim.extra_work_delay = 0s; });
 }
