@@ -406,3 +406,40 @@ Each was reproduced with default settings, on 8c2c6fd.
 | `thread_sanitizer.supp` | Narrow: one function of Abseil, which returns a copy from its static table. |
 | `is_alive`, `kill_with_its_files` | As strict; no limit changed. |
 | `slow-disk`, slowed by the write | Easier: it no longer meets a write long enough to be a hang. `drive.py` still limits bytes, but does not check the cause. |
+
+### Tests changed since 8c2c6fd
+
+Read by someone who wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `slow-disk` | **Was easier.** The limit on bytes is back as `throttled-disk`, which demands one replacement, as slow or as a failed disk, and a move off that machine. |
+| The simulator's slowed agent | **Was easier:** even a delay of 30 ms excused every replacement on its machine. Now only the delay of 3 s does. |
+| The simulator's `last_answer_` | As strict. A run stops at the first ended answer, and every answer is still audited. Three hangs in a row, and smaller limits, are stricter. |
+| `election_test.cc` | **The bound of 100 reads a second during a job was lost**; only an idle crowd kept it. It is back, on simulated reads. |
+| `progress_test.cc` | The rule changed for the fifth promise: a successor gets 15 s, not 20. A long step is cut off once more, and the counts are still exact. The pace tests moved, with their assertions. |
+| `server_test.cc` | Split; every test and assertion is in the new files. |
+| `full-disk` | As strict: it reserves the free space, and then still writes until that fails. |
+| A repeat among 1,101 files | Stricter: exit code 2, and again on a rerun. |
+| `age_versions`, `versions_test.cc` | A web server keeps one more version on purpose. The tests add a night and still list every file. The power cut now runs with `--keep 0`, which is stricter. |
+| Table growth, expiry of `fm` and of rows | They follow the new limit and days. The tolerance is 250 weights where it was about 420, in a table with fewer in use. |
+| `defaults_test.cc` | Exact figures of the new rule, and one more case. |
+| Schema, values and formats | `5-`, `1,234,567` and `1/2/24 6:30` are now read on purpose; other bad values took their places. |
+| The gate's "one hour" | Now refused by `hours`, so **no test of the command met `volume`**. One does again. |
+| `input_order.py` | Stricter: a recalibrated yardstick, and no exemption. A late night may now calibrate up to 1.03, as a clean one may. |
+| The rest of `tests/audit`, and the harness | As strict or stricter: all hung disks have the bound and the cause, a dump may hold no key twice, and a job that succeeded must have a model. |
+
+### The limits, tried again
+
+On 4a5eff8, through the command and Python, each of the eight faults above ended in the right result or a refusal by name, and the two first guides ran as written.
+Of 30 kinds of ordinary series, the gate refused these:
+
+| Series | Refused by | Now |
+| --- | --- | --- |
+| A column with one value a night, first seen to pass with time on the second | `empty` | Passes. |
+| 24 numbered parts of one size, then 16 | `hours` | Passes, if a word comes before the number. |
+| A week of history in one job, then single days | `volume` | Needs `--accept volume` once. |
+| Hourly jobs, in the quietest hour and when ids turn over at midnight | `volume`, `unseen` | Needs `--accept`. |
+| Five like experiments in one folder, then one with a tenth of the rows | `volume`, `no-signal` | Needs `promote`: three that agree are taken for a schedule. |
+| Experiments with a clearly higher held-out loss | `worse` | Rightly. |
+| 30,000 rows of one column, sorted by it and then by label | `constant` | Rightly, but the order should not have spoiled the model. |

@@ -60,6 +60,8 @@ The runs below are of seeds 100-129, for 14 nights. No threshold was set on them
 **Hours.** A total cannot tell half a day from a weekend, and small series were exempt from `volume`. `hours` looks at
 which hours there are. Counting them in the workers would be exact, but would widen every step; names are exact already,
 and 32 evenly spaced places miss only quiet hours. Archives are entered at the plan's restart points, so every check now sees all through them.
+Names first took any 24 numbered files for hours, so 24 parts followed by 16 were refused in 12 of 14 naming styles. Numbers after a word such as `part`
+now count only if the sizes differ by a quarter, as a day's traffic does. Bare numbers still count.
 
 **Clicks.** More history made the gate weaker: a night passed if it was near any of 14, and the unluckiest of those was near half.
 We drew the counts alone for 20,000 of the bench's sites, with a copy of the rule in NumPy:
