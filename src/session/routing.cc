@@ -110,6 +110,7 @@ void SortByRegion(std::span<const Key> keys, Key largest, uint32_t regions, Rout
     Locations run;
     Locate(keys.subspan(first, count), largest, shards, run.shards, run.rows);
     SplitRows(run, count, regions, places + first, &unsorted[first]);  // Buckets, for now.
+#pragma GCC unroll 8
     for (const uint32_t bucket : std::span(places + first, count)) ++counts[bucket];
   }
   std::vector<uint32_t> next(counts.size());
@@ -118,7 +119,9 @@ void SortByRegion(std::span<const Key> keys, Key largest, uint32_t regions, Rout
   const auto lows = std::make_unique_for_overwrite<uint16_t[]>(keys.size());
   for (size_t first = 0; first < keys.size(); first += Locations::kRun) {
     const size_t end = std::min(first + Locations::kRun, keys.size());
+#pragma GCC unroll 8
     for (size_t i = first; i < end; ++i) places[i] = next[places[i]]++;
+#pragma GCC unroll 8
     for (size_t i = first; i < end; ++i) lows[places[i]] = unsorted[i];
   }
 

@@ -41,6 +41,7 @@ NJ_VECTORIZED void Place(std::span<const float> values, const uint32_t* places, 
     const size_t count = std::min(kRun, values.size() - first);
     uint16_t rounded[kRun];
     for (size_t i = 0; i < count; ++i) rounded[i] = ToBfloat16(values[first + i]);
+#pragma GCC unroll 8
     for (size_t i = 0; i < count; ++i) sorted[places[first + i]] = rounded[i];
   }
 }

@@ -48,12 +48,14 @@ NJ_VECTORIZED size_t CollectRegion(std::span<Run> runs, Item* __restrict items) 
 
 // Gives each row's first item the row's sum, and its other items 0. Leaves `sums` all zeros.
 NJ_VECTORIZED void SumRegion(std::span<Item> items, float* __restrict sums) {
+#pragma GCC unroll 8
   for (const Item item : items) sums[item & 0xffff] += std::bit_cast<float>(item & 0xffff0000);
   constexpr size_t kRun = 256;
   for (size_t first = 0; first < items.size(); first += kRun) {
     const size_t count = std::min(kRun, items.size() - first);
     Item* const run = &items[first];
     float taken[kRun];
+#pragma GCC unroll 8
     for (size_t i = 0; i < count; ++i) taken[i] = std::exchange(sums[run[i] & 0xffff], 0);
     for (size_t i = 0; i < count; ++i) {
       run[i] = (run[i] & 0xffff) | Item{ToBfloat16(Saturate(taken[i]))} << 16;
@@ -65,6 +67,7 @@ NJ_VECTORIZED void SumRegion(std::span<Item> items, float* __restrict sums) {
 NJ_VECTORIZED size_t KeepSums(std::span<Item> items, uint16_t* __restrict lows,
                               uint16_t* __restrict gradients) {
   size_t size = 0;
+#pragma GCC unroll 8
   for (const Item item : items) {
     items[size] = item;
     size += item > 0xffff ? 1 : 0;

@@ -294,6 +294,7 @@ class PackedTable final : public Table {
   void Gather(std::span<const uint32_t> rows, size_t count, Slot* __restrict copies) const {
     const Slot* const slots = slots_;
     const size_t followed = std::min(count, rows.size() - std::min(rows.size(), kPrefetchKeys));
+#pragma GCC unroll 8
     for (size_t i = 0; i < followed; ++i) {
       PrefetchFar(slots + rows[i + kPrefetchKeys]);
       copies[i] = slots[rows[i]];
@@ -326,14 +327,14 @@ class PackedTable final : public Table {
     rule_.Fold(count, batch.sums, batch.values, batch.squares);
     JoinSlots(count, batch, copies);
     Slot* const slots = slots_;
-    const uint64_t summed_below = summed_below_;
-    for (size_t i = 0; i < count; ++i) {
-      const uint32_t row = rows[i];
-      if (row < summed_below) [[unlikely]] {
-        copies[i] = MakeSlot(Saturate(LowFloat(slots[row]) + batch.sums[i]), 0U);
+    if (summed_below_ > 0 && LowestRow(rows.first(count)) < summed_below_) {
+      for (size_t i = 0; i < count; ++i) {
+        if (rows[i] >= summed_below_) continue;
+        copies[i] = MakeSlot(Saturate(LowFloat(slots[rows[i]]) + batch.sums[i]), 0U);
       }
-      slots[row] = copies[i];
     }
+#pragma GCC unroll 8
+    for (size_t i = 0; i < count; ++i) slots[rows[i]] = copies[i];
     return fresh;
   }
 

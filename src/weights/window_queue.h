@@ -4,6 +4,7 @@
 // region at a time, share those visits.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "protocol/packed_rows.h"
@@ -36,16 +37,17 @@ class WindowQueue {
   // other rows come next.
   template <typename Fold>
   void Replay(Fold fold) {
-    std::vector<uint32_t> rows;
+    Bytes rows;
     for (size_t region = 0; region < regions_; ++region) {
-      rows.clear();
+      rows.Resize(0);
       for (const Window& window : windows_) {
         const PackedRows packed = RowsOf(window);
         const auto lows = packed.lows.subspan(window.done, packed.counts[region]);
-        rows.insert(rows.end(), lows.begin(), lows.end());
+        const uint32_t first = region << kRegionBits;
+        auto* out = reinterpret_cast<uint32_t*>(rows.Extend(lows.size() * sizeof(uint32_t)));
+        std::ranges::transform(lows, out, [first](uint16_t low) { return first + low; });
       }
-      for (uint32_t& row : rows) row += region << kRegionBits;
-      std::span<const uint32_t> rest = rows;
+      auto rest = AsSpan<uint32_t>(rows.view());
       for (Window& window : windows_) {
         const size_t count = RowsOf(window).counts[region];
         fold(rest, AsSpan<uint16_t>(window.sums.view()).subspan(window.done, count));
