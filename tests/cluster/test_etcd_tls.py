@@ -40,7 +40,7 @@ def test_every_command_works_and_a_job_outlives_a_restart_of_etcd(lab, guarded, 
     guarded.process.kill()  # It forgets every token.
     guarded.start()
     counted.check(job)
-    wait_until(lambda: guarded.watchers() == 3, "every agent to watch again")
+    wait_until(lambda: guarded.watchers() == 6, "every agent to watch the job and the notice again")
     for path in lab.folder.rglob("*.log"):
         assert "sesame" not in path.read_text(errors="replace"), path
 
