@@ -436,7 +436,7 @@ Of 30 kinds of ordinary series, the gate refused these:
 
 | Series | Refused by | Now |
 | --- | --- | --- |
-| A column with one value a night, first seen to pass with time on the second | `empty` | Passes. |
+| Logs with a date column, plain on one night and compressed on the next | `empty` | Passes. The sample of an archive had read passing columns as empty. |
 | 24 numbered parts of one size, then 16 | `hours` | Passes, if a word comes before the number. |
 | A week of history in one job, then single days | `volume` | Needs `--accept volume` once. |
 | Hourly jobs, in the quietest hour and when ids turn over at midnight | `volume`, `unseen` | Needs `--accept`. |

@@ -105,17 +105,10 @@ bool IsRescaled(const pb::ColumnProfile& now) {
   return !now.frequent_shares().empty() && now.values() >= kManyValues && now.commonest() < 0.5;
 }
 
-// Such a column is read as empty, from the night that shows it to pass with time. That is no fault
-// of the input, unless the column's values used to vary from row to row.
-bool IsSetAside(const pb::InputSpec& spec, const pb::ColumnProfile& before) {
-  return EncodingOf(spec, before.name()).passing() &&
-         (before.grouped() || IsTimeName(before.name()));
-}
-
 // A column such as the time has new values every night. The first night cannot show that, so the
 // second needs more: a column that predicts the label, a number, or several columns at once.
-void CheckValues(const pb::InputSpec& spec, const pb::SampleProfile& parent,
-                 const pb::SampleProfile& sample, Findings& findings) {
+void CheckValues(const pb::SampleProfile& parent, const pb::SampleProfile& sample,
+                 Findings& findings) {
   constexpr double kLost = 0.1;
   constexpr double kSteady = 0.5;
   const auto rows = static_cast<double>(std::min(parent.rows(), sample.rows()));
@@ -123,8 +116,7 @@ void CheckValues(const pb::InputSpec& spec, const pb::SampleProfile& parent,
   size_t compared = 0;
   for (const pb::ColumnProfile& now : sample.columns()) {
     const pb::ColumnProfile* before = FindColumn(parent, now.name());
-    if (before == nullptr || IsSetAside(spec, *before)) continue;
-    if (CheckFilled(*before, now, rows, findings)) continue;
+    if (before == nullptr || CheckFilled(*before, now, rows, findings)) continue;
     if (before->grouped() || !now.has_kept()) continue;
     ++compared;
     if (now.kept() < kLost) lost.push_back(before);
@@ -215,7 +207,7 @@ void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& f
   }
   if (!comparable) return;
   CheckRepeats(parent, plan.sample(), findings);
-  CheckValues(input.spec, parent, plan.sample(), findings);
+  CheckValues(parent, plan.sample(), findings);
   CheckRowLength(parent, plan.sample(), findings);
 }
 

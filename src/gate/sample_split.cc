@@ -62,10 +62,12 @@ absl::StatusOr<SpreadRows> SampleEvenly(const InputSurvey& input, const PlannedS
   NJ_ASSIGN_OR_RETURN(const std::vector<pb::Piece> pieces,
                       SpreadPieces(splits, input.text_bytes()));
   std::vector<Rows> samples(pieces.size());
+  pb::InputSpec spec = input.spec;  // As in the survey's sample, passing columns keep their values.
+  for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) encoding.clear_passing();
   NJ_RETURN_IF_ERROR(ForEachInParallel(pieces.size(), [&](size_t i) {
     pb::Split split;
     *split.add_pieces() = pieces[i];
-    return SplitReader(input.spec, std::move(split)).Read(kPieceBytes, samples[i]).status();
+    return SplitReader(spec, std::move(split)).Read(kPieceBytes, samples[i]).status();
   }));
   SpreadRows spread{.places = pieces.size()};
   for (const Rows& sample : samples) AppendRows(sample, spread.rows);

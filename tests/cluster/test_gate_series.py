@@ -4,7 +4,7 @@ import gzip
 
 import numpy as np
 import pytest
-from nights import FAULTS, Site, where, write
+from nights import FAULTS, Site, filled, where, write
 from test_gate import train
 
 SITE = Site(seed=1, rows=12_000, rate=0.15)
@@ -69,11 +69,12 @@ def test_a_column_that_empties_deep_in_an_archive(lab):
     assert train(lab, data=data, init="model")[:2] == (2, ["empty"])
 
 
-def test_a_date_is_not_empty_once_it_is_seen_to_pass(lab):
-    for day in range(2):  # Only the second night's new value shows what this column is.
-        log = SITE.day(day)
-        log["export"] = np.full(len(log["click"]), "ab"[day])
-        assert train(lab, data=write(log, lab.folder / f"{day}.csv"), init="model")[:2] == (0, [])
+def test_a_date_is_not_empty_in_an_archive_unless_it_is(lab):
+    assert train(lab, data=write(LARGE.day(0), lab.folder / "first.csv"), init="model")[0] == 0
+    data = archive(LARGE.day(1), lab.folder / "second", 1)
+    assert train(lab, data=data, init="model")[:2] == (0, [])
+    data = archive(filled(LARGE.day(2), "", "date"), lab.folder / "third", 2)
+    assert train(lab, data=data, init="model")[:2] == (2, ["empty"])
 
 
 def test_a_sliver_of_a_day_is_refused_though_it_has_every_hour(lab):
