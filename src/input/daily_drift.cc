@@ -122,9 +122,11 @@ std::optional<double> RiseByDrift(std::span<const Level> levels, double drift_of
   if (early.size() < 10) return std::nullopt;
   const std::vector<Level> hours = ByHour(levels, kHours);
   WaveFit::Line line = FitCycleAndLine(early);
-  // The last hours nearly halve the slope's error, so they count unless they contradict the others.
+  // The last hours nearly halve the slope's error, so they count unless they lower it by more than
+  // chance would.
   const WaveFit::Line whole = FitCycleAndLine(hours);
-  if (std::pow(whole.slope - line.slope, 2) < 4 * (line.variance - whole.variance)) line = whole;
+  const double by_chance = 2 * std::sqrt(std::max(line.variance - whole.variance, 0.0));
+  if (whole.slope > line.slope - by_chance) line = whole;
   // Drift changes features one by one, whereas the other causes of a gap change all rows alike.
   const bool effects_explain_it = std::abs(line.slope) < 4 * drift_of_effects;
   if (!effects_explain_it && !IsPlainlyDrift(hours)) return std::nullopt;
