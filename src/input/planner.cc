@@ -96,13 +96,12 @@ class SplitMaker {
   }
 
   void AddBalanced(const SegmentsByLabel& by_label, size_t splits) {
+    uneven_ = true;
     auto portions = Apportion(Mix(by_label[0]), splits);
     const auto clicks = Apportion(Mix(by_label[1]), splits);
     for (size_t i = 0; i < splits; ++i) {
       std::vector<Segment>& pieces = portions[i];
       pieces.insert(pieces.end(), clicks[i].begin(), clicks[i].end());
-      // The reader sizes its turns by the first piece.
-      std::ranges::stable_sort(pieces, std::greater(), &Segment::bytes);
       if (!pieces.empty()) AddInterleaved(pieces);
     }
   }
@@ -119,6 +118,7 @@ class SplitMaker {
   void Add(std::span<const Segment> segments, bool interleaved) {
     pb::Split split;
     split.set_interleaved(interleaved);
+    split.set_uneven(uneven_);
     split.set_stage(static_cast<uint32_t>(stage_));
     split.set_drift_since(drift_since_);
     for (const Segment& segment : segments) {
@@ -132,6 +132,7 @@ class SplitMaker {
   const bool held_out_;
   Rows::Stage stage_ = Rows::Stage::kOrdinary;
   float drift_since_ = 0;
+  bool uneven_ = false;
   Splits splits_;
 };
 

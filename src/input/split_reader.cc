@@ -26,11 +26,13 @@ size_t PrefetchBytes(const pb::Split& split, const pb::Piece& piece) {
   return ends_inside_archive ? std::min<uint64_t>(share, piece.text_bytes() / 32) : share;
 }
 
-// From each piece of an interleaved split. With longer turns, a small job's steps would
-// often hold one label only. An archive's pieces are large even in a small job.
-size_t TurnRecords(const pb::Split& split) {
-  if (split.pieces().empty() || split.pieces(0).compressed()) return 2;
-  return std::clamp<uint64_t>(split.pieces(0).text_bytes() / (32 << 10), 2, 8);
+// In an interleaved split. With longer turns, a small job's steps would often hold one label only,
+// and a sliver of rare clicks would be used up well before the split's end. An archive's pieces
+// are large even in a small job.
+size_t TurnRecords(const pb::Split& split, const pb::Piece& piece) {
+  const pb::Piece& typical = split.uneven() ? piece : split.pieces(0);
+  return std::clamp<uint64_t>(typical.text_bytes() / (32 << 10), split.uneven() ? 1 : 2,
+                              typical.compressed() ? 2 : 8);
 }
 
 }  // namespace
@@ -51,7 +53,8 @@ class SplitReader::Impl {
     while (true) {
       if (open_.empty()) NJ_RETURN_IF_ERROR(OpenPieces());
       if (open_.empty() || consumed == wanted) break;
-      const uint64_t limit = split_.interleaved() ? turn_records_ - turn_taken_ : UINT64_MAX;
+      const uint64_t limit =
+          split_.interleaved() ? open_.front()->turn_records - turn_taken_ : UINT64_MAX;
       NJ_ASSIGN_OR_RETURN(const uint64_t count, Take(std::min(limit, wanted - consumed), rows));
       consumed += count;
       position += count;
@@ -75,6 +78,7 @@ class SplitReader::Impl {
   struct Source : OpenPiece {
     std::unique_ptr<ParquetParser> parser;  // Text has one parser for all its pieces.
     size_t layout_id = 0;                   // The same for open pieces of text with equal layouts.
+    size_t turn_records = 0;
   };
 
   // Up to `most` records of the piece that has the turn. 0 only at its end.
@@ -114,7 +118,6 @@ class SplitReader::Impl {
   absl::Status OpenPieces() {
     if (!split_.packed().empty()) {
       NJ_ASSIGN_OR_RETURN(split_, UnpackSplit(split_));
-      turn_records_ = TurnRecords(split_);
     }
     while (open_.empty() || split_.interleaved()) {
       while (next_piece_ < split_.pieces_size() && opening_.size() < kRemotePiecesAhead) {
@@ -125,10 +128,12 @@ class SplitReader::Impl {
             [this, &piece] { return Open(piece); }));
       }
       if (opening_.empty()) break;
+      const pb::Piece& piece = split_.pieces(next_piece_ - static_cast<int>(opening_.size()));
       Opened scanner = opening_.front().get();
       opening_.pop_front();
       NJ_RETURN_IF_ERROR(scanner.status());
       auto source = std::make_unique<Source>(Source{*std::move(scanner), nullptr, open_.size()});
+      source->turn_records = TurnRecords(split_, piece);
       if (source->parquet)
         source->parser = std::make_unique<ParquetParser>(spec_, *source->parquet);
       const auto alike = std::ranges::find_if(open_, [&](const auto& other) {
@@ -147,7 +152,7 @@ class SplitReader::Impl {
     if (records_taken == 0) {
       open_.erase(open_.begin());
       progress_.erase(progress_.begin());
-    } else if (!split_.interleaved() || turn_taken_ < turn_records_) {
+    } else if (!split_.interleaved() || turn_taken_ < open_.front()->turn_records) {
       return;
     } else {
       progress_.front() = open_.front()->progress();
@@ -202,7 +207,6 @@ class SplitReader::Impl {
   std::vector<double> progress_;               // Of each, when its last turn ended.
   MixedBatch mixed_;                           // Empty between calls.
   size_t mixed_layout_id_ = 0;
-  size_t turn_records_ = TurnRecords(split_);
   size_t turn_taken_ = 0;
 };
 
