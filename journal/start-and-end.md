@@ -23,14 +23,41 @@ Launch to a running job took 31 s, and takes 5.3-6.9 s.
 
 **Memory.** Touching 1.5 GB took 4.6 s, 0.06 s when repeated at once or after half a second, and 4.2 s after eight seconds: the guest
 gives free pages back to its host. So the submitter posts a notice with the size, and a server's agent touches that much and frees it just
-before it starts the server. That is now the longest chain, and nothing in a guest can shorten it. It needs the size before planning,
-and an agent that runs no workers; otherwise every machine would warm memory for the few that get servers.
+before it starts the server. That is now the longest chain, and nothing in a guest can shorten it. It needs the size before planning.
+At first only agents without workers did it, so a default cluster got nothing and loaded for 5.5 s. Now the submitter guesses the number of
+servers from the agents, and all of them warm if at least a quarter will get one. Pages are touched from up to eight threads.
 Not built: touching in the background while serving. The first push hits every huge page, and the server would fall silent again.
 Nor starting the servers before the plan exists, which needs a job that can be stored half made.
 
 **The record of files.** Options were a sample only, which weakens the promise; one ranged GET in place of each HEAD, which cannot see
 appends; and doing it later. We chose later. A sample of 128 at submission still answers a rerun at once, and the master checks the rest before
 anything is published. The price is that a few repeated files among thousands fail a started job rather than the command.
+
+### Bytes
+
+On real machines, planning 1,600 zstd files took 9 s on one core, where a byte from the network costs about 7 ns. We counted requests in nginx's log,
+behind a TUN device that holds each packet for 1 ms and spins 7 ns a byte on the submitter's core. The files were 46 MB, real only in their first megabyte.
+
+| Stage | Before, MB | Now, MB | |
+| --- | --: | --: | --- |
+| Measuring and sampling training archives | 78 | 16 | An archive far larger than the sampled depth is only recognised, not measured |
+| The same for held-out archives | About 30 | 8 | |
+| Prints of 247 sampled files | 24 | 24 | They are the check |
+| Looking for a daily cycle | 151 | 26 | It asked for as many stored bytes as it might want of text, and stopped after a tenth of them |
+| Prints of held-out files | 64, on paper | 6 | Their middles are read only if a night has their ends |
+| The gate's training sample | 45, on paper | Under 1 | It measured 32 more archives |
+| Indexing held-out archives, with three cores or more | 372 | 0 | Remote files share one link, however many cores there are |
+
+Most of it is one change: while a job is submitted, the head of a remote file is fetched in growing steps and kept. The whole plan now takes 82 MB
+and 2.8 s. The old code had taken 295 MB and 4.5 s when it failed: with over 64 archives and no closing sample, the gate cut an unopened archive
+by bytes. We have no complete figure for it.
+
+We could not reproduce the idle half of the real 9 s. Hosts were met one after another, and a tunnel's first packet can be slow, so now all are met at once.
+That is a guess. We had also suspected the `--out` probe's 30 serial requests; they take 0.2 s, and were left.
+With 24,000 files the plan takes 7.9 s under a profiler on a shared core, 3.9 s of it one HEAD for each file. That is bound by the core, so overlapping
+would gain nothing there, and an index page has no ETags.
+
+The master also waited 1 s for more agents whenever processes outnumbered cores, as they do by default. A new job no longer does once all have come.
 
 ## The end
 
@@ -40,6 +67,10 @@ anything is published. The price is that a few repeated files among thousands fa
 | Exporting 325 MB from each server | 2.0-3.8 s | A part's two files are now written at once |
 | Scoring | 1.8 s for 2 million rows, 2.6-3.8 s for 4 million | It already overlapped the export. It now pulls 32,768 rows at a time, not 8,192 |
 | Publishing | 0.04-0.07 s | |
+
+A shard of 160 million weights, 30% full, is 480 MB and takes 0.7-0.9 s to encode. We had expected to vectorize that, but a link of 135 MB/s needs 3.6 s
+for it, and the upload began only after the whole file was spooled. Now a file over 24 MiB goes out in chunks as it is written, and falls back to a plain PUT.
+What remains is the link of the shard's storage host. Past that, a shard's two files would need different hosts, or fewer than ten bytes a weight.
 
 ## On one machine
 
@@ -51,6 +82,9 @@ A job of 60 million rows spends about 0.27 s planning, 0.1-0.6 s loading, 0.15 s
   a timer test in Highway's initializer. Debian has no static Highway.
 - With 800 workers and 64 servers on 2.5 million rows, program starts are 14% of 255 CPU-seconds, and the 51,200 TLS handshakes at least as much.
   Forking workers from one loaded process would save the first. Not tried.
+- On 60 million rows and 12 cores of an overloaded machine, 4 and 12 workers take 34 and 39 CPU-seconds, 200 take 65, and 800 with 64 servers 380-480.
+  The largest single cost of the last was scoring: 15,000 splits of 150 rows each asked every shard, for 12.6 s. With splits of 4 MiB it takes 1.0 s.
+  Steps four times as large saved nothing, against our guess. The rest is diffuse: TLS handshakes are a tenth or more, `sendmsg` a tenth, and loading programs 5%.
 
 ## Other waits
 
@@ -58,6 +92,11 @@ A job of 60 million rows spends about 0.27 s planning, 0.1-0.6 s loading, 0.15 s
 key, so ranges do not help, and reading once for a server's three replicas gains only threefold. Servers now exchange sorted pieces through the
 output folder. From four servers to five, with a 1.3 GB model behind the delayed link, loading fell from 40 s to 16 s; it is 8-11 s on the
 same number of servers. At full size a server should move 1.7 GB rather than 63 GB. That has not been run.
+
+From a local folder, with two copies of 320 million weights, 30% full, loading takes 1.8 s on the same two servers and 3.5 s on three.
+
+**`eval` and `predict`** spend a third of their time on cache misses for weights, and most of the rest reading and parsing. For a small input, the largest
+cost was picking the wanted rows out of the model, which no longer branches on each.
 
 **`dump`** put every key in one index and sorted them on one thread: 32 s for 50 million sparse keys. A merge sort in parallel takes 3.2 s
 and half the memory. For 130 million dense weights it takes 6.4 s against 14.4 s, but twice the CPU time, since an array needed no sorting.
