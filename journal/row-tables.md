@@ -51,19 +51,45 @@ Much of the time was instructions.
 | The heap on huge pages | 1.2 less in faults, 4 to 13 more in clearing | No |
 | Pushes of 32-bit integers where all fit | A quarter fewer bytes logged; not timed alone | Yes |
 
+## One look-up for three replicas (474cc96)
+
+The primary numbers a push's rows when it admits the step, and logs the numbers and only the new keys. Rows that are numbered but not
+committed count as absent, and a new term cancels them. Four look-ups a key became two (one for `count`), and two of three indexes are
+not built while they are small. I had put the gain at a twentieth, forgetting that an index is half of a narrow table's fresh pages.
+
+The price is that every replica must hold its rows in one order, warm starts included; a digest in each section checks that. A backup
+that takes over first indexes up to 8 million rows. Beyond that many it indexes in bulk as it goes, so large tables save look-ups but little memory.
+Dense rows of under four values that start as noise keep their keys, as numbers could make the largest step outgrow a frame.
+
+## Summing at the primary (645edc4)
+
+Twelve workers, steps of 20,000 distinct skewed keys of a million, 24 million in all. CPU-seconds at a load over 100:
+
+| | 0.1.0 | Not summed (bfabbae) | Summed |
+| --- | --: | --: | --: |
+| 16 floats | 19.6 | 14.2, 15.1 | 11.0, 10.0 |
+| 1 float | 6.2 | 4.4, 4.0 | 4.7, 4.5 |
+
+So narrow rows must repeat far more before summing goes on. The two thresholds are estimates from these runs, and were not swept.
+A lone worker is never summed, so that its floats are the same in every run. Nor is bfloat16: its sums would be twice as long, or rounded again.
+
+## Copies, and `count` (bfabbae)
+
+Backups and workers now keep the buffer in which a large frame arrived, checksums use the widest vectors, and `count` pulls only 16,384 keys of a step.
+These were not timed apart. Steps of 524,288 rows for `count` gained nothing again: 26.5 and 27.2 user seconds against 26.9 and 27.8, and more in the kernel.
+
 ## What is left
 
-On a quiet AVX2 machine, before the last change, `count` spent about 21% in tables, 8% in `memmove`, 7% in the
-kernel's copies, 12% parsing and 12% numbering. So even free tables would give only 2.3 times.
+A row of 16 floats crosses four sockets and three disks, and may not be rounded. That is eight copies in the kernel, three into the disks' aligned
+buffers, one into the entry and three at the worker, then three checksums and four visits to tables: over 20 passes over 64 bytes. At the 10 to 15 ns that a
+pass takes in the profile, the floor of this design is about 300 ns a key, before the kernel clears a page or starts a process. No table makes that
+2.5 times as fast; `bfloat16` halves the bytes for a worker that asks.
 
-A row of 16 floats crosses four sockets and three disks, and may not be rounded. System calls alone were 47% of
-such a job, and tables about a fifth. No table can make that 2.5 times as fast; `bfloat16` halves the bytes for a worker that asks.
+In `count`, finding and changing rows is now an eighth of the time, and applying costs 4 ns a key and replica: one overlapped miss. The workers' reading, parsing and numbering
+are about half, and clearing pages 15%.
 
 Not built:
 
-- **Merging sparse pushes at the primary.** By the distinct keys a row, 24 steps of `count` would shrink from 3.3 to about 1.4.
-  But the keys that repeat are the cached ones, and each pays for a further look-up. I estimate a tenth. For a custom worker's
-  floats it would also change the order of the additions.
-- **Logging row numbers instead of keys,** so that backups skip the index. The primary would have to number rows before
-  they commit, and a backup still needs the index when it takes over. About half of two of the four look-ups: a twentieth.
-- **`count` without its pull,** about an eighth. Its exact sums are the one check on real processes of a push that refers to its pull's keys.
+- **Writing entries to disk without the aligned copy,** about 4% of a wide job. Each entry's address would have to match its offset in each replica's file.
+- **Reusing the pull's look-ups for the push,** one of the two that are left. Its lines are mostly still in cache.
+- **Backups that apply nothing until they must.** It would flatter a job too short for a snapshot, and slow every takeover.
