@@ -55,3 +55,54 @@ Decompression costs about three times the parsing, so plain text is the cheaper 
 
 Planning took 0.2 s for 20,000 local files and 0.7 s by HTTP. For one zstd file by HTTP it first took 1 s, because each of 32 samples asked for the whole file;
 with bounded ranges it takes 0.07 s. Peak memory was 18 MB for both 66 MB and 6 GB of input.
+
+## Busy hosts
+
+On real machines, with zstd files of 47 MB on busy nginx hosts 2 ms away, workers spent 39% of their time in `input`, and 20 to 40% of the cores were idle. There were two causes.
+Only the socket's buffer lay between host and parser, and TCP sizes that for a few round trips: milliseconds of work. And a worker looked for its next split only at the moment
+when it opened one, though the master may grant it only on hearing of that.
+
+Now a thread fetches each open split ahead, and the next split is opened as soon as it is granted (4a5eff8). The kernel here has no `netem`, so the trial used a network namespace with
+socket buffers of 512 KiB, and an nginx that was stopped for 100 ms after every 100 to 300 ms. 24 million rows, 3 workers, a load of 30, two runs each:
+
+| | Million rows/s | Workers' time in `input` | CPU-seconds |
+| --- | --: | --: | --: |
+| Before | 2.69, 2.80 | 41%, 37% | 27.2, 25.9 |
+| After | 4.23, 4.17 | 5%, 4% | 25.6, 27.1 |
+
+- A larger `SO_RCVBUF` would need no thread, but Linux caps it at `rmem_max`, often 208 KiB. It was not tried.
+- The limit, 32 MiB a split, is reasoned and not tuned: readers that meet on one host share it for about a file, so most of the next file should be at hand. It shrinks with the step, which follows the worker's memory.
+- Samples read a little of many pieces, so they do not prefetch. Nor does a piece that ends inside an archive go far ahead, as its last stored byte is unknown.
+- The parser still waits in its own thread when nothing has arrived, so a hung read is noticed as before.
+- The decoder borrows the fetched blocks (c2bbe5c). That took libc's share of reading from 9.5% to 7%.
+
+## How fast zstd can be
+
+libzstd is a quarter of a night's CPU time. A generated row at level 1 is 15 sequences and 110 literals. Two thirds of the time go to the sequences, a fifth to Huffman codes, and
+7 to 10% to the checksum, which must stay. Debian's build does use its assembly and BMI2 loops. CPU ns a row on Zen 5, decoding alone, the least of 5 to 9 alternating passes; compare only within a line:
+
+| Tried | It | Debian's 1.5.4, streaming |
+| --- | --: | --: |
+| conda-forge's 1.5.7 | 206 | 204 |
+| Linked statically | 210 | 204 |
+| Block by block, with no copy out of the window | 198 | 204 |
+| No checksum | 183 | 204 |
+| Our own sequence loop, with copies of a fixed size and one bounds check for 512 (46e77b2) | 305 | 317 |
+| The same on real Criteo rows at level 3 | 465 | 477 |
+| The same on real Avazu rows | 102 | 113 |
+| The same in two passes: decode 512 sequences, then copy | 318 | 347 |
+
+I expected our loop to halve the sequences' time, by sparing the library's branches on lengths. But each sequence's three table lookups decide which bits the next one reads, and
+that chain alone took over half of the loop. Only decoding two blocks at once could hide it, and with both threads of a core busy there is little left to fill; that was not built.
+A gain of 3 to 10% does not pay for a second decoder, so it was removed. The parser cannot work in the window either, as it overwrites its text.
+For gzip, ISA-L 2.32 again made no clear difference: medians of 540 and 560 ns.
+
+## Local files
+
+Fetching a cached row and counting its newlines takes 33 to 48 ns by `pread`, whether in blocks of 32, 128 or 512 KiB. With `mmap` it takes 53 to 66, populated or not: mapping and unmapping
+pages costs more than copying them. So the copy stays, at a third of the 100 ns that a row takes in all. Finding lines and fields in one pass could save at most the 6 ns of the first, and was not built.
+
+## Interleaved splits
+
+Their turns of a few records were each parsed as a batch. Now they are copied into full batches, wherever the pieces' layouts are equal (418a1bf): 700 ns a row became 235, under a load at which plain input took 100 to 130.
+Longer turns would be cheaper still, but change the order of the records, on which saved positions and small steps depend.

@@ -37,8 +37,7 @@ its register. GCC also turned my branch-free search for newlines back into a bra
 came from `popcnt`. The hash was never worth replacing: 26 texts take 4 ns.
 
 With AVX2, cutting out four fields at a time (f620c3a) later saved about 8 more.
-Input that is sorted by label still takes 580, from 1,100: its pieces take turns of 2 to 8 rows, and each
-turn is parsed as a batch. Copying the turns into full batches should bring it near 110.
+For input that is sorted by label, see [input-speed.md](input-speed.md#interleaved-splits).
 
 What remains of 80: the kernel 17, cutting out fields 14, finding them 9, newlines 8, hashing and
 numbers 9, and about 10 for calls and copies by column. Loading only 96 bytes for 8 fields gained nothing.
