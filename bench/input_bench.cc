@@ -92,7 +92,7 @@ absl::Status ReadAll(const InputSurvey& survey, const pb::InputPlan& plan, Steps
   const Stopwatch stopwatch;
   for (const pb::Split& split : plan.train()) {
     SplitReader reader(survey.spec, split);
-    reader.Prefetch();
+    reader.Prefetch(UINT32_MAX);
     for (uint64_t read = kChunkRows; read == kChunkRows;) {
       rows.clear();
       NJ_ASSIGN_OR_RETURN(read, reader.Read(kChunkRows, rows));

@@ -13,10 +13,10 @@ namespace {
 constexpr uint64_t kRecordsAtOnce = 4096;
 constexpr Duration kBriefSeek = 100ms;
 
-absl::StatusOr<SplitReader> OpenAt(const pb::InputSpec& spec, const pb::Split& split,
+absl::StatusOr<SplitReader> OpenAt(const pb::JobSpec& job, const pb::Split& split,
                                    uint64_t record) {
-  SplitReader reader(spec, split);
-  reader.Prefetch();
+  SplitReader reader(job.input(), split);
+  reader.Prefetch(job.step_rows());
   NJ_ASSIGN_OR_RETURN(const uint64_t skipped, reader.Skip(record));
   if (skipped == record) return reader;
   return absl::DataLossError(absl::StrCat("a split has ", skipped, " records, but ", record,
@@ -128,8 +128,8 @@ class Feed::Impl {
   void OpenAhead(Position position, std::launch launch = std::launch::async) {
     pb::Split split;
     if (worker_->PeekGrant(position.split, split) != Grant::State::kGranted) return;
-    next_reader_ = std::async(launch, OpenAt, std::cref(worker_->job().input()), std::move(split),
-                              position.record);
+    next_reader_ =
+        std::async(launch, OpenAt, std::cref(worker_->job()), std::move(split), position.record);
   }
 
   void ReadRecords(uint64_t wanted, Rows& rows) {

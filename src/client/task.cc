@@ -50,7 +50,7 @@ pb::EvalResult Evaluate(Worker& worker, const pb::EvalOrder& order,
   if (order.split().purpose() == pb::Split::TRAINING_SAMPLE) sums = sums->mutable_training_sample();
   if (!score) worker.Fail("--eval needs a worker that gives Finish a way to score rows");
   SplitReader reader(worker.job().input(), order.split());
-  reader.Prefetch();
+  reader.Prefetch(worker.job().step_rows());
   const Scores scores = score([&](Rows& rows, size_t max_rows) {
     rows.clear();
     while (rows.size() < max_rows &&

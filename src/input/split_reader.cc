@@ -14,13 +14,12 @@ namespace nightjar {
 namespace {
 
 constexpr size_t kRemotePiecesAhead = 8;  // Opened early, or small files would wait in turn.
-constexpr size_t kPrefetchBytes = 32 << 20;
 
-// A piece's share of that.
-size_t PrefetchBytes(const pb::Split& split, const pb::Piece& piece) {
+// A piece's share of its split's `bytes`.
+size_t PrefetchBytes(size_t bytes, const pb::Split& split, const pb::Piece& piece) {
   const size_t pieces = split.pieces_size();
   const size_t share =
-      kPrefetchBytes / (split.interleaved() ? pieces : std::min(pieces, kRemotePiecesAhead + 1));
+      bytes / (split.interleaved() ? pieces : std::min(pieces, kRemotePiecesAhead + 1));
   // Nobody knows which stored byte ends such a piece, and what is fetched beyond it is wasted.
   const bool ends_inside_archive = piece.compressed() && piece.end() != UINT64_MAX;
   return ends_inside_archive ? std::min<uint64_t>(share, piece.text_bytes() / 32) : share;
@@ -68,7 +67,7 @@ class SplitReader::Impl {
     return consumed;
   }
 
-  bool prefetches = false;
+  size_t prefetch_bytes = 0;
   uint64_t position = 0;
   std::vector<DamagedRecord> damaged;
 
@@ -111,7 +110,9 @@ class SplitReader::Impl {
 
   Opened Open(const pb::Piece& piece) const {
     NJ_ASSIGN_OR_RETURN(OpenPiece open, OpenPiece::Open(spec_, labels_, piece));
-    if (prefetches && open.text) open.text->Prefetch(PrefetchBytes(split_, piece));
+    if (prefetch_bytes > 0 && open.text) {
+      open.text->Prefetch(PrefetchBytes(prefetch_bytes, split_, piece));
+    }
     return open;
   }
 
@@ -216,7 +217,10 @@ SplitReader::SplitReader(SplitReader&&) noexcept = default;
 SplitReader& SplitReader::operator=(SplitReader&&) noexcept = default;
 SplitReader::~SplitReader() = default;
 
-void SplitReader::Prefetch() { impl_->prefetches = true; }
+void SplitReader::Prefetch(uint64_t step_rows) {
+  constexpr uint64_t kUsualRowBytes = 256;
+  impl_->prefetch_bytes = std::clamp<uint64_t>(step_rows * kUsualRowBytes, 2 << 20, 32 << 20);
+}
 
 absl::StatusOr<uint64_t> SplitReader::Read(uint64_t records, Rows& rows) {
   return impl_->Consume(records, &rows);

@@ -33,8 +33,9 @@ class SplitReader {
   ~SplitReader();
 
   // Before the first Read or Skip, for a caller that will read the whole split: remote text is then
-  // fetched in the background, at most 32 MiB ahead.
-  void Prefetch();
+  // fetched in the background, about a step ahead, and from 2 to 32 MiB. A step suits the worker's
+  // memory.
+  void Prefetch(uint64_t step_rows);
 
   // Consumes up to `records` records, appending the sound ones to `rows` and counting the others
   // in `rows.skipped`. Returns how many it consumed: fewer only at the end of the split.
