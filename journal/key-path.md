@@ -70,6 +70,10 @@ old path. An entry now ends with its window.
 We expected to halve it. On the busy machine, whose misses are cheap, the queue was a fifth *slower* for the small shape.
 It is kept for the slower machines that clusters have.
 
+That queue held a sum for every 8 rows, one for each cache line, so few visits were shared. Shards of under 32M rows now queue
+about 4M sums (79b0a70). With unrolled loops (0efdacd), the three copies' visits in a job of 60M rows fell from 3.45 to 2.58
+CPU-seconds (quiet, the medians of three profiles). A backup of such a shard holds up to 50 MB for it.
+
 A turn lasts until its step commits, and a server's one thread spent a third of its time applying. 9c453d1 replays
 a backup's queue on another thread, and starts a log write before applying. 60M rows, 12 workers and 4 servers on 16 quiet cores:
 

@@ -98,3 +98,35 @@ By the floor above they would save about 10 ns, most of it only with AVX-512.
 
 The aim was 150. Here the gain is half of that with AVX-512 (240 to 170), and margins and gradients are
 a fifth slower than before: cold keys are copied into the table and out of it.
+
+## Inside a whole job
+
+60M rows, 12 workers and 4 servers on 16 cores of a quiet Zen 3 machine (AVX2, 512 KB of second-level cache). The aim was
+1.7 times 692b20d's rows per CPU-second. **It was missed:** three alternating pairs at 0efdacd gave 1.46, 1.49 and 1.50.
+
+| CPU ns a row, the median of three profiles | eb2f3f1 | With 8d20e53, 79b0a70 and 0efdacd |
+| --- | --: | --: |
+| Coding keys as hot or cold | 72 | 70 |
+| Numbering cold keys | 37 | 30 |
+| Margins and gradients, in groups of four columns | 61 | 60 |
+| Visiting the tables, to read and to apply | 87 | 72 |
+| The whole job, six runs | 705 (700-712) | 686 (648-692) |
+
+A row has 4.8 cold keys, and 2.6 distinct ones, in steps of 117,000. Hot keys chosen by frequency would leave 3.7 cold.
+
+**Numbering without probes** (8d20e53). On Zen 5, alternating within one process: 10 against 16 ns a row in steps of 32,768, and 14
+against 20 in steps of 117,000. With positions of 32 bits and steps of 524,288 it lost, 42 against 37, so long lists still probe.
+Separate processes of one binary differed by 40% on the busy machine, which hid every such gain.
+
+| Tried, on Zen 3 unless said | Result |
+| --- | --- |
+| Fewer instructions in coding (0efdacd, kept) | 8% less on Zen 5, and within the noise here. So I was wrong that their count binds it. |
+| Prefetching a column's table, and the next one's features | 68 and 65 against 68. So the cache does not seem to either. |
+| Parsing 128, 256 or 2,048 rows at a time | No change. |
+| 1,024 slots | Coding 62, and numbering 6 more. |
+| With AVX2, listing cold keys by shuffles (again; Zen 5) | No change. |
+| Margins and gradients in scalar AVX code, with the next block prefetched | A tenth slower, in one profile. |
+| Huge pages for the heap | No change: 38 to 42 CPU-seconds against 40 to 43. |
+
+Why coding takes 1.8 ns a field here, and 1.0 on Zen 5, is not known; there were no hardware counters. Not tried: the parser knows
+a count's bucket, and could hand that over as its code, which would spare a third of the columns both hashing and coding.

@@ -47,6 +47,17 @@ On a loaded 32-core machine, 60M rows with 12 workers and 4 servers took 7.1 s a
 ## What bounds it
 
 On one machine, workers wait for turns most of the time: a job makes 64 round trips, each with a commit on three replicas.
+Yet shorter turns could gain little on 16 cores: 14 are busy while 60M rows train, for 2.8 s, and the start and the end take 0.3 s each.
+
+| On a quiet Zen 3 machine, four runs each | Seconds | CPU-seconds |
+| --- | --: | --: |
+| Defaults: 10 turns of 117,000 rows (ten runs) | 3.4-3.6 | 40-43 |
+| The servers' files in memory | 3.3-3.6 | 40-45 |
+| Steps of 78,000 rows | 3.5-3.9 | 41-46 |
+| Steps of 156,000 | 3.6-3.9 | 39-46 |
+| Steps of 234,000 | 4.0-4.6 | 37-40 |
+
+So reads still see only committed steps. A worker's first four steps are short, and hold 4% of its rows: by their extra keys, under 1% of the CPU time.
 
 ## On real machines
 
