@@ -70,6 +70,8 @@ socket buffers of 512 KiB, and an nginx that was stopped for 100 ms after every 
 | Before | 2.69, 2.80 | 41%, 37% | 27.2, 25.9 |
 | After | 4.23, 4.17 | 5%, 4% | 25.6, 27.1 |
 
+In two more pairs, at a load of 60 to 120, the slowest 1% of steps took 91 ms instead of 152 and 181. That is still 4 to 5 times the median.
+
 - A larger `SO_RCVBUF` would need no thread, but Linux caps it at `rmem_max`, often 208 KiB. It was not tried.
 - The limit, 32 MiB a split, is reasoned and not tuned: readers that meet on one host share it for about a file, so most of the next file should be at hand. It shrinks with the step, which follows the worker's memory.
 - Samples read a little of many pieces, so they do not prefetch. Nor does a piece that ends inside an archive go far ahead, as its last stored byte is unknown.
@@ -79,7 +81,7 @@ socket buffers of 512 KiB, and an nginx that was stopped for 100 ms after every 
 ## How fast zstd can be
 
 libzstd is a quarter of a night's CPU time. A generated row at level 1 is 15 sequences and 110 literals. Two thirds of the time go to the sequences, a fifth to Huffman codes, and
-7 to 10% to the checksum, which must stay. Debian's build does use its assembly and BMI2 loops. CPU ns a row on Zen 5, decoding alone, the least of 5 to 9 alternating passes; compare only within a line:
+7 to 10% to the checksum, which must stay. Debian's build does use its assembly and BMI2 loops. CPU ns a row on Zen 5, decoding alone, the least of 5 to 9 passes; compare only within a line:
 
 | Tried | It | Debian's 1.5.4, streaming |
 | --- | --: | --: |
