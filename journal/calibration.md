@@ -79,6 +79,22 @@ Smaller splits do more than wider ones, and keep fewer files open. Turns of 2 ro
 6.4 to 9.8 CPU-seconds, so they grow back to 8 with the size of a plain piece. That job now takes 7.3 against
 7.4 (two runs each, a busy machine), and calibrates at 0.97 and 0.99, where four earlier runs gave 0.89 to 0.94. Archives keep turns of 2.
 
+## Equal shares of clicks
+
+Many splits only hid that error. With 16 workers the job ends on the last few splits, and a benchmark run scored 0.960. With rare clicks most splits had no
+click at all, and the model was useless. The planner now bisects for the places where the label changes, and deals both kinds evenly (commit eb2f3f1).
+
+That left a click rate of 0.5% at 0.93 to 0.98, 5% below the unsorted rows. A split's 78 clicks came in turns of 8, so all workers ended on a stretch without any.
+Such a sliver now has turns of one row. 4M rows, 16 workers, a new seed for each figure:
+
+| Click rate | Plain files: before | After | zstd: before | After |
+| --: | --: | --: | --: | --: |
+| 17% | 0.962, 0.925 | 0.994, 0.995 | 0.948 | 1.007 |
+| 4% | 0.270 | 0.998 | 0.865, 0.985 | 1.004, 0.990 |
+| 0.5% | 0.010, 0.004 | 1.011, 1.004 | 0.611 | 0.968 |
+
+CPU time did not change. Over 1,024 files, and archives that are slow to seek in, are still mixed blindly.
+
 ## Long runs of different kinds
 
 Log loss on held-out rows of both kinds, one replay each. The sites differ by 1.6 in the margin.

@@ -99,8 +99,37 @@ The sequential learner's poor calibration had flattered the loss: against it at 
 
 Real runs of seeds 1 and 3 to 8 calibrated at 1.016, 1.009, 1.009, 0.941, 1.020, 1.001 and 0.974, and lost 0.16 to 0.27%.
 
+## Drift that bends
+
+In the seed that missed, the rate rose by 27%, and ever faster. For a drift of *a t + b t²*, half the gap falls short of the last level by *b* / 6: there, 3.5%.
+One day cannot show *b*, since a parabola less its chord is itself a cycle. A fit that trusts the cycle to have only two waves knows *b* / 6 to 3.3%, and with
+three waves to 5.7%, while the generator's own *b* / 6 varies by 2.3%. But two days' gaps differ by 2 *b*. So a model records its gap, and the next night adds a
+twelfth of the difference. That needs no hourly shape, which a weekend would change.
+
+Leaving out the last two hours also cost more than we had thought: the slope's deviation is 0.024 without them, and 0.014 with. They now count unless they lower
+it by more than chance. A test on both sides threw them out just where drift sped up (seed 16: 0.948, now 0.969).
+
+The error in the level (root mean square), in 20,000 simulated pairs of days with the planner's noise:
+
+| Drift | The night's mean | Gap of 22 hours | Of 24 | With the previous day's (**chosen**) |
+| --- | --: | --: | --: | --: |
+| The generator's | 17% | 3.1% | 2.4% | 1.2% |
+| A straight line | 18% | 1.2% | 0.7% | 0.8% |
+| A random walk of 12% a day | 7.0% | 5.7% | 3.9% | 4.3% |
+
+| Real runs | Before | After |
+| --- | --: | --: |
+| First nights, seeds 21 to 28 | 0.964 to 1.017 | 0.970 to 1.021 |
+| First night, seed 5 | 0.939 | 0.948 |
+| Second nights, seeds 11 to 18: range, root mean square | 0.983 to 1.032, 1.8% | 0.988 to 1.029, 1.2% |
+
+The last two rows had the test on both sides. Repeats of one plan differ too: ten runs with a cycle and a viral value gave 0.967 to 0.992.
+
+Over HTTP on one machine, measuring drift in 4.8M rows fetched 875 MB more, and delayed the start from 0.8 to 1.8 s. At 1 Gbit/s that would be 7 s.
+We kept it: half the clicks would widen the slope's deviation by 40%.
+
 ## Not solved
 
-Drift that bends looks like a cycle. In the seed that missed, the rate rose by 27%, and ever faster. Only the previous night's cycle could
-tell the two apart. At a click rate of 1%, the planner's gigabyte holds 40,000 clicks, so by our arithmetic the level is uncertain by 3%.
+A first night misses a strong bend, and no night can follow a random walk within the day.
+At a click rate of 1%, the planner's gigabyte holds 40,000 clicks, so by our arithmetic the level is uncertain by 3%.
 An input too small for a short closing sample loses the gain of time order.
