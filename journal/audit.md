@@ -443,3 +443,8 @@ Of 30 kinds of ordinary series, the gate refused these:
 | Five like experiments in one folder, then one with a tenth of the rows | `volume`, `no-signal` | Needs `promote`: three that agree are taken for a schedule. |
 | Experiments with a clearly higher held-out loss | `worse` | Rightly. |
 | 30,000 rows of one column, sorted by it and then by label | `constant` | Rightly, but the order should not have spoiled the model. |
+
+### A trial that could not end
+
+One of 14,500 simulator seeds **broke the fifth promise** (`--seed 10679 --weather storm` on 617683e). All three workers hung at staleness 0. One was replaced as a trial, and the
+others were to follow once its successor saved a step, which it could not do without them. A successor that has waited 2.5 s on the servers now ends the trial too.

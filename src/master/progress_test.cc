@@ -139,6 +139,23 @@ TEST(Progress, WhenThatHelpsTheOthersFollowWithinThePromise) {
   EXPECT_LT(cluster.TimeToReplace(30), 22s);
 }
 
+TEST(Progress, TheyAlsoFollowIfItsSuccessorCanOnlyWaitForThem) {
+  StallingCluster cluster({.workers = 8, .machines = 20});
+  for (TaskIndex task = 0; task < 8; ++task) cluster.LongStep(task, 1h);
+  const Duration first = cluster.TimeToReplace(1);
+  cluster.edit = [&, stall = cluster.edit, began = cluster.now](pb::Control& message) {
+    stall(message);
+    if (message.has_server_report()) message.mutable_server_report()->clear_silent_tasks();
+    if (message.worker_report().attempt() < 2) return;
+    pb::WorkerReport& report = *message.mutable_worker_report();
+    report.clear_unaided_ms();
+    report.set_waiting(true);
+    report.set_waited_ms(ToMilliseconds(cluster.now - began));
+  };
+  EXPECT_LT(cluster.TimeToReplace(8), 25s - first);
+  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 8);
+}
+
 TEST(Progress, TwoHungDisksGoTogether) {
   StallingCluster cluster;
   cluster.HangDisk(0);

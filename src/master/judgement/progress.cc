@@ -129,6 +129,16 @@ std::optional<Stall> ServerStall(const Cluster& cluster, ServerId id) {
   return longest;
 }
 
+// A successor is on trial until it saves a step, or shows that it only waits for the others: at the
+// staleness bound, it can save none while they hang.
+bool IsOnTrial(const Cluster& cluster, Slot slot) {
+  if (cluster.attempt(slot).stalls() == 0) return false;
+  if (slot.is_server()) return true;
+  const WorkerView& worker = cluster.workers[slot.id];
+  return !(worker.heard && worker.report.joined() && worker.report.waiting() &&
+           Millis(worker.report.waited_ms()) >= kStallLimit / 2);
+}
+
 // The least time for an attempt after `stalls` others were replaced at the same point.
 Duration SuccessorLimit(uint32_t stalls, Stall::Activity activity) {
   if (stalls == 0) return {};
@@ -183,7 +193,7 @@ void Progress::Follow(Slot slot) {
   const Watch before = watches_[IndexOf(slot)];
   Watch& now = watches_[IndexOf(slot)] = {.attempt = attempt.number(),
                                           .stall = StallOf(cluster_, slot),
-                                          .on_trial = attempt.stalls() > 0};
+                                          .on_trial = IsOnTrial(cluster_, slot)};
   if (before.on_trial && !now.on_trial) cured_at_[slot.role] = cluster_.clock.now();
   const bool was_stalled = before.stall && before.attempt == now.attempt;
   const bool goes_on = was_stalled && now.stall && now.stall->activity == before.stall->activity &&
