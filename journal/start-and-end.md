@@ -96,7 +96,8 @@ same number of servers. At full size a server should move 1.7 GB rather than 63 
 From a local folder, with two copies of 320 million weights, 30% full, loading takes 1.8 s on the same two servers and 3.5 s on three.
 
 **`eval` and `predict`** spend a third of their time on cache misses for weights, and most of the rest reading and parsing. For a small input, the largest
-cost was picking the wanted rows out of the model, which no longer branches on each.
+cost was picking the wanted rows out of the model, which no longer branches on each. That gained nothing measurable. In alternating runs against 692b20d,
+both commands take the same 0.34 CPU-seconds for 20,000 rows, 9% less for 2 million, and 19-22% less for 20 million.
 
 **`dump`** put every key in one index and sorted them on one thread: 32 s for 50 million sparse keys. A merge sort in parallel takes 3.2 s
 and half the memory. For 130 million dense weights it takes 6.4 s against 14.4 s, but twice the CPU time, since an array needed no sorting.
