@@ -2,7 +2,9 @@
 
 import json
 import os
+import signal
 import subprocess
+from functools import partial
 
 import pytest
 from harness import NIGHTJAR, ROOT, SANITIZED, Job, flags, free_ports, wait_until
@@ -20,7 +22,13 @@ def run(lab, *words):
     return process.output
 
 
-def test_a_night_from_a_bundle_on_several_storage_hosts(lab, etcd):
+def stop_nginx(server):
+    """Killing it would leave its workers running."""
+    os.kill(server.pid, signal.SIGTERM)
+    server.wait()
+
+
+def test_a_night_from_a_bundle_on_several_storage_hosts(lab, etcd, request):
     run(lab, DEPLOY / "bundle.sh", "bundle", NIGHTJAR, "/usr/sbin/nginx")
     lab.env["PATH"] = f"{lab.folder}/bundle/bin{os.pathsep}{lab.env['PATH']}"
     lab.env["LD_LIBRARY_PATH"] = f"{lab.folder}/bundle/lib"
@@ -30,6 +38,7 @@ def test_a_night_from_a_bundle_on_several_storage_hosts(lab, etcd):
     for index, host in enumerate([*hosts, front]):
         others = hosts if host == front else []
         server = lab.start(DEPLOY / "storage.sh", f"storage-{index}", host, *others)
+        request.addfinalizer(partial(stop_nginx, server))
         wait_until(lambda host=host, server=server: answers(server, f"http://{host}"), "nginx")
     night = ["--hosts", *hosts, "--rows", ROWS]
     for index, host in enumerate(hosts):
