@@ -1,8 +1,8 @@
 # Sparse and wide rows
 
 The aim was 2.5 times release 0.1.0 by the CPU-second for `count` and for custom workers, within the
-documented memory. **The memory is met and the speed is missed**: `count` gained 1.7 to 1.8 times, sparse
-floats 1.4 to 1.6, and wide floats little or nothing. `docs/reference/performance.md` has the current figures.
+documented memory. **The memory is met and the speed is missed**: `count` gained 2.2 times, sparse
+floats 1.7, and wide floats 1.2 to 1.4. `docs/reference/performance.md` has the current figures.
 
 ## The problem
 
@@ -70,7 +70,8 @@ Twelve workers, steps of 20,000 distinct skewed keys of a million, 24 million in
 | 16 floats | 19.6 | 14.2, 15.1 | 11.0, 10.0 |
 | 1 float | 6.2 | 4.4, 4.0 | 4.7, 4.5 |
 
-So narrow rows must repeat far more before summing goes on. The two thresholds are estimates from these runs, and were not swept.
+On a quiet machine the summed job was only 1.4 times 0.1.0, not 1.9, and the unsummed one was not timed there.
+Narrow rows must repeat far more before summing goes on. The two thresholds are estimates from these runs, and were not swept.
 A lone worker is never summed, so that its floats are the same in every run. Nor is bfloat16: its sums would be twice as long, or rounded again.
 
 ## Copies, and `count` (bfabbae)
