@@ -37,7 +37,8 @@ def forms(clicks: bytes, ratings: bytes) -> Iterator[tuple[str, list[str], list[
     """Each form's name, options and files."""
     lines = clicks.splitlines()
     yield "criteo", CRITEO, [clicks]
-    yield "sorted-by-label", CRITEO, [b"\n".join(sorted(lines, key=lambda line: line[:1]))]
+    by_label = sorted(lines, key=lambda line: line[:1])
+    yield "sorted-by-label", CRITEO, [b"\n".join(by_label)]
     yield "gzip", CRITEO, [gzip.compress(clicks, 3)]
     yield "zstd", CRITEO, [subprocess.check_output(["zstd", "-c"], input=clicks)]
     starts = range(0, min(len(lines), 20_000 * TINY_FILE_ROWS), TINY_FILE_ROWS)

@@ -37,6 +37,8 @@ Time Election::NextRead() const {
   const pb::CurrentJob& current = last_.job;
   Jitter jitter(boot_ + last_answer_.time_since_epoch().count());
   if (last_.version == 0 || current.ended()) {
+    // There may be a job that this agent has not yet been able to see.
+    if (store_failed_) return last_answer_ + jitter.Around(kMissedBeat);
     return last_answer_ + jitter.Around(std::max(kIdleReadInterval, kCheckGap * current.agents()));
   }
   const bool beating =

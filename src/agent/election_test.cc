@@ -99,6 +99,11 @@ TEST_F(ElectionTest, TakesOverFromAMasterThatNoOtherAgentReaches) {
   EXPECT_TRUE(ReadAfter(0s));
 }
 
+TEST_F(ElectionTest, AnAgentThatStartsWhileTheStoreIsDownAsksAgainSoon) {
+  election_.StoreFailed(Time(1h));
+  EXPECT_LT(election_.NextRead(), Time(1h + 2s));
+}
+
 TEST_F(ElectionTest, GivesALargeClustersNewMasterTimeForTheRush) {
   current().set_agents(900);
   current().set_fruitless_claims(1);
