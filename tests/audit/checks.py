@@ -14,11 +14,14 @@ from workload import (
     BULK,
     FIRST_WITNESS,
     ROWS,
+    SPARSE_SIZE,
+    SPARSE_WIDTH,
     WEIGHT_UNIT,
     clock_at,
     gradient_keys,
     mark,
     period,
+    sparse_push,
 )
 
 PROGRESS_SECONDS = 30
@@ -90,7 +93,7 @@ def each_update_counts_once(history: History) -> Violations:
                 found = table[task, shard, :2]
                 yield f"task {task} matrix {matrix} shard {shard} holds {found}, not {wanted}"
     bulk = history.dump[BULK][:, 1].sum() if BULK in history.dump else 0
-    if not job.gradients and bulk != sum(steps) * job.bulk_keys:
+    if not (job.gradients or job.sparse) and bulk != sum(steps) * job.bulk_keys:
         yield f"the bulk load adds up to {bulk}, not {sum(steps) * job.bulk_keys}"
 
 
@@ -105,6 +108,20 @@ def each_gradient_counts_once(history: History) -> Violations:
     weights = history.table(BULK, job.weights, 1)[:, 0].astype(np.float32) / WEIGHT_UNIT
     for key in np.flatnonzero(weights != pushes):
         yield f"weight {key} is {weights[key]} units after {pushes[key]} pushes"
+
+
+def each_sparse_push_counts_once(history: History) -> Violations:
+    job = history.job
+    if not (history.dump and job.sparse):
+        return
+    sums = np.zeros((SPARSE_SIZE, SPARSE_WIDTH), np.float32)
+    for task in range(job.workers):
+        for step in range(history.steps(task, 0)):
+            keys, rows = sparse_push(task, step, job.bulk_keys)
+            sums[keys] += rows
+    found = history.table(BULK, SPARSE_SIZE, SPARSE_WIDTH)
+    for key in np.flatnonzero((found != sums).any(axis=1)):
+        yield f"sparse row {key} is {found[key]}, not {sums[key]}"
 
 
 def applied_steps_cover_the_same_rows(history: History) -> Violations:
@@ -281,6 +298,7 @@ PROMISES = {
         each_row_counts_once,
         each_update_counts_once,
         each_gradient_counts_once,
+        each_sparse_push_counts_once,
         applied_steps_cover_the_same_rows,
         superseded_attempts_change_nothing,
         workers_meet_no_error,

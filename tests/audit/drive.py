@@ -75,6 +75,7 @@ def main() -> None:
     parser.add_argument("--local", action="store_true", help="use the embedded store, not agents")
     parser.add_argument("--relay-group", type=int, help="workers that share relays (none)")
     parser.add_argument("--saturated", action="store_true", help="32M weights, few processors")
+    parser.add_argument("--sparse", action="store_true", help="load a sparse matrix of wide rows")
     add_gradients_option(parser)
     add_folder_option(parser)
     options = parser.parse_args()
@@ -93,6 +94,7 @@ def main() -> None:
         pace=options.pace,
         bulk_keys=options.bulk_keys,
         gradients=options.gradients,
+        sparse=options.sparse,
         machines=[] if options.local else ["master,server,worker"] * MACHINES,
         etcd_members=3 if any("etcd" in name for name in names) else 1,
         namespaces=bool(NEED_NETWORK & set(names)),

@@ -22,6 +22,7 @@ SEEDED = {
     "drive": "drive.py --gradients --relay-group 3 --overlap 5 --hold 10",
     "drive-direct": "drive.py --pace 0.005",
     "hail": "hail.py --gradients --jobs 20",
+    "sparse": "drive.py --saturated --sparse",
 }
 SEEDS_APART = 100  # Hail takes a seed for each job.
 SIMULATOR_SEEDS = 5000

@@ -57,7 +57,8 @@ class History:
         if not self.attempts and not self.workers:
             raise ValueError("there is no worker's record")
         job = self.attempts[0].join["job"] if self.attempts else {"workers": self.workers}
-        self.job = SimpleNamespace(**{"gradients": False, "servers": 0, "staleness": 0} | job)
+        absent = {"gradients": False, "sparse": False, "servers": 0, "staleness": 0}
+        self.job = SimpleNamespace(**absent | job)
         self.attempts_of: dict[int, list[Attempt]] = defaultdict(list)
         for attempt in self.attempts:
             self.attempts_of[attempt.task].append(attempt)

@@ -29,6 +29,7 @@ from workload import (
     mark,
     period,
     row_numbers,
+    sparse_push,
 )
 
 import nightjar
@@ -58,7 +59,8 @@ class Recorder:
         self.watched = self.random.permutation(job.workers)[: options.watch]
         self.own_cells = {m: task.route(m, self.cells([task.id])) for m in witnesses}
         self.watched_cells = {m: task.route(m, self.cells(self.watched)) for m in witnesses}
-        self.gradients = not job.matrices[BULK].integer
+        self.sparse = job.matrices[BULK].width > 1
+        self.gradients = not (job.matrices[BULK].integer or self.sparse)
         self.watched_weights = [task.route(BULK, self.cells(self.watched))] * self.gradients
 
     def cells(self, owners) -> np.ndarray:
@@ -90,7 +92,7 @@ class Recorder:
             half_saved += 1
         shape = {"workers": job.workers, "servers": job.servers, "staleness": job.staleness}
         shape |= {"matrices": len(job.matrices), "rows": job.matrices[ROWS].rows}
-        shape |= {"weights": job.matrices[BULK].rows}
+        shape |= {"weights": job.matrices[BULK].rows, "sparse": self.sparse}
         self.record.add(
             "join",
             task=task.id,
@@ -172,6 +174,9 @@ class Recorder:
         if self.gradients:
             keys = gradient_keys(self.job, task.id, task.step, count, self.job.matrices[BULK].rows)
             task.push(task.route(BULK, keys), np.full(len(keys), GRADIENT), bfloat16=True)
+        elif self.sparse:
+            keys, rows = sparse_push(task.id, task.step, count)
+            task.push(task.route(BULK, keys), rows)
         else:
             draws = np.random.default_rng([task.id, task.step]).random(count)
             keys = (BULK_SIZE * draws**4).astype(np.int64)

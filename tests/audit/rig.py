@@ -50,6 +50,7 @@ class Shape:
     bulk_keys: int = 5000
     gradients: bool = False
     weights: int = workload.GRADIENTS_SIZE  # With gradients.
+    sparse: bool = False  # In place of gradients.
     watch: int = 64
     poll_interval: float = 0.1
     machines: list[str] = field(default_factory=list)  # Each agent's roles. None: a local cluster.
@@ -173,7 +174,7 @@ class Rig(Cluster):
         recorder += flags(pace=shape.pace, bulk_keys=shape.bulk_keys, watch=shape.watch)
         steps = int(shape.seconds / shape.pace)
         size = (shape.workers, shape.servers, steps, shape.matrices, 4)
-        workload.prepare(lab.folder, *size, shape.gradients, shape.weights)
+        workload.prepare(lab.folder, *size, shape.gradients, shape.weights, shape.sparse)
         super().__init__(lab, shape, recorder)
         self.submit()
         self.start_recording(records)

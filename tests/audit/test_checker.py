@@ -20,6 +20,7 @@ from workload import (
     gradient_keys,
     mark,
     period,
+    sparse_push,
 )
 
 JOB = {"workers": 2, "servers": 2, "staleness": 1, "matrices": 5, "rows": 12, "bulk_keys": 1}
@@ -113,6 +114,14 @@ def with_gradients(run, error):
     run.dump[BULK][:, 1] *= WEIGHT_UNIT
 
 
+def with_sparse_rows(run, steps):
+    """Task 1 pushed in these steps."""
+    run.first[1]["job"] = JOB | {"sparse": True}
+    pushes = [sparse_push(0, s, 1) for s in range(6)] + [sparse_push(1, s, 1) for s in steps]
+    keys, rows = map(np.concatenate, zip(*pushes, strict=True))
+    run.dump[BULK] = np.array([[key, *rows[keys == key].sum(axis=0)] for key in np.unique(keys)])
+
+
 def delay_everything_after_step_4(run):
     for event in run.second + run.other + run.polls:
         if event["t"] > 4.5:
@@ -147,6 +156,11 @@ DOCTORS = {
         lambda run: with_gradients(run, 1),
         lambda run: with_gradients(run, -1),
         lambda run: with_gradients(run, 0.01),
+    ],
+    "each_sparse_push_counts_once": [
+        lambda run: with_sparse_rows(run, range(5)),
+        lambda run: with_sparse_rows(run, [*range(6), 2]),
+        lambda run: with_sparse_rows(run, [*range(5), 2]),
     ],
     "applied_steps_cover_the_same_rows": [
         lambda run: sends(run.second)[3].update(rows=99),
@@ -218,6 +232,11 @@ def test_what_is_allowed_passes(run):
     with_gradients(run, 0)
     delay_everything_after_step_4(run)
     run.calm = [(20, math.inf)]
+    assert violations(history_of(run)) == {}
+
+
+def test_honest_sparse_rows_pass(run):
+    with_sparse_rows(run, range(6))
     assert violations(history_of(run)) == {}
 
 

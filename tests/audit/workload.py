@@ -13,6 +13,9 @@ put a row of its own on every shard.
 With `gradients`, bulk is a logistic matrix instead and gets bfloat16 pushes, which primaries merge
 and backups defer. Its rate is so high that AdaGrad divides by beta alone, wherever windows close.
 So each push adds exactly WEIGHT_UNIT. Its first keys count each (task, shard)'s steps.
+
+With `sparse`, bulk has wide rows of floats that appear on first use, which primaries sum across
+workers and log by number. Each push adds whole numbers that name its key, task and step.
 """
 
 import argparse
@@ -30,6 +33,8 @@ GRADIENTS_SIZE = 5_000_000
 WEIGHT_UNIT = 2**-12  # Small, so that squares stay too small to change the divisor.
 # Beta is 10. Sums of up to 51 of these are exact in bfloat16, which is enough for ten workers.
 GRADIENT = -10 * WEIGHT_UNIT
+SPARSE_SIZE = 2_000_000
+SPARSE_WIDTH = 4
 
 
 def period(matrix: int) -> int:
@@ -62,6 +67,13 @@ def gradient_keys(job, task: int, step: int, count: int, size: int = GRADIENTS_S
     return np.concatenate([drawn, task * job.servers + np.arange(job.servers)])
 
 
+def sparse_push(task: int, step: int, draws: int) -> tuple[np.ndarray, np.ndarray]:
+    """Keys and their rows, the same in every attempt. Hot keys repeat, and new ones keep coming."""
+    drawn = SPARSE_SIZE * np.random.default_rng([task, step]).random(draws) ** 8
+    keys = np.unique(drawn.astype(np.int64))
+    return keys, np.stack(np.broadcast_arrays(1, keys % 7, task, step % 5), 1).astype(np.float32)
+
+
 def row_numbers(values: np.ndarray) -> np.ndarray:
     digits = values.astype(np.int64).reshape(-1, 2) - 1
     return digits[:, 0] * ID_BASE + digits[:, 1]
@@ -77,7 +89,7 @@ def write_input(folder: Path, rows: int, workers: int) -> None:
 
 
 def job_file(
-    rows: int, workers: int, servers: int, matrices: int, step_rows: int, weights: int | None
+    rows: int, workers: int, servers: int, matrices: int, step_rows: int, bulk: str | None
 ) -> str:
     cells = workers * servers
     most_attempts = min(1000, max(8, 500_000 // cells))
@@ -85,11 +97,8 @@ def job_file(
     shapes += [(f"witness-{n}", cells, 3) for n in range(matrices - FIRST_WITNESS)]
     text = f'format = "libsvm"\nworkers = {workers}\nservers = {servers}\nstep-rows = {step_rows}\n'
     for name, size, width in shapes:
-        text += f'\n[[matrix]]\nname = "{name}"\nwidth = {width}\n'
-        if weights and name == "bulk":
-            text += f'size = {weights}\nrule = "adagrad"\nlearning-rate = 1e9\n'
-        else:
-            text += f'size = {size}\nrule = "count"\n'
+        counts = f'width = {width}\nsize = {size}\nrule = "count"'
+        text += f'\n[[matrix]]\nname = "{name}"\n{bulk if bulk and name == "bulk" else counts}\n'
     return text
 
 
@@ -102,15 +111,19 @@ def prepare(
     step_rows: int = 8,
     gradients: bool = False,
     weights: int = GRADIENTS_SIZE,
+    sparse: bool = False,
 ) -> None:
     """Writes folder/input and folder/job.toml."""
     if matrices <= FIRST_WITNESS:
         raise ValueError(f"the workload needs more than {FIRST_WITNESS} matrices")
     rows = workers * steps * step_rows
     write_input(folder / "input", rows, workers)
-    (folder / "job.toml").write_text(
-        job_file(rows, workers, servers, matrices, step_rows, weights if gradients else None)
-    )
+    bulk = None
+    if sparse:
+        bulk = f'width = {SPARSE_WIDTH}\nrule = "sum"'
+    elif gradients:
+        bulk = f'width = 1\nsize = {weights}\nrule = "adagrad"\nlearning-rate = 1e9'
+    (folder / "job.toml").write_text(job_file(rows, workers, servers, matrices, step_rows, bulk))
 
 
 if __name__ == "__main__":
@@ -124,4 +137,5 @@ if __name__ == "__main__":
     parser.add_argument("--matrices", type=int, default=6)
     parser.add_argument("--gradients", action="store_true", help="for up to ten workers")
     parser.add_argument("--weights", type=int, default=GRADIENTS_SIZE, help="with --gradients")
+    parser.add_argument("--sparse", action="store_true", help="wide rows under any key")
     prepare(**vars(parser.parse_args()))
