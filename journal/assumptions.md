@@ -108,8 +108,8 @@ Limits:
 - An S3 look-alike that gives one ETag to different objects of one size would have them taken for copies.
 - S3's region and endpoint are not taken from a profile. AWS's library also applies `AWS_ENDPOINT_URL` to STS, as a host's
   name, so with a role give `AWS_ENDPOINT_URL_S3` instead. Its chain goes on to the machine's role if a profile fails.
-- The CronJob works out yesterday when its pod starts. A pod replaced after midnight UTC submits the next day instead of
-  following its own job.
+- A scheduled Job takes its day from the minutes that end its name. One made by hand works out yesterday when its pod starts,
+  so a pod replaced after midnight UTC submits the next day.
 
 ### Fuzzing
 

@@ -82,6 +82,7 @@ class Pod:
     def __init__(self, kubernetes, pod):
         self._kubernetes = kubernetes
         self.name = pod["metadata"]["name"]
+        self._labels = pod["metadata"]["labels"]
         (self._container,) = pod["spec"]["containers"]
         self._root = kubernetes.lab.folder / self.name
         self._mounts = [mount["mountPath"] for mount in self._container.get("volumeMounts", [])]
@@ -105,12 +106,17 @@ class Pod:
         mounted = "|".join(self._mounts)
         return [re.sub(f"(^|=)({mounted})", rf"\1{self._root}\2", word) for word in words]
 
+    def _value(self, variable):
+        path = variable.get("valueFrom", {}).get("fieldRef", {}).get("fieldPath", "")
+        label = re.fullmatch(r"metadata.labels\['(.*)'\]", path)
+        return self._labels[label[1]] if label else variable.get("value", "")
+
     def start(self):
         """Pods here share one address, so they cannot have fixed ports."""
         words = self._local(self._container["command"] + self._container["args"])
         words = [word.replace("$(POD_IP)", "127.0.0.1") for word in words]
         words = [word for word in words if not word.startswith("--ports=")]
-        env = [f"{v['name']}={v.get('value', '')}" for v in self._container["env"]]
+        env = [f"{v['name']}={self._value(v)}" for v in self._container["env"]]
         self.process = self._kubernetes.lab.start("env", *env, *words)
 
     def passes(self, probe):

@@ -29,9 +29,8 @@ def test_the_charts_pods_train_a_night_through_an_eviction(lab, etcd, counted):
         "kubectl", "create", "secret", "generic", "etcd", *(f"--from-file={f}" for f in files)
     )
 
-    today = datetime.datetime.now(datetime.UTC)
-    for days_ago in 0, 1:  # Midnight may pass.
-        (lab.folder / f"logs {today - datetime.timedelta(days_ago):%F}").symlink_to(counted.folder)
+    scheduled = datetime.datetime(2026, 3, 1, 23, 50, tzinfo=datetime.UTC)
+    (lab.folder / "logs 2026-02-28").symlink_to(counted.folder)
     options = counted.slow_options(out=str(lab.folder / "model"), agents=4, data="replaced")
     job_file = "".join(f"{k.replace('_', '-')} = {json.dumps(v)}\n" for k, v in options.items())
     secrets = {"caSecret": "etcd", "certSecret": "etcd", "loginSecret": "etcd"}
@@ -61,7 +60,9 @@ def test_the_charts_pods_train_a_night_through_an_eviction(lab, etcd, counted):
         pod.report_ready()
     wait_until(lambda: cluster.get("pdb", "ads-agent")["status"]["disruptionsAllowed"], "a budget")
 
-    cluster.run("kubectl", "create", "job", "tonight", "--from=cronjob/ads-nightly")
+    # The CronJob's name for it. Its pod starts on a later day, as a replacement may.
+    name = f"ads-nightly-{scheduled.timestamp() / 60:.0f}"
+    cluster.run("kubectl", "create", "job", name, "--from=cronjob/ads-nightly")
     (nightly,) = cluster.pods("nightly", 1)
     nightly.start()
     job = Job(lab, nightly.process, options | store.options)

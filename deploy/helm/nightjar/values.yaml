@@ -39,8 +39,8 @@ nightly:
   job: ""
   schedule: "0 2 * * *"
   timeZone: Etc/UTC
-  # Replaces the job file's `data`. It is a format of date(1), filled in with yesterday's date
-  # in UTC, whatever the time zone above.
+  # Replaces the job file's `data`. It is a format of date(1), filled in with the day before the
+  # scheduled time, in UTC, whatever the time zone above. A Job made by hand gets yesterday.
   data: ""  # Such as s3://logs/%Y-%m-%d/
   deadline: 6h
   # Whose job it is, in the queue. By default, the release's name.

@@ -1,6 +1,9 @@
 {{- if .Values.nightly.job }}
 {{- $nightly := .Values.nightly }}
-{{- $env := list (dict "name" "DATA" "value" $nightly.data) }}
+{{- $jobName := dict "fieldPath" "metadata.labels['batch.kubernetes.io/job-name']" }}
+{{- $env := list
+  (dict "name" "DATA" "value" $nightly.data)
+  (dict "name" "JOB_NAME" "valueFrom" (dict "fieldRef" $jobName)) }}
 {{- $mounts := list
   (dict "name" "job" "mountPath" "/etc/nightly")
   (dict "name" "secrets" "mountPath" "/etc/nightjar") }}
@@ -38,10 +41,19 @@ spec:
           containers:
             - name: train
               {{- include "nightjar.container" (list . $env $mounts) | nindent 14 }}
+              # A scheduled Job's name ends in its time, in minutes since 1970, so a pod that is
+              # replaced after midnight names the same data. A Job made by hand uses the clock.
               command:
                 - sh
                 - -c
-                - 'exec nightjar train "$@" ${DATA:+--data "`date -u -d yesterday "+$DATA"`"}'
+                - |
+                  case $JOB_NAME in
+                    {{ .Release.Name }}-nightly-29[0-9][0-9][0-9][0-9][0-9][0-9] | \
+                    {{ .Release.Name }}-nightly-[3-9][0-9][0-9][0-9][0-9][0-9][0-9][0-9])
+                      day=@$((${JOB_NAME##*-} * 60 - 86400)) ;;
+                    *) day=yesterday ;;
+                  esac
+                  exec nightjar train "$@" ${DATA:+--data "`date -u -d $day "+$DATA"`"}
                 - sh
               args:
                 - /etc/nightly/job.toml
