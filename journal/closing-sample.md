@@ -128,8 +128,24 @@ The last two rows had the test on both sides. Repeats of one plan differ too: te
 Over HTTP on one machine, measuring drift in 4.8M rows fetched 875 MB more, and delayed the start from 0.8 to 1.8 s. At 1 Gbit/s that would be 7 s.
 We kept it: half the clicks would widen the slope's deviation by 40%.
 
+## Sorted by label, in many files
+
+Balanced splits at first needed at most 1,024 files, and the gate skipped a sample that was unlike its night, as a sorted night's is.
+So these were published. Calibration on held-out rows, after 1M rows with 0.5% and 4% clicks, one run each:
+
+| Clicks | Before | After |
+| --- | --: | --: |
+| Last, in 2,000 files | 0.021, refused | 0.986, 0.995 |
+| First, in 2,000 archives | 0.013, 0.591 | 1.016, 0.982 |
+| Last, in 100 archives | 0.024, 0.997 | 0.990, 1.019 |
+| In 10 files amid 2,000 | 0.022, 0.575 | 0.972, 1.015 |
+
+A gate alone would not do, since it must allow a factor of 2. So the planner pays for a pass over the archives and a look at both ends of
+each file, and searches for a run of clicks when its sample has none.
+
 ## Not solved
 
+A hundred archives that are each sorted, with 0.5% clicks, still train badly, and the gate refuses them.
 A first night misses a strong bend, and no night can follow a random walk within the day.
 At a click rate of 1%, the planner's gigabyte holds 40,000 clicks, so by our arithmetic the level is uncertain by 3%.
 An input too small for a short closing sample loses the gain of time order.

@@ -19,6 +19,8 @@ constexpr double kNoiseClicks = 30;  // A model of so few clicks may have twice 
 constexpr double kHeldOutCalibrationFactor = 1.75;
 // The model follows the night's last hours, and the training sample covers all of them.
 constexpr double kTrainingCalibrationFactor = 2;
+constexpr const char* kOrderAdvice =
+    ": the order of the rows may have misled it, so shuffle them if they are sorted by label";
 // Two runs of one job end in different models, so a loss that is higher by less than this share is
 // chance too, however many rows show it.
 constexpr double kWorseShare = 0.005;
@@ -147,7 +149,7 @@ void CheckAgainstConstant(const Metrics& scores, const char* rows, double traine
 }
 
 void CheckCalibration(const Metrics& scores, const char* rows, double factor, double trained_clicks,
-                      Findings& findings) {
+                      const char* advice, Findings& findings) {
   if (!scores.calibration || !scores.label_mean) return;
   const double ratio = *scores.calibration;
   const double clicks = *scores.label_mean * static_cast<double>(scores.rows);
@@ -156,7 +158,30 @@ void CheckCalibration(const Metrics& scores, const char* rows, double factor, do
   const double noise = std::exp(kSureDeviations / std::sqrt(trained_clicks));
   if (std::max(ratio, 1 / ratio) <= factor * noise || deviations <= kSureDeviations) return;
   findings.Add(Check::kCalibration,
-               absl::StrFormat("on %s the model predicts %.2f times the real clicks", rows, ratio));
+               absl::StrFormat("on %s the model predicts %.2f times the real clicks%s", rows, ratio,
+                               advice));
+}
+
+// A sample that is unlike its night differs in its labels alone, or in its features too. So a sound
+// model predicts the night's click rate for it, the sample's own, or something between.
+void CheckUntypicalSample(const pb::Night& night, const Metrics& scores, double trained_clicks,
+                          Findings& findings) {
+  constexpr double kLeastShareWithoutClicks = 0.2;
+  if (!scores.label_mean || !scores.mean_prediction || night.label_mean() == 0) return;
+  const double rate = night.label_mean();
+  const double sampled =
+      *scores.label_mean > 0 ? *scores.label_mean : kLeastShareWithoutClicks * rate;
+  const double factor =
+      kTrainingCalibrationFactor * std::exp(kSureDeviations / std::sqrt(trained_clicks));
+  const double predicted = *scores.mean_prediction;
+  if (predicted * factor >= std::min(rate, sampled) &&
+      predicted <= std::max(rate, sampled) * factor) {
+    return;
+  }
+  findings.Add(
+      Check::kCalibration,
+      absl::StrFormat("the model predicts %.3g%% clicks, and its training rows have %.3g%%%s",
+                      100 * predicted, 100 * rate, kOrderAdvice));
 }
 
 void CheckTrainingScores(const pb::JobSpec& job, const pb::Night& night, const Metrics& scores,
@@ -167,15 +192,21 @@ void CheckTrainingScores(const pb::JobSpec& job, const pb::Night& night, const M
       PredictsRatings(job)
           ? std::abs(*scores.label_mean - night.label_mean()) < scores.constant_loss.value_or(0) / 5
           : !RatesDiffer(NightAt(scores.rows, *scores.label_mean), night, 1.25);
-  if (!typical) return;
   const bool has_learnt = night.rows() >= kLeastRowsToLearn;
+  const bool lacks_clicks = !PredictsRatings(job) && *scores.label_mean == 0;
+  if (!typical || lacks_clicks) {
+    if (has_learnt && !PredictsRatings(job)) {
+      CheckUntypicalSample(night, scores, ClicksToLearnFrom(job, night), findings);
+    }
+    return;
+  }
   // Even a tiny job must not be far worse than its starting point, which is a coin's toss.
   if (has_learnt || scores.logloss > 2 * Entropy(0.5)) {
     CheckAgainstConstant(scores, "its own training rows", ClicksToLearnFrom(job, night), findings);
   }
   if (has_learnt) {
     CheckCalibration(scores, "its own training rows", kTrainingCalibrationFactor,
-                     ClicksToLearnFrom(job, night), findings);
+                     ClicksToLearnFrom(job, night), kOrderAdvice, findings);
   }
 }
 
@@ -283,7 +314,8 @@ void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence
       if (night.rows() >= kLeastRowsToLearn) {
         const double clicks = ClicksToLearnFrom(job, night);
         CheckAgainstConstant(*scores, "the held-out rows", clicks, findings);
-        CheckCalibration(*scores, "the held-out rows", kHeldOutCalibrationFactor, clicks, findings);
+        CheckCalibration(*scores, "the held-out rows", kHeldOutCalibrationFactor, clicks, "",
+                         findings);
       }
     }
   }

@@ -1,6 +1,7 @@
 #include "input/label_runs.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "blob/parallel.h"
 
@@ -8,8 +9,8 @@ namespace nightjar {
 namespace {
 
 constexpr uint64_t kReaches = 256;
-constexpr size_t kMostFiles = 1024;
-constexpr size_t kMostArchiveEnds = 64;  // To reach one may take a pass over the archive.
+constexpr uint64_t kReachesForRareClicks = 1024;
+constexpr size_t kMostFiles = 65'536;  // Each takes a few reads.
 constexpr uint64_t kMostSeekBytes = 64 << 20;
 constexpr uint64_t kRowsInLook = 8;
 
@@ -39,7 +40,14 @@ std::vector<Reach> ChooseReaches(std::span<const Segment> segments, uint64_t byt
 
 class LabelReader {
  public:
-  LabelReader(const CutInput& input, uint64_t row_bytes) : input_(input), row_bytes_(row_bytes) {}
+  LabelReader(const InputSurvey& survey, const CutInput& input)
+      : input_(input),
+        row_bytes_(survey.text_bytes() / std::max<uint64_t>(survey.estimated_rows, 1) + 1) {}
+
+  absl::StatusOr<bool> StartsWithRunOfClicks(const Reach& reach) const {
+    NJ_ASSIGN_OR_RETURN(const auto labels, LabelsAt(reach.file(), reach.begin()));
+    return labels.size() >= kRowsInLook / 2 && std::ranges::min(labels) > 0;
+  }
 
   absl::Status ReadStart(Reach& reach) const {
     NJ_ASSIGN_OR_RETURN(const auto labels, LabelsAt(reach.file(), reach.begin()));
@@ -83,6 +91,22 @@ class LabelReader {
 
 }  // namespace
 
+absl::StatusOr<bool> HasRunOfClicks(const InputSurvey& survey, const CutInput& input,
+                                    std::span<const Segment> segments) {
+  if (survey.files.size() > kMostFiles) return false;
+  const LabelReader reader(survey, input);
+  const std::vector<Reach> reaches =
+      ChooseReaches(segments, survey.text_bytes() / kReachesForRareClicks);
+  std::atomic<bool> found = false;
+  NJ_RETURN_IF_ERROR(ForEachInParallel(reaches.size(), [&](size_t i) -> absl::Status {
+    if (found) return absl::OkStatus();
+    NJ_ASSIGN_OR_RETURN(const bool run, reader.StartsWithRunOfClicks(reaches[i]));
+    if (run) found = true;
+    return absl::OkStatus();
+  }));
+  return found.load();
+}
+
 absl::StatusOr<std::optional<SegmentsByLabel>> SeparateLabels(const InputSurvey& survey,
                                                               const CutInput& input,
                                                               std::span<const Segment> segments) {
@@ -92,9 +116,9 @@ absl::StatusOr<std::optional<SegmentsByLabel>> SeparateLabels(const InputSurvey&
   if (survey.files.size() > kMostFiles || std::ranges::any_of(segments, is_costly)) {
     return std::nullopt;
   }
-  const uint64_t total = survey.text_bytes();
-  const LabelReader reader(input, total / std::max<uint64_t>(survey.estimated_rows, 1) + 1);
-  std::vector<Reach> reaches = ChooseReaches(segments, total / kReaches);
+  const LabelReader reader(survey, input);
+  const uint64_t count = survey.sorted_by_label ? kReaches : kReachesForRareClicks;
+  std::vector<Reach> reaches = ChooseReaches(segments, survey.text_bytes() / count);
   NJ_RETURN_IF_ERROR(
       ForEachInParallel(reaches.size(), [&](size_t i) { return reader.ReadStart(reaches[i]); }));
   NJ_RETURN_IF_ERROR(ForEachInParallel(reaches.size(), [&](size_t i) -> absl::Status {
@@ -102,7 +126,7 @@ absl::StatusOr<std::optional<SegmentsByLabel>> SeparateLabels(const InputSurvey&
     bool changes = false;
     if (i + 1 < reaches.size() && reaches[i + 1].file() == reach.file()) {
       changes = reaches[i + 1].starts_with_click != reach.starts_with_click;
-    } else if (input.IsPlain(reach.segments.back()) || survey.files.size() <= kMostArchiveEnds) {
+    } else {
       NJ_ASSIGN_OR_RETURN(changes, reader.EndsOtherwise(reach));
     }
     return changes ? reader.FindChange(reach) : absl::OkStatus();

@@ -12,8 +12,12 @@ namespace nightjar {
 // The segments without clicks, then those with. A short run may be taken for its surroundings.
 using SegmentsByLabel = std::array<std::vector<Segment>, 2>;
 
+// Whether some file, or some thousandth of the input, starts with nothing but clicks.
+absl::StatusOr<bool> HasRunOfClicks(const InputSurvey& survey, const CutInput& input,
+                                    std::span<const Segment> segments);
+
 // Cuts `segments`, which are all of the input, in order, where the label changes. Gives nothing if
-// that would cost too much: with thousands of files, or archives that are slow to seek in.
+// that would cost too much: with very many files, or ones that are slow to seek in.
 absl::StatusOr<std::optional<SegmentsByLabel>> SeparateLabels(const InputSurvey& survey,
                                                               const CutInput& input,
                                                               std::span<const Segment> segments);

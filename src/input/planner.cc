@@ -143,9 +143,9 @@ uint64_t MixedPieceBytes(const InputSurvey& train, const pb::JobSpec& job) {
 }
 
 // How many pieces each training archive needs for the model's sake.
-uint64_t ArchivePieces(const InputSurvey& train, const pb::JobSpec& job) {
+uint64_t ArchivePieces(const InputSurvey& train, const pb::JobSpec& job, bool sorted) {
   const uint64_t files = std::max<size_t>(train.files.size(), 1);
-  if (train.sorted_by_label) return DivideUp(kArchivePieces, files);
+  if (sorted) return DivideUp(kArchivePieces, files);
   // With fewer splits than workers, the epochs would run side by side and count as one.
   if (job.epochs() <= 1) return 1;
   return std::min(DivideUp(2 * uint64_t{job.workers()} - 1, files), kArchivePieces);
@@ -153,11 +153,11 @@ uint64_t ArchivePieces(const InputSurvey& train, const pb::JobSpec& job) {
 
 // An index costs one more pass over the archive, on one machine. It pays where a new attempt could
 // not soon find its place, or where one worker would still be reading after the others had ended.
-absl::Status IndexLargeArchives(const InputSurvey& survey, const pb::JobSpec& job, uint64_t pieces,
+absl::Status IndexLargeArchives(const InputSurvey& survey, const pb::JobSpec& job, bool all,
                                 CutInput& input, RestartFile& states) {
   const uint64_t split_bytes = SplitBytes(survey, job.workers());
   uint64_t least_bytes = kMaxSeekBytes;
-  if (pieces > 1) {
+  if (all) {
     least_bytes = 0;
   } else if (job.model() != pb::JobSpec::CUSTOM) {  // Which may read whole archives by itself.
     const uint64_t shares = std::clamp<uint64_t>(2 * uint64_t{job.workers()}, 12, 48);
@@ -184,6 +184,16 @@ bool LearnsClicks(const InputSurvey& train, const pb::JobSpec& job) {
          train.spec.format() != pb::InputSpec::RATINGS;
 }
 
+// Rare clicks that lie together can fall between the survey's places, which then show none.
+absl::StatusOr<bool> IsSortedByLabel(const InputSurvey& train, const pb::JobSpec& job,
+                                     CutInput& input) {
+  const std::vector<float>& labels = train.sample.labels;
+  if (train.sorted_by_label) return true;
+  if (!LearnsClicks(train, job) || labels.empty() || std::ranges::max(labels) > 0) return false;
+  NJ_ASSIGN_OR_RETURN(const auto segments, input.Cut(MixedPieceBytes(train, job), 1));
+  return HasRunOfClicks(train, input, segments);
+}
+
 // What to train last: see closing_sample.h.
 struct Closing {
   double share = 0;
@@ -207,12 +217,12 @@ Closing ChooseClosing(const InputSurvey& train, const pb::JobSpec& job, Course c
   return share <= 0.2 ? Closing{share, true} : Closing{kLongShare};
 }
 
-absl::StatusOr<Splits> PlanTraining(const InputSurvey& train, const pb::JobSpec& job,
+absl::StatusOr<Splits> PlanTraining(const InputSurvey& train, const pb::JobSpec& job, bool sorted,
                                     CutInput& input, pb::InputPlan& plan) {
-  const uint64_t in_gap = std::max(ArchivePieces(train, job), kPiecesInGap);
+  const uint64_t in_gap = std::max(ArchivePieces(train, job, sorted), kPiecesInGap);
   const uint64_t split_bytes = SplitBytes(train, job.workers());
   SplitMaker maker(input, false);
-  if (train.sorted_by_label) {
+  if (sorted) {
     NJ_ASSIGN_OR_RETURN(const auto segments, input.Cut(MixedPieceBytes(train, job), in_gap));
     std::optional<SegmentsByLabel> by_label;
     if (LearnsClicks(train, job)) {
@@ -287,14 +297,17 @@ absl::StatusOr<pb::InputPlan> PlanInput(const InputSurvey& train, const InputSur
   CutInput train_input(train);
   CutInput eval_input(eval);
   RestartFile states(job);
-  NJ_RETURN_IF_ERROR(
-      IndexLargeArchives(train, job, ArchivePieces(train, job), train_input, states));
+  NJ_ASSIGN_OR_RETURN(const bool sorted, IsSortedByLabel(train, job, train_input));
+  // To find where the label changes takes each archive's exact size, and short seeks.
+  const bool index_all =
+      (sorted && LearnsClicks(train, job)) || ArchivePieces(train, job, sorted) > 1;
+  NJ_RETURN_IF_ERROR(IndexLargeArchives(train, job, index_all, train_input, states));
   if (IndexSpeedsScoring(eval)) {
-    NJ_RETURN_IF_ERROR(IndexLargeArchives(eval, job, 1, eval_input, states));
+    NJ_RETURN_IF_ERROR(IndexLargeArchives(eval, job, false, eval_input, states));
   }
   NJ_RETURN_IF_ERROR(states.Commit({train_input.indexes(), eval_input.indexes()}));
   pb::InputPlan plan;
-  NJ_ASSIGN_OR_RETURN(Splits train_splits, PlanTraining(train, job, train_input, plan));
+  NJ_ASSIGN_OR_RETURN(Splits train_splits, PlanTraining(train, job, sorted, train_input, plan));
   NJ_ASSIGN_OR_RETURN(Splits eval_splits,
                       PlanInOrder(eval_input, ScoredSplitBytes(eval, job.workers()), true));
   for (pb::Split& split : train_splits) *plan.add_train() = std::move(split);

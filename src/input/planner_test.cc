@@ -403,6 +403,7 @@ TEST_F(PlannerTest, KeepsThePlanOfManyFilesSmall) {
 }
 
 TEST_F(PlannerTest, InterleavesOnlyAsManyArchivesAsCanBeResumedIn) {
+  survey_.spec = kRatings;  // Archives of clicks would be indexed.
   survey_.sorted_by_label = true;
   for (int i = 0; i < 64; ++i) {
     survey_.files.push_back({absl::StrCat("part_", i), 100'000'000, "v"});

@@ -48,6 +48,7 @@ void SummarizeClicks(const pb::EvalSums& sums, Metrics& metrics) {
     positives += sums.histogram(i + 1);
   }
   metrics.logloss = sums.totals(kLoss) / sums.totals(kWeight);
+  metrics.mean_prediction = sums.totals(kPredicted) / sums.totals(kWeight);
   if (positives > 0) metrics.calibration = sums.totals(kPredicted) / positives;
   if (positives > 0 && negatives > 0) metrics.auc = ordered_pairs / (positives * negatives);
 }

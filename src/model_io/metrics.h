@@ -32,7 +32,8 @@ struct Metrics {
   std::optional<double> rmse;
   uint64_t clicks_skipped = 0;  // Among `rows_skipped`.
   std::optional<double> label_mean;
-  std::optional<double> constant_loss;  // The loss() of predicting `label_mean` for every row.
+  std::optional<double> mean_prediction;  // Of clicks.
+  std::optional<double> constant_loss;    // The loss() of predicting `label_mean` for every row.
 
   std::optional<double> loss() const { return logloss ? logloss : rmse; }
 };

@@ -97,6 +97,27 @@ def test_rare_clicks_sorted_by_label_are_calibrated_as_if_unsorted(lab):
     assert scores["logloss"] < 1.005 * unsorted["logloss"]
 
 
+@pytest.mark.parametrize(
+    ("count", "suffix", "place"),
+    [(1200, "", 1), (1200, ".gz", 0), (100, ".gz", 1), (1200, "", 0.51)],
+    ids=["many-files", "many-archives", "end-of-an-archive", "between-samples"],
+)
+def test_rare_clicks_that_lie_together_are_calibrated(lab, count, suffix, place):
+    files = generate(lab, rows=300_000, click_rate=0.008)
+    unsorted = run_reference("replay", **files, workers=4)["eval"]
+    lines = lines_of(files["data"])
+    rows = [line for line in lines if line[0] == "0"]
+    at = int(place * len(rows))
+    rows[at:at] = [line for line in lines if line[0] == "1"]
+    data = lab.folder / "sorted"
+    data.mkdir()
+    for i in range(count):
+        text = "".join(rows[i * len(rows) // count : (i + 1) * len(rows) // count]).encode()
+        (data / f"{i:04}.tsv{suffix}").write_bytes(gzip.compress(text, 1) if suffix else text)
+    scores = run_reference("replay", **(files | {"data": data}), workers=4)["eval"]
+    assert scores["calibration"] == pytest.approx(unsorted["calibration"], abs=0.1)
+
+
 @pytest.mark.parametrize(("late", "rows"), [(False, 10_000), (True, 10_000), (True, 50_000)])
 def test_a_daily_cycle_is_calibrated_to_the_whole_day(lab, late, rows):
     random = np.random.default_rng(1)
