@@ -146,6 +146,7 @@ each file, and searches for a run of clicks when its sample has none.
 ## Not solved
 
 A hundred archives that are each sorted, with 0.5% clicks, still train badly, and the gate refuses them.
+So does a sorted archive with a long zstd window. The gate refuses only a gross error there, and may pass a factor of 4.
 A first night misses a strong bend, and no night can follow a random walk within the day.
 At a click rate of 1%, the planner's gigabyte holds 40,000 clicks, so by our arithmetic the level is uncertain by 3%.
 An input too small for a short closing sample loses the gain of time order.

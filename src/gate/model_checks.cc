@@ -166,18 +166,18 @@ void CheckCalibration(const Metrics& scores, const char* rows, double factor, do
 // model predicts the night's click rate for it, the sample's own, or something between.
 void CheckUntypicalSample(const pb::Night& night, const Metrics& scores, double trained_clicks,
                           Findings& findings) {
-  constexpr double kLeastShareWithoutClicks = 0.2;
-  if (!scores.label_mean || !scores.mean_prediction || night.label_mean() == 0) return;
+  constexpr double kLeastShareWithoutClicks = 0.5;  // Such rows rightly score below the rest.
+  if (!scores.label_mean || !scores.mean_prediction || Entropy(night.label_mean()) == 0) return;
   const double rate = night.label_mean();
   const double sampled =
       *scores.label_mean > 0 ? *scores.label_mean : kLeastShareWithoutClicks * rate;
   const double factor =
       kTrainingCalibrationFactor * std::exp(kSureDeviations / std::sqrt(trained_clicks));
   const double predicted = *scores.mean_prediction;
-  if (predicted * factor >= std::min(rate, sampled) &&
-      predicted <= std::max(rate, sampled) * factor) {
-    return;
-  }
+  // In odds, since twice the rate of a sample that is half clicks would allow anything.
+  const auto far_above = [&](double a, double b) { return a * (1 - b) > factor * b * (1 - a); };
+  const auto [low, high] = std::minmax(rate, sampled);
+  if (!far_above(low, predicted) && !far_above(predicted, high)) return;
   findings.Add(
       Check::kCalibration,
       absl::StrFormat("the model predicts %.3g%% clicks, and its training rows have %.3g%%%s",

@@ -27,6 +27,7 @@ std::string Objections(double sampled_rate, double mean_prediction) {
 TEST(ModelChecksTest, BlamesTheOrderForAModelFarFromBothItsNightAndItsSample) {
   EXPECT_THAT(Objections(0.03, 0.0001), testing::HasSubstr("the order of the rows"));
   EXPECT_THAT(Objections(0, 0.0001), testing::HasSubstr("the order of the rows"));
+  EXPECT_THAT(Objections(0.6, 0.99), testing::HasSubstr("the order of the rows"));
   EXPECT_THAT(Objections(0.03, 0.2), testing::HasSubstr("the order of the rows"));
 }
 
