@@ -119,7 +119,8 @@ def slow_joiner(model: str, lab: Lab) -> None:
 def one_shard_backs_up(lab: Lab) -> None:
     """Server 2 leads two shards, and only one of them has a replica behind a slow link."""
     machines = ["master"] + ["server"] * SERVERS + ["worker"] * 4
-    load = {"workers": 4, "seconds": 2, "pace": 0.002, "bulk_keys": 3_000_000, "watch": 2}
+    # Smaller pushes are summed at the primary, and then never fill its queue.
+    load = {"workers": 4, "seconds": 2, "pace": 0.002, "bulk_keys": 6_000_000, "watch": 2}
     with audited(lab, Shape(machines=machines, namespaces=True, poll_interval=0.3, **load)) as rig:
         slow, lost = (rig.machine_of(server["pid"]) for server in rig.poller.latest["servers"][:2])
         lost.kill()

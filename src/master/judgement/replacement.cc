@@ -191,9 +191,9 @@ bool IsOwnFault(const Verdict& verdict) {
 bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict) {
   // A program that crashes twice in one place may do better in another.
   if (verdict.cause == pb::Replacement::CRASHED) return cluster.attempt(slot).crashes() >= 2;
-  // Its disk has just been seen to work, and holds replicas that its shards may need.
+  // Its disk has just taken the agent's write, and holds replicas that its shards may need.
   if (slot.is_server() && cluster.attempt(slot).stalls() == 0 && verdict.stalled > Duration{} &&
-      HangsOnWorkingDisk(cluster.servers[slot.id])) {
+      cluster.servers[slot.id].disk_answered) {
     return false;
   }
   return verdict.cause == pb::Replacement::DISK_FAILED || verdict.cause == pb::Replacement::HUNG ||
