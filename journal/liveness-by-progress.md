@@ -97,3 +97,9 @@ A server that moves is ended first and copied afterwards, so its neighbour leads
 - **An export was timed while its shard could not commit,** so the healthy primary went in place of its lost backup (6775).
 - **A joiner that hung in a snapshot had two stalls,** its own and its primary's view of it. Each report made the other the longer, and each change dropped the time witnessed so far (2627). Only its own now counts.
 - **A hung server's machine was avoided although its agent had just shown the disk to work.** When all four hung, two successors had to be moved back to their disks.
+
+## Still open
+
+`simulate --seed 1407574 --weather storm` breaks the promise at 8234418, as 1 seed of 40,000. An election, a destroyed machine, a lost launch and a hung disk take 19 s in series. Only then does the job's one
+worker join, and its first step hangs, for which nothing shows a usual time and the floor is 15 s. Shrinking that floor to what is left of the promise would mend it, but would also cut off
+an honest first step after every slow start. Not built.

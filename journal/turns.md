@@ -88,5 +88,4 @@ The cause of 2 and 4 is not established. Each deposed master was alive and had a
 agent reads; 1,700 TLS handshakes on the new master's one core; and its check of 24,000 files. Patience used to double up to 64 s, which would probably have
 ended the churn. It now stops at 12 s (`master-election.md`), and returns to 4 s after a single save.
 
-Next: reproduce this on one machine with a master and an etcd held to one slow core. Agents should watch the record, or back off
-on errors. And patience should grow when a deposed master turns out to have been alive.
+`master-election.md` has what was changed, and `hundred-cores.md` the nights that followed.
