@@ -146,7 +146,10 @@ each file, and searches for a run of clicks when its sample has none.
 ## Not solved
 
 A hundred archives that are each sorted, with 0.5% clicks, still train badly, and the gate refuses them.
-So does a sorted archive with a long zstd window. The gate refuses only a gross error there, and may pass a factor of 4.
+So does a sorted archive of over 256 MiB of text whose start shows one label, after a warning. The gate refuses only a gross error there, and may pass a factor of 4.
 A first night misses a strong bend, and no night can follow a random walk within the day.
 At a click rate of 1%, the planner's gigabyte holds 40,000 clicks, so by our arithmetic the level is uncertain by 3%.
 An input too small for a short closing sample loses the gain of time order.
+
+A sorted archive with a long zstd window cannot be balanced, and the gate let one such model through in ten runs, at a calibration of 0.44. The planner now refuses it, and names the file.
+An archive whose size was underestimated also hid its order: its last sample ran on to the true end, and so held both labels. Its size is now measured when the first rows have one label.

@@ -113,9 +113,14 @@ absl::StatusOr<std::optional<SegmentsByLabel>> SeparateLabels(const InputSurvey&
   const auto is_costly = [&](const Segment& segment) {
     return !input.IsPlain(segment) && input.SeekBytes(segment) > kMostSeekBytes;
   };
-  if (survey.files.size() > kMostFiles || std::ranges::any_of(segments, is_costly)) {
-    return std::nullopt;
+  if (const auto costly = std::ranges::find_if(segments, is_costly); costly != segments.end()) {
+    return absl::InvalidArgumentError(
+        "the rows are sorted by label, and " + survey.files[costly->file].url +
+        " is too slow to seek in for them to be mixed. Shuffle the rows, or write them without a "
+        "long zstd window or in smaller row groups");
   }
+  // Files of a row or two each look sorted too, so these are not refused.
+  if (survey.files.size() > kMostFiles) return std::nullopt;
   const LabelReader reader(survey, input);
   const uint64_t count = survey.sorted_by_label ? kReaches : kReachesForRareClicks;
   std::vector<Reach> reaches = ChooseReaches(segments, survey.text_bytes() / count);

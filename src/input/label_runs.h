@@ -16,8 +16,8 @@ using SegmentsByLabel = std::array<std::vector<Segment>, 2>;
 absl::StatusOr<bool> HasRunOfClicks(const InputSurvey& survey, const CutInput& input,
                                     std::span<const Segment> segments);
 
-// Cuts `segments`, which are all of the input, in order, where the label changes. Gives nothing if
-// that would cost too much: with very many files, or ones that are slow to seek in.
+// Cuts `segments`, which are all of the input, in order, where the label changes. Gives nothing
+// for very many files. Fails for one that is slow to seek in, as it would spoil the model.
 absl::StatusOr<std::optional<SegmentsByLabel>> SeparateLabels(const InputSurvey& survey,
                                                               const CutInput& input,
                                                               std::span<const Segment> segments);

@@ -163,12 +163,27 @@ absl::Status SampleRows(Labels labels, uint64_t depth, InputSurvey& survey) {
   return absl::OkStatus();
 }
 
+// An archive's size is otherwise an estimate, and rare clicks may all lie at its very end.
+absl::Status MeasureExactly(const BlobInfo& file, FileText& text) {
+  NJ_ASSIGN_OR_RETURN(const TextStream stream, OpenText(file, file.size));
+  std::vector<char> block(kShallowBytes);
+  uint64_t bytes = 0;
+  for (size_t count = 1; count > 0; bytes += count) {
+    NJ_ASSIGN_OR_RETURN(count, stream.reader->Read(block));
+  }
+  text.bytes = bytes;
+  return absl::OkStatus();
+}
+
 // Archives that start with a single label may be sorted, which only costly samples can show.
 absl::Status LookIntoUniformArchives(InputSurvey& survey) {
   const auto uniform = [&] {
     return survey.sample.size() > 0 && SquaredDeviations(survey.sample.labels) == 0;
   };
   if (!uniform() || std::ranges::none_of(survey.texts, IsDeep)) return absl::OkStatus();
+  if (FileText& last = survey.texts.back(); IsDeep(last) && last.bytes <= kMaxCutArchiveBytes) {
+    NJ_RETURN_IF_ERROR(MeasureExactly(survey.files.back(), last));
+  }
   NJ_RETURN_IF_ERROR(SampleRows(Labels::kRequired, kMaxCutArchiveBytes, survey));
   if (uniform()) {
     spdlog::warn(

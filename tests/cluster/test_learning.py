@@ -118,6 +118,15 @@ def test_rare_clicks_that_lie_together_are_calibrated(lab, count, suffix, place)
     assert scores["calibration"] == pytest.approx(unsorted["calibration"], abs=0.1)
 
 
+def test_sorted_rows_that_cannot_be_mixed_are_refused(lab):
+    files = generate(lab, rows=600_000, click_rate=0.04)
+    text = "".join(sorted(lines_of(files["data"]), key=lambda line: line[0])).encode()
+    data = lab.folder / "sorted.tsv.zst"
+    data.write_bytes(subprocess.check_output(["zstd", "-1", "--long=27", "-c"], input=text))
+    done = lab.run("train", *flags(**files | {"data": data}, out="model"), check=False)
+    assert done.returncode == 2 and "sorted by label" in done.stderr, done.stderr
+
+
 @pytest.mark.parametrize(("late", "rows"), [(False, 10_000), (True, 10_000), (True, 50_000)])
 def test_a_daily_cycle_is_calibrated_to_the_whole_day(lab, late, rows):
     random = np.random.default_rng(1)
