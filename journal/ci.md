@@ -59,3 +59,9 @@ Removing the seven safeguards takes 141 s and 162 CPU-seconds with a warm cache 
 Each row stops at its first failing seed, and the scratch copy shares ccache with the checkout, so it
 runs after the optimized tests and not beside them. The edits are matched as text and go stale when
 code moves, so lint tries them without building.
+
+## A wrong sum that only ThreadSanitizer's build gave
+
+Skipping the search for free slots in a full table of hot keys (0efdacd) gave wrong margins with GCC 12 at `-O1 -fsanitize=thread`, on every instruction set.
+The optimized and the AddressSanitizer builds were right, and so was that one with `-fno-ivopts`. That points at the compiler, though we did not prove it. The shortcut's gain
+had been within the noise, so it is gone.

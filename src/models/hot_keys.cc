@@ -146,13 +146,11 @@ HWY_INLINE size_t Code(HotKeys<StoredKey>& hot, std::span<const Feature> feature
     std::fill_n(keys + count, kRun, 1);
     std::fill_n(owners + count, kRun, 1);
   }
-  const bool full = taken == hot.keys.size();
   for (size_t first = 0; first < count; first += kRun) {
     uint64_t misses = ~FindEqual(owners + first, keys + first);
     if (misses == 0) continue;
     alignas(64) static constexpr StoredKey kFree[kRun] = {};
-    uint64_t free = full ? 0 : FindEqual(owners + first, kFree);
-    for (; free != 0; free &= free - 1) {
+    for (uint64_t free = FindEqual(owners + first, kFree); free != 0; free &= free - 1) {
       const size_t bit = std::countr_zero(free);
       const uint16_t slot = codes[first + bit];
       // An earlier key of this call may have taken it, which a branch could not foresee.
