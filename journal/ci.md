@@ -62,6 +62,6 @@ code moves, so lint tries them without building.
 
 ## A wrong sum that only ThreadSanitizer's build gave
 
-Skipping the search for free slots in a full table of hot keys (0efdacd) gave wrong margins with GCC 12 at `-O1 -fsanitize=thread`, on every instruction set.
-The optimized and the AddressSanitizer builds were right, and so was that one with `-fno-ivopts`. That points at the compiler, though we did not prove it. The shortcut's gain
-had been within the noise, so it is gone.
+The unrolled key coding of 0efdacd gave wrong margins with GCC 12 at `-O1 -fsanitize=thread`, on every instruction set. The optimized and the AddressSanitizer builds were right.
+One passing test made us blame its shortcut for a full table, wrongly: three other tests still failed without that. A plain loop in place of the unrolled `LoadOwners` then passed them all.
+We did not find the cause. The gain had been within the noise, so `hot_keys.cc` is back as it was.

@@ -1,6 +1,5 @@
 #include "models/hot_keys.h"
 
-#include <algorithm>
 #include <bit>
 
 #include "model_io/features.h"
@@ -33,22 +32,11 @@ HWY_INLINE void WriteKeys(std::span<const Feature> features, uint64_t rows, uint
     const auto high = hn::MulEven(hn::BitCast(tag, hn::ShiftRight<32>(words)), range);
     return hn::BitCast(tag, hn::Add(high, hn::ShiftRight<32>(low)));
   };
-  const auto write = [&](size_t at) HWY_ATTR {
-    const auto key =
-        hn::Add(hn::ConcatOdd(tag, scaled(at + hn::Lanes(wide)), scaled(at)), hn::Set(tag, 1));
-    hn::Store(key, tag, keys + at);
-    return hn::And(key, hn::Set(tag, mask));
-  };
-#if HWY_TARGET == HWY_AVX2  // It narrows two vectors as quickly as one.
-  HWY_UNROLL(2)
-  for (; done + 16 <= features.size(); done += 16) {
-    const __m256i both = _mm256_packus_epi32(write(done).raw, write(done + 8).raw);
-    _mm256_storeu_si256(reinterpret_cast<__m256i*>(slots + done),
-                        _mm256_permute4x64_epi64(both, 0b11'01'10'00));
-  }
-#endif
   for (; done + hn::Lanes(tag) <= features.size(); done += hn::Lanes(tag)) {
-    hn::StoreU(hn::TruncateTo(narrow, write(done)), narrow, slots + done);
+    const auto key =
+        hn::Add(hn::ConcatOdd(tag, scaled(done + hn::Lanes(wide)), scaled(done)), hn::Set(tag, 1));
+    hn::Store(key, tag, keys + done);
+    hn::StoreU(hn::TruncateTo(narrow, hn::And(key, hn::Set(tag, mask))), narrow, slots + done);
   }
 #endif
   for (; done < features.size(); ++done) {
@@ -66,17 +54,12 @@ HWY_INLINE void WriteKeys(std::span<const Feature> features, uint64_t rows, uint
 template <typename StoredKey>
 HWY_INLINE void LoadOwners(const StoredKey* table, const uint16_t* slots, size_t count,
                            StoredKey* owners) {
-  const auto load = [=](size_t i) HWY_ATTR {
+  HWY_UNROLL(8)
+  for (size_t i = 0; i < count; ++i) {
     StoredKey owner = table[slots[i]];
     asm("" : "+r"(owner));  // Or GCC moves these through vector registers, which is slower.
     owners[i] = owner;
-  };
-  size_t done = 0;
-  for (; done + 16 <= count; done += 16) {
-    HWY_UNROLL(16)
-    for (size_t i = 0; i < 16; ++i) load(done + i);
   }
-  for (; done < count; ++done) load(done);
 }
 
 // Compares two runs.
@@ -93,23 +76,6 @@ HWY_INLINE uint64_t FindEqual(const StoredKey* owners, const StoredKey* others) 
   }
   return found;
 }
-
-#if HWY_TARGET == HWY_AVX2
-// Packs the answers into bytes, so that one instruction takes 32 of them.
-HWY_INLINE uint64_t FindEqual(const uint32_t* owners, const uint32_t* others) {
-  const hn::Full256<uint32_t> tag;
-  const auto equal = [&](size_t at) HWY_ATTR {
-    return hn::Eq(hn::Load(tag, owners + at), hn::Load(tag, others + at)).raw;
-  };
-  const auto bits = [&](size_t at) HWY_ATTR -> uint32_t {
-    const __m256i bytes = _mm256_packs_epi16(_mm256_packs_epi32(equal(at), equal(at + 8)),
-                                             _mm256_packs_epi32(equal(at + 16), equal(at + 24)));
-    return _mm256_movemask_epi8(
-        _mm256_permutevar8x32_epi32(bytes, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7)));
-  };
-  return bits(0) | uint64_t{bits(32)} << 32;
-}
-#endif
 
 #if HWY_TARGET <= HWY_AVX3
 // Does a whole run's cold keys 16 at a time.
@@ -134,18 +100,15 @@ HWY_INLINE void AppendCold(const uint32_t* keys, uint64_t misses, uint16_t* code
 template <typename StoredKey>
 HWY_INLINE size_t Code(HotKeys<StoredKey>& hot, std::span<const Feature> features,
                        uint64_t matrix_rows, uint16_t* codes, StoredKey* cold, size_t cold_count) {
-  alignas(64) StoredKey keys[HotKeys<StoredKey>::kMostFeatures + kRun];
-  alignas(64) StoredKey owners[HotKeys<StoredKey>::kMostFeatures + kRun];
+  alignas(64) StoredKey keys[HotKeys<StoredKey>::kMostFeatures];
+  alignas(64) StoredKey owners[HotKeys<StoredKey>::kMostFeatures];
   const size_t count = features.size();
   StoredKey* const table = hot.keys.data();
   uint16_t* const slots = hot.slots.data();
   size_t taken = hot.count;
   WriteKeys(features, matrix_rows, hot.keys.size() - 1, keys, codes);
   LoadOwners(table, codes, count, owners);
-  if (count % kRun != 0) {  // The last run is filled with hits.
-    std::fill_n(keys + count, kRun, 1);
-    std::fill_n(owners + count, kRun, 1);
-  }
+  for (size_t i = count; i % kRun != 0; ++i) keys[i] = owners[i] = 1;
   for (size_t first = 0; first < count; first += kRun) {
     uint64_t misses = ~FindEqual(owners + first, keys + first);
     if (misses == 0) continue;
