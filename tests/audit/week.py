@@ -192,6 +192,12 @@ class Week(Cluster):
             process.kill()
         print(f"{command} to version {version} took effect within {delay:.3f} s", flush=True)
 
+    def roll_back_in_mid_job(self, version: int) -> None:
+        """The job waits, or it could publish before any rollback has outlived its kill."""
+        pids = [pid for machine in self.machines for pid in machine.processes()]
+        with contextmanager(paused)(self, "every machine", *pids):
+            self.switch("rollback", version)
+
     def expect(self, *nights: int) -> None:
         model = nightjar.load(self.out)
         found = list(self.tracers.violations(model, list(nights)))
@@ -267,7 +273,7 @@ def live_through(week: Week) -> None:
     week.expect(0, 1, 2)
 
     # Publishing this night would undo the rollback.
-    report = week.train(3, REFUSED, meanwhile=lambda: week.switch("rollback", second))
+    report = week.train(3, REFUSED, meanwhile=lambda: week.roll_back_in_mid_job(second))
     assert [refusal["check"] for refusal in report["refusals"]] == ["parent"]
     week.expect(0, 1)
     week.train(3)
