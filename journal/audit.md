@@ -2,9 +2,9 @@
 
 The recorder, checker and fault drivers in `tests/audit` were written apart from the system, from its
 documents and public interfaces. They use one inside fact: a dense matrix deals key k to shard
-k % servers. All but [the last section](#on-twelve-machines) ran on one shared 32-core machine: the first audit at a load of 80 to 320,
+k % servers. All but the runs on [twelve](#on-twelve-machines) and [thirteen](#on-thirteen-machines) machines ran on one shared 32-core machine: the first audit at a load of 80 to 320,
 between commits 6270248 and 0d900da, and then [the closing audit](#the-closing-audit).
-The latest is [the audit under saturation](#under-saturation), which found an update applied twice.
+[The audit under saturation](#under-saturation) found an update applied twice. The latest was made [after the speed changes](#after-the-speed-changes).
 
 ## What a record has to prove
 
@@ -30,7 +30,7 @@ stalest cell, which decides the third promise, and one at random. A step takes a
 | Report storms replace nobody; a restarted server is not overwhelmed | The goal | `report-storm`, `clock-stall` |
 | Each row once in a built-in trainer, with turns, large steps, archives, a closing sample and a warm start on other servers | README, input.md, learning.md | `week.py`: every weight of the model. A row trained both in its place and in the closing sample shows only in `rows_trained` |
 | A redone step covers the same rows | recovery.md | Every record of `recorder.py` |
-| Merged and deferred gradients count once; a relay's batch is applied whole | architecture.md | `--gradients`, `--relay-group`, `--saturated`. AdaGrad's squares, and wide or sparse floats, only by unit tests and the simulator |
+| Merged and deferred gradients count once; a relay's batch is applied whole | architecture.md | `--gradients`, `--relay-group`, `--saturated`, `--sparse`. AdaGrad's squares, and reads of sparse rows, only by unit tests and the simulator |
 | Old, empty, damaged and full disks, and a failed sync, cost no update | recovery.md | `drive.py --faults disks fail-sync`, `lone-old-disk` |
 | A hung or slow process, disk or link costs only time | liveness.md | `drive.py --faults delays`, `hangs.py`, `overload.py` |
 | Queues are bounded, and a joiner catches up | architecture.md, recovery.md | `overload.py`, `clock-stall` |
@@ -448,3 +448,78 @@ Of 30 kinds of ordinary series, the gate refused these:
 
 One of 14,500 simulator seeds **broke the fifth promise** (`--seed 10679 --weather storm` on 617683e). All three workers hung at staleness 0. One was replaced as a trial, and the
 others were to follow once its successor saved a step, which it could not do without them. A successor that has waited 2.5 s on the servers now ends the trial too.
+
+## After the speed changes
+
+Made apart from the authors of the system, after sparse pushes came to be summed and logged by row number, input prefetched, exports sent in chunks and etcd watched.
+**The first four promises held in every run. The fifth held on real processes, and failed in two of 200,000 simulator seeds, of which one is still open.**
+
+No audited matrix of the recorder was sparse, so `drive.py --sparse` was added. It pushes wide rows of floats, and the checker recomputes every one.
+Two builds were broken by hand, to see who notices:
+
+| Broken | `--sparse` | Simulator |
+| --- | --- | --- |
+| The primary's sum loses each third push | 43,601 rows wrong | 4 of 300 seeds |
+| A new term keeps row numbers that were never committed | Passed 25 kills of servers | 2 of 2,500 storms |
+
+| Run | Commit | Seeds | Faults | Longest stall | Result |
+| --- | --- | --- | --: | --: | --- |
+| `drive.py --saturated`, with relays | 3a3036d, 8234418, e8c0ace | 1110001, 1120002, 1150001 | 167 | 9.4 s | Kept |
+| The same without | 3a3036d | 1110002 | 61 | 9.6 s | Kept |
+| With `--sparse`; the second with relays | 3a3036d, 8234418, e8c0ace | 1110011, 1120001, 1150002 | 197 | 9.8 s | Kept |
+| `week.py`: on nginx, counts, plain, counts on nginx, one large night | 3a3036d, 8234418 | 1110003-1110005, 1120004, 1130400 | 158 | 7.2 s | Kept |
+| `week.py` on nginx, twice more | 8234418, e8c0ace | 1120003, 1150003 | | | **Ended early**, see below |
+| Those two, with the driver mended | afc4be0 | The same | | 4.1 s | Kept |
+| `hail.py`, 20 jobs | 8234418 | From 1130700 | | 0.4 s | Kept |
+| 33 scenarios, small | 8234418 | | | | 32 passed. `one-shard-backs-up` never filled its queue; it passes on e8c0ace. |
+| Simulator: every weather, half with relays | 3a3036d | 50,000 from 1300000 | | Over 30 s | **One failed** |
+| The same | 8234418 | 100,000 from 1400000 | | Over 30 s | **Three failed** |
+| The same | e8c0ace | 50,000 from 1600000 | | 29.8 s | **Two failed** |
+
+| `simulate --seed` | What happens | State |
+| --- | --- | --- |
+| `1301365 --weather storm` | **No step for 30 s.** Agents whose first read of the store failed waited 15 s to ask again. | Fixed in 8234418 |
+| `1407574 --weather storm` | **No step for 30 s.** A hung worker's 15 s begin only after [four other waits](liveness-by-progress.md). | Open |
+| `1402618 --weather storm` | A restarted server cannot hear the master, and its healthy peer is replaced for losing contact with it. | Open; it costs only time |
+| `1620733`; `1448552` and `1648410` with `--weather master --relay-group 3` | A server that no fault has touched is moved as slow. | Open; it costs only time |
+
+Both weeks that ended early had meant to roll back during a night, and found that night published instead. The driver kills a rollback ever later until one takes effect,
+which takes seconds, and so short a night can finish first. No rollback had reported success. The machines are now paused meanwhile; the kills and assertions are the same.
+Nobody else has read that change.
+
+### On thirteen machines
+
+On 8234418, with relays and encryption: one machine for nginx and the poller, three for etcd and masters, six of one core for servers, and three of three cores for workers.
+Each job had 8 workers, 4 servers and 3 copies. In the second the servers' cores were 69 to 83% busy before the faults, so they were loaded but not quite saturated.
+
+| Job | Faults | Replaced | Longest stall after the last fault | Result |
+| --- | --: | --: | --: | --- |
+| The recorder, sparse rows: 6,010 steps, 4 found half saved | 11 | 30 | 3.2 s | All five kept |
+| The recorder, 32 million weights: 13,074 steps, 8 found half saved | 13 | 39 | 5.1 s | All five kept |
+| `count`: 16 million rows, 64 million keys | 10 | 21 | 6.3 s | Each row once; status and progress kept |
+| `lr` on tracers: 8 million rows, 64 million weights | 4 | 9 | Ended before the faults did | Each row once; status kept |
+
+Each of the first three met power loss on single machines and on all servers and workers at once, a pause, a partition, an emptied disk, a slow disk and a slow link.
+The first two also lost the master and all of etcd, and met one-way partitions. In the third an etcd member was destroyed, and the workers were cut off from their input.
+
+### Tests changed since 4a5eff8
+
+Read up to e8c0ace by someone who wrote none of them. Those not listed only gained cases, or follow a changed signature.
+
+| Test | Verdict |
+| --- | --- |
+| `QueuedWindowsEndUpTheSame` | As strict. The queue holds four times the sums and a window has four times the rows, so it still fills every 13 windows. |
+| The warm start's parent | Stricter. A parent that is gone is still refused, under the message that the code now gives, and one that is kept must load. |
+| The count of etcd's watchers | As strict: still exact, and each of three agents now has two watches. |
+| `cycle-drift-warm` | A new case, and the others keep their 0.2%. **Its own bound of 0.5% is easier**: it measures 0.372%, so passing does not mean that the target is met. |
+| `one-shard-backs-up`, with twice the keys again | The same assertions and limits. Its pushes are now too large to be summed, so nothing overloads a queue of sums. |
+| `Audit::Applied` | As strict. It passes over entries that hold only sums; a sum that loses a push still fails the model's check. |
+| The simulator's slowed agent, `throttled-disk`, the election's rate of reads | Stricter, as described above. |
+| `framing_test.cc` | As strict: every other frame takes the new way, and all are still compared. |
+| The table fuzzer | **Easier**: 200 fixed inputs where it had 300. |
+
+### Not covered
+
+- The changes to key coding and sorted archives after e8c0ace met only the two weeks on afc4be0.
+- The real machines had no old disk, no hung process, no rollback and no warm start. One machine had all four.
+- Not repeated: the scenarios at 800 workers, guided fuzzing, S3, jobs of 0.1.0, and the manual's commands.
