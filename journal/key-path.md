@@ -92,3 +92,8 @@ The two changes were not timed apart. About 12 cores are then busy, and workers 
 | Sorting the sums, and coding their gaps | 3.2 bytes a sum for 4. That saves about 4.6 ns a key on one-core machines, and sorting and three decodings should cost about 3. |
 | No header for an empty section | A step's header is its tick. They take 320 bytes of a 30 KB frame. |
 | One frame for all shards that two servers share | A server leads one shard, and an entry is now a whole window. There is nothing to combine. |
+
+## Beside ps-lite
+
+Four alternating rounds on an idle Zen 5, at c2bc0f9, gave 1.21, 1.20, 1.22 and 1.19 times tuned ps-lite per CPU-second, against a target of 1.25, and 0.98, 0.96, 0.97 and 0.99
+of its rows a second. ps-lite did 1.24 times the release here, where an earlier series on another machine had 1.38. The unrolled key coding of 0efdacd was taken back before this series (`ci.md`).
