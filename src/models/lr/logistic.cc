@@ -121,10 +121,12 @@ void LogisticBatch::Unlearn(const Rows& sample, const std::function<void()>& pul
 // negative on average, which would drag every weight down.
 float LogisticBatch::Centre(Slope slope, float so_far) {
   if (targets_.size() == 0) return 0;
-  const float horizon = Horizon(slope, so_far);
+  const Slope uncentred = slope;
   const float shift = Approach(slope);
   const auto rows = static_cast<float>(targets_.size());
   const float curvature = slope.curvature + kLeastCurvature;
+  curvature_seen_ += curvature;
+  const float horizon = Horizon(uncentred, so_far);
 
   // Nothing would remain of a lone row. Wide rows would overcorrect even a small share.
   float kept = 1;
@@ -134,7 +136,6 @@ float LogisticBatch::Centre(Slope slope, float so_far) {
 
   // A floor, unlike a prior, lets a row count alike in small and large steps. It matters after a
   // stretch without clicks, when the straight line would throw the bias far beyond its goal.
-  curvature_seen_ += curvature;
   const float floor = std::min(kPrior, static_cast<float>(rows * curvature_seen_ / rows_seen_ / 2));
   return (shift - slope.gradient / std::max(curvature, floor)) * rows / horizon;
 }

@@ -22,6 +22,7 @@ class LogisticBatchTest : public testing::Test {
     job.mutable_input()->set_format(pb::InputSpec::LIBSVM);
     job.add_matrices()->set_rows(1 << 20);
     job.set_window_rows(uint64_t{800} * 400);
+    job.mutable_series()->set_weight_unit(1);
     return job;
   }
 
