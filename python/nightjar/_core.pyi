@@ -75,7 +75,7 @@ class Pace:
     mean_steps: int
 
 class Rows:
-    """Parsed input. libsvm fills `row_ends`, `features` and `values`; other formats `columns`."""
+    """Parsed input. libsvm and lists fill `row_ends`, `features` and `values`; others `columns`."""
 
     labels: NDArray[np.float32]
     weights: NDArray[np.float32]  # Empty when every row weighs 1.
