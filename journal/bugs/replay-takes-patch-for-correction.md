@@ -8,4 +8,6 @@
 
 **Cost.** A correction that was trained with `--accept overlap` straight after its day, or two such corrections, stop a replay until they are rolled back. One case stays ambiguous, since its history is that of a correction: a whole new night under an old name, given `--accept overlap` that once. `replay` says that it leaves the earlier rows out.
 
+[That guess has since been replaced by an option.](replay-takes-new-night-for-correction.md)
+
 **Test.** `tests/bugs/jobs/replay-takes-patch-for-correction.py`, and `tests/cluster/test_candidates.py`, whose correction again replaces every row.

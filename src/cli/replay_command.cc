@@ -22,17 +22,13 @@ namespace {
 struct ReplayOptions {
   std::string model;
   uint32_t version = 0;
-  std::vector<std::string> passed_on;  // To each `train`.
-  OptionTexts given;                   // The same options, by name.
+  std::vector<std::string> corrections;  // Jobs that were no nights of their own.
+  std::vector<std::string> passed_on;    // To each `train`.
+  OptionTexts given;                     // The same options, by name.
 };
 
 bool HaveSamePaths(const pb::TrainedNight& a, const pb::TrainedNight& b) {
   return std::ranges::equal(a.data(), b.data());
-}
-
-bool HaveSamePlaces(const pb::TrainedNight& a, const pb::TrainedNight& b) {
-  const auto place = [](uint64_t file) { return file >> 32; };  // See IdentifyFile.
-  return !a.files().empty() && std::ranges::equal(a.files(), b.files(), {}, place, place);
 }
 
 // The nights of the current model that came after `start`.
@@ -50,28 +46,33 @@ absl::StatusOr<NightList> FindLaterNights(const std::string& model, const Manife
       absl::StrCat("the current model does not descend from version ", start.number));
 }
 
-// Whether `again`, which read the paths of `first` once more, was that day's correction and no
-// night of its own. The rows cannot tell, since a correction may change them all. So the series
-// must show that the paths are that day's alone: it went on under others, and came back this once,
-// to whole files in the same places, with an --accept overlap that was not its habit.
-bool IsReturnToCorrect(const NightList& all, const pb::TrainedNight* first,
-                       const pb::TrainedNight* again) {
-  const auto own = std::ranges::find(all, first);
-  if (own[1] == again) return false;
-  for (auto night = own; night != all.end(); ++night) {
-    const bool reuses_paths = std::any_of(
-        all.begin(), night, [&](const auto* earlier) { return HaveSamePaths(*earlier, **night); });
-    if (reuses_paths != (*night == again)) return false;
+// The paths of `again` are to be trained only once, for `first`, which loses the rows that they no
+// longer hold. A new night under an old name can leave the same history as a correction, so only
+// the user can say that those rows are to go.
+absl::Status CheckIsCorrection(const ReplayOptions& options, const pb::TrainedNight& first,
+                               const pb::TrainedNight& again, bool replays_first) {
+  const std::string paths = absl::StrJoin(again.data(), " ");
+  if (replays_first && std::ranges::count(options.corrections, again.job()) > 0) {
+    absl::FPrintF(stderr,
+                  "Job %s corrected job %s, so %s is trained once, without the rows that the "
+                  "correction replaced.\n",
+                  again.job(), first.job(), paths);
+    return absl::OkStatus();
   }
-  return !first->accepts_overlap() && again->accepts_overlap() && HaveSamePlaces(*first, *again) &&
-         HasAboutAsManyRows(*again, *first);
+  return absl::InvalidArgumentError(absl::StrCat(
+      "several nights were read from ", paths, ", which can hold only one of them now. If job ",
+      again.job(), " corrected job ", first.job(), ", ",
+      replays_first ? "" : "replay from a version before that, and ", "add --correction ",
+      again.job(), ". If it was a new night, roll back to version ", options.version,
+      ", and train each later night from its own files"));
 }
 
-absl::StatusOr<NightList> NightsAfter(const std::string& model, const Manifest& start,
+absl::StatusOr<NightList> NightsAfter(const ReplayOptions& options, const Manifest& start,
                                       const pb::InputHistory& history) {
   const NightList all = NightsOf(history);
-  NJ_ASSIGN_OR_RETURN(const NightList later, FindLaterNights(model, start, all));
+  NJ_ASSIGN_OR_RETURN(const NightList later, FindLaterNights(options.model, start, all));
   NightList nights;
+  std::set<std::string> unused(options.corrections.begin(), options.corrections.end());
   for (const pb::TrainedNight* night : later) {
     if (night->arguments().empty()) {
       return absl::InvalidArgumentError(
@@ -87,23 +88,19 @@ absl::StatusOr<NightList> NightsAfter(const std::string& model, const Manifest& 
       nights.push_back(night);
       continue;
     }
-    const std::string paths = absl::StrJoin(night->data(), " ");
+    unused.erase(night->job());
     const bool is_replayed = std::ranges::count(nights, before.front()) > 0;
     if (is_replayed && night->accepts_overlap() && KeepsAllRows(*night, *before.back())) {
       absl::FPrintF(stderr, "Job %s had all the rows of job %s, so %s is trained once.\n",
-                    night->job(), before.back()->job(), paths);
-    } else if (is_replayed && IsReturnToCorrect(all, before.front(), night)) {
-      absl::FPrintF(stderr,
-                    "Job %s corrected job %s, so %s is trained once, without the rows that the "
-                    "correction replaced.\n",
-                    night->job(), before.front()->job(), paths);
+                    night->job(), before.back()->job(), absl::StrJoin(night->data(), " "));
     } else {
-      return absl::InvalidArgumentError(absl::StrCat(
-          "several nights were read from ", paths, ", which can hold only one of them now. If job ",
-          night->job(),
-          " was a correction, roll back to before it, replay from a version before the night that "
-          "it corrected, and train any later nights again"));
+      NJ_RETURN_IF_ERROR(CheckIsCorrection(options, *before.front(), *night, is_replayed));
     }
+  }
+  if (!unused.empty()) {
+    return absl::InvalidArgumentError(absl::StrCat("--correction ", *unused.begin(),
+                                                   " names no job after version ", start.number,
+                                                   " that read the paths of an earlier night"));
   }
   if (!nights.empty()) return nights;
   return absl::InvalidArgumentError(
@@ -154,7 +151,7 @@ absl::Status Replay(const ReplayOptions& options, int64_t deadline_unix_ms) {
   NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(options.model));
   NJ_ASSIGN_OR_RETURN(Manifest latest, ReadManifest(VersionUrl(options.model, options.version)));
   NJ_ASSIGN_OR_RETURN(const pb::InputHistory history, ReadInputHistory(options.model, current));
-  NJ_ASSIGN_OR_RETURN(const NightList nights, NightsAfter(options.model, latest, history));
+  NJ_ASSIGN_OR_RETURN(const NightList nights, NightsAfter(options, latest, history));
   for (size_t done = 0; const pb::TrainedNight* night : nights) {
     absl::FPrintF(stderr, "Night %d of %d: %s\n", ++done, nights.size(), night->data(0));
     NJ_ASSIGN_OR_RETURN(latest, TrainAgain(options, latest, *night));
@@ -188,6 +185,11 @@ void AddReplayCommand(CLI::App& app) {
       "replay", "Train the nights after a version again, from their files as they are now");
   command->add_option("MODEL", options->model, "The model's folder: a path or a URL")->required();
   command->add_option("VERSION", options->version, "The last version that is right")->required();
+  command
+      ->add_option("--correction", options->corrections,
+                   "A job that read an earlier night's paths to correct it, and was no new night")
+      ->type_name("JOB")
+      ->allow_extra_args(false);
   for (const OptionInfo& info : OptionTable()) {
     const bool is_where = info.group == kWhereGroup && info.kind != OptionInfo::kFlag;
     if (!is_where && info.name != "accept") continue;

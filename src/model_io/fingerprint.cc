@@ -276,15 +276,6 @@ bool KeepsAllRows(const pb::TrainedNight& later, const pb::TrainedNight& earlier
   return before.rows.IsWithin(now.rows) && before.Shares(now, kMostRows, kMostRows);
 }
 
-bool HasAboutAsManyRows(const pb::TrainedNight& later, const pb::TrainedNight& earlier) {
-  const uint64_t bound = std::min(later.rows().bound(), earlier.rows().bound());
-  const auto sampled = [&](const pb::TrainedNight& night) {
-    return static_cast<double>(
-        std::ranges::count_if(night.rows().sample(), [&](uint64_t hash) { return hash < bound; }));
-  };
-  return sampled(earlier) > 0 && sampled(later) > kMostRows * sampled(earlier);
-}
-
 bool InputPrints::NearlyEquals(const pb::TrainedNight& night) const {
   const uint64_t bound = std::min(whole_.bound(), night.rows().bound());
   const HashSample ours(HashesOf(whole_), 0, bound);

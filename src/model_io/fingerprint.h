@@ -14,9 +14,6 @@ uint64_t SampleBound(uint64_t wanted, uint64_t rows);
 // Whether `later` is known to have every row of `earlier`, as when a file has grown.
 bool KeepsAllRows(const pb::TrainedNight& later, const pb::TrainedNight& earlier);
 
-// Whether `later` is known to have nearly as many rows as `earlier`, or more, whichever they are.
-bool HasAboutAsManyRows(const pb::TrainedNight& later, const pb::TrainedNight& earlier);
-
 // The fingerprints of an input and of each of its files, which are named by their indexes.
 class InputPrints {
  public:

@@ -68,14 +68,18 @@ def test_a_replay_counts_the_corrected_day_once(lab, request, on_agents):
         night(lab, day, **count)
     corrected = write(SITE.day(1, 0.8), lab.folder / "day 1.csv")
     lab.run("train", *flags(data=corrected, accept="overlap", **(CSV | count)))
-    assert "several nights" in lab.run("replay", "model", 2, check=False).stderr
+    told = flags(correction=json.loads(lab.run("versions", "model", "--json").stdout)[0]["job"])
+    assert " ".join(told) in lab.run("replay", "model", 1, check=False).stderr
+    assert "several nights" in lab.run("replay", "model", 2, *told, check=False).stderr
+    mistyped = lab.run("replay", "model", 1, *told, "--correction", "x", check=False)
+    assert mistyped.returncode == 2 and "names no job" in mistyped.stderr
 
     (lab.folder / "day 3.csv").rename(lab.folder / "away")
-    assert lab.run("replay", "model", 1, *flags(**where), check=False).returncode == 1
+    assert lab.run("replay", "model", 1, *told, *flags(**where), check=False).returncode == 1
     assert states(lab)[5] == "current"
     (lab.folder / "away").rename(lab.folder / "day 3.csv")
 
-    assert "in place of version 5" in lab.run("replay", "model", 1, *flags(**where)).stdout
+    assert "in place of version 5" in lab.run("replay", "model", 1, *told, *flags(**where)).stdout
     days = [lab.folder / f"day {day}.csv" for day in range(4)]
     once = flags(**(CSV | count | {"init": None, "out": "once"}))
     lab.run("train", *once, "--data", *days)
@@ -88,6 +92,7 @@ def test_a_replay_counts_the_corrected_day_once(lab, request, on_agents):
     [
         pytest.param([("a", 1, False), ("a", 1, True)], id="one path"),
         pytest.param([("a", 1, False), ("b", 1, False), ("a", 1, False)], id="no overlap"),
+        pytest.param([("a", 1, False), ("b", 1, False), ("a", 1, True)], id="one return"),
         pytest.param([("a", 1, True), ("b", 1, True), ("a", 1, True)], id="a habit"),
         pytest.param([("a", 1, False), ("b", 1, False), ("a", 0.3, True)], id="a patch"),
         pytest.param(

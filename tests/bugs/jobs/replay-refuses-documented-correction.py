@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""versions.md: a later night from the same paths counts as a correction if it had `--accept overlap` and kept most
-of the rows. One that drops 5% of them straight after its day is refused. --control: it drops none and adds some."""
+"""A correction that drops 5% of a day's rows is trained straight after that day. Told that it was one, `replay`
+must leave exactly the corrected rows. --control: it drops none and adds some."""
 
+import json
 import random
 
 from rig import CONTROL, main
@@ -31,8 +32,14 @@ def case(rig):
     day = rows(2, 10000)
     night("d2.csv", day)
     night("d2.csv", day + rows(3, 500) if CONTROL else day[500:], "--accept", "overlap")
-    replay = rig.run("replay", "m", 1)
-    return replay.code != 0, f"replay exited {replay.code}: {replay.last}"
+    job = json.loads(rig.must("versions", "m", "--json").out)[0]["job"]
+    replay = rig.run("replay", "m", 1, "--correction", job)
+    # Each row counts two columns and the bias.
+    held = sum(int(line.split()[-1]) for line in rig.must("dump", "m").out.splitlines()) // 3
+    return (
+        replay.code != 0 or held != (20500 if CONTROL else 19500),
+        f"replay exited {replay.code}, and the model holds {held} rows: {replay.last}",
+    )
 
 
 main(case)
