@@ -32,5 +32,12 @@ Generated ratings end 1.2% above one job in two nights, and 1.6% in ten.
 One job returns to every rating once the factors have settled. A series cannot: a model holds factors, and not ratings. The first of ten nights scores 0.725, so its ratings were fitted against item factors that were still mostly noise, and what they said about a user's taste is gone.
 That does not explain all of the gap. One job on half of the ratings scores 0.542, so losing a tenth should cost less.
 
-The rest is probably that AdaGrad keeps one sum for each factor, where the exact update needs each row's whole matrix of curvature. Keeping that, or a sample of old ratings in the model, was not tried: each multiplies the model's size.
+A reference in NumPy says how much of the gap could close. It solves each night exactly, by alternating variational Bayes with the planted variances, and takes the night before as its prior. One run each, on the same ratings:
+
+| What a row hands to the next night | One job | 2 nights | 10 nights |
+| --- | --: | --: | --: |
+| Its whole matrix of curvature | 0.5139 | 0.5140 | 0.5147 |
+| The diagonal, which is the size of AdaGrad's sums | 0.5139 | 0.5145 | 0.5174 |
+
+So about 0.7% is the price of keeping one sum for each factor, and the rest is the update rule. The exact step falls with a row's number of ratings, and AdaGrad's only with its root, so one scale cannot suit both popular and rare rows.
 `tests/bugs/nights/mf-nights-worse-than-one-job.py` shows the gap.
