@@ -129,6 +129,7 @@ TEST(WholeInput, LostClicksAreWeighedAsTheirRowsWouldBe) {
   options.set_trials("n");
   options.add_numeric("x");
   const pb::InputSpec totals = SchemaOf("click,n,x\n3,9,1\n0,9,2\n", options);
+  EXPECT_EQ(ReadUnsampled(totals, "click,n,x\n500,900,bad\n70,900\n").rows.skipped_clicks, 570);
   EXPECT_EQ(ReadUnsampled(totals, "click,n,x\n500,900,bad\n70,900,1,5\n").rows.skipped_clicks, 570);
   options.clear_trials();
   options.set_weight("n");
@@ -143,11 +144,36 @@ TEST(WholeInput, AShiftedFieldIsNeverCountedAsLostClicks) {
   const std::string head = "city,site,n,click,hour\n";
   const pb::InputSpec totals = SchemaOf(head + "a,7,9,3,1\nb,8,9,0,2\n", options);
   EXPECT_EQ(ReadUnsampled(totals, head + "a,b,5000,900,45,1\n").rows.skipped_clicks, 45);
-  EXPECT_EQ(ReadUnsampled(totals, head + "5000,900,45,23\n").rows.skipped_clicks, 1);
+  EXPECT_EQ(ReadUnsampled(totals, head + "5000,900,45,23\n").rows.skipped_clicks, 45);
+  EXPECT_EQ(ReadUnsampled(totals, head + "a,5000,900\n").rows.skipped_clicks, 0);
   options.clear_trials();
   options.set_weight("n");
   const pb::InputSpec weighted = SchemaOf("click,a,b,n\n1,x,y,9\n0,z,w,9\n", options);
   EXPECT_EQ(ReadUnsampled(weighted, "click,a,b,n\n1,x,y,5000,20\n").rows.skipped_clicks, 20);
+}
+
+TEST(WholeInput, AShortLineCountsTheClicksThatItStillShows) {
+  pb::InputSpec options = Options();
+  options.set_trials("n");
+  const auto lost = [&](const std::string& sound, const std::string& line) {
+    const Outcome outcome = ReadUnsampled(SchemaOf(sound, options), sound + line + "\n");
+    EXPECT_EQ(outcome.error, "");
+    return outcome.rows.skipped_clicks;
+  };
+  const std::string words = "click,n,ad,site\n0,9,a,s\n3,9,b,t\n";
+  for (const char* line :
+       {"70,900", "70,900,a", "70,900,\"a b", "70,900,\"a\"b,s", "70,900,a,b,c,d,e,f,g,h,i,j"}) {
+    EXPECT_EQ(lost(words, line), 70) << line;
+  }
+  EXPECT_EQ(lost("ad,click,n,site\n1,0,9,s\n2,3,9,t\n", "7,70,900"), 70);
+  EXPECT_EQ(lost("ad,site,click,n\na,s,0,9\nb,t,3,9\n", "a,70,900"), 70);
+  // These could be ids.
+  EXPECT_EQ(lost("click,n,ad,site\n0,9,1,2\n3,9,3,4\n", "3456,7777777"), 1);
+  EXPECT_EQ(lost("ad,site,n,click\na,1,9,0\nb,2,9,3\n", "a,100000,900"), 0);
+  options.clear_trials();
+  options.set_weight("n");
+  EXPECT_EQ(lost("click,n,ad\n0,9,a\n1,9,b\n", "1,20"), 20);
+  EXPECT_EQ(lost("click,ad,price,n\n0,1,5,9\n1,2,6,9\n", "1,7,5000"), 1);
 }
 
 TEST(WholeInput, LabelsAreAllCountsOrAllRates) {
@@ -229,12 +255,33 @@ TEST(WholeInput, AColumnMayHoldItsOwnName) {
               HasSubstr("this header differs"));
   for (const char* name : {"click", "mobile", "wifi", "ad"}) options.add_field_names(name);
   EXPECT_EQ(Read({{"file", rows}}, options).rows.size(), 3);
-  EXPECT_EQ(Read({{"file", "click,phone,wifi,ad\n" + rows}}, options).rows.size(), 3);
+  const Files renamed{{"file", "click,phone,wifi,ad\n" + rows}};
+  EXPECT_THAT(Read(renamed, options).error, HasSubstr("give its names to --columns"));
+  options.set_field_names(1, "phone");
+  EXPECT_EQ(Read(renamed, options).rows.size(), 3);
 
   options = Options();
   options.add_positive("yes");
   EXPECT_THAT(Read({{"file", "click,a,b,c\nyes,x,y,z\nno,x,y,z\nclick,a,b,d\n"}}, options).error,
               HasSubstr("this header differs"));
+}
+
+TEST(WholeInput, AFirstLineIsAHeaderOrARowOrRefused) {
+  pb::InputSpec options = Options();
+  for (const char* name : {"click", "mobile", "user"}) options.add_field_names(name);
+  const auto read = [&](const std::string& text) { return Read({{"file", text}}, options); };
+  EXPECT_EQ(read("click,mobile,wifi\n1,mobile,wifi\n0,desktop,cell\n").rows.skipped, 0);
+  options.add_positive("click");
+  std::string views;
+  for (int row = 1; row <= 30; ++row) views += "view,desktop,u" + std::to_string(row) + "\n";
+  EXPECT_EQ(read("click,mobile,u0\n" + views + "view,mobile,u31\n").rows.size(), 32);
+  EXPECT_THAT(read("click,mobile,u0\n" + views).error, HasSubstr("--columns"));
+  EXPECT_EQ(read("click,mobile,user\n" + views).rows.size(), 30);
+  std::string members;
+  for (int row = 0; row < 9; ++row) members += "view,mobile,member\nclick,desktop,guest\n";
+  EXPECT_THAT(read("click,mobile,kind\n" + members).error, HasSubstr("--columns"));
+  EXPECT_EQ(read("click,mobile,id\nview,mobile,1\nclick,desktop,2\n").rows.size(), 2);
+  EXPECT_EQ(read("click,mobile,id,more\nview,pc,a,b\nclick,tv,c,d\n").rows.size(), 2);
 }
 
 TEST(WholeInput, ColumnsNameTheFieldThatARatingsHeaderLacks) {

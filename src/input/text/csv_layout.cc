@@ -5,6 +5,7 @@
 
 #include "input/encode/values.h"
 #include "input/text/file_head.h"
+#include "input/text/given_columns.h"
 
 namespace nightjar {
 namespace {
@@ -54,33 +55,9 @@ bool NamesKnownColumn(const FileHead& head, const Names& values) {
   });
 }
 
-// A row's values come back in their fields, and a header's names do not. But a column may
-// hold its own name, as with the labels click and view, so `given` names count only if all do.
-bool RecursBelow(const FileHead& head, const Syntax& syntax, const Names& first,
-                 const NameIndex& given) {
-  std::vector<bool> recurs(first.size());
-  for (const std::string_view line : std::span(head.lines).subspan(1)) {
-    const Names row = ValuesOf(line, syntax);
-    if (row.size() != first.size() || row == first) continue;
-    for (size_t field = 0; field < row.size(); ++field) {
-      if (!row[field].empty() && row[field] == first[field]) recurs[field] = true;
-    }
-  }
-  bool all_names_recur = true;
-  for (size_t field = 0; field < first.size(); ++field) {
-    if (given.Find(first[field])) {
-      all_names_recur &= recurs[field];
-    } else if (recurs[field]) {
-      return true;
-    }
-  }
-  return all_names_recur;
-}
-
 // The header is the first line that names a column that we know of. Lines above it are a title.
-std::optional<FileLayout> FindHeader(const FileHead& head) {
+absl::StatusOr<std::optional<FileLayout>> FindHeader(const FileHead& head) {
   const bool may_lack_header = !head.spec.field_names().empty();
-  const NameIndex given({head.spec.field_names().begin(), head.spec.field_names().end()});
   for (const std::string_view line : head.lines) {
     const bool is_first = line.data() == head.lines[0].data();
     std::optional<FileLayout> found;
@@ -92,24 +69,16 @@ std::optional<FileLayout> FindHeader(const FileHead& head) {
                                            CountFields(head.lines[1], syntax) != values.size()));
       if (is_prose || !NamesKnownColumn(head, values)) continue;
       if (found && found->header_names.size() >= values.size()) continue;
-      // Among rows, a value may happen to equal a column's name.
-      const auto is_no_name = [](const std::string& name) {
-        return !name.empty() && !IsName(name);
-      };
-      const auto is_given = [&](const std::string& name) { return given.Find(name).has_value(); };
-      const int64_t named = std::ranges::count_if(values, is_given);
-      if (may_lack_header &&
-          (std::ranges::any_of(values, is_no_name) ||
-           named < std::min<int64_t>(std::ssize(values), 2) ||
-           (named < std::ssize(values) && RecursBelow(head, syntax, values, given)))) {
-        continue;
+      if (may_lack_header) {
+        NJ_ASSIGN_OR_RETURN(const bool is_header, BeginsWithHeader(head, syntax));
+        if (!is_header) continue;
       }
       found = FileLayout{.syntax = syntax};
       head.TakeHeader(line, *found);
     }
     if (found || may_lack_header) return found;
   }
-  return std::nullopt;
+  return std::optional<FileLayout>();
 }
 
 // The syntax under which most lines have this many fields. The survey may not have settled the
@@ -140,27 +109,13 @@ Names WidestReading(const FileHead& head) {
   return widest;
 }
 
-// A file without a header has the fields of --columns, less those that its purpose does not need.
 absl::StatusOr<FileLayout> LayoutWithoutHeader(const FileHead& head) {
-  const pb::InputSpec& spec = head.spec;
-  const Names all(spec.field_names().begin(), spec.field_names().end());
-  std::vector<Names> omissions{{}};
-  if (head.labels == Labels::kIgnored) {
-    omissions.push_back({spec.label(), spec.weight(), spec.trials()});
-    omissions.push_back({spec.label()});
-  } else {
-    omissions.push_back({spec.weight()});
-  }
-  for (const Names& omitted : omissions) {
-    Names names = all;
-    std::erase_if(names, [&](const std::string& name) {
-      return !name.empty() && std::ranges::count(omitted, name) > 0;
-    });
+  for (Names& names : FieldsWithoutHeader(head)) {
     if (const std::optional<Syntax> syntax = SyntaxWithFields(head, names.size())) {
       return MapColumns(head, {.syntax = *syntax, .header_names = std::move(names)});
     }
   }
-  return absl::InvalidArgumentError(absl::StrCat("--columns names ", all.size(),
+  return absl::InvalidArgumentError(absl::StrCat("--columns names ", head.spec.field_names_size(),
                                                  " columns, but the first line has ",
                                                  WidestReading(head).size(), " fields"));
 }
@@ -210,9 +165,8 @@ absl::StatusOr<FileLayout> MapColumns(const FileHead& head, FileLayout layout) {
 }
 
 absl::StatusOr<FileLayout> CsvLayout(const FileHead& head) {
-  if (std::optional<FileLayout> layout = FindHeader(head)) {
-    return MapColumns(head, *std::move(layout));
-  }
+  NJ_ASSIGN_OR_RETURN(std::optional<FileLayout> layout, FindHeader(head));
+  if (layout) return MapColumns(head, *std::move(layout));
   if (head.spec.field_names().empty()) return ExplainMissingHeader(head);
   return LayoutWithoutHeader(head);
 }

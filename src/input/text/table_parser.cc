@@ -3,12 +3,14 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "input/encode/column_encoder.h"
 #include "input/encode/labels.h"
 #include "input/encode/values.h"
 #include "input/text/field_kernels.h"
 #include "input/text/later_headers.h"
+#include "input/text/misshapen_lines.h"
 #include "input/text/quote_checks.h"
 #include "input/text/quoting.h"
 
@@ -24,6 +26,7 @@ class TableParser : public Parser {
       : ratings_(spec.format() == pb::InputSpec::RATINGS),
         weighted_(!spec.weight().empty() || !spec.trials().empty()),
         targets_(spec),
+        misshapen_(spec),
         encoders_(MakeEncoders(spec)),
         items_(encoders_),
         memos_(encoders_.size()),
@@ -232,7 +235,8 @@ class TableParser : public Parser {
     const bool keeps_backslashes = layout.keeps_backslashes && syntax != layout.syntax;
     const FieldsEnd end = VisitFields(record.text(), syntax, [&](Field field) {
       if (++fields > layout.fields) {
-        if (weighted_ && surplus_.size() < layout.fields) surplus_.push_back(field.text);
+        if (weighted_) surplus_.push_back(field.text);
+        if (surplus_.size() > layout.fields) surplus_.pop_front();
         return;
       }
       // A value must not depend on whether another field has a quote.
@@ -241,7 +245,7 @@ class TableParser : public Parser {
       bounds[fields] = out - table_.text;
     });
     if (layout.allows_more_fields && fields >= layout.fields) return {};
-    if (end.kind != FieldsEnd::kRecordEnd || fields > 2 * size_t{layout.fields}) surplus_.clear();
+    is_broken_off_ = end.kind != FieldsEnd::kRecordEnd;
     if (end.kind == FieldsEnd::kInsideQuotes) return "a quote is not closed (see --quote)";
     if (end.kind == FieldsEnd::kStrayText) return "text follows a closing quote (see --quote)";
     if (fields == layout.fields) return {};
@@ -269,40 +273,19 @@ class TableParser : public Parser {
     if (header == LaterHeader::kOther) Stop(row, kOtherHeader);
   }
 
-  // What is surely lost with a line of the wrong shape, in which a neighbour may stand in the place
-  // of a count or a weight. Of a line with separators too many, that is the least that any place
-  // for them gives. Any other line may lack the very field, and holds at most one click.
+  // For the row that was last split, into `fields` fields.
   RowTarget LeastTargetOf(size_t row, size_t fields, const FileLayout& layout) const {
-    const std::optional<TargetTexts> texts = TargetTextsOf(row, fields, layout);
-    if (!texts) return {};
-    const RowTarget one{targets_.Read(*texts).label > 0 ? 1.0F : 0.0F, 1};
-    if (surplus_.empty()) return one;
-    const auto clicks = [](const RowTarget& target) { return target.label * target.weight; };
-    std::optional<RowTarget> least;
-    for (size_t shifted = 1; shifted <= fields_; ++shifted) {
-      const RowTarget target =
-          targets_.Read(TargetTextsOf(row, fields, layout, shifted).value_or(*texts));
-      if (target.fault.empty() && (!least || clicks(target) < clicks(*least))) least = target;
-    }
-    return least && clicks(*least) > clicks(one) ? *least : one;
+    std::vector<std::string_view> values(std::min(fields, fields_));
+    for (size_t field = 0; field < values.size(); ++field) values[field] = Value(row, field);
+    values.insert(values.end(), surplus_.begin(), surplus_.end());
+    return misshapen_.LeastTarget(values, is_broken_off_, layout);
   }
 
-  // Nothing if the label is not among the row's first `fields` fields. The columns from `shifted`
-  // on are counted from the end of a line that has surplus fields.
-  std::optional<TargetTexts> TargetTextsOf(size_t row, size_t fields, const FileLayout& layout,
-                                           size_t shifted = SIZE_MAX) const {
-    const auto text =
-        [&](const std::optional<ValueSource>& source) -> std::optional<std::string_view> {
-      if (!source || (source->field && *source->field >= fields)) return std::nullopt;
-      if (!source->field || *source->field < shifted) return Text(row, *source);
-      const size_t field = *source->field + surplus_.size();
-      return field < fields_ ? Value(row, field) : surplus_[field - fields_];
+  TargetTexts TargetTextsOf(size_t row, const FileLayout& layout) const {
+    const auto text = [&](const std::optional<ValueSource>& source) {
+      return source ? std::optional(Text(row, *source)) : std::nullopt;
     };
-    const std::optional<std::string_view> label = text(layout.label);
-    if (!label) return std::nullopt;
-    TargetTexts texts{*label, text(layout.trials), text(layout.weight)};
-    if (layout.trials && !texts.trials) texts.trials = "";
-    return texts;
+    return {text(layout.label).value_or(""), text(layout.trials), text(layout.weight)};
   }
 
   // Reads ratings and the labels 0 and 1 by the vector. Returns the rows that it leaves.
@@ -334,7 +317,7 @@ class TableParser : public Parser {
       left = sound();
     }
     ForEachRow(left & sound(), [&](size_t row) {
-      const TargetTexts texts = TargetTextsOf(row, fields_, layout).value_or(TargetTexts{});
+      const TargetTexts texts = TargetTextsOf(row, layout);
       RowTarget target = targets_.Read(texts);
       labels[row] = target.label;
       if (weights != nullptr) weights[row] = target.weight;
@@ -511,6 +494,7 @@ class TableParser : public Parser {
   bool ratings_;
   bool weighted_;
   TargetReader targets_;
+  MisshapenLines misshapen_;
   bool takes_bits_ = targets_.Label("0") == 0 && targets_.Label("1") == 1;
   std::vector<ColumnEncoder> encoders_;
   std::vector<Shortcut> shortcuts_;  // By column, up to the crosses.
@@ -524,7 +508,9 @@ class TableParser : public Parser {
   bool held_out_ = false;
   std::vector<uint32_t> bounds_;
   Bytes copy_;
-  std::vector<std::string_view> surplus_;  // The extra fields of the line that was last split.
+  // Of the line that was last split: its last extra fields, and whether bad quotes hide its end.
+  std::deque<std::string_view> surplus_;
+  bool is_broken_off_ = false;
   FieldTable table_{};
   size_t fields_ = 0;
   LoadedFields loaded_{};

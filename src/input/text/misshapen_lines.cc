@@ -1,0 +1,108 @@
+#include "input/text/misshapen_lines.h"
+
+#include <numeric>
+
+#include "input/encode/column_encoder.h"
+
+namespace nightjar {
+
+MisshapenLines::MisshapenLines(const pb::InputSpec& spec) : targets_(spec) {
+  for (const pb::ColumnEncoding& encoding : spec.encodings()) {
+    const bool is_category = encoding.type() == pb::ColumnEncoding::CATEGORY;
+    const bool has_numbers = encoding.type() == pb::ColumnEncoding::NUMBER ||
+                             HasWholeSpelling(encoding) || encoding.of_numbers();
+    const bool has_words = is_category && encoding.form() == pb::ColumnEncoding::OTHER;
+    kinds_.push_back(has_numbers ? Kind::kNumber : has_words ? Kind::kWord : Kind::kAny);
+  }
+}
+
+bool MisshapenLines::Fits(std::string_view value, Kind kind) const {
+  if (kind == Kind::kAny || IsMissingNumber(value)) return true;
+  if (ParseNumber(value, 1e300)) return kind != Kind::kWord;
+  return kind == Kind::kLabel ? targets_.Label(value).has_value() : kind == Kind::kWord;
+}
+
+// The fields from `fault` on are counted from the line's end. Nothing if the line then lacks its
+// label, count or weight.
+std::optional<RowTarget> MisshapenLines::Read(Values values, size_t fault,
+                                              const FileLayout& layout) const {
+  bool lacks_one = false;
+  const auto text =
+      [&](const std::optional<ValueSource>& source) -> std::optional<std::string_view> {
+    if (!source) return std::nullopt;
+    if (!source->field) return source->constant;
+    if (*source->field < fault) return values[*source->field];
+    const size_t from_end = layout.fields - *source->field;
+    if (fault + from_end <= values.size()) return values[values.size() - from_end];
+    lacks_one = true;
+    return std::nullopt;
+  };
+  const TargetTexts texts{text(layout.label).value_or(""), text(layout.trials),
+                          text(layout.weight)};
+  return lacks_one ? std::nullopt : std::optional(targets_.Read(texts));
+}
+
+// The places at which a short line may lack its fields: those that leave the fewest words in
+// columns of numbers, and numbers in columns of words.
+std::vector<size_t> MisshapenLines::LikeliestGaps(Values values, bool is_broken_off,
+                                                  const FileLayout& layout) const {
+  std::vector<Kind> kinds(layout.fields, Kind::kAny);
+  const auto expect = [&](const std::optional<ValueSource>& source, Kind kind) {
+    if (source && source->field && kind != Kind::kAny) kinds[*source->field] = kind;
+  };
+  for (size_t column = 0; column < std::min(kinds_.size(), layout.columns.size()); ++column) {
+    expect(layout.columns[column], kinds_[column]);
+  }
+  expect(layout.label, Kind::kLabel);
+  expect(layout.trials, Kind::kNumber);
+  expect(layout.weight, Kind::kNumber);
+  const auto misfit = [&](size_t value, size_t field) {
+    return Fits(values[value], kinds[field]) ? 0 : 1;
+  };
+  int misfits = 0;
+  for (size_t value = 0; value < values.size(); ++value) misfits += misfit(value, value);
+  std::vector<size_t> gaps{values.size()};
+  if (is_broken_off) return misfits == 0 ? gaps : std::vector<size_t>();
+  int fewest = misfits;
+  for (size_t gap = values.size(); gap-- > 0;) {
+    misfits += misfit(gap, gap + layout.fields - values.size()) - misfit(gap, gap);
+    if (misfits < fewest) gaps.clear();
+    fewest = std::min(fewest, misfits);
+    if (misfits == fewest) gaps.push_back(gap);
+  }
+  return gaps;
+}
+
+RowTarget MisshapenLines::LeastTarget(Values values, bool is_broken_off,
+                                      const FileLayout& layout) const {
+  if (!layout.label) return {};
+  const std::optional<uint32_t> place = layout.label->field;
+  TargetTexts in_place{layout.label->constant};
+  if (place && *place < values.size()) in_place.label = values[*place];
+  if (layout.trials) in_place.trials = "";
+  const RowTarget one{targets_.Read(in_place).label > 0 ? 1.0F : 0.0F, 1};
+  if (!layout.trials && !layout.weight) return one;
+
+  std::vector<size_t> faults;
+  if (values.size() < layout.fields) {
+    faults = LikeliestGaps(values, is_broken_off, layout);
+  } else if (!is_broken_off) {
+    faults.resize(layout.fields);
+    std::iota(faults.begin(), faults.end(), 1);
+  }
+  const auto clicks = [](const RowTarget& target) { return target.label * target.weight; };
+  std::optional<RowTarget> least;
+  for (const size_t fault : faults) {
+    const std::optional<RowTarget> target = Read(values, fault, layout);
+    // A torn line loses its end, or its start up to any field. Hardly any loses just its count.
+    const bool is_torn =
+        fault == values.size() || (fault == 0 && values.size() + 1 < layout.fields);
+    if (!target && is_torn) return one;
+    if (target && target->fault.empty() && (!least || clicks(*target) < clicks(*least))) {
+      least = target;
+    }
+  }
+  return least && clicks(*least) > clicks(one) ? *least : one;
+}
+
+}  // namespace nightjar

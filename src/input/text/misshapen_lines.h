@@ -1,0 +1,35 @@
+// How many clicks are lost with a line of the wrong shape, in which a neighbour, such as an id, may
+// stand in the place of a count or a weight.
+#pragma once
+
+#include <span>
+
+#include "input/encode/labels.h"
+#include "input/text/file_layout.h"
+
+namespace nightjar {
+
+class MisshapenLines {
+ public:
+  explicit MisshapenLines(const pb::InputSpec& spec);
+
+  // The least that any way of matching the values to the columns gives, or at most one click if the
+  // line may have lost its count or weight. `is_broken_off` says that bad quotes hide the rest of
+  // the line. A line with too many values may come without those that are far from both ends.
+  RowTarget LeastTarget(std::span<const std::string_view> values, bool is_broken_off,
+                        const FileLayout& layout) const;
+
+ private:
+  enum class Kind { kAny, kNumber, kWord, kLabel };
+  using Values = std::span<const std::string_view>;
+
+  std::optional<RowTarget> Read(Values values, size_t fault, const FileLayout& layout) const;
+  std::vector<size_t> LikeliestGaps(Values values, bool is_broken_off,
+                                    const FileLayout& layout) const;
+  bool Fits(std::string_view value, Kind kind) const;
+
+  TargetReader targets_;
+  std::vector<Kind> kinds_;  // By column: what the sample had.
+};
+
+}  // namespace nightjar
