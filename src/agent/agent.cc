@@ -233,9 +233,13 @@ void Agent::FollowJob(Time now, CurrentRecord current) {
 
 void Agent::Claim(Time now, pb::CurrentJob claim) {
   if (machine().draining()) {
-    // Nobody can move this machine's processes while it holds a claim that it does not use.
-    if (election_.IsMine(current_.job)) exit_.emplace();
-    return;
+    if (!election_.IsMine(current_.job)) return;
+    // Its work and its replicas have yet to be moved: by another's master, if there can be one.
+    if (member_ && member_->KnowsUntriedAgent()) {
+      pb::CurrentJob released = current_.job;
+      ReleaseClaim(released);
+      return UseStore(now, CurrentRecord{std::move(released), current_.version});
+    }
   }
   if (now < aside_until_ && !election_.IsMine(current_.job)) return;
   // This machine may have been mended since it stood aside.
