@@ -318,6 +318,8 @@ With `--trial`, machines have one core, and every packet, handshake and first co
 | `lost-candidates` | All three lose power at once, and nobody is replaced. |
 | `late` | 40% of the machines come 20 s late, and within 15 s every server has its own. |
 | `backups` | A backup that hangs or vanishes stops its shard for under 1 s. |
+| `small-ring`, `lost-before-start` | Four or five servers go on without two machines, or start without them, and get all their replicas back. |
+| `drains` | With two replicas, the other machine may go for good as a drain moves a server. |
 | `verdicts` | A killed or stopped process is replaced within 2 s, and one that goes with its machine within 2.5 s. |
 | `hangs` | No hang, and no link that stays cut, stalls the job for 10 s. |
 | `scale` | `night`, and then the machines of a worker, a server and the master fail together. |

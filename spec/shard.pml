@@ -10,10 +10,13 @@
  * for a joiner at any moment, which covers every rule for when it is near enough. Likewise the master
  * may make a joiner of a live backup at any moment, which covers every rule for when it has stalled.
  *
+ * A holder that is given up may also run on, as one does that is withdrawn ahead of its move. It
+ * may then lead without a second disk.
+ *
  * Defining one of these breaks the rule that it names, and the check must then fail:
  *   NO_FENCE  NO_DUPLICATE_CHECK  LAUNCH_BEFORE_FENCE  REUSE_ATTEMPT  ANNOUNCE_BEFORE_SAVE
  *   FOLLOW_OLD_TERM  COMMIT_ALONE  IGNORE_JOINERS  JOIN_IN_ANY_EPOCH  SERVE_INHERITED_TAIL
- *   LONE_DISK_LEADS  CEILING_IN_ANY_EPOCH  COMMIT_ON_TWO_OF_THREE
+ *   LONE_DISK_LEADS  CEILING_IN_ANY_EPOCH  COMMIT_ON_TWO_OF_THREE  LEAD_ON_HEARSAY
  */
 #ifndef EPOCHS
 #define EPOCHS 3
@@ -327,7 +330,17 @@ inline promote(c) { next.primary = c; next.term = next.epoch }
 #define knows_it_is_alone(c) (replica[c].view.epoch == next.epoch)
 #endif
 
+#define witness(c) (zombie(c) && replica[c].born && replica[c].view.epoch >= down_epoch)
+#ifdef LEAD_ON_HEARSAY  /* The witness may still follow an earlier primary, after it has spoken. */
+#define testifies(d, c) (witness(d) && rank(d) <= rank(c))
+#define is_proven(c) (settled(c) && (testifies(0, c) || testifies(1, c) || testifies(2, c)))
+#else
+#define is_proven(c) witness(c)
+#endif
+
 #define recover(c) \
+  :: d_step { !unsaved && !next.in_sync && is_proven(c) -> \
+              next_epoch(); next.in_sync = bit_of(c); promote(c) } \
   :: d_step { !unsaved && !next.in_sync && zombie(c) -> crash(c); replica[c].born = down_epoch } \
   :: d_step { !unsaved && next.in_sync == bit_of(c) && ceiling == UNKNOWN && leads(c) && \
               knows_it_is_alone(c) -> \

@@ -4,8 +4,8 @@
 
 **Cause.** Peers [were allowed to share a machine](../peers-on-one-machine.md), and none could then move without leaving a shard one copy.
 
-**Fix.** That is taken back.
+**Fix.** A server can now be moved while it is one of only two copies.
 
-**Cost.** Five servers that lose two of five machines stand still until one returns.
+**Cost.** Its shards wait for the copy.
 
 **Tests.** `tests/bugs/cluster/shared-machines-never-left.py`.

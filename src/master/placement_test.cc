@@ -43,6 +43,12 @@ void ExpectCopiesApart(const FakeCluster& cluster) {
   }
 }
 
+bool EveryShardCommits(const FakeCluster& cluster) {
+  return std::ranges::all_of(cluster.stored->shards(), [](const pb::ShardState& shard) {
+    return shard.config().in_sync_size() >= 2;
+  });
+}
+
 TEST(Placement, EveryRingThatFitsIsPlaced) {
   for (uint32_t servers = 4; servers <= 17; ++servers) {
     for (uint32_t machines = 3; machines <= 6; ++machines) {
@@ -52,6 +58,36 @@ TEST(Placement, EveryRingThatFitsIsPlaced) {
       EXPECT_EQ(cluster.processes.size(), servers + 4) << servers << " on " << machines;
       ExpectCopiesApart(cluster);
     }
+  }
+}
+
+TEST(Placement, ASmallRingGoesOnWhereverTwoCopiesFitAndSpreadsOutAgain) {
+  for (const uint32_t servers : {4, 5}) {
+    RunningCluster cluster({.servers = servers, .machines = servers, .cores = 8});
+    const auto run = [&](Duration duration) {
+      cluster.RunUntil(
+          [&] {
+            ExpectCopiesApart(cluster);
+            return testing::Test::HasFailure();
+          },
+          duration);
+    };
+    std::set<size_t> lost;
+    for (const ServerId id : {0, 1}) {
+      lost.insert(cluster.Server(id).machine);
+      cluster.Freeze(cluster.Server(id).machine);
+      run(15s);
+      EXPECT_TRUE(EveryShardCommits(cluster)) << cluster.Status().explanation();
+    }
+    for (size_t id = 0; id < servers; ++id) {
+      if (!lost.contains(id)) cluster.Reboot(id);
+    }
+    run(25s);
+    EXPECT_TRUE(EveryShardCommits(cluster)) << cluster.Status().explanation();
+    cluster.AddMachine();
+    cluster.AddMachine();
+    run(30s);
+    EXPECT_EQ(cluster.Status().degraded_shards(), 0);
   }
 }
 

@@ -14,6 +14,7 @@ constexpr size_t kMostEarlyFences = 64;
 void Replica::Configure(const pb::ShardConfig& config) {
   if (config.epoch() <= config_.epoch()) return;
   if (config.term() != config_.term()) StepDown();
+  if (!IsMember()) left_out_until_ = context_.now;
   config_ = config;
   backup_.LearnTerm(config.term());
   if (!Appointed()) early_fences_.clear();
@@ -24,6 +25,12 @@ void Replica::Configure(const pb::ShardConfig& config) {
 
 bool Replica::Appointed() const {
   return config_.primary() == context_.self() && config_.term() == backup_.term();
+}
+
+bool Replica::IsMember() const {
+  const auto is_self = [this](const pb::Member& member) { return member == context_.self(); };
+  return std::ranges::any_of(config_.in_sync(), is_self) ||
+         std::ranges::any_of(config_.joining(), is_self);
 }
 
 void Replica::UpdateRole() {
@@ -142,8 +149,9 @@ void Replica::Report(pb::ServerReport& report) const {
                     : backup_.following() ? pb::ReplicaReport::BACKUP
                     : storage_.ready()    ? pb::ReplicaReport::IDLE
                                           : pb::ReplicaReport::LOADING);
-  if (const auto heard = backup_.last_heard(); heard && config_.has_primary() && !primary_) {
-    context_.NoteIfSilent(report, config_.primary(), *heard);
+  if (const auto heard = backup_.last_heard();
+      heard && config_.has_primary() && !primary_ && IsMember()) {
+    context_.NoteIfSilent(report, config_.primary(), std::max(*heard, left_out_until_));
   }
   if (!storage_.ready()) return;
   const ShardState& state = storage_.state();

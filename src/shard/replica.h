@@ -29,6 +29,8 @@ class Replica {
 
  private:
   bool Appointed() const;
+  // The master may leave a running replica out, and then no primary talks to it.
+  bool IsMember() const;
   void UpdateRole();
   void StepDown();
   void Export();
@@ -37,6 +39,7 @@ class Replica {
   ReplicaStorage storage_;
   Backup backup_;
   pb::ShardConfig config_;
+  Time left_out_until_;
   std::unique_ptr<Primary> primary_;
 
   // Messages for the primary that arrived before the placement did, or while the replica loaded.

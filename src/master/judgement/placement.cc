@@ -89,6 +89,22 @@ bool AnyMachineTakes(const Cluster& cluster, Slot slot,
   return false;
 }
 
+// Both servers have files on that machine which their shards recover from.
+bool AreBothAtHome(const Cluster& cluster, ServerId server, ServerId peer, MachineId id) {
+  const auto is_home = [&](ServerId holder) {
+    return std::ranges::any_of(cluster.map.ShardsOf(holder), [&](ShardId shard) {
+      return std::ranges::any_of(cluster.shard(shard).in_sync_disks(), [&](const auto& disk) {
+        return disk.server() == holder && disk.machine() == id;
+      });
+    });
+  };
+  return cluster.PeersMayShare() && is_home(server) && is_home(peer);
+}
+
+bool IsSound(const Cluster& cluster, const MachineView& machine) {
+  return !InTrouble(cluster, machine) && !machine.launch_failed[pb::ProcessId::SERVER];
+}
+
 }  // namespace
 
 Occupancy Occupancy::With(Slot slot) const {
@@ -193,6 +209,48 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
       best = id;
     }
   }
+  if (best && IsSound(cluster_, cluster_.machines[*best])) return best;
+  const std::optional<MachineId> beside = ChooseBesidePeer(server);
+  return !best || (beside && IsSound(cluster_, cluster_.machines[*beside])) ? beside : best;
+}
+
+// In a small ring every machine may hold a peer, while a shard is down to one machine and cannot
+// commit. The server then joins a peer that lacks that shard. Each shard counts only one of them.
+std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
+  const Slot slot = Slot::Server(server);
+  // A first attempt is in sync from the start, so no shard could leave it out.
+  if (!cluster_.PeersMayShare() || cluster_.attempt(slot).number() == 1) return std::nullopt;
+  // With all its servers on one machine, a shard would have none left to place elsewhere.
+  const auto confines_a_shard = [&](const MachineView& machine) {
+    return std::ranges::any_of(cluster_.map.ShardsOf(server), [&](ShardId shard) {
+      return std::ranges::all_of(cluster_.map.ServersOf(shard), [&](ServerId other) {
+        return other == server || cluster_.MachineOf(Slot::Server(other)) == &machine;
+      });
+    });
+  };
+  std::optional<MachineId> best;
+  for (const ShardId shard : cluster_.map.ShardsOf(server)) {
+    const pb::ShardConfig& config = cluster_.config(shard);
+    const ServerId primary = config.primary().server();
+    if (!config.has_primary() || !cluster_.attempt(Slot::Server(primary)).has_machine()) continue;
+    const auto is_second = [&](ServerId other) {
+      return other != primary && cluster_.attempt(Slot::Server(other)).has_machine() &&
+             !cluster_.ShareMachine(other, primary);
+    };
+    if (std::ranges::any_of(cluster_.map.ServersOf(shard), is_second)) continue;
+    for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+      const MachineView& machine = cluster_.machines[id];
+      const auto cost = [&](const MachineView& each) {
+        return std::tuple(!IsSound(cluster_, each), each.servers.size(), !each.HasDisk(server));
+      };
+      if (&machine != cluster_.MachineOf(Slot::Server(primary)) && !machine.servers.empty() &&
+          !confines_a_shard(machine) && Accepts(cluster_, machine, slot) &&
+          HasRoom(machine, slot, Occupancy(machine).With(slot), server_bytes_) &&
+          (!best || cost(machine) < cost(cluster_.machines[*best]))) {
+        best = id;
+      }
+    }
+  }
   return best;
 }
 
@@ -255,6 +313,20 @@ bool IsStranded(const Cluster& cluster) {
   return homeless != cluster.slots.end() && !CanPlace(cluster, *homeless);
 }
 
+bool CanLeavePeer(const Cluster& cluster, ServerId server) {
+  const pb::Member member = cluster.Newest(server);
+  const auto leaves_it_out = [&](ShardId shard) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    return !Contains(in_sync, member) && std::ranges::any_of(in_sync, [&](const pb::Member& other) {
+      return cluster.ShareMachine(server, other.server());
+    });
+  };
+  return std::ranges::any_of(cluster.map.ShardsOf(server), leaves_it_out) &&
+         AnyMachineTakes(cluster, Slot::Server(server), [&](const MachineView& machine) {
+           return IsSound(cluster, machine) && IsSteady(cluster, machine);
+         });
+}
+
 bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot) {
   const pb::AgentReport& report = machine.report;
   return (slot.is_server() ? report.runs_servers() : report.runs_workers()) && !report.draining() &&
@@ -300,7 +372,9 @@ std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server) {
   const auto claimed = ClaimedDisk(cluster, server);
   if (!claimed) return std::nullopt;
   const MachineView& machine = cluster.machines[*claimed];
-  const auto clashes = [&](ServerId other) { return cluster.map.ArePeers(server, other); };
+  const auto clashes = [&](ServerId other) {
+    return cluster.map.ArePeers(server, other) && !AreBothAtHome(cluster, server, other, *claimed);
+  };
   const bool free =
       machine.report.whole_cluster() || std::ranges::none_of(machine.servers, clashes);
   return free ? claimed : std::nullopt;
@@ -311,8 +385,10 @@ bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server) {
   if (cluster.machines[here].report.whole_cluster() || ClaimedDisk(cluster, server) == here) {
     return false;
   }
-  return std::ranges::any_of(cluster.map.PeersOf(server),
-                             [&](ServerId peer) { return ClaimedDisk(cluster, peer) == here; });
+  return std::ranges::any_of(cluster.map.PeersOf(server), [&](ServerId peer) {
+    return ClaimedDisk(cluster, peer) == here && !cluster.ShareMachine(server, peer) &&
+           !AreBothAtHome(cluster, peer, server, here);
+  });
 }
 
 bool FoundSlow(const Cluster& cluster, const MachineView& machine) {

@@ -75,6 +75,7 @@ class Placer {
                                 bool, Duration, MachineId>;
 
   std::optional<MachineId> ChooseForServer(ServerId server);
+  std::optional<MachineId> ChooseBesidePeer(ServerId server) const;
   std::optional<MachineId> ChooseForWorker(Slot slot);
   std::optional<WorkerCost> CostForWorker(Slot slot, MachineId id) const;
 
@@ -91,6 +92,9 @@ bool CanPlace(const Cluster& cluster, Slot slot);
 bool HasUntriedMachine(const Cluster& cluster, Slot slot);
 // The job cannot go on with the machines that this master hears.
 bool IsStranded(const Cluster& cluster);
+// It is left out of one of its shards, because its machine runs another server of that shard, and
+// a sound machine without a peer would take it.
+bool CanLeavePeer(const Cluster& cluster, ServerId server);
 
 // The machine reports, is not draining, and runs that role.
 bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot);

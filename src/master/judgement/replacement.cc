@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "master/judgement/placement.h"
+#include "master/judgement/relief.h"
 
 namespace nightjar {
 namespace {
@@ -51,7 +52,11 @@ bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard) {
   const auto restarted = [&](const pb::ReplicaDisk& disk) {
     return is_back(disk) && !Contains(state.config().in_sync(), cluster.Newest(disk.server()));
   };
+  const auto withdrawn = [&](const pb::ReplicaDisk& disk) {
+    return cluster.IsWithdrawn(shard, disk.server());
+  };
   const bool one_may_do = state.has_commit_bound() || !cluster.draft.opened() ||
+                          std::ranges::any_of(state.in_sync_disks(), withdrawn) ||
                           std::ranges::all_of(cluster.draft.tasks(), &pb::TaskState::done) ||
                           std::ranges::all_of(state.in_sync_disks(), is_back);
   return std::ranges::any_of(state.in_sync_disks(), restarted) &&
@@ -77,6 +82,42 @@ Moment ArrivalOf(const Cluster& cluster, const MachineView& machine) {
 
 Decision Move(const char* why, std::optional<MachineId> to = std::nullopt) {
   return {{pb::Replacement::MOVED, why}, to};
+}
+
+// Where a move leaves a shard one running replica, the files that stay behind must be able to stand
+// in for it, which takes a commit bound. So the server first leaves the in-sync set, and runs on as
+// a witness until the other replica has reported that bound.
+std::optional<Decision> MoveOnceProven(const Cluster& cluster, ServerId server, const char* why) {
+  Decision decision = Move(why);
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    if (in_sync.size() == 2 && Contains(in_sync, cluster.Newest(server))) {
+      // Until then, the server's log may lack the entry that opens this term.
+      const pb::ReplicaReport* primary = cluster.ReportInEpoch(shard);
+      if (primary == nullptr || !primary->serving()) return std::nullopt;
+      decision.withdraws = true;
+    } else if (cluster.IsWithdrawn(shard, server) && !cluster.shard(shard).has_commit_bound()) {
+      decision.withdraws = true;
+    }
+  }
+  return decision;
+}
+
+// Its move gives a shard one more machine, but stops those that have only two replicas for as long
+// as the copying takes. So it waits for whatever else could give them a third.
+bool ShouldLeavePeer(const Cluster& cluster, ServerId server) {
+  if (!cluster.PeersMayShare() || cluster.servers[server].whole_since) return false;
+  const auto is_joining = [&](const pb::Member& member) {
+    return member.server() != server && cluster.Responsive(cluster.servers[member.server()]);
+  };
+  bool is_needed = false;
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
+    const pb::ShardConfig& config = cluster.config(shard);
+    if (!config.has_primary() || std::ranges::any_of(config.joining(), is_joining)) return false;
+    is_needed |= config.in_sync_size() < 2;
+  }
+  return (is_needed || IsWorthCopying(cluster, server)) && CanLeavePeer(cluster, server) &&
+         !APeerCanBePlaced(cluster, server);
 }
 
 }  // namespace
@@ -110,13 +151,15 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
   if (others == 0) return std::nullopt;
   if (BlocksAwaitedDisk(cluster, id)) return Move("a peer needs its earlier disk on this machine");
   // A shard that waits for this disk comes before the drain.
-  if (!machine->report.draining() || disk) return std::nullopt;
+  if (disk) return std::nullopt;
+  if (!machine->report.draining()) {
+    if (!ShouldLeavePeer(cluster, id)) return std::nullopt;
+    return MoveOnceProven(cluster, id, "it shares its machine with a peer, and another is free");
+  }
   // Machines are preempted in waves, so the others must show that they have outlived this notice.
   const uint32_t alive = cluster.ReplicasWithout(id, machine->draining_since + kSameWave);
-  // With two replicas, the move leaves one running for a while. The agent keeps this one's files
-  // meanwhile, and they can stand in for it.
   if (alive >= std::min(2U, cluster.job.replicas() - 1) && CanPlace(cluster, slot)) {
-    return Move("its machine is draining");
+    return MoveOnceProven(cluster, id, "its machine is draining");
   }
   return std::nullopt;
 }
@@ -131,6 +174,12 @@ std::optional<Decision> DecideOnWorker(const Cluster& cluster, const Liveness& l
     return Move("its machine is draining");
   }
   return std::nullopt;
+}
+
+bool StartsWithout(const Cluster& cluster, ServerId id) {
+  const auto has_servers = [](const MachineView& machine) { return !machine.servers.empty(); };
+  return cluster.attempt(Slot::Server(id)).number() == 1 && cluster.clock.now() >= kOneFault &&
+         std::ranges::any_of(cluster.machines, has_servers);
 }
 
 bool AgentsAreStillArriving(const Cluster& cluster) {

@@ -9,6 +9,8 @@ namespace nightjar {
 struct Decision {
   Verdict verdict;
   std::optional<MachineId> move_to = std::nullopt;  // Otherwise placement chooses later.
+  // The server is to move, but must not be stopped yet: see MasterState::Withdraw.
+  bool withdraws = false;
 };
 
 std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& liveness,
@@ -16,6 +18,9 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
 std::optional<Decision> DecideOnWorker(const Cluster& cluster, const Liveness& liveness,
                                        TaskIndex id, bool workers_can_be_placed);
 
+// Whether to give up the first attempt of a server for which there is no machine. Its shards count
+// on that attempt, and without it they can start as they would go on after a loss.
+bool StartsWithout(const Cluster& cluster, ServerId id);
 // Whether to wait for more agents before placing anything, lest the first get the whole job.
 bool AgentsAreStillArriving(const Cluster& cluster);
 // Whether a new job's servers can all have machines that run no workers. They then start loading

@@ -56,6 +56,10 @@ std::string Absence(const Cluster& cluster, ShardId shard, ServerId server) {
   if (!cluster.Usable(shard, cluster.Newest(server))) {
     return absl::StrCat("the disk of ", Where(cluster, slot), " has failed");
   }
+  if (cluster.IsWithdrawn(shard, server)) return Where(cluster, slot) + " is about to move";
+  if (!Contains(cluster.config(shard).joining(), cluster.Newest(server))) {
+    return Where(cluster, slot) + " shares that machine with another copy, until one is free";
+  }
   std::string text = Where(cluster, slot) + " is catching up";
   const pb::ReplicaReport* report = cluster.PrimaryReport(shard);
   if (report == nullptr) return text;

@@ -25,7 +25,13 @@ void Attempts::Replace(size_t scorers_wanted) {
   liveness_.Survey();
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     TrackWholeness(id);
-    Apply(Slot::Server(id), DecideOnServer(cluster_, liveness_, id));
+    const std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
+    if (decision && decision->withdraws) {
+      state_.Withdraw(id);
+    } else {
+      state_.Reinstate(id);
+      Apply(Slot::Server(id), decision);
+    }
   }
   if (!cluster_.StoreIsTrusted()) return;
   const bool workers_can_be_placed = CanPlace(cluster_, Slot::Worker(0));
@@ -139,6 +145,7 @@ void Attempts::Place() {
     if (const auto machine = placer.Choose(slot)) {
       state_.Assign(slot, *machine);
     } else if (slot.is_server()) {
+      if (!gathering_ && StartsWithout(cluster_, slot.id)) state_.NumberNextAttempt(slot);
       servers_placed &= attempt.number() > 1;
     } else {
       return;  // Workers are alike, so none of the others fits either.

@@ -16,15 +16,29 @@ pb::ShardConfig NextMembers(const Cluster& cluster, ShardId shard) {
   const pb::ShardConfig& config = cluster.config(shard);
   const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
   const std::optional<ServerId>& recovered = cluster.shards[shard].recovery.leader;
+  const auto stays = [&](ServerId server) {
+    const pb::Member member = cluster.Newest(server);
+    return cluster.Usable(shard, member) &&
+           (Contains(config.in_sync(), member) || recovered == server);
+  };
+  std::vector<ServerId> admitted = cluster.map.ServersOf(shard);
+  std::erase_if(admitted, std::not_fn(stays));
+  const auto is_withdrawn = [&](ServerId server) { return cluster.IsWithdrawn(shard, server); };
+  // A withdrawn replica is wanted after all if no other is left to lead.
+  const bool withdraws = !std::ranges::all_of(admitted, is_withdrawn);
+  // Without one nobody can catch up, and every disk must be read.
+  const bool has_leader = !admitted.empty();
   pb::ShardConfig next;
   for (const ServerId server : cluster.map.ServersOf(shard)) {
     const pb::Member member = cluster.Newest(server);
-    if (!cluster.Usable(shard, member)) continue;
+    if (!cluster.Usable(shard, member) || (withdraws && is_withdrawn(server))) continue;
+    // Two replicas on one machine would pass for two copies, so the later one is left out.
+    const auto beside = [&](ServerId other) { return cluster.ShareMachine(server, other); };
+    if (has_leader && !stays(server) && std::ranges::any_of(admitted, beside)) continue;
+    admitted.push_back(server);
     const bool caught_up = report != nullptr && Contains(config.joining(), member) &&
                            Contains(report->caught_up(), member);
-    const bool in_sync =
-        Contains(config.in_sync(), member) || caught_up || recovered == member.server();
-    *(in_sync ? next.add_in_sync() : next.add_joining()) = member;
+    *(stays(server) || caught_up ? next.add_in_sync() : next.add_joining()) = member;
   }
   return next;
 }

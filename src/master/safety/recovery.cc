@@ -83,6 +83,16 @@ bool ProvenWhole(const Cluster& cluster, const pb::ReplicaReport& replica) {
                         cluster.workers.size());
 }
 
+// A process that has run ever since it was in sync holds all that was committed, and has not read
+// that back from any disk. It proves no other replica, since an earlier primary may yet commit more
+// with its help.
+std::optional<ServerId> WithdrawnReplica(const Cluster& cluster, ShardId shard) {
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
+    if (cluster.IsWithdrawn(shard, server) && SettledReplica(cluster, shard, server)) return server;
+  }
+  return std::nullopt;
+}
+
 // What has become of the disks that held everything committed.
 struct Census {
   int with_data = 0;
@@ -159,7 +169,8 @@ void ChooseLeader(MasterState& state, ShardId shard, const Census& census) {
   const Cluster& cluster = state.view();
   const ShardView& view = cluster.shards[shard];
   const auto wait = [&](std::string why) { state.SetRecovery(shard, {std::move(why), {}}); };
-  const std::optional<ServerId> best = LongestLog(cluster, shard);
+  const std::optional<ServerId> withdrawn = WithdrawnReplica(cluster, shard);
+  const std::optional<ServerId> best = withdrawn ? withdrawn : LongestLog(cluster, shard);
   if (!best && census.coming == 0 && !census.unreadable.empty()) return wait(census.unreadable);
   if (!best || census.coming > 0) {
     return wait(census.coming > 0 || census.absent.empty() ? "its copies are reading their disks"
@@ -173,8 +184,8 @@ void ChooseLeader(MasterState& state, ShardId shard, const Census& census) {
   // that. Two disks check each other. Until workers are let in, there are no steps.
   const bool enough_disks = census.with_data >= (cluster.draft.opened() ? 2 : 1);
   const bool waited = grace_over || census.absent_for >= kAbsentDiskGrace;
-  const bool vouched =
-      census.absent.empty() || (enough_disks && waited) || ProvenWhole(cluster, candidate);
+  const bool vouched = census.absent.empty() || (enough_disks && waited) ||
+                       ProvenWhole(cluster, candidate) || withdrawn;
   if (!shortfall && vouched) {
     state.NoteShardHeard(shard);
     const int disks = cluster.shard(shard).in_sync_disks_size();
@@ -200,6 +211,7 @@ bool Compete(const Cluster& cluster, const pb::ReplicaDisk& a, const pb::Replica
   const bool clash = a.machine() != b.machine()
                          ? a.server() == b.server()
                          : cluster.map.ArePeers(a.server(), b.server()) &&
+                               !cluster.PeersMayShare() &&
                                !cluster.machines[a.machine()].report.whole_cluster();
   return clash && AtHand(cluster, a) && AtHand(cluster, b);
 }

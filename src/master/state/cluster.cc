@@ -114,6 +114,19 @@ Route Cluster::RouteToPrimary(ShardId shard) const {
   return view(primary).greeted_on == view(primary).connection ? RouteTo(primary) : Route();
 }
 
+bool Cluster::ShareMachine(ServerId a, ServerId b) const {
+  const MachineView* machine = MachineOf(Slot::Server(a));
+  return a != b && machine != nullptr && machine == MachineOf(Slot::Server(b)) &&
+         !machine->report.whole_cluster();
+}
+
+bool Cluster::IsWithdrawn(ShardId id, ServerId server) const {
+  return std::ranges::any_of(shard(id).in_sync_disks(), [&](const pb::ReplicaDisk& disk) {
+    return disk.server() == server &&
+           disk.withdrawn_attempt() == attempt(Slot::Server(server)).number();
+  });
+}
+
 bool Cluster::Usable(ShardId shard, const pb::Member& member) const {
   if (!IsCurrent(member)) return false;
   const pb::ReplicaReport* replica = ReplicaOf(shard, member.server());
@@ -132,7 +145,7 @@ uint32_t Cluster::ReplicasWithout(ServerId server, ShardId shard, Moment heard_s
     if (!Usable(shard, member)) continue;
     if (member.server() == server) {
       counted_on = true;
-    } else if (Responsive(servers[member.server()]) &&
+    } else if (Responsive(servers[member.server()]) && !IsWithdrawn(shard, member.server()) &&
                servers[member.server()].last_heard >= heard_since) {
       ++others;
     }

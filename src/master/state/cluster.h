@@ -66,6 +66,15 @@ struct Cluster {
   // frame of its own is under way.
   bool MayBeQueued(const MachineView& machine) const;
   pb::Member Newest(ServerId server) const;
+  // Two different servers do, and it is not a local cluster's only one.
+  bool ShareMachine(ServerId a, ServerId b) const;
+  // Whether that can help a shard that is down to one machine. With two replicas, the shard that
+  // two peers have in common would be left with one, and servers of the same shards gain nothing.
+  bool PeersMayShare() const {
+    return map.replicas_per_server() > 2 && map.replicas_per_server() < map.shards();
+  }
+  // The server's newest attempt is kept out of the shard: see ReplicaDisk.withdrawn_attempt.
+  bool IsWithdrawn(ShardId id, ServerId server) const;
   // This attempt is the server's newest.
   bool IsCurrent(const pb::Member& member) const;
   // From the newest attempt of that server, or null.

@@ -266,6 +266,11 @@ void MasterState::InstallConfig(ShardId id, pb::ShardConfig next) {
   view.repeated_epochs = repeats ? view.repeated_epochs + 1 : 0;
   view.changed = cluster_.clock.now();
   view.recovery.leader.reset();
+  for (pb::ReplicaDisk& disk : *state.mutable_in_sync_disks()) {
+    const pb::Member member = cluster_.Newest(disk.server());
+    const bool is_named = Contains(next.in_sync(), member) || Contains(next.joining(), member);
+    if (next.has_primary() && is_named) disk.clear_withdrawn_attempt();
+  }
   *state.mutable_config() = std::move(next);
   store_.SaveSoon();
 }
@@ -282,6 +287,26 @@ void MasterState::RecordInSyncDisks(ShardId id) {
     pb::ReplicaDisk& disk = *shard(id).add_in_sync_disks();
     disk.set_server(member.server());
     disk.set_machine(attempt(Slot::Server(member.server())).machine());
+  }
+}
+
+void MasterState::Withdraw(ServerId id) {
+  const pb::Member member = cluster_.Newest(id);
+  for (const ShardId held : cluster_.map.ShardsOf(id)) {
+    const Members& in_sync = cluster_.config(held).in_sync();
+    if (in_sync.size() != 2 || !Contains(in_sync, member)) continue;
+    for (pb::ReplicaDisk& disk : *shard(held).mutable_in_sync_disks()) {
+      if (disk.server() == id) disk.set_withdrawn_attempt(member.attempt());
+    }
+  }
+}
+
+void MasterState::Reinstate(ServerId id) {
+  for (const ShardId held : cluster_.map.ShardsOf(id)) {
+    if (!shard(held).has_commit_bound() || !cluster_.config(held).has_primary()) continue;
+    for (pb::ReplicaDisk& disk : *shard(held).mutable_in_sync_disks()) {
+      if (disk.server() == id) disk.clear_withdrawn_attempt();
+    }
   }
 }
 

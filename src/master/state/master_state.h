@@ -80,6 +80,10 @@ class MasterState {
   void InstallConfig(ShardId id, pb::ShardConfig next);
   // Remembers where the in-sync set's files are, if that set is able to commit.
   void RecordInSyncDisks(ShardId id);
+  // Has the server, which is about to move, left out of each shard that has only one other replica.
+  void Withdraw(ServerId id);
+  // Lets it back into those that no longer need its word for what was committed.
+  void Reinstate(ServerId id);
   void RaiseCommitIndex(ShardId id, uint64_t index);
   // While a replica is in sync alone, nothing beyond `index` can be committed.
   void SetCommitBound(ShardId id, uint64_t index);

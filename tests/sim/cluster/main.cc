@@ -120,6 +120,9 @@ void AddTrialOptions(CLI::App& app, Overrides& overrides) {
                                                {"verdicts", Trial::kVerdicts},
                                                {"hangs", Trial::kHangs},
                                                {"backups", Trial::kBackups},
+                                               {"small-ring", Trial::kSmallRing},
+                                               {"lost-before-start", Trial::kLostBeforeStart},
+                                               {"drains", Trial::kDrains},
                                                {"scale", Trial::kScale}};
   CLI::Option* trial = app.add_option("--trial", overrides.trial, "A script, where work has costs")
                            ->transform(CLI::CheckedTransformer(trials))

@@ -31,6 +31,9 @@ enum class Trial {
   kVerdicts,
   kHangs,
   kBackups,
+  kSmallRing,
+  kLostBeforeStart,
+  kDrains,
   kScale
 };
 

@@ -57,6 +57,12 @@ class TrialRun {
         return Hangs();
       case Trial::kBackups:
         return Backups();
+      case Trial::kSmallRing:
+        return SmallRing();
+      case Trial::kLostBeforeStart:
+        return LostBeforeStart();
+      case Trial::kDrains:
+        return Drains();
       case Trial::kScale:
         return Scale();
     }
@@ -440,6 +446,68 @@ class TrialRun {
            stage_.audit.Struck(primary);
            Cut(victim.machine(), primary.machine());
          });
+  }
+
+  Machine& MachineOfServer(ServerId server) {
+    return machines_[Named(absl::StrCat("server", server, ".")).at(0)->machine()];
+  }
+
+  void DemandAllReplicas(const char* figure) {
+    world_.RunFor(2s);
+    Show(figure, SecondsUntil([this] { return masters_.last_answer().degraded_shards() == 0; }),
+         Seconds(kPromise));
+  }
+
+  // Every machine that is left already has a peer of the lost servers.
+  void SmallRing() {
+    StartTraining();
+    const ServerId first = world_.random().Below(scenario_.job.servers());
+    Machine& one = MachineOfServer(first);
+    Machine& other = MachineOfServer((first + 1) % scenario_.job.servers());
+    one.LosePower();
+    if (world_.random().OneIn(2)) ShowRecovery("one machine is lost");
+    other.LosePower();
+    ShowRecovery("two machines are lost");
+    if (world_.random().OneIn(2)) {
+      for (Machine& machine : machines_) {
+        if (!machine.up()) continue;
+        machine.LosePower();
+        machine.Boot();
+      }
+      ShowRecovery("the rest have restarted");
+    }
+    one.Boot();
+    other.Boot();
+    DemandAllReplicas("seconds until every shard has all its replicas, once they are back");
+  }
+
+  // The job was submitted to machines of which only two or three are left for servers.
+  void LostBeforeStart() {
+    BootGently();
+    const MachineId left = (scenario_.job.servers() + 1) / 2;
+    for (MachineId id = left; id < scenario_.server_machines; ++id) machines_[id].LosePower();
+    masters_.Submit();
+    Show("seconds until every task has saved a step", SecondsUntil([this] { return AllTrain(); }),
+         Seconds(kPromise));
+    for (Machine& machine : machines_) machine.Boot();
+    DemandAllReplicas("seconds until every shard has all its replicas, once they are back");
+  }
+
+  // With two replicas, the other machine goes for good just as the drain begins to move a server.
+  void Drains() {
+    StartTraining();
+    Machine& drained = MachineOfServer(0);
+    Machine& other = MachineOfServer(1);
+    stage_.audit.Struck(drained.id());
+    drained.GiveNotice();
+    const auto is_moving = [&] {
+      const pb::MasterState saved = masters_.SavedState();
+      return saved.shards(0).config().in_sync_size() < 2;
+    };
+    world_.RunUntil(is_moving, 10s);
+    world_.RunFor(world_.random().OneIn(2) ? 0s : world_.random().Between(0s, 20ms));
+    other.Destroy();
+    ShowRecovery("the other replica's machine is lost during a drain");
   }
 
   Stage& stage_;
