@@ -17,7 +17,7 @@ Release 0.2.0 tried to decide this before training, without reading the night. E
 
 That came to five kinds of match in three regimes of size. The journal of the time rejected hashing in the workers, because it is on the critical path and a rerun
 would have to read everything. The first turns out to be cheap. The second is true, and is the price: a *copy* of a night now costs a night's training before it is
-recognized. An untouched night, which is what a scheduler's retry brings, is still known at once by place, size and stamp.
+recognized. An untouched night, which is what a scheduler's retry brings, is still known at once by place, size and stamp, [except on a web server](bugs/same-size-and-time-change-missed.md).
 
 ## How the fingerprint travels
 
@@ -119,5 +119,5 @@ For other columns we did not build these:
 | The same night | Always. |
 | The same file, in two nights or twice in one | It is among the latest 4 million files, and has too many different rows for chance: from 2 where rows never recur, to about 20. |
 | Rows of one of the latest 100 nights | 22 of them are sampled, which is 0.03% to 0.13% of the larger side for a week, and then 0.5%. They are a fifth of a file or of the smaller side, or 0.5% with ten sampled clicks. Shuffled rows must also stand out from those that recur by chance, and be 90% if they are ratings or have weights or trials. |
-| Held-out rows | They are a fifth of a file or of the smaller side, and 1% of the larger. |
+| Held-out rows | A fifth of them are in `--data`, [whatever its size](bugs/few-held-out-rows-unnoticed.md). Or they are a fifth of a file or of the smaller side, and 1% of the larger. |
 | Part of another file of the night | That is two thirds of the smaller file, and 22 sampled rows. |

@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/nights/held-out-sample-unnoticed.py`, which fails at 71d9c1c.
 
-**Still open.** The cause has moved, and is not gone. A smaller share still passes: `tests/bugs/nights/few-held-out-rows-unnoticed.py`.
+A smaller share was [a bug of its own](few-held-out-rows-unnoticed.md).

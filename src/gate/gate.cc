@@ -16,6 +16,7 @@
 #include "gate/series.h"
 #include "gate/slice_tallies.h"
 #include "gate/slices.h"
+#include "gate/watched_rows.h"
 #include "model_io/input_history.h"
 #include "models/model_kind.h"
 
@@ -259,6 +260,7 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   const std::vector<Refusal> refusals = findings.Settle(plan);
   if (!refusals.empty()) return RefusedInput(refusals);
 
+  NJ_RETURN_IF_ERROR(WatchHeldOutRows(eval, job));
   const uint64_t rows = RowsWithClicks(plan, 5e3, 100e3, 1e6);
   pb::Baseline baseline;
   if (previous && compared.estimated_rows > 0) {

@@ -8,6 +8,7 @@
 #include "gate/findings.h"
 #include "gate/model_checks.h"
 #include "gate/refusal.h"
+#include "gate/watched_rows.h"
 #include "model_io/cleaning.h"
 #include "model_io/export.h"
 #include "model_io/fingerprint.h"
@@ -45,12 +46,14 @@ class RepeatJudge {
     NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> planned, FilesOf(input_.train()));
     const std::vector<BlobInfo> files = InListedOrder(std::move(planned));
     const uint32_t epochs = std::max(job_.epochs(), 1U);
-    const InputPrints prints(tallies, files, job_.inputs().sample_bound(), epochs, job_.input());
+    const InputPrints prints(tallies, files, job_.inputs().sample_bound(), epochs, job_.input(),
+                             job_.inputs().click_bound());
     // A custom worker may read its files without a Feed, and then tallies nothing.
     if (prints.rows() == 0 || prints.rows() * epochs != publication.status().rows_trained()) {
       return absl::OkStatus();
     }
     prints.StoreIn(tonight_);
+    has_watched_rows_ = TrainedOnWatchedRows(job_, tallies);
     if (!tonight_.accepts_overlap()) CheckOverlap(prints, files);
     if (verdict_.held() || tonight_.accepts_copies()) return absl::OkStatus();
     if (const auto copy = prints.FindCopy()) {
@@ -77,7 +80,8 @@ class RepeatJudge {
       return prints.rows() < kToyRows ? InputPrints::Shared()
                                       : prints.FindIn(nights, InputPrints::Least::kAFifth);
     };
-    if (const InputPrints::Shared shared = find_in({&tonight_}); shared.any()) {
+    if (const InputPrints::Shared shared = find_in({&tonight_});
+        shared.any() || has_watched_rows_) {
       const std::string of =
           shared.files.empty() ? "" : " of " + PublicUrl(files[shared.files[0]].url);
       findings_.Add(Check::kHeldOutOverlap, absl::StrCat("--data has the held-out rows", of));
@@ -144,6 +148,7 @@ class RepeatJudge {
   pb::TrainedNight& tonight_;
   NightList earlier_;
   pb::InputHistory replaced_;
+  bool has_watched_rows_ = false;
   Findings findings_;
   pb::RepeatVerdict verdict_;
 };

@@ -11,6 +11,7 @@ namespace nightjar {
 namespace {
 
 constexpr size_t kMostStoredHashes = 1 << 18;  // In case the rows were underestimated.
+constexpr size_t kMostStoredClicks = 1024;
 constexpr uint64_t kMostListedTimes = 3;
 constexpr int kLeastVariety = 16;   // Bits, which takes about 20 different rows.
 constexpr double kFewRows = 0.005;  // Fewer are a log's ordinary duplicates.
@@ -71,6 +72,28 @@ struct HashCounts {
   }
 };
 
+struct CommonHashes {
+  HashCounts here;  // These two count the hashes that the other side lacks.
+  HashCounts there;
+  HashCounts both;  // Those that each side has once.
+
+  // The share of the smaller set's rows that the other has too, beyond those that recur by chance.
+  // journal/repeated-nights.md derives the rule.
+  double ShareBeyondChance() const {
+    // A row that comes twice by chance is as likely to fall on one side as on both, so at most
+    // 2 sqrt(twice here x twice there) are expected on both. The root of a count varies by 0.5.
+    const double most_by_chance =
+        2 * (std::sqrt(here.twice) + 1.5) * (std::sqrt(there.twice) + 1.5);
+    if (std::sqrt(both.once) < std::sqrt(most_by_chance) + 2.5) return 0;
+    const double repeated = both.once - 2 * std::sqrt(here.twice * there.twice);
+    return repeated / (both.once + std::min(here.once, there.once));
+  }
+
+  double ClicksOfSmaller() const {
+    return both.clicked_once + std::min(here.clicked_once, there.clicked_once);
+  }
+};
+
 // The part of a fingerprint's sample that is of one kind, rows or runs, and below a bound.
 class HashSample {
  public:
@@ -81,31 +104,28 @@ class HashSample {
     for (const auto& [hash, times] : times_) counts_.Add(hash, times, 1);
   }
 
-  // The share of the smaller set's rows that the other has too, beyond those that recur by chance.
-  // It takes time in proportion to this sample. journal/repeated-nights.md derives the rule.
-  double SharedWith(const HashSample& other) const {
-    HashCounts here = counts_;  // These two come to count the hashes that the other side lacks.
-    HashCounts there = other.counts_;
-    HashCounts both;  // Those that each side has once.
+  // It takes time in proportion to this sample.
+  CommonHashes CompareWith(const HashSample& other) const {
+    CommonHashes common{.here = counts_, .there = other.counts_};
     for (const auto& [hash, times] : times_) {
       const auto found = other.times_.find(hash);
       if (found == other.times_.end()) continue;
-      here.Add(hash, times, -1);
-      there.Add(hash, found->second, -1);
-      if (times == 1 && found->second == 1) both.Add(hash, 1, 1);
+      common.here.Add(hash, times, -1);
+      common.there.Add(hash, found->second, -1);
+      if (times == 1 && found->second == 1) common.both.Add(hash, 1, 1);
     }
-    // A row that comes twice by chance is as likely to fall on one side as on both, so at most
-    // 2 sqrt(twice here x twice there) are expected on both. The root of a count varies by 0.5.
-    const double most_by_chance =
-        2 * (std::sqrt(here.twice) + 1.5) * (std::sqrt(there.twice) + 1.5);
-    if (std::sqrt(both.once) < std::sqrt(most_by_chance) + 2.5) return 0;
-    const double repeated = both.once - 2 * std::sqrt(here.twice * there.twice);
-    const double share = repeated / (both.once + std::min(here.once, there.once));
+    return common;
+  }
+
+  // The share beyond chance, or 0 if the clicks do not bear it out.
+  double SharedWith(const HashSample& other) const {
+    const CommonHashes common = CompareWith(other);
+    const double share = common.ShareBeyondChance();
+    const double clicks = common.both.clicked_once;
     // A log with a row for each user has the same unclicked rows every night, but other clicks.
-    const double clicks = both.clicked_once + std::min(here.clicked_once, there.clicked_once);
     // So may a part of any log, and a small part shows the difference only with enough clicks.
-    if (share < kManyRows && both.clicked_once < kTellingClicks) return 0;
-    return both.clicked_once + 1 >= share * clicks / 2 ? share : 0;
+    if (share < kManyRows && clicks < kTellingClicks) return 0;
+    return clicks + 1 >= share * common.ClicksOfSmaller() / 2 ? share : 0;
   }
 
   // Whether the rows in common are users' daily habits. Those come back with the other label as
@@ -165,6 +185,46 @@ struct RowsAndRuns {
   HashSample runs;
 };
 
+// Where clicks are rare, a sample of all rows has too few of them to tell a repeat from a log with
+// a row for each user. Such nights list more of their clicks.
+class RareClicks {
+ public:
+  RareClicks(const pb::Fingerprint& tonight, const pb::Fingerprint& earlier)
+      : bound_(std::min(tonight.click_bound(), earlier.click_bound())),
+        earlier_({earlier.clicks().data(), static_cast<size_t>(earlier.clicks_size())}, 0, bound_),
+        whole_(Compare({tonight.clicks().data(), static_cast<size_t>(tonight.clicks_size())})) {}
+
+  // Whether the nights have far fewer clicks in common than this share of rows would bring.
+  bool Deny(double share) const {
+    return share > kManyRows / 2 && whole_.both.once + 2 < share * whole_.ClicksOfSmaller() / 4;
+  }
+
+  // Whether most of a file's clicks are the earlier night's.
+  bool Confirm(std::span<const uint64_t> clicks) const {
+    const CommonHashes common = Compare(clicks);
+    return common.both.once >= std::max(3.0, common.ClicksOfSmaller() / 2);
+  }
+
+ private:
+  CommonHashes Compare(std::span<const uint64_t> clicks) const {
+    return HashSample(clicks, 0, bound_).CompareWith(earlier_);
+  }
+
+  uint64_t bound_;
+  HashSample earlier_;
+  CommonHashes whole_;
+};
+
+// Lists hashes in order, and returns the bound below which that list is complete.
+uint64_t ListHashes(const std::map<uint64_t, uint64_t>& counts, uint64_t bound, size_t most,
+                    google::protobuf::RepeatedField<uint64_t>& list) {
+  for (const auto& [hash, count] : counts) {
+    if (std::cmp_greater_equal(list.size(), most)) return hash;
+    for (uint64_t i = 0; i < std::min(count, kMostListedTimes); ++i) list.Add(hash);
+  }
+  return bound;
+}
+
 }  // namespace
 
 uint64_t SampleBound(uint64_t wanted, uint64_t rows) {
@@ -172,7 +232,7 @@ uint64_t SampleBound(uint64_t wanted, uint64_t rows) {
 }
 
 InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound,
-                         uint32_t epochs, const pb::InputSpec& spec)
+                         uint32_t epochs, const pb::InputSpec& spec, uint64_t click_bound)
     : files_(files.size()) {
   totals_ =
       !spec.trials().empty() || !spec.weight().empty() || spec.format() == pb::InputSpec::RATINGS;
@@ -182,12 +242,18 @@ InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files
   uint64_t sum = 0;
   std::vector<int> varieties(files.size());
   std::map<uint64_t, uint64_t> sampled;
+  std::map<uint64_t, uint64_t> clicks;
   for (const Tally& tally : tallies.Sorted()) {
     const auto index = indexes.find(tally.file);
     if (index == indexes.end()) continue;
     File& file = files_[index->second];
     // Rounded up, since a new attempt does not see the runs that began before its first row.
     const uint64_t count = (tally.count + epochs - 1) / epochs;
+    if (tally.hash < click_bound && (tally.hash & (kRunBit | kClickedBit)) == kClickedBit) {
+      file.clicks.insert(file.clicks.end(), std::min(count, kMostListedTimes), tally.hash);
+      clicks[tally.hash] += count;
+      if (tally.hash >= bound) continue;
+    }
     if (tally.hash != 0) {
       file.sample.insert(file.sample.end(), std::min(count, kMostListedTimes), tally.hash);
       sampled[tally.hash] += count;
@@ -210,14 +276,9 @@ InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files
     whole_.add_column_seeds(seed);
     whole_.add_column_digests(DigestOfRows(rows_, static_cast<uint64_t>(clicks / epochs)));
   }
-  whole_.set_bound(bound);
-  for (const auto& [hash, count] : sampled) {
-    if (std::cmp_greater_equal(whole_.sample_size(), kMostStoredHashes)) {
-      whole_.set_bound(hash);
-      break;
-    }
-    for (uint64_t i = 0; i < std::min(count, kMostListedTimes); ++i) whole_.add_sample(hash);
-  }
+  whole_.set_bound(ListHashes(sampled, bound, kMostStoredHashes, *whole_.mutable_sample()));
+  whole_.set_click_bound(
+      ListHashes(clicks, click_bound, kMostStoredClicks, *whole_.mutable_clicks()));
 }
 
 void InputPrints::StoreIn(pb::TrainedNight& night) const {
@@ -250,8 +311,11 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
     const auto shares = [&](const RowsAndRuns& part) {
       return part.Shares(earlier, totals_ ? kNearlyAllRows : least_share, least_share);
     };
-    shared.regrouped |= shares(tonight);
+    const RareClicks clicks(whole_, night->rows());
+    const bool denied = clicks.Deny(tonight.rows.CompareWith(earlier.rows).ShareBeyondChance());
+    shared.regrouped |= !denied && shares(tonight);
     for (size_t i = 0; i < files_.size(); ++i) {
+      if (denied && !clicks.Confirm(files_[i].clicks)) continue;
       if (files_[i].sample.size() >= kLeastVariety && shares({files_[i].sample, bound}))
         overlaps[i] = true;
     }

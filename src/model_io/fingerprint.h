@@ -19,7 +19,7 @@ class InputPrints {
  public:
   // `tallies` cover each row of `files` `epochs` times.
   InputPrints(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound,
-              uint32_t epochs, const pb::InputSpec& spec);
+              uint32_t epochs, const pb::InputSpec& spec, uint64_t click_bound = 0);
 
   uint64_t rows() const { return rows_; }
   // Sets the night's fingerprint and the digests of its files.
@@ -46,6 +46,7 @@ class InputPrints {
     uint64_t digest = 0;
     bool varied = false;  // Its rows are of so many kinds that no other file equals it by chance.
     std::vector<uint64_t> sample;
+    std::vector<uint64_t> clicks;  // As in Fingerprint.clicks.
   };
 
   uint64_t rows_ = 0;

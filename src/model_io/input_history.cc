@@ -97,7 +97,11 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
     pb::TrainedNight& earlier = *history.mutable_nights(i);
     const int age = history.nights_size() - i;
     if (age >= kFullySampledNights) ThinSample(*earlier.mutable_rows(), 8192);
-    if (age >= kWellSampledNights) ThinSample(*earlier.mutable_rows(), 256);
+    if (age >= kWellSampledNights) {
+      ThinSample(*earlier.mutable_rows(), 256);
+      earlier.mutable_rows()->clear_click_bound();
+      earlier.mutable_rows()->clear_clicks();
+    }
     listed += earlier.files_size() + earlier.old_ends_size();
     if (listed <= most_listed) continue;
     earlier.clear_files();

@@ -18,6 +18,9 @@ constexpr ShardId kTallyKeeper = 0;
 constexpr uint64_t kClickedBit = 1;  // The row's label, or that of the run's last row, is above 0.
 constexpr uint64_t kRunBit = 2;      // It is of a run of consecutive rows, and not of one.
 
+// In place of Tally::file, for the rows that InputSummary.watched names.
+constexpr uint64_t kWatchedRows = 1;
+
 // How often one sampled hash came in a file or, if `hash` is 0, the file's totals. The totals of a
 // column have its seed for `file`, and only a `sum`: see RowHasher::AddClicks.
 struct Tally {

@@ -2,11 +2,22 @@
 #pragma once
 
 #include "blob/blob.h"
+#include "input/plan/survey.h"
+#include "model_io/input_history.h"
 
 namespace nightjar {
 
 // A digest of a few blocks of some of the files. It is never 0. Blocks on storage.
 absl::StatusOr<uint64_t> DigestContent(std::span<const BlobInfo> files);
+
+// A digest of what the system, and no program, sets when a local file changes: its inode and that
+// inode's time of change. 0 if some file is remote.
+uint64_t DigestInodes(std::span<const BlobInfo> files);
+
+// The indexes of the files that `nights` know by place, size and stamp, and that hold other rows
+// now. Reads those files whole, unless their inodes or ETags prove them untouched.
+absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
+                                                     const InputSurvey& input);
 
 // Records from before release 0.3.0 have no digest, and so show no difference.
 inline bool IsOtherContent(uint64_t recorded, uint64_t found) {

@@ -1,7 +1,11 @@
 #include "submit/input_options.h"
 
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
+#include "input/encode/column_names.h"
+#include "input/encode/values.h"
+#include "input/schema/absent_columns.h"
 #include "model_io/warm_start.h"
 #include "models/model_kind.h"
 #include "submit/option_values.h"
@@ -72,6 +76,24 @@ absl::Status SetDamagedShare(const std::string& text, JobRequest& request) {
   NJ_ASSIGN_OR_RETURN(const double share, ParseReal(text, 0, 1));
   request.job.input.set_max_damaged_share(share);
   return absl::OkStatus();
+}
+
+// Rows that the model has seen may be from before a column was dropped, and tomorrow's will lack
+// it. A series that accepts overlap as a rule, as for a sliding window, shows no such thing by it.
+// Returns the names that it adds to those to ignore.
+std::vector<std::string> IgnoreDroppedColumns(const pb::InputSpec& previous, pb::InputSpec& spec) {
+  std::vector<std::string> added;
+  for (const pb::AbsentColumn& column : previous.absent()) {
+    const std::string& name = column.encoding().source();
+    if (column.left_with_overlap() || column.encoding().type() == pb::ColumnEncoding::CROSS ||
+        spec.format() != pb::InputSpec::CSV ||
+        std::ranges::count(spec.ignore(), FoldName(name), FoldName) > 0) {
+      continue;
+    }
+    spec.add_ignore(name);
+    added.push_back(name);
+  }
+  return added;
 }
 
 }  // namespace
@@ -149,7 +171,21 @@ absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, Input
     NJ_ASSIGN_OR_RETURN(previous, ReadModelJob(options.init));
     hints.previous = &previous.input();
   }
-  NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, options.input, Labels::kRequired, hints));
+  const bool overlaps = std::ranges::count(options.accept, "overlap") > 0;
+  pb::InputSpec spec = options.input;
+  const std::vector<std::string> dropped =
+      overlaps ? IgnoreDroppedColumns(previous.input(), spec) : std::vector<std::string>();
+  NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
+  for (const std::string& name : dropped) {
+    if (std::ranges::count(train.spec.unused_columns(), FoldName(name), FoldName) == 0) continue;
+    spdlog::warn(
+        "the column {} was dropped from the model, and stays out. A job without --accept "
+        "overlap would bring it back",
+        Excerpt(name));
+  }
+  for (pb::AbsentColumn& column : *train.spec.mutable_absent()) {
+    if (!IsAbsent(column.name(), previous.input())) column.set_left_with_overlap(overlaps);
+  }
   if (train.estimated_rows == 0) return absl::InvalidArgumentError("--data holds no rows");
   if (options.eval.empty()) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(eval, SurveyInput(options.eval, train.spec));

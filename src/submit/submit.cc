@@ -215,6 +215,9 @@ class Submitter {
       const absl::Status sound = VerifyChecksums(job.out(), result.version);
       if (absl::IsDataLoss(sound)) return ExamineNew();
       NJ_RETURN_IF_ERROR(sound);
+      NJ_ASSIGN_OR_RETURN(const bool has_changed,
+                          HasChangedSince(job.out(), result.version, input_->train));
+      if (has_changed) return ExamineNew();
       return Submission{waits ? Submission::kWithheld : Submission::kFinished, job};
     }
     // It could not publish now. One that was interrupted just after its own publication has only

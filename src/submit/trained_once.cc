@@ -19,6 +19,9 @@ constexpr uint64_t kSampledRowsOfAFile = 256;
 constexpr uint64_t kFewestSampledRows = 16'384;
 constexpr uint64_t kMostSampledRows = 65'536;
 constexpr uint64_t kSampledHeldOutRows = 1024;  // They are kept in the master's state.
+constexpr uint64_t kSampledClicks = 256;
+constexpr uint64_t kMostRowsForClicks =
+    64;  // Times the sample, in case clicks were underestimated.
 constexpr size_t kPathsToReport = 100;
 constexpr char kCopiesCheck[] = "copies";
 
@@ -91,6 +94,7 @@ absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const
   night.set_settings(DigestSettings(request, input.parent_));
   night.set_listing(listing);
   night.set_content(content);
+  night.set_inodes(DigestInodes(train.files));
   for (const std::string& path : options.data) night.add_data(PublicUrl(path));
   for (const BlobInfo& file : train.files) night.add_files(IdentifyFile(file));
   if (!HasCustomWorker(options.model)) RecordArguments(request, night);
@@ -110,6 +114,10 @@ absl::StatusOr<KnownFiles> NightlyInput::FindIn(NightList nights) const {
   });
   NJ_ASSIGN_OR_RETURN(KnownFiles known, FindKnownFiles(nights, train_->files));
   known.all |= std::ranges::count(nights, night_.listing(), &pb::TrainedNight::listing) > 0;
+  if (!known.all) return known;
+  // The job is about to be skipped, which must not rest on sizes and times alone.
+  NJ_ASSIGN_OR_RETURN(known.changed, FindChangedFiles(nights, *train_));
+  known.all = known.changed.empty();
   return known;
 }
 
@@ -123,7 +131,7 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
     NJ_RETURN_IF_ERROR(CheckHolder(options.out, parent_->id()));
     return parent_;
   }
-  if (!known.all && known.some.empty()) return std::nullopt;
+  if (!known.all && known.some.empty() && known.changed.empty()) return std::nullopt;
   return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, known));
 }
 
@@ -170,6 +178,12 @@ pb::InputSummary NightlyInput::Summary(const InputSurvey& eval) const {
   const uint64_t sampled = std::clamp<uint64_t>(kSampledRowsOfAFile * train_->files.size(),
                                                 kFewestSampledRows, kMostSampledRows);
   summary.set_sample_bound(SampleBound(sampled, train_->estimated_rows));
+  const auto clicks = std::ranges::count_if(train_->sample.labels, [](float y) { return y > 0; });
+  const uint64_t with_enough_clicks =
+      std::min(kSampledClicks * train_->sample.size() / (clicks + 1), kMostRowsForClicks * sampled);
+  if (with_enough_clicks > sampled && !train_->sorted_by_label) {
+    summary.set_click_bound(SampleBound(with_enough_clicks, train_->estimated_rows));
+  }
   summary.set_held_out_bound(SampleBound(kSampledHeldOutRows, eval.estimated_rows));
   return summary;
 }
@@ -192,6 +206,15 @@ absl::Status CheckHolder(const std::string& folder, const std::string& job) {
   }
   // After a loss of power, the night is not safe in the model just because it is listed.
   return SuggestRollback(VerifyChecksums(folder, current), folder);
+}
+
+absl::StatusOr<bool> HasChangedSince(const std::string& folder, const Manifest& version,
+                                     const InputSurvey& train) {
+  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(folder, version);
+  if (IsTransient(history.status())) return history.status();
+  if (!history.ok() || history->nights().empty()) return false;  // Only the stamps are left.
+  NJ_ASSIGN_OR_RETURN(const auto changed, FindChangedFiles({&*history->nights().rbegin()}, train));
+  return !changed.empty();
 }
 
 absl::Status StartFirstNightFromNothing(JobOptions& options) {

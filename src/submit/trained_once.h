@@ -45,6 +45,10 @@ class NightlyInput {
 // model of `job`, if one is named.
 absl::Status CheckHolder(const std::string& folder, const std::string& job);
 
+// Whether the files that gave the folder's `version` hold other rows now, despite their stamps.
+absl::StatusOr<bool> HasChangedSince(const std::string& folder, const Manifest& version,
+                                     const InputSurvey& train);
+
 // Drops an --init that names --out while that holds no model, so that the first night can have the
 // command of every other.
 absl::Status StartFirstNightFromNothing(JobOptions& options);

@@ -1,27 +1,12 @@
 #include "input/read/tallying_reader.h"
 
-#include "base/vectorize.h"
 #include "input/encode/feature_hash.h"
 
 namespace nightjar {
 namespace {
 
-constexpr size_t kMostSummedColumns = 12;
-constexpr uint64_t kRunRows = 16;
 // Runs that start close together share most of their rows. One in 8 is nearly independent.
 constexpr uint64_t kHighestRunBound = UINT64_MAX / 8;
-
-Feature EmptyFeatureOf(const pb::InputSpec& spec, int column) {
-  return HashText(ColumnSeed(spec.columns(column)), "");
-}
-
-// Leaves out what can change while the rows stay the same: a cross, a weekday that the model may
-// not yet tell apart, a dated folder's value, and the raw numbers that a worker may ask for.
-bool IsHashed(const pb::ColumnEncoding& encoding) {
-  return encoding.type() != pb::ColumnEncoding::CROSS &&
-         encoding.type() != pb::ColumnEncoding::WEEKDAY && !encoding.dropout() &&
-         !encoding.raw_number();
-}
 
 // A column that passes with time is empty to the model. Its dates or counters are what best tells
 // two nights apart, and it may pass in one order of the rows and not in another. So it is read for
@@ -45,83 +30,38 @@ pb::InputSpec ReadPassingColumns(pb::InputSpec spec,
   return spec;
 }
 
-// 0 for a factor of 1, which is what a missing weight means.
-uint64_t FactorBits(float factor) {
-  return uint64_t{std::bit_cast<uint32_t>(factor + 0.0F)} ^ std::bit_cast<uint32_t>(1.0F);
-}
-
-// Features are hashes of their column and value already, so their sum needs mixing only once.
-NJ_VECTORIZED void HashRows(const Rows& rows, size_t first, std::span<const uint32_t> columns,
-                            uint64_t start, uint64_t* __restrict hashes) {
-  const size_t count = rows.size() - first;
-  const float* labels = rows.labels.data() + first;
-  for (size_t i = 0; i < count; ++i)
-    hashes[i] = start + (labels[i] == 0 ? 0 : FactorBits(labels[i]));
-  for (size_t i = 0; i < count && !rows.weights.empty(); ++i) {
-    hashes[i] += FactorBits(rows.weights[first + i]) << 32;
-  }
-  const auto column = [&](size_t index) { return rows.columns[columns[index]].data() + first; };
-  // Four at a time, which saves stores. GCC 12 does not vectorize well the loops that it joins.
-  for (; columns.size() >= 4; columns = columns.subspan(4)) {
-    const std::array four = {column(0), column(1), column(2), column(3)};
-    for (size_t i = 0; i < count; ++i)
-      hashes[i] += four[0][i] + four[1][i] + four[2][i] + four[3][i];
-  }
-  for (size_t index = 0; index < columns.size(); ++index) {
-    std::transform(hashes, hashes + count, column(index), hashes, std::plus());
-  }
-  for (size_t row = first; row < rows.row_ends.size(); ++row) {
-    for (size_t i = row == 0 ? 0 : rows.row_ends[row - 1]; i < rows.row_ends[row]; ++i) {
-      hashes[row - first] += rows.features[i] * (2 * FactorBits(rows.values[i]) + 1);
+// Whether equal rows come together, and only together. Sorted input has the same such runs every
+// night, at the borders of its groups, so they show no repeat. `oldest` is a place in the ring.
+bool IsSortedRun(std::span<const uint64_t> ring, size_t oldest) {
+  const auto at = [&](size_t i) { return ring[(oldest + i) % ring.size()]; };
+  size_t groups = 1;
+  for (size_t i = 1; i < ring.size(); ++i) groups += at(i) != at(i - 1) ? 1 : 0;
+  if (2 * groups > ring.size()) return false;
+  for (size_t i = 1; i < ring.size(); ++i) {
+    for (size_t before = 0; before < i && at(i) != at(i - 1); ++before) {
+      if (at(before) == at(i)) return false;
     }
   }
-  for (size_t i = 0; i < count; ++i) {
-    hashes[i] = (Mix64(hashes[i]) & ~(kRunBit | kClickedBit)) | (labels[i] > 0 ? kClickedBit : 0);
-  }
+  return true;
 }
 
 }  // namespace
 
 uint64_t FileKey(std::string_view url) { return HashText(0, url); }
 
-RowHasher::RowHasher(const pb::InputSpec& spec) {
-  for (int column = 0; column < spec.columns_size(); ++column) {
-    if (column < spec.encodings_size() && !IsHashed(spec.encodings(column))) continue;
-    columns_.push_back(column);
-    all_empty_ += EmptyFeatureOf(spec, column);
-    if (spec.format() == pb::InputSpec::CSV) {
-      summed_.emplace_back(ColumnSeed(spec.columns(column)), column);
-    }
-  }
-  std::ranges::sort(summed_);
-  summed_.resize(std::min(summed_.size(), kMostSummedColumns));
-}
-
-void RowHasher::AddClicks(const Rows& rows, size_t first, Tallies& tallies) const {
-  if (summed_.empty()) return;
-  std::vector<uint32_t> clicked(rows.size() - first);
-  size_t count = 0;
-  for (size_t row = first; row < rows.size(); ++row) {
-    clicked[count] = row;
-    count += rows.labels[row] > 0 ? 1 : 0;
-  }
-  for (const auto& [seed, column] : summed_) {
-    Tally tally{.file = seed};
-    for (const uint32_t row : std::span(clicked).first(count)) {
-      tally.sum += rows.columns[column][row] * (2 * FactorBits(rows.labels[row]) + 1);
-    }
-    tallies.Add(tally);
-  }
-}
-
-void RowHasher::Hash(const Rows& rows, size_t first, std::vector<uint64_t>& hashes) const {
-  hashes.resize(rows.size() - first);
-  // Mix64 keeps 0, which stands for a file's totals, so no plain row may add up to it.
-  HashRows(rows, first, columns_, Mix64(1) - all_empty_, hashes.data());
-}
-
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound)
     : bound_(bound), hasher_(spec), source_(ReadPassingColumns(spec, passing_), std::move(split)) {}
+
+TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
+                               const pb::InputSummary& inputs)
+    : TallyingReader(spec, std::move(split), inputs.sample_bound()) {
+  click_bound_ = inputs.click_bound();
+  for (const uint64_t hash : inputs.watched()) {
+    watched_[hash] = 0;
+    watched_[hash ^ kClickedBit] = 0;
+    may_be_watched_.set(hash >> (64 - kFilterBits));
+  }
+}
 
 absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tallies& tallies) {
   const size_t first = rows.size();
@@ -133,6 +73,7 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
     std::ranges::fill(std::span(rows.columns[column]).subspan(first), empty);
   }
   if (bound_ == 0) return read;
+  if (!watched_.empty()) AddWatched(tallies);
 
   size_t row = first;
   std::span<const DamagedRecord> damaged = source_.damaged();
@@ -155,23 +96,37 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   return read;
 }
 
+void TallyingReader::AddWatched(Tallies& tallies) {
+  constexpr int kMostTimes = 3;  // More tell nothing, and a common row would burden every step.
+  for (const uint64_t hash : hashes_) {
+    if (!may_be_watched_[hash >> (64 - kFilterBits)]) continue;
+    const auto found = watched_.find(hash);
+    if (found == watched_.end() || found->second == kMostTimes) continue;
+    ++found->second;
+    tallies.Add({kWatchedRows, hash, 1});
+  }
+}
+
 void TallyingReader::Add(std::span<const uint64_t> hashes, PieceState& piece,
                          Tallies& tallies) const {
   const uint64_t bound = bound_;
   const uint64_t run_bound = std::min(bound, kHighestRunBound);
-  auto [totals, run, rows] = piece;  // Copies, which can stay in registers.
+  const std::array<uint64_t, 2> bounds = {bound, std::max(bound, click_bound_)};  // By label.
+  auto [totals, run, rows, latest] = piece;  // Copies, which can stay in registers.
   for (const uint64_t hash : hashes) {
     const uint64_t labelled =
         hash * (2 * (hash & kClickedBit) + 1);  // Now every bit has the label.
     totals.sum += labelled;
     totals.variety |= uint64_t{1} << (labelled >> 58);
     run = (run << 64 / kRunRows) + labelled;  // Older rows are shifted out.
-    ++rows;
-    if (hash < bound) tallies.Add({totals.file, hash, 1});
-    if (run < run_bound && rows >= kRunRows) tallies.Add({totals.file, run | kRunBit, 1});
+    latest[rows++ % kRunRows] = hash;
+    if (hash < bounds[hash & kClickedBit]) tallies.Add({totals.file, hash, 1});
+    if (run < run_bound && rows >= kRunRows && !IsSortedRun(latest, rows)) {
+      tallies.Add({totals.file, run | kRunBit, 1});
+    }
   }
   totals.count += hashes.size();
-  piece = {totals, run, rows};
+  piece = {totals, run, rows, latest};
 }
 
 }  // namespace nightjar

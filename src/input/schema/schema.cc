@@ -21,6 +21,7 @@
 #include "input/schema/passing_columns.h"
 #include "input/schema/spelling.h"
 #include "input/schema/typed_forms.h"
+#include "input/schema/untyped_columns.h"
 
 namespace nightjar {
 namespace {
@@ -376,6 +377,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
   NoteAbsentColumns(hints.previous, spec);
   NJ_RETURN_IF_ERROR(AddCrosses(hints.previous, spec));
   TagItems(hints, spec);
+  NoteUntypedValues(sample, hints.previous, spec);
   return hints.keeps_places && hints.previous != nullptr ? CheckPlacesAreKept(*hints.previous, spec)
                                                          : absl::OkStatus();
 }

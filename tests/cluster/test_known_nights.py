@@ -1,0 +1,144 @@
+"""Nights stay known as columns and files change, and new nights are not taken for known ones."""
+
+import json
+import os
+
+import numpy as np
+import pytest
+from nights import where, write
+from storage_servers import start_nginx
+from test_gate import train
+from test_repeated_rows import HELD
+from test_versions import night
+
+
+def visits(seed, rows=3000, **more):
+    rng = np.random.default_rng(seed)
+    ad = rng.integers(0, 20, rows)
+    log = {"click": (rng.random(rows) < 0.1 + 0.2 * (ad % 2)).astype(int), "ad_id": ad}
+    log["user"] = np.char.add("u", rng.integers(0, 10**9, rows).astype(str))
+    return log | {name: rng.choice(values, rows) for name, values in more.items()}
+
+
+def warm(lab, name, log, *more):
+    words = ["--format", "csv", "--label", "click", "--init", "model", "--out", "model"]
+    words += ["--workers", 1, "--servers", 2, "--data", write(log, lab.folder / name)]
+    return lab.run("train", *words, *more, check=False)
+
+
+AMOUNTS = [f"{cents / 100}" for cents in range(1, 900, 7)]
+
+
+@pytest.mark.parametrize(
+    ("first", "later"),
+    [("0", AMOUNTS), ("0.5", AMOUNTS), ("NULL", AMOUNTS), ("none", [*AMOUNTS, *["none"] * 40])],
+    ids=["zero", "fraction", "null", "word"],
+)
+def test_a_night_is_known_after_a_column_got_its_type(lab, first, later):
+    log = visits(1, discount=[first])
+    for name, rows in ("1.csv", log), ("2.csv", visits(2, discount=later)):
+        assert warm(lab, name, rows, "--accept", "all").returncode == 0
+    assert HELD in warm(lab, "copy.csv", log, "--accept", "all").stderr
+    part = warm(lab, "part.csv", where(log, np.arange(3000) < 1000), "--accept", "all")
+    assert part.returncode == 2 and "already holds rows" in part.stderr
+
+
+@pytest.mark.parametrize("way", ["one of two files", "state", "http"])
+def test_a_change_that_keeps_size_and_time(lab, way):
+    rows = [f"{row % 2},u{row}\n" for row in range(20_000)]
+    (lab.folder / "www").mkdir()
+    url = start_nginx(lab, lab.folder / "www") if way == "http" else "www"
+    more = ["--state", "state"] if way == "state" else []
+
+    def save():
+        (lab.folder / "www/day.csv").write_text("y,x\n" + "".join(rows))
+        os.utime(lab.folder / "www/day.csv", (1_700_000_000, 1_700_000_000))
+
+    save()
+    (lab.folder / "other.csv").write_text("y,x\n1,a\n0,b\n")
+    night(lab, f"{url}/day.csv", *["other.csv"] * (way == "one of two files"), more=more)
+    save()
+    night(lab, f"{url}/day.csv", more=more)
+    assert json.loads((lab.folder / "model/report.json").read_text())["version"] == 1
+    rows[5000] = rows[5000].replace("u", "v")
+    save()
+    assert "have changed since" in night(lab, f"{url}/day.csv", code=2, more=more)
+
+
+def groups(seed, by_click):
+    rng = np.random.default_rng(seed)
+    group, click = rng.integers(0, 200, 20_000), (rng.random(20_000) < 0.01).astype(int)
+    order = np.lexsort((click * by_click, group))
+    return {"click": click[order], "group": np.char.add("g", group[order].astype(str))}
+
+
+@pytest.mark.parametrize("by_click", [False, True])
+def test_sorted_nights_are_new(lab, by_click):
+    for day in range(3):
+        done = warm(lab, f"{day}.csv", groups(day, by_click))
+        assert done.returncode == 0, done.stderr
+
+
+def test_a_corrected_sorted_night_is_known(lab):
+    log = groups(1, by_click=False)
+    assert warm(lab, "day.csv", log).returncode == 0
+    log["click"][::2000] = 1
+    assert "already holds rows" in warm(lab, "corrected.csv", log).stderr
+
+
+def users(seed, count=120_000, rate=0.0006):
+    """One row for each active user, in order."""
+    rng = np.random.default_rng(seed)
+    active = np.flatnonzero(rng.random(count) < 0.6)
+    click = (rng.random(len(active)) < rate).astype(int)
+    return {"click": click, "user": np.char.add("u", active.astype(str))}
+
+
+def test_a_row_for_each_user_with_rare_clicks(lab):
+    def in_files(name, log):
+        (lab.folder / name).mkdir()
+        part = np.arange(len(log["y"])) * 8 // len(log["y"])
+        for n in range(8):
+            write(where(log, part == n), lab.folder / name / f"{n}.csv")
+        return name
+
+    def renamed(log):
+        return {"y": log["click"], "x": log["user"]}
+
+    for day in range(3):
+        night(lab, in_files(f"day{day}", renamed(users(day))))
+    log = users(1)
+    write(renamed(where(log, np.arange(len(log["click"])) < 40_000)), lab.folder / "part.csv")
+    assert "already holds rows" in night(lab, "part.csv", code=2)
+
+
+@pytest.mark.parametrize("standing", [False, True])
+def test_only_a_series_that_always_overlaps_gets_a_column_back_by_overlap(lab, standing):
+    def has_column(name, *more):
+        done = warm(lab, f"{name}.csv", visits(name, referrer=["a", "b", "c"]), *more)
+        assert done.returncode == 0, done.stderr
+        report = json.loads((lab.folder / "model/report.json").read_text())
+        has = "referrer" in report["model"]["job"]["input"]["columns"]
+        assert ("stays out" in done.stderr) == (not has and "--ignore" not in more)
+        return has
+
+    overlap = ["--accept", "overlap"]
+    assert has_column(1)
+    assert not has_column(2, "--ignore", "referrer", *overlap * standing)
+    assert has_column(3, *overlap) == standing
+    assert has_column(4, *overlap) == standing
+    assert has_column(5)
+
+
+@pytest.mark.parametrize("epochs", [1, 2])
+def test_a_few_held_out_rows_in_a_large_night(lab, epochs):
+    log = visits(1, rows=200_000)
+    data = write(log, lab.folder / "day.csv")
+    held = write(where(log, np.arange(200_000) % 2500 == 0), lab.folder / "held.csv")
+    assert train(lab, data=data, eval=held, epochs=epochs)[:2] == (2, ["held-out-overlap"])
+
+
+def test_tomorrows_rows_of_the_same_users_may_be_held_out(lab):
+    data = write(users(1, rate=0.01), lab.folder / "day.csv")
+    held = write(users(2, count=20_000, rate=0.01), lab.folder / "held.csv")
+    assert train(lab, data=data, eval=held)[:2] == (0, [])
