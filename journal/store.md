@@ -47,7 +47,7 @@ The first client gave each try 0.7 to 2.8 s, closed its connection when that pas
 its own connections and logged in by itself. etcd goes on hashing a password whose sender has left, so a slow etcd got more work.
 
 Now a process makes one call at a time. A request that gets no answer stays in flight, also after its call has returned, and that
-member gets no other. A login is never given up or repeated, and its token serves whichever call comes next.
+member gets no other. A login is never given up, and its token serves whichever call comes next.
 
 300 agents started at once against three etcd 3.5.16 members that shared one core, with a password at the default cost. A client that was already
 logged in wrote three times a second. The machine was busy with other work, so trust the counts more than the times.
@@ -68,8 +68,7 @@ The 300 logins are 24 s of that core by themselves. No client can beat that: onl
 | Plain waiting for each answer | A follower holds a request that a dead leader has lost for 7 s, so an election would tie up every member. The `Grpc-Timeout` header has etcd end it sooner, on the same connection. |
 | Using a late answer for the next call | A read that was sent before the call began is not linearizable. |
 
-A connection is closed only when the member's kernel is silent for 5 s, or after two minutes without an answer. So a member that is paused in the
-middle of a login holds that process up for two minutes.
+A connection is closed only when the member's kernel is silent for 5 s, or after two minutes without an answer. A login holds up the other members [for 8 s](bugs/paused-member-holds-login.md).
 
 ## Is etcd full?
 

@@ -24,6 +24,8 @@ constexpr Duration kMostPatience = kCallLimit / 2;
 constexpr Duration kFirstBackoff = 200ms;
 constexpr Duration kLongestBackoff = 2s;
 constexpr Duration kPromptAnswer = 50ms;
+// A login may take as long as it likes, but after this its member may have been paused.
+constexpr Duration kLoginPatience = 8s;
 // For a request that a proxy has lost.
 constexpr std::chrono::seconds kRequestLife = 2min;
 
@@ -102,10 +104,18 @@ class EtcdGateway::Exchange {
     return std::ranges::any_of(members_, [&](const Member& one) { return one.IsAsked(kind); });
   }
 
+  Time LoginAwaitedUntil() const {
+    Time until;
+    for (const Member& one : members_) {
+      if (one.IsAsked(Asked::kLogin)) until = std::max(until, one.transfer->began + kLoginPatience);
+    }
+    return until;
+  }
+
   // Asks the first member that is free. Returns when to look again.
   Time AskNext(Time now) {
+    if (now < LoginAwaitedUntil()) return LoginAwaitedUntil();
     Time wake = Time::max();
-    if (AnyIsAsked(Asked::kLogin)) return wake;
     for (size_t step = 0; step < members_.size(); ++step) {
       const size_t index = (next_ + step) % members_.size();
       tried_[index] = true;
@@ -120,7 +130,8 @@ class EtcdGateway::Exchange {
       }
       // etcd would hold a request that a dead leader has lost for 7 s. With this header it
       // answers sooner, and the connection lives on.
-      Send(index, Asked::kRequest, method_, body_, gateway_.token_,
+      Send(index, Asked::kRequest, method_, body_,
+           gateway_.doubt_ == Doubt::kTryWithout ? "" : gateway_.token_,
            absl::StrCat("Grpc-Timeout: ", 2 * patience / 1ms, "m"));
       next_ = index + 1;
       timed_out_ = false;
@@ -150,8 +161,10 @@ class EtcdGateway::Exchange {
 
   void OnDone(size_t index, CURLcode code) {
     Member& member = members_[index];
-    if (member.asked == Asked::kAbandoned) return member.transfer.reset();
     absl::StatusOr<json> reply = Read(*member.transfer, code);
+    if (code == CURLE_OK && member.asked != Asked::kLogin)
+      JudgeToken(*member.transfer, reply.status());
+    if (member.asked == Asked::kAbandoned) return member.transfer.reset();
     const Duration took = Time::clock::now() - member.transfer->began;
     const std::string token = member.transfer->token;
     const Duration answered_in = member.transfer->AnsweredIn();
@@ -164,17 +177,19 @@ class EtcdGateway::Exchange {
     if (result_ && member.asked == Asked::kRequest) return;
     if (index + 1 == next_ || !AnyIsAsked(Asked::kRequest)) ask_next_at_ = {};
 
+    if (wants_login && token != gateway_.token_) return;  // The next request has the token.
     // Logins crowd out etcd's own heartbeats, so a member that is slow to answer gets few.
     if (wants_login && !absl::Bernoulli(absl::BitGen(), 1.0 * kPromptAnswer / answered_in)) {
       return Fail(index, absl::UnavailableError("it is too busy to check a password"));
     }
-    if (wants_login) return LogIn(index, token, reply.status());
+    if (wants_login) return LogIn(index, reply.status());
     if (!reply.ok()) {
       timed_out_ = took >= gateway_.patience_;
       return Fail(index, reply.status());
     }
     if (member.asked == Asked::kLogin) {
       gateway_.token_ = reply->value("token", "");
+      gateway_.doubt_ = Doubt::kNone;
       next_ = index;
       ask_next_at_ = {};
       return;
@@ -189,10 +204,23 @@ class EtcdGateway::Exchange {
     result_ = Reply{*std::move(reply), sends_ > 1};
   }
 
+  void JudgeToken(const EtcdTransfer& transfer, const absl::Status& answer) {
+    Doubt& doubt = gateway_.doubt_;
+    if (gateway_.token_.empty()) return;
+    if (transfer.token.empty()) {
+      if (doubt == Doubt::kTryWithout && !absl::IsUnavailable(answer)) doubt = Doubt::kTryAgain;
+    } else if (transfer.token == gateway_.token_) {
+      const bool timed_out =
+          absl::IsUnavailable(answer) && Time::clock::now() - transfer.began >= kLeastPatience;
+      if (timed_out && doubt == Doubt::kTryAgain) gateway_.token_.clear();
+      doubt = timed_out && !gateway_.token_.empty() ? Doubt::kTryWithout : Doubt::kNone;
+    }
+  }
+
   // Only when etcd asks: at first, and whenever the token has expired. A login costs etcd as much
   // as a hundred reads, so it has no time limit of its own, and serves whichever call comes next.
-  void LogIn(size_t index, const std::string& refused_token, const absl::Status& demand) {
-    if (refused_token != gateway_.token_ || AnyIsAsked(Asked::kLogin)) return;
+  void LogIn(size_t index, const absl::Status& demand) {
+    if (Time::clock::now() < LoginAwaitedUntil()) return;
     // This member may not have heard of the new token yet.
     if (std::exchange(logged_in_, true))
       return Fail(index, absl::UnavailableError(demand.message()));

@@ -42,6 +42,9 @@ class EtcdGateway {
  private:
   struct Member;
   class Exchange;
+  // etcd holds a request whose token is newer than its data, as after a restore, until it times
+  // out. So a token is dropped if requests time out with it, work without, and time out again.
+  enum class Doubt { kNone, kTryWithout, kTryAgain };
 
   std::string BaseUrl(size_t member) const;
 
@@ -50,6 +53,7 @@ class EtcdGateway {
   std::mutex call_mutex_;  // Held for a whole call. It guards the rest.
   size_t preferred_;       // Random at first, so that the members share the clients.
   std::string token_;
+  Doubt doubt_ = Doubt::kNone;
   void* multi_ = nullptr;  // libcurl's, which keeps the connections.
   std::vector<Member> members_;
   Duration patience_;  // With one member, before the next is asked too.
