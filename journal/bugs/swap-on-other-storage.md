@@ -3,6 +3,6 @@
 - **Found by:** The journal, by reasoning.
 - **How it showed:** A slow write of `report.json` undid a confirmed rollback.
 - **Cause:** The probe checked that conditional writes are taken, but not that they are kept.
-- **Fix:** It sends two writes that must fail, and refuses the storage if either succeeds. Nothing else can stop a write that is already on its way. The same race on NFS, whose listings are cached, has not been tried.
+- **Fix:** It sends two writes that must fail, and refuses the storage if either succeeds. Nothing else can stop a write that is already on its way. The same race on NFS is [swap-on-nfs](swap-on-nfs.md).
 - **Cost:** Such storage can no longer be `--out`. Three more requests at submission.
 - **Test:** `tests/bugs/storage/swap-on-other-storage.py`.

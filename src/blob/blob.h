@@ -127,7 +127,8 @@ absl::StatusOr<std::string> LocateWebBlob(const std::string& url);
 
 // Renames a file on a web server, over any file of the new name: in one step on nginx, though
 // WebDAV does not promise that. kNotFound if it is gone, which a repeat of a move also finds.
-absl::Status MoveWebBlob(const std::string& from, const std::string& to);
+// With `only_once` it is never repeated, so after a success no copy of it is still on its way.
+absl::Status MoveWebBlob(const std::string& from, const std::string& to, bool only_once = false);
 
 // Asks a web server whether it would take a file of this size, without sending one.
 absl::Status OfferWebBlob(const std::string& url, uint64_t size);

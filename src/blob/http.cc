@@ -162,6 +162,8 @@ void HttpTransfer::Configure() {
   set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   set(CURLOPT_PATH_AS_IS, request_.aws_keys.empty() ? 0L : 1L);
   set(CURLOPT_NOSIGNAL, 1L);
+  // libcurl silently repeats a request whose pooled connection closes without a reply.
+  set(CURLOPT_FRESH_CONNECT, request_.only_once ? 1L : 0L);
   set(CURLOPT_BUFFERSIZE, kBufferBytes);
   set(CURLOPT_ERRORBUFFER, handles_->error.data());
   set(CURLOPT_FOLLOWLOCATION, request_.aws_keys.empty() ? 1L : 0L);
@@ -389,7 +391,8 @@ absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,
     if (response.ok() && check) {
       if (absl::Status failure = check(*response); !failure.ok()) response = std::move(failure);
     }
-    if (!backoff.Retry(response.status(), patient ? Backoff::kPatient : Backoff::kBrief)) {
+    if (request.only_once ||
+        !backoff.Retry(response.status(), patient ? Backoff::kPatient : Backoff::kBrief)) {
       return response;
     }
   }

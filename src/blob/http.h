@@ -40,6 +40,7 @@ struct HttpRequest {
   std::string ca_file;
   bool accepts_gzip = false;   // The body is then taken as it comes.
   bool may_be_absent = false;  // Fetch then takes a 404 as a response.
+  bool only_once = false;      // Neither Fetch nor libcurl repeats it.
 
   uint64_t body_size = 0;
   // Fills a prefix of the buffer from the body at an offset, and returns its length.

@@ -187,7 +187,7 @@ absl::StatusOr<std::string> RemoteBackend::Locate(const std::string& url) {
 
 // Redirects apply to a request's own URL, never to its Destination. That is sent as a path, which
 // also holds behind a proxy that changes the scheme or the host.
-absl::Status RemoteBackend::Move(const std::string& from, const std::string& to) {
+absl::Status RemoteBackend::Move(const std::string& from, const std::string& to, bool only_once) {
   NJ_ASSIGN_OR_RETURN(const std::string source, Locate(from));
   NJ_ASSIGN_OR_RETURN(const std::string target, Locate(to));
   const size_t path = target.find('/', target.find("//") + 2);
@@ -197,6 +197,7 @@ absl::Status RemoteBackend::Move(const std::string& from, const std::string& to)
   }
   HttpRequest request = MakeRequest(from, "MOVE");
   request.headers = {"Destination: " + target.substr(path), "Overwrite: T"};
+  request.only_once = only_once;
   return Fetch(request).status();
 }
 

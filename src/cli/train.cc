@@ -33,6 +33,17 @@ bool Rest(const Descriptor& signals) {
   return !TrainGuard::interrupted();
 }
 
+// A job that was ended as it was publishing must not do so after its command has reported a
+// failure.
+absl::StatusOr<pb::JobStatus> FinalOutcome(const ClusterView& view, const pb::CurrentJob& ended) {
+  if (!ended.publishing() || ended.abandoned().empty()) return view.Outcome(ended);
+  std::cerr << "The job was ended as it was publishing. Finding out whether it still can.\n";
+  if (!view.StopPublishing(ended).ok()) return view.Outcome(ended);
+  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
+  const pb::CurrentJob* now = FindJobRecord(current, ended.job());
+  return view.Outcome(now != nullptr && now->run() == ended.run() ? *now : ended);
+}
+
 // Nothing while the job runs. `local` is null when the agents are not ours.
 absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const pb::JobSpec& job,
                                                   LocalCluster* local, ProgressDisplay& display,
@@ -56,7 +67,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
     guard.SetDeadline(record->deadline_unix_ms());
   }
   if (record != &current) {
-    if (record->ended()) return view.Outcome(*record);
+    if (record->ended()) return FinalOutcome(view, *record);
     NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(*record));
     return absl::UnavailableError(
         absl::StrCat("suspended for job ", current.job(), " of ", current.owner(),
@@ -64,7 +75,7 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
   }
   if (current.ended()) {
     if (agent_runs) return std::nullopt;  // Its workers are finishing.
-    return view.Outcome(current);
+    return FinalOutcome(view, current);
   }
   NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(current));
   if (local != nullptr && !agent_runs) {

@@ -142,7 +142,7 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
   RemoveFiles(folder, [&](const FolderFile& file, const std::string& name) {
     if (file.kind == FolderFile::kHold) return !IsLiveHold(folder, file, latest);
     // It may belong to a version that is kept and cannot be read.
-    if (!folder.unreadable().empty() && file.kind != FolderFile::kScratch &&
+    if (!folder.HasReadEveryKeptVersion() && file.kind != FolderFile::kScratch &&
         folder.FindJob(file.job) == nullptr) {
       return false;
     }
@@ -159,7 +159,8 @@ void RemoveUnkeptFiles(const ModelFolder& folder) {
   WarnOfLeftovers(RemoveOldProbes(folder.url(), latest));
   for (const std::string& url : folder.OldCopies()) WarnOfLeftovers(RemoveBlob(url));
   // Any other file that does not parse may be the user's.
-  std::ranges::copy(folder.blank(), std::back_inserter(dropped));
+  std::ranges::copy_if(folder.blank(), std::back_inserter(dropped),
+                       [&](uint32_t number) { return !folder.unreadable().contains(number); });
   for (const uint32_t number : dropped) {
     // The highest number stays, so that it is not given out again.
     if (number + 1 < folder.NextNumber()) {

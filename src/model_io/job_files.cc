@@ -43,11 +43,15 @@ std::string HoldUrl(const pb::JobSpec& job) {
                     absl::StrCat(JobPrefix(job), "from-", job.init_job(), ".hold"));
 }
 
+std::string WithdrawalUrl(const pb::JobSpec& job, uint32_t run) {
+  return InVersions(job.out(), absl::StrCat(JobPrefix(job), "run", run, ".withdrawn"));
+}
+
 std::optional<FolderFile> ParseFolderFile(const std::string& name) {
-  // Groups 3 to 6 are the kinds, in their order.
+  // Groups 3 to 7 are the kinds, in their order.
   static const std::regex kName(
       R"((\d+)-(\w+)-(?:(shard\d+-server\d+-attempt\d+(?:-[0-9a-f]{16})?\.(?:weights|state)))"
-      R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold)"
+      R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold|run(\d{1,9})\.withdrawn)"
       R"(|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
       R"(|from\d+\.pieces?|probe|previous)))");
   constexpr int kFirstKind = 3;
@@ -59,6 +63,7 @@ std::optional<FolderFile> ParseFolderFile(const std::string& name) {
   }
   file.job = match[2];
   file.held_job = match[kFirstKind + FolderFile::kHold];
+  std::ignore = absl::SimpleAtoi(match.str(kFirstKind + FolderFile::kWithdrawal), &file.run);
   for (int kind = 0; kind < FolderFile::kScratch && whole == name; ++kind) {
     if (match[kFirstKind + kind].matched) file.kind = static_cast<FolderFile::Kind>(kind);
   }

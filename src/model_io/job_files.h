@@ -21,12 +21,16 @@ std::string VerdictUrl(const pb::JobSpec& job);
 // An empty file in the folder of job.init, which keeps that version from being removed.
 std::string HoldUrl(const pb::JobSpec& job);
 
+// An empty file, which forbids the job's masters to publish, up to this run.
+std::string WithdrawalUrl(const pb::JobSpec& job, uint32_t run);
+
 struct FolderFile {
-  enum Kind { kPart, kInputHistory, kVerdict, kHold, kScratch };
+  enum Kind { kPart, kInputHistory, kVerdict, kHold, kWithdrawal, kScratch };
   Kind kind = kScratch;  // An unfinished draft of any of them is scratch.
   uint64_t generation = 0;
   std::string job;
   std::string held_job;  // For a hold.
+  uint32_t run = 0;      // For a withdrawal.
 
   bool IsOf(const pb::JobSpec& spec) const {
     return generation == spec.generation() && job == spec.id();

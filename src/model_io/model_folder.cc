@@ -23,23 +23,22 @@ struct ManifestFile {
   absl::StatusOr<Manifest> manifest = absl::NotFoundError("");
 };
 
-// A reply may be damaged on its way, so a file counts as damaged only after a second reading.
+// One reply may be wrong, so a file counts as damaged or absent only after a second reading.
 absl::StatusOr<ManifestFile> ReadManifestFile(const std::string& url) {
   ManifestFile file;
-  for (int reading = 0; reading < 2; ++reading) {
-    NJ_ASSIGN_OR_RETURN(file.text, ReadIfPresent(url));
-    if (!file.text) return ManifestFile();
-    file.manifest = ParseManifest(url, *file.text);
-    if (file.manifest.ok()) break;
+  for (int reading = 0; reading < 2 && !file.manifest.ok(); ++reading) {
+    NJ_ASSIGN_OR_RETURN(std::optional<std::string> text, ReadIfPresent(url));
+    if (text) file = {text, ParseManifest(url, *text)};
   }
   if (absl::IsUnimplemented(file.manifest.status())) return file.manifest.status();
   return file;
 }
 
 absl::Status SwapIfUnchanged(const std::string& url, const std::optional<std::string>& seen,
-                             const std::string& text) {
+                             const std::string& text, const SwapGuard& guard) {
   bool changed = false;
-  NJ_RETURN_IF_ERROR(SwapFile(url, text, [&](const std::optional<std::string>& contents) {
+  NJ_RETURN_IF_ERROR(SwapFile(url, text, [&](const auto& contents) -> absl::StatusOr<bool> {
+    if (guard && contents == seen) NJ_RETURN_IF_ERROR(guard());
     // A swap whose reply was lost finds its own text.
     changed = contents != seen && contents != text;
     return contents == seen;
@@ -162,7 +161,11 @@ absl::StatusOr<ModelFolder> ModelFolder::Read(const std::string& url) {
 }
 
 absl::StatusOr<std::set<uint32_t>> ModelFolder::ListVersions() {
-  NJ_ASSIGN_OR_RETURN(const auto names, ListNames(JoinUrl(url_, kVersionsFolder)));
+  const std::string url = JoinUrl(url_, kVersionsFolder);
+  NJ_ASSIGN_OR_RETURN(std::vector<std::string> names, ListNames(url));
+  if (names.empty()) {  // A 404 may be wrong.
+    NJ_ASSIGN_OR_RETURN(names, ListNames(url));
+  }
   std::set<uint32_t> numbers;
   for (const std::string& name : names) {
     if (const uint32_t number = VersionNumberIn(name)) numbers.insert(number);
@@ -192,19 +195,32 @@ absl::Status ModelFolder::ReadVersions(const std::set<uint32_t>& numbers) {
     NJ_ASSIGN_OR_RETURN(files[i], ReadManifestFile(VersionUrl(url_, order[i])));
     return absl::OkStatus();
   }));
+  std::vector<uint32_t> denied;
   for (size_t i = 0; const uint32_t number : order) {
     auto& [text, version] = files[i++];
-    if (!text) continue;
+    if (!text) {
+      denied.push_back(number);
+      continue;
+    }
     files_[number] = *text;
     if (version.ok() && version->number == number) {
       versions_[number] = *std::move(version);
-    } else if (IsBlank(*text)) {
-      blank_.insert(number);
-    } else {
+      continue;
+    }
+    if (IsBlank(*text)) blank_.insert(number);
+    if (*text != kRemovedVersion) {
       unreadable_[number] =
           version.ok() ? absl::DataLossError(VersionUrl(url_, number) + " has another number")
                        : version.status();
     }
+  }
+  if (denied.empty()) return absl::OkStatus();
+  // A file is gone only if a listing agrees.
+  NJ_ASSIGN_OR_RETURN(const std::set<uint32_t> listed, ListVersions());
+  for (const uint32_t number : denied) {
+    if (!listed.contains(number)) continue;
+    unreadable_[number] =
+        absl::DataLossError(VersionUrl(url_, number) + " is listed, but cannot be found");
   }
   return absl::OkStatus();
 }
@@ -241,11 +257,21 @@ absl::Status ModelFolder::RebuildHistory() {
   // Those that are newer than the copy may have become current since. One that its swap saw and
   // left out was never published, or was taken back by restoring a backup.
   std::vector<uint32_t> line;
+  uint32_t parent = UINT32_MAX;  // Of the last in the line.
   for (const auto& [number, version] : versions_) {
     const bool was_seen = history_.seen != UINT32_MAX && number <= history_.seen;
     const bool is_newer = version.job().generation() > history_.generation && !was_seen;
-    if (is_newer && (!version.withheld() || version.promoted)) line.push_back(number);
+    if (!is_newer || (version.withheld() && !version.promoted)) continue;
+    // Without a copy, a rollback shows only in a later night that started from an older version.
+    if (!last && number > parent) {
+      history_.set_aside.push_back(number);
+      continue;
+    }
+    line.push_back(number);
+    const Manifest* from = FindJob(version.parent_job);
+    parent = from != nullptr ? from->number : UINT32_MAX;
   }
+  knows_last_current_ = last.has_value();
   const Manifest* was_current = last ? FindJob(last->job().id()) : nullptr;
   if (was_current != nullptr && !Lists(line, was_current->number)) {
     line.push_back(was_current->number);
@@ -322,7 +348,8 @@ std::optional<VersionState> ModelFolder::StateOf(const Manifest& version) const 
       version.refusals.empty() ? VersionState::kCandidate : VersionState::kRefused;
   if (Lists(history_.set_aside, version.number)) {
     // It was set aside while it could not be read, and its job has yet to swap it in.
-    if (!version.withheld() && version.job().generation() > history_.generation) {
+    if (!version.withheld() && knows_last_current_ &&
+        version.job().generation() > history_.generation) {
       return std::nullopt;
     }
     return version.withheld() && !version.promoted ? waiting : VersionState::kRolledBack;
@@ -335,7 +362,14 @@ std::optional<VersionState> ModelFolder::StateOf(const Manifest& version) const 
 }
 
 uint32_t ModelFolder::NextNumber() const {
-  return 1 + std::max(current_, files_.empty() ? 0 : files_.rbegin()->first);
+  return 1 + std::max({current_, files_.empty() ? 0 : files_.rbegin()->first,
+                       unreadable_.empty() ? 0 : unreadable_.rbegin()->first});
+}
+
+bool ModelFolder::HasReadEveryKeptVersion() const {
+  const auto was_read = [&](uint32_t number) { return Find(number) != nullptr; };
+  return unreadable_.empty() && std::ranges::all_of(history_.earlier, was_read) &&
+         std::ranges::all_of(history_.set_aside, was_read);
 }
 
 uint64_t ModelFolder::HighestGeneration() const {
@@ -363,14 +397,16 @@ absl::Status ModelFolder::SaveCurrentAsVersion() const {
   return current_is_saved_ ? absl::OkStatus() : SwapVersion(current_, Reformat(*current()));
 }
 
-absl::Status ModelFolder::SwapVersion(uint32_t number, const std::string& text) const {
+absl::Status ModelFolder::SwapVersion(uint32_t number, const std::string& text,
+                                      const SwapGuard& guard) const {
   const auto seen = files_.find(number);
   return SwapIfUnchanged(VersionUrl(url_, number),
-                         seen == files_.end() ? std::nullopt : std::optional(seen->second), text);
+                         seen == files_.end() ? std::nullopt : std::optional(seen->second), text,
+                         guard);
 }
 
-absl::Status ModelFolder::SwapCurrent(Manifest version, History history,
-                                      const std::string& name) const {
+absl::Status ModelFolder::SwapCurrent(Manifest version, History history, const std::string& name,
+                                      const SwapGuard& guard) const {
   constexpr size_t kNamedSwaps = 16;
   history.seen = NextNumber() - 1;
   history.sequence = 1 + std::max(history_.sequence, copies_.empty() ? 0 : *copies_.begin());
@@ -378,7 +414,7 @@ absl::Status ModelFolder::SwapCurrent(Manifest version, History history,
   history.swaps.insert(history.swaps.begin(), name);
   history.swaps.resize(std::min(history.swaps.size(), kNamedSwaps));
   version.history = std::move(history);
-  return SwapIfUnchanged(JoinUrl(url_, kManifestName), report_, Reformat(version));
+  return SwapIfUnchanged(JoinUrl(url_, kManifestName), report_, Reformat(version), guard);
 }
 
 }  // namespace nightjar

@@ -6,6 +6,7 @@
 // of report.json is left in versions/, so that the History outlives the loss of that file.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -31,6 +32,9 @@ inline constexpr std::string_view kRemovedVersion = "removed\n";
 // The name of a file that Nightjar did not write, in a folder without a report.json. Else empty.
 absl::StatusOr<std::string> FindForeignFile(const std::string& folder);
 
+// Has the last word on a swap, at a point after which another writer's swap makes it start over.
+using SwapGuard = std::function<absl::Status()>;
+
 class ModelFolder {
  public:
   using Versions = std::map<uint32_t, Manifest, std::greater<>>;
@@ -41,13 +45,15 @@ class ModelFolder {
   const std::string& url() const { return url_; }
   // Not OK if report.json is damaged or lost. The history is then rebuilt from the other files.
   const absl::Status& damage() const { return damage_; }
+  // False if nothing says which version was current before that damage.
+  bool knows_last_current() const { return knows_last_current_; }
   const Manifest* current() const { return Find(current_); }
   const History& history() const { return history_; }
   // The newest first: every version whose file can be read, kept or not.
   const Versions& versions() const { return versions_; }
   // Versions whose files are marked as being removed, or were emptied by a loss of power.
   const std::set<uint32_t>& blank() const { return blank_; }
-  // Versions that are kept, or may be, but whose files do not parse. Nothing says which parts are
+  // Versions that are kept, or may be, but whose files cannot be read. Nothing says which parts are
   // theirs. With what is wrong.
   const std::map<uint32_t, absl::Status>& unreadable() const { return unreadable_; }
   // The jobs' files in versions/, by name.
@@ -61,6 +67,8 @@ class ModelFolder {
   // Nothing if the version is not kept: it has been dropped, or its job has yet to swap it in.
   std::optional<VersionState> StateOf(const Manifest& version) const;
   uint32_t NextNumber() const;
+  // If not, a part that no version here names may still be needed.
+  bool HasReadEveryKeptVersion() const;
   // Of any version, and of any job that has been submitted for this folder.
   uint64_t HighestGeneration() const;
   bool HasChangedSince(const ModelFolder& earlier) const;
@@ -72,9 +80,11 @@ class ModelFolder {
   absl::Status SaveHistory() const;
 
   // These return kAborted if the file has changed since the folder was read.
-  absl::Status SwapVersion(uint32_t number, const std::string& text) const;
+  absl::Status SwapVersion(uint32_t number, const std::string& text,
+                           const SwapGuard& guard = {}) const;
   // `name` is added to history.swaps.
-  absl::Status SwapCurrent(Manifest version, History history, const std::string& name) const;
+  absl::Status SwapCurrent(Manifest version, History history, const std::string& name,
+                           const SwapGuard& guard = {}) const;
 
  private:
   absl::StatusOr<std::set<uint32_t>> ListVersions();
@@ -90,6 +100,7 @@ class ModelFolder {
   absl::Status damage_;
   uint32_t current_ = 0;
   bool current_is_saved_ = true;
+  bool knows_last_current_ = true;
   History history_;
   Versions versions_;
   std::set<uint32_t> blank_;

@@ -233,6 +233,8 @@ absl::Status WriteParts(const pb::JobSpec& job, const Weights& weights,
 
 absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file) {
   absl::StatusOr<BlobInfo> blob = StatBlob(file.url);
+  // One wrong 404 must not make a rollback pass over a sound version.
+  if (absl::IsNotFound(blob.status())) blob = StatBlob(file.url);
   if (absl::IsNotFound(blob.status())) {
     return absl::DataLossError(absl::StrCat("model part ", file.url, " is missing"));
   }

@@ -10,6 +10,7 @@
 #include <random>
 #include <thread>
 
+#include "base/time.h"
 #include "blob/blob.h"
 #include "blob/open_file.h"
 
@@ -45,18 +46,29 @@ absl::Status AbortedIfGone(const absl::Status& status) {
   return absl::IsNotFound(status) ? absl::AbortedError(status.message()) : status;
 }
 
+// On NFS a listing may come from a cache. One that shows this draft is newer than it, and so also
+// shows every draft that was left before.
+absl::StatusOr<std::vector<std::string>> ListWithDraft(const fs::path& draft) {
+  constexpr auto kPause = 50ms;
+  constexpr auto kLongestCache = 70s;  // Linux keeps a folder's attributes for up to a minute.
+  for (auto waited = 0ms; waited < kLongestCache; waited += kPause) {
+    NJ_ASSIGN_OR_RETURN(std::vector<std::string> names, ListNames(draft.parent_path()));
+    if (std::ranges::count(names, draft.filename().string()) > 0) return names;
+    NJ_RETURN_IF_ERROR(AbortedIfGone(OpenFile::Open(draft, O_RDONLY).status()));
+    std::this_thread::sleep_for(kPause);
+  }
+  return absl::UnavailableError(draft.parent_path().string() + " does not list its new files");
+}
+
 absl::Status RemoveOtherDrafts(const fs::path& draft, const std::string& prefix) {
-  std::error_code error;
-  for (fs::directory_iterator entry(draft.parent_path(), error);
-       !error && entry != fs::directory_iterator(); entry.increment(error)) {
-    const fs::path& path = entry->path();
-    const std::string name = path.filename();
+  NJ_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListWithDraft(draft));
+  for (const std::string& name : names) {
     // A draft that is not yet whole has one more dot.
-    if (path != draft && (name.starts_with(prefix) || name.starts_with("." + prefix))) {
-      NJ_RETURN_IF_ERROR(RemoveBlob(path));
+    if (name != draft.filename() && (name.starts_with(prefix) || name.starts_with("." + prefix))) {
+      NJ_RETURN_IF_ERROR(RemoveBlob(draft.parent_path() / name));
     }
   }
-  return absl::ErrnoToStatus(error.value(), "cannot list " + draft.parent_path().string());
+  return absl::OkStatus();
 }
 
 // Each writer leaves a draft, removes the other drafts, reads the file, and renames its draft.
@@ -69,13 +81,14 @@ absl::Status TryLocalSwap(const fs::path& path, std::string_view contents,
   NJ_RETURN_IF_ERROR(AbortedIfGone(WriteBlob(draft, contents)));
   const absl::Cleanup discard = [&] { unlink(draft.c_str()); };
   NJ_RETURN_IF_ERROR(RemoveOtherDrafts(draft, prefix));
+  // Opening the folder makes an NFS client ask whether the names that it has cached still hold.
+  NJ_ASSIGN_OR_RETURN(const OpenFile folder, OpenFile::Open(path.parent_path(), O_RDONLY));
   NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(path, decide));
   if (replace && rename(draft.c_str(), path.c_str()) != 0) {
     return errno == ENOENT ? absl::AbortedError("another writer came between")
                            : absl::ErrnoToStatus(errno, "cannot replace " + path.string());
   }
   // Also after another writer's rename, which the caller is about to rely on.
-  NJ_ASSIGN_OR_RETURN(const OpenFile folder, OpenFile::Open(path.parent_path(), O_RDONLY));
   return folder.Sync();
 }
 
@@ -87,9 +100,10 @@ absl::Status PlaceWebDraft(const std::string& draft, std::string_view contents) 
   const absl::StatusOr<std::string> stored = ReadBlob(upload);
   NJ_RETURN_IF_ERROR(AbortedIfGone(stored.status()));
   if (*stored != contents) return absl::AbortedError(upload + " was damaged on its way");
-  const absl::Status moved = MoveWebBlob(upload, draft);
+  // With only one MOVE, a draft that has been there cannot come back, even after such a PUT.
+  const absl::Status moved = MoveWebBlob(upload, draft, /*only_once=*/true);
   // After a lost reply, the listing shows whether the draft is there.
-  return absl::IsNotFound(moved) ? absl::OkStatus() : moved;
+  return IsTransient(moved) ? absl::OkStatus() : AbortedIfGone(moved);
 }
 
 // Likewise, since web servers ignore conditions on a PUT. Index pages omit hidden names.

@@ -1,6 +1,7 @@
 #include "model_io/versions.h"
 
 #include <absl/functional/function_ref.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/time/clock.h>
@@ -9,6 +10,7 @@
 #include "blob/blob.h"
 #include "model_io/cleaning.h"
 #include "model_io/input_history.h"
+#include "model_io/swap_file.h"
 #include "os/process.h"
 
 namespace nightjar {
@@ -43,12 +45,23 @@ absl::Status Update(const std::string& url,
   return absl::UnavailableError(absl::StrCat("cannot update ", url, ": ", status.message()));
 }
 
+// The current version or, if report.json is lost, the one that most likely was.
+const Manifest* LastPublished(const ModelFolder& folder) {
+  if (folder.current() != nullptr || folder.history().earlier.empty()) return folder.current();
+  return folder.Find(folder.history().earlier.front());
+}
+
 // The history once `next` is current, with every kept version still in it. Going to an earlier
 // version sets aside those after it; going to any other adds to the line of earlier ones.
 History HistoryWith(const ModelFolder& folder, const Manifest& next) {
   History history = {.generation = std::max(folder.history().generation, next.job().generation()),
                      .keep = folder.history().keep};
   if (folder.current() != nullptr) history.earlier.push_back(folder.current()->number);
+  // After the loss of report.json, the versions that are set aside here have been current too.
+  if (const Manifest* last = LastPublished(folder);
+      last != nullptr && !folder.knows_last_current()) {
+    history.generation = std::max(history.generation, last->job().generation());
+  }
   std::ranges::copy_if(
       folder.history().earlier, std::back_inserter(history.earlier), [&](uint32_t number) {
         return folder.Find(number) != nullptr || folder.unreadable().contains(number);
@@ -112,6 +125,11 @@ absl::Status DropOldVersions(const ModelFolder& folder, History& history) {
     readable += folder.Find(history.set_aside[aside++]) != nullptr ? 1 : 0;
   }
   cut(history.set_aside, aside);
+  // An empty file cannot be mended, so it goes with the versions of its age.
+  const uint32_t oldest = history.earlier.empty() ? UINT32_MAX : std::ranges::min(history.earlier);
+  std::erase_if(history.set_aside, [&](uint32_t number) {
+    return folder.blank().contains(number) && whole >= history.keep && number < oldest;
+  });
   return absl::OkStatus();
 }
 
@@ -139,20 +157,45 @@ absl::Status Refused(const std::string& folder, const Manifest& version) {
 
 // Reads back every file that the version names.
 absl::Status VerifyVersion(const std::string& folder, const Manifest& version) {
-  absl::Status status = CheckWhole(folder, version);
-  if (status.ok()) status = ReadInputHistory(folder, version).status();
-  if (absl::IsDataLoss(status) || absl::IsNotFound(status)) {
-    return absl::DataLossError(absl::StrCat(status.message(), kSameFolderAdvice));
+  NJ_RETURN_IF_ERROR(CheckWhole(folder, version));
+  absl::Status listed = ReadInputHistory(folder, version).status();
+  if (absl::IsNotFound(listed))
+    listed = ReadInputHistory(folder, version).status();  // A 404 may be wrong.
+  if (absl::IsNotFound(listed)) return absl::DataLossError(listed.message());
+  return listed.ok() ? VerifyChecksums(folder, version) : listed;
+}
+
+absl::Status CheckNotWithdrawn(const pb::JobSpec& job, uint32_t run) {
+  NJ_ASSIGN_OR_RETURN(const auto names, ListNames(JoinUrl(job.out(), kVersionsFolder)));
+  for (const std::string& name : names) {
+    const std::optional<FolderFile> file = ParseFolderFile(name);
+    if (file && file->kind == FolderFile::kWithdrawal && file->IsOf(job) && file->run >= run) {
+      return absl::FailedPreconditionError(
+          "it was ended as it was publishing; the same command resumes it");
+    }
   }
-  return status.ok() ? VerifyChecksums(folder, version) : status;
+  return absl::OkStatus();
+}
+
+// Makes every swap of report.json start over that is past its guard, however late it lands.
+absl::Status InterruptSwaps(const ModelFolder& folder, const pb::JobSpec& job) {
+  if (!folder.url().starts_with("s3://")) {  // A swap begins by removing the others' drafts.
+    return SwapFile(JoinUrl(folder.url(), kManifestName), "", [](const auto&) { return false; });
+  }
+  // On S3, only a new ETag stops a write that is on its way.
+  if (const Manifest* current = folder.current()) {
+    return folder.SwapCurrent(*current, HistoryWith(folder, *current), NewSwapName());
+  }
+  if (folder.FindJob(job.id()) == nullptr) return absl::OkStatus();
+  return absl::FailedPreconditionError("S3 cannot stop the write of a folder's first report.json");
 }
 
 // One master's try at a job's publication.
 class Publisher {
  public:
   // Without a `fresh` version, it only finds out what other masters have settled.
-  Publisher(const pb::JobSpec& job, std::optional<Manifest> fresh)
-      : job_(job), fresh_(std::move(fresh)) {}
+  Publisher(const pb::JobSpec& job, std::optional<Manifest> fresh, SwapGuard guard = {})
+      : job_(job), fresh_(std::move(fresh)), guard_(std::move(guard)) {}
 
   absl::Status Run() { return Update(job_.out(), std::bind_front(&Publisher::Advance, this)); }
   // Whether what Run returned is the job's outcome, and not this try's.
@@ -208,7 +251,9 @@ class Publisher {
     }
     // Parts also go missing when another master or job publishes first.
     NJ_ASSIGN_OR_RETURN(const ModelFolder now, ModelFolder::Read(folder.url()));
-    return now.HasChangedSince(folder) ? ReadAgain() : status;
+    if (now.HasChangedSince(folder)) return ReadAgain();
+    if (!absl::StrContains(status.message(), "is missing")) return status;
+    return absl::DataLossError(absl::StrCat(status.message(), kSameFolderAdvice));
   }
 
   // An earlier run's version stands only while its parts do.
@@ -225,7 +270,7 @@ class Publisher {
     const std::optional<Refusal> refusal = CheckParentIsCurrent(folder, job_);
     if (refusal && !version.withheld()) version.refusals.push_back(*refusal);
     added_ = true;
-    NJ_RETURN_IF_ERROR(folder.SwapVersion(number, Reformat(version)));
+    NJ_RETURN_IF_ERROR(folder.SwapVersion(number, Reformat(version), guard_));
     return ReadAgain();
   }
 
@@ -239,7 +284,7 @@ class Publisher {
     if (job_.has_keep()) history.keep = job_.keep();
     NJ_RETURN_IF_ERROR(DropOldVersions(folder, history));
     NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
-    NJ_RETURN_IF_ERROR(folder.SwapCurrent(std::move(version), history, NewSwapName()));
+    NJ_RETURN_IF_ERROR(folder.SwapCurrent(std::move(version), history, NewSwapName(), guard_));
     return ReadAgain();
   }
 
@@ -257,6 +302,7 @@ class Publisher {
 
   const pb::JobSpec& job_;
   const std::optional<Manifest> fresh_;
+  const SwapGuard guard_;
   std::set<std::string> verified_;  // Each is the names of a version's parts.
   bool added_ = false;              // This try has written the job's version.
   bool settled_ = false;
@@ -264,11 +310,19 @@ class Publisher {
 
 absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder,
                                          std::vector<std::string>& passed_over) {
+  // The newest may have been rolled back. Release 0.2.0 recorded that only in report.json.
+  if (folder.current() == nullptr && !folder.knows_last_current() &&
+      folder.history().earlier.size() > 1) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "nothing in ", folder.url(),
+        " says which version was current. Name one: `nightjar rollback ", folder.url(), " ",
+        folder.history().earlier.front(), "` is right unless that version had been rolled back"));
+  }
   for (const uint32_t number : folder.history().earlier) {
     const Manifest* version = folder.Find(number);
     if (version == nullptr && !folder.unreadable().contains(number)) continue;
-    const absl::Status status = version != nullptr ? VerifyChecksums(folder.url(), *version)
-                                                   : folder.unreadable().at(number);
+    const absl::Status status =
+        version != nullptr ? VerifyVersion(folder.url(), *version) : folder.unreadable().at(number);
     if (status.ok()) return number;
     if (!absl::IsDataLoss(status)) return status;
     passed_over.push_back(absl::StrCat("version ", number, ": ", status.message()));
@@ -276,12 +330,6 @@ absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder,
   passed_over.insert(passed_over.begin(), folder.url() + " keeps no earlier version that is whole");
   if (folder.current() == nullptr) passed_over.emplace_back(kNothingLeftAdvice);
   return absl::FailedPreconditionError(absl::StrJoin(passed_over, "; "));
-}
-
-// The current version or, if report.json is lost, the one that most likely was.
-const Manifest* LastPublished(const ModelFolder& folder) {
-  if (folder.current() != nullptr || folder.history().earlier.empty()) return folder.current();
-  return folder.Find(folder.history().earlier.front());
 }
 
 // Describes the nights that the model would no longer hold with `next` as its current version.
@@ -316,16 +364,25 @@ std::vector<std::string> LostNights(const ModelFolder& folder, const Manifest& n
   return nights;
 }
 
+// The earliest of the withheld versions that were trained one from another, up to this one.
+const Manifest& StartOfChain(const ModelFolder& folder, const Manifest& version) {
+  const Manifest* parent = folder.FindJob(version.parent_job);
+  const bool goes_on = parent != nullptr && parent->number < version.number &&
+                       AwaitsPromotion(folder.StateOf(*parent));
+  return goes_on ? StartOfChain(folder, *parent) : version;
+}
+
 // Promoting it would lose a later night, or undo a rollback.
 absl::Status CheckNotOvertaken(const ModelFolder& folder, const Manifest& refused) {
   const Manifest* last = LastPublished(folder);
-  const std::string& parent = refused.parent_job;
   if (last == nullptr || last == &refused) return absl::OkStatus();
+  const Manifest& first = StartOfChain(folder, refused);
+  const std::string& parent = first.parent_job;
   if (last->job().id() == parent) return absl::OkStatus();
   // One that did not start from this folder was to replace the model anyway.
-  const bool continues = refused.continues || folder.FindJob(parent) != nullptr ||
-                         std::ranges::count(refused.refusals, kParentCheck, &Refusal::check) > 0;
-  if (!continues && last->number < refused.number) return absl::OkStatus();
+  const bool continues = first.continues || folder.FindJob(parent) != nullptr ||
+                         std::ranges::count(first.refusals, kParentCheck, &Refusal::check) > 0;
+  if (!continues && last->number < first.number) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrCat(
       "the latest ", refused.refusals.empty() ? "candidate, " : "refused version, ", refused.number,
       ", was not trained from version ", last->number,
@@ -409,7 +466,7 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
     NJ_ASSIGN_OR_RETURN(const Manifest* version, FindKept(folder, *number, promoting));
     if (promoting && !named) NJ_RETURN_IF_ERROR(CheckNotOvertaken(folder, *version));
     NJ_RETURN_IF_ERROR(std::exchange(verified, true) ? CheckWhole(url, *version)
-                                                     : VerifyChecksums(url, *version));
+                                                     : VerifyVersion(url, *version));
     change.to = *number;
     change.lost_nights = LostNights(folder, *version);
     if (change.from != change.to) return MakeCurrent(folder, *version, swap);
@@ -422,10 +479,38 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
 }  // namespace
 
 absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
-                          const Report& report) {
+                          const Report& report, uint32_t run) {
   NJ_ASSIGN_OR_RETURN(const Manifest fresh, ParseManifest(JoinUrl(job.out(), kManifestName),
                                                           FormatManifest(job, parts, report)));
-  return Publisher(job, fresh).Run();
+  return Publisher(job, fresh, [&] { return CheckNotWithdrawn(job, run); }).Run();
+}
+
+absl::Status WithdrawPublication(const pb::JobSpec& job, uint32_t run) {
+  bool marked = false;
+  bool interrupted = false;
+  return Update(job.out(), [&](const ModelFolder& folder) -> absl::Status {
+    NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
+    const Manifest* own = folder.FindJob(job.id());
+    const std::optional<VersionState> state = own != nullptr ? folder.StateOf(*own) : std::nullopt;
+    if (AwaitsPromotion(state) || (state && folder.current() != nullptr)) {
+      return absl::AlreadyExistsError(absl::StrCat("it has made version ", own->number));
+    }
+    if (folder.history().generation >= job.generation()) return absl::OkStatus();
+    if (interrupted) {
+      CopyReport(folder);
+      // Without a report.json, a rollback could take it for one that has been current.
+      return own != nullptr ? folder.SwapVersion(own->number, std::string(kRemovedVersion))
+                            : absl::OkStatus();
+    }
+    if (std::exchange(marked, true)) {
+      NJ_RETURN_IF_ERROR(InterruptSwaps(folder, job));
+      interrupted = true;
+    } else {
+      NJ_RETURN_IF_ERROR(CheckOutKnowsJob(job));  // This machine may see another folder.
+      NJ_RETURN_IF_ERROR(WriteBlob(WithdrawalUrl(job, run), ""));
+    }
+    return ReadAgain();
+  });
 }
 
 std::optional<absl::Status> SettledOutcome(const pb::JobSpec& job) {

@@ -9,9 +9,14 @@ namespace nightjar {
 // Makes a version of the job's model, given one part for each shard. Unless it is withheld,
 // it becomes current, and the versions beyond job.keep are removed. Its files are read back first.
 // Any master of the job may call it, at any time, any number of times: the first version stands.
-// FailedPrecondition is final: the model was refused, or a newer job has published.
+// FailedPrecondition is final: the model was refused, or a newer job has published, or
+// this run of the job was withdrawn.
 absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
-                          const Report& report);
+                          const Report& report, uint32_t run = 0);
+
+// Once this succeeds, no master of this run or an earlier one can make the job's model current,
+// even by a write that is on its way. AlreadyExists if the job has made its version.
+absl::Status WithdrawPublication(const pb::JobSpec& job, uint32_t run);
 
 // What PublishModel would return, if job.out has settled that already: the job has published, was
 // refused, or is overtaken. A store that is restored from a backup knows none of that.

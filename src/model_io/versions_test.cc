@@ -399,6 +399,29 @@ TEST_F(VersionsTest, AMasterMayPauseAtAnyPointThroughItsSuccessorAndAnotherJob) 
       [&] { EXPECT_EQ(Kept(), "2e 3b 4c"); });
 }
 
+TEST_F(VersionsTest, AMasterMayPauseAtAnyPointWhileItsPublicationIsWithdrawn) {
+  for (const int nights : {0, 1}) {
+    Night night;
+    absl::Status withdrawn;
+    AtEveryPoint(
+        [&] {
+          Publish(nights);
+          night = Train();
+        },
+        [&] { night.Publish().IgnoreError(); },
+        [&] { withdrawn = WithdrawPublication(night.job, 0); },
+        [&] {
+          const auto is_current = [&] {
+            const absl::StatusOr<Manifest> current = ReadManifest(out_);
+            return current.ok() && current->job().id() == night.job.id();
+          };
+          EXPECT_EQ(is_current(), !withdrawn.ok()) << withdrawn;
+          EXPECT_EQ(PublishModel(night.job, night.parts, night.report, 1), absl::OkStatus());
+          EXPECT_TRUE(is_current());
+        });
+  }
+}
+
 TEST_F(VersionsTest, APartThatWasDamagedOnItsWayIsNotPublished) {
   Publish(1, 0);
   for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {

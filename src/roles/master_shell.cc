@@ -248,13 +248,18 @@ class MasterShell : public Node, public MasterHost {
     if (publication.has_averages()) *model.mutable_averages() = publication.averages();
     // A store that is out of reach ends the wait: its caller knows what to do about that.
     absl::Status seated;
+    uint32_t run = 0;
     const absl::Status status = OutwaitStorage("publishing", [&] {
       // A master that was deposed while it slept, or whose job was abandoned, must not publish.
-      seated = seat_.Beat([](pb::CurrentJob& current) { current.set_publishing(true); });
+      seated = seat_.Beat([&](pb::CurrentJob& current) {
+        current.set_publishing(true);
+        run = current.run();
+      });
       if (!seated.ok()) return absl::OkStatus();
       return PublishModel(
           model, {publication.parts().begin(), publication.parts().end()},
-          MakeReport(job, *input_, publication, Time::clock::now() - submitted_, gate_results_));
+          MakeReport(job, *input_, publication, Time::clock::now() - submitted_, gate_results_),
+          run);
     });
     return seated.ok() ? status : seated;
   }

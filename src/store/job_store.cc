@@ -16,6 +16,10 @@
 namespace nightjar {
 namespace {
 
+constexpr char kOverdue[] = "its deadline passed; the same command resumes it";
+constexpr char kOverdueWhilePublishing[] =
+    "its deadline passed as it was publishing, so its model may yet become current; the same "
+    "command resumes it";
 constexpr size_t kPlanChunkBytes = 1'000'000;
 constexpr size_t kIdTimeDigits = 11;
 constexpr int kMostUnansweredSwaps = 3;
@@ -115,11 +119,20 @@ absl::Status JobStore::Cancel(const std::string& job) const {
 absl::Status JobStore::EndIfOverdue(const pb::CurrentJob& seen) const {
   const auto why = [now = UnixMillis()](const pb::CurrentJob& job) -> std::string {
     if (job.deadline_unix_ms() == 0 || now < job.deadline_unix_ms()) return "";
-    return job.publishing() ? "its deadline passed as it was publishing, so its model may yet "
-                              "become current; the same command resumes it"
-                            : "its deadline passed; the same command resumes it";
+    return job.publishing() ? kOverdueWhilePublishing : kOverdue;
   };
   return seen.ended() || why(seen).empty() ? absl::OkStatus() : EndJob(seen.job(), why);
+}
+
+absl::Status JobStore::NoteWithdrawn(const pb::CurrentJob& seen) const {
+  const absl::Status updated = UpdateCurrent([&](pb::CurrentJob& current) {
+    pb::CurrentJob* record = FindJobRecord(current, seen.job());
+    if (record == nullptr || record->run() != seen.run()) return false;
+    record->clear_publishing();
+    if (record->abandoned() == kOverdueWhilePublishing) record->set_abandoned(kOverdue);
+    return true;
+  });
+  return absl::IsAborted(updated) ? absl::OkStatus() : updated;
 }
 
 absl::Status JobStore::ResumeIfFree(const pb::CurrentJob& seen) const {

@@ -64,6 +64,8 @@ class JobStore {
   absl::Status EndIfOverdue(const pb::CurrentJob& seen) const;
   // Abandons a job so that it publishes nothing. Fails if it is too late for that.
   absl::Status Cancel(const std::string& job) const;
+  // Records that no master of the run in `seen` can publish any more.
+  absl::Status NoteWithdrawn(const pb::CurrentJob& seen) const;
   // If `seen` has ended, gives the cluster back to the job that it suspended.
   absl::Status ResumeIfFree(const pb::CurrentJob& seen) const;
   // Has the agents delete the replicas of an ended job. Aborted if there is no such job.

@@ -5,7 +5,9 @@
 #include <thread>
 
 #include "master/master.h"
+#include "model_io/versions.h"
 #include "os/files.h"
+#include "os/logins.h"
 #include "protocol/control.h"
 #include "status/access.h"
 #include "status/status_text.h"
@@ -122,31 +124,42 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
   pb::Control question;
   question.mutable_cancel()->set_job(job);
   const Time deadline = Time::clock::now() + patience;
-  while (true) {
+  for (bool is_unanswered = false;;) {
     NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());
     const pb::CurrentJob* record = FindJobRecord(current, job);
     if (record == nullptr) {
       return absl::NotFoundError(
           absl::StrCat("there is no job ", job, "; `nightjar jobs` lists them"));
     }
-    // Its master did not end it, and so may wake up and finish.
-    if (record->ended() && record->publishing() && !record->abandoned().empty()) {
-      return absl::FailedPreconditionError(absl::StrCat(
-          "job ", job,
-          " was ended as it was publishing, so its model may yet become current, and it is too "
-          "late to cancel it. Its command finishes it; `nightjar rollback` then undoes it"));
+    const bool is_masterless =
+        record->ended() ? !record->abandoned().empty() : record != &current || is_unanswered;
+    // A master that did not end the job itself may wake up and finish.
+    if (is_masterless && record->publishing()) {
+      if (const absl::Status stopped = StopPublishing(*record); !stopped.ok()) {
+        return absl::FailedPreconditionError(absl::StrCat(
+            "job ", job, " has begun to publish, and it is too late to cancel it: ",
+            stopped.message(), ". Its command finishes it; `nightjar rollback` then undoes it"));
+      }
+      continue;
     }
     // Not the master's answer, but this: only now can the job be resumed or replaced.
     if (record->ended()) return Outcome(*record);
-    if (record != &current) {
+    if (is_masterless) {
       NJ_RETURN_IF_ERROR(store_.Cancel(job));
       continue;
     }
     const absl::Status asked = Ask(current, question).status();
     if (!asked.ok() && !absl::IsUnavailable(asked)) return asked;
-    if (!asked.ok() && Time::clock::now() >= deadline) NJ_RETURN_IF_ERROR(store_.Cancel(job));
+    is_unanswered = !asked.ok() && Time::clock::now() >= deadline;
     std::this_thread::sleep_for(50ms);
   }
+}
+
+absl::Status ClusterView::StopPublishing(const pb::CurrentJob& record) const {
+  NJ_ASSIGN_OR_RETURN(const pb::JobRecord job, store_.ReadJob(record.job()));
+  ImportLogins(store_.secret(), record.logins());
+  NJ_RETURN_IF_ERROR(WithdrawPublication(job.spec(), record.run()));
+  return store_.NoteWithdrawn(record);
 }
 
 }  // namespace nightjar

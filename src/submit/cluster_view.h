@@ -6,7 +6,7 @@
 
 namespace nightjar {
 
-// Calls block, for a few seconds at most.
+// Calls block, for a few seconds at most unless they stop a publication.
 class ClusterView {
  public:
   // Takes a local cluster's folder or a store's URL, and creates nothing.
@@ -32,6 +32,9 @@ class ClusterView {
   // Returns the outcome, which is another one if the job ended first. Waits up to `patience` for a
   // master, and then ends the job without one, as it does a suspended job at once.
   absl::StatusOr<pb::JobStatus> Cancel(const std::string& job, Duration patience) const;
+  // Sees to it that a job which had begun to publish never does, unless it is resumed. Blocks on
+  // the model's storage, and fails if it is too late.
+  absl::Status StopPublishing(const pb::CurrentJob& record) const;
 
  private:
   absl::StatusOr<pb::JobStatus> Ask(const pb::CurrentJob& current,

@@ -116,6 +116,24 @@ class Rig:
             self.path("gen", "train", name) for name in os.listdir(self.path("gen", "train"))
         )
 
+    def counted(self, number, out, *more, init=None, rows=1000):
+        """The words that train a night of counted rows."""
+        data = self.path(f"night-{number}.csv")
+        if not os.path.exists(data):
+            with open(data, "w") as file:
+                file.write("click,row\n")
+                file.writelines(f"{row % 2},n{number}r{row}\n" for row in range(rows))
+        options = ["--format", "csv", "--label", "click", "--model", "count"]
+        return ["train", "--data", data, *options, "--init", init or out, "--out", out, *more]
+
+    def rows(self, model):
+        """How many counted rows the model holds. Each counts its column and the bias."""
+        return sum(int(line.split()[-1]) for line in self.must("dump", model).splitlines()) // 2
+
+    def status(self, state):
+        code, text = self.run("status", "--state", state, "--json")
+        return json.loads(text) if code == 0 else {}
+
     def versions(self, model):
         """{number: state}, or {} if the folder has none."""
         code, text = self.run("versions", model, "--json")
