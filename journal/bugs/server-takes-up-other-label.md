@@ -4,7 +4,7 @@
 
 **Cause.** `CheckCanServe` compared only clicks against ratings, and LIBSVM against columns.
 
-**Fix.** It also refuses another label, and `--positive` values with none in common. The old version stays, and the health check says why.
+**Fix.** It also refuses another label, and [other `--positive` values](server-takes-up-other-positive.md). The old version stays, and the health check says why.
 
 **Cost.** After a label's column is really renamed, servers must open the model again.
 

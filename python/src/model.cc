@@ -209,6 +209,9 @@ py::array Lookup(const LoadedModel& loaded, MatrixId matrix, const py::object& o
 
 void BindModel(py::module_& module) {
   const py::call_guard<WithoutGil> without_gil;
+  py::module_::import("os").attr("register_at_fork")(
+      "before"_a = py::cpp_function(LiveModel::AnnounceFork, without_gil),
+      "after_in_parent"_a = py::cpp_function(LiveModel::EndFork));
   const auto columns = [](const LoadedModel& loaded) {
     return SourceColumns(loaded.live->current()->job().input());
   };

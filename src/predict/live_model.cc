@@ -16,14 +16,22 @@ namespace {
 
 constexpr Duration kLongestRest = 300s;
 
-// Only csv chooses its label by name, and most jobs name no positive values.
+// Values such as 1 and `true` are clicks anyway, so naming only those is like naming none.
+std::set<std::string> SpecialPositives(const pb::InputSpec& input) {
+  const ClickReader usual({});
+  const auto is_usual = [&](const std::string& text) { return usual.Read(text) == 1; };
+  std::set<std::string> values;
+  if (std::ranges::all_of(input.positive(), is_usual)) return values;
+  for (const std::string& text : input.positive()) values.insert(PlainLabel(text));
+  return values;
+}
+
+// Only csv chooses its label by name.
 bool PredictOtherEvents(const pb::InputSpec& a, const pb::InputSpec& b) {
   const bool named = a.format() == pb::InputSpec::CSV && b.format() == pb::InputSpec::CSV &&
                      !a.label().empty() && !b.label().empty();
   if (named && FoldName(a.label()) != FoldName(b.label())) return true;
-  return !a.positive().empty() && !b.positive().empty() &&
-         std::ranges::find_first_of(a.positive(), b.positive(), {}, PlainLabel, PlainLabel) ==
-             a.positive().end();
+  return SpecialPositives(a) != SpecialPositives(b);
 }
 
 absl::Status StaysInUse(uint32_t refused, uint32_t kept, const absl::Status& reason) {
@@ -60,6 +68,14 @@ class LiveModel::ForkHandlers {
     models_.remove(model);
   }
 
+  void Announce() {
+    ++announced_;
+    const std::lock_guard lock(mutex_);
+    for (LiveModel* model : models_) const std::lock_guard ended(model->refresh_mutex_);
+  }
+  void Withdraw() { --announced_; }
+  bool IsAnnounced() const { return announced_ > 0; }
+
  private:
   ForkHandlers() {
     NJ_CHECK(pthread_atfork([] { Get().Lock(); }, [] { Get().Unlock(); },
@@ -85,6 +101,7 @@ class LiveModel::ForkHandlers {
   }
 
   void ResumeInChild() {
+    announced_ = 0;
     for (LiveModel* model : models_) {
       // The parent's threads are not here: their uses will never end, and none can be joined.
       for (LiveScorer* scorer : model->scorers_) scorer->uses_ = 0;
@@ -96,6 +113,7 @@ class LiveModel::ForkHandlers {
 
   std::mutex mutex_;
   std::list<LiveModel*> models_;
+  std::atomic<int> announced_ = 0;
 };
 
 absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& url,
@@ -114,6 +132,9 @@ absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& ur
 
 LiveModel::~LiveModel() { ForkHandlers::Get().Remove(this); }
 
+void LiveModel::AnnounceFork() { ForkHandlers::Get().Announce(); }
+void LiveModel::EndFork() { ForkHandlers::Get().Withdraw(); }
+
 void LiveModel::StartPolling() {
   if (poll_seconds_ == 0) return;
   poller_ = std::make_unique<std::jthread>([this](const std::stop_token& stop) { Poll(stop); });
@@ -130,7 +151,12 @@ void LiveModel::Poll(const std::stop_token& stop) {
 }
 
 absl::StatusOr<bool> LiveModel::Refresh(bool polling) {
-  const std::lock_guard refreshing(refresh_mutex_);
+  std::unique_lock refreshing(refresh_mutex_);
+  while (ForkHandlers::Get().IsAnnounced()) {
+    refreshing.unlock();
+    std::this_thread::sleep_for(1ms);  // A condition variable would not survive the fork.
+    refreshing.lock();
+  }
   absl::StatusOr<bool> moved = false;
   try {
     moved = TakeUpCurrentVersion(polling);
@@ -144,6 +170,7 @@ absl::StatusOr<bool> LiveModel::Refresh(bool polling) {
 
 absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(url_));
+  ForgetSpareUnless(manifest.job().id());
   if (manifest.job().id() == current()->job().id()) return false;
   if (FolderOf(url_) != url_) {
     return absl::FailedPreconditionError(
@@ -163,6 +190,13 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   }();
   if (status.ok()) return true;
   return StaysInUse(manifest.number, version(), status);
+}
+
+// A version that was set aside comes back only while it is the folder's current one.
+void LiveModel::ForgetSpareUnless(const std::string& job) {
+  std::shared_ptr<const Model> outdated;  // Freed after the lock is.
+  const std::lock_guard lock(mutex_);
+  if (went_back_ && spare_ != nullptr && spare_->job().id() != job) outdated.swap(spare_);
 }
 
 absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& job, bool polling) {
@@ -212,6 +246,7 @@ absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model) {
   }
   for (size_t i = 0; LiveScorer * scorer : scorers_) scorer->Replace(std::move(replacements[i++]));
   const std::lock_guard swapping(mutex_);
+  went_back_ = false;
   current_.swap(model);  // The old one is freed after the locks are.
   if (columns_ == Columns::kOfEachCall &&
       NeedsMoreColumns(current_->job().input(), model->job().input())) {
@@ -224,10 +259,14 @@ std::shared_ptr<const Model> LiveModel::VersionFor(const Names& names) {
   const std::lock_guard lock(mutex_);
   if (latest_names_ == names && spare_ == nullptr) return current_;
   const absl::Status fits = FindPlaces(current_->job().input(), names).status();
-  if (!fits.ok()) {
-    if (spare_ == nullptr || !FindPlaces(spare_->job().input(), names).ok()) return current_;
+  const bool wants_spare = spare_ != nullptr && (went_back_ || !fits.ok());
+  if (wants_spare && FindPlaces(spare_->job().input(), names).ok()) {
     current_.swap(spare_);
-    status_ = StaysInUse(spare_->version(), current_->version(), fits);
+    went_back_ = !went_back_;
+    status_ =
+        went_back_ ? StaysInUse(spare_->version(), current_->version(), fits) : absl::OkStatus();
+  } else if (!fits.ok()) {
+    return current_;
   }
   latest_names_ = names;
   return current_;

@@ -38,8 +38,14 @@ class LiveModel {
   uint32_t version() const;
 
   // The version for a call that gives these columns. No later one that needs others is taken up
-  // until a call gives those. If one has been already, the model goes back to the one before.
+  // until a call gives those. If one has been already, the model goes back to the one before,
+  // until such a call comes.
   std::shared_ptr<const Model> VersionFor(const Names& names);
+
+  // For a caller that will hold a lock of its own while it forks, such as Python's GIL. The first
+  // waits for every model's refresh to end. None starts again until the parent calls the second.
+  static void AnnounceFork();
+  static void EndFork();
 
  private:
   friend class LiveScorer;
@@ -63,6 +69,7 @@ class LiveModel {
   absl::StatusOr<bool> Refresh(bool polling);
   absl::StatusOr<bool> TakeUpCurrentVersion(bool polling);
   absl::StatusOr<std::shared_ptr<const Model>> Load(const std::string& job, bool polling);
+  void ForgetSpareUnless(const std::string& job);
   absl::Status CheckCanServe(const pb::JobSpec& job) const;
   absl::Status MoveTo(std::shared_ptr<const Model> model);
   void StartPolling();
@@ -76,9 +83,10 @@ class LiveModel {
   mutable std::mutex mutex_;
   Damage damage_;  // Under `refresh_mutex_`.
   std::list<LiveScorer*> scorers_;
-  std::shared_ptr<const Model> current_;  // These four under `mutex_`.
+  std::shared_ptr<const Model> current_;  // These five under `mutex_`.
   // With kOfEachCall: of two versions that need different columns, the one that is not in use.
   std::shared_ptr<const Model> spare_;
+  bool went_back_ = false;             // The spare is the folder's current version.
   std::optional<Names> latest_names_;  // Of the latest call that could be scored.
   absl::Status status_;
   std::unique_ptr<std::jthread> poller_;  // Last, so that it stops first.

@@ -286,7 +286,8 @@ def test_python_keeps_its_version_until_it_is_given_a_new_column(lab, caplog):
         with pytest.raises(nightjar.Error, match=refusal):
             model.check()
         model.predict(whole)
-        assert model.refresh() and model.predict(whole) == predict(lab, "night")[0] != first
+        assert model.refresh() == (model is busy)  # The other still had version 2 in memory.
+        assert model.predict(whole) == predict(lab, "night")[0] != first
         model.check()
 
 

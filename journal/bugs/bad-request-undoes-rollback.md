@@ -1,0 +1,11 @@
+# One request that lacked a column put a Python scorer back on a rolled-back version
+
+**Found by** a model acting as an independent tester, at 317b653. Whole requests after it got that version's scores too, until the next poll.
+
+**Cause.** A scorer keeps the version before for calls that lack a column. It switched to it for all callers, and only a refresh switched back.
+
+**Fix.** The next call that has the columns gets the folder's current version again. A refresh forgets that version once it is no longer current.
+
+**Cost.** None.
+
+**Test.** `tests/bugs/clients/bad-request-undoes-rollback.py`, which fails without the fix.
