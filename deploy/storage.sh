@@ -7,8 +7,11 @@ set -euo pipefail
 mkdir -p "$1/files/models" "$1/uploads"
 dir=$(realpath "$1") listen=$2
 shift 2
-# nginx never syncs, so the file system must. Whatever is made in these folders inherits that.
-find "$dir/files/models" "$dir/uploads" -type d -exec chattr +S {} + ||
+# nginx never syncs, so the file system must. Whatever is made in these folders inherits +S, but
+# only ext4 applies it to the rename that puts a file in place.
+mounted=$(findmnt -no FSTYPE,OPTIONS -T "$dir/files/models" | tail -n 1)
+[[ $mounted =~ [\ ,]sync(,|$) ]] ||
+  { find "$dir/files/models" "$dir/uploads" -type d -exec chattr +S {} + && [[ $mounted == ext4\ * ]]; } ||
   echo "$0: a loss of power can damage a new model, unless $dir is mounted with -o sync" >&2
 homes='' redirect=''
 if [ $# -gt 0 ]; then

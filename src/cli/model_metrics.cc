@@ -6,10 +6,11 @@
 
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
-#include <fstream>
+#include <filesystem>
 #include <iostream>
 #include <set>
 
+#include "blob/blob.h"
 #include "cli/checksum_watch.h"
 #include "cli/commands.h"
 #include "gate/refusal.h"
@@ -197,14 +198,7 @@ absl::Status WriteRunMetrics(const std::string& file, const std::string& model,
   out.Family("run_objection", "1 for each check that refused it, before or after training.");
   AddRefusals(label, VersionJson::parse(RefusalReport(result).value_or("{}")), out);
 
-  const std::string draft = absl::StrCat(file, ".", RandomHex(4));
-  if (std::ofstream(draft) << out.Take() << std::flush &&
-      rename(draft.c_str(), file.c_str()) == 0) {
-    return absl::OkStatus();
-  }
-  absl::Status error = FileError("write", file);
-  unlink(draft.c_str());
-  return error;
+  return WriteBlob(std::filesystem::absolute(file), out.Take());
 }
 
 }  // namespace nightjar
