@@ -9,5 +9,3 @@
 **Cost.** An outage of `--out` costs three needless replacements in its first minute.
 
 **Test.** `tests/bugs/cluster/export-hang-never-judged.py`, which fails at 71d9c1c. `Progress.AServerThatLeadsEveryShardAndHangsInItsExportIsNamedAndReplaced` has the rule.
-
-**Still open.** Exports are cut off one at a time, since their storage may be at fault, so three hangs at once cost 54 s: `tests/bugs/cluster/three-hung-exports-take-a-minute.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** It has an error of its own, for which a server leaves the files alone.
 
-**Cost.** This release cannot resume such a job: in the script it still waits after 40 s. No release writes another version yet.
+**Cost.** This release cannot resume such a job, and [says so](other-weights-version-waits.md). No release writes another version yet.
 
 **Test.** `tests/bugs/models/other-weights-version-deleted.py`, which fails without the fix.

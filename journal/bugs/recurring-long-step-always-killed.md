@@ -6,6 +6,6 @@
 
 **Fix.** That is taken back. Every finished step counts towards the limit.
 
-**Cost.** After one long step, a hang costs up to twice its length: `tests/bugs/cluster/long-step-then-hang.py` is open.
+**Cost.** It reopened [long-step-then-hang](long-step-then-hang.md), which has since been fixed in another way.
 
 **Tests.** `tests/bugs/cluster/recurring-long-step-always-killed.py`.

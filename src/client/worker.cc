@@ -1,5 +1,6 @@
 #include "client/worker.h"
 
+#include <ctime>
 #include <random>
 
 namespace nightjar {
@@ -10,9 +11,19 @@ constexpr Duration kInterruptInterval = 100ms;
 constexpr Duration kIdleGap = 20ms;
 constexpr Duration kIdleGapWhileOthersWait = 1ms;
 
+Duration ProcessorTime(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+Duration ComputedByOtherThreads() {
+  return ProcessorTime(CLOCK_PROCESS_CPUTIME_ID) - ProcessorTime(CLOCK_THREAD_CPUTIME_ID);
+}
+
 SessionSetup SetupOf(const pb::Launch& launch) {
-  return {launch.job(), launch.process().id(), launch.process().attempt(), std::random_device()(),
-          CurrentStorageProgress};
+  return {launch.job(),           launch.process().id(),  launch.process().attempt(),
+          std::random_device()(), CurrentStorageProgress, ComputedByOtherThreads};
 }
 
 Time Now() { return std::chrono::steady_clock::now(); }

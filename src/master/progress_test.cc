@@ -22,6 +22,7 @@ class StallingCluster : public RunningCluster {
 
   bool disks_answer = false;  // The agents' trials.
   bool awaits_input = false;  // In long steps.
+  bool idles = false;         // Likewise.
 
   // The next step of the task takes this long, in whichever attempt tries it.
   void LongStep(TaskIndex task, Duration length) { steps_[task] = {length, tasks[task].steps}; }
@@ -56,6 +57,7 @@ class StallingCluster : public RunningCluster {
     report.set_saved_steps(step.number);
     report.set_unaided_ms(ToMilliseconds(now - step.began));
     report.set_awaits_input(awaits_input);
+    if (idles) report.set_idle_ms(report.unaided_ms());
   }
 
   void EditServer(pb::ServerReport& report) {
@@ -196,6 +198,21 @@ TEST(Progress, LongStepsGetThroughAndAreThenExpectedOfAnyTask) {
   EXPECT_EQ(cluster.Running(kWorker, 1), 4);
   EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::MOVED), 1);  // Its neighbour.
   EXPECT_EQ(cluster.Replaced(), 4);
+}
+
+TEST(Progress, OnlyAWorkerThatComputesGetsTwiceOneLongStep) {
+  for (const bool idle : {false, true}) {
+    StallingCluster cluster;
+    cluster.setup.job.set_model(pb::JobSpec::CUSTOM);
+    cluster.StartMaster();
+    cluster.LongStep(1, 60s);
+    cluster.RunUntil([&] { return cluster.AllStepsDone(); }, 200s);
+    cluster.Run(10s);
+    cluster.idles = idle;
+    cluster.LongStep(2, 60s);
+    cluster.Run(25s);
+    EXPECT_EQ(cluster.Running(kWorker, 2), idle ? 2 : 1);
+  }
 }
 
 TEST(Progress, ANewMasterStillGivesASuccessorMoreTime) {
@@ -339,8 +356,10 @@ class ExportingCluster : public FakeCluster {
       if (!message.has_server_report()) return;
       const pb::Member& member = message.server_report().member();
       for (pb::ReplicaReport& replica : *message.mutable_server_report()->mutable_replicas()) {
-        if (!replica.has_exported() || !is_slow(replica.shard())) continue;
         const std::tuple key(replica.shard(), member.server(), member.attempt());
+        // An export goes on when the lead has passed to another server.
+        if ((!replica.has_exported() && !began_.contains(key)) || !is_slow(replica.shard()))
+          continue;
         const Duration lasted = now - began_.try_emplace(key, now).first->second;
         if (lasted >= length) continue;
         replica.clear_exported();

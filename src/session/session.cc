@@ -18,6 +18,9 @@ namespace {
 constexpr size_t kMaxUnsavedBytes = size_t{128} << 20;
 constexpr size_t kMaxDamagedLocations = 5;
 constexpr Duration kBetweenLooks = 200ms;  // For an answer, by a caller that polls.
+// A program computes if it uses more than one part in so many of a core. Timers take less.
+constexpr int kLeastComputing = 500;
+constexpr Duration kShortestComputingSample = 500ms;
 
 class SessionImpl final : public Session {
  public:
@@ -51,7 +54,11 @@ class SessionImpl final : public Session {
     TimeWaits(now);
     TimeProgress(now);
     TimeSteps(now);
-    return std::min(next, master_.Poll(now, [&] { return MakeReport(now); }));
+    const auto report = [&] {
+      TimeComputing(now);
+      return MakeReport(now);
+    };
+    return std::min(next, master_.Poll(now, report));
   }
 
   void SetAgent(ConnectionId link) override { master_.SetConnection(link); }
@@ -277,6 +284,13 @@ class SessionImpl final : public Session {
     }
   }
 
+  void TimeComputing(Time now) {
+    if (now - computing_sampled_at_ < kShortestComputingSample) return;
+    const Duration passed = now - std::exchange(computing_sampled_at_, now);
+    const Duration before = std::exchange(computed_, setup_.computed());
+    if (computed_ - before > passed / kLeastComputing) computed_at_ = now;
+  }
+
   // A read that was parked at the staleness bound waited for another task, and not for this shard.
   void TimeSoleWait(Time now, const ReplyHeader& reply) {
     const auto open = outbox_.reads.find(reply.read);
@@ -483,6 +497,8 @@ class SessionImpl final : public Session {
     const StorageProgress storage = setup_.storage();
     const Duration unaided = std::max(now - progressed_at_.value_or(now), sought_for_.value_or(0s));
     report.set_unaided_ms(ToMilliseconds(std::min(unaided, now - std::min(storage.last, now))));
+    report.set_idle_ms(
+        ToMilliseconds(std::min(1ms * report.unaided_ms() + Duration{}, now - computed_at_)));
     report.set_awaits_input(storage.awaits_input);
     report.set_waited_ms(ToMilliseconds(waited_));
     for (const Duration wait : sole_waits_) report.add_sole_wait_ms(ToMilliseconds(wait));
@@ -520,6 +536,9 @@ class SessionImpl final : public Session {
   std::optional<Duration> sought_for_;  // The empty steps of a seek would hide that it hangs.
   mutable bool answer_sought_ = false;  // In vain, since the last poll.
   Time sought_until_;
+  Duration computed_{};
+  Time computing_sampled_at_;
+  Time computed_at_;
   bool blocked_ = false;
   bool was_waiting_ = false;
   Duration waited_{};

@@ -19,6 +19,8 @@ struct SessionSetup {
   AttemptNumber attempt = 0;
   uint64_t seed = 0;  // For jitter.
   std::function<StorageProgress()> storage = [] { return StorageProgress(); };
+  // The processor time that the program has used, apart from the thread that polls the session.
+  std::function<Duration()> computed = [] { return Duration(); };
 };
 
 // A step that some shard has saved and another lacks.

@@ -21,10 +21,11 @@ struct ServerContext {
   // Does not advance while the process is paused, so a server that wakes up does not report the
   // others as silent.
   Time now;
-  Time polled;                     // `now` at the last poll.
-  bool report_soon = false;        // Report now: the master has something to act on.
-  size_t parked_bytes = 0;         // Keys of the reads that wait, over all shards.
-  bool snapshot_underway = false;  // One of this server's replicas is writing a snapshot.
+  Time polled;                           // `now` at the last poll.
+  bool report_soon = false;              // Report now: the master has something to act on.
+  size_t parked_bytes = 0;               // Keys of the reads that wait, over all shards.
+  bool snapshot_underway = false;        // One of this server's replicas is writing a snapshot.
+  std::optional<Time> slow_write_ended;  // The latest piece of disk work that took long.
 
   const pb::JobSpec& job() const { return setup.job; }
   void Send(ConnectionId connection, const pb::Control& message) {

@@ -80,6 +80,10 @@ void Replica::OnHello(ConnectionId connection, const pb::Hello& hello) {
   early_hellos_[connection] = hello;
 }
 
+void Replica::OnLargeRequest(ConnectionId connection, uint64_t bytes) {
+  if (primary_) primary_->OnLargeRequest(connection, bytes);
+}
+
 void Replica::OnPulse(ConnectionId connection) {
   if (primary_) primary_->OnPulse(connection);
 }
@@ -143,6 +147,7 @@ void Replica::Report(pb::ServerReport& report) const {
   replica.set_shard(storage_.shard());
   replica.set_error(storage_.error());
   replica.set_unreadable(storage_.unreadable());
+  replica.set_other_release(storage_.needs_other_release());
   replica.set_epoch(std::max(config_.epoch(), backup_.term()));
   replica.set_state(storage_.failed()     ? pb::ReplicaReport::FAILED
                     : primary_            ? pb::ReplicaReport::PRIMARY
@@ -152,6 +157,10 @@ void Replica::Report(pb::ServerReport& report) const {
   if (const auto heard = backup_.last_heard();
       heard && config_.has_primary() && !primary_ && IsMember()) {
     context_.NoteIfSilent(report, config_.primary(), std::max(*heard, left_out_until_));
+  }
+  // Also once the lead has passed on, since a later export would wait behind this one.
+  if (exporting_) {
+    replica.set_export_wait_ms(context_.MillisSince(std::max(export_began_, storage_.advanced())));
   }
   if (!storage_.ready()) return;
   const ShardState& state = storage_.state();
@@ -169,9 +178,6 @@ void Replica::Report(pb::ServerReport& report) const {
   }
   if (!primary_) return;
   primary_->Report(replica, report);
-  if (exporting_) {
-    replica.set_export_wait_ms(context_.MillisSince(std::max(export_began_, storage_.advanced())));
-  }
   if (exported_ && exported_->ok()) *replica.mutable_exported() = **exported_;
   if (exported_) replica.set_export_error(std::string(exported_->status().message()));
 }

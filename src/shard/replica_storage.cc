@@ -16,6 +16,7 @@ constexpr Duration kLongestLogPause = 2s;
 // A server writes one snapshot at a time, unless a log is this many times as long as it should be.
 constexpr double kOverdueLog = 1.5;
 constexpr Duration kLoadRetryDelay = 1s;
+constexpr Duration kSlowWrite = 1s;
 
 uint64_t LeastSnapshotLog(const pb::JobSpec& job) {
   return job.snapshot_log_bytes() > 0 ? job.snapshot_log_bytes() : uint64_t{256} << 20;
@@ -45,6 +46,7 @@ void ReplicaStorage::OnDisk(std::function<absl::Status()> work, std::function<vo
       },
       [this, status, generation = generation_, done = std::move(done)] {
         --disk_jobs_;
+        if (DiskWait() >= kSlowWrite) context_.slow_write_ended = context_.now;
         waiting_for_disk_since_.reset();
         if (!status->ok()) Fail(*status);
         if (!failed_ && generation == generation_ && done) done();
@@ -74,6 +76,7 @@ void ReplicaStorage::OnDiskToRead(std::function<absl::Status()> work,
 void ReplicaStorage::Fail(const absl::Status& status) {
   if (failed_) return;
   failed_ = true;
+  needs_other_release_ = absl::IsUnimplemented(status);
   error_ = std::string(status.message());
   context_.report_soon = true;
   spdlog::error("shard {}: this replica is out of service: {}", shard_, error_);

@@ -22,6 +22,8 @@ class ReplicaStorage {
   bool ready() const { return state_.has_value() && !failed_; }
   bool loading() const { return !state_ && !receiving_; }  // It does not yet know what it holds.
   bool failed() const { return failed_; }
+  // It has failed because its files have a format that this release does not know.
+  bool needs_other_release() const { return needs_other_release_; }
   // A read has failed while loading. The files are left as they are, and tried again and again.
   bool unreadable() const { return unreadable_ && loading(); }
   // A primary can supply what is unreadable, so the next try gives that up.
@@ -114,6 +116,7 @@ class ReplicaStorage {
   std::shared_ptr<Weights> discarded_weights_;  // Freed by the next load.
   uint64_t generation_ = 0;                     // Counts the calls of Discard.
   bool failed_ = false;
+  bool needs_other_release_ = false;
   bool receiving_ = false;
   bool unreadable_ = false;
   std::optional<Time> load_again_at_;

@@ -149,6 +149,11 @@ class ServerNode final : public Server {
       if (replica != nullptr) replica->OnPulse(connection);
       return replica != nullptr;
     }
+    if (message.has_large_request()) {
+      Replica* replica = Find(message.large_request().shard());
+      if (replica != nullptr) replica->OnLargeRequest(connection, message.large_request().bytes());
+      return replica != nullptr;
+    }
     if (message.has_standby()) {
       standbys_.Renew(connection);
       return true;
@@ -225,6 +230,8 @@ class ServerNode final : public Server {
     report.set_address(context_.setup.address);
     report.set_queued_bytes(context_.parked_bytes);
     report.set_disk_wait_ms(ToMilliseconds(disk_wait_));
+    if (context_.slow_write_ended)
+      report.set_since_slow_write_ms(context_.MillisSince(*context_.slow_write_ended));
     report.set_load_wait_ms(ToMilliseconds(load_wait_));
     report.set_disk_busy_us(disk_busy_ / 1us);
     VisitTimeSpent(

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "master/judgement/placement.h"
+#include "master/judgement/stall.h"
 
 namespace nightjar {
 namespace {
@@ -14,10 +15,13 @@ constexpr Duration kSlowJoinerWait = 4s;
 struct Doubts {
   bool silent;
   bool draining;
+  bool export_hangs;  // Another export would wait behind that one.
   bool slow;
   bool in_trouble;
   bool crowded;  // Its machine leads another shard.
-  auto rank() const { return std::tuple(silent, draining, slow, in_trouble, crowded); }
+  auto rank() const {
+    return std::tuple(silent, draining, export_hangs, slow, in_trouble, crowded);
+  }
 };
 
 // In a ring every server leads a shard of its own, so this says nothing there.
@@ -32,8 +36,10 @@ Doubts DoubtsAbout(const Cluster& cluster, const pb::Member& member) {
   const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
   return {!cluster.Responsive(cluster.servers[member.server()]),
           machine == nullptr || machine->report.draining(),
+          OutlastsCutExport(cluster, member.server()),
           machine != nullptr && FoundSlow(cluster, *machine),
-          machine != nullptr && InTrouble(cluster, *machine),
+          (machine != nullptr && InTrouble(cluster, *machine)) ||
+              WritesSlowly(cluster.servers[member.server()]),
           machine != nullptr && LeadsAnotherShard(cluster, *machine, member.server())};
 }
 
@@ -63,7 +69,11 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
           : best.server() == cluster.map.PreferredPrimary(shard);
   const bool preferred = evens_load && !DoubtsAbout(cluster, best).in_trouble;
   const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
-  return ready && (draining || ((slow || preferred) && !exporting)) ? best : config.primary();
+  const bool hangs = !cluster.shard(shard).has_part() &&
+                     DoubtsAbout(cluster, config.primary()).export_hangs &&
+                     !DoubtsAbout(cluster, best).export_hangs;
+  return ready && (draining || hangs || ((slow || preferred) && !exporting)) ? best
+                                                                             : config.primary();
 }
 
 bool JoinerHoldsCommits(const Cluster& cluster, ShardId shard) {

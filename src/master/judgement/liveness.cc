@@ -242,7 +242,10 @@ Duration Liveness::RunningProcessLimit(Slot slot) const {
   if (view.heard) return limit + (Corroborated(slot) ? kRunning : 2 * kRunning);
   // A user's program may load much before it joins, so it is judged against its peers.
   const bool custom = !slot.is_server() && cluster_.job.model() == pb::JobSpec::CUSTOM;
-  return custom && view.seen ? Duration::max() : limit + kStartUp;
+  if (custom && view.seen) return Duration::max();
+  if (slot.is_server()) return limit + kStartUp;
+  return limit + kStartUp +
+         std::max(StartCountsFrom(cluster_, slot.id) - view.last_heard, Duration{});
 }
 
 }  // namespace nightjar

@@ -76,14 +76,29 @@ void PaceSurvey::SampleShards(Moment last_sample) {
   }
 }
 
+// A slow machine slows all its workers, so they count as one while they are the minority.
+bool PaceSurvey::FewHoldReads(const pb::ReplicaReport& report) const {
+  const size_t holding = report.holding_tasks().size();
+  const size_t few = std::max<size_t>(tasks_.size() / 8, 1);
+  if (holding >= kMostTasksNamed) return false;
+  if (holding <= few) return true;
+  std::set<const MachineView*> machines;
+  for (const TaskIndex task : report.holding_tasks()) {
+    const MachineView* machine =
+        task < tasks_.size() ? cluster_.MachineOf(Slot::Worker(task)) : nullptr;
+    if (machine == nullptr || machine->report.whole_cluster()) return false;
+    machines.insert(machine);
+  }
+  return machines.size() == 1 && 2 * holding <= tasks_.size();
+}
+
 void PaceSurvey::SampleTasks(Duration elapsed) {
-  const int few = std::clamp(static_cast<int>(tasks_.size()) / 8, 1, kMostTasksNamed - 1);
   std::set<TaskIndex> holding;
   for (ShardId id = 0; id < shards_.size(); ++id) {
     const pb::ReplicaReport* report = cluster_.PrimaryReport(id);
     // A shard that is slow to commit may already have the steps that its readers wait for.
     if (report == nullptr || !cluster_.shards[id].calm_since) continue;
-    if (report->holding_tasks_size() > few) continue;
+    if (!FewHoldReads(*report)) continue;
     holding.insert(report->holding_tasks().begin(), report->holding_tasks().end());
   }
   for (const TaskIndex task : holding) {
@@ -216,29 +231,65 @@ std::optional<Laggard> PaceSurvey::FindServer() const {
                  std::move(work)};
 }
 
-std::optional<Laggard> PaceSurvey::FindWorker() const {
-  std::vector<double> holding;
-  for (const TaskWaits& task : tasks_) {
-    const bool at_work = task.holding.measured() && task.waiting.value() < workers_waiting_ / 2;
-    holding.push_back(at_work ? task.holding.value() : 0);
+bool PaceSurvey::IsAtWork(TaskIndex task) const {
+  return tasks_[task].holding.measured() && tasks_[task].waiting.value() < workers_waiting_ / 2;
+}
+
+// The task, and those on its machine that wait as little.
+std::vector<TaskIndex> PaceSurvey::AtWorkBeside(TaskIndex task) const {
+  std::vector<TaskIndex> group{task};
+  const MachineView* machine = cluster_.MachineOf(Slot::Worker(task));
+  if (machine == nullptr || machine->report.whole_cluster()) return group;
+  for (TaskIndex id = 0; id < tasks_.size(); ++id) {
+    if (id != task && IsAtWork(id) && cluster_.MachineOf(Slot::Worker(id)) == machine)
+      group.push_back(id);
   }
-  const auto task = Outlier(holding, holding.size());
-  // One that has stopped altogether is for Progress to judge.
-  if (!task || Millis(cluster_.workers[*task].report.unaided_ms()) > kStallLimit / 2) return {};
-  const auto others = static_cast<double>(std::max(training_ - 1, 1));
-  const double share =
-      std::min(1.0, (workers_waiting_ * training_ - tasks_[*task].waiting.value()) / others);
+  if (std::cmp_greater(2 * group.size(), training_)) group.resize(1);
+  return group;
+}
+
+std::optional<Laggard> PaceSurvey::FindWorker() const {
+  std::vector<double> holding(tasks_.size());
+  for (TaskIndex id = 0; id < tasks_.size(); ++id) {
+    if (IsAtWork(id)) holding[id] = tasks_[id].holding.value();
+  }
+  const auto last = static_cast<uint32_t>(std::ranges::max_element(holding) - holding.begin());
+  std::vector<TaskIndex> group = AtWorkBeside(last);
+  // Neighbours are last by turns. They are one laggard, which keeps the name that it has.
+  const double held = holding[last];
+  if (laggard_ && !laggard_->who.slot.is_server()) {
+    const auto named = std::ranges::find(group, TaskIndex(laggard_->who.slot.id));
+    if (named != group.end()) std::iter_swap(group.begin(), named);
+  }
+  const TaskIndex task = group[0];
+  double waiting = workers_waiting_ * training_;
+  double steps = 0;
+  for (const TaskWaits& each : tasks_) steps += each.steps.value();
+  for (const TaskIndex id : group) {
+    // One that has stopped altogether is for Progress to judge.
+    if (Millis(cluster_.workers[id].report.unaided_ms()) > kStallLimit / 2) return {};
+    holding[id] = id == task ? held : 0;
+    waiting -= tasks_[id].waiting.value();
+    steps -= tasks_[id].steps.value();
+  }
+  if (Outlier(holding, holding.size() - group.size() + 1) != task.value()) return {};
+  const auto others = static_cast<double>(std::max(training_ - static_cast<int>(group.size()), 1));
+  const double share = std::min(1.0, waiting / others);
   // One that is as fast as the others, but a whole staleness behind, also keeps them waiting a
   // little.
   if (share < kLaggingWorkerShare) return std::nullopt;
   // Nor is one slow that is catching up with them.
-  const double own_steps = tasks_[*task].steps.value();
-  double all_steps = 0;
-  for (const TaskWaits& each : tasks_) all_steps += each.steps.value();
-  if (own_steps > kFarMoreWork * (all_steps - own_steps) / others) return std::nullopt;
-  const std::string evidence =
-      absl::StrFormat("the other tasks wait for it %.0f%% of the time", 100 * share);
-  return Laggard{{Slot::Worker(*task), evidence}, std::min(share, holding[*task]), true};
+  const auto catches_up = [&](TaskIndex id) {
+    return tasks_[id].steps.value() > kFarMoreWork * steps / others;
+  };
+  if (catches_up(task)) return std::nullopt;
+  std::erase_if(group, [&](TaskIndex id) { return id == task || catches_up(id); });
+  const std::string evidence = absl::StrFormat("the other tasks wait for %s %.0f%% of the time",
+                                               group.empty() ? "it" : "its machine", 100 * share);
+  return Laggard{.who = {Slot::Worker(task), evidence},
+                 .share = std::min(share, held),
+                 .slow_machine = true,
+                 .neighbours = std::move(group)};
 }
 
 Duration PaceSurvey::Limit(Slot slot) const {

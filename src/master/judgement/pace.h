@@ -27,6 +27,8 @@ struct Laggard {
   std::vector<double> loads = {};
   // Likewise each server's work, as a multiple of the usual primary's, and at least 1.
   std::vector<double> work = {};
+  // If it is a worker: those on its machine that are as slow.
+  std::vector<TaskIndex> neighbours = {};
 };
 
 class PaceSurvey {
@@ -61,8 +63,11 @@ class PaceSurvey {
   };
 
   void SampleShards(Moment last_sample);
+  bool FewHoldReads(const pb::ReplicaReport& report) const;
   void SampleTasks(Duration elapsed);
   std::optional<Laggard> FindServer() const;
+  bool IsAtWork(TaskIndex task) const;
+  std::vector<TaskIndex> AtWorkBeside(TaskIndex task) const;
   std::optional<Laggard> FindWorker() const;
   std::vector<double> LoadsBeside(ServerId laggard) const;
   std::optional<ServerId> StandsInFor(ServerId server) const;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "master/judgement/placement.h"
+
 namespace nightjar {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr uint32_t kHangsInARow = 3;
 // get faster as a job goes on, so that is remembered for good.
 constexpr int kForgetting = 100;
 constexpr int kNeverForgetting = 1'000'000;
+// An attempt that has saved fewer steps has yet to show that its steps are short.
+constexpr uint64_t kFirstSteps = 3;
 // One task alone loads the previous model, so it has no peers to be compared with.
 constexpr Duration kUsualComparison = 2 * kPromise;
 
@@ -51,6 +55,23 @@ bool IsUsersWork(const pb::JobSpec& job, Stall::Activity activity) {
   return job.model() == pb::JobSpec::CUSTOM && !AwaitsStorage(activity);
 }
 
+// Its disk is slow, but finishes one write after another. A successor would get the same disk, and
+// a shard has no two quick replicas that could commit meanwhile.
+bool IsSlowButNeeded(const Cluster& cluster, ServerId id, const Stall& stall) {
+  if ((stall.activity != Stall::kSync && stall.activity != Stall::kLoading) ||
+      !WritesSlowly(cluster.servers[id]) || stall.lasted >= kPromise) {
+    return false;
+  }
+  const auto needs_it = [&](ShardId shard) {
+    const auto stands_in = [&](const pb::Member& member) {
+      return cluster.Usable(shard, member) && !WritesSlowly(cluster.servers[member.server()]);
+    };
+    return std::ranges::count_if(cluster.config(shard).in_sync(), stands_in) < 2;
+  };
+  return std::ranges::any_of(cluster.map.ShardsOf(id), needs_it) &&
+         !HasUntriedMachine(cluster, Slot::Server(id));
+}
+
 }  // namespace
 
 Duration HangLimit(uint32_t stalls) {
@@ -68,7 +89,8 @@ bool HangsOnWorkingDisk(const ServerView& server) {
   return server.disk_answered && server.last_heard - *server.disk_answered >= kDiskBacklog;
 }
 
-Progress::Progress(const Cluster& cluster) : cluster_(cluster), watches_(cluster.slots.size()) {
+Progress::Progress(const Cluster& cluster)
+    : cluster_(cluster), watches_(cluster.slots.size()), recurring_step_(kForgetting) {
   // Only a user's own program may be slow in ways that nothing shows yet.
   for (const auto activity : {Stall::kStarting, Stall::kReading, Stall::kStep, Stall::kSync}) {
     if (!IsUsersWork(cluster.job, activity)) Learn(activity, {});
@@ -96,6 +118,24 @@ void Progress::Learn(Stall::Activity activity, Duration lasted) {
   peers.longest_wait.Observe(now, lasted);
 }
 
+// Steps that overlap may have had one cause, and a warm-up comes again only with a new process.
+void Progress::LearnStep(Duration lasted, bool warms_up) {
+  const Moment now = cluster_.clock.now();
+  const std::optional<RecentMaximum>& longest = peers_[Stall::kStep].usual;
+  if (!longest || lasted > std::max(kStallLimit, kTimesUsual * longest->At(now))) {
+    novel_step_ended_ = now;
+  } else if (!warms_up && now - lasted + kStallLimit / 2 >= novel_step_ended_) {
+    recurring_step_.Observe(now, lasted);
+  }
+}
+
+uint64_t Progress::StepsOfAttempt(Slot slot, const Watch& watch) const {
+  const pb::WorkerReport& report = cluster_.workers[slot.id].report;
+  const uint64_t saved = report.saved_steps();
+  return saved -
+         std::min(saved, std::max(watch.first_step.value_or(saved), report.seeking_steps()));
+}
+
 void Progress::Follow(Slot slot) {
   const pb::AttemptState& attempt = cluster_.attempt(slot);
   const ProcessView& view = cluster_.view(slot);
@@ -104,6 +144,10 @@ void Progress::Follow(Slot slot) {
                                           .stall = StallOf(cluster_, slot),
                                           .on_trial = IsOnTrial(cluster_, slot)};
   if (before.on_trial && !now.on_trial) cured_at_[slot.role] = cluster_.clock.now();
+  if (before.attempt == now.attempt) now.first_step = before.first_step;
+  if (!slot.is_server() && !now.first_step && cluster_.workers[slot.id].report.joined())
+    now.first_step = cluster_.workers[slot.id].report.saved_steps();
+  now.warms_up = !slot.is_server() && attempt.stalls() == 0 && StepsOfAttempt(slot, now) == 0;
   const bool was_stalled = before.stall && before.attempt == now.attempt;
   const bool goes_on = was_stalled && now.stall && now.stall->activity == before.stall->activity &&
                        now.stall->lasted >= before.stall->lasted;
@@ -119,9 +163,13 @@ void Progress::Follow(Slot slot) {
   const Stall::Activity activity = before.stall->activity;
   // Only a start that this master ordered was timed from its beginning.
   if (activity == Stall::kStarting && view.launched_on == 0) return;
+  // It has lost the lead, and its export still hangs.
+  if (activity == Stall::kExport && OutlastsCutExport(cluster_, slot.id)) return;
   // It went on for some time after the last report of it.
-  Learn(activity,
-        before.witnessed + std::min(before.witnessed, Millis(cluster_.job.report_interval_ms())));
+  const Duration lasted =
+      before.witnessed + std::min(before.witnessed, Millis(cluster_.job.report_interval_ms()));
+  if (activity == Stall::kStep) LearnStep(lasted, before.warms_up);
+  Learn(activity, lasted);
 }
 
 void Progress::Survey() {
@@ -211,6 +259,19 @@ Duration Progress::Limit(Slot slot, const Watch& watch, bool urgent) const {
          CrowdingAllowance(*cluster_.MachineOf(slot));
 }
 
+// The built-in trainers compute or read all through a step. A user's program may instead wait for
+// something of its own, and is believed once steps have taken that long more than once.
+bool Progress::IsIdleTooLong(Slot slot, const Watch& watch) const {
+  if (watch.stall->activity != Stall::kStep) return false;
+  Duration limit = kIdleLimit;
+  if (IsUsersWork(cluster_.job, Stall::kStep)) {
+    if (TriesOf(cluster_, slot) > 0 || StepsOfAttempt(slot, watch) < kFirstSteps) return false;
+    limit = std::max(limit, kTimesUsual * recurring_step_.At(cluster_.clock.now()));
+  }
+  return std::min(watch.witnessed, Millis(cluster_.workers[slot.id].report.idle_ms())) >=
+         limit + CrowdingAllowance(*cluster_.MachineOf(slot));
+}
+
 std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
   const Watch& watch = watches_[IndexOf(slot)];
   if (watch.witnessed < kStallLimit) return std::nullopt;
@@ -218,6 +279,7 @@ std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
   const bool common = SharesCause(slot, *watch.stall);
   // A server's successor can show nothing while its peers are hung, so servers have no probe.
   if (common && !slot.is_server() && peers_[activity].probe != slot) return std::nullopt;
+  if (slot.is_server() && IsSlowButNeeded(cluster_, slot.id, *watch.stall)) return std::nullopt;
   // Exports are cut off one at a time, since the fault may be in the storage that all write to.
   const bool exports = activity == Stall::kExport;
   const Observations& observed = cluster_.observed;
@@ -225,12 +287,21 @@ std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
       cluster_.clock.Since(observed.last_export_stall) < HangLimit(observed.export_stalls)) {
     return std::nullopt;
   }
-  if (watch.witnessed < Limit(slot, watch, (awaited || exports) && !common)) return std::nullopt;
+  if (watch.witnessed < Limit(slot, watch, (awaited || exports) && !common) &&
+      !IsIdleTooLong(slot, watch)) {
+    return std::nullopt;
+  }
+  // A part has been finished since the last was cut off, so those that hung with it go together.
+  // A shard's last replica first gives the others time to come back.
+  const bool follows =
+      exports && observed.export_stalls == 0 && OutlastsCutExport(cluster_, slot.id);
+  const bool is_last = follows && cluster_.ReplicasWithout(slot.id) == 0;
+  if (is_last && cluster_.clock.Since(observed.last_export_stall) < kOneFault) return std::nullopt;
   return Verdict{
       .cause = activity == Stall::kSync ? pb::Replacement::DISK_FAILED : pb::Replacement::HUNG,
       .detail = absl::StrFormat("%s after %.1f s", Describe(activity), Seconds(watch.witnessed)),
       .stalled = watch.witnessed,
-      .in_export = exports};
+      .in_export = exports && (!follows || is_last)};
 }
 
 }  // namespace nightjar

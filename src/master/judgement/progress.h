@@ -3,6 +3,7 @@
 // One rule covers every activity. A process is stalled while it spends time on one piece of work
 // without waiting for anyone else. It is hung once that has lasted twice as long as such work has
 // lately taken anywhere in the job. If its predecessors were found hung too, it gets longer.
+// A worker that does not even compute gets more than the promise only if it may need that.
 // docs/reference/liveness.md has the limits.
 #pragma once
 
@@ -35,6 +36,8 @@ class Progress {
     Duration witnessed{};  // The part of it in which the process reported on time.
     Moment heard{};
     bool on_trial = false;  // Its predecessor was found hung, and it has made no progress yet.
+    std::optional<uint64_t> first_step;  // The first of its own, once a worker has joined.
+    bool warms_up = false;               // It is at that step, which was not cut off before.
   };
   // All attempts that are at one activity.
   struct Peers {
@@ -46,7 +49,10 @@ class Progress {
 
   size_t IndexOf(Slot slot) const;
   void Learn(Stall::Activity activity, Duration lasted);
+  void LearnStep(Duration lasted, bool warms_up);
   void Follow(Slot slot);
+  uint64_t StepsOfAttempt(Slot slot, const Watch& watch) const;
+  bool IsIdleTooLong(Slot slot, const Watch& watch) const;
   bool IsPastDeadline(Slot slot) const;
   bool SharesCause(Slot slot, const Stall& stall) const;
   // `urgent`: the job waits for it, and its peers are not stalled alike.
@@ -56,7 +62,9 @@ class Progress {
   const Cluster& cluster_;
   std::vector<Watch> watches_;  // In the order of Cluster::slots.
   std::array<Peers, Stall::kActivities> peers_;
-  std::array<uint32_t, 2> at_work_{};              // By role.
+  RecentMaximum recurring_step_;       // A length that steps have had more than once.
+  Moment novel_step_ended_{};          // The latest that took far longer than any before.
+  std::array<uint32_t, 2> at_work_{};  // By role.
   std::array<std::optional<Moment>, 2> cured_at_;  // When replacing a hung attempt last helped.
 };
 

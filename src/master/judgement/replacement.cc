@@ -176,6 +176,19 @@ std::optional<Decision> DecideOnWorker(const Cluster& cluster, const Liveness& l
   return std::nullopt;
 }
 
+std::optional<std::string> FindOtherRelease(const Cluster& cluster, ServerId id) {
+  for (const pb::ReplicaReport& replica : cluster.servers[id].report.replicas()) {
+    if (!replica.other_release() || replica.shard() >= cluster.shards.size() ||
+        cluster.config(replica.shard()).has_primary()) {
+      continue;
+    }
+    return absl::StrCat("another release wrote shard ", replica.shard(), " on ",
+                        cluster.HostOf(Slot::Server(id)), ": ", replica.error(),
+                        ". Resume the job with that release, or start over with --fresh");
+  }
+  return std::nullopt;
+}
+
 bool StartsWithout(const Cluster& cluster, ServerId id) {
   const auto has_servers = [](const MachineView& machine) { return !machine.servers.empty(); };
   return cluster.attempt(Slot::Server(id)).number() == 1 && cluster.clock.now() >= kOneFault &&

@@ -21,6 +21,9 @@ std::optional<Decision> DecideOnWorker(const Cluster& cluster, const Liveness& l
 // Whether to give up the first attempt of a server for which there is no machine. Its shards count
 // on that attempt, and without it they can start as they would go on after a loss.
 bool StartsWithout(const Cluster& cluster, ServerId id);
+
+// Why the job must fail, if a shard is down and this server has its files in an unknown format.
+std::optional<std::string> FindOtherRelease(const Cluster& cluster, ServerId id);
 // Whether to wait for more agents before placing anything, lest the first get the whole job.
 bool AgentsAreStillArriving(const Cluster& cluster);
 // Whether a new job's servers can all have machines that run no workers. They then start loading

@@ -24,7 +24,7 @@ std::optional<Stall> WorkerStall(const Cluster& cluster, TaskIndex id) {
                          cluster.job.model() != pb::JobSpec::CUSTOM)) {
       return std::nullopt;
     }
-    return Stall{Stall::kStarting, cluster.clock.Since(worker.seen_since)};
+    return Stall{Stall::kStarting, cluster.clock.Since(StartCountsFrom(cluster, id))};
   }
   const Duration lasted = Millis(worker.report.unaided_ms());
   const bool done = cluster.task(id).done();
@@ -59,6 +59,11 @@ std::optional<Stall> FollowerStall(const Cluster& cluster, const pb::ReplicaRepo
     if (joiner.member() == follower && joiner.phase() >= pb::CatchUp::SNAPSHOT)
       lasted = Millis(joiner.idle_ms());
   }
+  // The primary's report may be older than the write that the wait was for.
+  for (const ServerView* server : {&primary, &own}) {
+    if (server->report.has_since_slow_write_ms())
+      lasted = std::min(lasted, Millis(server->report.since_slow_write_ms()));
+  }
   return Stall{Stall::kFollowing, std::min(lasted, cluster.clock.Since(primary.steady_since))};
 }
 
@@ -88,9 +93,32 @@ std::optional<Stall> ServerStall(const Cluster& cluster, ServerId id) {
 
 }  // namespace
 
+Moment StartCountsFrom(const Cluster& cluster, TaskIndex id) {
+  const WorkerView& worker = cluster.workers[id];
+  const MachineView& machine = *cluster.MachineOf(Slot::Worker(id));
+  const bool waits_turn =
+      (worker.seen && worker.seen->pid() == 0) || machine.load() > machine.cores();
+  return std::max(worker.seen ? worker.seen_since : worker.last_heard,
+                  waits_turn ? machine.start_advanced : Moment{});
+}
+
 std::optional<Stall> StallOf(const Cluster& cluster, Slot slot) {
   if (!MayLaunch(cluster.attempt(slot))) return std::nullopt;
   return slot.is_server() ? ServerStall(cluster, slot.id) : WorkerStall(cluster, slot.id);
+}
+
+bool WritesSlowly(const ServerView& server) {
+  return server.report.has_since_slow_write_ms() &&
+         Millis(server.report.since_slow_write_ms()) < kOneFault;
+}
+
+bool OutlastsCutExport(const Cluster& cluster, ServerId server) {
+  const Moment cut = cluster.observed.last_export_stall;
+  const ServerView& view = cluster.servers[server];
+  return cut > Moment{} && std::ranges::any_of(view.report.replicas(), [&](const auto& replica) {
+           const Duration wait = Millis(replica.export_wait_ms());
+           return wait >= kStallLimit && view.last_heard - wait <= cut - kStallLimit / 2;
+         });
 }
 
 const char* Describe(Stall::Activity activity) { return kDescriptions[activity]; }

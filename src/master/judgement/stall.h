@@ -23,8 +23,18 @@ struct Stall {
   Duration lasted;
 };
 
+// For a worker that has yet to report. While it waits to be started, or
+// shares a core, the progress of its neighbours' starts is its own.
+Moment StartCountsFrom(const Cluster& cluster, TaskIndex id);
+
 // What this attempt is doing by itself, and for how long it has been at it.
 std::optional<Stall> StallOf(const Cluster& cluster, Slot slot);
+
+// Its disk has lately finished a write, though slowly.
+bool WritesSlowly(const ServerView& server);
+
+// The server's export had already stalled when another was last cut off as hung, and still does.
+bool OutlastsCutExport(const Cluster& cluster, ServerId server);
 
 // For a verdict, as in "it had received no input".
 const char* Describe(Stall::Activity activity);

@@ -24,6 +24,7 @@ bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
 void Attempts::Replace(size_t scorers_wanted) {
   liveness_.Survey();
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+    if (const auto cause = FindOtherRelease(cluster_, id)) return state_.Fail(*cause);
     TrackWholeness(id);
     const std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
     if (decision && decision->withdraws) {
@@ -101,6 +102,14 @@ void Attempts::LeaveSlowMachine() {
   if (!relief->move_to) return pace_.NoteHandOver();
   pace_.NoteMove(slot);
   Apply(slot, Decision{{pb::Replacement::SLOW, laggard->who.evidence}, relief->move_to});
+  for (const TaskIndex task : laggard->neighbours) {
+    const Laggard neighbour{{Slot::Worker(task), laggard->who.evidence}, laggard->share};
+    const std::optional<Relief> place = ChooseRelief(cluster_, neighbour, AllServersAreWhole());
+    if (!place) return;
+    pace_.NoteMove(neighbour.who.slot);
+    Apply(neighbour.who.slot,
+          Decision{{pb::Replacement::SLOW, neighbour.who.evidence}, place->move_to});
+  }
 }
 
 void Attempts::Supersede(Slot slot, const Verdict& verdict) {

@@ -63,7 +63,8 @@ struct MachineView : Contact {
   Moment held_up_until{};    // Its reports wait behind a frame that is still arriving.
   std::optional<Moment> closed;
   Moment draining_since{};
-  uint32_t workers = 0;  // Placed here in the draft.
+  Moment start_advanced{};  // When an attempt here last got its process, or first reported.
+  uint32_t workers = 0;     // Placed here in the draft.
   std::vector<ServerId> servers;
   std::vector<Supersession> strays;  // Ended in the draft, and not yet stopped.
   bool hosts_master = false;

@@ -99,7 +99,10 @@ void Reports::Hear(Contact& contact, const MachineView& machine, bool typical) {
 
 void Reports::HearProcess(Slot slot) {
   MachineView& machine = observed_.machines[cluster_.attempt(slot).machine()];
-  if (!cluster_.view(slot).heard) machine.launch_failed[slot.role].reset();
+  if (!cluster_.view(slot).heard) {
+    machine.launch_failed[slot.role].reset();
+    machine.start_advanced = cluster_.clock.now();
+  }
   Hear(observed_.view(slot), machine, true);
 }
 
@@ -293,6 +296,8 @@ void Reports::NoteProcess(MachineId id, const pb::ProcessReport& process) {
   if (view.seen && view.seen->state() == process.state() && view.seen->pid() == process.pid()) {
     return;
   }
+  if (process.pid() != 0 && (!view.seen || view.seen->pid() == 0))
+    observed_.machines[id].start_advanced = cluster_.clock.now();
   view.seen = process;
   view.seen_since = cluster_.clock.now();
   state_.ConfirmLaunch(*slot, process);

@@ -21,6 +21,8 @@ constexpr Duration kStallLimit = kOneFault / 2;
 constexpr Duration kUnprovenStallLimit = kPromise - kOneFault - kStallLimit;
 // Once a task has stood still for this long, over whatever faults, only the first limit is left.
 constexpr Duration kSeriesLimit = kPromise - kOneFault;
+// A worker that does not even compute has this long, whatever one earlier step has taken.
+constexpr Duration kIdleLimit = kPromise - kOneFault;
 // A write is overdue after so long, and the server's agent is asked to make one like it.
 constexpr Duration kOverdueWrite = kStallLimit / 2;
 // If that gets through, so should the server's. A disk that wakes from a pause has a backlog.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """An interrupted job's snapshots say that their weights have format version 2, with sound checksums, as a later release
-would write them. They must be refused and left alone. --control changes no file, and the job resumes."""
+would write them. They must be refused by name and left alone. --control changes no file, and the job resumes."""
 
 import ctypes
 import glob
@@ -72,7 +72,7 @@ def case(r):
         code, text = None, "it still runs"
     gone = sum(digest(path) != was for path, was in zip(snapshots, before, strict=False))
     return (
-        gone > 0,
+        gone > 0 or not code or "unknown version" not in text,
         f"exit {code}; {gone} of {len(snapshots)} snapshots were deleted or overwritten: {last_line(text)}",
     )
 

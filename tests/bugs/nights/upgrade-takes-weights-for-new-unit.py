@@ -1,16 +1,19 @@
 #!/usr/bin/python3
 """A series with --l1 1, whose clicks weigh 0.02, goes on with the same command after an upgrade.
 
-The second night must keep the first one's weights. That model is given the report that 0.2.0 would
-have written: it has no series, and its beta follows the mean row weight. --control leaves it as is.
+The second night must keep the first one's weights. tests/released/light-clicks.tar.xz holds that
+first night as 0.1.0 (692b20d) and 0.2.0 (71d9c1c) trained it, with `train`, OPTIONS and the file
+2027-01-01.csv that is written below. With --control, this release trains both nights.
 """
 
-import glob
-import json
+import os
+import shutil
+import tarfile
 
 import numpy as np
-from nightly_kit import CONTROL, clicks, end, must, named, report, scratch, write_csv
+from nightly_kit import CONTROL, clicks, end, must, named, scratch, write_csv
 
+ARCHIVE = os.path.abspath("tests/released/light-clicks.tar.xz")
 OPTIONS = ["--format", "csv", "--label", "click", "--weight", "w", "--l1", "1", "--out", "m"]
 rng = np.random.default_rng(1)
 PLACE, SITE = rng.normal(0, 0.7, 50), rng.normal(0, 0.7, 300)
@@ -21,17 +24,6 @@ def write(path, rows):
     labels = clicks(rng, -1.5 + PLACE[place] + SITE[site])
     weights = np.where(labels, 0.02, 1)
     write_csv(path, dict(click=labels, place=named("p", place), site=named("s", site), w=weights))
-    return weights.mean()
-
-
-def backdate(mean_weight):
-    for path in ["m/report.json", *glob.glob("m/versions/*.json")]:
-        with open(path) as file:
-            old = json.load(file)
-        del old["checksum"], old["model"]["job"]["series"]
-        old["model"]["job"]["matrices"][0]["beta"] = 10 * mean_weight
-        with open(path, "w") as file:
-            json.dump(old, file)
 
 
 def weights_in_use():
@@ -39,13 +31,24 @@ def weights_in_use():
 
 
 with scratch():
-    mean_weight = write("2027-01-01.csv", 400000)
+    write("test.csv", 100000)
+    write("2027-01-01.csv", 400000)
     write("2027-01-02.csv", 20000)
-    must("train", *OPTIONS, "--data", "2027-01-01.csv")
-    if not CONTROL:
-        backdate(mean_weight)
-    before = weights_in_use()
-    must("train", *OPTIONS, "--init", "m", "--accept", "volume", "--data", "2027-01-02.csv")
-    after = weights_in_use()
-    beta = report("m")["model"]["job"]["matrices"][0]["beta"]
-    end(int(after < 0.9 * before), f"{before} weights became {after}; beta {beta:.2f}")
+    with tarfile.open(ARCHIVE) as archive:
+        archive.extractall()
+    counts = {}
+    for release in ["this"] if CONTROL else ["0.1.0", "0.2.0"]:
+        if CONTROL:
+            must("train", *OPTIONS, "--data", "2027-01-01.csv")
+        else:
+            os.rename(release, "m")
+        before = weights_in_use()
+        must("train", *OPTIONS, "--init", "m", "--accept", "volume", "--data", "2027-01-02.csv")
+        counts[release] = before, weights_in_use()
+        shutil.rmtree("m")
+    if min(before for before, _ in counts.values()) < 200:
+        end(2, f"could not judge: the first night has too few weights: {counts}")
+    end(
+        int(any(after < 0.9 * before for before, after in counts.values())),
+        f"weights before and after the second night: {counts}",
+    )

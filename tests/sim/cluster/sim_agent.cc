@@ -204,6 +204,9 @@ class SimAgent : public Node, public AgentHost, public Launcher {
                       .storage_progress = [exported] { return *exported; },
                       .create_weights = create,
                       .limits = stage_.scenario.limits};
+    if (stage_.refuses_snapshots) {
+      setup.create_weights = [](auto&&...) { return absl::UnimplementedError("unknown version"); };
+    }
     Server& server =
         process.Host(Server::Create(std::move(setup), process, process.Mount(disk), process));
     server.SetAgent(child.own_end);
@@ -215,6 +218,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     auto workload = std::make_unique<Workload>(stage_.scenario, stage_.audit, process, id,
                                                stage_.world.random().Next());
     workload->hung = [&process] { return process.hangs > 0; };
+    if (stage_.all_workers_read) workload->AlwaysRead();
     workload->SetAgent(child.own_end);
     Session& session = process.Host(std::move(workload)).session();
     ExitWhen(child, [&session] { return session.end().has_value(); });

@@ -63,6 +63,8 @@ struct Stage {
   const Scenario scenario;
   World world;
   Audit audit;
+  bool all_workers_read = false;   // Otherwise some only push.
+  bool refuses_snapshots = false;  // As new servers would those of a later release.
   SimStore store;
   FiniteStore store_load{world, scenario, store.up};
   // Makes the process a master. It calls `listens` once its address is in the store.

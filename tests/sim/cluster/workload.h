@@ -17,6 +17,7 @@ class Workload : public Node {
   // While this holds, the program stands still and only its session goes on.
   std::function<bool()> hung = [] { return false; };
 
+  void AlwaysRead() { blind_ = false; }
   void SetAgent(ConnectionId link) { session_->SetAgent(link); }
   Session& session() { return *session_; }
 
@@ -55,7 +56,7 @@ class Workload : public Node {
   const std::unique_ptr<Session> session_;
   StepBuilder step_;
   const uint32_t read_ahead_;  // Steps.
-  const bool blind_;           // No attempt of it reads, so only unsaved steps hold it back.
+  bool blind_;                 // No attempt of it reads, so only unsaved steps hold it back.
 
   bool joined_ = false;
   bool finished_ = false;

@@ -155,7 +155,9 @@ void Process::ScheduleWork(Lane& lane) {
     --hangs;
     return world_.Trace(name_, " hangs in background work");
   }
-  const Duration delay = world_.random().Around(world_.options().work_delay) + extra_work_delay;
+  shared_work_until_ = std::max(shared_work_until_, world_.now()) + shared_work_delay;
+  const Duration delay = world_.random().Around(world_.options().work_delay) + extra_work_delay +
+                         (shared_work_until_ - world_.now());
   WhenRunning(delay, [this, &lane] {
     if (lane.waiting.front().work) lane.waiting.front().work();
     lane.finished.push_back(std::move(lane.waiting.front().done));

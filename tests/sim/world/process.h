@@ -59,7 +59,8 @@ class Process : public Network, public Background {
   uint32_t hangs = 0;
   // Whether its agent sees a pause, as it does SIGSTOP. If unset, it sees half of them.
   std::optional<bool> shows_pause;
-  Duration extra_work_delay{};  // For each background job.
+  Duration extra_work_delay{};   // For each background job.
+  Duration shared_work_delay{};  // Likewise, but the lanes take turns, as on one slow disk.
 
   ConnectionId Connect(const std::string& address) override;
   void Send(ConnectionId connection, FrameType type, ByteView head, SharedBytes body) override;
@@ -109,6 +110,7 @@ class Process : public Network, public Background {
   Time timer_ = Time::max();  // The earliest timer event that is queued.
   absl::btree_map<ConnectionId, Socket> sockets_;
   std::map<uint32_t, Lane> lanes_;
+  Time shared_work_until_;
   std::vector<std::unique_ptr<Disk>> mounts_;
   std::unique_ptr<Node> node_;
 };

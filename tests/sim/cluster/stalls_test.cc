@@ -1,0 +1,234 @@
+// Hangs and slowness that no weather brings about, played on the real master, agents and servers.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "master/state/timeouts.h"
+#include "sim/cluster/masters.h"
+
+namespace nightjar::sim {
+namespace {
+
+struct StallShape {
+  uint32_t workers = 3;
+  uint32_t servers = 3;
+  uint32_t worker_machines = 3;
+  uint32_t cores = 4;
+  uint32_t steps = 20'000;
+  uint64_t snapshot_log_bytes = 1 << 30;
+  pb::JobSpec::Model model = pb::JobSpec::CUSTOM;
+};
+
+// A calm cluster with a machine for each server, and none to spare.
+class StalledJob {
+ public:
+  explicit StalledJob(StallShape shape) : stage(1, ScenarioFor(shape)), masters_(stage, machines) {
+    spdlog::set_level(spdlog::level::critical);
+    stage.all_workers_read = true;
+    for (MachineId id = 0; id < stage.scenario.machines(); ++id) machines.emplace_back(stage, id);
+  }
+  ~StalledJob() {
+    EXPECT_EQ(stage.audit.violation(), "");
+    stage.world.EndAllProcesses();
+  }
+
+  void Submit(std::optional<MachineId> absent = std::nullopt) {
+    for (Machine& machine : machines) {
+      if (machine.id() != absent) machine.Boot();
+    }
+    stage.world.RunFor(10s);
+    masters_.Submit();
+  }
+
+  // Gives the limit if the condition never holds.
+  Duration TimeUntil(const std::function<bool()>& condition, Duration limit = 200s) {
+    const Time start = stage.world.now();
+    while (!condition() && stage.world.now() - start < limit) {
+      meanwhile();
+      stage.world.RunFor(20ms);
+    }
+    return stage.world.now() - start;
+  }
+  void Run(Duration span) {
+    TimeUntil([] { return false; }, span);
+  }
+  Duration TimeUntilAllSave(StepNumber steps) {
+    std::vector<StepNumber> wanted;
+    for (TaskIndex task = 0; task < stage.scenario.job.workers(); ++task) {
+      wanted.push_back(stage.audit.SavedSteps(task) + steps);
+    }
+    return TimeUntil([&] {
+      TaskIndex task = 0;
+      return std::ranges::all_of(wanted,
+                                 [&](StepNumber n) { return stage.audit.SavedSteps(task++) >= n; });
+    });
+  }
+
+  // Waits for a process whose name starts so. It counts as struck.
+  Process& Victim(const std::string& prefix) {
+    TimeUntil([&] { return !Named(prefix).empty(); });
+    stage.audit.Struck(*Named(prefix).at(0));
+    return *Named(prefix).at(0);
+  }
+  std::vector<Process*> Named(const std::string& prefix) const {
+    std::vector<Process*> found;
+    for (const Machine& machine : machines) {
+      std::ranges::copy_if(machine.processes(), std::back_inserter(found),
+                           [&](Process* process) { return process->name().starts_with(prefix); });
+    }
+    return found;
+  }
+  const pb::JobStatus& status() const { return masters_.last_answer(); }
+
+  // The task's next step takes so long, in every attempt that tries it.
+  void LongStep(TaskIndex task, Duration length) {
+    for (bool done = false; !done;) {
+      Process& worker = Victim(absl::StrCat("worker", task, "."));
+      worker.hangs = 1;
+      done = TimeUntil([&] { return !worker.alive(); }, length) >= length;
+      worker.hangs = 0;
+    }
+  }
+
+  Stage stage;
+  std::deque<Machine> machines;
+  std::function<void()> meanwhile = [] {};
+
+ private:
+  static Scenario ScenarioFor(const StallShape& shape) {
+    Scenario scenario(1, {.workers = shape.workers,
+                          .servers = shape.servers,
+                          .matrices = 3,
+                          .steps = shape.steps,
+                          .trial = Trial::kHangs,
+                          .step_ms = 100});
+    scenario.job.set_model(shape.model);
+    scenario.job.set_snapshot_log_bytes(shape.snapshot_log_bytes);
+    scenario.server_machines = shape.servers;
+    scenario.worker_machines = shape.worker_machines;
+    scenario.cores = shape.cores;
+    return scenario;
+  }
+
+  Masters masters_;
+};
+
+TEST(Stalls, ExportsThatHangInEveryServerCostOneVerdict) {
+  for (const uint32_t servers : {3, 12}) {
+    StalledJob job({.servers = servers, .steps = 10});
+    std::set<std::string> hung;
+    job.stage.on_frame = [&](Process&, Process& receiver, FrameType type, ByteView payload) {
+      if (type != FrameType::kControl || !receiver.name().starts_with("server") ||
+          hung.size() == servers || !ParseControl(payload)->has_export_order() ||
+          !hung.insert(receiver.name()).second) {
+        return;
+      }
+      job.stage.audit.Struck(receiver);
+      receiver.hangs = 1;
+    };
+    job.Submit();
+    ASSERT_LT(job.TimeUntil([&] { return hung.size() == servers; }), 60s);
+    EXPECT_LT(job.TimeUntil([&] { return job.stage.audit.published(); }), kPromise) << servers;
+  }
+}
+
+TEST(Stalls, AHangAfterOneLongStepEndsWithinThePromise) {
+  StalledJob job({});
+  job.Submit();
+  job.TimeUntilAllSave(20);
+  job.LongStep(0, 40s);
+  job.TimeUntilAllSave(50);
+  job.Victim("worker1.").hangs = 1;
+  EXPECT_LT(job.TimeUntilAllSave(8), kPromise);
+}
+
+TEST(Stalls, LongStepsThatRecurAreLeftAlone) {
+  StalledJob job({});
+  job.Submit();
+  uint32_t replaced = 0;
+  for (const TaskIndex task : {0, 0, 0, 1, 2}) {
+    job.TimeUntilAllSave(50);
+    if (task == 0) replaced = job.status().attempts_replaced();
+    job.LongStep(task, 40s);
+  }
+  EXPECT_EQ(job.status().attempts_replaced(), replaced);
+  EXPECT_LE(replaced, 4);
+}
+
+TEST(Stalls, EveryHangOfABuiltInWorkerEndsWithinThePromise) {
+  StalledJob job({.model = pb::JobSpec::COUNT});
+  job.Submit();
+  job.TimeUntilAllSave(20);
+  for (int attempt = 1; attempt <= 6; ++attempt) {
+    Process& worker = job.Victim(absl::StrCat("worker1.", attempt, "@"));
+    worker.hangs = 1;
+    EXPECT_LT(job.TimeUntil([&] { return !worker.alive(); }), kPromise - 2s) << attempt;
+  }
+  EXPECT_LT(job.TimeUntilAllSave(8), 5s);
+}
+
+TEST(Stalls, TwoSlowDisksThatTheirShardsNeedKeepThePromise) {
+  StalledJob job({.servers = 4});
+  job.Submit();
+  job.TimeUntilAllSave(20);
+  const std::array slow = {job.Victim("server1.").machine(), job.Victim("server2.").machine()};
+  for (const MachineId id : slow) job.stage.audit.Struck(id);
+  job.meanwhile = [&] {
+    for (Process* server : job.Named("server")) {
+      if (std::ranges::count(slow, server->machine()) > 0) server->shared_work_delay = 4s;
+    }
+  };
+  for (int round = 0; round < 15; ++round) ASSERT_LT(job.TimeUntilAllSave(1), kPromise) << round;
+}
+
+TEST(Stalls, AllWorkersOfASlowMachineMove) {
+  for (const uint32_t each : {2, 4}) {
+    StalledJob job({.workers = 3 * each, .worker_machines = 4, .cores = each});
+    const MachineId spare = job.stage.scenario.server_machines;
+    job.Submit(spare);
+    job.TimeUntilAllSave(50);
+    job.machines[spare].Boot();
+    const Machine& slow = job.machines[job.Victim("worker0.").machine()];
+    job.stage.audit.Struck(slow.id());
+    ASSERT_EQ(slow.processes().size(), each + 1);
+    job.meanwhile = [&] {
+      for (Process* process : slow.processes()) {
+        if (!process->name().starts_with("worker")) continue;
+        process->hangs = job.stage.world.now().time_since_epoch() % 1s < 900ms ? 1 : 0;
+        process->Post([] {});
+      }
+    };
+    EXPECT_LT(job.TimeUntil([&] { return slow.processes().size() == 1; }), kPromise) << each;
+  }
+}
+
+TEST(Stalls, WorkersThatWaitForABusyAgentToStartThemAreLeftAlone) {
+  StalledJob job({.workers = 60, .worker_machines = 1, .steps = 100});
+  job.Submit();
+  const Machine& machine = job.machines[job.stage.scenario.server_machines];
+  Process& agent = *machine.processes().at(0);
+  agent.after_poll = [&, started = size_t{1}]() mutable {
+    const size_t before = std::exchange(started, machine.processes().size());
+    if (started <= before) return;
+    agent.Pause();
+    job.stage.world.After(400ms * static_cast<int>(started - before), [&] { agent.Resume(); });
+  };
+  EXPECT_LT(job.TimeUntilAllSave(1), 60s) << job.status().explanation();
+  EXPECT_EQ(job.status().attempts_replaced(), 0);
+}
+
+TEST(Stalls, SnapshotsOfAnotherReleaseFailTheJobByName) {
+  StalledJob job({.snapshot_log_bytes = 4000});
+  job.Submit();
+  job.TimeUntilAllSave(100);
+  job.stage.refuses_snapshots = true;
+  for (Machine& machine : job.machines) {
+    job.stage.audit.Struck(machine.id());
+    machine.LosePower();
+  }
+  for (Machine& machine : job.machines) machine.Boot();
+  EXPECT_LT(job.TimeUntil([&] { return job.status().state() == pb::JobStatus::FAILED; }), kPromise);
+  EXPECT_THAT(job.status().explanation(), testing::HasSubstr("unknown version"));
+}
+
+}  // namespace
+}  // namespace nightjar::sim
