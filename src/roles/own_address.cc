@@ -9,16 +9,13 @@
 #include <regex>
 
 #include "os/files.h"
+#include "os/loopback.h"
 
 namespace nightjar {
 namespace {
 
 constexpr char kLoopback[] = "127.0.0.1";
 constexpr char kEveryInterface[] = "0.0.0.0";
-
-bool IsLoopback(const std::string& host) {
-  return host == "localhost" || host == "::1" || absl::StartsWith(host, "127.");
-}
 
 // Connecting a datagram socket picks a route and sends nothing.
 std::optional<std::string> AddressTowards(const std::string& host) {
@@ -40,7 +37,7 @@ std::optional<std::string> AddressTowards(const std::string& host) {
 std::string DefaultHost(const std::string& store_url) {
   std::smatch first;
   if (!std::regex_search(store_url, first, std::regex("^etcds?://([^:,/]+)")) ||
-      IsLoopback(first[1])) {
+      IsLoopback(first.str(1))) {
     return kLoopback;
   }
   // A machine's own name often resolves to loopback on that machine alone.

@@ -10,6 +10,7 @@
 #include "model_io/manifest.h"
 #include "models/model_kind.h"
 #include "os/files.h"
+#include "os/loopback.h"
 #include "os/open_file_limit.h"
 #include "protocol/shard_map.h"
 #include "submit/queue_place.h"
@@ -55,6 +56,32 @@ std::string Lacking(const Roster& roster, const JobRequest& request) {
              : "no agent may run workers";
 }
 
+// An agent that reaches the store by loopback listens only there, unless it is given --host.
+bool ListensOnLoopback(const pb::AgentRecord& agent) { return IsLoopback(agent.machine().host()); }
+
+std::string LoopbackAdvice(const std::string& who) {
+  return absl::StrCat(who,
+                      " listens on loopback, where other machines cannot reach it. If the "
+                      "cluster has other machines, start it with --host and its machine's address");
+}
+
+// Agents that cannot reach the candidates are on no list, so this may be why they seem to be
+// missing.
+std::string AdviceOnMissingAgents(const Roster& roster, const JobRequest& request) {
+  const std::string start =
+      absl::StrCat("Run `nightjar agent --store ", request.store, " --state DIR` on each machine");
+  return roster.on_loopback.empty()
+             ? start
+             : absl::StrCat(start, ". ", LoopbackAdvice("Agent " + roster.on_loopback));
+}
+
+void WarnIfSomeAreOnLoopback(const std::vector<pb::AgentRecord>& agents) {
+  const auto found = std::ranges::find_if(agents, ListensOnLoopback);
+  if (found == agents.end() || std::ranges::all_of(agents, ListensOnLoopback)) return;
+  if (!found->runs_master() && !found->machine().runs_servers()) return;
+  std::cerr << LoopbackAdvice("Agent " + found->machine().name()) << ".\n";
+}
+
 absl::Status WrongSecret(const JobRequest& request) {
   return absl::UnauthenticatedError(absl::StrCat("the agents of ", request.store,
                                                  " have another secret than the one in ",
@@ -64,12 +91,11 @@ absl::Status WrongSecret(const JobRequest& request) {
 // A machine may hold only one of a shard's replicas, however large it is.
 uint64_t ServersThatFit(const pb::JobSpec& job, const pb::AgentReport& machine, bool with_disk) {
   if (!machine.runs_servers()) return 0;
-  const uint64_t bytes = std::max<uint64_t>(ServerMemoryBytes(job), 1);
-  // A snapshot is written beside the one before it.
-  const uint64_t room = with_disk ? std::min(machine.memory_bytes(), machine.disk_bytes() / 2)
-                                  : machine.memory_bytes();
+  const Needs needs(job);
   return std::min<uint64_t>(
-      room / bytes, machine.whole_cluster() ? ShardMap(job).servers() : MostServersOnAMachine(job));
+      with_disk ? needs.ServersOn(machine)
+                : machine.memory_bytes() / std::max<uint64_t>(needs.server_memory, 1),
+      machine.whole_cluster() ? ShardMap(job).servers() : MostServersOnAMachine(job));
 }
 
 absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_disk) {
@@ -79,7 +105,7 @@ absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_dis
     servers_that_fit += ServersThatFit(job, machine, with_disk);
   }
   if (servers_that_fit >= ShardMap(job).servers()) return absl::OkStatus();
-  const uint64_t per_server = ServerMemoryBytes(job) * (with_disk ? 2 : 1);
+  const uint64_t per_server = with_disk ? Needs(job).server_disk : Needs(job).server_memory;
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the model is too large: with %d copies, each of %d servers needs %.1f GB of %s, and %s "
       "%.1f GB, with room for %d. Lower --weights, or use more machines",
@@ -100,12 +126,13 @@ absl::Status CheckRoomForWorkers(const pb::JobSpec& job, const Offer& offer) {
       servers -= std::min(servers, ServersThatFit(job, machine, /*with_disk=*/true));
     }
   }
-  const uint64_t left = room - std::min(room, servers * ServerMemoryBytes(job));
-  if (left / kWorkerMemoryBytes >= job.workers()) return absl::OkStatus();
+  const Needs needs(job);
+  const uint64_t left = room - std::min(room, servers * needs.server_memory);
+  if (left / needs.worker_memory >= job.workers()) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the job is too large: beside the servers, the machines have memory for %d of %d workers. "
       "Lower --workers or --weights, or use more machines",
-      left / kWorkerMemoryBytes, job.workers()));
+      left / needs.worker_memory, job.workers()));
 }
 
 }  // namespace
@@ -129,13 +156,15 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
     }
     const std::string lacking = Lacking(live, request);
     // Once it has had to wait, it also waits until no more are arriving.
-    if (lacking.empty() && (said.empty() || agents.size() <= seen)) return offer;
+    if (lacking.empty() && (said.empty() || agents.size() <= seen)) {
+      WarnIfSomeAreOnLoopback(agents);
+      return offer;
+    }
     if (!lacking.empty() && Time::clock::now() - start > patience) {
       if (live.strangers > 0) return WrongSecret(request);
       NJ_RETURN_IF_ERROR(store.CheckHasRoom());
-      return absl::FailedPreconditionError(absl::StrCat(lacking, ". Run `nightjar agent --store ",
-                                                        request.store,
-                                                        " --state DIR` on each machine"));
+      return absl::FailedPreconditionError(
+          absl::StrCat(lacking, ". ", AdviceOnMissingAgents(live, request)));
     }
     if (!lacking.empty() && std::exchange(said, lacking) != lacking) {
       std::cerr << "Waiting for agents: " << lacking << ".\n";
@@ -210,15 +239,32 @@ bool CanSpreadReplicas(const pb::JobSpec& job, const Offer& offer) {
   constexpr uint32_t kSpareMachines = 3;
   // A backup displaces workers, so only a few of their machines count as free.
   constexpr double kShareOfWorkersMachines = 0.25;
-  const uint64_t bytes = ServerMemoryBytes(job) / ShardMap(job).replicas_per_server();
+  pb::JobSpec spread = job;
+  spread.set_spread_replicas(true);
+  const Needs needs(spread);
   double machines = 0;
   for (const pb::AgentReport& machine : offer) {
-    if (!machine.runs_servers() || machine.memory_bytes() < bytes ||
-        machine.disk_bytes() < 2 * bytes)
-      continue;
+    if (!machine.runs_servers() || needs.ServersOn(machine) == 0) continue;
     machines += machine.runs_workers() ? kShareOfWorkersMachines : 1;
   }
   return machines >= job.servers() * job.replicas() + kSpareMachines;
+}
+
+uint64_t DefaultSnapshotLogBytes(const pb::JobSpec& job, const Offer& offer) {
+  constexpr uint64_t kShortest = uint64_t{1} << 20;
+  uint64_t bytes = uint64_t{256} << 20;
+  const auto fit = [&](const pb::AgentReport& machine) {
+    return ServersThatFit(job, machine, /*with_disk=*/true);
+  };
+  const auto machines = static_cast<uint64_t>(std::ranges::count_if(offer, fit));
+  for (const pb::AgentReport& machine : offer) {
+    if (fit(machine) == 0) continue;
+    // Its share of the servers, and one more from a machine that is lost.
+    const uint64_t share = (ShardMap(job).servers() + machines - 1) / machines + 1;
+    const uint64_t disk_bytes = machine.disk_bytes() / std::min(fit(machine), share);
+    bytes = std::min(bytes, LongestSnapshotLog(job, disk_bytes));
+  }
+  return std::max(bytes, kShortest);
 }
 
 absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer) {

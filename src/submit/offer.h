@@ -29,6 +29,9 @@ Capacity CapacityOf(const Offer& offer);
 // Whether there are machines enough to give each replica one of its own.
 bool CanSpreadReplicas(const pb::JobSpec& job, const Offer& offer);
 
+// The usual length of a log between snapshots, or less if some machine's disk could not hold that.
+uint64_t DefaultSnapshotLogBytes(const pb::JobSpec& job, const Offer& offer);
+
 // Refuses a job whose replicas cannot fit in the servers' memory or on their disks. Sparse matrices
 // grow with the input, and are not counted.
 absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer);

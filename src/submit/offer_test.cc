@@ -56,6 +56,30 @@ TEST(OfferTest, ALargeMachineDoesNotMakeUpForSmallOnes) {
   EXPECT_FALSE(CheckFits(job, offer).ok());
 }
 
+TEST(OfferTest, ADiskMustHoldTwoSnapshotsAndTheLog) {
+  pb::JobSpec job = FullNight();
+  job.set_servers(3);
+  job.mutable_matrices(0)->set_rows(10'000'000);  // 100 MB of memory for each server.
+  Offer offer = OfferOf(0, 3, true);
+  EXPECT_EQ(DefaultSnapshotLogBytes(job, offer), 256 << 20);
+  offer[0].set_disk_bytes(390'000'000);
+  EXPECT_FALSE(CheckFits(job, offer).ok());
+  offer[0].set_disk_bytes(460'000'000);
+  EXPECT_TRUE(CheckFits(job, offer).ok());
+  EXPECT_NEAR(static_cast<double>(DefaultSnapshotLogBytes(job, offer)), 40e6, 1e3);
+}
+
+TEST(OfferTest, WorkersWithLargeStepsNeedMoreMemory) {
+  pb::JobSpec job = FullNight();
+  job.mutable_input()->set_format(pb::InputSpec::CRITEO);
+  job.set_workers(8);
+  const Offer offer = OfferOf(64, 1, false, kGiB);
+  job.set_step_rows(32'768);
+  EXPECT_TRUE(CheckFits(job, offer).ok());
+  job.set_step_rows(524'288);
+  EXPECT_FALSE(CheckFits(job, offer).ok());
+}
+
 TEST(OfferTest, ASpreadJobNeedsRoomForEveryReplica) {
   pb::JobSpec job = FullNight();
   job.set_spread_replicas(true);

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "os/loopback.h"
 #include "protocol/cluster_frames.h"
 #include "submit/ask.h"
 
@@ -27,6 +28,10 @@ absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notic
 
   // A new candidate has not yet met every agent, so their lists are joined.
   Roster roster{.strangers = live.strangers};
+  for (const pb::Seat& seat : live.ours.seats()) {
+    const std::string& address = seat.address();
+    if (IsLoopback(address.substr(0, address.rfind(':')))) roster.on_loopback = seat.agent();
+  }
   std::map<std::string, pb::AgentRecord> by_name;
   for (size_t i = 0; i < answers.size(); ++i) {
     if (!answers[i].ok()) {
@@ -37,6 +42,7 @@ absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notic
     const auto answer = ParseCluster(FrameType::kCluster, *answers[i]);
     if (!answer || answer->roster().cluster() != live.ours.cluster()) continue;
     roster.candidates.push_back(addresses[i]);
+    roster.seats.push_back(live.ours.seats(static_cast<int>(i)));
     for (const pb::AgentRecord& agent : answer->roster().agents()) {
       by_name[agent.machine().name()] = agent;
     }

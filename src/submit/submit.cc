@@ -40,7 +40,6 @@ namespace {
 constexpr Duration kQueueLookInterval = 300ms;
 constexpr int kStoreTries = 10;  // About a minute. After that, the address is probably wrong.
 constexpr uint32_t kDefaultReportIntervalMs = 1000;
-constexpr uint64_t kDefaultSnapshotLogBytes = uint64_t{256} << 20;
 
 struct Input {
   InputSurvey train;
@@ -312,7 +311,6 @@ class Submitter {
     job.set_no_publish(options.no_publish);
     job.set_replayed(request_.replayed);
     job.set_report_interval_ms(options.report_interval_ms.value_or(kDefaultReportIntervalMs));
-    job.set_snapshot_log_bytes(options.snapshot_log_bytes.value_or(kDefaultSnapshotLogBytes));
     if (options.keep) job.set_keep(*options.keep);
     *job.mutable_inputs() = night_->Summary(input_->eval);
     std::optional<Manifest> previous;
@@ -324,6 +322,8 @@ class Submitter {
     if (previous) KeepLearningSettings(options, *previous, job);
     job.set_spread_replicas(CanSpreadReplicas(job, offer));
     NJ_RETURN_IF_ERROR(CheckFits(job, offer));
+    job.set_snapshot_log_bytes(
+        options.snapshot_log_bytes.value_or(DefaultSnapshotLogBytes(job, offer)));
     NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
     return job;
   }

@@ -15,7 +15,7 @@ struct Site {
 
 // The roomiest first.
 std::vector<Site> FindSites(const Cluster& cluster) {
-  const uint64_t bytes = ServerMemoryBytes(cluster.job);
+  const Needs needs(cluster.job);
   const Slot slot = Slot::Server(0);
   std::vector<Site> sites;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
@@ -24,7 +24,7 @@ std::vector<Site> FindSites(const Cluster& cluster) {
     if (!Accepts(cluster, machine, slot)) continue;
     Site site{id};
     for (Occupancy after = Occupancy(machine).With(slot);
-         site.room < cluster.servers.size() && HasRoom(machine, slot, after, bytes);
+         site.room < cluster.servers.size() && HasRoom(machine, slot, after, needs);
          after = after.With(slot)) {
       ++site.room;
     }

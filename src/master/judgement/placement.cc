@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "master/judgement/layout.h"
-#include "weights/matrix_spec.h"
 
 namespace nightjar {
 namespace {
@@ -78,11 +77,11 @@ bool WorkersFit(const MachineView& machine, uint32_t workers, double share) {
 bool AnyMachineTakes(const Cluster& cluster, Slot slot,
                      const std::function<bool(const MachineView&)>& suits) {
   const auto peers = slot.is_server() ? std::optional(PeerSites(cluster, slot.id)) : std::nullopt;
-  const uint64_t server_bytes = ServerMemoryBytes(cluster.job);
+  const Needs needs(cluster.job);
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const MachineView& machine = cluster.machines[id];
     if (suits(machine) && Accepts(cluster, machine, slot) && !(peers && peers->Excludes(id)) &&
-        HasRoom(machine, slot, Occupancy(machine).With(slot), server_bytes)) {
+        HasRoom(machine, slot, Occupancy(machine).With(slot), needs)) {
       return true;
     }
   }
@@ -203,7 +202,7 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
     const MachineView& machine = cluster_.machines[id];
     if (!Accepts(cluster_, machine, slot) || peers.Excludes(id)) continue;
     const Occupancy after = Occupancy(machine).With(slot);
-    if (!HasRoom(machine, slot, after, server_bytes_)) continue;
+    if (!HasRoom(machine, slot, after, needs_)) continue;
     if (const auto cost = cost_of(id, after); !lowest || cost < *lowest) {
       lowest = cost;
       best = id;
@@ -245,7 +244,7 @@ std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
       };
       if (&machine != cluster_.MachineOf(Slot::Server(primary)) && !machine.servers.empty() &&
           !confines_a_shard(machine) && Accepts(cluster_, machine, slot) &&
-          HasRoom(machine, slot, Occupancy(machine).With(slot), server_bytes_) &&
+          HasRoom(machine, slot, Occupancy(machine).With(slot), needs_) &&
           (!best || cost(machine) < cost(cluster_.machines[*best]))) {
         best = id;
       }
@@ -260,7 +259,7 @@ std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
 std::optional<Placer::WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
   const MachineView& machine = cluster_.machines[id];
   const Occupancy after = Occupancy(machine).With(slot);
-  if (!Accepts(cluster_, machine, slot) || !HasRoom(machine, slot, after, server_bytes_)) return {};
+  if (!Accepts(cluster_, machine, slot) || !HasRoom(machine, slot, after, needs_)) return {};
   const Duration quiet = cluster_.draft.opened() ? cluster_.Silence(machine) : Duration{};
   return WorkerCost(machine.launch_failed[slot.role], InTrouble(cluster_, machine),
                     FoundSlow(cluster_, machine), !WorkersFit(machine, after.workers, kShareToJoin),
@@ -334,16 +333,16 @@ bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot) {
 }
 
 // An agent that gives no size for its memory or disk sets no limit.
-bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, uint64_t server_bytes) {
+bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, const Needs& needs) {
   const pb::AgentReport& report = machine.report;
   if (report.whole_cluster()) return true;
   if (report.memory_bytes() != 0 &&
-      after.servers * server_bytes + after.workers * kWorkerMemoryBytes > report.memory_bytes()) {
+      after.servers * needs.server_memory + after.workers * needs.worker_memory >
+          report.memory_bytes()) {
     return false;
   }
-  // A snapshot is written beside the one before it.
   return !slot.is_server() || report.disk_bytes() == 0 || machine.HasDisk(slot.id) ||
-         2 * server_bytes <= report.disk_bytes();
+         after.servers * needs.server_disk <= report.disk_bytes();
 }
 
 bool IsSteady(const Cluster& cluster, const MachineView& machine) {
@@ -352,14 +351,6 @@ bool IsSteady(const Cluster& cluster, const MachineView& machine) {
 
 bool WorkersMostlyWait(const MachineView& machine) {
   return WorkersFit(machine, machine.workers, kShareToStay);
-}
-
-uint64_t ServerMemoryBytes(const pb::JobSpec& job) {
-  uint64_t shard_bytes = 0;
-  for (const pb::MatrixSpec& matrix : job.matrices()) {
-    shard_bytes += ShardMap(job).RowsIn(matrix, 0) * HeldRowBytes(matrix);
-  }
-  return shard_bytes * ShardMap(job).replicas_per_server() * 5 / 4;
 }
 
 bool InTrouble(const Cluster& cluster, const MachineView& machine) {
@@ -397,7 +388,7 @@ bool FoundSlow(const Cluster& cluster, const MachineView& machine) {
 
 std::vector<MachineId> SpareMachines(const Cluster& cluster, Slot slot) {
   const auto peers = slot.is_server() ? std::optional(PeerSites(cluster, slot.id)) : std::nullopt;
-  const uint64_t server_bytes = ServerMemoryBytes(cluster.job);
+  const Needs needs(cluster.job);
   std::vector<MachineId> spares;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const MachineView& machine = cluster.machines[id];
@@ -406,7 +397,7 @@ std::vector<MachineId> SpareMachines(const Cluster& cluster, Slot slot) {
         !after.overloaded() && machine.servers.empty() &&
         !(peers && (peers->Excludes(id) || peers->IsWorseKind(id))) &&
         !InTrouble(cluster, machine) && IsSteady(cluster, machine) &&
-        HasRoom(machine, slot, after, server_bytes)) {
+        HasRoom(machine, slot, after, needs)) {
       spares.push_back(id);
     }
   }

@@ -80,7 +80,7 @@ class Placer {
   std::optional<WorkerCost> CostForWorker(Slot slot, MachineId id) const;
 
   const Cluster& cluster_;
-  const uint64_t server_bytes_ = ServerMemoryBytes(cluster_.job);
+  const Needs needs_{cluster_.job};
   std::optional<MachineSpeeds> speeds_;
   std::optional<std::vector<MachineId>> layout_;
   std::optional<std::priority_queue<WorkerCost, std::vector<WorkerCost>, std::greater<>>> queue_;
@@ -99,7 +99,7 @@ bool CanLeavePeer(const Cluster& cluster, ServerId server);
 // The machine reports, is not draining, and runs that role.
 bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot);
 // It has the memory and disk for `after`, which includes the slot.
-bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, uint64_t server_bytes);
+bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, const Needs& needs);
 // It has reported steadily for long enough that healthy work may move there.
 bool IsSteady(const Cluster& cluster, const MachineView& machine);
 // It runs only workers, and they wait so much that sharing its cores costs them nothing.

@@ -114,7 +114,7 @@ class Rebalancer::Round {
       const Occupancy there = occupancy_[id].With(slot);
       const auto price = cost(id, there);
       if (price && (!lowest || *price < *lowest) && id != Home(slot) &&
-          HasRoom(cluster_.machines[id], slot, there, server_bytes_)) {
+          HasRoom(cluster_.machines[id], slot, there, needs_)) {
         lowest = price;
         best = id;
       }
@@ -244,7 +244,7 @@ class Rebalancer::Round {
 
   const Cluster& cluster_;
   const MachineSpeeds speeds_{cluster_};
-  const uint64_t server_bytes_ = ServerMemoryBytes(cluster_.job);
+  const Needs needs_{cluster_.job};
   std::vector<Occupancy> occupancy_;
   std::vector<MachineId> for_servers_;
   std::vector<MachineId> for_workers_;

@@ -1,0 +1,48 @@
+#include "master/sizing.h"
+
+#include <algorithm>
+
+#include "protocol/shard_map.h"
+#include "weights/matrix_spec.h"
+
+namespace nightjar {
+namespace {
+
+uint64_t ReplicaBytes(const pb::JobSpec& job) {
+  uint64_t bytes = 0;
+  for (const pb::MatrixSpec& matrix : job.matrices()) {
+    bytes += ShardMap(job).RowsIn(matrix, 0) * HeldRowBytes(matrix);
+  }
+  return bytes;
+}
+
+// Only Criteo's rows have a known width. docs/reference/sizing.md has the measurements.
+uint64_t WorkerBytes(const pb::JobSpec& job) {
+  constexpr uint64_t kLeast = uint64_t{64} << 20;
+  constexpr uint64_t kWithoutRows = uint64_t{34} << 20;
+  constexpr uint64_t kPerCriteoRow = 358;
+  const bool is_known =
+      job.model() != pb::JobSpec::CUSTOM && job.input().format() == pb::InputSpec::CRITEO;
+  return std::max(kLeast, is_known ? kWithoutRows + kPerCriteoRow * job.step_rows() : 0);
+}
+
+}  // namespace
+
+Needs::Needs(const pb::JobSpec& job)
+    : server_memory(ReplicaBytes(job) * ShardMap(job).replicas_per_server() * 5 / 4),
+      server_disk(4 * server_memory),
+      worker_memory(WorkerBytes(job)) {}
+
+uint64_t Needs::ServersOn(const pb::AgentReport& machine) const {
+  return std::min(machine.memory_bytes() / std::max<uint64_t>(server_memory, 1),
+                  machine.disk_bytes() / std::max<uint64_t>(server_disk, 1));
+}
+
+// A snapshot can be put off until the log is nearly twice as long as asked, and the log grows on
+// while that is written.
+uint64_t LongestSnapshotLog(const pb::JobSpec& job, uint64_t disk_bytes) {
+  const uint64_t for_replica = disk_bytes / ShardMap(job).replicas_per_server();
+  return (for_replica - std::min(for_replica, 2 * ReplicaBytes(job))) * 2 / 5;
+}
+
+}  // namespace nightjar
