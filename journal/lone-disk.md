@@ -77,3 +77,18 @@ Seed 3170421 failed its job that way. By reading, a lone old disk could also hav
 
 It may lead, since it holds every step. But it can lack later fences and opening entries, and a replica that had applied those refused to follow it, for good (seed 11255384 of the `rollback` weather, at baaf6fe).
 The primary now says that its log is complete, and the replica starts over, as it does before the first step. Demanding a second disk instead would fail a finished job whose other machine is gone.
+
+## Why the store cannot prove a lone disk after a power cut
+
+Take two runs that are alike until the store's last write. In the first, power fails then. In the second, one more step is acknowledged, power fails, and one disk comes back without that step.
+With the other machine away, the store, the agents and the disk that is back hold the same bytes in both runs. Any rule that goes on in the first loses an acknowledged step in the second.
+
+So a proof needs something outside the two machines to be written **before every acknowledgement**. A mark that is saved now and then leaves the same gap, and so does a bound that is granted in advance, since a whole disk need not reach it.
+
+| Witness | Why not |
+| --- | --- |
+| The store, at each commit | Every step would wait for etcd's quorum, and training would stop whenever etcd does. All shards' commits would pass through it. |
+| A third machine that syncs only the commit index | It has a third replica's delay and its failure handling. That is `--replicas 3`, the default, without the data. |
+| The workers | They lose power too, and keep nothing on disk. |
+
+`tests/bugs/cluster/two-replicas-power-cut.py` therefore stays open. A process that never stopped is another matter, and [may lead alone](peers-on-one-machine.md).

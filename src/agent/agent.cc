@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/job_records.h"
+
 namespace nightjar {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kReadInterval = 200ms;
 constexpr Duration kReadIntervalWhileBeating = 600ms;
 constexpr Duration kBeatMissedAfter = 1500ms;
 constexpr Duration kStandAside = 30s;
+constexpr Duration kHandoverRetry = 2s;
 // A master that crashes on so many machines does so by itself.
 constexpr int kMostMachinesTried = 8;
 
@@ -68,12 +71,13 @@ Time Agent::Poll(Time now) {
   wake = std::min(wake, FollowMaster(now));
   if (session_) wake = std::min(wake, session_->Poll(now));
   const bool idle = !session_ || session_->processes().active() == 0;
-  if (machine().draining()) {
-    // Until a server's successor has caught up, the files here may become a shard's last copy.
-    const bool needed = !idle || (session_ && session_->HoldsReplicas());
-    if (!needed || now >= drain_deadline_) exit_.emplace();
-  }
   if (idle && current_.job.ended()) RetireJob();
+  if (machine().draining() && !exit_) {
+    // Until a server's successor has caught up, the files here may become a shard's last copy.
+    const bool needed = !HandOver(now) || !idle || (session_ && session_->HoldsReplicas());
+    if (!needed || now >= drain_deadline_) exit_.emplace();
+    if (now < next_handover_) wake = std::min(wake, next_handover_);
+  }
   if (exit_) return Time::max();
   if (session_ && !keeping_mark_) KeepStoreMark();
   if (session_ && session_->disk_trial() && !trying_disk_) TryDisk(*session_->disk_trial());
@@ -116,6 +120,34 @@ bool Agent::ReleaseClaim(pb::CurrentJob& current) const {
   current.clear_agent();
   current.clear_address();
   return true;
+}
+
+// No master moves the replicas of a job that is suspended, or waits to be resumed. Returns whether
+// none of those is left here.
+bool Agent::HandOver(Time now) {
+  std::vector<pb::CurrentJob> jobs = JobRecords(current_.job);
+  std::erase_if(jobs, [this](const pb::CurrentJob& job) {
+    return !NeedsReplicas(job) || (session_ && session_->IsFor(job)) ||
+           handed_over_.contains({job.job(), job.run()});
+  });
+  if (jobs.empty() || handing_over_ || now < next_handover_) return jobs.empty();
+  handing_over_ = true;
+  // Suspended jobs go first.
+  std::ranges::stable_sort(jobs, {}, &pb::CurrentJob::ended);
+  auto done = std::make_shared<decltype(handed_over_)>();
+  background_.Run(
+      kHandoverLane,
+      [&host = host_, jobs, done] {
+        for (const pb::CurrentJob& job : jobs) {
+          if (host.HandOver(job).ok()) done->emplace(job.job(), job.run());
+        }
+      },
+      [this, now, done] {
+        handing_over_ = false;
+        next_handover_ = now + jitter_.Around(kHandoverRetry);
+        handed_over_.merge(*done);
+      });
+  return false;
 }
 
 void Agent::KeepStoreMark() {

@@ -46,6 +46,7 @@ class Agent : public Node {
   const pb::AgentReport& machine() const { return offer_.machine(); }
   Time NextRead() const;
   Time FollowMaster(Time now);
+  bool HandOver(Time now);
   void KeepStoreMark();
   void TryDisk(uint64_t bytes);
   void TryLink(const std::string& address);
@@ -85,6 +86,10 @@ class Agent : public Node {
   uint64_t version_when_asked_ = 0;
   Time asked_;
   Time next_read_;
+
+  bool handing_over_ = false;
+  Time next_handover_;
+  std::set<std::pair<std::string, uint32_t>> handed_over_;  // Jobs, and their runs.
 
   bool keeping_mark_ = false;
   bool trying_disk_ = false;

@@ -77,6 +77,10 @@ class AgentHost {
   virtual void KeepStoreMark(const std::string& job, const pb::StoreMark& mark) = 0;
   virtual void RemoveSpentJobs(const pb::CurrentJob& current) = 0;
   virtual void RemoveServers(const std::string& job) = 0;
+  // Succeeds once this job, which has no master, needs no file of this machine.
+  virtual absl::Status HandOver(const pb::CurrentJob& /*job*/) { return absl::OkStatus(); }
+  // Stores a piece of what another agent hands over.
+  virtual absl::Status TakeParcel(const pb::Parcel& /*parcel*/) { return absl::OkStatus(); }
   virtual pb::AgentLogs ReadLogs(const pb::LogQuery& /*query*/) { return {}; }
 };
 

@@ -40,6 +40,18 @@ pb::StreamFrame Closing(uint64_t stream) {
   return frame;
 }
 
+void SendNoReceipt(Network& network, ConnectionId asker) {
+  pb::ClusterMessage message;
+  message.mutable_receipt()->set_error("the candidate has no link to that machine");
+  SendCluster(network, asker, message);
+}
+
+void SendNameTaken(Network& network, ConnectionId connection) {
+  pb::ClusterMessage message;
+  message.set_name_taken(true);
+  SendCluster(network, connection, message);
+}
+
 }  // namespace
 
 void Hub::OnMessage(Time now, ConnectionId connection, pb::ClusterMessage message) {
@@ -55,8 +67,13 @@ void Hub::OnMessage(Time now, ConnectionId connection, pb::ClusterMessage messag
   }
   if (message.wants_roster()) SendRoster(now, connection);
   if (message.has_log_query()) return PassOnLogQuery(connection, std::move(message));
+  if (message.has_parcel()) return PassOnParcel(connection, std::move(message));
   const auto follower = followers_.find(connection);
   if (follower == followers_.end()) return;
+  if (follower->second.awaiting_receipts.erase(message.receipt().asker()) > 0) {
+    SendCluster(network_, message.receipt().asker(), message);
+  }
+  if (message.namesake().younger() != 0) SendNameTaken(network_, message.namesake().younger());
   if (message.has_logs()) SendCluster(network_, message.logs().asker(), message);
   follower->second.heard = now;
   slow_frames_.OnFrame(connection);
@@ -76,6 +93,32 @@ void Hub::OnGreeting(Time now, ConnectionId connection, pb::Greeting greeting) {
   if (!is_new) return;
   network_.StopKeepalives(connection);
   SendNews(now, connection, entry->second);
+  const auto added = seniority_.insert(SeniorityOf(entry->second.greeting, connection)).first;
+  CheckNameAgainstElder(added);
+  CheckNameAgainstElder(std::next(added));
+  const Seniority own = SeniorityOf(own_, 0);
+  CheckName(std::min(own, *added), std::max(own, *added));
+}
+
+Hub::Seniority Hub::SeniorityOf(const pb::Greeting& greeting, ConnectionId connection) {
+  return {greeting.offer().machine().name(), greeting.started_unix_ms(), greeting.boot(),
+          connection};
+}
+
+void Hub::CheckNameAgainstElder(std::set<Seniority>::const_iterator follower) {
+  if (follower == seniority_.begin() || follower == seniority_.end()) return;
+  CheckName(*std::prev(follower), *follower);
+}
+
+// A link can outlast its agent, so one of the two may only be the other's earlier life.
+void Hub::CheckName(const Seniority& elder, const Seniority& younger) {
+  const auto& [name, started, boot, connection] = elder;
+  const auto& [other_name, other_started, other_boot, other_connection] = younger;
+  if (name != other_name || boot == other_boot) return;
+  if (connection == 0) return SendNameTaken(network_, other_connection);
+  pb::ClusterMessage question;
+  question.mutable_namesake()->set_younger(other_connection);
+  SendCluster(network_, connection, question);
 }
 
 void Hub::OnClosed(ConnectionId connection) {
@@ -85,6 +128,10 @@ void Hub::OnClosed(ConnectionId connection) {
   slow_frames_.OnClosed(connection);
   Follower& follower = entry.mapped();
   EndStream(follower);
+  for (const ConnectionId asker : follower.awaiting_receipts) SendNoReceipt(network_, asker);
+  const Seniority gone = SeniorityOf(follower.greeting, connection);
+  seniority_.erase(gone);
+  CheckNameAgainstElder(seniority_.upper_bound(gone));
   news_queue_.erase({follower.news_due, connection});
   if (IsReserve(follower.greeting)) reserves_due_ = {};
 }
@@ -208,6 +255,19 @@ void Hub::PassOnLogQuery(ConnectionId asker, pb::ClusterMessage message) {
       SendCluster(network_, link, message);
     }
   }
+}
+
+void Hub::PassOnParcel(ConnectionId asker, pb::ClusterMessage message) {
+  message.mutable_parcel()->set_asker(asker);
+  // The youngest, since an earlier life's link may still look open.
+  const auto is_receiver = [&](const Seniority& each) {
+    return std::get<std::string>(each) == message.parcel().agent();
+  };
+  const auto receiver = std::find_if(seniority_.rbegin(), seniority_.rend(), is_receiver);
+  if (receiver == seniority_.rend()) return SendNoReceipt(network_, asker);
+  const ConnectionId link = std::get<3>(*receiver);
+  followers_.at(link).awaiting_receipts.insert(asker);
+  SendCluster(network_, link, message);
 }
 
 void Hub::SetMaster(const std::string& name, const std::string& address) {

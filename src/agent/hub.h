@@ -35,8 +35,16 @@ class Hub {
     Time heard;
     Time news_due;
     uint64_t stream = 0;
+    std::set<ConnectionId> awaiting_receipts;
   };
 
+  // Sorts by name, and then from the agent that has run longest.
+  using Seniority = std::tuple<std::string, int64_t, uint64_t, ConnectionId>;
+  static Seniority SeniorityOf(const pb::Greeting& greeting, ConnectionId connection);
+
+  void CheckName(const Seniority& elder, const Seniority& younger);
+  void CheckNameAgainstElder(std::set<Seniority>::const_iterator follower);
+  void PassOnParcel(ConnectionId asker, pb::ClusterMessage message);
   void OnGreeting(Time now, ConnectionId connection, pb::Greeting greeting);
   void HastenNews(Time now);
   void Schedule(ConnectionId connection, Follower& follower, Time due);
@@ -62,6 +70,7 @@ class Hub {
   Jitter jitter_;
 
   std::map<ConnectionId, Follower> followers_;
+  std::set<Seniority> seniority_;  // Of the followers.
   std::set<std::pair<Time, ConnectionId>> news_queue_;
   pb::ClusterNews news_;
   bool news_changed_ = false;

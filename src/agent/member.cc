@@ -28,16 +28,24 @@ Member::Member(MemberSetup setup, pb::AgentRecord offer, uint64_t seed,
       candidacy_(greeting_, uplinks_, setup_.store_has_login, jitter_.Next()) {
   *greeting_.mutable_offer() = std::move(offer);
   greeting_.set_boot(jitter_.Next());
+  greeting_.set_started_unix_ms(setup_.started_unix_ms);
 }
 
 std::optional<CurrentRecord> Member::OnMessage(Time now, ConnectionId connection,
                                                pb::ClusterMessage message) {
   AnswerIfAsked(connection, message.log_query());
+  if (message.parcel().agent() == greeting_.offer().machine().name()) {
+    TakeParcel(connection, std::move(*message.mutable_parcel()));
+    return std::nullopt;
+  }
   if (!uplinks_.Owns(connection)) {
     if (message.has_notice()) OnNotice(message.notice());
+    if (message.has_namesake() && message.namesake().younger() == 0) GiveUpName();
     hub_.OnMessage(now, connection, std::move(message));
     return std::nullopt;
   }
+  if (message.has_namesake()) SendCluster(network_, connection, message);
+  if (message.name_taken()) GiveUpName();
   if (!message.has_news()) return std::nullopt;
   stale_ = true;
   OnNotice(message.news().notice());
@@ -62,6 +70,28 @@ void Member::AnswerIfAsked(ConnectionId connection, const pb::LogQuery& query) {
         answer->mutable_logs()->set_asker(query.asker());
       },
       [this, connection, answer] { SendCluster(network_, connection, *answer); });
+}
+
+void Member::TakeParcel(ConnectionId connection, pb::Parcel parcel) {
+  auto answer = std::make_shared<pb::ClusterMessage>();
+  answer->mutable_receipt()->set_asker(parcel.asker());
+  if (greeting_.offer().machine().draining()) {
+    answer->mutable_receipt()->set_error("that machine is draining too");
+    return SendCluster(network_, connection, *answer);
+  }
+  background_.Run(
+      kParcelLane,
+      [&host = host_, parcel = std::move(parcel), answer] {
+        const absl::Status status = host.TakeParcel(parcel);
+        if (!status.ok()) answer->mutable_receipt()->set_error(status.ToString());
+      },
+      [this, connection, answer] { SendCluster(network_, connection, *answer); });
+}
+
+void Member::GiveUpName() {
+  if (greeting_.offer().machine().draining()) return;
+  refusal_ = absl::AlreadyExistsError(absl::StrCat("another running agent has the same name, ",
+                                                   greeting_.offer().machine().name()));
 }
 
 void Member::OnClosed(Time now, ConnectionId connection) {

@@ -14,7 +14,9 @@ enum AgentLane : uint32_t {
   kCleanLane,
   kDiskLane,
   kLinkLane,
-  kLogLane
+  kLogLane,
+  kHandoverLane,
+  kParcelLane
 };
 
 struct MemberSetup {
@@ -23,6 +25,7 @@ struct MemberSetup {
   std::vector<std::string> seeds;
   bool store_has_login = false;
   Duration check_in_interval{};
+  int64_t started_unix_ms = 0;
 };
 
 class Member {
@@ -61,7 +64,8 @@ class Member {
   ConnectionId LinkTo(const std::string& agent) const { return uplinks_.LinkTo(agent); }
   // When the last read began, if it showed no seat for `agent`. Otherwise long ago.
   Time SeenWithoutSeat(const std::string& agent) const;
-  // Not OK if the agent was started with the wrong certificate or password.
+  // Not OK if the agent was started with the wrong certificate or password. AlreadyExists if an
+  // agent that has run for longer has its name.
   const absl::Status& refusal() const { return refusal_; }
   // Returns whether the record had a seat of this agent's.
   bool LeaveSeat(pb::Candidates& candidates) const;
@@ -77,6 +81,8 @@ class Member {
   void StartCheckIn(Time now, CheckIn check_in);
   void OnNotice(const pb::Notice& notice);
   void AnswerIfAsked(ConnectionId connection, const pb::LogQuery& query);
+  void TakeParcel(ConnectionId connection, pb::Parcel parcel);
+  void GiveUpName();
 
   const MemberSetup setup_;
   const CurrentRecord& current_;

@@ -167,8 +167,15 @@ void Uplinks::ChooseLinks(Time now) {
   std::vector<std::string> wanted = {scouted_};
   if (is_lost) wanted.insert(wanted.end(), seeds_.begin(), seeds_.end());
   for (const pb::Seat& seat : known_.record.seats()) {
-    if (seat.agent() != own_.offer().machine().name()) wanted.push_back(seat.address());
+    if (seat.agent() != own_.offer().machine().name()) {
+      wanted.push_back(seat.address());
+    } else if (seat.boot() != own_.boot() && seat.address() != own_.address()) {
+      namesake_ = seat.address();
+      namesake_until_ = now + kFirstDialPatience;
+    }
   }
+  // If an agent runs there, a greeting settles which of the two keeps the name.
+  if (now < namesake_until_) wanted.push_back(namesake_);
   std::erase_if(links_, [&](const auto& each) {
     if (std::ranges::count(wanted, each.first) > 0) return false;
     network_.Close(each.second.connection);

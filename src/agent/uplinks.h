@@ -89,6 +89,9 @@ class Uplinks {
   std::map<std::string, Link> links_;  // By address.
   std::string scouted_;                // A reserve's, while no candidate is of use.
   Time next_scout_;
+  // Where a seat with this agent's name, and from another start, has lately pointed.
+  std::string namesake_;
+  Time namesake_until_;
 };
 
 }  // namespace nightjar

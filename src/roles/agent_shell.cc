@@ -17,6 +17,7 @@
 #include "os/secret.h"
 #include "os/sleep.h"
 #include "roles/children.h"
+#include "roles/handover.h"
 #include "roles/link_trial.h"
 #include "roles/memory_warmer.h"
 #include "roles/own_address.h"
@@ -87,6 +88,7 @@ class AgentShell : public Node, public AgentHost {
     absl::Status result = agent_.exit().value_or(absl::OkStatus());
     std::jthread timer;
     if (result.ok() && !machine_.whole_cluster()) timer = std::jthread(ExitUnlessStopped);
+    handover_.Stop();
     loop_->StopBackground();
     if (agent_.may_have_seat()) Resign();
     return result;
@@ -196,6 +198,15 @@ class AgentShell : public Node, public AgentHost {
                                   machine_.whole_cluster() ? kLocalCluster : current.cluster());
   }
   void RemoveServers(const std::string& job) override { setup_.folder.RemoveServers(job); }
+  absl::Status HandOver(const pb::CurrentJob& job) override {
+    absl::Status status = handover_.Run(job);
+    if (!status.ok() && std::exchange(handover_errors_[job.job()], status) != status) {
+      spdlog::warn("job {} still needs this machine's files: {}", job.job(),
+                   std::string(status.message()));
+    }
+    return status;
+  }
+  absl::Status TakeParcel(const pb::Parcel& parcel) override { return handover_.Take(parcel); }
   pb::AgentLogs ReadLogs(const pb::LogQuery& query) override {
     return ReadJobLogs(setup_.folder, query);
   }
@@ -237,12 +248,14 @@ class AgentShell : public Node, public AgentHost {
   const JobStore store_;
   const Descriptor signals_;
   const std::unique_ptr<EventLoop> loop_;
-  // Each of these four belongs to one background lane.
+  // Each of these five belongs to one background lane.
   bool current_error_ = false;
   bool candidates_error_ = false;
   pb::KnownCluster known_;
   std::string standing_;
+  std::map<std::string, absl::Status> handover_errors_;  // By job.
 
+  Handover handover_{setup_.folder, store_, machine_.name()};
   std::jthread warmer_;
   std::optional<Children> children_;
   Agent agent_;
@@ -268,13 +281,22 @@ absl::StatusOr<pb::AgentReport> DescribeOffer(const AgentOptions& options,
   return machine;
 }
 
-}  // namespace
+// The folder is a copy, as from a machine's image. Jobs know their replicas by the agent's name, so
+// only a folder that came without any can simply do without it.
+absl::Status ForgetName(const StateFolder& folder, bool held_servers, const absl::Status& cause) {
+  if (held_servers) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        cause.message(), ", so one of their state folders is a copy. If ", folder.root().string(),
+        " is the copy, empty it; if not, stop the other agent"));
+  }
+  spdlog::warn("{}, so this one takes a new name", std::string(cause.message()));
+  return unlink(folder.name_file().c_str()) == 0 ? absl::OkStatus()
+                                                 : FileError("remove", folder.name_file());
+}
 
-absl::Status RunAgent(AgentOptions options) {
+// Returns whether the agent should start again, under a new name.
+absl::StatusOr<bool> RunUnderOneName(AgentOptions options) {
   Descriptor signals = CatchSignals({SIGCHLD, SIGTERM, SIGINT});
-  // What a worker leaves behind passes to this process, so that its CPU time is counted.
-  prctl(PR_SET_CHILD_SUBREAPER, 1);
-  TuneProcess();
   if (!options.program.empty()) NJ_RETURN_IF_ERROR(FindProgram(options.program[0]).status());
   options.listen = CompleteListenSpec(options.listen, options.store);
   NJ_ASSIGN_OR_RETURN(const std::string secret,
@@ -284,6 +306,7 @@ absl::Status RunAgent(AgentOptions options) {
   NJ_RETURN_IF_ERROR(MakeFolders(folder.root()));
   NJ_ASSIGN_OR_RETURN(const Descriptor lock, LockFile(folder.agent_lock(), kLockPatience));
   NJ_ASSIGN_OR_RETURN(pb::AgentReport machine, DescribeOffer(options, folder));
+  const bool held_servers = folder.HoldsServers();
 
   ChildSetup setup{.folder = folder,
                    .program = options.program,
@@ -303,7 +326,8 @@ absl::Status RunAgent(AgentOptions options) {
                  .seeds = options.seeds,
                  .store_has_login = !options.store_access.login().empty() ||
                                     WithLogin(options.store) != WithoutLogin(options.store),
-                 .check_in_interval = kAgentCheckIn},
+                 .check_in_interval = kAgentCheckIn,
+                 .started_unix_ms = UnixMillis()},
       .drain_time = options.drain_seconds * 1s,
       .seed = absl::Uniform<uint64_t>(absl::BitGen())};
   *agent.offer.mutable_machine() = machine;
@@ -319,7 +343,21 @@ absl::Status RunAgent(AgentOptions options) {
           .Run();
   while (wait(nullptr) > 0) {
   }
-  return result;
+  const bool is_name_taken = absl::IsAlreadyExists(result);
+  NJ_RETURN_IF_ERROR(is_name_taken ? ForgetName(folder, held_servers, result) : result);
+  return is_name_taken;
+}
+
+}  // namespace
+
+absl::Status RunAgent(AgentOptions options) {
+  // What a worker leaves behind passes to this process, so that its CPU time is counted.
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  TuneProcess();
+  while (true) {
+    NJ_ASSIGN_OR_RETURN(const bool again, RunUnderOneName(options));
+    if (!again) return absl::OkStatus();
+  }
 }
 
 }  // namespace nightjar

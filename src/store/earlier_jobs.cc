@@ -77,12 +77,6 @@ const pb::CurrentJob* FindJobRecord(const pb::CurrentJob& current, const std::st
   return found == current.earlier().end() ? nullptr : &*found;
 }
 
-std::vector<pb::CurrentJob> JobRecords(const pb::CurrentJob& current) {
-  std::vector<pb::CurrentJob> jobs(current.earlier().begin(), current.earlier().end());
-  if (!current.job().empty()) jobs.insert(jobs.begin(), current);
-  return jobs;
-}
-
 bool DiscardCopies(pb::CurrentJob& current, const std::string& job) {
   pb::CurrentJob* found = FindJobRecord(current, job);
   if (found == nullptr || !found->ended()) return false;

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "protocol/records.pb.h"
+#include "protocol/job_records.h"
 
 namespace nightjar {
 
@@ -30,14 +30,6 @@ bool ResumeSuspended(pb::CurrentJob& current);
 const pb::CurrentJob* FindJobRecord(const pb::CurrentJob& current, const std::string& job);
 inline pb::CurrentJob* FindJobRecord(pb::CurrentJob& current, const std::string& job) {
   return const_cast<pb::CurrentJob*>(FindJobRecord(std::as_const(current), job));
-}
-
-// The current job, if there is one, and then the earlier ones.
-std::vector<pb::CurrentJob> JobRecords(const pb::CurrentJob& current);
-
-// Whether the agents must keep the job's replicas.
-inline bool NeedsReplicas(const pb::CurrentJob& job) {
-  return !job.succeeded() && !job.discarded();
 }
 
 // Marks the replicas of an ended job for deletion. False if there is no such job.

@@ -1,0 +1,19 @@
+// Copies a server's folder to another agent, by way of a candidate.
+#pragma once
+
+#include <atomic>
+
+#include "protocol/cluster.pb.h"
+#include "store/state_folder.h"
+
+namespace nightjar {
+
+// `label` names the receiver, the job and the server. Once this succeeds, the receiver has the
+// whole folder, synced. Blocks, and gives up soon after `stop` is set.
+absl::Status SendFolder(const StateFolder& state, pb::Parcel label, const std::string& secret,
+                        const std::string& candidate, const std::atomic<bool>& stop);
+
+// Blocks. The folder appears only when it is whole, and never replaces one that is there.
+absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel);
+
+}  // namespace nightjar
