@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "client/throwing.h"
+#include "input/encode/learnt_spelling.h"
 #include "input/encode/values.h"
-#include "input/schema/typed_forms.h"
 
 namespace nightjar::python {
 
@@ -23,13 +23,17 @@ void TextColumn::AddBytes(std::string_view bytes) {
 
 void TextColumn::AddWord(uint64_t word, const FieldType& type) {
   SpellingBuffer buffer;  // NOLINT(*-member-init)
-  if (encoding_->type() != Encoding::CATEGORY) return AddText(SpellWord(word, type, buffer));
+  const bool is_item =
+      encoding_->type() == Encoding::LIST && encoding_->form() != Encoding::UNNOTED;
+  if (encoding_->type() != Encoding::CATEGORY && !is_item) {
+    return AddText(SpellWord(word, type, buffer));
+  }
   AddText(ValueOrThrow(SpellAsLearnt(word, type, *encoding_, buffer)));
 }
 
 void TextColumn::AddWholeNumber(std::string_view digits) {
   SpellingBuffer buffer;  // NOLINT(*-member-init)
-  AddText(SpellWholeAsLearnt(digits, *encoding_, buffer));
+  AddText(ValueOrThrow(SpellWholeAsLearnt(digits, *encoding_, buffer)));
 }
 
 void TextColumn::AddDuration(double seconds) {

@@ -36,6 +36,10 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_optional();
     encoding.clear_spelling();
     encoding.clear_form();
+    encoding.clear_time_shapes();
+    encoding.clear_pads_years();
+    encoding.clear_has_written_numbers();
+    encoding.clear_fits_floats();
     encoding.clear_written_digits();
     encoding.clear_has_literals();
     encoding.clear_reads_literals();

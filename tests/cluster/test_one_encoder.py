@@ -14,6 +14,13 @@ from test_serving import Library, in_process, predict, train
 
 
 @in_process
+def test_a_typed_value_scores_as_the_learnt_text_or_is_refused(lab):
+    words = [PYARROW, Path(__file__).with_name("typed_spellings.py"), BUILD / "nightjar"]
+    env = lab.env | {"PYTHONPATH": str(BUILD / "python")}
+    assert subprocess.check_output(words, cwd=lab.folder, env=env, text=True) == ""
+
+
+@in_process
 @pytest.mark.parametrize("seed", [1, 2])
 @pytest.mark.parametrize("trained_on", ["typed.parquet", "json.csv"])
 def test_every_interface_scores_every_type_alike(lab, seed, trained_on):

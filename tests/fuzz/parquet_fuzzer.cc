@@ -56,7 +56,7 @@ std::optional<std::vector<std::string>> ReadTexts(const ChunkShape& shape, PageS
     status = decoder.Read(count);
     if (!status.ok()) break;
     texts.Update(column);
-    EncodeEntries(encoder, column, features);
+    EncodeEntries(encoder, /*held_out=*/false, column, features);
     for (size_t row = 0; row < count; ++row) {
       const std::string& text = rows.emplace_back(texts.Of(column, row));
       NJ_CHECK(type.is_list || features[column.index(row)] == encoder.Encode(text).value_or(0));

@@ -66,6 +66,7 @@ class ColumnEncoder {
 
   // The column of the input that it reads. Several encoders may read one.
   const std::string& source() const { return encoding_.source(); }
+  const pb::ColumnEncoding& encoding() const { return encoding_; }
   pb::ColumnEncoding::Type type() const { return encoding_.type(); }
   bool passing() const { return encoding_.passing(); }  // Encode then ignores the text.
   std::span<const uint32_t> crossed() const { return crossed_; }

@@ -1,6 +1,7 @@
 #include "input/parquet/parquet_features.h"
 
 #include "base/vectorize.h"
+#include "input/encode/learnt_spelling.h"
 #include "input/encode/values.h"
 #include "input/text/field_kernels.h"
 
@@ -85,12 +86,17 @@ NJ_VECTORIZED bool BoundNumbers(std::span<const uint64_t> words, bool integers, 
   return any == 0;
 }
 
+// A model of an earlier release noted no spelling.
+bool IsSpeltAsLearnt(const ColumnEncoder& encoder, bool held_out) {
+  return held_out && !encoder.passing() && encoder.encoding().form() != ColumnEncoding::UNNOTED;
+}
+
 // Each faster way gives what Encode would for the entry's text.
 class EntryEncoder {
  public:
-  EntryEncoder(const ColumnEncoder& encoder, const ParquetEntries& entries,
+  EntryEncoder(const ColumnEncoder& encoder, bool held_out, const ParquetEntries& entries,
                EntryTable<Feature>& table)
-      : encoder_(encoder), entries_(entries), table_(table) {}
+      : encoder_(encoder), held_out_(held_out), entries_(entries), table_(table) {}
 
   void Fill(std::span<Feature> out) {
     const ColumnEncoding::Type type = encoder_.type();
@@ -116,10 +122,19 @@ class EntryEncoder {
   }
 
  private:
+  std::optional<std::string_view> Spell(size_t entry) {
+    if (encoder_.type() != ColumnEncoding::CATEGORY) return entries_.Spell(entry, buffer_);
+    const auto text = SpellEntry(encoder_, held_out_, entries_, entry, buffer_);
+    if (text.ok()) return *text;
+    table_.Refuse(entries_.first + entry, std::string(text.status().message()));
+    return std::nullopt;
+  }
+
   Feature FromText(size_t entry) {
-    const std::string_view text = entries_.Spell(entry, buffer_);
-    const std::optional<Feature> feature = encoder_.Encode(text);
-    if (!feature) table_.Refuse(entries_.first + entry, encoder_.Fault(text));
+    const std::optional<std::string_view> text = Spell(entry);
+    if (!text) return 0;
+    const std::optional<Feature> feature = encoder_.Encode(*text);
+    if (!feature) table_.Refuse(entries_.first + entry, encoder_.Fault(*text));
     return feature.value_or(0);
   }
 
@@ -130,14 +145,19 @@ class EntryEncoder {
     const bool respelt = (!integers && (kind != ValueKind::kText || encoder_.of_numbers())) ||
                          encoder_.padded_digits() > 0 || entries_.text.find('.') != kNone ||
                          entries_.text.find('\\') != kNone;
+    const bool is_rewritten =
+        integers && IsSpeltAsLearnt(encoder_, held_out_) &&
+        (encoder_.encoding().written_digits() > 0 || encoder_.encoding().has_written_numbers());
     const uint64_t seed = encoder_.seed();
     if (entries_.text.find("\r\n") != kNone) {
       for (size_t i = 0; i < out.size(); ++i) out[i] = FromText(i);
       return;
     }
-    if (respelt) {
-      for (size_t i = 0; i < out.size(); ++i)
-        out[i] = encoder_.EncodeCategory(entries_.Spell(i, buffer_));
+    if (respelt || is_rewritten) {
+      for (size_t i = 0; i < out.size(); ++i) {
+        const std::optional<std::string_view> text = Spell(i);
+        out[i] = text ? encoder_.EncodeCategory(*text) : 0;
+      }
       return;
     }
     if (integers) return HashIntegers(seed, entries_, out);
@@ -188,6 +208,7 @@ class EntryEncoder {
   }
 
   const ColumnEncoder& encoder_;
+  const bool held_out_;
   const ParquetEntries& entries_;
   EntryTable<Feature>& table_;
   SpellingBuffer buffer_{};
@@ -195,10 +216,26 @@ class EntryEncoder {
 
 }  // namespace
 
-void EncodeEntries(const ColumnEncoder& encoder, const ParquetColumn& column,
+absl::StatusOr<std::string_view> SpellEntry(const ColumnEncoder& encoder, bool held_out,
+                                            const ParquetEntries& entries, size_t entry,
+                                            SpellingBuffer& buffer) {
+  const bool is_text = IsHeldAsText(entries.type.kind);
+  if (!is_text && IsSpeltAsLearnt(encoder, held_out)) {
+    return SpellAsLearnt(entries.words[entry], entries.type, encoder.encoding(), buffer);
+  }
+  const std::string_view text = entries.Spell(entry, buffer);
+  if (encoder.has_whole_ids(held_out) && !encoder.passing() &&
+      (is_text ? IsRounded(text)
+               : IsRoundedId(entries.words[entry], entries.type, encoder.encoding()))) {
+    return absl::InvalidArgumentError(RoundedIdsFault(encoder.source(), text));
+  }
+  return text;
+}
+
+void EncodeEntries(const ColumnEncoder& encoder, bool held_out, const ParquetColumn& column,
                    EntryTable<Feature>& table) {
   table.UpdateAll(column, [&](const ParquetEntries& entries, std::span<Feature> out) {
-    EntryEncoder(encoder, entries, table).Fill(out);
+    EntryEncoder(encoder, held_out, entries, table).Fill(out);
   });
 }
 

@@ -70,12 +70,12 @@ void ParquetParser::UpdateFeatures(const ColumnEncoder& encoder, FeatureColumn& 
   if (column.is_list() && encoder.type() != ColumnEncoding::LIST) {
     return features.texts.Update(column);
   }
+  const bool held_out = scanner_.layout().held_out;
   if (column.is_list()) {
-    features.items.Update(
-        column, [&](std::string_view text, uint32_t) { return encoder.EncodeItem(text); });
-    return;
+    return TranslateEntries(encoder, held_out, column, features.items,
+                            [&](std::string_view text) { return encoder.EncodeItem(text); });
   }
-  EncodeEntries(encoder, column, features.table);
+  EncodeEntries(encoder, held_out, column, features.table);
   if (encoder.type() == ColumnEncoding::LIST) features.texts.Update(column);
 }
 
@@ -85,8 +85,9 @@ absl::StatusOr<size_t> ParquetParser::Read(uint64_t most, Rows& rows,
   size_ = std::min<uint64_t>(most, scanner_.available());
   if (size_ == 0) return 0;
   if (label_.column == nullptr) Extend(rows.labels, size_);
-  if (label_.column != nullptr) NJ_RETURN_IF_ERROR(ReadTargets(rows));
+  if (label_.column != nullptr) ReadTargets(rows);
   for (size_t column = 0; column < encoders_.size(); ++column) ReadColumn(column, rows);
+  NJ_RETURN_IF_ERROR(refusal_);
   for (size_t row = 0; items_.has_lists() && row < size_; ++row) {
     if (rejected_.contains(row)) continue;
     const auto append = [&](size_t column) { AppendItems(column, scanner_.place() + row, rows); };
@@ -112,11 +113,18 @@ void ParquetParser::Gather(size_t column, std::span<Feature> out) {
   for (size_t row = 0; !faults.empty() && row < size_; ++row) {
     if (out[row] != 0) continue;  // A refused entry stands for 0.
     const auto fault = faults.find(features.column->index(scanner_.place() + row));
-    if (fault != faults.end()) rejected_.emplace(row, fault->second);
+    if (fault == faults.end()) continue;
+    if (encoders_[column].type() == ColumnEncoding::CATEGORY) return Stop(row, fault->second);
+    rejected_.emplace(row, fault->second);
   }
 }
 
-absl::Status ParquetParser::ReadTargets(Rows& rows) {
+void ParquetParser::Stop(size_t row, const std::string& reason) {
+  refusal_.Update(
+      absl::InvalidArgumentError(scanner_.Locate(scanner_.row() + row) + ": " + reason));
+}
+
+void ParquetParser::ReadTargets(Rows& rows) {
   const size_t first = scanner_.place();
   const std::span<float> labels = Extend(rows.labels, size_, NAN);
   const std::span<float> weights = Extend(rows.weights, weighted_ ? size_ : 0, 1.0F);
@@ -133,13 +141,9 @@ absl::Status ParquetParser::ReadTargets(Rows& rows) {
     RowTarget target = targets_.Read({text(label_).value_or(""), text(trials_), text(weight_)});
     labels[row] = target.label;
     if (weighted_) weights[row] = target.weight;
-    if (target.is_fatal) {
-      return absl::InvalidArgumentError(scanner_.Locate(scanner_.row() + row) + ": " +
-                                        target.fault);
-    }
+    if (target.is_fatal) return Stop(row, target.fault);
     if (!target.fault.empty()) rejected_.emplace(row, std::move(target.fault));
   }
-  return absl::OkStatus();
 }
 
 void ParquetParser::ReadColumn(size_t column, Rows& rows) {
@@ -157,7 +161,12 @@ void ParquetParser::ReadColumn(size_t column, Rows& rows) {
     }
     size_t items = 0;
     for (auto [item, end] = values.ItemsOf(scanner_.place() + row); item < end; ++item) {
-      items += features.items[values.index(item)] ? 1 : 0;
+      if (features.items[values.index(item)]) {
+        ++items;
+      } else if (const auto& faults = features.items.faults();
+                 faults.contains(values.index(item))) {
+        return Stop(row, faults.at(values.index(item)));
+      }
     }
     out[row] = encoder.EncodeItemCount(items);
   }

@@ -37,7 +37,9 @@ class ParquetParser {
   void UpdateTargets();
   void UpdateFeatures(const ColumnEncoder& encoder, FeatureColumn& features);
   void Gather(size_t column, std::span<Feature> out);
-  absl::Status ReadTargets(Rows& rows);
+  // For a row that shows others to be misread.
+  void Stop(size_t row, const std::string& reason);
+  void ReadTargets(Rows& rows);
   void ReadColumn(size_t column, Rows& rows);
   void AppendItems(size_t column, size_t place, Rows& rows) const;
   void RemoveRejected(Rows& rows, std::vector<DamagedRecord>& damaged);
@@ -58,6 +60,7 @@ class ParquetParser {
   // Of the rows being read.
   size_t size_ = 0;
   std::map<size_t, std::string> rejected_;  // The first reason for each.
+  absl::Status refusal_;
 };
 
 }  // namespace nightjar

@@ -346,6 +346,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
       encoding.set_dropout(found.dropout());
       if (encoding.type() == ColumnEncoding::WEEKDAY) NoteWeekdays(values, encoding);
       if (ReadsNumbers(encoding)) encoding.set_comma(values.comma);
+      if (encoding.type() == ColumnEncoding::LIST) NoteFormOfItems(values.values, encoding);
       if (encoding.type() != ColumnEncoding::CATEGORY) {
         AllowWords(values, is_new, encoding);
       } else if (first && !encoding.verbatim()) {
@@ -438,6 +439,7 @@ absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec) {
 
 bool ChecksScoredValues(const pb::ColumnEncoding& encoding) {
   return encoding.spelling() != ColumnEncoding::ANY || encoding.form() > ColumnEncoding::OTHER ||
+         !encoding.time_shapes().empty() ||
          (encoding.type() == ColumnEncoding::FLAG && encoding.declared());
 }
 

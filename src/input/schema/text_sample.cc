@@ -5,6 +5,7 @@
 #include "blob/parallel.h"
 #include "input/encode/column_encoder.h"
 #include "input/encode/values.h"
+#include "input/parquet/parquet_features.h"
 #include "input/read/open_piece.h"
 #include "input/text/parser.h"
 
@@ -55,9 +56,23 @@ void AddRecord(std::string_view text, const FileLayout& layout, TextSample& samp
   }
 }
 
-absl::Status AddParquet(ParquetScanner& scanner, TextSample& sample) {
+// Adds a batch of a scored category, as the parser will spell it.
+absl::Status AddAsLearnt(const ColumnEncoder& encoder, const ParquetColumn& column, size_t rows,
+                         EntryTable<std::string>& known, Names& values) {
+  TranslateEntries(encoder, true, column, known,
+                   [](std::string_view text) { return std::string(text); });
+  for (size_t row = 0; row < rows; ++row) {
+    const auto fault = known.faults().find(column.index(row));
+    if (fault != known.faults().end()) return absl::InvalidArgumentError(fault->second);
+    values.push_back(known[column.index(row)]);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AddParquet(const pb::InputSpec& spec, ParquetScanner& scanner, TextSample& sample) {
   const FileLayout& layout = scanner.layout();
   std::vector<ValueTexts> texts(sample.columns.size() + 1);
+  std::vector<EntryTable<std::string>> learnt(sample.columns.size());
   while (sample.bytes < kMostPieceBytes) {
     NJ_RETURN_IF_ERROR(scanner.Fill());
     const size_t rows = scanner.Skip(scanner.available());
@@ -70,7 +85,14 @@ absl::Status AddParquet(ParquetScanner& scanner, TextSample& sample) {
     if (layout.label) add(scanner.column(*layout.label), texts.back(), sample.labels);
     if (!layout.label) sample.labels.resize(sample.labels.size() + rows);
     for (size_t column = 0; column < sample.columns.size(); ++column) {
-      add(scanner.column(layout.columns[column]), texts[column], sample.columns[column]);
+      const ParquetColumn& stored = scanner.column(layout.columns[column]);
+      const pb::ColumnEncoding& encoding = spec.encodings(static_cast<int>(column));
+      if (layout.held_out && encoding.type() == pb::ColumnEncoding::CATEGORY && !stored.is_list()) {
+        NJ_RETURN_IF_ERROR(AddAsLearnt(ColumnEncoder("", encoding), stored, rows, learnt[column],
+                                       sample.columns[column]));
+      } else {
+        add(stored, texts[column], sample.columns[column]);
+      }
     }
   }
   return absl::OkStatus();
@@ -100,7 +122,7 @@ absl::StatusOr<TextSample> ReadText(const pb::Split& split, Labels labels, pb::I
   NJ_RETURN_IF_ERROR(ForEachInParallel(samples.size(), [&](size_t index) -> absl::Status {
     NJ_ASSIGN_OR_RETURN(const OpenPiece open,
                         OpenPiece::Open(spec, labels, split.pieces(static_cast<int>(index))));
-    if (open.parquet) return AddParquet(*open.parquet, samples[index]);
+    if (open.parquet) return AddParquet(spec, *open.parquet, samples[index]);
     std::array<Record, kBatchRecords> records{};
     for (size_t count = 1; count > 0 && samples[index].bytes < kMostPieceBytes;) {
       NJ_ASSIGN_OR_RETURN(count, open.text->Next(records));

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "input/encode/column_encoder.h"
+#include "input/encode/learnt_spelling.h"
 #include "input/encode/values.h"
 
 namespace nightjar {
@@ -17,31 +18,44 @@ namespace {
 using pb::ColumnEncoding;
 using Form = ColumnEncoding::Form;
 
-// False and true, for each form from LOWER_TRUTH on.
-constexpr std::array<std::array<std::string_view, 2>, 3> kTruthWords{
-    {{"false", "true"}, {"False", "True"}, {"FALSE", "TRUE"}}};
-constexpr size_t kMostFloatDigits = 9;
-
-bool IsTruthForm(Form form) {
-  return form >= ColumnEncoding::LOWER_TRUTH && form <= ColumnEncoding::UPPER_TRUTH;
-}
-bool IsTimeForm(Form form) {
-  return form == ColumnEncoding::DATES || form == ColumnEncoding::TIMES;
-}
 bool IsDecimalForm(Form form) { return form >= ColumnEncoding::SHORT_DECIMALS; }
 
 // A 0 in `shape` stands for any digit.
-bool HasShape(std::string_view text, std::string_view shape) {
-  return std::ranges::equal(text, shape, [](char given, char wanted) {
+bool TakeShape(std::string_view& text, std::string_view shape) {
+  const auto fits = [](char given, char wanted) {
     return wanted == '0' ? absl::ascii_isdigit(given) : given == wanted;
-  });
+  };
+  if (!std::ranges::equal(text.substr(0, shape.size()), shape, fits)) return false;
+  text.remove_prefix(shape.size());
+  return true;
 }
 
-bool FitsFloat(std::string_view number) {
-  number = number.substr(0, number.find('e'));
-  number.remove_prefix(std::min(number.find_first_not_of("-0."), number.size()));
-  return static_cast<size_t>(std::ranges::count_if(number, absl::ascii_isdigit)) <=
-         kMostFloatDigits;
+constexpr std::string_view kDate = "0000-00-00";
+
+// A date or time in the manner of ISO 8601, with 0 for each digit, and + for any zone but Z. Empty
+// for other text.
+std::string ShapeOfTime(std::string_view text) {
+  std::string shape;
+  // SpellWord gives this for the day that often stands for no date.
+  if (TakeShape(text, kDate) || TakePrefix(text, "1-01-01")) {
+    shape = kDate;
+    if (text.empty()) return shape;
+    shape += text[0];
+    if (!TakePrefix(text, " ") && !TakePrefix(text, "T")) return "";
+  }
+  if (!TakeShape(text, "00:00")) return "";
+  shape += TakeShape(text, ":00") ? "00:00:00" : "00:00";
+  if (TakePrefix(text, ".")) shape += '.';
+  while (TakeShape(text, "0")) shape += '0';
+  return shape + (text.empty() ? "" : text == "Z" ? "Z" : "+");
+}
+
+// SpellWord gives a time three, six or nine decimals, and no more than it needs.
+bool IsSpeltTime(std::string_view time, std::string_view shape) {
+  TakePrefix(shape, "0000-00-00 ");
+  if (!TakePrefix(shape, "00:00:00")) return false;
+  return shape.empty() || ((shape == ".000" || shape == ".000000" || shape == ".000000000") &&
+                           !time.ends_with("000"));
 }
 
 Form FormOfText(std::string_view text) {
@@ -49,13 +63,11 @@ Form FormOfText(std::string_view text) {
     if (text == words[0] || text == words[1]) return static_cast<Form>(form);
     ++form;
   }
-  if (HasShape(text, "0000-00-00")) return ColumnEncoding::DATES;
-  const size_t point = text.find('.');
-  const std::string_view seconds = text.substr(0, point);
-  if (HasShape(seconds, "0000-00-00 00:00:00") || HasShape(seconds, "00:00:00")) {
-    const bool has_zone = text.find_first_not_of(".0123456789", seconds.size()) != text.npos;
-    return has_zone ? ColumnEncoding::OTHER : ColumnEncoding::TIMES;
+  if (const std::string shape = ShapeOfTime(text); !shape.empty()) {
+    if (shape == kDate) return ColumnEncoding::DATES;
+    return IsSpeltTime(text, shape) ? ColumnEncoding::TIMES : ColumnEncoding::OTHER;
   }
+  const size_t point = text.find('.');
   const std::optional<double> number = point == text.npos ? std::nullopt : ParseNumber(text, 1e15);
   if (!number || *number == std::trunc(*number)) return ColumnEncoding::OTHER;
   SpellingBuffer buffer;  // NOLINT(*-member-init)
@@ -65,100 +77,98 @@ Form FormOfText(std::string_view text) {
   return FitsFloat(text) ? ColumnEncoding::SHORT_DECIMALS : ColumnEncoding::LONG_DECIMALS;
 }
 
-// SpellWord gives a time three, six or nine decimals, and no more than it needs.
-bool HasOtherDecimals(std::string_view time) {
-  const size_t point = time.find('.');
-  if (point == time.npos) return false;
-  const size_t decimals = time.size() - point - 1;
-  return (decimals != 3 && decimals != 6 && decimals != 9) || time.ends_with("000");
-}
-
-absl::Status CannotSpell(const ColumnEncoding& encoding, std::string_view text,
-                         std::string_view reason) {
-  return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) + " has the value " +
-                                    Excerpt(text) + ", " + std::string(reason));
-}
-
-// Otherwise nothing says that a value in the usual spelling would be unknown.
-bool KnowsItsTexts(const ColumnEncoding& encoding) {
-  return encoding.form() != ColumnEncoding::UNNOTED && !encoding.untyped() && !encoding.passing();
-}
-
-constexpr std::string_view kGiveText =
-    "but the model learnt such values in another spelling. Give them as the training files' text";
-
-absl::StatusOr<std::string_view> SpellTruth(bool truth, const ColumnEncoding& encoding) {
-  if (HasWholeSpelling(encoding)) return truth ? "1" : "0";
-  if (IsTruthForm(encoding.form())) {
-    return kTruthWords[encoding.form() - ColumnEncoding::LOWER_TRUTH][truth ? 1 : 0];
+// The number that a program would hold for the text, spelt as a typed one is.
+std::optional<std::string> RetypeNumber(std::string_view text) {
+  if (std::ranges::all_of(text, absl::ascii_isdigit)) {
+    return std::string(text.substr(std::min(text.find_first_not_of('0'), text.size() - 1)));
   }
-  // Earlier releases had booleans as a category only from text, such as pandas writes.
-  const std::string_view text = truth ? "True" : "False";
-  if (KnowsItsTexts(encoding)) return CannotSpell(encoding, text, kGiveText);
-  return text;
+  const std::optional<double> number = ReadNumber(text, ColumnEncoding::THOUSANDS);
+  if (!number) return std::nullopt;
+  if (std::abs(*number) > 0x1p53) return std::string(text);
+  SpellingBuffer buffer;  // NOLINT(*-member-init)
+  return std::string(SpellWord(std::bit_cast<uint64_t>(*number), {ValueKind::kDouble}, buffer));
 }
 
-absl::StatusOr<std::string_view> SpellMoment(uint64_t word, FieldType type,
-                                             const ColumnEncoding& encoding,
-                                             SpellingBuffer& buffer) {
-  constexpr int64_t kSecondsInDay = 86'400;
-  auto ticks = static_cast<int64_t>(word);
-  if (encoding.form() == ColumnEncoding::TIMES && type.kind == ValueKind::kDate) {
-    ticks *= kSecondsInDay;
-    type = {.kind = ValueKind::kTimestamp, .ticks_per_second = 1};
-  } else if (encoding.form() == ColumnEncoding::DATES && type.kind == ValueKind::kTimestamp &&
-             ticks % (kSecondsInDay * type.ticks_per_second) == 0) {
-    ticks /= kSecondsInDay * type.ticks_per_second;
-    type = {ValueKind::kDate};
+void NoteNumbers(const absl::flat_hash_set<std::string_view>& distinct, ColumnEncoding& encoding) {
+  const ColumnEncoder encoder("", encoding);
+  const auto feature = [&](std::string_view text) {
+    const bool is_item = encoding.type() == ColumnEncoding::LIST;
+    return is_item ? encoder.EncodeItem(text) : encoder.Encode(text);
+  };
+  size_t numbers = 0;
+  size_t written = 0;
+  std::optional<bool> fits_floats;
+  for (const std::string_view text : distinct) {
+    const std::optional<std::string> typed = RetypeNumber(text);
+    if (!typed) continue;
+    ++numbers;
+    // Without literals, the form deals with 7.10.
+    const bool has_form = !encoding.reads_literals() && IsDecimalForm(FormOfText(text));
+    if (!has_form && feature(*typed) != feature(text)) ++written;
+    if (const double size = std::abs(ParseNumber(*typed, 1e30).value_or(0)); size > kLargestFloatId)
+      fits_floats = fits_floats.value_or(true) && size == static_cast<float>(size);
   }
-  const std::string_view text = SpellWord(ticks, type, buffer);
-  const Form form = type.kind == ValueKind::kDate ? ColumnEncoding::DATES : ColumnEncoding::TIMES;
-  if (form == encoding.form() || !KnowsItsTexts(encoding)) return text;
-  return CannotSpell(encoding, text, kGiveText);
+  // A stray 007 is another value than 7. But a tenth of all postcodes begin with a zero.
+  encoding.set_has_written_numbers(KnowsItsTexts(encoding) && 20 * written > numbers);
+  // A night without long ids says nothing against the earlier ones.
+  if (fits_floats) encoding.set_fits_floats(*fits_floats);
 }
 
-absl::StatusOr<std::string_view> SpellFloating(uint64_t word, FieldType type,
-                                               const ColumnEncoding& encoding,
-                                               SpellingBuffer& buffer) {
-  const auto number = std::bit_cast<double>(word);
-  const bool is_float = type.kind == ValueKind::kFloat;
-  const std::string_view text = SpellWord(word, type, buffer);
-  // Release 0.2.0 could learn ids that floats had rounded, and must still score them.
-  if (HasWholeSpelling(encoding) && (encoding.reads_literals() || KnowsItsTexts(encoding)) &&
-      std::abs(number) > (is_float ? 0x1p24 : 0x1p53)) {
-    return CannotSpell(encoding, text, "an id that has lost digits as a float");
+// Whether the training files could have had this date or time.
+bool IsLearntTime(std::string_view text, const std::string& shape, const ColumnEncoding& encoding) {
+  if (FormOfText(text) == encoding.form() && encoding.form() != ColumnEncoding::OTHER) return true;
+  const auto& shapes = encoding.time_shapes();
+  // A writer that leaves out the decimals of a whole second never writes them as zeros.
+  const size_t point = text.find('.');
+  const bool has_zeros = point != text.npos && text.find_first_not_of('0', point + 1) == text.npos;
+  if (has_zeros && encoding.form() == ColumnEncoding::TIMES &&
+      std::ranges::count(shapes, shape.substr(0, shape.find('.'))) > 0) {
+    return false;
   }
-  if (number == std::trunc(number)) return SpellWholeAsLearnt(text, encoding, buffer);
-  if (encoding.reads_literals() || text.empty()) return text;
-  if (encoding.form() == ColumnEncoding::PADDED_DECIMALS ||
-      (encoding.form() == ColumnEncoding::LONG_DECIMALS && is_float)) {
-    return CannotSpell(encoding, text, kGiveText);
+  return std::ranges::count(shapes, shape) > 0;
+}
+
+// Writers agree on some times, such as whole seconds, so a fifth in another shape is enough.
+absl::Status CheckTimes(std::span<const std::string> values, const ColumnEncoding& encoding) {
+  constexpr size_t kFewestRows = 10;
+  const std::string* example = nullptr;
+  size_t times = 0;
+  size_t others = 0;
+  for (const std::string& text : values) {
+    const std::string shape = ShapeOfTime(text);
+    if (shape.empty()) continue;
+    ++times;
+    if (!IsLearntTime(text, shape, encoding) && others++ == 0) example = &text;
   }
-  const bool was_widened = encoding.form() == ColumnEncoding::SHORT_DECIMALS && !FitsFloat(text) &&
-                           number == static_cast<float>(number);
-  return was_widened ? SpellWord(word, {ValueKind::kFloat}, buffer) : text;
+  const bool is_common = others == times || (others >= kFewestRows && 5 * others >= times);
+  return example != nullptr && is_common ? CannotSpell(encoding, *example) : absl::OkStatus();
 }
 
 }  // namespace
 
 void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding) {
+  constexpr size_t kMostShapes = 64;
   absl::flat_hash_set<std::string_view> distinct;
   std::set<Form> forms;
+  std::set<std::string> shapes;
+  bool pads_years = false;
   size_t in_forms = 0;
   size_t rows = 0;
   size_t rows_in_forms = 0;
   for (const std::string& text : values) {
     if (IsMissingNumber(text)) continue;
     const bool is_new = distinct.insert(text).second;
-    const Form form = FormOfText(text);
+    SpellingBuffer buffer;  // NOLINT(*-member-init)
+    const Form form = FormOfText(encoding.reads_literals() ? RespellNumber(text, buffer) : text);
+    const std::string shape = ShapeOfTime(text);
     ++rows;
-    if (form == ColumnEncoding::OTHER) continue;
+    if (form == ColumnEncoding::OTHER && shape.empty()) continue;
     // A placeholder such as 0.00 may fill most rows, and says nothing about other numbers.
     if (!IsDecimalForm(form)) ++rows_in_forms;
     if (!is_new) continue;
-    // Some typed times would then be spelt otherwise, and score as unseen.
-    const bool is_unspellable = form == ColumnEncoding::TIMES && HasOtherDecimals(text);
-    forms.insert(is_unspellable ? ColumnEncoding::OTHER : form);
+    forms.insert(form);
+    if (!shape.empty() && shapes.size() < kMostShapes) shapes.insert(shape);
+    pads_years |= shape.starts_with(kDate) && text[0] == '0';
     ++in_forms;
   }
   if (distinct.empty()) return;
@@ -168,16 +178,32 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
   const bool has_one =
       !forms.empty() && is_common && (forms.size() == 1 || IsDecimalForm(*forms.begin()));
   encoding.set_form(has_one ? *forms.rbegin() : ColumnEncoding::OTHER);
+  encoding.clear_time_shapes();
+  if (is_common) encoding.mutable_time_shapes()->Add(shapes.begin(), shapes.end());
+  encoding.set_pads_years(pads_years);
+  NoteNumbers(distinct, encoding);
+}
+
+void NoteFormOfItems(std::span<const std::string> lists, pb::ColumnEncoding& encoding) {
+  const ColumnEncoder encoder("", encoding);
+  std::vector<std::string> items;
+  for (const std::string& list : lists) {
+    encoder.VisitItems(list, [&](std::string_view item) { items.emplace_back(item); });
+  }
+  NoteForm(items, encoding);
 }
 
 absl::Status CheckForm(std::span<const std::string> values, const pb::ColumnEncoding& encoding) {
-  const auto is_kin = IsTruthForm(encoding.form()) ? IsTruthForm : IsTimeForm;
-  if (!is_kin(encoding.form()) || !KnowsItsTexts(encoding)) return absl::OkStatus();
-  const auto other = std::ranges::find_if(values, is_kin, FormOfText);
+  if (!KnowsItsTexts(encoding) || encoding.type() != ColumnEncoding::CATEGORY) {
+    return absl::OkStatus();
+  }
+  if (!encoding.time_shapes().empty()) return CheckTimes(values, encoding);
+  if (!IsTruthForm(encoding.form())) return absl::OkStatus();
+  const auto other = std::ranges::find_if(values, IsTruthForm, FormOfText);
   if (other == values.end() || std::ranges::count(values, encoding.form(), FormOfText) > 0) {
     return absl::OkStatus();
   }
-  return CannotSpell(encoding, *other, kGiveText);
+  return CannotSpell(encoding, *other);
 }
 
 bool HasLiterals(std::span<const std::string> values, pb::ColumnEncoding encoding) {
@@ -195,32 +221,6 @@ bool HasLiterals(std::span<const std::string> values, pb::ColumnEncoding encodin
     literal.AppendItems(text, items[1]);
     return items[0].features != items[1].features;
   });
-}
-
-absl::StatusOr<std::string_view> SpellAsLearnt(uint64_t word, FieldType type,
-                                               const pb::ColumnEncoding& encoding,
-                                               SpellingBuffer& buffer) {
-  using enum ValueKind;
-  if (type.kind == kBoolean) return SpellTruth(word != 0, encoding);
-  if (type.kind == kSigned || type.kind == kUnsigned) {
-    return SpellWholeAsLearnt(SpellWord(word, type, buffer), encoding, buffer);
-  }
-  const bool is_real = type.kind == kFloat || type.kind == kDouble;
-  if (is_real && std::isnan(std::bit_cast<double>(word))) return "";
-  // To a model that compares bytes, 7.0 may or may not be the 7 of the training files.
-  if (encoding.verbatim()) {
-    return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) +
-                                      " takes strings, integers or None");
-  }
-  return (is_real ? SpellFloating : SpellMoment)(word, type, encoding, buffer);
-}
-
-std::string_view SpellWholeAsLearnt(std::string_view digits, const pb::ColumnEncoding& encoding,
-                                    SpellingBuffer& buffer) {
-  const size_t width = encoding.written_digits();
-  if (digits.size() >= width || !std::ranges::all_of(digits, absl::ascii_isdigit)) return digits;
-  const std::string padded = std::string(width - digits.size(), '0').append(digits);
-  return {buffer.data(), padded.copy(buffer.data(), buffer.size())};
 }
 
 }  // namespace nightjar

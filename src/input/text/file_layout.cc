@@ -157,6 +157,7 @@ absl::StatusOr<FileLayout> LayoutOfNames(const pb::InputSpec& spec, const pb::Di
   const FileHead head{spec, dialect, labels, url};
   FileLayout layout;
   layout.header_names = names;
+  layout.held_out = dialect.held_out();
   layout.fields = static_cast<uint32_t>(names.size());
   return (spec.format() == pb::InputSpec::CSV ? MapColumns : MapFixedColumns)(head,
                                                                               std::move(layout));

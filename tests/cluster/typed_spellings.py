@@ -1,0 +1,89 @@
+"""Scores each kind of typed value against a model that learnt it in another spelling.
+
+Needs pyarrow. Its argument is the program. It prints what is wrong.
+"""
+
+import csv
+import datetime
+import subprocess
+import sys
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import nightjar
+
+DAYS = [datetime.date(1950, 1, day) for day in (1, 2)]
+MIDNIGHTS = [datetime.datetime(1950, 1, day) for day in (1, 2)]
+MOMENTS = [midnight.replace(hour=3, microsecond=120_000) for midnight in MIDNIGHTS]
+SHORT_MOMENTS = [str(moment)[:-3] for moment in MOMENTS]
+
+# The training file's texts, what is scored in place of the first two, and whether that is refused.
+CASES = {
+    "title": (["False", "True", "maybe"], [False, True], False),
+    "bits": (["0", "1", "2"], [False, True], False),
+    "words": (["no", "yes", "unknown"], [False, True], True),
+    "dates": (list(map(str, DAYS)), MIDNIGHTS, False),
+    "midnights": (list(map(str, MIDNIGHTS)), DAYS, False),
+    "first_day": (["0001-01-01", "1950-01-01"], [datetime.date.min, DAYS[0]], False),
+    "slashes": (["1/1/1950", "1/2/1950"], DAYS, True),
+    "thousandths": (SHORT_MOMENTS, MOMENTS, False),
+    "millionths": (list(map(str, MOMENTS)), MOMENTS, True),
+    "with_t": ([midnight.isoformat() for midnight in MIDNIGHTS], MIDNIGHTS, True),
+    "text_millionths": (SHORT_MOMENTS, list(map(str, MOMENTS)), True),
+    "text_dates": ([f"{midnight}.000" for midnight in MIDNIGHTS], list(map(str, DAYS)), True),
+    "text_zone": (list(map(str, MIDNIGHTS)), [f"{time}+00:00" for time in MIDNIGHTS], True),
+    "zip": (["00097", "10001"], [97, 10001], False),
+    "zip_or_word": (["00097", "10001", "unknown"], [97, 10001], True),
+    "number_or_word": (["97", "10001", "unknown"], [97, 10001], False),
+    "prices": (["$5", "$1,000"], [5, 1000], True),
+    "commas": (["7,5", "8,5"], [7.5, 8.5], True),
+    "cents": (["7.10", "7.20"], [7.1, 7.2], False),
+    "long": (["0.123456789012", "0.5"], np.float32([0.123456789012, 0.5]), True),
+    "ids": (["123456789", "123456790"], np.float32([123456789, 123456790]), True),
+    "budgets": (["50000000", "20240132"], np.float32([50000000, 20240132]), False),
+    "list_dates": ([f"['{day}']" for day in DAYS], [[time] for time in MIDNIGHTS], False),
+    "list_slashes": (["['1/1/1950']", "['1/2/1950']"], [[day] for day in DAYS], True),
+    "list_padded": (["['007']", "['120']"], [[7], [120]], True),
+}
+
+
+def run(*words):
+    return subprocess.run([sys.argv[1], *words], capture_output=True, text=True, check=False)
+
+
+def by_command(columns):
+    pq.write_table(pa.table(columns), "scored.parquet")
+    done = run("predict", "model", "--data", "scored.parquet")
+    return done.stderr if done.returncode != 0 else np.array(done.stdout.split(), np.float32)
+
+
+def by_python(columns):
+    try:
+        return model.predict(columns)
+    except nightjar.Error as error:
+        return str(error)
+
+
+with open("rows.csv", "w", newline="") as file:
+    writer = csv.writer(file)
+    writer.writerow(["click", *CASES])
+    for row in range(600):
+        picks = (texts[row % 2 if row % 7 else -1] for texts, _, _ in CASES.values())
+        writer.writerow([int(row % 2 == 1 or row % 10 == 0), *picks])
+lists = [name for name in CASES if name.startswith("list_")]
+types = ["--categorical", ",".join(name for name in CASES if name not in lists)]
+types += [f"--list={name}:," for name in lists]
+data = ["--data", "rows.csv", "--format", "csv", "--label", "click"]
+run("train", *data, *types, "--out", "model").check_returncode()
+model = nightjar.load("model")
+own = {name: texts[:2] for name, (texts, _, _) in CASES.items()}
+expected = by_command(own)
+for name, (_, given, is_refused) in CASES.items():
+    for score in by_command, by_python:
+        got = score(own | {name: given})
+        if not (f"'{name}'" in str(got) if is_refused else np.array_equal(got, expected)):
+            print(
+                name, score.__name__, "gives", got, "for", "a refusal" if is_refused else expected
+            )
