@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "blob/parallel.h"
+#include "model_io/parent.h"
 #include "model_io/part_file.h"
 #include "model_io/probe.h"
 
@@ -105,9 +106,13 @@ bool IsLiveHold(const ModelFolder& folder, const FolderFile& hold, uint64_t gene
 void HoldParent(const pb::JobSpec& job) {
   if (job.init_job().empty()) return;
   // Nothing is ever removed from a mere copy of a model.
-  absl::Status status = StatBlob(VersionUrl(FolderOf(job.init()), job.init_version())).status();
-  if (status.ok()) status = WriteBlob(HoldUrl(job), "");
-  if (!status.ok()) spdlog::debug("--init is not held: {}", std::string(status.message()));
+  const absl::Status is_version =
+      StatBlob(VersionUrl(FolderOf(job.init()), job.init_version())).status();
+  if (absl::IsNotFound(is_version) || WriteBlob(HoldUrl(job), "").ok()) return;
+  // The job may well never need the copy, so it starts even without one.
+  if (const absl::Status copied = CopyParent(job); !copied.ok()) {
+    spdlog::warn("--init is neither held nor copied: {}", std::string(copied.message()));
+  }
 }
 
 void ReleaseParent(const pb::JobSpec& job) {

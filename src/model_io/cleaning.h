@@ -6,7 +6,7 @@
 namespace nightjar {
 
 // Asks the folder of job.init to keep that version while the job may need it, since a server that
-// restarts may read it again. A folder that the job may not write cannot be asked.
+// restarts may read it again. If the job may not write there, it takes a copy instead.
 void HoldParent(const pb::JobSpec& job);
 
 // The jobs whose versions are held, once a version of this generation is current.

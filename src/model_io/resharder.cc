@@ -11,6 +11,7 @@
 #include "model_io/cleaning.h"
 #include "model_io/heirs.h"
 #include "model_io/manifest.h"
+#include "model_io/parent.h"
 #include "model_io/table_size.h"
 #include "protocol/shard_map.h"
 
@@ -93,7 +94,7 @@ absl::Status Resharder::WritePieces(const pb::ModelIndex& old, const pb::ModelPa
     return absl::OkStatus();
   };
   for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
-    NJ_RETURN_IF_ERROR(ReadPart(job_.init(), old.job(), part, kind, sort));
+    NJ_RETURN_IF_ERROR(ReadParentPart(job_, old.job(), part, kind, sort));
   }
   pb::ModelIndex list;
   for (size_t i = 0; i < pieces.size(); ++i) list.add_parts();

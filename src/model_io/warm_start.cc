@@ -7,10 +7,10 @@
 #include "model_io/features.h"
 #include "model_io/heirs.h"
 #include "model_io/manifest.h"
+#include "model_io/parent.h"
 #include "model_io/part_file.h"
 #include "model_io/row_importer.h"
 #include "model_io/table_size.h"
-#include "model_io/versions.h"
 
 namespace nightjar {
 namespace {
@@ -73,7 +73,7 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
 // Another version may have become current meanwhile. A copy that started from that one would differ
 // from its peers without anyone noticing.
 absl::StatusOr<Manifest> ReadParent(const pb::JobSpec& job) {
-  absl::StatusOr<Manifest> parent = ReadVersionOfJob(job.init(), job.init_job());
+  absl::StatusOr<Manifest> parent = ReadParentManifest(job);
   if (!absl::IsNotFound(parent.status())) return parent;
   return absl::FailedPreconditionError(
       job.init() +
@@ -141,7 +141,7 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
     }
     if (*sorted) continue;
     for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
-      NJ_RETURN_IF_ERROR(ReadPart(job.init(), old, part, kind, import));
+      NJ_RETURN_IF_ERROR(ReadParentPart(job, old, part, kind, import));
     }
   }
   return weights;

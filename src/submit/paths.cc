@@ -50,6 +50,12 @@ std::string WithoutFinalSlash(std::string url) {
   return url;
 }
 
+bool IsSameFolder(const std::string& a, const std::string& b) {
+  if (IsRemoteUrl(a) || IsRemoteUrl(b)) return JoinUrl(a, "") == JoinUrl(b, "");
+  std::error_code error;
+  return a == b || std::filesystem::equivalent(a, b, error);
+}
+
 absl::Status CheckFoldersAreApart(const JobOptions& job, const std::optional<StateFolder>& state,
                                   const std::string& secret_file) {
   std::vector<std::string> written{job.out, secret_file};

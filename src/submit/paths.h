@@ -16,6 +16,9 @@ std::string ResolvePath(const std::filesystem::path& base, const std::string& pa
 // The one spelling of a model's folder, by which jobs are compared.
 std::string WithoutFinalSlash(std::string url);
 
+// Whether both lead to one folder, as this machine sees them now.
+bool IsSameFolder(const std::string& a, const std::string& b);
+
 // Refuses a job that would read Nightjar's own files as input, or write among the user's.
 absl::Status CheckFoldersAreApart(const JobOptions& job, const std::optional<StateFolder>& state,
                                   const std::string& secret_file);

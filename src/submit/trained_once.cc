@@ -10,6 +10,7 @@
 #include "model_io/fingerprint.h"
 #include "models/model_kind.h"
 #include "submit/content_digest.h"
+#include "submit/paths.h"
 
 namespace nightjar {
 namespace {
@@ -59,12 +60,6 @@ uint64_t DigestSettings(const JobRequest& request, const std::optional<pb::JobSp
     absl::StrAppend(&text, "\n", name, "=", value);
   }
   return XXH3_64bits(text.data(), text.size());
-}
-
-bool IsSameFolder(const std::string& a, const std::string& b) {
-  if (IsRemoteUrl(a) || IsRemoteUrl(b)) return JoinUrl(a, "") == JoinUrl(b, "");
-  std::error_code error;
-  return a == b || std::filesystem::equivalent(a, b, error);
 }
 
 }  // namespace

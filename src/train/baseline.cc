@@ -8,6 +8,7 @@
 #include "input/read/split_reader.h"
 #include "model_io/export.h"
 #include "model_io/manifest.h"
+#include "model_io/parent.h"
 #include "model_io/part_file.h"
 #include "models/column_averages.h"
 #include "models/model_kind.h"
@@ -71,11 +72,12 @@ class BaselineWeights {
 
   absl::Status LoadPart(size_t shard, const std::stop_token& stop) {
     const pb::ModelPart& part = job_.baseline().model().parts(static_cast<int>(shard));
-    const std::string& folder = job_.baseline().is_init() ? FolderOf(job_.init()) : job_.out();
-    return ReadPart(folder, model_, part, PartKind::kWeights, [&](Plane, const RowBatch& rows) {
+    const auto take = [&](Plane, const RowBatch& rows) {
       Take(shard, rows.matrix, rows.keys, AsSpan<float>(rows.values));
       return stop.stop_requested() ? absl::CancelledError("the task has ended") : absl::OkStatus();
-    });
+    };
+    return job_.baseline().is_init() ? ReadParentPart(job_, model_, part, PartKind::kWeights, take)
+                                     : ReadPart(job_.out(), model_, part, PartKind::kWeights, take);
   }
 
   std::string Extract(size_t shard) const {

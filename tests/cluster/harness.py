@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -259,22 +260,43 @@ class Etcd:
         self._clients = [f"127.0.0.1:{port}" for port in ports[:size]]
         self._peers = [f"http://127.0.0.1:{port}" for port in ports[size:]]
         self.url = "etcd://" + ",".join(self._clients)
-        self.members = [self.start_member(index) for index in range(size)]
-        for index in range(size):
-            wait_until(lambda index=index: self._healthy(index), "etcd")
+        self._start_all()
 
     def start_member(self, index: int) -> Process:
         client = "http://" + self._clients[index]
         options = flags(
-            name=f"m{index}",
-            data_dir=self._lab.folder / f"etcd-{index}",
             listen_client_urls=client,
             advertise_client_urls=client,
             listen_peer_urls=self._peers[index],
+        )
+        return self._lab.start("etcd", *self._identity(index), *options)
+
+    def save(self, snapshot: Path) -> None:
+        self._control("--endpoints", self._clients[0], "snapshot", "save", snapshot)
+
+    def restore(self, snapshot: Path) -> None:
+        for index, member in enumerate(self.members):
+            member.kill()
+            shutil.rmtree(self._lab.folder / f"etcd-{index}")
+            self._control("snapshot", "restore", snapshot, *self._identity(index))
+        self._start_all()
+
+    def _start_all(self) -> None:
+        self.members = [self.start_member(index) for index in range(len(self._peers))]
+        for index in range(len(self._peers)):
+            wait_until(lambda index=index: self._healthy(index), "etcd")
+
+    def _identity(self, index: int) -> list[str]:
+        return flags(
+            name=f"m{index}",
+            data_dir=self._lab.folder / f"etcd-{index}",
             initial_advertise_peer_urls=self._peers[index],
             initial_cluster=",".join(f"m{i}={peer}" for i, peer in enumerate(self._peers)),
         )
-        return self._lab.start("etcd", *options)
+
+    def _control(self, *words: object) -> None:
+        command = self._lab.start("env", "ETCDCTL_API=3", "etcdctl", *words)
+        assert command.wait() == 0, command.output
 
     def _healthy(self, index: int) -> bool:
         assert self.members[index].running(), self.members[index].output

@@ -1,4 +1,5 @@
-"""Seeded series of counted nights, mixed with what operators and storage do to a model's folder.
+"""Seeded series of counted nights, mixed with what operators and storage do to a model's folder,
+and to the store of a local cluster or of agents.
 
 After every command the current model loads, holds each confirmed night that was not taken back
 exactly once, and the user's own files are untouched. NIGHTJAR_SERIES_SEEDS=N tries more seeds.
@@ -6,6 +7,7 @@ exactly once, and the user's own files are untouched. NIGHTJAR_SERIES_SEEDS=N tr
 
 import contextlib
 import itertools
+import json
 import os
 import random
 import shutil
@@ -68,9 +70,15 @@ class Series:
         (self.lab.folder / f"night-{night}.csv").write_text("click,night,row\n" + "".join(rows))
         return night
 
+    def where(self):
+        return {"state": self.state}
+
+    def await_quiet(self):
+        wait_until(lambda: set(self.lab.living()) <= self.helpers, "the job's processes to end")
+
     def start(self, night, **more):
         options = {"data": f"night-{night}.csv", "format": "csv", "label": "click"}
-        options |= {"model": "count", "init": self.out, "out": self.out, "state": self.state}
+        options |= {"model": "count", "init": self.out, "out": self.out, **self.where()}
         options |= {"workers": 2, "servers": 2, "staleness": 0, "step_rows": 2}
         if self.unfinished not in (None, night):
             options["fresh"] = True
@@ -78,7 +86,7 @@ class Series:
 
     def end(self, process):
         code = process.wait()
-        wait_until(lambda: set(self.lab.living()) <= self.helpers, "the job's processes to end")
+        self.await_quiet()
         self.weather.clear()
         print(f"exit code {code}:", *process.output.splitlines()[-3:], sep="\n    ")
         return code
@@ -136,7 +144,7 @@ class Series:
     def cancel(self):
         night = self.new_night()
         process = self.under_way(night)
-        said = self.lab.run("cancel", "--state", self.state, check=False)
+        said = self.lab.run("cancel", *flags(**self.where()), check=False)
         print(said.stdout, said.stderr)
         code = self.judge(night, process)
         if said.returncode == 0 and said.stdout.startswith("Cancelled"):
@@ -191,6 +199,81 @@ class Series:
         fault, requests = self.draw.choice([("outage", 60), ("lost reply", 14)])
         self.weather.plan(fault, self.draw.randrange(requests))
         self.train()
+
+
+class SeriesOnAgents(Series):
+    """Its jobs outlive their commands, and a restored store starts them again unasked."""
+
+    def __init__(self, lab, seed, etcd):
+        self.etcd, self.snapshot = etcd, lab.folder / "etcd.snapshot"
+        self.saved_night = None  # The one that was under way when the snapshot was taken.
+        self.may_return = False  # Whether the folder lacks a record of that night's job.
+        for name in "ab":
+            lab.agent(etcd.url, name)
+        super().__init__(lab, seed, "www/model", Weather())
+
+    def where(self):
+        return {"store": self.etcd.url}
+
+    def await_quiet(self):
+        def is_idle():
+            jobs = self.lab.run("jobs", "--json", *flags(**self.where()), check=False)
+            return jobs.returncode == 0 and not json.loads(jobs.stdout)
+
+        wait_until(is_idle, "the job's end")
+
+    def save_store(self):
+        self.saved_night = self.new_night()
+        process = self.under_way(self.saved_night)
+        self.etcd.save(self.snapshot)
+        return process
+
+    def start_over_if_told(self, night):
+        """A job that has outlived its store cannot be resumed."""
+        process = self.start(night)
+        if self.judge(night, process) != 0:
+            assert "older than the servers' state" in process.output
+            assert self.judge(night, self.start(night, fresh=True)) == 0
+
+    def restore_at_once(self):
+        """The snapshot is only a moment old."""
+        process = self.save_store()
+        night, self.saved_night = self.saved_night, None
+        self.etcd.restore(self.snapshot)
+        self.judge(night, process)
+        self.start_over_if_told(night)
+
+    def restore_later(self):
+        """Takes a snapshot the first time."""
+        if self.saved_night is None:
+            process = self.save_store()
+            assert self.judge(self.saved_night, process) == 0
+            self.may_return = False
+            return
+        night, self.saved_night = self.saved_night, None
+        self.etcd.restore(self.snapshot)
+        self.await_quiet()
+        self.expect(self.held, *([self.with_night(night)] if self.may_return else []))
+        self.unfinished = None
+        self.start_over_if_told(night)
+
+    def restore_folder(self):
+        self.may_return |= self.saved_folder is not None
+        super().restore_folder()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_night_is_lost_or_doubled_when_etcd_is_restored(lab, etcd, seed):
+    series = SeriesOnAgents(lab, f"{seed} etcd", etcd)
+    others = [series.train, series.repeat, series.cancel, series.rollback, series.promote]
+    others += [series.restore_folder] * 2
+    # Every seed restores a snapshot that is fresh, and one that other events have outdated.
+    blocks = [[series.restore_at_once], *([event] for event in series.draw.choices(others, k=2))]
+    blocks.append([series.restore_later, *series.draw.choices(others, k=2), series.restore_later])
+    series.draw.shuffle(blocks)
+    for event in [*itertools.chain(*blocks), series.train]:
+        print(f"\n{event.__name__}, on nights {series.held}")
+        event()
 
 
 @pytest.mark.parametrize("storage", ["path", "web"])

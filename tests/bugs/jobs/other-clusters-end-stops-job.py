@@ -34,6 +34,14 @@ def slow_proxy(target, delay):
     return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+def ports_in_use():
+    def answers(port):
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    return [port for port in (23100, 23101) if answers(port)]
+
+
 def case(r):
     r.days(2, 100000)
     etcd, delay = r.etcd()[0], [0]
@@ -44,7 +52,10 @@ def case(r):
     common = ["--format", "criteo", "--step-rows", 10, "--workers", 2, "--epochs", 50]
     r.start("train", "--data", "days/1/train", "--out", "model-a", "--store", a, *common)
     r.await_rows(a, 10000)
+    # A master picks its port at random, so B gets only the ports that A has had.
+    ports = ports_in_use()
     boss.kill()
+    until("A's ports to be free", lambda: not ports_in_use())
     # A candidate holds its port for as long as it runs, so B's can start only now.
     other = r.agents(
         f"etcd://{slow_proxy(etcd, delay)}/b",
@@ -52,12 +63,13 @@ def case(r):
         "--roles",
         "master",
         "--ports",
-        "23110-23111" if CONTROL else "23100-23101",
+        "23110-23111" if CONTROL else f"{ports[0]}-{ports[-1]}",
         prefix="b-master",
     )[0]
     r.agents(b, 3, "--roles", "server,worker", prefix="b")
     r.start("train", "--data", "days/2/train", "--out", "model-b", "--store", b, *common)
     r.await_rows(b)
+    until("B to take A's ports", lambda: CONTROL or ports_in_use() == ports)
     delay[0] = 0.5
     r.must("cancel", "--store", b)
     delay[0] = 0
