@@ -199,8 +199,11 @@ class Model:
         """One prediction for each row of some files, or of columns given by name."""
     def encode(self, data: _Columns | _ArrowTable) -> Rows:
         """The columns and numbers that a worker would have read from a file of these values."""
-    def lookup(self, matrix: int, keys: ArrayLike) -> NDArray[Any]:
-        """Values of shape (keys, width); zeros for keys that the model lacks."""
+    def lookup(self, matrix: int, keys: ArrayLike, as_of: Rows | None = None) -> NDArray[Any]:
+        """Values of shape (keys, width); zeros for keys that the model lacks.
+
+        With `as_of`, they are from the version that encoded those rows.
+        """
 
 def join() -> Task:
     """For a process that an agent started. Waits until every server has said where to resume."""

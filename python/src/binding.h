@@ -14,6 +14,10 @@
 #include "nightjar/types.h"
 #include "protocol/job.pb.h"
 
+namespace nightjar {
+class Model;
+}
+
 namespace nightjar::python {
 
 namespace py = pybind11;
@@ -41,6 +45,7 @@ class WithoutGil {
 // Rows as Python holds them. Their features mean something only under the schema that made them.
 struct EncodedRows : Rows {
   std::shared_ptr<const pb::InputSpec> input;
+  std::shared_ptr<const Model> version = nullptr;  // That encoded them, unless a task read them.
 };
 
 // Converting to this copies only an array of another type or layout.

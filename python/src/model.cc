@@ -32,14 +32,20 @@ struct LoadedModel {
   // Logs why a new version is not in use, once for each reason. Needs the GIL.
   void WarnIfStale() {
     const absl::Status status = live->status();
-    if (std::exchange(reported, status) == status || status.ok()) return;
+    if (std::exchange(seen, status) == status || status.ok()) return;
+    // Callers with different columns may end and renew a reason with every call.
+    if (status == logged && Time::clock::now() < logged_at + 1min) return;
+    logged = status;
+    logged_at = Time::clock::now();
     const py::object logger = py::module_::import("logging").attr("getLogger")("nightjar");
     logger.attr("warning")(
         "%s", py::bytes(std::string(status.message())).attr("decode")("utf-8", "replace"));
   }
 
   std::unique_ptr<LiveModel> live;
-  absl::Status reported;
+  absl::Status seen;
+  absl::Status logged;
+  Time logged_at;
 };
 
 Array<float> ToArray(std::vector<float> values) {
@@ -188,11 +194,14 @@ EncodedRows Encode(LoadedModel& loaded, const py::object& data) {
   const WithoutGil gil;
   const pb::InputSpec& input = values.model().job().input();
   return {ValueOrThrow(EncodeValues(input, values.names(), values, values.rows())),
-          std::make_shared<pb::InputSpec>(input)};
+          std::make_shared<pb::InputSpec>(input), values.version()};
 }
 
-py::array Lookup(const LoadedModel& loaded, MatrixId matrix, const py::object& object) {
-  const std::shared_ptr<const Model> version = loaded.live->current();
+py::array Lookup(const LoadedModel& loaded, MatrixId matrix, const py::object& object,
+                 const EncodedRows* as_of) {
+  if (as_of != nullptr && as_of->version == nullptr) throw Error("as_of takes rows from encode");
+  const std::shared_ptr<const Model> version =
+      as_of != nullptr ? as_of->version : loaded.live->current();
   const Model& model = *version;
   ThrowIfError(CheckMatrix(model.job(), matrix));
   const pb::MatrixSpec& spec = model.job().matrices(static_cast<int>(matrix));
@@ -223,7 +232,7 @@ void BindModel(py::module_& module) {
       .def("explain", Explain, "row"_a)
       .def("check", [](const LoadedModel& loaded) { ThrowIfError(loaded.live->status()); })
       .def("encode", Encode, "data"_a)
-      .def("lookup", Lookup, "matrix"_a, "keys"_a)
+      .def("lookup", Lookup, "matrix"_a, "keys"_a, "as_of"_a = nullptr)
       .def(
           "refresh", [](LoadedModel& loaded) { return ValueOrThrow(loaded.live->Refresh()); },
           without_gil);

@@ -16,6 +16,7 @@ class NamedValues {
   static bool Takes(const py::object& data);
 
   const Model& model() const { return *model_; }  // The version that is to score them.
+  const std::shared_ptr<const Model>& version() const { return model_; }
   const Names& names() const { return names_; }
   size_t rows() const { return rows_; }
   std::string_view operator()(size_t row, size_t place) const { return columns_[place][row]; }
