@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <pugixml.hpp>
@@ -30,6 +31,15 @@ constexpr size_t kMaxErrorBytes = 64 << 10;
 
 bool IsRead(const HttpRequest& request) {
   return request.method == "GET" || request.method == "HEAD";
+}
+
+// When the request's host last answered this process. It takes no lock, which a fork could copy.
+// Hosts that share a place only lend each other patience.
+std::atomic<Time>& LastAnswerTo(const HttpRequest& request) {
+  static constinit std::array<std::atomic<Time>, 256> times{};
+  const std::string_view name = request.name;
+  const std::string_view host = name.substr(0, name.find('/', name.find("//") + 2));
+  return times[std::hash<std::string_view>()(host) % times.size()];
 }
 
 // It becomes part of a host's name.
@@ -379,14 +389,19 @@ bool Backoff::Retry(const absl::Status& status, Duration patience, const std::st
 
 absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,
                                    const std::function<absl::Status(const HttpResponse&)>& check) {
-  // A server that has answered at all, if only with 503, is at the right address.
-  bool patient = !IsRead(request);
+  // A server that has answered lately, if only with 503, is at the right address.
+  std::atomic<Time>& answered = LastAnswerTo(request);
+  bool patient = !IsRead(request) || (answered.load() != Time() &&
+                                      Time::clock::now() - answered.load() < Backoff::kPatient);
   for (Backoff backoff;;) {
     absl::StatusOr<HttpResponse> response;
     {
       HttpTransfer transfer(request);
       response = FetchOnce(request, transfer);
-      patient |= transfer.code() != 0;
+      if (transfer.code() != 0) {
+        patient = true;
+        answered = Time::clock::now();
+      }
     }
     if (response.ok() && check) {
       if (absl::Status failure = check(*response); !failure.ok()) response = std::move(failure);

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "base/percent.h"
 #include "blob/open_file.h"
 #include "blob/parallel.h"
 #include "blob/put_writer.h"
@@ -93,7 +94,7 @@ class Http : public RemoteBackend {
     if (depth > kMaxDepth) return absl::InvalidArgumentError(folder + ": folders nest too deeply");
     NJ_ASSIGN_OR_RETURN(const std::vector<std::string> entries, ReadIndex(folder));
     for (const std::string& entry : entries) {
-      if (!entry.starts_with(start)) continue;
+      if (!PercentDecoded(entry).starts_with(PercentDecoded(start))) continue;
       if (IsHiddenName(entry)) {
         listing.hidden.push_back(folder + entry.substr(0, entry.find('/')));
       } else if (entry.ends_with('/')) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/percent.h"
 #include "os/files.h"
 #include "store/etcd_outage.h"
 #include "store/etcd_transfer.h"
@@ -28,13 +29,6 @@ constexpr Duration kPromptAnswer = 50ms;
 constexpr Duration kLoginPatience = 8s;
 // For a request that a proxy has lost.
 constexpr std::chrono::seconds kRequestLife = 2min;
-
-std::string PercentDecoded(const std::string& text) {
-  int size = 0;
-  const std::unique_ptr<char, decltype(&curl_free)> plain(
-      curl_easy_unescape(nullptr, text.c_str(), 0, &size), curl_free);
-  return {plain.get(), static_cast<size_t>(size)};
-}
 
 absl::StatusOr<std::string> LoginRequest(const EtcdAddress& address) {
   std::string login = PercentDecoded(address.escaped_login);

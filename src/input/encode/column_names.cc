@@ -1,33 +1,19 @@
 #include "input/encode/column_names.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
 #include <array>
 
+#include "base/percent.h"
 #include "input/encode/values.h"
 
 namespace nightjar {
 namespace {
 
 bool IsWordByte(char c) { return absl::ascii_isalnum(c) || (c & 0x80) != 0; }
-
-std::string PercentDecoded(std::string_view text) {
-  std::string decoded;
-  for (size_t i = 0; i < text.size(); ++i) {
-    if (text[i] == '%' && i + 2 < text.size() && absl::ascii_isxdigit(text[i + 1]) &&
-        absl::ascii_isxdigit(text[i + 2])) {
-      decoded += absl::HexStringToBytes(std::string(text.substr(i + 1, 2)));
-      i += 2;
-    } else {
-      decoded += text[i];
-    }
-  }
-  return decoded;
-}
 
 // Where the name begins, after a "table." in front.
 size_t EndOfTable(std::string_view name) {

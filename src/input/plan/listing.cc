@@ -3,12 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fnmatch.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 
+#include "base/percent.h"
 #include "blob/parallel.h"
 #include "input/parquet/parquet_file.h"
 #include "input/plan/managed_folders.h"
@@ -66,6 +68,24 @@ bool Matches(std::span<const std::string> pattern, std::span<const std::string> 
 }
 
 Names Components(const std::string& path) { return absl::StrSplit(path, '/', absl::SkipEmpty()); }
+
+// A web server may escape any character of a name, so both sides are compared without escapes.
+Names PlainComponents(const std::string& url) {
+  Names names = Components(url);
+  if (IsWebUrl(url)) std::ranges::transform(names, names.begin(), PercentDecoded);
+  return names;
+}
+
+// An escaped wildcard stands for itself.
+Names PatternComponents(const std::string& pattern) {
+  if (!IsWebUrl(pattern)) return Components(pattern);
+  return PlainComponents(absl::StrReplaceAll(pattern, {{"%2A", "[*]"},
+                                                       {"%2a", "[*]"},
+                                                       {"%3F", "[?]"},
+                                                       {"%3f", "[?]"},
+                                                       {"%5B", "[[]"},
+                                                       {"%5b", "[[]"}}));
+}
 
 // The paths directly in `folder` that one component of a pattern names. Unlike glob(), it fails
 // where it cannot tell: in a folder that may not be read, or behind a link to a missing mount.
@@ -125,7 +145,7 @@ absl::StatusOr<Names> FindCandidates(const std::string& pattern) {
 absl::StatusOr<BlobListing> ListPattern(const std::string& pattern,
                                         std::vector<ListedRoot>& roots) {
   const bool has_wildcard = FindWildcard(pattern) != std::string::npos;
-  const Names wanted = Components(pattern);
+  const Names wanted = PatternComponents(pattern);
   NJ_ASSIGN_OR_RETURN(const Names candidates, FindCandidates(pattern));
   BlobListing all;
   for (const std::string& candidate : candidates) {
@@ -138,7 +158,7 @@ absl::StatusOr<BlobListing> ListPattern(const std::string& pattern,
     // Where names were left out, so were any that mark the folder as a table.
     roots.emplace_back(candidate, *listed).is_file |= name < candidate.size();
     std::erase_if(listed->files, [&](const BlobInfo& file) {
-      if (Matches(wanted, Components(file.url))) return false;
+      if (Matches(wanted, PlainComponents(file.url))) return false;
       listed->hidden.push_back(file.url);
       return true;
     });
