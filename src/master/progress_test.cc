@@ -105,6 +105,32 @@ TEST(Progress, HangsDoNotAddUpOverStepsThatLeaveTheCursorWhereItWas) {
   }
 }
 
+TEST(Progress, ALongStepGetsThroughThoughEachSuccessorFirstSavesOthersOnTheSameBatch) {
+  for (const Duration length : {9s, 60s}) {
+    StallingCluster cluster;
+    cluster.setup.job.set_model(pb::JobSpec::CUSTOM);
+    cluster.StartMaster();
+    cluster.edit = [stall = cluster.edit](pb::Control& message) {
+      stall(message);
+      if (!message.has_worker_report()) return;
+      message.mutable_worker_report()->set_saved_split(0);
+      message.mutable_worker_report()->set_saved_record(7);
+    };
+    cluster.Run(2s);
+    int tries = 0;
+    for (bool done = false; !done && tries < 10; ++tries) {
+      const AttemptNumber attempt = cluster.Running(kWorker, 1);
+      cluster.LongStep(1, length);
+      cluster.RunUntil(
+          [&] { return cluster.AllStepsDone() || cluster.Running(kWorker, 1) != attempt; }, 100s);
+      done = cluster.AllStepsDone();
+      cluster.LongStep(1, 0s);
+      cluster.Run(3s);
+    }
+    EXPECT_EQ(tries, length == 9s ? 3 : 7);
+  }
+}
+
 TEST(Progress, SuccessorsThatHangTooGoWithinThePromise) {
   for (const uint32_t workers : {1, 4}) {
     StallingCluster cluster({.workers = workers});

@@ -32,15 +32,6 @@ bool IsOnTrial(const Cluster& cluster, Slot slot) {
            Millis(worker.report.waited_ms()) >= kStallLimit / 2);
 }
 
-// How often the attempt's work has been cut off, also in other tasks.
-uint32_t TriesOf(const Cluster& cluster, Slot slot) {
-  const uint32_t own = cluster.attempt(slot).stalls();
-  if (slot.is_server() || !cluster.workers[slot.id].sent.scoring) return own;
-  const auto& stalls = cluster.observed.scoring_stalls;
-  const auto split = stalls.find(*cluster.workers[slot.id].sent.scoring);
-  return split == stalls.end() ? own : std::max(own, split->second);
-}
-
 // Computing may honestly take minutes, but storage that gives nothing for as long has failed.
 bool AwaitsStorage(Stall::Activity activity) {
   return activity == Stall::kReading || activity == Stall::kSync;
@@ -129,6 +120,34 @@ void Progress::LearnStep(Duration lasted, bool warms_up) {
   }
 }
 
+void Progress::CountCuts(TaskIndex task, bool was_cut) {
+  const auto found = cuts_.find(task);
+  if (found == cuts_.end() && !was_cut) return;
+  const Observations& observed = cluster_.observed;
+  const auto place = observed.task_places.find(task);
+  if (place == observed.task_places.end()) return;  // The job has no input.
+  const WorkerView& worker = cluster_.workers[task];
+  const bool has_worked =
+      worker.heard && observed.task_advanced[task] - worker.first_heard >= kPromise;
+  if (found != cuts_.end() && (found->second.place != place->second || has_worked))
+    cuts_.erase(found);
+  if (was_cut) ++cuts_.try_emplace(task, Cuts{place->second}).first->second.count;
+}
+
+// How often the attempt's work has been cut off, also in other tasks.
+uint32_t Progress::TriesOf(Slot slot) const {
+  uint32_t tries = cluster_.attempt(slot).stalls();
+  if (slot.is_server()) return tries;
+  // A few steps that leave the cursor alone may be work on a batch, or only catch up with the other
+  // tasks on the way to the same long step. So a cut with those before it counts as half a try.
+  if (const auto cuts = cuts_.find(slot.id); cuts != cuts_.end())
+    tries = std::max(tries, cuts->second.count / 2);
+  const std::optional<uint32_t>& scoring = cluster_.workers[slot.id].sent.scoring;
+  const auto& stalls = cluster_.observed.scoring_stalls;
+  const auto split = scoring ? stalls.find(*scoring) : stalls.end();
+  return split == stalls.end() ? tries : std::max(tries, split->second);
+}
+
 uint64_t Progress::StepsOfAttempt(Slot slot, const Watch& watch) const {
   const pb::WorkerReport& report = cluster_.workers[slot.id].report;
   const uint64_t saved = report.saved_steps();
@@ -141,9 +160,11 @@ void Progress::Follow(Slot slot) {
   const ProcessView& view = cluster_.view(slot);
   const Watch before = watches_[IndexOf(slot)];
   Watch& now = watches_[IndexOf(slot)] = {.attempt = attempt.number(),
+                                          .stalls = attempt.stalls(),
                                           .stall = StallOf(cluster_, slot),
                                           .on_trial = IsOnTrial(cluster_, slot)};
   if (before.on_trial && !now.on_trial) cured_at_[slot.role] = cluster_.clock.now();
+  if (!slot.is_server()) CountCuts(slot.id, before.attempt != 0 && now.stalls > before.stalls);
   if (before.attempt == now.attempt) now.first_step = before.first_step;
   if (!slot.is_server() && !now.first_step && cluster_.workers[slot.id].report.joined())
     now.first_step = cluster_.workers[slot.id].report.saved_steps();
@@ -229,7 +250,7 @@ bool Progress::SharesCause(Slot slot, const Stall& stall) const {
 Duration Progress::LeastLimit(Slot slot, Stall::Activity activity, bool urgent) const {
   // An export passes to another server with the lead, so its tries are counted for the whole job.
   const uint32_t tries =
-      activity == Stall::kExport ? cluster_.observed.export_stalls : TriesOf(cluster_, slot);
+      activity == Stall::kExport ? cluster_.observed.export_stalls : TriesOf(slot);
   if (urgent && tries < kHangsInARow && IsPastDeadline(slot)) return {};
   constexpr uint32_t kUnproven = kHangsInARow - 1;  // The last rung within the promise.
   // A user's own work that was cut off once may simply be longer than any seen so far.
@@ -265,7 +286,7 @@ bool Progress::IsIdleTooLong(Slot slot, const Watch& watch) const {
   if (watch.stall->activity != Stall::kStep) return false;
   Duration limit = kIdleLimit;
   if (IsUsersWork(cluster_.job, Stall::kStep)) {
-    if (TriesOf(cluster_, slot) > 0 || StepsOfAttempt(slot, watch) < kFirstSteps) return false;
+    if (TriesOf(slot) > 0 || StepsOfAttempt(slot, watch) < kFirstSteps) return false;
     limit = std::max(limit, kTimesUsual * recurring_step_.At(cluster_.clock.now()));
   }
   return std::min(watch.witnessed, Millis(cluster_.workers[slot.id].report.idle_ms())) >=

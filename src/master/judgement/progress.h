@@ -32,12 +32,18 @@ class Progress {
  private:
   struct Watch {
     AttemptNumber attempt = 0;
+    uint32_t stalls = 0;  // Of its predecessors.
     std::optional<Stall> stall;
     Duration witnessed{};  // The part of it in which the process reported on time.
     Moment heard{};
     bool on_trial = false;  // Its predecessor was found hung, and it has made no progress yet.
     std::optional<uint64_t> first_step;  // The first of its own, once a worker has joined.
     bool warms_up = false;               // It is at that step, which was not cut off before.
+  };
+  // How often a task was cut off as hung with its cursor in one place.
+  struct Cuts {
+    std::pair<uint64_t, uint64_t> place;
+    uint32_t count = 0;
   };
   // All attempts that are at one activity.
   struct Peers {
@@ -51,6 +57,8 @@ class Progress {
   void Learn(Stall::Activity activity, Duration lasted);
   void LearnStep(Duration lasted, bool warms_up);
   void Follow(Slot slot);
+  void CountCuts(TaskIndex task, bool was_cut);
+  uint32_t TriesOf(Slot slot) const;
   uint64_t StepsOfAttempt(Slot slot, const Watch& watch) const;
   bool IsIdleTooLong(Slot slot, const Watch& watch) const;
   bool IsPastDeadline(Slot slot) const;
@@ -61,6 +69,7 @@ class Progress {
 
   const Cluster& cluster_;
   std::vector<Watch> watches_;  // In the order of Cluster::slots.
+  std::map<TaskIndex, Cuts> cuts_;
   std::array<Peers, Stall::kActivities> peers_;
   RecentMaximum recurring_step_;       // A length that steps have had more than once.
   Moment novel_step_ended_{};          // The latest that took far longer than any before.
