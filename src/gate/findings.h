@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -53,8 +54,16 @@ constexpr double kSureDeviations = 5;
 // The objections of one round of checks.
 class Findings {
  public:
+  Findings() = default;
+  explicit Findings(const pb::GatePlan& plan);  // Knows the faults of the parent's nights.
+
   // A check's further reasons are joined to its first.
   void Add(Check check, const std::string& reason);
+
+  // For a check that needs no parent. Its objection counts as accepted if a recent night was
+  // published although the same `measure` was about as large.
+  void AddFault(Check check, const std::string& measure, double size, const std::string& reason);
+  const std::vector<pb::Fault>& faults() const { return faults_; }  // For tonight's record.
 
   // Notes that these have made their last test. No other check is shown as passed.
   void Complete(std::initializer_list<Check> checks);
@@ -65,6 +74,9 @@ class Findings {
  private:
   std::vector<pb::Finding> list_;
   std::vector<Check> complete_;
+  std::map<std::string, double> overruled_;  // The largest size of each measure.
+  std::vector<pb::Finding> usual_;
+  std::vector<pb::Fault> faults_;
 };
 
 }  // namespace nightjar

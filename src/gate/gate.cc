@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "gate/column_signal.h"
 #include "gate/hours.h"
 #include "gate/input_checks.h"
 #include "gate/model_checks.h"
+#include "gate/periods.h"
 #include "gate/profile.h"
 #include "gate/refusal.h"
 #include "gate/repeats.h"
@@ -161,11 +163,14 @@ absl::Status PlanComparison(const Manifest& previous, pb::Baseline baseline,
 }
 
 pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
-                          const Evidence& evidence) {
+                          const Evidence& evidence, const Findings& findings) {
   pb::Night night = NightOf(job, evidence);
   *night.mutable_hours() = plan.hours();
   *night.mutable_slices() = plan.slices();
+  *night.mutable_periods() = plan.periods();
+  night.mutable_faults()->Add(findings.faults().begin(), findings.faults().end());
   pb::GateRecord record;
+  NoteHourlyVolume(plan, night, record);
   Nights& nights = *record.mutable_nights() = plan.parent().nights();
   const bool ratings = job.input().format() == pb::InputSpec::RATINGS;
   if (!plan.parent_binds() &&
@@ -232,9 +237,11 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   CountHoursInColumns(train.spec, spread, *plan.mutable_hours());
   KeepClocks(plan.parent().nights(), *plan.mutable_hours());
   *plan.mutable_slices() = TallySlices(job.input(), spread.rows, plan.sample());
+  plan.mutable_slices()->set_signals(MeasureSignals(job.input(), spread.rows, plan.sample()));
+  *plan.mutable_periods() = FindPeriods(train, spread, plan.parent().nights().empty());
 
-  Findings findings;
-  CheckSample(train, plan, findings);
+  Findings findings(plan);
+  CheckSample(train, plan, !job.init().empty(), findings);
   if (parent && plan.parent_binds()) {
     CheckColumnsRemain(parent->index.job().input(), job.input(), plan.parent().sample(), findings);
     const auto spell = [&](int column, uint32_t value) {
@@ -281,7 +288,7 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
 pb::GatePlan JudgeModel(const pb::JobSpec& job, pb::GatePlan plan,
                         const pb::Publication& publication, Report& report) {
   const Evidence evidence = EvidenceIn(publication, report);
-  Findings findings;
+  Findings findings(plan);
   CheckModel(job, plan, evidence, findings);
   report.refusals = findings.Settle(plan);
 
@@ -292,7 +299,7 @@ pb::GatePlan JudgeModel(const pb::JobSpec& job, pb::GatePlan plan,
       details["clicks"] = std::llround(evidence.totals.labels() / std::max(job.epochs(), 1U));
     }
   }
-  if (plan.has_sample()) details[kGateSection] = ToJson(NextRecord(job, plan, evidence));
+  if (plan.has_sample()) details[kGateSection] = ToJson(NextRecord(job, plan, evidence, findings));
   report.details = details.dump();
   return plan;
 }

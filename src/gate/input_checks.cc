@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "gate/hours.h"
+#include "gate/periods.h"
 #include "gate/profile.h"
 #include "gate/series.h"
 #include "input/encode/column_encoder.h"
@@ -106,9 +107,10 @@ bool HasLostValues(const pb::ColumnProfile& before, const pb::ColumnProfile& now
 
 // New values harm only a column that the model relies on, unlike an A/B label or an app's version.
 // Where the clicks are too few to tell, a column of many values is trusted to matter once it has
-// been steady for a night, or if another one goes with it.
+// been steady for a night, or if another one goes with it. Ids that last a day are steady for an
+// hour too.
 void CheckValues(const InputSurvey& input, const pb::SampleProfile& parent,
-                 const pb::SampleProfile& sample, Findings& findings) {
+                 const pb::SampleProfile& sample, bool hourly, Findings& findings) {
   const auto rows = static_cast<double>(std::min(parent.rows(), sample.rows()));
   std::vector<pb::ColumnProfile> lost;
   for (size_t column = 0; const pb::ColumnProfile& now : sample.columns()) {
@@ -129,8 +131,9 @@ void CheckValues(const InputSurvey& input, const pb::SampleProfile& parent,
   }
   const bool swapped = std::ranges::count_if(lost, IsVocabulary) >= 2;
   for (const pb::ColumnProfile& before : lost) {
-    const bool presumed = before.values() > kFewValues && MayPredict(before, parent) &&
-                          (before.has_kept() || (swapped && IsVocabulary(before)));
+    const bool presumed =
+        before.values() > kFewValues && MayPredict(before, parent) &&
+        (IsVocabulary(before) ? before.has_kept() || swapped : before.has_kept() && !hourly);
     const bool is_whole_row = parent.features_per_row() > 0;
     if (Predicts(before, parent) || presumed || is_whole_row ||
         (IsSpreadNumber(before) && IsSpreadNumber(*FindColumn(sample, before.name())))) {
@@ -202,7 +205,8 @@ void CheckLeaks(const pb::SampleProfile& parent, const pb::SampleProfile& sample
 
 }  // namespace
 
-void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings) {
+void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, bool warm,
+                 Findings& findings) {
   CheckSampledLabels(input, plan, findings);
   const pb::SampleProfile& parent = plan.parent().sample();
   const bool comparable = std::min(parent.rows(), plan.sample().rows()) >= kLeastProfileRows;
@@ -211,7 +215,9 @@ void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& f
     CheckLeaks(parent, plan.sample(), findings);
   }
   if (!plan.parent_binds()) return;
-  if (const auto reason = OddVolume(plan.parent().nights(), input.estimated_rows, kEstimateDoubt)) {
+  // A period's volume may be of trials, which only training counts.
+  if (const auto reason = OddVolume(plan.parent().nights(), input.estimated_rows, kEstimateDoubt);
+      reason && !LeastVolumeOfPeriod(plan, warm)) {
     findings.Add(Check::kVolume, *reason);
   }
   if (const auto reason = MissingHours(plan.parent().nights(), plan.hours())) {
@@ -221,7 +227,7 @@ void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& f
   if (!comparable) return;
   findings.Complete({Check::kEmpty, Check::kUnseen});
   CheckRepeats(parent, plan.sample(), findings);
-  CheckValues(input, parent, plan.sample(), findings);
+  CheckValues(input, parent, plan.sample(), HourlyPeriod(plan) != nullptr, findings);
   CheckRowLength(parent, plan.sample(), findings);
 }
 
@@ -242,8 +248,9 @@ void CheckHeldOutSample(const InputSurvey& eval, Findings& findings) {
   const auto damaged = static_cast<double>(eval.sample.skipped);
   const double lines = damaged + static_cast<double>(eval.sample.size());
   if (damaged <= 1 || damaged <= (eval.spec.max_damaged_share() + 0.1) * lines) return;
-  findings.Add(Check::kHeldOut,
-               absl::StrFormat("%.0f of %.0f sampled held-out lines are damaged", damaged, lines));
+  findings.AddFault(
+      Check::kHeldOut, kDamagedHeldOutLines, damaged / (lines - damaged + 1),
+      absl::StrFormat("%.0f of %.0f sampled held-out lines are damaged", damaged, lines));
 }
 
 void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonight,

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "gate/column_signal.h"
 #include "gate/input_checks.h"
+#include "gate/periods.h"
 #include "gate/series.h"
 
 namespace nightjar {
@@ -99,6 +101,11 @@ bool SomeColumnPredicts(const pb::SampleProfile& sample) {
   });
 }
 
+// Dropping a column on purpose loses some signal too, and --accept worse must cover that.
+Check CheckOfSignal(const pb::Night& night) {
+  return night.relative_loss() < 1 ? Check::kWorse : Check::kNoSignal;
+}
+
 // Labels or columns that were joined to the wrong rows leave every total and every share as it was.
 void CheckSignal(const pb::GatePlan& plan, const pb::Night& night, bool warm, Findings& findings) {
   const Nights& nights = plan.parent().nights();
@@ -116,8 +123,7 @@ void CheckSignal(const pb::GatePlan& plan, const pb::Night& night, bool warm, Fi
       warm && alike.size() <= 2 && (night.relative_loss() - 1) * nats > 2 * kSureNats &&
       SomeColumnPredicts(plan.parent().sample()) && !SomeColumnPredicts(plan.sample());
   if (!fell && !vanished) return;
-  // Dropping a column on purpose loses some signal too, and --accept worse must cover that.
-  findings.Add(night.relative_loss() < 1 ? Check::kWorse : Check::kNoSignal,
+  findings.Add(CheckOfSignal(night),
                absl::StrFormat("the training loss is %.3f of a constant's, and the parent's was "
                                "%.3f: the labels, or some columns, may be on the wrong rows",
                                night.relative_loss(), last.relative_loss()));
@@ -151,13 +157,19 @@ void CheckTotals(const pb::JobSpec& job, const pb::GatePlan& plan, const pb::Nig
   if (!plan.parent_binds()) return;
   findings.Complete({Check::kVolume, PredictsRatings(job) ? Check::kRatings : Check::kClickRate});
   const Nights& nights = plan.parent().nights();
-  if (const auto reason = OddVolume(nights, night.rows(), 1)) findings.Add(Check::kVolume, *reason);
+  const std::optional<double> least = LeastVolumeOfPeriod(plan, !job.init().empty());
+  if (!least || static_cast<double>(Impressions(night)) < *least) {
+    if (const auto reason = OddVolume(nights, night.rows(), 1))
+      findings.Add(Check::kVolume, *reason);
+    if (const auto reason = OddTrials(nights, night)) findings.Add(Check::kVolume, *reason);
+  }
+  if (const auto reason = LostSignals(job.input(), plan))
+    findings.Add(CheckOfSignal(night), *reason);
   if (PredictsRatings(job)) {
     const auto reason = OddMeanRating(nights, night, plan.sample().label_deviation());
     if (reason) findings.Add(Check::kRatings, *reason);
     return CheckRatingsSignal(nights, night, findings);
   }
-  if (const auto reason = OddTrials(nights, night)) findings.Add(Check::kVolume, *reason);
   if (const auto reason = OddClickRate(nights, night)) findings.Add(Check::kClickRate, *reason);
   CheckEase(plan, night, findings);
   CheckSignal(plan, night, !job.init().empty(), findings);
@@ -186,9 +198,11 @@ void CheckAgainstConstant(const pb::JobSpec& job, const Metrics& scores, const c
       nats_per_row * ImpressionsOf(job, scores) <= kSureNats) {
     return;
   }
-  findings.Add(Check::kConstant,
-               absl::StrFormat("on %s the loss is %.4g, and a constant prediction has %.4g", rows,
-                               *loss, constant));
+  // The excess grows with the square of an error in the predictions.
+  findings.AddFault(Check::kConstant, absl::StrCat("excess loss on ", rows),
+                    std::sqrt(*loss / constant - 1),
+                    absl::StrFormat("on %s the loss is %.4g, and a constant prediction has %.4g",
+                                    rows, *loss, constant));
 }
 
 void CheckCalibration(const pb::JobSpec& job, const Metrics& scores, const char* rows,
@@ -201,8 +215,10 @@ void CheckCalibration(const pb::JobSpec& job, const Metrics& scores, const char*
   const double deviations = 2 * std::abs(std::sqrt(clicks * ratio) - std::sqrt(clicks));
   const double noise = std::exp(kSureDeviations / std::sqrt(trained_clicks));
   if (std::max(ratio, 1 / ratio) <= factor * noise || deviations <= kSureDeviations) return;
-  findings.Add(Check::kCalibration,
-               absl::StrFormat("on %s the model predicts %.2f times the real clicks", rows, ratio));
+  findings.AddFault(
+      Check::kCalibration, absl::StrCat(ratio > 1 ? "too many" : "too few", " clicks on ", rows),
+      std::max(ratio, 1 / ratio),
+      absl::StrFormat("on %s the model predicts %.2f times the real clicks", rows, ratio));
 }
 
 void CheckTrainingScores(const pb::JobSpec& job, const pb::Night& night, const Metrics& scores,
@@ -244,8 +260,9 @@ void CheckLostClicks(const pb::JobSpec& job, double lost, double clicks, double 
       !TooManyDamaged(job, lost, clicks)) {
     return;
   }
-  findings.Add(Check::kLostClicks, absl::StrFormat("%.0f of %.0f %s clicks are on damaged lines",
-                                                   lost, lost + clicks, where));
+  findings.AddFault(
+      Check::kLostClicks, absl::StrCat("lost ", where, " clicks"), lost / (clicks + 1),
+      absl::StrFormat("%.0f of %.0f %s clicks are on damaged lines", lost, lost + clicks, where));
 }
 
 void CheckHeldOutRows(const pb::JobSpec& job, const pb::Night& night, const Metrics& scores,
@@ -253,12 +270,12 @@ void CheckHeldOutRows(const pb::JobSpec& job, const pb::Night& night, const Metr
   const auto rows = static_cast<double>(scores.rows);
   const auto damaged = static_cast<double>(scores.rows_skipped);
   if (TooManyDamaged(job, damaged, rows)) {
-    return findings.Add(
-        Check::kHeldOut,
+    findings.AddFault(
+        Check::kHeldOut, kDamagedHeldOutLines, damaged / (rows + 1),
         absl::StrFormat("%.0f of %.0f held-out lines are damaged, more than the %g%% allowed",
                         damaged, damaged + rows, 100 * job.input().max_damaged_share()));
   }
-  if (PredictsRatings(job) || !scores.label_mean) return;
+  if (PredictsRatings(job) || !scores.label_mean || rows == 0) return;
   CheckLostClicks(job, static_cast<double>(scores.clicks_skipped),
                   *scores.label_mean * std::max(scores.weight, rows), damaged / rows, "held-out",
                   findings);

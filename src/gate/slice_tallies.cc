@@ -16,7 +16,6 @@
 namespace nightjar {
 namespace {
 
-constexpr double kFrequentShare = 0.005;
 constexpr size_t kSlicesOfANight = 2048;  // Bounds the size of a report.
 
 // As in Slices.tallies. A column's first one has its totals, and no value.
@@ -93,22 +92,31 @@ bool IsSparsePart(const pb::InputSpec& spec, int column) { return column >= Plai
 
 SliceTallies TallyColumn(const pb::InputSpec& spec, const Rows& rows, size_t column) {
   SliceTallies tallies;
-  if (!IsSparsePart(spec, static_cast<int>(column))) {
-    for (size_t row = 0; row < rows.size(); ++row)
-      AddRow(rows, row, tallies[rows.columns[column][row]]);
-    return tallies;
-  }
-  absl::flat_hash_map<Feature, size_t> next_row;  // A row counts once, though it repeat an item.
-  for (size_t row = 0, entry = 0; row < rows.size(); ++row) {
-    for (; entry < rows.row_ends[row]; ++entry) {
-      const Feature feature = rows.features[entry];
-      if (std::exchange(next_row[feature], row + 1) <= row) AddRow(rows, row, tallies[feature]);
-    }
-  }
+  VisitValues(spec, rows, column,
+              [&](size_t row, Feature value) { AddRow(rows, row, tallies[value]); });
   return tallies;
 }
 
 }  // namespace
+
+int SlicedColumns(const pb::InputSpec& spec, const pb::SampleProfile& profile) {
+  return profile.columns_size() + (HasLists(spec) && !profile.columns().empty() ? 1 : 0);
+}
+
+void VisitValues(const pb::InputSpec& spec, const Rows& rows, size_t column,
+                 absl::FunctionRef<void(size_t row, Feature value)> visit) {
+  if (!IsSparsePart(spec, static_cast<int>(column))) {
+    for (size_t row = 0; row < rows.size(); ++row) visit(row, rows.columns[column][row]);
+    return;
+  }
+  absl::flat_hash_map<Feature, size_t> next_row;
+  for (size_t row = 0, entry = 0; row < rows.size(); ++row) {
+    for (; entry < rows.row_ends[row]; ++entry) {
+      const Feature feature = rows.features[entry];
+      if (std::exchange(next_row[feature], row + 1) <= row) visit(row, feature);
+    }
+  }
+}
 
 uint32_t ColumnKey(const pb::InputSpec& spec, int column) {
   if (IsSparsePart(spec, column)) return 1;
@@ -145,7 +153,7 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
     list.insert(list.begin(), stored(0, all));
     return std::string(reinterpret_cast<const char*>(list.data()), list.size() * sizeof list[0]);
   };
-  std::vector<std::string> columns(profile.columns_size() + (HasLists(spec) ? 1 : 0));
+  std::vector<std::string> columns(SlicedColumns(spec, profile));
   const size_t most = std::max<size_t>(kSlicesOfANight / columns.size(), 2);
   ForEachInParallel(columns.size(), [&](size_t column) {
     columns[column] =

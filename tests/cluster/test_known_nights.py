@@ -86,7 +86,7 @@ def test_a_corrected_sorted_night_is_known(lab):
     assert "already holds rows" in warm(lab, "corrected.csv", log).stderr
 
 
-def users(seed, count=120_000, rate=0.0006):
+def users(seed, count, rate):
     """One row for each active user, in order."""
     rng = np.random.default_rng(seed)
     active = np.flatnonzero(rng.random(count) < 0.6)
@@ -95,21 +95,14 @@ def users(seed, count=120_000, rate=0.0006):
 
 
 def test_a_row_for_each_user_with_rare_clicks(lab):
-    def in_files(name, log):
-        (lab.folder / name).mkdir()
-        part = np.arange(len(log["y"])) * 8 // len(log["y"])
-        for n in range(8):
-            write(where(log, part == n), lab.folder / name / f"{n}.csv")
-        return name
+    def save(name, log):
+        return write({"y": log["click"], "x": log["user"]}, lab.folder / name)
 
-    def renamed(log):
-        return {"y": log["click"], "x": log["user"]}
-
-    for day in range(3):
-        night(lab, in_files(f"day{day}", renamed(users(day))))
-    log = users(1)
-    write(renamed(where(log, np.arange(len(log["click"])) < 40_000)), lab.folder / "part.csv")
-    assert "already holds rows" in night(lab, "part.csv", code=2)
+    for day in range(2):
+        log = users(day, 400_000, rate=0.0002)
+        night(lab, save(f"{day}.csv", log))
+    part = save("part.csv", where(log, np.arange(len(log["click"])) < 100_000))
+    assert "already holds rows" in night(lab, part, code=2)
 
 
 @pytest.mark.parametrize("standing", [False, True])
@@ -139,6 +132,6 @@ def test_a_few_held_out_rows_in_a_large_night(lab, epochs):
 
 
 def test_tomorrows_rows_of_the_same_users_may_be_held_out(lab):
-    data = write(users(1, rate=0.01), lab.folder / "day.csv")
+    data = write(users(1, 120_000, rate=0.01), lab.folder / "day.csv")
     held = write(users(2, count=20_000, rate=0.01), lab.folder / "held.csv")
     assert train(lab, data=data, eval=held)[:2] == (0, [])
