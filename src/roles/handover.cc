@@ -46,7 +46,8 @@ std::vector<pb::AgentReport> FindHeirs(const pb::JobSpec& job, const pb::MasterS
     }
   }
   // Peers that drain together should not choose the same one.
-  if (!heirs.empty()) std::ranges::rotate(heirs, heirs.begin() + server % std::ssize(heirs));
+  if (!heirs.empty())
+    std::rotate(heirs.begin(), heirs.begin() + server % std::ssize(heirs), heirs.end());
   std::ranges::stable_sort(heirs, {}, [&](const pb::AgentReport& machine) {
     return std::tuple(peers_in[machine.domain()], servers_on[machine.name()],
                       machine.runs_workers());
