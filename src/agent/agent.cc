@@ -157,7 +157,10 @@ void Agent::KeepStoreMark() {
   background_.Run(
       kCleanLane,
       [&host = host_, job = current_.job.job(), mark] { host.KeepStoreMark(job, *mark); },
-      [this] { keeping_mark_ = false; });
+      [this, job = current_.job.job(), mark] {
+        keeping_mark_ = false;
+        if (session_ && current_.job.job() == job) session_->OnStoreMarkKept(*mark);
+      });
 }
 
 void Agent::TryDisk(uint64_t bytes) {

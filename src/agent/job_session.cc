@@ -124,6 +124,13 @@ std::optional<pb::StoreMark> JobSession::TakeStoreMark() {
   return std::exchange(store_mark_is_new_, false) ? std::optional(store_mark_) : std::nullopt;
 }
 
+void JobSession::OnStoreMarkKept(const pb::StoreMark& mark) {
+  if (connection_ == 0 || !reported_ || ended()) return;
+  pb::Control message;
+  *message.mutable_store_mark() = mark;
+  SendControl(network_, connection_, message);
+}
+
 void JobSession::OnDiskTried(bool answered) {
   if (!std::exchange(disk_trial_, std::nullopt) || !answered) return;
   disk_answered_ = true;

@@ -42,6 +42,7 @@ class JobSession {
 
   // The mark that should be written to the disk, if there is a new one.
   std::optional<pb::StoreMark> TakeStoreMark();
+  void OnStoreMarkKept(const pb::StoreMark& mark);
 
   ProcessTable& processes() { return processes_; }
   OwnMaster& own_master() { return own_master_; }

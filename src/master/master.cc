@@ -1,5 +1,7 @@
 #include "master/master.h"
 
+#include <deque>
+
 #include <algorithm>
 
 #include "master/judgement/placement.h"
@@ -24,6 +26,8 @@ constexpr Duration kReviewGapPerTask = 10us;
 
 // How long status waits for a sign that the store was not restored.
 constexpr Duration kWitnessPatience = 2s;
+// Status is needed most when a machine hangs, so it waits only this long for the witnesses' disks.
+constexpr Duration kMarkPatience = 500ms;
 
 using Answer = std::function<void(const pb::JobStatus&)>;
 
@@ -61,7 +65,8 @@ class MasterImpl final : public Master {
     const bool review = now >= std::min(NextReviewTime(), store_.NextSaveTime());
     if (review) Review(now);
     if (saved || review) Announce();
-    if (saved) AnswerQueries();
+    if (saved) PrepareAnswers(now);
+    GiveAnswers(now);
     if (review && now >= store_.NextSaveTime()) Save(now);
     return std::max(now, std::min(NextReviewTime(), store_.NextSaveTime()));
   }
@@ -82,6 +87,13 @@ class MasterImpl final : public Master {
   const std::optional<pb::JobStatus>& outcome() const override { return outcome_; }
 
  private:
+  struct HeldAnswers {
+    std::vector<Answer> answers;
+    pb::JobStatus status;
+    uint64_t saves;
+    Time latest;
+  };
+
   void SetTime(Time now) {
     if (!started_) started_ = reviewed_ = now;
     observed_.seconds = Seconds(now - *started_ + job_age_);
@@ -103,6 +115,9 @@ class MasterImpl final : public Master {
         QueryStatus([this, connection](const pb::JobStatus& status) {
           outbox_.AnswerQuery(connection, status);
         });
+        return true;
+      case pb::Control::kStoreMark:
+        reports_.store_witnesses().OnMarkKept(connection, message.store_mark().saves());
         return true;
       case pb::Control::kFrameUnderWay:
         reports_.OnFrameUnderWay(connection);
@@ -187,10 +202,23 @@ class MasterImpl final : public Master {
     for (const MachineId machine : suspects_.Choose()) reports_.CallRoll(machine);
   }
 
-  void AnswerQueries() {
+  // A store that is restored from a backup of just before this save must not go unnoticed, so the
+  // witnesses hear of the save before any user does.
+  void PrepareAnswers(Time now) {
     if (saving_queries_.empty()) return;
-    const pb::JobStatus status = DescribeLive(cluster_);
-    for (const Answer& answer : std::exchange(saving_queries_, {})) answer(status);
+    held_answers_.push_back({std::exchange(saving_queries_, {}), DescribeLive(cluster_),
+                             cluster_.saved().saves(), now + kMarkPatience});
+    if (!cluster_.ending()) reports_.store_witnesses().SendMarkToAll();
+  }
+
+  void GiveAnswers(Time now) {
+    while (!held_answers_.empty()) {
+      const HeldAnswers& held = held_answers_.front();
+      const bool kept = reports_.store_witnesses().HaveKept(held.saves);
+      if (!kept && now < held.latest && !cluster_.ending()) return;
+      for (const Answer& answer : held.answers) answer(held.status);
+      held_answers_.pop_front();
+    }
   }
 
   void Save(Time now) {
@@ -223,6 +251,7 @@ class MasterImpl final : public Master {
   Time reviewed_;
   std::vector<Answer> waiting_queries_;
   std::vector<Answer> saving_queries_;  // They arrived before the save in flight began.
+  std::deque<HeldAnswers> held_answers_;
   std::optional<pb::JobStatus> outcome_;
 };
 

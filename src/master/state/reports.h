@@ -33,7 +33,7 @@ class Reports {
   // is also asked now. The store's witnesses get their marks here too.
   void SendPaces();
 
-  const StoreWitnesses& store_witnesses() const { return store_witnesses_; }
+  StoreWitnesses& store_witnesses() { return store_witnesses_; }
 
  private:
   MachineId FindMachine(const pb::AgentReport& report);

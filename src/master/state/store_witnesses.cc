@@ -25,20 +25,40 @@ void StoreWitnesses::OnReport(MachineId id, const pb::StoreMark& kept) {
                                    " of the master's saves, and an agent knows of ", kept.saves()));
 }
 
+std::vector<ConnectionId> StoreWitnesses::Connections() const {
+  std::vector<ConnectionId> agents;
+  for (const MachineId id : Machines()) {
+    const MachineView& machine = cluster_.machines[id];
+    // A local cluster's master marks the servers' folders itself.
+    if (machine.connection != 0 && !machine.report.whole_cluster()) {
+      agents.push_back(machine.connection);
+    }
+  }
+  return agents;
+}
+
+void StoreWitnesses::Mark(ConnectionId agent) {
+  marked_at_ = cluster_.observed.seconds;
+  master_since_ = master_since_.value_or(marked_at_);
+  marked_saves_ = cluster_.saved().saves();
+  outbox_.MarkStore(agent, *master_since_);
+}
+
 void StoreWitnesses::SendMark() {
   const double now = cluster_.observed.seconds;
   if (now - marked_at_ < kSecondsBetweenMarks || cluster_.saved().saves() == marked_saves_) return;
-  std::vector<MachineId> machines = Machines();
-  // A local cluster's master marks the servers' folders itself.
-  std::erase_if(machines, [&](MachineId id) {
-    return cluster_.machines[id].connection == 0 || cluster_.machines[id].report.whole_cluster();
+  const std::vector<ConnectionId> agents = Connections();
+  if (!agents.empty()) Mark(agents[marks_++ % agents.size()]);
+}
+
+void StoreWitnesses::SendMarkToAll() {
+  for (const ConnectionId agent : Connections()) Mark(agent);
+}
+
+bool StoreWitnesses::HaveKept(uint64_t saves) const {
+  return std::ranges::all_of(Connections(), [&](ConnectionId agent) {
+    return kept_.contains(agent) && kept_.at(agent) >= saves;
   });
-  if (machines.empty()) return;
-  master_since_ = master_since_.value_or(now);
-  marked_at_ = now;
-  marked_saves_ = cluster_.saved().saves();
-  const MachineId next = machines[marks_++ % machines.size()];
-  outbox_.MarkStore(cluster_.machines[next].connection, *master_since_);
 }
 
 }  // namespace nightjar

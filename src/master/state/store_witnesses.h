@@ -3,6 +3,8 @@
 // No job can go on without some of those machines.
 #pragma once
 
+#include <map>
+
 #include "master/state/master_state.h"
 #include "master/state/outbox.h"
 
@@ -16,11 +18,18 @@ class StoreWitnesses {
   void OnReport(MachineId id, const pb::StoreMark& kept);
   // To one witness at a time, in turn.
   void SendMark();
+  // To all of them, before a status shows what the last save holds.
+  void SendMarkToAll();
+  void OnMarkKept(ConnectionId agent, uint64_t saves) { kept_[agent] = saves; }
+  // Whether every witness that is in touch has this count on its disk.
+  bool HaveKept(uint64_t saves) const;
   // Until a witness has spoken, a new master's status might be older than its predecessor's.
   bool awaited() const { return cluster_.resumed && !heard_; }
 
  private:
   std::vector<MachineId> Machines() const;
+  std::vector<ConnectionId> Connections() const;
+  void Mark(ConnectionId agent);
 
   MasterState& state_;
   const Cluster& cluster_ = state_.view();
@@ -30,6 +39,7 @@ class StoreWitnesses {
   double marked_at_ = 0;
   uint64_t marked_saves_ = saves_found_;
   size_t marks_ = 0;
+  std::map<ConnectionId, uint64_t> kept_;
   bool heard_ = false;
 };
 
