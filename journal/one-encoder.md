@@ -50,3 +50,9 @@ A column that was empty in a model of 0.2.0 stays a category, as that model does
 One table of 15 columns was written in 22 ways by Spark, DuckDB, Polars, pandas and pyarrow, and in Excel's forms. A model of each scored every other file to within 0.001 of AUC, or refused it with the column's name.
 Of 31 Python forms, two were wrong. pandas and Polars read a Parquet UUID as 16 bytes, so every score differed, by up to 0.14: a column of UUIDs now says so in the model, and Python spells such bytes as the reader does.
 And a frame's `to_dict()` maps each column to a dict, whose keys were scored: that is now a `TypeError`.
+
+## Tied scores
+
+`test_one_encoder.py` wants 500 rows to have 500 scores, and failed now and then. The ties are chance. Two workers never train quite the same model, and 296 runs on one input gave three ties, each between other rows. The gaps of up to 100 units in the last place between neighbouring scores predict 2.8. Some nine in ten of the tied rows' effects differed, and their sums agreed to about 10⁻⁷.
+
+The test now trains a second model, and allows no two rows to tie in both.

@@ -23,6 +23,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "nightjar/rows.h"
@@ -134,7 +135,8 @@ struct Grant {
 struct Scores {
   std::vector<double> totals;
   std::vector<double> histogram;
-  std::vector<double> columns = {};  // Only the built-in trainers have these.
+  std::vector<double> columns = {};  // Only the built-in trainers have these two.
+  std::vector<std::pair<uint64_t, float>> covariances = {};
 };
 
 // Replaces `rows` with up to `max_rows` more of a held-out split. False, and no rows, at its end.

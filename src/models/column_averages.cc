@@ -86,6 +86,47 @@ void AddPairSums(std::span<const std::vector<float>> weights, std::span<const fl
   }
 }
 
+// For a model with too many pairs to list. A covariance is at most the product of two deviations,
+// so only the columns whose weights vary most are paired. Their `weights` are centred on the way.
+void AddCovariances(const pb::InputSpec& input, std::span<std::vector<float>> weights,
+                    std::span<const float> tilts, pb::EvalSums& sums) {
+  constexpr size_t kMostColumns = 256;
+  constexpr double kLeastCorrelation = 0.1;
+  const double total = std::reduce(tilts.begin(), tilts.end(), 1e-30);
+  std::vector<double> tilted(tilts.size());
+  const auto tilt = [&](size_t column) {
+    std::ranges::transform(tilts, weights[column], tilted.begin(), std::multiplies<double>());
+  };
+  const auto product = [&](size_t column) {
+    return std::transform_reduce(tilted.begin(), tilted.end(), weights[column].begin(), 0.0);
+  };
+  std::vector<double> squares(weights.size());
+  std::vector<size_t> chosen;
+  for (size_t column = 0; column < weights.size(); ++column) {
+    tilt(column);
+    const auto mean = static_cast<float>(std::reduce(tilted.begin(), tilted.end()) / total);
+    for (float& weight : weights[column]) weight -= mean;
+    tilt(column);
+    squares[column] = product(column);
+    if (squares[column] > 0) chosen.push_back(column);
+  }
+  std::ranges::stable_sort(chosen, std::greater(), [&](size_t column) { return squares[column]; });
+  chosen.resize(std::min(chosen.size(), kMostColumns));
+  std::ranges::sort(chosen);
+  for (size_t place = 1; place < chosen.size(); ++place) {
+    const size_t second = chosen[place];
+    tilt(second);
+    // The slight covariances of many crosses add up.
+    const bool is_cross = !input.encodings(static_cast<int>(second)).crossed().empty();
+    const double least = is_cross ? 0 : kLeastCorrelation;
+    for (const size_t first : std::span(chosen).first(place)) {
+      const double sum = product(first);
+      if (std::abs(sum) < least * std::sqrt(squares[first] * squares[second])) continue;
+      (*sums.mutable_covariances())[KeyOfPair(first, second)] += static_cast<float>(sum);
+    }
+  }
+}
+
 }  // namespace
 
 void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job) {
@@ -122,7 +163,7 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
   common[kBiasReadings] += 1;
   common[kBiasTotal] += batch.bias();
   const std::vector<float> tilts = AddTilts(rows, margins, common);
-  std::vector paired(PairsOf(columns) > 0 ? columns : 0, std::vector<float>(rows.size()));
+  std::vector paired(columns, std::vector<float>(rows.size()));
   std::vector<float> bare_margins(rows.size());
   Distinct<Feature, uint32_t> distinct;
   std::vector<uint32_t> ids(rows.size());
@@ -146,10 +187,11 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
       own[kZeroRows] += weights[row] == 0 ? rows.weights[row] : 0;
       own[kTiltedWeights] += double{tilts[row]} * weights[row];
     }
-    if (!paired.empty()) std::ranges::copy(weights, paired[column].begin());
+    std::ranges::copy(weights, paired[column].begin());
     double* const total = sums.mutable_columns()->mutable_data() + column * kColumnSums;
     std::transform(own.begin(), own.end(), total, total, std::plus());
   });
+  if (columns > kMostPairedColumns) return AddCovariances(input, paired, tilts, sums);
   AddPairSums(paired, tilts, common + kBiasSums);
 }
 

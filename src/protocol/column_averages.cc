@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <span>
+#include <utility>
 
 namespace nightjar {
 namespace {
@@ -49,23 +50,53 @@ void UpdateAverage(std::span<const double> own, bool has_l1, double share, doubl
   if (own[kEmptyRows] > 0 && !all_empty) average.set_for_empty(false);
 }
 
-// Each average allows for how its column's weights go together with all others. Two averages in
-// one row would count their own covariance twice.
-void UpdateOverlaps(std::span<const double> sums, const pb::ColumnAverages& parent, double share,
-                    pb::ColumnAverages& averages) {
-  constexpr double kLeastOverlap = 0.003;  // The sample's own error is about as large.
-  const int columns = averages.columns_size();
+using PairWeights = std::map<std::pair<int, int>, double>;  // By two columns, the lower one first.
+
+PairWeights FindCovariances(const pb::EvalSums& sample, int columns) {
+  const std::span sums(sample.columns().data(), sample.columns_size());
   const auto common = sums.subspan(columns * kColumnSums);
-  if (common.size() != kBiasSums + PairsOf(columns) || !(common[kTilts] > 0)) return;
-  std::map<std::pair<int, int>, double> before;
-  for (const pb::Overlap& overlap : parent.overlaps()) {
-    before[{overlap.first(), overlap.second()}] = overlap.weight();
-  }
-  averages.clear_overlaps();
-  if (PairsOf(columns) == 0) return;
   const auto mean = [&](int column) {
     return sums[column * kColumnSums + kTiltedWeights] / common[kTilts];
   };
+  PairWeights covariances;
+  for (const auto& [key, sum] : sample.covariances()) {
+    const auto first = static_cast<int>(key >> 32);
+    const auto second = static_cast<int>(key & INT32_MAX);
+    if (first >= 0 && first < second && second < columns) {
+      covariances[{first, second}] = sum / common[kTilts];
+    }
+  }
+  auto product = common.begin() + kBiasSums;
+  for (int second = 1; second < columns && PairsOf(columns) > 0; ++second) {
+    for (int first = 0; first < second; ++first) {
+      covariances[{first, second}] = *product++ / common[kTilts] - mean(first) * mean(second);
+    }
+  }
+  return covariances;
+}
+
+// By column: for a cross, the places of the columns that it crosses.
+std::vector<std::vector<int>> CrossedPlaces(const pb::InputSpec& input) {
+  std::vector<std::vector<int>> places(input.columns_size());
+  for (int column = 0; column < std::min(input.columns_size(), input.encodings_size()); ++column) {
+    for (const std::string& name : input.encodings(column).crossed()) {
+      const auto place = std::ranges::find(input.columns(), name) - input.columns().begin();
+      if (place < column) places[column].push_back(static_cast<int>(place));
+    }
+  }
+  return places;
+}
+
+// Each average allows for how its column's weights go together with all others. Two averages in
+// one row would count their own covariance twice.
+void UpdateOverlaps(const pb::JobSpec& job, const pb::EvalSums& sample, double share,
+                    pb::ColumnAverages& averages) {
+  constexpr double kLeastOverlap = 0.003;  // The sample's own error is about as large.
+  const pb::ColumnAverages& parent = job.averages();
+  const int columns = job.input().columns_size();
+  const std::span sums(sample.columns().data(), sample.columns_size());
+  const auto common = sums.subspan(columns * kColumnSums);
+  if (common.size() != kBiasSums + PairsOf(columns) || !(common[kTilts] > 0)) return;
   const auto applies = [&](int column) {
     return averages.columns(column).for_new() || averages.columns(column).for_empty();
   };
@@ -73,21 +104,44 @@ void UpdateOverlaps(std::span<const double> sums, const pb::ColumnAverages& pare
     return column < parent.columns_size() &&
            KeepsParent(sums.subspan(column * kColumnSums, kColumnSums), parent.columns(column));
   };
-  auto product = common.begin() + kBiasSums;
-  for (int second = 1; second < columns; ++second) {
-    for (int first = 0; first < second; ++first) {
-      const double covariance = *product++ / common[kTilts] - mean(first) * mean(second);
-      double weight = covariance * common[kBends] / common[kSlopes];
-      if (is_inherited(first) && is_inherited(second)) {
-        weight = std::lerp(before[{first, second}], weight, share);
-      }
-      if (!std::isfinite(weight) || std::abs(weight) < kLeastOverlap) continue;
-      if (!applies(first) || !applies(second)) continue;
-      pb::Overlap& overlap = *averages.add_overlaps();
-      overlap.set_first(first);
-      overlap.set_second(second);
-      overlap.set_weight(static_cast<float>(weight));
+  const std::vector<std::vector<int>> crossed = CrossedPlaces(job.input());
+  std::vector<int> crosses(columns);
+  for (const std::vector<int>& places : crossed) {
+    for (const int place : places) ++crosses[place];
+  }
+
+  // Many crosses of one column have very many slight overlaps. They are all unseen when that column
+  // is, so its own overlap with each can stand for those.
+  PairWeights tonight;
+  for (const auto& [pair, covariance] : FindCovariances(sample, columns)) {
+    auto [first, second] = pair;
+    const double weight = covariance * common[kBends] / common[kSlopes];
+    const auto shared = std::ranges::find_first_of(crossed[first], crossed[second]);
+    if (shared != crossed[first].end() && std::abs(weight) < kLeastOverlap &&
+        averages.columns(first).for_new()) {
+      first = *shared;
     }
+    tonight[{first, second}] += weight;
+  }
+  PairWeights before;
+  for (const pb::Overlap& overlap : parent.overlaps()) {
+    if (std::cmp_greater_equal(std::max(overlap.first(), overlap.second()), columns)) continue;
+    before[{overlap.first(), overlap.second()}] = overlap.weight();
+    tonight.try_emplace({overlap.first(), overlap.second()});
+  }
+
+  averages.clear_overlaps();
+  for (auto [pair, weight] : tonight) {
+    const auto [first, second] = pair;
+    if (is_inherited(first) && is_inherited(second))
+      weight = std::lerp(before[pair], weight, share);
+    const int parts = std::ranges::count(crossed[second], first) > 0 ? crosses[first] : 1;
+    if (!std::isfinite(weight) || std::abs(weight) * parts < kLeastOverlap) continue;
+    if (!applies(first) || !applies(second)) continue;
+    pb::Overlap& overlap = *averages.add_overlaps();
+    overlap.set_first(first);
+    overlap.set_second(second);
+    overlap.set_weight(static_cast<float>(weight));
   }
 }
 
@@ -117,7 +171,24 @@ pb::ColumnAverages AverageColumns(const pb::JobSpec& job, const pb::EvalSums& sa
     UpdateAverage(sums.subspan(column * kColumnSums, kColumnSums), L1Of(job) > 0, share,
                   night.bias_change.value_or(0), *averages.mutable_columns(column));
   }
-  UpdateOverlaps(sums, job.averages(), share, averages);
+  UpdateOverlaps(job, sample, share, averages);
+  return averages;
+}
+
+pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums& sample) {
+  pb::ColumnAverages averages = job.averages();
+  const std::span sums(sample.columns().data(), sample.columns_size());
+  const int columns = std::min(job.input().encodings_size(), averages.columns_size());
+  if (sums.size() < columns * kColumnSums) return averages;
+  for (int column = 0; column < columns; ++column) {
+    const auto own = sums.subspan(column * kColumnSums, kColumnSums);
+    const pb::ColumnEncoding& encoding = job.input().encodings(column);
+    // The weight of a column that has never been anything but empty is a part of the bias.
+    const bool is_constant =
+        own[kEmptyRows] >= own[kAllRows] &&
+        (encoding.untyped() || encoding.passing() || !averages.columns(column).has_weight());
+    if (own[kEmptyRows] > 0 && !is_constant) averages.mutable_columns(column)->set_for_empty(false);
+  }
   return averages;
 }
 

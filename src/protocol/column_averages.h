@@ -35,12 +35,15 @@ enum BiasSum : size_t {
 };
 
 // Up to this many columns, there follows a sum for each pair, in the order (0, 1), (0, 2), (1, 2):
-// that of both weights times the tilt.
+// that of both weights times the tilt. Wider models have EvalSums.covariances instead.
 constexpr int kMostPairedColumns = 128;
 
 constexpr size_t PairsOf(size_t columns) {
   return columns > kMostPairedColumns ? 0 : columns * (columns - 1) / 2;
 }
+
+// The key of EvalSums.covariances.
+constexpr uint64_t KeyOfPair(uint64_t first, uint64_t second) { return first << 32 | second; }
 
 // How a warm start's night stands to the model that it started from.
 struct WarmNight {
@@ -54,5 +57,9 @@ float L1Of(const pb::JobSpec& job);
 // The job's own averages are those of the model that it started from.
 pb::ColumnAverages AverageColumns(const pb::JobSpec& job, const pb::EvalSums& sample,
                                   WarmNight night = {});
+
+// For a night that is too small to move the averages. The empty values that it trained now have
+// weights of their own.
+pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums& sample);
 
 }  // namespace nightjar

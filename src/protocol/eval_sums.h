@@ -30,7 +30,14 @@ inline void MergeSums(const pb::EvalSums& from, pb::EvalSums& into) {
   add_each(from.totals(), *into.mutable_totals());
   add_each(from.histogram(), *into.mutable_histogram());
   add_each(from.columns(), *into.mutable_columns());
-  // The sums are saved with the master's state. Part of the tallies can only show less overlap.
+  // The sums are saved with the master's state. Every scorer finds the pairs that matter.
+  constexpr size_t kMostPairs = 1 << 15;
+  for (const auto& [pair, sum] : from.covariances()) {
+    if (into.covariances().size() < kMostPairs || into.covariances().contains(pair)) {
+      (*into.mutable_covariances())[pair] += sum;
+    }
+  }
+  // Part of the tallies can only show less overlap.
   constexpr size_t kMostTallyBytes = 400 << 10;
   if (into.tallies().size() + from.tallies().size() <= kMostTallyBytes) {
     into.mutable_tallies()->append(from.tallies());

@@ -168,8 +168,15 @@ FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
                      const pb::ReplicaReport& totals) {
   if (job.model() == pb::JobSpec::MF) return {0, FindRatingRange(job, totals.labels())};
   const pb::ColumnAverages& parent = job.averages();
-  const auto [shift, level] = job.latest_level() ? FoundBias() : FindBias(job, sample, totals);
   WarmNight night{.rows = static_cast<double>(totals.rows()) / std::max(job.epochs(), 1U)};
+  // Fewer rows say less about the level and the averages than the model that they are added to.
+  constexpr double kFewestRows = 200;
+  if (!job.init().empty() && night.rows < kFewestRows) {
+    FinalLevel found{0, WithLearntEmpties(job, sample)};
+    if (job.latest_level()) found.averages.clear_level();
+    return found;
+  }
+  const auto [shift, level] = job.latest_level() ? FoundBias() : FindBias(job, sample, totals);
   if (level && parent.has_level()) night.bias_change = level->bias() - parent.level().bias();
   FinalLevel found{shift, AverageColumns(job, sample, night)};
   if (level) *found.averages.mutable_level() = *level;

@@ -103,7 +103,8 @@ class Trainer {
     AddScores(*type, rows_, {}, sums);  // The split may have ended with damaged lines.
     return {{sums.totals().begin(), sums.totals().end()},
             {sums.histogram().begin(), sums.histogram().end()},
-            {sums.columns().begin(), sums.columns().end()}};
+            {sums.columns().begin(), sums.columns().end()},
+            {sums.covariances().begin(), sums.covariances().end()}};
   }
 
   // A previous model that cannot be read is no reason to fail the job that would replace it.

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -44,13 +45,14 @@ def test_every_interface_scores_every_type_alike(lab, seed, trained_on):
     np.testing.assert_array_equal(Library(lab.folder / "model", names).score(rows), expected)
     assert typed_columns("score", " ".join(map(str, expected))) == ""
 
-    def explained(data, row=7):
-        shown = lab.run("explain", "model", "--data", data, "--row", row, "--json").stdout
+    def explained(data):
+        shown = lab.run("explain", "model", "--data", data, "--row", 7, "--json").stdout
         return [(line["column"], line["effect"]) for line in json.loads(shown)["effects"]]
 
     assert explained("typed.parquet") == explained("python.csv")
 
-    # No two rows are read alike. Two of so many 32-bit scores are equal by chance now and then.
-    tied = [row for row, score in enumerate(expected, 1) if (expected == score).sum() > 1]
-    assert len(tied) < 10
-    assert len({tuple(explained("typed.parquet", row)) for row in tied}) == len(tied)
+    # No two rows are read alike. In one model of a hundred, two 32-bit scores are equal by chance,
+    # but only rows that are read alike tie in two models. See journal/one-encoder.md.
+    shutil.rmtree(lab.folder / "model")
+    train(lab, *words, data=trained_on, format="csv", label="click", learning_rate=0.02)
+    assert len(set(zip(expected, predict(lab, "typed.parquet"), strict=True))) == len(rows)

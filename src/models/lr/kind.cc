@@ -40,14 +40,6 @@ float InitialBias(const Rows& sample) {
   return clicks > 0 && others > 0 ? static_cast<float>(std::log(clicks / others)) : 0;
 }
 
-pb::LevelSample LevelSampleFor(const ModelRequest& request, const pb::JobSpec& job) {
-  // Fewer rows say less about the level than the model that they are added to.
-  constexpr uint64_t kFewestRows = 200;
-  const uint64_t rows = request.input.estimated_rows;
-  if (request.previous != nullptr && rows < kFewestRows) return {};
-  return PlanLevelSample(request.input.sample, rows, job.epochs(), job.servers());
-}
-
 // A night's mean weight varies, and a user may mean one night to count for less than another. But
 // rows that weigh a small fraction of the earlier ones would teach nothing, so that is a new unit.
 float UnitOfSeries(const ModelRequest& request) {
@@ -74,7 +66,8 @@ class Logistic : public ModelKind {
     if (job.input().format() == pb::InputSpec::LIBSVM) {
       NJ_RETURN_IF_ERROR(ScaleValues(request, *job.mutable_input()));
     }
-    *job.mutable_level_sample() = LevelSampleFor(request, job);
+    *job.mutable_level_sample() = PlanLevelSample(
+        request.input.sample, request.input.estimated_rows, job.epochs(), job.servers());
     if (request.previous == nullptr) job.set_initial_bias(InitialBias(request.input.sample));
     job.mutable_series()->set_weight_unit(UnitOfSeries(request));
     job.set_least_push(LeastPush(request, job));
