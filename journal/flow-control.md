@@ -62,7 +62,7 @@ the rest. So there are both, small replies ignore the shared one, and a worker t
 | Worker | Unsent requests | Those two, once for each connection; a connection that is given up is closed |
 | Worker, server | Reports | One; a newer one is not queued behind it |
 | Any | A frame that is arriving | One for each connection, of at most 256 MiB |
-| Primary | Uncommitted steps | 32 MiB, and one more frame or 256 KiB read from each worker |
+| Primary | Uncommitted steps, and requests of over 256 KiB that are arriving | 64 MiB and one request, and 256 KiB read from each worker |
 | Primary | Keys of waiting reads | 64 MiB a server |
 | Primary | Waiting reads | 16 for each connection |
 | Primary | Unsent replies | 128 MiB and one reply, and 2 MiB for each connection |
