@@ -119,3 +119,12 @@ With `reports_per_second = 1`, the fake cluster's 8 to 20 machines report as sel
 | Splits read out of order | 60 | 121 | Probably a larger stock of grants: four seconds' worth, for two. |
 | Two workers' machines freeze, and servers miss one | 2 s | 2.65 s | The other must first be called. |
 | A moved server's folder is deleted | 10 s | Later | It waits for the idle machine's next report. |
+
+## Two stalls that stay
+
+**A custom worker's fourth hang at one step.** A program that sleeps for 60 s and one that hangs give the same evidence for 60 s, processor time included. The first gets through only if some attempt is given that long, and that attempt may be one that hangs.
+One more short rung would only move the stall to the fifth hang, and cost every honest program another restart. Built-in workers never sleep, so theirs is fixed.
+
+**A joiner behind a link of 400 kbit/s.** One step of each of the script's workers is 1.6 MB, or 32 s of that link. Unless the steps happen to be summed, a replica that is in sync there breaks promise 5.
+We tried counting the bytes of an unfinished frame as progress, and sending a fresh snapshot while training yields whenever that is shorter than the log. One of three shards then got its replica back.
+Its commits stopped the job for about 30 s until the server was replaced as hung, and the cycle began again: 16 steps in 76 s. That is worse than two replicas, so it was dropped.
