@@ -308,6 +308,17 @@ class Publisher {
   bool settled_ = false;
 };
 
+// A version with sound parts can still be served without its list of inputs.
+absl::Status VerifyChosen(const std::string& folder, const Manifest& version) {
+  absl::Status status = VerifyVersion(folder, version);
+  if (!absl::IsDataLoss(status) ||
+      !absl::StrContains(status.message(), InputHistoryName(version.job()))) {
+    return status;
+  }
+  return absl::DataLossError(absl::StrCat(status.message(), " (to do without it, copy versions/",
+                                          version.number, ".json to report.json)"));
+}
+
 absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder,
                                          std::vector<std::string>& passed_over) {
   // The newest may have been rolled back. Release 0.2.0 recorded that only in report.json.
@@ -322,7 +333,7 @@ absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder,
     const Manifest* version = folder.Find(number);
     if (version == nullptr && !folder.unreadable().contains(number)) continue;
     const absl::Status status =
-        version != nullptr ? VerifyVersion(folder.url(), *version) : folder.unreadable().at(number);
+        version != nullptr ? VerifyChosen(folder.url(), *version) : folder.unreadable().at(number);
     if (status.ok()) return number;
     if (!absl::IsDataLoss(status)) return status;
     passed_over.push_back(absl::StrCat("version ", number, ": ", status.message()));
@@ -466,7 +477,7 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
     NJ_ASSIGN_OR_RETURN(const Manifest* version, FindKept(folder, *number, promoting));
     if (promoting && !named) NJ_RETURN_IF_ERROR(CheckNotOvertaken(folder, *version));
     NJ_RETURN_IF_ERROR(std::exchange(verified, true) ? CheckWhole(url, *version)
-                                                     : VerifyVersion(url, *version));
+                                                     : VerifyChosen(url, *version));
     change.to = *number;
     change.lost_nights = LostNights(folder, *version);
     if (change.from != change.to) return MakeCurrent(folder, *version, swap);
