@@ -93,8 +93,13 @@ def is_reader(pid):
 
 
 def reader_of(worker):
-    pids = (int(path.name) for path in Path("/proc").glob("[0-9]*"))
-    return next((pid for pid in pids if is_reader(pid) and parent_of(pid) == worker), None)
+    for pid in (int(path.name) for path in Path("/proc").glob("[0-9]*")):
+        try:
+            if is_reader(pid) and parent_of(pid) == worker:
+                return pid
+        except (FileNotFoundError, ProcessLookupError):
+            continue  # Another worker's reader has just ended.
+    return None
 
 
 @pytest.mark.parametrize("trained_on", ["log.csv", "spark.parquet"])
