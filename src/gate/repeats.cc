@@ -13,11 +13,19 @@
 #include "model_io/export.h"
 #include "model_io/fingerprint.h"
 #include "model_io/metrics.h"
+#include "model_io/old_nights/overlap.h"
+#include "model_io/old_nights/stored_prints.h"
 
 namespace nightjar {
 namespace {
 
 constexpr uint64_t kToyRows = 20;  // So few may be both trained and held out by chance.
+
+InputSurvey AsSurvey(const pb::InputSpec& spec, std::vector<BlobInfo> files) {
+  InputSurvey survey{.spec = spec, .files = std::move(files)};
+  for (const BlobInfo& file : survey.files) survey.bytes += file.size;
+  return survey;
+}
 
 // One job's rows against each other and against the nights before it.
 class RepeatJudge {
@@ -41,7 +49,7 @@ class RepeatJudge {
   // Adds the fingerprint to tonight's entry of the history.
   absl::Status CheckTrainingRows(const pb::Publication& publication) {
     tonight_.mutable_rows();
-    if (job_.inputs().sample_bound() == 0) return absl::OkStatus();
+    if (job_.inputs().sample_bound() == 0) return CheckFilesOfOldJob();
     NJ_ASSIGN_OR_RETURN(const Tallies tallies, ReadTallies(job_, publication.parts(kTallyKeeper)));
     NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> planned, FilesOf(input_.train()));
     const std::vector<BlobInfo> files = InListedOrder(std::move(planned));
@@ -56,11 +64,7 @@ class RepeatJudge {
     has_watched_rows_ = TrainedOnWatchedRows(job_, tallies);
     if (!tonight_.accepts_overlap()) CheckOverlap(prints, files);
     if (verdict_.held() || tonight_.accepts_copies()) return absl::OkStatus();
-    if (const auto copy = prints.FindCopy()) {
-      findings_.Add(Check::kCopies,
-                    absl::StrCat(PublicUrl(files[copy->first].url), " and ",
-                                 PublicUrl(files[copy->second].url), " hold the same rows"));
-    }
+    if (const auto copy = prints.FindCopy()) RefuseCopy(files[copy->first], files[copy->second]);
     return absl::OkStatus();
   }
 
@@ -91,7 +95,8 @@ class RepeatJudge {
     const bool is_parent = job_.baseline().model().job().id() == job_.init_job();
     const NightList previous = is_parent ? earlier_ : NightsOf(replaced_);
     // The comparison has left these out already.
-    NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindKnownFiles(previous, files));
+    NJ_ASSIGN_OR_RETURN(const KnownFiles known,
+                        FindKnownFiles(previous, AsSurvey(job_.input(), files)));
     for (const size_t index : known.some) files[index].url.clear();
     if (!find_in(previous).any()) return absl::OkStatus();
     job_.no_worse() ? findings_.Add(Check::kHeldOutOverlap, kPreviousSawHeldOut)
@@ -111,6 +116,31 @@ class RepeatJudge {
   }
 
  private:
+  // For a job of over 1,000 files, release 0.2.0 recorded only a sample of them. It left its master
+  // to list them all and to look for repeats, and its workers tally no rows.
+  absl::Status CheckFilesOfOldJob() {
+    if (tonight_.old_stride() != 0) return absl::OkStatus();  // That master got so far.
+    NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> files, FilesOf(input_.train()));
+    const InputSurvey train = AsSurvey(job_.input(), std::move(files));
+    NJ_ASSIGN_OR_RETURN(const pb::TrainedNight stored, old_nights::FingerprintFiles(train.files));
+    tonight_.MergeFrom(stored);
+    if (!tonight_.accepts_overlap()) {
+      NightList nights = earlier_;
+      if (!nights.empty() && nights.back()->job().empty()) nights.pop_back();  // Its own sample.
+      NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindKnownFiles(nights, train));
+      if (known.any()) verdict_.set_overlap(DescribeOverlap(job_.init(), train.files, known));
+    }
+    if (tonight_.accepts_copies()) return absl::OkStatus();
+    NJ_ASSIGN_OR_RETURN(const auto copy, old_nights::FindCopy(stored, train));
+    if (copy) RefuseCopy(train.files[copy->first], train.files[copy->second]);
+    return absl::OkStatus();
+  }
+
+  void RefuseCopy(const BlobInfo& a, const BlobInfo& b) {
+    findings_.Add(Check::kCopies,
+                  absl::StrCat(PublicUrl(a.url), " and ", PublicUrl(b.url), " hold the same rows"));
+  }
+
   // The order of TrainedNight.files. The plan lacks those that can hold no row.
   std::vector<BlobInfo> InListedOrder(std::vector<BlobInfo> planned) const {
     absl::flat_hash_map<uint64_t, BlobInfo*> by_identity;
@@ -167,9 +197,10 @@ std::optional<std::string> FindHeldOutFile(const InputSurvey& train, const Input
 }
 
 absl::StatusOr<InputSurvey> HeldOutNewTo(const pb::InputHistory& history, const InputSurvey& eval) {
-  NJ_ASSIGN_OR_RETURN(const KnownFiles seen, FindKnownFiles(NightsOf(history), eval.files));
-  if (seen.some.empty()) return eval;
+  NJ_ASSIGN_OR_RETURN(const KnownFiles seen, FindKnownFiles(NightsOf(history), eval));
   InputSurvey rest{.spec = eval.spec};
+  if (seen.elsewhere) return rest;
+  if (seen.some.empty()) return eval;
   for (size_t i = 0; i < eval.files.size(); ++i) {
     if (std::ranges::binary_search(seen.some, i)) continue;
     rest.files.push_back(eval.files[i]);

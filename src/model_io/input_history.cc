@@ -8,8 +8,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "blob/parallel.h"
 #include "model_io/job_files.h"
+#include "model_io/old_nights/overlap.h"
 
 namespace nightjar {
 namespace {
@@ -41,47 +41,7 @@ void ThinSample(pb::Fingerprint& print, int hashes) {
   print.mutable_sample()->Truncate(hashes);
 }
 
-enum class FileMatch : uint8_t { kNone, kAlike, kSame, kSameAndEmpty };
-
-// Release 0.2.0 knew a file by its size and both ends, or on S3 by its ETag.
-absl::Status MatchOldNights(const NightList& nights, std::span<const BlobInfo> files,
-                            std::vector<FileMatch>& matches) {
-  constexpr uint64_t kEndBytes = 16 << 10;
-  constexpr size_t kMostFilesRead = 1000;  // Of more, only those with a known stamp are read.
-  constexpr uint64_t kFewRows = 20;        // A header or a quiet hour may be alike on every night.
-  constexpr uint64_t kFewBytes = 256;
-  absl::flat_hash_map<uint64_t, bool> ends;  // To whether the file had few rows.
-  absl::flat_hash_set<uint64_t> stamps;
-  for (const pb::TrainedNight* night : nights) {
-    for (int i = 0; i < night->old_ends_size(); ++i) {
-      ends[night->old_ends(i)] = i < night->old_rows_size() && night->old_rows(i) < kFewRows;
-    }
-    stamps.insert(night->old_stamps().begin(), night->old_stamps().end());
-  }
-  if (ends.empty()) return absl::OkStatus();
-  return ForEachInParallel(files.size(), [&](size_t i) -> absl::Status {
-    const BlobInfo& file = files[i];
-    const bool untouched = stamps.contains(HashBytes(file.version));
-    const bool by_tag = file.url.starts_with("s3://");
-    if (matches[i] != FileMatch::kNone) return absl::OkStatus();
-    if (!untouched && !by_tag && files.size() > kMostFilesRead) return absl::OkStatus();
-    const bool small = file.size <= 2 * kEndBytes;
-    std::string bytes = file.version;
-    if (!by_tag) {
-      NJ_ASSIGN_OR_RETURN(bytes, ReadBlobRange(file, 0, small ? file.size : kEndBytes));
-    }
-    if (!by_tag && !small) {
-      NJ_ASSIGN_OR_RETURN(const auto tail, ReadBlobRange(file, file.size - kEndBytes, file.size));
-      bytes += tail;
-    }
-    const auto found = ends.find(HashBytes(bytes, file.size));
-    if (found == ends.end()) return absl::OkStatus();
-    matches[i] = file.size < kFewBytes || (small && found->second) ? FileMatch::kSameAndEmpty
-                 : untouched || small                              ? FileMatch::kSame
-                                      : FileMatch::kAlike;  // Its middle may be corrected.
-    return absl::OkStatus();
-  });
-}
+using FileMatch = old_nights::Match;
 
 }  // namespace
 
@@ -101,13 +61,20 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
       ThinSample(*earlier.mutable_rows(), 256);
       earlier.mutable_rows()->clear_click_bound();
       earlier.mutable_rows()->clear_clicks();
+      earlier.clear_old_sketch();
+      earlier.clear_old_run_sketch();
     }
     listed += earlier.files_size() + earlier.old_ends_size();
     if (listed <= most_listed) continue;
     earlier.clear_files();
     earlier.clear_file_digests();
     earlier.clear_old_ends();
+    earlier.clear_old_starts();
+    earlier.clear_old_middles();
+    earlier.clear_old_trailers();
     earlier.clear_old_stamps();
+    earlier.clear_old_heads();
+    earlier.clear_old_bodies();
     earlier.clear_old_rows();
   }
   *history.add_nights() = std::move(night);
@@ -117,8 +84,8 @@ NightList NightsOf(const pb::InputHistory& history) {
   return {history.nights().pointer_begin(), history.nights().pointer_end()};
 }
 
-absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights,
-                                          std::span<const BlobInfo> files) {
+absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights, const InputSurvey& input) {
+  const std::vector<BlobInfo>& files = input.files;
   absl::flat_hash_map<uint64_t, size_t> indexes;
   for (size_t i = 0; i < files.size(); ++i) indexes[IdentifyFile(files[i])] = i;
   std::vector<FileMatch> matches(files.size());
@@ -128,19 +95,34 @@ absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights,
       const auto found = indexes.find(night->files(i));
       if (found == indexes.end()) continue;
       const bool empty = i < night->file_digests_size() && night->file_digests(i) == 0;
-      matches[found->second] = empty ? FileMatch::kSameAndEmpty : FileMatch::kSame;
+      matches[found->second] = empty ? FileMatch::kQuiet : FileMatch::kRepeated;
       if (!empty && (overlapping.empty() || overlapping.back() != night))
         overlapping.push_back(night);
     }
   }
-  NJ_RETURN_IF_ERROR(MatchOldNights(nights, files, matches));
   KnownFiles known{.all = !files.empty()};
-  for (size_t i = 0; i < files.size(); ++i) {
-    known.all &= matches[i] >= FileMatch::kSame;
-    if (matches[i] == FileMatch::kAlike || matches[i] == FileMatch::kSame) known.some.push_back(i);
-    if (matches[i] == FileMatch::kNone) known.changed.push_back(i);
+  if (std::ranges::count(matches, FileMatch::kNone) > 0) {
+    NJ_ASSIGN_OR_RETURN(const auto old, old_nights::FindOverlap(nights, input));
+    for (size_t i = 0; i < files.size(); ++i) {
+      if (matches[i] == FileMatch::kNone) matches[i] = old.files[i];
+    }
+    known.same_night = old.same_night;
+    known.elsewhere = old.regrouped;
   }
-  known.changed = AtKnownPlaces(overlapping, files, std::move(known.changed));
+  std::vector<size_t> unknown;
+  for (size_t i = 0; i < files.size(); ++i) {
+    const FileMatch match = matches[i];
+    known.all &= match == FileMatch::kRepeated || match == FileMatch::kQuiet;
+    if (match == FileMatch::kNone) unknown.push_back(i);
+    if (match != FileMatch::kNone && match != FileMatch::kQuiet) known.some.push_back(i);
+    if (match == FileMatch::kChanged) known.changed.push_back(i);
+  }
+  // Of a file that was cut up, only the first piece begins alike.
+  known.elsewhere =
+      (known.elsewhere && known.some.empty()) || std::ranges::count(matches, FileMatch::kAlike) > 0;
+  for (const size_t index : AtKnownPlaces(overlapping, files, std::move(unknown))) {
+    known.changed.push_back(index);
+  }
   return known;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "blob/blob.h"
+#include "input/plan/survey.h"
 #include "model_io/manifest.h"
 #include "protocol/input_history.pb.h"
 
@@ -28,9 +29,14 @@ struct KnownFiles {
   bool all = false;             // The nights have every one of the files, untouched since.
   std::vector<size_t> some;     // Those that they have, and that hold rows.
   std::vector<size_t> changed;  // Others that the same nights read, with another size or stamp.
+  // These two come only from nights of release 0.2.0.
+  bool same_night = false;  // One night has exactly these rows, perhaps in more files.
+  bool elsewhere = false;   // Files that are not among `some` may hold known rows too.
+
+  bool any() const { return all || elsewhere || !some.empty() || !changed.empty(); }
 };
 // Reads no file, unless a night is from release 0.2.0.
-absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights, std::span<const BlobInfo> files);
+absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights, const InputSurvey& input);
 
 // Those of the `chosen` files at whose place one of the nights read a file.
 std::vector<size_t> AtKnownPlaces(const NightList& nights, std::span<const BlobInfo> files,

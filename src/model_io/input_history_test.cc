@@ -23,12 +23,16 @@ pb::TrainedNight NightOfFiles(const std::vector<BlobInfo>& files) {
   return night;
 }
 
+KnownFiles KnownOf(const NightList& nights, std::vector<BlobInfo> files) {
+  return FindKnownFiles(nights, {.files = std::move(files)}).value();
+}
+
 TEST(InputHistory, ListsOnlyTheFilesOfTheLatestNights) {
   pb::InputHistory history;
   for (const int n : {10, 20, 30}) AddNight(NightOfFiles(NumberedFiles({n, n + 1})), history, 4);
   EXPECT_THAT(history.nights(0).files(), IsEmpty());
-  EXPECT_TRUE(FindKnownFiles(NightsOf(history), NumberedFiles({21, 30}))->all);
-  const KnownFiles partial = FindKnownFiles(NightsOf(history), NumberedFiles({40, 20})).value();
+  EXPECT_TRUE(KnownOf(NightsOf(history), NumberedFiles({21, 30})).all);
+  const KnownFiles partial = KnownOf(NightsOf(history), NumberedFiles({40, 20}));
   EXPECT_FALSE(partial.all);
   EXPECT_THAT(partial.some, ElementsAre(1));
 }
@@ -49,9 +53,7 @@ TEST(InputHistory, OnlyAJobOfAnEarlierReleaseMayHaveAListWithoutAChecksum) {
 
 TEST(InputHistory, KnowsAFileByItsPlaceSizeAndStamp) {
   const pb::TrainedNight night = NightOfFiles({{"http://host/a?token=1", 100, "monday"}});
-  const auto is_known = [&](const BlobInfo& file) {
-    return FindKnownFiles({&night}, {&file, 1})->all;
-  };
+  const auto is_known = [&](const BlobInfo& file) { return KnownOf({&night}, {file}).all; };
   EXPECT_TRUE(is_known({"http://host/a?token=2", 100, "monday"}));
   EXPECT_FALSE(is_known({"http://host/b", 100, "monday"}));
   EXPECT_FALSE(is_known({"http://host/a", 101, "monday"}));
@@ -62,7 +64,7 @@ TEST(InputHistory, AFileWithoutRowsIsNoOverlap) {
   pb::TrainedNight night = NightOfFiles(NumberedFiles({1, 2}));
   night.add_file_digests(7);
   night.add_file_digests(0);
-  EXPECT_THAT(FindKnownFiles({&night}, NumberedFiles({2, 3}))->some, IsEmpty());
+  EXPECT_THAT(KnownOf({&night}, NumberedFiles({2, 3})).some, IsEmpty());
 }
 
 }  // namespace

@@ -107,8 +107,11 @@ absl::StatusOr<KnownFiles> NightlyInput::FindIn(NightList nights) const {
            (night->listing() == night_.listing() ||
             std::ranges::equal(night->files(), night_.files()));
   });
-  NJ_ASSIGN_OR_RETURN(KnownFiles known, FindKnownFiles(nights, train_->files));
-  known.all |= std::ranges::count(nights, night_.listing(), &pb::TrainedNight::listing) > 0;
+  NJ_ASSIGN_OR_RETURN(KnownFiles known, FindKnownFiles(nights, *train_));
+  // A night of release 0.2.0 has just been compared by its contents.
+  known.all |= std::ranges::any_of(nights, [&](const pb::TrainedNight* night) {
+    return night->listing() == night_.listing() && night->old_ends().empty();
+  });
   if (!known.all) return known;
   // The job is about to be skipped, which must not rest on sizes and times alone.
   NJ_ASSIGN_OR_RETURN(known.changed, FindChangedFiles(nights, *train_));
@@ -126,7 +129,7 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
     NJ_RETURN_IF_ERROR(CheckHolder(options.out, parent_->id()));
     return parent_;
   }
-  if (!known.all && known.some.empty() && known.changed.empty()) return std::nullopt;
+  if (!known.any()) return std::nullopt;
   return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, known));
 }
 
@@ -142,15 +145,24 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
                                             ". Roll the model back, or replace it with --fresh"));
   }
   NJ_RETURN_IF_ERROR(history.status());
-  for (const pb::TrainedNight& night : history->nights()) {
+  for (int i = 0; i < history->nights_size(); ++i) {
+    const pb::TrainedNight& night = history->nights(i);
     if (night.settings() != night_.settings()) continue;
     // With no later night to lose, training again is the safe answer to any change.
     const bool is_last = night.job() == replaced_->job().id();
     if (is_last && night.listing() != night_.listing()) continue;
-    NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn({&night}));
+    NightList alone{&night};
+    const bool has_sample = i > 0 && history->nights(i - 1).job().empty();
+    if (has_sample) alone.push_back(&history->nights(i - 1));
+    NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn(alone));
+    // The master cannot compare rows with a night of release 0.2.0, so a correction must show here.
+    if (!known.all && !is_last && night.old_ends_size() == night_.files_size() &&
+        (has_sample ? known.any() : known.some.size() == train_->files.size())) {
+      return absl::InvalidArgumentError(DescribeOverlap(out, train_->files, known));
+    }
     // Fewer of its files are a new start.
     const bool as_many = night.files_size() + night.old_ends_size() <= night_.files_size();
-    if (!known.all || !as_many) continue;
+    if (!known.all || !(as_many || known.same_night)) continue;
     const absl::Status sound = VerifyChecksums(out, *replaced_);
     if (is_last && absl::IsDataLoss(sound)) continue;
     NJ_RETURN_IF_ERROR(SuggestRollback(sound, out));

@@ -9,15 +9,19 @@ from harness import ROOT, flags
 pytestmark = pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 
 
-def unpack(lab, release, case):
-    """Puts the case's files in the lab's folder, and returns the options that made them."""
-    if (release, case) == ("0.1.0", "models/fm"):
-        pytest.skip("that release had no fm")
+def extract(lab, release, case):
     with tarfile.open(ROOT / f"tests/released/{release}.tar.xz") as archive:
         for entry in archive.getmembers():
             if entry.name.startswith(case + "/"):
                 entry.name = entry.name.removeprefix(case + "/")
                 archive.extract(entry, lab.folder)
+
+
+def unpack(lab, release, case):
+    """Puts the case's files in the lab's folder, and returns the options that made them."""
+    if (release, case) == ("0.1.0", "models/fm"):
+        pytest.skip("that release had no fm")
+    extract(lab, release, case)
     return json.loads((lab.folder / "case.json").read_text())
 
 
