@@ -146,9 +146,15 @@ absl::Status PlanComparison(const Manifest& previous, pb::Baseline baseline,
   for (pb::Piece& piece : *baseline.mutable_rows()->mutable_pieces()) {
     *piece.mutable_held_out_dialect() = input.spec.dialect();
   }
-  NJ_ASSIGN_OR_RETURN(const bool can_score, CanScore(previous.index.job(), job, baseline.rows()));
-  if (!can_score) return absl::OkStatus();
   *baseline.mutable_model() = previous.index;
+  pb::JobSpec& earlier = *baseline.mutable_model()->mutable_job();
+  // A column that is spelt otherwise tonight is unseen to it, and must not end the comparison.
+  for (pb::ColumnEncoding& encoding : *earlier.mutable_input()->mutable_encodings()) {
+    encoding.clear_form();
+    encoding.clear_spelling();
+  }
+  NJ_ASSIGN_OR_RETURN(const bool can_score, CanScore(earlier, job, baseline.rows()));
+  if (!can_score) return absl::OkStatus();
   // An extract costs its writer a pass over the rows, which a small model is not worth.
   uint64_t model_bytes = 0;
   for (const pb::ModelPart& part : previous.index.parts()) model_bytes += part.bytes();
