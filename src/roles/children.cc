@@ -15,6 +15,7 @@
 #include "os/machine.h"
 #include "os/secret.h"
 #include "status/page_server.h"
+#include "store/store_mark.h"
 
 namespace nightjar {
 namespace {
@@ -105,6 +106,7 @@ void Children::RemoveServer(uint32_t id) {
   const absl::StatusOr<fs::path> aside = setup_.folder.SetServerAside(job_, id);
   server_disks_ = setup_.folder.ServersOf(job_);
   if (!aside.ok()) return;
+  if (server_disks_.empty()) RemoveStoreMark(setup_.folder, job_);
   spdlog::info("removing the files of server {}, which has moved", id);
   remover_.Run(0, [folder = *aside] {
     std::error_code ignored;

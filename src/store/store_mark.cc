@@ -29,4 +29,8 @@ void KeepStoreMark(const StateFolder& folder, const std::string& job, const pb::
   if (file) mark.SerializeToFileDescriptor(file.get());
 }
 
+void RemoveStoreMark(const StateFolder& folder, const std::string& job) {
+  unlink(StoreMarkFile(folder, job).c_str());
+}
+
 }  // namespace nightjar

@@ -11,5 +11,7 @@ namespace nightjar {
 pb::StoreMark RecallStoreMark(const StateFolder& folder, const std::string& job);
 // A failure is ignored: a mark that lags never blames a sound store.
 void KeepStoreMark(const StateFolder& folder, const std::string& job, const pb::StoreMark& mark);
+// For a machine whose last server of the job has moved.
+void RemoveStoreMark(const StateFolder& folder, const std::string& job);
 
 }  // namespace nightjar
