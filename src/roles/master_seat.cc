@@ -21,9 +21,15 @@ const absl::Status& StatusOf(const absl::StatusOr<T>& result) {
 
 template <typename Call>
 auto MasterSeat::Retry(Call call) const {
+  // Its agent's credentials have worked, so they may be in the middle of a rotation. If not, the
+  // job must fail with the refusal, which takes several masters that end before they are replaced.
+  const Time refusals_end = Time::clock::now() + 8s;
   while (true) {
     auto result = call();
-    if (!absl::IsUnavailable(StatusOf(result)) || leaving_) return result;
+    const bool may_pass =
+        absl::IsUnavailable(StatusOf(result)) ||
+        (absl::IsPermissionDenied(StatusOf(result)) && Time::clock::now() < refusals_end);
+    if (!may_pass || leaving_) return result;
     spdlog::warn("waiting for the store: {}", StatusOf(result).ToString());
     std::this_thread::sleep_for(200ms);
   }
