@@ -31,6 +31,7 @@ absl::StatusOr<JobResult> FindResult(const pb::JobSpec& job) {
   if (state == VersionState::kCurrent) return JobResult{JobResult::kCurrent, *own};
   if (state == VersionState::kCandidate) return JobResult{JobResult::kCandidate, *own};
   if (state == VersionState::kRefused) return JobResult{JobResult::kRefused, *own};
+  if (folder.current() == nullptr) return JobResult{};  // Its swap may still be to come.
   const bool is_held = CurrentDescendsFrom(folder, job.id());
   return JobResult{is_held ? JobResult::kAncestor : JobResult::kUndone, *own};
 }
