@@ -2,8 +2,10 @@
 
 #include <absl/random/random.h>
 #include <absl/strings/str_cat.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -294,14 +296,32 @@ absl::Status ForgetName(const StateFolder& folder, bool held_servers, const absl
                                                  : FileError("remove", folder.name_file());
 }
 
+// After a power cut, the network or DNS may come up later than the agent. False after a signal.
+bool AwaitOwnAddress(AgentOptions& options, const Descriptor& signals) {
+  for (bool first = true;; first = false) {
+    const absl::StatusOr<pb::ListenSpec> listen = CompleteListenSpec(options.listen, options.store);
+    if (listen.ok()) {
+      options.listen = *listen;
+      return true;
+    }
+    if (first) spdlog::warn("waiting for the network: {}", std::string(listen.status().message()));
+    pollfd signal{.fd = signals.get(), .events = POLLIN};
+    signalfd_siginfo caught{};
+    if (poll(&signal, 1, 500) > 0 && read(signals.get(), &caught, sizeof caught) > 0 &&
+        caught.ssi_signo != SIGCHLD) {
+      return false;
+    }
+  }
+}
+
 // Returns whether the agent should start again, under a new name.
 absl::StatusOr<bool> RunUnderOneName(AgentOptions options) {
   Descriptor signals = CatchSignals({SIGCHLD, SIGTERM, SIGINT});
   if (!options.program.empty()) NJ_RETURN_IF_ERROR(FindProgram(options.program[0]).status());
-  options.listen = CompleteListenSpec(options.listen, options.store);
   NJ_ASSIGN_OR_RETURN(const std::string secret,
                       ReadOrCreateSecret(SharedSecretFile(options.secret_file)));
   NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(options.store, secret, options.store_access));
+  if (!AwaitOwnAddress(options, signals)) return false;
   const StateFolder folder(options.state);
   NJ_RETURN_IF_ERROR(MakeFolders(folder.root()));
   NJ_ASSIGN_OR_RETURN(const Descriptor lock, LockFile(folder.agent_lock(), kLockPatience));

@@ -116,11 +116,13 @@ std::vector<std::string> StateFolder::JobsOf(const std::string& cluster) const {
   return jobs;
 }
 
-// Not synced, and a failure is ignored: without the note, the job's files only stay longer.
+// Without the note, nothing may remove the job's files. A failure is ignored, as a full disk must
+// not keep others from being removed.
 void StateFolder::NoteJob(const std::string& job, const std::string& cluster) const {
   const Path note = OfJob(kClusterOf, job);
   if (cluster.empty() || ReadWord(note).value_or("") == cluster) return;
-  if (MakeFolders(note.parent_path()).ok()) std::ofstream(note) << cluster << '\n';
+  unlink(note.c_str());
+  ReadOrCreateWord(note, cluster).IgnoreError();
 }
 
 void StateFolder::RemoveServersOfOtherJobs(const std::string& job,
