@@ -11,7 +11,7 @@ namespace nightjar::sim {
 namespace {
 
 constexpr Duration kProgressLimit = 30s;
-constexpr Duration kJobLimit = 15min;
+constexpr Duration kRefusalLimit = 15min;
 
 class Run {
  public:
@@ -109,7 +109,7 @@ class Run {
       if (outcome_.recovery == 0s) outcome_.recovery = stage_.world.now() - healed;
       const bool moving = Await([this] { return !AllFinished(); }, 2 * kProgressLimit);
       if (!moving && faults.FindStrandedShard()) return DemandRefusal(faults);
-      audit.Require(moving && stage_.world.now() - healed < kJobLimit, "job ends",
+      audit.Require(moving && stage_.world.now() - healed < stage_.scenario.job_limit, "job ends",
                     "the master says: ", status().explanation());
     }
     if (CouldNotStart()) return;
@@ -120,7 +120,7 @@ class Run {
   // Every check of the history stays in force.
   void DemandRefusal(const Faults& faults) {
     stage_.audit.probes.Hit(Probe::kShardStranded);
-    Await([] { return false; }, kJobLimit);
+    Await([] { return false; }, kRefusalLimit);
     stage_.audit.Require(faults.FindStrandedShard() && !stage_.audit.published() &&
                              status().state() == pb::JobStatus::FAILED &&
                              absl::StrContains(status().explanation(), "known to be up to date"),

@@ -74,6 +74,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   }
 
   const uint64_t steps = overrides.steps.value_or(random.OneOf({1, 20, 40, 40, 80, 80}));
+  job_limit *= std::max<uint64_t>(steps / 80, 1);
   const uint32_t split_records = job.step_rows() * random.Between(1, 4);
   while (records * job.epochs() * 2 < steps * job.workers() * job.step_rows()) {
     const uint64_t begin = std::exchange(records, records + random.Between(0, split_records));

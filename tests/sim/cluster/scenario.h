@@ -99,6 +99,7 @@ struct Scenario {
   uint64_t records = 0;
   std::vector<uint32_t> periods;  // Steps between the ticks of each matrix.
   Duration step_time;
+  Duration job_limit = 15min;  // Once faults have stopped.
 
   Weather weather;
   Duration storm_time;
