@@ -4,7 +4,7 @@
 
 **Cause.** A new process takes its first refusal for a mistake in the set-up, and a master is a new process.
 
-**Fix.** A master tries for 8 s, so five take 40 s. Letting it wait for good was tried: with a file that stayed wrong, `train` only said that there was no master.
+**Fix.** A master tries for 8 s, so five take about a minute, on each machine in turn. Letting it wait for good was tried: with a file that stayed wrong, `train` only said that there was no master.
 
 **Cost.** None.
 
