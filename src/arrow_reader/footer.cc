@@ -127,6 +127,24 @@ std::vector<uint64_t> RowsOfGroups(const parquet::FileMetaData& file) {
   return groups;
 }
 
+// Where the last row group ends, with its indexes and filters. Usually the footer follows at once.
+uint64_t DescribedEnd(const parquet::FileMetaData& file) {
+  if (file.is_encryption_algorithm_set()) return UINT64_MAX;  // It is not known.
+  uint64_t end = 4;                                           // The magic bytes.
+  if (file.num_row_groups() == 0) return end;
+  const auto cover = [&](uint64_t begin, uint64_t bytes) { end = std::max(end, begin + bytes); };
+  const auto group = file.RowGroup(file.num_row_groups() - 1);
+  for (int leaf = 0; leaf < group->num_columns(); ++leaf) {
+    const auto chunk = group->ColumnChunk(leaf);
+    cover(Locate(*chunk, file.writer_version()).begin, chunk->total_compressed_size());
+    cover(chunk->bloom_filter_offset().value_or(0), chunk->bloom_filter_length().value_or(0));
+    for (const auto& index : {chunk->GetColumnIndexLocation(), chunk->GetOffsetIndexLocation()}) {
+      if (index) cover(index->offset, index->length);
+    }
+  }
+  return end;
+}
+
 }  // namespace
 
 void DescribeFooter(Message& question, Message& answer) {
@@ -162,6 +180,7 @@ void DescribeFooter(Message& question, Message& answer) {
     }
   }
   answer.PutArray(chunks);
+  answer.Put(DescribedEnd(*file));
   for (const int leaf : leaves) answer.PutArray(schema.GetColumnRoot(leaf)->name());
 }
 

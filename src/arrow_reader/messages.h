@@ -26,7 +26,8 @@ namespace nightjar::arrow_reader {
 enum class Topic : uint64_t {
   // From Nightjar.
   kFooter,      // Its bytes. Answered by arrays of each row group's rows, of FieldType, of
-                // StoredType and of each group's ColumnChunk for each field; then by the names.
+                // StoredType and of each group's ColumnChunk for each field; then by the
+                // offset at which all that it describes ends, and by the names.
   kDecompress,  // A Codec, the size of the result and the bytes. Answered by the bytes.
   kToPlain,     // A StoredType, Parquet's number for an encoding, a count of values and their
                 // bytes. Answered by those values in the PLAIN encoding.

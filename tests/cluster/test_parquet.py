@@ -260,6 +260,25 @@ def test_what_cannot_be_read_is_named(lab, logs, name, words, message):
     assert (message or "") in done.stderr
 
 
+@pytest.mark.parametrize("options", ["", "write_page_index=True", "row_group_size=300"])
+def test_files_that_were_joined_are_refused(lab, options):
+    # Without compression, the second file's footer fits the first file's pages.
+    write = f"""
+import pyarrow as pa, pyarrow.parquet as pq
+for name, start, rows in ("a", 0, 900), ("b", 900, 900), ("empty", 0, 0):
+    ads = range(start, start + 900)
+    table = pa.table(dict(click=[ad % 2 for ad in ads], ad=ads, more=[dict(n=1)] * 900))
+    pq.write_table(table[:rows], name, compression="none", use_dictionary=False, {options})
+"""
+    subprocess.run([PYARROW, "-c", write], cwd=lab.folder, check=True)
+    lab.run("train", *flags(data="a", label="click", ignore="more", out="model"))
+    for names in ["a", "b"], ["a", "b", "a"], ["a", "empty"]:
+        joined = b"".join((lab.folder / name).read_bytes() for name in names)
+        (lab.folder / "joined").write_bytes(joined)
+        done = lab.run("predict", "model", "--data", "joined", check=False)
+        assert done.returncode != 0 and "several files joined" in done.stderr, done.stderr
+
+
 def test_cut_and_corrupt_files_are_refused(lab, logs):
     whole = (logs / "spark.parquet").read_bytes()
     lab.run("train", *flags(data=logs / "spark.parquet", label="click", out="model"))

@@ -12,9 +12,10 @@ namespace nightjar {
 namespace {
 
 // The footer's length and the magic bytes end the file.
+constexpr uint64_t kFooterEndBytes = 8;
+
 absl::StatusOr<std::string> FetchFooter(const BlobInfo& blob) {
   constexpr uint64_t kTailBytes = 64 << 10;  // Holds most footers.
-  constexpr uint64_t kEndBytes = 8;
   const auto last = [&](uint64_t bytes) {
     return ReadBlobRange(blob, blob.size - std::min(blob.size, bytes), blob.size);
   };
@@ -23,12 +24,30 @@ absl::StatusOr<std::string> FetchFooter(const BlobInfo& blob) {
   if (tail.size() < 12 || !tail.ends_with("PAR1")) {
     return absl::DataLossError("it has no footer, so it is truncated or still being written");
   }
-  const uint64_t needed = LoadUnaligned<uint32_t>(&tail[tail.size() - kEndBytes]) + kEndBytes;
+  const uint64_t needed =
+      LoadUnaligned<uint32_t>(&tail[tail.size() - kFooterEndBytes]) + kFooterEndBytes;
   if (needed > tail.size() && needed <= blob.size) {
     NJ_ASSIGN_OR_RETURN(tail, last(needed));
   }
   if (needed > tail.size()) return absl::DataLossError("its footer is corrupt");
-  return tail.substr(tail.size() - needed, needed - kEndBytes);
+  return tail.substr(tail.size() - needed, needed - kFooterEndBytes);
+}
+
+// Of files that were joined, as by `cat`, only the last one's footer is found, and its offsets may
+// well fit the first one's pages. The bytes that it does not describe are then the earlier files',
+// and a few that some writers leave, so the last file begins at or shortly before `undescribed`.
+absl::Status CheckIsOneFile(const BlobInfo& blob, uint64_t undescribed) {
+  constexpr uint64_t kMostLeftBytes = 1 << 20;
+  constexpr std::string_view kSeam = "PAR1PAR1";
+  const uint64_t begin = undescribed - std::min(undescribed, kMostLeftBytes);
+  NJ_ASSIGN_OR_RETURN(const std::string bytes, ReadBlobRange(blob, begin, undescribed + 4));
+  // A footer ends in a zero byte, and is followed by its length.
+  for (size_t at = bytes.find(kSeam, 5); at != bytes.npos; at = bytes.find(kSeam, at + 1)) {
+    if (bytes[at - 5] == 0 && LoadUnaligned<uint32_t>(&bytes[at - 4]) < begin + at) {
+      return absl::DataLossError("it is several files joined into one, so give each by itself");
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<ParquetFooter> DecodeFooter(const BlobInfo& blob) {
@@ -48,6 +67,11 @@ absl::StatusOr<ParquetFooter> DecodeFooter(const BlobInfo& blob) {
   take(footer.types);
   take(footer.stored);
   take(footer.chunks);
+  const auto described_end = answer.Take<uint64_t>();
+  const uint64_t footer_begin = blob.size - kFooterEndBytes - bytes.size();
+  if (described_end < footer_begin) {
+    NJ_RETURN_IF_ERROR(CheckIsOneFile(blob, footer_begin - described_end));
+  }
   while (footer.names.size() < footer.types.size()) {
     footer.names.push_back(NameInUtf8(std::string(answer.TakeText())));
   }
