@@ -117,20 +117,31 @@ void NoteSpelling(Values values, pb::ColumnEncoding& encoding) {
                           [](auto& text) { return IsUuid(text) || IsMissingNumber(text); })) {
     return encoding.set_spelling(ColumnEncoding::UUID);
   }
-  const auto fits = [](const std::string& text) { return IsWhole(text) || IsMissingNumber(text); };
-  if (!std::ranges::all_of(values, fits) || !CheckIdsAreWhole(values, "").ok()) return;
+  std::set<std::string_view> numbers;
+  std::set<std::string_view> words;
   std::set<size_t> lengths;
   for (const std::string& text : values) {
-    if (IsWhole(text)) lengths.insert(text.size());
-  }
-  const bool padded = std::ranges::any_of(values, IsPadded);
-  encoding.set_spelling(ColumnEncoding::WHOLE_NUMBERS);
-  if (padded && lengths.size() == 1) {
-    encoding.set_spelling(ColumnEncoding::ZERO_PADDED);
-    // Once set it stays, as the model's features depend on it.
-    if (had_zeros && encoding.padded_digits() == 0 && *lengths.begin() <= kMostPaddedDigits) {
-      encoding.set_padded_digits(*lengths.begin());
+    if (IsWhole(text)) {
+      numbers.insert(text);
+      lengths.insert(text.size());
+    } else if (!IsMissingNumber(text)) {
+      words.insert(text);
     }
+  }
+  // A word such as "unknown" does not hide that the numbers are padded. But among many words, as in
+  // hexadecimal ids, some are all digits by chance.
+  if (words.size() >= numbers.size() || !CheckIdsAreWhole(values, "").ok()) return;
+  const bool padded = std::ranges::any_of(values, IsPadded);
+  const bool has_width = padded && lengths.size() == 1;
+  // Once set it stays, as the model's features depend on it.
+  if (has_width && had_zeros && encoding.padded_digits() == 0 &&
+      *lengths.begin() <= kMostPaddedDigits) {
+    encoding.set_padded_digits(*lengths.begin());
+  }
+  if (!words.empty()) return;
+  encoding.set_spelling(ColumnEncoding::WHOLE_NUMBERS);
+  if (has_width) {
+    encoding.set_spelling(ColumnEncoding::ZERO_PADDED);
   } else if (!padded && lengths.size() > 1 && encoding.padded_digits() == 0) {
     encoding.set_spelling(ColumnEncoding::NEVER_PADDED);
   }
