@@ -242,10 +242,14 @@ void Agent::FollowJob(Time now, CurrentRecord current) {
     spdlog::info("the master is at {}", current.job.address());
   }
   if (current.version != current_.version) changed_ = now;
+  const bool has_new_master = current.job.attempt() != current_.job.attempt();
   current_ = std::move(current);
   const pb::CurrentJob& job = current_.job;
   if (member_) member_->OnCurrent(now, election_.IsMine(job));
   if (session_ && !session_->IsFor(job)) LeaveJob();
+  // A restored store may have forgotten the end that a master announced. The next master can find
+  // that out only from the agents, and an ended session would never report to it.
+  if (session_ && session_->ended() && has_new_master && !job.ended()) LeaveJob();
   if (current_.version == 0) {
     if (machine().whole_cluster()) exit_.emplace();
     return;

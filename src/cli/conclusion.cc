@@ -7,13 +7,20 @@
 #include "cli/progress.h"
 #include "gate/refusal.h"
 #include "gate/repeats.h"
-#include "model_io/model_folder.h"
+#include "model_io/versions.h"
 #include "protocol/already_held.h"
 #include "submit/job_result.h"
 #include "submit/trained_once.h"
 
 namespace nightjar {
 namespace {
+
+// For a command that succeeds with no version of its own to publish or promote.
+absl::Status LeaveModelUnchanged(const JobOptions& options) {
+  const absl::Status confirmed = ConfirmCurrent(options.out, options.keep.value_or(0));
+  if (options.keep) NJ_RETURN_IF_ERROR(confirmed);  // Otherwise the folder may well be read-only.
+  return options.no_publish ? CheckNoRefusalAwaitsPromotion(options.out) : absl::OkStatus();
+}
 
 absl::Status ConcludeHeld(const JobRequest& request, const pb::JobSpec& job) {
   NJ_RETURN_IF_ERROR(CheckHolder(job.out(), job.init() == job.out() ? job.init_job() : ""));
@@ -33,6 +40,8 @@ absl::Status ConcludeSuccess(const JobRequest& request, const pb::JobSpec& job,
         "the job made version ", result.version.number, " in ", job.out(),
         ", but that has been rolled back or replaced; the same command trains it again"));
   }
+  if (job.no_publish() && result.is_in_model())
+    NJ_RETURN_IF_ERROR(LeaveModelUnchanged(request.job));
   if (request.json) {
     std::cout << result.version.text;
   } else {
@@ -80,6 +89,7 @@ Conclusion Conclude(const JobRequest& request, const pb::JobSpec& job,
 }
 
 absl::Status ConcludeWithoutTraining(const JobRequest& request) {
+  NJ_RETURN_IF_ERROR(LeaveModelUnchanged(request.job));
   if (!request.json) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(request.job.out));
   std::cout << current.text;

@@ -75,11 +75,11 @@ absl::StatusOr<NightList> NightsAfter(const ReplayOptions& options, const Manife
   std::set<std::string> unused(options.corrections.begin(), options.corrections.end());
   for (const pb::TrainedNight* night : later) {
     if (night->arguments().empty()) {
-      return absl::InvalidArgumentError(
-          absl::StrCat("job ", night->job(),
-                       " cannot be replayed: it had a custom worker, or is from before "
-                       "release 0.3.0. Roll back to version ",
-                       start.number, ", and train each later night"));
+      return absl::InvalidArgumentError(absl::StrCat(
+          "job ", night->job(),
+          " cannot be replayed: it had a custom worker or a URL with a query, or is from before "
+          "release 0.3.0. Roll back to version ",
+          start.number, ", and train each later night"));
     }
     const auto same = [&](const pb::TrainedNight* other) { return HaveSamePaths(*other, *night); };
     NightList before;
@@ -121,6 +121,7 @@ absl::StatusOr<Manifest> TrainAgain(const ReplayOptions& options, const Manifest
                                  "--init=" + WithLogin(VersionUrl(options.model, parent.number))};
   for (const std::string& path : night.data()) words.push_back("--data=" + path);
   words.insert(words.end(), night.arguments().begin(), night.arguments().end());
+  if (night.accepts_overlap()) words.emplace_back("--accept=overlap");
   words.insert(words.end(), options.passed_on.begin(), options.passed_on.end());
   NJ_ASSIGN_OR_RETURN(const ModelFolder before, ModelFolder::Read(options.model));
   NJ_ASSIGN_OR_RETURN(const pid_t child, Spawn(OwnCommand(std::move(words))));

@@ -156,6 +156,7 @@ void ParseVersionFields(const Json& json, Manifest& manifest) {
   manifest.promoted = json.value("promoted", false);
   manifest.continues = json.value("continues", false);
   manifest.replayed = json.value("replayed", false);
+  if (json.contains("keep")) manifest.keep = json.value("keep", 0U);
   manifest.has_checksum = json.contains("checksum");
   for (const Json& refusal : Member(json, "refusals")) {
     manifest.refusals.push_back({refusal.at("check"), refusal.at("reason")});
@@ -229,6 +230,7 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
                {"replacements", Json::parse(report.replacements)},
                {"eval", report.eval ? Json::parse(ToJson(*report.eval)) : Json()}};
   if (job.has_expected_job()) json["continues"] = true;
+  if (job.has_keep()) json["keep"] = job.keep();
   if (job.replayed()) json["replayed"] = true;
   if (job.no_publish()) json["no_publish"] = true;
   if (const Json table = TableToJson(index); !table.empty() && job.model() != pb::JobSpec::CUSTOM) {

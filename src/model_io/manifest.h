@@ -69,6 +69,7 @@ struct Manifest {
   bool replayed = false;      // It is one night of a `replay`.
   bool continues = false;     // Its job was to add to this folder's model, and not to replace it.
   bool has_checksum = false;  // Release 0.2.0 wrote none.
+  std::optional<uint32_t> keep;  // Its job's --keep, which a promotion needs.
   std::optional<History> history;
   uint64_t inputs_checksum = 0;   // See pb::InputSummary.
   std::vector<std::string> data;  // What it was given as --data.

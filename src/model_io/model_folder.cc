@@ -136,6 +136,7 @@ absl::StatusOr<ModelFolder> ModelFolder::Read(const std::string& url) {
   if (absl::IsDataLoss(current.status())) folder.damage_ = current.status();
   if (current.ok()) {
     folder.history_ = current->history.value_or(History());
+    folder.report_sequence_ = folder.history_.sequence;
     // A stale listing must not make a kept version seem lost.
     numbers.insert(folder.history_.earlier.begin(), folder.history_.earlier.end());
     numbers.insert(folder.history_.set_aside.begin(), folder.history_.set_aside.end());

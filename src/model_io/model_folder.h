@@ -71,6 +71,9 @@ class ModelFolder {
   bool HasReadEveryKeptVersion() const;
   // Of any version, and of any job that has been submitted for this folder.
   uint64_t HighestGeneration() const;
+  // Whether report.json is older than one of its copies, as after a backup was restored over the
+  // folder. Until the next swap, the loss of report.json would undo that.
+  bool HasLaterCopy() const { return !copies_.empty() && *copies_.begin() > report_sequence_; }
   bool HasChangedSince(const ModelFolder& earlier) const;
 
   // Writes the current model's version file if that is damaged, or if the model predates versions.
@@ -99,6 +102,7 @@ class ModelFolder {
   std::optional<std::string> report_;
   absl::Status damage_;
   uint32_t current_ = 0;
+  uint64_t report_sequence_ = 0;  // What report.json itself says, and not a rebuilt history.
   bool current_is_saved_ = true;
   bool knows_last_current_ = true;
   History history_;

@@ -89,7 +89,9 @@ bool MayBeUnwritten(const ModelFolder& folder, const Manifest& version) {
 
 // Whatever `keep` says, some version must stay that would survive a loss of power.
 // A damaged version does not count towards `keep`, or it could push out the last good one.
-absl::Status DropOldVersions(const ModelFolder& folder, History& history) {
+// The versions of the jobs in `held` stay too.
+absl::Status DropOldVersions(const ModelFolder& folder, std::set<std::string> held,
+                             History& history) {
   size_t length = 0;
   uint32_t whole = 0;
   bool has_durable = !IsWebUrl(folder.url());
@@ -101,36 +103,75 @@ absl::Status DropOldVersions(const ModelFolder& folder, History& history) {
     whole += status.ok() ? 1 : 0;
     has_durable |= status.ok() && !MayBeUnwritten(folder, *version);
   }
-  const std::set<std::string> held = HeldJobs(folder, history.generation);
+  held.merge(HeldJobs(folder, history.generation));
   const auto refusal = std::ranges::find_if(history.set_aside, [&](uint32_t number) {
     const Manifest* version = folder.Find(number);
     return version != nullptr && folder.StateOf(*version) == VersionState::kRefused;
   });
   const uint32_t latest_refusal = refusal != history.set_aside.end() ? *refusal : 0;
-  const auto cut = [&](std::vector<uint32_t>& numbers, size_t kept) {
-    const auto may_go = [&](uint32_t number) {
-      if (const Manifest* version = folder.Find(number)) {
-        return number != latest_refusal && !held.contains(version->job().id());
-      }
-      // A hold on a job without a readable version may be on this one.
-      return std::ranges::all_of(held,
-                                 [&](const auto& job) { return folder.FindJob(job) != nullptr; });
-    };
-    const auto rest = numbers.begin() + static_cast<ptrdiff_t>(std::min(kept, numbers.size()));
-    numbers.erase(std::remove_if(rest, numbers.end(), may_go), numbers.end());
+  const auto may_go = [&](uint32_t number) {
+    if (const Manifest* version = folder.Find(number)) {
+      return number != latest_refusal && !held.contains(version->job().id());
+    }
+    // A hold on a job without a readable version may be on this one.
+    return std::ranges::all_of(held,
+                               [&](const auto& job) { return folder.FindJob(job) != nullptr; });
   };
-  cut(history.earlier, length);
-  size_t aside = 0;
-  for (uint32_t readable = 0; readable < history.keep && aside < history.set_aside.size();) {
-    readable += folder.Find(history.set_aside[aside++]) != nullptr ? 1 : 0;
+  std::vector<uint32_t>& earlier = history.earlier;
+  earlier.erase(
+      std::remove_if(earlier.begin() + static_cast<ptrdiff_t>(length), earlier.end(), may_go),
+      earlier.end());
+  // Candidates, and so a replay's steps, are counted apart. They must not push out a version to
+  // which a user may want to return.
+  uint32_t candidates = 0;
+  uint32_t others = 0;
+  for (const uint32_t number : std::exchange(history.set_aside, {})) {
+    const Manifest* version = folder.Find(number);
+    const bool is_candidate =
+        version != nullptr && folder.StateOf(*version) == VersionState::kCandidate;
+    uint32_t& newer = is_candidate ? candidates : others;
+    const bool is_old =
+        version != nullptr ? newer++ >= history.keep : candidates + others >= history.keep;
+    if (!is_old || !may_go(number)) history.set_aside.push_back(number);
   }
-  cut(history.set_aside, aside);
   // An empty file cannot be mended, so it goes with the versions of its age.
   const uint32_t oldest = history.earlier.empty() ? UINT32_MAX : std::ranges::min(history.earlier);
   std::erase_if(history.set_aside, [&](uint32_t number) {
     return folder.blank().contains(number) && whole >= history.keep && number < oldest;
   });
   return absl::OkStatus();
+}
+
+// The folder's --keep once `next` is published. A job that has been overtaken, or was withheld, may
+// only raise it, so that a stale number deletes nothing.
+uint32_t KeepWith(const ModelFolder& folder, const Manifest& next) {
+  const auto is_new = [&](const Manifest& version) {
+    return version.job().generation() > folder.history().generation;
+  };
+  if (next.keep && is_new(next)) return *next.keep;
+  uint32_t keep = std::max(folder.history().keep, next.keep.value_or(0));
+  for (const auto& [number, version] : folder.versions()) {
+    if (version.withheld() && is_new(version)) keep = std::max(keep, version.keep.value_or(0));
+  }
+  return keep;
+}
+
+// The history once `next` has become current for the first time, by its job or by a promotion.
+absl::StatusOr<History> HistoryAfterPublishing(const ModelFolder& folder, const Manifest& next) {
+  History history = HistoryWith(folder, next);
+  history.keep = KeepWith(folder, next);
+  // A replay adds no night, and may have to be repeated from the same version.
+  if (next.replayed) return history;
+  if (!folder.damage().ok()) return history;  // A rebuilt history is no ground for deleting.
+  std::set<std::string> rivals;               // The user may yet prefer one of them.
+  for (const auto& [number, version] : folder.versions()) {
+    if (next.withheld() && folder.StateOf(version) == VersionState::kCandidate &&
+        version.job().generation() > folder.history().generation) {
+      rivals.insert(version.job().id());
+    }
+  }
+  NJ_RETURN_IF_ERROR(DropOldVersions(folder, std::move(rivals), history));
+  return history;
 }
 
 // Publishing would undo a rollback, or lose the night that another job has added.
@@ -171,7 +212,7 @@ absl::Status CheckNotWithdrawn(const pb::JobSpec& job, uint32_t run) {
     const std::optional<FolderFile> file = ParseFolderFile(name);
     if (file && file->kind == FolderFile::kWithdrawal && file->IsOf(job) && file->run >= run) {
       return absl::FailedPreconditionError(
-          "it was ended as it was publishing; the same command resumes it");
+          "it was cancelled, or ended as it was publishing; the same command resumes it");
     }
   }
   return absl::OkStatus();
@@ -280,15 +321,18 @@ class Publisher {
       NJ_RETURN_IF_ERROR(folder.SwapVersion(version.number, Reformat(version)));
       return ReadAgain();
     }
-    History history = HistoryWith(folder, version);
-    if (job_.has_keep()) history.keep = job_.keep();
-    NJ_RETURN_IF_ERROR(DropOldVersions(folder, history));
+    if (job_.has_keep()) version.keep = job_.keep();  // Release 0.2.0 did not record it.
+    NJ_ASSIGN_OR_RETURN(const History history, HistoryAfterPublishing(folder, version));
     NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
     NJ_RETURN_IF_ERROR(folder.SwapCurrent(std::move(version), history, NewSwapName(), guard_));
     return ReadAgain();
   }
 
   absl::Status SettleWithheld(const ModelFolder& folder, const Manifest& own) {
+    if (folder.current() != nullptr && folder.HasLaterCopy()) {
+      NJ_RETURN_IF_ERROR(ConfirmCurrent(folder.url(), 0));
+      return ReadAgain();
+    }
     ReleaseParent(job_);
     RemoveScratchOfJob(folder, job_);
     RemoveOldRefusals(folder, std::max(job_.has_keep() ? job_.keep() : folder.history().keep, 1U));
@@ -408,6 +452,13 @@ absl::StatusOr<uint32_t> LatestRefusal(const ModelFolder& folder) {
     const std::optional<VersionState> state = folder.StateOf(version);
     if (!state || !version.withheld()) continue;
     if (state == VersionState::kEarlier && folder.current() != nullptr) break;
+    if (state == VersionState::kRefused && version.no_publish && !version.promoted) {
+      // A script promotes what `train --no-publish` has left, and does not mean to overrule the
+      // gate.
+      return absl::InvalidArgumentError(absl::StrCat(
+          "there is no new candidate, since the gate refused version ", number,
+          ". To publish it all the same, name it: nightjar promote ", folder.url(), " ", number));
+    }
     if (state != VersionState::kRolledBack) return number;
     return absl::InvalidArgumentError(absl::StrCat(
         "version ", number, " was promoted and then rolled back. Name the version to publish"));
@@ -435,13 +486,16 @@ absl::StatusOr<const Manifest*> FindKept(const ModelFolder& folder, uint32_t num
 }
 
 absl::Status MakeCurrent(const ModelFolder& folder, Manifest version, const std::string& swap) {
-  const std::optional<VersionState> state = folder.StateOf(version);
-  if (AwaitsPromotion(state) && !std::exchange(version.promoted, true)) {
+  const bool is_first_time = AwaitsPromotion(folder.StateOf(version));
+  NJ_ASSIGN_OR_RETURN(const History history,
+                      is_first_time ? HistoryAfterPublishing(folder, version)
+                                    : absl::StatusOr<History>(HistoryWith(folder, version)));
+  if (is_first_time && !std::exchange(version.promoted, true)) {
     // From here on, RemoveOldRefusals spares it.
     NJ_RETURN_IF_ERROR(folder.SwapVersion(version.number, Reformat(version)));
   }
   NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
-  NJ_RETURN_IF_ERROR(folder.SwapCurrent(version, HistoryWith(folder, version), swap));
+  NJ_RETURN_IF_ERROR(folder.SwapCurrent(version, history, swap));
   return ReadAgain();
 }
 
@@ -454,6 +508,7 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
   NJ_RETURN_IF_ERROR(Update(url, [&](const ModelFolder& folder) -> absl::Status {
     if (std::ranges::count(folder.history().swaps, swap) > 0) {
       CopyReport(folder);
+      if (promoting) RemoveUnkeptFiles(folder);
       return absl::OkStatus();
     }
     if (folder.versions().empty()) {
@@ -480,7 +535,8 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
                                                      : VerifyChosen(url, *version));
     change.to = *number;
     change.lost_nights = LostNights(folder, *version);
-    if (change.from != change.to) return MakeCurrent(folder, *version, swap);
+    if (change.from != change.to || folder.HasLaterCopy())
+      return MakeCurrent(folder, *version, swap);
     CopyReport(folder);
     return absl::OkStatus();
   }));
@@ -551,6 +607,38 @@ absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::str
   const Manifest* version = folder.FindJob(job_id);
   if (version != nullptr && folder.StateOf(*version)) return *version;
   return absl::NotFoundError(absl::StrCat(url, " keeps no model of job ", job_id));
+}
+
+absl::Status ConfirmCurrent(const std::string& url, uint32_t keep) {
+  bool swapped = false;
+  return Update(url, [&](const ModelFolder& folder) -> absl::Status {
+    const Manifest* current = folder.current();
+    if (current == nullptr) return absl::OkStatus();
+    if (keep <= folder.history().keep && !folder.HasLaterCopy()) {
+      if (swapped) CopyReport(folder);
+      return absl::OkStatus();
+    }
+    History history = HistoryWith(folder, *current);
+    history.keep = std::max(history.keep, keep);
+    NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
+    NJ_RETURN_IF_ERROR(folder.SwapCurrent(*current, history, NewSwapName()));
+    swapped = true;
+    return ReadAgain();
+  });
+}
+
+absl::Status CheckNoRefusalAwaitsPromotion(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(url));
+  const absl::StatusOr<uint32_t> number = LatestRefusal(folder);
+  if (!number.ok()) return absl::OkStatus();
+  const Manifest& version = *folder.Find(*number);
+  if (folder.StateOf(version) != VersionState::kRefused ||
+      !CheckNotOvertaken(folder, version).ok()) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrCat(
+      "this night leaves no candidate, and `nightjar promote` would publish version ", *number,
+      ", which the gate refused. Train that version's night again, or leave out --no-publish"));
 }
 
 absl::StatusOr<VersionChange> RollBack(const std::string& folder, std::optional<uint32_t> number) {

@@ -34,6 +34,13 @@ inline absl::StatusOr<Manifest> ReadResult(const pb::JobSpec& job) {
   return job.no_publish() ? ReadVersionOfJob(job.out(), job.id()) : ReadManifest(job.out());
 }
 
+// For a command that publishes nothing. Raises the folder's --keep to `keep`, and makes a
+// report.json that was restored from a backup the latest. Writes only if either is needed.
+absl::Status ConfirmCurrent(const std::string& url, uint32_t keep);
+
+// InvalidArgument if a promotion that names no version would publish a refused one.
+absl::Status CheckNoRefusalAwaitsPromotion(const std::string& url);
+
 struct VersionChange {
   uint32_t from = 0;  // 0 if there was no current model, or its report.json was damaged.
   uint32_t to = 0;
@@ -46,6 +53,7 @@ struct VersionChange {
 absl::StatusOr<VersionChange> RollBack(const std::string& folder, std::optional<uint32_t> number);
 
 // Makes a withheld version current: by default the latest, unless another has become current since.
+// One that was refused under --no-publish must be named. Old versions go as in PublishModel.
 // Given `replacing`, it fails unless that is the current version.
 absl::StatusOr<VersionChange> Promote(const std::string& folder, std::optional<uint32_t> number,
                                       std::optional<uint32_t> replacing = {});

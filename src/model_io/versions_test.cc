@@ -266,7 +266,7 @@ TEST_F(VersionsTest, RefusalsLeaveTheReportAloneAndDoNotPileUp) {
   EXPECT_EQ(ReadVersionOfJob(out_, "5")->refusals.at(0).check, "volume");
   EXPECT_THAT(RollBack(out_, 5).status().ToString(), HasSubstr("promote"));
   for (int i = 0; i < 2; ++i) EXPECT_EQ(Promote(out_, {})->to, 5);
-  EXPECT_EQ(Kept(), "1e 2e 5c");
+  EXPECT_EQ(Kept(), "2e 5c");  // A promotion obeys --keep.
 }
 
 TEST_F(VersionsTest, AFirstModelThatIsRefusedCanBePromoted) {

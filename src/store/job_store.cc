@@ -20,6 +20,9 @@ constexpr char kOverdue[] = "its deadline passed; the same command resumes it";
 constexpr char kOverdueWhilePublishing[] =
     "its deadline passed as it was publishing, so its model may yet become current; the same "
     "command resumes it";
+constexpr char kSuspendedInBackup[] =
+    "the store was restored from a backup, and cannot tell whether this suspended job was "
+    "cancelled since; the same command resumes it";
 constexpr size_t kPlanChunkBytes = 1'000'000;
 constexpr size_t kIdTimeDigits = 11;
 constexpr int kMostUnansweredSwaps = 3;
@@ -48,6 +51,15 @@ template <typename Record = pb::CurrentJob>
 absl::StatusOr<Stored<Record>> DecodeUnverified(StoreEntry entry) {
   entry.signer = Signer::kUs;
   return DecodeRecord<Record>(entry);
+}
+
+// A damaged state says nothing of that, and must not keep other jobs waiting.
+absl::StatusOr<bool> HasFoundStoreOutdated(const JobStore& store, const std::string& job) {
+  const absl::StatusOr<MasterLog> master = store.ReadMaster(job);
+  if (absl::IsUnavailable(master.status())) return master.status();
+  if (!master.ok()) return false;
+  const std::optional<pb::MasterState> state = master->State().value_or(std::nullopt);
+  return state && state->outdated();
 }
 
 }  // namespace
@@ -94,6 +106,9 @@ absl::Status JobStore::EndJob(const std::string& job,
     if (record == nullptr || record->ended()) return false;
     record->set_abandoned(why(*record));
     record->set_ended(true);
+    // A suspended job gives up the run as which it would have resumed by itself. That run can then
+    // be barred from publishing, without harm to the one that a command starts.
+    if (record != &current) record->set_run(record->run() + 1);
     return !record->abandoned().empty();
   });
   return absl::IsAborted(updated) ? absl::OkStatus() : updated;
@@ -136,8 +151,13 @@ absl::Status JobStore::NoteWithdrawn(const pb::CurrentJob& seen) const {
 }
 
 absl::Status JobStore::ResumeIfFree(const pb::CurrentJob& seen) const {
-  if (pb::CurrentJob copy = seen; !ResumeSuspended(copy)) return absl::OkStatus();
-  const absl::Status updated = UpdateCurrent(ResumeSuspended);
+  pb::CurrentJob next = seen;
+  if (!ResumeSuspended(next)) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const bool is_restored, HasFoundStoreOutdated(*this, seen.job()));
+  if (is_restored) return Abandon(next.job(), kSuspendedInBackup);
+  const absl::Status updated = UpdateCurrent([&](pb::CurrentJob& current) {
+    return current.job() == seen.job() && ResumeSuspended(current);
+  });
   return absl::IsAborted(updated) ? absl::OkStatus() : updated;
 }
 

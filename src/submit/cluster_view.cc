@@ -1,9 +1,11 @@
 #include "submit/cluster_view.h"
 
 #include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
 
 #include <thread>
 
+#include "blob/blob.h"
 #include "master/master.h"
 #include "model_io/versions.h"
 #include "os/files.h"
@@ -124,6 +126,7 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
   pb::Control question;
   question.mutable_cancel()->set_job(job);
   const Time deadline = Time::clock::now() + patience;
+  bool was_suspended = false;
   for (bool is_unanswered = false;;) {
     NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());
     const pb::CurrentJob* record = FindJobRecord(current, job);
@@ -143,8 +146,17 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
       continue;
     }
     // Not the master's answer, but this: only now can the job be resumed or replaced.
-    if (record->ended()) return Outcome(*record);
+    if (record->ended()) {
+      if (was_suspended && record->abandoned() == kCancelledWithoutMaster) {
+        if (const absl::Status noted = NoteCancelledInOut(*record); !noted.ok()) {
+          spdlog::warn("only the store knows that the job is cancelled: {}",
+                       std::string(noted.message()));
+        }
+      }
+      return Outcome(*record);
+    }
     if (is_masterless) {
+      was_suspended = record != &current;
       NJ_RETURN_IF_ERROR(store_.Cancel(job));
       continue;
     }
@@ -153,6 +165,14 @@ absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Durati
     is_unanswered = !asked.ok() && Time::clock::now() >= deadline;
     std::this_thread::sleep_for(50ms);
   }
+}
+
+// No agent or server hears of this cancellation, so a restored store could undo it unnoticed.
+absl::Status ClusterView::NoteCancelledInOut(const pb::CurrentJob& record) const {
+  NJ_ASSIGN_OR_RETURN(const pb::JobRecord job, store_.ReadJob(record.job()));
+  ImportLogins(store_.secret(), record.logins());
+  NJ_RETURN_IF_ERROR(CheckOutKnowsJob(job.spec()));  // This machine may see another folder.
+  return WriteBlob(WithdrawalUrl(job.spec(), record.run()), "");
 }
 
 absl::Status ClusterView::StopPublishing(const pb::CurrentJob& record) const {

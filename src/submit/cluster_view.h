@@ -37,6 +37,7 @@ class ClusterView {
   absl::Status StopPublishing(const pb::CurrentJob& record) const;
 
  private:
+  absl::Status NoteCancelledInOut(const pb::CurrentJob& record) const;
   absl::StatusOr<pb::JobStatus> Ask(const pb::CurrentJob& current,
                                     const pb::Control& question) const;
 

@@ -228,29 +228,34 @@ class Submitter {
     }
     if (own_->discarded()) return ExamineNew();
     if (result.kind == JobResult::kNone) {
-      NJ_ASSIGN_OR_RETURN(const bool is_forgotten, IsForgottenByOut(job));
-      if (is_forgotten) return ExamineNew();
+      NJ_ASSIGN_OR_RETURN(const bool starts_over, MustStartOver(job));
+      if (starts_over) return ExamineNew();
     }
     resumes_ = true;
     return std::nullopt;
   }
 
-  // Whether --out has lost the job's list of inputs, as when it is restored from a backup. The job
-  // could then never publish.
-  static absl::StatusOr<bool> IsForgottenByOut(const pb::JobSpec& job) {
+  // Whether the job could never publish, though a new one could. Either a newer job has published
+  // first, or --out has lost the job's list of inputs, as when it is restored from a backup.
+  static absl::StatusOr<bool> MustStartOver(const pb::JobSpec& job) {
     const absl::Status known = CheckOutKnowsJob(job);
-    if (known.ok()) return false;
-    if (!absl::IsDataLoss(known)) return known;
+    if (!known.ok() && !absl::IsDataLoss(known)) return known;
     NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(job.out()));
+    const Manifest* current = folder.current();
+    const bool is_overtaken = folder.history().generation >= job.generation();
+    if (is_overtaken && current != nullptr) {
+      // A repeat must not replace the newer job's model, but that may have been rolled back.
+      return job.no_publish() || current->job().generation() < job.generation();
+    }
+    if (known.ok()) return false;
     // An empty folder may be a share that is not mounted, which is no reason to drop the job.
-    if (folder.current() == nullptr && job.init() == job.out()) {
+    if (current == nullptr && job.init() == job.out()) {
       return absl::FailedPreconditionError(
           absl::StrCat(job.out(),
                        " no longer holds the model that the unfinished job started from. Bring it "
                        "back, or start from nothing with --fresh"));
     }
-    // A newer job removes the list too, and a repeat must not replace that job's model.
-    return folder.history().generation < job.generation();
+    return !is_overtaken;
   }
 
   // Whether --init now holds another model than the one that the job started from.

@@ -40,6 +40,13 @@ bool IsAboutPublishing(const std::string& option) {
   return option == "out" || option == "init" || option == "no-publish";
 }
 
+// A URL's query may hold a secret, so it is not recorded. Without it, the URL may give other rows.
+bool CanBeReplayed(const JobOptions& options) {
+  const auto is_whole = [](const std::string& path) { return PublicUrl(path) == path; };
+  return !HasCustomWorker(options.model) && std::ranges::all_of(options.data, is_whole) &&
+         std::ranges::all_of(options.eval, is_whole);
+}
+
 // For `replay`, which trains each night as a candidate.
 void RecordArguments(const JobRequest& request, pb::TrainedNight& night) {
   for (const auto& [name, values] : request.values) {
@@ -92,7 +99,7 @@ absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const
   night.set_inodes(DigestInodes(train.files));
   for (const std::string& path : options.data) night.add_data(PublicUrl(path));
   for (const BlobInfo& file : train.files) night.add_files(IdentifyFile(file));
-  if (!HasCustomWorker(options.model)) RecordArguments(request, night);
+  if (CanBeReplayed(options)) RecordArguments(request, night);
   night.set_accepts_overlap(AcceptsOverlap(options));
   night.set_accepts_copies(AcceptsCopies(options));
   // Nothing here could tell whether a custom worker's code has changed.

@@ -143,3 +143,59 @@ def test_a_replays_deadline_is_for_all_its_nights(lab):
     replay.signal(signal.SIGCONT)
     assert replay.wait() == 1 and "deadline" in replay.output
     assert states(lab)[6] == "current"
+
+
+def count_night(lab, day, *words, **options):
+    return night(lab, day, *words, model="count", **options)
+
+
+def test_a_held_night_does_not_lead_to_promoting_a_refusal(lab):
+    test = write(SITE.day(5, 0.5), lab.folder / "test.csv")
+    night(lab, 0)
+    data = write(SITE.day(1), lab.folder / "day 1.csv")
+    refused = lab.run("train", *flags(data=data, eval=test, max_loss=0.01, **CSV), check=False)
+    assert refused.returncode == 3
+    repeat = ["train", *flags(data=lab.folder / "day 0.csv", **CSV)]
+    assert lab.run(*repeat, "--no-publish", check=False).returncode == 2
+    lab.run(*repeat)
+
+
+@pytest.mark.parametrize("how", ["held", "candidate"])
+def test_a_job_that_publishes_nothing_raises_keep(lab, how):
+    count_night(lab, 0, keep=0)
+    if how == "held":
+        lab.run("train", *flags(data=lab.folder / "day 0.csv", model="count", keep=3, **CSV))
+    else:
+        count_night(lab, 1, "--no-publish", keep=3)
+    count_night(lab, 2)
+    assert states(lab)[1] == "earlier"
+
+
+def test_a_promotion_removes_old_parts_and_spares_its_rivals(lab):
+    count_night(lab, 0, keep=0)
+    old_parts = set((lab.folder / "model/parts").iterdir())
+    for day in 1, 2:
+        count_night(lab, day, "--no-publish")
+    lab.run("promote", "model", 2)
+    assert states(lab) == {2: "current", 3: "candidate"}
+    assert not old_parts & set((lab.folder / "model/parts").iterdir())
+    lab.run("promote", "model", 3)
+
+
+@pytest.mark.parametrize("then", ["held", "candidate", "rollback"])
+@pytest.mark.parametrize("source", ["report.json", "versions/1.json"])
+def test_a_restored_backup_outlives_its_report(lab, source, then):
+    report = lab.folder / "model/report.json"
+    count_night(lab, 0)
+    backup = (lab.folder / "model" / source).read_bytes()
+    count_night(lab, 1)
+    report.write_bytes(backup)
+    if then == "held":
+        lab.run("train", *flags(data=lab.folder / "day 0.csv", model="count", **CSV))
+    elif then == "candidate":
+        count_night(lab, 2, "--no-publish")
+    else:
+        lab.run("rollback", "model", 1)
+    report.unlink()
+    lab.run("rollback", "model")
+    assert states(lab)[1] == "current"
