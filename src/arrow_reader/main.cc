@@ -32,7 +32,7 @@ void Serve(const Descriptor& socket) {
 int main() {
   using namespace nightjar;
   while (true) {
-    arrow_reader::Handover handover;
+    arrow_reader::BufferHandover handover;
     // Without its starter, nobody is left to read what the threads decode.
     if (TEMP_FAILURE_RETRY(recvmsg(STDIN_FILENO, &handover.header, 0)) <= 0) _exit(0);
     const cmsghdr* rights = CMSG_FIRSTHDR(&handover.header);

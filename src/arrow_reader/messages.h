@@ -167,7 +167,7 @@ class Message {
 };
 
 // One byte and one descriptor, for sendmsg and recvmsg.
-struct Handover {
+struct BufferHandover {
   char byte = 0;
   iovec data{&byte, 1};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};

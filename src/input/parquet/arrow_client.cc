@@ -70,7 +70,7 @@ class ReaderProgram {
   }
 
   bool HandOver(const Descriptor& socket) const {
-    arrow_reader::Handover handover;
+    arrow_reader::BufferHandover handover;
     cmsghdr* rights = CMSG_FIRSTHDR(&handover.header);
     *rights = {
         .cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
