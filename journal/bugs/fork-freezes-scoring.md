@@ -6,6 +6,6 @@
 
 **Fix.** A hook that Python calls before it forks waits without the GIL, and keeps new refreshes from starting.
 
-**Cost.** The forking thread itself still waits.
+**Cost.** The forking thread itself still waits for a load.
 
 **Test.** `tests/bugs/storage/fork-freezes-scoring.py`, which fails without the fix.

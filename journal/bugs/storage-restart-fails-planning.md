@@ -4,7 +4,7 @@
 
 **Cause.** A read got the 4 s that are meant for a wrong address unless that very request had been answered.
 
-**Fix.** A host that has answered the process within a minute gets the full minute.
+**Fix.** A host that has answered a command within a minute gets the full minute.
 
 **Cost.** A command whose storage goes away for good fails after a minute, not 4 s.
 

@@ -1,12 +1,14 @@
 #include "base/storage_progress.h"
 
 #include <atomic>
+#include <utility>
 
 namespace nightjar {
 namespace {
 
 std::atomic<Time> last_storage_progress;
 std::atomic<int> threads_awaiting_input;
+thread_local const StoppableStorage* stoppable_storage = nullptr;
 
 }  // namespace
 
@@ -16,6 +18,15 @@ StorageProgress CurrentStorageProgress() {
 
 void NoteStorageProgress() {
   last_storage_progress.store(Time::clock::now(), std::memory_order_relaxed);
+}
+
+StoppableStorage::StoppableStorage(std::stop_token stop)
+    : stop_(std::move(stop)), outer_(std::exchange(stoppable_storage, this)) {}
+
+StoppableStorage::~StoppableStorage() { stoppable_storage = outer_; }
+
+std::stop_token StoppableStorage::Or(const std::stop_token& own) {
+  return own.stop_possible() || stoppable_storage == nullptr ? own : stoppable_storage->stop_;
 }
 
 AwaitingInput::AwaitingInput() { ++threads_awaiting_input; }

@@ -2,6 +2,8 @@
 // hung call never does. All of it is thread-safe.
 #pragma once
 
+#include <stop_token>
+
 #include "base/time.h"
 
 namespace nightjar {
@@ -23,6 +25,22 @@ class AwaitingInput {
   AwaitingInput(const AwaitingInput&) = delete;
   AwaitingInput& operator=(const AwaitingInput&) = delete;
   ~AwaitingInput();
+};
+
+// While it lives, `stop` ends its thread's waits for remote storage.
+class StoppableStorage {
+ public:
+  explicit StoppableStorage(std::stop_token stop);
+  StoppableStorage(const StoppableStorage&) = delete;
+  StoppableStorage& operator=(const StoppableStorage&) = delete;
+  ~StoppableStorage();
+
+  // `own` if that can be stopped, and otherwise this thread's, if any.
+  static std::stop_token Or(const std::stop_token& own);
+
+ private:
+  const std::stop_token stop_;
+  const StoppableStorage* const outer_;
 };
 
 }  // namespace nightjar

@@ -33,6 +33,8 @@ bool IsRead(const HttpRequest& request) {
   return request.method == "GET" || request.method == "HEAD";
 }
 
+std::atomic<bool> waits_for_known_hosts = false;
+
 // When the request's host last answered this process. It takes no lock, which a fork could copy.
 // Hosts that share a place only lend each other patience.
 std::atomic<Time>& LastAnswerTo(const HttpRequest& request) {
@@ -272,8 +274,9 @@ absl::Status HttpTransfer::WaitForBody() {
     if (now - moved_at > patience) {
       return absl::UnavailableError(request_.name + ": the server stopped responding");
     }
-    if (stop_.stop_requested()) return absl::CancelledError();
-    const std::stop_callback wake(stop_, [this] { curl_multi_wakeup(handles_->multi); });
+    const std::stop_token stop = StoppableStorage::Or(stop_);
+    if (stop.stop_requested()) return absl::CancelledError();
+    const std::stop_callback wake(stop, [this] { curl_multi_wakeup(handles_->multi); });
     curl_multi_poll(handles_->multi, nullptr, 0, 1000, nullptr);
   }
   return received_ ? absl::OkStatus() : Outcome();
@@ -374,8 +377,10 @@ std::string HttpTransfer::final_url() const {
   return WithoutLogin(url);
 }
 
-bool Backoff::Retry(const absl::Status& status, Duration patience, const std::stop_token& stop) {
+bool Backoff::Retry(const absl::Status& status, Duration patience,
+                    const std::stop_token& own_stop) {
   if (!IsTransient(status) || slept_ >= patience) return false;
+  const std::stop_token stop = StoppableStorage::Or(own_stop);
   longest_ = std::min<Duration>(2 * longest_, 5s);
   std::random_device random;
   const auto pause = std::chrono::duration_cast<Duration>(
@@ -387,11 +392,13 @@ bool Backoff::Retry(const absl::Status& status, Duration patience, const std::st
   return !stop.stop_requested();
 }
 
+void WaitForKnownHosts() { waits_for_known_hosts = true; }
+
 absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,
                                    const std::function<absl::Status(const HttpResponse&)>& check) {
   // A server that has answered lately, if only with 503, is at the right address.
   std::atomic<Time>& answered = LastAnswerTo(request);
-  bool patient = !IsRead(request) || (answered.load() != Time() &&
+  bool patient = !IsRead(request) || (waits_for_known_hosts && answered.load() != Time() &&
                                       Time::clock::now() - answered.load() < Backoff::kPatient);
   for (Backoff backoff;;) {
     absl::StatusOr<HttpResponse> response;

@@ -97,6 +97,10 @@ class HttpTransfer {
   bool paused_ = false;
 };
 
+// From now on, a read from a host that has lately answered this process is patient from the start.
+// That suits a command, but not a service that must report an outage and will try again anyway.
+void WaitForKnownHosts();
+
 // Waits between tries, for a random time that grows.
 class Backoff {
  public:
@@ -105,7 +109,7 @@ class Backoff {
 
   // Sleeps and returns true if `status` deserves another try. Only the sleeps use up `patience`,
   // so a process that was paused still has its tries.
-  bool Retry(const absl::Status& status, Duration patience, const std::stop_token& stop = {});
+  bool Retry(const absl::Status& status, Duration patience, const std::stop_token& own_stop = {});
 
  private:
   Duration longest_ = 25ms;

@@ -5,6 +5,7 @@
 #include <iostream>
 #include <span>
 
+#include "blob/http.h"
 #include "cli/commands.h"
 #include "os/logins.h"
 #include "os/process.h"
@@ -65,6 +66,10 @@ int Main(int argc, char** argv) {
   AddVersionCommands(app);
   AddReplayCommand(app);
   AddGenerateCommand(app);
+
+  for (const char* name : {"train", "run", "replay", "predict", "eval", "rollback", "promote"}) {
+    app.get_subcommand(name)->preparse_callback([](size_t) { WaitForKnownHosts(); });
+  }
 
   // Roles that agents start.
   AddServerCommand(app);

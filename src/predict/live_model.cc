@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <set>
 
+#include "base/storage_progress.h"
 #include "blob/blob.h"
 #include "input/encode/labels.h"
 #include "model_io/manifest.h"
@@ -71,7 +72,7 @@ class LiveModel::ForkHandlers {
   void Announce() {
     ++announced_;
     const std::lock_guard lock(mutex_);
-    for (LiveModel* model : models_) const std::lock_guard ended(model->refresh_mutex_);
+    for (LiveModel* model : models_) model->EndRefresh();
   }
   void Withdraw() { --announced_; }
   bool IsAnnounced() const { return announced_ > 0; }
@@ -85,7 +86,7 @@ class LiveModel::ForkHandlers {
   void Lock() {
     mutex_.lock();
     for (LiveModel* model : models_) {
-      model->refresh_mutex_.lock();
+      model->EndRefresh().release();
       model->scorers_mutex_.lock();
       model->mutex_.lock();
     }
@@ -130,7 +131,12 @@ absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& ur
   return model;
 }
 
-LiveModel::~LiveModel() { ForkHandlers::Get().Remove(this); }
+LiveModel::~LiveModel() {
+  ForkHandlers::Get().Remove(this);
+  if (poller_ == nullptr) return;
+  poller_->request_stop();
+  EndRefresh();
+}
 
 void LiveModel::AnnounceFork() { ForkHandlers::Get().Announce(); }
 void LiveModel::EndFork() { ForkHandlers::Get().Withdraw(); }
@@ -169,8 +175,7 @@ absl::StatusOr<bool> LiveModel::Refresh(bool polling) {
 }
 
 absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
-  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(url_));
-  ForgetSpareUnless(manifest.job().id());
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, LookAtFolder());
   if (manifest.job().id() == current()->job().id()) return false;
   if (FolderOf(url_) != url_) {
     return absl::FailedPreconditionError(
@@ -181,6 +186,7 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
     NJ_RETURN_IF_ERROR(CheckCanServe(manifest.job()));
     std::unique_lock lock(mutex_);
     std::shared_ptr<const Model> model = std::exchange(spare_, nullptr);
+    went_back_ = absl::OkStatus();
     lock.unlock();
     if (model == nullptr || model->job().id() != manifest.job().id()) {
       model.reset();  // So that no more than two versions are ever in memory.
@@ -192,11 +198,28 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   return StaysInUse(manifest.number, version(), status);
 }
 
-// A version that was set aside comes back only while it is the folder's current one.
-void LiveModel::ForgetSpareUnless(const std::string& job) {
-  std::shared_ptr<const Model> outdated;  // Freed after the lock is.
-  const std::lock_guard lock(mutex_);
-  if (went_back_ && spare_ != nullptr && spare_->job().id() != job) outdated.swap(spare_);
+absl::StatusOr<Manifest> LiveModel::LookAtFolder() {
+  std::stop_source stop;
+  {
+    const std::lock_guard lock(mutex_);
+    look_ = stop;
+  }
+  const StoppableStorage stoppable(stop.get_token());
+  absl::StatusOr<Manifest> manifest = ReadManifest(url_);
+  if (manifest.ok() || !stop.stop_requested()) return manifest;
+  return absl::UnavailableError("the model's storage kept a fork waiting for a second");
+}
+
+// A small read that takes this long is given up, so that hung storage holds up no fork or exit.
+std::unique_lock<std::mutex> LiveModel::EndRefresh() {
+  const Time give_up = Time::clock::now() + 1s;
+  while (!refresh_mutex_.try_lock()) {
+    std::this_thread::sleep_for(1ms);
+    if (Time::clock::now() < give_up) continue;
+    const std::lock_guard lock(mutex_);
+    look_.request_stop();
+  }
+  return {refresh_mutex_, std::adopt_lock};
 }
 
 absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& job, bool polling) {
@@ -246,7 +269,6 @@ absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model) {
   }
   for (size_t i = 0; LiveScorer * scorer : scorers_) scorer->Replace(std::move(replacements[i++]));
   const std::lock_guard swapping(mutex_);
-  went_back_ = false;
   current_.swap(model);  // The old one is freed after the locks are.
   if (columns_ == Columns::kOfEachCall &&
       NeedsMoreColumns(current_->job().input(), model->job().input())) {
@@ -259,22 +281,17 @@ std::shared_ptr<const Model> LiveModel::VersionFor(const Names& names) {
   const std::lock_guard lock(mutex_);
   if (latest_names_ == names && spare_ == nullptr) return current_;
   const absl::Status fits = FindPlaces(current_->job().input(), names).status();
-  const bool wants_spare = spare_ != nullptr && (went_back_ || !fits.ok());
-  if (wants_spare && FindPlaces(spare_->job().input(), names).ok()) {
-    current_.swap(spare_);
-    went_back_ = !went_back_;
-    status_ =
-        went_back_ ? StaysInUse(spare_->version(), current_->version(), fits) : absl::OkStatus();
-  } else if (!fits.ok()) {
+  if (!fits.ok() && (spare_ == nullptr || !FindPlaces(spare_->job().input(), names).ok())) {
     return current_;
   }
+  went_back_ = fits.ok() ? fits : StaysInUse(current_->version(), spare_->version(), fits);
   latest_names_ = names;
-  return current_;
+  return fits.ok() ? current_ : spare_;
 }
 
 absl::Status LiveModel::status() const {
   const std::lock_guard lock(mutex_);
-  return status_;
+  return status_.ok() ? went_back_ : status_;
 }
 
 std::shared_ptr<const Model> LiveModel::current() const {
@@ -285,7 +302,7 @@ std::shared_ptr<const Model> LiveModel::current() const {
 // Without sharing the model, or this thread might be the one to free it.
 uint32_t LiveModel::version() const {
   const std::lock_guard lock(mutex_);
-  return current_->version();
+  return (went_back_.ok() ? current_ : spare_)->version();
 }
 
 absl::StatusOr<std::unique_ptr<LiveScorer>> LiveScorer::Create(LiveModel& model, Names names) {

@@ -14,11 +14,12 @@
 namespace nightjar {
 
 class LiveScorer;
+struct Manifest;
 
 // Thread-safe. All the work of a change of version, from reading the new weights to freeing the old
 // ones, falls to the thread that refreshes.
 //
-// A forked child gets a working copy, which polls for itself. `fork` waits for a refresh to end.
+// A forked child gets a working copy, which polls for itself. `fork` waits for a load to end.
 class LiveModel {
  public:
   // Whether callers name their columns once, to a LiveScorer, or for each call, to VersionFor.
@@ -32,14 +33,13 @@ class LiveModel {
 
   // Whether it moved to another version. After an error, it and all its scorers keep the old one.
   absl::StatusOr<bool> Refresh() { return Refresh(/*polling=*/false); }
-  // That of the latest Refresh.
+  // That of the latest Refresh, or else why the latest call got an older version.
   absl::Status status() const;
   std::shared_ptr<const Model> current() const;
-  uint32_t version() const;
+  uint32_t version() const;  // The older one, if the latest call got that.
 
   // The version for a call that gives these columns. No later one that needs others is taken up
-  // until a call gives those. If one has been already, the model goes back to the one before,
-  // until such a call comes.
+  // until a call gives those. If one has been already, this call gets the one before.
   std::shared_ptr<const Model> VersionFor(const Names& names);
 
   // For a caller that will hold a lock of its own while it forks, such as Python's GIL. The first
@@ -69,7 +69,8 @@ class LiveModel {
   absl::StatusOr<bool> Refresh(bool polling);
   absl::StatusOr<bool> TakeUpCurrentVersion(bool polling);
   absl::StatusOr<std::shared_ptr<const Model>> Load(const std::string& job, bool polling);
-  void ForgetSpareUnless(const std::string& job);
+  absl::StatusOr<Manifest> LookAtFolder();
+  std::unique_lock<std::mutex> EndRefresh();
   absl::Status CheckCanServe(const pb::JobSpec& job) const;
   absl::Status MoveTo(std::shared_ptr<const Model> model);
   void StartPolling();
@@ -83,10 +84,11 @@ class LiveModel {
   mutable std::mutex mutex_;
   Damage damage_;  // Under `refresh_mutex_`.
   std::list<LiveScorer*> scorers_;
-  std::shared_ptr<const Model> current_;  // These five under `mutex_`.
-  // With kOfEachCall: of two versions that need different columns, the one that is not in use.
+  std::shared_ptr<const Model> current_;  // These six under `mutex_`.
+  // With kOfEachCall: the version before, if the current one needs more columns.
   std::shared_ptr<const Model> spare_;
-  bool went_back_ = false;             // The spare is the folder's current version.
+  absl::Status went_back_;             // Why the latest call got the spare, if it did.
+  std::stop_source look_;              // Of the latest look at the folder.
   std::optional<Names> latest_names_;  // Of the latest call that could be scored.
   absl::Status status_;
   std::unique_ptr<std::jthread> poller_;  // Last, so that it stops first.

@@ -1,0 +1,11 @@
+# One request that lacked a column put `predict(path)` on a rolled-back version
+
+**Found by** a model that tested the fixes. It stayed there through refreshes.
+
+**Cause.** Files are scored by the current version, which [that request had swapped](bad-request-undoes-rollback.md).
+
+**Fix.** That of [mixed-callers-lose-old-version](mixed-callers-lose-old-version.md).
+
+**Cost.** None.
+
+**Test.** `tests/bugs/clients/bad-request-undoes-rollback-for-files.py`, which fails without the fix.

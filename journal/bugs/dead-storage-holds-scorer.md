@@ -1,0 +1,11 @@
+# A scorer could not exit or fork for a minute after its storage died
+
+**Found by** a model that tested the fixes. It had taken 4 s before.
+
+**Cause.** [Patience with known hosts](storage-restart-fails-planning.md) applied to polls too.
+
+**Fix.** Only commands have that patience. A fork or an exit also ends a poll's read after a second.
+
+**Cost.** None.
+
+**Test.** `tests/bugs/storage/dead-storage-holds-scorer.py`, which fails without the fix.
