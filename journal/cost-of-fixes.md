@@ -18,4 +18,14 @@ nightjar train --format criteo --workers 8 --servers 4 --init m --out m --data N
 The readers' checks and the verifying of a new model are within the noise at this size. The warm night takes 47% longer. Two fixes add to it, and were not timed apart:
 a warm start thins fewer pushes, so that [weights in use do not expire](bugs/weekday-weights-expire.md), and the comparison [reads held-out archives to their end](bugs/comparison-reads-only-start.md).
 
-Not measured: the master's reading of a model of 4 billion weights before it publishes.
+The later fixes, from 317b653 to a127e0c, were timed in the same way. Together the jobs take 1.3% longer:
+
+| Job | Seconds before | After |
+| --- | --- | --- |
+| The first night | 1.92 (1.84-2.06) | 2.04 (1.91-2.06) |
+| The next night | 6.19 (5.97-6.39) | 6.34 (6.14-6.64) |
+| That command again | 0.19 (0.16-0.21) | 0.23 (0.19-0.24) |
+| All 48 million rows in steps of 262,144 | 3.90 (3.83-4.09) | 4.01 (3.92-4.06) |
+| `mf` | 1.58 (1.50-1.68) | 1.56 (1.50-1.64) |
+
+Not measured: the reading of a night's files where 0.2.0 began the series, the copy of a read-only parent, and the master's reading of a model of 4 billion weights before it publishes.
