@@ -74,7 +74,6 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   }
 
   const uint64_t steps = overrides.steps.value_or(random.OneOf({1, 20, 40, 40, 80, 80}));
-  job_limit *= std::max<uint64_t>(steps / 80, 1);
   const uint32_t split_records = job.step_rows() * random.Between(1, 4);
   while (records * job.epochs() * 2 < steps * job.workers() * job.step_rows()) {
     const uint64_t begin = std::exchange(records, records + random.Between(0, split_records));
@@ -85,6 +84,8 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
     AddSplit(*plan.mutable_eval(), 0, left);
   }
   step_time = random.OneOf<Duration>({2ms, 50ms, 200ms, 400ms});
+  // A few workers may take turns, and a very long job's own steps can then outlast the limit.
+  job_limit = std::max<Duration>(job_limit, 2 * step_time * std::min(job.workers(), 8U) * steps);
 
   const uint64_t draw = random.Below(20);
   weather = overrides.weather.value_or(draw == 0  ? Weather::kCalm
