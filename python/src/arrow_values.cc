@@ -110,6 +110,7 @@ bool AddArrowArray(const py::object& array, TextColumn& column) {
   } else if (is("uint")) {
     AddWords(array, "uint64", {kUnsigned}, column);
   } else if (is("double", "float", "halffloat")) {
+    if (is("halffloat")) column.CheckHalves();
     AddWords(array, "double", {is("double") ? kDouble : kFloat}, column);
   } else if (is("date")) {
     AddTimes(array.attr("cast")("date32", py::arg("safe") = false), kDate, column);

@@ -47,6 +47,7 @@ bool AddNumpy(const py::object& values, TextColumn& column) {
       AddNumbers<uint64_t>(values, ValueKind::kUnsigned, column);
       return true;
     case 'f':
+      if (type.attr("itemsize").cast<size_t>() < sizeof(float)) column.CheckHalves();
       AddNumbers<double>(values,
                          type.attr("itemsize").cast<size_t>() < sizeof(double) ? ValueKind::kFloat
                                                                                : ValueKind::kDouble,
@@ -100,9 +101,10 @@ void AddRareObject(const py::object& value, TextColumn& column) {
   if (type == "Timestamp") return AddNumpyTimes(value.attr("to_datetime64")(), column);
   if (PyDate_Check(value.ptr()) || PyTime_Check(value.ptr())) return AddMoment(value, column);
   if (type == "Decimal") {
-    const bool absent = value.attr("is_nan")().cast<bool>();
-    return column.AddText(absent ? "" : value.attr("__format__")("f").cast<std::string>());
+    if (value.attr("is_nan")().cast<bool>()) return column.AddText("");
+    return column.AddDecimal(value.attr("__format__")("f").cast<std::string>());
   }
+  if (type == "UUID") return column.AddUuid(std::string(py::str(value)));
   if (is_scalar && AddNumpy(value, column)) return;
   if (TypeHas(value, "as_py"))
     return AddValues(py::module_::import("pyarrow").attr("repeat")(value, 1), column);

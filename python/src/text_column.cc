@@ -15,11 +15,28 @@ using Encoding = pb::ColumnEncoding;
 
 // pandas and Polars read Parquet's UUIDs as plain bytes.
 void TextColumn::AddBytes(std::string_view bytes) {
-  if (encoding_->spelling() != Encoding::UUID || bytes.size() != 16) return AddText(bytes);
+  // Among words, 16 bytes may be text.
+  const bool is_uuid = bytes.size() == 16 && (encoding_->spelling() == Encoding::UUID ||
+                                              ((encoding_->uuids() == Encoding::USUAL_UUIDS ||
+                                                encoding_->uuids() == Encoding::WRITTEN_UUIDS) &&
+                                               !IsUtf8(std::string(bytes))));
+  if (!is_uuid) return AddText(bytes);
   std::string text = absl::BytesToHexString(std::string(bytes));
   for (const size_t dash : {8, 13, 18, 23}) text.insert(dash, "-");
+  AddUuid(text);
+}
+
+void TextColumn::AddUuid(std::string_view text) {
+  ThrowIfError(CheckUuid(text, *encoding_));
   AddText(text);
 }
+
+void TextColumn::AddDecimal(std::string_view text) {
+  SpellingBuffer buffer;  // NOLINT(*-member-init)
+  AddText(ValueOrThrow(SpellDecimalAsLearnt(text, *encoding_, buffer)));
+}
+
+void TextColumn::CheckHalves() const { ThrowIfError(CheckHalf(*encoding_)); }
 
 void TextColumn::AddWord(uint64_t word, const FieldType& type) {
   SpellingBuffer buffer;  // NOLINT(*-member-init)

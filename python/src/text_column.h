@@ -25,12 +25,17 @@ class TextColumn {
   void AddBytes(std::string_view bytes);
   void AddWord(uint64_t word, const FieldType& type);
   void AddWholeNumber(std::string_view digits);
+  void AddDecimal(std::string_view text);
+  void AddUuid(std::string_view text);
   void AddDuration(double seconds);
   // Adds one row, which lists the values of `items` from `begin` up to `end`.
   void AddList(const TextColumn& items, size_t begin, size_t end);
 
   // An empty column, for the items of this one's lists or for its dictionary.
   TextColumn Blank() const { return TextColumn(*encoding_); }
+
+  // Call before adding 16-bit floats.
+  void CheckHalves() const;
 
   [[noreturn]] void Refuse(const std::string& reason) const;
   [[noreturn]] void RefuseDurations() const;

@@ -40,6 +40,11 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_pads_years();
     encoding.clear_has_written_numbers();
     encoding.clear_fits_floats();
+    encoding.clear_has_numbers();
+    encoding.clear_has_long_ids();
+    encoding.clear_exceeds_halves();
+    encoding.clear_has_exact_decimals();
+    encoding.clear_uuids();
     encoding.clear_written_digits();
     encoding.clear_has_literals();
     encoding.clear_reads_literals();

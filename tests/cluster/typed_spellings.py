@@ -7,6 +7,8 @@ import csv
 import datetime
 import subprocess
 import sys
+import uuid
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -18,6 +20,10 @@ DAYS = [datetime.date(1950, 1, day) for day in (1, 2)]
 MIDNIGHTS = [datetime.datetime(1950, 1, day) for day in (1, 2)]
 MOMENTS = [midnight.replace(hour=3, microsecond=120_000) for midnight in MIDNIGHTS]
 SHORT_MOMENTS = [str(moment)[:-3] for moment in MOMENTS]
+UUIDS = [uuid.UUID(int=0xABCDEF * 2**100 * number) for number in (3, 5)]
+TYPED_UUIDS = pa.array([one.bytes for one in UUIDS], pa.uuid())
+IDS = [1234567890123456789, 2234567890123456789]
+EXACT = ["0.123456789012345678", "0.987654321098765432"]
 
 # The training file's texts, what is scored in place of the first two, and whether that is refused.
 CASES = {
@@ -44,6 +50,28 @@ CASES = {
     "long": (["0.123456789012", "0.5"], np.float32([0.123456789012, 0.5]), True),
     "ids": (["123456789", "123456790"], np.float32([123456789, 123456790]), True),
     "budgets": (["50000000", "20240132"], np.float32([50000000, 20240132]), False),
+    "truths": (["False", "True", "maybe"], [0, 1], True),
+    "answers": (["no", "yes", "unknown"], [0.0, 1.0], True),
+    "halves": (["0.1", "0.2"], np.float16([0.1, 0.2]), True),
+    "half_ids": (["2049", "2051"], np.float16([2049, 2051]), True),
+    "quarters": (["0.25", "7"], np.float16([0.25, 7]), False),
+    "decimal_zip": (["00097", "10001"], [Decimal(97), Decimal(10001)], False),
+    "decimal_cents": (["7.1", "7"], [Decimal("7.10"), Decimal("7.00")], False),
+    "decimal_prices": (["$5.50", "$9.99"], [Decimal("5.50"), Decimal("9.99")], True),
+    "decimal_exact": (EXACT, list(map(Decimal, EXACT)), False),
+    "uuids": ([*map(str, UUIDS), "unknown"], TYPED_UUIDS, False),
+    "capitals": ([str(one).upper() for one in UUIDS], TYPED_UUIDS, True),
+    "no_dashes": ([one.hex for one in UUIDS], TYPED_UUIDS, True),
+    "ids_or_word": ([*map(str, IDS), "unknown"], list(map(float, IDS)), True),
+    "list_ids": ([f"[{one}]" for one in IDS], [[one] for one in IDS], False),
+    "list_rounded": ([f"[{one}]" for one in IDS], [[float(one)] for one in IDS], True),
+    "list_text_rounded": ([f"[{one}]" for one in IDS], [f"[{float(one)}]" for one in IDS], True),
+    "list_decimals": (["['$5']", "['$6']"], [[Decimal(5)], [Decimal(6)]], True),
+    "list_text_times": (
+        [f"['{time}']" for time in MIDNIGHTS],
+        [[time.isoformat()] for time in MIDNIGHTS],
+        True,
+    ),
     "list_dates": ([f"['{day}']" for day in DAYS], [[time] for time in MIDNIGHTS], False),
     "list_slashes": (["['1/1/1950']", "['1/2/1950']"], [[day] for day in DAYS], True),
     "list_padded": (["['007']", "['120']"], [[7], [120]], True),

@@ -89,7 +89,8 @@ absl::Status CannotSpell(const ColumnEncoding& encoding, std::string_view text,
 bool IsRoundedId(uint64_t word, FieldType type, const pb::ColumnEncoding& encoding) {
   const bool is_float = type.kind == ValueKind::kFloat;
   const double size = std::abs(std::bit_cast<double>(word));
-  if (!(is_float || type.kind == ValueKind::kDouble) || !HasWholeSpelling(encoding) ||
+  if (!(is_float || type.kind == ValueKind::kDouble) ||
+      !(HasWholeSpelling(encoding) || (encoding.has_long_ids() && KnowsItsTexts(encoding))) ||
       !std::isfinite(size) || size <= (is_float ? kLargestFloatId : 0x1p53)) {
     return false;
   }
@@ -126,6 +127,35 @@ absl::StatusOr<std::string_view> SpellWholeAsLearnt(std::string_view digits,
   if (digits.size() >= width || !std::ranges::all_of(digits, absl::ascii_isdigit)) return digits;
   const std::string padded = std::string(width - digits.size(), '0').append(digits);
   return std::string_view(buffer.data(), padded.copy(buffer.data(), buffer.size()));
+}
+
+absl::StatusOr<std::string_view> SpellDecimalAsLearnt(std::string_view text,
+                                                      const pb::ColumnEncoding& encoding,
+                                                      SpellingBuffer& buffer) {
+  if (!KnowsItsTexts(encoding) || encoding.has_exact_decimals()) return text;
+  if (encoding.has_written_numbers()) return CannotSpell(encoding, text);
+  const size_t point = text.find('.');
+  if (point == text.npos || text.find_first_not_of('0', point + 1) == text.npos) {
+    return SpellWholeAsLearnt(text.substr(0, point), encoding, buffer);
+  }
+  // Without literals, 7.10 is not 7.1.
+  const bool is_shortest = encoding.form() == ColumnEncoding::SHORT_DECIMALS ||
+                           encoding.form() == ColumnEncoding::LONG_DECIMALS;
+  if (encoding.reads_literals() || !is_shortest) return text;
+  return text.substr(0, text.find_last_not_of('0') + 1);
+}
+
+absl::Status CheckUuid(std::string_view text, const pb::ColumnEncoding& encoding) {
+  const bool is_other = encoding.uuids() == ColumnEncoding::WRITTEN_UUIDS ||
+                        encoding.uuids() == ColumnEncoding::RAW_UUIDS;
+  return is_other && KnowsItsTexts(encoding) ? CannotSpell(encoding, text) : absl::OkStatus();
+}
+
+absl::Status CheckHalf(const pb::ColumnEncoding& encoding) {
+  if (!encoding.exceeds_halves() || !KnowsItsTexts(encoding)) return absl::OkStatus();
+  return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) +
+                                    " has 16-bit floats, which cannot hold the numbers that the "
+                                    "model learnt. Give them as the training files' text");
 }
 
 }  // namespace nightjar

@@ -45,4 +45,13 @@ absl::StatusOr<std::string_view> SpellWholeAsLearnt(std::string_view digits,
                                                     const pb::ColumnEncoding& encoding,
                                                     SpellingBuffer& buffer);
 
+// The same for the text of a DECIMAL.
+absl::StatusOr<std::string_view> SpellDecimalAsLearnt(std::string_view text,
+                                                      const pb::ColumnEncoding& encoding,
+                                                      SpellingBuffer& buffer);
+
+// These refuse a typed UUID, and a column of 16-bit floats, that cannot give the learnt text.
+absl::Status CheckUuid(std::string_view text, const pb::ColumnEncoding& encoding);
+absl::Status CheckHalf(const pb::ColumnEncoding& encoding);
+
 }  // namespace nightjar

@@ -153,7 +153,7 @@ class EntryEncoder {
       for (size_t i = 0; i < out.size(); ++i) out[i] = FromText(i);
       return;
     }
-    if (respelt || is_rewritten) {
+    if (respelt || is_rewritten || (held_out_ && entries_.is_uuid)) {
       for (size_t i = 0; i < out.size(); ++i) {
         const std::optional<std::string_view> text = Spell(i);
         out[i] = text ? encoder_.EncodeCategory(*text) : 0;
@@ -220,10 +220,16 @@ absl::StatusOr<std::string_view> SpellEntry(const ColumnEncoder& encoder, bool h
                                             const ParquetEntries& entries, size_t entry,
                                             SpellingBuffer& buffer) {
   const bool is_text = IsHeldAsText(entries.type.kind);
-  if (!is_text && IsSpeltAsLearnt(encoder, held_out)) {
+  const bool as_learnt = IsSpeltAsLearnt(encoder, held_out);
+  if (!is_text && as_learnt) {
+    if (entries.is_half) NJ_RETURN_IF_ERROR(CheckHalf(encoder.encoding()));
     return SpellAsLearnt(entries.words[entry], entries.type, encoder.encoding(), buffer);
   }
   const std::string_view text = entries.Spell(entry, buffer);
+  if (as_learnt && entries.type.kind == ValueKind::kDecimal) {
+    return SpellDecimalAsLearnt(text, encoder.encoding(), buffer);
+  }
+  if (as_learnt && entries.is_uuid) NJ_RETURN_IF_ERROR(CheckUuid(text, encoder.encoding()));
   if (encoder.has_whole_ids(held_out) && !encoder.passing() &&
       (is_text ? IsRounded(text)
                : IsRoundedId(entries.words[entry], entries.type, encoder.encoding()))) {

@@ -180,6 +180,8 @@ void VisitPlainValues(const FieldType& type, const StoredType& stored, ByteView 
   for (size_t done = 0; done < count; done += room.size()) {
     const std::span words(room.data(), std::min(count - done, room.size()));
     ParquetEntries entries{type, static_cast<uint32_t>(first + done), words};
+    entries.is_uuid = stored.is_uuid;
+    entries.is_half = type.kind == ValueKind::kFloat && stored.value_bytes == 2;
     if (IsHeldAsText(type.kind)) {
       entries.text = FindTexts(stored, bytes, words);
       bytes.remove_prefix(entries.text.size());

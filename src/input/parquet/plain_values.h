@@ -34,6 +34,8 @@ struct ParquetEntries {
   uint32_t first = 0;  // The index of the first one.
   std::span<const uint64_t> words;
   std::string_view text;  // It has other bytes between the values, and kValuePadding after them.
+  bool is_uuid = false;   // They are held as text.
+  bool is_half = false;   // They were 16-bit floats.
 };
 
 using EntryVisitor = absl::FunctionRef<void(const ParquetEntries&)>;

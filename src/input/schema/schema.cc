@@ -440,6 +440,7 @@ absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec) {
 bool ChecksScoredValues(const pb::ColumnEncoding& encoding) {
   return encoding.spelling() != ColumnEncoding::ANY || encoding.form() > ColumnEncoding::OTHER ||
          !encoding.time_shapes().empty() ||
+         (encoding.type() == ColumnEncoding::LIST && encoding.has_long_ids()) ||
          (encoding.type() == ColumnEncoding::FLAG && encoding.declared());
 }
 

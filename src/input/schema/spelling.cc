@@ -32,11 +32,6 @@ bool IsUtf8BeyondAscii(const std::string& text) {
   return !std::ranges::all_of(text, absl::ascii_isascii) && IsUtf8(text);
 }
 
-bool IsUuid(const std::string& text) {
-  return text.size() == 36 && std::ranges::count(text, '-') == 4 &&
-         text.find_first_not_of("0123456789abcdef-") == std::string::npos;
-}
-
 // As bytes, without dashes or in capitals.
 bool IsOtherUuid(const std::string& text) {
   if (text.size() == 32) return std::ranges::all_of(text, absl::ascii_isxdigit);
@@ -96,6 +91,11 @@ absl::Status RefuseRounded(const std::string& column, const std::string* example
 }
 
 }  // namespace
+
+bool IsUuid(const std::string& text) {
+  return text.size() == 36 && std::ranges::count(text, '-') == 4 &&
+         text.find_first_not_of("0123456789abcdef-") == std::string::npos;
+}
 
 bool IsWhole(const std::string& text) {
   std::array<char, 24> buffer{};

@@ -11,6 +11,7 @@
 namespace nightjar {
 
 bool IsWhole(const std::string& text);  // A number, however it is written.
+bool IsUuid(const std::string& text);   // In lower case, with dashes.
 
 // Notes how the training files write a category.
 void NoteSpelling(std::span<const std::string> values, pb::ColumnEncoding& encoding);

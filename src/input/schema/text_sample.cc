@@ -56,15 +56,23 @@ void AddRecord(std::string_view text, const FileLayout& layout, TextSample& samp
   }
 }
 
-// Adds a batch of a scored category, as the parser will spell it.
+// Adds a batch of a scored category or list, as the parser will spell it.
 absl::Status AddAsLearnt(const ColumnEncoder& encoder, const ParquetColumn& column, size_t rows,
                          EntryTable<std::string>& known, Names& values) {
   TranslateEntries(encoder, true, column, known,
                    [](std::string_view text) { return std::string(text); });
   for (size_t row = 0; row < rows; ++row) {
-    const auto fault = known.faults().find(column.index(row));
-    if (fault != known.faults().end()) return absl::InvalidArgumentError(fault->second);
-    values.push_back(known[column.index(row)]);
+    std::string& value = values.emplace_back();
+    for (auto [place, end] = column.is_list() ? column.ItemsOf(row) : std::pair(row, row + 1);
+         place < end; ++place) {
+      const auto fault = known.faults().find(column.index(place));
+      if (fault != known.faults().end()) return absl::InvalidArgumentError(fault->second);
+      if (column.is_list()) {
+        AppendPackedItem(known[column.index(place)], value);
+      } else {
+        value = known[column.index(place)];
+      }
+    }
   }
   return absl::OkStatus();
 }
@@ -87,7 +95,8 @@ absl::Status AddParquet(const pb::InputSpec& spec, ParquetScanner& scanner, Text
     for (size_t column = 0; column < sample.columns.size(); ++column) {
       const ParquetColumn& stored = scanner.column(layout.columns[column]);
       const pb::ColumnEncoding& encoding = spec.encodings(static_cast<int>(column));
-      if (layout.held_out && encoding.type() == pb::ColumnEncoding::CATEGORY && !stored.is_list()) {
+      const auto spelt = stored.is_list() ? pb::ColumnEncoding::LIST : pb::ColumnEncoding::CATEGORY;
+      if (layout.held_out && encoding.type() == spelt) {
         NJ_RETURN_IF_ERROR(AddAsLearnt(ColumnEncoder("", encoding), stored, rows, learnt[column],
                                        sample.columns[column]));
       } else {

@@ -11,12 +11,14 @@
 #include "input/encode/column_encoder.h"
 #include "input/encode/learnt_spelling.h"
 #include "input/encode/values.h"
+#include "input/schema/spelling.h"
 
 namespace nightjar {
 namespace {
 
 using pb::ColumnEncoding;
 using Form = ColumnEncoding::Form;
+using DistinctTexts = absl::flat_hash_set<std::string_view>;
 
 bool IsDecimalForm(Form form) { return form >= ColumnEncoding::SHORT_DECIMALS; }
 
@@ -89,7 +91,30 @@ std::optional<std::string> RetypeNumber(std::string_view text) {
   return std::string(SpellWord(std::bit_cast<uint64_t>(*number), {ValueKind::kDouble}, buffer));
 }
 
-void NoteNumbers(const absl::flat_hash_set<std::string_view>& distinct, ColumnEncoding& encoding) {
+bool FitsHalf(double number) {
+  const auto size = static_cast<float>(std::abs(number));
+  if (size == 0 || size > 65504) return size == 0;
+  const float units = std::ldexp(size, 10 - std::max(std::ilogb(size), -14));
+  return units == std::trunc(units);
+}
+
+// As a DECIMAL is spelt.
+bool IsPlainDecimal(std::string_view text) {
+  TakePrefix(text, "-");
+  const size_t point = text.find('.');
+  return point != text.npos && point > 0 && (point == 1 || text[0] != '0') &&
+         text.find_first_not_of("0123456789.") == text.npos;
+}
+
+// Whether a program may hold these words as 0 and 1.
+bool HasTruths(const DistinctTexts& distinct, const ColumnEncoding& encoding) {
+  const auto has = [&](bool truth) {
+    return std::ranges::count(distinct, std::optional(truth), ParseFlag) > 0;
+  };
+  return IsTruthForm(encoding.form()) || (has(false) && has(true));
+}
+
+void NoteNumbers(const DistinctTexts& distinct, ColumnEncoding& encoding) {
   const ColumnEncoder encoder("", encoding);
   const auto feature = [&](std::string_view text) {
     const bool is_item = encoding.type() == ColumnEncoding::LIST;
@@ -97,6 +122,9 @@ void NoteNumbers(const absl::flat_hash_set<std::string_view>& distinct, ColumnEn
   };
   size_t numbers = 0;
   size_t written = 0;
+  size_t exact = 0;
+  bool all_whole = true;
+  bool fits_halves = true;
   std::optional<bool> fits_floats;
   for (const std::string_view text : distinct) {
     const std::optional<std::string> typed = RetypeNumber(text);
@@ -104,14 +132,60 @@ void NoteNumbers(const absl::flat_hash_set<std::string_view>& distinct, ColumnEn
     ++numbers;
     // Without literals, the form deals with 7.10.
     const bool has_form = !encoding.reads_literals() && IsDecimalForm(FormOfText(text));
-    if (!has_form && feature(*typed) != feature(text)) ++written;
-    if (const double size = std::abs(ParseNumber(*typed, 1e30).value_or(0)); size > kLargestFloatId)
+    if (!has_form && feature(*typed) != feature(text)) {
+      ++written;
+      if (IsPlainDecimal(text)) ++exact;
+    }
+    const double size = std::abs(ParseNumber(*typed, 1e30).value_or(0));
+    all_whole &= IsWhole(*typed);
+    fits_halves &= FitsHalf(size);
+    if (size > kLargestFloatId)
       fits_floats = fits_floats.value_or(true) && size == static_cast<float>(size);
   }
+  if (numbers > 0) {
+    encoding.set_has_numbers(true);
+    encoding.set_exceeds_halves(!fits_halves);
+    encoding.set_has_long_ids(all_whole && (fits_floats.has_value() || encoding.has_long_ids()));
+  }
+  const bool has_truths = !encoding.has_numbers() && HasTruths(distinct, encoding);
   // A stray 007 is another value than 7. But a tenth of all postcodes begin with a zero.
-  encoding.set_has_written_numbers(KnowsItsTexts(encoding) && 20 * written > numbers);
+  encoding.set_has_written_numbers(KnowsItsTexts(encoding) &&
+                                   (20 * written > numbers || has_truths));
+  encoding.set_has_exact_decimals(exact > 0 && 20 * (written - exact) <= numbers);
   // A night without long ids says nothing against the earlier ones.
   if (fits_floats) encoding.set_fits_floats(*fits_floats);
+}
+
+ColumnEncoding::Uuids FormOfUuid(std::string_view text) {
+  constexpr size_t kBytes = 16;
+  if (text.size() == kBytes && !IsUtf8(std::string(text))) return ColumnEncoding::RAW_UUIDS;
+  if (static_cast<size_t>(std::ranges::count_if(text, absl::ascii_isxdigit)) != 2 * kBytes ||
+      text.find_first_not_of("0123456789abcdefABCDEF-{}") != text.npos) {
+    return ColumnEncoding::NO_UUIDS;
+  }
+  return IsUuid(std::string(text)) ? ColumnEncoding::USUAL_UUIDS : ColumnEncoding::WRITTEN_UUIDS;
+}
+
+// One column may have both cases, as phones differ. A typed UUID does not say which was its own.
+void NoteUuids(const DistinctTexts& distinct, ColumnEncoding& encoding) {
+  std::array<size_t, ColumnEncoding::Uuids_ARRAYSIZE> counts{};
+  for (const std::string_view text : distinct) ++counts[FormOfUuid(text)];
+  const size_t uuids = distinct.size() - counts[ColumnEncoding::NO_UUIDS];
+  if (uuids == 0) return;
+  encoding.set_uuids(ColumnEncoding::USUAL_UUIDS);
+  for (const auto other : {ColumnEncoding::WRITTEN_UUIDS, ColumnEncoding::RAW_UUIDS}) {
+    if (20 * counts[other] > uuids) encoding.set_uuids(other);
+  }
+}
+
+std::vector<std::string> ItemsOfLists(std::span<const std::string> lists,
+                                      const ColumnEncoding& encoding) {
+  const ColumnEncoder encoder("", encoding);
+  std::vector<std::string> items;
+  for (const std::string& list : lists) {
+    encoder.VisitItems(list, [&](std::string_view item) { items.emplace_back(item); });
+  }
+  return items;
 }
 
 // Whether the training files could have had this date or time.
@@ -148,7 +222,7 @@ absl::Status CheckTimes(std::span<const std::string> values, const ColumnEncodin
 
 void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding) {
   constexpr size_t kMostShapes = 64;
-  absl::flat_hash_set<std::string_view> distinct;
+  DistinctTexts distinct;
   std::set<Form> forms;
   std::set<std::string> shapes;
   bool pads_years = false;
@@ -182,21 +256,23 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
   if (is_common) encoding.mutable_time_shapes()->Add(shapes.begin(), shapes.end());
   encoding.set_pads_years(pads_years);
   NoteNumbers(distinct, encoding);
+  NoteUuids(distinct, encoding);
 }
 
 void NoteFormOfItems(std::span<const std::string> lists, pb::ColumnEncoding& encoding) {
-  const ColumnEncoder encoder("", encoding);
-  std::vector<std::string> items;
-  for (const std::string& list : lists) {
-    encoder.VisitItems(list, [&](std::string_view item) { items.emplace_back(item); });
-  }
-  NoteForm(items, encoding);
+  NoteForm(ItemsOfLists(lists, encoding), encoding);
 }
 
 absl::Status CheckForm(std::span<const std::string> values, const pb::ColumnEncoding& encoding) {
-  if (!KnowsItsTexts(encoding) || encoding.type() != ColumnEncoding::CATEGORY) {
-    return absl::OkStatus();
+  if (!KnowsItsTexts(encoding)) return absl::OkStatus();
+  if (encoding.type() == ColumnEncoding::LIST) {
+    const std::vector<std::string> items = ItemsOfLists(values, encoding);
+    // Ids that were floats in training too must still score.
+    if (encoding.has_long_ids() && !encoding.fits_floats())
+      NJ_RETURN_IF_ERROR(CheckIdsAreWhole(items, encoding.source()));
+    return encoding.time_shapes().empty() ? absl::OkStatus() : CheckTimes(items, encoding);
   }
+  if (encoding.type() != ColumnEncoding::CATEGORY) return absl::OkStatus();
   if (!encoding.time_shapes().empty()) return CheckTimes(values, encoding);
   if (!IsTruthForm(encoding.form())) return absl::OkStatus();
   const auto other = std::ranges::find_if(values, IsTruthForm, FormOfText);

@@ -16,7 +16,7 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
 void NoteFormOfItems(std::span<const std::string> lists, pb::ColumnEncoding& encoding);
 
 // Refuses scored text that has only True for true, or dates or times in another shape than the
-// training files'.
+// training files'. A list's items are checked for such times, and for rounded ids.
 absl::Status CheckForm(std::span<const std::string> values, const pb::ColumnEncoding& encoding);
 
 // Whether `reads_literals`, with `of_numbers`, changes the feature of any of these values.
