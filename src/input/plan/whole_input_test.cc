@@ -150,6 +150,10 @@ TEST(WholeInput, AShiftedFieldIsNeverCountedAsLostClicks) {
   options.set_weight("n");
   const pb::InputSpec weighted = SchemaOf("click,a,b,n\n1,x,y,9\n0,z,w,9\n", options);
   EXPECT_EQ(ReadUnsampled(weighted, "click,a,b,n\n1,x,y,5000,20\n").rows.skipped_clicks, 20);
+  EXPECT_EQ(ReadUnsampled(weighted, "click,a,b,n\n1,site3,48291\n").rows.skipped_clicks, 1);
+  const std::string apps = "click,app,price,n\n1,com.x,5,9\n0,com.y,6,9\n0,284882215,7,9\n";
+  EXPECT_EQ(ReadUnsampled(SchemaOf(apps, options), apps + "1,284882215,5000\n").rows.skipped_clicks,
+            1);
 }
 
 TEST(WholeInput, AShortLineCountsTheClicksThatItStillShows) {

@@ -11,7 +11,8 @@ MisshapenLines::MisshapenLines(const pb::InputSpec& spec) : targets_(spec) {
     const bool is_category = encoding.type() == pb::ColumnEncoding::CATEGORY;
     const bool has_numbers = encoding.type() == pb::ColumnEncoding::NUMBER ||
                              HasWholeSpelling(encoding) || encoding.of_numbers();
-    const bool has_words = is_category && encoding.form() == pb::ColumnEncoding::OTHER;
+    const bool has_words =
+        is_category && encoding.form() == pb::ColumnEncoding::OTHER && !encoding.has_numbers();
     kinds_.push_back(has_numbers ? Kind::kNumber : has_words ? Kind::kWord : Kind::kAny);
   }
 }
@@ -57,7 +58,10 @@ std::vector<size_t> MisshapenLines::LikeliestGaps(Values values, bool is_broken_
   expect(layout.trials, Kind::kNumber);
   expect(layout.weight, Kind::kNumber);
   const auto misfit = [&](size_t value, size_t field) {
-    return Fits(values[value], kinds[field]) ? 0 : 1;
+    // What is left of a torn word may be all digits.
+    const bool may_be_torn = !is_broken_off && value + 1 == values.size() && field == value &&
+                             kinds[field] == Kind::kWord;
+    return may_be_torn || Fits(values[value], kinds[field]) ? 0 : 1;
   };
   int misfits = 0;
   for (size_t value = 0; value < values.size(); ++value) misfits += misfit(value, value);
