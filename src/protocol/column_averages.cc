@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <span>
 #include <utility>
 
@@ -33,11 +34,15 @@ bool KeepsParent(std::span<const double> own, const pb::ColumnAverage& parent) {
   return parent.has_weight() && !(own[kEmptyRows] >= own[kAllRows] && parent.for_empty());
 }
 
+// Where a column is empty throughout, the weight of that value cannot be told from the bias.
+void NoteLearntEmpty(std::span<const double> own, pb::ColumnAverage& average) {
+  if (own[kEmptyRows] > 0 && own[kEmptyRows] < own[kAllRows]) average.set_for_empty(false);
+}
+
 void UpdateAverage(std::span<const double> own, bool has_l1, double share, double bias_change,
                    pb::ColumnAverage& average) {
   const double weight = AverageWeight(own);
   if (!std::isfinite(static_cast<float>(weight))) return;
-  const bool all_empty = own[kEmptyRows] >= own[kAllRows];
   if (!KeepsParent(own, average)) share = 1;
   average.set_weight(
       static_cast<float>(WeighAverage(average.weight(), weight, share, bias_change)));
@@ -47,7 +52,7 @@ void UpdateAverage(std::span<const double> own, bool has_l1, double share, doubl
     average.set_has_learnt_zeros(true);
   }
   average.set_for_new(average.new_share() <= kMostNewRows && !average.has_learnt_zeros());
-  if (own[kEmptyRows] > 0 && !all_empty) average.set_for_empty(false);
+  NoteLearntEmpty(own, average);
 }
 
 using PairWeights = std::map<std::pair<int, int>, double>;  // By two columns, the lower one first.
@@ -85,6 +90,27 @@ std::vector<std::vector<int>> CrossedPlaces(const pb::InputSpec& input) {
     }
   }
   return places;
+}
+
+using WeighedPair = std::pair<std::pair<int, int>, double>;
+
+// Among many columns that go together each overlap is slight, but their sum is not. The largest are
+// then kept, and are scaled to stand for all.
+void KeepWhatAddsUp(std::vector<WeighedPair>& slight) {
+  constexpr double kLeastSum = 0.05;
+  constexpr size_t kMostKept = 2048;  // Bounds the size of a model, and the cost of scoring.
+  const auto sum = [&] {
+    return std::transform_reduce(slight.begin(), slight.end(), 0.0, std::plus(),
+                                 [](const WeighedPair& one) { return one.second; });
+  };
+  const double total = sum();
+  if (std::abs(total) < kLeastSum) return slight.clear();
+  std::erase_if(slight, [&](const WeighedPair& one) { return one.second * total <= 0; });
+  std::ranges::stable_sort(slight, std::greater(),
+                           [](const WeighedPair& one) { return std::abs(one.second); });
+  slight.resize(std::min(slight.size(), kMostKept));
+  const double scale = total / sum();
+  for (auto& [pair, weight] : slight) weight *= scale;
 }
 
 // Each average allows for how its column's weights go together with all others. Two averages in
@@ -130,17 +156,24 @@ void UpdateOverlaps(const pb::JobSpec& job, const pb::EvalSums& sample, double s
     tonight.try_emplace({overlap.first(), overlap.second()});
   }
 
-  averages.clear_overlaps();
+  std::vector<WeighedPair> kept;
+  std::vector<WeighedPair> slight;
   for (auto [pair, weight] : tonight) {
     const auto [first, second] = pair;
     if (is_inherited(first) && is_inherited(second))
       weight = std::lerp(before[pair], weight, share);
     const int parts = std::ranges::count(crossed[second], first) > 0 ? crosses[first] : 1;
-    if (!std::isfinite(weight) || std::abs(weight) * parts < kLeastOverlap) continue;
-    if (!applies(first) || !applies(second)) continue;
+    if (!std::isfinite(weight) || !applies(first) || !applies(second)) continue;
+    (std::abs(weight) * parts < kLeastOverlap ? slight : kept).emplace_back(pair, weight);
+  }
+  KeepWhatAddsUp(slight);
+  kept.insert(kept.end(), slight.begin(), slight.end());
+  std::ranges::sort(kept);
+  averages.clear_overlaps();
+  for (const auto& [pair, weight] : kept) {
     pb::Overlap& overlap = *averages.add_overlaps();
-    overlap.set_first(first);
-    overlap.set_second(second);
+    overlap.set_first(pair.first);
+    overlap.set_second(pair.second);
     overlap.set_weight(static_cast<float>(weight));
   }
 }
@@ -181,13 +214,8 @@ pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums&
   const int columns = std::min(job.input().encodings_size(), averages.columns_size());
   if (sums.size() < columns * kColumnSums) return averages;
   for (int column = 0; column < columns; ++column) {
-    const auto own = sums.subspan(column * kColumnSums, kColumnSums);
-    const pb::ColumnEncoding& encoding = job.input().encodings(column);
-    // The weight of a column that has never been anything but empty is a part of the bias.
-    const bool is_constant =
-        own[kEmptyRows] >= own[kAllRows] &&
-        (encoding.untyped() || encoding.passing() || !averages.columns(column).has_weight());
-    if (own[kEmptyRows] > 0 && !is_constant) averages.mutable_columns(column)->set_for_empty(false);
+    NoteLearntEmpty(sums.subspan(column * kColumnSums, kColumnSums),
+                    *averages.mutable_columns(column));
   }
   return averages;
 }
