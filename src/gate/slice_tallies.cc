@@ -17,6 +17,11 @@ namespace nightjar {
 namespace {
 
 constexpr size_t kSlicesOfANight = 2048;  // Bounds the size of a report.
+constexpr uint32_t kItemsKey = 1;
+
+size_t MostSlicesOfAColumn(size_t columns) {
+  return std::max<size_t>(kSlicesOfANight / std::max<size_t>(columns, 1), 2);
+}
 
 // As in Slices.tallies. A column's first one has its totals, and no value.
 struct StoredSlice {
@@ -119,7 +124,7 @@ void VisitValues(const pb::InputSpec& spec, const Rows& rows, size_t column,
 }
 
 uint32_t ColumnKey(const pb::InputSpec& spec, int column) {
-  if (IsSparsePart(spec, column)) return 1;
+  if (IsSparsePart(spec, column)) return kItemsKey;
   const pb::ColumnEncoding& encoding = spec.encodings(column);
   uint64_t key = HashWord(ColumnSeed(spec.columns(column)), encoding.type());
   for (const double cut : encoding.cuts()) key = HashWord(key, std::bit_cast<uint64_t>(cut));
@@ -154,7 +159,7 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
     return std::string(reinterpret_cast<const char*>(list.data()), list.size() * sizeof list[0]);
   };
   std::vector<std::string> columns(SlicedColumns(spec, profile));
-  const size_t most = std::max<size_t>(kSlicesOfANight / columns.size(), 2);
+  const size_t most = MostSlicesOfAColumn(columns.size());
   ForEachInParallel(columns.size(), [&](size_t column) {
     columns[column] =
         pack(ColumnKey(spec, static_cast<int>(column)), TallyColumn(spec, rows, column), most);
@@ -175,6 +180,19 @@ NightSlices UnpackSlices(const pb::Slices& slices) {
     const auto [column, is_first] = night.try_emplace(stored.column);
     (is_first ? column->second.all : column->second.values[stored.value]) = {stored.rows,
                                                                              stored.labels};
+  }
+  const size_t most = MostSlicesOfAColumn(night.size() - night.count(kStretchesKey));
+  for (auto& [key, column] : night) {
+    if (key == kStretchesKey || column.values.size() < most) continue;
+    double least = column.all.rows;
+    double rest = column.all.rows;
+    for (const auto& [value, slice] : column.values) {
+      least = std::min(least, slice.rows);
+      rest -= slice.rows;
+    }
+    // A row may have several of the lists' items.
+    column.unlisted_share =
+        (key == kItemsKey ? least : std::clamp(rest, 0.0, least)) / column.all.rows;
   }
   return night;
 }
