@@ -55,4 +55,4 @@ And a frame's `to_dict()` maps each column to a dict, whose keys were scored: th
 
 `test_one_encoder.py` wants 500 rows to have 500 scores, and failed now and then. The ties are chance. Two workers never train quite the same model, and 296 runs on one input gave three ties, each between other rows. The gaps of up to 100 units in the last place between neighbouring scores predict 2.8. Some nine in ten of the tied rows' effects differed, and their sums agreed to about 10⁻⁷.
 
-The test now trains a second model, and allows no two rows to tie in both.
+The test now trains a second model, and allows no two rows to tie in both. As before, fewer than ten may tie in the first.

@@ -53,6 +53,7 @@ def test_every_interface_scores_every_type_alike(lab, seed, trained_on):
 
     # No two rows are read alike. In one model of a hundred, two 32-bit scores are equal by chance,
     # but only rows that are read alike tie in two models. See journal/one-encoder.md.
+    assert sum((expected == score).sum() > 1 for score in expected) < 10
     shutil.rmtree(lab.folder / "model")
     train(lab, *words, data=trained_on, format="csv", label="click", learning_rate=0.02)
     assert len(set(zip(expected, predict(lab, "typed.parquet"), strict=True))) == len(rows)
