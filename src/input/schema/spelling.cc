@@ -164,7 +164,8 @@ absl::Status CheckKindRemains(Values values, const pb::ColumnEncoding& encoding)
   const bool is_whole = HasWholeSpelling(encoding);
   if (!(is_flag || is_whole) || encoding.passing() || !Varies(values)) return absl::OkStatus();
   const auto fits = [&](const std::string& text) {
-    return is_flag ? ParseFlag(text).has_value() : ReadNumber(text, encoding.comma()).has_value();
+    if (is_flag) return ParseFlag(text).has_value();
+    return IsWhole(text) || ReadNumber(text, encoding.comma());  // An id may have any length.
   };
   const std::string* other = FindCommon(values, std::not_fn(IsMissingNumber));
   if (other == nullptr || std::ranges::any_of(values, fits)) return absl::OkStatus();
