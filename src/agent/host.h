@@ -68,8 +68,9 @@ class AgentHost {
   virtual absl::Status SwapCandidates(uint64_t expected, const pb::Candidates& candidates) = 0;
   // The agent expects to have no more use for the store.
   virtual void LeaveStore() = 0;
-  // Returns the free disk space. The agent joins no cluster until this has once succeeded.
-  virtual absl::StatusOr<uint64_t> OnCheckIn(const CheckIn& check_in) = 0;
+  // Returns `disk_bytes` and `replica_bytes`. The agent joins no cluster until this has once
+  // succeeded.
+  virtual absl::StatusOr<pb::AgentReport> OnCheckIn(const CheckIn& check_in) = 0;
   // Writes and syncs so many bytes on the servers' disk.
   virtual absl::Status TryDisk(uint64_t bytes) = 0;
   // Exchanges a frame with a server of this job.
@@ -81,6 +82,7 @@ class AgentHost {
   virtual absl::Status HandOver(const pb::CurrentJob& /*job*/) { return absl::OkStatus(); }
   // Stores a piece of what another agent hands over.
   virtual absl::Status TakeParcel(const pb::Parcel& /*parcel*/) { return absl::OkStatus(); }
+  virtual pb::HandoverAnswer AnswerHandover(const pb::HandoverQuestion& /*question*/) { return {}; }
   virtual pb::AgentLogs ReadLogs(const pb::LogQuery& /*query*/) { return {}; }
 };
 

@@ -149,8 +149,9 @@ void JobSession::Drain() {
   next_description_ = {};
 }
 
+// This also holds after the master has announced the end. Only the current record, which comes
+// later, says whether the job can be resumed.
 bool JobSession::HoldsReplicas() {
-  if (ended()) return false;
   pb::AgentReport report;
   launcher_.Describe(report);
   return !report.server_disks().empty();

@@ -38,6 +38,10 @@ std::optional<CurrentRecord> Member::OnMessage(Time now, ConnectionId connection
     TakeParcel(connection, std::move(*message.mutable_parcel()));
     return std::nullopt;
   }
+  if (message.has_handover_question()) {
+    AnswerHandover(connection, std::move(*message.mutable_handover_question()));
+    return std::nullopt;
+  }
   if (!uplinks_.Owns(connection)) {
     if (message.has_notice()) OnNotice(message.notice());
     if (message.has_namesake() && message.namesake().younger() == 0) GiveUpName();
@@ -68,6 +72,16 @@ void Member::AnswerIfAsked(ConnectionId connection, const pb::LogQuery& query) {
         *answer->mutable_logs() = host.ReadLogs(query);
         answer->mutable_logs()->set_agent(name);
         answer->mutable_logs()->set_asker(query.asker());
+      },
+      [this, connection, answer] { SendCluster(network_, connection, *answer); });
+}
+
+void Member::AnswerHandover(ConnectionId connection, pb::HandoverQuestion question) {
+  auto answer = std::make_shared<pb::ClusterMessage>();
+  background_.Run(
+      kAnswerLane,
+      [&host = host_, question = std::move(question), answer] {
+        *answer->mutable_handover_answer() = host.AnswerHandover(question);
       },
       [this, connection, answer] { SendCluster(network_, connection, *answer); });
 }
@@ -253,22 +267,22 @@ Time Member::PollCheckIn(Time now) {
 
 void Member::StartCheckIn(Time now, CheckIn check_in) {
   checking_in_ = true;
-  auto disk_bytes = std::make_shared<absl::StatusOr<uint64_t>>();
+  auto disk = std::make_shared<absl::StatusOr<pb::AgentReport>>();
   background_.Run(
       kCheckInLane,
-      [&host = host_, check_in = std::move(check_in), disk_bytes] {
-        *disk_bytes = host.OnCheckIn(check_in);
-      },
-      [this, now, disk_bytes] {
+      [&host = host_, check_in = std::move(check_in), disk] { *disk = host.OnCheckIn(check_in); },
+      [this, now, disk] {
         checking_in_ = false;
         next_check_in_ =
-            now + jitter_.Around(disk_bytes->ok() ? setup_.check_in_interval : kCheckInRetry);
-        if (!checked_in_ && absl::IsPermissionDenied(disk_bytes->status())) {
-          refusal_ = disk_bytes->status();
+            now + jitter_.Around(disk->ok() ? setup_.check_in_interval : kCheckInRetry);
+        if (!checked_in_ && absl::IsPermissionDenied(disk->status())) {
+          refusal_ = disk->status();
         }
-        if (!disk_bytes->ok()) return;
+        if (!disk->ok()) return;
         checked_in_ = true;
-        greeting_.mutable_offer()->mutable_machine()->set_disk_bytes(**disk_bytes);
+        pb::AgentReport& machine = *greeting_.mutable_offer()->mutable_machine();
+        machine.set_disk_bytes((*disk)->disk_bytes());
+        *machine.mutable_replica_bytes() = (*disk)->replica_bytes();
       });
 }
 

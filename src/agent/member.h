@@ -16,7 +16,8 @@ enum AgentLane : uint32_t {
   kLinkLane,
   kLogLane,
   kHandoverLane,
-  kParcelLane
+  kParcelLane,
+  kAnswerLane
 };
 
 struct MemberSetup {
@@ -81,6 +82,7 @@ class Member {
   void StartCheckIn(Time now, CheckIn check_in);
   void OnNotice(const pb::Notice& notice);
   void AnswerIfAsked(ConnectionId connection, const pb::LogQuery& query);
+  void AnswerHandover(ConnectionId connection, pb::HandoverQuestion question);
   void TakeParcel(ConnectionId connection, pb::Parcel parcel);
   void GiveUpName();
 

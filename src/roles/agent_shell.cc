@@ -20,6 +20,7 @@
 #include "os/sleep.h"
 #include "roles/children.h"
 #include "roles/handover.h"
+#include "roles/handover_records.h"
 #include "roles/link_trial.h"
 #include "roles/memory_warmer.h"
 #include "roles/own_address.h"
@@ -109,7 +110,7 @@ class AgentShell : public Node, public AgentHost {
 
   Time Poll(Time now) override {
     const Time wake = agent_.Poll(now);
-    return children_ ? std::min(wake, children_->StartSpares(now)) : wake;
+    return children_ ? std::min({wake, children_->StartSpares(now), MeasureRoomIfDue(now)}) : wake;
   }
 
   Launcher& JoinJob(const pb::CurrentJob& job) override {
@@ -119,10 +120,15 @@ class AgentShell : public Node, public AgentHost {
     if (!machine_.whole_cluster()) setup.earlier_cpu_seconds = OwnCpuSeconds();
     setup.on_master_listens = [this] { agent_.OnMasterListens(); };
     setup.before_work = [this] { warmer_ = {}; };
+    handover_.OnJoin(job.job());
+    joined_ = job;
     return children_.emplace(*loop_, std::move(setup), job);
   }
 
-  void LeaveJob() override { children_.reset(); }
+  void LeaveJob() override {
+    children_.reset();
+    handover_.OnJoin("");
+  }
 
   pb::StoreMark RecallStoreMark(const std::string& job) override {
     return nightjar::RecallStoreMark(setup_.folder, job);
@@ -162,12 +168,13 @@ class AgentShell : public Node, public AgentHost {
 
   void LeaveStore() override { store_.Disconnect(); }
 
-  absl::StatusOr<uint64_t> OnCheckIn(const CheckIn& check_in) override {
+  absl::StatusOr<pb::AgentReport> OnCheckIn(const CheckIn& check_in) override {
     absl::Status adopted = AdoptUnsignedJob(store_, setup_.folder);
     NoteAgentHealth(setup_.folder, adopted.ok() ? check_in.ready : adopted);
     NJ_RETURN_IF_ERROR(LogRefusal("look for an earlier release's job", adopted));
     *known_.mutable_candidates() = check_in.known.candidates();
     *known_.mutable_reserves() = check_in.known.reserves();
+    handover_.SetCandidates(known_.candidates());
     RememberCluster(setup_.folder, known_);
     const std::string standing = !check_in.ready.ok() ? ""
                                  : check_in.seated    ? "in the cluster, as a master candidate"
@@ -176,7 +183,10 @@ class AgentShell : public Node, public AgentHost {
       spdlog::info("{}", standing.empty() ? "lost touch with the cluster" : standing);
     }
     if (check_in.seated) store_.RenewCandidates().IgnoreError();  // The lease outlasts a miss.
-    return DescribeMachine(setup_.folder.root()).disk_bytes();
+    const std::map<std::string, uint64_t> held = setup_.folder.ReplicaBytes();
+    pb::AgentReport disk = DescribeMachine(setup_.folder.root());
+    disk.mutable_replica_bytes()->insert(held.begin(), held.end());
+    return disk;
   }
 
   void OnNotice(const pb::Notice& notice) override {
@@ -209,11 +219,29 @@ class AgentShell : public Node, public AgentHost {
     return status;
   }
   absl::Status TakeParcel(const pb::Parcel& parcel) override { return handover_.Take(parcel); }
+  pb::HandoverAnswer AnswerHandover(const pb::HandoverQuestion& question) override {
+    return AnswerFromStore(store_, question);
+  }
   pb::AgentLogs ReadLogs(const pb::LogQuery& query) override {
     return ReadJobLogs(setup_.folder, query);
   }
 
  private:
+  Time MeasureRoomIfDue(Time now) {
+    static constexpr Duration kInterval = 10s;
+    if (!machine_.runs_servers() || machine_.whole_cluster()) return Time::max();
+    if (now < next_measure_) return next_measure_;
+    auto bytes = std::make_shared<uint64_t>();
+    loop_->Run(
+        kCheckInLane,
+        [this, job = joined_, bytes] { *bytes = Children::MeasureRoom(setup_.folder, job); },
+        [this, now, job = joined_.job(), bytes] {
+          next_measure_ = now + kInterval;
+          if (children_) children_->OnRoomMeasured(job, *bytes);
+        });
+    return next_measure_ = Time::max();
+  }
+
   // Spares the others the wait for a master and a candidate that will not be heard again.
   void Resign() const {
     store_.UpdateCurrent(std::bind_front(&Agent::ReleaseClaim, &agent_)).IgnoreError();
@@ -260,6 +288,8 @@ class AgentShell : public Node, public AgentHost {
   Handover handover_{setup_.folder, store_, machine_.name()};
   std::jthread warmer_;
   std::optional<Children> children_;
+  pb::CurrentJob joined_;  // As the children were made.
+  Time next_measure_;
   Agent agent_;
 };
 
@@ -299,7 +329,8 @@ absl::Status ForgetName(const StateFolder& folder, bool held_servers, const absl
 // After a power cut, the network or DNS may come up later than the agent. False after a signal.
 bool AwaitOwnAddress(AgentOptions& options, const Descriptor& signals) {
   for (bool first = true;; first = false) {
-    const absl::StatusOr<pb::ListenSpec> listen = CompleteListenSpec(options.listen, options.store);
+    const absl::StatusOr<pb::ListenSpec> listen =
+        CompleteListenSpec(options.listen, options.store, options.seeds);
     if (listen.ok()) {
       options.listen = *listen;
       return true;

@@ -82,7 +82,7 @@ Children::Children(EventLoop& loop, ChildSetup setup, const pb::CurrentJob& job)
       setup_(std::move(setup)),
       job_(job.job()),
       custom_worker_(job.custom_worker()),
-      disk_bytes_(DescribeMachine(setup_.folder.root()).disk_bytes()),
+      disk_bytes_(MeasureRoom(setup_.folder, job)),
       server_disks_(setup_.folder.ServersOf(job_)) {
   if (custom_worker_ && setup_.program.empty()) setup_.worker_spares = 0;
 }
@@ -93,6 +93,12 @@ Children::~Children() {
     Children::Kill(pid);
     if (child.process.role() == pb::ProcessId::MASTER) loop_.Unwatch(child.channel.get());
   }
+}
+
+uint64_t Children::MeasureRoom(const StateFolder& folder, const pb::CurrentJob& job) {
+  // In this order, a file that is removed meanwhile is not missed by both.
+  const uint64_t held = folder.BytesLeftTo(job);
+  return held + DescribeMachine(folder.root()).disk_bytes();
 }
 
 fs::path Children::LogOf(const pb::ProcessId& process) const {

@@ -37,6 +37,13 @@ class Children : public Launcher {
   void WindDown() override;
   void Describe(pb::AgentReport& report) override;
 
+  // The disk that the job's servers may fill here, with what they already hold. Blocks.
+  static uint64_t MeasureRoom(const StateFolder& folder, const pb::CurrentJob& job);
+  // A file system may count removed files as free only later, and an operator may make room.
+  void OnRoomMeasured(const std::string& job, uint64_t bytes) {
+    if (job == job_) disk_bytes_ = std::max(disk_bytes_, bytes);
+  }
+
   // Returns when to call it again.
   Time StartSpares(Time now);
   // Takes what waitpid found. Returns the change, if the child is one that Start returned.
@@ -63,7 +70,7 @@ class Children : public Launcher {
   ChildSetup setup_;
   const std::string job_;
   const bool custom_worker_;
-  const uint64_t disk_bytes_;
+  uint64_t disk_bytes_;
   pb::AgentMessage news_;  // What every child should know.
 
   // Shared by the masters here, so that a paused one does not keep the port from its successor.

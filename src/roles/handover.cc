@@ -1,72 +1,23 @@
 #include "roles/handover.h"
 
-#include <absl/random/random.h>
-#include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
 
-#include "master/sizing.h"
-#include "master/stored_files.h"
-#include "protocol/shard_map.h"
+#include "protocol/cluster_frames.h"
+#include "roles/handover_records.h"
 #include "roles/parcels.h"
-#include "store/earlier_jobs.h"
-#include "submit/roster.h"
+#include "submit/ask.h"
 
 namespace nightjar {
 namespace {
 
 constexpr Duration kRecordedWithin = 5s;
 constexpr Duration kRecordRetry = 200ms;
+constexpr Duration kHandoverAnswerPatience = 15s;
 
-bool HoldsShardOf(const pb::JobSpec& job, const pb::MasterState& state, ServerId server,
-                  const std::string& agent) {
-  const auto is_there = [&](ServerId id) { return ExpectsFilesOn(state, id, agent); };
-  return is_there(server) || std::ranges::any_of(ShardMap(job).PeersOf(server), is_there);
-}
-
-// The machines on which the server could run, best first.
-std::vector<pb::AgentReport> FindHeirs(const pb::JobSpec& job, const pb::MasterState& state,
-                                       ServerId server, const Roster& roster) {
-  const Needs needs(job);
-  std::map<std::string, uint32_t> servers_on;
-  for (const pb::ServerState& each : state.servers()) {
-    if (!each.attempt().has_machine()) continue;
-    ++servers_on[state.machines(static_cast<int>(each.attempt().machine())).name()];
-  }
-  std::map<std::string, int> peers_in;  // By domain.
-  std::vector<pb::AgentReport> heirs;
-  for (const pb::AgentRecord& agent : roster.ours) {
-    const pb::AgentReport& machine = agent.machine();
-    if (machine.draining() || !machine.runs_servers()) continue;
-    if (HoldsShardOf(job, state, server, machine.name())) {
-      if (!machine.domain().empty()) ++peers_in[machine.domain()];
-    } else if (servers_on[machine.name()] < needs.ServersOn(machine)) {
-      heirs.push_back(machine);
-    }
-  }
-  // Peers that drain together should not choose the same one.
-  if (!heirs.empty())
-    std::rotate(heirs.begin(), heirs.begin() + server % std::ssize(heirs), heirs.end());
-  std::ranges::stable_sort(heirs, {}, [&](const pb::AgentReport& machine) {
-    return std::tuple(peers_in[machine.domain()], servers_on[machine.name()],
-                      machine.runs_workers());
-  });
-  return heirs;
-}
-
-// The heir itself if it has a seat. Otherwise any that stays, so that another try may go another
-// way.
-std::string ChooseCarrier(const Roster& roster, const std::string& heir) {
-  std::vector<pb::Seat> seats = roster.seats;
-  std::ranges::shuffle(seats, absl::BitGen());
-  const auto rank = [&](const pb::Seat& seat) {
-    const auto stays = [&](const pb::AgentRecord& agent) {
-      return agent.machine().name() == seat.agent() && !agent.machine().draining();
-    };
-    return std::pair(seat.agent() != heir, std::ranges::none_of(roster.ours, stays));
-  };
-  return std::ranges::min(seats, {}, rank).address();
+absl::Status StatusOfAnswer(const pb::HandoverAnswer& answer) {
+  return {static_cast<absl::StatusCode>(answer.code()), answer.error()};
 }
 
 }  // namespace
@@ -81,36 +32,109 @@ absl::Status Handover::Run(const pb::CurrentJob& job) {
 
 absl::Status Handover::Take(const pb::Parcel& parcel) {
   unrecorded_until_ = Time::max();
-  absl::Status status = TakeParcel(folder_, parcel);
+  absl::Status status =
+      IsBlockedByOldFiles(folder_, parcel) ? RemoveStaleFiles(parcel) : absl::OkStatus();
+  if (status.ok()) status = TakeParcel(folder_, parcel);
   unrecorded_until_ = Time::clock::now() + kRecordedWithin;
   return status;
 }
 
-absl::Status Handover::MoveServer(const pb::CurrentJob& job, uint32_t server) {
-  NJ_ASSIGN_OR_RETURN(const MasterLog log, store_.ReadMaster(job.job()));
-  NJ_ASSIGN_OR_RETURN(const std::optional<pb::MasterState> state, log.State());
-  if (!state || state->outdated() || !ExpectsFilesOn(*state, server, agent_)) {
-    return absl::OkStatus();
+void Handover::OnJoin(const std::string& job) {
+  const std::scoped_lock lock(joining_);
+  joined_ = job;
+  ++joins_;
+}
+
+void Handover::SetCandidates(const pb::Candidates& candidates) {
+  const std::scoped_lock lock(asking_);
+  candidates_.clear();
+  for (const pb::Seat& seat : candidates.seats()) candidates_.push_back(seat.address());
+}
+
+absl::StatusOr<pb::HandoverAnswer> Handover::Ask(pb::HandoverQuestion question) {
+  std::unique_lock lock(asking_);
+  const std::vector<std::string> candidates = candidates_;
+  lock.unlock();
+  question.set_agent(agent_);
+  pb::ClusterMessage message;
+  *message.mutable_handover_question() = question;
+  absl::Status refusal;
+  for (const absl::StatusOr<std::string>& frame :
+       AskAll(store_.secret(), candidates, FrameType::kCluster, message.SerializeAsString(),
+              kHandoverAnswerPatience)) {
+    const auto reply = frame.ok() ? ParseCluster(FrameType::kCluster, *frame) : std::nullopt;
+    if (!reply || !reply->has_handover_answer()) continue;
+    const absl::Status status = StatusOfAnswer(reply->handover_answer());
+    if (status.ok()) return reply->handover_answer();
+    if (!absl::IsUnavailable(status)) refusal.Update(status);
   }
-  NJ_ASSIGN_OR_RETURN(const pb::JobRecord record, store_.ReadJob(job.job()));
-  NJ_ASSIGN_OR_RETURN(const Roster roster, ReadRoster(store_));
-  absl::Status status = absl::UnavailableError(
-      absl::StrCat("no machine has room for server ", server, " and no other copy of its shards"));
-  for (const pb::AgentReport& heir : FindHeirs(record.spec(), *state, server, roster)) {
+  NJ_RETURN_IF_ERROR(refusal);
+  // The candidates may all be draining too, or cut off from the store.
+  pb::HandoverAnswer own = AnswerFromStore(store_, question);
+  NJ_RETURN_IF_ERROR(StatusOfAnswer(own));
+  return own;
+}
+
+// A machine that was away when its server moved still has the old folder, and only a master would
+// have it removed. The sender's view may be out of date, so the store is asked again.
+absl::Status Handover::RemoveStaleFiles(const pb::Parcel& parcel) {
+  std::unique_lock lock(joining_);
+  const uint64_t joins = joins_;
+  lock.unlock();
+  pb::HandoverQuestion question;
+  question.set_kind(pb::HandoverQuestion::CHECK_STALE);
+  question.set_job(parcel.job());
+  question.set_run(parcel.run());
+  question.set_server(parcel.server());
+  NJ_RETURN_IF_ERROR(Ask(question).status());
+  lock.lock();
+  if (joins != joins_ || joined_ == parcel.job()) {
+    return absl::FailedPreconditionError("it may be using its files of that server");
+  }
+  NJ_ASSIGN_OR_RETURN(const std::filesystem::path aside,
+                      folder_.SetServerAside(parcel.job(), parcel.server()));
+  lock.unlock();
+  std::error_code ignored;
+  std::filesystem::remove_all(aside, ignored);
+  return absl::OkStatus();
+}
+
+absl::Status Handover::Record(pb::HandoverQuestion question) {
+  question.set_kind(pb::HandoverQuestion::READ_SEQUENCE);
+  NJ_ASSIGN_OR_RETURN(const pb::HandoverAnswer read, Ask(question));
+  question.set_kind(pb::HandoverQuestion::RECORD);
+  question.set_sequence(read.sequence());
+  return Ask(question).status();
+}
+
+absl::Status Handover::MoveServer(const pb::CurrentJob& job, uint32_t server) {
+  std::set<uint32_t>& moved = moved_[{job.job(), job.run()}];
+  pb::HandoverQuestion question;
+  question.set_job(job.job());
+  question.set_run(job.run());
+  question.set_server(server);
+  question.mutable_moved()->Add(moved.begin(), moved.end());
+  NJ_ASSIGN_OR_RETURN(const pb::HandoverAnswer found, Ask(question));
+  absl::Status status;
+  for (const pb::HandoverAnswer::Heir& heir : found.heirs()) {
     pb::Parcel label;
-    label.set_agent(heir.name());
+    label.set_agent(heir.machine().name());
     label.set_job(job.job());
+    label.set_run(job.run());
     label.set_server(server);
-    status = SendFolder(folder_, label, store_.secret(), ChooseCarrier(roster, heir.name()), stop_);
+    status = SendFolder(folder_, label, store_.secret(), heir.carrier(), stop_);
     if (!status.ok()) continue;
+    *question.mutable_to() = heir.machine();
     while (!stop_) {
-      status = Record(job, record.spec(), server, heir);
-      if (!absl::IsUnavailable(status) && !absl::IsAborted(status)) break;
+      status = Record(question);
+      // The heir takes no second copy, so only a verdict ends the tries.
+      if (status.ok() || absl::IsFailedPrecondition(status) || absl::IsNotFound(status)) break;
       std::this_thread::sleep_for(kRecordRetry);
     }
     if (stop_) return absl::CancelledError("the agent is leaving");
     NJ_RETURN_IF_ERROR(status);
-    spdlog::info("server {} of job {} has moved to {}", server, job.job(), heir.host());
+    moved.insert(server);
+    spdlog::info("server {} of job {} has moved to {}", server, job.job(), heir.machine().host());
     std::error_code ignored;
     if (const auto aside = folder_.SetServerAside(job.job(), server); aside.ok()) {
       std::filesystem::remove_all(*aside, ignored);
@@ -118,25 +142,6 @@ absl::Status Handover::MoveServer(const pb::CurrentJob& job, uint32_t server) {
     break;
   }
   return status;
-}
-
-absl::Status Handover::Record(const pb::CurrentJob& job, const pb::JobSpec& spec, uint32_t server,
-                              const pb::AgentReport& to) const {
-  // In this order, since a run that starts after the check must save before it acts.
-  NJ_ASSIGN_OR_RETURN(MasterLog log, store_.ReadMaster(job.job()));
-  NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> current, store_.ReadCurrent());
-  NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, log.State());
-  const pb::CurrentJob* latest = FindJobRecord(current.record, job.job());
-  if (!state || latest == nullptr || latest->run() != job.run()) {
-    return absl::FailedPreconditionError("the job has been resumed or forgotten");
-  }
-  // A save whose reply was lost may have landed.
-  if (!ExpectsFilesOn(*state, server, agent_)) return absl::OkStatus();
-  if (HoldsShardOf(spec, *state, server, to.name())) {
-    return absl::FailedPreconditionError("another copy of its shards has gone to that machine");
-  }
-  NoteFilesMoved(*state, server, agent_, to);
-  return log.Save(log.attempt(), *state);
 }
 
 }  // namespace nightjar

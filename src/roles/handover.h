@@ -2,11 +2,14 @@
 // suspended, or have ended and can be resumed.
 //
 // Such a job's files do not change, so an exact copy is as good as they are. The agent copies them
-// to another machine, and then says so in the job's saved state. That save fails if a master has
-// taken over meanwhile.
+// to another machine, and then has a candidate say so in the job's saved state. That save fails if
+// a master has taken over meanwhile.
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
 
 #include "protocol/cluster.pb.h"
 #include "store/job_store.h"
@@ -25,17 +28,28 @@ class Handover {
   absl::Status Run(const pb::CurrentJob& job);
   // Receives a piece of another machine's files.
   absl::Status Take(const pb::Parcel& parcel);
+  // To be called before the agent uses a job's files, and with no name once it has left that job.
+  void OnJoin(const std::string& job);
+  void SetCandidates(const pb::Candidates& candidates);
   // Makes Run return soon.
   void Stop() { stop_ = true; }
 
  private:
+  absl::Status RemoveStaleFiles(const pb::Parcel& parcel);
   absl::Status MoveServer(const pb::CurrentJob& job, uint32_t server);
-  absl::Status Record(const pb::CurrentJob& job, const pb::JobSpec& spec, uint32_t server,
-                      const pb::AgentReport& to) const;
+  absl::Status Record(pb::HandoverQuestion question);
+  absl::StatusOr<pb::HandoverAnswer> Ask(pb::HandoverQuestion question);
 
   const StateFolder& folder_;
   const JobStore& store_;
   const std::string& agent_;
+  // The servers that Run has moved, by job and run.
+  std::map<std::pair<std::string, uint32_t>, std::set<uint32_t>> moved_;
+  std::mutex asking_;  // Guards the next.
+  std::vector<std::string> candidates_;
+  std::mutex joining_;  // Guards the next two.
+  std::string joined_;
+  uint64_t joins_ = 0;
   std::atomic<bool> stop_ = false;
   std::atomic<Time> unrecorded_until_ = Time();  // The store may not yet list what was taken.
 };

@@ -40,7 +40,8 @@ std::optional<std::string> AddressTowards(const std::string& host) {
   return inet_ntop(AF_INET, &own.sin_addr, text.data(), text.size());
 }
 
-absl::StatusOr<std::string> DefaultHost(const std::string& store_url) {
+absl::StatusOr<std::string> DefaultHost(const std::string& store_url,
+                                        const std::vector<std::string>& seeds) {
   std::smatch members;
   if (!std::regex_search(store_url, members, std::regex("^etcds?://([^/]+)"))) return kLoopback;
   const std::vector<std::string> addresses = absl::StrSplit(members.str(1), ',');
@@ -52,7 +53,17 @@ absl::StatusOr<std::string> DefaultHost(const std::string& store_url) {
     if (address && !IsLoopback(*address)) return *address;
     if (address || host.starts_with('[') || RouteTowards(host, AF_INET6)) return kEveryInterface;
   }
-  return absl::UnavailableError("no member of etcd has a name that resolves and a route");
+  for (const std::string& seed : seeds) {
+    const std::string host = seed.substr(0, seed.rfind(':'));
+    // A seed may be this machine, and a way to itself does not show that the network is up.
+    const std::optional<std::string> address = AddressTowards(host);
+    if (address && !IsLoopback(*address)) return *address;
+    if (address || IsLoopback(host)) continue;
+    if (host.starts_with('[') || RouteTowards(host, AF_INET6)) return kEveryInterface;
+  }
+  return absl::UnavailableError(
+      "no member of etcd, and no address of --join, has a name that resolves and a route. With "
+      "--host, the agent does not wait for that");
 }
 
 std::string MachineName() {
@@ -64,10 +75,11 @@ std::string MachineName() {
 }  // namespace
 
 absl::StatusOr<pb::ListenSpec> CompleteListenSpec(pb::ListenSpec given,
-                                                  const std::string& store_url) {
+                                                  const std::string& store_url,
+                                                  const std::vector<std::string>& seeds) {
   const std::string advertised = given.advertised_host();
   if (given.host().empty() && advertised.empty()) {
-    NJ_ASSIGN_OR_RETURN(*given.mutable_host(), DefaultHost(store_url));
+    NJ_ASSIGN_OR_RETURN(*given.mutable_host(), DefaultHost(store_url, seeds));
   } else if (given.host().empty()) {
     const char* every_interface = absl::StrContains(advertised, ':') ? "::" : kEveryInterface;
     given.set_host(IsLoopback(advertised) ? advertised : every_interface);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "protocol/agent.pb.h"
@@ -9,8 +10,10 @@ namespace nightjar {
 
 // Fills in the hosts that the user left out. Whoever shares the store can probably reach the
 // address from which this machine reaches it; with an embedded store, that is loopback.
-// Unavailable while this machine has no way to the store.
+// An agent that joins through `seeds` may have a way only to those. Unavailable while this machine
+// has a way to neither.
 absl::StatusOr<pb::ListenSpec> CompleteListenSpec(pb::ListenSpec given,
-                                                  const std::string& store_url);
+                                                  const std::string& store_url,
+                                                  const std::vector<std::string>& seeds = {});
 
 }  // namespace nightjar

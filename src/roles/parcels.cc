@@ -57,7 +57,24 @@ absl::Status PutInPlace(const std::filesystem::path& incoming, const std::filesy
   return above->SyncNames();
 }
 
+bool HasFolderFor(const StateFolder& state, const pb::Parcel& parcel) {
+  return std::ranges::count(state.ServersOf(parcel.job()), parcel.server()) > 0;
+}
+
+// An empty folder, which says that the server's folder was handed over after this run. Its sender
+// may record that at any time until the job runs again.
+std::filesystem::path MarkOfDelivery(const StateFolder& state, const pb::Parcel& parcel) {
+  return absl::StrCat(state.server(parcel.job(), parcel.server()).string(), "-taken-",
+                      parcel.run());
+}
+
 }  // namespace
+
+bool IsBlockedByOldFiles(const StateFolder& state, const pb::Parcel& parcel) {
+  std::error_code error;
+  return IsJobId(parcel.job()) && HasFolderFor(state, parcel) &&
+         !std::filesystem::exists(MarkOfDelivery(state, parcel), error) && !error;
+}
 
 absl::Status SendFolder(const StateFolder& state, pb::Parcel label, const std::string& secret,
                         const std::string& candidate, const std::atomic<bool>& stop) {
@@ -91,8 +108,8 @@ absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel) {
   if (!IsJobId(parcel.job()) || parcel.file().find('/') != std::string::npos) {
     return absl::InvalidArgumentError("that is no server's file");
   }
-  if (std::ranges::count(state.ServersOf(parcel.job()), parcel.server()) > 0) {
-    return absl::AlreadyExistsError("it has older files of that server");
+  if (HasFolderFor(state, parcel)) {
+    return absl::AlreadyExistsError("it has other files of that server");
   }
   const std::filesystem::path place = state.server(parcel.job(), parcel.server());
   const std::filesystem::path copies = absl::StrCat(place.string(), "-incoming");
@@ -101,6 +118,7 @@ absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel) {
   // A copy that was broken off gives way to the next.
   if (!std::filesystem::exists(incoming, ignored)) std::filesystem::remove_all(copies, ignored);
   NJ_RETURN_IF_ERROR(MakeFolders(incoming));
+  if (parcel.has_files()) NJ_RETURN_IF_ERROR(MakeFolders(MarkOfDelivery(state, parcel)));
   absl::Status status = parcel.has_files() ? PutInPlace(incoming, place, parcel.files())
                                            : AppendParcel(incoming / parcel.file(), parcel);
   if (parcel.has_files() || !status.ok()) std::filesystem::remove_all(copies, ignored);

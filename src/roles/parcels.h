@@ -13,6 +13,9 @@ namespace nightjar {
 absl::Status SendFolder(const StateFolder& state, pb::Parcel label, const std::string& secret,
                         const std::string& candidate, const std::atomic<bool>& stop);
 
+// Whether the server has a folder here that was not handed over since the job's last run.
+bool IsBlockedByOldFiles(const StateFolder& state, const pb::Parcel& parcel);
+
 // Blocks. The folder appears only when it is whole, and never replaces one that is there.
 absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel);
 

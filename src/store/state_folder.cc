@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -52,6 +53,25 @@ void RemoveTree(const fs::path& path) {
   fs::remove_all(path, ignored);
 }
 
+// Files may come and go meanwhile.
+uint64_t BytesUnder(const fs::path& folder) {
+  uint64_t bytes = 0;
+  std::error_code gone;
+  for (fs::directory_iterator entry(folder, gone), end; entry != end; entry.increment(gone)) {
+    struct stat file {};
+    if (lstat(entry->path().c_str(), &file) != 0) continue;
+    bytes += S_ISDIR(file.st_mode) ? BytesUnder(entry->path())
+                                   : static_cast<uint64_t>(file.st_blocks) * S_BLKSIZE;
+  }
+  return bytes;
+}
+
+bool KeepsReplicasOf(const pb::CurrentJob& current, const std::string& job) {
+  if (job == current.job() || job > NewestJob(current)) return true;
+  const pb::CurrentJob* earlier = FindJobRecord(current, job);
+  return earlier != nullptr && NeedsReplicas(*earlier);
+}
+
 // The mark holds its version, a space and the sequence.
 absl::StatusOr<uint64_t> ReadSequence(const fs::path& mark) {
   std::ifstream file(mark);
@@ -90,6 +110,24 @@ std::vector<uint32_t> StateFolder::ServersOf(const std::string& job) const {
     ids.push_back(static_cast<uint32_t>(std::stoul(name)));
   }
   return ids;
+}
+
+std::map<std::string, uint64_t> StateFolder::ReplicaBytes() const {
+  std::map<std::string, uint64_t> bytes;
+  for (const std::string& job : JobsIn(root_ / "servers")) {
+    bytes[job] = BytesUnder(OfJob("servers", job));
+  }
+  return bytes;
+}
+
+uint64_t StateFolder::BytesLeftTo(const pb::CurrentJob& current) const {
+  uint64_t total = 0;
+  for (const auto& [job, bytes] : ReplicaBytes()) {
+    const bool is_ours = FindJobRecord(current, job) != nullptr ||
+                         ReadWord(OfJob(kClusterOf, job)).value_or("") == current.cluster();
+    if (job == current.job() || (is_ours && !KeepsReplicasOf(current, job))) total += bytes;
+  }
+  return total;
 }
 
 absl::Status StateFolder::PrepareServer(const std::string& job, uint32_t id) const {
@@ -138,11 +176,7 @@ void StateFolder::RemoveServersOfOtherJobs(const std::string& job,
 }
 
 void StateFolder::RemoveSpentJobs(const pb::CurrentJob& current, const std::string& cluster) const {
-  const auto is_needed = [&](const std::string& job) {
-    if (job == current.job() || job > NewestJob(current)) return true;
-    const pb::CurrentJob* earlier = FindJobRecord(current, job);
-    return earlier != nullptr && NeedsReplicas(*earlier);
-  };
+  const auto is_needed = [&](const std::string& job) { return KeepsReplicasOf(current, job); };
   for (const pb::CurrentJob& listed : JobRecords(current)) {
     if (!is_needed(listed.job())) RemoveServers(listed.job());  // A full disk takes no note.
     NoteJob(listed.job(), cluster);

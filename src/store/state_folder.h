@@ -11,6 +11,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,10 @@ class StateFolder {
   bool HasBeenUsed() const;
   bool HoldsServers() const;
   std::vector<uint32_t> ServersOf(const std::string& job) const;
+  // What each job's replicas take of the disk.
+  std::map<std::string, uint64_t> ReplicaBytes() const;
+  // What the current job's replicas take, and those that RemoveSpentJobs would remove.
+  uint64_t BytesLeftTo(const pb::CurrentJob& current) const;
   // Creates the server's folder, with an empty mark for NoteStoreSequence.
   absl::Status PrepareServer(const std::string& job, uint32_t id) const;
 

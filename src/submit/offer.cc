@@ -13,6 +13,7 @@
 #include "os/loopback.h"
 #include "os/open_file_limit.h"
 #include "protocol/shard_map.h"
+#include "store/earlier_jobs.h"
 #include "submit/queue_place.h"
 #include "submit/roster.h"
 
@@ -115,24 +116,36 @@ absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_dis
       static_cast<double>(room) / 1e9, servers_that_fit));
 }
 
-// Counts only the servers that cannot be anywhere but on the workers' machines.
-absl::Status CheckRoomForWorkers(const pb::JobSpec& job, const Offer& offer) {
-  uint64_t room = 0, servers = ShardMap(job).servers();
-  for (const pb::AgentReport& machine : offer) {
-    if (machine.whole_cluster()) return absl::OkStatus();
-    if (machine.runs_workers()) {
-      room += machine.memory_bytes();
-    } else {
-      servers -= std::min(servers, ServersThatFit(job, machine, /*with_disk=*/true));
-    }
-  }
+// A worker cannot use what is left over on several machines, so each is counted by itself. The
+// servers go wherever they leave room for the most workers.
+uint64_t WorkersThatFit(const pb::JobSpec& job, const Offer& offer) {
   const Needs needs(job);
-  const uint64_t left = room - std::min(room, servers * needs.server_memory);
-  if (left / needs.worker_memory >= job.workers()) return absl::OkStatus();
+  const uint64_t servers = ShardMap(job).servers();
+  // By the number of servers on the machines so far.
+  std::vector<uint64_t> most = {0};
+  for (const pb::AgentReport& machine : offer) {
+    const uint64_t fit = ServersThatFit(job, machine, /*with_disk=*/true);
+    std::vector<uint64_t> with_it(std::min(most.size() + fit, servers + 1));
+    for (uint64_t here = 0; here <= fit; ++here) {
+      const uint64_t left = machine.memory_bytes() - here * needs.server_memory;
+      const uint64_t workers = machine.runs_workers() ? left / needs.worker_memory : 0;
+      for (size_t before = 0; before < most.size() && before + here <= servers; ++before) {
+        with_it[before + here] = std::max(with_it[before + here], most[before] + workers);
+      }
+    }
+    most = std::move(with_it);
+  }
+  return most.back();
+}
+
+absl::Status CheckRoomForWorkers(const pb::JobSpec& job, const Offer& offer) {
+  if (std::ranges::any_of(offer, &pb::AgentReport::whole_cluster)) return absl::OkStatus();
+  const uint64_t workers = WorkersThatFit(job, offer);
+  if (workers >= job.workers()) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the job is too large: beside the servers, the machines have memory for %d of %d workers. "
       "Lower --workers or --weights, or use more machines",
-      left / needs.worker_memory, job.workers()));
+      workers, job.workers()));
 }
 
 }  // namespace
@@ -158,6 +171,10 @@ absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& reque
     // Once it has had to wait, it also waits until no more are arriving.
     if (lacking.empty() && (said.empty() || agents.size() <= seen)) {
       WarnIfSomeAreOnLoopback(agents);
+      // A record that cannot be read is the caller's to deal with.
+      if (const auto current = store.ReadCurrent(); current.ok()) {
+        AddSpentDisk(current->record, request, offer);
+      }
       return offer;
     }
     if (!lacking.empty() && Time::clock::now() - start > patience) {
@@ -221,6 +238,23 @@ void GiveNotice(const JobStore& store, const JobOptions& options) {
   notice.set_server_bytes(bytes);
   notice.set_beside_workers(beside_workers);
   if (bytes >= kLeastBytes) ReadRoster(store, &notice).IgnoreError();
+}
+
+void AddSpentDisk(const pb::CurrentJob& current, const JobRequest& request, Offer& offer) {
+  pb::CurrentJob next;
+  next.set_out(request.job.out);
+  next.set_priority(request.priority);
+  next = Succeed(current, next);
+  for (pb::AgentReport& machine : offer) {
+    for (const auto& [job, bytes] : machine.replica_bytes()) {
+      if (FindJobRecord(current, job) == nullptr) continue;
+      const pb::CurrentJob* kept = FindJobRecord(next, job);
+      // A local cluster keeps no earlier job.
+      if (machine.whole_cluster() || kept == nullptr || !NeedsReplicas(*kept)) {
+        machine.set_disk_bytes(machine.disk_bytes() + bytes);
+      }
+    }
+  }
 }
 
 Capacity CapacityOf(const Offer& offer) {

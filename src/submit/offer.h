@@ -13,7 +13,7 @@ namespace nightjar {
 using Offer = std::vector<pb::AgentReport>;
 
 // Agents may still be starting, so this waits a while for enough of them, and says so on stderr.
-// It gives up as soon as `still_wanted` fails.
+// It gives up as soon as `still_wanted` fails. The offer includes what AddSpentDisk adds.
 absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& request,
                                   const std::function<absl::Status()>& still_wanted);
 
@@ -23,6 +23,9 @@ absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request);
 
 // Tells idle agents how much memory a server will need, if that is large and known before planning.
 void GiveNotice(const JobStore& store, const JobOptions& options);
+
+// Counts as free the disk of the replicas that a new job for this request would make spent.
+void AddSpentDisk(const pb::CurrentJob& current, const JobRequest& request, Offer& offer);
 
 Capacity CapacityOf(const Offer& offer);
 

@@ -80,6 +80,35 @@ TEST(OfferTest, WorkersWithLargeStepsNeedMoreMemory) {
   EXPECT_FALSE(CheckFits(job, offer).ok());
 }
 
+TEST(OfferTest, AWorkerCannotSpanMachines) {
+  pb::JobSpec job = FullNight();
+  job.set_servers(3);
+  job.mutable_matrices(0)->set_rows(10'000'000);  // 100 MB of memory for each server.
+  const Offer offer = OfferOf(0, 3, true, 220'000'000);
+  job.set_workers(3);
+  EXPECT_TRUE(CheckFits(job, offer).ok());
+  job.set_workers(4);
+  EXPECT_FALSE(CheckFits(job, offer).ok());
+}
+
+TEST(OfferTest, OnlyReplicasThatTheNewJobDiscardsCountAsFree) {
+  pb::CurrentJob current;
+  current.set_job("cancelled");
+  current.set_out("model");
+  current.set_ended(true);
+  const auto free_for = [&](const std::string& out) {
+    Offer offer = OfferOf(1, 0, false);
+    (*offer[0].mutable_replica_bytes())["cancelled"] = kGiB;
+    (*offer[0].mutable_replica_bytes())["another cluster's"] = kGiB;
+    JobRequest request;
+    request.job.out = out;
+    AddSpentDisk(current, request, offer);
+    return offer[0].disk_bytes();
+  };
+  EXPECT_EQ(free_for("model"), 33 * kGiB);
+  EXPECT_EQ(free_for("other"), 32 * kGiB);
+}
+
 TEST(OfferTest, ASpreadJobNeedsRoomForEveryReplica) {
   pb::JobSpec job = FullNight();
   job.set_spread_replicas(true);

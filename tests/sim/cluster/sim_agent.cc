@@ -91,9 +91,11 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     return absl::OkStatus();
   }
   void LeaveStore() override { client_.Disconnect(); }
-  absl::StatusOr<uint64_t> OnCheckIn(const CheckIn& check_in) override {
+  absl::StatusOr<pb::AgentReport> OnCheckIn(const CheckIn& check_in) override {
     machine_.known_cluster() = check_in.known;
-    return uint64_t{100} << 30;
+    pb::AgentReport disk;
+    disk.set_disk_bytes(uint64_t{100} << 30);
+    return disk;
   }
   void OnNotice(const pb::Notice&) override {}
   // A simulated hang is the process's, never the disk's.
