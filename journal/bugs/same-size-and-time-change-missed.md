@@ -7,7 +7,7 @@
 **Fix.** A job is skipped only on proof. For local files that is a digest of their inodes and those inodes' times of change, which no program can set. On S3 it is the ETag.
 Otherwise `train` reads the files and compares their rows with the digests that training stored. A difference exits 2 and names the file. A repeat of a cluster's finished job is checked likewise.
 
-**Cost.** A rerun reads the night once if it is on a web server, if its inodes have changed, as by `chmod`, or if it names only some of the files. With other columns or labels, such a rerun exits 2 and not 0.
+**Cost.** A rerun reads the night once if it is on a web server, if its inodes have changed, as by `chmod`, or if it names only some of the files. With other labels, such a rerun exits 2 and not 0. With other columns or types, [nothing is compared](untouched-file-said-changed.md).
 A night without a fingerprint, from 0.2.0 or a worker without a `Feed`, is still known by stamps.
 
 **Test.** `tests/bugs/jobs/same-size-and-time-change-missed.py`, and `test_a_change_that_keeps_size_and_time` in `tests/cluster/test_known_nights.py`. All its three cases exited 0 before.

@@ -6,11 +6,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "gate/column_signal.h"
 #include "gate/hours.h"
 #include "gate/input_checks.h"
 #include "gate/model_checks.h"
-#include "gate/periods.h"
 #include "gate/profile.h"
 #include "gate/refusal.h"
 #include "gate/repeats.h"
@@ -173,10 +171,8 @@ pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
   pb::Night night = NightOf(job, evidence);
   *night.mutable_hours() = plan.hours();
   *night.mutable_slices() = plan.slices();
-  *night.mutable_periods() = plan.periods();
   night.mutable_faults()->Add(findings.faults().begin(), findings.faults().end());
   pb::GateRecord record;
-  NoteHourlyVolume(plan, night, record);
   Nights& nights = *record.mutable_nights() = plan.parent().nights();
   const bool ratings = job.input().format() == pb::InputSpec::RATINGS;
   if (!plan.parent_binds() &&
@@ -243,11 +239,9 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   CountHoursInColumns(train.spec, spread, *plan.mutable_hours());
   KeepClocks(plan.parent().nights(), *plan.mutable_hours());
   *plan.mutable_slices() = TallySlices(job.input(), spread.rows, plan.sample());
-  plan.mutable_slices()->set_signals(MeasureSignals(job.input(), spread.rows, plan.sample()));
-  *plan.mutable_periods() = FindPeriods(train, spread, plan.parent().nights().empty());
 
   Findings findings(plan);
-  CheckSample(train, plan, !job.init().empty(), findings);
+  CheckSample(train, plan, findings);
   if (parent && plan.parent_binds()) {
     CheckColumnsRemain(parent->index.job().input(), job.input(), plan.parent().sample(), findings);
     const auto spell = [&](int column, uint32_t value) {

@@ -7,7 +7,6 @@
 #include <cmath>
 
 #include "gate/hours.h"
-#include "gate/periods.h"
 #include "gate/profile.h"
 #include "gate/series.h"
 #include "input/encode/column_encoder.h"
@@ -107,10 +106,9 @@ bool HasLostValues(const pb::ColumnProfile& before, const pb::ColumnProfile& now
 
 // New values harm only a column that the model relies on, unlike an A/B label or an app's version.
 // Where the clicks are too few to tell, a column of many values is trusted to matter once it has
-// been steady for a night, or if another one goes with it. Ids that last a day are steady for an
-// hour too.
+// been steady for a night, or if another one goes with it.
 void CheckValues(const InputSurvey& input, const pb::SampleProfile& parent,
-                 const pb::SampleProfile& sample, bool hourly, Findings& findings) {
+                 const pb::SampleProfile& sample, Findings& findings) {
   const auto rows = static_cast<double>(std::min(parent.rows(), sample.rows()));
   std::vector<pb::ColumnProfile> lost;
   for (size_t column = 0; const pb::ColumnProfile& now : sample.columns()) {
@@ -131,9 +129,8 @@ void CheckValues(const InputSurvey& input, const pb::SampleProfile& parent,
   }
   const bool swapped = std::ranges::count_if(lost, IsVocabulary) >= 2;
   for (const pb::ColumnProfile& before : lost) {
-    const bool presumed =
-        before.values() > kFewValues && MayPredict(before, parent) &&
-        (IsVocabulary(before) ? before.has_kept() || swapped : before.has_kept() && !hourly);
+    const bool presumed = before.values() > kFewValues && MayPredict(before, parent) &&
+                          (before.has_kept() || (swapped && IsVocabulary(before)));
     const bool is_whole_row = parent.features_per_row() > 0;
     if (Predicts(before, parent) || presumed || is_whole_row ||
         (IsSpreadNumber(before) && IsSpreadNumber(*FindColumn(sample, before.name())))) {
@@ -205,8 +202,7 @@ void CheckLeaks(const pb::SampleProfile& parent, const pb::SampleProfile& sample
 
 }  // namespace
 
-void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, bool warm,
-                 Findings& findings) {
+void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& findings) {
   CheckSampledLabels(input, plan, findings);
   const pb::SampleProfile& parent = plan.parent().sample();
   const bool comparable = std::min(parent.rows(), plan.sample().rows()) >= kLeastProfileRows;
@@ -215,9 +211,7 @@ void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, bool warm,
     CheckLeaks(parent, plan.sample(), findings);
   }
   if (!plan.parent_binds()) return;
-  // A period's volume may be of trials, which only training counts.
-  if (const auto reason = OddVolume(plan.parent().nights(), input.estimated_rows, kEstimateDoubt);
-      reason && !LeastVolumeOfPeriod(plan, warm)) {
+  if (const auto reason = OddVolume(plan.parent().nights(), input.estimated_rows, kEstimateDoubt)) {
     findings.Add(Check::kVolume, *reason);
   }
   if (const auto reason = MissingHours(plan.parent().nights(), plan.hours())) {
@@ -227,7 +221,7 @@ void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, bool warm,
   if (!comparable) return;
   findings.Complete({Check::kEmpty, Check::kUnseen});
   CheckRepeats(parent, plan.sample(), findings);
-  CheckValues(input, parent, plan.sample(), HourlyPeriod(plan) != nullptr, findings);
+  CheckValues(input, parent, plan.sample(), findings);
   CheckRowLength(parent, plan.sample(), findings);
 }
 

@@ -5,9 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "gate/column_signal.h"
 #include "gate/input_checks.h"
-#include "gate/periods.h"
 #include "gate/series.h"
 
 namespace nightjar {
@@ -101,11 +99,6 @@ bool SomeColumnPredicts(const pb::SampleProfile& sample) {
   });
 }
 
-// Dropping a column on purpose loses some signal too, and --accept worse must cover that.
-Check CheckOfSignal(const pb::Night& night) {
-  return night.relative_loss() < 1 ? Check::kWorse : Check::kNoSignal;
-}
-
 // Labels or columns that were joined to the wrong rows leave every total and every share as it was.
 void CheckSignal(const pb::GatePlan& plan, const pb::Night& night, bool warm, Findings& findings) {
   const Nights& nights = plan.parent().nights();
@@ -123,7 +116,8 @@ void CheckSignal(const pb::GatePlan& plan, const pb::Night& night, bool warm, Fi
       warm && alike.size() <= 2 && (night.relative_loss() - 1) * nats > 2 * kSureNats &&
       SomeColumnPredicts(plan.parent().sample()) && !SomeColumnPredicts(plan.sample());
   if (!fell && !vanished) return;
-  findings.Add(CheckOfSignal(night),
+  // Dropping a column on purpose loses some signal too, and --accept worse must cover that.
+  findings.Add(night.relative_loss() < 1 ? Check::kWorse : Check::kNoSignal,
                absl::StrFormat("the training loss is %.3f of a constant's, and the parent's was "
                                "%.3f: the labels, or some columns, may be on the wrong rows",
                                night.relative_loss(), last.relative_loss()));
@@ -157,19 +151,13 @@ void CheckTotals(const pb::JobSpec& job, const pb::GatePlan& plan, const pb::Nig
   if (!plan.parent_binds()) return;
   findings.Complete({Check::kVolume, PredictsRatings(job) ? Check::kRatings : Check::kClickRate});
   const Nights& nights = plan.parent().nights();
-  const std::optional<double> least = LeastVolumeOfPeriod(plan, !job.init().empty());
-  if (!least || static_cast<double>(Impressions(night)) < *least) {
-    if (const auto reason = OddVolume(nights, night.rows(), 1))
-      findings.Add(Check::kVolume, *reason);
-    if (const auto reason = OddTrials(nights, night)) findings.Add(Check::kVolume, *reason);
-  }
-  if (const auto reason = LostSignals(job.input(), plan))
-    findings.Add(CheckOfSignal(night), *reason);
+  if (const auto reason = OddVolume(nights, night.rows(), 1)) findings.Add(Check::kVolume, *reason);
   if (PredictsRatings(job)) {
     const auto reason = OddMeanRating(nights, night, plan.sample().label_deviation());
     if (reason) findings.Add(Check::kRatings, *reason);
     return CheckRatingsSignal(nights, night, findings);
   }
+  if (const auto reason = OddTrials(nights, night)) findings.Add(Check::kVolume, *reason);
   if (const auto reason = OddClickRate(nights, night)) findings.Add(Check::kClickRate, *reason);
   CheckEase(plan, night, findings);
   CheckSignal(plan, night, !job.init().empty(), findings);
@@ -254,14 +242,14 @@ bool TooManyDamaged(const pb::JobSpec& job, double damaged, double sound) {
 
 // Clicks are rare, so a share of damaged lines that is allowed can hold most of them.
 void CheckLostClicks(const pb::JobSpec& job, double lost, double clicks, double damaged_share,
-                     const char* where, Findings& findings) {
+                     const char* where, Check check, Findings& findings) {
   const double by_chance = damaged_share * clicks;
   if (lost <= by_chance + kSureDeviations * std::sqrt(by_chance + 1) ||
       !TooManyDamaged(job, lost, clicks)) {
     return;
   }
   findings.AddFault(
-      Check::kLostClicks, absl::StrCat("lost ", where, " clicks"), lost / (clicks + 1),
+      check, absl::StrCat("lost ", where, " clicks"), lost / (clicks + 1),
       absl::StrFormat("%.0f of %.0f %s clicks are on damaged lines", lost, lost + clicks, where));
 }
 
@@ -269,16 +257,18 @@ void CheckHeldOutRows(const pb::JobSpec& job, const pb::Night& night, const Metr
                       Findings& findings) {
   const auto rows = static_cast<double>(scores.rows);
   const auto damaged = static_cast<double>(scores.rows_skipped);
-  if (TooManyDamaged(job, damaged, rows)) {
+  const bool too_many = TooManyDamaged(job, damaged, rows);
+  if (too_many) {
     findings.AddFault(
         Check::kHeldOut, kDamagedHeldOutLines, damaged / (rows + 1),
         absl::StrFormat("%.0f of %.0f held-out lines are damaged, more than the %g%% allowed",
                         damaged, damaged + rows, 100 * job.input().max_damaged_share()));
   }
   if (PredictsRatings(job) || !scores.label_mean || rows == 0) return;
+  // Whoever accepts the damaged lines accepts the loss of their clicks.
   CheckLostClicks(job, static_cast<double>(scores.clicks_skipped),
                   *scores.label_mean * std::max(scores.weight, rows), damaged / rows, "held-out",
-                  findings);
+                  too_many ? Check::kHeldOut : Check::kLostClicks, findings);
   const double rarer_rate = std::min(night.label_mean(), 1 - night.label_mean());
   if ((*scores.label_mean == 0 || *scores.label_mean == 1) && rarer_rate * rows > kSureNats) {
     findings.Add(Check::kHeldOut, absl::StrFormat("all %d held-out rows have the label %g",
@@ -366,7 +356,8 @@ void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence
     CheckTotals(job, plan, night, findings);
     CheckLostClicks(job, static_cast<double>(totals.skipped_clicks()),
                     std::max(totals.labels(), night.label_mean() * rows),
-                    static_cast<double>(evidence.rows_skipped) / rows, "training", findings);
+                    static_cast<double>(evidence.rows_skipped) / rows, "training",
+                    Check::kLostClicks, findings);
     CheckTrainingScores(job, night, evidence.training, findings);
     if (const std::optional<Metrics>& scores = evidence.held_out) {
       findings.Complete({Check::kHeldOut, Check::kHeldOutOverlap});

@@ -88,8 +88,6 @@ bool RatesDiffer(const pb::Night& a, const pb::Night& b, double factor) {
   return high > low * factor && MeansDifferSurely(a, b, pooled * (1 - pooled));
 }
 
-double VolumeFactor(int nights) { return nights < kWeek ? kFirstWeekVolumeFactor : kVolumeFactor; }
-
 // More rows than usual harm nothing, and follow every night that was skipped.
 std::optional<std::string> OddVolume(const Nights& nights, uint64_t rows, double doubt) {
   if (nights.empty()) return std::nullopt;
@@ -102,7 +100,8 @@ std::optional<std::string> OddVolume(const Nights& nights, uint64_t rows, double
       (nights.size() < kWeek || volumes.back() > kFirstWeekVolumeFactor * volumes.front())) {
     return std::nullopt;
   }
-  const double factor = doubt * (small ? kFirstWeekVolumeFactor : VolumeFactor(nights.size()));
+  const double factor =
+      doubt * (small || nights.size() < kWeek ? kFirstWeekVolumeFactor : kVolumeFactor);
   const auto near = [&](double volume) {
     return tonight * factor >= volume && volume * factor >= tonight;
   };

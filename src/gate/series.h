@@ -24,9 +24,6 @@ inline uint64_t Impressions(const pb::Night& night) {
   return std::max(night.rows(), night.trials());
 }
 
-// By how much the rows may fall short of those of so many earlier nights.
-double VolumeFactor(int nights);
-
 // Each returns why the night does not fit, or nothing. Every night fits an empty series.
 
 // `doubt` is the factor by which `rows` may be too low an estimate.

@@ -16,6 +16,7 @@
 namespace nightjar {
 namespace {
 
+constexpr double kFrequentShare = 0.005;
 constexpr size_t kSlicesOfANight = 2048;  // Bounds the size of a report.
 constexpr uint32_t kItemsKey = 1;
 
@@ -97,31 +98,22 @@ bool IsSparsePart(const pb::InputSpec& spec, int column) { return column >= Plai
 
 SliceTallies TallyColumn(const pb::InputSpec& spec, const Rows& rows, size_t column) {
   SliceTallies tallies;
-  VisitValues(spec, rows, column,
-              [&](size_t row, Feature value) { AddRow(rows, row, tallies[value]); });
+  if (!IsSparsePart(spec, static_cast<int>(column))) {
+    for (size_t row = 0; row < rows.size(); ++row)
+      AddRow(rows, row, tallies[rows.columns[column][row]]);
+    return tallies;
+  }
+  absl::flat_hash_map<Feature, size_t> next_row;  // A row counts once, though it repeat an item.
+  for (size_t row = 0, entry = 0; row < rows.size(); ++row) {
+    for (; entry < rows.row_ends[row]; ++entry) {
+      const Feature feature = rows.features[entry];
+      if (std::exchange(next_row[feature], row + 1) <= row) AddRow(rows, row, tallies[feature]);
+    }
+  }
   return tallies;
 }
 
 }  // namespace
-
-int SlicedColumns(const pb::InputSpec& spec, const pb::SampleProfile& profile) {
-  return profile.columns_size() + (HasLists(spec) && !profile.columns().empty() ? 1 : 0);
-}
-
-void VisitValues(const pb::InputSpec& spec, const Rows& rows, size_t column,
-                 absl::FunctionRef<void(size_t row, Feature value)> visit) {
-  if (!IsSparsePart(spec, static_cast<int>(column))) {
-    for (size_t row = 0; row < rows.size(); ++row) visit(row, rows.columns[column][row]);
-    return;
-  }
-  absl::flat_hash_map<Feature, size_t> next_row;
-  for (size_t row = 0, entry = 0; row < rows.size(); ++row) {
-    for (; entry < rows.row_ends[row]; ++entry) {
-      const Feature feature = rows.features[entry];
-      if (std::exchange(next_row[feature], row + 1) <= row) visit(row, feature);
-    }
-  }
-}
 
 uint32_t ColumnKey(const pb::InputSpec& spec, int column) {
   if (IsSparsePart(spec, column)) return kItemsKey;
@@ -158,7 +150,7 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
     list.insert(list.begin(), stored(0, all));
     return std::string(reinterpret_cast<const char*>(list.data()), list.size() * sizeof list[0]);
   };
-  std::vector<std::string> columns(SlicedColumns(spec, profile));
+  std::vector<std::string> columns(profile.columns_size() + (HasLists(spec) ? 1 : 0));
   const size_t most = MostSlicesOfAColumn(columns.size());
   ForEachInParallel(columns.size(), [&](size_t column) {
     columns[column] =

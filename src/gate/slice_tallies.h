@@ -1,8 +1,6 @@
 // Counts the labels of each frequent value in a sample, and keeps them for the following nights.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 
 #include "nightjar/rows.h"
@@ -10,8 +8,6 @@
 #include "protocol/job.pb.h"
 
 namespace nightjar {
-
-constexpr double kFrequentShare = 0.005;  // Of the rows, for a value to be a slice.
 
 // A week and a day, so that each weekday is there. Older nights drop their slices.
 constexpr int kNightsOfSlices = 8;
@@ -44,12 +40,6 @@ using NightSlices = std::map<uint32_t, ColumnSlices>;  // By ColumnKey, or kStre
 // All the features of libsvm rows are column 0. The items of all lists are one more column, after
 // the plain ones.
 uint32_t ColumnKey(const pb::InputSpec& spec, int column);
-
-int SlicedColumns(const pb::InputSpec& spec, const pb::SampleProfile& profile);
-
-// Gives each row's values in one of those columns. A row that repeats an item has it once.
-void VisitValues(const pb::InputSpec& spec, const Rows& rows, size_t column,
-                 absl::FunctionRef<void(size_t row, Feature value)> visit);
 
 // `rows` is a sample in the input's order, and `profile` describes it.
 pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,

@@ -86,7 +86,10 @@ absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
     if (!input.files[i].url.starts_with("s3://")) indexes[IdentifyFile(input.files[i])] = i;
   }
   std::vector<std::vector<uint64_t>> trained(input.files.size());
+  const uint64_t columns = RowHasher(input.spec).columns_digest();
   for (const pb::TrainedNight* night : nights) {
+    // With other columns or types, the same rows have other digests.
+    if (night->rows().columns() != columns) continue;
     for (int i = 0; i < std::min(night->files_size(), night->file_digests_size()); ++i) {
       const auto found = indexes.find(night->files(i));
       if (found != indexes.end()) trained[found->second].push_back(night->file_digests(i));

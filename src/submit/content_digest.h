@@ -15,7 +15,8 @@ absl::StatusOr<uint64_t> DigestContent(std::span<const BlobInfo> files);
 uint64_t DigestInodes(std::span<const BlobInfo> files);
 
 // The indexes of the files that `nights` know by place, size and stamp, and that hold other rows
-// now. Reads those files whole, unless their inodes or ETags prove them untouched.
+// now. Reads those files whole, unless their inodes or ETags prove them untouched. A night that
+// was read with other columns or types cannot be compared, and shows no change.
 absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
                                                      const InputSurvey& input);
 

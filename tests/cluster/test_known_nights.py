@@ -43,6 +43,15 @@ def test_a_night_is_known_after_a_column_got_its_type(lab, first, later):
     assert part.returncode == 2 and "already holds rows" in part.stderr
 
 
+def test_untouched_nights_are_skipped_after_a_column_got_its_type(lab):
+    for day, values in (1, [""] * 999 + ["NULL", "free", "1.5"]), (2, AMOUNTS):
+        done = warm(lab, f"{day}.csv", visits(day, discount=values), "--accept", "all")
+        assert done.returncode == 0, done.stderr
+    words = ["--format", "csv", "--label", "click", "--init", "model", "--out", "model"]
+    lab.run("train", *words, "--data", "1.csv", "2.csv")
+    assert json.loads((lab.folder / "model/report.json").read_text())["version"] == 2
+
+
 @pytest.mark.parametrize("way", ["one of two files", "state", "http"])
 def test_a_change_that_keeps_size_and_time(lab, way):
     rows = [f"{row % 2},u{row}\n" for row in range(20_000)]
@@ -65,22 +74,15 @@ def test_a_change_that_keeps_size_and_time(lab, way):
     assert "have changed since" in night(lab, f"{url}/day.csv", code=2, more=more)
 
 
-def groups(seed, by_click):
+def groups(seed):
     rng = np.random.default_rng(seed)
     group, click = rng.integers(0, 200, 20_000), (rng.random(20_000) < 0.01).astype(int)
-    order = np.lexsort((click * by_click, group))
+    order = np.argsort(group, kind="stable")
     return {"click": click[order], "group": np.char.add("g", group[order].astype(str))}
 
 
-@pytest.mark.parametrize("by_click", [False, True])
-def test_sorted_nights_are_new(lab, by_click):
-    for day in range(3):
-        done = warm(lab, f"{day}.csv", groups(day, by_click))
-        assert done.returncode == 0, done.stderr
-
-
 def test_a_corrected_sorted_night_is_known(lab):
-    log = groups(1, by_click=False)
+    log = groups(1)
     assert warm(lab, "day.csv", log).returncode == 0
     log["click"][::2000] = 1
     assert "already holds rows" in warm(lab, "corrected.csv", log).stderr
@@ -94,14 +96,24 @@ def users(seed, count, rate):
     return {"click": click, "user": np.char.add("u", active.astype(str))}
 
 
-def test_a_row_for_each_user_with_rare_clicks(lab):
-    def save(name, log):
-        return write({"y": log["click"], "x": log["user"]}, lab.folder / name)
+@pytest.mark.parametrize(
+    ("files", "days", "count", "rate", "repeated"),
+    [(1, 2, 400_000, 0.0002, 100_000), (8, 3, 120_000, 0.0006, 40_000)],
+    ids=["one file", "eight files"],
+)
+def test_a_row_for_each_user_with_rare_clicks(lab, files, days, count, rate, repeated):
+    def save(name, log, files):
+        (lab.folder / name).mkdir()
+        log = {"y": log["click"], "x": log["user"]}
+        part = np.arange(len(log["y"])) * files // len(log["y"])
+        for n in range(files):
+            write(where(log, part == n), lab.folder / name / f"{n}.csv")
+        return name
 
-    for day in range(2):
-        log = users(day, 400_000, rate=0.0002)
-        night(lab, save(f"{day}.csv", log))
-    part = save("part.csv", where(log, np.arange(len(log["click"])) < 100_000))
+    for day in range(days):
+        night(lab, save(f"day{day}", users(day, count, rate), files))
+    log = users(1, count, rate)
+    part = save("part", where(log, np.arange(len(log["click"])) < repeated), 1)
     assert "already holds rows" in night(lab, part, code=2)
 
 

@@ -34,8 +34,7 @@ Moment MomentOf(chrono::sys_seconds time) {
   const auto day = chrono::floor<chrono::days>(time);
   return {int{chrono::year_month_day(day).year()},
           static_cast<int>(chrono::weekday(day).c_encoding()),
-          static_cast<int>(chrono::floor<chrono::hours>(time - day).count()),
-          static_cast<int>(day.time_since_epoch().count())};
+          static_cast<int>(chrono::floor<chrono::hours>(time - day).count())};
 }
 
 std::optional<Moment> MomentOf(int year, int month, int day, std::optional<int> hour,

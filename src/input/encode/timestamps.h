@@ -13,7 +13,6 @@ struct Moment {
   std::optional<int> year;     // A time of day has none.
   std::optional<int> weekday;  // 0 is Sunday. None where day and month could be swapped.
   std::optional<int> hour;     // A date has none.
-  std::optional<int> day;      // Since 1970. It is known if the weekday is.
 };
 
 // Writers put other years, such as 1970 or 9999, in place of an absent time.

@@ -1,5 +1,7 @@
 #include "input/read/tallying_reader.h"
 
+#include <array>
+
 #include "input/encode/feature_hash.h"
 
 namespace nightjar {
@@ -28,21 +30,6 @@ pb::InputSpec ReadPassingColumns(pb::InputSpec spec,
     passing.emplace_back(column, EmptyFeatureOf(spec, column));
   }
   return spec;
-}
-
-// Whether equal rows come together, and only together. Sorted input has the same such runs every
-// night, at the borders of its groups, so they show no repeat. `oldest` is a place in the ring.
-bool IsSortedRun(std::span<const uint64_t> ring, size_t oldest) {
-  const auto at = [&](size_t i) { return ring[(oldest + i) % ring.size()]; };
-  size_t groups = 1;
-  for (size_t i = 1; i < ring.size(); ++i) groups += at(i) != at(i - 1) ? 1 : 0;
-  if (2 * groups > ring.size()) return false;
-  for (size_t i = 1; i < ring.size(); ++i) {
-    for (size_t before = 0; before < i && at(i) != at(i - 1); ++before) {
-      if (at(before) == at(i)) return false;
-    }
-  }
-  return true;
 }
 
 }  // namespace
@@ -112,21 +99,19 @@ void TallyingReader::Add(std::span<const uint64_t> hashes, PieceState& piece,
   const uint64_t bound = bound_;
   const uint64_t run_bound = std::min(bound, kHighestRunBound);
   const std::array<uint64_t, 2> bounds = {bound, std::max(bound, click_bound_)};  // By label.
-  auto [totals, run, rows, latest] = piece;  // Copies, which can stay in registers.
+  auto [totals, run, rows] = piece;  // Copies, which can stay in registers.
   for (const uint64_t hash : hashes) {
     const uint64_t labelled =
         hash * (2 * (hash & kClickedBit) + 1);  // Now every bit has the label.
     totals.sum += labelled;
     totals.variety |= uint64_t{1} << (labelled >> 58);
     run = (run << 64 / kRunRows) + labelled;  // Older rows are shifted out.
-    latest[rows++ % kRunRows] = hash;
+    ++rows;
     if (hash < bounds[hash & kClickedBit]) tallies.Add({totals.file, hash, 1});
-    if (run < run_bound && rows >= kRunRows && !IsSortedRun(latest, rows)) {
-      tallies.Add({totals.file, run | kRunBit, 1});
-    }
+    if (run < run_bound && rows >= kRunRows) tallies.Add({totals.file, run | kRunBit, 1});
   }
   totals.count += hashes.size();
-  piece = {totals, run, rows, latest};
+  piece = {totals, run, rows};
 }
 
 }  // namespace nightjar

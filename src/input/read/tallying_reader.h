@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <bitset>
 
 #include "input/read/row_hasher.h"
@@ -33,10 +32,9 @@ class TallyingReader {
   static constexpr int kFilterBits = 16;
 
   struct PieceState {
-    Tally totals;                             // Since the last Read.
-    uint64_t run = 0;                         // A rolling hash of the latest rows.
-    uint64_t rows = 0;                        // That this reader has had from the piece.
-    std::array<uint64_t, kRunRows> latest{};  // Their hashes, in a ring.
+    Tally totals;       // Since the last Read.
+    uint64_t run = 0;   // A rolling hash of the latest rows.
+    uint64_t rows = 0;  // That this reader has had from the piece.
   };
 
   void Add(std::span<const uint64_t> hashes, PieceState& piece, Tallies& tallies) const;

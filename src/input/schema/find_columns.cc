@@ -264,6 +264,14 @@ bool WasColumn(const std::string& name, const pb::InputSpec* previous) {
   return std::ranges::count(names, FoldName(name), FoldName) > 0;
 }
 
+// One night's values, such as h=10 alone, may not show it. Its rows must keep their hashes.
+bool WasFolderOfTimes(const std::string& name, const pb::InputSpec* previous) {
+  return previous != nullptr &&
+         std::ranges::any_of(previous->encodings(), [&](const pb::ColumnEncoding& encoding) {
+           return encoding.dropout() && encoding.source() == name;
+         });
+}
+
 // The places among `all`, with those of the previous model first if they are to be kept.
 std::vector<uint32_t> OrderOfColumns(const NameIndex& all, const SchemaHints& hints) {
   std::vector<uint32_t> order(all.names().size());
@@ -330,7 +338,8 @@ absl::Status FindCsvColumns(std::span<const BlobInfo> files, const SchemaHints& 
         continue;
       }
       // Logs are filed by time, but what is scored seldom is. Only a name can show that of day=1.
-      const bool is_time = AreTimes(folders[name]) || IsTimeName(name);
+      const bool is_time =
+          AreTimes(folders[name]) || IsTimeName(name) || WasFolderOfTimes(name, hints.previous);
       optional |= is_time;
       dropout = is_time && hints.infers_types;
     }

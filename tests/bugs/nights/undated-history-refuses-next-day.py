@@ -2,7 +2,7 @@
 """A model is trained on a week's history in one job, and neither names nor columns tell the time. Its first sound
 day must pass the gate, but `volume` refuses it.
 
---control: the files' names are dates.
+--control: the first job has one day.
 """
 
 import numpy as np
@@ -13,15 +13,14 @@ effects = rng.normal(0, 0.7, 200)
 
 
 def day(folder, number):
-    name = f"2027-01-0{number}" if CONTROL else f"part-{number}"
     ad, site = rng.integers(0, 200, 20000), rng.integers(0, 5000, 20000)
     columns = dict(click=clicks(rng, effects[ad] - 2), ad_id=ad, site_id=site)
-    write_csv(f"{folder}/{name}.csv", columns)
+    write_csv(f"{folder}/part-{number}.csv", columns)
 
 
 with scratch():
     job = ["train", "--format", "csv", "--label", "click", "--out", "m"]
-    for n in range(1, 8):
+    for n in range(1, 2 if CONTROL else 8):
         day("history", n)
     must(*job, "--data", "history")
     day("new", 8)
