@@ -4,8 +4,8 @@
 
 **Cause.** A sender was paused only after its whole step had been read.
 
-**Fix.** A worker announces a request of over 256 KiB just ahead of it. The primary stops reading that connection until under 64 MiB are arriving or uncommitted. A sender that stalls for 2 s no longer counts, so it cannot keep the others out.
+**Fix.** A worker announces a request of over 256 KiB just ahead of it. The primary stops reading that connection until under 64 MiB are arriving or uncommitted. The bound [gives way to slow links](large-steps-take-turns.md).
 
-**Cost.** One more small frame for each large request, and no round trip. Very large steps arrive two at a time.
+**Cost.** One more small frame for each large request, and no round trip. On quick links, very large steps arrive two at a time.
 
 **Tests.** `tests/bugs/edges/large-steps-exhaust-server.py` and `OverloadTest.LargeRequestsWaitForRoomButNotForASenderThatHasStopped`. Two in five of the simulator's seeds announce their requests.

@@ -68,7 +68,7 @@ void BackPressure::Poll() {
     }
   }
   if (!queue_.empty() && LacksHeadroom()) replicator_.NoteYield();
-  intake_.ForgetStalled();
+  intake_.Poll();
   LetRequestsIn();
 }
 

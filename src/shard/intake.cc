@@ -5,7 +5,11 @@
 namespace nightjar {
 namespace {
 
-constexpr Duration kArrivalStallsAfter = 2s;
+// A request that takes longer to arrive has a slow or stopped sender, and no longer takes up room.
+constexpr Duration kLongestArrival = 2s;
+// However many senders are ahead of a request, it waits no longer for their links. A wait for
+// commits does not count, since reading more would not shorten it.
+constexpr Duration kLongestWaitForSenders = 6s;
 // One queue's worth may arrive while another commits.
 constexpr uint64_t kQueuesInMemory = 2;
 
@@ -13,7 +17,8 @@ constexpr uint64_t kQueuesInMemory = 2;
 
 void Intake::Announce(ConnectionId connection, uint64_t bytes) {
   End(connection);
-  held_[connection] = std::min<uint64_t>(bytes, kMaxFrameBytes);
+  held_[connection] = {std::min<uint64_t>(bytes, kMaxFrameBytes),
+                       filled_for_ + kLongestWaitForSenders};
   queue_.push_back(connection);
 }
 
@@ -24,25 +29,28 @@ bool Intake::End(ConnectionId connection) {
 
 std::optional<ConnectionId> Intake::LetOneIn(uint64_t uncommitted,
                                              const std::function<bool(ConnectionId)>& may_read) {
-  if (arriving_bytes_ + uncommitted > kQueuesInMemory * context_.setup.limits.uncommitted_bytes)
-    return std::nullopt;
+  if (uncommitted > Room()) return std::nullopt;
   const auto first = std::ranges::find_if(queue_, may_read);
   if (first == queue_.end()) return std::nullopt;
   const ConnectionId connection = *first;
+  const Held held = held_.at(connection);
+  if (arriving_bytes_ + uncommitted > Room() && filled_for_ < held.overdue_at) return std::nullopt;
   queue_.erase(first);
-  const uint64_t bytes = held_.extract(connection).mapped();
-  arriving_[connection] = {.bytes = bytes, .advanced = context_.now};
-  arriving_bytes_ += bytes;
+  held_.erase(connection);
+  arriving_[connection] = {.bytes = held.bytes, .began = context_.now};
+  arriving_bytes_ += held.bytes;
   return connection;
 }
 
-void Intake::ForgetStalled() {
+void Intake::Poll() {
+  const Duration passed = context_.now - std::exchange(polled_, context_.now);
+  if (arriving_bytes_ > Room()) filled_for_ += passed;
   for (auto next = arriving_.begin(); next != arriving_.end();) {
-    auto& [connection, arrival] = *next++;
-    const size_t received = context_.network.PartialFrameBytes(connection);
-    if (std::exchange(arrival.received, received) != received) arrival.advanced = context_.now;
-    if (context_.now - arrival.advanced >= kArrivalStallsAfter) End(ConnectionId{connection});
+    const auto [connection, arrival] = *next++;
+    if (context_.now - arrival.began >= kLongestArrival) End(connection);
   }
 }
+
+uint64_t Intake::Room() const { return kQueuesInMemory * context_.setup.limits.uncommitted_bytes; }
 
 }  // namespace nightjar

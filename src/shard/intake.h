@@ -2,6 +2,7 @@
 //
 // A worker announces such a request just ahead of it, and does not wait for an answer. If there is
 // no room, the primary stops reading that connection, so the request stays with its sender.
+// That only pays while senders are quick, so the bound gives way to slow links.
 #pragma once
 
 #include <deque>
@@ -22,24 +23,31 @@ class Intake {
   // Lets the earliest request in that `may_read` allows, if there is room beside `uncommitted`.
   std::optional<ConnectionId> LetOneIn(uint64_t uncommitted,
                                        const std::function<bool(ConnectionId)>& may_read);
-  // A sender that stops in mid-request must not keep the others out.
-  void ForgetStalled();
+  // Times the senders, so that slow ones do not keep the others out.
+  void Poll();
 
   bool Holds(ConnectionId connection) const { return held_.contains(connection); }
   bool holds_any() const { return !queue_.empty(); }
 
  private:
+  struct Held {
+    uint64_t bytes;
+    Duration overdue_at;  // By `filled_for_`.
+  };
   struct Arrival {
     uint64_t bytes;
-    size_t received = 0;
-    Time advanced;
+    Time began;
   };
+
+  uint64_t Room() const;
 
   const ServerContext& context_;
   std::deque<ConnectionId> queue_;
-  std::map<ConnectionId, uint64_t> held_;  // The same connections, with their requests' sizes.
+  std::map<ConnectionId, Held> held_;  // The same connections.
   std::map<ConnectionId, Arrival> arriving_;
   uint64_t arriving_bytes_ = 0;
+  Duration filled_for_{};  // All the time in which arriving requests alone have filled the room.
+  Time polled_ = context_.now;
 };
 
 }  // namespace nightjar
