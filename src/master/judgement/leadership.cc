@@ -69,9 +69,7 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
           : best.server() == cluster.map.PreferredPrimary(shard);
   const bool preferred = evens_load && !DoubtsAbout(cluster, best).in_trouble;
   const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
-  const bool hangs = !cluster.shard(shard).has_part() &&
-                     DoubtsAbout(cluster, config.primary()).export_hangs &&
-                     !DoubtsAbout(cluster, best).export_hangs;
+  const bool hangs = ExportShouldMove(cluster, shard) && !DoubtsAbout(cluster, best).export_hangs;
   return ready && (draining || hangs || ((slow || preferred) && !exporting)) ? best
                                                                              : config.primary();
 }

@@ -91,6 +91,13 @@ std::optional<Stall> ServerStall(const Cluster& cluster, ServerId id) {
   return longest;
 }
 
+bool OutlastsCut(const Cluster& cluster, ServerId server, const pb::ReplicaReport& replica) {
+  const Moment cut = cluster.observed.last_export_stall;
+  const Duration wait = Millis(replica.export_wait_ms());
+  return cut > Moment{} && wait >= kStallLimit &&
+         cluster.servers[server].last_heard - wait <= cut - kStallLimit / 2;
+}
+
 }  // namespace
 
 Moment StartCountsFrom(const Cluster& cluster, TaskIndex id) {
@@ -113,12 +120,20 @@ bool WritesSlowly(const ServerView& server) {
 }
 
 bool OutlastsCutExport(const Cluster& cluster, ServerId server) {
-  const Moment cut = cluster.observed.last_export_stall;
-  const ServerView& view = cluster.servers[server];
-  return cut > Moment{} && std::ranges::any_of(view.report.replicas(), [&](const auto& replica) {
-           const Duration wait = Millis(replica.export_wait_ms());
-           return wait >= kStallLimit && view.last_heard - wait <= cut - kStallLimit / 2;
-         });
+  return std::ranges::any_of(cluster.servers[server].report.replicas(), [&](const auto& replica) {
+    return OutlastsCut(cluster, server, replica);
+  });
+}
+
+bool ExportShouldMove(const Cluster& cluster, ShardId shard) {
+  const ServerId server = cluster.config(shard).primary().server();
+  const pb::ReplicaReport* report = cluster.PrimaryReport(shard);
+  if (cluster.shard(shard).has_part() || report == nullptr || !OutlastsCutExport(cluster, server))
+    return false;
+  // Until the cut has helped, the storage may only be slow, and a move would throw work away.
+  const auto redone = [&](ShardId cut) { return cluster.shard(cut).has_part(); };
+  return !OutlastsCut(cluster, server, *report) ||
+         std::ranges::any_of(cluster.observed.cut_exports, redone);
 }
 
 const char* Describe(Stall::Activity activity) { return kDescriptions[activity]; }

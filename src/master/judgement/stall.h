@@ -36,6 +36,10 @@ bool WritesSlowly(const ServerView& server);
 // The server's export had already stalled when another was last cut off as hung, and still does.
 bool OutlastsCutExport(const Cluster& cluster, ServerId server);
 
+// The shard's export would end sooner at a replica that is free. Either it waits behind one that
+// outlasts a cut, or it does so itself although the export that was cut off has been redone.
+bool ExportShouldMove(const Cluster& cluster, ShardId shard);
+
 // For a verdict, as in "it had received no input".
 const char* Describe(Stall::Activity activity);
 

@@ -208,6 +208,11 @@ void MasterState::CountStall(Slot slot, const Verdict& verdict) {
   if (!verdict.in_export) return;
   ++observed_.export_stalls;
   observed_.last_export_stall = cluster_.clock.now();
+  observed_.cut_exports.clear();
+  for (const ShardId id : cluster_.map.ShardsOf(slot.id)) {
+    if (!shard(id).has_part() && cluster_.config(id).primary().server() == slot.id)
+      observed_.cut_exports.push_back(id);
+  }
 }
 
 void MasterState::ForgiveCrashes(Slot slot) {

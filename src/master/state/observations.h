@@ -163,6 +163,7 @@ struct Observations {
   // Exports that were cut off as hung since a part was last finished, and when the latest was.
   uint32_t export_stalls = 0;
   Moment last_export_stall{};
+  std::vector<ShardId> cut_exports;  // The shards that the latest left without a part.
   // By held-out split, which passes from task to task: how often its scoring was cut off as hung.
   std::map<uint32_t, uint32_t> scoring_stalls;
   Moment publishing_advanced{};
