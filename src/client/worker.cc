@@ -3,6 +3,9 @@
 #include <ctime>
 #include <random>
 
+#include "input/parquet/arrow_client.h"
+#include "os/processor_time.h"
+
 namespace nightjar {
 namespace {
 
@@ -11,19 +14,22 @@ constexpr Duration kInterruptInterval = 100ms;
 constexpr Duration kIdleGap = 20ms;
 constexpr Duration kIdleGapWhileOthersWait = 1ms;
 
-Duration ProcessorTime(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+// A worker is not idle while it waits for its Parquet reader to decode a page.
+Duration ComputedByOtherThreads() {
+  return ProcessorTime(CLOCK_PROCESS_CPUTIME_ID) - ProcessorTime(CLOCK_THREAD_CPUTIME_ID) +
+         ParquetReaderProcessorTime();
 }
 
-Duration ComputedByOtherThreads() {
-  return ProcessorTime(CLOCK_PROCESS_CPUTIME_ID) - ProcessorTime(CLOCK_THREAD_CPUTIME_ID);
+// Opening a split counts as a wait for input, but decoding its first pages may honestly take long.
+StorageProgress StorageProgressOfWorker() {
+  StorageProgress progress = CurrentStorageProgress();
+  if (AwaitsParquetReader()) progress.awaits_input = false;
+  return progress;
 }
 
 SessionSetup SetupOf(const pb::Launch& launch) {
-  return {launch.job(),           launch.process().id(),  launch.process().attempt(),
-          std::random_device()(), CurrentStorageProgress, ComputedByOtherThreads};
+  return {launch.job(),           launch.process().id(),   launch.process().attempt(),
+          std::random_device()(), StorageProgressOfWorker, ComputedByOtherThreads};
 }
 
 Time Now() { return std::chrono::steady_clock::now(); }

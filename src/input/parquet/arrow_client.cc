@@ -1,15 +1,21 @@
 #include "input/parquet/arrow_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
+#include <ctime>
 #include <mutex>
 
 #include "os/companion.h"
+#include "os/processor_time.h"
 
 namespace nightjar {
 namespace {
+
+std::atomic<int> open_parquet_questions;
 
 absl::StatusOr<std::array<Descriptor, 2>> MakeSocketPair(int type) {
   std::array<int, 2> ends{};
@@ -44,6 +50,8 @@ class ReaderProgram {
     const std::lock_guard lock(mutex_);
     End();
   }
+
+  pid_t pid() const { return pid_; }
 
  private:
   absl::Status Start() {
@@ -81,7 +89,7 @@ class ReaderProgram {
 
   std::mutex mutex_;
   Descriptor input_;
-  pid_t pid_ = 0;
+  std::atomic<pid_t> pid_ = 0;
 };
 
 // Arrow's messages may quote corrupt bytes, and ours travel in protocol buffers.
@@ -96,10 +104,20 @@ std::string AsOneAsciiLine(std::string_view text) {
 
 void StopParquetReader() { ReaderProgram::Get().Stop(); }
 
+Duration ParquetReaderProcessorTime() {
+  const pid_t pid = ReaderProgram::Get().pid();
+  clockid_t clock{};
+  return pid != 0 && clock_getcpuclockid(pid, &clock) == 0 ? ProcessorTime(clock) : Duration{};
+}
+
+bool AwaitsParquetReader() { return open_parquet_questions > 0; }
+
 // If the program is killed, another is asked. If the question crashes it, that ends.
 absl::Status ArrowClient::Ask(const arrow_reader::Message& question,
                               arrow_reader::Message& answer) {
   constexpr int kAttempts = 4;
+  ++open_parquet_questions;
+  const absl::Cleanup answered = [] { --open_parquet_questions; };
   const std::lock_guard lock(mutex_);
   for (int attempt = 0; attempt < kAttempts; ++attempt, socket_ = {}) {
     if (!socket_) {

@@ -6,12 +6,18 @@
 
 #include "arrow_reader/messages.h"
 #include "base/status.h"
+#include "base/time.h"
 #include "os/descriptor.h"
 
 namespace nightjar {
 
 // Ends the program and waits for it. The next question starts another.
 void StopParquetReader();
+
+// The processor time that the program has used, or zero if none runs. Does not wait for it.
+Duration ParquetReaderProcessorTime();
+// Some thread is waiting for the program's answer.
+bool AwaitsParquetReader();
 
 // Thread-safe.
 class ArrowClient {
