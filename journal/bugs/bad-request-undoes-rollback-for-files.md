@@ -4,7 +4,7 @@
 
 **Cause.** Files are scored by the current version, which [that request had swapped](bad-request-undoes-rollback.md).
 
-**Fix.** That of [mixed-callers-lose-old-version](mixed-callers-lose-old-version.md).
+**Fix.** A version that is rolled back is not kept for short requests.
 
 **Cost.** None.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A scorer keeps the version before for calls that lack a column. It switched to it for all callers, and only a refresh switched back.
 
-**Fix.** Only the call that lacks a column gets the version before. A first fix, which swapped back, [had a race](mixed-callers-lose-old-version.md).
+**Fix.** Only the call that lacks a column gets the version before, and never one that was rolled back. A first fix, which swapped back, [had a race](mixed-callers-lose-old-version.md).
 
 **Cost.** None.
 

@@ -4,7 +4,7 @@
 
 **Cause.** [Patience with known hosts](storage-restart-fails-planning.md) applied to polls too.
 
-**Fix.** Only commands have that patience. A fork or an exit also ends a poll's read after a second.
+**Fix.** Only commands have that patience. An exit also ends a poll's read, and so does a fork after 5 s.
 
 **Cost.** None.
 

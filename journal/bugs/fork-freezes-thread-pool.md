@@ -4,7 +4,7 @@
 
 **Cause.** [The wait](fork-freezes-scoring.md) no longer held the GIL, but other modules' fork hooks held their own locks.
 
-**Fix.** A fork ends a poll's read of `report.json` after a second.
+**Fix.** A fork ends a poll's read of `report.json` once it has lasted 5 s.
 
 **Cost.** That poll counts as failed. A fork still waits for a version that is being loaded.
 

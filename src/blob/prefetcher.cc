@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/storage_progress.h"
+
 namespace nightjar {
 
 Prefetcher::Prefetcher(Source source, size_t bytes)
@@ -50,7 +52,8 @@ std::span<char> Prefetcher::Borrow(size_t most) {
 absl::StatusOr<size_t> Prefetcher::Read(std::span<char> buffer) {
   {
     std::unique_lock lock(mutex_);
-    arrived_.wait(lock, [this] { return HasBytes() || end_; });
+    const auto is_ready = [this] { return HasBytes() || end_; };
+    if (!arrived_.wait(lock, StoppableStorage::Or({}), is_ready)) return absl::CancelledError();
     if (!HasBytes()) NJ_RETURN_IF_ERROR(*end_);
   }
   const std::span<char> bytes = Borrow(buffer.size());

@@ -43,7 +43,7 @@ class Prefetcher {
 
   const size_t most_blocks_;
   std::mutex mutex_;
-  std::condition_variable arrived_;
+  std::condition_variable_any arrived_;
   std::condition_variable_any drained_;
   std::deque<Block> blocks_;  // Only the last may be partly filled.
   std::optional<absl::Status> end_;

@@ -16,6 +16,7 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kLongestRest = 300s;
+constexpr Duration kLongestLook = 5s;
 
 // Values such as 1 and `true` are clicks anyway, so naming only those is like naming none.
 std::set<std::string> SpecialPositives(const pb::InputSpec& input) {
@@ -132,10 +133,8 @@ absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& ur
 }
 
 LiveModel::~LiveModel() {
+  closing_.request_stop();
   ForkHandlers::Get().Remove(this);
-  if (poller_ == nullptr) return;
-  poller_->request_stop();
-  EndRefresh();
 }
 
 void LiveModel::AnnounceFork() { ForkHandlers::Get().Announce(); }
@@ -163,6 +162,7 @@ absl::StatusOr<bool> LiveModel::Refresh(bool polling) {
     std::this_thread::sleep_for(1ms);  // A condition variable would not survive the fork.
     refreshing.lock();
   }
+  const StoppableStorage stoppable(closing_.get_token());
   absl::StatusOr<bool> moved = false;
   try {
     moved = TakeUpCurrentVersion(polling);
@@ -176,7 +176,7 @@ absl::StatusOr<bool> LiveModel::Refresh(bool polling) {
 
 absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, LookAtFolder());
-  if (manifest.job().id() == current()->job().id()) return false;
+  if (const std::lock_guard lock(mutex_); manifest.job().id() == current_->job().id()) return false;
   if (FolderOf(url_) != url_) {
     return absl::FailedPreconditionError(
         "the pinned version's file now holds another model, so the one that was loaded stays in "
@@ -185,9 +185,12 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   const absl::Status status = [&]() -> absl::Status {
     NJ_RETURN_IF_ERROR(CheckCanServe(manifest.job()));
     std::unique_lock lock(mutex_);
+    // The version that scores the calls must outlive the load, which may also fail.
+    if (!std::exchange(went_back_, absl::OkStatus()).ok()) current_.swap(spare_);
     std::shared_ptr<const Model> model = std::exchange(spare_, nullptr);
-    went_back_ = absl::OkStatus();
+    const bool is_done = manifest.job().id() == current_->job().id();
     lock.unlock();
+    if (is_done) return absl::OkStatus();
     if (model == nullptr || model->job().id() != manifest.job().id()) {
       model.reset();  // So that no more than two versions are ever in memory.
       NJ_ASSIGN_OR_RETURN(model, Load(manifest.job().id(), polling));
@@ -203,21 +206,21 @@ absl::StatusOr<Manifest> LiveModel::LookAtFolder() {
   {
     const std::lock_guard lock(mutex_);
     look_ = stop;
+    look_began_ = Time::clock::now();
   }
+  const std::stop_callback on_close(closing_.get_token(), [&] { stop.request_stop(); });
   const StoppableStorage stoppable(stop.get_token());
   absl::StatusOr<Manifest> manifest = ReadManifest(url_);
   if (manifest.ok() || !stop.stop_requested()) return manifest;
-  return absl::UnavailableError("the model's storage kept a fork waiting for a second");
+  return absl::UnavailableError("the model's storage did not answer in time for a fork");
 }
 
-// A small read that takes this long is given up, so that hung storage holds up no fork or exit.
+// A small read that takes this long is given up, so that hung storage holds up no fork.
 std::unique_lock<std::mutex> LiveModel::EndRefresh() {
-  const Time give_up = Time::clock::now() + 1s;
   while (!refresh_mutex_.try_lock()) {
     std::this_thread::sleep_for(1ms);
-    if (Time::clock::now() < give_up) continue;
     const std::lock_guard lock(mutex_);
-    look_.request_stop();
+    if (Time::clock::now() > look_began_ + kLongestLook) look_.request_stop();
   }
   return {refresh_mutex_, std::adopt_lock};
 }
@@ -270,7 +273,8 @@ absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model) {
   for (size_t i = 0; LiveScorer * scorer : scorers_) scorer->Replace(std::move(replacements[i++]));
   const std::lock_guard swapping(mutex_);
   current_.swap(model);  // The old one is freed after the locks are.
-  if (columns_ == Columns::kOfEachCall &&
+  // A version that was rolled back must score nothing more.
+  if (columns_ == Columns::kOfEachCall && current_->version() > model->version() &&
       NeedsMoreColumns(current_->job().input(), model->job().input())) {
     spare_ = model;
   }
@@ -296,7 +300,7 @@ absl::Status LiveModel::status() const {
 
 std::shared_ptr<const Model> LiveModel::current() const {
   const std::lock_guard lock(mutex_);
-  return current_;
+  return went_back_.ok() ? current_ : spare_;
 }
 
 // Without sharing the model, or this thread might be the one to free it.

@@ -35,8 +35,9 @@ class LiveModel {
   absl::StatusOr<bool> Refresh() { return Refresh(/*polling=*/false); }
   // That of the latest Refresh, or else why the latest call got an older version.
   absl::Status status() const;
+  // The version in use, which is the older one if the latest call got that.
   std::shared_ptr<const Model> current() const;
-  uint32_t version() const;  // The older one, if the latest call got that.
+  uint32_t version() const;
 
   // The version for a call that gives these columns. No later one that needs others is taken up
   // until a call gives those. If one has been already, this call gets the one before.
@@ -79,16 +80,18 @@ class LiveModel {
   const std::string url_;
   const double poll_seconds_;
   const Columns columns_;
+  std::stop_source closing_;
   std::mutex refresh_mutex_;  // Locked in this order.
   mutable std::mutex scorers_mutex_;
   mutable std::mutex mutex_;
   Damage damage_;  // Under `refresh_mutex_`.
   std::list<LiveScorer*> scorers_;
-  std::shared_ptr<const Model> current_;  // These six under `mutex_`.
+  std::shared_ptr<const Model> current_;  // These under `mutex_`.
   // With kOfEachCall: the version before, if the current one needs more columns.
   std::shared_ptr<const Model> spare_;
-  absl::Status went_back_;             // Why the latest call got the spare, if it did.
-  std::stop_source look_;              // Of the latest look at the folder.
+  absl::Status went_back_;  // Why the latest call got the spare, if it did.
+  std::stop_source look_;   // Of the latest look at the folder.
+  Time look_began_;
   std::optional<Names> latest_names_;  // Of the latest call that could be scored.
   absl::Status status_;
   std::unique_ptr<std::jthread> poller_;  // Last, so that it stops first.

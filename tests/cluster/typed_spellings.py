@@ -33,6 +33,11 @@ CASES = {
     "dates": (list(map(str, DAYS)), MIDNIGHTS, False),
     "midnights": (list(map(str, MIDNIGHTS)), DAYS, False),
     "first_day": (["0001-01-01", "1950-01-01"], [datetime.date.min, DAYS[0]], False),
+    "early_days": (
+        ["909-01-01", "910-02-03"],
+        [datetime.date(909, 1, 1), datetime.date(910, 2, 3)],
+        False,
+    ),
     "slashes": (["1/1/1950", "1/2/1950"], DAYS, True),
     "thousandths": (SHORT_MOMENTS, MOMENTS, False),
     "millionths": (list(map(str, MOMENTS)), MOMENTS, True),

@@ -38,8 +38,8 @@ constexpr std::string_view kDate = "0000-00-00";
 // for other text.
 std::string ShapeOfTime(std::string_view text) {
   std::string shape;
-  // SpellWord gives this for the day that often stands for no date.
-  if (TakeShape(text, kDate) || TakePrefix(text, "1-01-01")) {
+  // SpellWord pads no year. Day 1-01-01 often stands for no date, and a slip gives the year 909.
+  if (TakeShape(text, kDate) || TakeShape(text, "000-00-00") || TakePrefix(text, "1-01-01")) {
     shape = kDate;
     if (text.empty()) return shape;
     shape += text[0];
