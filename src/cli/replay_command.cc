@@ -148,6 +148,42 @@ absl::StatusOr<Manifest> TrainAgain(const ReplayOptions& options, const Manifest
   return absl::FailedPreconditionError("the night left no candidate; run the command again");
 }
 
+// How many of the files of `later` have rows, and were also read for `earlier`.
+int CountSharedFiles(const pb::TrainedNight& earlier, const pb::TrainedNight& later) {
+  const std::set<uint64_t> files(earlier.files().begin(), earlier.files().end());
+  const std::set<uint64_t> digests(earlier.file_digests().begin(), earlier.file_digests().end());
+  int shared = 0;
+  for (int i = 0; i < std::min(later.files_size(), later.file_digests_size()); ++i) {
+    const uint64_t digest = later.file_digests(i);
+    if (digest != 0 && (files.contains(later.files(i)) || digests.contains(digest))) ++shared;
+  }
+  return shared;
+}
+
+// A night's --accept overlap was given for the files that it shared then. If it shares more now,
+// it has overwritten those of an earlier night. `candidate` holds all of `nights` again.
+absl::Status CheckNoNewOverlap(const ReplayOptions& options,
+                               std::span<const pb::TrainedNight* const> nights,
+                               const Manifest& candidate) {
+  if (!nights.back()->accepts_overlap()) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const auto history, ReadInputHistory(options.model, candidate));
+  const NightList all = NightsOf(history);
+  // The list is shorter if a step has gone on without its parent's.
+  for (size_t age = 1; age < std::min(nights.size(), all.size()); ++age) {
+    const pb::TrainedNight& earlier = *nights[nights.size() - 1 - age];
+    if (CountSharedFiles(*all[all.size() - 1 - age], *all.back()) <=
+        CountSharedFiles(earlier, *nights.back())) {
+      continue;
+    }
+    return absl::InvalidArgumentError(
+        absl::StrCat("the paths of job ", earlier.job(), " now hold files of job ",
+                     nights.back()->job(), ", which candidate ", candidate.number,
+                     " has twice, so the current model stays. Roll back to version ",
+                     options.version, ", and train each later night from its own files"));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status Replay(const ReplayOptions& options, int64_t deadline_unix_ms) {
   NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(options.model));
   NJ_ASSIGN_OR_RETURN(Manifest latest, ReadManifest(VersionUrl(options.model, options.version)));
@@ -156,6 +192,7 @@ absl::Status Replay(const ReplayOptions& options, int64_t deadline_unix_ms) {
   for (size_t done = 0; const pb::TrainedNight* night : nights) {
     absl::FPrintF(stderr, "Night %d of %d: %s\n", ++done, nights.size(), night->data(0));
     NJ_ASSIGN_OR_RETURN(latest, TrainAgain(options, latest, *night));
+    NJ_RETURN_IF_ERROR(CheckNoNewOverlap(options, std::span(nights).first(done), latest));
   }
   if (deadline_unix_ms != 0 && UnixMillis() >= deadline_unix_ms) {
     return absl::DeadlineExceededError("the deadline has passed, and the current model stays");
