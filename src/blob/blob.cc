@@ -180,9 +180,9 @@ absl::StatusOr<std::string> LocateWebBlob(const std::string& url) {
   return HttpBackend().Locate(url);
 }
 
-absl::Status MoveWebBlob(const std::string& from, const std::string& to, bool only_once) {
+absl::Status MoveWebBlob(const std::string& from, const std::string& to, bool once_per_name) {
   NJ_CHECK(IsWebUrl(from) && IsWebUrl(to));
-  return HttpBackend().Move(from, to, only_once);
+  return HttpBackend().Move(from, to, once_per_name);
 }
 
 absl::Status OfferWebBlob(const std::string& url, uint64_t size) {

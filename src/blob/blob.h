@@ -127,8 +127,10 @@ absl::StatusOr<std::string> LocateWebBlob(const std::string& url);
 
 // Renames a file on a web server, over any file of the new name: in one step on nginx, though
 // WebDAV does not promise that. kNotFound if it is gone, which a repeat of a move also finds.
-// With `only_once` it is never repeated, so after a success no copy of it is still on its way.
-absl::Status MoveWebBlob(const std::string& from, const std::string& to, bool only_once = false);
+// With `once_per_name`, each repeat adds "-1", "-2" and so on to the new name. So once the file has
+// been seen under a name, no request that would bring it back there is still on its way.
+absl::Status MoveWebBlob(const std::string& from, const std::string& to,
+                         bool once_per_name = false);
 
 // Asks a web server whether it would take a file of this size, without sending one.
 absl::Status OfferWebBlob(const std::string& url, uint64_t size);

@@ -187,7 +187,8 @@ absl::StatusOr<std::string> RemoteBackend::Locate(const std::string& url) {
 
 // Redirects apply to a request's own URL, never to its Destination. That is sent as a path, which
 // also holds behind a proxy that changes the scheme or the host.
-absl::Status RemoteBackend::Move(const std::string& from, const std::string& to, bool only_once) {
+absl::Status RemoteBackend::Move(const std::string& from, const std::string& to,
+                                 bool once_per_name) {
   NJ_ASSIGN_OR_RETURN(const std::string source, Locate(from));
   NJ_ASSIGN_OR_RETURN(const std::string target, Locate(to));
   const size_t path = target.find('/', target.find("//") + 2);
@@ -196,9 +197,17 @@ absl::Status RemoteBackend::Move(const std::string& from, const std::string& to,
         absl::StrCat("cannot move ", from, " to ", to, ": they redirect to different servers"));
   }
   HttpRequest request = MakeRequest(from, "MOVE");
-  request.headers = {"Destination: " + target.substr(path), "Overwrite: T"};
-  request.only_once = only_once;
-  return Fetch(request).status();
+  request.only_once = once_per_name;
+  std::string destination = target.substr(path);
+  const size_t name_end = std::min(destination.find('?'), destination.size());
+  Backoff backoff;
+  // The names are not located again, which could use up what a limit on the rate allows.
+  for (int repeats = 1;; ++repeats) {
+    request.headers = {"Destination: " + destination, "Overwrite: T"};
+    absl::Status status = Fetch(request).status();
+    if (!once_per_name || !backoff.Retry(status, Backoff::kPatient)) return status;
+    destination = target.substr(path).insert(name_end, absl::StrCat("-", repeats));
+  }
 }
 
 // The body is asked for only once the server has accepted the head, or has kept silent about it.

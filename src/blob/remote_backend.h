@@ -17,7 +17,7 @@ class RemoteBackend : public BlobBackend {
   absl::Status WriteIf(const std::string& url, std::string_view bytes, const std::string& version);
   absl::Status CheckConditions(const std::string& url);
   absl::StatusOr<std::string> Locate(const std::string& url);
-  absl::Status Move(const std::string& from, const std::string& to, bool only_once);
+  absl::Status Move(const std::string& from, const std::string& to, bool once_per_name);
   absl::Status Offer(const std::string& url, uint64_t size);
 
  protected:

@@ -100,10 +100,11 @@ absl::Status PlaceWebDraft(const std::string& draft, std::string_view contents) 
   const absl::StatusOr<std::string> stored = ReadBlob(upload);
   NJ_RETURN_IF_ERROR(AbortedIfGone(stored.status()));
   if (*stored != contents) return absl::AbortedError(upload + " was damaged on its way");
-  // With only one MOVE, a draft that has been there cannot come back, even after such a PUT.
-  const absl::Status moved = MoveWebBlob(upload, draft, /*only_once=*/true);
+  // With one MOVE for each name, a draft that has been there cannot come back, even after such a
+  // PUT.
+  const absl::Status moved = MoveWebBlob(upload, draft, /*once_per_name=*/true);
   // After a lost reply, the listing shows whether the draft is there.
-  return IsTransient(moved) ? absl::OkStatus() : AbortedIfGone(moved);
+  return absl::IsNotFound(moved) ? absl::OkStatus() : moved;
 }
 
 // Likewise, since web servers ignore conditions on a PUT. Index pages omit hidden names.
@@ -112,15 +113,17 @@ absl::Status TryWebSwap(const std::string& url, std::string_view contents,
   const size_t name = url.rfind('/') + 1;
   const std::string folder = url.substr(0, name) + ".drafts/";
   const std::string prefix = absl::StrCat(folder, "of-", url.substr(name), "-");
-  const std::string draft = Unique(prefix);
+  std::string draft = Unique(prefix);
   absl::Cleanup discard = [&] { RemoveBlob(draft).IgnoreError(); };
   NJ_RETURN_IF_ERROR(PlaceWebDraft(draft, contents));
   // Only their names, since the drafts of other files come and go meanwhile.
   NJ_ASSIGN_OR_RETURN(std::vector<std::string> drafts, ListNames(folder));
   for (std::string& other : drafts) other.insert(0, folder);
-  if (std::ranges::count(drafts, draft) == 0) {
-    return absl::AbortedError(folder + " does not list the draft");
-  }
+  const auto own = std::ranges::find_if(drafts, [&](const std::string& listed) {
+    return listed == draft || listed.starts_with(draft + "-");
+  });
+  if (own == drafts.end()) return absl::AbortedError(folder + " does not list the draft");
+  draft = *own;
   for (const std::string& other : drafts) {
     if (other != draft && other.starts_with(prefix)) NJ_RETURN_IF_ERROR(RemoveBlob(other));
   }
