@@ -18,7 +18,6 @@
 #include "store/earlier_jobs.h"
 #include "submit/cluster_view.h"
 #include "submit/paths.h"
-#include "submit/same_out.h"
 
 namespace nightjar {
 namespace {
@@ -121,8 +120,7 @@ absl::Status TrainOnAgents(const JobRequest& request, TrainGuard& guard) {
   NJ_ASSIGN_OR_RETURN(const std::string secret, ReadOrCreateSecret(secret_file));
   NJ_ASSIGN_OR_RETURN(const JobStore store,
                       JobStore::Open(request.store, secret, request.store_access));
-  NJ_ASSIGN_OR_RETURN(const Submission submission,
-                      Submit(SpeltLikeUnfinishedJob(request, store), store, std::nullopt));
+  NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, std::nullopt));
   AnnounceJob(submission);
   if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
   NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
@@ -139,8 +137,7 @@ absl::Status RunInFolder(const JobRequest& request, const std::vector<std::strin
   NJ_ASSIGN_OR_RETURN(const std::string secret, ReadOrCreateSecret(folder.secret_file()));
   LocalCluster cluster(folder, program);
   NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(folder.store_url(), secret));
-  NJ_ASSIGN_OR_RETURN(const Submission submission,
-                      Submit(SpeltLikeUnfinishedJob(request, store), store, folder));
+  NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, folder));
   AnnounceJob(submission);
   if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
   has_job = true;

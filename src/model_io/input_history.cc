@@ -29,7 +29,7 @@ std::string Sealed(std::string_view body) {
 absl::Status ReadList(const std::string& url, const char* what,
                       absl::FunctionRef<bool(const std::string&)> accept) {
   for (int reading = 0; reading < 2; ++reading) {
-    NJ_ASSIGN_OR_RETURN(const std::string bytes, ReadBlob(url));
+    NJ_ASSIGN_OR_RETURN(const std::string bytes, ReadModelFile(url));
     if (accept(bytes)) return absl::OkStatus();
   }
   return absl::DataLossError(absl::StrCat(url, ", the list of files ", what, ", is damaged"));

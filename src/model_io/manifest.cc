@@ -314,9 +314,14 @@ std::string FolderOf(const std::string& model) {
   return is_version ? model.substr(0, at) : model;
 }
 
+absl::StatusOr<std::string> ReadModelFile(const std::string& url) {
+  absl::StatusOr<std::string> text = ReadBlob(url);
+  return absl::IsNotFound(text.status()) ? ReadBlob(url) : text;
+}
+
 absl::StatusOr<Manifest> ReadManifest(const std::string& model) {
   const std::string url = FolderOf(model) == model ? JoinUrl(model, kManifestName) : model;
-  const absl::StatusOr<std::string> text = ReadBlob(url);
+  const absl::StatusOr<std::string> text = ReadModelFile(url);
   if (absl::IsNotFound(text.status())) {
     return absl::NotFoundError(absl::StrCat("no model in ", model, ": ", url, " does not exist"));
   }

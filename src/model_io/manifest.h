@@ -94,6 +94,9 @@ std::string VersionUrl(const std::string& folder, uint32_t number);
 // The folder of `model`, which is a folder or a version's URL.
 std::string FolderOf(const std::string& model);
 
+// Reads a whole file of a model's folder. One 404 may be wrong, so NotFound takes two.
+absl::StatusOr<std::string> ReadModelFile(const std::string& url);
+
 // `model` is a folder or a version's URL. NotFound if there is no model.
 absl::StatusOr<Manifest> ReadManifest(const std::string& model);
 

@@ -148,7 +148,7 @@ uint32_t KeepWith(const ModelFolder& folder, const Manifest& next) {
   const auto is_new = [&](const Manifest& version) {
     return version.job().generation() > folder.history().generation;
   };
-  if (next.keep && is_new(next)) return *next.keep;
+  if (next.keep && is_new(next) && !next.withheld()) return *next.keep;
   uint32_t keep = std::max(folder.history().keep, next.keep.value_or(0));
   for (const auto& [number, version] : folder.versions()) {
     if (version.withheld() && is_new(version)) keep = std::max(keep, version.keep.value_or(0));
@@ -200,8 +200,6 @@ absl::Status Refused(const std::string& folder, const Manifest& version) {
 absl::Status VerifyVersion(const std::string& folder, const Manifest& version) {
   NJ_RETURN_IF_ERROR(CheckWhole(folder, version));
   absl::Status listed = ReadInputHistory(folder, version).status();
-  if (absl::IsNotFound(listed))
-    listed = ReadInputHistory(folder, version).status();  // A 404 may be wrong.
   if (absl::IsNotFound(listed)) return absl::DataLossError(listed.message());
   return listed.ok() ? VerifyChecksums(folder, version) : listed;
 }
@@ -218,16 +216,25 @@ absl::Status CheckNotWithdrawn(const pb::JobSpec& job, uint32_t run) {
   return absl::OkStatus();
 }
 
-// Makes every swap of report.json start over that is past its guard, however late it lands.
+// Makes every swap of report.json, or of the job's new version, start over that is past its guard,
+// however late it lands.
 absl::Status InterruptSwaps(const ModelFolder& folder, const pb::JobSpec& job) {
+  const bool has_version = folder.FindJob(job.id()) != nullptr;
   if (!folder.url().starts_with("s3://")) {  // A swap begins by removing the others' drafts.
-    return SwapFile(JoinUrl(folder.url(), kManifestName), "", [](const auto&) { return false; });
+    const auto leave = [](const auto&) { return false; };
+    if (!has_version) {
+      NJ_RETURN_IF_ERROR(SwapFile(VersionUrl(folder.url(), folder.NextNumber()), "", leave));
+    }
+    return SwapFile(JoinUrl(folder.url(), kManifestName), "", leave);
   }
   // On S3, only a new ETag stops a write that is on its way.
+  if (!has_version) {
+    NJ_RETURN_IF_ERROR(folder.SwapVersion(folder.NextNumber(), std::string(kRemovedVersion)));
+  }
   if (const Manifest* current = folder.current()) {
     return folder.SwapCurrent(*current, HistoryWith(folder, *current), NewSwapName());
   }
-  if (folder.FindJob(job.id()) == nullptr) return absl::OkStatus();
+  if (!has_version) return absl::OkStatus();
   return absl::FailedPreconditionError("S3 cannot stop the write of a folder's first report.json");
 }
 

@@ -20,30 +20,37 @@ bool MayGoOn(const pb::CurrentJob& job, const JobRequest& request, const JobStor
 
 }  // namespace
 
-JobRequest SpeltLikeUnfinishedJob(JobRequest request, const JobStore& store) {
+absl::StatusOr<Stored<pb::CurrentJob>> ReadCurrentAsSpeltBy(const JobRequest& request,
+                                                            const JobStore& store) {
+  NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, store.ReadCurrent());
+  const std::string& out = request.job.out;
   std::error_code ignored;
-  if (IsRemoteUrl(request.job.out) || !std::filesystem::exists(request.job.out, ignored)) {
-    return request;
+  if (IsRemoteUrl(out) || !std::filesystem::exists(out, ignored)) return current;
+  for (const pb::CurrentJob& job : JobRecords(current.record)) {
+    if (!IsSameFolder(job.out(), out)) continue;
+    if (job.out() != out && MayGoOn(job, request, store)) {
+      FindJobRecord(current.record, job.job())->set_out(out);
+    }
+    break;
   }
-  // Submitting meets the same errors, and knows what to do about them.
-  const auto current = store.ReadCurrent();
-  if (!current.ok()) return request;
-  const std::vector<pb::CurrentJob> jobs = JobRecords(current->record);
-  const auto own = std::ranges::find_if(
-      jobs, [&](const pb::CurrentJob& job) { return IsSameFolder(job.out(), request.job.out); });
-  if (own == jobs.end() || !MayGoOn(*own, request, store)) return request;
-  const absl::StatusOr<pb::JobRecord> stored = store.ReadJob(own->job());
-  if (!stored.ok()) return request;
-  request.job.out = own->out();
+  return current;
+}
+
+std::map<std::string, std::string> OptionsAsSpeltBy(const JobRequest& request,
+                                                    const pb::CurrentJob& job,
+                                                    const pb::JobRecord& stored,
+                                                    const JobStore& store) {
+  std::map<std::string, std::string> options(stored.options().begin(), stored.options().end());
   for (const char* name : {"out", "init"}) {
     const auto given = request.given.find(name);
-    const auto before = stored->options().find(name);
-    if (given != request.given.end() && before != stored->options().end() &&
-        IsSameFolder(before->second, given->second)) {
-      given->second = before->second;
+    const auto before = options.find(name);
+    if (given != request.given.end() && before != options.end() &&
+        before->second != given->second && IsSameFolder(before->second, given->second) &&
+        MayGoOn(job, request, store)) {
+      before->second = given->second;
     }
   }
-  return request;
+  return options;
 }
 
 }  // namespace nightjar

@@ -6,7 +6,15 @@
 
 namespace nightjar {
 
-// The request, spelt as was the store's unfinished job for the same folder, if there is one.
-JobRequest SpeltLikeUnfinishedJob(JobRequest request, const JobStore& store);
+// The store's current job. An unfinished job for the request's folder has the request's spelling in
+// it. The request keeps its own, since the other job's link may be gone before a new job starts.
+absl::StatusOr<Stored<pb::CurrentJob>> ReadCurrentAsSpeltBy(const JobRequest& request,
+                                                            const JobStore& store);
+
+// The options in `stored`. If the job may go on, they spell its folders as the request does.
+std::map<std::string, std::string> OptionsAsSpeltBy(const JobRequest& request,
+                                                    const pb::CurrentJob& job,
+                                                    const pb::JobRecord& stored,
+                                                    const JobStore& store);
 
 }  // namespace nightjar

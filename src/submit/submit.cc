@@ -32,6 +32,7 @@
 #include "submit/overview.h"
 #include "submit/paths.h"
 #include "submit/queue_place.h"
+#include "submit/same_out.h"
 #include "submit/trained_once.h"
 
 namespace nightjar {
@@ -79,8 +80,9 @@ bool IsSameValue(const std::string& stored, const std::string& given) {
 }
 
 // Empty if there is none.
-std::string FirstDifference(const pb::JobRecord& stored, const JobRequest& request) {
-  std::map<std::string, std::string> before(stored.options().begin(), stored.options().end());
+std::string FirstDifference(const pb::CurrentJob& job, const pb::JobRecord& stored,
+                            const JobRequest& request, const JobStore& store) {
+  std::map<std::string, std::string> before = OptionsAsSpeltBy(request, job, stored, store);
   before.erase("relay-group");  // An option of 0.2.0, which never changed a job's result.
   for (const auto* options : {&std::as_const(before), &request.given}) {
     for (const auto& [name, value] : *options) {
@@ -118,7 +120,7 @@ class Submitter {
     }
     if (own_ == nullptr) return ExamineNew();
 
-    std::string difference = FirstDifference(stored_, request_);
+    std::string difference = FirstDifference(*own_, stored_, request_, store_);
     if (difference.empty()) {
       NJ_ASSIGN_OR_RETURN(input_, Survey(request_.job));
       const uint64_t digest = stored_.version() == 1 ? input_->digest_with_logins : input_->digest;
@@ -176,7 +178,7 @@ class Submitter {
   // step.
   bool IsStepOfSameReplay() const {
     const pb::JobSpec& job = stored_.spec();
-    return request_.replayed && job.replayed() && job.out() == request_.job.out;
+    return request_.replayed && job.replayed() && IsSameFolder(job.out(), request_.job.out);
   }
 
   absl::StatusOr<std::optional<Submission>> Attach() const {
@@ -352,6 +354,11 @@ class Submitter {
     record.set_input_digest(input_->digest);
     record.set_content_digest(input_->content);
     record.set_overview(MakeOverview(job.out(), {plan.gate()}));
+    // A job that cannot be reached must not stand in the way of its replacement. If it does
+    // publish, the new one still checks its parent.
+    if (const absl::Status stopped = WithdrawReplacedJob(); !stopped.ok()) {
+      std::cerr << "The job that this one replaces may yet publish: " << stopped.message() << '\n';
+    }
     NJ_RETURN_IF_ERROR(CommitTo(job.id()));
     NJ_RETURN_IF_ERROR(store_.WriteJob(std::move(record), plan));
     pb::CurrentJob next;
@@ -362,6 +369,18 @@ class Submitter {
     if (local_) local_->RemoveServersOfOtherJobs(job.id(), current_.record.job());
     return Submission{Submission::kNew, job,
                       request_.job.data.empty() ? "" : SummarizeInput(input_->train)};
+  }
+
+  // The job that a new one replaces may have a write on its way to --out. This uses the command's
+  // own logins, which may be newer than that job's.
+  absl::Status WithdrawReplacedJob() const {
+    const pb::CurrentJob* old = local_ ? &current_.record : own_;
+    if (old == nullptr || !old->publishing() || (old->ended() && old->abandoned().empty())) {
+      return absl::OkStatus();
+    }
+    NJ_ASSIGN_OR_RETURN(const pb::JobRecord record, store_.ReadJob(old->job()));
+    const absl::Status status = WithdrawPublication(record.spec(), old->run());
+    return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
   }
 
   // After this, the command no longer counts as waiting.
@@ -393,7 +412,9 @@ class Submitter {
       const pb::CurrentJob* own = FindJobRecord(current, next.job());
       landed = written.job() == next.job() && own != nullptr && own->run() >= next.run();
       if (landed || !MayFollow(current, next.job())) return false;
-      current.set_out(seen.out());
+      for (const pb::CurrentJob& job : JobRecords(seen)) {  // Succeed compares their spellings.
+        if (pb::CurrentJob* now = FindJobRecord(current, job.job())) now->set_out(job.out());
+      }
       current = Succeed(current, next);
       if (local_) current.clear_earlier();
       written = current;
@@ -464,7 +485,8 @@ class QueuedSubmitter {
   absl::StatusOr<std::optional<Submission>> Look() {
     if (!has_looked_) NJ_RETURN_IF_ERROR(CheckMaySubmit(store_, request_));
     store_failed_ = true;
-    NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> current, store_.ReadCurrent());
+    NJ_ASSIGN_OR_RETURN(const Stored<pb::CurrentJob> current,
+                        ReadCurrentAsSpeltBy(request_, store_));
     const pb::CurrentJob& job = current.record;
     const bool is_first_look = !std::exchange(has_looked_, true);
     bool may_start = false;
@@ -529,7 +551,7 @@ class QueuedSubmitter {
 absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
                                   const std::optional<StateFolder>& local) {
   if (!local) return QueuedSubmitter(request, store).Run();
-  NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, store.ReadCurrent());
+  NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, ReadCurrentAsSpeltBy(request, store));
   Submitter submitter(request, store, local, nullptr, std::move(current));
   NJ_ASSIGN_OR_RETURN(const std::optional<Submission> answer, submitter.Examine());
   return answer ? *answer : submitter.Start();
