@@ -127,13 +127,15 @@ std::vector<uint64_t> RowsOfGroups(const parquet::FileMetaData& file) {
   return groups;
 }
 
-// Where the last row group ends, with its indexes and filters. Usually the footer follows at once.
+// Where the last rows end, with their indexes and filters. Usually the footer follows at once.
 uint64_t DescribedEnd(const parquet::FileMetaData& file) {
   if (file.is_encryption_algorithm_set()) return UINT64_MAX;  // It is not known.
   uint64_t end = 4;                                           // The magic bytes.
-  if (file.num_row_groups() == 0) return end;
+  int last = file.num_row_groups() - 1;
+  while (last >= 0 && file.RowGroup(last)->num_rows() == 0) --last;  // Its offsets may be 0.
+  if (last < 0) return end;
   const auto cover = [&](uint64_t begin, uint64_t bytes) { end = std::max(end, begin + bytes); };
-  const auto group = file.RowGroup(file.num_row_groups() - 1);
+  const auto group = file.RowGroup(last);
   for (int leaf = 0; leaf < group->num_columns(); ++leaf) {
     const auto chunk = group->ColumnChunk(leaf);
     cover(Locate(*chunk, file.writer_version()).begin, chunk->total_compressed_size());

@@ -30,7 +30,7 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
   }
   // These record how an encoding was chosen, or which files it accepts. A custom worker never
   // reads literals, which matters only if its input has some, such as the category 7.50.
-  const auto essence = [](pb::ColumnEncoding encoding) {
+  const auto essence = [](pb::ColumnEncoding encoding, uint32_t width) {
     encoding.clear_declared();
     encoding.clear_untyped();
     encoding.clear_optional();
@@ -45,6 +45,10 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_exceeds_halves();
     encoding.clear_has_exact_decimals();
     encoding.clear_uuids();
+    // A custom worker fills up no number, but notes a width only if its input has none shorter.
+    if (encoding.written_digits() > 0 && encoding.written_digits() == width) {
+      encoding.set_padded_digits(width);
+    }
     encoding.clear_written_digits();
     encoding.clear_has_literals();
     encoding.clear_reads_literals();
@@ -55,7 +59,8 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     const pb::ColumnEncoding& learnt = model.encodings(column);
     const bool literals_differ = given.reads_literals() != learnt.reads_literals() &&
                                  (given.reads_literals() ? learnt : given).has_literals();
-    if (!literals_differ && essence(given) == essence(learnt)) continue;
+    const uint32_t width = learnt.padded_digits();
+    if (!literals_differ && essence(given, width) == essence(learnt, width)) continue;
     return differs(absl::StrCat("the column '", learnt.source(), "'"));
   }
   return absl::OkStatus();

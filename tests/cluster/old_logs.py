@@ -34,6 +34,19 @@ def save_day(folder: Path, day: str) -> None:
         save(folder / day / f"{hour}.csv", rows((day, hour)))
 
 
+def save_wide(folder: Path, lines: list[str]) -> None:
+    """Its header has over 16 KiB, so every night's file begins with the same bytes."""
+    header = ",".join(["click", *(name * 2100 for name in "abcdefgh")])
+    (folder / "wide.csv").write_text(header + "\n" + "".join(lines))
+
+
+def save_users(folder: Path, day: str) -> None:
+    """The same users each day, of whom 2% click."""
+    clicks = (hashlib.sha256(f"{day} {user}".encode()).digest()[0] < 5 for user in range(2500))
+    lines = [f"{int(click)}{row[1:]}" for click, row in zip(clicks, rows("users"), strict=True)]
+    save(folder / f"users/{day}.csv", lines)
+
+
 def save_many(folder: Path, odd: str = "new") -> None:
     """One file may repeat a file of Monday's, or another of these."""
     for number in range(MANY):

@@ -6,7 +6,19 @@ import shutil
 
 import pytest
 from harness import flags
-from old_logs import HEADER, HERE, ODD_FILE, OPTIONS, rows, save, save_day, save_many
+from old_logs import (
+    HEADER,
+    HERE,
+    MANY,
+    ODD_FILE,
+    OPTIONS,
+    rows,
+    save,
+    save_day,
+    save_many,
+    save_users,
+    save_wide,
+)
 from storage_servers import put_s3, start_s3
 from test_released import extract
 
@@ -78,6 +90,35 @@ def test_new_rows_under_the_same_names_are_trained(lab):
     for hour in range(3):
         save(lab.folder / f"mon/{hour}.csv", rows(("next monday", hour)))
     assert not train(lab, "mon")[1]
+
+
+def test_new_rows_under_a_long_header_are_trained(lab):
+    restore(lab, "wide")
+    save_wide(lab.folder, rows("mon") + rows("late", 1))
+    check_known(lab, "wide.csv", 2)
+    save_wide(lab.folder, rows("corrected", 1) + rows("mon")[1:])
+    check_known(lab, "wide.csv", 2)
+    save_wide(lab.folder, rows("tue"))
+    assert not train(lab, "wide.csv")[1]
+
+
+@pytest.mark.xfail(strict=True, reason="The hashes of 0.2.0 do not tell which rows were clicks.")
+def test_other_clicks_of_the_same_users_are_trained(lab):
+    restore(lab, "users")
+    save_users(lab.folder, "tue")
+    assert not train(lab, "users/tue.csv")[1]
+
+
+def test_another_window_of_many_files_replaces_the_series(lab):
+    restore(lab, "many")
+    assert not train(lab, "mon", accept="all")[1]
+    save_many(lab.folder)
+    compress(lab, "many")
+    check_known(lab, "many", 2, init=None)
+    shutil.rmtree(lab.folder / "many")
+    for number in range(300, 300 + MANY):
+        save(lab.folder / f"many/{number}.csv", rows(number, 30))
+    assert not train(lab, "many", init=None, accept="all")[1]
 
 
 def test_the_first_command_does_not_replace_the_series(lab):

@@ -279,6 +279,21 @@ for name, start, rows in ("a", 0, 900), ("b", 900, 900), ("empty", 0, 0):
         assert done.returncode != 0 and "several files joined" in done.stderr, done.stderr
 
 
+def test_joined_files_that_end_in_an_empty_row_group_are_refused(lab):
+    write = """
+import pyarrow as pa, pyarrow.parquet as pq
+table = pa.table(dict(click=[0, 1] * 50000, ad=[1, 2, 3, 4] * 25000))
+with pq.ParquetWriter("a", table.schema, compression="none", use_dictionary=False) as writer:
+    writer.write_table(table)
+    writer.write_table(table[:0])
+"""
+    subprocess.run([PYARROW, "-c", write], cwd=lab.folder, check=True)
+    lab.run("train", *flags(data="a", label="click", out="model"))
+    (lab.folder / "joined").write_bytes(2 * (lab.folder / "a").read_bytes())
+    done = lab.run("predict", "model", "--data", "joined", check=False)
+    assert done.returncode != 0 and "several files joined" in done.stderr, done.stderr
+
+
 def test_cut_and_corrupt_files_are_refused(lab, logs):
     whole = (logs / "spark.parquet").read_bytes()
     lab.run("train", *flags(data=logs / "spark.parquet", label="click", out="model"))

@@ -6,6 +6,7 @@
 The archive leaves out the logs, which tests/cluster/old_logs.py writes again.
 
     days/, s3/, many/    a model of two nights; of a night on S3; of a night of 1,100 files
+    wide/, users/        a model of a file with a long header; of one with a row for each user
     job-ODD/             Monday's model, and a job that was stopped before it listed its 1,100 files
 """
 
@@ -18,7 +19,7 @@ from pathlib import Path
 
 from harness import Lab, flags, wait_until
 from make_fixtures import strip
-from old_logs import HERE, OPTIONS, save_day, save_many
+from old_logs import HERE, OPTIONS, rows, save_day, save_many, save_users, save_wide
 from storage_servers import put_s3, start_s3
 
 
@@ -28,6 +29,12 @@ def make_model(lab: Lab) -> None:
     if lab.folder.name == "many":
         save_many(lab.folder)
         data = HERE + "many"
+    if lab.folder.name == "wide":
+        save_wide(lab.folder, rows("mon"))
+        data = HERE + "wide.csv"
+    if lab.folder.name == "users":
+        save_users(lab.folder, "mon")
+        data = HERE + "users/mon.csv"
     if lab.folder.name == "s3":
         data = start_s3(lab) + "/0.csv"
         put_s3(lab, data, (lab.folder / "mon/0.csv").read_bytes())
@@ -54,7 +61,7 @@ def make_job(lab: Lab) -> None:
 
 def main() -> None:
     with tempfile.TemporaryDirectory() as root, tarfile.open(sys.argv[1], "w:xz") as archive:
-        for case in "days", "s3", "many", "job-new", "job-monday", "job-copy":
+        for case in "days", "s3", "many", "wide", "users", "job-new", "job-monday", "job-copy":
             lab = Lab(Path(root, case))
             lab.folder.mkdir()
             (make_job if case.startswith("job-") else make_model)(lab)

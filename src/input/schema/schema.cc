@@ -350,7 +350,13 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
       if (encoding.type() != ColumnEncoding::CATEGORY) {
         AllowWords(values, is_new, encoding);
       } else if (first && !encoding.verbatim()) {
+        const bool had_width = encoding.padded_digits() > 0;
         NoteSpelling(values.values, encoding);
+        // Among words, nothing records whether earlier nights had short numbers. Filling those up
+        // would take their weights from them.
+        if (hints.infers_types && !is_new && !had_width && !HasWholeSpelling(encoding)) {
+          encoding.clear_padded_digits();
+        }
         NoteForm(values.values, encoding);
         if (!hints.infers_types) {  // Such a job keeps 007 and 7 apart.
           // A night that merely lacks leading zeros does not show that they are no longer written.

@@ -56,6 +56,26 @@ std::vector<bool> FindListed(const NightList& nights, const Night& night, Hashes
   return result;
 }
 
+// For each file, whether one with its name and first bytes was trained. Those bytes may hold only a
+// header, or one column of Parquet, so they count for nothing where the first rows differ.
+std::vector<bool> FindSameStarts(const NightList& nights, const Night& night) {
+  absl::flat_hash_map<uint64_t, size_t> indexes;
+  for (int i = 0; i < night.old_starts_size(); ++i) indexes[night.old_starts(i)] = i;
+  std::vector<bool> result(night.old_ends_size());
+  for (const Night* earlier : nights) {
+    for (int i = 0; i < earlier->old_starts_size(); ++i) {
+      const auto found = indexes.find(earlier->old_starts(i));
+      if (found == indexes.end()) continue;
+      const uint64_t head = At(night.old_heads(), found->second);
+      const uint64_t before = At(earlier->old_heads(), i);
+      // The head of a very short file is all of it, and changes as it grows.
+      const bool can_tell = head != 0 && before != 0 && before != At(earlier->old_bodies(), i);
+      if (!can_tell || head == before) result[found->second] = true;
+    }
+  }
+  return result;
+}
+
 // The latest of the history's files that have some head.
 struct Twin {
   const Night* night = nullptr;
@@ -230,7 +250,7 @@ absl::StatusOr<Overlap> Compare(const NightList& nights, const NightFiles& night
   }
   const std::vector<bool> bodies = FindListed(nights, hashes, &Night::old_bodies);
   const std::vector<bool> ends = FindListed(nights, hashes, &Night::old_ends);
-  const std::vector<bool> starts = FindListed(nights, hashes, &Night::old_starts);
+  const std::vector<bool> starts = FindSameStarts(nights, hashes);
   const auto twins = FindTwins(nights, hashes);
   std::vector<Match>& matches = overlap.files;
   for (int i = 0; i < std::ssize(matches); ++i) {
