@@ -303,7 +303,12 @@ class Submitter {
     pb::AgentReport machine = DescribeMachine(local_->root());
     machine.set_whole_cluster(true);
     machine.set_runs_servers(true);
-    return Offer{machine};
+    for (const auto& [job, bytes] : local_->ReplicaBytes()) {
+      (*machine.mutable_replica_bytes())[job] = bytes;
+    }
+    Offer offer{machine};
+    AddSpentDisk(current_.record, request_, offer);
+    return offer;
   }
 
   absl::StatusOr<pb::JobSpec> MakeSpec(const Offer& offer) const {
