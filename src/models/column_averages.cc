@@ -183,6 +183,7 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
     for (size_t row = 0; row < rows.size(); ++row) {
       own[kAllRows] += rows.weights[row];
       own[kEmptyRows] += features[row] == empty ? rows.weights[row] : 0;
+      own[kEmptyWeights] += features[row] == empty ? rows.weights[row] * weights[row] : 0;
       own[kNewRows] += weights[row] == 0 || counts[ids[row]] == 1 ? rows.weights[row] : 0;
       own[kZeroRows] += weights[row] == 0 ? rows.weights[row] : 0;
       own[kTiltedWeights] += double{tilts[row]} * weights[row];

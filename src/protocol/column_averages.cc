@@ -214,8 +214,13 @@ pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums&
   const int columns = std::min(job.input().encodings_size(), averages.columns_size());
   if (sums.size() < columns * kColumnSums) return averages;
   for (int column = 0; column < columns; ++column) {
-    NoteLearntEmpty(sums.subspan(column * kColumnSums, kColumnSums),
-                    *averages.mutable_columns(column));
+    const auto own = sums.subspan(column * kColumnSums, kColumnSums);
+    pb::ColumnAverage& average = *averages.mutable_columns(column);
+    // A weight starts from 0, and not from the average. Until it has moved as far as those two are
+    // apart, it says more about its start than about the few rows that trained it.
+    if (std::abs(own[kEmptyWeights]) >= std::abs(average.weight()) * own[kEmptyRows]) {
+      NoteLearntEmpty(own, average);
+    }
   }
   return averages;
 }

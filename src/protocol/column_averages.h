@@ -21,6 +21,7 @@ enum ColumnSum : size_t {
   kClicks,         // Predicted.
   kBareClicks,     // Predicted without the column's weights.
   kBareVariance,   // Of the same.
+  kEmptyWeights,   // The empty value's weight, once for each of its rows.
   kColumnSums,
 };
 
@@ -58,8 +59,8 @@ float L1Of(const pb::JobSpec& job);
 pb::ColumnAverages AverageColumns(const pb::JobSpec& job, const pb::EvalSums& sample,
                                   WarmNight night = {});
 
-// For a night that is too small to move the averages. The empty values that it trained now have
-// weights of their own.
+// For a night that is too small to move the averages. The empty values that it trained far enough
+// now score by their own weights.
 pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums& sample);
 
 }  // namespace nightjar

@@ -11,7 +11,7 @@ namespace {
 pb::ColumnAverage AverageOfColumn(double empty_rows, double new_rows, double all_rows = 1e4) {
   pb::EvalSums sums;
   for (const double sum : {all_rows, empty_rows, new_rows, 0.0, 0.0, 0.2 * all_rows, 0.1 * all_rows,
-                           0.09 * all_rows}) {
+                           0.09 * all_rows, 0.0}) {
     sums.add_columns(sum);
   }
   pb::JobSpec job;
@@ -33,6 +33,26 @@ TEST(ColumnAverages, TheEmptyValueIsLearntOnlyBesideOthers) {
   EXPECT_TRUE(AverageOfColumn(0, 0).for_empty());
   EXPECT_FALSE(AverageOfColumn(100, 0).for_empty());
   EXPECT_TRUE(AverageOfColumn(1e4, 0).for_empty());
+}
+
+TEST(ColumnAverages, ATinyNightKeepsTheAverageWhileTheEmptyWeightIsNearItsStart) {
+  const auto keeps_average = [](double empty_rows, double weight) {
+    pb::EvalSums sums;
+    sums.mutable_columns()->Resize(kColumnSums, 0);
+    sums.set_columns(kAllRows, 20);
+    sums.set_columns(kEmptyRows, empty_rows);
+    sums.set_columns(kEmptyWeights, empty_rows * weight);
+    pb::JobSpec job;
+    job.mutable_input()->add_encodings();
+    pb::ColumnAverage& average = *job.mutable_averages()->add_columns();
+    average.set_weight(0.7F);
+    average.set_for_empty(true);
+    return WithLearntEmpties(job, sums).columns(0).for_empty();
+  };
+  EXPECT_TRUE(keeps_average(19, 0.01));
+  EXPECT_TRUE(keeps_average(1, -0.01));
+  EXPECT_FALSE(keeps_average(10, 0.8));
+  EXPECT_FALSE(keeps_average(10, -0.8));
 }
 
 TEST(ColumnAverages, AnEmptySampleGivesNoWeight) {
