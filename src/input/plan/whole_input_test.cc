@@ -144,7 +144,8 @@ TEST(WholeInput, AShiftedFieldIsNeverCountedAsLostClicks) {
   const std::string head = "city,site,n,click,hour\n";
   const pb::InputSpec totals = SchemaOf(head + "a,7,9,3,1\nb,8,9,0,2\n", options);
   EXPECT_EQ(ReadUnsampled(totals, head + "a,b,5000,900,45,1\n").rows.skipped_clicks, 45);
-  EXPECT_EQ(ReadUnsampled(totals, head + "5000,900,45,23\n").rows.skipped_clicks, 45);
+  EXPECT_EQ(ReadUnsampled(totals, head + "5000,900,45,23\n").rows.skipped_clicks, 23);
+  EXPECT_EQ(ReadUnsampled(totals, head + "5000,900,45,50\n").rows.skipped_clicks, 45);
   EXPECT_EQ(ReadUnsampled(totals, head + "a,5000,900\n").rows.skipped_clicks, 0);
   options.clear_trials();
   options.set_weight("n");
@@ -172,11 +173,14 @@ TEST(WholeInput, AShortLineCountsTheClicksThatItStillShows) {
   EXPECT_EQ(lost("ad,click,n,site\n1,0,9,s\n2,3,9,t\n", "7,70,900"), 70);
   EXPECT_EQ(lost("ad,site,click,n\na,s,0,9\nb,t,3,9\n", "a,70,900"), 70);
   // These could be ids.
+  EXPECT_EQ(lost("ad,site,price,n,click\na,s,5,9,0\nb,t,6,9,3\n", "a,7,6000,5000"), 0);
   EXPECT_EQ(lost("click,n,ad,site\n0,9,1,2\n3,9,3,4\n", "3456,7777777"), 1);
   EXPECT_EQ(lost("ad,site,n,click\na,1,9,0\nb,2,9,3\n", "a,100000,900"), 0);
   options.clear_trials();
   options.set_weight("n");
   EXPECT_EQ(lost("click,n,ad\n0,9,a\n1,9,b\n", "1,20"), 20);
+  EXPECT_EQ(lost("click,app,price,n\n0,a,5,9\n1,b,6,9\n", "1,7,5000"), 1);
+  EXPECT_EQ(lost("ad,site,click,n\na,s,0,9\nb,t,1,9\n", "a,1,4000"), 4000);
   EXPECT_EQ(lost("click,ad,price,n\n0,1,5,9\n1,2,6,9\n", "1,7,5000"), 1);
 }
 

@@ -43,10 +43,7 @@ std::optional<RowTarget> MisshapenLines::Read(Values values, size_t fault,
   return lacks_one ? std::nullopt : std::optional(targets_.Read(texts));
 }
 
-// The places at which a short line may lack its fields: those that leave the fewest words in
-// columns of numbers, and numbers in columns of words.
-std::vector<size_t> MisshapenLines::LikeliestGaps(Values values, bool is_broken_off,
-                                                  const FileLayout& layout) const {
+std::vector<MisshapenLines::Kind> MisshapenLines::KindsOfFields(const FileLayout& layout) const {
   std::vector<Kind> kinds(layout.fields, Kind::kAny);
   const auto expect = [&](const std::optional<ValueSource>& source, Kind kind) {
     if (source && source->field && kind != Kind::kAny) kinds[*source->field] = kind;
@@ -57,6 +54,31 @@ std::vector<size_t> MisshapenLines::LikeliestGaps(Values values, bool is_broken_
   expect(layout.label, Kind::kLabel);
   expect(layout.trials, Kind::kNumber);
   expect(layout.weight, Kind::kNumber);
+  return kinds;
+}
+
+// What a short line surely held if it lost its end, or nothing if its values rule that out. A
+// number never does, since any column of words may hold one that the sample lacked.
+std::optional<RowTarget> MisshapenLines::ReadAsTorn(Values values, const FileLayout& layout) const {
+  const std::vector<Kind> kinds = KindsOfFields(layout);
+  for (size_t field = 0; field < values.size(); ++field) {
+    if (kinds[field] != Kind::kWord && !Fits(values[field], kinds[field])) return std::nullopt;
+  }
+  if (const std::optional<RowTarget> target = Read(values, values.size(), layout)) {
+    return target->fault.empty() ? target : std::nullopt;
+  }
+  const std::optional<uint32_t> place = layout.label->field;
+  if (!place || *place >= values.size()) return RowTarget();
+  const std::string_view label = values[*place];
+  if (layout.trials) return RowTarget{targets_.Read({label, ""}).label, 1};
+  return targets_.Label(label) ? std::optional(RowTarget()) : std::nullopt;
+}
+
+// The places at which a short line may lack its fields: those that leave the fewest words in
+// columns of numbers, and numbers in columns of words.
+std::vector<size_t> MisshapenLines::LikeliestGaps(Values values, bool is_broken_off,
+                                                  const FileLayout& layout) const {
+  const std::vector<Kind> kinds = KindsOfFields(layout);
   const auto misfit = [&](size_t value, size_t field) {
     // What is left of a torn word may be all digits.
     const bool may_be_torn = !is_broken_off && value + 1 == values.size() && field == value &&
@@ -105,6 +127,10 @@ RowTarget MisshapenLines::LeastTarget(Values values, bool is_broken_off,
     if (target && target->fault.empty() && (!least || clicks(*target) < clicks(*least))) {
       least = target;
     }
+  }
+  if (least && values.size() < layout.fields) {
+    const std::optional<RowTarget> torn = ReadAsTorn(values, layout);
+    if (torn && clicks(*torn) < clicks(*least)) least = torn;
   }
   return least && clicks(*least) > clicks(one) ? *least : one;
 }

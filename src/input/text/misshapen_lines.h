@@ -24,6 +24,8 @@ class MisshapenLines {
   using Values = std::span<const std::string_view>;
 
   std::optional<RowTarget> Read(Values values, size_t fault, const FileLayout& layout) const;
+  std::vector<Kind> KindsOfFields(const FileLayout& layout) const;
+  std::optional<RowTarget> ReadAsTorn(Values values, const FileLayout& layout) const;
   std::vector<size_t> LikeliestGaps(Values values, bool is_broken_off,
                                     const FileLayout& layout) const;
   bool Fits(std::string_view value, Kind kind) const;
