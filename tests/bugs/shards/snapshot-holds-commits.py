@@ -16,8 +16,10 @@ import time
 
 SHIM = r"""
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <pthread.h>
 #include <stdlib.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 static pthread_mutex_t disk = PTHREAD_MUTEX_INITIALIZER;
@@ -28,6 +30,13 @@ ssize_t pwrite(int fd, const void* from, size_t size, off_t at) {
     pthread_mutex_unlock(&disk);
   }
   return syscall(SYS_pwrite64, fd, from, size, at);
+}
+// Full matrices would need 55 GB, which `train` asks for. Only one shard's rows get values.
+int statvfs(const char* path, struct statvfs* disk) {
+  int (*real)(const char*, struct statvfs*) = dlsym(RTLD_NEXT, "statvfs");
+  const int failed = real(path, disk);
+  if (!failed) disk->f_bavail += (60ul << 30) / disk->f_frsize;
+  return failed;
 }
 """
 WORKER = """
