@@ -205,7 +205,10 @@ absl::Status RemoteBackend::Move(const std::string& from, const std::string& to,
   for (int repeats = 1;; ++repeats) {
     request.headers = {"Destination: " + destination, "Overwrite: T"};
     absl::Status status = Fetch(request).status();
-    if (!once_per_name || !backoff.Retry(status, Backoff::kPatient)) return status;
+    if (!once_per_name || !IsTransient(status)) return status;
+    // Only the reply may have been lost.
+    if (absl::Status left = Stat(from).status(); absl::IsNotFound(left)) return left;
+    if (!backoff.Retry(status, Backoff::kPatient)) return status;
     destination = target.substr(path).insert(name_end, absl::StrCat("-", repeats));
   }
 }

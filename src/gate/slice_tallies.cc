@@ -18,11 +18,6 @@ namespace {
 
 constexpr double kFrequentShare = 0.005;
 constexpr size_t kSlicesOfANight = 2048;  // Bounds the size of a report.
-constexpr uint32_t kItemsKey = 1;
-
-size_t MostSlicesOfAColumn(size_t columns) {
-  return std::max<size_t>(kSlicesOfANight / std::max<size_t>(columns, 1), 2);
-}
 
 // As in Slices.tallies. A column's first one has its totals, and no value.
 struct StoredSlice {
@@ -116,7 +111,7 @@ SliceTallies TallyColumn(const pb::InputSpec& spec, const Rows& rows, size_t col
 }  // namespace
 
 uint32_t ColumnKey(const pb::InputSpec& spec, int column) {
-  if (IsSparsePart(spec, column)) return kItemsKey;
+  if (IsSparsePart(spec, column)) return 1;
   const pb::ColumnEncoding& encoding = spec.encodings(column);
   uint64_t key = HashWord(ColumnSeed(spec.columns(column)), encoding.type());
   for (const double cut : encoding.cuts()) key = HashWord(key, std::bit_cast<uint64_t>(cut));
@@ -151,7 +146,7 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
     return std::string(reinterpret_cast<const char*>(list.data()), list.size() * sizeof list[0]);
   };
   std::vector<std::string> columns(profile.columns_size() + (HasLists(spec) ? 1 : 0));
-  const size_t most = MostSlicesOfAColumn(columns.size());
+  const size_t most = std::max<size_t>(kSlicesOfANight / columns.size(), 2);
   ForEachInParallel(columns.size(), [&](size_t column) {
     columns[column] =
         pack(ColumnKey(spec, static_cast<int>(column)), TallyColumn(spec, rows, column), most);
@@ -172,19 +167,6 @@ NightSlices UnpackSlices(const pb::Slices& slices) {
     const auto [column, is_first] = night.try_emplace(stored.column);
     (is_first ? column->second.all : column->second.values[stored.value]) = {stored.rows,
                                                                              stored.labels};
-  }
-  const size_t most = MostSlicesOfAColumn(night.size() - night.count(kStretchesKey));
-  for (auto& [key, column] : night) {
-    if (key == kStretchesKey || column.values.size() < most) continue;
-    double least = column.all.rows;
-    double rest = column.all.rows;
-    for (const auto& [value, slice] : column.values) {
-      least = std::min(least, slice.rows);
-      rest -= slice.rows;
-    }
-    // A row may have several of the lists' items.
-    column.unlisted_share =
-        (key == kItemsKey ? least : std::clamp(rest, 0.0, least)) / column.all.rows;
   }
   return night;
 }

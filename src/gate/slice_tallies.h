@@ -27,12 +27,6 @@ struct SliceTally {
 struct ColumnSlices {
   SliceTally all;
   std::map<uint32_t, SliceTally> values;  // The frequent ones, by the low bits of their features.
-  // Where there was no room for all frequent values: the share of the rows that another may have.
-  double unlisted_share = 0;
-
-  double MostShareOf(uint32_t value) const {
-    return values.contains(value) ? values.at(value).rows / all.rows : unlisted_share;
-  }
 };
 using NightSlices = std::map<uint32_t, ColumnSlices>;  // By ColumnKey, or kStretchesKey.
 

@@ -135,7 +135,7 @@ class ColumnJudge {
       }
       if (least == 0 && most >= kLargeShare) return;  // Its values come and go.
       filled += share_in(&last);
-      if (least >= kLargeShare && tonight_.MostShareOf(value) < least / 10) lost += share_in(&last);
+      if (least >= kLargeShare && share_in(&tonight_) < least / 10) lost += share_in(&last);
     }
     if (filled < 0.98 || lost == 0 || KnownValues().rows == 0) return;
     const bool shifted = UnfollowedShare() > 0;
@@ -168,7 +168,7 @@ class ColumnJudge {
   static double MovedShare(const ColumnSlices& from, const ColumnSlices& to) {
     double moved = 0;
     for (const auto& [value, slice] : from.values) {
-      const double left = to.MostShareOf(value);
+      const double left = to.values.contains(value) ? to.values.at(value).rows / to.all.rows : 0;
       moved += std::max(slice.rows / from.all.rows - left, 0.0);
     }
     return moved;
@@ -246,11 +246,6 @@ class ColumnJudge {
     constexpr double kPriorClicks = 5;  // The luckiest of many small slices must not set the range.
     const double share = slice.rows / tonight_.all.rows;
     if (share < kFloodShare || share > 1 - kFloodShare) return std::nullopt;
-    // A wide night keeps few slices of each column, so the value may have been as common before.
-    const auto was_rarer = [&](const ColumnSlices* night) {
-      return night->unlisted_share < std::max(share / 2, kFloodShare);
-    };
-    if (std::ranges::none_of(past_, was_rarer)) return std::nullopt;
     double lowest = 0;
     double highest = 0;
     for (const auto& [known, pool] : pooled_) {

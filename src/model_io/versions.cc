@@ -342,7 +342,10 @@ class Publisher {
     }
     ReleaseParent(job_);
     RemoveScratchOfJob(folder, job_);
-    RemoveOldRefusals(folder, std::max(job_.has_keep() ? job_.keep() : folder.history().keep, 1U));
+    // A job that publishes nothing cannot lower the number that the folder remembers.
+    const bool has_own_number = job_.has_keep() && folder.current() == nullptr;
+    RemoveOldRefusals(folder,
+                      std::max({job_.keep(), has_own_number ? 0 : folder.history().keep, 1U}));
     return Settle(own.refusals.empty() ? absl::OkStatus() : Refused(folder.url(), own));
   }
 

@@ -58,10 +58,15 @@ absl::StatusOr<pb::HandoverAnswer> Handover::Ask(pb::HandoverQuestion question) 
   question.set_agent(agent_);
   pb::ClusterMessage message;
   *message.mutable_handover_question() = question;
+  // Other agents' moves outdate an answer, so it must not wait for a silent candidate.
+  const auto is_good = [](const std::string& frame) {
+    const auto reply = ParseCluster(FrameType::kCluster, frame);
+    return reply && reply->has_handover_answer() && StatusOfAnswer(reply->handover_answer()).ok();
+  };
   absl::Status refusal;
   for (const absl::StatusOr<std::string>& frame :
        AskAll(store_.secret(), candidates, FrameType::kCluster, message.SerializeAsString(),
-              kHandoverAnswerPatience)) {
+              kHandoverAnswerPatience, is_good)) {
     const auto reply = frame.ok() ? ParseCluster(FrameType::kCluster, *frame) : std::nullopt;
     if (!reply || !reply->has_handover_answer()) continue;
     const absl::Status status = StatusOfAnswer(reply->handover_answer());

@@ -1,5 +1,6 @@
 #include "submit/ask.h"
 
+#include <algorithm>
 #include <map>
 
 #include "net/event_loop.h"
@@ -38,10 +39,10 @@ class Asker : public Node {
 
 }  // namespace
 
-std::vector<absl::StatusOr<std::string>> AskAll(const std::string& secret,
-                                                std::span<const std::string> addresses,
-                                                FrameType type, ByteView question,
-                                                Duration patience) {
+std::vector<absl::StatusOr<std::string>> AskAll(
+    const std::string& secret, std::span<const std::string> addresses, FrameType type,
+    ByteView question, Duration patience,
+    const std::function<bool(const std::string&)>& is_enough) {
   const std::unique_ptr<EventLoop> loop = EventLoop::Create(secret);
   Asker asker(*loop, addresses.size(), patience);
   for (size_t i = 0; i < addresses.size(); ++i) {
@@ -51,6 +52,8 @@ std::vector<absl::StatusOr<std::string>> AskAll(const std::string& secret,
   }
   while (!asker.waiting.empty() && Time::clock::now() < asker.deadline) {
     loop->RunOnce(asker, asker.deadline);
+    const auto ends_wait = [&](const auto& answer) { return answer.ok() && is_enough(*answer); };
+    if (is_enough && std::ranges::any_of(asker.answers, ends_wait)) break;
   }
   return std::move(asker.answers);
 }

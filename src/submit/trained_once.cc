@@ -163,9 +163,9 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
     if (has_sample) alone.push_back(&history->nights(i - 1));
     NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn(alone));
     // The master cannot compare rows with a night of release 0.2.0, so a correction must show here.
-    // If so many files were saved in another way, only a sample of them is recognized.
+    // Of very many files only a sample is known, so there one match is enough.
     if (!known.all && !is_last && night.old_ends_size() == night_.files_size() &&
-        (known.some.size() == train_->files.size() || (has_sample && known.elsewhere))) {
+        (has_sample ? known.any() : known.some.size() == train_->files.size())) {
       return absl::InvalidArgumentError(DescribeOverlap(out, train_->files, known));
     }
     // Fewer of its files are a new start.

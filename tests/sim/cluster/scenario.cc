@@ -85,7 +85,9 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   }
   step_time = random.OneOf<Duration>({2ms, 50ms, 200ms, 400ms});
   // A few workers may take turns, and a very long job's own steps can then outlast the limit.
-  job_limit = std::max<Duration>(job_limit, 2 * step_time * std::min(job.workers(), 8U) * steps);
+  if (!trial) {
+    job_limit = std::max<Duration>(job_limit, 2 * step_time * std::min(job.workers(), 8U) * steps);
+  }
 
   const uint64_t draw = random.Below(20);
   weather = overrides.weather.value_or(draw == 0  ? Weather::kCalm
