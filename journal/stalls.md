@@ -128,3 +128,18 @@ One more short rung would only move the stall to the fifth hang, and cost every 
 **A joiner behind a link of 400 kbit/s.** One step of each of the script's workers is 1.6 MB, or 32 s of that link. Unless the steps happen to be summed, a replica that is in sync there breaks promise 5.
 We tried counting the bytes of an unfinished frame as progress, and sending a fresh snapshot while training yields whenever that is shorter than the log. One of three shards then got its replica back.
 Its commits stopped the job for about 30 s until the server was replaced as hung, and the cycle began again: 16 steps in 76 s. That is worse than two replicas, so it was dropped.
+
+## Undone on the path of steps
+
+Three changes were made together, and then undone together:
+
+| Change | For |
+| --- | --- |
+| A request over 256 KiB was announced, and waited at the primary while 64 MiB were arriving or uncommitted. | `large-steps-exhaust-server` |
+| A primary sent heartbeats between slow commits. | `two-slow-disks` |
+| A worker gave its Hello 25 s, not 6, before it dialled again. | `two-slow-disks` |
+
+With them, `overload.py slow-joiner-count` failed in 2 of 6 runs: once with a stall of 39.6 s, and once with a fourth snapshot. It had passed 30 of 30 before. Which change did it is not known.
+The Hello is the likeliest, since 25 s on top of a yield of 12 to 18 s breaks the promise.
+
+The master's part of the second fix stays: a server whose slow disk finishes its writes is kept if no machine can take it.

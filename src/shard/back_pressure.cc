@@ -25,36 +25,14 @@ void BackPressure::OnStep(const WorkerSession& session, Time began, size_t bytes
   if (!paused_.emplace(session.connection, yields).second) return;
   queue_.insert(std::ranges::upper_bound(queue_, began, {}, &Pause::since),
                 {session.connection, session.task, began, static_cast<int64_t>(bytes)});
-  UpdateReading(session.connection);
-}
-
-void BackPressure::OnAnnounced(ConnectionId connection, uint64_t bytes) {
-  intake_.Announce(connection, bytes);
-  LetRequestsIn();
-  UpdateReading(connection);
-}
-
-void BackPressure::OnArrived(ConnectionId connection) {
-  if (intake_.End(connection)) UpdateReading(connection);
-}
-
-void BackPressure::LetRequestsIn() {
-  const auto may_read = [this](ConnectionId connection) { return !paused_.contains(connection); };
-  while (const auto connection = intake_.LetOneIn(replicator_.uncommitted_bytes(), may_read)) {
-    UpdateReading(*connection);
-  }
-}
-
-void BackPressure::UpdateReading(ConnectionId connection) {
-  context_.network.SetReading(connection, !IsPaused(connection));
+  context_.network.SetReading(session.connection, false);
 }
 
 void BackPressure::OnClosed(ConnectionId connection) {
   ExpectNoStep(connection);
-  OnArrived(connection);
   if (paused_.erase(connection) == 0) return;
   std::erase_if(queue_, [&](const Pause& pause) { return pause.connection == connection; });
-  UpdateReading(connection);  // Or its end would never be noticed.
+  context_.network.SetReading(connection, true);  // Or its end would never be noticed.
 }
 
 // While training yields to a joiner, workers are resumed one by one, as the headroom allows.
@@ -62,14 +40,11 @@ void BackPressure::OnClosed(ConnectionId connection) {
 // them.
 void BackPressure::Poll() {
   if (replicator_.uncommitted_bytes() <= context_.setup.limits.uncommitted_bytes / 2) {
-    while (!queue_.empty() &&
-           (!MustYield() || context_.now - queue_.front().since >= kLongestYield)) {
+    while (active() && (!MustYield() || context_.now - queue_.front().since >= kLongestYield)) {
       ResumeFirst();
     }
   }
-  if (!queue_.empty() && LacksHeadroom()) replicator_.NoteYield();
-  intake_.Poll();
-  LetRequestsIn();
+  if (active() && LacksHeadroom()) replicator_.NoteYield();
 }
 
 bool BackPressure::SomeTaskIsOverdue() const {
@@ -84,6 +59,12 @@ bool BackPressure::Yields(ConnectionId connection) const {
   return found != paused_.end() && found->second;
 }
 
+std::vector<TaskIndex> BackPressure::PausedTasks() const {
+  std::vector<TaskIndex> tasks(queue_.size());
+  std::ranges::transform(queue_, tasks.begin(), &Pause::task);
+  return tasks;
+}
+
 void BackPressure::ResumeFirst() {
   const Pause pause = queue_.front();
   queue_.pop_front();
@@ -91,7 +72,7 @@ void BackPressure::ResumeFirst() {
   ExpectNoStep(pause.connection);
   expected_[pause.connection] = pause.step_bytes;
   expected_bytes_ += pause.step_bytes;
-  UpdateReading(pause.connection);
+  context_.network.SetReading(pause.connection, true);
   quiet_.Hear(pause.task);
 }
 
