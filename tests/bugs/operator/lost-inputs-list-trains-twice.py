@@ -33,6 +33,11 @@ def night(day):
     ]
 
 
+def is_training():
+    now = status("--state", "m.state")  # At first it shows the night before.
+    return now.get("state") == "running" and now["rows_trained"] > 0
+
+
 def total():
     return sum(int(line.split()[-1]) for line in run("dump", "m", need=True).stdout.splitlines())
 
@@ -40,7 +45,7 @@ def total():
 run(*night(1), need=True)
 shutil.copytree("m", "backup")
 job = start(*night(2))
-must(lambda: status("--state", "m.state").get("rows_trained", 0) > 0, 60, "training")
+must(is_training, 60, "training")
 if stop(job) != 130 or report("m")["version"] != 1:
     verdict(2, "could not judge: the job ended before it could be interrupted")
 if not CONTROL:
