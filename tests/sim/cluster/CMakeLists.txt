@@ -11,7 +11,7 @@ else()
   # A seed is mostly small messages that come and go: this allocator saves a seventh of its time.
   find_package(mimalloc REQUIRED)
   target_link_libraries(simulate PRIVATE -Wl,--no-as-needed mimalloc)
-  add_test(NAME simulation COMMAND simulate --seeds 4000 --demand-probes)
+  add_test(NAME simulation COMMAND simulate --seeds 8000 --demand-probes)
   add_test(NAME simulation_spread COMMAND simulate --seeds 1000 --spread)
   add_test(NAME simulation_costs COMMAND simulate --seeds 500 --costs)
   add_test(NAME simulation_rollback COMMAND simulate --seeds 1000 --weather rollback)
