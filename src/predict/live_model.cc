@@ -16,7 +16,7 @@ namespace nightjar {
 namespace {
 
 constexpr Duration kLongestRest = 300s;
-constexpr Duration kLongestLook = 5s;
+constexpr Duration kForksPatience = 5s;
 
 // Values such as 1 and `true` are clicks anyway, so naming only those is like naming none.
 std::set<std::string> SpecialPositives(const pb::InputSpec& input) {
@@ -162,7 +162,6 @@ absl::StatusOr<bool> LiveModel::Refresh(bool polling) {
     std::this_thread::sleep_for(1ms);  // A condition variable would not survive the fork.
     refreshing.lock();
   }
-  const StoppableStorage stoppable(closing_.get_token());
   absl::StatusOr<bool> moved = false;
   try {
     moved = TakeUpCurrentVersion(polling);
@@ -174,8 +173,25 @@ absl::StatusOr<bool> LiveModel::Refresh(bool polling) {
   return moved;
 }
 
+template <typename Read>
+std::invoke_result_t<Read> LiveModel::ReadUnlessForkWaits(bool is_long, Read read) {
+  std::stop_source stop;
+  {
+    const std::lock_guard lock(mutex_);
+    read_ = stop;
+    read_began_ = Time::clock::now();
+    read_is_long_ = is_long;
+  }
+  const std::stop_callback on_close(closing_.get_token(), [&] { stop.request_stop(); });
+  const StoppableStorage stoppable(stop.get_token());
+  auto result = read();
+  if (result.ok() || !stop.stop_requested()) return result;
+  return absl::UnavailableError("the model's storage did not answer in time for a fork");
+}
+
 absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
-  NJ_ASSIGN_OR_RETURN(const Manifest manifest, LookAtFolder());
+  const auto look = [&] { return ReadManifest(url_); };
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadUnlessForkWaits(/*is_long=*/false, look));
   if (const std::lock_guard lock(mutex_); manifest.job().id() == current_->job().id()) return false;
   if (FolderOf(url_) != url_) {
     return absl::FailedPreconditionError(
@@ -185,8 +201,9 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   const absl::Status status = [&]() -> absl::Status {
     NJ_RETURN_IF_ERROR(CheckCanServe(manifest.job()));
     std::unique_lock lock(mutex_);
-    // The version that scores the calls must outlive the load, which may also fail.
-    if (!std::exchange(went_back_, absl::OkStatus()).ok()) current_.swap(spare_);
+    // The version that can score all the calls must outlive the load, which may also fail.
+    if (std::exchange(spare_is_used_, false)) current_.swap(spare_);
+    went_back_ = absl::OkStatus();
     std::shared_ptr<const Model> model = std::exchange(spare_, nullptr);
     const bool is_done = manifest.job().id() == current_->job().id();
     lock.unlock();
@@ -195,32 +212,21 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
       model.reset();  // So that no more than two versions are ever in memory.
       NJ_ASSIGN_OR_RETURN(model, Load(manifest.job().id(), polling));
     }
-    return MoveTo(std::move(model));
+    return MoveTo(std::move(model), manifest);
   }();
   if (status.ok()) return true;
   return StaysInUse(manifest.number, version(), status);
 }
 
-absl::StatusOr<Manifest> LiveModel::LookAtFolder() {
-  std::stop_source stop;
-  {
-    const std::lock_guard lock(mutex_);
-    look_ = stop;
-    look_began_ = Time::clock::now();
-  }
-  const std::stop_callback on_close(closing_.get_token(), [&] { stop.request_stop(); });
-  const StoppableStorage stoppable(stop.get_token());
-  absl::StatusOr<Manifest> manifest = ReadManifest(url_);
-  if (manifest.ok() || !stop.stop_requested()) return manifest;
-  return absl::UnavailableError("the model's storage did not answer in time for a fork");
-}
-
-// A small read that takes this long is given up, so that hung storage holds up no fork.
+// A small read that takes too long is given up, and a long one that stands still, so that hung
+// storage holds up no fork.
 std::unique_lock<std::mutex> LiveModel::EndRefresh() {
   while (!refresh_mutex_.try_lock()) {
     std::this_thread::sleep_for(1ms);
     const std::lock_guard lock(mutex_);
-    if (Time::clock::now() > look_began_ + kLongestLook) look_.request_stop();
+    const Time moved =
+        std::max(read_began_, read_is_long_ ? CurrentStorageProgress().last : Time());
+    if (Time::clock::now() > moved + kForksPatience) read_.request_stop();
   }
   return {refresh_mutex_, std::adopt_lock};
 }
@@ -234,7 +240,8 @@ absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& 
     NJ_RETURN_IF_ERROR(CheckCanServe(index.job()));
     return nullptr;
   };
-  auto model = Model::Load(url_, all_rows, /*threads=*/1);
+  auto model = ReadUnlessForkWaits(/*is_long=*/true,
+                                   [&] { return Model::Load(url_, all_rows, /*threads=*/1); });
   // A damaged version must not keep a core busy. An outage is no damage, however long it took.
   if (!model.ok() && !IsTransient(model.status())) {
     const Time now = Time::clock::now();
@@ -264,7 +271,7 @@ absl::Status LiveModel::CheckCanServe(const pb::JobSpec& job) const {
   return latest_names_ ? FindPlaces(job.input(), *latest_names_).status() : absl::OkStatus();
 }
 
-absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model) {
+absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model, const Manifest& folder) {
   const std::lock_guard lock(scorers_mutex_);
   std::vector<std::unique_ptr<ValueScorer>> replacements;
   for (const LiveScorer* scorer : scorers_) {
@@ -274,7 +281,10 @@ absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model) {
   const std::lock_guard swapping(mutex_);
   current_.swap(model);  // The old one is freed after the locks are.
   // A version that was rolled back must score nothing more.
-  if (columns_ == Columns::kOfEachCall && current_->version() > model->version() &&
+  const bool rolled_back =
+      current_->version() <= model->version() ||
+      (folder.history && std::ranges::count(folder.history->set_aside, model->version()) > 0);
+  if (columns_ == Columns::kOfEachCall && !rolled_back &&
       NeedsMoreColumns(current_->job().input(), model->job().input())) {
     spare_ = model;
   }
@@ -289,6 +299,7 @@ std::shared_ptr<const Model> LiveModel::VersionFor(const Names& names) {
     return current_;
   }
   went_back_ = fits.ok() ? fits : StaysInUse(current_->version(), spare_->version(), fits);
+  spare_is_used_ |= !fits.ok();
   latest_names_ = names;
   return fits.ok() ? current_ : spare_;
 }

@@ -19,7 +19,8 @@ struct Manifest;
 // Thread-safe. All the work of a change of version, from reading the new weights to freeing the old
 // ones, falls to the thread that refreshes.
 //
-// A forked child gets a working copy, which polls for itself. `fork` waits for a load to end.
+// A forked child gets a working copy, which polls for itself. `fork` waits for a load to end,
+// or to stand still for 5 s.
 class LiveModel {
  public:
   // Whether callers name their columns once, to a LiveScorer, or for each call, to VersionFor.
@@ -70,10 +71,11 @@ class LiveModel {
   absl::StatusOr<bool> Refresh(bool polling);
   absl::StatusOr<bool> TakeUpCurrentVersion(bool polling);
   absl::StatusOr<std::shared_ptr<const Model>> Load(const std::string& job, bool polling);
-  absl::StatusOr<Manifest> LookAtFolder();
+  template <typename Read>
+  std::invoke_result_t<Read> ReadUnlessForkWaits(bool is_long, Read read);
   std::unique_lock<std::mutex> EndRefresh();
   absl::Status CheckCanServe(const pb::JobSpec& job) const;
-  absl::Status MoveTo(std::shared_ptr<const Model> model);
+  absl::Status MoveTo(std::shared_ptr<const Model> model, const Manifest& folder);
   void StartPolling();
   void Poll(const std::stop_token& stop);
 
@@ -89,9 +91,11 @@ class LiveModel {
   std::shared_ptr<const Model> current_;  // These under `mutex_`.
   // With kOfEachCall: the version before, if the current one needs more columns.
   std::shared_ptr<const Model> spare_;
-  absl::Status went_back_;  // Why the latest call got the spare, if it did.
-  std::stop_source look_;   // Of the latest look at the folder.
-  Time look_began_;
+  absl::Status went_back_;      // Why the latest call got the spare, if it did.
+  bool spare_is_used_ = false;  // By any call since the folder last changed.
+  std::stop_source read_;       // Of the latest read from the folder.
+  Time read_began_;
+  bool read_is_long_ = false;
   std::optional<Names> latest_names_;  // Of the latest call that could be scored.
   absl::Status status_;
   std::unique_ptr<std::jthread> poller_;  // Last, so that it stops first.
