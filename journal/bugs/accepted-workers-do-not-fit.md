@@ -6,6 +6,6 @@
 
 **Fix.** `train` counts each machine by itself too, with the servers wherever they leave room for the most workers.
 
-**Cost.** Such a job is refused. One that fits only with the best placement of its servers is still accepted, and the master does not look for that placement.
+**Cost.** Such a job is refused. One that fits only with the best placement of its servers is accepted, and [gets that placement](tight-job-never-placed.md).
 
 **Test.** `tests/bugs/jobs/accepted-workers-do-not-fit.py`, which fails without the fix.

@@ -38,6 +38,40 @@ uint64_t Needs::ServersOn(const pb::AgentReport& machine) const {
                   machine.disk_bytes() / std::max<uint64_t>(server_disk, 1));
 }
 
+uint64_t MachineRoom::WorkersBeside(uint64_t servers, const Needs& needs) const {
+  return (memory_bytes - std::min(memory_bytes, servers * needs.server_memory)) /
+         needs.worker_memory;
+}
+
+Packing PackForMostWorkers(const pb::JobSpec& job, const std::vector<MachineRoom>& machines) {
+  const Needs needs(job);
+  const uint64_t servers = ShardMap(job).servers();
+  // By the number of servers on the machines so far: the most workers, and for each machine how
+  // many of those servers it then takes.
+  std::vector<uint64_t> most = {0};
+  std::vector<std::vector<uint32_t>> taken;
+  for (const MachineRoom& machine : machines) {
+    std::vector<uint64_t> with_it(std::min(most.size() + machine.most_servers, servers + 1));
+    std::vector<uint32_t>& choice = taken.emplace_back(with_it.size());
+    for (uint32_t here = 0; here <= machine.most_servers; ++here) {
+      const uint64_t workers = machine.WorkersBeside(here, needs);
+      for (size_t before = 0; before < most.size() && before + here <= servers; ++before) {
+        // Of equal choices, the fewest that are possible.
+        const bool is_first = here == 0 || before + 1 == most.size();
+        if (!is_first && most[before] + workers <= with_it[before + here]) continue;
+        with_it[before + here] = most[before] + workers;
+        choice[before + here] = here;
+      }
+    }
+    most = std::move(with_it);
+  }
+  Packing packing{most.back(), std::vector<uint32_t>(machines.size())};
+  for (size_t id = machines.size(), left = most.size() - 1; id-- > 0; left -= packing.servers[id]) {
+    packing.servers[id] = taken[id][left];
+  }
+  return packing;
+}
+
 // A snapshot can be put off until the log is nearly twice as long as asked, and the log grows on
 // while that is written.
 uint64_t LongestSnapshotLog(const pb::JobSpec& job, uint64_t disk_bytes) {

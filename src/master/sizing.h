@@ -1,6 +1,8 @@
 // What the master will ask of the machines, for whoever checks a cluster before submitting a job.
 #pragma once
 
+#include <vector>
+
 #include "protocol/job.pb.h"
 #include "protocol/master.pb.h"
 
@@ -17,6 +19,23 @@ struct Needs {
   uint64_t server_disk;  // For two snapshots, and the shortest log that is kept between them.
   uint64_t worker_memory;
 };
+
+// What one machine can give a job.
+struct MachineRoom {
+  // A worker cannot use what is left over on several machines, so each is counted by itself.
+  uint64_t WorkersBeside(uint64_t servers, const Needs& needs) const;
+
+  uint64_t most_servers = 0;
+  uint64_t memory_bytes = 0;  // For servers and workers. 0 if it runs no workers.
+};
+
+struct Packing {
+  uint64_t workers = 0;
+  std::vector<uint32_t> servers;  // On each machine.
+};
+
+// Puts as many of the job's servers as fit wherever they leave room for the most workers.
+Packing PackForMostWorkers(const pb::JobSpec& job, const std::vector<MachineRoom>& machines);
 
 // The largest JobSpec.snapshot_log_bytes with which one server's files stay within `disk_bytes`.
 uint64_t LongestSnapshotLog(const pb::JobSpec& job, uint64_t disk_bytes);

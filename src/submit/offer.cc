@@ -28,6 +28,7 @@ constexpr Duration kCountedAgentPatience = 10min;
 uint32_t ServerMachinesNeeded(const JobOptions& job) {
   if (!job.servers) return std::max(job.replicas.value_or(2), 2U);
   const uint32_t servers = *job.servers;
+  if (job.replicas == 2U) return 2;  // They are spread.
   const uint32_t most_on_one = servers / std::min(job.replicas.value_or(3), servers);
   return std::max((servers + most_on_one - 1) / most_on_one, 2U);
 }
@@ -116,26 +117,14 @@ absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_dis
       static_cast<double>(room) / 1e9, servers_that_fit));
 }
 
-// A worker cannot use what is left over on several machines, so each is counted by itself. The
-// servers go wherever they leave room for the most workers.
+// The master packs the servers in the same way if it must.
 uint64_t WorkersThatFit(const pb::JobSpec& job, const Offer& offer) {
-  const Needs needs(job);
-  const uint64_t servers = ShardMap(job).servers();
-  // By the number of servers on the machines so far.
-  std::vector<uint64_t> most = {0};
+  std::vector<MachineRoom> machines;
   for (const pb::AgentReport& machine : offer) {
-    const uint64_t fit = ServersThatFit(job, machine, /*with_disk=*/true);
-    std::vector<uint64_t> with_it(std::min(most.size() + fit, servers + 1));
-    for (uint64_t here = 0; here <= fit; ++here) {
-      const uint64_t left = machine.memory_bytes() - here * needs.server_memory;
-      const uint64_t workers = machine.runs_workers() ? left / needs.worker_memory : 0;
-      for (size_t before = 0; before < most.size() && before + here <= servers; ++before) {
-        with_it[before + here] = std::max(with_it[before + here], most[before] + workers);
-      }
-    }
-    most = std::move(with_it);
+    machines.push_back({ServersThatFit(job, machine, /*with_disk=*/true),
+                        machine.runs_workers() ? machine.memory_bytes() : 0});
   }
-  return most.back();
+  return PackForMostWorkers(job, machines).workers;
 }
 
 absl::Status CheckRoomForWorkers(const pb::JobSpec& job, const Offer& offer) {
@@ -273,6 +262,12 @@ bool CanSpreadReplicas(const pb::JobSpec& job, const Offer& offer) {
   constexpr uint32_t kSpareMachines = 3;
   // A backup displaces workers, so only a few of their machines count as free.
   constexpr double kShareOfWorkersMachines = 0.25;
+  // In a ring with two replicas, a lost server needs a machine apart from both its neighbours, so
+  // the job could stand still with two machines left. Spread replicas need only those two.
+  if (job.replicas() == 2 && job.servers() > 2 &&
+      std::ranges::none_of(offer, &pb::AgentReport::whole_cluster)) {
+    return true;
+  }
   pb::JobSpec spread = job;
   spread.set_spread_replicas(true);
   const Needs needs(spread);

@@ -29,9 +29,8 @@ void AddSpentDisk(const pb::CurrentJob& current, const JobRequest& request, Offe
 
 Capacity CapacityOf(const Offer& offer);
 
-// Whether there are machines enough to give each replica one of its own.
+// Whether there are machines enough to give each replica a server of its own.
 bool CanSpreadReplicas(const pb::JobSpec& job, const Offer& offer);
-
 // The usual length of a log between snapshots, or less if some machine's disk could not hold that.
 uint64_t DefaultSnapshotLogBytes(const pb::JobSpec& job, const Offer& offer);
 

@@ -42,6 +42,16 @@ TEST(OfferTest, ReplicasAreSpreadOnlyOverMachinesThatMayAndCanHoldThem) {
   EXPECT_FALSE(CanSpreadReplicas(job, OfferOf(0, 200, true)));
 }
 
+TEST(OfferTest, TwoReplicasAreSpreadOnAnyCluster) {
+  pb::JobSpec job = FullNight();
+  job.set_replicas(2);
+  Offer offer = OfferOf(0, 2, true);
+  EXPECT_TRUE(CanSpreadReplicas(job, offer));
+  offer = OfferOf(0, 1, true);
+  offer[0].set_whole_cluster(true);
+  EXPECT_FALSE(CanSpreadReplicas(job, offer));
+}
+
 TEST(OfferTest, ALargeMachineDoesNotMakeUpForSmallOnes) {
   pb::JobSpec job = FullNight();
   job.set_servers(3);

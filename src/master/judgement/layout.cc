@@ -1,6 +1,7 @@
 #include "master/judgement/layout.h"
 
 #include <algorithm>
+#include <map>
 
 #include "master/judgement/placement.h"
 
@@ -41,6 +42,65 @@ bool HasSlack(const Cluster& cluster, const std::vector<Site>& sites) {
   return sites.size() >= cluster.servers.size() || room >= cluster.servers.size();
 }
 
+// Spreads the servers evenly. False if they do not fit.
+bool DealServers(const Cluster& cluster, std::vector<Site>& sites) {
+  const uint32_t most = MostServersOnAMachine(cluster.job);
+  const auto is_full = [&](const Site& site) { return site.servers == std::min(site.room, most); };
+  std::map<std::string, uint32_t> in_domain;
+  for (size_t dealt = 0; dealt < cluster.servers.size(); ++dealt) {
+    Site& next = *std::ranges::min_element(sites, {}, [&](const Site& site) {
+      const MachineView& machine = cluster.machines[site.id];
+      return std::tuple(is_full(site), InTrouble(cluster, machine), site.servers >= machine.cores(),
+                        site.servers, in_domain[machine.report.domain()],
+                        machine.report.runs_workers(), machine.hosts_master);
+    });
+    if (is_full(next)) return false;
+    ++next.servers;
+    const std::string& domain = cluster.machines[next.id].report.domain();
+    if (!domain.empty()) ++in_domain[domain];
+  }
+  return true;
+}
+
+// For each machine, if where the servers go may decide whether the workers fit. Otherwise empty.
+std::vector<MachineRoom> FindTightRoom(const Cluster& cluster, const std::vector<Site>& sites) {
+  const Needs needs(cluster.job);
+  std::vector<MachineRoom> machines(cluster.machines.size());
+  uint64_t workers = 0;
+  for (MachineId id = 0; id < machines.size(); ++id) {
+    if (!Accepts(cluster, cluster.machines[id], Slot::Worker(0))) continue;
+    machines[id].memory_bytes = cluster.machines[id].report.memory_bytes();
+    if (machines[id].memory_bytes == 0) return {};  // It sets no limit.
+    workers += machines[id].WorkersBeside(0, needs);
+  }
+  const uint64_t displaced_by_one =
+      (needs.server_memory + needs.worker_memory - 1) / needs.worker_memory;
+  if (workers < cluster.workers.size() ||
+      workers >= cluster.workers.size() + cluster.servers.size() * displaced_by_one) {
+    return {};
+  }
+  for (const Site& site : sites) {
+    machines[site.id].most_servers = std::min(site.room, MostServersOnAMachine(cluster.job));
+  }
+  return machines;
+}
+
+// Packs the servers less evenly, if only that leaves room for the workers.
+void MakeRoomForWorkers(const Cluster& cluster, const std::vector<MachineRoom>& machines,
+                        std::vector<Site>& sites) {
+  const Needs needs(cluster.job);
+  std::vector<uint32_t> dealt(machines.size());
+  for (const Site& site : sites) dealt[site.id] = site.servers;
+  uint64_t workers = 0;
+  for (MachineId id = 0; id < machines.size(); ++id) {
+    workers += machines[id].WorkersBeside(dealt[id], needs);
+  }
+  if (workers >= cluster.workers.size()) return;
+  const Packing packing = PackForMostWorkers(cluster.job, machines);
+  if (packing.workers < cluster.workers.size()) return;
+  for (Site& site : sites) site.servers = packing.servers[site.id];
+}
+
 }  // namespace
 
 uint32_t MostServersOnAMachine(const pb::JobSpec& job) {
@@ -51,18 +111,11 @@ std::vector<MachineId> PlanLayout(const Cluster& cluster) {
   const auto has_servers = [](const MachineView& machine) { return !machine.servers.empty(); };
   if (cluster.draft.opened() || std::ranges::any_of(cluster.machines, has_servers)) return {};
   std::vector<Site> sites = FindSites(cluster);
-  if (sites.empty() || HasSlack(cluster, sites)) return {};
+  if (sites.empty()) return {};
+  const std::vector<MachineRoom> tight = FindTightRoom(cluster, sites);
+  if ((tight.empty() && HasSlack(cluster, sites)) || !DealServers(cluster, sites)) return {};
+  if (!tight.empty()) MakeRoomForWorkers(cluster, tight, sites);
   const uint32_t most = MostServersOnAMachine(cluster.job);
-  const auto is_full = [&](const Site& site) { return site.servers == std::min(site.room, most); };
-  for (size_t dealt = 0; dealt < cluster.servers.size(); ++dealt) {
-    Site& next = *std::ranges::min_element(sites, {}, [&](const Site& site) {
-      const MachineView& machine = cluster.machines[site.id];
-      return std::tuple(is_full(site), InTrouble(cluster, machine), site.servers >= machine.cores(),
-                        site.servers, machine.report.runs_workers(), machine.hosts_master);
-    });
-    if (is_full(next)) return {};
-    ++next.servers;
-  }
   // The servers are cut into `most` runs, which are arcs of the ring or the replicas of one shard.
   // Each machine in turn takes the next place of successive runs. Those that have a place in every
   // run go first, so that theirs line up. Then no machine's servers are peers.

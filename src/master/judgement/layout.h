@@ -1,5 +1,5 @@
 // Lays out a new job's servers all at once, where placing them one by one could leave the last
-// with a peer on every machine that has room.
+// with a peer on every machine that has room, or leave too little memory for the workers.
 #pragma once
 
 #include "master/state/cluster.h"
