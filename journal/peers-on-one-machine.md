@@ -15,4 +15,4 @@ Once the bound is saved, it is stopped. Drains with two replicas move the same w
 
 **The price.** The shards that have two copies wait while the server is copied, so a job that is about to end stays as it is.
 
-**Not helped.** With `--replicas 2`, an odd ring on two machines always has a shard with both its servers on one, and waits for a third machine.
+**Not helped** by this rule were [a ring whose placed servers are in the way](bugs/five-servers-stall-on-two-machines.md), and [one with two replicas](bugs/odd-ring-waits-for-third-machine.md). Each has its own.

@@ -88,6 +88,16 @@ The whole master's processor time, with 10,000 workers and 256 servers on 6,200 
 | 10 s crowded | 2.5 s, 0.11 s | 1.6 s, 0.01 s |
 | 10 s with 4,056 moves | 3.8 s, 0.19 s | 2.8 s, 0.12 s |
 
+## Room for sparse matrices
+
+They count as empty, so an accepted job can fill its disks (`tests/bugs/jobs/sparse-matrices-need-no-room.py`). These ways were weighed, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Count the ids in the sample | It has some thousands of rows, so the bound would refuse only jobs on disks of a few dozen MB. |
+| Extrapolate from the sample | A sample in which no user recurs fits a million users as well as a billion. An estimate that is too high refuses ordinary work. |
+| Count them in a pass over the input | It delays every start by a read of the whole input, and a custom worker's keys are not in the input at all. |
+
 ## The rules of 0.3.0, in full
 
 | Rule | Servers | Workers |

@@ -15,6 +15,7 @@ constexpr Duration kReadIntervalWhileBeating = 600ms;
 constexpr Duration kBeatMissedAfter = 1500ms;
 constexpr Duration kStandAside = 30s;
 constexpr Duration kHandoverRetry = 2s;
+constexpr Duration kSuspendedWatchInterval = 2s;
 // A master that crashes on so many machines does so by itself.
 constexpr int kMostMachinesTried = 8;
 
@@ -79,6 +80,7 @@ Time Agent::Poll(Time now) {
     if (now < next_handover_) wake = std::min(wake, next_handover_);
   }
   if (exit_) return Time::max();
+  if (member_) wake = std::min({wake, WatchSuspended(now), MakeTwins(now)});
   if (session_ && !keeping_mark_) KeepStoreMark();
   if (session_ && session_->disk_trial() && !trying_disk_) TryDisk(*session_->disk_trial());
   if (session_ && session_->link_trial() && !trying_link_) TryLink(*session_->link_trial());
@@ -148,6 +150,35 @@ bool Agent::HandOver(Time now) {
         handed_over_.merge(*done);
       });
   return false;
+}
+
+Time Agent::WatchSuspended(Time now) {
+  if (!election_.IsMine(current_.job) ||
+      std::ranges::all_of(current_.job.earlier(), &pb::CurrentJob::ended)) {
+    return Time::max();
+  }
+  if (now < next_watch_) return next_watch_;
+  background_.Run(
+      kWatchLane, [&host = host_, current = current_.job] { host.WatchSuspended(current); },
+      [this, now] { next_watch_ = now + kSuspendedWatchInterval; });
+  return next_watch_ = Time::max();
+}
+
+Time Agent::MakeTwins(Time now) {
+  std::vector<pb::CurrentJob> jobs;
+  for (const pb::CurrentJob& job : current_.job.earlier()) {
+    if (!job.ended() && std::ranges::count(job.copiers(), machine().name()) > 0)
+      jobs.push_back(job);
+  }
+  if (jobs.empty() || machine().draining()) return Time::max();
+  if (now < next_twins_) return next_twins_;
+  background_.Run(
+      kHandoverLane,
+      [&host = host_, jobs] {
+        for (const pb::CurrentJob& job : jobs) host.MakeTwins(job);
+      },
+      [this, now] { next_twins_ = now + jitter_.Around(kHandoverRetry); });
+  return next_twins_ = Time::max();
 }
 
 void Agent::KeepStoreMark() {
@@ -288,6 +319,8 @@ void Agent::Claim(Time now, pb::CurrentJob claim) {
   if (const auto reason = session_->own_master().HopelessBecause()) {
     claim = GiveUpMaster(now, *reason);
   }
+  const std::string& crash = session_->own_master().last_crash();
+  if (election_.IsMine(current_.job) && !crash.empty()) claim.set_last_crash(crash);
   UseStore(now, CurrentRecord{std::move(claim), current_.version});
 }
 

@@ -47,6 +47,8 @@ class Agent : public Node {
   Time NextRead() const;
   Time FollowMaster(Time now);
   bool HandOver(Time now);
+  Time WatchSuspended(Time now);
+  Time MakeTwins(Time now);
   void KeepStoreMark();
   void TryDisk(uint64_t bytes);
   void TryLink(const std::string& address);
@@ -90,6 +92,9 @@ class Agent : public Node {
   bool handing_over_ = false;
   Time next_handover_;
   std::set<std::pair<std::string, uint32_t>> handed_over_;  // Jobs, and their runs.
+  // Each is Time::max() while its work is under way.
+  Time next_watch_;
+  Time next_twins_;
 
   bool keeping_mark_ = false;
   bool trying_disk_ = false;

@@ -27,6 +27,7 @@ void Beat::ApplyTo(pb::CurrentJob& current) const {
   current.clear_page();
   current.clear_page_needs_token();
   current.MergeFrom(news);
+  if (!news.address().empty()) current.clear_last_crash();
   if (settled) current.clear_fruitless_claims();
   if (healthy) current.clear_failed_on();
   if (current.fruitless_claims() > kMostStrandedMasters) current.clear_stranded();

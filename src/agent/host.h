@@ -80,6 +80,10 @@ class AgentHost {
   virtual void RemoveServers(const std::string& job) = 0;
   // Succeeds once this job, which has no master, needs no file of this machine.
   virtual absl::Status HandOver(const pb::CurrentJob& /*job*/) { return absl::OkStatus(); }
+  // Names the agents that should copy their files of the suspended jobs, in those jobs' records.
+  virtual void WatchSuspended(const pb::CurrentJob& /*current*/) {}
+  // Makes those copies.
+  virtual void MakeTwins(const pb::CurrentJob& /*job*/) {}
   // Stores a piece of what another agent hands over.
   virtual absl::Status TakeParcel(const pb::Parcel& /*parcel*/) { return absl::OkStatus(); }
   virtual pb::HandoverAnswer AnswerHandover(const pb::HandoverQuestion& /*question*/) { return {}; }

@@ -17,7 +17,8 @@ enum AgentLane : uint32_t {
   kLogLane,
   kHandoverLane,
   kParcelLane,
-  kAnswerLane
+  kAnswerLane,
+  kWatchLane
 };
 
 struct MemberSetup {

@@ -43,6 +43,7 @@ void OwnMaster::NoteEnd(Time now, std::string_view last_words) {
   pid_ = 0;
   state_ = Observation::kNone;
   if (now - started_ > kHealthyMasterLife) crashes_ = 0;
+  last_crash_ = last_words;
   if (last_words.empty()) return;
   // A predecessor that is stuck may hold the only free port.
   if (predecessor_ != 0) launcher_.Kill(predecessor_);

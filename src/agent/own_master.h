@@ -20,6 +20,8 @@ class OwnMaster {
   }
   // Why restarting here is no use, once master after master has crashed here.
   std::optional<std::string> HopelessBecause() const;
+  // Empty unless the master that ended last did so by crashing.
+  const std::string& last_crash() const { return last_crash_; }
   void Forgive() { crashes_ = 0; }
 
  private:
@@ -32,7 +34,8 @@ class OwnMaster {
   Observation::OwnMaster state_ = Observation::kNone;
   Time started_;
   int crashes_ = 0;
-  std::string last_words_;
+  std::string last_words_;  // Of the last that crashed.
+  std::string last_crash_;
 };
 
 }  // namespace nightjar

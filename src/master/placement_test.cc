@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "master/fake_cluster.h"
+#include "master/sizing.h"
 
 namespace nightjar {
 namespace {
@@ -88,6 +89,92 @@ TEST(Placement, ASmallRingGoesOnWhereverTwoCopiesFitAndSpreadsOutAgain) {
     cluster.AddMachine();
     run(30s);
     EXPECT_EQ(cluster.Status().degraded_shards(), 0);
+  }
+}
+
+// Machines come and go at random, one at a time, and two or three are left.
+void ExpectProgressOnAnyTwoMachines(FakeShape shape, uint64_t seed) {
+  SCOPED_TRACE(testing::Message() << shape.servers << " servers, seed " << seed);
+  RunningCluster cluster(shape);
+  std::set<size_t> alive;
+  for (size_t id = 0; id < shape.machines; ++id) alive.insert(id);
+  for (uint64_t turn = 0; turn < shape.machines + 3 && !testing::Test::HasFailure(); ++turn) {
+    if (alive.size() == 2) {
+      alive.insert(cluster.machines.size());
+      cluster.AddMachine();
+    } else {
+      const auto lost =
+          std::next(alive.begin(), static_cast<int>(Mix64(seed * 100 + turn) % alive.size()));
+      cluster.Freeze(*lost);
+      alive.erase(lost);
+    }
+    cluster.RunUntil(
+        [&] {
+          ExpectCopiesApart(cluster);
+          return testing::Test::HasFailure();
+        },
+        15s);
+    EXPECT_TRUE(EveryShardCommits(cluster)) << turn << ": " << cluster.Status().explanation();
+    const uint32_t replaced = cluster.Replaced();
+    cluster.Run(5s);
+    if (alive.size() == 2) {
+      EXPECT_EQ(cluster.Replaced(), replaced) << "the moves go on";
+    }
+  }
+}
+
+TEST(Placement, ServersMakeWaySoThatEveryShardHasTwoMachines) {
+  for (uint32_t servers = 4; servers <= 9; ++servers) {
+    for (uint64_t seed = 0; seed < 6; ++seed) {
+      ExpectProgressOnAnyTwoMachines({.workers = 1, .servers = servers, .machines = 5, .cores = 16},
+                                     seed);
+    }
+  }
+}
+
+TEST(Placement, TwoSpreadReplicasGoOnWithAnyTwoMachines) {
+  for (uint32_t servers = 3; servers <= 5; ++servers) {
+    for (uint32_t machines = 2; machines <= 5; ++machines) {
+      ExpectProgressOnAnyTwoMachines({.workers = 1,
+                                      .servers = servers,
+                                      .machines = machines,
+                                      .cores = 16,
+                                      .replicas = 2,
+                                      .spread = true},
+                                     servers);
+    }
+  }
+}
+
+TEST(Placement, ServersLeaveRoomForTheWorkersWhereverThatIsPossible) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    const auto servers = static_cast<uint32_t>(3 + seed % 5);
+    pb::JobSpec job = FakeCluster({.servers = servers}).setup.job;
+    job.mutable_matrices(0)->set_rows(uint64_t{2'500'000} * servers);
+    const Needs needs(job);
+    std::vector<MachineRoom> rooms(servers + 2);
+    std::vector<uint64_t> memory;
+    for (MachineRoom& room : rooms) {
+      const uint64_t random = Mix64(seed * 100 + memory.size());
+      memory.push_back(needs.server_memory + random % (3 * needs.worker_memory));
+      room = {std::min<uint64_t>(memory.back() / needs.server_memory, MostServersOnAMachine(job)),
+              memory.size() == 1 && seed % 2 == 0 ? 0 : memory.back()};
+    }
+    const auto workers = static_cast<uint32_t>(PackForMostWorkers(job, rooms).workers);
+    FakeCluster cluster({.workers = workers,
+                         .servers = servers,
+                         .machines = servers + 2,
+                         .cores = 8,
+                         .splits = 1000});
+    *cluster.setup.job.mutable_matrices() = job.matrices();
+    cluster.StartMaster();
+    for (size_t id = 0; id < rooms.size(); ++id) {
+      cluster.machines[id].report.set_memory_bytes(memory[id]);
+      cluster.machines[id].report.set_runs_workers(rooms[id].memory_bytes > 0);
+    }
+    cluster.Run(3s);
+    EXPECT_EQ(cluster.processes.size(), servers + workers) << seed;
+    ExpectCopiesApart(cluster);
   }
 }
 

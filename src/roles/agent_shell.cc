@@ -24,6 +24,7 @@
 #include "roles/link_trial.h"
 #include "roles/memory_warmer.h"
 #include "roles/own_address.h"
+#include "roles/suspended_watch.h"
 #include "store/agent_folder.h"
 #include "store/earlier_jobs.h"
 #include "store/job_logs.h"
@@ -82,6 +83,7 @@ class AgentShell : public Node, public AgentHost {
         signals_(std::move(signals)),
         loop_(std::move(loop)),
         known_(agent.member.remembered),
+        watch_(store_, agent.member.address),
         agent_(agent, *loop_, *loop_, *this) {}
 
   absl::Status Run() {
@@ -218,6 +220,16 @@ class AgentShell : public Node, public AgentHost {
     }
     return status;
   }
+  void WatchSuspended(const pb::CurrentJob& current) override {
+    watch_.Look(current).IgnoreError();  // The next look tries again.
+  }
+  void MakeTwins(const pb::CurrentJob& job) override {
+    const absl::Status status = handover_.MakeTwins(job);
+    if (!status.ok() && std::exchange(handover_errors_[job.job()], status) != status) {
+      spdlog::warn("cannot copy this machine's files of job {}: {}", job.job(),
+                   std::string(status.message()));
+    }
+  }
   absl::Status TakeParcel(const pb::Parcel& parcel) override { return handover_.Take(parcel); }
   pb::HandoverAnswer AnswerHandover(const pb::HandoverQuestion& question) override {
     return AnswerFromStore(store_, question);
@@ -258,6 +270,7 @@ class AgentShell : public Node, public AgentHost {
         Reap();
       } else if (signal == SIGTERM) {
         spdlog::info("draining");
+        handover_.InterruptTwins();
         agent_.Drain(Time::clock::now());
       } else {
         loop_->Stop();
@@ -278,12 +291,13 @@ class AgentShell : public Node, public AgentHost {
   const JobStore store_;
   const Descriptor signals_;
   const std::unique_ptr<EventLoop> loop_;
-  // Each of these five belongs to one background lane.
+  // Each of these six belongs to one background lane.
   bool current_error_ = false;
   bool candidates_error_ = false;
   pb::KnownCluster known_;
   std::string standing_;
   std::map<std::string, absl::Status> handover_errors_;  // By job.
+  SuspendedWatch watch_;
 
   Handover handover_{setup_.folder, store_, machine_.name()};
   std::jthread warmer_;

@@ -20,6 +20,16 @@ absl::Status StatusOfAnswer(const pb::HandoverAnswer& answer) {
   return {static_cast<absl::StatusCode>(answer.code()), answer.error()};
 }
 
+pb::HandoverQuestion QuestionOn(const pb::CurrentJob& job, uint32_t server,
+                                pb::HandoverQuestion::Kind kind) {
+  pb::HandoverQuestion question;
+  question.set_kind(kind);
+  question.set_job(job.job());
+  question.set_run(job.run());
+  question.set_server(server);
+  return question;
+}
+
 }  // namespace
 
 absl::Status Handover::Run(const pb::CurrentJob& job) {
@@ -27,6 +37,25 @@ absl::Status Handover::Run(const pb::CurrentJob& job) {
   absl::Status status;
   for (const uint32_t server : folder_.ServersOf(job.job())) status.Update(MoveServer(job, server));
   if (!is_listed) status.Update(absl::UnavailableError("another machine's files have just come"));
+  return status;
+}
+
+absl::Status Handover::MakeTwins(const pb::CurrentJob& job) {
+  {
+    const std::scoped_lock lock(joining_);
+    if (joined_ == job.job()) return absl::OkStatus();
+    stop_twins_ = false;
+  }
+  absl::Status status;
+  for (const uint32_t server : folder_.ServersOf(job.job())) {
+    if (stop_ || stop_twins_) break;
+    const absl::StatusOr<std::optional<std::string>> host =
+        CopyToHeir(QuestionOn(job, server, pb::HandoverQuestion::FIND_HEIRS_FOR_TWIN), stop_twins_);
+    status.Update(host.status());
+    if (const std::optional<std::string> twin = host.value_or(std::nullopt)) {
+      spdlog::info("server {} of job {} has been copied to {}", server, job.job(), *twin);
+    }
+  }
   return status;
 }
 
@@ -42,6 +71,8 @@ absl::Status Handover::Take(const pb::Parcel& parcel) {
 void Handover::OnJoin(const std::string& job) {
   const std::scoped_lock lock(joining_);
   joined_ = job;
+  // Its servers would wait for the files that are being copied.
+  if (!job.empty()) InterruptTwins();
   ++joins_;
 }
 
@@ -105,48 +136,58 @@ absl::Status Handover::RemoveStaleFiles(const pb::Parcel& parcel) {
 }
 
 absl::Status Handover::Record(pb::HandoverQuestion question) {
+  const pb::HandoverQuestion::Kind kind = question.kind();
   question.set_kind(pb::HandoverQuestion::READ_SEQUENCE);
   NJ_ASSIGN_OR_RETURN(const pb::HandoverAnswer read, Ask(question));
-  question.set_kind(pb::HandoverQuestion::RECORD);
+  question.set_kind(kind);
   question.set_sequence(read.sequence());
   return Ask(question).status();
 }
 
-absl::Status Handover::MoveServer(const pb::CurrentJob& job, uint32_t server) {
-  std::set<uint32_t>& moved = moved_[{job.job(), job.run()}];
-  pb::HandoverQuestion question;
-  question.set_job(job.job());
-  question.set_run(job.run());
-  question.set_server(server);
-  question.mutable_moved()->Add(moved.begin(), moved.end());
+absl::StatusOr<std::optional<std::string>> Handover::CopyToHeir(pb::HandoverQuestion question,
+                                                                const std::atomic<bool>& stop) {
   NJ_ASSIGN_OR_RETURN(const pb::HandoverAnswer found, Ask(question));
+  question.set_kind(question.kind() == pb::HandoverQuestion::FIND_HEIRS
+                        ? pb::HandoverQuestion::RECORD
+                        : pb::HandoverQuestion::RECORD_TWIN);
   absl::Status status;
   for (const pb::HandoverAnswer::Heir& heir : found.heirs()) {
     pb::Parcel label;
     label.set_agent(heir.machine().name());
-    label.set_job(job.job());
-    label.set_run(job.run());
-    label.set_server(server);
-    status = SendFolder(folder_, label, store_.secret(), heir.carrier(), stop_);
+    label.set_job(question.job());
+    label.set_run(question.run());
+    label.set_server(question.server());
+    status = SendFolder(folder_, label, store_.secret(), heir.carrier(), stop);
+    if (stop) return absl::CancelledError("the copy was broken off");
     if (!status.ok()) continue;
     *question.mutable_to() = heir.machine();
-    while (!stop_) {
+    while (!stop) {
       status = Record(question);
       // The heir takes no second copy, so only a verdict ends the tries.
       if (status.ok() || absl::IsFailedPrecondition(status) || absl::IsNotFound(status)) break;
       std::this_thread::sleep_for(kRecordRetry);
     }
-    if (stop_) return absl::CancelledError("the agent is leaving");
+    if (stop) return absl::CancelledError("the copy was broken off");
     NJ_RETURN_IF_ERROR(status);
-    moved.insert(server);
-    spdlog::info("server {} of job {} has moved to {}", server, job.job(), heir.machine().host());
-    std::error_code ignored;
-    if (const auto aside = folder_.SetServerAside(job.job(), server); aside.ok()) {
-      std::filesystem::remove_all(*aside, ignored);
-    }
-    break;
+    return heir.machine().host();
   }
-  return status;
+  NJ_RETURN_IF_ERROR(status);
+  return std::nullopt;
+}
+
+absl::Status Handover::MoveServer(const pb::CurrentJob& job, uint32_t server) {
+  std::set<uint32_t>& moved = moved_[{job.job(), job.run()}];
+  pb::HandoverQuestion question = QuestionOn(job, server, pb::HandoverQuestion::FIND_HEIRS);
+  question.mutable_moved()->Add(moved.begin(), moved.end());
+  NJ_ASSIGN_OR_RETURN(const std::optional<std::string> host, CopyToHeir(question, stop_));
+  if (!host) return absl::OkStatus();
+  moved.insert(server);
+  spdlog::info("server {} of job {} has moved to {}", server, job.job(), *host);
+  std::error_code ignored;
+  if (const auto aside = folder_.SetServerAside(job.job(), server); aside.ok()) {
+    std::filesystem::remove_all(*aside, ignored);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace nightjar

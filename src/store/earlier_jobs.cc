@@ -61,6 +61,9 @@ pb::CurrentJob NextRun(pb::CurrentJob job) {
   job.clear_fruitless_claims();
   job.clear_stranded();
   job.clear_failed_on();
+  job.clear_last_crash();
+  job.clear_silent();
+  job.clear_copiers();
   return job;
 }
 

@@ -74,4 +74,11 @@ absl::StatusOr<GatheredLogs> GatherLogs(const JobStore& store, const pb::LogQuer
   return gathered;
 }
 
+std::set<std::string> FindSilentAgents(const std::string& secret, const std::string& candidate,
+                                       std::set<std::string> agents) {
+  std::vector<pb::AgentLogs> answers;
+  if (!agents.empty()) LogGatherer(agents, answers).Run(*EventLoop::Create(secret), candidate, {});
+  return agents;
+}
+
 }  // namespace nightjar

@@ -2,6 +2,8 @@
 // candidates.
 #pragma once
 
+#include <set>
+
 #include "store/job_store.h"
 
 namespace nightjar {
@@ -13,5 +15,10 @@ struct GatheredLogs {
 
 // Asks every listed agent, a few at a time, so that a running job hardly notices.
 absl::StatusOr<GatheredLogs> GatherLogs(const JobStore& store, const pb::LogQuery& query);
+
+// Those of `agents` that do not answer a query for no logs through that candidate. Blocks for a few
+// seconds if there are any.
+std::set<std::string> FindSilentAgents(const std::string& secret, const std::string& candidate,
+                                       std::set<std::string> agents);
 
 }  // namespace nightjar

@@ -46,6 +46,18 @@ bool CommitsAwait(const Cluster& cluster, ServerId server) {
   });
 }
 
+// Its attempt stopped while the job was suspended, and a twin of its files is at hand. The master
+// has then no cause to doubt its own hearing, however many such servers are silent.
+bool HasStandIn(const Cluster& cluster, ServerId server) {
+  const auto at_hand = [&](const pb::ReplicaDisk& disk) { return AtHand(cluster, disk); };
+  return std::ranges::any_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    return std::ranges::any_of(cluster.shard(shard).in_sync_disks(), [&](const auto& disk) {
+      return disk.server() == server && cluster.ShowsStop(disk) &&
+             (at_hand(disk) || AnyTwin(cluster, shard, disk, at_hand));
+    });
+  });
+}
+
 }  // namespace
 
 void Liveness::Survey() {
@@ -68,6 +80,7 @@ void Liveness::Survey() {
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     const ServerView& server = cluster_.servers[id];
     if (!cluster_.Responsive(server)) {
+      if (HasStandIn(cluster_, id)) continue;
       // One that never started says nothing about the master's hearing.
       silent_servers += cluster_.draft.servers(static_cast<int>(id)).address().empty() ? 0 : 1;
       continue;
@@ -96,7 +109,9 @@ void Liveness::SurveyMachines() {
     if (machine.load() == 0) continue;
     steady.push_back(cluster_.Responsive(machine) ? machine.steady_since : cluster_.clock.now());
     last_arrival_ = std::max(last_arrival_, machine.first_heard);
-    balance += cluster_.Responsive(machine) ? 1 : -1;
+    const auto has_stand_in = [&](ServerId id) { return HasStandIn(cluster_, id); };
+    balance +=
+        cluster_.Responsive(machine) || std::ranges::any_of(machine.servers, has_stand_in) ? 1 : -1;
     const Duration lateness = machine.lateness.At(cluster_.clock.now());
     if (lateness > Duration{}) late.push_back(lateness);
   }

@@ -45,8 +45,18 @@ bool MayLeave(const Cluster& cluster, ServerId server) {
     const auto stays = [&](const pb::ReplicaDisk& disk) {
       return IsBack(cluster, disk) && !cluster.machines[disk.machine()].report.draining();
     };
-    return std::ranges::count_if(cluster.shard(shard).in_sync_disks(), stays) >= 2;
+    return CountDistinctDisks(cluster, shard, stays) >= 2;
   });
+}
+
+// The disk has a twin at hand, and shares its machine with another of the shard's that has none.
+bool GivesWayToPeer(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk) {
+  const auto is_back = [&](const pb::ReplicaDisk& each) { return IsBack(cluster, each); };
+  return AnyTwin(cluster, shard, disk, is_back) &&
+         std::ranges::any_of(cluster.shard(shard).in_sync_disks(), [&](const auto& other) {
+           return other.machine() == disk.machine() && is_back(other) &&
+                  !AnyTwin(cluster, shard, other, is_back);
+         });
 }
 
 // The machine whose replica of this server's files a shard without a primary needs, if that machine
@@ -59,6 +69,7 @@ std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
     if (cluster.config(shard).has_primary() || cluster.shards[shard].yields) continue;
     for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
       if (disk.server() != server || !IsBack(cluster, disk)) continue;
+      if (GivesWayToPeer(cluster, shard, disk)) continue;
       if (present == &cluster.machines[disk.machine()]) return disk.machine();
       if (!elsewhere) elsewhere = disk.machine();
     }
@@ -102,6 +113,34 @@ bool AreBothAtHome(const Cluster& cluster, ServerId server, ServerId peer, Machi
 
 bool IsSound(const Cluster& cluster, const MachineView& machine) {
   return !InTrouble(cluster, machine) && !machine.launch_failed[pb::ProcessId::SERVER];
+}
+
+// Each of the shard's servers is on its primary's machine, or has nowhere to go.
+bool IsConfined(const Cluster& cluster, ShardId shard) {
+  if (!cluster.config(shard).has_primary()) return false;
+  const ServerId primary = cluster.config(shard).primary().server();
+  std::vector<ServerId> homeless = cluster.map.ServersOf(shard);
+  std::erase_if(homeless,
+                [&](ServerId id) { return id == primary || cluster.ShareMachine(id, primary); });
+  const auto is_placed = [&](ServerId id) {
+    return cluster.attempt(Slot::Server(id)).has_machine();
+  };
+  const auto has_place = [&](ServerId id) {
+    return Placer(cluster).Choose(Slot::Server(id)).has_value();
+  };
+  return std::ranges::none_of(homeless, is_placed) && std::ranges::none_of(homeless, has_place);
+}
+
+// Which server leaves a confined shard's machine. One from the middle of the shard's arc confines
+// no other shard by that, since its neighbours stay. If that is the last replica of some shard, the
+// trouble is passed along the ring, always the same way, until it meets one that is not.
+std::optional<ServerId> ChooseLeaver(const Cluster& cluster, ShardId shard) {
+  std::vector<ServerId> servers = cluster.map.ServersOf(shard);
+  std::rotate(servers.begin(), servers.begin() + 1, servers.end() - 1);
+  const auto leaver = std::ranges::find_if(servers, [&](ServerId id) {
+    return cluster.attempt(Slot::Server(id)).has_machine() && cluster.ReplicasWithout(id) > 0;
+  });
+  return leaver == servers.end() ? std::nullopt : std::optional(*leaver);
 }
 
 }  // namespace
@@ -324,6 +363,26 @@ bool CanLeavePeer(const Cluster& cluster, ServerId server) {
          AnyMachineTakes(cluster, Slot::Server(server), [&](const MachineView& machine) {
            return IsSound(cluster, machine) && IsSteady(cluster, machine);
          });
+}
+
+std::optional<MachineId> WayOutOfConfinement(const Cluster& cluster, ServerId server) {
+  const auto must_leave = [&](ShardId shard) {
+    return IsConfined(cluster, shard) && ChooseLeaver(cluster, shard) == server;
+  };
+  if (std::ranges::none_of(cluster.map.ShardsOf(server), must_leave)) return std::nullopt;
+  const Slot slot = Slot::Server(server);
+  const Needs needs(cluster.job);
+  std::optional<MachineId> best;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const MachineView& machine = cluster.machines[id];
+    if (&machine != cluster.MachineOf(slot) && Accepts(cluster, machine, slot) &&
+        IsSound(cluster, machine) && IsSteady(cluster, machine) &&
+        HasRoom(machine, slot, Occupancy(machine).With(slot), needs) &&
+        (!best || machine.servers.size() < cluster.machines[*best].servers.size())) {
+      best = id;
+    }
+  }
+  return best;
 }
 
 bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot) {

@@ -95,6 +95,8 @@ bool IsStranded(const Cluster& cluster);
 // It is left out of one of its shards, because its machine runs another server of that shard, and
 // a sound machine without a peer would take it.
 bool CanLeavePeer(const Cluster& cluster, ServerId server);
+// Where the server should go, if a shard is confined to its machine and only its move can end that.
+std::optional<MachineId> WayOutOfConfinement(const Cluster& cluster, ServerId server);
 
 // The machine reports, is not draining, and runs that role.
 bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot);

@@ -50,7 +50,9 @@ bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard) {
     return cluster.Responsive(cluster.machines[disk.machine()]);
   };
   const auto restarted = [&](const pb::ReplicaDisk& disk) {
-    return is_back(disk) && !Contains(state.config().in_sync(), cluster.Newest(disk.server()));
+    const auto is_away = [&](const pb::ReplicaDisk& twin) { return !is_back(twin); };
+    return is_back(disk) && (!Contains(state.config().in_sync(), cluster.Newest(disk.server())) ||
+                             AnyTwin(cluster, shard, disk, is_away));
   };
   const auto withdrawn = [&](const pb::ReplicaDisk& disk) {
     return cluster.IsWithdrawn(shard, disk.server());
@@ -87,8 +89,9 @@ Decision Move(const char* why, std::optional<MachineId> to = std::nullopt) {
 // Where a move leaves a shard one running replica, the files that stay behind must be able to stand
 // in for it, which takes a commit bound. So the server first leaves the in-sync set, and runs on as
 // a witness until the other replica has reported that bound.
-std::optional<Decision> MoveOnceProven(const Cluster& cluster, ServerId server, const char* why) {
-  Decision decision = Move(why);
+std::optional<Decision> MoveOnceProven(const Cluster& cluster, ServerId server, const char* why,
+                                       std::optional<MachineId> to = std::nullopt) {
+  Decision decision = Move(why, to);
   for (const ShardId shard : cluster.map.ShardsOf(server)) {
     const Members& in_sync = cluster.config(shard).in_sync();
     if (in_sync.size() == 2 && Contains(in_sync, cluster.Newest(server))) {
@@ -105,19 +108,26 @@ std::optional<Decision> MoveOnceProven(const Cluster& cluster, ServerId server, 
 
 // Its move gives a shard one more machine, but stops those that have only two replicas for as long
 // as the copying takes. So it waits for whatever else could give them a third.
-bool ShouldLeavePeer(const Cluster& cluster, ServerId server) {
-  if (!cluster.PeersMayShare() || cluster.servers[server].whole_since) return false;
+std::optional<Decision> LeavePeer(const Cluster& cluster, ServerId server) {
+  if (!cluster.PeersMayShare() || cluster.servers[server].whole_since) return std::nullopt;
   const auto is_joining = [&](const pb::Member& member) {
     return member.server() != server && cluster.Responsive(cluster.servers[member.server()]);
   };
   bool is_needed = false;
   for (const ShardId shard : cluster.map.ShardsOf(server)) {
     const pb::ShardConfig& config = cluster.config(shard);
-    if (!config.has_primary() || std::ranges::any_of(config.joining(), is_joining)) return false;
+    if (!config.has_primary() || std::ranges::any_of(config.joining(), is_joining))
+      return std::nullopt;
     is_needed |= config.in_sync_size() < 2;
   }
-  return (is_needed || IsWorthCopying(cluster, server)) && CanLeavePeer(cluster, server) &&
-         !APeerCanBePlaced(cluster, server);
+  if ((is_needed || IsWorthCopying(cluster, server)) && CanLeavePeer(cluster, server) &&
+      !APeerCanBePlaced(cluster, server)) {
+    return MoveOnceProven(cluster, server,
+                          "it shares its machine with a peer, and another is free");
+  }
+  const auto to = is_needed ? WayOutOfConfinement(cluster, server) : std::nullopt;
+  if (!to) return std::nullopt;
+  return MoveOnceProven(cluster, server, "a shard has servers only on this machine", to);
 }
 
 }  // namespace
@@ -152,10 +162,7 @@ std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& l
   if (BlocksAwaitedDisk(cluster, id)) return Move("a peer needs its earlier disk on this machine");
   // A shard that waits for this disk comes before the drain.
   if (disk) return std::nullopt;
-  if (!machine->report.draining()) {
-    if (!ShouldLeavePeer(cluster, id)) return std::nullopt;
-    return MoveOnceProven(cluster, id, "it shares its machine with a peer, and another is free");
-  }
+  if (!machine->report.draining()) return LeavePeer(cluster, id);
   // Machines are preempted in waves, so the others must show that they have outlived this notice.
   const uint32_t alive = cluster.ReplicasWithout(id, machine->draining_since + kSameWave);
   if (alive >= std::min(2U, cluster.job.replicas() - 1) && CanPlace(cluster, slot)) {

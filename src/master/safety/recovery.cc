@@ -108,16 +108,24 @@ struct Census {
   }
 };
 
+// The disk has been read, and is not known to lack anything.
+bool HasData(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk) {
+  const pb::ReplicaReport* replica = SettledReplica(cluster, shard, disk.server());
+  // An empty log is a lost disk, unless no worker has yet been let in. So is a short one.
+  return AtHome(cluster, disk) && replica != nullptr &&
+         (replica->last().index() > 0 || !cluster.draft.opened()) &&
+         !FindShortfall(cluster, *replica);
+}
+
+// A server runs in one place, so at most one of its twins counts as having data.
 Census CountDisks(const Cluster& cluster, ShardId shard) {
+  const auto has_data = [&](const pb::ReplicaDisk& disk) { return HasData(cluster, shard, disk); };
   Census census;
   for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
+    if (AnyTwin(cluster, shard, disk, has_data)) continue;
     const MachineView& machine = cluster.machines[disk.machine()];
-    const pb::ReplicaReport* replica = SettledReplica(cluster, shard, disk.server());
-    if (AtHome(cluster, disk) && replica != nullptr) {
-      // An empty log is a lost disk, unless no worker has yet been let in. So is a short one.
-      const bool lost = (replica->last().index() == 0 && cluster.draft.opened()) ||
-                        FindShortfall(cluster, *replica);
-      census.with_data += lost ? 0 : 1;
+    if (AtHome(cluster, disk) && SettledReplica(cluster, shard, disk.server()) != nullptr) {
+      census.with_data += has_data(disk) ? 1 : 0;
     } else if (AtHome(cluster, disk) && StaysUnreadable(cluster, shard, disk.server())) {
       census.unreadable = cluster.ReplicaOf(shard, disk.server())->error();
     } else if (cluster.Responsive(machine) && !machine.HasDisk(disk.server())) {

@@ -173,9 +173,29 @@ bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk) {
   return cluster.Responsive(machine) && machine.HasDisk(disk.server());
 }
 
+int CountDistinctDisks(const Cluster& cluster, ShardId shard,
+                       absl::FunctionRef<bool(const pb::ReplicaDisk&)> passes) {
+  const auto& disks = cluster.shard(shard).in_sync_disks();
+  int count = 0;
+  for (auto disk = disks.begin(); disk != disks.end(); ++disk) {
+    const auto is_counted_twin = [&](const pb::ReplicaDisk& earlier) {
+      return earlier.server() == disk->server() && passes(earlier);
+    };
+    if (passes(*disk) && std::none_of(disks.begin(), disk, is_counted_twin)) ++count;
+  }
+  return count;
+}
+
+bool AnyTwin(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk,
+             absl::FunctionRef<bool(const pb::ReplicaDisk&)> passes) {
+  return std::ranges::any_of(cluster.shard(shard).in_sync_disks(), [&](const auto& other) {
+    return other.server() == disk.server() && other.machine() != disk.machine() && passes(other);
+  });
+}
+
 int DisksAtHand(const Cluster& cluster, ShardId shard) {
   const auto at_hand = [&](const pb::ReplicaDisk& disk) { return AtHand(cluster, disk); };
-  return static_cast<int>(std::ranges::count_if(cluster.shard(shard).in_sync_disks(), at_hand));
+  return CountDistinctDisks(cluster, shard, at_hand);
 }
 
 }  // namespace nightjar

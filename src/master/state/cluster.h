@@ -1,6 +1,8 @@
 // A constant view of all that the master knows: what it has decided, and what it has heard.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "master/state/observations.h"
 #include "master/state/state_store.h"
 #include "protocol/control.h"
@@ -75,6 +77,10 @@ struct Cluster {
   }
   // The server's newest attempt is kept out of the shard: see ReplicaDisk.withdrawn_attempt.
   bool IsWithdrawn(ShardId id, ServerId server) const;
+  // The disk was copied from its server's newest attempt: see ReplicaDisk.stopped_attempt.
+  bool ShowsStop(const pb::ReplicaDisk& disk) const {
+    return disk.stopped_attempt() == attempt(Slot::Server(disk.server())).number();
+  }
   // This attempt is the server's newest.
   bool IsCurrent(const pb::Member& member) const;
   // From the newest attempt of that server, or null.
@@ -121,6 +127,13 @@ inline uint64_t GrantCount(const pb::TaskState& task) {
 bool AnyMemberReports(const Cluster& cluster, ShardId shard);
 // The disk's machine reports, and still has the files.
 bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk);
+// How many of the shard's in-sync disks pass the test. Twins count as one, since one is a copy of
+// the other, whatever that lacked.
+int CountDistinctDisks(const Cluster& cluster, ShardId shard,
+                       absl::FunctionRef<bool(const pb::ReplicaDisk&)> passes);
+// Whether the shard lists a twin of this disk that passes the test.
+bool AnyTwin(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk,
+             absl::FunctionRef<bool(const pb::ReplicaDisk&)> passes);
 // How many of the shard's in-sync disks are at hand.
 int DisksAtHand(const Cluster& cluster, ShardId shard);
 

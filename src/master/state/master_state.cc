@@ -287,6 +287,11 @@ void MasterState::RecordInSyncDisks(ShardId id) {
     return !server(member.server()).address().empty();
   };
   if (in_sync.size() < 2 || !std::ranges::all_of(in_sync, reachable)) return;
+  // Nor can it once a member has stopped. The twins stay listed until another set takes over.
+  const auto shows_stopped_member = [&](const pb::ReplicaDisk& disk) {
+    return cluster_.ShowsStop(disk) && Contains(in_sync, cluster_.Newest(disk.server()));
+  };
+  if (std::ranges::any_of(shard(id).in_sync_disks(), shows_stopped_member)) return;
   shard(id).clear_in_sync_disks();
   for (const pb::Member& member : in_sync) {
     pb::ReplicaDisk& disk = *shard(id).add_in_sync_disks();
