@@ -151,7 +151,7 @@ class Submitter {
     return replaces ? store_.Abandon(own_->job(), kReplacedByFresh) : absl::OkStatus();
   }
 
-  // Aborted if another job has become current since this was made.
+  // Aborted if another job has become current, or the parent has changed, since this was made.
   absl::StatusOr<Submission> Start() { return resumes_ ? Resume() : SubmitNew(); }
 
  private:
@@ -359,11 +359,7 @@ class Submitter {
     record.set_input_digest(input_->digest);
     record.set_content_digest(input_->content);
     record.set_overview(MakeOverview(job.out(), {plan.gate()}));
-    // A job that cannot be reached must not stand in the way of its replacement. If it does
-    // publish, the new one still checks its parent.
-    if (const absl::Status stopped = WithdrawReplacedJob(); !stopped.ok()) {
-      std::cerr << "The job that this one replaces may yet publish: " << stopped.message() << '\n';
-    }
+    NJ_RETURN_IF_ERROR(WithdrawReplacedJob(job));
     NJ_RETURN_IF_ERROR(CommitTo(job.id()));
     NJ_RETURN_IF_ERROR(store_.WriteJob(std::move(record), plan));
     pb::CurrentJob next;
@@ -377,15 +373,25 @@ class Submitter {
   }
 
   // The job that a new one replaces may have a write on its way to --out. This uses the command's
-  // own logins, which may be newer than that job's.
-  absl::Status WithdrawReplacedJob() const {
+  // own logins, which may be newer than that job's. Aborted if that write has landed since `job`
+  // was planned, which could then never publish.
+  absl::Status WithdrawReplacedJob(const pb::JobSpec& job) const {
     const pb::CurrentJob* old = local_ ? &current_.record : own_;
     if (old == nullptr || !old->publishing() || (old->ended() && old->abandoned().empty())) {
       return absl::OkStatus();
     }
-    NJ_ASSIGN_OR_RETURN(const pb::JobRecord record, store_.ReadJob(old->job()));
-    const absl::Status status = WithdrawPublication(record.spec(), old->run());
-    return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+    const absl::StatusOr<pb::JobRecord> record = store_.ReadJob(old->job());
+    const absl::Status stopped =
+        record.ok() ? WithdrawPublication(record->spec(), old->run()) : record.status();
+    // A job that cannot be reached must not stand in the way of its replacement. If it does
+    // publish, the new one still checks its parent.
+    if (!stopped.ok() && !absl::IsAlreadyExists(stopped)) {
+      std::cerr << "The job that this one replaces may yet publish: " << stopped.message() << '\n';
+    }
+    if (!job.has_expected_job()) return absl::OkStatus();
+    NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> model, ReadManifestIfAny(job.out()));
+    if (!model || model->job().id() == job.expected_job()) return absl::OkStatus();
+    return absl::AbortedError(job.out() + " got another model meanwhile; run the command again");
   }
 
   // After this, the command no longer counts as waiting.
@@ -556,10 +562,15 @@ class QueuedSubmitter {
 absl::StatusOr<Submission> Submit(const JobRequest& request, const JobStore& store,
                                   const std::optional<StateFolder>& local) {
   if (!local) return QueuedSubmitter(request, store).Run();
-  NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, ReadCurrentAsSpeltBy(request, store));
-  Submitter submitter(request, store, local, nullptr, std::move(current));
-  NJ_ASSIGN_OR_RETURN(const std::optional<Submission> answer, submitter.Examine());
-  return answer ? *answer : submitter.Start();
+  const auto submit = [&]() -> absl::StatusOr<Submission> {
+    NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, ReadCurrentAsSpeltBy(request, store));
+    Submitter submitter(request, store, local, nullptr, std::move(current));
+    NJ_ASSIGN_OR_RETURN(const std::optional<Submission> answer, submitter.Examine());
+    return answer ? *answer : submitter.Start();
+  };
+  const absl::StatusOr<Submission> first = submit();
+  // The job before may have published meanwhile, which it can do only once.
+  return absl::IsAborted(first.status()) ? submit() : first;
 }
 
 }  // namespace nightjar

@@ -33,9 +33,10 @@ def case(rig):
     job.send_signal(signal.SIGKILL)
     rig.finish(job)
     code, said = rig.run(*rig.counted(2, out, "--state", "state", "--fresh", rows=500))
+    rows = rig.rows(out)
     return (
-        code == 3,
-        f"--fresh exited {code}, with {rig.rows(out)} rows in the model: {last_line(said)}",
+        code != 0 or rows != (1500 if CONTROL else 2500),
+        f"--fresh exited {code}, with {rows} rows in the model: {last_line(said)}",
     )
 
 
