@@ -80,8 +80,8 @@ absl::Status ProbeSwap(const pb::JobSpec& job) {
 
 absl::Status RemoveOldProbes(const std::string& out, uint64_t generation) {
   // The probe itself, or any of the drafts that SwapFile makes of it.
-  static const std::regex kProbe(
-      R"((?:\.+draft-of-|of-)?_(\d+)-\w+-nightjar-probe(?:-\d+-\d+(?:-\d+|\.new|\.draft-[-\d]+)?)?)");
+  static const std::regex kProbe(R"((?:\.+draft-of-|of-)?_(\d+)-\w+-nightjar-probe)"
+                                 R"((?:-\d+-\d+(?:-\d+|\.new|\.\d+\.upload/?|\.draft-[-\d]+)?)?)");
   std::vector<std::string> folders = {out};
   if (IsWebUrl(out)) folders.push_back(JoinUrl(out, ".drafts"));
   for (const std::string& folder : folders) {

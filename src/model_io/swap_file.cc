@@ -2,12 +2,14 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
+#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <random>
+#include <regex>
 #include <thread>
 
 #include "base/time.h"
@@ -20,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kTries = 20;
+constexpr int64_t kSealSeconds = int64_t{7} * 24 * 3600;  // No request is on its way for so long.
 
 absl::StatusOr<bool> ReadAndDecide(const std::string& url, const SwapDecision& decide) {
   absl::StatusOr<std::string> contents = ReadBlob(url);
@@ -92,19 +95,38 @@ absl::Status TryLocalSwap(const fs::path& path, std::string_view contents,
   return folder.Sync();
 }
 
-// A PUT that was given up and repeated may still arrive, and would bring back a draft that another
-// writer has removed. So it goes to another name. The server checks no digest, so it is read back.
+// Puts an empty file in the folder's place. From then on, no request can create anything in it.
+absl::Status SealWebFolder(const std::string& folder) {
+  const absl::Status removed = RemoveBlob(folder + "/");
+  // A server that removes no folders can still be used, though without this protection.
+  if (!removed.ok()) return IsTransient(removed) ? removed : absl::OkStatus();
+  const absl::Status sealed = WriteBlob(folder, "");
+  // A repeated PUT has made the folder again.
+  return absl::IsInvalidArgument(sealed) ? absl::AbortedError(sealed.message()) : sealed;
+}
+
+// When the upload began, in Unix seconds, if this is the URL of its folder or of its seal.
+std::optional<int64_t> TimeOfUpload(const std::string& url) {
+  static const std::regex kName(R"(of-.+-\d+-\d+\.(\d{1,12})\.upload/?)");
+  const std::string name = url.substr(url.rfind('/', url.size() - 2) + 1);
+  std::smatch match;
+  return std::regex_match(name, match, kName) ? std::optional(std::stoll(match[1])) : std::nullopt;
+}
+
+// Any request may arrive late or twice, and must not bring back a draft that another writer has
+// removed. So the draft is uploaded to a folder of its own, which is sealed once it has left.
+// The server checks no digest, so the upload is read back.
 absl::Status PlaceWebDraft(const std::string& draft, std::string_view contents) {
-  const std::string upload = draft + ".new";
+  const std::string folder = absl::StrCat(draft, ".", absl::ToUnixSeconds(absl::Now()), ".upload");
+  const std::string upload = folder + "/draft";
   NJ_RETURN_IF_ERROR(WriteBlob(upload, contents));
   const absl::StatusOr<std::string> stored = ReadBlob(upload);
   NJ_RETURN_IF_ERROR(AbortedIfGone(stored.status()));
   if (*stored != contents) return absl::AbortedError(upload + " was damaged on its way");
-  // With one MOVE for each name, a draft that has been there cannot come back, even after such a
-  // PUT.
+  // With one MOVE for each name, only a proxy's repeats need the seal.
   const absl::Status moved = MoveWebBlob(upload, draft, /*once_per_name=*/true);
   // After a lost reply, the listing shows whether the draft is there.
-  return absl::IsNotFound(moved) ? absl::OkStatus() : moved;
+  return moved.ok() || absl::IsNotFound(moved) ? SealWebFolder(folder) : moved;
 }
 
 // Likewise, since web servers ignore conditions on a PUT. Index pages omit hidden names.
@@ -125,7 +147,12 @@ absl::Status TryWebSwap(const std::string& url, std::string_view contents,
   if (own == drafts.end()) return absl::AbortedError(folder + " does not list the draft");
   draft = *own;
   for (const std::string& other : drafts) {
-    if (other != draft && other.starts_with(prefix)) NJ_RETURN_IF_ERROR(RemoveBlob(other));
+    if (const std::optional<int64_t> uploaded = TimeOfUpload(other)) {
+      if (*uploaded < absl::ToUnixSeconds(absl::Now()) - kSealSeconds)
+        RemoveBlob(other).IgnoreError();
+    } else if (other != draft && other.starts_with(prefix)) {
+      NJ_RETURN_IF_ERROR(RemoveBlob(other));
+    }
   }
   NJ_ASSIGN_OR_RETURN(const bool replace, ReadAndDecide(url, decide));
   if (!replace) return absl::OkStatus();

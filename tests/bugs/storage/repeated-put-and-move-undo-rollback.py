@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A proxy passes on a master's upload of its draft of report.json, and the MOVE that places the draft. The master's
-last MOVE is slow, and a rollback succeeds meanwhile. Then the proxy sends both requests again, which brings the
-draft back. The rollback must hold. --control: the proxy repeats nothing."""
+"""A proxy passes on the requests by which a master swaps report.json, and later sends them all again, in order.
+A rollback has succeeded meanwhile: while the master's last MOVE was slow, or after the job. The rollback must
+hold, whichever of the requests are repeated. --control: the proxy repeats nothing."""
 
 import threading
 import types
@@ -9,40 +9,50 @@ import types
 from storage_rig import CONTROL, CannotJudge, Nginx, Proxy, main, until
 
 
-def case(rig):
-    web = Nginx(rig)
-    proxy, direct = Proxy(web.port), f"{web.url}/models/m"
+def attempt(rig, web, name, during_job, methods):
+    proxy, direct = Proxy(web.port), f"{web.url}/models/{name}"
     for number in range(2):
         rig.must(*rig.counted(number, direct))
-    copies, moving, go = {}, threading.Event(), threading.Event()
+    copies, moving, go = [], threading.Event(), threading.Event()
 
     def hook(request, serve):
         if "/.drafts/of-report.json" not in request.path or go.is_set():
             return serve()
-        if request.headers.get("Destination", "").endswith("/report.json"):
+        if during_job and request.headers.get("Destination", "").endswith("/report.json"):
             moving.set()
             go.wait(30)
-        elif request.command in ("PUT", "MOVE"):
-            copies[request.command] = types.SimpleNamespace(
-                command=request.command,
-                path=request.path,
-                body=request.body,
-                headers=request.headers,
+        elif request.command in methods:
+            copies.append(
+                types.SimpleNamespace(
+                    command=request.command,
+                    path=request.path,
+                    body=request.body,
+                    headers=request.headers,
+                )
             )
         return serve()
 
     proxy.hook = hook
-    job = rig.start(*rig.counted(2, f"{proxy.url}/models/m"))
-    until(moving.is_set, 60, "the last MOVE")
-    rig.must("rollback", direct)
-    if rig.rows(direct) != 1000:
-        raise CannotJudge("the rollback did not return to the first night")
-    for request in [] if CONTROL else copies.values():
+    job = rig.start(*rig.counted(2, f"{proxy.url}/models/{name}"))
+    until(moving.is_set if during_job else lambda: job.poll() == 0, 60, "the last MOVE")
+    rig.must("rollback", direct, 1)
+    if rig.rows(direct) != 1000 or len(copies) < 2:
+        raise CannotJudge("the rollback did not return to the first night, or nothing was copied")
+    for request in [] if CONTROL else copies:
         proxy.serve(request)
     go.set()
     rig.finish(job)
-    rows = rig.rows(direct)
-    return rows != 1000, f"after a rollback to 1000 rows, the model holds {rows}"
+    return rig.rows(direct)
+
+
+def case(rig):
+    web = Nginx(rig)
+    rows = [
+        attempt(rig, web, f"m{during_job}{len(methods)}", during_job, methods)
+        for during_job in (True, False)
+        for methods in (("PUT", "MOVE"), ("PUT", "MOVE", "DELETE"))
+    ]
+    return rows != [1000] * 4, f"after a rollback to 1000 rows, the models hold {rows}"
 
 
 main(case)
