@@ -7,12 +7,44 @@ set -euo pipefail
 mkdir -p "$1/files/models" "$1/uploads"
 dir=$(realpath "$1") listen=$2
 shift 2
-# nginx never syncs, so the file system must. Whatever is made in these folders inherits +S, but
+# nginx never syncs, so the file system should. Whatever is made in these folders inherits +S, but
 # only ext4 applies it to the rename that puts a file in place.
 mounted=$(findmnt -no FSTYPE,OPTIONS -T "$dir/files/models" | tail -n 1)
-[[ $mounted =~ [\ ,]sync(,|$) ]] ||
-  { find "$dir/files/models" "$dir/uploads" -type d -exec chattr +S {} + && [[ $mounted == ext4\ * ]]; } ||
-  echo "$0: a loss of power can damage a new model, unless $dir is mounted with -o sync" >&2
+dav='dav_methods PUT DELETE MOVE; create_full_put_path on;'
+writes=$dav behind='' sync=''
+if ! [[ $mounted =~ [\ ,]sync(,|$) ]] &&
+  ! { [[ $mounted == ext4\ * ]] && find "$dir/files/models" "$dir/uploads" -type d -exec chattr +S {} +; }; then
+  # Otherwise writes go through a second server, whose reply has the first one ask for a sync.
+  syncer=$(dirname "$(realpath "$0")")/sync_writes.py
+  cd "$dir" # A socket's path must be short.
+  rm -f dav.sock sync.sock
+  if python3 "$syncer" "$dir/files" sync.sock $$; then
+    writes='if ($request_method !~ ^(GET|HEAD)$) { proxy_pass http://dav; }'
+    behind="
+  upstream dav { server unix:dav.sock; }
+  upstream sync { server unix:sync.sock; }
+  proxy_http_version 1.1;
+  proxy_request_buffering off;
+  proxy_ignore_client_abort on;
+  proxy_read_timeout 300s;
+  proxy_set_header Host \$http_host;
+  server {
+    listen unix:dav.sock backlog=4096;
+    root $dir/files;
+    $dav
+    add_header X-Accel-Redirect /.sync;
+  }"
+    sync='location = /.sync {
+      internal;
+      proxy_pass http://sync;
+      proxy_pass_request_body off;
+      proxy_set_header Content-Length "";
+      proxy_set_header Written $request_uri;
+    }'
+  else
+    echo "$0: a loss of power can damage a new model, unless $dir is mounted with -o sync" >&2
+  fi
+fi
 homes='' redirect=''
 if [ $# -gt 0 ]; then
   for ((shard = 0; shard < 1000; shard++)); do
@@ -47,10 +79,11 @@ http {
     autoindex on;
     location /models/ {
       $redirect
-      dav_methods PUT DELETE MOVE;
-      create_full_put_path on;
+      $writes
     }
+    $sync
   }
+  $behind
 }
 END
 exec nginx -e stderr -c "$dir/nginx.conf"

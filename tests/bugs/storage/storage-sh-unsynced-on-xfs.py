@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The host of deploy/storage.sh loses power 3 s after `train` has exited 0.
+"""The host of deploy/storage.sh loses power as soon as `train` has exited 0.
 
 On XFS a candidate is gone, and on btrfs a published night. --control runs both cases on ext4.
 Needs root, for a loop device, and mkfs.xfs or mkfs.btrfs.
@@ -8,7 +8,6 @@ Needs root, for a loop device, and mkfs.xfs or mkfs.btrfs.
 import os
 import shutil
 import subprocess
-import time
 
 from storage_rig import CONTROL, CannotJudge, Nginx, main, night, until
 
@@ -36,16 +35,14 @@ def versions_around_cut(rig, name, kind, nights, options):
         shell("sync", "-f", folder)
         rig.must(*night(nights[1], out, *options))
         before = rig.versions(out)
-        time.sleep(3)
         shell("cp", "--sparse=always", disk, after)  # What the disk holds at the cut.
         web.stop()
-        web.child.log.seek(0)
-        if "a loss of power can damage" in web.child.log.read():
-            return before, before  # It has warned.
         until(lambda: unmount(folder), 10, "umount")
         shell("mount", "-o", "loop", after, folder)
         web.start()
         found = rig.versions(out)
+        if found == before:
+            rig.must("dump", f"{out}/versions/2.json")
         web.stop()
         return before, found
     finally:
