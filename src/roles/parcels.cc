@@ -45,6 +45,11 @@ absl::Status AppendParcel(const std::filesystem::path& path, const pb::Parcel& p
   return fsync(file.get()) == 0 ? absl::OkStatus() : FileError("sync", path);
 }
 
+absl::Status SyncNamesAbove(const std::filesystem::path& place) {
+  NJ_ASSIGN_OR_RETURN(const std::unique_ptr<Disk> above, OpenPosixDisk(place.parent_path()));
+  return above->SyncNames();
+}
+
 absl::Status PutInPlace(const std::filesystem::path& incoming, const std::filesystem::path& place,
                         uint32_t files) {
   NJ_ASSIGN_OR_RETURN(const std::unique_ptr<Disk> disk, OpenPosixDisk(incoming));
@@ -53,8 +58,36 @@ absl::Status PutInPlace(const std::filesystem::path& incoming, const std::filesy
   NJ_RETURN_IF_ERROR(disk->SyncNames());
   // Only an empty folder can be replaced.
   if (rename(incoming.c_str(), place.c_str()) != 0) return FileError("create", place);
-  NJ_ASSIGN_OR_RETURN(const std::unique_ptr<Disk> above, OpenPosixDisk(place.parent_path()));
-  return above->SyncNames();
+  return SyncNamesAbove(place);
+}
+
+absl::Status OtherFiles() { return absl::AlreadyExistsError("it has other files of that server"); }
+
+int64_t CountFiles(const std::filesystem::path& folder) {
+  std::error_code ignored;
+  return std::ranges::distance(std::filesystem::directory_iterator(folder, ignored));
+}
+
+// Succeeds if `place` has what the parcel brings. `compared` gets a mark for each file that was
+// compared from its start, since `place` may have come from another sender in mid-copy.
+absl::Status ConfirmParcel(const std::filesystem::path& place,
+                           const std::filesystem::path& compared, const pb::Parcel& parcel) {
+  if (parcel.has_files()) {
+    const bool is_whole =
+        CountFiles(compared) == parcel.files() && CountFiles(place) == parcel.files();
+    return is_whole ? SyncNamesAbove(place) : OtherFiles();
+  }
+  const std::filesystem::path path = place / parcel.file();
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return FileError("open", path);
+  // A file's last piece is empty, and must find the end here too.
+  std::string held(std::max<size_t>(parcel.data().size(), 1), '\0');
+  const ssize_t bytes =
+      pread(file.get(), held.data(), held.size(), static_cast<off_t>(parcel.offset()));
+  if (bytes < 0) return FileError("read", path);
+  held.resize(static_cast<size_t>(bytes));
+  if (held != parcel.data()) return OtherFiles();
+  return parcel.offset() == 0 ? MakeFolders(compared / parcel.file()) : absl::OkStatus();
 }
 
 bool HasFolderFor(const StateFolder& state, const pb::Parcel& parcel) {
@@ -108,19 +141,21 @@ absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel) {
   if (!IsJobId(parcel.job()) || parcel.file().find('/') != std::string::npos) {
     return absl::InvalidArgumentError("that is no server's file");
   }
-  if (HasFolderFor(state, parcel)) {
-    return absl::AlreadyExistsError("it has other files of that server");
-  }
+  // A delivery that may yet be recorded cannot be replaced, but a second one can confirm it.
+  const bool is_repeat = HasFolderFor(state, parcel);
+  if (is_repeat && IsBlockedByOldFiles(state, parcel)) return OtherFiles();
   const std::filesystem::path place = state.server(parcel.job(), parcel.server());
   const std::filesystem::path copies = absl::StrCat(place.string(), "-incoming");
-  const std::filesystem::path incoming = copies / std::to_string(parcel.copy());
+  const std::filesystem::path incoming =
+      copies / absl::StrCat(parcel.copy(), is_repeat ? "-compared" : "");
   std::error_code ignored;
   // A copy that was broken off gives way to the next.
   if (!std::filesystem::exists(incoming, ignored)) std::filesystem::remove_all(copies, ignored);
   NJ_RETURN_IF_ERROR(MakeFolders(incoming));
   if (parcel.has_files()) NJ_RETURN_IF_ERROR(MakeFolders(MarkOfDelivery(state, parcel)));
-  absl::Status status = parcel.has_files() ? PutInPlace(incoming, place, parcel.files())
-                                           : AppendParcel(incoming / parcel.file(), parcel);
+  absl::Status status = is_repeat            ? ConfirmParcel(place, incoming, parcel)
+                        : parcel.has_files() ? PutInPlace(incoming, place, parcel.files())
+                                             : AppendParcel(incoming / parcel.file(), parcel);
   if (parcel.has_files() || !status.ok()) std::filesystem::remove_all(copies, ignored);
   return status;
 }

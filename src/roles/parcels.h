@@ -16,7 +16,8 @@ absl::Status SendFolder(const StateFolder& state, pb::Parcel label, const std::s
 // Whether the server has a folder here that was not handed over since the job's last run.
 bool IsBlockedByOldFiles(const StateFolder& state, const pb::Parcel& parcel);
 
-// Blocks. The folder appears only when it is whole, and never replaces one that is there.
+// Blocks. The folder appears only when it is whole, and never replaces one that is there. One that
+// was handed over since the job's last run counts as the copy, if it has the same bytes.
 absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel);
 
 }  // namespace nightjar
