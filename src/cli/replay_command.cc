@@ -148,6 +148,12 @@ absl::StatusOr<Manifest> TrainAgain(const ReplayOptions& options, const Manifest
   return absl::FailedPreconditionError("the night left no candidate; run the command again");
 }
 
+std::set<uint64_t> PlacesOf(const pb::TrainedNight& night) {
+  std::set<uint64_t> places;
+  for (const uint64_t file : night.files()) places.insert(PlaceOfFile(file));
+  return places;
+}
+
 // How many of the files of `later` have rows, and were also read for `earlier`.
 int CountSharedFiles(const pb::TrainedNight& earlier, const pb::TrainedNight& later) {
   const std::set<uint64_t> files(earlier.files().begin(), earlier.files().end());
@@ -160,8 +166,38 @@ int CountSharedFiles(const pb::TrainedNight& earlier, const pb::TrainedNight& la
   return shared;
 }
 
-// A night's --accept overlap was given for the files that it shared then. If it shares more now,
-// it has overwritten those of an earlier night. `candidate` holds all of `nights` again.
+// A night as it was first trained, and as the replay has trained it.
+struct ReplayedNight {
+  const pb::TrainedNight& then;
+  const pb::TrainedNight& now;
+
+  bool HasLostAPlace() const { return !std::ranges::includes(PlacesOf(now), PlacesOf(then)); }
+};
+
+// `later.now`, without the files that have since come into a folder which both nights name.
+// Where a file has gone, a new one may be that file under another name, so none counts as late.
+pb::TrainedNight WithoutLateFiles(const ReplayedNight& earlier, const ReplayedNight& later) {
+  if (earlier.HasLostAPlace() || later.HasLostAPlace()) return later.now;
+  std::set<uint64_t> late = PlacesOf(earlier.now);
+  for (const pb::TrainedNight* night : {&earlier.then, &later.then}) {
+    for (const uint64_t place : PlacesOf(*night)) late.erase(place);
+  }
+  // A file that has the rows of an old one is no late file either.
+  std::set<uint64_t> known(earlier.then.file_digests().begin(), earlier.then.file_digests().end());
+  known.insert(later.then.file_digests().begin(), later.then.file_digests().end());
+  pb::TrainedNight rest;
+  for (int i = 0; i < std::min(later.now.files_size(), later.now.file_digests_size()); ++i) {
+    const uint64_t digest = later.now.file_digests(i);
+    if (late.contains(PlaceOfFile(later.now.files(i))) && !known.contains(digest)) continue;
+    rest.add_files(later.now.files(i));
+    rest.add_file_digests(digest);
+  }
+  return rest;
+}
+
+// A night's --accept overlap was given for the files that it shared then, and for late ones beside
+// them. If it shares more now, it has overwritten those of an earlier night. `candidate` holds all
+// of `nights` again.
 absl::Status CheckNoNewOverlap(const ReplayOptions& options,
                                std::span<const pb::TrainedNight* const> nights,
                                const Manifest& candidate) {
@@ -170,13 +206,14 @@ absl::Status CheckNoNewOverlap(const ReplayOptions& options,
   const NightList all = NightsOf(history);
   // The list is shorter if a step has gone on without its parent's.
   for (size_t age = 1; age < std::min(nights.size(), all.size()); ++age) {
-    const pb::TrainedNight& earlier = *nights[nights.size() - 1 - age];
-    if (CountSharedFiles(*all[all.size() - 1 - age], *all.back()) <=
-        CountSharedFiles(earlier, *nights.back())) {
+    const ReplayedNight earlier{*nights[nights.size() - 1 - age], *all[all.size() - 1 - age]};
+    const ReplayedNight last{*nights.back(), *all.back()};
+    if (CountSharedFiles(earlier.now, WithoutLateFiles(earlier, last)) <=
+        CountSharedFiles(earlier.then, last.then)) {
       continue;
     }
     return absl::InvalidArgumentError(
-        absl::StrCat("the paths of job ", earlier.job(), " now hold files of job ",
+        absl::StrCat("the paths of job ", earlier.then.job(), " now hold files of job ",
                      nights.back()->job(), ", which candidate ", candidate.number,
                      " has twice, so the current model stays. Roll back to version ",
                      options.version, ", and train each later night from its own files"));

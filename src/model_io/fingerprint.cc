@@ -1,6 +1,7 @@
 #include "model_io/fingerprint.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cmath>
 
@@ -261,6 +262,10 @@ InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files
     }
     const auto file_sum = static_cast<uint64_t>(tally.sum / epochs);
     file.digest = DigestOfRows(count, file_sum);
+    const Tally bare = tallies.TotalsOf(BareFileKey(tally.file));
+    file.bare_digest = bare.count == tally.count
+                           ? DigestOfRows(count, static_cast<uint64_t>(bare.sum / epochs))
+                           : file.digest;
     varieties[index->second] = std::popcount(tally.variety);
     rows_ += count;
     sum += file_sum;
@@ -285,6 +290,9 @@ void InputPrints::StoreIn(pb::TrainedNight& night) const {
   *night.mutable_rows() = whole_;
   night.clear_file_digests();
   for (const File& file : files_) night.add_file_digests(file.digest);
+  night.clear_bare_digests();
+  for (const File& file : files_) night.add_bare_digests(file.bare_digest);
+  if (std::ranges::equal(night.bare_digests(), night.file_digests())) night.clear_bare_digests();
 }
 
 InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const> nights,
@@ -294,6 +302,8 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
   if (rows_ == 0) return shared;
   absl::flat_hash_map<uint64_t, bool> listed;
   for (const File& file : files_) listed[file.digest] = false;
+  // Of nights with other columns. With the same ones, another folder makes other rows.
+  absl::flat_hash_set<uint64_t> listed_bare;
   std::vector<bool> overlaps(files_.size());
   for (const pb::TrainedNight* night : nights) {
     shared.all |= night->rows().digest() == whole_.digest();
@@ -302,6 +312,11 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
     };
     std::ranges::for_each(night->file_digests(), note);
     note(night->rows().digest());  // Its files may have been joined.
+    if (night->rows().columns() != whole_.columns()) {
+      const auto& bare =
+          night->bare_digests().empty() ? night->file_digests() : night->bare_digests();
+      listed_bare.insert(bare.begin(), bare.end());
+    }
     shared.regrouped |= DifferOnlyInColumns(whole_, night->rows());
     if (night->rows().sample().empty()) continue;
     const uint64_t bound = std::min(whole_.bound(), night->rows().bound());
@@ -324,7 +339,8 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
   shared.all |= std::ranges::all_of(files_, [&](const File& file) { return listed[file.digest]; });
   for (size_t i = 0; i < files_.size(); ++i) {
     const File& file = files_[i];
-    const bool equal = file.digest != 0 && (shared.all || (file.varied && listed[file.digest]));
+    const bool is_listed = listed[file.digest] || listed_bare.contains(file.bare_digest);
+    const bool equal = file.digest != 0 && (shared.all || (file.varied && is_listed));
     if (equal || overlaps[i]) shared.files.push_back(i);
     if (!equal && overlaps[i]) shared.partly.push_back(i);
   }

@@ -44,6 +44,7 @@ class InputPrints {
  private:
   struct File {
     uint64_t digest = 0;
+    uint64_t bare_digest = 0;  // As in TrainedNight.bare_digests.
     bool varied = false;  // Its rows are of so many kinds that no other file equals it by chance.
     std::vector<uint64_t> sample;
     std::vector<uint64_t> clicks;  // As in Fingerprint.clicks.

@@ -68,6 +68,8 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
     if (listed <= most_listed) continue;
     earlier.clear_files();
     earlier.clear_file_digests();
+    earlier.clear_bare_digests();
+    earlier.clear_byte_digests();
     earlier.clear_old_ends();
     earlier.clear_old_starts();
     earlier.clear_old_middles();
@@ -130,9 +132,10 @@ std::vector<size_t> AtKnownPlaces(const NightList& nights, std::span<const BlobI
                                   std::vector<size_t> chosen) {
   absl::flat_hash_set<uint64_t> places;
   for (const pb::TrainedNight* night : nights) {
-    for (const uint64_t file : night->files()) places.insert(file >> 32);
+    for (const uint64_t file : night->files()) places.insert(PlaceOfFile(file));
   }
-  std::erase_if(chosen, [&](size_t i) { return !places.contains(IdentifyFile(files[i]) >> 32); });
+  std::erase_if(chosen,
+                [&](size_t i) { return !places.contains(PlaceOfFile(IdentifyFile(files[i]))); });
   return chosen;
 }
 

@@ -17,6 +17,7 @@ constexpr int kWellSampledNights = 100;
 // A hash of the file's place, size and stamp, for TrainedNight.files. Its upper half is of the
 // place.
 uint64_t IdentifyFile(const BlobInfo& file);
+inline uint64_t PlaceOfFile(uint64_t identity) { return identity >> 32; }
 
 void AddNight(pb::TrainedNight night, pb::InputHistory& history,
               size_t most_listed = kMostListedFiles);

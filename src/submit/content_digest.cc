@@ -47,7 +47,57 @@ absl::StatusOr<uint64_t> DigestRowsOf(const BlobInfo& file, const pb::InputSpec&
   return night.file_digests(0);
 }
 
+// On S3, a file's version is itself a digest.
+bool IsProvenByVersion(const BlobInfo& file) { return file.url.starts_with("s3://"); }
+
+// It is never 0.
+absl::StatusOr<uint64_t> DigestBytesOf(const BlobInfo& file) {
+  constexpr uint64_t kBlockBytes = 1 << 20;
+  if (file.size == 0) return 1;
+  NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(file));
+  uint64_t digest = 0;
+  for (std::string block(std::min(file.size, kBlockBytes), '\0');;) {
+    NJ_ASSIGN_OR_RETURN(const size_t count, ReadFully(*reader, block));
+    if (count == 0) return digest | 1;
+    digest = XXH3_64bits_withSeed(block.data(), count, digest);
+  }
+}
+
+// The digests with which a file has been trained.
+struct TrainedDigests {
+  std::vector<uint64_t> of_rows;
+  std::vector<uint64_t> of_bytes;
+
+  absl::StatusOr<bool> Lack(const BlobInfo& file, const pb::InputSpec& spec) const {
+    if (!of_bytes.empty()) {
+      NJ_ASSIGN_OR_RETURN(const uint64_t digest, DigestBytesOf(file));
+      if (std::ranges::count(of_bytes, digest) > 0) return false;
+    }
+    if (of_rows.empty()) return !of_bytes.empty();
+    NJ_ASSIGN_OR_RETURN(const uint64_t digest, DigestRowsOf(file, spec));
+    return std::ranges::count(of_rows, digest) == 0;
+  }
+};
+
 }  // namespace
+
+absl::StatusOr<std::vector<uint64_t>> DigestBytes(std::span<const BlobInfo> files) {
+  constexpr uint64_t kLeastCost = 64 << 10;  // Opening a file takes as long as reading this much.
+  uint64_t left = uint64_t{256} << 20;
+  std::vector<size_t> chosen;
+  for (size_t i = 0; i < files.size(); ++i) {
+    const uint64_t cost = std::max(files[i].size, kLeastCost);
+    if (cost > left || IsProvenByVersion(files[i])) continue;
+    left -= cost;
+    chosen.push_back(i);
+  }
+  std::vector<uint64_t> digests(chosen.empty() ? 0 : chosen.back() + 1);
+  NJ_RETURN_IF_ERROR(ForEachInParallel(chosen.size(), [&](size_t i) -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(digests[chosen[i]], DigestBytesOf(files[chosen[i]]));
+    return absl::OkStatus();
+  }));
+  return digests;
+}
 
 absl::StatusOr<uint64_t> DigestContent(std::span<const BlobInfo> files) {
   std::vector<uint64_t> digests(std::min(files.size(), kMostDigestedFiles));
@@ -82,29 +132,32 @@ absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
   }
   absl::flat_hash_map<uint64_t, size_t> indexes;
   for (size_t i = 0; i < input.files.size(); ++i) {
-    // On S3, a file's version is itself a digest.
-    if (!input.files[i].url.starts_with("s3://")) indexes[IdentifyFile(input.files[i])] = i;
+    if (!IsProvenByVersion(input.files[i])) indexes[IdentifyFile(input.files[i])] = i;
   }
-  std::vector<std::vector<uint64_t>> trained(input.files.size());
+  std::vector<TrainedDigests> trained(input.files.size());
   const uint64_t columns = RowHasher(input.spec).columns_digest();
   for (const pb::TrainedNight* night : nights) {
-    // With other columns or types, the same rows have other digests.
-    if (night->rows().columns() != columns) continue;
-    for (int i = 0; i < std::min(night->files_size(), night->file_digests_size()); ++i) {
+    for (int i = 0; i < night->files_size(); ++i) {
       const auto found = indexes.find(night->files(i));
-      if (found != indexes.end()) trained[found->second].push_back(night->file_digests(i));
+      if (found == indexes.end()) continue;
+      TrainedDigests& digests = trained[found->second];
+      // With other columns or types, the same rows have other digests.
+      if (i < night->file_digests_size() && night->rows().columns() == columns) {
+        digests.of_rows.push_back(night->file_digests(i));
+      }
+      if (i < night->byte_digests_size() && night->byte_digests(i) != 0) {
+        digests.of_bytes.push_back(night->byte_digests(i));
+      }
     }
   }
-  std::vector<uint64_t> digests(trained.size());
+  std::vector<uint8_t> differs(trained.size());
   NJ_RETURN_IF_ERROR(ForEachInParallel(trained.size(), [&](size_t i) -> absl::Status {
-    if (trained[i].empty()) return absl::OkStatus();
-    NJ_ASSIGN_OR_RETURN(digests[i], DigestRowsOf(input.files[i], input.spec));
+    NJ_ASSIGN_OR_RETURN(differs[i], trained[i].Lack(input.files[i], input.spec));
     return absl::OkStatus();
   }));
   std::vector<size_t> changed;
   for (size_t i = 0; i < trained.size(); ++i) {
-    if (!trained[i].empty() && std::ranges::count(trained[i], digests[i]) == 0)
-      changed.push_back(i);
+    if (differs[i] != 0) changed.push_back(i);
   }
   return changed;
 }

@@ -14,9 +14,13 @@ absl::StatusOr<uint64_t> DigestContent(std::span<const BlobInfo> files);
 // inode's time of change. 0 if some file is remote.
 uint64_t DigestInodes(std::span<const BlobInfo> files);
 
+// A digest of all the bytes of each file, for a worker that may leave no digests of its rows. It
+// reads up to 256 MiB, and gives 0 or nothing for the files that do not fit and for those on S3.
+absl::StatusOr<std::vector<uint64_t>> DigestBytes(std::span<const BlobInfo> files);
+
 // The indexes of the files that `nights` know by place, size and stamp, and that hold other rows
 // now. Reads those files whole, unless their inodes or ETags prove them untouched. A night that
-// was read with other columns or types cannot be compared, and shows no change.
+// has neither digests of its bytes, nor of rows with tonight's columns and types, shows no change.
 absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
                                                      const InputSurvey& input);
 

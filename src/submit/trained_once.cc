@@ -208,6 +208,10 @@ absl::Status NightlyInput::Record(const pb::JobSpec& job) && {
     return absl::AbortedError(job.init() + " got another model meanwhile; run the command again");
   }
   night_.set_job(job.id());
+  if (HasCustomWorker(job.model())) {
+    NJ_ASSIGN_OR_RETURN(const std::vector<uint64_t> digests, DigestBytes(train_->files));
+    night_.mutable_byte_digests()->Add(digests.begin(), digests.end());
+  }
   AddNight(std::move(night_), history_);
   NJ_RETURN_IF_ERROR(WriteInputHistory(history_, job));
   HoldParent(job);

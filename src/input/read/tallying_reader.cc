@@ -32,12 +32,24 @@ pb::InputSpec ReadPassingColumns(pb::InputSpec spec,
   return spec;
 }
 
+// Now every bit has the label.
+uint64_t Labelled(uint64_t hash) { return hash * (2 * (hash & kClickedBit) + 1); }
+
+Tally BareTotals(uint64_t file, std::span<const uint64_t> hashes) {
+  Tally totals{.file = BareFileKey(file), .count = hashes.size()};
+  for (const uint64_t hash : hashes) totals.sum += Labelled(hash);
+  return totals;
+}
+
 }  // namespace
 
 uint64_t FileKey(std::string_view url) { return HashText(0, url); }
 
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound)
-    : bound_(bound), hasher_(spec), source_(ReadPassingColumns(spec, passing_), std::move(split)) {}
+    : bound_(bound),
+      spec_(spec),
+      hasher_(spec),
+      source_(ReadPassingColumns(spec, passing_), std::move(split)) {}
 
 TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
                                const pb::InputSummary& inputs)
@@ -62,6 +74,9 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   if (bound_ == 0) return read;
   if (!watched_.empty()) AddWatched(tallies);
 
+  for (auto& [keys, bare] : bare_) {
+    if (bare) bare->of_read.clear();
+  }
   size_t row = first;
   std::span<const DamagedRecord> damaged = source_.damaged();
   for (const Origin& origin : source_.origins()) {
@@ -70,9 +85,17 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
     if (end == row) continue;
     const auto [entry, is_new] = pieces_.try_emplace(origin.piece);
     PieceState& piece = entry->second;
-    if (is_new) piece.totals.file = FileKey(origin.piece->url());
+    if (is_new) {
+      piece.totals.file = FileKey(origin.piece->url());
+      piece.bare = BareHashesFor(origin.piece->url());
+    }
     if (piece.totals.count == 0) touched_.push_back(origin.piece);
     Add(std::span(hashes_).subspan(row - first, end - row), piece, tallies);
+    if (BareHashes* const bare = piece.bare) {
+      if (bare->of_read.empty()) bare->hasher.Hash(rows, first, bare->of_read);
+      tallies.Add(
+          BareTotals(piece.totals.file, std::span(bare->of_read).subspan(row - first, end - row)));
+    }
     row = end;
   }
   for (const pb::Piece* piece : touched_) {
@@ -81,6 +104,24 @@ absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tall
   }
   touched_.clear();
   return read;
+}
+
+TallyingReader::BareHashes* TallyingReader::BareHashesFor(std::string_view url) {
+  const Names keys = FolderValues(url).keys;
+  const auto is_hashed_key = [&](const pb::ColumnEncoding& encoding) {
+    return IsHashed(encoding) &&
+           std::ranges::count(keys, FoldName(encoding.source()), FoldName) > 0;
+  };
+  const auto [entry, is_new] = bare_.try_emplace(keys);
+  std::optional<BareHashes>& bare = entry->second;
+  if (is_new && !keys.empty() && std::ranges::any_of(spec_.encodings(), is_hashed_key)) {
+    pb::InputSpec without = spec_;
+    for (pb::ColumnEncoding& encoding : *without.mutable_encodings()) {
+      if (is_hashed_key(encoding)) encoding.set_dropout(true);
+    }
+    bare = BareHashes{RowHasher(without)};
+  }
+  return bare ? &*bare : nullptr;
 }
 
 void TallyingReader::AddWatched(Tallies& tallies) {
@@ -99,10 +140,9 @@ void TallyingReader::Add(std::span<const uint64_t> hashes, PieceState& piece,
   const uint64_t bound = bound_;
   const uint64_t run_bound = std::min(bound, kHighestRunBound);
   const std::array<uint64_t, 2> bounds = {bound, std::max(bound, click_bound_)};  // By label.
-  auto [totals, run, rows] = piece;  // Copies, which can stay in registers.
+  auto [totals, run, rows, bare] = piece;  // Copies, which can stay in registers.
   for (const uint64_t hash : hashes) {
-    const uint64_t labelled =
-        hash * (2 * (hash & kClickedBit) + 1);  // Now every bit has the label.
+    const uint64_t labelled = Labelled(hash);
     totals.sum += labelled;
     totals.variety |= uint64_t{1} << (labelled >> 58);
     run = (run << 64 / kRunRows) + labelled;  // Older rows are shifted out.
@@ -111,7 +151,7 @@ void TallyingReader::Add(std::span<const uint64_t> hashes, PieceState& piece,
     if (run < run_bound && rows >= kRunRows) tallies.Add({totals.file, run | kRunBit, 1});
   }
   totals.count += hashes.size();
-  piece = {totals, run, rows};
+  piece = {totals, run, rows, bare};
 }
 
 }  // namespace nightjar

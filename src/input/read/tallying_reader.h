@@ -4,7 +4,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
+#include <map>
+#include <optional>
 
+#include "input/encode/column_names.h"
 #include "input/read/row_hasher.h"
 #include "input/read/split_reader.h"
 #include "protocol/tallies.h"
@@ -12,6 +15,8 @@
 namespace nightjar {
 
 uint64_t FileKey(std::string_view url);  // For Tally::file.
+// Likewise, for the totals of its rows without the columns that come from key=value folders.
+inline uint64_t BareFileKey(uint64_t file_key) { return ~file_key; }
 
 // Not thread-safe.
 class TallyingReader {
@@ -31,11 +36,21 @@ class TallyingReader {
   static constexpr uint64_t kRunRows = 16;
   static constexpr int kFilterBits = 16;
 
-  struct PieceState {
-    Tally totals;       // Since the last Read.
-    uint64_t run = 0;   // A rolling hash of the latest rows.
-    uint64_t rows = 0;  // That this reader has had from the piece.
+  // Whether a folder's key is hashed depends on the night's other folders, which may show that it
+  // varies or is a time. So rows get a second hash, which no key is part of.
+  struct BareHashes {
+    RowHasher hasher;
+    std::vector<uint64_t> of_read;  // Empty until this Read needs them.
   };
+
+  struct PieceState {
+    Tally totals;                // Since the last Read.
+    uint64_t run = 0;            // A rolling hash of the latest rows.
+    uint64_t rows = 0;           // That this reader has had from the piece.
+    BareHashes* bare = nullptr;  // Unless they would be the same.
+  };
+
+  BareHashes* BareHashesFor(std::string_view url);
 
   void Add(std::span<const uint64_t> hashes, PieceState& piece, Tallies& tallies) const;
 
@@ -46,7 +61,9 @@ class TallyingReader {
   absl::flat_hash_map<uint64_t, int> watched_;    // With either label, and how often each has come.
   std::bitset<1 << kFilterBits> may_be_watched_;  // By a hash's highest bits.
   std::vector<std::pair<uint32_t, Feature>> passing_;  // Columns to empty after hashing.
+  pb::InputSpec spec_;
   RowHasher hasher_;
+  std::map<Names, std::optional<BareHashes>> bare_;  // By the keys of a file's folders.
   SplitReader source_;
   std::vector<uint64_t> hashes_;
   absl::flat_hash_map<const pb::Piece*, PieceState> pieces_;

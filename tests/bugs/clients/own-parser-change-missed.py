@@ -1,12 +1,14 @@
 #!/usr/bin/python3
 """A worker without a Feed trains a file. One row changes, and the file keeps its size and time. The same command
-exits 0, and the model lacks that row. Such a night has no digests of its rows, like one of release 0.2.0.
+must not exit 0 while the model lacks that row. If the file is only written anew, it must still exit 0.
 
 --control: the file gets a new time."""
 
 import os
 
 import common
+
+PADDING = globals().get("PADDING", 0)  # Of each row.
 
 WORKER = """
 import numpy as np, nightjar
@@ -33,7 +35,7 @@ task.finish()
 
 
 def night(ids, time):
-    common.write("rows.svm", "".join(f"{i % 2} 1:{i}\n" for i in ids))
+    common.write("rows.svm", "".join(f"{i % 2} 1:{i}{' ' * PADDING}\n" for i in ids))
     os.utime("rows.svm", (time, time))
     options = "--data rows.svm --format libsvm --workers 1 --init model --out model".split()
     return common.run_worker(WORKER, *options, limit=50)
@@ -45,6 +47,9 @@ with common.scratch():
     first = night(ids, 1_700_000_000)
     if first.code != 0 or len(common.dump("model")) != len(ids):
         common.end(2, f"could not judge: the first night gave {first.code}: {first.last}")
+    same = night(ids, 1_700_000_000)
+    if same.code != 0:
+        common.end(1, f"the same bytes gave {same.code}: {same.last}")
     ids[5000] = 77777
     again = night(ids, 1_700_000_000 + common.CONTROL)
     if again.code not in (0, 2):
