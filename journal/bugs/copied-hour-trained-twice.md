@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**What remains.** A key that is first taken for a time on a later night still changes the hashes: `tests/bugs/nights/late-hour-key-hides-copy.py`.
+**What remained.** A key that is [first taken for a time on a later night](late-hour-key-hides-copy.md) still changes the hashes.
 
 **Test.** `tests/bugs/nights/copied-hour-trained-twice.py`, which failed before.

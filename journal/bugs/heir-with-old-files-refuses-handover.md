@@ -6,6 +6,6 @@
 
 **Fix.** The heir removes the old folder if the saved state expects nothing of it, and the job has not run since the sender saw it. It never removes a folder that was handed over since the job's last run, because that sender may yet record it. An empty folder, `N-taken-RUN`, marks those.
 
-**Cost.** That mark in the state folder. A copy that was delivered and never recorded still keeps its heir from taking another of that server until the job has run again.
+**Cost.** That mark in the state folder. A copy that was delivered and never recorded [is confirmed by the next](unrecorded-handover-blocks-heir.md).
 
 **Test.** `tests/bugs/jobs/heir-with-old-files-refuses-handover.py`, which fails without the fix.
