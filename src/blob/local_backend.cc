@@ -29,17 +29,17 @@ absl::Status SyncFolder(const fs::path& folder) {
 }
 
 // A scheduler may submit as root, and agents, which are not root, must then write in the folders
-// that it made. So those get the owner and the group of the folder around them, with its group's
-// right to write.
-absl::Status HandOver(const fs::path& folder) {
-  struct stat own {};
+// that it made, and read its files under any umask. So both get the owner and the group of the
+// folder around them, and a folder also its group's right to write.
+absl::Status HandOver(const OpenFile& made) {
+  NJ_ASSIGN_OR_RETURN(const struct stat own, made.Stat());
+  const fs::path around = fs::path(made.path()).parent_path();
   struct stat parent {};
-  if (stat(folder.c_str(), &own) != 0 || stat(folder.parent_path().c_str(), &parent) != 0) {
-    return FileError("read", folder);
-  }
+  if (stat(around.c_str(), &parent) != 0) return FileError("read", around);
   // Both may be refused, as on NFS, where root is not root. The master's probe then tells.
-  std::ignore = chown(folder.c_str(), parent.st_uid, parent.st_gid);
-  chmod(folder.c_str(), (own.st_mode | (parent.st_mode & S_IWGRP)) & ALLPERMS);
+  std::ignore = fchown(made.descriptor(), parent.st_uid, parent.st_gid);
+  if (S_ISDIR(own.st_mode))
+    fchmod(made.descriptor(), (own.st_mode | (parent.st_mode & S_IWGRP)) & ALLPERMS);
   return absl::OkStatus();
 }
 
@@ -48,7 +48,10 @@ absl::Status MakeFolders(const fs::path& folder) {
   if (access(folder.c_str(), F_OK) == 0) return absl::OkStatus();
   NJ_RETURN_IF_ERROR(MakeFolders(folder.parent_path()));
   if (mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) return FileError("create", folder);
-  if (geteuid() == 0) NJ_RETURN_IF_ERROR(HandOver(folder));
+  if (geteuid() == 0) {
+    NJ_ASSIGN_OR_RETURN(const OpenFile made, OpenFile::Open(folder, O_RDONLY | O_DIRECTORY));
+    NJ_RETURN_IF_ERROR(HandOver(made));
+  }
   return SyncFolder(folder.parent_path());
 }
 
@@ -146,6 +149,7 @@ class Local : public BlobBackend {
     const fs::path draft = path.parent_path() / absl::StrCat(".", path.filename().string(),
                                                              ".draft-", random(), "-", random());
     NJ_ASSIGN_OR_RETURN(OpenFile file, OpenFile::Open(draft, O_WRONLY | O_CREAT | O_EXCL));
+    if (geteuid() == 0) NJ_RETURN_IF_ERROR(HandOver(file));
     return std::make_unique<LocalWriter>(std::move(file), path);
   }
 

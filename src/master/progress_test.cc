@@ -373,6 +373,39 @@ TEST(Progress, LongScoringIsCutOffThreeTimesHoweverManyTasksCouldTryIt) {
   EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 3);
 }
 
+// Eight tasks have three splits to score, and the first `hangs` tries never end.
+class ScoringCluster : public FakeCluster {
+ public:
+  explicit ScoringCluster(int hangs)
+      : FakeCluster({.workers = 8, .machines = 20, .splits = 100, .eval_splits = 3}) {
+    StartMaster();
+    edit = [hangs, this](pb::Control& message) mutable {
+      if (message.has_eval_result() && hangs-- > 0) {
+        began_ = began_.value_or(now);
+        message.Clear();
+      }
+      if (began_ && message.worker_report().done())
+        message.mutable_worker_report()->set_unaided_ms(ToMilliseconds(now - *began_));
+    };
+    RunUntil([this] { return began_.has_value(); });
+  }
+
+ private:
+  std::optional<Time> began_;
+};
+
+TEST(Progress, HungScorersGoOnceAnotherTaskHasScoredTheFirstOnesSplit) {
+  ScoringCluster cluster(3);
+  EXPECT_LT(cluster.RunUntil([&] { return !cluster.publications.empty(); }, 2min), 25s);
+  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 3);
+}
+
+TEST(Progress, OnlyOneSplitIsTriedAgainWhileNoneCanBeScored) {
+  ScoringCluster cluster(INT_MAX);
+  cluster.Run(100s);
+  EXPECT_EQ(cluster.Status().replaced_by_cause(pb::Replacement::HUNG), 3);
+}
+
 // A job that has trained, and whose exports each take `length` in the server that makes them.
 class ExportingCluster : public FakeCluster {
  public:

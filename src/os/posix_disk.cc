@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "os/descriptor.h"
 
 namespace nightjar {
@@ -221,12 +223,14 @@ absl::Status TryPosixDisk(const fs::path& folder, uint64_t bytes) {
   return file.Sync();
 }
 
-// Folders that cannot be read or synced are not ours, so they are not new.
+// Folders that cannot be read or synced are not ours, so they are not new. The syncs run side by
+// side, or a slow disk would keep a server from reporting in time.
 void SyncPathTo(const fs::path& path) {
   std::error_code error;
+  std::vector<std::jthread> syncs;
   for (fs::path above = fs::canonical(path, error); above.has_relative_path();) {
     above = above.parent_path();
-    SyncFolder(above).IgnoreError();
+    syncs.emplace_back([above] { SyncFolder(above).IgnoreError(); });
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/time/civil_time.h>
 
 #include <algorithm>
 #include <set>
@@ -40,12 +41,27 @@ std::string_view DateIn(std::string_view text) {
   return {};
 }
 
+absl::CivilDay DayIn(std::string_view text) {
+  int64_t digits = 0;
+  for (const char c : DateIn(text)) {
+    if (absl::ascii_isdigit(c)) digits = 10 * digits + (c - '0');
+  }
+  return absl::CivilDay(digits / 10000, digits / 100 % 100, digits % 100);
+}
+
+// One value, or the two sides of a midnight. Rows may bring those in any order.
+bool NamesOneNight(Values values) {
+  const std::set<std::string_view> distinct(values.begin(), values.end());
+  return distinct.size() <= 2 &&
+         std::abs(DayIn(*distinct.begin()) - DayIn(*distinct.rbegin())) <= 1;
+}
+
 // Whether the values hold the night's date, or two dates if it spans midnight. They must also come
 // in runs, as batches do: campaigns and stories have dates too, and come back.
 bool HoldsTheDate(Values values) {
   size_t runs = 1;
   for (size_t row = 1; row < values.size(); ++row) runs += values[row] != values[row - 1] ? 1 : 0;
-  if (10 * runs > values.size() && std::set(values.begin(), values.end()).size() > 2) return false;
+  if (10 * runs > values.size() && !NamesOneNight(values)) return false;
   absl::flat_hash_map<std::string_view, size_t> rows;
   for (const std::string& value : values) ++rows[DateIn(value)];
   std::vector<size_t> counts{0, 0};

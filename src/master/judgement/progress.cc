@@ -23,11 +23,14 @@ constexpr uint64_t kFirstSteps = 3;
 constexpr Duration kUsualComparison = 2 * kPromise;
 
 // A successor is on trial until it saves a step, or shows that it only waits for the others: at the
-// staleness bound, it can save none while they hang.
+// staleness bound, it can save none while they hang. In scoring, the trial goes with the split.
 bool IsOnTrial(const Cluster& cluster, Slot slot) {
-  if (cluster.attempt(slot).stalls() == 0) return false;
-  if (slot.is_server()) return true;
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  if (slot.is_server()) return attempt.stalls() > 0;
   const WorkerView& worker = cluster.workers[slot.id];
+  if (worker.sent.scoring) return cluster.observed.scoring_stalls.contains(*worker.sent.scoring);
+  if (attempt.stalls() == 0) return false;
+  if (cluster.task(slot.id).done()) return attempt.has_machine() && !worker.report.joined();
   return !(worker.heard && worker.report.joined() && worker.report.waiting() &&
            Millis(worker.report.waited_ms()) >= kStallLimit / 2);
 }
@@ -163,7 +166,10 @@ void Progress::Follow(Slot slot) {
                                           .stalls = attempt.stalls(),
                                           .stall = StallOf(cluster_, slot),
                                           .on_trial = IsOnTrial(cluster_, slot)};
-  if (before.on_trial && !now.on_trial) cured_at_[slot.role] = cluster_.clock.now();
+  now.has_work =
+      slot.is_server() || !cluster_.task(slot.id).done() || cluster_.workers[slot.id].sent.scoring;
+  if (before.on_trial && before.has_work && !now.on_trial && now.stalls <= before.stalls)
+    cured_at_[slot.role] = cluster_.clock.now();
   if (!slot.is_server()) CountCuts(slot.id, before.attempt != 0 && now.stalls > before.stalls);
   if (before.attempt == now.attempt) now.first_step = before.first_step;
   if (!slot.is_server() && !now.first_step && cluster_.workers[slot.id].report.joined())

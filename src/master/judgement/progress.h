@@ -37,6 +37,7 @@ class Progress {
     Duration witnessed{};  // The part of it in which the process reported on time.
     Moment heard{};
     bool on_trial = false;  // Its predecessor was found hung, and it has made no progress yet.
+    bool has_work = false;  // Only then can its trial show anything.
     std::optional<uint64_t> first_step;  // The first of its own, once a worker has joined.
     bool warms_up = false;               // It is at that step, which was not cut off before.
   };
