@@ -13,6 +13,7 @@
 #include "model_io/features.h"
 #include "model_io/report_checksum.h"
 #include "model_io/table_size.h"
+#include "protocol/leading_zeros.h"
 #include "protocol/names.h"
 #include "protocol/schema_upgrade.h"
 #include "protocol/series.h"
@@ -30,7 +31,7 @@ constexpr uint32_t kLatestModelVersion = 3;  // Of the manifest. Version 1 had n
 uint32_t ModelVersionFor(const pb::InputSpec& input) {
   const auto is_new = [](const pb::ColumnEncoding& encoding) {
     return encoding.tags_items() || encoding.type() == pb::ColumnEncoding::DURATION ||
-           (encoding.reads_literals() && encoding.has_literals());
+           (encoding.reads_literals() && encoding.has_literals()) || HasDroppedZeros(encoding);
   };
   const bool has_new_fields = input.fields() != pb::InputSpec::BY_NUMBER;
   return has_new_fields || std::ranges::any_of(input.encodings(), is_new) ? kLatestModelVersion : 2;

@@ -41,6 +41,10 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_has_written_numbers();
     encoding.clear_fits_floats();
     encoding.clear_has_numbers();
+    encoding.clear_has_leading_digits();
+    encoding.clear_ignores_zeros();
+    encoding.clear_longest_padded();
+    encoding.clear_short_years();
     encoding.clear_has_long_ids();
     encoding.clear_exceeds_halves();
     encoding.clear_has_exact_decimals();
@@ -59,8 +63,11 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     const pb::ColumnEncoding& learnt = model.encodings(column);
     const bool literals_differ = given.reads_literals() != learnt.reads_literals() &&
                                  (given.reads_literals() ? learnt : given).has_literals();
+    const bool zeros_differ =
+        DropsZerosThatOtherKeeps(given, learnt) || DropsZerosThatOtherKeeps(learnt, given);
     const uint32_t width = learnt.padded_digits();
-    if (!literals_differ && essence(given, width) == essence(learnt, width)) continue;
+    if (!literals_differ && !zeros_differ && essence(given, width) == essence(learnt, width))
+      continue;
     return differs(absl::StrCat("the column '", learnt.source(), "'"));
   }
   return absl::OkStatus();

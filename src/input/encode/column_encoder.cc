@@ -140,6 +140,13 @@ Feature ColumnEncoder::EncodeRespelt(std::string_view text) const {
   SpellingBuffer buffer;  // NOLINT(*-member-init)
   if (encoding_.reads_literals()) text = WithoutPadding(text);
   text = IsNullMarker(text) ? "" : Respell(text, buffer);
+  if (drops_zeros() && text.starts_with('0')) {
+    if (std::ranges::all_of(text, absl::ascii_isdigit)) {
+      if (encoding_.ignores_zeros()) text = WithoutLeadingZeros(text);
+    } else if (ShortensYears(encoding_) && YearDigits(text) == 4) {
+      text.remove_prefix(4 - WithoutLeadingZeros(text.substr(0, 4)).size());
+    }
+  }
   if (text.size() >= padded_digits() || text.empty() ||
       !std::ranges::all_of(text, absl::ascii_isdigit)) {
     return HashText(seed_, text);

@@ -12,6 +12,7 @@
 #include "input/encode/feature_hash.h"
 #include "input/encode/typed_values.h"
 #include "protocol/job.pb.h"
+#include "protocol/leading_zeros.h"
 
 namespace nightjar {
 
@@ -71,6 +72,8 @@ class ColumnEncoder {
   bool passing() const { return encoding_.passing(); }  // Encode then ignores the text.
   std::span<const uint32_t> crossed() const { return crossed_; }
   size_t padded_digits() const { return encoding_.padded_digits(); }
+  // Whether a value that begins with 0 may be another's spelling.
+  bool drops_zeros() const { return encoding_.ignores_zeros() || ShortensYears(encoding_); }
   bool of_numbers() const { return encoding_.of_numbers(); }
   bool has_spelt_empty() const { return spelt_empty_ != empty_; }
   // For a list, or a cross of one: an item's final feature.

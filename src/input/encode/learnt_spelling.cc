@@ -39,12 +39,15 @@ absl::StatusOr<std::string_view> SpellMoment(uint64_t word, FieldType type,
     type = {ValueKind::kDate};
   }
   std::string_view text = SpellWord(ticks, type, buffer);
-  if (const size_t digits = text.find('-'); encoding.pads_years() && digits > 0 && digits < 4) {
+  const size_t digits = YearDigits(text);
+  const bool has_short_year = digits > 0 && digits < 4;
+  if (encoding.pads_years() && has_short_year) {
     const std::string padded = std::string(4 - digits, '0').append(text);
     text = {buffer.data(), padded.copy(buffer.data(), buffer.size())};
   }
   const auto form = type.kind == ValueKind::kDate ? ColumnEncoding::DATES : ColumnEncoding::TIMES;
   if (form == encoding.form() || !KnowsItsTexts(encoding)) return text;
+  if (has_short_year && form == encoding.short_years()) return text;
   return CannotSpell(encoding, text);
 }
 

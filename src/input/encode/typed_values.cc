@@ -92,6 +92,15 @@ std::string_view RespellNumber(std::string_view text, SpellingBuffer& buffer) {
   return is_float ? SpellReal(static_cast<float>(value), buffer) : SpellReal(value, buffer);
 }
 
+size_t YearDigits(std::string_view text) {
+  const size_t year = std::ranges::find_if_not(text, absl::ascii_isdigit) - text.begin();
+  const auto fits = [](char given, char wanted) {
+    return wanted == '0' ? absl::ascii_isdigit(given) : given == wanted;
+  };
+  constexpr std::string_view kRest = "-00-00";
+  return std::ranges::equal(text.substr(year, kRest.size()), kRest, fits) ? year : 0;
+}
+
 void AppendPackedItem(std::string_view item, std::string& list) {
   if (item.empty()) return;
   const auto size = static_cast<uint32_t>(item.size());

@@ -23,6 +23,14 @@ std::string_view SpellWord(uint64_t word, const FieldType& type, SpellingBuffer&
 // 9.600000381469727 of a widened 32-bit float is 9.6. Any other text is returned as it is.
 std::string_view RespellNumber(std::string_view text, SpellingBuffer& buffer);
 
+// For a text of one or more digits. 000 gives 0.
+inline std::string_view WithoutLeadingZeros(std::string_view digits) {
+  return digits.substr(std::min(digits.find_first_not_of('0'), digits.size() - 1));
+}
+
+// The length of the year, if the text begins with a date such as 909-01-31. Otherwise 0.
+size_t YearDigits(std::string_view text);
+
 // A list that was stored as one is passed on packed, so that its items may hold any bytes. Each
 // item is a NUL, which no line of text has, then its length in four bytes, and then its text.
 void AppendPackedItem(std::string_view item, std::string& list);

@@ -142,7 +142,8 @@ class EntryEncoder {
     // Only a point or a backslash can make a text another spelling of most values.
     const ValueKind kind = entries_.type.kind;
     const bool integers = kind == ValueKind::kSigned || kind == ValueKind::kUnsigned;
-    const bool respelt = (!integers && (kind != ValueKind::kText || encoder_.of_numbers())) ||
+    const bool reads_digits = encoder_.of_numbers() || encoder_.drops_zeros();
+    const bool respelt = (!integers && (kind != ValueKind::kText || reads_digits)) ||
                          encoder_.padded_digits() > 0 || entries_.text.find('.') != kNone ||
                          entries_.text.find('\\') != kNone;
     const bool is_rewritten =

@@ -121,7 +121,8 @@ TEST(Schema, AWholeNumberIsOneIdHoweverItIsWritten) {
   const Reading model = Train("click,ad\n1,7\n1,12345678\n1,-3\n1,\n1,123456789012\n");
   EXPECT_EQ(Score(model, "click,ad\n1,7.0\n1,1.2345678E7\n1,-3.00\n1,\\N\n1,123456789012.0\n"),
             model.records);
-  for (const char* other : {"07", "7.5", "07.0", "7.0.0", "7e0"}) {
+  EXPECT_EQ(Score(model, "click,ad\n1,07")[0], model.records[0]);
+  for (const char* other : {"70", "7.5", "07.0", "7.0.0", "7e0"}) {
     EXPECT_NE(Score(model, absl::StrCat("click,ad\n1,", other))[0], model.records[0]) << other;
   }
 }
@@ -446,9 +447,14 @@ TEST(Schema, ValuesThatAnotherWriterRespeltAreReadOrRefused) {
   Reading zips = Train(column("00501", "10001"));
   EXPECT_TRUE(Score(zips, column("501", "10001.0")) == zips.records);
   EXPECT_TRUE(TrainOn(zips, column("501", "10001")).records == zips.records);
-  zips.survey.spec.mutable_encodings(0)->clear_padded_digits();  // As release 0.2.0 wrote it.
+  Reading plain = Train(column("7", "23"));
+  EXPECT_TRUE(Score(plain, column("07", "23")) == plain.records);
+  for (Reading* model : {&zips, &plain}) {  // As release 0.2.0 wrote them.
+    model->survey.spec.mutable_encodings(0)->clear_padded_digits();
+    model->survey.spec.mutable_encodings(0)->clear_ignores_zeros();
+  }
   EXPECT_THAT(Refusal(column("501", "10001"), zips.spec()), HasSubstr("with leading zeros"));
-  EXPECT_THAT(refusal(column("7", "23"), column("07", "23")), HasSubstr("without leading zeros"));
+  EXPECT_THAT(Refusal(column("07", "23"), plain.spec()), HasSubstr("without leading zeros"));
   EXPECT_THAT(refusal(column("café", "bar"), column("caf\xe9", "bar")), HasSubstr("UTF-8"));
   EXPECT_THAT(refusal(column("1", "0"), column("new", "7.0")), "OK");
   EXPECT_THAT(refusal(column("00501", "10001"), column("10002", "10001")), "OK");
@@ -493,6 +499,41 @@ TEST(Schema, AFractionIsOneCategoryHoweverItIsWritten) {
       model,
       "click,code\n1,9.600000381469727\n1,1.0E-5\n1,12.50\n1,\" x y \"\n1,1234567890.1234567892\n");
   for (size_t row = 0; row < 5; ++row) EXPECT_EQ(other[row] == model.records[row], row < 4) << row;
+}
+
+TEST(Schema, TheFirstNumbersSettleWhatLeadingZerosMean) {
+  pb::InputSpec options = Options();
+  options.add_categorical("x");
+  const auto night = [](const std::vector<std::string>& values) {
+    return Night("x", [&](int row) { return values[row % values.size()]; });
+  };
+  const auto next = [&](const Reading& model, const std::vector<std::string>& values) {
+    return Read({{"file", night(values)}}, options, Labels::kRequired, {.previous = &model.spec()})
+        .value();
+  };
+  const std::vector<std::string> bare{"7", "120", "0", "12345678901", "unknown"};
+  const std::vector<std::string> padded{"007", "0120", "000", "0012345678901", "unknown"};
+  for (const auto& first : {bare, padded, {"00007", "00120", "10001"}, {"10001", "10002"}}) {
+    const Reading model = Train(night(first), options);
+    const TestRecords learnt = Score(model, night(bare));
+    const Reading later = next(next(model, {"004", "120"}), {"004", "120"});
+    EXPECT_TRUE(Score(later, night(bare)) == learnt) << first[0];
+    EXPECT_TRUE(Score(later, night(padded)) == learnt) << first[0];
+  }
+  EXPECT_TRUE(next(Train(night({"unknown"}), options), bare).spec().encodings(0).ignores_zeros());
+
+  // Codes whose zeros matter, and ids that are all digits by chance, stay as they are written.
+  for (const auto& first : {std::vector<std::string>{"01", "001", "2"}, {"0a", "ff", "01"}}) {
+    const Reading later = next(next(Train(night(first), options), {"004", "120"}), {"004", "120"});
+    EXPECT_FALSE(Score(later, night({"01"})) == Score(later, night({"001"}))) << first[0];
+  }
+}
+
+TEST(Schema, AShortYearIsOneWithItsPaddedSpelling) {
+  pb::InputSpec options = Options();
+  options.add_categorical("x");
+  const Reading model = Train("click,x\n1,909-01-01\n0,24-01-02\n0,2024-01-02\n", options);
+  EXPECT_EQ(Score(model, "click,x\n1,0909-01-01\n0,0024-01-02\n0,2024-01-02\n"), model.records);
 }
 
 TEST(Schema, RatingsIdsKeepTheirSpelling) {

@@ -150,8 +150,37 @@ Encodings NewEncodings(const ColumnSample& column, ColumnEncoding encoding, bool
     encodings.push_back({name + ".value"});
     encodings.back().encoding.set_reads_literals(encoding.reads_literals());
     encodings.back().encoding.set_of_numbers(true);
+    encodings.back().encoding.set_ignores_zeros(true);
   }
   return encodings;
+}
+
+// What becomes of leading zeros is settled before any number has a weight, and then never changes.
+void NoteCategory(std::span<const std::string> values, ColumnEncoding& encoding) {
+  const bool is_unsettled = encoding.reads_literals() && !encoding.has_numbers();
+  // Release 0.2.0 noted that all numbers had one width, but not which.
+  const bool lacks_width = encoding.spelling() == ColumnEncoding::ZERO_PADDED &&
+                           encoding.form() == ColumnEncoding::UNNOTED;
+  const uint32_t width = encoding.padded_digits();
+  NoteSpelling(values, encoding);
+  if (!is_unsettled && !lacks_width) encoding.set_padded_digits(width);
+  if (is_unsettled && !encoding.untyped()) encoding.set_ignores_zeros(ZerosMeanNothing(values));
+  NoteForm(values, encoding);
+}
+
+// Counts and custom workers keep the texts 007 and 7 apart, and fill up only typed numbers.
+void NoteCountedCategory(std::span<const std::string> values, ColumnEncoding& encoding) {
+  NoteSpelling(values, encoding);
+  NoteForm(values, encoding);
+  // A night that merely lacks leading zeros does not show that they are no longer written.
+  const auto is_short = [width = encoding.written_digits()](const std::string& text) {
+    return text.size() < width && IsWhole(text);
+  };
+  if (encoding.spelling() != ColumnEncoding::ZERO_PADDED && std::ranges::any_of(values, is_short)) {
+    encoding.clear_written_digits();
+  }
+  if (encoding.padded_digits() > 0) encoding.set_written_digits(encoding.padded_digits());
+  encoding.clear_padded_digits();
 }
 
 absl::Status CheckTypeIsKept(const NamedEncoding& before, const ColumnEncoding& declared) {
@@ -350,29 +379,11 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
       if (encoding.type() != ColumnEncoding::CATEGORY) {
         AllowWords(values, is_new, encoding);
       } else if (first && !encoding.verbatim()) {
-        const bool had_width = encoding.padded_digits() > 0;
-        NoteSpelling(values.values, encoding);
-        // Among words, nothing records whether earlier nights had short numbers. Filling those up
-        // would take their weights from them.
-        if (hints.infers_types && !is_new && !had_width && !HasWholeSpelling(encoding)) {
-          encoding.clear_padded_digits();
-        }
-        NoteForm(values.values, encoding);
-        if (!hints.infers_types) {  // Such a job keeps 007 and 7 apart.
-          // A night that merely lacks leading zeros does not show that they are no longer written.
-          const auto is_short = [width = encoding.written_digits()](const std::string& text) {
-            return text.size() < width && IsWhole(text);
-          };
-          if (encoding.spelling() != ColumnEncoding::ZERO_PADDED &&
-              std::ranges::any_of(values.values, is_short)) {
-            encoding.clear_written_digits();
-          }
-          if (encoding.padded_digits() > 0) encoding.set_written_digits(encoding.padded_digits());
-          encoding.clear_padded_digits();
-        }
+        (hints.infers_types ? NoteCategory : NoteCountedCategory)(values.values, encoding);
         if (hints.infers_types && !given.declared())
           NJ_RETURN_IF_ERROR(CheckIdsAreWhole(values.values, name));
       }
+      if (encoding.type() == ColumnEncoding::CATEGORY) NotePaddedLength(values.values, encoding);
       // What an earlier night has learnt from literals stays in the model.
       encoding.set_has_literals((encoding.reads_literals() && encoding.has_literals()) ||
                                 HasLiterals(values.values, encoding));

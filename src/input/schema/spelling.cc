@@ -28,6 +28,21 @@ bool IsPadded(const std::string& text) {
   return text[0] == '0' && absl::ascii_isdigit(text[1]) && IsWhole(text);
 }
 
+struct DistinctValues {
+  explicit DistinctValues(Values values) {
+    for (const std::string& text : values) {
+      if (!IsMissingNumber(text)) (IsWhole(text) ? numbers : words).insert(text);
+    }
+  }
+
+  // A word such as "unknown" does not hide that the numbers are codes. But among many words, as in
+  // hexadecimal ids, some are all digits by chance.
+  bool are_codes() const { return words.size() < numbers.size(); }
+
+  std::set<std::string_view> numbers;  // Whole ones.
+  std::set<std::string_view> words;
+};
+
 bool IsUtf8BeyondAscii(const std::string& text) {
   return !std::ranges::all_of(text, absl::ascii_isascii) && IsUtf8(text);
 }
@@ -117,20 +132,10 @@ void NoteSpelling(Values values, pb::ColumnEncoding& encoding) {
                           [](auto& text) { return IsUuid(text) || IsMissingNumber(text); })) {
     return encoding.set_spelling(ColumnEncoding::UUID);
   }
-  std::set<std::string_view> numbers;
-  std::set<std::string_view> words;
+  const DistinctValues distinct(values);
+  if (!distinct.are_codes() || !CheckIdsAreWhole(values, "").ok()) return;
   std::set<size_t> lengths;
-  for (const std::string& text : values) {
-    if (IsWhole(text)) {
-      numbers.insert(text);
-      lengths.insert(text.size());
-    } else if (!IsMissingNumber(text)) {
-      words.insert(text);
-    }
-  }
-  // A word such as "unknown" does not hide that the numbers are padded. But among many words, as in
-  // hexadecimal ids, some are all digits by chance.
-  if (words.size() >= numbers.size() || !CheckIdsAreWhole(values, "").ok()) return;
+  for (const std::string_view number : distinct.numbers) lengths.insert(number.size());
   const bool padded = std::ranges::any_of(values, IsPadded);
   const bool has_width = padded && lengths.size() == 1;
   // Once set it stays, as the model's features depend on it.
@@ -138,12 +143,29 @@ void NoteSpelling(Values values, pb::ColumnEncoding& encoding) {
       *lengths.begin() <= kMostPaddedDigits) {
     encoding.set_padded_digits(*lengths.begin());
   }
-  if (!words.empty()) return;
+  if (!distinct.words.empty()) return;
   encoding.set_spelling(ColumnEncoding::WHOLE_NUMBERS);
   if (has_width) {
     encoding.set_spelling(ColumnEncoding::ZERO_PADDED);
   } else if (!padded && lengths.size() > 1 && encoding.padded_digits() == 0) {
     encoding.set_spelling(ColumnEncoding::NEVER_PADDED);
+  }
+}
+
+bool ZerosMeanNothing(Values values) {
+  const DistinctValues distinct(values);
+  std::set<std::string_view> bare;
+  const auto is_new = [&](std::string_view number) {
+    return bare.insert(WithoutLeadingZeros(number)).second;
+  };
+  return distinct.are_codes() && std::ranges::all_of(distinct.numbers, is_new);
+}
+
+void NotePaddedLength(Values values, pb::ColumnEncoding& encoding) {
+  for (const std::string& text : values) {
+    if (text.size() > encoding.longest_padded() && IsPadded(text)) {
+      encoding.set_longest_padded(text.size());
+    }
   }
 }
 
@@ -209,6 +231,7 @@ absl::Status CheckSpelling(Values values, const pb::ColumnEncoding& encoding) {
     return Refuse(column, *std::ranges::find_if(values, IsFormatted),
                   ", but the model learnt it in plain digits");
   }
+  if (encoding.ignores_zeros()) return absl::OkStatus();
   if (encoding.spelling() == ColumnEncoding::NEVER_PADDED) {
     const std::string* padded = FindCommon(values, IsPadded);
     if (padded != nullptr)

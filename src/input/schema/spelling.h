@@ -16,6 +16,13 @@ bool IsUuid(const std::string& text);   // In lower case, with dashes.
 // Notes how the training files write a category.
 void NoteSpelling(std::span<const std::string> values, pb::ColumnEncoding& encoding);
 
+// For the first night on which a category has numbers: whether 007 and 7 are to be one value. They
+// are, unless it has one number in two spellings, or the numbers are few among words.
+bool ZerosMeanNothing(std::span<const std::string> values);
+
+// Raises `longest_padded`.
+void NotePaddedLength(std::span<const std::string> values, pb::ColumnEncoding& encoding);
+
 // Refuses long ids that were rounded, by a spreadsheet to 1.23457E+11 or by being stored as floats.
 absl::Status CheckIdsAreWhole(std::span<const std::string> values, const std::string& column);
 

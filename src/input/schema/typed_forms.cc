@@ -79,10 +79,30 @@ Form FormOfText(std::string_view text) {
   return FitsFloat(text) ? ColumnEncoding::SHORT_DECIMALS : ColumnEncoding::LONG_DECIMALS;
 }
 
+// A date such as 24-01-01 may be of 2024 as well, so it gives its column no form. But it is also
+// how SpellWord writes the year 24.
+void NoteYears(const DistinctTexts& distinct, ColumnEncoding& encoding) {
+  const bool had_padded = encoding.pads_years();
+  bool has_padded = false;
+  std::set<Form> short_forms;
+  for (const std::string_view text : distinct) {
+    const size_t digits = YearDigits(text);
+    has_padded |= digits == 4 && text[0] == '0';
+    if (digits == 0 || digits >= 4 || text[0] == '0') continue;
+    const Form form = FormOfText(std::string(4 - digits, '0').append(text));
+    if (form != ColumnEncoding::OTHER) short_forms.insert(form);
+  }
+  encoding.set_pads_years(has_padded);
+  // Padded years that have been learnt must keep their features.
+  if (!short_forms.empty() && !had_padded && !has_padded) {
+    encoding.set_short_years(*short_forms.begin());
+  }
+}
+
 // The number that a program would hold for the text, spelt as a typed one is.
 std::optional<std::string> RetypeNumber(std::string_view text) {
   if (std::ranges::all_of(text, absl::ascii_isdigit)) {
-    return std::string(text.substr(std::min(text.find_first_not_of('0'), text.size() - 1)));
+    return std::string(WithoutLeadingZeros(text));
   }
   const std::optional<double> number = ReadNumber(text, ColumnEncoding::THOUSANDS);
   if (!number) return std::nullopt;
@@ -225,7 +245,6 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
   DistinctTexts distinct;
   std::set<Form> forms;
   std::set<std::string> shapes;
-  bool pads_years = false;
   size_t in_forms = 0;
   size_t rows = 0;
   size_t rows_in_forms = 0;
@@ -242,7 +261,6 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
     if (!is_new) continue;
     forms.insert(form);
     if (!shape.empty() && shapes.size() < kMostShapes) shapes.insert(shape);
-    pads_years |= shape.starts_with(kDate) && text[0] == '0';
     ++in_forms;
   }
   if (distinct.empty()) return;
@@ -254,7 +272,12 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
   encoding.set_form(has_one ? *forms.rbegin() : ColumnEncoding::OTHER);
   encoding.clear_time_shapes();
   if (is_common) encoding.mutable_time_shapes()->Add(shapes.begin(), shapes.end());
-  encoding.set_pads_years(pads_years);
+  const auto begins_like_number = [](std::string_view text) {
+    return std::ranges::any_of(text.substr(0, 2), absl::ascii_isdigit) &&
+           !absl::ascii_isalpha(text[0]);
+  };
+  if (std::ranges::any_of(distinct, begins_like_number)) encoding.set_has_leading_digits(true);
+  NoteYears(distinct, encoding);
   NoteNumbers(distinct, encoding);
   NoteUuids(distinct, encoding);
 }

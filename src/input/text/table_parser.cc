@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/vectorize.h"
 #include "input/encode/column_encoder.h"
 #include "input/encode/labels.h"
 #include "input/encode/values.h"
@@ -19,6 +20,15 @@ namespace {
 
 constexpr const char* kOtherHeader =
     "this header differs from the file's first; keep the joined files apart";
+
+NJ_VECTORIZED bool MayHaveLeadingZeros(std::span<const uint64_t> words) {
+  uint64_t found = 0;
+  for (const uint64_t word : words) {
+    found |= (word & 0xff) == '0' && word != '0' ? 1 : 0;
+    found |= word == kLongField ? 1 : 0;
+  }
+  return found != 0;
+}
 
 class TableParser : public Parser {
  public:
@@ -76,18 +86,19 @@ class TableParser : public Parser {
   // What the commonest columns need to know of their encoder, in a few bytes.
   struct Shortcut {
     enum { kNone, kText, kNumber } kernel = kNone;
+    bool drops_zeros = false;
     uint64_t seed = 0;
   };
 
   static Shortcut ShortcutOf(const ColumnEncoder& encoder) {
     if (encoder.passing()) return {};
     if (encoder.type() == pb::ColumnEncoding::NUMBER && encoder.cuts().empty()) {
-      return {Shortcut::kNumber, encoder.seed()};
+      return {Shortcut::kNumber, false, encoder.seed()};
     }
     const bool as_written =
         encoder.padded_digits() == 0 && !encoder.has_spelt_empty() && !encoder.of_numbers();
     if (encoder.type() != pb::ColumnEncoding::CATEGORY || !as_written) return {};
-    return {Shortcut::kText, encoder.seed()};
+    return {Shortcut::kText, encoder.drops_zeros(), encoder.seed()};
   }
 
   struct Memo {
@@ -341,11 +352,12 @@ class TableParser : public Parser {
     const std::span columns(rows.columns.data(), shortcuts_.size());
     size_t plain = 0;
     for (size_t column = 0; column < columns.size(); ++column) {
-      const auto [kernel, seed] = shortcuts_[column];
+      const auto [kernel, drops_zeros, seed] = shortcuts_[column];
       const ValueSource& source = layout.columns[column];
       columns[column].resize(first + kBatchRecords);  // The kernels write whole vectors.
       const Features features(&columns[column][first], kBatchRecords);
-      if (source.field && kernel == Shortcut::kText && are_plain_words) {
+      if (source.field && kernel == Shortcut::kText && are_plain_words &&
+          !(drops_zeros && FindSpareZeros(*source.field, 0) != 0)) {
         plain_texts_[plain++] = {&words_[*source.field], seed, features.data()};
       } else if (source.field && kernel == Shortcut::kNumber) {
         const RowMask left =
@@ -406,6 +418,7 @@ class TableParser : public Parser {
     for (size_t row = 0, digits = encoder.padded_digits(); digits > 0 && row < count_; ++row) {
       odd |= RowMask{Value(row, field).size() < digits} << row;
     }
+    if (encoder.drops_zeros()) odd |= FindSpareZeros(field, encoder.padded_digits());
     if (encoder.of_numbers()) odd |= FindNonDigits(WordsOf(field));
     ForEachRow((HashTexts(field, seed, respelt_, features) | odd) & ~rejected_, [&](size_t row) {
       const std::string_view text = Value(row, field);
@@ -416,6 +429,17 @@ class TableParser : public Parser {
       }
     });
     encoder.MergeEmpty(features.first(count_));
+  }
+
+  // The values that begin with 0, except for 0 itself and those of just `digits` bytes.
+  RowMask FindSpareZeros(uint32_t field, size_t digits) {
+    if (!MayHaveLeadingZeros(std::span(WordsOf(field)).first(count_))) return 0;
+    RowMask found = 0;
+    for (size_t row = 0; row < count_; ++row) {
+      const std::string_view text = Value(row, field);
+      found |= RowMask{text.size() > 1 && text.size() != digits && text[0] == '0'} << row;
+    }
+    return found;
   }
 
   // Long fields count as well.
