@@ -27,7 +27,7 @@ An `hour=` folder was left empty in one training row of eight. Without that, row
 The workers that score [the level sample](level.md) also score it without each column in turn. The average is the one weight that would bring the predicted clicks back.
 The mean of the weights would fall short of it by half their variance. The master saves the averages with the shift of the bias. Held-out scores, the gate's comparison and the model's formula all apply them.
 
-- **An empty value** gets the average until some night has it beside other values, in any row. This goes by the feature, so no collision can spoil it, and it replaces the empty rows.
+- **An empty value** gets the average until [its own weight has been trained enough](bugs/one-empty-row-drops-average.md) beside other values. This goes by the feature, so no collision can spoil it, and it replaces the empty rows.
 - **A new value** is one whose weight is 0. It gets the average unless more than 1 in 2,048 sampled rows have a weight of 0, or a value that does not recur in their shard's share.
   Training then meets new values all the time, as with ids, and the bias suits them. It also means that hardly any trained row's score changes.
 - A column that has been constant so far gets a gradient of 1e-15 instead of 0. Otherwise the first of three days would pass for unseen.
@@ -61,7 +61,6 @@ Training's steps are unchanged. On 4 million Criteo rows with two shards, the sc
 
 - A new value that collides with a trained weight keeps that weight, and lacks the average. The chance is the table's fullness. That is probably why one `day=7` scored 0.94 to 1.05 over eight runs, where other days scored 1.00 to 1.01.
 - Under `--l1`, a column that any night's sample has shown with a weight of 0 has no average for new values. Its empty value has one.
-- A few empty values count as learnt, though their weight has hardly moved from 0.
 - A warm start trains a new value from 0, not from the average.
 - A model of an earlier release does not say whether it learnt an empty value. In its warm starts the empty value is like any other: it gets the average only while its weight is 0.
 - `libsvm` and the items of lists have no columns, and so no averages.

@@ -156,6 +156,7 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
   std::vector<float> residuals(rows.size());
   std::vector<float> curvatures(rows.size());
   const Slope whole = LogisticSlopes(margins, 0, unclicked, residuals, curvatures);
+  const std::vector<float> predicted = residuals;
   const size_t columns = input.columns_size();
   sums.mutable_columns()->Resize(
       static_cast<int>(columns * kColumnSums + kBiasSums + PairsOf(columns)), 0);
@@ -182,8 +183,12 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
     own[kBareVariance] = bare.curvature;
     for (size_t row = 0; row < rows.size(); ++row) {
       own[kAllRows] += rows.weights[row];
-      own[kEmptyRows] += features[row] == empty ? rows.weights[row] : 0;
-      own[kEmptyWeights] += features[row] == empty ? rows.weights[row] * weights[row] : 0;
+      if (features[row] == empty) {
+        own[kEmptyRows] += rows.weights[row];
+        own[kEmptyWeights] += rows.weights[row] * weights[row];
+        own[kEmptyLabels] += rows.weights[row] * rows.labels[row];
+        own[kEmptyClicks] += predicted[row];
+      }
       own[kNewRows] += weights[row] == 0 || counts[ids[row]] == 1 ? rows.weights[row] : 0;
       own[kZeroRows] += weights[row] == 0 ? rows.weights[row] : 0;
       own[kTiltedWeights] += double{tilts[row]} * weights[row];

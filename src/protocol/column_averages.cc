@@ -34,9 +34,34 @@ bool KeepsParent(std::span<const double> own, const pb::ColumnAverage& parent) {
   return parent.has_weight() && !(own[kEmptyRows] >= own[kAllRows] && parent.for_empty());
 }
 
-// Where a column is empty throughout, the weight of that value cannot be told from the bias.
-void NoteLearntEmpty(std::span<const double> own, pb::ColumnAverage& average) {
-  if (own[kEmptyRows] > 0 && own[kEmptyRows] < own[kAllRows]) average.set_for_empty(false);
+// How much likelier the labels of the empty rows are under their own weight than under `average`,
+// as a logarithm. The night has `rows`.
+double EvidenceForEmpty(std::span<const double> own, double rows, double average) {
+  const double rate = own[kEmptyLabels] / own[kEmptyRows];
+  const double chance = own[kEmptyClicks] / own[kEmptyRows];
+  const double change = average - own[kEmptyWeights] / own[kEmptyRows];
+  const double of_row = std::log1p(chance * std::expm1(change)) - rate * change;
+  return of_row * rows * own[kEmptyRows] / own[kAllRows];
+}
+
+// A weight starts from 0, and not from the average, so after a few rows it still says more about
+// its start than about them. It takes over once it has moved as far as those two are apart, once it
+// fits its rows clearly better, or once those are so common that the bias is fitted to it.
+void NoteLearntEmpty(std::span<const double> own, double rows, double usual_rows,
+                     pb::ColumnAverage& average) {
+  constexpr double kClearEvidence = 2;
+  constexpr double kCommonShare = 0.01;
+  // Where a column is empty throughout, the weight of that value cannot be told from the bias.
+  if (!average.for_empty() || !(own[kEmptyRows] > 0 && own[kEmptyRows] < own[kAllRows])) return;
+  // What spoke against it was about a weight that has moved on since.
+  const double evidence =
+      std::max(0.0, average.empty_evidence() + EvidenceForEmpty(own, rows, average.weight()));
+  const bool is_learnt =
+      std::abs(own[kEmptyWeights]) >= std::abs(average.weight()) * own[kEmptyRows] ||
+      evidence >= kClearEvidence ||
+      rows * own[kEmptyRows] >= kCommonShare * usual_rows * own[kAllRows];
+  average.set_for_empty(!is_learnt);
+  average.set_empty_evidence(is_learnt ? 0 : static_cast<float>(evidence));
 }
 
 void UpdateAverage(std::span<const double> own, bool has_l1, double share, double bias_change,
@@ -52,7 +77,6 @@ void UpdateAverage(std::span<const double> own, bool has_l1, double share, doubl
     average.set_has_learnt_zeros(true);
   }
   average.set_for_new(average.new_share() <= kMostNewRows && !average.has_learnt_zeros());
-  NoteLearntEmpty(own, average);
 }
 
 using PairWeights = std::map<std::pair<int, int>, double>;  // By two columns, the lower one first.
@@ -201,26 +225,24 @@ pb::ColumnAverages AverageColumns(const pb::JobSpec& job, const pb::EvalSums& sa
   for (int column = 0; column < columns; ++column) {
     // A job that release 0.2.0 began has none, and does not say what it has seen.
     if (column == averages.columns_size()) averages.add_columns();
-    UpdateAverage(sums.subspan(column * kColumnSums, kColumnSums), L1Of(job) > 0, share,
-                  night.bias_change.value_or(0), *averages.mutable_columns(column));
+    const auto own = sums.subspan(column * kColumnSums, kColumnSums);
+    pb::ColumnAverage& average = *averages.mutable_columns(column);
+    UpdateAverage(own, L1Of(job) > 0, share, night.bias_change.value_or(0), average);
+    NoteLearntEmpty(own, night.rows, averages.usual_rows(), average);
   }
   UpdateOverlaps(job, sample, share, averages);
   return averages;
 }
 
-pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums& sample) {
+pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums& sample,
+                                     double rows) {
   pb::ColumnAverages averages = job.averages();
   const std::span sums(sample.columns().data(), sample.columns_size());
   const int columns = std::min(job.input().encodings_size(), averages.columns_size());
   if (sums.size() < columns * kColumnSums) return averages;
   for (int column = 0; column < columns; ++column) {
-    const auto own = sums.subspan(column * kColumnSums, kColumnSums);
-    pb::ColumnAverage& average = *averages.mutable_columns(column);
-    // A weight starts from 0, and not from the average. Until it has moved as far as those two are
-    // apart, it says more about its start than about the few rows that trained it.
-    if (std::abs(own[kEmptyWeights]) >= std::abs(average.weight()) * own[kEmptyRows]) {
-      NoteLearntEmpty(own, average);
-    }
+    NoteLearntEmpty(sums.subspan(column * kColumnSums, kColumnSums), rows, averages.usual_rows(),
+                    *averages.mutable_columns(column));
   }
   return averages;
 }

@@ -22,6 +22,8 @@ enum ColumnSum : size_t {
   kBareClicks,     // Predicted without the column's weights.
   kBareVariance,   // Of the same.
   kEmptyWeights,   // The empty value's weight, once for each of its rows.
+  kEmptyLabels,
+  kEmptyClicks,  // Predicted, with that weight.
   kColumnSums,
 };
 
@@ -59,8 +61,9 @@ float L1Of(const pb::JobSpec& job);
 pb::ColumnAverages AverageColumns(const pb::JobSpec& job, const pb::EvalSums& sample,
                                   WarmNight night = {});
 
-// For a night that is too small to move the averages. The empty values that it trained far enough
-// now score by their own weights.
-pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums& sample);
+// For a night that is too small to move the averages. The empty values that have been trained
+// far enough now score by their own weights.
+pb::ColumnAverages WithLearntEmpties(const pb::JobSpec& job, const pb::EvalSums& sample,
+                                     double rows);
 
 }  // namespace nightjar

@@ -11,7 +11,7 @@ namespace {
 pb::ColumnAverage AverageOfColumn(double empty_rows, double new_rows, double all_rows = 1e4) {
   pb::EvalSums sums;
   for (const double sum : {all_rows, empty_rows, new_rows, 0.0, 0.0, 0.2 * all_rows, 0.1 * all_rows,
-                           0.09 * all_rows, 0.0}) {
+                           0.09 * all_rows, 0.0, 0.0, 0.0}) {
     sums.add_columns(sum);
   }
   pb::JobSpec job;
@@ -44,15 +44,45 @@ TEST(ColumnAverages, ATinyNightKeepsTheAverageWhileTheEmptyWeightIsNearItsStart)
     sums.set_columns(kEmptyWeights, empty_rows * weight);
     pb::JobSpec job;
     job.mutable_input()->add_encodings();
+    job.mutable_averages()->set_usual_rows(1e5);
     pb::ColumnAverage& average = *job.mutable_averages()->add_columns();
     average.set_weight(0.7F);
     average.set_for_empty(true);
-    return WithLearntEmpties(job, sums).columns(0).for_empty();
+    return WithLearntEmpties(job, sums, 20).columns(0).for_empty();
   };
   EXPECT_TRUE(keeps_average(19, 0.01));
   EXPECT_TRUE(keeps_average(1, -0.01));
   EXPECT_FALSE(keeps_average(10, 0.8));
   EXPECT_FALSE(keeps_average(10, -0.8));
+}
+
+TEST(ColumnAverages, TheEmptyWeightTakesOverOnceItFitsBetterOnNightsOfAnySize) {
+  // Ten empty rows a night get a chance of 0.1 from their own weight, and 0.2 from the average.
+  const auto nights_to_learn = [](double rows, double rate, double usual_rows) {
+    pb::EvalSums sums;
+    for (const double sum :
+         {rows, 10.0, 0.0, 0.0, 0.0, 0.2 * rows, 0.1 * rows, 0.09 * rows, 0.0, 10 * rate, 1.0}) {
+      sums.add_columns(sum);
+    }
+    pb::JobSpec job;
+    job.mutable_input()->add_columns("a");
+    job.mutable_input()->add_encodings();
+    pb::ColumnAverages& averages = *job.mutable_averages();
+    averages.set_usual_rows(usual_rows);
+    averages.add_columns()->set_for_empty(true);
+    averages.mutable_columns(0)->set_weight(std::log(0.25F * 9));
+    int nights = 0;
+    for (; averages.columns(0).for_empty() && nights < 100; ++nights) {
+      averages =
+          rows < 200 ? WithLearntEmpties(job, sums, rows) : AverageColumns(job, sums, {rows});
+    }
+    return nights;
+  };
+  for (const double rows : {100.0, 200.0, 1e6}) {
+    EXPECT_EQ(nights_to_learn(rows, 0.1, 1e6), 6) << rows;
+    EXPECT_EQ(nights_to_learn(rows, 0.2, 1e6), 100) << rows;
+  }
+  EXPECT_EQ(nights_to_learn(500, 0.2, 0), 1);
 }
 
 TEST(ColumnAverages, AnEmptySampleGivesNoWeight) {

@@ -172,7 +172,7 @@ FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
   // Fewer rows say less about the level and the averages than the model that they are added to.
   constexpr double kFewestRows = 200;
   if (!job.init().empty() && night.rows < kFewestRows) {
-    FinalLevel found{0, WithLearntEmpties(job, sample)};
+    FinalLevel found{0, WithLearntEmpties(job, sample, night.rows)};
     if (job.latest_level()) found.averages.clear_level();
     return found;
   }
