@@ -248,9 +248,9 @@ void CheckLostClicks(const pb::JobSpec& job, double lost, double clicks, double 
       !TooManyDamaged(job, lost, clicks)) {
     return;
   }
-  findings.AddFault(
-      check, absl::StrCat("lost ", where, " clicks"), lost / (clicks + 1),
-      absl::StrFormat("%.0f of %.0f %s clicks are on damaged lines", lost, lost + clicks, where));
+  findings.AddFault(check, absl::StrCat("lost ", where, " clicks"), lost / (clicks + 1),
+                    absl::StrFormat("at least %.0f of %.0f %s clicks are on damaged lines", lost,
+                                    lost + clicks, where));
 }
 
 void CheckHeldOutRows(const pb::JobSpec& job, const pb::Night& night, const Metrics& scores,

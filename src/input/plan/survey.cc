@@ -9,6 +9,7 @@
 #include "input/plan/listing.h"
 #include "input/plan/planner.h"
 #include "input/plan/sampler.h"
+#include "input/text/misshapen_lines.h"
 #include "input/text/parser.h"
 
 namespace nightjar {
@@ -192,6 +193,8 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
       survey.files.size() <= kSamplePlaces) {
     survey.estimated_rows = text.labels.size();  // All of it was read.
   }
+  survey.spec.set_most_doubtful_clicks(
+      MostDoubtfulClicks(survey.sample, survey.estimated_rows, spec.max_damaged_share()));
   return survey;
 }
 

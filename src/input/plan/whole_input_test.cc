@@ -184,6 +184,20 @@ TEST(WholeInput, AShortLineCountsTheClicksThatItStillShows) {
   EXPECT_EQ(lost("click,ad,price,n\n0,1,5,9\n1,2,6,9\n", "1,7,5000"), 1);
 }
 
+TEST(WholeInput, ALineThatCouldBeTornCountsAQuarterOfWhatTheNightMayLose) {
+  pb::InputSpec options = Options();
+  options.set_weight("n");
+  const auto lost = [&](const std::string& site, const std::string& line) {
+    const std::string sound = "click,ad,site,n\n" + Times(200, "1,a,s,200\n0,b," + site + ",9\n");
+    return ReadUnsampled(SchemaOf(sound, options), sound + line + "\n").rows.skipped_clicks;
+  };
+  EXPECT_NEAR(lost("t", "1,a,4000"), 100, 2);
+  EXPECT_EQ(lost("t", "1,a,30"), 30);
+  EXPECT_EQ(lost("t", "0,a,4000"), 0);
+  EXPECT_EQ(lost("t", "1,a,s"), 1);
+  EXPECT_EQ(lost("4fe0", "1,a,4000"), 1);  // The start of an id.
+}
+
 TEST(WholeInput, LabelsAreAllCountsOrAllRates) {
   pb::InputSpec options = Options();
   options.set_trials("n");

@@ -1,26 +1,38 @@
 #include "input/text/misshapen_lines.h"
 
+#include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "input/encode/column_encoder.h"
 
 namespace nightjar {
 
-MisshapenLines::MisshapenLines(const pb::InputSpec& spec) : targets_(spec) {
+float MostDoubtfulClicks(const Rows& sample, uint64_t rows, double max_damaged_share) {
+  if (sample.size() == 0 || sample.weights.empty()) return 0;
+  const double clicks =
+      std::inner_product(sample.labels.begin(), sample.labels.end(), sample.weights.begin(), 0.0);
+  const double scale = static_cast<double>(rows) / static_cast<double>(sample.size());
+  return static_cast<float>(clicks * scale * max_damaged_share / 4);
+}
+
+MisshapenLines::MisshapenLines(const pb::InputSpec& spec)
+    : targets_(spec), most_doubtful_clicks_(spec.most_doubtful_clicks()) {
   for (const pb::ColumnEncoding& encoding : spec.encodings()) {
     const bool is_category = encoding.type() == pb::ColumnEncoding::CATEGORY;
     const bool has_numbers = encoding.type() == pb::ColumnEncoding::NUMBER ||
                              HasWholeSpelling(encoding) || encoding.of_numbers();
     const bool has_words =
         is_category && encoding.form() == pb::ColumnEncoding::OTHER && !encoding.has_numbers();
-    kinds_.push_back(has_numbers ? Kind::kNumber : has_words ? Kind::kWord : Kind::kAny);
+    const Kind word = encoding.has_leading_digits() ? Kind::kId : Kind::kWord;
+    kinds_.push_back(has_numbers ? Kind::kNumber : has_words ? word : Kind::kAny);
   }
 }
 
 bool MisshapenLines::Fits(std::string_view value, Kind kind) const {
   if (kind == Kind::kAny || IsMissingNumber(value)) return true;
-  if (ParseNumber(value, 1e300)) return kind != Kind::kWord;
-  return kind == Kind::kLabel ? targets_.Label(value).has_value() : kind == Kind::kWord;
+  if (ParseNumber(value, 1e300)) return !IsText(kind);
+  return kind == Kind::kLabel ? targets_.Label(value).has_value() : IsText(kind);
 }
 
 // The fields from `fault` on are counted from the line's end. Nothing if the line then lacks its
@@ -62,7 +74,7 @@ std::vector<MisshapenLines::Kind> MisshapenLines::KindsOfFields(const FileLayout
 std::optional<RowTarget> MisshapenLines::ReadAsTorn(Values values, const FileLayout& layout) const {
   const std::vector<Kind> kinds = KindsOfFields(layout);
   for (size_t field = 0; field < values.size(); ++field) {
-    if (kinds[field] != Kind::kWord && !Fits(values[field], kinds[field])) return std::nullopt;
+    if (!IsText(kinds[field]) && !Fits(values[field], kinds[field])) return std::nullopt;
   }
   if (const std::optional<RowTarget> target = Read(values, values.size(), layout)) {
     return target->fault.empty() ? target : std::nullopt;
@@ -80,9 +92,9 @@ std::vector<size_t> MisshapenLines::LikeliestGaps(Values values, bool is_broken_
                                                   const FileLayout& layout) const {
   const std::vector<Kind> kinds = KindsOfFields(layout);
   const auto misfit = [&](size_t value, size_t field) {
-    // What is left of a torn word may be all digits.
-    const bool may_be_torn = !is_broken_off && value + 1 == values.size() && field == value &&
-                             kinds[field] == Kind::kWord;
+    // What is left of a torn id may be all digits.
+    const bool may_be_torn =
+        !is_broken_off && value + 1 == values.size() && field == value && kinds[field] == Kind::kId;
     return may_be_torn || Fits(values[value], kinds[field]) ? 0 : 1;
   };
   int misfits = 0;
@@ -130,7 +142,10 @@ RowTarget MisshapenLines::LeastTarget(Values values, bool is_broken_off,
   }
   if (least && values.size() < layout.fields) {
     const std::optional<RowTarget> torn = ReadAsTorn(values, layout);
-    if (torn && clicks(*torn) < clicks(*least)) least = torn;
+    const float most = layout.held_out ? 0 : most_doubtful_clicks_;  // It suits the night's size.
+    const RowTarget doubtful{1, std::floor(std::min(clicks(*least), most))};
+    if (torn && clicks(*torn) < clicks(*least))
+      least = std::ranges::max(*torn, doubtful, {}, clicks);
   }
   return least && clicks(*least) > clicks(one) ? *least : one;
 }

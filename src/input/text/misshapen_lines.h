@@ -9,18 +9,29 @@
 
 namespace nightjar {
 
+// For InputSpec.most_doubtful_clicks. One line cannot show whether it lacks a field or its end, but
+// several that all seem to lack a field do. So each counts at most a quarter of what the night may
+// lose. `sample` is of a night of `rows`.
+float MostDoubtfulClicks(const Rows& sample, uint64_t rows, double max_damaged_share);
+
 class MisshapenLines {
  public:
   explicit MisshapenLines(const pb::InputSpec& spec);
 
   // The least that any way of matching the values to the columns gives, or at most one click if the
-  // line may have lost its count or weight. `is_broken_off` says that bad quotes hide the rest of
-  // the line. A line with too many values may come without those that are far from both ends.
+  // line seems to have lost its count or weight. `is_broken_off` says that bad quotes hide the rest
+  // of the line. A line with too many values may come without those that are far from both ends.
   RowTarget LeastTarget(std::span<const std::string_view> values, bool is_broken_off,
                         const FileLayout& layout) const;
 
  private:
-  enum class Kind { kAny, kNumber, kWord, kLabel };
+  enum class Kind {
+    kAny,
+    kNumber,
+    kWord,
+    kId,  // A word whose start may be all digits.
+    kLabel,
+  };
   using Values = std::span<const std::string_view>;
 
   std::optional<RowTarget> Read(Values values, size_t fault, const FileLayout& layout) const;
@@ -28,9 +39,11 @@ class MisshapenLines {
   std::optional<RowTarget> ReadAsTorn(Values values, const FileLayout& layout) const;
   std::vector<size_t> LikeliestGaps(Values values, bool is_broken_off,
                                     const FileLayout& layout) const;
+  static bool IsText(Kind kind) { return kind == Kind::kWord || kind == Kind::kId; }
   bool Fits(std::string_view value, Kind kind) const;
 
   TargetReader targets_;
+  float most_doubtful_clicks_;
   std::vector<Kind> kinds_;  // By column: what the sample had.
 };
 
