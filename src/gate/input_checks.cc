@@ -96,12 +96,18 @@ bool IsSpreadNumber(const pb::ColumnProfile& column) {
          column.commonest() < 0.5;
 }
 
-// Whether the usual values are gone, from a column whose values do not always change.
+// Ids may last a day of an hourly series, or a week of a nightly one. It takes two published
+// changes to show for how long, and a few jobs may be missed.
+bool IsDueToChange(const pb::ColumnProfile& column) {
+  const int64_t lifetime = column.last_lifetime();
+  return lifetime > 0 && std::abs(column.age() - lifetime) <= lifetime / 8;
+}
+
+// Whether the usual values are gone, from a column whose values were not expected to change.
 bool HasLostValues(const pb::ColumnProfile& before, const pb::ColumnProfile& now) {
-  constexpr double kLost = 0.1;
   constexpr double kSteady = 0.5;
   const bool always_changes = before.grouped() || (before.has_kept() && before.kept() < kSteady);
-  return !always_changes && now.has_kept() && now.kept() < kLost;
+  return !always_changes && !IsDueToChange(before) && ValuesWereReplaced(now);
 }
 
 // New values harm only a column that the model relies on, unlike an A/B label or an app's version.

@@ -86,6 +86,17 @@ void NoteKeptValues(const ValueTallies& values, double rows, const pb::ColumnPro
   column.set_kept(static_cast<float>(hits / rows / before->frequent_per_row()));
 }
 
+void NoteAge(const pb::ColumnProfile* before, pb::ColumnProfile& column) {
+  if (before == nullptr) return;
+  if (ValuesWereReplaced(column)) {
+    column.set_age(1);
+    column.set_last_lifetime(before->age());
+  } else if (before->age() > 0) {
+    column.set_age(before->age() + 1);
+    column.set_last_lifetime(before->last_lifetime());
+  }
+}
+
 struct LabelPower {
   double explained = 0;
   double certain = 0;
@@ -158,6 +169,7 @@ void ProfileColumn(const std::string& name, pb::ColumnEncoding::Type type,
   }
   NoteFrequentValues(values, rows, IsBucketed(type), column);
   NoteKeptValues(values, rows, FindColumn(parent, name), column);
+  NoteAge(FindColumn(parent, name), column);
 }
 
 // Rows do not say which list an item is from, so `own` gives those that the survey saw in this one.
@@ -183,8 +195,10 @@ void ProfileItems(const std::vector<Feature>& own, const Rows& rows,
   items.set_explained(static_cast<float>(PowerOf(groups, sample).explained));
   const auto count = static_cast<double>(rows.size());
   const pb::ColumnProfile* before = FindColumn(parent, column.name());
+  if (before != nullptr) before = &before->items();
   NoteFrequentValues(values, count, /*numeric=*/false, items);
-  NoteKeptValues(values, count, before != nullptr ? &before->items() : nullptr, items);
+  NoteKeptValues(values, count, before, items);
+  NoteAge(before, items);
 }
 
 // A libsvm feature may tell the label by its presence or by its value, so the column's power is
@@ -273,6 +287,11 @@ pb::SampleProfile ProfileSample(const InputSurvey& input, const Rows& rows,
   }).IgnoreError();
   sample.mutable_columns()->Add(columns.begin(), columns.end());
   return sample;
+}
+
+bool ValuesWereReplaced(const pb::ColumnProfile& column) {
+  constexpr double kLost = 0.1;
+  return column.has_kept() && column.kept() < kLost;
 }
 
 bool Predicts(const pb::ColumnProfile& column, const pb::SampleProfile& sample) {

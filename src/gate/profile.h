@@ -14,9 +14,12 @@ constexpr uint64_t kLeastProfileRows = 200;
 // A column of no more values, such as the device, is one of kinds and not of ids.
 constexpr uint32_t kFewValues = 12;
 
-// `parent` may be empty. It only serves to measure each column's `kept`.
+// `parent` may be empty. It only serves to measure each column's `kept` and `age`.
 pb::SampleProfile ProfileSample(const InputSurvey& input, const Rows& rows,
                                 const pb::SampleProfile& parent);
+
+// Whether the parent's frequent values are all but gone.
+bool ValuesWereReplaced(const pb::ColumnProfile& column);
 
 // Whether the odds of a click surely deviate by a tenth from one of the column's values to another.
 // Mean ratings need to deviate by a tenth as much as single ones do.

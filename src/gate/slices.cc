@@ -9,6 +9,7 @@
 #include "gate/profile.h"
 #include "gate/slice_tallies.h"
 #include "input/encode/column_encoder.h"
+#include "input/encode/feature_hash.h"
 #include "model_io/metrics.h"
 
 namespace nightjar {
@@ -115,7 +116,7 @@ class ColumnJudge {
 
   // Campaigns end, but positions and devices do not. They are a few values that fill their column,
   // and that either have stayed for some nights, or take on each other's click rates when one goes.
-  void JudgeLostValue(std::vector<OddSlice>& odd) const {
+  void JudgeLostValue(uint32_t empty, std::vector<OddSlice>& odd) const {
     constexpr double kLargeShare = 0.03;
     constexpr size_t kMostValues = 32;
     constexpr size_t kSteadyNights = 3;
@@ -135,6 +136,8 @@ class ColumnJudge {
       }
       if (least == 0 && most >= kLargeShare) return;  // Its values come and go.
       filled += share_in(&last);
+      // A column that is being rolled out. Empty values that go at once may be rows lost in a join.
+      if (value == empty && share_in(&last) == least && least < most * 2 / 3) continue;
       if (least >= kLargeShare && share_in(&tonight_) < least / 10) lost += share_in(&last);
     }
     if (filled < 0.98 || lost == 0 || KnownValues().rows == 0) return;
@@ -243,14 +246,17 @@ class ColumnJudge {
   }
 
   std::optional<OddSlice> JudgeNew(uint32_t value, const SliceTally& slice) const {
-    constexpr double kPriorClicks = 5;  // The luckiest of many small slices must not set the range.
     const double share = slice.rows / tonight_.all.rows;
     if (share < kFloodShare || share > 1 - kFloodShare) return std::nullopt;
     double lowest = 0;
     double highest = 0;
-    for (const auto& [known, pool] : pooled_) {
-      lowest = std::min(lowest, scale_.Lift(pool, kPriorClicks));
-      highest = std::max(highest, scale_.Lift(pool, kPriorClicks));
+    const auto cover = [&](const Outcome& shown) {
+      lowest = std::min(lowest, scale_.Lift(shown, kPriorClicks));
+      highest = std::max(highest, scale_.Lift(shown, kPriorClicks));
+    };
+    for (const auto& [known, pool] : pooled_) cover(pool);
+    for (const ColumnSlices* night : past_) {
+      for (const SliceTally& extreme : night->extremes) cover(OutcomeOf(extreme, night->all));
     }
     // Its distance is the lesser of those from tonight's other rows and from the usual mean.
     const Outcome now = OutcomeOf(slice, tonight_.all);
@@ -370,7 +376,8 @@ void CheckSlices(const pb::InputSpec& spec, const pb::GatePlan& plan, ValueSpell
     if (before != nullptr && !before->grouped() && Predicts(*before, plan.parent().sample())) {
       const size_t found = odd.size();
       if (is_number) judge.JudgeUnit(odd);
-      if (odd.size() == found) judge.JudgeLostValue(odd);
+      const auto empty = static_cast<uint32_t>(HashText(ColumnSeed(name), ""));
+      if (odd.size() == found) judge.JudgeLostValue(empty, odd);
     }
   }
   if (!compared) return;

@@ -1,0 +1,11 @@
+# Ids that last a day were refused at every midnight
+
+**Found by** a model that tried ordinary series. `--accept unseen` helped an hourly series only until the next midnight.
+
+**Cause.** `unseen` knew a column's values as steady, or as new in every job, from the last job alone.
+
+**Fix.** A column's profile counts the jobs that its values have lasted. Once two changes have been published, the next passes if it comes after as many jobs, give or take an eighth. That needs no clock, and serves weekly ids too.
+
+**Cost.** The first two changes are still refused (`tests/bugs/nights/ids-change-at-midnight.py`). In such a column, ids that are respelt just when they were due to change pass. The report gains `age` and `last_lifetime`.
+
+**Test.** `test_ids_may_change_when_they_have_lasted_as_long_as_the_last_ones` in `tests/cluster/test_gate_learning.py`, which fails without the fix.
