@@ -184,6 +184,23 @@ one site was refused from its fifth night on for its `build` label, as it was be
 **A number that fills up** on its second night was refused in 7 of 12 trials, for three causes. Its rare ranges' shares had been rounded to 0, so they seemed gone. A column of zeros that spread out passed for a new unit.
 And its new ranges passed for bots, beside a past without any range; a night in which one value has 95% of a number's rows is now no past for it. One trial is still refused, by `unseen`: the column had predicted, and its 0 is gone.
 
+## False refusals that remain
+
+Each of these sound inputs is, row for row and name for name, also a bad one that the gate refuses. No rule can pass only the first.
+
+| Sound | Bad | Needs |
+| --- | --- | --- |
+| A day after a week of history, with dates or without | A weekly series' second job, of which only the first day arrived | `--accept volume` once |
+| A quiet hour on an hourly series' first day | An hour that lost three quarters of its rows | `--accept volume`, and again once 14 jobs have followed |
+| Ids that last a day, at the first midnight | Ids that were respelt | `--accept unseen` [twice](bugs/ids-refused-every-midnight.md) |
+
+[Guessing the period from dates](bugs/late-export-loosens-volume.md) passed the bad ones. Only the user could say what a job covers.
+A date column alone was not refused at midnight in any form that we tried: constant, with late rows, as a number, or within a batch's name.
+
+**Columns that say the same.** With 2,000 of them and 8,000 rows, the loss during training was 0.63 to 2.36 of a constant's from run to run, and 0.72 to 0.93 at staleness 0. At a rate of 0.002 or less it is 0.56.
+The default rate falls with the root of the width, which suits independent columns. The final model is up to 6% worse for it, but the gate compares the loss during training: a lucky first night and an unlucky second give `worse`, or `no-signal` above 1.
+Columns on the wrong rows give the same figures, so the cure lies in the rate, and has not been tried.
+
 ## Cost of the comparison
 
 On 4M rows with 100M weights and 4 workers, on a loaded machine, the comparison first took 666,000 rows and added 2.4

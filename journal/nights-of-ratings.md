@@ -41,3 +41,32 @@ A reference in NumPy says how much of the gap could close. It solves each night 
 
 So about 0.7% is the price of keeping one sum for each factor, and the rest is the update rule. The exact step falls with a row's number of ratings, and AdaGrad's only with its root, so one scale cannot suit both popular and rare rows.
 `tests/bugs/nights/mf-nights-worse-than-one-job.py` shows the gap.
+
+## Other update rules
+
+We copied lockstep training into a small program, and tried rules on ten shapes of series. These are five, in percent above one job's RMSE, one run each.
+*Sparse* has 27 noisy ratings for each user, in 8 nights. In *drift*, tastes move over 20 nights after a history. *By time* is ml-latest-small in 8 nights.
+
+| Rule | 2 nights | 10 nights | Sparse | Drift | By time |
+| --- | --: | --: | --: | --: | --: |
+| Today's | 1.28 | 1.99 | 4.83 | -1.63 | 1.49 |
+| Gradients fade from the start, at √share | 1.32 | 2.03 | 4.86 | -1.23 | 1.50 |
+| That, and the divisor also grows by 0.1 of the squares, so that the step falls with a row's ratings | 1.24 | 1.91 | 4.90 | -0.14 | 1.38 |
+| AdaGrad sums the unscaled gradients | 1.19 | 2.70 | 6.15 | -1.37 | 1.57 |
+| A night pays only the L2 that it adds to one job's total | 1.10 | 1.61 | 5.10 | -1.86 | 1.34 |
+| That, and biases at 0.7 | 1.03 | 1.50 | 5.33 | -1.82 | 1.12 |
+| The best of a short random search over 12 such settings, with a penalty for any loss | 1.17 | 1.79 | 4.79 | -1.81 | 1.22 |
+
+A step that falls faster gains on fixed tastes what it loses on moving ones. The lower L2 looked best, so we built it:
+
+| RMSE | One job | Nights | With that L2 |
+| --- | --: | --: | --: |
+| 10 nights, the mean of three seeds | 0.5157 | 0.5241 | 0.5224 |
+| History, and 4 nights | 0.5143 | 0.5160 | 0.5151 |
+| Sparse | 0.9494 | 0.9896 | 0.9923 |
+| 500,000 ratings with noise 0.8, 20 nights | 0.8283 | 0.8521 | 0.8567 |
+| ml-latest-small, 5 nights, two shuffles | 0.8545 | 0.8633 | 0.8634 |
+| By time | 0.8587 | 0.8768 | 0.8746 |
+
+It was not kept. Noisy ratings lose as much as clean ones gain, and five runs on the script's ratings still ranged from 1.3% to 2.1%.
+Much of that spread is set by the first night, whose RMSE varies from 0.68 to 0.70 between runs.

@@ -105,6 +105,19 @@ For other columns we did not build these:
 | Sums for each file | They would find a part of a night too, but take 115,000 entries at 9,600 files. |
 | Runs of labels alone | They need the order, and some 500 rows in a piece. |
 
+## New nights that are still refused
+
+**Sorted nights of few kinds of rows.** Where one kind ends and the next begins, the same 15 runs come once in every night, as they would in a repeat. These ways out were ruled out by reasoning:
+
+| Option | Why not |
+| --- | --- |
+| Ask for more of the clicks in common | At about one click for each kind, new nights have some 60% of them in common by chance, and some 75% of their runs. |
+| Compare no runs if the input is sorted | A log that is sorted by its visits' ids has equal rows together too, and an overlap of two such logs shows only in runs. |
+| Leave out runs of few kinds | [Tried, and undone.](bugs/session-rows-trained-twice.md) |
+
+**Grown files of 0.2.0's first job**, trained from nothing. A new night counts as a correction if 90% of the rows are the same, but 0.2.0 counted rows only up to 256 MiB, and an estimate for archives can be twice too high.
+A wrong pass [replaces the later nights](bugs/upgraded-first-command-loses-series.md), while the refusal loses nothing, and `--fresh` is needed only once.
+
 ## What is missed
 
 - A part of a file that is under 22 sampled rows: at 9,600 files, anything less than three of them, unless a whole file is repeated.
