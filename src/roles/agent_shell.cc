@@ -26,6 +26,7 @@
 #include "roles/own_address.h"
 #include "roles/suspended_watch.h"
 #include "store/agent_folder.h"
+#include "store/cancellations.h"
 #include "store/earlier_jobs.h"
 #include "store/job_logs.h"
 #include "store/store_mark.h"
@@ -149,7 +150,9 @@ class AgentShell : public Node, public AgentHost {
         store_.EndIfOverdue(job).IgnoreError();
       }
     }
-    store_.ResumeIfFree(current->record).IgnoreError();  // Or the next read will.
+    if (UpholdCancellations(setup_.folder, store_, current->record).ok()) {
+      store_.ResumeIfFree(current->record).IgnoreError();  // Or the next read will.
+    }
     return CurrentRecord{current->record, current->version};
   }
 
