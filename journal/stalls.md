@@ -129,7 +129,7 @@ One more short rung would only move the stall to the fifth hang, and cost every 
 We tried counting the bytes of an unfinished frame as progress, and sending a fresh snapshot while training yields whenever that is shorter than the log. One of three shards then got its replica back.
 Its commits stopped the job for about 30 s until the server was replaced as hung, and the cycle began again: 16 steps in 76 s. That is worse than two replicas, so it was dropped.
 
-## Undone on the path of steps
+## The slow joiner's stalls
 
 Three changes were made together, and then undone together:
 
@@ -139,7 +139,38 @@ Three changes were made together, and then undone together:
 | A primary sent heartbeats between slow commits. | `two-slow-disks` |
 | A worker gave its Hello 25 s, not 6, before it dialled again. | `two-slow-disks` |
 
-With them, `overload.py slow-joiner-count` failed in 2 of 6 runs: once with a stall of 39.6 s, and once with a fourth snapshot. It had passed 30 of 30 before. Which change did it is not known.
-The Hello is the likeliest, since 25 s on top of a yield of 12 to 18 s breaks the promise.
+With them, `overload.py slow-joiner-count` failed in 2 of 6 runs: once with a stall of 39.6 s, and once with a fourth snapshot. It had passed 30 of 30 before, and we suspected the Hello.
 
-The master's part of the second fix stays: a server whose slow disk finishes its writes is kept if no machine can take it.
+**The three changes were not the cause, and are back.** The logs of those two runs are gone, so we ran the scenario again, with a switch for each change and a log line for each step, commit, pause and redial.
+In 18 runs with all three, no request waited for room and no Hello waited 6 s. The heartbeats only keep a worker from dialling again. Yet one run stalled for 28.4 s, and the code without them stalled in the same way.
+
+**A server led its own shard while it was still catching up on the other two.** The three shards finish in any order, so this happened in about half of the runs, and in every run that stalled for over 15 s.
+
+- Catching up always has 16 MiB to send, so it keeps the queue of the server's link full. The round trip rose from under 1 ms to 20 to 60 ms.
+- The new primary's entries went out on a free link, but TCP's acknowledgements came back through that queue. BBR sizes its window by the shortest round trip, so `ss` showed 18 to 40 packets, and 3 to 20 Mbit/s to each backup.
+- Its queue of uncommitted steps filled. The limits of 12 and 18 s bound only a yield, and not that wait.
+- Eight workers' steps also crowded the link, and a catching-up shard then acknowledged no whole entry for over 10 s, in two runs at 70 Mbit/s. Its primary then stops keeping the log for it.
+  A snapshot that ends in such a gap drops that log, which would explain the fourth snapshot. We saw the gaps, but never that coincidence.
+
+**A paused worker also waited for steps that came after its own.** It was resumed only at half the queue's limit, and the others could keep the queue above that.
+
+The fixes are in [early-lead-stalls](bugs/early-lead-stalls.md) and [paused-worker-is-overtaken](bugs/paused-worker-is-overtaken.md). These runs went two to six at a time on five cores of a busy host, with BBR:
+
+| Code | Joiner's link, Mbit/s | Runs | Longest stalls over 15 s |
+| --- | --: | --: | --- |
+| 99f2ece | 100, as in the test | 52 | 15.9, 16.1, 17.4, 18.7, 19.0, 21.1, 22.4, 23.9 |
+| With the three changes | 100 | 18 | 18.0, 28.4 |
+| And no early lead | 100 | 24 | 26.7 |
+| **And no overtaking** | 100 | 30 | 16.9, 22.1 |
+| 99f2ece | 70 | 8 | **33.5** |
+| With the three changes, and no early lead | 70 | 8 | 16.3, **31.3** |
+| **And no overtaking** | 70 | 9 | 17.6 |
+
+So 99f2ece could fail the test too, if rarely. The samples are too small to say what the second fix gains by itself. Two of the last runs at 100 Mbit/s went on for a minute after the lead was back, and stalled for at most 12.9 s.
+Four more runs without the changes failed together, with stalls of 152 to 174 s. Their four etcd servers stopped answering in the same 150 s, so that was the host.
+
+**What remains.** A shard that is in sync shares the link with those that still catch up, and got as little as a fifth of it. One step from each worker is up to 50 MB, so the stall of 22.1 s is one round at that share.
+No rule bounds it, and a slower link can still break the promise now and then. Adding the server to all its shards at once would bound it, but leaves shards with two replicas for longer, and for good if one never catches up.
+
+**Slower disks.** A server's three replicas share its disk, so a commit takes three writes, and a step may wait for one commit and then its own. That is 24 s at 4 s a write, and 36 s at 6 s.
+A lost worker's successor needs a fence, a Hello and a step committed in turn. So `two-slower-disks` and `two-slow-disks-and-a-lost-worker` stay open: they need fewer writes or commits, and not more patience.

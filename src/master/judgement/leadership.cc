@@ -18,9 +18,10 @@ struct Doubts {
   bool export_hangs;  // Another export would wait behind that one.
   bool slow;
   bool in_trouble;
-  bool crowded;  // Its machine leads another shard.
+  bool catches_up;  // On another shard.
+  bool crowded;     // Its machine leads another shard.
   auto rank() const {
-    return std::tuple(silent, draining, export_hangs, slow, in_trouble, crowded);
+    return std::tuple(silent, draining, export_hangs, slow, in_trouble, catches_up, crowded);
   }
 };
 
@@ -32,7 +33,15 @@ bool LeadsAnotherShard(const Cluster& cluster, const MachineView& machine, Serve
          });
 }
 
-Doubts DoubtsAbout(const Cluster& cluster, const pb::Member& member) {
+// Catching up fills a server's link for as long as it lasts. A shard that it led meanwhile would
+// commit at a crawl, and the workers' steps would crowd out the catching up.
+bool JoinsAnotherShard(const Cluster& cluster, ShardId shard, const pb::Member& member) {
+  return std::ranges::any_of(cluster.map.ShardsOf(member.server()), [&](ShardId other) {
+    return other != shard && Contains(cluster.config(other).joining(), member);
+  });
+}
+
+Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& member) {
   const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
   return {!cluster.Responsive(cluster.servers[member.server()]),
           machine == nullptr || machine->report.draining(),
@@ -40,6 +49,7 @@ Doubts DoubtsAbout(const Cluster& cluster, const pb::Member& member) {
           machine != nullptr && FoundSlow(cluster, *machine),
           (machine != nullptr && InTrouble(cluster, *machine)) ||
               WritesSlowly(cluster.servers[member.server()]),
+          JoinsAnotherShard(cluster, shard, member),
           machine != nullptr && LeadsAnotherShard(cluster, *machine, member.server())};
 }
 
@@ -47,10 +57,10 @@ Doubts DoubtsAbout(const Cluster& cluster, const pb::Member& member) {
 
 const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Members& in_sync) {
   const pb::ShardConfig& config = cluster.config(shard);
-  const pb::Member& best =
-      *std::min_element(in_sync.begin(), in_sync.end(), [&](const auto& a, const auto& b) {
-        return DoubtsAbout(cluster, a).rank() < DoubtsAbout(cluster, b).rank();
-      });
+  const auto doubts = [&](const pb::Member& member) { return DoubtsAbout(cluster, shard, member); };
+  const pb::Member& best = *std::min_element(
+      in_sync.begin(), in_sync.end(),
+      [&](const auto& a, const auto& b) { return doubts(a).rank() < doubts(b).rank(); });
   if (!config.has_primary() || !Contains(in_sync, config.primary())) return best;
 
   // A primary that is still in sync hands over only when all is well.
@@ -58,18 +68,17 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
   const pb::ReplicaReport* heir = cluster.ReplicaOf(shard, best.server());
   const bool ready = report != nullptr && report->serving() && heir != nullptr &&
                      heir->state() == pb::ReplicaReport::BACKUP &&
-                     Contains(config.in_sync(), best) && !DoubtsAbout(cluster, best).silent &&
-                     !DoubtsAbout(cluster, best).draining;
-  const bool draining = DoubtsAbout(cluster, config.primary()).draining;
-  const bool slow = DoubtsAbout(cluster, config.primary()).slow && !DoubtsAbout(cluster, best).slow;
+                     Contains(config.in_sync(), best) && !doubts(best).silent &&
+                     !doubts(best).draining;
+  const bool draining = doubts(config.primary()).draining;
+  const bool slow = doubts(config.primary()).slow && !doubts(best).slow;
   // A backup with a machine to itself leads at full speed, so then the lead need not go back.
-  const bool evens_load =
-      cluster.map.spread()
-          ? DoubtsAbout(cluster, config.primary()).crowded && !DoubtsAbout(cluster, best).crowded
-          : best.server() == cluster.map.PreferredPrimary(shard);
-  const bool preferred = evens_load && !DoubtsAbout(cluster, best).in_trouble;
+  const bool evens_load = cluster.map.spread()
+                              ? doubts(config.primary()).crowded && !doubts(best).crowded
+                              : best.server() == cluster.map.PreferredPrimary(shard);
+  const bool preferred = evens_load && !doubts(best).in_trouble;
   const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
-  const bool hangs = ExportShouldMove(cluster, shard) && !DoubtsAbout(cluster, best).export_hangs;
+  const bool hangs = ExportShouldMove(cluster, shard) && !doubts(best).export_hangs;
   return ready && (draining || hangs || ((slow || preferred) && !exporting)) ? best
                                                                              : config.primary();
 }
