@@ -5,5 +5,3 @@
 **Cause, fix and cost.** As in [large-steps-take-turns](large-steps-take-turns.md). Such a step now holds the others up for 2 s.
 
 **Test.** `tests/bugs/cluster/slow-sender-blocks-intake.py`.
-
-The change that caused this has since been [undone](../stalls.md#undone-on-the-path-of-steps) as a whole. The script stays.

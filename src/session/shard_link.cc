@@ -12,6 +12,8 @@ constexpr Duration kProbeInterval = 1s;
 // Silence is counted in probes rather than time, so that a worker's own pause is not held against
 // the server.
 constexpr uint32_t kMuteProbes = 6;
+// A Welcome waits for a commit, and so for the slowest disk. Another Hello would wait anew.
+constexpr uint32_t kMuteProbesAfterHello = 25;
 // A large frame on a slow link is silence too, and redialling would start it over for ever.
 constexpr size_t kBytesInOneProbe = size_t{2} << 20;
 constexpr Duration kLongestStepPeriod = 2s;
@@ -25,10 +27,11 @@ ShardLink::ShardLink(const pb::JobSpec& job, pb::Hello hello, Network& network,
 
 bool ShardLink::mute() const {
   if (unanswered_probes_ < kMuteProbes) return false;
+  if (!welcomed_) return unanswered_probes_ >= kMuteProbesAfterHello;
   size_t largest = 0;
   for (const UnsavedStep& step : outbox_.steps) largest = std::max(largest, step.bytes);
   for (const auto& [id, open] : outbox_.reads) largest = std::max(largest, open.read.bytes());
-  return !welcomed_ || unanswered_probes_ >= kMuteProbes + largest / kBytesInOneProbe;
+  return unanswered_probes_ >= kMuteProbes + largest / kBytesInOneProbe;
 }
 
 void ShardLink::Configure(Time now, const pb::ShardConfig& config) {
@@ -71,6 +74,7 @@ absl::Status ShardLink::OnWelcome(Time now, const pb::Welcome& welcome) {
   }
   welcomed_ = true;
   welcomed_term_ = welcome.term();
+  large_request_bytes_ = welcome.large_request_bytes();
   sent_steps_ = hurried_steps_ = welcome.steps();
   last_queued_read_ = 0;
   reads_to_send_.clear();
@@ -193,6 +197,12 @@ void ShardLink::SendRequest(StepShare* step, ReadId read) {
     outbox_.reads.at(read).read.AppendRequest(hello_.shard(), read, *body);
     header.read_bytes = body->size() - header.step_bytes;
     recent_keys_.Note(job_, body->view().substr(header.step_bytes));
+  }
+  if (body && large_request_bytes_ > 0 && body->size() > large_request_bytes_) {
+    pb::Control message;
+    message.mutable_large_request()->set_shard(hello_.shard());
+    message.mutable_large_request()->set_bytes(body->size());
+    SendControl(network_, connection_, message);
   }
   network_.Send(connection_, FrameType::kRequest,
                 AsBytes(std::span<const RequestHeader>(&header, 1)), std::move(body));

@@ -64,7 +64,8 @@ class ShardLink {
   pb::ShardConfig config_;
   ConnectionId connection_ = 0;
   bool welcomed_ = false;
-  uint64_t welcomed_term_ = 0;  // The highest in any Welcome.
+  uint64_t welcomed_term_ = 0;        // The highest in any Welcome.
+  uint64_t large_request_bytes_ = 0;  // As in the latest Welcome.
   Time hello_at_;
   uint32_t failures_ = 0;
 

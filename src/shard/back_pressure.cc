@@ -25,14 +25,36 @@ void BackPressure::OnStep(const WorkerSession& session, Time began, size_t bytes
   if (!paused_.emplace(session.connection, yields).second) return;
   queue_.insert(std::ranges::upper_bound(queue_, began, {}, &Pause::since),
                 {session.connection, session.task, began, static_cast<int64_t>(bytes)});
-  context_.network.SetReading(session.connection, false);
+  UpdateReading(session.connection);
+}
+
+void BackPressure::OnAnnounced(ConnectionId connection, uint64_t bytes) {
+  intake_.Announce(connection, bytes);
+  LetRequestsIn();
+  UpdateReading(connection);
+}
+
+void BackPressure::OnArrived(ConnectionId connection) {
+  if (intake_.End(connection)) UpdateReading(connection);
+}
+
+void BackPressure::LetRequestsIn() {
+  const auto may_read = [this](ConnectionId connection) { return !paused_.contains(connection); };
+  while (const auto connection = intake_.LetOneIn(replicator_.uncommitted_bytes(), may_read)) {
+    UpdateReading(*connection);
+  }
+}
+
+void BackPressure::UpdateReading(ConnectionId connection) {
+  context_.network.SetReading(connection, !IsPaused(connection));
 }
 
 void BackPressure::OnClosed(ConnectionId connection) {
   ExpectNoStep(connection);
+  OnArrived(connection);
   if (paused_.erase(connection) == 0) return;
   std::erase_if(queue_, [&](const Pause& pause) { return pause.connection == connection; });
-  context_.network.SetReading(connection, true);  // Or its end would never be noticed.
+  UpdateReading(connection);  // Or its end would never be noticed.
 }
 
 // While training yields to a joiner, workers are resumed one by one, as the headroom allows.
@@ -40,11 +62,14 @@ void BackPressure::OnClosed(ConnectionId connection) {
 // them.
 void BackPressure::Poll() {
   if (replicator_.uncommitted_bytes() <= context_.setup.limits.uncommitted_bytes / 2) {
-    while (active() && (!MustYield() || context_.now - queue_.front().since >= kLongestYield)) {
+    while (!queue_.empty() &&
+           (!MustYield() || context_.now - queue_.front().since >= kLongestYield)) {
       ResumeFirst();
     }
   }
-  if (active() && LacksHeadroom()) replicator_.NoteYield();
+  if (!queue_.empty() && LacksHeadroom()) replicator_.NoteYield();
+  intake_.Poll();
+  LetRequestsIn();
 }
 
 bool BackPressure::SomeTaskIsOverdue() const {
@@ -59,12 +84,6 @@ bool BackPressure::Yields(ConnectionId connection) const {
   return found != paused_.end() && found->second;
 }
 
-std::vector<TaskIndex> BackPressure::PausedTasks() const {
-  std::vector<TaskIndex> tasks(queue_.size());
-  std::ranges::transform(queue_, tasks.begin(), &Pause::task);
-  return tasks;
-}
-
 void BackPressure::ResumeFirst() {
   const Pause pause = queue_.front();
   queue_.pop_front();
@@ -72,7 +91,7 @@ void BackPressure::ResumeFirst() {
   ExpectNoStep(pause.connection);
   expected_[pause.connection] = pause.step_bytes;
   expected_bytes_ += pause.step_bytes;
-  context_.network.SetReading(pause.connection, true);
+  UpdateReading(pause.connection);
   quiet_.Hear(pause.task);
 }
 

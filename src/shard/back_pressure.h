@@ -1,10 +1,12 @@
 // Stops reading from workers while too much is uncommitted, or while a joiner must gain on the log.
+// It also holds back large requests for which there is no room yet.
 // This cannot deadlock, because neither commits nor joiners need anything from a worker.
 #pragma once
 
 #include <deque>
 #include <map>
 
+#include "shard/intake.h"
 #include "shard/ledger.h"
 #include "shard/quiet_tasks.h"
 #include "shard/replicator.h"
@@ -19,16 +21,20 @@ class BackPressure {
 
   // Call once the step is in the open entry. It began when the worker got its weights.
   void OnStep(const WorkerSession& session, Time began, size_t bytes, bool has_keys);
+  // A large request follows on this connection, and then it has arrived.
+  void OnAnnounced(ConnectionId connection, uint64_t bytes);
+  void OnArrived(ConnectionId connection);
   void OnClosed(ConnectionId connection);
   // Resumes as many workers as there is room for.
   void Poll();
 
-  bool active() const { return !queue_.empty(); }
-  bool IsPaused(ConnectionId connection) const { return paused_.contains(connection); }
+  bool active() const { return !queue_.empty() || intake_.holds_any(); }
+  bool IsPaused(ConnectionId connection) const {
+    return paused_.contains(connection) || intake_.Holds(connection);
+  }
   // It is paused for a joiner's sake. Its reads then wait too, or its next step would begin, and
   // count as waiting, during this pause.
   bool Yields(ConnectionId connection) const;
-  std::vector<TaskIndex> PausedTasks() const;
 
  private:
   struct Pause {
@@ -42,12 +48,15 @@ class BackPressure {
   bool MustYield() const { return LacksHeadroom() && !SomeTaskIsOverdue(); }
   bool SomeTaskIsOverdue() const;
   void ResumeFirst();
+  void LetRequestsIn();
+  void UpdateReading(ConnectionId connection);
   void ExpectNoStep(ConnectionId connection);
 
   ServerContext& context_;
   Replicator& replicator_;
   const Ledger& tip_;
   QuietTasks& quiet_;
+  Intake intake_{context_};
   std::map<TaskIndex, Time> stepped_at_;  // When each task's last step arrived.
   std::deque<Pause> queue_;               // Earliest `since` first.
   std::map<ConnectionId, bool> paused_;   // The same connections, and whether each yields.

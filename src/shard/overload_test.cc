@@ -176,6 +176,41 @@ TEST_F(OverloadTest, PausedWorkerGetsHeartbeatsAndIsReadAgain) {
   EXPECT_EQ(Saved(worker), 6);
 }
 
+TEST_F(OverloadTest, LargeRequestsWaitForRoomButNotForASenderThatHasStopped) {
+  std::vector<Puppet*> senders(7);
+  for (Puppet*& sender : senders) sender = &Join(1);
+  Puppet& worker = Join(0);
+  pb::Control announcement;
+  announcement.mutable_large_request()->set_bytes(kShardBytes);
+  for (Puppet* sender : senders) SendControl(*sender->process, sender->connection, announcement);
+  world_.RunFor(100ms);
+  SendControl(*worker.process, worker.connection, announcement);
+  world_.RunFor(100ms);
+  SendStep(worker, kRows);
+  world_.RunFor(1500ms);
+  EXPECT_EQ(Saved(worker), 0);
+  EXPECT_GE(worker.replies.size(), 3);  // Heartbeats.
+  world_.RunFor(1500ms);
+  EXPECT_EQ(Saved(worker), 1);
+}
+
+TEST_F(OverloadTest, ALargeRequestDoesNotWaitForEachOfManySlowSendersInTurn) {
+  std::vector<Puppet*> senders(100);
+  for (Puppet*& sender : senders) sender = &Join(1);
+  Puppet& worker = Join(0);
+  pb::Control announcement;
+  announcement.mutable_large_request()->set_bytes(kShardBytes);
+  for (Puppet* sender : senders) SendControl(*sender->process, sender->connection, announcement);
+  world_.RunFor(100ms);
+  SendControl(*worker.process, worker.connection, announcement);
+  world_.RunFor(100ms);
+  SendStep(worker, kRows);
+  world_.RunFor(5s);
+  EXPECT_EQ(Saved(worker), 0);
+  world_.RunFor(2s);
+  EXPECT_EQ(Saved(worker), 1);
+}
+
 TEST_F(OverloadTest, ReadersThatStopHoldLittleMemoryAndDoNotStarveTheOthers) {
   std::vector<Puppet*> stopped(4);
   for (Puppet*& reader : stopped) reader = &Join(1);

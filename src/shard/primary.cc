@@ -59,6 +59,7 @@ void Primary::OnHello(ConnectionId connection, const pb::Hello& hello) {
     *message.mutable_welcome() = committed().Describe(greeted.task);
     message.mutable_welcome()->set_shard(storage_.shard());
     message.mutable_welcome()->set_term(replicator_.term());
+    message.mutable_welcome()->set_large_request_bytes(context_.setup.limits.large_request_bytes);
     context_.Send(greeted.connection, message);
   });
 }
@@ -68,6 +69,7 @@ bool Primary::OnRequest(ConnectionId connection, uint32_t flags, ByteView step, 
   if (found == sessions_.end() || !found->second.welcomed || found->second.refused) return true;
   WorkerSession& session = found->second;
   quiet_.Hear(session.task);
+  back_pressure_.OnArrived(connection);
   if (!step.empty() && !OnStep(session, step)) return false;
   if (!read.empty() && !session.refused) {
     const absl::Status status = reads_.OnRead(session, read, (flags & kTurn) != 0);
@@ -76,6 +78,13 @@ bool Primary::OnRequest(ConnectionId connection, uint32_t flags, ByteView step, 
   }
   if ((flags & kAcknowledge) != 0 || (step.empty() && read.empty())) Acknowledge(session);
   return true;
+}
+
+void Primary::OnLargeRequest(ConnectionId connection, uint64_t bytes) {
+  const auto found = sessions_.find(connection);
+  if (found == sessions_.end() || !found->second.welcomed || found->second.refused) return;
+  quiet_.Hear(found->second.task);
+  back_pressure_.OnAnnounced(connection, bytes);
 }
 
 void Primary::OnPulse(ConnectionId connection) {
@@ -221,7 +230,11 @@ void Primary::Report(pb::ReplicaReport& replica, pb::ServerReport& report) const
                           reads_.unsent_bytes());
   const std::vector<TaskIndex> holding = reads_.HoldingTasks();
   replica.mutable_holding_tasks()->Add(holding.begin(), holding.end());
-  quiet_.Report(holding, back_pressure_.PausedTasks(), report);
+  std::vector<TaskIndex> paused;
+  for (const auto& [connection, session] : sessions_) {
+    if (back_pressure_.IsPaused(connection)) paused.push_back(session.task);
+  }
+  quiet_.Report(holding, paused, report);
 }
 
 }  // namespace nightjar

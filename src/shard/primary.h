@@ -19,6 +19,7 @@ class Primary {
   void OnHello(ConnectionId connection, const pb::Hello& hello);
   // False if the frame is malformed.
   bool OnRequest(ConnectionId connection, uint32_t flags, ByteView step, ByteView read);
+  void OnLargeRequest(ConnectionId connection, uint64_t bytes);
   void OnPulse(ConnectionId connection);
   void OnFence(ConnectionId connection, const pb::Fence& fence);
   void OnClosed(ConnectionId connection);

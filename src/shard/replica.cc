@@ -80,6 +80,10 @@ void Replica::OnHello(ConnectionId connection, const pb::Hello& hello) {
   early_hellos_[connection] = hello;
 }
 
+void Replica::OnLargeRequest(ConnectionId connection, uint64_t bytes) {
+  if (primary_) primary_->OnLargeRequest(connection, bytes);
+}
+
 void Replica::OnPulse(ConnectionId connection) {
   if (primary_) primary_->OnPulse(connection);
 }

@@ -18,6 +18,7 @@ class Replica {
   bool OnEntry(ConnectionId connection, const EntryFrameHeader& header, ByteView entry);
   bool OnRequest(ConnectionId connection, uint32_t flags, ByteView step, ByteView read);
   void OnHello(ConnectionId connection, const pb::Hello& hello);
+  void OnLargeRequest(ConnectionId connection, uint64_t bytes);
   void OnPulse(ConnectionId connection);
   void OnFence(ConnectionId connection, const pb::Fence& fence);
   void OnExportOrder(const pb::ExportOrder& order);

@@ -149,6 +149,11 @@ class ServerNode final : public Server {
       if (replica != nullptr) replica->OnPulse(connection);
       return replica != nullptr;
     }
+    if (message.has_large_request()) {
+      Replica* replica = Find(message.large_request().shard());
+      if (replica != nullptr) replica->OnLargeRequest(connection, message.large_request().bytes());
+      return replica != nullptr;
+    }
     if (message.has_standby()) {
       standbys_.Renew(connection);
       return true;

@@ -17,7 +17,8 @@ struct ServerLimits {
   // For each shard that it leads: steps that are not committed, and replies that are not sent.
   size_t uncommitted_bytes = size_t{32} << 20;
   size_t reply_bytes = size_t{128} << 20;
-  size_t parked_bytes = size_t{64} << 20;  // For the keys of all reads that wait.
+  size_t large_request_bytes = size_t{256} << 10;  // A larger one must wait for room to arrive.
+  size_t parked_bytes = size_t{64} << 20;          // For the keys of all reads that wait.
   // Reads that become allowed together are answered a few at a time, between other work.
   size_t keys_in_one_poll = 100'000;
 

@@ -1,11 +1,24 @@
 #include "shard/worker_heartbeats.h"
 
 namespace nightjar {
+namespace {
+
+constexpr Duration kOrdinaryPatience = 2s;
+constexpr Duration kSlowestCommit = 24s;
+
+}  // namespace
 
 void WorkerHeartbeats::Poll(LogIndex applied) {
   if (context_.now < next_round_) return;
   next_round_ = context_.now + kHeartbeatInterval;
-  const bool committing = std::exchange(applied_, applied) != applied;
+  // Commits still go on while the next is not long overdue, however slow they are.
+  const Duration waited = context_.now - committed_at_;
+  const bool committed = std::exchange(applied_, applied) != applied;
+  if (committed) {
+    patience_ = std::min(2 * waited, kSlowestCommit);
+    committed_at_ = context_.now;
+  }
+  const bool committing = committed || (patience_ > kOrdinaryPatience && waited < patience_);
   for (auto& [connection, session] : sessions_) {
     if (!session.welcomed || quiet_.QuietFor(session.task) < kHeartbeatInterval) continue;
     const size_t partial = context_.network.PartialFrameBytes(connection);

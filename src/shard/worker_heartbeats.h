@@ -27,6 +27,8 @@ class WorkerHeartbeats {
   QuietTasks& quiet_;
   ReadService& reads_;
   Time next_round_;
+  Time committed_at_ = context_.now;
+  Duration patience_{};
   LogIndex applied_ = 0;  // At the last round.
 };
 

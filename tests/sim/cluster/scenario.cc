@@ -116,6 +116,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   // The audit finds each step by its tally, which must stay in it.
   if (job.seed() % 2 == 0) limits.least_keys_to_sum = 2;
   if (job.seed() % 3 != 0) limits.least_bytes_to_forward = job.seed() % 3 == 1 ? 0 : 200;
+  if (job.seed() % 5 < 2) limits.large_request_bytes = job.seed() % 5 == 0 ? 1 : 200;
   if (job.seed() % 4 == 0) limits.most_summed_bytes = 100;
   limits.unacknowledged_bytes = random.OneOf({8000, 16 << 20});
   limits.disk_read_bytes = random.OneOf({2000, 4 << 20});

@@ -166,6 +166,20 @@ TEST(Stalls, EveryHangOfABuiltInWorkerEndsWithinThePromise) {
   EXPECT_LT(job.TimeUntilAllSave(8), 5s);
 }
 
+TEST(Stalls, TwoSlowDisksThatTheirShardsNeedKeepThePromise) {
+  StalledJob job({.servers = 4});
+  job.Submit();
+  job.TimeUntilAllSave(20);
+  const std::array slow = {job.Victim("server1.").machine(), job.Victim("server2.").machine()};
+  for (const MachineId id : slow) job.stage.audit.Struck(id);
+  job.meanwhile = [&] {
+    for (Process* server : job.Named("server")) {
+      if (std::ranges::count(slow, server->machine()) > 0) server->shared_work_delay = 4s;
+    }
+  };
+  for (int round = 0; round < 15; ++round) ASSERT_LT(job.TimeUntilAllSave(1), kPromise) << round;
+}
+
 TEST(Stalls, AllWorkersOfASlowMachineMove) {
   for (const uint32_t each : {2, 4}) {
     StalledJob job({.workers = 3 * each, .worker_machines = 4, .cores = each});
