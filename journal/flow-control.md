@@ -77,7 +77,7 @@ the rest. So there are both, small replies ignore the shared one, and a worker t
 | Replica | Log on the disk | 256 MiB or one and a half snapshots, what arrives during the next snapshot, and a joiner's backlog |
 
 Two things are bounded less well than we would like. Frames that are arriving, and the one more step, grow with the number of
-workers: 800 that all send 100 MiB steps would not fit. Bounding that needs workers to ask before they send. And while a shard
+workers if their links are slow: see [the bound on large requests](bugs/large-steps-exhaust-server.md). And while a shard
 cannot commit at all, repeated fences and Hellos add a few kilobytes a second, until the master repairs the shard or ends the job.
 
 A primary's report scans every task, to name those that are silent. That is 800 comparisons a few times a second, and was left.
@@ -92,7 +92,7 @@ A worker has its own connection to each shard. A step or a reply holds at most 1
 | Queue | Bound | When it is full |
 | --- | --- | --- |
 | A worker's unsaved steps | 64, or 128 MiB | `Commit` waits. |
-| Uncommitted steps | 32 MiB a shard | The primary stops reading from the senders. |
+| Uncommitted steps | 32 MiB a shard | The primary stops reading from a sender until its step is committed, or half the queue is free. |
 | Waiting pulls | 16 a worker; 64 MiB a server | The server asks for the keys again later. |
 | Keys of recent pulls | 128 MiB a shard | Pushes carry their keys. |
 | Unsent replies | 128 MiB a shard, and 2 MiB a worker | Pulls wait. A worker that takes nothing for 2 s must reconnect. |

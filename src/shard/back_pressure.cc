@@ -23,8 +23,9 @@ void BackPressure::OnStep(const WorkerSession& session, Time began, size_t bytes
   const bool yields = has_keys && MustYield();
   if (!full && !yields) return;
   if (!paused_.emplace(session.connection, yields).second) return;
-  queue_.insert(std::ranges::upper_bound(queue_, began, {}, &Pause::since),
-                {session.connection, session.task, began, static_cast<int64_t>(bytes)});
+  queue_.insert(
+      std::ranges::upper_bound(queue_, began, {}, &Pause::since),
+      {session.connection, session.task, began, static_cast<int64_t>(bytes), session.last_push});
   UpdateReading(session.connection);
 }
 
@@ -60,12 +61,19 @@ void BackPressure::OnClosed(ConnectionId connection) {
 // While training yields to a joiner, workers are resumed one by one, as the headroom allows.
 // Resuming all at once would let in a burst of steps, and then stop the job until the joiner had
 // them.
-void BackPressure::Poll() {
-  if (replicator_.uncommitted_bytes() <= context_.setup.limits.uncommitted_bytes / 2) {
-    while (!queue_.empty() &&
-           (!MustYield() || context_.now - queue_.front().since >= kLongestYield)) {
-      ResumeFirst();
+void BackPressure::Poll(LogIndex applied) {
+  const bool has_room =
+      replicator_.uncommitted_bytes() <= context_.setup.limits.uncommitted_bytes / 2;
+  for (auto next = queue_.begin(); next != queue_.end();) {
+    // Others may keep the queue from ever emptying, so nobody waits beyond its own step's commit.
+    if (!has_room && next->entry > applied) {
+      ++next;
+      continue;
     }
+    if (MustYield() && context_.now - next->since < kLongestYield) break;
+    const Pause pause = *next;
+    next = queue_.erase(next);
+    Resume(pause);
   }
   if (!queue_.empty() && LacksHeadroom()) replicator_.NoteYield();
   intake_.Poll();
@@ -84,9 +92,7 @@ bool BackPressure::Yields(ConnectionId connection) const {
   return found != paused_.end() && found->second;
 }
 
-void BackPressure::ResumeFirst() {
-  const Pause pause = queue_.front();
-  queue_.pop_front();
+void BackPressure::Resume(const Pause& pause) {
   paused_.erase(pause.connection);
   ExpectNoStep(pause.connection);
   expected_[pause.connection] = pause.step_bytes;

@@ -25,8 +25,8 @@ class BackPressure {
   void OnAnnounced(ConnectionId connection, uint64_t bytes);
   void OnArrived(ConnectionId connection);
   void OnClosed(ConnectionId connection);
-  // Resumes as many workers as there is room for.
-  void Poll();
+  // Resumes as many workers as there is room for. `applied` is the last committed entry.
+  void Poll(LogIndex applied);
 
   bool active() const { return !queue_.empty() || intake_.holds_any(); }
   bool IsPaused(ConnectionId connection) const {
@@ -42,12 +42,13 @@ class BackPressure {
     TaskIndex task;
     Time since;          // When its last step began: the way here is part of the worker's wait.
     int64_t step_bytes;  // Of its last step.
+    LogIndex entry;      // The one that holds that step.
   };
 
   bool LacksHeadroom() const { return replicator_.Headroom() < expected_bytes_; }
   bool MustYield() const { return LacksHeadroom() && !SomeTaskIsOverdue(); }
   bool SomeTaskIsOverdue() const;
-  void ResumeFirst();
+  void Resume(const Pause& pause);
   void LetRequestsIn();
   void UpdateReading(ConnectionId connection);
   void ExpectNoStep(ConnectionId connection);

@@ -176,6 +176,30 @@ TEST_F(OverloadTest, PausedWorkerGetsHeartbeatsAndIsReadAgain) {
   EXPECT_EQ(Saved(worker), 6);
 }
 
+TEST_F(OverloadTest, APausedWorkerDoesNotWaitForStepsThatCameAfterItsOwn) {
+  Puppet& worker = Join(0);
+  Puppet& paused = Join(1);
+  processes_[2]->SlowLinks(1 << 20);
+  const auto send_from_paused = [&](StepNumber number, uint32_t rows) {
+    Bytes step;
+    step.Put(StepHeader{1, 1, number, 0});
+    PutRows(step, number, 0, rows);
+    step.Append(AsBytes<int64_t>(std::vector<int64_t>(size_t{rows} * kWidth, 1)));
+    Send(paused, step, {});
+    world_.RunFor(100ms);
+  };
+  while (sent_ < 13) SendStep(worker, kRows / 8);
+  world_.RunFor(100ms);
+  send_from_paused(0, kRows / 2);  // This one fills the queue.
+  send_from_paused(1, 2);
+  // The other worker then keeps it more than half full, and is never paused itself.
+  for (const Time end = world_.now() + 20s; world_.now() < end; world_.RunFor(50ms)) {
+    if (sent_ < Saved(worker) + 11) SendStep(worker, kRows / 8);
+  }
+  EXPECT_GT(Saved(worker), 26);
+  EXPECT_EQ(Saved(paused), 2);
+}
+
 TEST_F(OverloadTest, LargeRequestsWaitForRoomButNotForASenderThatHasStopped) {
   std::vector<Puppet*> senders(7);
   for (Puppet*& sender : senders) sender = &Join(1);

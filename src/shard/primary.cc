@@ -206,7 +206,7 @@ bool Primary::Poll() {
     OnClosed(connection);
   }
   const bool more = reads_.AnswerAllowed();
-  back_pressure_.Poll();
+  back_pressure_.Poll(applied);
   heartbeats_.Poll(applied);
   quiet_.CheckPulses(
       [this](ConnectionId connection) { return back_pressure_.IsPaused(connection); });
