@@ -16,6 +16,7 @@ Where a shard could not spare a disk, that disk's agent copies the server's fold
 
 Two things in the master were wrong for twins at first. It wrote the list of disks anew from the old in-sync set, which dropped them. And with two of three servers silent it doubted its own hearing, and gave up neither.
 A twin now records the attempt that had stopped, which settles both.
+And two servers with twins on one machine both claimed it, so one was never read. The later one now goes to its other twin.
 
 **Cost.** One loss takes two copies, not one, until the job has resumed. With two replicas, every suspension takes them. A twin goes only where it takes under half of the free disk.
 A machine that merely reboots causes the same copies. While a job is suspended, the roll is called every 2 s, and its state is read every 10 s.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <bit>
+
 #include "master/fake_cluster.h"
 
 namespace nightjar {
@@ -119,6 +121,22 @@ TEST(Twins, GiveWayToAPeerThatHasNoOtherDisk) {
   cluster.Copy(0, shared, cluster.NewMachine());
   for (const size_t home : cluster.homes) cluster.Lose(home);
   EXPECT_LT(cluster.Resume(), 25s);
+}
+
+TEST(Twins, AreReadWhereverTwoServersHaveThemOnTwoMachines) {
+  for (uint32_t first = 1; first < 8; ++first) {
+    for (uint32_t second = 1; second < 8; ++second) {
+      if (std::has_single_bit(first | second)) continue;
+      SuspendedCluster cluster({.servers = 3, .machines = 3, .cores = 8});
+      for (uint32_t bit = 1; bit < 8; bit *= 2) {
+        const size_t machine = cluster.NewMachine();
+        if ((first & bit) != 0) cluster.Copy(1, cluster.homes[1], machine);
+        if ((second & bit) != 0) cluster.Copy(2, cluster.homes[2], machine);
+      }
+      for (const size_t home : cluster.homes) cluster.Lose(home);
+      EXPECT_LT(cluster.Resume(), 25s) << first << " and " << second;
+    }
+  }
 }
 
 }  // namespace

@@ -49,13 +49,18 @@ bool MayLeave(const Cluster& cluster, ServerId server) {
   });
 }
 
-// The disk has a twin at hand, and shares its machine with another of the shard's that has none.
+// The disk has a twin at hand, and its machine is wanted for another of the shard's disks: one that
+// has none, or whose server got there first.
 bool GivesWayToPeer(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk) {
   const auto is_back = [&](const pb::ReplicaDisk& each) { return IsBack(cluster, each); };
+  const auto is_here = [&](ServerId server) {
+    return cluster.MachineOf(Slot::Server(server)) == &cluster.machines[disk.machine()];
+  };
   return AnyTwin(cluster, shard, disk, is_back) &&
          std::ranges::any_of(cluster.shard(shard).in_sync_disks(), [&](const auto& other) {
            return other.machine() == disk.machine() && is_back(other) &&
-                  !AnyTwin(cluster, shard, other, is_back);
+                  (!AnyTwin(cluster, shard, other, is_back) ||
+                   (is_here(other.server()) && !is_here(disk.server())));
          });
 }
 
