@@ -1,5 +1,6 @@
 #include "submit/cluster_view.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
@@ -71,7 +72,12 @@ absl::StatusOr<pb::JobStatus> ClusterView::AskStatus(const pb::CurrentJob& curre
 
 absl::StatusOr<pb::JobStatus> ClusterView::Ask(const pb::CurrentJob& current,
                                                const pb::Control& question) const {
-  if (current.address().empty()) return absl::UnavailableError("there is no master yet");
+  if (current.address().empty()) {
+    absl::string_view crash = absl::StripAsciiWhitespace(current.last_crash());
+    crash.remove_prefix(crash.rfind('\n') + 1);  // The last line has the error.
+    return absl::UnavailableError(absl::StrCat(
+        "there is no master yet", crash.empty() ? "" : "; the last one ended with ", crash));
+  }
   const absl::StatusOr<std::string> answer =
       AskAll(store_.secret(), {&current.address(), 1}, FrameType::kControl,
              question.SerializeAsString(), kAnswerPatience)[0];

@@ -1,0 +1,11 @@
+# A wrong password shows only as "no master yet"
+
+**Found by** a model. With an etcd password that stayed wrong, `status` and the job's command named no cause for about three minutes.
+
+**Cause.** A master's last words reached the store only when the last agent gave up.
+
+**Fix.** An agent that claims the next master puts its last one's crash in the job's record, and commands print it until a master listens. That covers any crash before a master listens.
+
+**Cost.** One more field in the current record. An agent that has itself lost the store cannot write it.
+
+**Tests.** `tests/bugs/jobs/wrong-login-shows-no-cause.py`.
