@@ -7,11 +7,14 @@
 
 namespace nightjar {
 
-// An error that another attempt may escape ends only this one. Any other fails the job.
+// An error that another attempt may escape ends only this one. Any other fails the job. A planned
+// file that is missing or forbidden may be so only here, as before a mount.
 template <typename T>
 T CheckInput(Worker& worker, absl::StatusOr<T> result) {
-  if (!result.ok() && !IsTransient(result.status())) {
-    worker.Fail(std::string(result.status().message()));
+  const absl::Status& status = result.status();
+  if (!status.ok() && !IsTransient(status) && !absl::IsNotFound(status) &&
+      !absl::IsPermissionDenied(status)) {
+    worker.Fail(std::string(status.message()));
   }
   return ValueOrThrow(std::move(result));
 }

@@ -6,6 +6,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -29,6 +30,16 @@ void TuneProcess() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 128 << 20);
   mallopt(M_TOP_PAD, 16 << 20);  // Or a thread's heap grows by a system call for each page.
+}
+
+void AwaitChildren(std::chrono::seconds patience) {
+  sigset_t exits;
+  sigemptyset(&exits);
+  sigaddset(&exits, SIGCHLD);
+  const timespec limit{.tv_sec = patience.count()};
+  for (pid_t pid; (pid = waitpid(-1, nullptr, WNOHANG)) >= 0;) {
+    if (pid == 0 && sigtimedwait(&exits, nullptr, &limit) < 0) return;
+  }
 }
 
 std::string RandomHex(size_t bytes) {

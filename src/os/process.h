@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 
 namespace nightjar {
@@ -10,6 +11,10 @@ void LogToStderr();
 // Call once, early: sends the log to stderr, raises the open-file limit, ignores SIGPIPE, and keeps
 // freed buffers in the heap so that frames do not fault their pages in again.
 void TuneProcess();
+
+// Gives up once none has ended for that long: a user's worker may have left a daemon behind.
+// SIGCHLD must be blocked.
+void AwaitChildren(std::chrono::seconds patience);
 
 // Hex digits from the system's secure generator, for secrets and ids.
 std::string RandomHex(size_t bytes);

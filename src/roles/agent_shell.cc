@@ -409,8 +409,7 @@ absl::StatusOr<bool> RunUnderOneName(AgentOptions options) {
   absl::Status result =
       AgentShell(agent, std::move(setup), std::move(store), std::move(signals), std::move(loop))
           .Run();
-  while (wait(nullptr) > 0) {
-  }
+  AwaitChildren(3s);
   const bool is_name_taken = absl::IsAlreadyExists(result);
   NJ_RETURN_IF_ERROR(is_name_taken ? ForgetName(folder, held_servers, result) : result);
   return is_name_taken;

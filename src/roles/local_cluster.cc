@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "input/parquet/arrow_client.h"
+#include "os/process.h"
 #include "roles/spawn.h"
 
 namespace nightjar {
@@ -16,7 +17,7 @@ constexpr int kMostCrashes = 3;
 constexpr Duration kFullDiskPatience = 3s;
 // A server that fails frees a little, so a full disk does not look full all the time.
 constexpr Duration kDiskRecovery = 10s;
-constexpr timespec kExitPatience{.tv_sec = 10};
+constexpr std::chrono::seconds kExitPatience = 10s;
 
 }  // namespace
 
@@ -32,7 +33,7 @@ LocalCluster::~LocalCluster() {
     kill(agent_, SIGCONT);
   }
   StopParquetReader();
-  AwaitDescendants();
+  AwaitChildren(kExitPatience);
 }
 
 bool LocalCluster::IsRunning() {
@@ -67,16 +68,6 @@ absl::Status LocalCluster::WatchDisk() {
   if (now - std::exchange(disk_last_full_, now) > kDiskRecovery) disk_full_since_ = now;
   if (now - disk_full_since_ < kFullDiskPatience) return absl::OkStatus();
   return {status.code(), absl::StrCat(status.message(), "; the same command then resumes the job")};
-}
-
-// Gives up on a descendant that was never ours to kill, such as a daemon that a worker started.
-void LocalCluster::AwaitDescendants() {
-  sigset_t exits;
-  sigemptyset(&exits);
-  sigaddset(&exits, SIGCHLD);
-  for (pid_t pid; (pid = waitpid(-1, nullptr, WNOHANG)) >= 0;) {
-    if (pid == 0 && sigtimedwait(&exits, nullptr, &kExitPatience) < 0) return;
-  }
 }
 
 }  // namespace nightjar

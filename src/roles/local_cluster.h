@@ -26,8 +26,6 @@ class LocalCluster {
   absl::Status WatchDisk();
 
  private:
-  static void AwaitDescendants();
-
   const StateFolder folder_;
   const std::vector<std::string> program_;
   pid_t agent_ = 0;

@@ -154,12 +154,15 @@ std::optional<Verdict> Liveness::JudgeExit(Slot slot) const {
   if (view.seen && view.seen->state() == pb::ProcessReport::EXITED) {
     const bool preempted = IsPreemption(*view.seen) || machine.report.draining();
     const bool never_ran = !preempted && !view.heard && CouldNotRun(*view.seen);
+    // The program gets further on other machines, and never has on this one.
+    const bool lacks_something = !preempted && !slot.is_server() && !machine.ran_worker &&
+                                 std::ranges::any_of(cluster_.machines, &MachineView::ran_worker);
     return Verdict{.cause = preempted   ? pb::Replacement::KILLED
                             : never_ran ? pb::Replacement::NOT_STARTED
                                         : pb::Replacement::CRASHED,
                    .detail = DescribeExit(*view.seen),
                    .certain = true,
-                   .never_ran = never_ran};
+                   .never_ran = never_ran || lacks_something};
   }
   if (cluster_.draft.machines(static_cast<int>(attempt.machine())).incarnation() !=
       attempt.incarnation()) {

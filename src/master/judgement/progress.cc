@@ -3,6 +3,7 @@
 #include <absl/strings/str_format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "master/judgement/placement.h"
 
@@ -90,6 +91,20 @@ Progress::Progress(const Cluster& cluster)
     if (!IsUsersWork(cluster.job, activity)) Learn(activity, {});
   }
   peers_[Stall::kComparing].usual.emplace(kNeverForgetting).Observe({}, kUsualComparison);
+  const pb::StepLengths& known = cluster.draft.step_lengths();
+  if (known.usual_seconds() > 0) Learn(Stall::kStep, 1s * known.usual_seconds());
+  recurring_step_.Observe(cluster.clock.now(), 1s * known.recurring_seconds());
+}
+
+pb::StepLengths Progress::step_lengths() const {
+  const auto seconds = [&](const RecentMaximum& longest) {
+    const Duration length = longest.At(cluster_.clock.now());
+    return kTimesUsual * length > kStallLimit ? std::lround(Seconds(length)) : 0;
+  };
+  pb::StepLengths lengths;
+  lengths.set_usual_seconds(seconds(peers_[Stall::kStep].usual.value_or(RecentMaximum())));
+  lengths.set_recurring_seconds(seconds(recurring_step_));
+  return lengths;
 }
 
 size_t Progress::IndexOf(Slot slot) const {

@@ -28,6 +28,8 @@ class Progress {
   void Survey();
   // `awaited`: the rest of the job is waiting for this attempt, or soon will be.
   std::optional<Verdict> Judge(Slot slot, bool awaited) const;
+  // In whole seconds, and only those that raise a limit, so that they seldom change.
+  pb::StepLengths step_lengths() const;
 
  private:
   struct Watch {

@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint32_t kCrashLimit = 4;
 constexpr uint32_t kRunningServerCrashLimit = 7;  // With delays between them: 15 s in all.
+constexpr uint32_t kKillsByChance = 3;            // So many in a row may be preemptions.
+constexpr uint32_t kKillsAtFullPace = 30;
 constexpr Duration kSameWave = 500ms;
 constexpr Duration kGatherFor = 1s;
 constexpr Duration kGatherPerProcess = 5ms;
@@ -255,6 +257,8 @@ bool ServersAgentsHaveArrived(const Cluster& cluster) {
 }
 
 Duration LaunchDelay(const Cluster& cluster, Slot slot) {
+  // It is killed wherever it goes, and each try leaves a log.
+  if (cluster.attempt(slot).kills() > kKillsAtFullPace) return 1s;
   const uint32_t crashes = cluster.attempt(slot).crashes();
   const bool starting = cluster.draft.summary().state() == pb::JobStatus::STARTING;
   if (!slot.is_server() || crashes < (starting ? kCrashLimit : 3)) return {};
@@ -272,8 +276,13 @@ bool IsOwnFault(const Cluster& cluster, Slot slot, const Verdict& verdict) {
 }
 
 bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict) {
-  // A program that crashes twice in one place may do better in another.
-  if (verdict.cause == pb::Replacement::CRASHED) return cluster.attempt(slot).crashes() >= 2;
+  // A program that crashes twice in one place may do better in another. Once is enough to fail a
+  // machine's trial.
+  if (verdict.cause == pb::Replacement::CRASHED)
+    return cluster.attempt(slot).crashes() >= 2 || verdict.never_ran ||
+           cluster.MachineOf(slot)->trouble;
+  if (verdict.cause == pb::Replacement::KILLED)
+    return cluster.attempt(slot).kills() > kKillsByChance;
   // Its disk has just taken the agent's write, and holds replicas that its shards may need.
   if (slot.is_server() && cluster.attempt(slot).stalls() == 0 && verdict.stalled > Duration{} &&
       cluster.servers[slot.id].disk_answered) {

@@ -23,6 +23,7 @@ bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
 
 void Attempts::Replace(size_t scorers_wanted) {
   liveness_.Survey();
+  state_.SetStepLengths(liveness_.step_lengths());
   for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
     if (const auto cause = FindOtherRelease(cluster_, id)) return state_.Fail(*cause);
     TrackWholeness(id);
@@ -123,6 +124,7 @@ void Attempts::Supersede(Slot slot, const Verdict& verdict) {
                                       ": ", verdict.detail));
     }
   }
+  if (verdict.cause == pb::Replacement::KILLED) state_.CountKill(slot);
   if (verdict.never_ran) state_.NoteFailedLaunch(slot);
   if (BlamesMachine(cluster_, slot, verdict)) state_.BlameMachine(attempt.machine(), verdict);
   if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();

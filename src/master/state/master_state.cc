@@ -217,6 +217,7 @@ void MasterState::CountStall(Slot slot, const Verdict& verdict) {
 
 void MasterState::ForgiveCrashes(Slot slot) {
   attempt(slot).clear_crashes();
+  attempt(slot).clear_kills();
   attempt(slot).clear_stalls();
 }
 
@@ -353,6 +354,7 @@ void MasterState::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
     if (report.saved_steps() > report.seeking_steps()) {
       // It got past the point where it hung, though the row that it crashes on may still be ahead.
       attempt(Slot::Worker(id)).clear_stalls();
+      attempt(Slot::Worker(id)).clear_kills();
       if (moved) ForgiveCrashes(Slot::Worker(id));
     }
   }

@@ -55,10 +55,12 @@ class MasterState {
   void RecordReplacement(Slot slot, const Verdict& verdict);
   void NoteFailedLaunch(Slot slot);
   void CountCrash(Slot slot);
+  void CountKill(Slot slot) { attempt(slot).set_kills(attempt(slot).kills() + 1); }
   // Its attempt is about to be replaced as hung. The successor gets more time.
   void CountStall(Slot slot, const Verdict& verdict);
-  // It has made progress, so its crashes and stalls no longer count against it.
+  // It has made progress, so its crashes, kills and stalls no longer count against it.
   void ForgiveCrashes(Slot slot);
+  void SetStepLengths(const pb::StepLengths& lengths) { *draft_.mutable_step_lengths() = lengths; }
   void SetWhole(ServerId id, bool whole);
 
   // Machines.

@@ -74,6 +74,7 @@ struct MachineView : Contact {
   std::optional<ServerId> cut_from;  // Until its agent has reached that server.
   std::optional<Moment> disk_failed;
   std::array<std::optional<Moment>, 2> launch_failed;  // By role, until a launch works.
+  bool ran_worker = false;                             // One has reported from here to this master.
   std::optional<Moment> found_slow;
   double slow_share = 0;  // For how much of its time the job then waited for this machine.
 

@@ -101,6 +101,7 @@ void Reports::HearProcess(Slot slot) {
   MachineView& machine = observed_.machines[cluster_.attempt(slot).machine()];
   if (!cluster_.view(slot).heard) {
     machine.launch_failed[slot.role].reset();
+    machine.ran_worker |= !slot.is_server();
     machine.start_advanced = cluster_.clock.now();
   }
   Hear(observed_.view(slot), machine, true);
