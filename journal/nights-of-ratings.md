@@ -70,3 +70,20 @@ A step that falls faster gains on fixed tastes what it loses on moving ones. The
 
 It was not kept. Noisy ratings lose as much as clean ones gain, and five runs on the script's ratings still ranged from 1.3% to 2.1%.
 Much of that spread is set by the first night, whose RMSE varies from 0.68 to 0.70 between runs.
+
+## Factors that have yet to grow
+
+Thirty nights of 4,000 ratings by 3,000 users ended 20% above one job: the gradients had shrunk before the factors left their noise. In the small program, again in percent above one job:
+
+| Rule | That month | 100 nights of 3,000 | 10 nights | ml-latest-small, 5 nights | A history of rank 3, and 20 nights |
+| --- | --: | --: | --: | --: | --: |
+| One scale for all factors | 17.4 | 5.4 | 1.99 | 0.87 | 0.14 |
+| A floor of 0.4 | 10.4 | 7.9 | 3.14 | 1.09 | |
+| Five times the initial noise | 19.7 | 5.6 | 1.77 | 1.05 | |
+| Down to 0.3 of the L2 | 9.6 | 4.3 | 1.56 | 1.85 | |
+| Up to the full step for small *rows* | 14.6 | 5.2 | 1.99 | 0.98 | |
+| Up to half a step for *factors* whose mean square is under 0.1 | 8.6 | 4.6 | 1.99 | 0.91 | 0.22 |
+| **The same, under 1.2 times the L2** | 8.7 | 4.4 | | 0.91 | 0.14 |
+
+The last is in use; the tables above are from before it. It takes the month from 20% and 18% to 9% on two seeds, and ml-latest-small by time from 0.8768 to 0.8706.
+The other real runs of the last section, and a history at rank 32, moved by at most 0.0005. No rule that we tried brought the month under 6%: its first nights' ratings meet factors that are noise, and are never seen again.

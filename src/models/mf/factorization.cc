@@ -27,6 +27,38 @@ float Restraint(const pb::JobSpec& job) {
   return std::max({share * share, 0.65F * std::sqrt(share), 0.15F});
 }
 
+// A factor that has yet to grow out of its noise has nothing to forget, and under the restraint
+// small nights would never grow it. Returns how many times more gradient each of a row's values
+// gets for that, or nothing if none does. The constants are fitted, like those of the restraint.
+std::vector<float> YoungFactorGains(const pb::JobSpec& job, float restraint,
+                                    std::span<const uint32_t> ids, size_t width,
+                                    std::span<const float> values) {
+  constexpr float kRestraintOfNoise = 0.5F;
+  constexpr size_t kSampledRatings = 1024;
+  const float grown = 1.2F * job.factor_l2();  // A mean square, which has the penalty's unit.
+  if (restraint >= kRestraintOfNoise || grown <= 0 || ids.empty()) return {};
+  std::vector<float> squares(width);
+  float sampled = 0;
+  for (size_t at = 0; at < ids.size(); at += ids.size() / kSampledRatings + 1) {
+    const std::span row = values.subspan(ids[at] * width, width);
+    for (size_t i = 1; i < width; ++i) squares[i] += row[i] * row[i];
+    ++sampled;
+  }
+  std::vector<float> gains(width, 1);
+  for (size_t i = 1; i < width; ++i) {
+    const float youth = 1 - squares[i] / sampled / grown;
+    if (youth > 0) gains[i] += youth * (kRestraintOfNoise / restraint - 1);
+  }
+  return std::ranges::max(gains) > 1 ? gains : std::vector<float>();
+}
+
+void ScaleRows(std::span<const float> gains, std::span<float> rows) {
+  if (gains.empty()) return;
+  for (size_t first = 0; first < rows.size(); first += gains.size()) {
+    for (size_t i = 0; i < gains.size(); ++i) rows[first + i] *= gains[i];
+  }
+}
+
 // A change in the level of ratings is no noise, and only the biases can follow it. So the part of
 // their gradients that all of a step's ratings have in common is freed from the restraint.
 void FreeCommonError(float restraint, std::span<const uint32_t> ids, std::span<const float> weights,
@@ -102,7 +134,9 @@ double FactorizationBatch::Learn(const StepContext& step) {
                                          job_.factor_l2(), targets_);
   const float restraint = Restraint(job_);
   for (Side& side : sides_) {
+    const std::vector gains = YoungFactorGains(job_, restraint, side.ids, width_, side.values);
     side.rows.StoreGradients(restraint * Cooling(job_, step.job_rows), side.values);
+    ScaleRows(gains, side.values);
     FreeCommonError(restraint, side.ids, targets_.weights, width_, side.values);
   }
   std::ranges::fill(mean_row_, 0);

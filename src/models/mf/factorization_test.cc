@@ -63,5 +63,28 @@ TEST(FactorizationBatch, GradientsFadeInTheSecondHalfButNeverVanish) {
   ExpectGradients(8, 5000, 0.1F);
 }
 
+TEST(FactorizationBatch, AWarmStartRestrainsAFactorLessUntilItHasGrown) {
+  pb::JobSpec job;
+  for (int i = 0; i < 2; ++i) job.add_matrices()->set_width(3);
+  job.set_factor_l2(0.1F);
+  job.set_epochs(1);
+  job.set_cooled_at_rows(1000);
+  job.mutable_series()->set_rows(1'000'000);
+  Rows rows;
+  rows.columns = {{1}, {1}};
+  rows.labels = {5};
+  FactorizationBatch batch(job);
+  const std::vector<KeyedValues> parts = batch.Hold(rows);
+  for (const KeyedValues& part : parts) {
+    std::ranges::copy(std::array{0.0F, 1.0F, 0.001F},
+                      std::get<std::span<float>>(part.values).begin());
+  }
+  std::get<std::span<float>>(parts[2].values)[0] = 3;
+  batch.Learn({});
+  const auto pushed = std::get<std::span<float>>(parts[0].values);
+  EXPECT_NEAR(pushed[1], 0.15 * -0.9, 1e-4);
+  EXPECT_NEAR(pushed[2], 0.5 * -0.9 * 0.001, 1e-6);
+}
+
 }  // namespace
 }  // namespace nightjar
