@@ -14,6 +14,12 @@ constexpr Duration kRestAfterAlarm = 1s;
 
 }  // namespace
 
+void QuietTasks::Hear(TaskIndex task) {
+  heard_[task] = context_.now;
+  if (const auto pulse = pulses_.find(task); pulse != pulses_.end())
+    pulse->second.heard = context_.now;
+}
+
 void QuietTasks::OnPulse(TaskIndex task, AttemptNumber attempt, ConnectionId connection) {
   if (attempt == tip_.attempt(task)) pulses_[task] = {connection, attempt, context_.now};
 }
@@ -26,7 +32,7 @@ void QuietTasks::CheckPulses(const std::function<bool(ConnectionId)>& is_paused)
   });
   const Duration limit = PulseInterval(context_.job()) + kPulseLateness;
   for (auto& [task, pulse] : pulses_) {
-    pulse.heard = is_paused(pulse.connection) ? context_.now : std::max(pulse.heard, heard_[task]);
+    if (is_paused(pulse.connection)) pulse.heard = context_.now;
     const bool was_missed = std::exchange(pulse.missed, context_.now - pulse.heard >= limit);
     if (was_missed || !pulse.missed) continue;
     context_.report_soon = true;

@@ -17,8 +17,10 @@ class QuietTasks {
   QuietTasks(ServerContext& context, const Ledger& tip, const Ledger& committed)
       : context_(context), tip_(tip), committed_(committed), heard_(tip.tasks(), context.now) {}
 
-  // Also call this when a task stops waiting for the primary: it was not quiet by choice.
-  void Hear(TaskIndex task) { heard_[task] = context_.now; }
+  // Also call this when a task could not make itself heard until now.
+  void Hear(TaskIndex task);
+  // It was not quiet by choice. But it sends pulses while it waits, so an answer excuses none.
+  void OnReadAnswered(TaskIndex task) { heard_[task] = context_.now; }
   Duration QuietFor(TaskIndex task) const { return context_.now - heard_[task]; }
   // A pulse shows that the worker's machine runs, but not that its program gets anywhere.
   void OnPulse(TaskIndex task, AttemptNumber attempt, ConnectionId connection);

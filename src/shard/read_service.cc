@@ -76,7 +76,7 @@ bool ReadService::AnswerAllowed() {
     WorkerSession* session = FindSession(sessions_, read->connection, read->session);
     if (session == nullptr) continue;
     std::erase(session->open_reads, read->id);
-    quiet_.Hear(session->task);
+    quiet_.OnReadAnswered(session->task);
     if (read->sections) {
       if (read->turn) turns_.Give(session->id, session->task);
       NJ_CHECK(Parse(read->sections->view()));
