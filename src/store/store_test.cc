@@ -10,26 +10,28 @@
 #include <sys/vfs.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <atomic>
 #include <deque>
 #include <filesystem>
 #include <fstream>
-#include <set>
 #include <thread>
 
 #include "base/time.h"
 #include "os/process.h"
 
 namespace {
-thread_local std::set<ino_t> synced_files;
-}
+// Of any thread. It has no lock, which a fork could leave held.
+std::array<std::atomic<ino_t>, 256> synced_files;
+std::atomic<size_t> syncs;
+}  // namespace
 
 // Stands in for the C library's, to see what is synced.
 extern "C" int fsync(int fd) {
   struct stat status {};
-  if (fstat(fd, &status) == 0) synced_files.insert(status.st_ino);
+  if (fstat(fd, &status) == 0) synced_files[syncs++ % synced_files.size()] = status.st_ino;
   return static_cast<int>(syscall(SYS_fsync, fd));
 }
 
@@ -265,12 +267,14 @@ TEST(SqliteStore, PausedWriterBlocksNobody) {
 
 TEST(SqliteStore, MakesItsNewFoldersDurable) {
   const TempFolder folder;
-  synced_files.clear();
+  for (auto& file : synced_files) file = 0;
   ASSERT_TRUE(Store::Open("sqlite://" + folder.path + "/new/store").ok());
   for (const std::string& path : {folder.path, folder.path + "/new"}) {
     struct stat status {};
     ASSERT_EQ(stat(path.c_str(), &status), 0);
-    EXPECT_TRUE(synced_files.contains(status.st_ino)) << path;
+    EXPECT_NE(std::find(synced_files.begin(), synced_files.end(), status.st_ino),
+              synced_files.end())
+        << path;
   }
 }
 
