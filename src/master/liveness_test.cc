@@ -431,6 +431,33 @@ TEST(Links, ALinkThatNoCommitNeedsMayFalter) {
   EXPECT_LT(TimeToReplace(cluster, kServer, 2), 3500ms);
 }
 
+// Server 1 hears nothing of server 2, whose packets go on arriving for `packets_for`.
+void StallStream(FakeCluster& cluster, Duration packets_for) {
+  cluster.edit = [packets_for](pb::Control& message) {
+    if (!message.has_server_report()) return;
+    for (pb::Silence& silence : *message.mutable_server_report()->mutable_silent_servers()) {
+      silence.set_packets_for_ms(std::min(silence.ms(), ToMilliseconds(packets_for)));
+    }
+  };
+  cluster.Cut(cluster.Server(1), 2);
+}
+
+TEST(Links, AStreamMayStallForSecondsWhilePacketsArrive) {
+  RunningCluster cluster;
+  StallStream(cluster, 1h);
+  cluster.Run(6s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Replaced() == 1; }), 2500ms);
+}
+
+TEST(Links, ACutIsTimedFromTheLastPacket) {
+  RunningCluster cluster;
+  StallStream(cluster, 2s);
+  cluster.Run(3s);
+  EXPECT_EQ(cluster.Replaced(), 0);
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.Replaced() == 1; }), 1500ms);
+}
+
 TEST(Links, AJoinerIsNotUnreachableWhileItCatchesUp) {
   RunningCluster cluster;
   cluster.joiners_catch_up = false;

@@ -275,6 +275,10 @@ int Connection::WriteTls() {
   return error;
 }
 
+std::optional<Duration> Connection::since_last_packet() {
+  return state_ == State::kOpen ? SinceLastPacket(socket_.native_handle()) : std::nullopt;
+}
+
 void Connection::CheckTimeouts() {
   ++quiet_seconds_;
   if (state_ == State::kDialling && quiet_seconds_ >= kDialSeconds) {

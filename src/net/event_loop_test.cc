@@ -83,6 +83,21 @@ TEST_F(EventLoopTest, CarriesFramesBothWaysByHostName) {
   EXPECT_TRUE(server_.closed.empty());
 }
 
+TEST_F(EventLoopTest, APeerThatDoesNotRunStillSendsPackets) {
+  const ConnectionId connection = Open();
+  running_ = {&client_};
+  const auto quiet = [&] { return client_.loop->SinceLastPacket(connection).value(); };
+  ASSERT_TRUE(RunUntil([&] { return quiet() >= 500ms; }));
+  EXPECT_TRUE(RunUntil(
+      [&] {
+        client_.Say(connection, "its kernel acknowledges this");
+        return quiet() < 250ms;
+      },
+      3s));
+  client_.loop->Close(connection);
+  EXPECT_EQ(client_.loop->SinceLastPacket(connection), std::nullopt);
+}
+
 // 0.0.0.0 leads to this machine, but is not the address that the listener sees, so it is encrypted.
 TEST_F(EventLoopTest, EncryptedFramesOfAllSizesOutlastAFullSocket) {
   address_ = "0.0.0.0:" + port();

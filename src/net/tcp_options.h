@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+
+#include "base/time.h"
 
 namespace nightjar {
 
@@ -13,5 +16,7 @@ void SetUserTimeout(int fd, int seconds);
 // Packets that the peer's kernel has sent here, keepalives included. The count moves while the
 // peer is paused or not reading, and stands still only if its machine or the link is gone.
 uint32_t PacketsReceived(int fd);
+// How long ago the peer's kernel last sent data or an acknowledgement here.
+std::optional<Duration> SinceLastPacket(int fd);
 
 }  // namespace nightjar

@@ -23,6 +23,7 @@ class Backup {
   // A primary has reached it, and it has read its own disk.
   bool following() const { return stream_ && !storage_.loading(); }
   uint64_t term() const { return term_; }
+  ConnectionId connection() const { return stream_ ? stream_->connection : 0; }
   std::optional<Time> last_heard() const { return last_heard_; }
 
  private:

@@ -34,6 +34,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   void Report(pb::CatchUp& report) const;
   // When it last gave up on the other backup's forwarding.
   Time resent_at() const { return resent_at_; }
+  ConnectionId connection() const { return connection_; }
   Time last_heard() const { return last_heard_; }
   bool ever_heard() const { return ever_heard_; }
 

@@ -49,11 +49,16 @@ struct ServerContext {
   void ReportWhenMissed(Time last_heard) {
     report_soon |= polled - last_heard < kMissedAfter && now - last_heard >= kMissedAfter;
   }
-  void NoteIfSilent(pb::ServerReport& report, const pb::Member& server, Time last_heard,
-                    bool first_contact = false) const {
+  void NoteIfSilent(pb::ServerReport& report, const pb::Member& server, ConnectionId connection,
+                    Time last_heard, bool first_contact = false) const {
     if (now - last_heard < kMissedAfter) return;
     AddSilence(*report.mutable_silent_servers(), server.server(), server.attempt(), last_heard);
-    report.mutable_silent_servers()->rbegin()->set_first_contact(first_contact);
+    pb::Silence& silence = *report.mutable_silent_servers()->rbegin();
+    silence.set_first_contact(first_contact);
+    const std::optional<Duration> quiet = network.SinceLastPacket(connection);
+    if (quiet && now - *quiet > last_heard) {
+      silence.set_packets_for_ms(ToMilliseconds(now - *quiet - last_heard));
+    }
   }
 };
 

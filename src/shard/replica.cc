@@ -156,7 +156,8 @@ void Replica::Report(pb::ServerReport& report) const {
                                           : pb::ReplicaReport::LOADING);
   if (const auto heard = backup_.last_heard();
       heard && config_.has_primary() && !primary_ && IsMember()) {
-    context_.NoteIfSilent(report, config_.primary(), std::max(*heard, left_out_until_));
+    context_.NoteIfSilent(report, config_.primary(), backup_.connection(),
+                          std::max(*heard, left_out_until_));
   }
   // Also once the lead has passed on, since a later export would wait behind this one.
   if (exporting_) {

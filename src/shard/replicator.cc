@@ -243,7 +243,8 @@ void Replicator::Report(pb::ReplicaReport& replica, pb::ServerReport& report) co
     }
     if (stalled_ == link.backup().server()) *replica.mutable_stalled() = link.backup();
     if (backup.caught_up) *replica.add_caught_up() = link.backup();
-    context_.NoteIfSilent(report, link.backup(), link.last_heard(), !link.ever_heard());
+    context_.NoteIfSilent(report, link.backup(), link.connection(), link.last_heard(),
+                          !link.ever_heard());
   }
 }
 

@@ -135,6 +135,27 @@ def one_shard_backs_up(lab: Lab) -> None:
         rig.finish()
 
 
+def lossy_link(lab: Lab) -> None:
+    """A link between two servers loses its large packets, as one with a full queue does."""
+    machines = ["master"] + ["server"] * (SERVERS + 1) + ["worker"]
+    with audited(lab, Shape(machines=machines, namespaces=True, workers=2)) as rig:
+        sender, receiver = (rig.machine_of(s["pid"]) for s in rig.poller.latest["servers"][:2])
+        losses = {
+            (receiver.index, f"saddr {rig.network.addresses[sender.index]} meta length > 300")
+        }
+        rig.network.cut(losses)
+        time.sleep(1.7)  # TCP backs off, so the stream stands still for about 3 s.
+        rig.network.heal(losses)
+        status = rig.recover()
+        assert status["attempts_replaced"] == 0, status["timeline"]
+        rig.network.cut(losses)
+        with rig.calm():  # The job must get past losses that never end.
+            rig.wait_for(lambda now: now["attempts_replaced"] > 0, "a server to move")
+            rig.recover()
+        rig.network.heal(losses)
+        rig.finish()
+
+
 def paused_readers(lab: Lab) -> None:
     """Four workers each ask for 16 replies of 32 MiB from every server, and pause."""
     (lab.folder / "job.toml").write_text('[[matrix]]\nname = "wide"\nsize = 16384\nwidth = 1024\n')
@@ -157,9 +178,11 @@ SCENARIOS = {
     "slow-joiner-count": partial(slow_joiner, "count"),
     "slow-joiner-mf": partial(slow_joiner, "mf"),
     "one-shard-backs-up": one_shard_backs_up,
+    "lossy-link": lossy_link,
     "paused-readers": paused_readers,
 }
-NEED_ROOT = {"slow-joiner-count", "slow-joiner-mf", "one-shard-backs-up"}  # For their networks.
+# For their networks.
+NEED_ROOT = {"slow-joiner-count", "slow-joiner-mf", "one-shard-backs-up", "lossy-link"}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

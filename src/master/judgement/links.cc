@@ -70,11 +70,15 @@ std::vector<Blame> Links::BlameAmongServers() {
       cut_from[other].insert(id);
       // A peer that was merely held up was silent to the master too.
       const ServerView& peer = cluster_.servers[other];
-      const Moment began = server.last_heard - Millis(silence.ms());
+      const bool lenient = silence.first_contact() || !CommitsNeedLink(cluster_, id, other);
+      // A full link loses packets, and a stream then stands still while TCP sends them again. So a
+      // cut is timed from the last packet, up to the lenient limit.
+      const Duration congested =
+          lenient ? Duration{} : std::min(Millis(silence.packets_for_ms()), kNewLink);
+      const Moment began = server.last_heard - Millis(silence.ms()) + congested;
       // Catching up can take all of a joiner's link and processor.
       const Moment since = std::max({began, peer.steady_since, server.steady_since,
                                      peer.caught_up_more, server.caught_up_more});
-      const bool lenient = silence.first_contact() || !CommitsNeedLink(cluster_, id, other);
       const Duration limit = Limit(Slot::Server(id), Slot::Server(other), lenient);
       if (Confirm(Slot::Server(id), Slot::Server(other), since, limit - 2 * kTick)) {
         suspects[id] = other;
