@@ -10,11 +10,18 @@ cp --remove-destination "$@" "$dir/bin"
 # The C library must match the machine's own loader.
 { ldd "$@" || true; } | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|pthread|resolv|rt)\.so/ { print $3 }' |
   sort -u | xargs cp --remove-destination -t "$dir/lib"
-# The Parquet reader has libraries of its own, and is found by its place.
-reader=$(dirname "$1")/libexec/nightjar/parquet-reader
-if [ -e "$reader" ]; then
+# A program looks for its companions in libexec/nightjar of each folder above it.
+for program in "$@"; do
+  folder=$(realpath "$program")
+  [ "$(basename "$folder")" = nightjar ] || continue
+  while [ -n "$folder" ] && [ ! -d "$folder/libexec/nightjar" ]; do folder=${folder%/*}; done
+  companions=$folder/libexec/nightjar
+  [ -d "$companions" ] || continue
+  mkdir -p "$dir/libexec/nightjar"
+  find "$companions/" -maxdepth 1 -type f -exec cp --remove-destination -t "$dir/libexec/nightjar" {} +
+  # In a build, arrow/ links to far more libraries than the Parquet reader needs.
+  [ -e "$companions/parquet-reader" ] || continue
   mkdir -p "$dir/libexec/nightjar/arrow"
-  cp --remove-destination "$reader" "$dir/libexec/nightjar"
-  ldd "$reader" | awk '$3 ~ /\/arrow\// { print $3 }' |
+  ldd "$companions/parquet-reader" | awk '$3 ~ /\/arrow\// { print $3 }' |
     xargs cp --remove-destination -t "$dir/libexec/nightjar/arrow"
-fi
+done

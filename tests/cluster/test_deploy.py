@@ -2,9 +2,11 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 from functools import partial
+from pathlib import Path
 
 import pytest
 from harness import NIGHTJAR, ROOT, SANITIZED, Job, flags, free_ports, wait_until
@@ -26,6 +28,22 @@ def stop_nginx(server):
     """Killing it would leave its workers running."""
     os.kill(server.pid, signal.SIGTERM)
     server.wait()
+
+
+@pytest.mark.parametrize("program", ["prefix/bin/nightjar", "link/nightjar"])
+def test_a_bundle_of_an_installed_program_has_its_companions(lab, program):
+    companions = Path(NIGHTJAR).parent / "libexec"
+    if not (companions / "nightjar/parquet-reader").exists():
+        pytest.skip("this build has no Parquet reader")
+    for folder in ("prefix/bin", "link"):
+        (lab.folder / folder).mkdir(parents=True)
+    shutil.copy(NIGHTJAR, lab.folder / "prefix/bin")
+    shutil.copytree(companions, lab.folder / "prefix/libexec", symlinks=True)
+    (lab.folder / "link/nightjar").symlink_to("../prefix/bin/nightjar")
+    run(lab, DEPLOY / "bundle.sh", "bundle", "/usr/sbin/nginx", program)
+    bundled = lab.folder / "bundle/libexec/nightjar"
+    assert set(os.listdir(bundled)) == set(os.listdir(companions / "nightjar"))
+    assert f"{bundled}/arrow/libparquet" in run(lab, "ldd", bundled / "parquet-reader")
 
 
 def test_a_night_from_a_bundle_on_several_storage_hosts(lab, etcd, request):
