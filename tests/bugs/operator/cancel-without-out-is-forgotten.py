@@ -15,9 +15,10 @@ etcd = Etcd()
 agents = etcd.agents(3)
 store = ["--store", etcd.url]
 train = "train --data logs/train --format criteo --model count --workers 2 --step-rows 200".split()
+train += ["--epochs", 10]  # So that it outlasts the submission that suspends it.
 first = start(*train, "--out", "m", "--agents", 3, *store)
 must(lambda: status(*store).get("rows_trained"), 40, "training")
-other = start(*train, "--out", "other", "--epochs", 2, "--priority", 1, *store)
+other = start(*train, "--out", "other", "--priority", 1, *store)
 
 
 def jobs_that_are(*states):
@@ -26,6 +27,7 @@ def jobs_that_are(*states):
 
 
 job = must(lambda: jobs_that_are("suspended"), 30, "suspension")[0]
+must(lambda: jobs_that_are("running"), 40, "other job")  # The first's master has saved for good.
 etcd.save("snapshot")
 if job not in jobs_that_are("suspended"):
     verdict(2, "could not judge: the suspension was too short")

@@ -13,17 +13,18 @@ etcd = Etcd()
 etcd.agents(3)
 store = ["--store", etcd.url]
 train = "train --data logs/train --format criteo --model count --workers 2 --step-rows 200".split()
-first = start(*train, "--out", "m", "--agents", 3, *store)
+# So many epochs outlast the submission that suspends it.
+first = start(*train, "--out", "m", "--epochs", 10, "--agents", 3, *store)
 must(lambda: status(*store).get("rows_trained"), 40, "training")
 start(*train, "--out", "other", "--epochs", 50, "--priority", 1, *store)
 
 
-def suspended():
-    jobs = json.loads(run("jobs", "--json", *store, need=True).stdout)
-    return [job["job"] for job in jobs if job["state"] == "suspended"]
+def jobs_that_are(*states):
+    jobs = json.loads(run("jobs", "--all", "--json", *store).stdout or "[]")
+    return [job["job"] for job in jobs if job["state"] in states]
 
 
-job = must(suspended, 30, "suspension")[0]
+job = must(lambda: jobs_that_are("suspended"), 30, "suspension")[0]
 must(lambda: status(*store).get("rows_trained"), 40, "training")
 if not CONTROL:
     etcd.save("snapshot")
@@ -34,6 +35,8 @@ if CONTROL:
     etcd.save("snapshot")
 time.sleep(3)
 etcd.restore("snapshot")
-if until(lambda: os.path.exists("m/report.json"), 30):
+until(lambda: os.path.exists("m/report.json"), 30)
+must(lambda: job in jobs_that_are("failed", "cancelled", "succeeded"), 150, "end of the job", 0.3)
+if os.path.exists("m/report.json"):
     verdict(1, f"job {job} was cancelled, and has published")
 verdict(0, "the cancelled job published nothing")
