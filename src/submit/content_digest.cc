@@ -162,4 +162,23 @@ absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
   return changed;
 }
 
+absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input) {
+  absl::flat_hash_map<uint64_t, TrainedDigests> by_place;
+  const uint64_t columns = RowHasher(input.spec).columns_digest();
+  for (const pb::TrainedNight* night : nights) {
+    if (night->rows().columns() != columns) continue;
+    for (int i = 0; i < std::min(night->files_size(), night->file_digests_size()); ++i) {
+      by_place[PlaceOfFile(night->files(i))].of_rows.push_back(night->file_digests(i));
+    }
+  }
+  const auto place = [](const BlobInfo& file) { return PlaceOfFile(IdentifyFile(file)); };
+  const auto is_known = [&](const BlobInfo& file) { return by_place.contains(place(file)); };
+  if (!std::ranges::all_of(input.files, is_known)) return false;
+  for (const BlobInfo& file : input.files) {
+    NJ_ASSIGN_OR_RETURN(const bool differs, by_place.at(place(file)).Lack(file, input.spec));
+    if (differs) return false;
+  }
+  return !input.files.empty();
+}
+
 }  // namespace nightjar

@@ -24,6 +24,10 @@ absl::StatusOr<std::vector<uint64_t>> DigestBytes(std::span<const BlobInfo> file
 absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
                                                      const InputSurvey& input);
 
+// Whether each file has the rows that `nights` trained from its place, whatever its stamp is now.
+// Reads the files whole, one after another, until one differs.
+absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input);
+
 // Records from before release 0.3.0 have no digest, and so show no difference.
 inline bool IsOtherContent(uint64_t recorded, uint64_t found) {
   return recorded != 0 && recorded != found;

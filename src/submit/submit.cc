@@ -348,7 +348,14 @@ class Submitter {
       RemoveRestartFiles(job);
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
     }
-    NJ_RETURN_IF_ERROR(AdmitJob(input_->train, input_->eval, request_.job.accept, job, plan));
+    const absl::Status admitted =
+        AdmitJob(input_->train, input_->eval, request_.job.accept, job, plan);
+    if (absl::IsInvalidArgument(admitted)) {
+      // An old night that was fetched again may well be unlike the last one.
+      NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, night_->FindHolderOfRows());
+      if (holder) return Submission{Submission::kHeld, *holder};
+    }
+    NJ_RETURN_IF_ERROR(admitted);
     NJ_RETURN_IF_ERROR(std::move(*night_).Record(job));
     pb::JobRecord record;
     *record.mutable_spec() = job;

@@ -140,6 +140,17 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
   return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, known));
 }
 
+absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindHolderOfRows() const {
+  const JobOptions& options = request_->job;
+  if (train_->estimated_rows == 0 || AcceptsOverlap(options) || options.init != options.out) {
+    return std::nullopt;
+  }
+  // Files that cannot be read show nothing, and the refusal has the better explanation.
+  if (!HasTrainedRows(NightsOf(history_), *train_).value_or(false)) return std::nullopt;
+  NJ_RETURN_IF_ERROR(CheckHolder(options.out, parent_->id()));
+  return parent_;
+}
+
 // A job that does not start from --out replaces the model there. That is what an experiment with
 // other settings wants, but a repeat of the first night would throw away all the later ones.
 absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() const {

@@ -20,6 +20,10 @@ class NightlyInput {
   // descends from it. An error names the files if the model to start from has only some of them.
   absl::StatusOr<std::optional<pb::JobSpec>> FindFinished() const;
 
+  // The model in --out, if the job starts from it and it has the rows of all the files, though
+  // their stamps are new. It is slow, and only for a night that the master will not get to see.
+  absl::StatusOr<std::optional<pb::JobSpec>> FindHolderOfRows() const;
+
   pb::InputSummary Summary(const InputSurvey& eval) const;
 
   // Stores the history of the job's future model, which its master completes. Call after
