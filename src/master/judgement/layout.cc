@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "master/judgement/placement.h"
 
@@ -101,6 +102,46 @@ void MakeRoomForWorkers(const Cluster& cluster, const std::vector<MachineRoom>& 
   for (Site& site : sites) site.servers = packing.servers[site.id];
 }
 
+// Swaps servers' machines for as long as that leaves fewer shards wholly in one domain. Each
+// machine keeps its number of servers, and gets no two peers.
+void MixDomains(const Cluster& cluster, std::vector<MachineId>& layout) {
+  const auto domain = [&](ServerId id) -> const std::string& {
+    return cluster.machines[layout[id]].report.domain();
+  };
+  const auto is_confined = [&](ShardId shard) {
+    const std::vector<ServerId> servers = cluster.map.ServersOf(shard);
+    return std::ranges::all_of(servers, [&](ServerId id) {
+      return !domain(id).empty() && domain(id) == domain(servers[0]);
+    });
+  };
+  const auto confined = [&](ServerId id) {
+    return std::ranges::count_if(cluster.map.ShardsOf(id), is_confined);
+  };
+  const auto is_with_peer = [&](ServerId id) {
+    return std::ranges::any_of(cluster.map.PeersOf(id),
+                               [&](ServerId peer) { return layout[peer] == layout[id]; });
+  };
+  // A shard of both servers has two domains before and after, so none counts twice.
+  const auto swap_if_better = [&](ServerId a, ServerId b) {
+    const auto before = confined(a) + confined(b);
+    std::swap(layout[a], layout[b]);
+    if (confined(a) + confined(b) < before && !is_with_peer(a) && !is_with_peer(b)) return true;
+    std::swap(layout[a], layout[b]);
+    return false;
+  };
+  for (bool improved = cluster.job.replicas() > 1; std::exchange(improved, false);) {
+    for (ServerId a = 0; a < layout.size(); ++a) {
+      if (confined(a) == 0) continue;
+      for (ServerId b = 0; b < layout.size(); ++b) {
+        if (domain(a) != domain(b) && swap_if_better(a, b)) {
+          improved = true;
+          break;
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 
 uint32_t MostServersOnAMachine(const pb::JobSpec& job) {
@@ -130,6 +171,7 @@ std::vector<MachineId> PlanLayout(const Cluster& cluster) {
     runs[place % most].push_back(layout[place]);
   layout.clear();
   for (const auto& run : runs) layout.insert(layout.end(), run.begin(), run.end());
+  MixDomains(cluster, layout);
   return layout;
 }
 
