@@ -96,6 +96,25 @@ TEST(Twins, StandInThoughTheWorkersWereOnTheLostMachinesToo) {
   EXPECT_LT(cluster.RunUntil([&] { return cluster.tasks[0].steps > steps; }), 30s - took);
 }
 
+TEST(Twins, AreReadIfTheirOriginalLacksItsDataThoughTheyMayLackItToo) {
+  for (const uint32_t servers : {2, 3, 7}) {
+    for (const bool is_twin_whole : {true, false}) {
+      if (servers > 2 && !is_twin_whole) continue;  // One disk is left, and another is away.
+      SuspendedCluster cluster({.servers = servers, .machines = 12});
+      const std::vector<size_t>& homes = cluster.homes;
+      if (servers > 2) cluster.Lose(homes[2]);
+      for (ServerId id = 0; id < servers; ++id) {
+        if (!cluster.NeedsTwinOf(id, homes[id])) continue;
+        const size_t twin = cluster.NewMachine();
+        cluster.Copy(id, homes[id], twin);
+        if (id == 1 && !is_twin_whole) cluster.machines[twin].disks_with_data.clear();
+      }
+      cluster.machines[homes[1]].disks_with_data.clear();
+      EXPECT_LT(cluster.Resume(), 25s) << servers << " servers, " << is_twin_whole;
+    }
+  }
+}
+
 TEST(Twins, DoNotVouchForEachOther) {
   SuspendedCluster cluster({.servers = 3});
   cluster.Lose(cluster.homes[2]);

@@ -117,6 +117,20 @@ bool HasData(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk)
          !FindShortfall(cluster, *replica);
 }
 
+// Its server then moves to the twin, which the shard waits for as it would have for this disk.
+void ForgetBadDisksWithTwins(MasterState& state, ShardId shard) {
+  const Cluster& cluster = state.view();
+  const auto at_hand = [&](const pb::ReplicaDisk& disk) { return AtHand(cluster, disk); };
+  for (int place = cluster.shard(shard).in_sync_disks_size() - 1; place >= 0; --place) {
+    const pb::ReplicaDisk& disk = cluster.shard(shard).in_sync_disks(place);
+    if (!AtHome(cluster, disk) || !AnyTwin(cluster, shard, disk, at_hand)) continue;
+    const bool is_bad = SettledReplica(cluster, shard, disk.server()) != nullptr
+                            ? !HasData(cluster, shard, disk)
+                            : StaysUnreadable(cluster, shard, disk.server());
+    if (is_bad) state.ForgetDisk(shard, place);
+  }
+}
+
 // A server runs in one place, so at most one of its twins counts as having data.
 Census CountDisks(const Cluster& cluster, ShardId shard) {
   const auto has_data = [&](const pb::ReplicaDisk& disk) { return HasData(cluster, shard, disk); };
@@ -264,6 +278,7 @@ void ReviewRecovery(MasterState& state, ShardId shard) {
   state.SetYields(shard, !cluster.config(shard).has_primary() && MustYield(cluster, shard));
   bool present = cluster.shard(shard).in_sync_disks().empty() || AnyMemberReports(cluster, shard);
   if (!cluster.config(shard).has_primary()) {
+    ForgetBadDisksWithTwins(state, shard);
     const Census census = CountDisks(cluster, shard);
     ChooseLeader(state, shard, census);
     present |= census.coming > 0;

@@ -301,6 +301,11 @@ void MasterState::RecordInSyncDisks(ShardId id) {
   }
 }
 
+void MasterState::ForgetDisk(ShardId id, int place) {
+  shard(id).mutable_in_sync_disks()->DeleteSubrange(place, 1);
+  store_.SaveSoon();
+}
+
 void MasterState::Withdraw(ServerId id) {
   const pb::Member member = cluster_.Newest(id);
   for (const ShardId held : cluster_.map.ShardsOf(id)) {

@@ -90,6 +90,8 @@ class MasterState {
   // While a replica is in sync alone, nothing beyond `index` can be committed.
   void SetCommitBound(ShardId id, uint64_t index);
   void LiftCommitBound(ShardId id);
+  // Takes the disk at this place off the shard's in-sync disks.
+  void ForgetDisk(ShardId id, int place);
   void SetYields(ShardId id, bool yields) { observed_.shards[id].yields = yields; }
   void SetRecovery(ShardId id, Recovery next) { observed_.shards[id].recovery = std::move(next); }
   void NoteShardHeard(ShardId id) { observed_.shards[id].heard = true; }
