@@ -122,7 +122,9 @@ class Feed::Impl {
       next_reader_.wait_for(kBriefSeek);
     }
     const auto found = [this] { return next_reader_.wait_for(0s) == std::future_status::ready; };
+    worker_->Use([](Session& session) { session.SetAwaitsSeek(true); });
     worker_->Idle([&](const Session&) { return found(); });
+    worker_->Use([](Session& session) { session.SetAwaitsSeek(false); });
     if (!found()) return;
     broken_ = true;
     OpenSplit();

@@ -12,10 +12,10 @@ namespace nightjar {
 template <typename T>
 T CheckInput(Worker& worker, absl::StatusOr<T> result) {
   const absl::Status& status = result.status();
-  if (!status.ok() && !IsTransient(status) && !absl::IsNotFound(status) &&
-      !absl::IsPermissionDenied(status)) {
-    worker.Fail(std::string(status.message()));
+  if (absl::IsNotFound(status) || absl::IsPermissionDenied(status)) {
+    worker.FailAttempt(std::string(status.message()));
   }
+  if (!status.ok() && !IsTransient(status)) worker.Fail(std::string(status.message()));
   return ValueOrThrow(std::move(result));
 }
 

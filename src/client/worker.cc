@@ -102,6 +102,11 @@ void Worker::Fail(const std::string& message) {
   throw Error(message);
 }
 
+void Worker::FailAttempt(const std::string& message) {
+  Use([&](Session& session) { session.FailAttempt(message); });
+  Fail(message);
+}
+
 Grant::State Worker::PeekGrant(uint64_t sequence, pb::Split& split) {
   return Use([&](Session& session) {
     if (session.BeyondLastSplit(sequence)) return Grant::State::kNoMore;

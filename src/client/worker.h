@@ -35,6 +35,7 @@ class Worker final : private Node {
   // `condition` holds. It is tested on either thread, with the session locked.
   bool Await(const Condition& condition, Time deadline = Time::max());
   [[noreturn]] void Fail(const std::string& message);
+  [[noreturn]] void FailAttempt(const std::string& message);
 
   // The state of a split's grant. `split` is filled in if it is granted.
   Grant::State PeekGrant(uint64_t sequence, pb::Split& split);

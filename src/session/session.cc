@@ -68,6 +68,10 @@ class SessionImpl final : public Session {
     if (failure_.empty()) failure_ = message.empty() ? "the worker gave up" : AsUtf8(message);
     master_.ReportSoon();
   }
+  void FailAttempt(const std::string& message) override {
+    may_be_local_ |= failure_.empty();
+    Fail(message);
+  }
 
   bool joined() const override { return joined_; }
   bool retired() const override { return resume_.retired; }
@@ -125,6 +129,10 @@ class SessionImpl final : public Session {
     if (!sought_for_) sought_for_.emplace();
   }
   void NoteSeekEnded() override { sought_for_.reset(); }
+  void SetAwaitsSeek(bool awaits) override {
+    awaits_seek_ = awaits;
+    if (awaits && !sought_for_) sought_for_.emplace();
+  }
   StepNumber saved_steps() const override { return outbox_.saved_steps; }
   StepNumber SavedAt(ShardId shard) const override { return links_.all()[shard].saved_steps(); }
   void HurrySaves() override { outbox_.hurried_steps = next_step(); }
@@ -266,7 +274,8 @@ class SessionImpl final : public Session {
   void TimeProgress(Time now) {
     const Duration passed = now - std::exchange(polled_at_, now);
     if (was_waiting_) waited_ += passed;
-    if (!was_waiting_ && sought_for_) *sought_for_ += passed;
+    const bool only_seeks = awaits_seek_ && !AwaitsSaves();
+    if ((!was_waiting_ || only_seeks) && sought_for_) *sought_for_ += passed;
     was_waiting_ = joined_ && Waiting();
     for (auto& [id, open] : outbox_.reads) {
       if (id <= outbox_.released_read && !open.asked_at) open.asked_at = now;
@@ -504,6 +513,7 @@ class SessionImpl final : public Session {
     for (const Duration wait : sole_waits_) report.add_sole_wait_ms(ToMilliseconds(wait));
     report.set_done(Done());
     report.set_failure(failure_);
+    report.set_may_be_local(may_be_local_);
     report.set_input_refused(input_refused_);
     for (const std::string& location : damaged_) report.add_damaged(location);
     return report;
@@ -534,6 +544,7 @@ class SessionImpl final : public Session {
   Time polled_at_;
   std::optional<Time> progressed_at_;   // Absent while the caller waits, or has nothing to do.
   std::optional<Duration> sought_for_;  // The empty steps of a seek would hide that it hangs.
+  bool awaits_seek_ = false;
   mutable bool answer_sought_ = false;  // In vain, since the last poll.
   Time sought_until_;
   Duration computed_{};
@@ -553,6 +564,7 @@ class SessionImpl final : public Session {
   bool own_parser_ = false;
   bool finished_ = false;
   std::string failure_;
+  bool may_be_local_ = false;
   bool input_refused_ = false;
   std::optional<SessionEnd> end_;
 };

@@ -47,6 +47,8 @@ class Session : public Node {
   // Not empty once the job cannot go on. From then the session only tells the master so.
   virtual const std::string& failure() const = 0;
   virtual void Fail(const std::string& message) = 0;
+  // Likewise, but another attempt may get further, since this machine may be to blame.
+  virtual void FailAttempt(const std::string& message) = 0;
 
   // True once every shard has said where to resume. The calls below need this.
   virtual bool joined() const = 0;
@@ -99,6 +101,8 @@ class Session : public Node {
   // The master does not count such a step as progress.
   virtual void NoteSeekingStep(StepNumber step) = 0;
   virtual void NoteSeekEnded() = 0;
+  // While the caller waits for its seek, it does not wait for the job, whatever reads are pending.
+  virtual void SetAwaitsSeek(bool awaits) = 0;
   // Null until granted, and again once saved steps have passed it.
   virtual const pb::Split* Granted(uint64_t sequence) const = 0;
   // The master has said that this task gets no split with this number.

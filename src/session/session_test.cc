@@ -166,6 +166,24 @@ TEST_F(SessionTest, AReadIsAWaitOnlyWhileTheCallerLooksForItsAnswer) {
   EXPECT_LE(reports_.back().unaided_ms(), 10);
 }
 
+TEST_F(SessionTest, AParkedReadExcusesASeekOnlyOnceTheCallerHasStoppedWaitingForThat) {
+  Join();
+  const ReadId read = StartRead();
+  session_->SendReads();
+  const auto look_for_20s = [&] {
+    for (int look = 0; look < 200; ++look) {
+      ASSERT_FALSE(session_->Answered(read));
+      Sent(100ms);
+    }
+  };
+  session_->SetAwaitsSeek(true);
+  look_for_20s();
+  EXPECT_GE(reports_.back().unaided_ms(), 19'000);
+  session_->SetAwaitsSeek(false);
+  look_for_20s();
+  EXPECT_LE(reports_.back().unaided_ms(), 21'000);
+}
+
 TEST_F(SessionTest, ASteadyStepCostsOneRequestForEachShard) {
   Join();
   for (StepNumber step = 0; step < 100; ++step) {

@@ -132,6 +132,9 @@ Duration Liveness::PatienceWith(Slot slot) const {
 
 std::optional<Verdict> Liveness::Judge(Slot slot) const {
   if (!cluster_.attempt(slot).has_machine()) return std::nullopt;
+  if (!slot.is_server() && cluster_.workers[slot.id].report.may_be_local()) {
+    return Verdict{pb::Replacement::CRASHED, cluster_.workers[slot.id].report.failure()};
+  }
   if (auto verdict = JudgeExit(slot)) return verdict;
   const ProcessView& view = cluster_.view(slot);
   const MachineView& machine = *cluster_.MachineOf(slot);

@@ -392,7 +392,9 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
   if (ExceedsGrants(cluster_, id, report.known_splits())) {
     state_.FailOutdated(absl::StrCat("task ", id, " holds splits that it was never granted"));
   }
-  if (!report.failure().empty()) {
+  if (report.may_be_local()) {
+    state_.RequestReview();
+  } else if (!report.failure().empty()) {
     const std::string cause = absl::StrCat("task ", id, ": ", report.failure());
     report.input_refused() ? state_.RefuseInput(cause) : state_.Fail(cause);
   }
