@@ -11,25 +11,28 @@ shift 2
 # only ext4 applies it to the rename that puts a file in place.
 mounted=$(findmnt -no FSTYPE,OPTIONS -T "$dir/files/models" | tail -n 1)
 dav='dav_methods PUT DELETE MOVE; create_full_put_path on;'
-writes=$dav behind='' sync=''
+writes=$dav behind='' sync='' conf=$dir/nginx.conf parent=()
 if ! [[ $mounted =~ [\ ,]sync(,|$) ]] &&
   ! { [[ $mounted == ext4\ * ]] && find "$dir/files/models" "$dir/uploads" -type d -exec chattr +S {} +; }; then
   # Otherwise writes go through a second server, whose reply has the first one ask for a sync.
   syncer=$(dirname "$(realpath "$0")")/sync_writes.py
-  cd "$dir" # A socket's path must be short.
-  rm -f dav.sock sync.sock
-  if python3 "$syncer" "$dir/files" sync.sock $$; then
+  # Each start has a folder of its own, so that it cannot disturb a server that is running.
+  own=$(mktemp -d "$dir/run.XXXXXX")
+  exec 9< "$own"
+  sockets=/proc/self/fd/9 # A socket's path must be short.
+  if python3 "$syncer" "$dir/files" "$sockets/sync.sock"; then
+    conf=$own/nginx.conf parent=(python3 "$syncer" "$dir/files" "$sockets/sync.sock")
     writes='if ($request_method !~ ^(GET|HEAD)$) { proxy_pass http://dav; }'
     behind="
-  upstream dav { server unix:dav.sock; }
-  upstream sync { server unix:sync.sock; }
+  upstream dav { server unix:$sockets/dav.sock; }
+  upstream sync { server unix:$sockets/sync.sock; }
   proxy_http_version 1.1;
   proxy_request_buffering off;
   proxy_ignore_client_abort on;
   proxy_read_timeout 300s;
   proxy_set_header Host \$http_host;
   server {
-    listen unix:dav.sock backlog=4096;
+    listen unix:$sockets/dav.sock backlog=4096;
     root $dir/files;
     $dav
     add_header X-Accel-Redirect /.sync;
@@ -42,6 +45,7 @@ if ! [[ $mounted =~ [\ ,]sync(,|$) ]] &&
       proxy_set_header Written $request_uri;
     }'
   else
+    rm -r "$own"
     echo "$0: a loss of power can damage a new model, unless $dir is mounted with -o sync" >&2
   fi
 fi
@@ -53,7 +57,7 @@ if [ $# -gt 0 ]; then
   done
   redirect='if ($home) { return 307 http://$home$request_uri; }'
 fi
-cat > "$dir/nginx.conf" <<END
+cat > "$conf" <<END
 daemon off;
 user $(id -un);
 pid $dir/nginx.pid;
@@ -86,4 +90,4 @@ http {
   $behind
 }
 END
-exec nginx -e stderr -c "$dir/nginx.conf"
+exec "${parent[@]}" nginx -e stderr -c "$conf"

@@ -1,19 +1,30 @@
 #!/usr/bin/env python3
 """Syncs what nginx has just written, for storage.sh. nginx answers its client only afterwards.
 
-Usage: sync_writes.py ROOT SOCKET PID
+Usage: sync_writes.py ROOT SOCKET [NGINX...]
 
-Returns once it listens, and serves in the background until the process PID has ended.
+Runs the command NGINX, passes signals on to it, and serves until it ends. Neither outlives the
+other, since nginx alone would refuse every write. Then removes the folder that holds SOCKET.
+Without a command, only checks that it could serve.
 """
 
 from __future__ import annotations
 
+import contextlib
+import ctypes
 import os
+import shutil
+import signal
+import subprocess
 import sys
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from socketserver import ThreadingUnixStreamServer
 from urllib.parse import unquote, urlsplit
+
+PR_SET_PDEATHSIG = 1
+PR_SET_CHILD_SUBREAPER = 36
+PASSED_ON = (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGUSR1)
 
 
 def sync(root: Path, url: str) -> None:
@@ -31,7 +42,7 @@ def sync(root: Path, url: str) -> None:
             os.close(file)
 
 
-def serve(root: Path, socket: str, owner: int) -> None:
+def listen(root: Path, socket: Path) -> ThreadingUnixStreamServer:
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             # After a failure there is no reply, and nginx says 502.
@@ -44,15 +55,50 @@ def serve(root: Path, socket: str, owner: int) -> None:
     class Server(ThreadingUnixStreamServer):
         daemon_threads = True
         request_queue_size = 4096
+        timeout = 0.1
 
-        def service_actions(self) -> None:
-            if not Path(f"/proc/{owner}").exists():
-                sys.exit()
+    return Server(str(socket), Handler)
 
-    server = Server(socket, Handler)
-    if os.fork() == 0:
-        server.serve_forever(poll_interval=0.1)
+
+def prctl(option: int, value: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).prctl(option, ctypes.c_ulong(value)) != 0:
+        raise OSError(ctypes.get_errno(), "prctl failed")
+
+
+def kill_children() -> None:
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if b"\nPPid:\t%d\n" % os.getpid() in (process / "status").read_bytes():
+                os.kill(int(process.name), signal.SIGKILL)
+
+
+def serve_beside(server: ThreadingUnixStreamServer, command: list[str]) -> int:
+    """Returns the command's exit code, as a shell would."""
+    nginx = subprocess.Popen(
+        command, close_fds=False, preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
+    )
+    for number in PASSED_ON:
+        signal.signal(number, lambda received, _: nginx.send_signal(received))
+    while nginx.poll() is None:
+        server.handle_request()
+    if nginx.returncode >= 0:
+        return nginx.returncode
+    kill_children()
+    return 128 - nginx.returncode
+
+
+def main(root: Path, socket: Path, command: list[str]) -> int:
+    # If nginx's master is killed, its workers become children of this process.
+    prctl(PR_SET_CHILD_SUBREAPER, 1)
+    server = listen(root, socket)
+    if not command:
+        socket.unlink()
+        return 0
+    try:
+        return serve_beside(server, command)
+    finally:
+        shutil.rmtree(socket.parent.resolve(), ignore_errors=True)
 
 
 if __name__ == "__main__":
-    serve(Path(sys.argv[1]), sys.argv[2], int(sys.argv[3]))
+    sys.exit(main(Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3:]))
