@@ -185,6 +185,11 @@ absl::Status MoveWebBlob(const std::string& from, const std::string& to, bool on
   return HttpBackend().Move(from, to, once_per_name);
 }
 
+absl::Status RemoveWebFolder(const std::string& folder) {
+  NJ_CHECK(IsWebUrl(folder));
+  return HttpBackend().Delete(folder + "/");
+}
+
 absl::Status OfferWebBlob(const std::string& url, uint64_t size) {
   NJ_CHECK(IsWebUrl(url));
   return HttpBackend().Offer(url, size);

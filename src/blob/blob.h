@@ -132,6 +132,9 @@ absl::StatusOr<std::string> LocateWebBlob(const std::string& url);
 absl::Status MoveWebBlob(const std::string& from, const std::string& to,
                          bool once_per_name = false);
 
+// kNotFound if the web server says that it has no such folder.
+absl::Status RemoveWebFolder(const std::string& folder);
+
 // Asks a web server whether it would take a file of this size, without sending one.
 absl::Status OfferWebBlob(const std::string& url, uint64_t size);
 

@@ -223,8 +223,12 @@ absl::Status RemoteBackend::Offer(const std::string& url, uint64_t size) {
   return absl::IsCancelled(status) ? absl::OkStatus() : status;
 }
 
+absl::Status RemoteBackend::Delete(const std::string& url) {
+  return Fetch(MakeRequest(url, "DELETE")).status();
+}
+
 absl::Status RemoteBackend::Remove(const std::string& url) {
-  const absl::Status status = Fetch(MakeRequest(url, "DELETE")).status();
+  const absl::Status status = Delete(url);
   return absl::IsNotFound(status) ? absl::OkStatus() : status;
 }
 

@@ -22,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kTries = 20;
+constexpr int kSealTries = 3;
 constexpr int64_t kSealSeconds = int64_t{7} * 24 * 3600;  // No request is on its way for so long.
 
 absl::StatusOr<bool> ReadAndDecide(const std::string& url, const SwapDecision& decide) {
@@ -96,13 +97,19 @@ absl::Status TryLocalSwap(const fs::path& path, std::string_view contents,
 }
 
 // Puts an empty file in the folder's place. From then on, no request can create anything in it.
+// A server that removes no folders can still be used, though without this protection.
 absl::Status SealWebFolder(const std::string& folder) {
-  const absl::Status removed = RemoveBlob(folder + "/");
-  // A server that removes no folders can still be used, though without this protection.
-  if (!removed.ok()) return IsTransient(removed) ? removed : absl::OkStatus();
-  const absl::Status sealed = WriteBlob(folder, "");
-  // A repeated PUT has made the folder again.
-  return absl::IsInvalidArgument(sealed) ? absl::AbortedError(sealed.message()) : sealed;
+  for (int tries = 0; tries < kSealTries; ++tries) {
+    const absl::Status removed = RemoveWebFolder(folder);
+    if (IsTransient(removed)) return removed;
+    if (!removed.ok() && !absl::IsNotFound(removed)) return absl::OkStatus();
+    const absl::Status sealed = WriteBlob(folder, "");
+    if (!absl::IsInvalidArgument(sealed)) return sealed;
+    // A repeated PUT has made the folder again.
+    if (removed.ok()) return absl::AbortedError(sealed.message());
+    // After a 404 that may be so too, if the DELETE was repeated as well.
+  }
+  return absl::OkStatus();  // The server says 404 for a folder that it keeps.
 }
 
 // When the upload began, in Unix seconds, if this is the URL of its folder or of its seal.
