@@ -174,3 +174,10 @@ No rule bounds it, and a slower link can still break the promise now and then. A
 
 **Slower disks.** A server's three replicas share its disk, so a commit takes three writes, and a step may wait for one commit and then its own. That is 24 s at 4 s a write, and 36 s at 6 s.
 A lost worker's successor needs a fence, a Hello and a step committed in turn. So `two-slower-disks` and `two-slow-disks-and-a-lost-worker` stay open: they need fewer writes or commits, and not more patience.
+
+### Other ways in which the scenario has failed
+
+- **A healthy server was `unreachable`.** That was [TCP recovering from losses](bugs/congested-link-replaces-server.md), and is fixed.
+- **A worker was `hung` after 6.2 s,** in one of 42 runs that went six at a time on six cores of a busy host. That run left no evidence, so we ran eight at a time and had each worker list its threads once a step had taken 1.5 s.
+  In 192 of 193 lists a thread could run, and in none was a read pending. The threads that we followed got 3 to 6% of a core, mostly for page faults, and the longest such step took over 5.3 s.
+  The scenario's agent claims 16 cores, so the master sees no crowding and allows none. We left this: a worker that gets so little of a core is rightly moved. Excusing its time in the run queue would need a bound of its own.
