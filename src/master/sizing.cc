@@ -34,8 +34,9 @@ Needs::Needs(const pb::JobSpec& job)
       worker_memory(WorkerBytes(job)) {}
 
 uint64_t Needs::ServersOn(const pb::AgentReport& machine) const {
-  return std::min(machine.memory_bytes() / std::max<uint64_t>(server_memory, 1),
-                  machine.disk_bytes() / std::max<uint64_t>(server_disk, 1));
+  return std::min({machine.memory_bytes() / std::max<uint64_t>(server_memory, 1),
+                   machine.disk_bytes() / std::max<uint64_t>(server_disk, 1),
+                   PortsForServers(machine)});
 }
 
 uint64_t MachineRoom::WorkersBeside(uint64_t servers, const Needs& needs) const {

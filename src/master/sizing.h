@@ -12,13 +12,17 @@ namespace nightjar {
 struct Needs {
   explicit Needs(const pb::JobSpec& job);
 
-  // For how many servers the machine has both memory and disk.
+  // For how many servers the machine has memory, disk and ports.
   uint64_t ServersOn(const pb::AgentReport& machine) const;
 
   uint64_t server_memory;
   uint64_t server_disk;  // For two snapshots, and the shortest log that is kept between them.
   uint64_t worker_memory;
 };
+
+inline uint64_t PortsForServers(const pb::AgentReport& machine) {
+  return machine.server_ports() == 0 ? UINT32_MAX : machine.server_ports();
+}
 
 // What one machine can give a job.
 struct MachineRoom {

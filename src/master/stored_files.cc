@@ -131,4 +131,16 @@ bool NeedsTwin(const pb::MasterState& state, ServerId server, const std::string&
          });
 }
 
+bool ShareExposedShard(const pb::MasterState& state, ServerId server, ServerId peer,
+                       const std::set<std::string>& away) {
+  return std::ranges::any_of(state.shards(), [&](const pb::ShardState& shard) {
+    std::vector<pb::ReplicaDisk> disks(shard.in_sync_disks().begin(), shard.in_sync_disks().end());
+    if (!IncludeServer(disks, server) || !IncludeServer(disks, peer)) return false;
+    std::erase_if(disks, [&](const pb::ReplicaDisk& disk) {
+      return disk.server() == server || away.contains(AgentOf(state, disk));
+    });
+    return !IncludePair(disks);
+  });
+}
+
 }  // namespace nightjar

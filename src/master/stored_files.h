@@ -30,5 +30,8 @@ bool HasTwin(const pb::MasterState& state, ServerId server, const std::string& a
 // disks that it recovers from.
 bool NeedsTwin(const pb::MasterState& state, ServerId server, const std::string& agent,
                const std::set<std::string>& away);
+// The two have a shard in common which cannot spare the server's files.
+bool ShareExposedShard(const pb::MasterState& state, ServerId server, ServerId peer,
+                       const std::set<std::string>& away);
 
 }  // namespace nightjar

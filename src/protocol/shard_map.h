@@ -54,6 +54,11 @@ class ShardMap {
   // Peers are different servers that share a shard.
   bool ArePeers(ServerId a, ServerId b) const;
   std::vector<ServerId> PeersOf(ServerId server) const;
+  // Whether two peers on one machine can help a shard that is short of machines. With two replicas,
+  // their common shard would be left with one, and servers of the same shards gain nothing.
+  bool PeersMayShare() const {
+    return replicas_per_server() > 2 && replicas_per_server() < shards_;
+  }
 
  private:
   uint32_t shards_;

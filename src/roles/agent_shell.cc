@@ -24,6 +24,7 @@
 #include "roles/link_trial.h"
 #include "roles/memory_warmer.h"
 #include "roles/own_address.h"
+#include "roles/parcels.h"
 #include "roles/suspended_watch.h"
 #include "store/agent_folder.h"
 #include "store/cancellations.h"
@@ -124,6 +125,8 @@ class AgentShell : public Node, public AgentHost {
     setup.on_master_listens = [this] { agent_.OnMasterListens(); };
     setup.before_work = [this] { warmer_ = {}; };
     handover_.OnJoin(job.job());
+    loop_->Run(
+        kParcelLane, [this, id = job.job()] { RemoveHalfCopies(setup_.folder, id); }, [] {});
     joined_ = job;
     return children_.emplace(*loop_, std::move(setup), job);
   }
@@ -324,6 +327,11 @@ absl::StatusOr<pb::AgentReport> DescribeOffer(const AgentOptions& options,
   machine.set_runs_workers(options.runs_workers);
   machine.set_runs_servers(options.runs_servers);
   machine.set_whole_cluster(options.whole_cluster);
+  if (options.listen.first_port() != 0) {
+    const auto ports = static_cast<int>(options.listen.last_port() - options.listen.first_port());
+    // With the master role, one is the agent's own and one is for a master.
+    machine.set_server_ports(std::max(ports + 1 - (options.runs_master ? 2 : 0), 1));
+  }
   if (!options.whole_cluster && (options.runs_master || options.runs_servers)) {
     machine.set_open_files(OpenFileLimit());
   }

@@ -61,7 +61,13 @@ std::string HomeOf(const pb::MasterState& state, ServerId server) {
 // A peer would have to run there. One whose files there are only a spare twin would not.
 bool IsNeededByPeer(const pb::JobSpec& job, const pb::MasterState& state, const Search& search,
                     const std::string& agent) {
-  return std::ranges::any_of(ShardMap(job).PeersOf(search.server), [&](ServerId peer) {
+  const ShardMap map(job);
+  return std::ranges::any_of(map.PeersOf(search.server), [&](ServerId peer) {
+    // A small ring may have no machine without a peer.
+    if (search.for_twin && map.PeersMayShare() &&
+        !ShareExposedShard(state, search.server, peer, search.away)) {
+      return false;
+    }
     return !search.moved.contains(peer) && ExpectsFilesOn(state, peer, agent) &&
            (HomeOf(state, peer) == agent || !HasTwin(state, peer, agent, search.away));
   });

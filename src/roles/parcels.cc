@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kParcelBytes = 4 << 20;
 constexpr Duration kReceiptPatience = 15s;
+constexpr char kIncoming[] = "-incoming";
 
 absl::Status Deliver(const pb::Parcel& parcel, const std::string& secret,
                      const std::string& candidate) {
@@ -145,7 +146,7 @@ absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel) {
   const bool is_repeat = HasFolderFor(state, parcel);
   if (is_repeat && IsBlockedByOldFiles(state, parcel)) return OtherFiles();
   const std::filesystem::path place = state.server(parcel.job(), parcel.server());
-  const std::filesystem::path copies = absl::StrCat(place.string(), "-incoming");
+  const std::filesystem::path copies = absl::StrCat(place.string(), kIncoming);
   const std::filesystem::path incoming =
       copies / absl::StrCat(parcel.copy(), is_repeat ? "-compared" : "");
   std::error_code ignored;
@@ -158,6 +159,14 @@ absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel) {
                                              : AppendParcel(incoming / parcel.file(), parcel);
   if (parcel.has_files() || !status.ok()) std::filesystem::remove_all(copies, ignored);
   return status;
+}
+
+void RemoveHalfCopies(const StateFolder& state, const std::string& job) {
+  std::error_code ignored;
+  std::filesystem::directory_iterator entry(state.server(job, 0).parent_path(), ignored);
+  for (; entry != std::filesystem::directory_iterator(); entry.increment(ignored)) {
+    if (entry->path().string().ends_with(kIncoming)) std::filesystem::remove_all(*entry, ignored);
+  }
 }
 
 }  // namespace nightjar

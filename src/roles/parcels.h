@@ -20,4 +20,7 @@ bool IsBlockedByOldFiles(const StateFolder& state, const pb::Parcel& parcel);
 // was handed over since the job's last run counts as the copy, if it has the same bytes.
 absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel);
 
+// Removes what copies of this job's servers left when they were broken off.
+void RemoveHalfCopies(const StateFolder& state, const std::string& job);
+
 }  // namespace nightjar

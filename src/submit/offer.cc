@@ -100,6 +100,21 @@ uint64_t ServersThatFit(const pb::JobSpec& job, const pb::AgentReport& machine, 
       machine.whole_cluster() ? ShardMap(job).servers() : MostServersOnAMachine(job));
 }
 
+// Too few machines are not for this to explain.
+absl::Status CheckPorts(const pb::JobSpec& job, const Offer& offer) {
+  uint64_t usable = 0;
+  bool is_limited = false;
+  for (const pb::AgentReport& machine : offer) {
+    if (!machine.runs_servers()) continue;
+    usable += std::min<uint64_t>(PortsForServers(machine), MostServersOnAMachine(job));
+    is_limited |= PortsForServers(machine) < MostServersOnAMachine(job);
+  }
+  if (!is_limited || usable >= ShardMap(job).servers()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrCat(
+      "the job has ", ShardMap(job).servers(), " servers, and the agents have ports for ", usable,
+      ". Widen their --ports, or lower --servers"));
+}
+
 absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_disk) {
   uint64_t room = 0, servers_that_fit = 0;
   for (const pb::AgentReport& machine : offer) {
@@ -262,14 +277,14 @@ bool CanSpreadReplicas(const pb::JobSpec& job, const Offer& offer) {
   constexpr uint32_t kSpareMachines = 3;
   // A backup displaces workers, so only a few of their machines count as free.
   constexpr double kShareOfWorkersMachines = 0.25;
+  pb::JobSpec spread = job;
+  spread.set_spread_replicas(true);
   // In a ring with two replicas, a lost server needs a machine apart from both its neighbours, so
   // the job could stand still with two machines left. Spread replicas need only those two.
   if (job.replicas() == 2 && job.servers() > 2 &&
       std::ranges::none_of(offer, &pb::AgentReport::whole_cluster)) {
-    return true;
+    return CheckPorts(spread, offer).ok();
   }
-  pb::JobSpec spread = job;
-  spread.set_spread_replicas(true);
   const Needs needs(spread);
   double machines = 0;
   for (const pb::AgentReport& machine : offer) {
@@ -302,6 +317,7 @@ absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer) {
     if (machine.open_files() == 0) continue;
     NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job, machine.open_files(), "agent " + machine.name()));
   }
+  NJ_RETURN_IF_ERROR(CheckPorts(job, offer));
   NJ_RETURN_IF_ERROR(CheckRoom(job, offer, /*with_disk=*/false));
   NJ_RETURN_IF_ERROR(CheckRoom(job, offer, /*with_disk=*/true));
   return CheckRoomForWorkers(job, offer);

@@ -52,6 +52,17 @@ TEST(OfferTest, TwoReplicasAreSpreadOnAnyCluster) {
   EXPECT_FALSE(CanSpreadReplicas(job, offer));
 }
 
+TEST(OfferTest, EachServerNeedsAPort) {
+  pb::JobSpec job = FullNight();
+  job.set_replicas(2);
+  job.set_servers(4);
+  Offer offer = OfferOf(0, 4, true);
+  for (pb::AgentReport& machine : offer) machine.set_server_ports(1);
+  EXPECT_FALSE(CanSpreadReplicas(job, offer));
+  job.set_servers(6);
+  EXPECT_THAT(CheckFits(job, offer).ToString(), testing::HasSubstr("have ports for 4"));
+}
+
 TEST(OfferTest, ALargeMachineDoesNotMakeUpForSmallOnes) {
   pb::JobSpec job = FullNight();
   job.set_servers(3);

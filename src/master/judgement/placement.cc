@@ -113,7 +113,7 @@ bool AreBothAtHome(const Cluster& cluster, ServerId server, ServerId peer, Machi
       });
     });
   };
-  return cluster.PeersMayShare() && is_home(server) && is_home(peer);
+  return cluster.map.PeersMayShare() && is_home(server) && is_home(peer);
 }
 
 bool IsSound(const Cluster& cluster, const MachineView& machine) {
@@ -262,7 +262,7 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
 std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
   const Slot slot = Slot::Server(server);
   // A first attempt is in sync from the start, so no shard could leave it out.
-  if (!cluster_.PeersMayShare() || cluster_.attempt(slot).number() == 1) return std::nullopt;
+  if (!cluster_.map.PeersMayShare() || cluster_.attempt(slot).number() == 1) return std::nullopt;
   // With all its servers on one machine, a shard would have none left to place elsewhere.
   const auto confines_a_shard = [&](const MachineView& machine) {
     return std::ranges::any_of(cluster_.map.ShardsOf(server), [&](ShardId shard) {
@@ -400,6 +400,7 @@ bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot) {
 bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, const Needs& needs) {
   const pb::AgentReport& report = machine.report;
   if (report.whole_cluster()) return true;
+  if (slot.is_server() && after.servers > PortsForServers(report)) return false;
   if (report.memory_bytes() != 0 &&
       after.servers * needs.server_memory + after.workers * needs.worker_memory >
           report.memory_bytes()) {

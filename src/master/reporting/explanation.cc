@@ -29,7 +29,8 @@ std::string NeedsMachine(const Cluster& cluster, Slot slot) {
                            slot.Name(), agents);
   }
   return absl::StrFormat(
-      "%s needs a machine with %d MiB of memory, four times that of disk, and no other copy of its "
+      "%s needs a machine with %d MiB of memory, four times that of disk, a port, and no other "
+      "copy of its "
       "shards (agents: %d, copies of each shard: %d)",
       slot.Name(), (Needs(cluster.job).server_memory >> 20) + 1, agents, cluster.job.replicas());
 }

@@ -70,11 +70,6 @@ struct Cluster {
   pb::Member Newest(ServerId server) const;
   // Two different servers do, and it is not a local cluster's only one.
   bool ShareMachine(ServerId a, ServerId b) const;
-  // Whether that can help a shard that is down to one machine. With two replicas, the shard that
-  // two peers have in common would be left with one, and servers of the same shards gain nothing.
-  bool PeersMayShare() const {
-    return map.replicas_per_server() > 2 && map.replicas_per_server() < map.shards();
-  }
   // The server's newest attempt is kept out of the shard: see ReplicaDisk.withdrawn_attempt.
   bool IsWithdrawn(ShardId id, ServerId server) const;
   // The disk was copied from its server's newest attempt: see ReplicaDisk.stopped_attempt.

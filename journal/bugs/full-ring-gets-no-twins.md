@@ -1,0 +1,11 @@
+# A suspended ring of five servers on five machines got no twins
+
+**Found by** a model acting as an independent tester, at 3aead47. Two machines died 25 s apart, and the job could not go on.
+
+**Cause.** A twin never went to a machine with a peer, and in so small a ring all servers are peers.
+
+**Fix.** A twin avoids only the peers in shards that cannot spare it.
+
+**Cost.** None. Four servers on four machines still get no twins (`four-servers-get-no-twins.py`): after one loss, every pair that is left is the last of some shard. A twin would have to lie beside the only disk that can check it, and servers would have to be moved apart again at the resume. That was not built.
+
+**Test.** `tests/bugs/cluster/full-ring-gets-no-twins.py`, which fails without the fix.
