@@ -85,5 +85,5 @@ Thirty nights of 4,000 ratings by 3,000 users ended 20% above one job: the gradi
 | Up to half a step for *factors* whose mean square is under 0.1 | 8.6 | 4.6 | 1.99 | 0.91 | 0.22 |
 | **The same, under 1.2 times the L2** | 8.7 | 4.4 | | 0.91 | 0.14 |
 
-The last is in use; the tables above are from before it. It takes the month from 20% and 18% to 9% on two seeds, and ml-latest-small by time from 0.8768 to 0.8706.
+The last is in use, with [a lower threshold above rank 8](bugs/mf-small-nights-spoil-high-rank.md); the tables above are from before it. It takes the month from 20% and 18% to 9% on two seeds, and ml-latest-small by time from 0.8768 to 0.8706.
 The other real runs of the last section, and a history at rank 32, moved by at most 0.0005. No rule that we tried brought the month under 6%: its first nights' ratings meet factors that are noise, and are never seen again.

@@ -35,7 +35,10 @@ std::vector<float> YoungFactorGains(const pb::JobSpec& job, float restraint,
                                     std::span<const float> values) {
   constexpr float kRestraintOfNoise = 0.5F;
   constexpr size_t kSampledRatings = 1024;
-  const float grown = 1.2F * job.factor_l2();  // A mean square, which has the penalty's unit.
+  // A mean square, which has the penalty's unit. A high rank spreads the same tastes more thinly.
+  constexpr float kFittedRank = 8;
+  const float thinning = std::min(1.0F, kFittedRank / static_cast<float>(width - 1));
+  const float grown = 1.2F * job.factor_l2() * thinning;
   if (restraint >= kRestraintOfNoise || grown <= 0 || ids.empty()) return {};
   std::vector<float> squares(width);
   float sampled = 0;
