@@ -201,6 +201,20 @@ A date column alone was not refused at midnight in any form that we tried: const
 The default rate falls with the root of the width, which suits independent columns. The final model is up to 6% worse for it, but the gate compares the loss during training: a lucky first night and an unlucky second give `worse`, or `no-signal` above 1.
 Columns on the wrong rows give the same figures, so the cure lies in the rate, and has not been tried.
 
+**Wide nights and roll-outs.** Fixes for [2,000 columns](bugs/wide-night-refused-by-slices.md) and for [a column that fills up](bugs/filled-column-refused.md) let bad nights pass, and were undone.
+
+**A campaign's own day.** `slices` refuses 2 of the bench's 240 ordinary nights with `--seeds 0 20 --nights 12`. One campaign went from 12.6% clicks to 20.8%, and another from 23.8% to 10.4% (`tests/bugs/nights/campaigns-own-day-refused.py`).
+The bench moves each campaign's log odds by a deviation of 0.15 a day, and a large move now and then meets an unlucky count. A device that loses half its clicks looks the same, so the limits were left alone.
+
+**A column that changes every weekend.** A model acting as an independent tester found that `empty` and `unseen` refuse it every week, though the week before was accepted (`tests/bugs/nights/weekend-column-refused-every-week.py`).
+The record holds only the last night's profile of each column. Keeping the profiles from before and after an accepted change for 14 nights, and letting either excuse tonight, would cure that.
+It was not built: one accepted outage would then excuse the same outage on any day for two weeks, and each further one would renew that. Tying the excuse to the weekday needs dates, which a series may lack.
+
+**A number that drifts out of its buckets** is no refusal, but a miss, and the same tester found it (`tests/bugs/nights/drifting-number-outruns-its-buckets.py`). Cuts are chosen once, in the powers of two that the first night filled, so a later power of two is one bucket.
+In 80 nights with two drifting numbers, the loss above the truth rose from 1.3% to 3.0%, against 1.1% for a retraining on the last ten. A bucket's feature counts the cuts below it, so new cuts would change the meaning of stored weights and the hashes by which old nights are recognized.
+That needs a new model format, and was not built. A note when one bucket holds most rows would mend nothing, and was not added either.
+Leaving the column out for a night, so that it gets new cuts, ended in a refusal by `worse` when we tried it, so the manual advises a retraining.
+
 ## Cost of the comparison
 
 On 4M rows with 100M weights and 4 workers, on a loaded machine, the comparison first took 666,000 rows and added 2.4
@@ -220,7 +234,7 @@ A slice is a value that has at least 0.5% of the rows, a range of a number, an h
 24 equal stretches of it stand in for hours. Each is compared with the last eight nights, and refused if:
 
 - Its odds of a click, or its mean rating, have moved, both by itself and against the other rows. The factor allowed is 1.8 for a quarter of the rows, and 3.8 for 1%.
-- It is new, has 2% of the rows, and clicks five times more or less than any value of its column did, as a bot does.
+- It is new, has 2% of the rows, and clicks five times more or less than any value of its column did, as a bot does. A value's past that could be chance [counts for less](bugs/bot-passes-among-small-sites.md).
 - It is gone from a column of a few steady values that predicts the label, as when positions shift by one.
 
 `slices` also refuses a change in the weight of other rows against clicks, unless the click rate shows that the sampling changed with it.

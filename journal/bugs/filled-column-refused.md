@@ -1,11 +1,12 @@
-# A column was refused on the night on which its roll-out was complete
+# A column is refused on the night on which its roll-out is complete
+
+This is still open. Give `--accept slices`.
 
 **Found by** a model acting as an independent tester. A new column was empty in 80, 60, 40, 20 and then 0% of the rows, and `slices` refused that night and every later one.
 
-**Cause.** The empty value counted as one of the column's few steady values, which was then gone.
+**Cause.** The empty value counts as one of the column's few steady values, which is then gone. Sparing it always would pass a join that drops the rows without a match.
 
-**Fix.** It may go if it was dwindling: its last share was its lowest, and a third below its highest. Sparing it always would pass a join that drops the rows without a match.
+**Tried and undone.** It could go if it was dwindling: its last share was its lowest, and a third below its highest. That [also holds after a weekend](lost-join-passes-after-weekend.md), so a lost join was published, which is worse than this refusal.
+Asking for a fall on each of three nights has not been tried. It would still pass a lost join during a roll-out.
 
-**Cost.** A column that fills at once, after a steady share of empty values, still needs `--accept slices`.
-
-**Test.** `tests/bugs/nights/filled-column-refused.py`, and a case in `tests/cluster/test_gate_slices.py`, which fail without the fix.
+**Test.** `tests/bugs/nights/filled-column-refused.py`, which is expected to fail.

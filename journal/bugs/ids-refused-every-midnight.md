@@ -4,7 +4,7 @@
 
 **Cause.** `unseen` knew a column's values as steady, or as new in every job, from the last job alone.
 
-**Fix.** A column's profile counts the jobs that its values have lasted. Once two changes have been published, the next passes if it comes after as many jobs, give or take an eighth. That needs no clock, and serves weekly ids too.
+**Fix.** A column's profile counts the jobs that its values have lasted. Once two changes have been published, the next passes if it comes after as many jobs, give or take an eighth. That needs no clock, and serves weekly ids too. [Numbers are excluded](unit-change-passes-when-due.md).
 
 **Cost.** The first two changes are still refused (`tests/bugs/nights/ids-change-at-midnight.py`). In such a column, ids that are respelt just when they were due to change pass. The report gains `age` and `last_lifetime`.
 

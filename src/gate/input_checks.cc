@@ -97,8 +97,9 @@ bool IsSpreadNumber(const pb::ColumnProfile& column) {
 }
 
 // Ids may last a day of an hourly series, or a week of a nightly one. It takes two published
-// changes to show for how long, and a few jobs may be missed.
+// changes to show for how long, and a few jobs may be missed. A number's unit is never due.
 bool IsDueToChange(const pb::ColumnProfile& column) {
+  if (!column.frequent_shares().empty()) return false;
   const int64_t lifetime = column.last_lifetime();
   return lifetime > 0 && std::abs(column.age() - lifetime) <= lifetime / 8;
 }

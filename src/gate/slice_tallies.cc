@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 #include <utility>
 
-#include "base/bytes.h"
 #include "blob/parallel.h"
 #include "gate/profile.h"
 #include "input/encode/column_encoder.h"
@@ -108,24 +108,6 @@ SliceTallies TallyColumn(const pb::InputSpec& spec, const Rows& rows, size_t col
   return tallies;
 }
 
-// Keeps the `most` largest slices, after the column's totals.
-pb::Slices PackColumn(const StoredSlice& all, std::vector<StoredSlice> list, size_t most) {
-  std::ranges::sort(list, {}, [](const StoredSlice& s) { return std::pair(-s.rows, s.value); });
-  pb::Slices column;
-  if (list.size() > most) {
-    const double mean = std::max<double>(all.labels / all.rows, 1e-9);
-    const auto lift = [mean](const StoredSlice& s) {
-      return (s.labels + kPriorClicks) / (s.rows * mean + kPriorClicks);
-    };
-    const auto [lowest, highest] = std::ranges::minmax(std::span(list).subspan(most), {}, lift);
-    column.set_extremes(std::string(AsBytes<StoredSlice>(std::array{lowest, highest})));
-    list.resize(most);
-  }
-  list.insert(list.begin(), all);
-  column.set_tallies(std::string(AsBytes<StoredSlice>(list)));
-  return column;
-}
-
 }  // namespace
 
 uint32_t ColumnKey(const pb::InputSpec& spec, int column) {
@@ -158,9 +140,12 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
     for (const auto& [value, tally] : tallies) {
       if (tally.rows >= kFrequentShare * all.rows) list.push_back(stored(value, tally));
     }
-    return PackColumn(stored(0, all), std::move(list), most);
+    std::ranges::sort(list, {}, [](const StoredSlice& s) { return std::pair(-s.rows, s.value); });
+    list.resize(std::min(list.size(), most));
+    list.insert(list.begin(), stored(0, all));
+    return std::string(reinterpret_cast<const char*>(list.data()), list.size() * sizeof list[0]);
   };
-  std::vector<pb::Slices> columns(profile.columns_size() + (HasLists(spec) ? 1 : 0));
+  std::vector<std::string> columns(profile.columns_size() + (HasLists(spec) ? 1 : 0));
   const size_t most = std::max<size_t>(kSlicesOfANight / columns.size(), 2);
   ForEachInParallel(columns.size(), [&](size_t column) {
     columns[column] =
@@ -169,23 +154,19 @@ pb::Slices TallySlices(const pb::InputSpec& spec, const Rows& rows,
   }).IgnoreError();
   if (HasStretches(spec, rows, profile))
     columns.push_back(pack(kStretchesKey, stretches, kStretches));
-  for (const pb::Slices& column : columns) {
-    *slices.mutable_tallies() += column.tallies();
-    *slices.mutable_extremes() += column.extremes();
-  }
+  for (const std::string& column : columns) *slices.mutable_tallies() += column;
   return slices;
 }
 
 NightSlices UnpackSlices(const pb::Slices& slices) {
   NightSlices night;
-  for (ByteReader reader(slices.tallies()); const auto stored = reader.Take<StoredSlice>();) {
-    const auto [column, is_first] = night.try_emplace(stored->column);
-    (is_first ? column->second.all : column->second.values[stored->value]) = {stored->rows,
-                                                                              stored->labels};
-  }
-  for (ByteReader reader(slices.extremes()); const auto stored = reader.Take<StoredSlice>();) {
-    const auto column = night.find(stored->column);
-    if (column != night.end()) column->second.extremes.push_back({stored->rows, stored->labels});
+  const std::string& bytes = slices.tallies();
+  for (size_t at = 0; at + sizeof(StoredSlice) <= bytes.size(); at += sizeof(StoredSlice)) {
+    StoredSlice stored{};
+    std::memcpy(&stored, &bytes[at], sizeof stored);
+    const auto [column, is_first] = night.try_emplace(stored.column);
+    (is_first ? column->second.all : column->second.values[stored.value]) = {stored.rows,
+                                                                             stored.labels};
   }
   return night;
 }

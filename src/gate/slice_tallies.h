@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "nightjar/rows.h"
 #include "protocol/gate.pb.h"
@@ -17,10 +16,6 @@ constexpr int kNightsOfSlices = 8;
 constexpr uint32_t kStretches = 24;
 constexpr uint32_t kStretchesKey = 0;
 
-// The luckiest of many small slices must not set the range of a column's click rates, so each is
-// drawn towards the mean by this many clicks.
-constexpr double kPriorClicks = 5;
-
 // Weighted rows are scaled to the number of plain ones that would be as noisy.
 struct SliceTally {
   double rows = 0;
@@ -32,8 +27,6 @@ struct SliceTally {
 struct ColumnSlices {
   SliceTally all;
   std::map<uint32_t, SliceTally> values;  // The frequent ones, by the low bits of their features.
-  // Of those that a wide night had no room for, the two with the lowest and the highest labels.
-  std::vector<SliceTally> extremes;
 };
 using NightSlices = std::map<uint32_t, ColumnSlices>;  // By ColumnKey, or kStretchesKey.
 

@@ -9,7 +9,6 @@
 #include "gate/profile.h"
 #include "gate/slice_tallies.h"
 #include "input/encode/column_encoder.h"
-#include "input/encode/feature_hash.h"
 #include "model_io/metrics.h"
 
 namespace nightjar {
@@ -116,7 +115,7 @@ class ColumnJudge {
 
   // Campaigns end, but positions and devices do not. They are a few values that fill their column,
   // and that either have stayed for some nights, or take on each other's click rates when one goes.
-  void JudgeLostValue(uint32_t empty, std::vector<OddSlice>& odd) const {
+  void JudgeLostValue(std::vector<OddSlice>& odd) const {
     constexpr double kLargeShare = 0.03;
     constexpr size_t kMostValues = 32;
     constexpr size_t kSteadyNights = 3;
@@ -136,8 +135,6 @@ class ColumnJudge {
       }
       if (least == 0 && most >= kLargeShare) return;  // Its values come and go.
       filled += share_in(&last);
-      // A column that is being rolled out. Empty values that go at once may be rows lost in a join.
-      if (value == empty && share_in(&last) == least && least < most * 2 / 3) continue;
       if (least >= kLargeShare && share_in(&tonight_) < least / 10) lost += share_in(&last);
     }
     if (filled < 0.98 || lost == 0 || KnownValues().rows == 0) return;
@@ -245,19 +242,31 @@ class ColumnJudge {
     return Odd(value, slice, scale_.Deviance(own, 0), "it has had " + scale_.Show(usual));
   }
 
+  // The lowest and the highest that the column has shown. The luckiest of many small slices must
+  // not set them, so each is drawn towards the mean by some clicks. One that could be chance also
+  // keeps only the share of the column's spread that is beyond chance, as in James and Stein's
+  // estimator.
+  std::pair<double, double> RangeOfLifts() const {
+    constexpr double kPriorClicks = 5;
+    const auto by_chance = static_cast<double>(pooled_.size());
+    double spread = 0;
+    for (const auto& [value, pool] : pooled_) spread += scale_.Deviance(pool, 0);
+    const double real_share = spread > by_chance ? 1 - by_chance / spread : 0;
+    double lowest = 0;
+    double highest = 0;
+    for (const auto& [value, pool] : pooled_) {
+      const bool is_sure = scale_.Deviance(pool, 0) > kSureDeviance;
+      const double lift = scale_.Lift(pool, kPriorClicks) * (is_sure ? 1 : real_share);
+      lowest = std::min(lowest, lift);
+      highest = std::max(highest, lift);
+    }
+    return {lowest, highest};
+  }
+
   std::optional<OddSlice> JudgeNew(uint32_t value, const SliceTally& slice) const {
     const double share = slice.rows / tonight_.all.rows;
     if (share < kFloodShare || share > 1 - kFloodShare) return std::nullopt;
-    double lowest = 0;
-    double highest = 0;
-    const auto cover = [&](const Outcome& shown) {
-      lowest = std::min(lowest, scale_.Lift(shown, kPriorClicks));
-      highest = std::max(highest, scale_.Lift(shown, kPriorClicks));
-    };
-    for (const auto& [known, pool] : pooled_) cover(pool);
-    for (const ColumnSlices* night : past_) {
-      for (const SliceTally& extreme : night->extremes) cover(OutcomeOf(extreme, night->all));
-    }
+    const auto [lowest, highest] = RangeOfLifts();
     // Its distance is the lesser of those from tonight's other rows and from the usual mean.
     const Outcome now = OutcomeOf(slice, tonight_.all);
     const Outcome own{slice.rows, slice.labels, slice.rows * PastMean()};
@@ -376,8 +385,7 @@ void CheckSlices(const pb::InputSpec& spec, const pb::GatePlan& plan, ValueSpell
     if (before != nullptr && !before->grouped() && Predicts(*before, plan.parent().sample())) {
       const size_t found = odd.size();
       if (is_number) judge.JudgeUnit(odd);
-      const auto empty = static_cast<uint32_t>(HashText(ColumnSeed(name), ""));
-      if (odd.size() == found) judge.JudgeLostValue(empty, odd);
+      if (odd.size() == found) judge.JudgeLostValue(odd);
     }
   }
   if (!compared) return;

@@ -219,33 +219,3 @@ def test_the_loss_shown_is_the_weighted_mean(lab):
     line = lab.run("status", *job.where).stdout
     # The mean falls from 0.69 towards a constant's 0.33. The sum for each row is five times that.
     assert 0 < status["loss"] < 0.8 and 0 < float(re.search(r"loss ([\d.]+)", line)[1]) < 0.8
-
-
-def test_a_wide_night_knows_the_click_rates_of_the_values_that_it_does_not_list(lab):
-    def wide(day, sizes):
-        rng = np.random.default_rng(day)
-        site = rng.choice(len(sizes), 6000, p=np.array(sizes) / sum(sizes))
-        rates = np.array([0.02] * 9 + [0.3, 0.97])[site]
-        log = {f"c{n}": np.array(["a", "b"])[rng.integers(2, size=6000)] for n in range(700)}
-        log |= {"site": np.char.add("s", site.astype(str))}
-        return log | {"click": (rng.random(6000) < rates).astype(int)}
-
-    # Only the two largest sites are listed, and the one that clicks most becomes one of them.
-    assert night(lab, wide(1, [10] * 9 + [8]), "first") == (0, "")
-    code, reason = night(lab, wide(2, [10] * 9 + [8, 13]), "bad")
-    assert code == 2 and "'s10' in column 'site'" in reason
-    assert night(lab, wide(3, [10] * 9 + [12]), "second")[1] == ""
-
-
-@pytest.mark.parametrize("shares, lacks", [((0.7, 0.5, 0.3), False), ((0.3, 0.3, 0.3), True)])
-def test_empty_values_may_dwindle_but_not_go_at_once(lab, shares, lacks):
-    for day, share in enumerate([*shares, 0]):
-        rng = np.random.default_rng(day)
-        slot, blank = rng.integers(6, size=10_000), rng.random(10_000) < share
-        log = {"click": (rng.random(10_000) < 0.1 + 0.05 * slot).astype(int)}
-        log |= {"user": rng.integers(10**6, size=10_000)}
-        log |= {"slot": np.where(blank, "", np.char.add("k", slot.astype(str)))}
-        code, reason = night(lab, log, day)
-        assert (code, "lacks values" in reason) == (
-            (2, True) if lacks and not share else (0, False)
-        )

@@ -17,7 +17,6 @@ for night in 1, 2:
     rows = ([label, *row] for label, row in zip(click, letters, strict=True))
     write_csv(f"{night}.csv", ["click", *(f"c{column}" for column in range(width))], rows)
     options = ["--format", "csv", "--label", "click", "--init", "m", "--out", "m"]
-    options += ["--learning-rate", "0.001"]  # See alike-columns-unsettle-training.py.
     code, report, last = train("--data", f"{night}.csv", *options)
     if code != 0:
         finish(
