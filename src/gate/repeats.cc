@@ -236,6 +236,27 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
   return std::nullopt;
 }
 
+absl::Status SupplyMissingHistory(pb::JobRecord& record, const pb::InputPlan& input) {
+  pb::JobSpec& job = *record.mutable_spec();
+  if (job.has_inputs() || input.train().empty()) return absl::OkStatus();
+  // An earlier master may have published a version with this history's checksum.
+  absl::StatusOr<pb::InputHistory> history = ReadOwnHistory(job);
+  if (absl::IsNotFound(history.status()) || absl::IsDataLoss(history.status())) {
+    NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FilesOf(input.train()));
+    NJ_ASSIGN_OR_RETURN(pb::TrainedNight night, old_nights::FingerprintFiles(files));
+    night.set_job(job.id());
+    night.set_listing(record.input_digest());
+    night.set_settings(
+        DigestSettings({record.options().begin(), record.options().end()}, job.init_job()));
+    // Its parent is of that release too, and has no history to go before this night.
+    *history.emplace().add_nights() = std::move(night);
+    NJ_RETURN_IF_ERROR(WriteInputHistory(*history, job));
+  }
+  NJ_RETURN_IF_ERROR(history.status());
+  job.mutable_inputs()->set_history_checksum(ChecksumOf(*history));
+  return absl::OkStatus();
+}
+
 std::optional<pb::RepeatVerdict> TakeVerdict(const pb::JobSpec& job) {
   const absl::StatusOr<std::string> bytes = ReadBlob(VerdictUrl(job));
   pb::RepeatVerdict verdict;

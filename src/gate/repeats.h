@@ -4,6 +4,7 @@
 
 #include "input/plan/planner.h"
 #include "model_io/input_history.h"
+#include "protocol/records.pb.h"
 #include "protocol/status.pb.h"
 
 namespace nightjar {
@@ -25,6 +26,11 @@ inline constexpr char kPreviousSawHeldOut[] =
 absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
                                                               pb::InputPlan& input,
                                                               pb::Publication& publication);
+
+// Release 0.1.0 gave a job no history, so its night would be trained again. This stores one, as
+// 0.2.0 did for a night of many files, and notes its checksum in the record's spec. It leaves other
+// jobs alone. Blocks on storage. Any master of the job may call it, any number of times.
+absl::Status SupplyMissingHistory(pb::JobRecord& record, const pb::InputPlan& input);
 
 // For a job that has ended. If a verdict kept it from making a version, removes its files.
 std::optional<pb::RepeatVerdict> TakeVerdict(const pb::JobSpec& job);

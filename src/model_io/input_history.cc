@@ -50,6 +50,20 @@ uint64_t IdentifyFile(const BlobInfo& file) {
   return place << 32 | HashBytes(file.version, place + file.size) >> 32;
 }
 
+bool IsAboutPublishing(const std::string& option) {
+  return option == "out" || option == "init" || option == "no-publish";
+}
+
+uint64_t DigestSettings(const std::map<std::string, std::string>& options,
+                        const std::string& parent) {
+  std::string text = parent;
+  for (const auto& [name, value] : options) {
+    if (IsAboutPublishing(name) || name == "data" || name == "accept") continue;
+    absl::StrAppend(&text, "\n", name, "=", value);
+  }
+  return HashBytes(text);
+}
+
 void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_listed) {
   history.DiscardUnknownFields();
   size_t listed = night.files_size();

@@ -1,6 +1,8 @@
 // Which nights a model has been trained on, and their files.
 #pragma once
 
+#include <map>
+
 #include "blob/blob.h"
 #include "input/plan/survey.h"
 #include "model_io/manifest.h"
@@ -18,6 +20,13 @@ constexpr int kWellSampledNights = 100;
 // place.
 uint64_t IdentifyFile(const BlobInfo& file);
 inline uint64_t PlaceOfFile(uint64_t identity) { return identity >> 32; }
+
+// Whether an option of `train` says only where the model comes from or goes.
+bool IsAboutPublishing(const std::string& option);
+// For TrainedNight.settings. Leaves out the options that do not change what is learnt from the
+// files. `parent` is the job of the model to start from, or empty.
+uint64_t DigestSettings(const std::map<std::string, std::string>& options,
+                        const std::string& parent);
 
 void AddNight(pb::TrainedNight night, pb::InputHistory& history,
               size_t most_listed = kMostListedFiles);

@@ -32,9 +32,10 @@ absl::Status CheckSplits(const PlannedSplits& splits) {
 absl::StatusOr<bool> InputWatch::ShouldPublish(pb::Publication& publication) {
   std::optional<pb::RepeatVerdict> verdict;
   NJ_RETURN_IF_ERROR(OutwaitStorage("recording the input", [&]() -> absl::Status {
-    pb::JobSpec job = job_;  // A try that fails must leave it as it was.
-    NJ_ASSIGN_OR_RETURN(verdict, JudgeRepeats(job, plan_, publication));
-    job_ = std::move(job);
+    pb::JobRecord record = record_;  // A try that fails must leave it as it was.
+    NJ_RETURN_IF_ERROR(SupplyMissingHistory(record, plan_));
+    NJ_ASSIGN_OR_RETURN(verdict, JudgeRepeats(*record.mutable_spec(), plan_, publication));
+    record_ = std::move(record);
     return absl::OkStatus();
   }));
   // Readers cannot see a change to a file that they have finished with, so this looks again, last.

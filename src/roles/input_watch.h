@@ -2,6 +2,7 @@
 #pragma once
 
 #include "blob/blob.h"
+#include "protocol/records.pb.h"
 #include "protocol/status.pb.h"
 
 namespace nightjar {
@@ -9,18 +10,19 @@ namespace nightjar {
 // Calls block, and come from one thread.
 class InputWatch {
  public:
-  InputWatch(pb::JobSpec job, pb::InputPlan plan) : job_(std::move(job)), plan_(std::move(plan)) {}
+  InputWatch(pb::JobRecord record, pb::InputPlan plan)
+      : record_(std::move(record)), plan_(std::move(plan)) {}
 
   // False if the model in --out already holds these rows. AlreadyExists if it holds only some, or
   // they repeat in another way: see gate/repeats.h. Fails if a file has changed.
   absl::StatusOr<bool> ShouldPublish(pb::Publication& publication);
 
   // After that, as the model should record them.
-  const pb::JobSpec& job() const { return job_; }
+  const pb::JobSpec& job() const { return record_.spec(); }
   const pb::GatePlan& gate() const { return plan_.gate(); }
 
  private:
-  pb::JobSpec job_;
+  pb::JobRecord record_;
   pb::InputPlan plan_;
 };
 

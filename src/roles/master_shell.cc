@@ -135,7 +135,7 @@ class MasterShell : public Node, public MasterHost {
     submitted_ = Time::clock::now() - setup.job_age;
     const bool is_new = !setup.saved;
     const bool is_publishing = setup.saved && setup.saved->publishing();
-    input_.emplace(setup.job, setup.plan);
+    input_.emplace(seat_.job_record(), setup.plan);
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());
     NJ_ASSIGN_OR_RETURN(master_, Master::Create(std::move(setup), tunnel_, *this));

@@ -1,7 +1,6 @@
 #include "submit/trained_once.h"
 
 #include <absl/strings/str_cat.h>
-#include <xxhash.h>
 
 #include <filesystem>
 
@@ -36,10 +35,6 @@ bool AcceptsCopies(const JobOptions& options) {
   });
 }
 
-bool IsAboutPublishing(const std::string& option) {
-  return option == "out" || option == "init" || option == "no-publish";
-}
-
 // A URL's query may hold a secret, so it is not recorded. Without it, the URL may give other rows.
 bool CanBeReplayed(const JobOptions& options) {
   const auto is_whole = [](const std::string& path) { return PublicUrl(path) == path; };
@@ -57,16 +52,6 @@ void RecordArguments(const JobRequest& request, pb::TrainedNight& night) {
     }
   }
   night.add_arguments("--no-publish");
-}
-
-// Leaves out the options that do not change what is learnt from the files.
-uint64_t DigestSettings(const JobRequest& request, const std::optional<pb::JobSpec>& parent) {
-  std::string text = parent ? parent->id() : "";
-  for (const auto& [name, value] : request.given) {
-    if (IsAboutPublishing(name) || name == "data" || name == "accept") continue;
-    absl::StrAppend(&text, "\n", name, "=", value);
-  }
-  return XXH3_64bits(text.data(), text.size());
 }
 
 }  // namespace
@@ -93,7 +78,7 @@ absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const
     NJ_ASSIGN_OR_RETURN(input.replaced_, ReadManifestIfAny(options.out));
   }
   if (input.replaced_) night.set_replaced_history(InputHistoryName(input.replaced_->job()));
-  night.set_settings(DigestSettings(request, input.parent_));
+  night.set_settings(DigestSettings(request.given, input.parent_ ? input.parent_->id() : ""));
   night.set_listing(listing);
   night.set_content(content);
   night.set_inodes(DigestInodes(train.files));

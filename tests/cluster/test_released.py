@@ -1,6 +1,7 @@
 """What a release stored still opens. tests/released/make_fixtures.py describes the archives."""
 
 import json
+import shutil
 import tarfile
 
 import pytest
@@ -64,6 +65,19 @@ def test_an_interrupted_job_resumes(lab, release, kind):
     else:
         # The order of two workers' steps differs from run to run.
         check_predictions(lab, 0.2 if kind == "mf" else 0.05)
+
+
+@pytest.mark.parametrize("kind", ["count", "lr", "mf"])
+def test_a_resumed_job_is_not_trained_again(lab, release, kind):
+    options = unpack(lab, release, f"jobs/{kind}")
+    assert "Resuming" in lab.run("train", *flags(**options)).stderr
+    report = (lab.folder / "model/report.json").read_text()
+    shutil.copy(lab.folder / "train", lab.folder / "copy")
+    for change in {}, {"data": "copy", "init": options["out"]}:
+        # As success does with a default state folder.
+        shutil.rmtree(lab.folder / "state", ignore_errors=True)
+        lab.run("train", *flags(**options | change))
+        assert (lab.folder / "model/report.json").read_text() == report
 
 
 def test_a_resumed_click_job_is_calibrated_to_all_of_its_rows(lab, release):
