@@ -189,6 +189,10 @@ bool ModelFolder::HasHadReport() const {
   });
 }
 
+const Manifest* ModelFolder::SoleUnreportedVersion() const {
+  return !report_ && copies_.empty() && NextNumber() == 2 ? Find(1) : nullptr;
+}
+
 absl::Status ModelFolder::ReadVersions(const std::set<uint32_t>& numbers) {
   const std::vector<uint32_t> order(numbers.begin(), numbers.end());
   std::vector<ManifestFile> files(order.size());

@@ -45,6 +45,10 @@ class ModelFolder {
   const std::string& url() const { return url_; }
   // Not OK if report.json is damaged or lost. The history is then rebuilt from the other files.
   const absl::Status& damage() const { return damage_; }
+  // The only version, if no report.json is known to have named it, or else null. Release 0.2.0 left
+  // the same files before a folder's first swap as after the loss of that report.json. Either way,
+  // the version's own job may swap it in: there is no other version to prefer.
+  const Manifest* SoleUnreportedVersion() const;
   // False if nothing says which version was current before that damage.
   bool knows_last_current() const { return knows_last_current_; }
   const Manifest* current() const { return Find(current_); }

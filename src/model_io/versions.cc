@@ -252,8 +252,10 @@ class Publisher {
  private:
   // Takes the publication one step further, from wherever any master has left it.
   absl::Status Advance(const ModelFolder& folder) {
-    NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
     const Manifest* own = folder.FindJob(job_.id());
+    if (own == nullptr || own != folder.SoleUnreportedVersion()) {
+      NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
+    }
     const std::optional<VersionState> state = own != nullptr ? folder.StateOf(*own) : std::nullopt;
     const bool overtaken = folder.history().generation >= job_.generation();
     if (AwaitsPromotion(state)) {

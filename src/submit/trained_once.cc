@@ -241,7 +241,10 @@ absl::Status StartFirstNightFromNothing(JobOptions& options) {
   if (!absl::IsNotFound(found)) return found;
   // A folder that has lost only its report.json must not quietly forget every night.
   NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(options.out));
-  NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), options.out));
+  // The job that made this version may be resumed. PrepareModelFolders refuses a new one.
+  if (folder.SoleUnreportedVersion() == nullptr) {
+    NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), options.out));
+  }
   if (folder.current() != nullptr) return absl::OkStatus();  // It has just been published.
   options.init.clear();
   options.first_night = true;

@@ -21,6 +21,24 @@ NIGHTJAR = os.path.abspath("build/nightjar")
 STORAGE_SH = os.path.abspath("deploy/storage.sh")
 CONTROL = "--control" in sys.argv
 
+# It only times the interruption: the rename to the given name never returns.
+SLOW_RENAME = r"""
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+int renameat(int, const char *, int, const char *);
+
+int rename(const char *from, const char *to) {
+  const char *name = strrchr(to, '/');
+  if (name && !strcmp(name + 1, getenv("SLOW_NAME"))) {
+    for (mkdir(getenv("SLOW_SIGN"), 0777);;) pause();
+  }
+  return renameat(-100, from, -100, to);
+}
+"""
+
 
 class CannotJudge(Exception):
     pass
@@ -96,6 +114,20 @@ class Rig:
         if got != code:
             raise CannotJudge(f"{' '.join(map(str, words))} gave exit {got}: {text[-400:]}")
         return text
+
+    def interrupt_at_rename(self, name, *words):
+        """Interrupts a command as it is about to give a file this name. Returns its exit code."""
+        compiler = ["cc", "-x", "c", "-shared", "-fPIC", "-o", self.path("slow.so"), "-"]
+        if subprocess.run(compiler, input=SLOW_RENAME, text=True).returncode != 0:
+            raise CannotJudge("no C compiler")
+        self.env.update(
+            LD_PRELOAD=self.path("slow.so"), SLOW_NAME=name, SLOW_SIGN=self.path("renaming")
+        )
+        child = self.start(*words)
+        del self.env["LD_PRELOAD"]
+        until(lambda: os.path.exists(self.path("renaming")), 40, "the publication")
+        child.send_signal(signal.SIGINT)
+        return self.finish(child)[0]
 
     def nights(self, count, rows=20000):
         """The paths of `count` nights of clicks. The held-out rows are in self.test."""
