@@ -6,6 +6,6 @@
 
 **Fix.** It keeps the older if any call has needed it since the folder last changed.
 
-**Cost.** That version then scores all calls during the load, and after one that fails.
+**Cost.** That version scored all calls during the load, and after one that failed. [Both are now kept](damaged-version-brings-back-oldest.md).
 
 **Test.** `tests/bugs/clients/next-version-drops-short-callers.py`, which fails without the fix.

@@ -180,7 +180,8 @@ class Model:
     def refresh(self) -> bool:
         """Takes up the folder's current version, if that is another. No other thread waits.
 
-        Raises, and keeps the old one, if it is damaged or needs a column that the last call lacked.
+        Raises, and keeps the old one, if it is damaged or needs a column that the last frame or
+        dict lacked. Files that lack a new column get an older version, and `check` then raises.
         """
     def check(self) -> None:
         """Raises if a new version could not be taken up. For health checks."""

@@ -147,36 +147,39 @@ void ParseLines(std::string_view text, std::vector<float>& numbers) {
 }
 
 // The files are read on other threads, while this one watches for Ctrl-C.
-Array<float> PredictPaths(const Model& model, const std::vector<Path>& paths) {
+Array<float> PredictPaths(LoadedModel& loaded, const std::vector<Path>& paths) {
   std::vector<float> predictions;
   {
     const WithoutGil gil;
     std::atomic<bool> interrupted = false;
-    auto done = std::async(std::launch::async, [&] {
+    const auto score = [&](const Model& model) {
+      predictions.clear();
       return PredictFiles(model, {.paths = {paths.begin(), paths.end()}},
                           [&](std::string_view lines) {
                             ParseLines(lines, predictions);
                             return interrupted ? absl::CancelledError() : absl::OkStatus();
                           });
-    });
+    };
+    auto done = std::async(std::launch::async, [&] { return loaded.live->ScoreFiles(score); });
     const absl::Cleanup stop = [&] { interrupted = true; };
     while (done.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
       CheckSignals();
     }
     ThrowIfError(done.get());
   }
+  loaded.WarnIfStale();
   return ToArray(std::move(predictions));
 }
 
 Array<float> Predict(LoadedModel& loaded, const py::object& data) {
   loaded.WarnIfStale();
   if (TypeHas(data, "tocsr") || NamedValues::Takes(data)) return PredictValues(loaded, data);
-  const std::shared_ptr<const Model> version = loaded.live->current();
-  const Model& model = *version;
-  if (py::isinstance<EncodedRows>(data)) return PredictRows(model, data.cast<const EncodedRows&>());
+  if (py::isinstance<EncodedRows>(data)) {
+    return PredictRows(*loaded.live->current(), data.cast<const EncodedRows&>());
+  }
   try {
     const bool is_one = py::isinstance<py::str>(data) || !py::isinstance<py::sequence>(data);
-    return PredictPaths(model,
+    return PredictPaths(loaded,
                         is_one ? std::vector{data.cast<Path>()} : data.cast<std::vector<Path>>());
   } catch (const py::cast_error&) {
     throw py::type_error(

@@ -17,11 +17,15 @@ StorageProgress CurrentStorageProgress() {
 }
 
 void NoteStorageProgress() {
-  last_storage_progress.store(Time::clock::now(), std::memory_order_relaxed);
+  const Time now = Time::clock::now();
+  last_storage_progress.store(now, std::memory_order_relaxed);
+  if (stoppable_storage != nullptr && stoppable_storage->progress_ != nullptr) {
+    stoppable_storage->progress_->store(now, std::memory_order_relaxed);
+  }
 }
 
-StoppableStorage::StoppableStorage(std::stop_token stop)
-    : stop_(std::move(stop)), outer_(std::exchange(stoppable_storage, this)) {}
+StoppableStorage::StoppableStorage(std::stop_token stop, std::atomic<Time>* progress)
+    : stop_(std::move(stop)), progress_(progress), outer_(std::exchange(stoppable_storage, this)) {}
 
 StoppableStorage::~StoppableStorage() { stoppable_storage = outer_; }
 

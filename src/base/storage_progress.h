@@ -2,6 +2,7 @@
 // hung call never does. All of it is thread-safe.
 #pragma once
 
+#include <atomic>
 #include <stop_token>
 
 #include "base/time.h"
@@ -27,10 +28,11 @@ class AwaitingInput {
   ~AwaitingInput();
 };
 
-// While it lives, `stop` ends its thread's waits for remote storage.
+// While it lives, `stop` ends its thread's waits for remote storage. `progress`, unless null, gets
+// the time of that thread's own progress.
 class StoppableStorage {
  public:
-  explicit StoppableStorage(std::stop_token stop);
+  explicit StoppableStorage(std::stop_token stop, std::atomic<Time>* progress = nullptr);
   StoppableStorage(const StoppableStorage&) = delete;
   StoppableStorage& operator=(const StoppableStorage&) = delete;
   ~StoppableStorage();
@@ -39,7 +41,10 @@ class StoppableStorage {
   static std::stop_token Or(const std::stop_token& own);
 
  private:
+  friend void NoteStorageProgress();
+
   const std::stop_token stop_;
+  std::atomic<Time>* const progress_;
   const StoppableStorage* const outer_;
 };
 

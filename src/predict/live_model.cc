@@ -50,6 +50,15 @@ bool NeedsMoreColumns(const pb::InputSpec& next, const pb::InputSpec& old) {
   return !FindPlaces(next, {needed.begin(), needed.end()}).ok();
 }
 
+// Whether `old` is worth keeping for calls that lack a column. A version that was rolled back must
+// score nothing more.
+bool CanStandIn(const Model& old, const Model& next, const Manifest& folder) {
+  const bool rolled_back =
+      next.version() <= old.version() ||
+      (folder.history && std::ranges::count(folder.history->set_aside, old.version()) > 0);
+  return !rolled_back && NeedsMoreColumns(next.job().input(), old.job().input());
+}
+
 }  // namespace
 
 // Only the thread that forks lives on in the child, so no other may hold a lock at that moment.
@@ -179,11 +188,10 @@ std::invoke_result_t<Read> LiveModel::ReadUnlessForkWaits(bool is_long, Read rea
   {
     const std::lock_guard lock(mutex_);
     read_ = stop;
-    read_began_ = Time::clock::now();
-    read_is_long_ = is_long;
+    read_moved_ = Time::clock::now();
   }
   const std::stop_callback on_close(closing_.get_token(), [&] { stop.request_stop(); });
-  const StoppableStorage stoppable(stop.get_token());
+  const StoppableStorage stoppable(stop.get_token(), is_long ? &read_moved_ : nullptr);
   auto result = read();
   if (result.ok() || !stop.stop_requested()) return result;
   return absl::UnavailableError("the model's storage did not answer in time for a fork");
@@ -201,15 +209,17 @@ absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
   const absl::Status status = [&]() -> absl::Status {
     NJ_RETURN_IF_ERROR(CheckCanServe(manifest.job()));
     std::unique_lock lock(mutex_);
-    // The version that can score all the calls must outlive the load, which may also fail.
-    if (std::exchange(spare_is_used_, false)) current_.swap(spare_);
-    went_back_ = absl::OkStatus();
-    std::shared_ptr<const Model> model = std::exchange(spare_, nullptr);
-    const bool is_done = manifest.job().id() == current_->job().id();
+    // Calls keep their versions through the load, which may also fail.
+    const bool is_spare = spare_ != nullptr && spare_->job().id() == manifest.job().id();
+    std::shared_ptr<const Model> model;
+    if (is_spare) {
+      model = spare_;
+    } else if (!IsSpareNeeded()) {
+      model.swap(spare_);
+    }
     lock.unlock();
-    if (is_done) return absl::OkStatus();
-    if (model == nullptr || model->job().id() != manifest.job().id()) {
-      model.reset();  // So that no more than two versions are ever in memory.
+    if (!is_spare) {
+      model.reset();  // To make room.
       NJ_ASSIGN_OR_RETURN(model, Load(manifest.job().id(), polling));
     }
     return MoveTo(std::move(model), manifest);
@@ -224,9 +234,7 @@ std::unique_lock<std::mutex> LiveModel::EndRefresh() {
   while (!refresh_mutex_.try_lock()) {
     std::this_thread::sleep_for(1ms);
     const std::lock_guard lock(mutex_);
-    const Time moved =
-        std::max(read_began_, read_is_long_ ? CurrentStorageProgress().last : Time());
-    if (Time::clock::now() > moved + kForksPatience) read_.request_stop();
+    if (Time::clock::now() > read_moved_.load() + kForksPatience) read_.request_stop();
   }
   return {refresh_mutex_, std::adopt_lock};
 }
@@ -272,6 +280,7 @@ absl::Status LiveModel::CheckCanServe(const pb::JobSpec& job) const {
 }
 
 absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model, const Manifest& folder) {
+  std::shared_ptr<const Model> old_spare;  // The old versions are freed after the locks are.
   const std::lock_guard lock(scorers_mutex_);
   std::vector<std::unique_ptr<ValueScorer>> replacements;
   for (const LiveScorer* scorer : scorers_) {
@@ -279,16 +288,21 @@ absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model, const Manifes
   }
   for (size_t i = 0; LiveScorer * scorer : scorers_) scorer->Replace(std::move(replacements[i++]));
   const std::lock_guard swapping(mutex_);
-  current_.swap(model);  // The old one is freed after the locks are.
-  // A version that was rolled back must score nothing more.
-  const bool rolled_back =
-      current_->version() <= model->version() ||
-      (folder.history && std::ranges::count(folder.history->set_aside, model->version()) > 0);
-  if (columns_ == Columns::kOfEachCall && !rolled_back &&
-      NeedsMoreColumns(current_->job().input(), model->job().input())) {
+  const bool was_needed = IsSpareNeeded();
+  current_.swap(model);
+  old_spare.swap(spare_);
+  if (was_needed && CanStandIn(*old_spare, *current_, folder)) {
+    spare_ = old_spare;
+  } else if (columns_ == Columns::kOfEachCall && CanStandIn(*model, *current_, folder)) {
     spare_ = model;
   }
+  calls_ = {};
   return absl::OkStatus();
+}
+
+// Files leave no names to check a new version by, so only a call can show that they suit it.
+bool LiveModel::IsSpareNeeded() const {
+  return spare_ != nullptr && (calls_.of_spare || (scores_files_ && !calls_.of_current));
 }
 
 std::shared_ptr<const Model> LiveModel::VersionFor(const Names& names) {
@@ -298,26 +312,52 @@ std::shared_ptr<const Model> LiveModel::VersionFor(const Names& names) {
   if (!fits.ok() && (spare_ == nullptr || !FindPlaces(spare_->job().input(), names).ok())) {
     return current_;
   }
-  went_back_ = fits.ok() ? fits : StaysInUse(current_->version(), spare_->version(), fits);
-  spare_is_used_ |= !fits.ok();
-  latest_names_ = names;
+  // While other calls get the current version, one that the spare serves holds up no later one.
+  if (fits.ok() || !calls_.of_current) latest_names_ = names;
+  NoteCall(fits);
+  calls_.values_went_back = !fits.ok();
   return fits.ok() ? current_ : spare_;
+}
+
+absl::Status LiveModel::ScoreFiles(absl::FunctionRef<absl::Status(const Model&)> score) {
+  std::unique_lock lock(mutex_);
+  scores_files_ = true;
+  // Files get the same scores as the latest values did, if they can.
+  const bool spare_first = calls_.values_went_back;
+  const std::shared_ptr<const Model> first = spare_first ? spare_ : current_;
+  // Not shared, or a long call would keep it in memory.
+  const std::weak_ptr<const Model> other = spare_first ? current_ : spare_;
+  lock.unlock();
+  const absl::Status status = score(*first);
+  const std::shared_ptr<const Model> used = absl::IsInvalidArgument(status) ? other.lock() : first;
+  if (!status.ok() && (used == nullptr || used == first || !score(*used).ok())) return status;
+  const std::lock_guard noting(mutex_);
+  if (used == current_) NoteCall(absl::OkStatus());
+  if (used == spare_ && !status.ok() && first == current_) NoteCall(status);
+  return absl::OkStatus();
+}
+
+// `fits` says why the call got the spare, if it did.
+void LiveModel::NoteCall(const absl::Status& fits) {
+  (fits.ok() ? calls_.of_current : calls_.of_spare) = true;
+  calls_.went_back = fits.ok() ? fits : StaysInUse(current_->version(), spare_->version(), fits);
+  if (fits.ok()) calls_.values_went_back = false;
 }
 
 absl::Status LiveModel::status() const {
   const std::lock_guard lock(mutex_);
-  return status_.ok() ? went_back_ : status_;
+  return status_.ok() ? calls_.went_back : status_;
 }
 
 std::shared_ptr<const Model> LiveModel::current() const {
   const std::lock_guard lock(mutex_);
-  return went_back_.ok() ? current_ : spare_;
+  return calls_.went_back.ok() ? current_ : spare_;
 }
 
 // Without sharing the model, or this thread might be the one to free it.
 uint32_t LiveModel::version() const {
   const std::lock_guard lock(mutex_);
-  return (went_back_.ok() ? current_ : spare_)->version();
+  return (calls_.went_back.ok() ? current_ : spare_)->version();
 }
 
 absl::StatusOr<std::unique_ptr<LiveScorer>> LiveScorer::Create(LiveModel& model, Names names) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <list>
@@ -41,8 +42,11 @@ class LiveModel {
   uint32_t version() const;
 
   // The version for a call that gives these columns. No later one that needs others is taken up
-  // until a call gives those. If one has been already, this call gets the one before.
+  // until a call gives those. If one has been already, this call gets an older one.
   std::shared_ptr<const Model> VersionFor(const Names& names);
+  // For files, whose columns show only when they are read. If `score` finds them invalid for one of
+  // the versions in memory, it is called again with the other. An error is that of its first call.
+  absl::Status ScoreFiles(absl::FunctionRef<absl::Status(const Model&)> score);
 
   // For a caller that will hold a lock of its own while it forks, such as Python's GIL. The first
   // waits for every model's refresh to end. None starts again until the parent calls the second.
@@ -68,6 +72,14 @@ class LiveModel {
     Time read_again_at;
   };
 
+  // What calls have got since the current version was taken up.
+  struct Calls {
+    bool of_current = false;
+    bool of_spare = false;
+    absl::Status went_back;         // Why the latest got the spare, if it did.
+    bool values_went_back = false;  // Whether it did so because of a call to VersionFor.
+  };
+
   absl::StatusOr<bool> Refresh(bool polling);
   absl::StatusOr<bool> TakeUpCurrentVersion(bool polling);
   absl::StatusOr<std::shared_ptr<const Model>> Load(const std::string& job, bool polling);
@@ -76,6 +88,8 @@ class LiveModel {
   std::unique_lock<std::mutex> EndRefresh();
   absl::Status CheckCanServe(const pb::JobSpec& job) const;
   absl::Status MoveTo(std::shared_ptr<const Model> model, const Manifest& folder);
+  bool IsSpareNeeded() const;  // These two under `mutex_`.
+  void NoteCall(const absl::Status& fits);
   void StartPolling();
   void Poll(const std::stop_token& stop);
 
@@ -89,14 +103,13 @@ class LiveModel {
   Damage damage_;  // Under `refresh_mutex_`.
   std::list<LiveScorer*> scorers_;
   std::shared_ptr<const Model> current_;  // These under `mutex_`.
-  // With kOfEachCall: the version before, if the current one needs more columns.
+  // With kOfEachCall: an older version, if the current one needs more columns.
   std::shared_ptr<const Model> spare_;
-  absl::Status went_back_;      // Why the latest call got the spare, if it did.
-  bool spare_is_used_ = false;  // By any call since the folder last changed.
-  std::stop_source read_;       // Of the latest read from the folder.
-  Time read_began_;
-  bool read_is_long_ = false;
-  std::optional<Names> latest_names_;  // Of the latest call that could be scored.
+  Calls calls_;
+  bool scores_files_ = false;
+  std::stop_source read_;              // Of the latest read from the folder.
+  std::atomic<Time> read_moved_;       // When it began or, if it is a long one, last got bytes.
+  std::optional<Names> latest_names_;  // Those that a new version must be content with.
   absl::Status status_;
   std::unique_ptr<std::jthread> poller_;  // Last, so that it stops first.
 };

@@ -291,6 +291,41 @@ def test_python_keeps_its_version_until_it_is_given_a_new_column(lab, caplog):
         model.check()
 
 
+def test_files_get_the_newest_version_whose_columns_they_have(lab):
+    def publish(number, features):
+        write_log(lab.folder / f"night{number}", 3000, number)
+        train(lab, data=f"night{number}", format="csv", label="click", features=features)
+
+    def scored_by(name, number):
+        pinned = nightjar.load(lab.folder / f"model/versions/{number}.json")
+        same = np.array_equal(model.predict(lab.folder / name), pinned.predict(lab.folder / name))
+        return same and model.version == number
+
+    publish(1, "ad")
+    ad = write_log(lab.folder / "whole", 20, 9)[0]["ad"]
+    (lab.folder / "short").write_text(f"ad\n{ad}\n")
+    (lab.folder / "unfit").write_text("device\nphone\n")
+    model = nightjar.load(lab.folder / "model")
+    assert scored_by("short", 1)
+    for number in 2, 3:  # No call comes between them.
+        publish(number, "ad,site")
+        assert model.refresh()
+    assert scored_by("short", 1)
+    with pytest.raises(nightjar.Error, match=r"version 1 stays in use: .* no column 'site'"):
+        model.check()
+    with pytest.raises(nightjar.Error, match="no column"):
+        model.predict(lab.folder / "unfit")
+    assert scored_by("whole", 3)
+    model.check()
+
+    # The older version is freed once calls have done without it for a whole version.
+    for number in 4, 5:
+        publish(number, "ad,site")
+        assert model.refresh() and scored_by("whole", number)
+    with pytest.raises(nightjar.Error, match="no column 'site'"):
+        model.predict(lab.folder / "short")
+
+
 # Prints the versions that it sees, for each line of input. With so short a poll, some forks meet a
 # refresh. One of the models is on a web server, to which the parent keeps a connection open.
 FORKING_SERVICE = """
