@@ -44,6 +44,11 @@ std::atomic<Time>& LastAnswerTo(const HttpRequest& request) {
   return times[std::hash<std::string_view>()(host) % times.size()];
 }
 
+bool HasDotSegment(std::string_view url) {
+  const std::string path = std::string(url.substr(0, url.find('?'))) + "/";
+  return path.find("/./") != path.npos || path.find("/../") != path.npos;
+}
+
 // It becomes part of a host's name.
 bool IsRegionName(std::string_view name) {
   return !name.empty() &&
@@ -172,7 +177,9 @@ void HttpTransfer::Configure() {
   set(CURLOPT_URL, WithLogin(request_.url).c_str());
   set(CURLOPT_PROTOCOLS_STR, "http,https");
   set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-  set(CURLOPT_PATH_AS_IS, request_.aws_keys.empty() ? 0L : 1L);
+  // In an S3 key, "." and ".." are plain names, and resolving them would reach another object.
+  // Newer releases of libcurl refuse to sign with this option, so no other key gets it.
+  set(CURLOPT_PATH_AS_IS, request_.bucket != nullptr && HasDotSegment(request_.url) ? 1L : 0L);
   set(CURLOPT_NOSIGNAL, 1L);
   // libcurl silently repeats a request whose pooled connection closes without a reply.
   set(CURLOPT_FRESH_CONNECT, request_.only_once ? 1L : 0L);
@@ -379,7 +386,8 @@ std::string HttpTransfer::final_url() const {
 
 bool Backoff::Retry(const absl::Status& status, Duration patience,
                     const std::stop_token& own_stop) {
-  if (!IsTransient(status) || slept_ >= patience) return false;
+  if (counts_tries_) tried_ += std::min<Duration>(Time::clock::now() - try_began_, kReadStall);
+  if (!IsTransient(status) || slept_ >= patience || slept_ + tried_ >= kPatient) return false;
   const std::stop_token stop = StoppableStorage::Or(own_stop);
   longest_ = std::min<Duration>(2 * longest_, 5s);
   std::random_device random;
@@ -389,6 +397,7 @@ bool Backoff::Retry(const absl::Status& status, Duration patience,
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop, pause, [] { return false; });
   slept_ += pause;
+  try_began_ = Time::clock::now();
   return !stop.stop_requested();
 }
 
@@ -400,7 +409,7 @@ absl::StatusOr<HttpResponse> Fetch(const HttpRequest& request,
   std::atomic<Time>& answered = LastAnswerTo(request);
   bool patient = !IsRead(request) || (waits_for_known_hosts && answered.load() != Time() &&
                                       Time::clock::now() - answered.load() < Backoff::kPatient);
-  for (Backoff backoff;;) {
+  for (Backoff backoff(/*counts_tries=*/IsRead(request));;) {
     absl::StatusOr<HttpResponse> response;
     {
       HttpTransfer transfer(request);

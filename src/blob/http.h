@@ -107,11 +107,17 @@ class Backoff {
   static constexpr Duration kBrief = 4s;      // A wrong address should fail soon.
   static constexpr Duration kPatient = 1min;  // Rides out a server's restart or overload.
 
-  // Sleeps and returns true if `status` deserves another try. Only the sleeps use up `patience`,
-  // so a process that was paused still has its tries.
+  // With `counts_tries`, which suits reads, the tries and the sleeps together end after kPatient.
+  // No try counts for more than one stall, so a process that was paused still has its tries.
+  explicit Backoff(bool counts_tries = false) : counts_tries_(counts_tries) {}
+
+  // Sleeps and returns true if `status` deserves another try. Only the sleeps use up `patience`.
   bool Retry(const absl::Status& status, Duration patience, const std::stop_token& own_stop = {});
 
  private:
+  const bool counts_tries_;
+  Time try_began_ = Time::clock::now();
+  Duration tried_{};
   Duration longest_ = 25ms;
   Duration slept_{};
 };

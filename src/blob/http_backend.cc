@@ -15,18 +15,40 @@
 namespace nightjar {
 namespace {
 
-// The links of an index page that name its own files and folders.
-std::vector<std::string> EntriesOf(std::string_view page) {
+// Whether a link, relative to a folder, names one of its own files or folders.
+bool IsEntry(std::string_view link) {
+  if (link.empty() || link.starts_with('/') || link == "../" || link == "..") return false;
+  return link.find('/') >= link.size() - 1 && link.find_first_of("?#") == link.npos;
+}
+
+// The part of an absolute link below the folder, or nothing.
+std::string_view PartBelow(std::string_view folder_url, std::string_view link) {
+  const size_t path = std::min(folder_url.find('/', folder_url.find("//") + 2), folder_url.size());
+  const std::string_view folder = link.starts_with('/') ? folder_url.substr(path) : folder_url;
+  const size_t name = link.substr(0, link.size() - 1).rfind('/') + 1;
+  return PercentDecoded(link.substr(0, name)) == PercentDecoded(folder) ? link.substr(name) : "";
+}
+
+// The names of the files and folders that an index page lists.
+std::vector<std::string> EntriesOf(const HttpResponse& response) {
   constexpr std::string_view kLink = "href=\"";
+  const std::string_view page = response.body;
+  const std::string lower = absl::AsciiStrToLower(response.body);
   std::vector<std::string> entries;
-  for (size_t at = 0; (at = page.find(kLink)) != std::string_view::npos;) {
-    page.remove_prefix(at + kLink.size());
-    std::string_view link = page.substr(0, page.find('"'));
+  std::vector<std::string> absolute;
+  for (size_t at = 0; (at = lower.find(kLink, at)) != lower.npos;) {
+    const bool is_anchor = lower.compare(lower.rfind('<', at) + 1, 2, "a ") == 0;
+    at += kLink.size();
+    std::string_view link = page.substr(at, page.find('"', at) - at);
     if (link.starts_with("./")) link.remove_prefix(2);
-    if (link.empty() || link.starts_with('/') || link == "../" || link == "..") continue;
-    if (link.find('/') < link.size() - 1 || link.find_first_of("?#") < link.size()) continue;
-    entries.emplace_back(link);
+    if (IsEntry(link)) {
+      entries.emplace_back(link);
+    } else if (link = PartBelow(response.final_url, link); is_anchor && IsEntry(link)) {
+      absolute.emplace_back(link);
+    }
   }
+  // Beside relative links, absolute ones are the site's menu.
+  if (entries.empty()) entries = std::move(absolute);
   std::ranges::sort(entries);  // Apache links to each twice.
   entries.erase(std::unique(entries.begin(), entries.end()), entries.end());
   return entries;
@@ -85,7 +107,7 @@ class Http : public RemoteBackend {
                  : absl::UnavailableError(request.name + ": its index page breaks off");
     };
     NJ_ASSIGN_OR_RETURN(const HttpResponse page, Fetch(request, check));
-    return EntriesOf(page.body);
+    return EntriesOf(page);
   }
 
   absl::Status Walk(const std::string& folder, const std::string& start, int depth,

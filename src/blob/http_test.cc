@@ -182,6 +182,45 @@ TEST_F(HttpTest, FollowsABucketToItsRegion) {
               testing::HasSubstr("the bucket is in the region eu-north-1"));
 }
 
+TEST_F(HttpTest, DotsInAKeyReachNoOtherObject) {
+  server_.Get("/file/.*", [&](const Request& request, Response& response) {
+    response.set_content(request.path, "text/plain");
+  });
+  const std::string url = Start().url;
+  // NOLINTBEGIN(concurrency-mt-unsafe): the server's threads read no variables.
+  setenv("AWS_ENDPOINT_URL_S3", url.substr(0, url.rfind('/')).c_str(), 1);
+  setenv("AWS_EC2_METADATA_DISABLED", "true", 1);
+  for (const char* id : {"", "test"}) {
+    setenv("AWS_ACCESS_KEY_ID", id, 1);
+    for (const std::string key : {"a/../b", "./b", "a/b/..", "a/.", "a..b/.c"}) {
+      const absl::StatusOr<std::string> path = ReadBlob("s3://file/" + key);
+      // Newer releases of libcurl refuse to sign such a path.
+      if (*id != 0 && key != "a..b/.c" && absl::IsInvalidArgument(path.status())) continue;
+      EXPECT_EQ(path.value_or(""), "/file/" + key);
+    }
+  }
+  // NOLINTEND(concurrency-mt-unsafe)
+}
+
+TEST_F(HttpTest, ListsAnIndexPageWithAbsoluteLinks) {
+  server_.Get("/logs/", [&](const Request& request, Response& response) {
+    const std::string root = "http://" + request.get_header_value("Host");
+    response.set_content(
+        absl::StrCat(R"(<html><link href="/logs/style.css"><a href="/">up</a><a href="/logs/">)",
+                     R"(<a href="/logs/a.csv"><A HREF="/logs/B/"><a href="/other/c.csv">)",
+                     R"(<a href="/logs/B/d.csv"><a class="x" href=")", root, R"(/logs/e.csv">)",
+                     "</html>"),
+        "text/html");
+  });
+  server_.Get("/", [&](const Request&, Response& response) {
+    response.set_content(R"(<html><a href="/about"><a href="logs/"></html>)", "text/html");
+  });
+  const std::string url = Start().url;
+  const std::string root = url.substr(0, url.rfind('/'));
+  EXPECT_THAT(ListNames(root + "/logs").value(), testing::ElementsAre("B/", "a.csv", "e.csv"));
+  EXPECT_THAT(ListNames(root).value(), testing::ElementsAre("logs/"));
+}
+
 TEST_F(HttpTest, SendsTheWholeBodyAgain) {
   server_.Put("/file", [&](const Request& request, Response& response) {
     EXPECT_TRUE(request.body == bytes_);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "base/storage_progress.h"
 #include "blob/blob.h"
 
 namespace nightjar {
@@ -19,12 +20,15 @@ constexpr size_t kUsualThreads = 16;
 constexpr size_t kThreadsForRequests = 48;  // Keep one core busy at round trips of a few ms.
 
 // Calls `job` for each index below `count`, from several threads. Stops starting jobs after a
-// failure, and returns the failure with the lowest index.
+// failure, and returns the failure with the lowest index. The caller's StoppableStorage applies to
+// all of the threads.
 inline absl::Status ForEachInParallel(size_t count, absl::FunctionRef<absl::Status(size_t)> job,
                                       size_t most_threads = kUsualThreads) {
   std::vector<absl::Status> results(count);
   std::atomic<size_t> next = 0;
+  const std::stop_token stop = StoppableStorage::Or({});
   const auto work = [&] {
+    const StoppableStorage stoppable(stop);
     for (size_t index = next++; index < count; index = next++) {
       results[index] = job(index);
       if (!results[index].ok()) next = count;

@@ -51,7 +51,7 @@ class RangeReader : public BlobReader {
   static constexpr uint64_t kLeastPrefetchBytes = 64 << 10;  // Less fits in the socket's buffer.
 
   absl::StatusOr<size_t> ReadPatiently(std::span<char> buffer, const std::stop_token& stop) {
-    Backoff backoff;
+    Backoff backoff(/*counts_tries=*/true);
     while (true) {
       absl::StatusOr<size_t> count = TryRead(buffer, stop);
       if (count.ok()) return count;

@@ -6,6 +6,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fnmatch.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -14,6 +15,7 @@
 #include "blob/parallel.h"
 #include "input/parquet/parquet_file.h"
 #include "input/plan/managed_folders.h"
+#include "os/logins.h"
 
 namespace nightjar {
 namespace {
@@ -241,6 +243,16 @@ absl::Status RefuseEmptiedFile(const BlobInfo& file) {
   return absl::OkStatus();
 }
 
+// An hour may have had no rows, so this is no error. But a share may not be mounted, either.
+void WarnOfEmptyFolders(const Names& paths, const std::vector<BlobListing>& listings) {
+  const auto is_empty = [](const BlobListing& listing) { return listing.files.empty(); };
+  const size_t count = std::ranges::count_if(listings, is_empty);
+  if (count == 0 || count == paths.size()) return;  // Input without any file is reported anyway.
+  spdlog::warn("the folder {} holds no files to read{}",
+               WithoutLogin(paths[std::ranges::find_if(listings, is_empty) - listings.begin()]),
+               count > 1 ? absl::StrCat(", like ", count - 1, " more") : "");
+}
+
 }  // namespace
 
 absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empty) {
@@ -251,6 +263,7 @@ absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empt
     NJ_ASSIGN_OR_RETURN(listings[index], ListPath(AbsoluteUrl(paths[index]), roots[index]));
     return absl::OkStatus();
   }));
+  WarnOfEmptyFolders(paths, listings);
   BlobListing all;
   std::vector<ListedRoot> all_roots;
   for (size_t index = 0; index < paths.size(); ++index) {

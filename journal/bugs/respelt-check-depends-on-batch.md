@@ -1,0 +1,11 @@
+# The check for respelt values depends on the batch (open)
+
+**Found by** a model acting as an independent tester.
+
+**How it shows.** A user whose UUID is in capitals is in the training rows, but not in their sample. Fifty ads for that user score one by one, and are refused as one call. A UUID that really is respelt passes in a call of under ten rows.
+
+**Cause.** `FindCommon` needs ten rows and a fifth of all, and a ranking request repeats one value.
+
+**Why it is open.** Counting only different values would end the refusal. But a service that respells every user's UUID sends one user in each call, so it would then get scores for unseen users and no error. So would any column of under ten different codes. Only the weights can tell the two cases apart, and the check has none: it also serves `encode` and custom models.
+
+**Test.** `tests/bugs/clients/respelt-check-depends-on-batch.py`, expected to fail.

@@ -1,0 +1,13 @@
+# A stalled read was tried for five minutes
+
+**Found by** a model acting as an independent tester.
+
+**How it showed.** Against a server that took a GET and never answered, `predict` gave up after 308 s, where the manual says about a minute.
+
+**Cause.** Only the pauses between tries used up the minute, and each try stalled for 10 s.
+
+**Fix.** A read's tries count too, each for at most 10 s, so that a process that was paused still has its tries. Writes keep their patience: one try may rightly take a minute.
+
+**Cost.** A server that hangs for one to five minutes now fails a read, as one that answers 503 for so long always did.
+
+**Test.** `tests/bugs/storage/stalled-read-outlasts-its-minute.py`.
