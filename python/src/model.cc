@@ -5,6 +5,7 @@
 #include <charconv>
 #include <future>
 
+#include "base/storage_progress.h"
 #include "binding.h"
 #include "client/throwing.h"
 #include "named_values.h"
@@ -151,17 +152,18 @@ Array<float> PredictPaths(LoadedModel& loaded, const std::vector<Path>& paths) {
   std::vector<float> predictions;
   {
     const WithoutGil gil;
-    std::atomic<bool> interrupted = false;
+    std::stop_source interrupt;
     const auto score = [&](const Model& model) {
+      const StoppableStorage stoppable(interrupt.get_token());
       predictions.clear();
-      return PredictFiles(model, {.paths = {paths.begin(), paths.end()}},
-                          [&](std::string_view lines) {
-                            ParseLines(lines, predictions);
-                            return interrupted ? absl::CancelledError() : absl::OkStatus();
-                          });
+      return PredictFiles(
+          model, {.paths = {paths.begin(), paths.end()}}, [&](std::string_view lines) {
+            ParseLines(lines, predictions);
+            return interrupt.stop_requested() ? absl::CancelledError() : absl::OkStatus();
+          });
     };
     auto done = std::async(std::launch::async, [&] { return loaded.live->ScoreFiles(score); });
-    const absl::Cleanup stop = [&] { interrupted = true; };
+    const absl::Cleanup stop = [&] { interrupt.request_stop(); };
     while (done.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
       CheckSignals();
     }

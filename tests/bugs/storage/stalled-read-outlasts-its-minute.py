@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A web server takes requests for a file and never answers. `predict` must give up after about a minute, and
-Ctrl-C must end Python's call. --control has the server answer 503."""
+Ctrl-C must end Python's call well before that. --control has the server answer 503."""
 
 import os
 import shutil
@@ -35,11 +35,13 @@ def case(rig):
     python = rig.spawn(["/usr/bin/python3", "-c", SCORER, proxy.url + "/b.tsv"])
     until(lambda: len(asked) == 2, 60, "both readers")
     python.send_signal(signal.SIGINT)
-    readers, deadline = {"predict": command, "interrupted Python": python}, time.time() + 100
-    while readers and time.time() < deadline:
-        time.sleep(0.2)
-        readers = {name: child for name, child in readers.items() if child.poll() is None}
-    return readers, f"still waiting after 100 s: {list(readers)}" if readers else "both ended"
+    began, late = time.time(), []
+    for name, child, limit in ("interrupted Python", python, 30), ("predict", command, 100):
+        while child.poll() is None and time.time() < began + limit:
+            time.sleep(0.2)
+        if child.poll() is None:
+            late.append(f"{name} still waits after {limit} s")
+    return late, "; ".join(late) or "both ended"
 
 
 main(case)
