@@ -41,7 +41,8 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_has_written_numbers();
     encoding.clear_fits_floats();
     encoding.clear_has_numbers();
-    encoding.clear_has_leading_digits();
+    encoding.clear_longest_number_start();
+    encoding.clear_learnt_dates();
     encoding.clear_ignores_zeros();
     encoding.clear_longest_padded();
     encoding.clear_short_years();

@@ -46,20 +46,23 @@ double EvidenceForEmpty(std::span<const double> own, double rows, double average
 
 // A weight starts from 0, and not from the average, so after a few rows it still says more about
 // its start than about them. It takes over once it has moved as far as those two are apart, once it
-// fits its rows clearly better, or once those are so common that the bias is fitted to it.
+// fits its rows clearly better, or once those are so common that the bias is fitted to it. A
+// sample of a large night has too few of its rows to show the fit, so there their number decides.
 void NoteLearntEmpty(std::span<const double> own, double rows, double usual_rows,
                      pb::ColumnAverage& average) {
   constexpr double kClearEvidence = 2;
   constexpr double kCommonShare = 0.01;
+  constexpr double kManyRows = 100;
   // Where a column is empty throughout, the weight of that value cannot be told from the bias.
   if (!average.for_empty() || !(own[kEmptyRows] > 0 && own[kEmptyRows] < own[kAllRows])) return;
   // What spoke against it was about a weight that has moved on since.
   const double evidence =
       std::max(0.0, average.empty_evidence() + EvidenceForEmpty(own, rows, average.weight()));
+  const double empty_rows = rows * own[kEmptyRows] / own[kAllRows];
   const bool is_learnt =
       std::abs(own[kEmptyWeights]) >= std::abs(average.weight()) * own[kEmptyRows] ||
-      evidence >= kClearEvidence ||
-      rows * own[kEmptyRows] >= kCommonShare * usual_rows * own[kAllRows];
+      evidence >= kClearEvidence || empty_rows >= kCommonShare * usual_rows ||
+      (rows > kFewestLevelRows && empty_rows >= kManyRows);
   average.set_for_empty(!is_learnt);
   average.set_empty_evidence(is_learnt ? 0 : static_cast<float>(evidence));
 }

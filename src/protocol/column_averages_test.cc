@@ -85,6 +85,24 @@ TEST(ColumnAverages, TheEmptyWeightTakesOverOnceItFitsBetterOnNightsOfAnySize) {
   EXPECT_EQ(nights_to_learn(500, 0.2, 0), 1);
 }
 
+TEST(ColumnAverages, ManyEmptyRowsDecideWhereTheSampleCannotShowTheirFit) {
+  const auto keeps_average = [](double rows, double empty_rows) {
+    pb::EvalSums sums;
+    for (const double sum : {rows, empty_rows, 0.0, 0.0, 0.0, 0.2 * rows, 0.1 * rows, 0.09 * rows,
+                             0.0, 0.2 * empty_rows, 0.1 * empty_rows}) {
+      sums.add_columns(sum);
+    }
+    pb::JobSpec job;
+    job.mutable_input()->add_columns("a");
+    job.mutable_averages()->set_usual_rows(1e6);
+    job.mutable_averages()->add_columns()->set_for_empty(true);
+    return AverageColumns(job, sums, {rows}).columns(0).for_empty();
+  };
+  EXPECT_FALSE(keeps_average(4e5, 400));
+  EXPECT_TRUE(keeps_average(4e5, 16));
+  EXPECT_TRUE(keeps_average(4000, 400));
+}
+
 TEST(ColumnAverages, AnEmptySampleGivesNoWeight) {
   EXPECT_FALSE(AverageOfColumn(0, 0, 0).has_weight());
 }

@@ -195,7 +195,8 @@ TEST(WholeInput, ALineThatCouldBeTornCountsAQuarterOfWhatTheNightMayLose) {
   EXPECT_EQ(lost("t", "1,a,30"), 30);
   EXPECT_EQ(lost("t", "0,a,4000"), 0);
   EXPECT_EQ(lost("t", "1,a,s"), 1);
-  EXPECT_EQ(lost("4fe0", "1,a,4000"), 1);  // The start of an id.
+  EXPECT_EQ(lost("4711fe0", "1,a,4000"), 1);  // The start of an id.
+  EXPECT_NEAR(lost("9gag.com", "1,a,4000"), 100, 2);
 }
 
 TEST(WholeInput, LabelsAreAllCountsOrAllRates) {

@@ -8,6 +8,7 @@
 #include "base/numbers.h"
 #include "base/vectorize.h"
 #include "input/encode/feature_hash.h"
+#include "protocol/column_averages.h"
 
 namespace nightjar {
 namespace {
@@ -103,7 +104,6 @@ pb::LevelSample PlanLevelSample(const Rows& typical, uint64_t rows, uint32_t epo
                                 uint32_t shards, uint32_t gradients_of_feature) {
   // The level is off by the predictions' relative deviation, usually 1 to 2, over the root of the
   // sample's rows. A small night's own click rate is off by more than that.
-  constexpr double kFewestRows = 16384;
   constexpr double kUsualRows = 65536;
   constexpr double kRowsOfAShard = 4096;  // A job with many shards can afford more.
   constexpr double kBytesOfAShard = 32 << 20;
@@ -112,7 +112,7 @@ pb::LevelSample PlanLevelSample(const Rows& typical, uint64_t rows, uint32_t epo
   const double features = static_cast<double>(typical.columns.size()) + entries;
   const double row_bytes = sizeof(StoredRow) + features * sizeof(Feature) +
                            (entries + features * gradients_of_feature) * sizeof(float);
-  const double wanted = std::clamp(static_cast<double>(rows) / 16, kFewestRows,
+  const double wanted = std::clamp(static_cast<double>(rows) / 16, kFewestLevelRows,
                                    std::max(kUsualRows, kRowsOfAShard * shards));
   const auto [weight, clicks] = SumLabels(typical);
   pb::LevelSample plan;

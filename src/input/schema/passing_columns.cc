@@ -1,10 +1,10 @@
 #include "input/schema/passing_columns.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "input/encode/column_encoder.h"
@@ -56,16 +56,38 @@ bool NamesOneNight(Values values) {
          std::abs(DayIn(*distinct.begin()) - DayIn(*distinct.rbegin())) <= 1;
 }
 
+using DateRows = std::map<std::string_view, size_t>;
+
+DateRows CountDates(Values values) {
+  DateRows rows;
+  for (const std::string& value : values) ++rows[DateIn(value)];
+  rows.erase("");
+  return rows;
+}
+
+std::vector<std::string> CommonDates(Values values) {
+  std::vector<std::string> dates;
+  for (const auto& [date, count] : CountDates(values)) {
+    if (!IsNearlyAll(values.size() - count, values.size())) dates.emplace_back(date);
+  }
+  return dates;
+}
+
+// A column that was learnt, and has no new date, does not follow the calendar.
+bool KeepsItsDates(Values values, const pb::ColumnEncoding& encoding) {
+  return std::ranges::all_of(CommonDates(values), [&](const std::string& date) {
+    return std::ranges::count(encoding.learnt_dates(), date) > 0;
+  });
+}
+
 // Whether the values hold the night's date, or two dates if it spans midnight. They must also come
 // in runs, as batches do: campaigns and stories have dates too, and come back.
 bool HoldsTheDate(Values values) {
   size_t runs = 1;
   for (size_t row = 1; row < values.size(); ++row) runs += values[row] != values[row - 1] ? 1 : 0;
   if (10 * runs > values.size() && !NamesOneNight(values)) return false;
-  absl::flat_hash_map<std::string_view, size_t> rows;
-  for (const std::string& value : values) ++rows[DateIn(value)];
   std::vector<size_t> counts{0, 0};
-  for (const auto& [date, count] : rows) counts.push_back(date.empty() ? 0 : count);
+  for (const auto& [date, count] : CountDates(values)) counts.push_back(count);
   std::ranges::sort(counts, std::greater());
   return IsNearlyAll(counts[0] + counts[1], values.size());
 }
@@ -117,8 +139,16 @@ bool PassesWithTime(const ColumnSample& column, const pb::ColumnEncoding& encodi
   if (encoding.declared() || (!is_number && encoding.type() != pb::ColumnEncoding::CATEGORY)) {
     return false;
   }
-  return HoldsTheDate(column.values) || HoldsRisingTimes(column.values) ||
-         IsCounter(column, encoding, in_time_order);
+  return (HoldsTheDate(column.values) && !KeepsItsDates(column.values, encoding)) ||
+         HoldsRisingTimes(column.values) || IsCounter(column, encoding, in_time_order);
+}
+
+void NoteLearntDates(const ColumnSample& column, bool passing, pb::ColumnEncoding& encoding) {
+  if (column.values.size() < kRowsToJudge || encoding.type() != pb::ColumnEncoding::CATEGORY)
+    return;
+  encoding.clear_learnt_dates();
+  if (passing) return;
+  for (const std::string& date : CommonDates(column.values)) encoding.add_learnt_dates(date);
 }
 
 }  // namespace nightjar

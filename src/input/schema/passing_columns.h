@@ -15,4 +15,7 @@ bool IsInTimeOrder(const TextSample& sample);
 bool PassesWithTime(const ColumnSample& column, const pb::ColumnEncoding& encoding,
                     bool in_time_order);
 
+// Sets `learnt_dates`, once PassesWithTime has read the earlier night's.
+void NoteLearntDates(const ColumnSample& column, bool passing, pb::ColumnEncoding& encoding);
+
 }  // namespace nightjar

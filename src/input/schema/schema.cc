@@ -78,6 +78,7 @@ class Inheritance {
     Names names;
     for (pb::AbsentColumn& column : KnownColumns(previous)) {
       ColumnEncoding& encoding = *column.mutable_encoding();
+      if (encoding.untyped()) untyped_.emplace(column.name(), encoding);
       if (encoding.untyped() || encoding.type() == ColumnEncoding::CROSS) continue;
       const auto [found, is_new] = of_source.try_emplace(encoding.source(), groups_.size());
       if (is_new) names.push_back(column.name());
@@ -94,7 +95,14 @@ class Inheritance {
     return groups_[*place];
   }
 
+  // What a column without a type has had so far. The default for any other.
+  ColumnEncoding Untyped(const std::string& name) const {
+    const auto found = untyped_.find(name);
+    return found == untyped_.end() ? ColumnEncoding() : found->second;
+  }
+
  private:
+  std::map<std::string, ColumnEncoding> untyped_;
   std::vector<Encodings> groups_;
   NameIndex names_{{}};
 };
@@ -155,6 +163,23 @@ Encodings NewEncodings(const ColumnSample& column, ColumnEncoding encoding, bool
   return encodings;
 }
 
+// A category without a type is chosen afresh each night, but its padded numbers have weights.
+void KeepRuleForZeros(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
+  if (untyped.longest_padded() == 0 || encoding.type() != ColumnEncoding::CATEGORY) return;
+  encoding.set_has_numbers(true);
+  encoding.set_ignores_zeros(untyped.ignores_zeros());
+  encoding.set_padded_digits(untyped.padded_digits());
+  encoding.set_longest_padded(untyped.longest_padded());
+}
+
+// Reading values as they are written takes no weight from any, while none has been read otherwise.
+void KeepVersionsApart(std::span<const std::string> values, ColumnEncoding& encoding) {
+  if (encoding.type() == ColumnEncoding::CATEGORY && !encoding.of_numbers() &&
+      !encoding.has_literals() && TrailingZerosMatter(values)) {
+    encoding.clear_reads_literals();
+  }
+}
+
 // What becomes of leading zeros is settled before any number has a weight, and then never changes.
 void NoteCategory(std::span<const std::string> values, ColumnEncoding& encoding) {
   const bool is_unsettled = encoding.reads_literals() && !encoding.has_numbers();
@@ -164,7 +189,7 @@ void NoteCategory(std::span<const std::string> values, ColumnEncoding& encoding)
   const uint32_t width = encoding.padded_digits();
   NoteSpelling(values, encoding);
   if (!is_unsettled && !lacks_width) encoding.set_padded_digits(width);
-  if (is_unsettled && !encoding.untyped()) encoding.set_ignores_zeros(ZerosMeanNothing(values));
+  if (is_unsettled) encoding.set_ignores_zeros(ZerosMeanNothing(values));
   NoteForm(values, encoding);
 }
 
@@ -355,6 +380,7 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     if (is_new) {
       encodings = NewEncodings(values, given, hints.infers_types && !given.declared());
       if (hints.keeps_places) encodings[0].encoding.clear_untyped();
+      if (hints.infers_types) KeepRuleForZeros(inheritance.Untyped(name), encodings[0].encoding);
       // Writers differ over True and true, so a category of them is a flag that takes other text
       // too.
       if (hints.infers_types && given.declared() && given.type() == ColumnEncoding::CATEGORY &&
@@ -366,8 +392,11 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
       NJ_RETURN_IF_ERROR(CheckTypeIsKept(encodings[0], given));
       encodings[0].encoding.set_list_separator(given.list_separator());
     }
+    KeepVersionsApart(values.values, encodings[0].encoding);
     const bool passing = hints.infers_types && !given.declared() &&
                          PassesWithTime(values, encodings[0].encoding, in_time_order);
+    if (hints.infers_types && !given.declared())
+      NoteLearntDates(values, passing, encodings[0].encoding);
     for (bool first = true; auto& [feature_name, encoding] : encodings) {
       encoding.set_passing(passing);
       encoding.set_source(found.source());

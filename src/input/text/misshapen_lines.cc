@@ -8,12 +8,20 @@
 
 namespace nightjar {
 
-float MostDoubtfulClicks(const Rows& sample, uint64_t rows, double max_damaged_share) {
-  if (sample.size() == 0 || sample.weights.empty()) return 0;
-  const double clicks =
-      std::inner_product(sample.labels.begin(), sample.labels.end(), sample.weights.begin(), 0.0);
-  const double scale = static_cast<double>(rows) / static_cast<double>(sample.size());
-  return static_cast<float>(clicks * scale * max_damaged_share / 4);
+float MostDoubtfulClicks(std::span<const Rows> places, double scale, double max_damaged_share) {
+  std::vector<double> clicks;
+  for (const Rows& place : places) {
+    if (place.weights.empty()) continue;
+    clicks.push_back(
+        std::inner_product(place.weights.begin(), place.weights.end(), place.labels.begin(), 0.0));
+  }
+  if (clicks.empty()) return 0;
+  // The richest places, such as the head of a sorted file, do not stand for the text around them.
+  std::ranges::sort(clicks, std::greater());
+  const double most_typical = clicks[clicks.size() / 8];
+  double night = 0;
+  for (const double seen : clicks) night += seen + (scale - 1) * std::min(seen, most_typical);
+  return static_cast<float>(night * max_damaged_share / 4);
 }
 
 MisshapenLines::MisshapenLines(const pb::InputSpec& spec)
@@ -24,15 +32,25 @@ MisshapenLines::MisshapenLines(const pb::InputSpec& spec)
                              HasWholeSpelling(encoding) || encoding.of_numbers();
     const bool has_words =
         is_category && encoding.form() == pb::ColumnEncoding::OTHER && !encoding.has_numbers();
-    const Kind word = encoding.has_leading_digits() ? Kind::kId : Kind::kWord;
-    kinds_.push_back(has_numbers ? Kind::kNumber : has_words ? word : Kind::kAny);
+    kinds_.push_back(has_numbers ? Kind::kNumber : has_words ? Kind::kWord : Kind::kAny);
+    number_starts_.push_back(kinds_.back() == Kind::kWord ? encoding.longest_number_start() : 0);
   }
+}
+
+// What is left of a torn id may be all digits, but hardly more than any whole one begins with.
+bool MisshapenLines::MayBeTornId(std::string_view value, size_t field,
+                                 const FileLayout& layout) const {
+  for (size_t column = 0; column < std::min(kinds_.size(), layout.columns.size()); ++column) {
+    if (layout.columns[column].field == field && value.size() <= number_starts_[column])
+      return true;
+  }
+  return false;
 }
 
 bool MisshapenLines::Fits(std::string_view value, Kind kind) const {
   if (kind == Kind::kAny || IsMissingNumber(value)) return true;
-  if (ParseNumber(value, 1e300)) return !IsText(kind);
-  return kind == Kind::kLabel ? targets_.Label(value).has_value() : IsText(kind);
+  if (ParseNumber(value, 1e300)) return kind != Kind::kWord;
+  return kind == Kind::kLabel ? targets_.Label(value).has_value() : kind == Kind::kWord;
 }
 
 // The fields from `fault` on are counted from the line's end. Nothing if the line then lacks its
@@ -74,7 +92,7 @@ std::vector<MisshapenLines::Kind> MisshapenLines::KindsOfFields(const FileLayout
 std::optional<RowTarget> MisshapenLines::ReadAsTorn(Values values, const FileLayout& layout) const {
   const std::vector<Kind> kinds = KindsOfFields(layout);
   for (size_t field = 0; field < values.size(); ++field) {
-    if (!IsText(kinds[field]) && !Fits(values[field], kinds[field])) return std::nullopt;
+    if (kinds[field] != Kind::kWord && !Fits(values[field], kinds[field])) return std::nullopt;
   }
   if (const std::optional<RowTarget> target = Read(values, values.size(), layout)) {
     return target->fault.empty() ? target : std::nullopt;
@@ -92,9 +110,8 @@ std::vector<size_t> MisshapenLines::LikeliestGaps(Values values, bool is_broken_
                                                   const FileLayout& layout) const {
   const std::vector<Kind> kinds = KindsOfFields(layout);
   const auto misfit = [&](size_t value, size_t field) {
-    // What is left of a torn id may be all digits.
-    const bool may_be_torn =
-        !is_broken_off && value + 1 == values.size() && field == value && kinds[field] == Kind::kId;
+    const bool may_be_torn = !is_broken_off && value + 1 == values.size() && field == value &&
+                             MayBeTornId(values[value], field, layout);
     return may_be_torn || Fits(values[value], kinds[field]) ? 0 : 1;
   };
   int misfits = 0;

@@ -11,8 +11,8 @@ namespace nightjar {
 
 // For InputSpec.most_doubtful_clicks. One line cannot show whether it lacks a field or its end, but
 // several that all seem to lack a field do. So each counts at most a quarter of what the night may
-// lose. `sample` is of a night of `rows`.
-float MostDoubtfulClicks(const Rows& sample, uint64_t rows, double max_damaged_share);
+// lose. The night is `scale` times as large as the sampled `places`.
+float MostDoubtfulClicks(std::span<const Rows> places, double scale, double max_damaged_share);
 
 class MisshapenLines {
  public:
@@ -25,13 +25,7 @@ class MisshapenLines {
                         const FileLayout& layout) const;
 
  private:
-  enum class Kind {
-    kAny,
-    kNumber,
-    kWord,
-    kId,  // A word whose start may be all digits.
-    kLabel,
-  };
+  enum class Kind { kAny, kNumber, kWord, kLabel };
   using Values = std::span<const std::string_view>;
 
   std::optional<RowTarget> Read(Values values, size_t fault, const FileLayout& layout) const;
@@ -39,12 +33,13 @@ class MisshapenLines {
   std::optional<RowTarget> ReadAsTorn(Values values, const FileLayout& layout) const;
   std::vector<size_t> LikeliestGaps(Values values, bool is_broken_off,
                                     const FileLayout& layout) const;
-  static bool IsText(Kind kind) { return kind == Kind::kWord || kind == Kind::kId; }
+  bool MayBeTornId(std::string_view value, size_t field, const FileLayout& layout) const;
   bool Fits(std::string_view value, Kind kind) const;
 
   TargetReader targets_;
   float most_doubtful_clicks_;
-  std::vector<Kind> kinds_;  // By column: what the sample had.
+  std::vector<Kind> kinds_;              // By column: what the sample had.
+  std::vector<uint32_t> number_starts_;  // By column of words: its `longest_number_start`.
 };
 
 }  // namespace nightjar
