@@ -1,5 +1,6 @@
 #include "input/schema/typed_forms.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
@@ -19,6 +20,7 @@ namespace {
 using pb::ColumnEncoding;
 using Form = ColumnEncoding::Form;
 using DistinctTexts = absl::flat_hash_set<std::string_view>;
+using RowsOfTexts = absl::flat_hash_map<std::string_view, size_t>;
 
 bool IsDecimalForm(Form form) { return form >= ColumnEncoding::SHORT_DECIMALS; }
 
@@ -79,6 +81,27 @@ Form FormOfText(std::string_view text) {
   return FitsFloat(text) ? ColumnEncoding::SHORT_DECIMALS : ColumnEncoding::LONG_DECIMALS;
 }
 
+// Whether a text is a rare spelling of a value that nearly all of its rows write as `usual`.
+bool IsStrayOf(std::string_view usual, std::string_view text, const RowsOfTexts& rows) {
+  constexpr size_t kUsualRowsForEachStray = 20;
+  const auto found = rows.find(usual);
+  return found != rows.end() && found->second >= kUsualRowsForEachStray * rows.at(text);
+}
+
+// Whether a text is such a spelling of a boolean or a date, and so says nothing about their form.
+bool HasStrayForm(std::string_view text, Form form, const RowsOfTexts& rows) {
+  constexpr std::string_view kMidnight = " 00:00:00";
+  if (IsTruthForm(form)) {
+    const size_t truth = absl::ascii_tolower(text[0]) == 't' ? 1 : 0;
+    return std::ranges::any_of(
+        kTruthWords, [&](const auto& words) { return IsStrayOf(words[truth], text, rows); });
+  }
+  if (form == ColumnEncoding::DATES)
+    return IsStrayOf(std::string(text).append(kMidnight), text, rows);
+  return form == ColumnEncoding::TIMES && text.ends_with(kMidnight) &&
+         IsStrayOf(text.substr(0, text.size() - kMidnight.size()), text, rows);
+}
+
 // A date such as 24-01-01 may be of 2024 as well, so it gives its column no form. But it is also
 // how SpellWord writes the year 24.
 void NoteYears(const DistinctTexts& distinct, ColumnEncoding& encoding) {
@@ -134,7 +157,7 @@ bool HasTruths(const DistinctTexts& distinct, const ColumnEncoding& encoding) {
   return IsTruthForm(encoding.form()) || (has(false) && has(true));
 }
 
-void NoteNumbers(const DistinctTexts& distinct, ColumnEncoding& encoding) {
+void NoteNumbers(const DistinctTexts& distinct, const RowsOfTexts& rows, ColumnEncoding& encoding) {
   const ColumnEncoder encoder("", encoding);
   const auto feature = [&](std::string_view text) {
     const bool is_item = encoding.type() == ColumnEncoding::LIST;
@@ -143,6 +166,7 @@ void NoteNumbers(const DistinctTexts& distinct, ColumnEncoding& encoding) {
   size_t numbers = 0;
   size_t written = 0;
   size_t exact = 0;
+  bool all_stray = true;
   bool all_whole = true;
   bool fits_halves = true;
   std::optional<bool> fits_floats;
@@ -154,6 +178,7 @@ void NoteNumbers(const DistinctTexts& distinct, ColumnEncoding& encoding) {
     const bool has_form = !encoding.reads_literals() && IsDecimalForm(FormOfText(text));
     if (!has_form && feature(*typed) != feature(text)) {
       ++written;
+      all_stray &= IsStrayOf(*typed, text, rows);
       if (IsPlainDecimal(text)) ++exact;
     }
     const double size = std::abs(ParseNumber(*typed, 1e30).value_or(0));
@@ -170,7 +195,7 @@ void NoteNumbers(const DistinctTexts& distinct, ColumnEncoding& encoding) {
   const bool has_truths = !encoding.has_numbers() && HasTruths(distinct, encoding);
   // A stray 007 is another value than 7. But a tenth of all postcodes begin with a zero.
   encoding.set_has_written_numbers(KnowsItsTexts(encoding) &&
-                                   (20 * written > numbers || has_truths));
+                                   ((20 * written > numbers && !all_stray) || has_truths));
   encoding.set_has_exact_decimals(exact > 0 && 20 * (written - exact) <= numbers);
   // A night without long ids says nothing against the earlier ones.
   if (fits_floats) encoding.set_fits_floats(*fits_floats);
@@ -250,6 +275,8 @@ uint32_t NumberStart(std::string_view text) {
 
 void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding) {
   constexpr size_t kMostShapes = 64;
+  RowsOfTexts rows_of_texts;
+  for (const std::string& text : values) ++rows_of_texts[text];
   DistinctTexts distinct;
   std::set<Form> forms;
   std::set<std::string> shapes;
@@ -267,9 +294,10 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
     // A placeholder such as 0.00 may fill most rows, and says nothing about other numbers.
     if (!IsDecimalForm(form)) ++rows_in_forms;
     if (!is_new) continue;
+    ++in_forms;
+    if (HasStrayForm(text, form, rows_of_texts)) continue;
     forms.insert(form);
     if (!shape.empty() && shapes.size() < kMostShapes) shapes.insert(shape);
-    ++in_forms;
   }
   if (distinct.empty()) return;
   // A title may happen to be True, so a fifth of the different values or of the rows must have the
@@ -284,7 +312,7 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
     encoding.set_longest_number_start(std::max(encoding.longest_number_start(), NumberStart(text)));
   }
   NoteYears(distinct, encoding);
-  NoteNumbers(distinct, encoding);
+  NoteNumbers(distinct, rows_of_texts, encoding);
   NoteUuids(distinct, encoding);
 }
 
