@@ -1,11 +1,10 @@
-# replay refused a file that came between a window's two nights
+# replay refuses a file that came between a window's two nights
 
-**Found by** a model acting as a tester of [an earlier fix](replay-refuses-late-file-in-window.md).
+**Found by** a model acting as a tester of [an earlier fix](replay-refuses-late-file-in-window.md). **Still open.**
 
-**Cause.** A file counted as late only if neither night had read it.
+**Cause.** A file counts as late only if neither night has read it.
 
-**Fix.** One that only the later night read is late too, if it lies under a path that both nights name, and in which the earlier night had files. Without that condition, `--data logs` on Monday would double Tuesday's `--data logs/tue`.
+**Tried.** One that only the later night read was taken for late too, if it lay under a path that both nights name, and in which the earlier night had files.
+But an inbox that simply grows leaves the same history, and [`replay` then doubled its rows](replay-doubles-growing-inbox.md) with exit code 0. The two cannot be told apart, so the refusal is back. It loses nothing, and names the way on.
 
-**Cost.** An inbox that grows, and that two nights name beside other paths, leaves the same history. Both replayed nights then train all of it, as `--accept overlap` allows. Two different globs for one folder are still refused.
-
-**Test.** `tests/bugs/storage/replay-refuses-file-late-by-one-night.py`, which failed before. `replay-takes-next-night-for-late.py` beside it checks the condition.
+**Test.** `tests/bugs/storage/replay-refuses-file-late-by-one-night.py`, which is expected to fail.

@@ -8,7 +8,6 @@
 #include "blob/blob.h"
 #include "cli/commands.h"
 #include "cli/train_guard.h"
-#include "input/plan/listing.h"
 #include "model_io/fingerprint.h"
 #include "model_io/input_history.h"
 #include "model_io/versions.h"
@@ -175,39 +174,17 @@ struct ReplayedNight {
   bool HasLostAPlace() const { return !std::ranges::includes(PlacesOf(now), PlacesOf(then)); }
 };
 
-// The places of the files under those paths that both nights name, and where `earlier` found files
-// already. Under any other path, the files of `later` are that night's own.
-absl::StatusOr<std::set<uint64_t>> ListSharedFolders(const pb::TrainedNight& earlier,
-                                                     const pb::TrainedNight& later) {
-  const std::set<uint64_t> old = PlacesOf(earlier);
-  std::set<uint64_t> shared;
-  for (const std::string& path : earlier.data()) {
-    if (std::ranges::count(later.data(), path) == 0) continue;
-    NJ_ASSIGN_OR_RETURN(const auto files, ListInput({path}, Repeats::kAllowed));
-    std::set<uint64_t> places;
-    for (const BlobInfo& file : files) places.insert(PlaceOfFile(IdentifyFile(file)));
-    if (std::ranges::any_of(places, [&](uint64_t place) { return old.contains(place); }))
-      shared.merge(places);
-  }
-  return shared;
-}
-
-// `later.now`, without the files that have come since `earlier` into a folder which both name.
+// `later.now`, without the files that have since come into a folder which both nights name.
 // Where a file has gone, a new one may be that file under another name, so none counts as late.
-absl::StatusOr<pb::TrainedNight> WithoutLateFiles(const ReplayedNight& earlier,
-                                                  const ReplayedNight& later) {
+pb::TrainedNight WithoutLateFiles(const ReplayedNight& earlier, const ReplayedNight& later) {
   if (earlier.HasLostAPlace() || later.HasLostAPlace()) return later.now;
-  NJ_ASSIGN_OR_RETURN(const auto shared, ListSharedFolders(earlier.then, later.then));
   std::set<uint64_t> late = PlacesOf(earlier.now);
-  for (const uint64_t place : PlacesOf(earlier.then)) late.erase(place);
-  for (const uint64_t place : PlacesOf(later.then)) {
-    if (!shared.contains(place)) late.erase(place);
+  for (const pb::TrainedNight* night : {&earlier.then, &later.then}) {
+    for (const uint64_t place : PlacesOf(*night)) late.erase(place);
   }
   // A file that has the rows of an old one is no late file either.
   std::set<uint64_t> known(earlier.then.file_digests().begin(), earlier.then.file_digests().end());
-  for (int i = 0; i < std::min(later.then.files_size(), later.then.file_digests_size()); ++i) {
-    if (!late.contains(PlaceOfFile(later.then.files(i)))) known.insert(later.then.file_digests(i));
-  }
+  known.insert(later.then.file_digests().begin(), later.then.file_digests().end());
   pb::TrainedNight rest;
   for (int i = 0; i < std::min(later.now.files_size(), later.now.file_digests_size()); ++i) {
     const uint64_t digest = later.now.file_digests(i);
@@ -231,10 +208,10 @@ absl::Status CheckNoNewOverlap(const ReplayOptions& options,
   for (size_t age = 1; age < std::min(nights.size(), all.size()); ++age) {
     const ReplayedNight earlier{*nights[nights.size() - 1 - age], *all[all.size() - 1 - age]};
     const ReplayedNight last{*nights.back(), *all.back()};
-    const int accepted = CountSharedFiles(earlier.then, last.then);
-    if (CountSharedFiles(earlier.now, last.now) <= accepted) continue;
-    NJ_ASSIGN_OR_RETURN(const pb::TrainedNight punctual, WithoutLateFiles(earlier, last));
-    if (CountSharedFiles(earlier.now, punctual) <= accepted) continue;
+    if (CountSharedFiles(earlier.now, WithoutLateFiles(earlier, last)) <=
+        CountSharedFiles(earlier.then, last.then)) {
+      continue;
+    }
     return absl::InvalidArgumentError(
         absl::StrCat("the paths of job ", earlier.then.job(), " now hold files of job ",
                      nights.back()->job(), ", which candidate ", candidate.number,

@@ -104,7 +104,8 @@ absl::Status SealWebFolder(const std::string& folder) {
     if (IsTransient(removed)) return removed;
     if (!removed.ok() && !absl::IsNotFound(removed)) return absl::OkStatus();
     const absl::Status sealed = WriteBlob(folder, "");
-    if (!absl::IsInvalidArgument(sealed)) return sealed;
+    if (!absl::IsInvalidArgument(sealed) && (removed.ok() || !absl::IsPermissionDenied(sealed)))
+      return sealed;
     // A repeated PUT has made the folder again.
     if (removed.ok()) return absl::AbortedError(sealed.message());
     // After a 404 that may be so too, if the DELETE was repeated as well.

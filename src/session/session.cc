@@ -275,7 +275,11 @@ class SessionImpl final : public Session {
     const Duration passed = now - std::exchange(polled_at_, now);
     if (was_waiting_) waited_ += passed;
     const bool only_seeks = awaits_seek_ && !AwaitsSaves();
-    if ((!was_waiting_ || only_seeks) && sought_for_) *sought_for_ += passed;
+    if (sought_for_) {
+      if (!was_waiting_ || only_seeks) *sought_for_ += passed;
+      const Time delivered = setup_.storage().last;
+      if (delivered > std::exchange(delivered_, delivered)) sought_for_.emplace();
+    }
     was_waiting_ = joined_ && Waiting();
     for (auto& [id, open] : outbox_.reads) {
       if (id <= outbox_.released_read && !open.asked_at) open.asked_at = now;
@@ -544,6 +548,7 @@ class SessionImpl final : public Session {
   Time polled_at_;
   std::optional<Time> progressed_at_;   // Absent while the caller waits, or has nothing to do.
   std::optional<Duration> sought_for_;  // The empty steps of a seek would hide that it hangs.
+  Time delivered_;  // When storage last got further, which starts `sought_for_` again.
   bool awaits_seek_ = false;
   mutable bool answer_sought_ = false;  // In vain, since the last poll.
   Time sought_until_;

@@ -32,19 +32,25 @@ absl::StatusOr<std::string> SampleBytes(const BlobInfo& file, bool is_first) {
   return bytes;
 }
 
-// As in TrainedNight.file_digests.
-absl::StatusOr<uint64_t> DigestRowsOf(const BlobInfo& file, const pb::InputSpec& spec) {
+struct RowsDigest {
+  uint64_t value = 0;    // As in TrainedNight.file_digests.
+  uint64_t damaged = 0;  // Records that are no part of it.
+};
+
+absl::StatusOr<RowsDigest> DigestRowsOf(const BlobInfo& file, const pb::InputSpec& spec) {
   constexpr uint64_t kNoSample = 1;
   constexpr uint64_t kRecords = 1024;
   TallyingReader reader(spec, WholeFiles({&file, 1}), kNoSample);
   Tallies tallies;
+  uint64_t damaged = 0;
   for (Rows rows;; rows.clear()) {
     NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kRecords, rows, tallies));
     if (records == 0) break;
+    damaged += rows.skipped;
   }
   pb::TrainedNight night;
   InputPrints(tallies, {&file, 1}, kNoSample, 1, spec).StoreIn(night);
-  return night.file_digests(0);
+  return RowsDigest{night.file_digests(0), damaged};
 }
 
 // On S3, a file's version is itself a digest.
@@ -74,8 +80,8 @@ struct TrainedDigests {
       if (std::ranges::count(of_bytes, digest) > 0) return false;
     }
     if (of_rows.empty()) return !of_bytes.empty();
-    NJ_ASSIGN_OR_RETURN(const uint64_t digest, DigestRowsOf(file, spec));
-    return std::ranges::count(of_rows, digest) == 0;
+    NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, spec));
+    return std::ranges::count(of_rows, digest.value) == 0;
   }
 };
 
@@ -163,20 +169,22 @@ absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
 }
 
 absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input) {
-  absl::flat_hash_map<uint64_t, TrainedDigests> by_place;
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> by_place;
   const uint64_t columns = RowHasher(input.spec).columns_digest();
   for (const pb::TrainedNight* night : nights) {
     if (night->rows().columns() != columns) continue;
     for (int i = 0; i < std::min(night->files_size(), night->file_digests_size()); ++i) {
-      by_place[PlaceOfFile(night->files(i))].of_rows.push_back(night->file_digests(i));
+      by_place[PlaceOfFile(night->files(i))].push_back(night->file_digests(i));
     }
   }
   const auto place = [](const BlobInfo& file) { return PlaceOfFile(IdentifyFile(file)); };
   const auto is_known = [&](const BlobInfo& file) { return by_place.contains(place(file)); };
   if (!std::ranges::all_of(input.files, is_known)) return false;
   for (const BlobInfo& file : input.files) {
-    NJ_ASSIGN_OR_RETURN(const bool differs, by_place.at(place(file)).Lack(file, input.spec));
-    if (differs) return false;
+    NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, input.spec));
+    // The file may have grown by lines that cannot be read.
+    if (digest.damaged > 0 || std::ranges::count(by_place.at(place(file)), digest.value) == 0)
+      return false;
   }
   return !input.files.empty();
 }
