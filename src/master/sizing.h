@@ -21,7 +21,7 @@ struct Needs {
 };
 
 inline uint64_t PortsForServers(const pb::AgentReport& machine) {
-  return machine.server_ports() == 0 ? UINT32_MAX : machine.server_ports();
+  return machine.has_server_ports() ? machine.server_ports() : UINT32_MAX;
 }
 
 // What one machine can give a job.

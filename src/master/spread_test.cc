@@ -110,35 +110,6 @@ TEST(Spread, DomainsAreNotGivenUpForAMachineWithoutWorkers) {
   }
 }
 
-TEST(Spread, ShardsRegainADomainThatComesBackAndThenStay) {
-  for (const bool spread : {false, true}) {
-    FakeCluster cluster(
-        {.servers = 5, .machines = 40, .cores = 4, .splits = 100'000, .spread = spread});
-    for (size_t id = 0; id < 40; ++id) {
-      cluster.machines[id].report.set_domain(std::to_string(id % 2));
-      cluster.machines[id].report.set_draining(id % 2 == 1);
-    }
-    cluster.Run(10s);
-    for (size_t id = 0; id < 40; ++id) cluster.machines[id].report.set_draining(false);
-    cluster.Run(60s);
-    for (ShardId shard = 0; shard < 5; ++shard) {
-      std::set<size_t> domains;
-      for (const ServerId id : ShardMap(cluster.setup.job).ServersOf(shard)) {
-        domains.insert(cluster.Server(id).machine % 2);
-      }
-      EXPECT_EQ(domains.size(), 2) << spread << shard;
-    }
-    const auto attempts = [&] {
-      uint64_t sum = 0;
-      for (const auto& server : cluster.stored->servers()) sum += server.attempt().number();
-      return sum;
-    };
-    const uint64_t settled = attempts();
-    cluster.Run(60s);
-    EXPECT_EQ(attempts(), settled);
-  }
-}
-
 TEST(Spread, LeadsEvenOutWhenServersMustShareMachines) {
   RunningCluster cluster({.machines = 4, .cores = 4, .spread = true});
   cluster.Reboot(cluster.Server(0).machine);

@@ -330,7 +330,7 @@ absl::StatusOr<pb::AgentReport> DescribeOffer(const AgentOptions& options,
   if (options.listen.first_port() != 0) {
     const auto ports = static_cast<int>(options.listen.last_port() - options.listen.first_port());
     // With the master role, one is the agent's own and one is for a master.
-    machine.set_server_ports(std::max(ports + 1 - (options.runs_master ? 2 : 0), 1));
+    machine.set_server_ports(std::max(ports + 1 - (options.runs_master ? 2 : 0), 0));
   }
   if (!options.whole_cluster && (options.runs_master || options.runs_servers)) {
     machine.set_open_files(OpenFileLimit());

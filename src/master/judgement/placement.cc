@@ -116,6 +116,19 @@ bool AreBothAtHome(const Cluster& cluster, ServerId server, ServerId peer, Machi
   return cluster.map.PeersMayShare() && is_home(server) && is_home(peer);
 }
 
+// Servers that are yet to be placed need its last ports, since their shards wait for its disks.
+bool ArePortsPromised(const Cluster& cluster, MachineId id, Occupancy after) {
+  const pb::AgentReport& machine = cluster.machines[id].report;
+  if (!machine.has_server_ports()) return false;
+  const auto is_coming = [&](ServerId server) {
+    return server < cluster.servers.size() &&
+           !cluster.attempt(Slot::Server(server)).has_machine() &&
+           AwaitedDisk(cluster, server) == id;
+  };
+  return after.servers + std::ranges::count_if(machine.server_disks(), is_coming) >
+         machine.server_ports();
+}
+
 bool IsSound(const Cluster& cluster, const MachineView& machine) {
   return !InTrouble(cluster, machine) && !machine.launch_failed[pb::ProcessId::SERVER];
 }
@@ -246,7 +259,7 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
     const MachineView& machine = cluster_.machines[id];
     if (!Accepts(cluster_, machine, slot) || peers.Excludes(id)) continue;
     const Occupancy after = Occupancy(machine).With(slot);
-    if (!HasRoom(machine, slot, after, needs_)) continue;
+    if (!HasRoom(machine, slot, after, needs_) || ArePortsPromised(cluster_, id, after)) continue;
     if (const auto cost = cost_of(id, after); !lowest || cost < *lowest) {
       lowest = cost;
       best = id;

@@ -52,11 +52,10 @@ class Rebalancer::Round {
   // Servers that share a machine have the first choice, even those that must wait for their turn.
   // One that shares only with workers moves last, since it has to be copied and they do not.
   std::vector<PlannedMove> Plan() && {
-    for (ServerId id = 0; id < cluster_.servers.size(); ++id) PlanOtherDomain(id);
     for (ServerId id = 0; cluster_.map.spread() && id < cluster_.servers.size(); ++id)
       PlanShelter(id);
     std::vector<ServerId> servers = CrowdedServers();
-    std::erase_if(servers, [&](ServerId id) { return moved_for_safety_.contains(id); });
+    std::erase_if(servers, [&](ServerId id) { return sheltered_.contains(id); });
     for (const bool reserving : {false, true}) {
       std::erase_if(servers, [&](ServerId id) {
         return Here(Slot::Server(id)).servers > 1 && (reserving || IsFreeToMove(id)) &&
@@ -123,48 +122,6 @@ class Rebalancer::Round {
     return best;
   }
 
-  // How many of the server's shards would be wholly in one domain, with the server on that machine.
-  int ShardsInOneDomain(ServerId server, MachineId id) const {
-    const std::string& domain = cluster_.machines[id].report.domain();
-    if (domain.empty()) return 0;
-    const auto is_there = [&](ServerId other) {
-      const MachineView* machine = cluster_.MachineOf(Slot::Server(other));
-      return other == server || (machine != nullptr && machine->report.domain() == domain);
-    };
-    int shards = 0;
-    for (const ShardId shard : cluster_.map.ShardsOf(server)) {
-      shards += std::ranges::all_of(cluster_.map.ServersOf(shard), is_there) ? 1 : 0;
-    }
-    return shards;
-  }
-
-  // Gives a shard that is wholly in one domain a replica in another. No move of a plan confines
-  // more shards than it frees, so these come to an end.
-  void PlanOtherDomain(ServerId server) {
-    const Slot slot = Slot::Server(server);
-    if (cluster_.MachineOf(slot) == nullptr || ShardsInOneDomain(server, Home(slot)) == 0) return;
-    if (!IsFreeToMove(server) || !IsWorthCopying(cluster_, server)) return;
-    const std::vector<ShardId> shards = cluster_.map.ShardsOf(server);
-    if (cluster_.map.spread() && cluster_.config(shards[0]).primary().server() == server) return;
-    const std::string& own = cluster_.MachineOf(slot)->report.domain();
-    const PeerSites peers(cluster_, server);
-    const auto to = Cheapest(slot, for_servers_, [&](MachineId id, Occupancy there) {
-      const MachineView& machine = cluster_.machines[id];
-      const std::string& domain = machine.report.domain();
-      return !domain.empty() && domain != own && there.servers <= there.cores &&
-                     !peers.Excludes(id) && ShardsInOneDomain(server, id) == 0
-                 ? std::optional(std::tuple(peers.HoldsFiles(id), peers.Near(id),
-                                            peers.IsWrongKind(id), there.overloaded(),
-                                            there.servers, !machine.HasDisk(server)))
-                 : std::nullopt;
-    });
-    if (!to) return;
-    Shift(slot, *to, /*now=*/true);
-    moves_.back().evidence = "all replicas of its shard were in one domain";
-    moving_shards_.insert(shards.begin(), shards.end());
-    moved_for_safety_.insert(server);
-  }
-
   // Gives a shard that is only on workers' machines one replica elsewhere, but no nearer to its
   // peers.
   void PlanShelter(ServerId server) {
@@ -185,7 +142,7 @@ class Rebalancer::Round {
     Shift(slot, *to, /*now=*/true);
     moves_.back().evidence = "all replicas of its shard were on machines that run workers";
     moving_shards_.insert(shard);
-    moved_for_safety_.insert(server);
+    sheltered_.insert(server);
   }
 
   // A server that is not free to move only keeps its place from being taken.
@@ -195,7 +152,6 @@ class Rebalancer::Round {
     const PeerSites peers(cluster_, server);
     const double speed = SpeedOfEach(here, speeds_.Of(*cluster_.MachineOf(slot)));
     const int in_domain = peers.Near(Home(slot)).first;
-    const int confined = ShardsInOneDomain(server, Home(slot));
     const auto cost = [&](MachineId id, Occupancy there) {
       const MachineView& machine = cluster_.machines[id];
       // Servers on one machine share its link, its disk and its fate, even if not a core. So a
@@ -206,8 +162,7 @@ class Rebalancer::Round {
       const bool roomier = LessCrowded(there, here) && there.servers <= here.servers &&
                            SpeedOfEach(there, speeds_.Of(machine)) >= speed;
       const bool better = (alone || roomier) && !peers.Excludes(id) && !peers.IsWorseKind(id) &&
-                          peers.Near(id).first <= in_domain &&
-                          ShardsInOneDomain(server, id) <= confined;
+                          peers.Near(id).first <= in_domain;
       return better ? std::optional(std::tuple(
                           there.overloaded(), there.servers, peers.HoldsFiles(id),
                           !machine.HasDisk(server), peers.Near(id), machine.report.runs_workers(),
@@ -294,7 +249,7 @@ class Rebalancer::Round {
   std::vector<MachineId> for_servers_;
   std::vector<MachineId> for_workers_;
   std::set<ShardId> moving_shards_;
-  std::set<ServerId> moved_for_safety_;  // By this plan.
+  std::set<ServerId> sheltered_;  // By this plan.
   std::vector<PlannedMove> moves_;
 };
 

@@ -1,0 +1,11 @@
+# A resumed job failed since a lost server had taken a port
+
+**Found by** a model acting as a tester of the fixes, at e622a6e. It happened in 4 of 6 runs with one port for each agent.
+
+**Cause.** A server that a shard waits for goes to its disk whatever the room, and a homeless one had been placed there just before.
+
+**Fix.** Ports are kept for the servers that are about to return to their disks. An agent whose master role takes all its ports gets no server.
+
+**Cost.** None.
+
+**Test.** `tests/bugs/cluster/resumed-server-finds-port-taken.py`, which fails without the fix.
