@@ -8,4 +8,6 @@
 
 **Cost.** None was measured. The month of small nights ends 9.0% above one job at rank 8, as before. At rank 32 it ends 7.6% above, and 13.8% without any gain for young factors. These are single runs.
 
+**What remains.** On this data, ranks of 16 to 256 still end 0.002 to 0.003 above 99f2ece. On MovieLens they end slightly below it.
+
 **Test.** `tests/bugs/nights/mf-small-nights-spoil-high-rank.py`, which fails without the fix.

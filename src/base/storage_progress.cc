@@ -19,9 +19,7 @@ StorageProgress CurrentStorageProgress() {
 void NoteStorageProgress() {
   const Time now = Time::clock::now();
   last_storage_progress.store(now, std::memory_order_relaxed);
-  if (stoppable_storage != nullptr && stoppable_storage->progress_ != nullptr) {
-    stoppable_storage->progress_->store(now, std::memory_order_relaxed);
-  }
+  if (auto* own = StoppableStorage::progress()) own->store(now, std::memory_order_relaxed);
 }
 
 StoppableStorage::StoppableStorage(std::stop_token stop, std::atomic<Time>* progress)
@@ -31,6 +29,10 @@ StoppableStorage::~StoppableStorage() { stoppable_storage = outer_; }
 
 std::stop_token StoppableStorage::Or(const std::stop_token& own) {
   return own.stop_possible() || stoppable_storage == nullptr ? own : stoppable_storage->stop_;
+}
+
+std::atomic<Time>* StoppableStorage::progress() {
+  return stoppable_storage == nullptr ? nullptr : stoppable_storage->progress_;
 }
 
 AwaitingInput::AwaitingInput() { ++threads_awaiting_input; }

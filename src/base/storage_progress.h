@@ -39,10 +39,10 @@ class StoppableStorage {
 
   // `own` if that can be stopped, and otherwise this thread's, if any.
   static std::stop_token Or(const std::stop_token& own);
+  // This thread's `progress`, for the threads that work for it.
+  static std::atomic<Time>* progress();
 
  private:
-  friend void NoteStorageProgress();
-
   const std::stop_token stop_;
   std::atomic<Time>* const progress_;
   const StoppableStorage* const outer_;

@@ -30,12 +30,13 @@ std::string_view PartBelow(std::string_view folder_url, std::string_view link) {
 }
 
 // The names of the files and folders that an index page lists.
-std::vector<std::string> EntriesOf(const HttpResponse& response) {
+absl::StatusOr<std::vector<std::string>> EntriesOf(const HttpResponse& response,
+                                                   const std::string& name) {
   constexpr std::string_view kLink = "href=\"";
   const std::string_view page = response.body;
   const std::string lower = absl::AsciiStrToLower(response.body);
   std::vector<std::string> entries;
-  std::vector<std::string> absolute;
+  bool has_absolute = false;
   for (size_t at = 0; (at = lower.find(kLink, at)) != lower.npos;) {
     const bool is_anchor = lower.compare(lower.rfind('<', at) + 1, 2, "a ") == 0;
     at += kLink.size();
@@ -44,11 +45,17 @@ std::vector<std::string> EntriesOf(const HttpResponse& response) {
     if (IsEntry(link)) {
       entries.emplace_back(link);
     } else if (link = PartBelow(response.final_url, link); is_anchor && IsEntry(link)) {
-      absolute.emplace_back(link);
+      has_absolute = true;
     }
   }
-  // Beside relative links, absolute ones are the site's menu.
-  if (entries.empty()) entries = std::move(absolute);
+  // Beside relative links, absolute ones are the site's menu. Alone they are the listing, but
+  // servers that write them often give folders no slash, and those would be read as files.
+  if (entries.empty() && has_absolute) {
+    return absl::InvalidArgumentError(
+        absl::StrCat(name,
+                     ": its index page has only absolute links, which are not followed. Name its "
+                     "files one by one"));
+  }
   std::ranges::sort(entries);  // Apache links to each twice.
   entries.erase(std::unique(entries.begin(), entries.end()), entries.end());
   return entries;
@@ -107,7 +114,7 @@ class Http : public RemoteBackend {
                  : absl::UnavailableError(request.name + ": its index page breaks off");
     };
     NJ_ASSIGN_OR_RETURN(const HttpResponse page, Fetch(request, check));
-    return EntriesOf(page);
+    return EntriesOf(page, request.name);
   }
 
   absl::Status Walk(const std::string& folder, const std::string& start, int depth,

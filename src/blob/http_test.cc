@@ -202,7 +202,7 @@ TEST_F(HttpTest, DotsInAKeyReachNoOtherObject) {
   // NOLINTEND(concurrency-mt-unsafe)
 }
 
-TEST_F(HttpTest, ListsAnIndexPageWithAbsoluteLinks) {
+TEST_F(HttpTest, RefusesAnIndexPageWithOnlyAbsoluteLinks) {
   server_.Get("/logs/", [&](const Request& request, Response& response) {
     const std::string root = "http://" + request.get_header_value("Host");
     response.set_content(
@@ -217,7 +217,8 @@ TEST_F(HttpTest, ListsAnIndexPageWithAbsoluteLinks) {
   });
   const std::string url = Start().url;
   const std::string root = url.substr(0, url.rfind('/'));
-  EXPECT_THAT(ListNames(root + "/logs").value(), testing::ElementsAre("B/", "a.csv", "e.csv"));
+  EXPECT_THAT(ListNames(root + "/logs").status().ToString(),
+              testing::HasSubstr("only absolute links"));
   EXPECT_THAT(ListNames(root).value(), testing::ElementsAre("logs/"));
 }
 

@@ -27,8 +27,9 @@ inline absl::Status ForEachInParallel(size_t count, absl::FunctionRef<absl::Stat
   std::vector<absl::Status> results(count);
   std::atomic<size_t> next = 0;
   const std::stop_token stop = StoppableStorage::Or({});
+  std::atomic<Time>* const progress = StoppableStorage::progress();
   const auto work = [&] {
-    const StoppableStorage stoppable(stop);
+    const StoppableStorage stoppable(stop, progress);
     for (size_t index = next++; index < count; index = next++) {
       results[index] = job(index);
       if (!results[index].ok()) next = count;

@@ -450,6 +450,20 @@ TEST(Links, AStreamMayStallForSecondsWhilePacketsArrive) {
   EXPECT_LT(cluster.RunUntil([&] { return cluster.Replaced() == 1; }), 2500ms);
 }
 
+TEST(Links, AStreamThatKeepsStallingIsGivenUp) {
+  for (const bool soon : {true, false}) {
+    RunningCluster cluster;
+    StallStream(cluster, 1h);
+    cluster.Run(5s);
+    cluster.Server(1).cut_from.clear();
+    cluster.Run(soon ? 1s : 40s);
+    ASSERT_EQ(cluster.Replaced(), 0);
+    StallStream(cluster, 1h);
+    cluster.Run(3s);
+    EXPECT_EQ(cluster.Replaced(), soon ? 1 : 0);
+  }
+}
+
 TEST(Links, ACutIsTimedFromTheLastPacket) {
   RunningCluster cluster;
   StallStream(cluster, 2s);

@@ -53,6 +53,17 @@ bool Links::Confirm(Slot a, Slot b, Moment since, Duration limit) {
   return confirmed;
 }
 
+// A full link loses packets, and a stream then stands still while TCP sends them again. So a cut is
+// timed from the last packet. A link gets that allowance once in a while, or it could crawl for
+// ever.
+Moment Links::ExcuseCongestion(ServerId a, ServerId b, Moment began, Duration packets_for) {
+  const MachineId one = cluster_.attempt(Slot::Server(a)).machine();
+  const MachineId other = cluster_.attempt(Slot::Server(b)).machine();
+  Moment& first = congested_since_.try_emplace(std::minmax(one, other), began).first->second;
+  if (began - first > kHistoryLasts) first = began;
+  return std::max(began, std::min(began + packets_for, first + kNewLink));
+}
+
 std::vector<Blame> Links::BlameAmongServers() {
   std::map<ServerId, std::set<ServerId>> cut_from;
   std::map<ServerId, ServerId> suspects;
@@ -71,16 +82,15 @@ std::vector<Blame> Links::BlameAmongServers() {
       // A peer that was merely held up was silent to the master too.
       const ServerView& peer = cluster_.servers[other];
       const bool lenient = silence.first_contact() || !CommitsNeedLink(cluster_, id, other);
-      // A full link loses packets, and a stream then stands still while TCP sends them again. So a
-      // cut is timed from the last packet, up to the lenient limit.
-      const Duration congested =
-          lenient ? Duration{} : std::min(Millis(silence.packets_for_ms()), kNewLink);
-      const Moment began = server.last_heard - Millis(silence.ms()) + congested;
+      const Duration limit = Limit(Slot::Server(id), Slot::Server(other), lenient) - 2 * kTick;
+      Moment began = server.last_heard - Millis(silence.ms());
+      if (!lenient && silence.packets_for_ms() > 0 && cluster_.clock.Since(began) >= limit) {
+        began = ExcuseCongestion(id, other, began, Millis(silence.packets_for_ms()));
+      }
       // Catching up can take all of a joiner's link and processor.
       const Moment since = std::max({began, peer.steady_since, server.steady_since,
                                      peer.caught_up_more, server.caught_up_more});
-      const Duration limit = Limit(Slot::Server(id), Slot::Server(other), lenient);
-      if (Confirm(Slot::Server(id), Slot::Server(other), since, limit - 2 * kTick)) {
+      if (Confirm(Slot::Server(id), Slot::Server(other), since, limit)) {
         suspects[id] = other;
         suspects[other] = id;
       }

@@ -1,6 +1,7 @@
 // Finds broken links between processes that both still reach the master, and picks the end to move.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "master/judgement/liveness.h"
@@ -38,11 +39,14 @@ class Links {
   // `lenient`: the link is new, or the job does not wait for it.
   Duration Limit(Slot a, Slot b, bool lenient) const;
   bool Confirm(Slot a, Slot b, Moment since, Duration limit);
+  // When a silence between two servers counts from.
+  Moment ExcuseCongestion(ServerId a, ServerId b, Moment began, Duration packets_for);
   std::vector<Complaint> Complaints();
   bool Isolated(ServerId server, const std::set<MachineId>& complaining) const;
 
   const Cluster& cluster_;
   std::vector<History> history_;
+  std::map<std::pair<MachineId, MachineId>, Moment> congested_since_;
   std::set<MachineId> unconfirmed_;
   Moment last_hearing_{};
 };
