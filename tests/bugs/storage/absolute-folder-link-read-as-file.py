@@ -14,7 +14,7 @@ def case(rig):
     web = Nginx(rig)
     proxy = Proxy(web.port)
     os.makedirs(os.path.join(web.files, "logs/late"))
-    for data, name in zip(rig.nights(2), ("a.tsv", "late/b.tsv")):
+    for data, name in zip(rig.nights(2), ("a.tsv", "late/b.tsv"), strict=True):
         shutil.copy(data, os.path.join(web.files, "logs", name))
 
     def hook(request, serve):
