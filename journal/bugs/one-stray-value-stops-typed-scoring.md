@@ -6,10 +6,12 @@
 
 **Cause.** Spellings were counted by different values, not by rows, and one text of a second form erased the column's form.
 
-**Fix.** A text is passed over if the sample has the same value in the other spelling in 20 times as many rows. For numbers, that must hold for every text that a typed number would not match.
+**Fix.** A column's oddly written numbers are passed over if the sample has each in its usual spelling in 20 times as many rows.
 
-**Left open.** A rare text whose value has no such twin, as `1,000` among the positions, still stops the column. Passing over whatever is rare in the whole column would score a typed 1000 as unseen, though the model learnt it. Refusing only that value needs the model to list such values. `tests/bugs/clients/lone-value-stops-typed-scoring.py` shows it.
+**Tried and undone.** The same rule for booleans and dates left the stray text out of the column's form. A call with that very text [was then refused](learnt-stray-text-refused.md), though the model had learnt it. So those two cases are open again.
 
-**Cost.** The sample's rows are counted by text, once a night. A call with only the stray text of a boolean or date is refused, as it always was when the sample missed that row.
+**Left open.** A rare text whose value has no such twin, as `1,000` among the positions, still stops the column. Passing over whatever is rare in the whole column would score a typed 1000 as unseen, though the model learnt it. Refusing only that value needs the model to list such values. `tests/bugs/clients/lone-value-stops-typed-scoring.py` shows it, and the cases of booleans and dates.
+
+**Cost.** The sample's rows are counted by text, once a night.
 
 **Test.** `tests/bugs/clients/one-stray-value-stops-typed-scoring.py`, which also checks that a value whose main spelling is the rare one is not scored by the other.

@@ -81,9 +81,6 @@ absl::Status SampleRows(Labels labels, uint64_t depth, InputSurvey& survey) {
     survey.sample = JoinRows(samples);
     sampled_bytes = 0;
     for (const pb::Piece& place : places) sampled_bytes += static_cast<double>(place.text_bytes());
-    survey.spec.set_most_doubtful_clicks(
-        MostDoubtfulClicks(samples, static_cast<double>(survey.text_bytes()) / sampled_bytes,
-                           survey.spec.max_damaged_share()));
     if (survey.sample.size() + survey.sample.skipped >= kEnoughRecords ||
         bytes * kSamplePlaces >= survey.text_bytes()) {
       break;
@@ -196,6 +193,8 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
       survey.files.size() <= kSamplePlaces) {
     survey.estimated_rows = text.labels.size();  // All of it was read.
   }
+  survey.spec.set_most_doubtful_clicks(
+      MostDoubtfulClicks(survey.sample, survey.estimated_rows, spec.max_damaged_share()));
   return survey;
 }
 

@@ -346,25 +346,12 @@ TEST(Schema, ALearntColumnPassesOnlyOnceItHasANewDate) {
   const Reading model = Train(night("2026-08-17", "2026-05-11", 3));
   const Reading later = TrainOn(model, night("2026-08-17", "2026-05-11", 31));
   EXPECT_FALSE(IsPassing(later));
-  EXPECT_FALSE(IsPassing(TrainOn(later, night("2026-08-17", "2026-08-17", 31))));
+  const Reading without = TrainOn(later, night("2026-08-17", "2026-08-17", 31));
+  EXPECT_FALSE(IsPassing(without));
+  EXPECT_FALSE(IsPassing(TrainOn(without, night("2026-08-17", "2026-05-11", 31))));
   const Reading daily = TrainOn(model, night("2026-08-17", "2026-08-18", 3));
   EXPECT_TRUE(IsPassing(daily));
   EXPECT_TRUE(IsPassing(TrainOn(daily, night("2026-08-18", "2026-08-18", 3))));
-}
-
-TEST(Schema, ACategoryKeepsVersionsApartThatDifferInTheirLastZeros) {
-  const auto night = [](const std::vector<std::string>& values) {
-    return Night("x", [&](int row) { return values[row % values.size()]; });
-  };
-  const auto keeps_apart = [&](const std::vector<std::string>& values) {
-    const Reading first = Train(night(values));
-    const Reading model = TrainOn(first, night({"4.1", "4.10", "beta"}));
-    EXPECT_TRUE(Score(first, night(values)) == Score(model, night(values)));
-    return Score(model, night({"4.1"})) != Score(model, night({"4.10"}));
-  };
-  EXPECT_TRUE(keeps_apart({"4.1", "4.10", "4.10.1", "beta"}));
-  EXPECT_TRUE(keeps_apart({"4.1", "4.9", "5.0", "beta"}));
-  EXPECT_FALSE(keeps_apart({"4.10", "5.0", "5.00", "5", "4.1.1", "4.1.10", "beta"}));
 }
 
 TEST(Schema, SortKeysAndCyclesDoNotPass) {

@@ -17,6 +17,7 @@ namespace {
 using Values = std::span<const std::string>;
 
 constexpr size_t kRowsToJudge = 200;
+constexpr size_t kMostLearntDates = 64;
 
 // The others may be late arrivals, or the first rows of files.
 bool IsNearlyAll(size_t part, size_t whole) { return 100 * part >= 98 * whole; }
@@ -146,9 +147,14 @@ bool PassesWithTime(const ColumnSample& column, const pb::ColumnEncoding& encodi
 void NoteLearntDates(const ColumnSample& column, bool passing, pb::ColumnEncoding& encoding) {
   if (column.values.size() < kRowsToJudge || encoding.type() != pb::ColumnEncoding::CATEGORY)
     return;
-  encoding.clear_learnt_dates();
-  if (passing) return;
-  for (const std::string& date : CommonDates(column.values)) encoding.add_learnt_dates(date);
+  if (passing) return encoding.clear_learnt_dates();
+  // A date that is rare tonight may be common again. Those that were common longest ago go first.
+  std::vector<std::string> dates = CommonDates(column.values);
+  for (const std::string& date : encoding.learnt_dates()) {
+    if (dates.size() < kMostLearntDates && std::ranges::count(dates, date) == 0)
+      dates.push_back(date);
+  }
+  encoding.mutable_learnt_dates()->Assign(dates.begin(), dates.end());
 }
 
 }  // namespace nightjar

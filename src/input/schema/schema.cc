@@ -172,14 +172,6 @@ void KeepRuleForZeros(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
   encoding.set_longest_padded(untyped.longest_padded());
 }
 
-// Reading values as they are written takes no weight from any, while none has been read otherwise.
-void KeepVersionsApart(std::span<const std::string> values, ColumnEncoding& encoding) {
-  if (encoding.type() == ColumnEncoding::CATEGORY && !encoding.of_numbers() &&
-      !encoding.has_literals() && TrailingZerosMatter(values)) {
-    encoding.clear_reads_literals();
-  }
-}
-
 // What becomes of leading zeros is settled before any number has a weight, and then never changes.
 void NoteCategory(std::span<const std::string> values, ColumnEncoding& encoding) {
   const bool is_unsettled = encoding.reads_literals() && !encoding.has_numbers();
@@ -392,7 +384,6 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
       NJ_RETURN_IF_ERROR(CheckTypeIsKept(encodings[0], given));
       encodings[0].encoding.set_list_separator(given.list_separator());
     }
-    KeepVersionsApart(values.values, encodings[0].encoding);
     const bool passing = hints.infers_types && !given.declared() &&
                          PassesWithTime(values, encodings[0].encoding, in_time_order);
     if (hints.infers_types && !given.declared())

@@ -10,7 +10,6 @@
 #include <charconv>
 #include <cmath>
 #include <functional>
-#include <map>
 #include <set>
 
 #include "input/encode/column_encoder.h"
@@ -160,16 +159,6 @@ bool ZerosMeanNothing(Values values) {
     return bare.insert(WithoutLeadingZeros(number)).second;
   };
   return distinct.are_codes() && std::ranges::all_of(distinct.numbers, is_new);
-}
-
-bool TrailingZerosMatter(Values values) {
-  std::map<std::string_view, std::string_view> spellings;  // By what precedes the last zeros.
-  return std::ranges::any_of(values, [&](std::string_view text) {
-    const std::string_view bare = text.substr(0, text.find_last_not_of('0') + 1);
-    if (bare.find('.') == bare.npos || bare.ends_with('.') || !ParseNumber(bare, 1e30))
-      return false;
-    return spellings.try_emplace(bare, text).first->second != text;
-  });
 }
 
 void NotePaddedLength(Values values, pb::ColumnEncoding& encoding) {

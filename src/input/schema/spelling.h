@@ -20,9 +20,6 @@ void NoteSpelling(std::span<const std::string> values, pb::ColumnEncoding& encod
 // are, unless it has one number in two spellings, or the numbers are few among words.
 bool ZerosMeanNothing(std::span<const std::string> values);
 
-// Whether a fraction comes both with and without more zeros, as the versions 4.1 and 4.10 do.
-bool TrailingZerosMatter(std::span<const std::string> values);
-
 // Raises `longest_padded`.
 void NotePaddedLength(std::span<const std::string> values, pb::ColumnEncoding& encoding);
 

@@ -88,20 +88,6 @@ bool IsStrayOf(std::string_view usual, std::string_view text, const RowsOfTexts&
   return found != rows.end() && found->second >= kUsualRowsForEachStray * rows.at(text);
 }
 
-// Whether a text is such a spelling of a boolean or a date, and so says nothing about their form.
-bool HasStrayForm(std::string_view text, Form form, const RowsOfTexts& rows) {
-  constexpr std::string_view kMidnight = " 00:00:00";
-  if (IsTruthForm(form)) {
-    const size_t truth = absl::ascii_tolower(text[0]) == 't' ? 1 : 0;
-    return std::ranges::any_of(
-        kTruthWords, [&](const auto& words) { return IsStrayOf(words[truth], text, rows); });
-  }
-  if (form == ColumnEncoding::DATES)
-    return IsStrayOf(std::string(text).append(kMidnight), text, rows);
-  return form == ColumnEncoding::TIMES && text.ends_with(kMidnight) &&
-         IsStrayOf(text.substr(0, text.size() - kMidnight.size()), text, rows);
-}
-
 // A date such as 24-01-01 may be of 2024 as well, so it gives its column no form. But it is also
 // how SpellWord writes the year 24.
 void NoteYears(const DistinctTexts& distinct, ColumnEncoding& encoding) {
@@ -294,10 +280,9 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
     // A placeholder such as 0.00 may fill most rows, and says nothing about other numbers.
     if (!IsDecimalForm(form)) ++rows_in_forms;
     if (!is_new) continue;
-    ++in_forms;
-    if (HasStrayForm(text, form, rows_of_texts)) continue;
     forms.insert(form);
     if (!shape.empty() && shapes.size() < kMostShapes) shapes.insert(shape);
+    ++in_forms;
   }
   if (distinct.empty()) return;
   // A title may happen to be True, so a fifth of the different values or of the rows must have the

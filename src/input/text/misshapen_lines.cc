@@ -8,20 +8,12 @@
 
 namespace nightjar {
 
-float MostDoubtfulClicks(std::span<const Rows> places, double scale, double max_damaged_share) {
-  std::vector<double> clicks;
-  for (const Rows& place : places) {
-    if (place.weights.empty()) continue;
-    clicks.push_back(
-        std::inner_product(place.weights.begin(), place.weights.end(), place.labels.begin(), 0.0));
-  }
-  if (clicks.empty()) return 0;
-  // The richest places, such as the head of a sorted file, do not stand for the text around them.
-  std::ranges::sort(clicks, std::greater());
-  const double most_typical = clicks[clicks.size() / 8];
-  double night = 0;
-  for (const double seen : clicks) night += seen + (scale - 1) * std::min(seen, most_typical);
-  return static_cast<float>(night * max_damaged_share / 4);
+float MostDoubtfulClicks(const Rows& sample, uint64_t rows, double max_damaged_share) {
+  if (sample.size() == 0 || sample.weights.empty()) return 0;
+  const double clicks =
+      std::inner_product(sample.labels.begin(), sample.labels.end(), sample.weights.begin(), 0.0);
+  const double scale = static_cast<double>(rows) / static_cast<double>(sample.size());
+  return static_cast<float>(clicks * scale * max_damaged_share / 4);
 }
 
 MisshapenLines::MisshapenLines(const pb::InputSpec& spec)

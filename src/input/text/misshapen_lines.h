@@ -11,8 +11,8 @@ namespace nightjar {
 
 // For InputSpec.most_doubtful_clicks. One line cannot show whether it lacks a field or its end, but
 // several that all seem to lack a field do. So each counts at most a quarter of what the night may
-// lose. The night is `scale` times as large as the sampled `places`.
-float MostDoubtfulClicks(std::span<const Rows> places, double scale, double max_damaged_share);
+// lose. `sample` is of a night of `rows`.
+float MostDoubtfulClicks(const Rows& sample, uint64_t rows, double max_damaged_share);
 
 class MisshapenLines {
  public:

@@ -1,21 +1,16 @@
 #!/usr/bin/python3
-"""One row of the second night's 10,000 spells a category's value in another way. A Python scorer that follows
+"""One row of the second night's 10,000 spells a category's number in another way. A Python scorer that follows
 the folder must go on scoring the typed values that all the other rows have. --control has no such row."""
 
 import contextlib
-import datetime
 import logging
 import random
 
 from common import CONTROL, end, must, scratch, write
 
-DATES = [f"{1950 + year}-03-01" for year in range(40)]
 # The column's texts, the stray one, and the first text as a request has it.
 CASES = {
     "position": (list("12345"), "+1", 1),
-    "consent": (["true", "false", "unknown"], "True", True),
-    "midnight": ([date + " 00:00:00" for date in DATES], DATES[0], datetime.date(1950, 3, 1)),
-    "born": (DATES, "1950-03-01 00:00:00", datetime.date(1950, 3, 1)),
 }
 
 
