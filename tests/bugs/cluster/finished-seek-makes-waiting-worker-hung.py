@@ -2,7 +2,7 @@
 """A successor's seek takes 20 s on slow storage, while it waits at the staleness bound for a peer in a long step.
 It makes one empty step and waits in a pull for that peer again. Its seek ends meanwhile. It is replaced as hung.
 
---control: storage is quick. Needs root, for private namespaces. For tests/bugs/cluster.
+--control: storage is quick. Needs root, for private namespaces.
 """
 
 import http.server

@@ -2,7 +2,7 @@
 """An old night is fetched again, and its file has grown by three times as many lines, which have one more field.
 
 The model holds a quarter of it. The command must exit 2, as it does for the latest night, but says that the model
-already holds the files. --control does the same to the latest night. For tests/bugs/nights.
+already holds the files. --control does the same to the latest night.
 """
 
 import numpy as np

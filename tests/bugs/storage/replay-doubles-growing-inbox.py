@@ -2,7 +2,7 @@
 """Monday trains an inbox. Tuesday trains it again, with its own new file and a backfill, under --accept overlap.
 No file is late. `replay` must refuse, or give the same rows, but trains Tuesday's file twice and publishes.
 
---control: Tuesday's file lies with the backfill. For tests/bugs/storage.
+--control: Tuesday's file lies with the backfill.
 """
 
 import os
