@@ -291,6 +291,7 @@ def test_python_keeps_its_version_until_it_is_given_a_new_column(lab, caplog):
         model.check()
 
 
+@in_process
 def test_files_get_the_newest_version_whose_columns_they_have(lab):
     def publish(number, features):
         write_log(lab.folder / f"night{number}", 3000, number)
