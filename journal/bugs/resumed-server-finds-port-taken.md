@@ -6,6 +6,6 @@
 
 **Fix.** Ports are kept for the servers that are about to return to their disks. An agent whose master role takes all its ports gets no server.
 
-**Cost.** None.
+**Cost.** Agents with all roles and only two ports, which is fewer than the manual asks for, now have their jobs refused. Some such jobs used to run.
 
 **Test.** `tests/bugs/cluster/resumed-server-finds-port-taken.py`, which fails without the fix.

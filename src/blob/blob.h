@@ -91,6 +91,8 @@ absl::StatusOr<std::vector<BlobInfo>> ListBlobs(const std::string& url);
 // The names directly in a folder, in any order, and none if it is absent. Unlike ListBlobs, it is
 // not upset by files that go meanwhile.
 absl::StatusOr<std::vector<std::string>> ListNames(const std::string& folder);
+// The payload of its error for an index page that it will not follow: the names there, a line each.
+constexpr char kUnfollowedNames[] = "nightjar/unfollowed-names";
 
 // Reads from `begin` to the end of the file. Bytes before `likely_end` are fetched while the
 // caller computes; later ones only when it asks for them.

@@ -36,7 +36,7 @@ absl::StatusOr<std::vector<std::string>> EntriesOf(const HttpResponse& response,
   const std::string_view page = response.body;
   const std::string lower = absl::AsciiStrToLower(response.body);
   std::vector<std::string> entries;
-  bool has_absolute = false;
+  std::string absolute;
   for (size_t at = 0; (at = lower.find(kLink, at)) != lower.npos;) {
     const bool is_anchor = lower.compare(lower.rfind('<', at) + 1, 2, "a ") == 0;
     at += kLink.size();
@@ -45,16 +45,18 @@ absl::StatusOr<std::vector<std::string>> EntriesOf(const HttpResponse& response,
     if (IsEntry(link)) {
       entries.emplace_back(link);
     } else if (link = PartBelow(response.final_url, link); is_anchor && IsEntry(link)) {
-      has_absolute = true;
+      absolute.append(link).push_back('\n');
     }
   }
   // Beside relative links, absolute ones are the site's menu. Alone they are the listing, but
   // servers that write them often give folders no slash, and those would be read as files.
-  if (entries.empty() && has_absolute) {
-    return absl::InvalidArgumentError(
-        absl::StrCat(name,
-                     ": its index page has only absolute links, which are not followed. Name its "
-                     "files one by one"));
+  if (entries.empty() && !absolute.empty()) {
+    absl::Status refusal = absl::InvalidArgumentError(
+        name +
+        ": its index page has only absolute links, which are not followed. Use a server that "
+        "writes relative ones, or name input files one by one");
+    refusal.SetPayload(kUnfollowedNames, absl::Cord(absolute));
+    return refusal;
   }
   std::ranges::sort(entries);  // Apache links to each twice.
   entries.erase(std::unique(entries.begin(), entries.end()), entries.end());

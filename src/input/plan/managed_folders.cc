@@ -179,7 +179,10 @@ absl::Status RefuseMarkersAbove(std::span<const ListedRoot> roots) {
   return ForEachUrlInParallel(probes.size(), url, [&](size_t index) {
     const std::string& folder = probes[index].first;
     const FolderMarker& marker = *probes[index].second;
-    const auto names = ListNames(JoinUrl(folder, marker.name));
+    auto names = ListNames(JoinUrl(folder, marker.name));
+    if (const auto unfollowed = names.status().GetPayload(kUnfollowedNames)) {
+      names = std::vector{std::string(*unfollowed)};
+    }
     // A reader need have no rights above its input.
     if (!names.ok()) return IsTransient(names.status()) ? names.status() : absl::OkStatus();
     const auto fits = [&](const std::string& name) { return name.find(marker.holds) != name.npos; };
