@@ -3,7 +3,11 @@
 gives what version 1 needs. No call of the new kind may raise while version 4 loads. --control leaves the old call out."""
 
 import contextlib
+import fcntl
+import glob
 import logging
+import os
+import signal
 import threading
 
 from common import CONTROL, end, must, scratch
@@ -42,16 +46,25 @@ with scratch():
         file.writelines(
             f"{int(i % 11 == 0 and i % 20 > 8)},s{i % 20},v{i % 7}\n" for i in range(31000)
         )
+    earlier = set(glob.glob("m/parts/*.weights"))
     must("train", *options, "--data", "4.csv", "--accept", "all")
+    # A lease holds the load up when it opens the new weights, until 100 calls have been made.
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    leases = [os.open(path, os.O_RDONLY) for path in set(glob.glob("m/parts/*.weights")) - earlier]
+    for lease in leases:
+        fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
     loading = threading.Thread(target=model.refresh)
     loading.start()
-    calls, errors = 0, []
+    calls, held_calls, errors = 0, 0, []
     while loading.is_alive():
         calls += 1
+        held_calls += any(fcntl.fcntl(lease, fcntl.F_GETLEASE) != fcntl.F_WRLCK for lease in leases)
+        while held_calls > 100 and leases:
+            os.close(leases.pop())
         try:
             model.predict(NEW)
         except nightjar.Error as error:
             errors.append(error)
-    if calls < 3 and not errors and not CONTROL:
-        end(2, "could not judge: the load was too quick")
+    if leases and not errors:
+        end(2, "could not judge: the load was not held up")
     end(int(bool(errors)), f"{len(errors)} of {calls} calls raised during the load {errors[:1]}")
