@@ -892,6 +892,19 @@ The commit left `overload.py` alone, with its load and its limit of 30 s.
 
 No stall on real processes came near 12 s, so these runs do not show that the fix ends the stalls of 30 s. No test forces [two yields in a row](catch-up.md#two-yields-in-a-row), and nothing rules out a third. Disk faults ran only in the simulator.
 
+## After the last fixes of 0.3.0
+
+The testers were models, and wrote the checker without the authors. Machines were namespaces on one busy host. Each record was checked for lost and doubled updates, stale reads, falling status and stalls of 30 s.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 3aead47 | 123 jobs, 1,120 faults, 69,379 acknowledgements, 226,840 reads | Two suspended jobs [waited for a twin](bugs/twin-blocks-recovery-from-damage.md). Nothing else broke. |
+| 1592eee | New seeds: 61 jobs, 593 faults, 53,028 acknowledgements, 145,474 reads, 40 pushes of replaced workers, 140 cuts that dropped unsynced pages. One of the seven clusters had unpaced workers and large steps. | All five promises were kept. |
+| 1592eee | `simulate --seed 6000000 --seeds 100000 --steps 200` | Two seeds failed, and neither lost or doubled a step. |
+
+One of those [stalled](bugs/server-returns-beside-its-peer.md), and is fixed. In the other, 6075669, the master's links carried 3,000 bytes a second, and it replaced a healthy worker whose reports were 4 s late. That cost a restart, and was left.
+The checker's jobs were custom workers' on clusters, and etcd's disk lost no pages.
+
 ## Open, and not covered
 
 - **With 7% of the trials in one row, three epochs sometimes publish a level 10% low,** and the authors saw 13%.

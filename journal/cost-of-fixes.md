@@ -28,4 +28,14 @@ The later fixes, from 317b653 to a127e0c, were timed in the same way. Together t
 | All 48 million rows in steps of 262,144 | 3.90 (3.83-4.09) | 4.01 (3.92-4.06) |
 | `mf` | 1.58 (1.50-1.68) | 1.56 (1.50-1.64) |
 
+So were the last, from 99f2ece to f08cc22. Only the ids take longer, by 12%, most likely since [their zeros are now read](leading-zeros.md).
+
+| Job | Seconds before | After |
+| --- | --- | --- |
+| The first night | 1.91 (1.82-1.94) | 1.88 (1.83-1.91) |
+| The next night, with held-out rows in plain text | 2.58 (2.56-2.65) | 2.52 (2.41-2.61) |
+| All 48 million rows in steps of 262,144 | 3.79 (3.64-4.37) | 3.77 (3.64-3.99) |
+| `mf` | 1.51 (1.41-1.65) | 1.51 (1.48-1.64) |
+| A CSV of 6 million rows and 12 numeric ids, all `--categorical` | 1.25 (1.23-1.29) | 1.40 (1.40-1.43) |
+
 Not measured: the reading of a night's files where 0.2.0 began the series, the copy of a read-only parent, and the master's reading of a model of 4 billion weights before it publishes.

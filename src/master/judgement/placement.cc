@@ -254,12 +254,13 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
                       after.Pressure(cluster_), id);
   };
   std::optional<std::invoke_result_t<decltype(cost_of), MachineId, Occupancy>> lowest;
-  std::optional<MachineId> best;
+  std::optional<MachineId> best, sound;
   for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
     const MachineView& machine = cluster_.machines[id];
     if (!Accepts(cluster_, machine, slot) || peers.Excludes(id)) continue;
     const Occupancy after = Occupancy(machine).With(slot);
     if (!HasRoom(machine, slot, after, needs_) || ArePortsPromised(cluster_, id, after)) continue;
+    if (!sound && IsSound(cluster_, machine)) sound = id;
     if (const auto cost = cost_of(id, after); !lowest || cost < *lowest) {
       lowest = cost;
       best = id;
@@ -267,7 +268,9 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
   }
   if (best && IsSound(cluster_, cluster_.machines[*best])) return best;
   const std::optional<MachineId> beside = ChooseBesidePeer(server);
-  return !best || (beside && IsSound(cluster_, cluster_.machines[*beside])) ? beside : best;
+  if (best && !(beside && IsSound(cluster_, cluster_.machines[*beside]))) return best;
+  // From beside a peer it would at once be moved on, since a sound machine is free.
+  return sound ? sound : beside;
 }
 
 // In a small ring every machine may hold a peer, while a shard is down to one machine and cannot
