@@ -32,7 +32,7 @@ if(NIGHTJAR_TESTS)
 endif()
 
 include(cmake/Modules.cmake)
-file(GLOB modules CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB_RECURSE modules CONFIGURE_DEPENDS src/CMakeLists.txt)
 if(NIGHTJAR_TESTS)
   file(GLOB test_modules CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
 endif()

@@ -4,7 +4,7 @@ target_link_libraries(input_bench PRIVATE nightjar_models)
 add_executable(weights_bench weights_bench.cc)
 target_link_libraries(weights_bench PRIVATE nightjar_predict CLI11::CLI11)
 add_executable(row_tables_bench row_tables_bench.cc)
-target_link_libraries(row_tables_bench PRIVATE nightjar_weights absl::flat_hash_set absl::str_format
+target_link_libraries(row_tables_bench PRIVATE nightjar_table absl::flat_hash_set absl::str_format
                       CLI11::CLI11)
 add_executable(key_path key_path.cc)
-target_link_libraries(key_path PRIVATE nightjar_shard nightjar_session nightjar_os CLI11::CLI11)
+target_link_libraries(key_path PRIVATE nightjar_replica nightjar_session nightjar_os CLI11::CLI11)

@@ -11,10 +11,10 @@
 #include <ctime>
 #include <filesystem>
 
-#include "input/plan/planner.h"
-#include "input/read/tallying_reader.h"
-#include "model_io/fingerprint.h"
-#include "models/design_matrix.h"
+#include "data/input/plan/planner.h"
+#include "data/input/read/tallying_reader.h"
+#include "learn/models/design_matrix.h"
+#include "registry/model_io/fingerprint.h"
 
 namespace nightjar {
 namespace {

@@ -7,12 +7,12 @@
 #include <random>
 #include <unordered_set>
 
-#include "os/process.h"
-#include "protocol/packed_rows.h"
-#include "session/read.h"
-#include "session/step_builder.h"
-#include "shard/changes.h"
-#include "weights/testing.h"
+#include "core/protocol/packed_rows.h"
+#include "core/replica/changes.h"
+#include "core/session/read.h"
+#include "core/session/step_builder.h"
+#include "core/table/testing.h"
+#include "io/os/process.h"
 
 namespace nightjar {
 namespace {

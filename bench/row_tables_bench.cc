@@ -6,7 +6,7 @@
 #include <cmath>
 #include <ctime>
 
-#include "weights/testing.h"
+#include "core/table/testing.h"
 
 namespace nightjar {
 namespace {

@@ -8,8 +8,8 @@
 #include <filesystem>
 #include <unordered_set>
 
-#include "model_io/export.h"
-#include "weights/testing.h"
+#include "core/table/testing.h"
+#include "registry/model_io/export.h"
 
 namespace nightjar {
 namespace {

@@ -2,50 +2,57 @@
 # Run by the build, with cmake -P.
 cmake_minimum_required(VERSION 3.25)
 
-# The arguments after `allowed` are the layers of the folders in `parent`, from the lowest.
-function(check_layers parent allowed)
-  file(GLOB unplaced RELATIVE ${SOURCES}/${parent} ${SOURCES}/${parent}*)
-  list(FILTER unplaced EXCLUDE REGEX "\\.")
+# The arguments are layers, from the lowest. Each is a list of folders.
+function(check_layers)
+  # The public headers hold only vocabulary, and unit tests may use the simulator's world.
+  set(allowed nightjar sim hwy core/protocol)
+  file(GLOB_RECURSE unplaced RELATIVE ${SOURCES} ${SOURCES}/*.cc ${SOURCES}/*.h ${SOURCES}/*.proto)
   foreach(layer IN LISTS ARGN)
     separate_arguments(layer)
     foreach(folder IN LISTS layer)
-      file(GLOB_RECURSE files ${SOURCES}/${parent}${folder}/*.cc ${SOURCES}/${parent}${folder}/*.h)
+      set(files ${unplaced})
+      list(FILTER files INCLUDE REGEX "^${folder}/")
+      list(FILTER unplaced EXCLUDE REGEX "^${folder}/")
+      string(JOIN "|" pattern ${folder} ${allowed})
       foreach(file IN LISTS files)
-        file(STRINGS ${file} includes REGEX "^#include \"${parent}[a-z_]+/")
-        list(TRANSFORM includes REPLACE "^#include \"${parent}([a-z_]+)/.*" "\\1")
-        list(REMOVE_ITEM includes ${folder} ${allowed})
+        file(STRINGS ${SOURCES}/${file} includes REGEX "^(#include|import) \"[a-z_]+/")
+        list(FILTER includes EXCLUDE REGEX "\"(${pattern})/|\"data/input/test_files.h")
         if(includes)
-          message(SEND_ERROR "${file} may include only lower layers, not: ${includes}")
+          message(SEND_ERROR "src/${file} may include only lower layers, not: ${includes}")
         endif()
       endforeach()
     endforeach()
     list(APPEND allowed ${layer})
-    list(REMOVE_ITEM unplaced ${layer})
   endforeach()
+  list(REMOVE_ITEM unplaced data/input/test_files.h)
   if(unplaced)
-    message(SEND_ERROR "Give these folders a layer in ${CMAKE_CURRENT_LIST_FILE}: ${unplaced}")
+    message(SEND_ERROR "Give these files' folders a layer in ${CMAKE_CURRENT_LIST_FILE}: ${unplaced}")
   endif()
 endfunction()
 
-# The public headers hold only vocabulary, and unit tests may use the simulator's world.
-check_layers("" "nightjar;sim"
+check_layers(
   "base"
-  "protocol"
-  "os"
-  "weights log net blob arrow_reader"
-  "shard session master agent store input status generate"
-  "client model_io"
-  "models"
-  "train predict gate"
-  "submit serve"
-  "roles"
-  "cli"
-)
-check_layers("input/" ""
-  "archive encode"
-  "text"
-  "parquet"
-  "read"
-  "schema"
-  "plan"
+  "job"
+  "core/protocol"
+  "core/table core/storage cluster/records"
+  "core/replica core/session core/master"
+  "io/os"
+  "io/net io/blob"
+  "cluster/agent cluster/store cluster/status"
+  "data/arrow_reader data/generate"
+  "data/input/archive data/input/encode"
+  "data/input/text"
+  "data/input/parquet"
+  "data/input/read"
+  "data/input/schema"
+  "data/input/plan"
+  "registry/model_io"
+  "learn/client"
+  "learn/models"
+  "learn/train registry/gate"
+  "serving/predict"
+  "serving/library"
+  "cli/submit"
+  "cli/roles"
+  "cli/commands"
 )

@@ -2,7 +2,7 @@
 # its file-local names must be unique. The modules that every row passes through are left as
 # separate files, so that an edit in one cannot change what is inlined in another.
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
-set(hot_modules client input log models net os session shard train weights)
+set(hot_modules client input models net os replica session storage table train)
 
 include(GoogleTest)
 

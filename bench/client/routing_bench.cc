@@ -4,9 +4,9 @@
 #include <cmath>
 #include <random>
 
-#include "os/process.h"
-#include "session/read.h"
-#include "session/step_builder.h"
+#include "core/session/read.h"
+#include "core/session/step_builder.h"
+#include "io/os/process.h"
 
 namespace nightjar {
 namespace {

@@ -6,9 +6,9 @@
 
 #include <iostream>
 
-#include "blob/blob.h"
-#include "model_io/export.h"
-#include "model_io/manifest.h"
+#include "io/blob/blob.h"
+#include "registry/model_io/export.h"
+#include "registry/model_io/manifest.h"
 
 namespace nightjar {
 namespace {

@@ -4,8 +4,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "os/posix_disk.h"
-#include "os/process.h"
+#include "io/os/posix_disk.h"
+#include "io/os/process.h"
 
 namespace nightjar {
 namespace {

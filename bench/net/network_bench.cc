@@ -5,8 +5,8 @@
 
 #include <thread>
 
-#include "net/event_loop.h"
-#include "os/process.h"
+#include "io/net/event_loop.h"
+#include "io/os/process.h"
 
 namespace nightjar {
 namespace {

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "net/event_loop.h"
-#include "protocol/control.h"
-#include "session/routing.h"
+#include "core/protocol/control.h"
+#include "core/session/routing.h"
+#include "io/net/event_loop.h"
 
 namespace nightjar {
 

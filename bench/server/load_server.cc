@@ -8,9 +8,9 @@
 #include <numeric>
 #include <thread>
 
+#include "core/replica/server.h"
+#include "io/os/posix_disk.h"
 #include "load.h"
-#include "os/posix_disk.h"
-#include "shard/server.h"
 
 namespace nightjar {
 namespace {

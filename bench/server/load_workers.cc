@@ -6,8 +6,8 @@
 #include <random>
 #include <set>
 
+#include "core/session/session.h"
 #include "load.h"
-#include "session/session.h"
 
 namespace nightjar {
 namespace {

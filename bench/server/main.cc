@@ -12,8 +12,8 @@
 #include <map>
 #include <thread>
 
+#include "io/os/process.h"
 #include "load.h"
-#include "os/process.h"
 
 namespace nightjar {
 namespace {

@@ -10,9 +10,9 @@
 #include <span>
 #include <vector>
 
+#include "job/job.pb.h"
 #include "nightjar/rows.h"
 #include "nightjar/types.h"
-#include "protocol/job.pb.h"
 
 namespace nightjar {
 class Model;

@@ -7,12 +7,12 @@
 
 #include "base/storage_progress.h"
 #include "binding.h"
-#include "client/throwing.h"
+#include "core/session/routing.h"
+#include "io/os/logins.h"
+#include "learn/client/throwing.h"
 #include "named_values.h"
-#include "os/logins.h"
-#include "predict/live_model.h"
-#include "predict/score_files.h"
-#include "session/routing.h"
+#include "serving/predict/live_model.h"
+#include "serving/predict/score_files.h"
 
 namespace nightjar::python {
 namespace {

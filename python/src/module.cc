@@ -1,5 +1,5 @@
 #include "binding.h"
-#include "os/process.h"
+#include "io/os/process.h"
 
 PYBIND11_MODULE(_core, module) {
   nightjar::LogToStderr();

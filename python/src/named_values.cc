@@ -1,7 +1,7 @@
 #include "named_values.h"
 
-#include "client/throwing.h"
-#include "input/schema/schema.h"
+#include "data/input/schema/schema.h"
+#include "learn/client/throwing.h"
 
 namespace nightjar::python {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "binding.h"
-#include "predict/live_model.h"
+#include "serving/predict/live_model.h"
 #include "text_column.h"
 
 namespace nightjar::python {

@@ -5,8 +5,8 @@
 #include <mutex>
 
 #include "binding.h"
-#include "model_io/metrics.h"
 #include "nightjar/client.h"
+#include "registry/model_io/metrics.h"
 
 namespace nightjar::python {
 namespace {

@@ -5,9 +5,9 @@
 
 #include <cmath>
 
-#include "client/throwing.h"
-#include "input/encode/learnt_spelling.h"
-#include "input/encode/values.h"
+#include "data/input/encode/learnt_spelling.h"
+#include "data/input/encode/values.h"
+#include "learn/client/throwing.h"
 
 namespace nightjar::python {
 

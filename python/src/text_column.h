@@ -3,8 +3,8 @@
 
 #include "base/bytes.h"
 #include "binding.h"
-#include "input/encode/typed_values.h"
-#include "protocol/schema.pb.h"
+#include "data/input/encode/typed_values.h"
+#include "job/schema.pb.h"
 
 namespace nightjar::python {
 

@@ -28,11 +28,11 @@ RUNS = [
 # server's check. This client sends again whatever it has not seen acknowledged.
 RESENDING_CLIENT = [
     (
-        "src/session/shard_link.cc",
+        "src/core/session/shard_link.cc",
         "sent_steps_ = hurried_steps_ = welcome.steps();",
         "sent_steps_ = hurried_steps_ = saved_steps_ > 0 ? saved_steps_ : welcome.steps();",
     ),
-    ("src/session/shard_link.cc", "Heard(now, welcome.steps());", "Heard(now, sent_steps_);"),
+    ("src/core/session/shard_link.cc", "Heard(now, welcome.steps());", "Heard(now, sent_steps_);"),
 ]
 
 

@@ -99,6 +99,6 @@ def test_the_documented_hash_is_the_one_pinned_in_the_unit_tests():
     names = {}
     exec(code, names)
     text, number = names["text"], names["number"]
-    pinned = (ROOT / "src/input/text/formats_test.cc").read_text()
+    pinned = (ROOT / "src/data/input/text/formats_test.cc").read_text()
     assert hex(text(text(0, b"banner_position"), b"longer than eight")) in pinned
     assert hex(number(text(0, b"I2"), -37)) in pinned

@@ -14,11 +14,12 @@ from storage_servers import Proxy, age_versions, call_s3, put_s3, start_nginx, s
 def check_blob_contract(lab, url):
     env = lab.env | {"NIGHTJAR_TEST_FOLDER": url}
     for module, tests in {
-        "blob": "BlobTest.*",
-        "predict": "*.ALateSwap*",
-        "model_io": "Vers*",
+        "io/blob": "BlobTest.*",
+        "serving/predict": "*.ALateSwap*",
+        "registry/model_io": "Vers*",
     }.items():
-        command = [BUILD / f"src/{module}/{module}_test", f"--gtest_filter={tests}"]
+        program = BUILD / "src" / module / f"{os.path.basename(module)}_test"
+        command = [program, f"--gtest_filter={tests}"]
         done = subprocess.run(command, env=env, capture_output=True, text=True)
         assert done.returncode == 0, done.stdout + done.stderr
 

@@ -7,10 +7,10 @@
 #include <csignal>
 #include <fstream>
 
-#include "agent/job_session.h"
+#include "cli/roles/children.h"
+#include "cluster/agent/job_session.h"
+#include "core/protocol/control.h"
 #include "edits.h"
-#include "protocol/control.h"
-#include "roles/children.h"
 
 namespace nightjar {
 namespace {

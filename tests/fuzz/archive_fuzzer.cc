@@ -7,9 +7,9 @@
 
 #include <sstream>
 
+#include "data/input/plan/archive_index.h"
+#include "data/input/test_files.h"
 #include "edits.h"
-#include "input/plan/archive_index.h"
-#include "input/test_files.h"
 
 namespace nightjar {
 namespace {

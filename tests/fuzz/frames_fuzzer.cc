@@ -5,9 +5,9 @@
 
 #include <iostream>
 
+#include "core/replica/context.h"
+#include "core/storage/record.h"
 #include "edits.h"
-#include "log/record.h"
-#include "shard/context.h"
 #include "sim/cluster/faults.h"
 
 namespace nightjar::sim {

@@ -2,9 +2,9 @@
 // picks the reader. FUZZER_SEEDS=DIR writes one sound input of each kind, to start from.
 #include <cstdlib>
 
-#include "model_io/export.h"
-#include "model_io/part_file.h"
-#include "weights/testing.h"
+#include "core/table/testing.h"
+#include "registry/model_io/export.h"
+#include "registry/model_io/part_file.h"
 
 namespace nightjar {
 namespace {

@@ -6,8 +6,8 @@
 
 #include <filesystem>
 
-#include "input/parquet/parquet_features.h"
-#include "input/parquet/parquet_file.h"
+#include "data/input/parquet/parquet_features.h"
+#include "data/input/parquet/parquet_file.h"
 
 namespace nightjar {
 namespace {

@@ -1,11 +1,11 @@
 // Edits a copy's snapshot and log, and recovers from them. An edit to a record gets a new checksum;
 // it may be refused, but must crash nothing. Damage that checksums can see must leave exactly the
 // state after some entry. Either way, a second recovery finds the same state and no damage.
+#include "core/replica/changes.h"
+#include "core/replica/shard_state.h"
+#include "core/table/testing.h"
 #include "edits.h"
-#include "shard/changes.h"
-#include "shard/shard_state.h"
 #include "sim/world/disk.h"
-#include "weights/testing.h"
 
 namespace nightjar {
 namespace {

@@ -1,10 +1,10 @@
 // The short forms of keys and replies, which the simulated jobs of frames_fuzzer are too small to
 // use. Any bytes are tried as a step, as a read and as a reply.
-#include "blob/blob.h"
-#include "protocol/packed_rows.h"
-#include "protocol/recent_keys.h"
-#include "protocol/sparse_reply.h"
-#include "weights/testing.h"
+#include "core/protocol/packed_rows.h"
+#include "core/protocol/recent_keys.h"
+#include "core/protocol/sparse_reply.h"
+#include "core/table/testing.h"
+#include "io/blob/blob.h"
 
 namespace nightjar {
 namespace {

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/status.h"
-#include "input/parquet/snappy_decoder.h"
+#include "data/input/parquet/snappy_decoder.h"
 
 namespace nightjar {
 namespace {

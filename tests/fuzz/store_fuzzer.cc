@@ -1,11 +1,11 @@
 // Edits a cluster's records, and reads them as agents, masters and commands do. No name that is
 // accepted may lead out of a state folder. If the first byte is odd, the edits are made without the
 // secret, and then no changed record may be accepted at all.
+#include "cluster/store/job_store.h"
+#include "cluster/store/memory_store.h"
+#include "cluster/store/signed_store.h"
+#include "cluster/store/state_folder.h"
 #include "edits.h"
-#include "store/job_store.h"
-#include "store/memory_store.h"
-#include "store/signed_store.h"
-#include "store/state_folder.h"
 
 namespace nightjar {
 namespace {

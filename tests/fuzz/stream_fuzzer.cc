@@ -1,7 +1,7 @@
 // Any bytes must give the same frames however the stream is cut, and never pass the handshake.
 // The first eight bytes are the sizes of the reads.
-#include "net/framing.h"
-#include "net/tls.h"
+#include "io/net/framing.h"
+#include "io/net/tls.h"
 
 namespace nightjar {
 namespace {

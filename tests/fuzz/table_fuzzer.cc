@@ -5,11 +5,11 @@
 
 #include <cmath>
 
-#include "input/encode/values.h"
-#include "input/plan/summary.h"
-#include "input/read/tallying_reader.h"
-#include "input/test_files.h"
-#include "model_io/fingerprint.h"
+#include "data/input/encode/values.h"
+#include "data/input/plan/summary.h"
+#include "data/input/read/tallying_reader.h"
+#include "data/input/test_files.h"
+#include "registry/model_io/fingerprint.h"
 
 namespace nightjar {
 namespace {

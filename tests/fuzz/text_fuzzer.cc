@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "input/test_files.h"
+#include "data/input/test_files.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace nightjar;

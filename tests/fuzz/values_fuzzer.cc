@@ -4,9 +4,9 @@
 
 #include <cmath>
 
-#include "blob/blob.h"
-#include "input/encode/timestamps.h"
-#include "input/encode/values.h"
+#include "data/input/encode/timestamps.h"
+#include "data/input/encode/values.h"
+#include "io/blob/blob.h"
 
 namespace nightjar {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <iostream>
 
-#include "os/process.h"
-#include "status/page_server.h"
+#include "cluster/status/page_server.h"
+#include "io/os/process.h"
 
 namespace nightjar {
 namespace {

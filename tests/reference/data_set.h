@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <map>
 
-#include "input/plan/planner.h"
+#include "data/input/plan/planner.h"
 
 namespace nightjar {
 

@@ -7,8 +7,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "data/generate/clicks.h"
 #include "data_set.h"
-#include "generate/clicks.h"
 
 namespace nightjar {
 

@@ -9,18 +9,18 @@
 #include <iostream>
 #include <mutex>
 
+#include "cli/submit/defaults.h"
+#include "core/table/arithmetic.h"
+#include "core/table/weights.h"
+#include "data/input/read/level_sample.h"
 #include "data_set.h"
-#include "input/read/level_sample.h"
-#include "model_io/metrics.h"
-#include "model_io/warm_start.h"
-#include "models/column_averages.h"
-#include "models/model_kind.h"
-#include "protocol/column_averages.h"
-#include "protocol/level.h"
+#include "job/column_averages.h"
+#include "job/level.h"
+#include "learn/models/column_averages.h"
+#include "learn/models/model_kind.h"
+#include "registry/model_io/metrics.h"
+#include "registry/model_io/warm_start.h"
 #include "step_sources.h"
-#include "submit/defaults.h"
-#include "weights/arithmetic.h"
-#include "weights/weights.h"
 
 namespace nightjar {
 namespace {

@@ -6,8 +6,8 @@
 #include <atomic>
 
 #include "fresh_clicks.h"
-#include "models/batch.h"
-#include "protocol/level.h"
+#include "job/level.h"
+#include "learn/models/batch.h"
 
 namespace nightjar {
 

@@ -18,38 +18,38 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 # For each safeguard: the file, the text that implements it, and what replaces that text.
 SAFEGUARDS = {
     "fence": [
-        ("src/shard/ledger.cc", "if (attempt == fenced) return", "if (attempt <= fenced) return"),
-        ("src/shard/primary.cc", "    EndSupersededSessions();\n", ""),
+        ("src/core/replica/ledger.cc", "if (attempt == fenced) return", "if (attempt <= fenced) return"),
+        ("src/core/replica/primary.cc", "    EndSupersededSessions();\n", ""),
     ],
     "duplicate check": [
-        ("src/shard/primary.cc", "if (!tip_.Holds(header)) Admit", "Admit"),
-        ("src/shard/changes.cc", " || ledger_.Holds(step_.header)", ""),
+        ("src/core/replica/primary.cc", "if (!tip_.Holds(header)) Admit", "Admit"),
+        ("src/core/replica/changes.cc", " || ledger_.Holds(step_.header)", ""),
     ],
     "sync": [
         (
-            "src/log/log_files.cc",
+            "src/core/storage/log_files.cc",
             "Append(pieces));\n  return newest_->Sync();",
             "Append(pieces));\n  return absl::OkStatus();",
         )
     ],
-    "second disk": [("src/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
+    "second disk": [("src/core/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
     "commit bound": [
-        ("src/master/safety/recovery.cc", "state.has_commit_bound() || replica == nullptr", "true")
+        ("src/core/master/safety/recovery.cc", "state.has_commit_bound() || replica == nullptr", "true")
     ],
     "read gate": [
-        ("src/shard/read_service.cc", "return gate_.Allows(s);", "return s.count < ~0U;")
+        ("src/core/replica/read_service.cc", "return gate_.Allows(s);", "return s.count < ~0U;")
     ],
     "same records again": [
-        ("src/session/feed_state.cc", "redo_ = redo->summary;", "std::ignore = redo;")
+        ("src/core/session/feed_state.cc", "redo_ = redo->summary;", "std::ignore = redo;")
     ],
     "save before publish": [
         (
-            "src/master/state/state_store.h",
+            "src/core/master/state/state_store.h",
             "saved() const { return SavedState(saved_); }",
             "saved() const { return SavedState(draft_); }",
         ),
         (
-            "src/master/master.cc",
+            "src/core/master/master.cc",
             "    waiting_queries_.push_back(std::move(answer));\n",
             "    answer(DescribeLive(cluster_));\n",
         ),

@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
-nightjar_module(simulation nightjar_world nightjar_agent nightjar_master nightjar_shard nightjar_session
-                nightjar_weights)
+nightjar_module(simulation nightjar_world nightjar_agent nightjar_master nightjar_replica nightjar_session
+                nightjar_table)
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE nightjar_simulation CLI11::CLI11)
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

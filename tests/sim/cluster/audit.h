@@ -5,12 +5,12 @@
 #include <map>
 #include <set>
 
-#include "protocol/status.pb.h"
+#include "core/protocol/status.pb.h"
+#include "core/table/weights.h"
 #include "sim/cluster/level_audit.h"
 #include "sim/cluster/probes.h"
 #include "sim/cluster/scenario.h"
 #include "sim/world/process.h"
-#include "weights/weights.h"
 
 namespace nightjar::sim {
 

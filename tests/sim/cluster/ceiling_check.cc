@@ -1,6 +1,6 @@
 #include "sim/cluster/ceiling_check.h"
 
-#include "protocol/control.h"
+#include "core/protocol/control.h"
 
 namespace nightjar::sim {
 

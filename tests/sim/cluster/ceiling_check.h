@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "master/master.h"
+#include "core/master/master.h"
 #include "sim/cluster/audit.h"
 
 namespace nightjar::sim {

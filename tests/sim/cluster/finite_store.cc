@@ -12,7 +12,7 @@ constexpr uint32_t kEtcdBacklog = 4096;  // The kernel drops further connections
 constexpr Duration kEtcdElectionTimeout = 1s;
 constexpr Duration kEtcdUnreachable = 3s;  // Until a client finds out.
 
-// As in store/etcd_gateway.cc.
+// As in cluster/store/etcd_gateway.cc.
 constexpr Duration kStoreCallLimit = 6s;
 constexpr Duration kStoreLeastPatience = 700ms;
 constexpr Duration kStorePromptAnswer = 50ms;

@@ -48,8 +48,8 @@ class FiniteStore {
   uint32_t longest_queue_ = 0;
 };
 
-// One process's client. It stands for store/etcd_gateway.cc, whose calls block and so cannot run
-// here, and must be kept like it. In a world without costs every call succeeds at once.
+// One process's client. It stands for cluster/store/etcd_gateway.cc, whose calls block and so
+// cannot run here, and must be kept like it. In a world without costs every call succeeds at once.
 class StoreClient : public Background {
  public:
   using Done = std::function<void(bool answered)>;

@@ -1,7 +1,7 @@
 // One machine: its disks, its agent, and the processes that die with that agent.
 #pragma once
 
-#include "agent/agent.h"
+#include "cluster/agent/agent.h"
 #include "sim/cluster/stage.h"
 
 namespace nightjar::sim {

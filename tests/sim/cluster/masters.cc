@@ -1,6 +1,6 @@
 #include "sim/cluster/masters.h"
 
-#include "agent/master_front.h"
+#include "cluster/agent/master_front.h"
 #include "sim/cluster/ceiling_check.h"
 
 namespace nightjar::sim {

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "master/master.h"
+#include "core/master/master.h"
 #include "sim/cluster/machine.h"
 
 namespace nightjar::sim {

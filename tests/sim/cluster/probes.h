@@ -4,7 +4,7 @@
 #include <array>
 #include <bitset>
 
-#include "protocol/control.pb.h"
+#include "core/protocol/control.pb.h"
 
 namespace nightjar::sim {
 

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "protocol/pace.h"
+#include "core/protocol/pace.h"
 
 namespace nightjar::sim {
 namespace {

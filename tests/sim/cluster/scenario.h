@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "protocol/shard_map.h"
-#include "shard/server.h"
+#include "core/protocol/shard_map.h"
+#include "core/replica/server.h"
 #include "sim/world/random.h"
 #include "sim/world/world.h"
 

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "shard/server.h"
+#include "core/replica/server.h"
 #include "sim/cluster/audited_weights.h"
 #include "sim/cluster/workload.h"
 

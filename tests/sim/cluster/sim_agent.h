@@ -1,7 +1,7 @@
 // Runs the real agent on a simulated machine, where it starts real masters, servers and sessions.
 #pragma once
 
-#include "agent/agent.h"
+#include "cluster/agent/agent.h"
 #include "sim/cluster/machine.h"
 
 namespace nightjar::sim {

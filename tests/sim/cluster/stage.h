@@ -1,8 +1,8 @@
 // What every part of one run shares.
 #pragma once
 
-#include "agent/host.h"
-#include "protocol/cluster_frames.h"
+#include "cluster/agent/host.h"
+#include "cluster/records/cluster_frames.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/finite_store.h"
 #include "sim/world/process.h"

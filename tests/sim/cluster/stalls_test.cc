@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "master/state/timeouts.h"
+#include "core/master/state/timeouts.h"
 #include "sim/cluster/masters.h"
 
 namespace nightjar::sim {

@@ -5,7 +5,7 @@
 #include <iostream>
 #include <limits>
 
-#include "master/state/listening.h"
+#include "core/master/state/listening.h"
 
 namespace nightjar::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "protocol/eval_sums.h"
+#include "job/eval_sums.h"
 
 namespace nightjar::sim {
 namespace {

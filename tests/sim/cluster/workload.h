@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "session/feed_state.h"
+#include "core/session/feed_state.h"
 #include "sim/cluster/audit.h"
 
 namespace nightjar::sim {

@@ -1,8 +1,8 @@
 #include "sim/world/connection.h"
 
-#include "protocol/cluster_frames.h"
-#include "protocol/control.h"
-#include "protocol/data_frames.h"
+#include "cluster/records/cluster_frames.h"
+#include "core/protocol/control.h"
+#include "core/protocol/data_frames.h"
 #include "sim/world/process.h"
 
 namespace nightjar::sim {

@@ -5,7 +5,7 @@
 #include <list>
 #include <optional>
 
-#include "protocol/ports.h"
+#include "core/protocol/ports.h"
 #include "sim/world/world.h"
 
 namespace nightjar::sim {

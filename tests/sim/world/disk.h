@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "protocol/ports.h"
+#include "core/protocol/ports.h"
 #include "sim/world/world.h"
 
 namespace nightjar::sim {

@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "protocol/ports.h"
+#include "core/protocol/ports.h"
 #include "sim/world/connection.h"
 #include "sim/world/disk.h"
 #include "sim/world/world.h"

@@ -20,7 +20,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/ports.h"
+#include "core/protocol/ports.h"
 #include "sim/world/processor.h"
 #include "sim/world/random.h"
 

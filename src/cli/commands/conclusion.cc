@@ -1,0 +1,99 @@
+#include "cli/commands/conclusion.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <iostream>
+
+#include "cli/commands/progress.h"
+#include "cli/submit/job_result.h"
+#include "cli/submit/trained_once.h"
+#include "core/protocol/already_held.h"
+#include "registry/gate/refusal.h"
+#include "registry/gate/repeats.h"
+#include "registry/model_io/versions.h"
+
+namespace nightjar {
+namespace {
+
+// For a command that succeeds with no version of its own to publish or promote.
+absl::Status LeaveModelUnchanged(const JobOptions& options) {
+  const absl::Status confirmed = ConfirmCurrent(options.out, options.keep.value_or(0));
+  if (options.keep) NJ_RETURN_IF_ERROR(confirmed);  // Otherwise the folder may well be read-only.
+  return options.no_publish ? CheckNoRefusalAwaitsPromotion(options.out) : absl::OkStatus();
+}
+
+absl::Status ConcludeHeld(const JobRequest& request, const pb::JobSpec& job) {
+  NJ_RETURN_IF_ERROR(CheckHolder(job.out(), job.init() == job.out() ? job.init_job() : ""));
+  std::cerr << "The model already holds these files' rows, so it is unchanged. To train on them "
+               "again, add --accept overlap.\n";
+  return ConcludeWithoutTraining(request);
+}
+
+absl::Status ConcludeSuccess(const JobRequest& request, const pb::JobSpec& job,
+                             const pb::JobStatus& outcome, const JobResult& result) {
+  if (result.kind == JobResult::kNone) {
+    return absl::AbortedError(absl::StrCat("job ", job.id(), " has ended, but ", job.out(),
+                                           " keeps no model of it; run the command again"));
+  }
+  if (result.kind == JobResult::kUndone) {
+    return absl::AbortedError(absl::StrCat(
+        "the job made version ", result.version.number, " in ", job.out(),
+        ", but that has been rolled back or replaced; the same command trains it again"));
+  }
+  if (job.no_publish() && result.is_in_model())
+    NJ_RETURN_IF_ERROR(LeaveModelUnchanged(request.job));
+  if (request.json) {
+    std::cout << result.version.text;
+  } else {
+    AnnounceSkippedLines(job, outcome);
+    AnnounceResult(job, result, request.replayed);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Conclusion Conclude(const JobRequest& request, const pb::JobSpec& job,
+                    const pb::JobStatus& outcome) {
+  if (outcome.state() == pb::JobStatus::CANCELLED) {
+    AnnounceSkippedLines(job, outcome);
+    return {absl::CancelledError(
+        "the job was cancelled; the same command resumes it, unless it was discarded")};
+  }
+  const bool succeeded = outcome.state() == pb::JobStatus::SUCCEEDED;
+  if (succeeded || outcome.input_refused()) {
+    if (const auto verdict = TakeVerdict(job)) {
+      return {verdict->held() ? ConcludeHeld(request, job) : RefusedRepeats(*verdict), !succeeded};
+    }
+  }
+  // Another command that followed the job has taken the verdict.
+  if (succeeded && outcome.explanation() == kAlreadyHeld) return {ConcludeHeld(request, job)};
+  if (!succeeded && outcome.input_refused()) {
+    return {absl::InvalidArgumentError(outcome.explanation()), true};
+  }
+  const absl::StatusOr<JobResult> result = FindResult(job);
+  if (result.ok() && result->kind == JobResult::kRefused) {
+    return {RefusedModel(job.out(), result->version), true};
+  }
+  if (succeeded) {
+    return {result.ok() ? ConcludeSuccess(request, job, outcome, *result) : result.status()};
+  }
+  // The gate's refusal fails a job, but its model may have been promoted since. A deadline may also
+  // pass just as the model is published.
+  if (result.ok() && (result->is_in_model() || result->kind == JobResult::kCandidate) &&
+      VerifyChecksums(job.out(), result->version).ok()) {
+    return {ConcludeSuccess(request, job, outcome, *result), !result->version.refusals.empty()};
+  }
+  AnnounceSkippedLines(job, outcome);
+  return {absl::UnknownError("the job failed: " + outcome.explanation())};
+}
+
+absl::Status ConcludeWithoutTraining(const JobRequest& request) {
+  NJ_RETURN_IF_ERROR(LeaveModelUnchanged(request.job));
+  if (!request.json) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(request.job.out));
+  std::cout << current.text;
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,283 @@
+// `replay`: trains the nights after a version again, each as a candidate that starts from the one
+// before, and then promotes the last.
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+#include <absl/time/time.h>
+#include <sys/wait.h>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/train_guard.h"
+#include "cli/roles/spawn.h"
+#include "cli/submit/option_table.h"
+#include "cluster/store/job_store.h"
+#include "io/blob/blob.h"
+#include "io/os/logins.h"
+#include "registry/model_io/fingerprint.h"
+#include "registry/model_io/input_history.h"
+#include "registry/model_io/versions.h"
+
+namespace nightjar {
+namespace {
+
+struct ReplayOptions {
+  std::string model;
+  uint32_t version = 0;
+  std::vector<std::string> corrections;  // Jobs that were no nights of their own.
+  std::vector<std::string> passed_on;    // To each `train`.
+  OptionTexts given;                     // The same options, by name.
+};
+
+bool HaveSamePaths(const pb::TrainedNight& a, const pb::TrainedNight& b) {
+  return std::ranges::equal(a.data(), b.data());
+}
+
+// The nights of the current model that came after `start`.
+absl::StatusOr<NightList> FindLaterNights(const std::string& model, const Manifest& start,
+                                          const NightList& all) {
+  const auto own = std::ranges::find(all, start.job().id(), &pb::TrainedNight::job);
+  if (own != all.end()) return NightList(own + 1, all.end());
+  // A model of release 0.1.0 has no list of nights, so the list begins with its child.
+  if (!all.empty()) {
+    const absl::StatusOr<Manifest> child = ReadVersionOfJob(model, all.front()->job());
+    if (child.ok() && child->parent_job == start.job().id()) return all;
+    if (!absl::IsNotFound(child.status())) NJ_RETURN_IF_ERROR(child.status());
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat("the current model does not descend from version ", start.number));
+}
+
+// The paths of `again` are to be trained only once, for `first`, which loses the rows that they no
+// longer hold. A new night under an old name can leave the same history as a correction, so only
+// the user can say that those rows are to go.
+absl::Status CheckIsCorrection(const ReplayOptions& options, const pb::TrainedNight& first,
+                               const pb::TrainedNight& again, bool replays_first) {
+  const std::string paths = absl::StrJoin(again.data(), " ");
+  if (replays_first && std::ranges::count(options.corrections, again.job()) > 0) {
+    absl::FPrintF(stderr,
+                  "Job %s corrected job %s, so %s is trained once, without the rows that the "
+                  "correction replaced.\n",
+                  again.job(), first.job(), paths);
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrCat(
+      "several nights were read from ", paths, ", which can hold only one of them now. If job ",
+      again.job(), " corrected job ", first.job(), ", ",
+      replays_first ? "" : "replay from a version before that, and ", "add --correction ",
+      again.job(), ". If it was a new night, roll back to version ", options.version,
+      ", and train each later night from its own files"));
+}
+
+absl::StatusOr<NightList> NightsAfter(const ReplayOptions& options, const Manifest& start,
+                                      const pb::InputHistory& history) {
+  const NightList all = NightsOf(history);
+  NJ_ASSIGN_OR_RETURN(const NightList later, FindLaterNights(options.model, start, all));
+  NightList nights;
+  std::set<std::string> unused(options.corrections.begin(), options.corrections.end());
+  for (const pb::TrainedNight* night : later) {
+    if (night->arguments().empty()) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "job ", night->job(),
+          " cannot be replayed: it had a custom worker or a URL with a query, or is from before "
+          "release 0.3.0. Roll back to version ",
+          start.number, ", and train each later night"));
+    }
+    const auto same = [&](const pb::TrainedNight* other) { return HaveSamePaths(*other, *night); };
+    NightList before;
+    std::copy_if(all.begin(), std::ranges::find(all, night), std::back_inserter(before), same);
+    if (before.empty()) {
+      nights.push_back(night);
+      continue;
+    }
+    unused.erase(night->job());
+    const bool is_replayed = std::ranges::count(nights, before.front()) > 0;
+    if (is_replayed && night->accepts_overlap() && KeepsAllRows(*night, *before.back())) {
+      absl::FPrintF(stderr, "Job %s had all the rows of job %s, so %s is trained once.\n",
+                    night->job(), before.back()->job(), absl::StrJoin(night->data(), " "));
+    } else {
+      NJ_RETURN_IF_ERROR(CheckIsCorrection(options, *before.front(), *night, is_replayed));
+    }
+  }
+  if (!unused.empty()) {
+    return absl::InvalidArgumentError(absl::StrCat("--correction ", *unused.begin(),
+                                                   " names no job after version ", start.number,
+                                                   " that read the paths of an earlier night"));
+  }
+  if (!nights.empty()) return nights;
+  return absl::InvalidArgumentError(
+      absl::StrCat("the current model holds no night after version ", start.number));
+}
+
+std::string ValueToPassOn(const std::string& option, const std::string& value) {
+  // A span is for the whole replay, and must not start again with each night.
+  const int64_t deadline = OutlineJobRequest("", {{option, {value}}}).deadline_unix_ms;
+  if (deadline == 0) return WithLogin(value);
+  return absl::FormatTime(absl::RFC3339_full, absl::FromUnixMillis(deadline), absl::UTCTimeZone());
+}
+
+// Returns the candidate.
+absl::StatusOr<Manifest> TrainAgain(const ReplayOptions& options, const Manifest& parent,
+                                    const pb::TrainedNight& night) {
+  std::vector<std::string> words{"train", "--replayed", "--out=" + WithLogin(options.model),
+                                 "--init=" + WithLogin(VersionUrl(options.model, parent.number))};
+  for (const std::string& path : night.data()) words.push_back("--data=" + path);
+  words.insert(words.end(), night.arguments().begin(), night.arguments().end());
+  if (night.accepts_overlap()) words.emplace_back("--accept=overlap");
+  words.insert(words.end(), options.passed_on.begin(), options.passed_on.end());
+  NJ_ASSIGN_OR_RETURN(const ModelFolder before, ModelFolder::Read(options.model));
+  NJ_ASSIGN_OR_RETURN(const pid_t child, Spawn(OwnCommand(std::move(words))));
+  int status = 0;
+  TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
+  if (!WIFEXITED(status)) {
+    return absl::UnknownError(absl::StrCat("the night's command ended with ", DescribeExit(status),
+                                           ", and the current model stays"));
+  }
+  if (status != 0) {  // It has written --metrics-file, with the gate's objections.
+    absl::FPrintF(stderr, "nightjar: the replay stops here, and the current model stays\n");
+    throw CLI::RuntimeError(WEXITSTATUS(status));
+  }
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(options.model));
+  // Someone may have trained another candidate from the same version meanwhile.
+  for (const auto& [number, version] : folder.versions()) {
+    if (number < before.NextNumber() || folder.StateOf(version) != VersionState::kCandidate ||
+        version.parent_job != parent.job().id()) {
+      continue;
+    }
+    NJ_ASSIGN_OR_RETURN(const auto history, ReadInputHistory(options.model, version));
+    if (HaveSamePaths(*NightsOf(history).back(), night)) return version;
+  }
+  return absl::FailedPreconditionError("the night left no candidate; run the command again");
+}
+
+std::set<uint64_t> PlacesOf(const pb::TrainedNight& night) {
+  std::set<uint64_t> places;
+  for (const uint64_t file : night.files()) places.insert(PlaceOfFile(file));
+  return places;
+}
+
+// How many of the files of `later` have rows, and were also read for `earlier`.
+int CountSharedFiles(const pb::TrainedNight& earlier, const pb::TrainedNight& later) {
+  const std::set<uint64_t> files(earlier.files().begin(), earlier.files().end());
+  const std::set<uint64_t> digests(earlier.file_digests().begin(), earlier.file_digests().end());
+  int shared = 0;
+  for (int i = 0; i < std::min(later.files_size(), later.file_digests_size()); ++i) {
+    const uint64_t digest = later.file_digests(i);
+    if (digest != 0 && (files.contains(later.files(i)) || digests.contains(digest))) ++shared;
+  }
+  return shared;
+}
+
+// A night as it was first trained, and as the replay has trained it.
+struct ReplayedNight {
+  const pb::TrainedNight& then;
+  const pb::TrainedNight& now;
+
+  bool HasLostAPlace() const { return !std::ranges::includes(PlacesOf(now), PlacesOf(then)); }
+};
+
+// `later.now`, without the files that have since come into a folder which both nights name.
+// Where a file has gone, a new one may be that file under another name, so none counts as late.
+pb::TrainedNight WithoutLateFiles(const ReplayedNight& earlier, const ReplayedNight& later) {
+  if (earlier.HasLostAPlace() || later.HasLostAPlace()) return later.now;
+  std::set<uint64_t> late = PlacesOf(earlier.now);
+  for (const pb::TrainedNight* night : {&earlier.then, &later.then}) {
+    for (const uint64_t place : PlacesOf(*night)) late.erase(place);
+  }
+  // A file that has the rows of an old one is no late file either.
+  std::set<uint64_t> known(earlier.then.file_digests().begin(), earlier.then.file_digests().end());
+  known.insert(later.then.file_digests().begin(), later.then.file_digests().end());
+  pb::TrainedNight rest;
+  for (int i = 0; i < std::min(later.now.files_size(), later.now.file_digests_size()); ++i) {
+    const uint64_t digest = later.now.file_digests(i);
+    if (late.contains(PlaceOfFile(later.now.files(i))) && !known.contains(digest)) continue;
+    rest.add_files(later.now.files(i));
+    rest.add_file_digests(digest);
+  }
+  return rest;
+}
+
+// A night's --accept overlap was given for the files that it shared then, and for late ones beside
+// them. If it shares more now, it has overwritten those of an earlier night. `candidate` holds all
+// of `nights` again.
+absl::Status CheckNoNewOverlap(const ReplayOptions& options,
+                               std::span<const pb::TrainedNight* const> nights,
+                               const Manifest& candidate) {
+  if (!nights.back()->accepts_overlap()) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const auto history, ReadInputHistory(options.model, candidate));
+  const NightList all = NightsOf(history);
+  // The list is shorter if a step has gone on without its parent's.
+  for (size_t age = 1; age < std::min(nights.size(), all.size()); ++age) {
+    const ReplayedNight earlier{*nights[nights.size() - 1 - age], *all[all.size() - 1 - age]};
+    const ReplayedNight last{*nights.back(), *all.back()};
+    if (CountSharedFiles(earlier.now, WithoutLateFiles(earlier, last)) <=
+        CountSharedFiles(earlier.then, last.then)) {
+      continue;
+    }
+    return absl::InvalidArgumentError(
+        absl::StrCat("the paths of job ", earlier.then.job(), " now hold files of job ",
+                     nights.back()->job(), ", which candidate ", candidate.number,
+                     " has twice, so the current model stays. Roll back to version ",
+                     options.version, ", and train each later night from its own files"));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Replay(const ReplayOptions& options, int64_t deadline_unix_ms) {
+  NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(options.model));
+  NJ_ASSIGN_OR_RETURN(Manifest latest, ReadManifest(VersionUrl(options.model, options.version)));
+  NJ_ASSIGN_OR_RETURN(const pb::InputHistory history, ReadInputHistory(options.model, current));
+  NJ_ASSIGN_OR_RETURN(const NightList nights, NightsAfter(options, latest, history));
+  for (size_t done = 0; const pb::TrainedNight* night : nights) {
+    absl::FPrintF(stderr, "Night %d of %d: %s\n", ++done, nights.size(), night->data(0));
+    NJ_ASSIGN_OR_RETURN(latest, TrainAgain(options, latest, *night));
+    NJ_RETURN_IF_ERROR(CheckNoNewOverlap(options, std::span(nights).first(done), latest));
+  }
+  if (deadline_unix_ms != 0 && UnixMillis() >= deadline_unix_ms) {
+    return absl::DeadlineExceededError("the deadline has passed, and the current model stays");
+  }
+  NJ_RETURN_IF_ERROR(Promote(options.model, latest.number, current.number).status());
+  absl::PrintF("Version %d is now current, in place of version %d.\n", latest.number,
+               current.number);
+  return absl::OkStatus();
+}
+
+absl::Status RunReplay(ReplayOptions options) {
+  options.model = AbsoluteUrl(options.model);
+  while (options.model.ends_with('/')) options.model.pop_back();
+  options.given["out"] = {WithLogin(options.model)};
+  const JobRequest outline = OutlineJobRequest("", options.given);
+  const TrainGuard guard(outline);
+  absl::Status result = Replay(options, outline.deadline_unix_ms);
+  result.Update(FlushOutput());
+  RecordRun(outline, result);
+  return result;
+}
+
+}  // namespace
+
+void AddReplayCommand(CLI::App& app) {
+  const auto options = std::make_shared<ReplayOptions>();
+  CLI::App* command = app.add_subcommand(
+      "replay", "Train the nights after a version again, from their files as they are now");
+  command->add_option("MODEL", options->model, "The model's folder: a path or a URL")->required();
+  command->add_option("VERSION", options->version, "The last version that is right")->required();
+  command
+      ->add_option("--correction", options->corrections,
+                   "A job that read an earlier night's paths to correct it, and was no new night")
+      ->type_name("JOB")
+      ->allow_extra_args(false);
+  for (const OptionInfo& info : OptionTable()) {
+    const bool is_where = info.group == kWhereGroup && info.kind != OptionInfo::kFlag;
+    if (!is_where && info.name != "accept") continue;
+    const auto pass_on = [options, name = info.name](const std::string& value) {
+      const std::string passed = ValueToPassOn(name, value);
+      options->passed_on.push_back(absl::StrCat("--", name, "=", passed));
+      options->given[name] = {passed};
+    };
+    command->add_option_function<std::string>("--" + info.name, pass_on, info.help)
+        ->type_name(info.placeholder);
+  }
+  command->footer("Example: nightjar replay model 12 --store etcd://10.0.0.1:2379");
+  SetAction(command, [options] { return RunReplay(*options); });
+}
+
+}  // namespace nightjar

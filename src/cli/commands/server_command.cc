@@ -1,0 +1,79 @@
+// The server role: the shard state machines on real sockets and a real disk.
+#include <spdlog/spdlog.h>
+
+#include <new>
+#include <random>
+
+#include "base/storage_progress.h"
+#include "base/time_spent.h"
+#include "cli/commands/commands.h"
+#include "core/replica/server.h"
+#include "io/net/agent_channel.h"
+#include "io/net/event_loop.h"
+#include "io/os/open_file_limit.h"
+#include "io/os/posix_disk.h"
+#include "io/os/process.h"
+#include "registry/model_io/export.h"
+#include "registry/model_io/warm_start.h"
+
+namespace nightjar {
+namespace {
+
+ServerSetup SetupFor(const pb::Launch& launch, std::string address) {
+  const pb::JobSpec& job = launch.job();
+  const pb::ProcessId& self = launch.process();
+  const auto resharder = std::make_shared<Resharder>(job, self.id(), Resharder::Limits());
+  return {
+      .job = job,
+      .id = self.id(),
+      .attempt = self.attempt(),
+      .address = std::move(address),
+      .seed = std::random_device()(),
+      .initial_weights =
+          [job, resharder](ShardId shard) {
+            absl::StatusOr<std::unique_ptr<Weights>> weights;
+            OutwaitStorage("reading --init", [&] {
+              weights = InitialWeights(job, shard, resharder.get());
+              return weights.status();
+            }).IgnoreError();
+            return weights;
+          },
+      .export_part =
+          [job, self](ShardId shard, const Weights& weights, float bias_shift) {
+            return ExportPart(job, shard, self.id(), self.attempt(), weights, bias_shift);
+          },
+      .export_tallies = std::bind_front(ExportTallies, job),
+      .storage_progress = [] { return CurrentStorageProgress().last; },
+      .offload = RunOnNewThread,
+  };
+}
+
+absl::Status Serve() {
+  TuneProcess();
+  std::set_new_handler(FailOutOfMemory);
+  NJ_ASSIGN_OR_RETURN(const auto agent, AgentChannel::AwaitAssignment());
+  StartCountingTime();
+  OutlastSigtermWhileAgentDrains();
+  const pb::Assignment& assignment = agent->assignment();
+  NJ_RETURN_IF_ERROR(CheckOpenFileLimit(assignment.launch().job()));
+  NJ_ASSIGN_OR_RETURN(const auto disk, OpenPosixDisk(assignment.state_dir()));
+  const auto loop = EventLoop::Create(assignment.secret());
+  NJ_ASSIGN_OR_RETURN(const std::string address, loop->Listen(assignment.listen()));
+  spdlog::info("server {} attempt {} listens on {}", assignment.launch().process().id(),
+               assignment.launch().process().attempt(), address);
+
+  const auto server = Server::Create(SetupFor(assignment.launch(), address), *loop, *disk, *loop);
+  server->SetAgent(loop->Adopt(agent->TakeLink()));
+  loop->Drive(*server, [&] { return server->dismissal().has_value(); });
+  spdlog::info("dismissed: {}", *server->dismissal());
+  // Nothing needs a clean end, and its successor should not wait for a snapshot or an export.
+  std::_Exit(0);
+}
+
+}  // namespace
+
+void AddServerCommand(CLI::App& app) {
+  SetAction(app.add_subcommand("server", "Hold shards for an agent")->group(""), Serve);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,234 @@
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include <iostream>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/job_logs_report.h"
+#include "cli/commands/store_options.h"
+#include "cli/submit/cluster_lists.h"
+#include "cli/submit/cluster_view.h"
+#include "cli/submit/option_table.h"
+#include "cluster/status/status_json.h"
+#include "cluster/status/status_text.h"
+#include "cluster/store/state_folder.h"
+#include "io/os/files.h"
+#include "registry/model_io/model_folder.h"
+
+namespace nightjar {
+namespace {
+
+// Long enough for agents to elect a master, if there are any.
+constexpr Duration kCancelPatience = 10s;
+
+struct ClusterArguments {
+  std::string state;
+  std::string store;
+  pb::StoreAccess access;
+  std::string secret_file;
+  std::string job;
+  std::string owner = UserName();
+  std::string process;
+  bool json = false;
+  bool all = false;
+  bool discard = false;
+
+  absl::StatusOr<ClusterView> Open() const {
+    if (state.empty() == store.empty()) {
+      return absl::InvalidArgumentError("give either --state DIR or --store URL");
+    }
+    return ClusterView::Open(state, store, access, secret_file);
+  }
+};
+
+std::shared_ptr<ClusterArguments> AddClusterOptions(CLI::App* command) {
+  auto arguments = std::make_shared<ClusterArguments>();
+  command->add_option("--state", arguments->state, "A local cluster's folder")->type_name("DIR");
+  AddStoreOptions(*command, arguments->store, arguments->access, arguments->secret_file);
+  return arguments;
+}
+
+// A job that succeeds removes its default state folder, OUT.state, so its report answers instead.
+// False if `state` is no such folder.
+bool ShowStatusFromReport(std::string state, bool json) {
+  constexpr std::string_view kSuffix = ".state";
+  if (state.ends_with('/')) state.pop_back();
+  if (std::error_code ignored; !state.ends_with(kSuffix) || std::filesystem::exists(state, ignored))
+    return false;
+  const auto folder = ModelFolder::Read(state.substr(0, state.size() - kSuffix.size()));
+  if (!folder.ok() || folder->versions().empty()) return false;
+  const auto& [number, latest] = *folder->versions().begin();
+  if (!latest.refusals.empty()) return false;
+  const auto report = nlohmann::json::parse(latest.text);
+  pb::JobStatus status;
+  status.set_state(pb::JobStatus::SUCCEEDED);
+  status.set_progress(1);
+  status.set_rows_trained(report.value("rows_trained", uint64_t{0}));
+  status.set_rows_skipped(report.value("rows_skipped", uint64_t{0}));
+  status.set_seconds(report.value("wall_seconds", 0.0));
+  status.set_cpu_seconds(report.value("cpu_seconds", 0.0));
+  status.set_longest_stall_seconds(report.value("longest_stall_seconds", 0.0));
+  status.set_attempts_replaced(report.value("attempts_replaced", 0U));
+  status.set_explanation(absl::StrCat("its model is version ", number, " in ", folder->url()));
+  std::cout << (json ? StatusJson(status, latest.job().id(), "") : ProgressLine(status)) << '\n';
+  return true;
+}
+
+absl::Status ShowStatus(const ClusterArguments& arguments) {
+  if (arguments.store.empty() && ShowStatusFromReport(arguments.state, arguments.json)) {
+    return absl::OkStatus();
+  }
+  NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
+  NJ_ASSIGN_OR_RETURN(const pb::JobStatus status,
+                      current.ended() ? view.Outcome(current) : view.AskStatus(current));
+  const std::string page = view.PageUrl(current);
+  std::cout << (arguments.json ? StatusJson(status, current.job(), page) + '\n'
+                               : StatusText(status, page));
+  return absl::OkStatus();
+}
+
+// The job that a `cancel` without an id means: the owner's running one, or else the suspended one.
+absl::StatusOr<std::string> FindJobToCancel(const ClusterView& view,
+                                            const ClusterArguments& arguments) {
+  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
+  if (arguments.store.empty() || current.owner().empty() || current.owner() == arguments.owner) {
+    return current.job();
+  }
+  std::vector<std::string> own;
+  for (const pb::CurrentJob& job : current.earlier()) {
+    if (!job.ended() && job.owner() == arguments.owner) own.push_back(job.job());
+  }
+  if (own.size() == 1) return own.front();
+  if (!own.empty()) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        arguments.owner, " has several suspended jobs, so name one: ", absl::StrJoin(own, ", ")));
+  }
+  return absl::FailedPreconditionError(absl::StrCat(
+      "job ", current.job(), " belongs to ", current.owner(), ", not to ", arguments.owner,
+      ". To end it all the same, name it: nightjar cancel ", current.job()));
+}
+
+absl::Status Cancel(const ClusterArguments& arguments) {
+  NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  std::string job = arguments.job;
+  if (job.empty()) {
+    NJ_ASSIGN_OR_RETURN(job, FindJobToCancel(view, arguments));
+  }
+  NJ_ASSIGN_OR_RETURN(const bool waited, view.store().queue().Cancel(job));
+  if (waited) {
+    std::cout << "Cancelled before it started.\n";
+    return absl::OkStatus();
+  }
+  NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
+                      view.Cancel(job, arguments.store.empty() ? 2s : kCancelPatience));
+  if (arguments.discard && outcome.state() != pb::JobStatus::SUCCEEDED) {
+    NJ_RETURN_IF_ERROR(view.store().Discard(job));
+    if (!arguments.state.empty()) {
+      // A local cluster has no agent that stays to do it. Its servers hold the lock until they end.
+      const StateFolder folder(arguments.state);
+      LockFile(folder.agent_lock(), kCancelPatience).IgnoreError();
+      folder.RemoveServers(job);
+    }
+    std::cout << "Discarded job " << job << ", which cannot be resumed now.\n";
+    return absl::OkStatus();
+  }
+  if (outcome.state() != pb::JobStatus::CANCELLED) {
+    return absl::FailedPreconditionError("the job has already " + StateName(outcome.state()));
+  }
+  std::cout << "Cancelled after " << outcome.rows_trained() << " rows.\n";
+  return absl::OkStatus();
+}
+
+void PrintList(const ClusterArguments& arguments, const nlohmann::ordered_json& list,
+               const std::vector<std::string>& columns, const char* if_empty) {
+  if (arguments.json) {
+    std::cout << list.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
+  } else {
+    std::cout << (list.empty() ? if_empty : FormatColumns(list, columns));
+  }
+}
+
+absl::Status ShowJobs(const ClusterArguments& arguments) {
+  NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  NJ_ASSIGN_OR_RETURN(const auto jobs, ListJobs(view, arguments.all));
+  std::vector<std::string> columns{"job", "state", "owner", "priority", "since", "deadline", "out"};
+  if (arguments.all) columns.insert(columns.begin() + 2, "resumable");
+  PrintList(arguments, jobs, columns, "No job is running or waiting.\n");
+  return absl::OkStatus();
+}
+
+absl::Status ShowAgents(const ClusterArguments& arguments) {
+  NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments.Open());
+  NJ_ASSIGN_OR_RETURN(auto agents, ListAgents(view));
+  for (auto& agent : agents) {
+    if (arguments.json) break;
+    agent["memory"] = Abbreviate(agent["memory_bytes"]) + "B";
+    agent["disk"] = Abbreviate(agent["disk_bytes"]) + "B";
+  }
+  PrintList(arguments, agents,
+            {"name", "host", "state", "domain", "roles", "cores", "memory", "disk"},
+            "No agent has registered.\n");
+  return absl::OkStatus();
+}
+
+void AddListCommands(CLI::App& app) {
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto add = [&](const char* name, const char* summary, auto action) {
+    CLI::App* command = app.add_subcommand(name, summary);
+    AddStoreOptions(*command, arguments->store, arguments->access, arguments->secret_file)
+        ->required();
+    command->add_flag("--json", arguments->json, "Print them as JSON");
+    SetAction(command, [arguments, action] { return action(*arguments); });
+    return command;
+  };
+  add("jobs", "List a cluster's running and waiting jobs", ShowJobs)
+      ->add_flag("--all", arguments->all, "Also the jobs of the last month");
+  add("agents", "List a cluster's machines", ShowAgents);
+}
+
+void AddLogsCommand(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("logs", "Print a job's decisions and its processes' logs");
+  auto arguments = AddClusterOptions(command);
+  command->add_option("JOB", arguments->job, "An id from `nightjar jobs --all` (the latest job)");
+  command->add_option("--process", arguments->process, "Only these logs, whole: master, worker-3")
+      ->type_name("NAME");
+  command->footer(R"(Examples:
+  nightjar logs --state model.state
+  nightjar logs --store etcd://10.0.0.1:2379 --process worker-3)");
+  SetAction(command, [arguments]() -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(const ClusterView view, arguments->Open());
+    return PrintJobLogs(view, arguments->state, arguments->job, arguments->process);
+  });
+}
+
+}  // namespace
+
+void AddStatusCommand(CLI::App& app) {
+  CLI::App* command =
+      app.add_subcommand("status", "Show the master's view of a job, and the link to its page");
+  auto arguments = AddClusterOptions(command);
+  command->add_flag("--json", arguments->json, "Print every task, server and shard as JSON");
+  command->footer(R"(Examples:
+  nightjar status --state model.state
+  nightjar status --store etcd://10.0.0.1:2379 --json)");
+  SetAction(command, [arguments] { return ShowStatus(*arguments); });
+  AddListCommands(app);
+  AddLogsCommand(app);
+}
+
+void AddCancelCommand(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("cancel", "End a job; its `train` command resumes it");
+  auto arguments = AddClusterOptions(command);
+  command->add_option("JOB", arguments->job, "An id from `nightjar jobs` (your running job)");
+  command->add_option("--owner", arguments->owner, "Without JOB: whose it must be (your user name)")
+      ->type_name("NAME");
+  command->add_flag("--discard", arguments->discard,
+                    "Also delete its copies, even if it has ended");
+  command->footer(R"(Examples:
+  nightjar cancel --state model.state
+  nightjar cancel --store etcd://10.0.0.1:2379)");
+  SetAction(command, [arguments] { return Cancel(*arguments); });
+}
+
+}  // namespace nightjar

@@ -1,0 +1,194 @@
+#include "cli/commands/train.h"
+
+#include <absl/strings/str_cat.h>
+#include <poll.h>
+
+#include <csignal>
+#include <iostream>
+
+#include "cli/commands/conclusion.h"
+#include "cli/commands/progress.h"
+#include "cli/roles/local_cluster.h"
+#include "cli/roles/spawn.h"
+#include "cli/submit/cluster_view.h"
+#include "cli/submit/paths.h"
+#include "cluster/status/status_text.h"
+#include "cluster/store/earlier_jobs.h"
+#include "core/protocol/outdated.h"
+#include "io/blob/blob.h"
+#include "io/os/open_file_limit.h"
+#include "registry/gate/refusal.h"
+
+namespace nightjar {
+namespace {
+
+constexpr int kLookIntervalMs = 250;
+
+// Sleeps until it is time for another look, or a child has ended. False if the user interrupts.
+bool Rest(const Descriptor& signals) {
+  pollfd wait{.fd = signals.get(), .events = POLLIN};
+  if (!TrainGuard::interrupted()) poll(&wait, 1, kLookIntervalMs);
+  while (NextSignal(signals) != 0) {
+  }
+  return !TrainGuard::interrupted();
+}
+
+// A job that was ended as it was publishing must not do so after its command has reported a
+// failure.
+absl::StatusOr<pb::JobStatus> FinalOutcome(const ClusterView& view, const pb::CurrentJob& ended) {
+  if (!ended.publishing() || ended.abandoned().empty()) return view.Outcome(ended);
+  std::cerr << "The job was ended as it was publishing. Finding out whether it still can.\n";
+  if (!view.StopPublishing(ended).ok()) return view.Outcome(ended);
+  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, view.Current());
+  const pb::CurrentJob* now = FindJobRecord(current, ended.job());
+  return view.Outcome(now != nullptr && now->run() == ended.run() ? *now : ended);
+}
+
+// Nothing while the job runs. `local` is null when the agents are not ours.
+absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const pb::JobSpec& job,
+                                                  LocalCluster* local, ProgressDisplay& display,
+                                                  TrainGuard& guard) {
+  const bool agent_runs = local != nullptr && local->IsRunning();
+  if (local != nullptr) NJ_RETURN_IF_ERROR(local->WatchDisk());
+  absl::StatusOr<pb::CurrentJob> stored = view.Current();
+  if (absl::IsNotFound(stored.status())) stored = pb::CurrentJob();
+  NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, std::move(stored));
+  const pb::CurrentJob* record = FindJobRecord(current, job.id());
+  if (record == nullptr) {
+    // The cluster has forgotten it. If it has published, its folder will show that.
+    pb::JobStatus outcome;
+    outcome.set_state(pb::JobStatus::FAILED);
+    outcome.set_explanation(job.id() > NewestJob(current)
+                                ? OutdatedBecause("it has no record of this job")
+                                : "another job has taken this one's place");
+    return outcome;
+  }
+  if (!record->ended() && record->deadline_unix_ms() != 0) {
+    guard.SetDeadline(record->deadline_unix_ms());
+  }
+  if (record != &current) {
+    if (record->ended()) return FinalOutcome(view, *record);
+    NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(*record));
+    return absl::UnavailableError(
+        absl::StrCat("suspended for job ", current.job(), " of ", current.owner(),
+                     ", which has a higher priority; it resumes by itself"));
+  }
+  if (current.ended()) {
+    if (agent_runs) return std::nullopt;  // Its workers are finishing.
+    return FinalOutcome(view, current);
+  }
+  NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(current));
+  if (local != nullptr && !agent_runs) {
+    NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job));  // A resumed job was checked under another.
+    NJ_RETURN_IF_ERROR(local->Start());
+  } else if (current.attempt() <= 1 && current.address().empty()) {
+    if (display.IsDue()) display.Show("starting: the agents have yet to start the master");
+  } else if (display.IsDue()) {
+    NJ_ASSIGN_OR_RETURN(const pb::JobStatus status, view.AskStatus(current));
+    display.ShowPage(view.PageUrl(current));
+    display.Show(ProgressLine(status));
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<pb::JobStatus> Follow(const ClusterView& view, const pb::JobSpec& job,
+                                     LocalCluster* local, TrainGuard& guard) {
+  const Descriptor signals = CatchSignals({SIGCHLD});
+  guard.OnJobStarted();
+  ProgressDisplay display;
+  do {
+    const auto outcome = Look(view, job, local, display, guard);
+    const absl::Status& error = outcome.status();
+    if (error.ok()) {
+      if (const std::optional<pb::JobStatus>& ended = *outcome) return *ended;
+      continue;
+    }
+    // The master undoes what someone without the secret does to the job's record.
+    const bool passes = absl::IsUnavailable(error) || absl::IsUnauthenticated(error);
+    if (!passes) return error;
+    if (display.IsDue()) display.Show(absl::StrCat("waiting: ", error.message()));
+  } while (Rest(signals));
+  return absl::CancelledError(local != nullptr
+                                  ? "interrupted; the same command resumes the job"
+                                  : "the job goes on; the same command follows it again, and "
+                                    "`nightjar cancel` ends it");
+}
+
+absl::Status TrainOnAgents(const JobRequest& request, TrainGuard& guard) {
+  const std::filesystem::path secret_file = SharedSecretFile(request.secret_file);
+  NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, std::nullopt, absolute(secret_file)));
+  NJ_ASSIGN_OR_RETURN(const std::string secret, ReadOrCreateSecret(secret_file));
+  NJ_ASSIGN_OR_RETURN(const JobStore store,
+                      JobStore::Open(request.store, secret, request.store_access));
+  NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, std::nullopt));
+  AnnounceJob(submission);
+  if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
+  NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
+                      Follow(ClusterView(store), submission.job, nullptr, guard));
+  const Conclusion conclusion = Conclude(request, submission.job, outcome);
+  if (conclusion.refused) store.Discard(submission.job.id()).IgnoreError();
+  return conclusion.status;
+}
+
+// Sets `has_job` once the folder's job is this command's own.
+absl::Status RunInFolder(const JobRequest& request, const std::vector<std::string>& program,
+                         const StateFolder& folder, TrainGuard& guard, bool& has_job) {
+  NJ_RETURN_IF_ERROR(CheckDiskIsNotFull(folder.root()));
+  NJ_ASSIGN_OR_RETURN(const std::string secret, ReadOrCreateSecret(folder.secret_file()));
+  LocalCluster cluster(folder, program);
+  NJ_ASSIGN_OR_RETURN(const JobStore store, JobStore::Open(folder.store_url(), secret));
+  NJ_ASSIGN_OR_RETURN(const Submission submission, Submit(request, store, folder));
+  AnnounceJob(submission);
+  if (submission.kind == Submission::kHeld) return ConcludeWithoutTraining(request);
+  has_job = true;
+  const std::string& job = submission.job.id();
+  NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome,
+                      Follow(ClusterView(store), submission.job, &cluster, guard));
+  const Conclusion conclusion = Conclude(request, submission.job, outcome);
+  if (outcome.state() == pb::JobStatus::SUCCEEDED ||
+      (conclusion.refused && store.Discard(job).ok())) {
+    folder.RemoveServers(job);
+  }
+  if ((outcome.state() == pb::JobStatus::FAILED && !conclusion.refused) || !program.empty()) {
+    std::cerr << "The logs are in " << folder.logs(job).string() << '\n';
+  }
+  return conclusion.status;
+}
+
+absl::Status TrainLocally(const JobRequest& request, const std::vector<std::string>& program,
+                          TrainGuard& guard) {
+  const std::string& out = request.job.out;
+  const std::string beside_out = IsRemoteUrl(out) ? "nightjar.state" : out + ".state";
+  const StateFolder folder(request.state.empty() ? beside_out : request.state);
+  NJ_RETURN_IF_ERROR(CheckFoldersAreApart(request.job, folder, folder.secret_file()));
+  if (!program.empty()) NJ_RETURN_IF_ERROR(FindProgram(program[0]).status());
+  if (const absl::Status made = MakeFolders(folder.root()); !made.ok()) {
+    if (!request.state.empty()) return made;
+    return absl::FailedPreconditionError(
+        absl::StrCat("cannot write beside --out: ", made.message()));
+  }
+  NJ_ASSIGN_OR_RETURN(const Descriptor lock, LockFile(folder.train_lock(), 0s));
+  // What a killed `train` left may still be dying.
+  NJ_RETURN_IF_ERROR(LockFile(folder.agent_lock(), 10s).status());
+
+  const bool was_used = folder.HasBeenUsed();
+  bool has_job = false;
+  absl::Status result = RunInFolder(request, program, folder, guard, has_job);
+  // A command that starts nothing removes only a folder that it has made itself. What a custom
+  // worker printed is only in the logs.
+  const bool is_spent = has_job ? result.ok() && program.empty() : !was_used;
+  if (request.state.empty() && is_spent) folder.RemoveAll();
+  return result;
+}
+
+}  // namespace
+
+absl::Status Train(const JobRequest& request, const std::vector<std::string>& program,
+                   TrainGuard& guard) {
+  absl::Status result =
+      request.store.empty() ? TrainLocally(request, program, guard) : TrainOnAgents(request, guard);
+  if (request.json) std::cout << RefusalReport(result).value_or("");
+  return result;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,50 @@
+#include "cli/roles/input_watch.h"
+
+#include <sys/resource.h>
+
+#include <future>
+
+#include "registry/gate/repeats.h"
+#include "registry/model_io/export.h"
+
+namespace nightjar {
+namespace {
+
+// On a machine with one core, dozens of threads would starve the master's own.
+absl::Status AtLowPriority(absl::FunctionRef<absl::Status()> work) {
+  constexpr int kNiceness = 10;
+  return std::async(std::launch::async,
+                    [work] {
+                      // Of this thread, and those that it starts.
+                      setpriority(PRIO_PROCESS, 0, kNiceness);
+                      return work();
+                    })
+      .get();
+}
+
+absl::Status CheckSplits(const PlannedSplits& splits) {
+  NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FilesOf(splits));
+  return CheckUnchanged(files);
+}
+
+}  // namespace
+
+absl::StatusOr<bool> InputWatch::ShouldPublish(pb::Publication& publication) {
+  std::optional<pb::RepeatVerdict> verdict;
+  NJ_RETURN_IF_ERROR(OutwaitStorage("recording the input", [&]() -> absl::Status {
+    pb::JobRecord record = record_;  // A try that fails must leave it as it was.
+    NJ_RETURN_IF_ERROR(SupplyMissingHistory(record, plan_));
+    NJ_ASSIGN_OR_RETURN(verdict, JudgeRepeats(*record.mutable_spec(), plan_, publication));
+    record_ = std::move(record);
+    return absl::OkStatus();
+  }));
+  // Readers cannot see a change to a file that they have finished with, so this looks again, last.
+  for (const PlannedSplits* splits : {&plan_.train(), &plan_.eval(), &plan_.empty_files()}) {
+    NJ_RETURN_IF_ERROR(OutwaitStorage(
+        "checking the input", [&] { return AtLowPriority([&] { return CheckSplits(*splits); }); }));
+  }
+  if (!verdict || verdict->held()) return !verdict;
+  return absl::AlreadyExistsError(RefusedRepeats(*verdict).message());
+}
+
+}  // namespace nightjar

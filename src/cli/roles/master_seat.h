@@ -1,0 +1,55 @@
+// One master attempt's dealings with the store.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+
+#include "cluster/store/job_store.h"
+#include "cluster/store/state_folder.h"
+#include "core/master/master.h"
+
+namespace nightjar {
+
+// Calls block, and wait out a store that is unavailable. Aborted means that another master has
+// taken over. Beat may run beside the other calls.
+class MasterSeat {
+ public:
+  // `local` is the state folder of an embedded store.
+  MasterSeat(JobStore store, std::string job, uint32_t attempt, std::optional<StateFolder> local)
+      : store_(std::move(store)),
+        job_(std::move(job)),
+        attempt_(attempt),
+        local_(std::move(local)) {}
+
+  // Loads the job, and fences earlier masters: none of their saves succeeds afterwards.
+  absl::StatusOr<MasterSetup> TakeOver();
+  absl::Status Save(const pb::MasterState& state);
+
+  // Shows the agents that this master works, and applies `change` to the record that they read.
+  absl::Status Beat(const std::function<void(pb::CurrentJob&)>& change) const;
+
+  // Makes calls that wait for the store give up.
+  void Leave() { leaving_ = true; }
+
+  const pb::JobRecord& job_record() const { return job_record_; }
+
+ private:
+  template <typename Call>
+  auto Retry(Call call) const;
+  absl::Status Fence();
+  absl::Status Written(const absl::Status& status) const;
+  absl::Status RestoreCurrent() const;
+
+  const JobStore store_;
+  const std::string job_;
+  const uint32_t attempt_;
+  const std::optional<StateFolder> local_;
+  std::atomic<bool> leaving_ = false;
+  pb::JobRecord job_record_;
+  std::optional<MasterLog> log_;
+  mutable std::mutex mutex_;          // Guards the next.
+  mutable pb::CurrentJob last_beat_;  // As it stood before that beat's change.
+};
+
+}  // namespace nightjar

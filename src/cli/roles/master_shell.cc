@@ -1,0 +1,295 @@
+#include "cli/roles/master_shell.h"
+
+#include <absl/strings/match.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/storage_progress.h"
+#include "cli/roles/input_watch.h"
+#include "cli/roles/master_seat.h"
+#include "cli/submit/overview.h"
+#include "cluster/agent/master_front.h"
+#include "cluster/status/page_server.h"
+#include "cluster/status/status_json.h"
+#include "cluster/status/times.h"
+#include "core/protocol/already_held.h"
+#include "data/input/plan/archive_index.h"
+#include "io/net/event_loop.h"
+#include "registry/gate/gate.h"
+#include "registry/model_io/export.h"
+#include "registry/model_io/probe.h"
+#include "registry/model_io/versions.h"
+
+namespace nightjar {
+namespace {
+
+enum Lane : uint32_t { kSaveLane, kBeatLane, kPublishLane };
+
+Report MakeReport(const pb::JobRecord& job, const InputWatch& input,
+                  const pb::Publication& publication, Duration age, GateResults& gate) {
+  const pb::JobStatus& status = publication.status();
+  Report report{.rows_trained = status.rows_trained(),
+                .rows_skipped = status.rows_skipped() / std::max(job.spec().epochs(), 1U),
+                .wall_seconds = std::chrono::duration<double>(age).count(),
+                .cpu_seconds = status.cpu_seconds() + job.submit_cpu_seconds(),
+                .longest_stall_seconds = status.longest_stall_seconds(),
+                .attempts_replaced = status.attempts_replaced(),
+                .replacements = TimelineJson(status)};
+  if (!publication.eval().totals().empty()) report.eval = Summarize(publication.eval());
+  gate.plan = JudgeModel(input.job(), input.gate(), publication, report);
+  gate.refusals = report.refusals;
+  gate.judged = true;
+  auto details = nlohmann::ordered_json::parse(report.details);
+  details["phases"] = PhasesJson(status, report.wall_seconds);
+  details["time_spent"] = TimeSpentJson(status);
+  report.details = details.dump();
+  return report;
+}
+
+std::optional<StateFolder> LocalFolder(const pb::Assignment& assignment) {
+  if (!absl::StartsWith(assignment.store_url(), "sqlite://")) return std::nullopt;
+  return StateFolder(assignment.state_dir());
+}
+
+class MasterShell : public Node, public MasterHost {
+ public:
+  MasterShell(const pb::Assignment& assignment, JobStore store, Descriptor page_socket)
+      : assignment_(assignment),
+        loop_(EventLoop::Create(assignment.secret())),
+        seat_(std::move(store), assignment.launch().job().id(),
+              assignment.launch().process().attempt(), LocalFolder(assignment)),
+        page_socket_(std::move(page_socket)) {}
+
+  absl::Status Run(const std::function<void()>& announced) {
+    NJ_ASSIGN_OR_RETURN(address_, loop_->Listen(assignment_.listen()));
+    announced_ = announced;
+    auto setup = std::make_shared<absl::StatusOr<MasterSetup>>();
+    loop_->Run(
+        kSaveLane, [this, setup] { *setup = seat_.TakeOver(); },
+        [this, setup] { Finish(setup->ok() ? Start(*std::move(*setup)) : setup->status()); });
+    loop_->Drive(*this);
+    page_.reset();
+    seat_.Leave();
+    loop_->StopBackground();
+    if (!absl::IsAborted(result_)) return result_;
+    spdlog::info("another master has taken over, or the job was ended");
+    return absl::OkStatus();
+  }
+
+  // Until the state is loaded, only peers that knew an earlier master at this address can call.
+  void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
+    if (!master_) return loop_->Close(connection);
+    front_->OnFrame(now, connection, type, payload);
+  }
+
+  void OnClosed(Time now, ConnectionId connection) override {
+    if (master_) front_->OnClosed(now, connection);
+  }
+
+  Time Poll(Time now) override {
+    const Time wake = master_ ? front_->Poll(now) : Time::max();
+    if (master_ && master_->hung()) {
+      // No thread can be taken out of a hung call. The agent starts the next master at once.
+      spdlog::warn("publishing has got nowhere, so a new master takes it over");
+      spdlog::default_logger()->flush();
+      raise(SIGKILL);
+    }
+    // The agent kills this process once the store says that the job has ended, so that waits until
+    // open pages have seen the outcome.
+    if (!leave_at_ && master_ && master_->outcome()) {
+      leave_at_ = now + (page_ ? page_->AnnounceEnd() : Duration());
+    }
+    const bool leaves = leave_at_ && now >= *leave_at_;
+    std::optional<Beat> beat = heartbeat_.Poll(now, leaves ? master_->outcome() : std::nullopt);
+    if (beat && result_.ok()) Write(*std::move(beat));
+    return std::min({wake, heartbeat_.wake(now), leave_at_ && !leaves ? *leave_at_ : Time::max()});
+  }
+
+  void Save(const pb::MasterState& state, std::function<void(bool)> done) override {
+    InBackground(
+        kSaveLane, [this, &state] { return seat_.Save(state); },
+        [this, done = std::move(done)](const absl::Status& status) {
+          if (status.ok()) heartbeat_.OnSaved();
+          done(status.ok());
+          Finish(status);
+        });
+  }
+
+  Time LastStorageProgress() const override { return CurrentStorageProgress().last; }
+  bool HearsAgents(Time now) const override { return heartbeat_.HearsAgents(now); }
+  void SetStranded(bool stranded) override { heartbeat_.SetStranded(stranded); }
+
+  void Publish(const pb::Publication& publication,
+               std::function<void(absl::Status)> done) override {
+    InBackground(
+        kPublishLane, [this, publication] { return PublishPatiently(publication); },
+        [this, done = std::move(done)](const absl::Status& status) {
+          absl::IsAborted(status) ? Finish(status) : UpdateOverview([=] { done(status); });
+        });
+  }
+
+ private:
+  absl::Status Start(MasterSetup setup) {
+    submitted_ = Time::clock::now() - setup.job_age;
+    const bool is_new = !setup.saved;
+    const bool is_publishing = setup.saved && setup.saved->publishing();
+    input_.emplace(seat_.job_record(), setup.plan);
+    setup.host = address_.substr(0, address_.rfind(':'));
+    setup.pid = static_cast<uint32_t>(getpid());
+    NJ_ASSIGN_OR_RETURN(master_, Master::Create(std::move(setup), tunnel_, *this));
+    front_.emplace(tunnel_, heartbeat_, *master_);
+    if (!is_publishing) AskOut(is_new);
+    if (is_new) CheckRightToWrite();
+    spdlog::info("listening on {}", address_);
+    heartbeat_.OnLoaded(address_, seat_.job_record().spec().report_interval_ms() * 1ms);
+    return absl::OkStatus();
+  }
+
+  // A store that was restored from a backup may run a job that has published long ago. If --out
+  // cannot tell now, the publication asks again.
+  void AskOut(bool is_new) {
+    auto outcome = std::make_shared<std::optional<absl::Status>>();
+    loop_->Run(
+        kPublishLane,
+        [this, outcome, is_new] {
+          *outcome = SettledOutcome(input_->job());
+          if (*outcome || !is_new) return;
+          const absl::Status known = CheckOutKnowsJob(input_->job());
+          if (absl::IsDataLoss(known)) *outcome = known;
+        },
+        [this, outcome] {
+          if (*outcome) master_->Conclude(**outcome);
+        });
+  }
+
+  // The submitter has tried --out too, but may be another user than the agents.
+  void CheckRightToWrite() {
+    InBackground(
+        kPublishLane, [this] { return ProbeSwap(input_->job()); },
+        [this](const absl::Status& status) {
+          if (!absl::IsPermissionDenied(status)) return;
+          master_->Fail("the agents may not write --out: " + std::string(status.message()));
+        });
+  }
+
+  // Has the page show the gate's last checks and the new version. It reads --out, which is worth
+  // the time only if somebody is watching.
+  void UpdateOverview(const std::function<void()>& then) {
+    if (!page_ || !page_->watched()) return then();
+    auto overview = std::make_shared<std::string>();
+    loop_->Run(
+        kPublishLane,
+        [this, overview] {
+          if (!gate_results_.judged) gate_results_.plan = input_->gate();
+          *overview = MakeOverview(input_->job().out(), gate_results_);
+        },
+        [this, overview, then] {
+          if (page_) page_->SetOverview(*overview);
+          then();
+        });
+  }
+
+  void InBackground(Lane lane, std::function<absl::Status()> work,
+                    std::function<void(absl::Status)> done) {
+    auto status = std::make_shared<absl::Status>();
+    loop_->Run(
+        lane, [status, work = std::move(work)] { *status = work(); },
+        [status, done = std::move(done)] { done(*status); });
+  }
+
+  void Finish(const absl::Status& status) {
+    if (status.ok()) return;
+    result_.Update(status);
+    loop_->Stop();
+  }
+
+  // The job does not need its page. An earlier job's master may hold the port, so each beat tries
+  // again.
+  void AdvertisePage(pb::CurrentJob& news) {
+    if (!page_) {
+      auto page =
+          PageServer::Start(assignment_.listen(), std::move(page_socket_), assignment_.secret(),
+                            seat_.job_record(), [this](const PageServer::Answer& answer) {
+                              loop_->Post([this, answer] { master_->QueryStatus(answer); });
+                            });
+      if (!page.ok()) {
+        if (!std::exchange(page_failed_, true))
+          spdlog::warn("no page: {}", page.status().ToString());
+        return;
+      }
+      page_ = *std::move(page);
+    }
+    news.set_page(page_->address());
+    news.set_page_needs_token(page_->needs_token());
+  }
+
+  void Write(Beat beat) {
+    if (master_) AdvertisePage(beat.news);
+    InBackground(
+        kBeatLane, [this, beat] { return seat_.Beat(std::bind_front(&Beat::ApplyTo, beat)); },
+        [this, news = beat.news](const absl::Status& status) {
+          Finish(status);
+          if (news.ended()) loop_->Stop();
+          if (status.ok()) heartbeat_.OnWritten();
+          if (!news.address().empty() && announced_) std::exchange(announced_, nullptr)();
+        });
+  }
+
+  absl::Status PublishPatiently(pb::Publication publication) {
+    const pb::JobRecord& job = seat_.job_record();
+    const absl::StatusOr<bool> is_new = input_->ShouldPublish(publication);
+    // A newer job's publication removes the files that this reads.
+    if (!is_new.ok()) return SettledOutcome(job.spec()).value_or(is_new.status());
+    RemoveRestartFiles(job.spec());
+    if (!*is_new) return absl::AlreadyExistsError(kAlreadyHeld);
+    pb::JobSpec model = input_->job();
+    if (publication.has_averages()) *model.mutable_averages() = publication.averages();
+    // A store that is out of reach ends the wait: its caller knows what to do about that.
+    absl::Status seated;
+    uint32_t run = 0;
+    const absl::Status status = OutwaitStorage("publishing", [&] {
+      // A master that was deposed while it slept, or whose job was abandoned, must not publish.
+      seated = seat_.Beat([&](pb::CurrentJob& current) {
+        current.set_publishing(true);
+        run = current.run();
+      });
+      if (!seated.ok()) return absl::OkStatus();
+      return PublishModel(
+          model, {publication.parts().begin(), publication.parts().end()},
+          MakeReport(job, *input_, publication, Time::clock::now() - submitted_, gate_results_),
+          run);
+    });
+    return seated.ok() ? status : seated;
+  }
+
+  const pb::Assignment& assignment_;
+  const std::unique_ptr<EventLoop> loop_;
+  Tunnel tunnel_{*loop_};
+  MasterSeat seat_;
+  Descriptor page_socket_;
+  std::unique_ptr<Master> master_;  // Null while loading.
+  std::optional<MasterFront> front_;
+  Time submitted_;                   // On the steady clock, which nobody can set.
+  std::optional<InputWatch> input_;  // Once made, only kPublishLane uses it.
+  std::unique_ptr<PageServer> page_;
+  bool page_failed_ = false;
+  std::optional<Time> leave_at_;
+  GateResults gate_results_;  // Only kPublishLane uses it.
+  std::string address_;
+  std::function<void()> announced_;
+  absl::Status result_;
+  Heartbeat heartbeat_{Time::clock::now()};
+};
+
+}  // namespace
+
+absl::Status RunMaster(const pb::Assignment& assignment, Descriptor page_socket,
+                       const std::function<void()>& announced) {
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(assignment.store_url(), assignment.secret(),
+                                                     assignment.store_access()));
+  return MasterShell(assignment, std::move(store), std::move(page_socket)).Run(announced);
+}
+
+}  // namespace nightjar

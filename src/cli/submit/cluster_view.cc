@@ -1,0 +1,191 @@
+#include "cli/submit/cluster_view.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "cli/submit/ask.h"
+#include "cluster/status/access.h"
+#include "cluster/status/status_text.h"
+#include "cluster/store/earlier_jobs.h"
+#include "cluster/store/state_folder.h"
+#include "core/master/master.h"
+#include "core/protocol/control.h"
+#include "io/blob/blob.h"
+#include "io/os/files.h"
+#include "io/os/logins.h"
+#include "registry/model_io/versions.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kAnswerPatience = 3s;
+
+}  // namespace
+
+absl::StatusOr<ClusterView> ClusterView::Open(const std::string& state,
+                                              const std::string& store_url,
+                                              const pb::StoreAccess& access,
+                                              const std::string& secret_file) {
+  std::string url = store_url;
+  std::filesystem::path secret_path = SharedSecretFile(secret_file);
+  if (!state.empty()) {
+    const StateFolder folder(state);
+    // A folder that cannot be read gives its own error below.
+    if (std::error_code error; !std::filesystem::exists(folder.store_folder(), error) && !error) {
+      return absl::NotFoundError(absl::StrCat(
+          "there is no master: ", state,
+          " holds no local job. A default state folder is removed when its job succeeds; "
+          "`nightjar versions MODEL` lists the results"));
+    }
+    url = folder.store_url();
+    secret_path = folder.secret_file();
+  }
+  NJ_ASSIGN_OR_RETURN(const std::string secret, ReadWord(secret_path));
+  NJ_ASSIGN_OR_RETURN(JobStore store, JobStore::Open(url, secret, access));
+  return ClusterView(std::move(store));
+}
+
+absl::StatusOr<pb::CurrentJob> ClusterView::Current() const {
+  NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, store_.ReadCurrent());
+  if (!current.exists()) return absl::NotFoundError("there is no master: no job was submitted");
+  return std::move(current.record);
+}
+
+absl::StatusOr<pb::JobStatus> ClusterView::AskStatus(const pb::CurrentJob& current) const {
+  pb::Control question;
+  question.mutable_status_query()->set_job(current.job());
+  absl::StatusOr<pb::JobStatus> status = Ask(current, question);
+  if (status.ok()) return status;
+  // A master leaves as soon as it has recorded the job's end, which may be since `current` was
+  // read.
+  if (const absl::StatusOr<pb::CurrentJob> latest = Current(); latest.ok()) {
+    const pb::CurrentJob* record = FindJobRecord(*latest, current.job());
+    if (record != nullptr && record->ended()) return Outcome(*record);
+  }
+  // A master answers only after it has saved, so a full store is the likelier cause.
+  NJ_RETURN_IF_ERROR(store_.CheckHasRoom());
+  return status;
+}
+
+absl::StatusOr<pb::JobStatus> ClusterView::Ask(const pb::CurrentJob& current,
+                                               const pb::Control& question) const {
+  if (current.address().empty()) {
+    absl::string_view crash = absl::StripAsciiWhitespace(current.last_crash());
+    crash.remove_prefix(crash.rfind('\n') + 1);  // The last line has the error.
+    return absl::UnavailableError(absl::StrCat(
+        "there is no master yet", crash.empty() ? "" : "; the last one ended with ", crash));
+  }
+  const absl::StatusOr<std::string> answer =
+      AskAll(store_.secret(), {&current.address(), 1}, FrameType::kControl,
+             question.SerializeAsString(), kAnswerPatience)[0];
+  const std::optional<pb::Control> message = answer.ok() ? ParseControl(*answer) : std::nullopt;
+  if (message && message->has_status()) return message->status();
+  // The record is ours, so a peer with another secret has merely taken over the master's port.
+  return absl::UnavailableError(
+      absl::StrCat("there is no master at ", current.address(), ": ",
+                   answer.ok() ? "another process answers" : answer.status().message()));
+}
+
+std::string ClusterView::PageUrl(const pb::CurrentJob& current) const {
+  if (current.ended() || current.address().empty() || current.page().empty()) return "";
+  std::string url = absl::StrCat("http://", current.page(), "/");
+  if (!current.page_needs_token()) return url;
+  return absl::StrCat(url, "?token=", PageToken(store_.secret(), current.job()));
+}
+
+absl::StatusOr<pb::JobStatus> ClusterView::Outcome(const pb::CurrentJob& current) const {
+  NJ_ASSIGN_OR_RETURN(const auto master, store_.ReadMaster(current.job()));
+  NJ_ASSIGN_OR_RETURN(const std::optional<pb::MasterState> state, master.State());
+  pb::JobStatus status = state ? DescribeJob(*state) : pb::JobStatus();
+  if (!HasEnded(status.state())) {
+    const bool cancelled = current.abandoned() == kCancelledWithoutMaster;
+    status.set_state(cancelled ? pb::JobStatus::CANCELLED : pb::JobStatus::FAILED);
+    status.set_explanation(current.abandoned());
+  }
+  status.mutable_master()->clear_pid();
+  for (pb::ProcessStatus& server : *status.mutable_servers()) server.clear_pid();
+  for (pb::ProcessStatus& task : *status.mutable_tasks()) task.clear_pid();
+  return status;
+}
+
+absl::StatusOr<pb::PastJob> ClusterView::Summarize(const pb::CurrentJob& ended) const {
+  NJ_ASSIGN_OR_RETURN(const pb::JobStatus outcome, Outcome(ended));
+  pb::PastJob past = PastJobOf(ended, ended.job(), StateName(outcome.state()));
+  past.set_explanation(outcome.explanation());
+  return past;
+}
+
+absl::Status ClusterView::RecordForgotten(const pb::CurrentJob& before,
+                                          const pb::CurrentJob& after) const {
+  for (const pb::CurrentJob& job : before.earlier()) {
+    if (FindJobRecord(after, job.job()) != nullptr) continue;
+    NJ_ASSIGN_OR_RETURN(pb::PastJob past, Summarize(job));
+    NJ_RETURN_IF_ERROR(store_.history().Add(std::move(past), UnixMillis()));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<pb::JobStatus> ClusterView::Cancel(const std::string& job, Duration patience) const {
+  pb::Control question;
+  question.mutable_cancel()->set_job(job);
+  const Time deadline = Time::clock::now() + patience;
+  bool was_suspended = false;
+  for (bool is_unanswered = false;;) {
+    NJ_ASSIGN_OR_RETURN(const pb::CurrentJob current, Current());
+    const pb::CurrentJob* record = FindJobRecord(current, job);
+    if (record == nullptr) {
+      return absl::NotFoundError(
+          absl::StrCat("there is no job ", job, "; `nightjar jobs` lists them"));
+    }
+    const bool is_masterless =
+        record->ended() ? !record->abandoned().empty() : record != &current || is_unanswered;
+    // A master that did not end the job itself may wake up and finish.
+    if (is_masterless && record->publishing()) {
+      if (const absl::Status stopped = StopPublishing(*record); !stopped.ok()) {
+        return absl::FailedPreconditionError(absl::StrCat(
+            "job ", job, " has begun to publish, and it is too late to cancel it: ",
+            stopped.message(), ". Its command finishes it; `nightjar rollback` then undoes it"));
+      }
+      continue;
+    }
+    // Not the master's answer, but this: only now can the job be resumed or replaced.
+    if (record->ended()) {
+      if (was_suspended && record->abandoned() == kCancelledWithoutMaster) {
+        if (const absl::Status noted = NoteCancelledInOut(*record); !noted.ok()) {
+          spdlog::warn("only the store knows that the job is cancelled: {}",
+                       std::string(noted.message()));
+        }
+      }
+      return Outcome(*record);
+    }
+    if (is_masterless) {
+      was_suspended = record != &current;
+      NJ_RETURN_IF_ERROR(store_.Cancel(job));
+      continue;
+    }
+    const absl::Status asked = Ask(current, question).status();
+    if (!asked.ok() && !absl::IsUnavailable(asked)) return asked;
+    is_unanswered = !asked.ok() && Time::clock::now() >= deadline;
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+// No agent or server hears of this cancellation, so a restored store could undo it unnoticed.
+absl::Status ClusterView::NoteCancelledInOut(const pb::CurrentJob& record) const {
+  NJ_ASSIGN_OR_RETURN(const pb::JobRecord job, store_.ReadJob(record.job()));
+  ImportLogins(store_.secret(), record.logins());
+  NJ_RETURN_IF_ERROR(CheckOutKnowsJob(job.spec()));  // This machine may see another folder.
+  return WriteBlob(WithdrawalUrl(job.spec(), record.run()), "");
+}
+
+absl::Status ClusterView::StopPublishing(const pb::CurrentJob& record) const {
+  NJ_ASSIGN_OR_RETURN(const pb::JobRecord job, store_.ReadJob(record.job()));
+  ImportLogins(store_.secret(), record.logins());
+  NJ_RETURN_IF_ERROR(WithdrawPublication(job.spec(), record.run()));
+  return store_.NoteWithdrawn(record);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,168 @@
+#include "cli/submit/defaults.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/protocol/data_frames.h"
+#include "learn/models/model_kind.h"
+#include "learn/models/table_sizing.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kDefaultStaleness = 3;
+constexpr uint32_t kDefaultReplicas = 3;
+constexpr uint64_t kRowsWorthAWorker = 250'000;
+// Enough for steps of full size. In small ones nearly every rating moves two rows over the network.
+constexpr uint64_t kRatingsWorthAWorker = 50'000'000;
+constexpr uint32_t kLeastStepRows = 16;
+constexpr uint32_t kFullStepRows = kMaxStepRows / 2;
+constexpr uint64_t kMostStepText = 160 << 20;  // Bytes.
+constexpr uint64_t kWindowsInTrip = 4;
+constexpr uint64_t kLargestWindow = 26'000'000;  // Rows. More has not been shown to be harmless.
+constexpr uint32_t kMostInLockstep = 8;          // With more workers, turns allow steps as large.
+constexpr uint32_t kManyWorkers = 64;
+constexpr uint32_t kCustomStepRows = 4096;
+
+absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format) {
+  const ModelKind& kind = KindOf(options.model);
+  NJ_RETURN_IF_ERROR(kind.CheckFormat(format));
+  if (options.rank && !kind.traits().takes_rank) {
+    return absl::InvalidArgumentError("--rank is for --model mf and fm");
+  }
+  if (options.expire_after && !kind.traits().hashes_features) {
+    return absl::InvalidArgumentError("--expire-after is for --model lr and fm");
+  }
+  if (options.latest_level && !kind.traits().hashes_features) {
+    return absl::InvalidArgumentError("--level is for --model lr and fm");
+  }
+  if (!HasCustomWorker(options.model) && options.step_rows > kMaxStepRows) {
+    return absl::InvalidArgumentError(absl::StrCat("--step-rows is at most ", kMaxStepRows));
+  }
+  return absl::OkStatus();
+}
+
+uint64_t UsefulWorkers(const InputSurvey& input, uint32_t epochs) {
+  const bool ratings = input.spec.format() == pb::InputSpec::RATINGS;
+  const uint64_t workers =
+      input.estimated_rows * epochs / (ratings ? kRatingsWorthAWorker : kRowsWorthAWorker);
+  const bool archives = std::ranges::all_of(
+      input.texts, [](const FileText& text) { return text.storage == FileText::kCompressed; });
+  return archives ? std::min<uint64_t>(workers, input.files.size()) : workers;
+}
+
+absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
+                         const Capacity& capacity, pb::JobSpec& job) {
+  const bool local = capacity.server_machines == 0;
+  const uint32_t cores = local ? capacity.cores : capacity.worker_cores;
+  const uint32_t worker_cores = std::max(1U, cores - cores / (local ? 4 : 12));
+  job.set_workers(options.workers.value_or(
+      static_cast<uint32_t>(std::clamp<uint64_t>(useful_workers, 1, worker_cores))));
+
+  // Servers beyond a few only add frames, unless they bring cores of their own.
+  const uint32_t room = local ? capacity.cores / 4 : capacity.server_machines;
+  uint32_t servers = std::max(std::min(job.workers() / 3, room), kDefaultReplicas);
+  if (!local) servers = std::min(servers, std::max(room, 2U));
+  job.set_servers(options.servers.value_or(std::max(servers, options.replicas.value_or(0))));
+  job.set_replicas(options.replicas.value_or(std::min(kDefaultReplicas, job.servers())));
+
+  if (job.workers() == 0) return absl::InvalidArgumentError("--workers must be at least 1");
+  if (job.servers() < 2 || job.replicas() < 2) {
+    return absl::InvalidArgumentError(
+        "--servers and --replicas must be at least 2, or one crash would lose saved updates");
+  }
+  if (job.replicas() > job.servers()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--replicas ", job.replicas(), " needs as many servers, not ", job.servers()));
+  }
+  return absl::OkStatus();
+}
+
+// Larger steps are cheaper by the row, as they repeat fewer keys. But enough of them must fit in
+// flight to keep the workers busy, and each worker should have a few, in memory that it can spare.
+uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const Capacity& capacity,
+                         uint64_t rows_in_flight) {
+  if (HasCustomWorker(job.model())) return kCustomStepRows;
+  constexpr uint64_t kFewestTurns = 10;
+  constexpr uint64_t kFewestSteps = 12;
+  // A worker holds a turn for about two fifths of its time on a core.
+  const uint64_t turns = std::max(kFewestTurns, std::min(job.workers(), capacity.cores) * 2UL / 5);
+  const uint64_t rows = input.estimated_rows * job.epochs();
+  const uint64_t row_bytes = input.text_bytes() / std::max<uint64_t>(input.estimated_rows, 1) + 1;
+  const uint64_t step_bytes = std::min(kMostStepText, capacity.memory_bytes / job.workers() / 16);
+  const uint64_t step_rows = std::min(
+      {rows_in_flight / turns, rows / job.workers() / kFewestSteps, step_bytes / row_bytes});
+  return static_cast<uint32_t>(std::clamp<uint64_t>(step_rows, kLeastStepRows, kFullStepRows));
+}
+
+// How many rows a step should have if the job's tasks work in lockstep; nothing if they should not.
+std::optional<uint32_t> LockstepRows(const JobOptions& options, const pb::JobSpec& job,
+                                     uint64_t rows) {
+  const ModelTraits traits = KindOf(job.model()).traits();
+  if (traits.lockstep_steps == 0) return std::nullopt;
+  const uint64_t task_rows = rows / job.workers();
+  // Where even full steps make round trips to spare, the bound should cover for a lost worker.
+  const bool pays = job.workers() <= kMostInLockstep &&
+                    task_rows / traits.round_trips / (kDefaultStaleness + 1) < kFullStepRows;
+  if (options.staleness ? *options.staleness > 0 : !pays) return std::nullopt;
+  return std::clamp<uint64_t>(task_rows / traits.lockstep_steps, kLeastStepRows, kFullStepRows);
+}
+
+// A model's quality depends on how often, over the whole job, its weights make the round trip from
+// a read to a read that reflects it. Turns keep to that where the staleness bound would not.
+void ChooseSteps(const JobOptions& options, const InputSurvey& input, const Capacity& capacity,
+                 pb::JobSpec& job) {
+  const uint64_t rows = input.estimated_rows * job.epochs();
+  const ModelTraits traits = KindOf(job.model()).traits();
+  const uint64_t trip_rows = rows / traits.round_trips;
+  uint64_t window = std::min(trip_rows / kWindowsInTrip, kLargestWindow);
+  // A turn also covers the time before its read is answered, so it allows for one more window.
+  uint64_t wanted = window * (kWindowsInTrip + 1);
+  // Many workers come close to the worst delay, and their small steps never close a window early.
+  // Correlated columns need less of the first, and a late value more windows: see journal/delay.md.
+  if (traits.hashes_features && job.workers() > kManyWorkers) {
+    wanted = std::min(wanted, trip_rows);
+    window = std::min(window, trip_rows / kWindowsInTrip / 2);
+  }
+  const std::optional<uint32_t> lockstep = LockstepRows(options, job, rows);
+  job.set_staleness(options.staleness.value_or(lockstep ? 0 : kDefaultStaleness));
+  job.set_step_rows(
+      options.step_rows.value_or(lockstep.value_or(DefaultStepRows(job, input, capacity, wanted))));
+  job.set_window_rows(uint64_t{job.workers()} * job.step_rows());
+  // The bias averages over the rows in flight. With fewer, a tiny night would throw a model's off.
+  const uint64_t in_flight = std::max(wanted, kWindowsInTrip * kLeastStepRows);
+  if (HasCustomWorker(job.model()) || lockstep || RowsInFlight(job) <= in_flight) return;
+  job.set_rows_in_flight(std::max<uint64_t>(in_flight, job.step_rows()));
+  // A window closes with the step that fills it, which on average reaches half a step beyond.
+  const uint64_t overshoot = std::min<uint64_t>(job.step_rows(), window) / 2;
+  job.set_window_rows(std::clamp<uint64_t>(window - overshoot, 1, job.window_rows()));
+}
+
+}  // namespace
+
+absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
+                         const Capacity& capacity, const pb::JobSpec* previous, pb::JobSpec& job) {
+  NJ_RETURN_IF_ERROR(CheckModel(options, input.spec.format()));
+  job.set_model(options.model);
+  *job.mutable_input() = input.spec;
+  job.set_latest_level(options.latest_level);
+  job.set_seed(options.seed.value_or(1));
+  job.mutable_series()->set_rows(previous == nullptr ? 0 : previous->series().rows());
+  const ModelKind& kind = KindOf(options.model);
+  job.set_epochs(
+      options.epochs.value_or(kind.DefaultEpochs(input.estimated_rows, job.series().rows())));
+  NJ_RETURN_IF_ERROR(ChooseShape(options, UsefulWorkers(input, job.epochs()), capacity, job));
+  ChooseSteps(options, input, capacity, job);
+  if (job.epochs() == 0 || job.step_rows() == 0) {
+    return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
+  }
+  job.clear_matrices();
+  const ModelRequest request{options, input, capacity.memory_bytes, previous};
+  NJ_RETURN_IF_ERROR(kind.Configure(request, job));
+  if (kind.traits().hashes_features) RenewTable(request, job);
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

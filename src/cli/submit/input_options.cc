@@ -1,0 +1,196 @@
+#include "cli/submit/input_options.h"
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/submit/option_values.h"
+#include "data/input/encode/column_names.h"
+#include "data/input/encode/values.h"
+#include "data/input/schema/absent_columns.h"
+#include "learn/models/model_kind.h"
+#include "registry/model_io/warm_start.h"
+
+namespace nightjar {
+namespace {
+
+using ApplyInput = decltype(OptionInfo::apply);
+
+// `place` gives the string that receives one word.
+ApplyInput Word(std::string* (pb::InputSpec::*place)()) {
+  return [=](const std::string& text, JobRequest& request) {
+    *(request.job.input.*place)() = text;
+    return absl::OkStatus();
+  };
+}
+
+// Shells and job files make control characters hard to type.
+std::string SeparatorNamed(const std::string& text) {
+  if (text == "\\t" || text == "tab") return "\t";
+  if (text == "\\001" || text == "\\x01" || text == "\\u0001" || text == "^A") return "\x01";
+  if (text == "\\002" || text == "\\x02" || text == "\\u0002" || text == "^B") return "\x02";
+  if (text == "comma") return ",";
+  return text == "space" ? " " : text;
+}
+
+absl::Status SetSeparator(const std::string& text, JobRequest& request) {
+  const std::string separator = SeparatorNamed(text);
+  if (separator.find_first_of("\"\\\r\n") != std::string::npos) {
+    return absl::InvalidArgumentError("cannot hold a quote, a backslash or the end of a line");
+  }
+  request.job.input.mutable_dialect()->set_separator(separator);
+  request.job.input.mutable_dialect()->set_separator_given(true);
+  return absl::OkStatus();
+}
+
+absl::Status SetQuote(const std::string& text, JobRequest& request) {
+  NJ_ASSIGN_OR_RETURN(const auto quote,
+                      ParseChoice<pb::Dialect::Quote>(text, {{"double", pb::Dialect::DOUBLE},
+                                                             {"backslash", pb::Dialect::BACKSLASH},
+                                                             {"escaped", pb::Dialect::ESCAPED},
+                                                             {"none", pb::Dialect::NONE}}));
+  request.job.input.mutable_dialect()->set_quote(quote);
+  request.job.input.mutable_dialect()->set_quote_given(true);
+  return absl::OkStatus();
+}
+
+// An empty name keeps its place, and leaves that field out.
+absl::Status AddFieldNames(const std::string& text, JobRequest& request) {
+  for (const auto name : absl::StrSplit(text, ',')) {
+    request.job.input.add_field_names(std::string(name));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AddList(const std::string& text, JobRequest& request) {
+  const size_t colon = text.find(':');
+  if (colon == 0 || colon == std::string::npos || colon + 1 == text.size()) {
+    return absl::InvalidArgumentError(
+        "takes a column and the separator of its items, as in tags:,");
+  }
+  (*request.job.input.mutable_lists())[text.substr(0, colon)] =
+      SeparatorNamed(text.substr(colon + 1));
+  return absl::OkStatus();
+}
+
+absl::Status SetDamagedShare(const std::string& text, JobRequest& request) {
+  NJ_ASSIGN_OR_RETURN(const double share, ParseReal(text, 0, 1));
+  request.job.input.set_max_damaged_share(share);
+  return absl::OkStatus();
+}
+
+// Rows that the model has seen may be from before a column was dropped, and tomorrow's will lack
+// it. A series that accepts overlap as a rule, as for a sliding window, shows no such thing by it.
+// Returns the names that it adds to those to ignore.
+std::vector<std::string> IgnoreDroppedColumns(const pb::InputSpec& previous, pb::InputSpec& spec) {
+  std::vector<std::string> added;
+  for (const pb::AbsentColumn& column : previous.absent()) {
+    const std::string& name = column.encoding().source();
+    if (column.left_with_overlap() || column.encoding().type() == pb::ColumnEncoding::CROSS ||
+        spec.format() != pb::InputSpec::CSV ||
+        std::ranges::count(spec.ignore(), FoldName(name), FoldName) > 0) {
+      continue;
+    }
+    spec.add_ignore(name);
+    added.push_back(name);
+  }
+  return added;
+}
+
+}  // namespace
+
+std::vector<OptionInfo> InputOptions() {
+  using enum OptionInfo::Kind;
+  using Spec = pb::InputSpec;
+  return {
+      {"Input", "label", "COL", "The column to predict", kValue, Word(&Spec::mutable_label)},
+      {"Input", "positive", "A,B", "The labels that mean a click; any other means none", kNames,
+       Word(&Spec::add_positive)},
+      {"Input", "trials", "COL",
+       "csv: the impressions that a row sums; its label counts the clicks", kValue,
+       Word(&Spec::mutable_trials)},
+      {"Input", "weight", "COL", "csv: the column that holds each row's weight", kValue,
+       Word(&Spec::mutable_weight)},
+      {"Input", "features", "A,B", "csv: the only columns to use; ratings: the user and the item",
+       kNames, Word(&Spec::add_features)},
+      {"Input", "ignore", "A,B", "csv: columns to leave out", kNames, Word(&Spec::add_ignore)},
+      {"Input", "numeric", "A,B", "csv: columns of numbers, to be bucketed", kNames,
+       Word(&Spec::add_numeric)},
+      {"Input", "categorical", "A,B", "csv: columns of categories, however they look", kNames,
+       Word(&Spec::add_categorical)},
+      {"Input", "timestamp", "A,B", "csv: columns of times, which give the hour and the weekday",
+       kNames, Word(&Spec::add_timestamps)},
+      {"Input", "list", "COL:SEP", "csv: a column that holds several values; repeatable", kRepeated,
+       AddList},
+      {"Input", "cross", "A:B", "Makes the combination of these columns a feature too; repeatable",
+       kRepeated, Word(&Spec::add_crosses)},
+      {"Input", "columns", "A,B", "The columns of files that have no header", kRepeated,
+       AddFieldNames},
+      {"Input", "separator", "X", "What separates fields, such as , or tab", kValue, SetSeparator},
+      {"Input", "quote", "NAME", "How fields are quoted: double, backslash, escaped or none",
+       kValue, SetQuote},
+      {"Input", "max-damaged", "SHARE", "Fail above this share of damaged lines (0.01)", kValue,
+       SetDamagedShare},
+  };
+}
+
+absl::Status CheckInputOptions(const pb::InputSpec& input) {
+  const auto refuse = [](const char* message) { return absl::InvalidArgumentError(message); };
+  if (input.format() == pb::InputSpec::CSV) {
+    return input.label().empty() ? refuse("--format csv needs --label") : absl::OkStatus();
+  }
+  const bool ratings = input.format() == pb::InputSpec::RATINGS;
+  if (!(input.weight().empty() && input.trials().empty() && input.ignore().empty() &&
+        input.numeric().empty() && input.categorical().empty() && input.timestamps().empty() &&
+        input.lists().empty() && (ratings || input.features().empty()))) {
+    return refuse(
+        "--features, --ignore, --numeric, --categorical, --timestamp, --list, --trials and "
+        "--weight are for --format csv or parquet");
+  }
+  if (!input.crosses().empty() && input.format() != pb::InputSpec::CRITEO) {
+    return refuse("--cross is for --format csv and criteo");
+  }
+  if (ratings && !input.features().empty() && input.features_size() != 2) {
+    return refuse("for ratings, --features names two columns: the user and the item");
+  }
+  if (ratings && !input.positive().empty()) return refuse("--positive is for clicks, not ratings");
+  if (input.format() == pb::InputSpec::LIBSVM &&
+      (!input.label().empty() || !input.field_names().empty() || input.has_dialect())) {
+    return refuse("libsvm has no columns: leave out --label, --columns, --separator and --quote");
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, InputSurvey& eval) {
+  const ModelTraits traits = KindOf(options.model).traits();
+  SchemaHints hints{.infers_types = traits.infers_types,
+                    .parquet = options.parquet,
+                    .keeps_places = traits.custom_worker,
+                    .tags_items = !traits.custom_worker && !options.matrix_tables.empty()};
+  pb::JobSpec previous;
+  if (!options.init.empty()) {
+    NJ_ASSIGN_OR_RETURN(previous, ReadModelJob(options.init));
+    hints.previous = &previous.input();
+  }
+  const bool overlaps = std::ranges::count(options.accept, "overlap") > 0;
+  pb::InputSpec spec = options.input;
+  const std::vector<std::string> dropped =
+      overlaps ? IgnoreDroppedColumns(previous.input(), spec) : std::vector<std::string>();
+  NJ_ASSIGN_OR_RETURN(train, SurveyInput(options.data, spec, Labels::kRequired, hints));
+  for (const std::string& name : dropped) {
+    if (std::ranges::count(train.spec.unused_columns(), FoldName(name), FoldName) == 0) continue;
+    spdlog::warn(
+        "the column {} was dropped from the model, and stays out. A job without --accept "
+        "overlap would bring it back",
+        Excerpt(name));
+  }
+  for (pb::AbsentColumn& column : *train.spec.mutable_absent()) {
+    if (!IsAbsent(column.name(), previous.input())) column.set_left_with_overlap(overlaps);
+  }
+  if (train.estimated_rows == 0) return absl::InvalidArgumentError("--data holds no rows");
+  if (options.eval.empty()) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(eval, SurveyInput(options.eval, train.spec));
+  if (eval.estimated_rows == 0) return absl::InvalidArgumentError("--eval holds no rows");
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

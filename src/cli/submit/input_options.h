@@ -1,0 +1,18 @@
+// The options that say how the input is to be read.
+#pragma once
+
+#include "cli/submit/option_table.h"
+#include "data/input/plan/planner.h"
+
+namespace nightjar {
+
+// The part of OptionTable that fills in JobOptions::input, apart from the format.
+std::vector<OptionInfo> InputOptions();
+
+// Refuses options that the format has no use for.
+absl::Status CheckInputOptions(const pb::InputSpec& input);
+
+// Surveys --data, under the schema of --init if there is one, and then --eval if there is any.
+absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, InputSurvey& eval);
+
+}  // namespace nightjar

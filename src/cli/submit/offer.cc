@@ -1,0 +1,326 @@
+#include "cli/submit/offer.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include <iostream>
+#include <thread>
+
+#include "cli/submit/queue_place.h"
+#include "cli/submit/roster.h"
+#include "cluster/store/earlier_jobs.h"
+#include "core/master/sizing.h"
+#include "core/protocol/shard_map.h"
+#include "io/os/files.h"
+#include "io/os/loopback.h"
+#include "io/os/open_file_limit.h"
+#include "learn/models/model_kind.h"
+#include "registry/model_io/manifest.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kAgentPatience = 20s;
+// Whoever names a number knows that they are on their way, perhaps through a scheduler's queue.
+constexpr Duration kCountedAgentPatience = 10min;
+
+// Each run of `replicas` servers in the ring holds a shard, so no two of them may share a machine.
+uint32_t ServerMachinesNeeded(const JobOptions& job) {
+  if (!job.servers) return std::max(job.replicas.value_or(2), 2U);
+  const uint32_t servers = *job.servers;
+  if (job.replicas == 2U) return 2;  // They are spread.
+  const uint32_t most_on_one = servers / std::min(job.replicas.value_or(3), servers);
+  return std::max((servers + most_on_one - 1) / most_on_one, 2U);
+}
+
+// Empty if nothing is lacking.
+std::string Lacking(const Roster& roster, const JobRequest& request) {
+  const std::vector<pb::AgentRecord>& agents = roster.ours;
+  uint32_t masters = 0, servers = 0, workers = 0;
+  for (const pb::AgentRecord& agent : agents) {
+    masters += agent.runs_master();
+    servers += agent.machine().runs_servers();
+    workers += agent.machine().runs_workers();
+  }
+  if (!roster.unreachable.empty()) return roster.unreachable;
+  if (agents.empty()) return "no agent has registered, or none that may run the master";
+  if (agents.size() < request.agents) {
+    return absl::StrCat("only ", agents.size(), " of ", request.agents, " agents have registered");
+  }
+  if (masters == 0) return "no agent may run the master";
+  if (const uint32_t needed = ServerMachinesNeeded(request.job); servers < needed) {
+    return absl::StrCat("to keep a shard's copies apart, these --servers and --replicas need ",
+                        needed, " agents that may run servers, not ", servers);
+  }
+  if (workers > 0) return "";
+  return HasCustomWorker(request.job.model)
+             ? "no agent that may run workers was started with `-- PROGRAM`"
+             : "no agent may run workers";
+}
+
+// An agent that reaches the store by loopback listens only there, unless it is given --host.
+bool ListensOnLoopback(const pb::AgentRecord& agent) { return IsLoopback(agent.machine().host()); }
+
+std::string LoopbackAdvice(const std::string& who) {
+  return absl::StrCat(who,
+                      " listens on loopback, where other machines cannot reach it. If the "
+                      "cluster has other machines, start it with --host and its machine's address");
+}
+
+// Agents that cannot reach the candidates are on no list, so this may be why they seem to be
+// missing.
+std::string AdviceOnMissingAgents(const Roster& roster, const JobRequest& request) {
+  const std::string start =
+      absl::StrCat("Run `nightjar agent --store ", request.store, " --state DIR` on each machine");
+  return roster.on_loopback.empty()
+             ? start
+             : absl::StrCat(start, ". ", LoopbackAdvice("Agent " + roster.on_loopback));
+}
+
+void WarnIfSomeAreOnLoopback(const std::vector<pb::AgentRecord>& agents) {
+  const auto found = std::ranges::find_if(agents, ListensOnLoopback);
+  if (found == agents.end() || std::ranges::all_of(agents, ListensOnLoopback)) return;
+  if (!found->runs_master() && !found->machine().runs_servers()) return;
+  std::cerr << LoopbackAdvice("Agent " + found->machine().name()) << ".\n";
+}
+
+absl::Status WrongSecret(const JobRequest& request) {
+  return absl::UnauthenticatedError(absl::StrCat("the agents of ", request.store,
+                                                 " have another secret than the one in ",
+                                                 SharedSecretFile(request.secret_file).string()));
+}
+
+// A machine may hold only one of a shard's replicas, however large it is.
+uint64_t ServersThatFit(const pb::JobSpec& job, const pb::AgentReport& machine, bool with_disk) {
+  if (!machine.runs_servers()) return 0;
+  const Needs needs(job);
+  return std::min<uint64_t>(
+      with_disk ? needs.ServersOn(machine)
+                : machine.memory_bytes() / std::max<uint64_t>(needs.server_memory, 1),
+      machine.whole_cluster() ? ShardMap(job).servers() : MostServersOnAMachine(job));
+}
+
+// Too few machines are not for this to explain.
+absl::Status CheckPorts(const pb::JobSpec& job, const Offer& offer) {
+  uint64_t usable = 0;
+  bool is_limited = false;
+  for (const pb::AgentReport& machine : offer) {
+    if (!machine.runs_servers()) continue;
+    usable += std::min<uint64_t>(PortsForServers(machine), MostServersOnAMachine(job));
+    is_limited |= PortsForServers(machine) < MostServersOnAMachine(job);
+  }
+  if (!is_limited || usable >= ShardMap(job).servers()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrCat(
+      "the job has ", ShardMap(job).servers(), " servers, and the agents have ports for ", usable,
+      ". Widen their --ports, or lower --servers"));
+}
+
+absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_disk) {
+  uint64_t room = 0, servers_that_fit = 0;
+  for (const pb::AgentReport& machine : offer) {
+    if (machine.runs_servers()) room += with_disk ? machine.disk_bytes() : machine.memory_bytes();
+    servers_that_fit += ServersThatFit(job, machine, with_disk);
+  }
+  if (servers_that_fit >= ShardMap(job).servers()) return absl::OkStatus();
+  const uint64_t per_server = with_disk ? Needs(job).server_disk : Needs(job).server_memory;
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the model is too large: with %d copies, each of %d servers needs %.1f GB of %s, and %s "
+      "%.1f GB, with room for %d. Lower --weights, or use more machines",
+      job.replicas(), ShardMap(job).servers(), static_cast<double>(per_server) / 1e9,
+      with_disk ? "disk" : "memory",
+      offer.size() == 1 ? "this machine has" : "the machines together have",
+      static_cast<double>(room) / 1e9, servers_that_fit));
+}
+
+// The master packs the servers in the same way if it must.
+uint64_t WorkersThatFit(const pb::JobSpec& job, const Offer& offer) {
+  std::vector<MachineRoom> machines;
+  for (const pb::AgentReport& machine : offer) {
+    machines.push_back({ServersThatFit(job, machine, /*with_disk=*/true),
+                        machine.runs_workers() ? machine.memory_bytes() : 0});
+  }
+  return PackForMostWorkers(job, machines).workers;
+}
+
+absl::Status CheckRoomForWorkers(const pb::JobSpec& job, const Offer& offer) {
+  if (std::ranges::any_of(offer, &pb::AgentReport::whole_cluster)) return absl::OkStatus();
+  const uint64_t workers = WorkersThatFit(job, offer);
+  if (workers >= job.workers()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the job is too large: beside the servers, the machines have memory for %d of %d workers. "
+      "Lower --workers or --weights, or use more machines",
+      workers, job.workers()));
+}
+
+}  // namespace
+
+absl::StatusOr<Offer> AwaitAgents(const JobStore& store, const JobRequest& request,
+                                  const std::function<absl::Status()>& still_wanted) {
+  const Time start = Time::clock::now();
+  const Duration patience = request.agents == 0 ? kAgentPatience : kCountedAgentPatience;
+  std::string said;
+  for (size_t seen = 0;;) {
+    NJ_ASSIGN_OR_RETURN(Roster live, ReadRoster(store));
+    if (live.ours.empty() && live.strangers > 0) return WrongSecret(request);
+    std::vector<pb::AgentRecord>& agents = live.ours;
+    std::erase_if(agents, [](const pb::AgentRecord& agent) { return agent.machine().draining(); });
+    Offer offer;
+    for (pb::AgentRecord& agent : agents) {
+      if (HasCustomWorker(request.job.model) && !agent.has_program()) {
+        agent.mutable_machine()->set_runs_workers(false);
+      }
+      offer.push_back(agent.machine());
+    }
+    const std::string lacking = Lacking(live, request);
+    // Once it has had to wait, it also waits until no more are arriving.
+    if (lacking.empty() && (said.empty() || agents.size() <= seen)) {
+      WarnIfSomeAreOnLoopback(agents);
+      // A record that cannot be read is the caller's to deal with.
+      if (const auto current = store.ReadCurrent(); current.ok()) {
+        AddSpentDisk(current->record, request, offer);
+      }
+      return offer;
+    }
+    if (!lacking.empty() && Time::clock::now() - start > patience) {
+      if (live.strangers > 0) return WrongSecret(request);
+      NJ_RETURN_IF_ERROR(store.CheckHasRoom());
+      return absl::FailedPreconditionError(
+          absl::StrCat(lacking, ". ", AdviceOnMissingAgents(live, request)));
+    }
+    if (!lacking.empty() && std::exchange(said, lacking) != lacking) {
+      std::cerr << "Waiting for agents: " << lacking << ".\n";
+    }
+    NJ_RETURN_IF_ERROR(still_wanted());
+    seen = agents.size();
+    std::this_thread::sleep_for(500ms);
+  }
+}
+
+absl::Status CheckMaySubmit(const JobStore& store, const JobRequest& request) {
+  const auto current = store.ReadCurrent();
+  if (current.ok() && current->exists()) return absl::OkStatus();
+  if (!absl::IsUnauthenticated(current.status())) NJ_RETURN_IF_ERROR(current.status());
+  // An agent adopts an earlier release's job before it registers.
+  if (!current.ok()) {
+    NJ_RETURN_IF_ERROR(
+        AwaitAgents(store, request, [&] { return CheckDeadline(request); }).status());
+  }
+  NJ_ASSIGN_OR_RETURN(const Roster live, ReadRoster(store));
+  if (live.strangers > 0 && live.strangers >= live.ours.size()) return WrongSecret(request);
+  return store.DiscardCurrent(/*even_unfinished=*/request.fresh);
+}
+
+void GiveNotice(const JobStore& store, const JobOptions& options) {
+  constexpr uint64_t kLeastBytes = 64 << 20;
+  constexpr uint64_t kWeightBytes = 8;
+  pb::JobSpec last;
+  if (!options.weights || !options.servers) {
+    const auto model = ReadManifest(options.init.empty() ? options.out : options.init);
+    if (model.ok()) last = model->job();
+  }
+  uint64_t last_weights = 0;
+  for (const pb::MatrixSpec& matrix : last.matrices()) last_weights += matrix.rows();
+  const uint64_t table_bytes = options.weights.value_or(last_weights) * kWeightBytes;
+  if (table_bytes < kLeastBytes) return;
+  Offer offer;
+  for (const pb::AgentRecord& agent : ReadRoster(store).value_or(Roster()).ours) {
+    offer.push_back(agent.machine());
+  }
+  const Capacity capacity = CapacityOf(offer);
+  // A large job takes about a server for every four cores.
+  const uint32_t likely =
+      std::min(std::max(capacity.worker_cores / 4, 3U), capacity.server_machines);
+  const uint32_t servers = options.servers.value_or(last.servers() > 0 ? last.servers() : likely);
+  if (servers == 0) return;
+  const uint64_t bytes = table_bytes / servers * std::min(options.replicas.value_or(3), servers);
+  const auto apart = std::ranges::count_if(offer, [](const pb::AgentReport& machine) {
+    return machine.runs_servers() && !machine.runs_workers();
+  });
+  const bool beside_workers = apart < servers && capacity.server_machines <= 4 * servers;
+  pb::Notice notice;
+  notice.set_unix_ms(UnixMillis());
+  notice.set_server_bytes(bytes);
+  notice.set_beside_workers(beside_workers);
+  if (bytes >= kLeastBytes) ReadRoster(store, &notice).IgnoreError();
+}
+
+void AddSpentDisk(const pb::CurrentJob& current, const JobRequest& request, Offer& offer) {
+  pb::CurrentJob next;
+  next.set_out(request.job.out);
+  next.set_priority(request.priority);
+  next = Succeed(current, next);
+  for (pb::AgentReport& machine : offer) {
+    for (const auto& [job, bytes] : machine.replica_bytes()) {
+      if (FindJobRecord(current, job) == nullptr) continue;
+      const pb::CurrentJob* kept = FindJobRecord(next, job);
+      // A local cluster keeps no earlier job.
+      if (machine.whole_cluster() || kept == nullptr || !NeedsReplicas(*kept)) {
+        machine.set_disk_bytes(machine.disk_bytes() + bytes);
+      }
+    }
+  }
+}
+
+Capacity CapacityOf(const Offer& offer) {
+  Capacity capacity{.cores = 0};
+  for (const pb::AgentReport& machine : offer) {
+    capacity.cores += machine.cores();
+    capacity.memory_bytes += machine.memory_bytes();
+    if (machine.whole_cluster()) continue;
+    if (machine.runs_servers()) ++capacity.server_machines;
+    if (machine.runs_workers()) capacity.worker_cores += machine.cores();
+  }
+  return capacity;
+}
+
+bool CanSpreadReplicas(const pb::JobSpec& job, const Offer& offer) {
+  constexpr uint32_t kSpareMachines = 3;
+  // A backup displaces workers, so only a few of their machines count as free.
+  constexpr double kShareOfWorkersMachines = 0.25;
+  pb::JobSpec spread = job;
+  spread.set_spread_replicas(true);
+  // In a ring with two replicas, a lost server needs a machine apart from both its neighbours, so
+  // the job could stand still with two machines left. Spread replicas need only those two.
+  if (job.replicas() == 2 && job.servers() > 2 &&
+      std::ranges::none_of(offer, &pb::AgentReport::whole_cluster)) {
+    return CheckPorts(spread, offer).ok();
+  }
+  const Needs needs(spread);
+  double machines = 0;
+  for (const pb::AgentReport& machine : offer) {
+    if (!machine.runs_servers() || needs.ServersOn(machine) == 0) continue;
+    machines += machine.runs_workers() ? kShareOfWorkersMachines : 1;
+  }
+  return machines >= job.servers() * job.replicas() + kSpareMachines;
+}
+
+uint64_t DefaultSnapshotLogBytes(const pb::JobSpec& job, const Offer& offer) {
+  constexpr uint64_t kShortest = uint64_t{1} << 20;
+  uint64_t bytes = uint64_t{256} << 20;
+  const auto fit = [&](const pb::AgentReport& machine) {
+    return ServersThatFit(job, machine, /*with_disk=*/true);
+  };
+  const auto machines = static_cast<uint64_t>(std::ranges::count_if(offer, fit));
+  for (const pb::AgentReport& machine : offer) {
+    if (fit(machine) == 0) continue;
+    // Its share of the servers, and one more from a machine that is lost.
+    const uint64_t share = (ShardMap(job).servers() + machines - 1) / machines + 1;
+    const uint64_t disk_bytes = machine.disk_bytes() / std::min(fit(machine), share);
+    bytes = std::min(bytes, LongestSnapshotLog(job, disk_bytes));
+  }
+  return std::max(bytes, kShortest);
+}
+
+absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer) {
+  for (const pb::AgentReport& machine : offer) {
+    if (machine.whole_cluster()) NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job));
+    if (machine.open_files() == 0) continue;
+    NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job, machine.open_files(), "agent " + machine.name()));
+  }
+  NJ_RETURN_IF_ERROR(CheckPorts(job, offer));
+  NJ_RETURN_IF_ERROR(CheckRoom(job, offer, /*with_disk=*/false));
+  NJ_RETURN_IF_ERROR(CheckRoom(job, offer, /*with_disk=*/true));
+  return CheckRoomForWorkers(job, offer);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,378 @@
+#include "cli/submit/option_table.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+#include <pwd.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <limits>
+
+#include "cli/submit/input_options.h"
+#include "cli/submit/job_file.h"
+#include "cli/submit/option_values.h"
+#include "cli/submit/paths.h"
+#include "cluster/records/names.h"
+#include "cluster/store/job_store.h"
+#include "core/table/idleness.h"
+#include "core/table/matrix_spec.h"
+#include "data/input/plan/listing.h"
+#include "learn/models/model_kind.h"
+#include "registry/gate/findings.h"
+
+namespace nightjar {
+namespace {
+
+namespace fs = std::filesystem;
+using Apply = decltype(OptionInfo::apply);
+
+template <typename T, typename Options>
+Apply Whole(std::optional<T> Options::*field, uint64_t least, uint64_t most) {
+  return [=](const std::string& text, JobRequest& request) {
+    return Assign(request.job.*field, ParseWhole(text, least, most));
+  };
+}
+
+template <typename T, typename Options>
+Apply Real(std::optional<T> Options::*field, double least) {
+  return [=](const std::string& text, JobRequest& request) {
+    return Assign(request.job.*field, ParseReal(text, least, kMostRate));
+  };
+}
+
+// `place` gives the string that receives one word.
+Apply Text(std::string* (*place)(JobRequest&)) {
+  return [=](const std::string& text, JobRequest& request) {
+    *place(request) = text;
+    return absl::OkStatus();
+  };
+}
+
+absl::Status SetFormat(const std::string& text, JobRequest& request) {
+  NJ_ASSIGN_OR_RETURN(const auto format, ParseChoice<pb::InputSpec::Format>(
+                                             text, {{"criteo", pb::InputSpec::CRITEO},
+                                                    {"csv", pb::InputSpec::CSV},
+                                                    {"libsvm", pb::InputSpec::LIBSVM},
+                                                    {"parquet", pb::InputSpec::CSV},
+                                                    {"ratings", pb::InputSpec::RATINGS}}));
+  request.job.input.set_format(format);
+  request.job.parquet = text == "parquet";
+  if (format == pb::InputSpec::RATINGS) request.job.model = pb::JobSpec::MF;
+  return absl::OkStatus();
+}
+
+absl::Status SetModel(const std::string& text, JobRequest& request) {
+  std::vector<std::pair<std::string, pb::JobSpec::Model>> choices;
+  for (const pb::JobSpec::Model model : BuiltInModels())
+    choices.emplace_back(ModelName(model), model);
+  return Assign(request.job.model, ParseChoice(text, choices));
+}
+
+absl::StatusOr<bool> ParseFlag(const std::string& text) {
+  return ParseChoice<bool>(text, {{"true", true}, {"false", false}});
+}
+
+absl::Status SetNoWorse(const std::string& text, JobRequest& request) {
+  return Assign(request.job.no_worse, ParseFlag(text));
+}
+
+absl::Status SetNoPublish(const std::string& text, JobRequest& request) {
+  return Assign(request.job.no_publish, ParseFlag(text));
+}
+
+absl::Status SetLevel(const std::string& text, JobRequest& request) {
+  return Assign(request.job.latest_level,
+                ParseChoice<bool>(text, {{"night", false}, {"latest", true}}));
+}
+
+absl::Status AddAccepted(const std::string& text, JobRequest& request) {
+  if (text != kEveryCheck && std::ranges::count(kCheckNames, text) == 0) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("has '", text, "', but the checks are ", absl::StrJoin(kCheckNames, ", ")));
+  }
+  request.job.accept.push_back(text);
+  return absl::OkStatus();
+}
+
+absl::Status SetJson(const std::string& text, JobRequest& request) {
+  return Assign(request.json, ParseFlag(text));
+}
+
+absl::Status SetFresh(const std::string& text, JobRequest& request) {
+  return Assign(request.fresh, ParseFlag(text));
+}
+
+absl::Status SetAgents(const std::string& text, JobRequest& request) {
+  return Assign(request.agents, ParseWhole(text, 1, 100'000));
+}
+
+absl::Status SetDeadline(const std::string& text, JobRequest& request) {
+  absl::Duration span;
+  absl::Time time;
+  if (absl::ParseDuration(text, &span) && span > absl::ZeroDuration()) {
+    time = absl::FromUnixMillis(UnixMillis()) + span;
+  } else if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("must be like 3h, 1h30m, 90s or 2027-01-31T06:00:00Z, not '", text, "'"));
+  }
+  request.deadline_unix_ms = std::max<int64_t>(absl::ToUnixMillis(time), 1);
+  return absl::OkStatus();
+}
+
+absl::Status SetOwner(const std::string& text, JobRequest& request) {
+  if (!IsPlainName(text))
+    return absl::InvalidArgumentError("must be one word, such as a team's name");
+  request.owner = text;
+  return absl::OkStatus();
+}
+
+absl::Status SetPriority(const std::string& text, JobRequest& request) {
+  return Assign(request.priority, ParseWhole(text, 0, 1000));
+}
+
+// Options are applied in this order, so --model overrides the model that --format implies.
+std::vector<OptionInfo> MakeTable() {
+  using enum OptionInfo::Kind;
+  using O = JobOptions;
+  std::vector<OptionInfo> table{
+      {"Input", "data", "PATH", "Training files, folders or URLs", kPaths,
+       Text([](JobRequest& r) { return &r.job.data.emplace_back(); })},
+      {"Input", "eval", "PATH", "Held-out files, folders or URLs", kPaths,
+       Text([](JobRequest& r) { return &r.job.eval.emplace_back(); })},
+      {"Input", "format", "NAME",
+       "criteo, csv, libsvm, ratings or parquet (the default for Parquet)", kValue, SetFormat},
+
+      {"Model", "model", "NAME", "lr, fm, mf or count (lr; mf for ratings)", kValue, SetModel},
+      {"Model", "out", "MODEL", "The model's folder, or s3:// URL", kPath,
+       Text([](JobRequest& r) { return &r.job.out; })},
+      {"Model", "init", "MODEL",
+       "Warm start from this model; may be --out, even on the first night", kPath,
+       Text([](JobRequest& r) { return &r.job.init; })},
+      {"Model", "keep", "N", "Earlier versions to keep in --out (as before; at first 7)", kValue,
+       Whole(&O::keep, 0, 1000)},
+      {"Model", "weights", "N", "Weights in all matrices together", kValue,
+       Whole(&O::weights, 1, kMaxWeights)},
+      {"Model", "matrices", "N", "Columns are dealt to this many matrices in turn", kValue,
+       Whole(&O::matrices, 1, kMaxMatrices)},
+      {"Model", "expire-after", "N",
+       "lr, fm: a warm start drops weights unused for N days (30; 255 for never)", kValue,
+       Whole(&O::expire_after, 1, kMaxIdleDays)},
+      {"Model", "rank", "N", "fm, mf: factors for each feature, user or item (8)", kValue,
+       Whole(&O::rank, 1, 4096)},
+
+      {"Gate", "max-loss", "X", "Refuse a model whose held-out log loss or RMSE is above X", kValue,
+       Real(&O::max_loss, 1e-9)},
+      {"Gate", "no-worse", "", "Be stricter in comparing the model with the previous one", kFlag,
+       SetNoWorse},
+      {"Gate", "no-publish", "", "Keep the model as a candidate, which `promote` can publish",
+       kFlag, SetNoPublish},
+      {"Gate", "accept", "CHECK,...", "Let this night pass the checks named, or all", kNames,
+       AddAccepted},
+
+      {"Learning", "epochs", "N", "Passes over the data", kValue, Whole(&O::epochs, 1, 100'000)},
+      {"Learning", "level", "NAME",
+       "lr, fm: calibrate to the whole night, or to its latest rows: night or latest (night)",
+       kValue, SetLevel},
+      {"Learning", "learning-rate", "X", "AdaGrad's rate", kValue,
+       Real(&O::learning_rate, kLeastLearningRate)},
+      {"Learning", "l1", "X", "L1 penalty; makes the model smaller", kValue, Real(&O::l1, 0)},
+      {"Learning", "l2", "X", "L2 penalty", kValue, Real(&O::l2, 0)},
+      {"Learning", "step-rows", "N", "The most rows in one worker's step", kValue,
+       Whole(&O::step_rows, 1, 1 << 20)},
+      {"Learning", "seed", "N", "For initial values", kValue,
+       Whole(&O::seed, 0, std::numeric_limits<uint64_t>::max())},
+
+      {kWhereGroup, "state", "DIR", "Where a local cluster keeps its state and logs", kPath,
+       Text([](JobRequest& r) { return &r.state; })},
+      {kWhereGroup, "store", "URL", "Use the agents registered at etcd[s]://HOST:PORT,...", kValue,
+       Text([](JobRequest& r) { return &r.store; })},
+      {kWhereGroup, "secret-file", "FILE", "With --store: the secret that the agents share", kPath,
+       Text([](JobRequest& r) { return &r.secret_file; })},
+      {kWhereGroup, "agents", "N", "With --store: wait until this many agents have registered",
+       kValue, SetAgents},
+      {kWhereGroup, "owner", "NAME", "With --store: whose job it is (your user name)", kValue,
+       SetOwner},
+      {kWhereGroup, "priority", "N", "With --store: suspend a running job of a lower one (0)",
+       kValue, SetPriority},
+      {kWhereGroup, "deadline", "TIME",
+       "Fail if not done in this time, such as 3h, waiting included", kValue, SetDeadline},
+      {kWhereGroup, "fresh", "", "Discard your unfinished job instead of resuming it", kFlag,
+       SetFresh},
+      {kWhereGroup, "json", "", "Print the report as JSON, for a refused model too", kFlag,
+       SetJson},
+      {kWhereGroup, "metrics-file", "FILE", "At the end, write Prometheus metrics here", kPath,
+       Text([](JobRequest& r) { return &r.metrics_file; })},
+
+      // The master's state takes about 90 bytes for each, and must fit one value of the store.
+      {"Shape", "workers", "N", "Worker tasks", kValue, Whole(&O::workers, 1, 15'000)},
+      {"Shape", "servers", "N", "Parameter servers; at least 2", kValue,
+       Whole(&O::servers, 1, 4096)},
+      {"Shape", "replicas", "N", "Copies of each shard (3; 2 with two servers)", kValue,
+       Whole(&O::replicas, 1, 9)},
+      {"Shape", "staleness", "N", "How many clocks a read may lag", kValue,
+       Whole(&O::staleness, 0, 1'000'000)},
+      {"Shape", "report-interval-ms", "N", "How often processes report to the master", kValue,
+       Whole(&O::report_interval_ms, 1, 10'000)},
+      {"Shape", "snapshot-bytes", "N", "The least log that is worth a snapshot", kValue,
+       Whole(&O::snapshot_log_bytes, 1, uint64_t{1} << 40)},
+  };
+  const auto after_format = std::ranges::find(table, "format", &OptionInfo::name) + 1;
+  std::ranges::move(InputOptions(), std::inserter(table, after_format));
+  auto next = std::ranges::find(table, "store", &OptionInfo::name);
+  for (const StoreFileOption& option : kStoreFileOptions) {
+    const auto apply = [file = option.file](const std::string& text, JobRequest& request) {
+      *(request.store_access.*file)() = text;
+      return absl::OkStatus();
+    };
+    next = table.insert(next + 1, {kWhereGroup, option.name, "FILE", option.help, kPath, apply});
+  }
+  return table;
+}
+
+absl::Status ApplyOption(const OptionInfo& option, const std::vector<std::string>& words,
+                         const fs::path& base, JobRequest& request) {
+  std::vector<std::string> values;
+  for (const std::string& word : words) {
+    if (option.kind == OptionInfo::kNames) {
+      for (const auto name : absl::StrSplit(word, ',', absl::SkipEmpty()))
+        values.emplace_back(name);
+      continue;
+    }
+    if (word.empty()) return absl::InvalidArgumentError("is empty");
+    const bool is_path = option.kind == OptionInfo::kPath || option.kind == OptionInfo::kPaths;
+    if (is_path && !CheckScheme(word).ok()) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("cannot be used: ", CheckScheme(word).message()));
+    }
+    values.push_back(is_path ? ResolvePath(base, word) : word);
+    if (option.kind == OptionInfo::kPath) values.back() = WithoutFinalSlash(values.back());
+  }
+  for (const std::string& value : values) NJ_RETURN_IF_ERROR(option.apply(value, request));
+  if (option.group == kWhereGroup) return absl::OkStatus();
+  request.given[option.name] = absl::StrJoin(values, " ");
+  request.values[option.name] = std::move(values);
+  return absl::OkStatus();
+}
+
+absl::Status Require(bool holds, const char* message) {
+  return holds ? absl::OkStatus() : absl::InvalidArgumentError(message);
+}
+
+absl::Status CheckInput(const JobOptions& job, bool has_format) {
+  const bool custom = HasCustomWorker(job.model);
+  NJ_RETURN_IF_ERROR(Require(custom || !job.data.empty(), "--data is required"));
+  NJ_RETURN_IF_ERROR(Require(has_format || job.data.empty(),
+                             "--format is required, as the first file of --data is not Parquet: "
+                             "criteo, csv, libsvm or ratings"));
+  NJ_RETURN_IF_ERROR(Require(!job.parquet || !job.input.label().empty(), "Parquet needs --label"));
+  NJ_RETURN_IF_ERROR(
+      Require(!job.parquet || (job.input.field_names().empty() && !job.input.has_dialect()),
+              "Parquet is not text: leave out --columns, --separator and --quote"));
+  return CheckInputOptions(job.input);
+}
+
+absl::Status CheckModel(const JobOptions& job) {
+  NJ_RETURN_IF_ERROR(Require(!job.out.empty(), "--out is required"));
+  NJ_RETURN_IF_ERROR(Require(job.matrix_tables.empty() || !(job.weights || job.matrices),
+                             "give either [[matrix]] tables or --weights and --matrices"));
+  NJ_RETURN_IF_ERROR(Require(!HasCustomWorker(job.model) || !job.matrix_tables.empty(),
+                             "a custom worker needs [[matrix]] tables in its job file"));
+  NJ_RETURN_IF_ERROR(Require(KindOf(job.model).traits().score || job.eval.empty(),
+                             "counts cannot be scored: leave out --eval"));
+  return Require(!(job.max_loss || job.no_worse) || !job.eval.empty(),
+                 "--max-loss and --no-worse need --eval");
+}
+
+absl::Status CheckCluster(const JobRequest& request) {
+  NJ_RETURN_IF_ERROR(Require(request.state.empty() || request.store.empty(),
+                             "give --state for a local cluster or --store for agents, not both"));
+  return Require(request.store.empty() || IsEtcdUrl(request.store),
+                 "--store must look like etcd://HOST:PORT,HOST:PORT, or etcds:// for TLS");
+}
+
+}  // namespace
+
+std::string UserName() {
+  const passwd* user = getpwuid(geteuid());
+  return user != nullptr ? user->pw_name : absl::StrCat("user-", geteuid());
+}
+
+std::span<const OptionInfo> OptionTable() {
+  static const std::vector<OptionInfo> table = MakeTable();
+  return table;
+}
+
+JobRequest OutlineJobRequest(const std::string& job_file, const OptionTexts& command_line) {
+  JobRequest request;
+  std::error_code ignored;
+  const fs::path here = fs::current_path(ignored);
+  const OptionTexts file = job_file.empty() ? OptionTexts() : SkimJobFile(job_file);
+  for (const char* name : {"out", "metrics-file", "deadline"}) {
+    const OptionInfo& option = *std::ranges::find(OptionTable(), name, &OptionInfo::name);
+    if (command_line.contains(name)) {
+      ApplyOption(option, command_line.at(name), here, request).IgnoreError();
+    } else if (file.contains(name)) {
+      ApplyOption(option, file.at(name), (here / job_file).parent_path(), request).IgnoreError();
+    }
+  }
+  return request;
+}
+
+absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTexts command_line,
+                                           WorkerKind worker_kind) {
+  JobFile file;
+  if (!job_file.empty()) {
+    NJ_ASSIGN_OR_RETURN(file, ReadJobFile(job_file));
+  } else if (command_line.contains(kMatrixTablesOption)) {
+    NJ_ASSIGN_OR_RETURN(file, ParseJobText(command_line[kMatrixTablesOption].back()));
+  }
+  // The command line also wins over the file's other way of saying the same thing.
+  if (command_line.contains("state")) file.options.erase("store");
+  if (command_line.contains("store")) file.options.erase("state");
+  if (command_line.contains("weights") || command_line.contains("matrices")) file.matrices.clear();
+
+  JobRequest request;
+  request.owner = UserName();
+  request.job.input.set_max_damaged_share(0.01);
+  request.job.matrix_tables = std::move(file.matrices);
+  if (!request.job.matrix_tables.empty()) {
+    request.given["[[matrix]]"] = file.matrices_text;
+    request.values[kMatrixTablesOption] = {file.matrices_toml};
+  }
+  const fs::path here = fs::current_path();
+  for (const OptionInfo& option : OptionTable()) {
+    const bool typed = command_line.contains(option.name);
+    if (!typed && !file.options.contains(option.name)) continue;
+    const absl::Status applied = typed
+                                     ? ApplyOption(option, command_line[option.name], here, request)
+                                     : ApplyOption(option, file.options[option.name],
+                                                   (here / job_file).parent_path(), request);
+    if (!applied.ok()) {
+      return absl::InvalidArgumentError(
+          absl::StrCat(typed ? "--" : job_file + ": ", option.name, " ", applied.message()));
+    }
+  }
+  const auto given = [&](const char* name) {
+    return command_line.contains(name) || file.options.contains(name);
+  };
+  if (worker_kind == WorkerKind::kCustom) {
+    NJ_RETURN_IF_ERROR(Require(!given("model"), "a custom worker takes no --model"));
+    request.job.model = pb::JobSpec::CUSTOM;
+  } else if (worker_kind == WorkerKind::kBuiltIn && !job_file.empty() &&
+             !request.job.matrix_tables.empty()) {
+    NJ_RETURN_IF_ERROR(
+        Require(file.custom_key.empty(),
+                absl::StrCat("'", file.custom_key, "' in a [[matrix]] is only for `run`").c_str()));
+  }
+  if (!given("format")) {
+    NJ_ASSIGN_OR_RETURN(const bool parquet, IsParquetInput(request.job.data));
+    if (parquet) NJ_RETURN_IF_ERROR(SetFormat("parquet", request));
+  }
+  NJ_RETURN_IF_ERROR(CheckInput(request.job, given("format") || request.job.parquet));
+  NJ_RETURN_IF_ERROR(CheckModel(request.job));
+  NJ_RETURN_IF_ERROR(CheckCluster(request));
+  return request;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,45 @@
+// What the user asked for, from the job file and the command line. Empty means "choose for me".
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "job/job.pb.h"
+#include "learn/models/model_choices.h"
+
+namespace nightjar {
+
+struct JobOptions : ModelChoices {
+  std::vector<std::string> data;  // Absolute paths or URLs, like `eval`, `out` and `init`.
+  std::vector<std::string> eval;
+  pb::InputSpec input;   // Everything but its `columns`.
+  bool parquet = false;  // The format is then CSV, whose columns and options it shares.
+  pb::JobSpec::Model model = pb::JobSpec::LR;  // MF when the format is `ratings`, unless given.
+  std::string out;
+  std::string init;
+  bool first_night = false;      // `init` named `out`, and was dropped since that held no model.
+  std::optional<uint32_t> keep;  // Earlier versions in `out`.
+
+  std::optional<uint32_t> workers;
+  std::optional<uint32_t> servers;
+  std::optional<uint32_t> replicas;
+  std::optional<uint32_t> staleness;
+
+  std::optional<uint32_t> epochs;
+  std::optional<uint32_t> step_rows;
+  std::optional<uint64_t> seed;
+  bool latest_level = false;  // See JobSpec.
+
+  // The quality gate: a model that fails it does not replace the one in `out`.
+  std::optional<double> max_loss;  // Held-out log loss, or RMSE.
+  bool no_publish = false;
+  bool no_worse = false;            // Than the model that it would replace.
+  std::vector<std::string> accept;  // Checks that may object, by name.
+
+  std::optional<uint32_t> report_interval_ms;
+  std::optional<uint64_t> snapshot_log_bytes;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,254 @@
+#include "cli/submit/trained_once.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <filesystem>
+
+#include "cli/submit/content_digest.h"
+#include "cli/submit/paths.h"
+#include "learn/models/model_kind.h"
+#include "registry/gate/findings.h"
+#include "registry/model_io/cleaning.h"
+#include "registry/model_io/fingerprint.h"
+
+namespace nightjar {
+namespace {
+
+// It takes about 25 sampled rows to show a repeat, so a night of more files needs more of them.
+constexpr uint64_t kSampledRowsOfAFile = 256;
+constexpr uint64_t kFewestSampledRows = 16'384;
+constexpr uint64_t kMostSampledRows = 65'536;
+constexpr uint64_t kSampledHeldOutRows = 1024;  // They are kept in the master's state.
+constexpr uint64_t kSampledClicks = 256;
+constexpr uint64_t kMostRowsForClicks =
+    64;  // Times the sample, in case clicks were underestimated.
+constexpr size_t kPathsToReport = 100;
+constexpr char kCopiesCheck[] = "copies";
+
+bool AcceptsOverlap(const JobOptions& options) {
+  return std::ranges::count(options.accept, "overlap") > 0;
+}
+
+bool AcceptsCopies(const JobOptions& options) {
+  return std::ranges::any_of(options.accept, [](const std::string& check) {
+    return check == kCopiesCheck || check == kEveryCheck;
+  });
+}
+
+// A URL's query may hold a secret, so it is not recorded. Without it, the URL may give other rows.
+bool CanBeReplayed(const JobOptions& options) {
+  const auto is_whole = [](const std::string& path) { return PublicUrl(path) == path; };
+  return !HasCustomWorker(options.model) && std::ranges::all_of(options.data, is_whole) &&
+         std::ranges::all_of(options.eval, is_whole);
+}
+
+// For `replay`, which trains each night as a candidate.
+void RecordArguments(const JobRequest& request, pb::TrainedNight& night) {
+  for (const auto& [name, values] : request.values) {
+    if (IsAboutPublishing(name) || name == "data" || name == "keep") continue;
+    for (const std::string& value : values) {
+      if (name == "accept" && value == "overlap") continue;
+      night.add_arguments(absl::StrCat("--", name, "=", name == "eval" ? PublicUrl(value) : value));
+    }
+  }
+  night.add_arguments("--no-publish");
+}
+
+}  // namespace
+
+absl::StatusOr<NightlyInput> NightlyInput::Read(const JobRequest& request, const InputSurvey& train,
+                                                uint64_t listing, uint64_t content) {
+  NightlyInput input(request, train);
+  if (const std::string& init = request.job.init; !init.empty()) {
+    NJ_ASSIGN_OR_RETURN(const Manifest parent, ReadManifest(init));
+    input.parent_ = parent.job();
+    absl::StatusOr<pb::InputHistory> history = ReadInputHistory(init, parent);
+    if (history.ok()) {
+      input.history_ = *std::move(history);
+    } else if (!absl::IsDataLoss(history.status()) && !absl::IsNotFound(history.status())) {
+      return history.status();
+    } else if (!AcceptsOverlap(request.job)) {
+      return absl::DataLossError(absl::StrCat(
+          history.status().message(), ". Roll the model back, or go on with --accept overlap"));
+    }
+  }
+  const JobOptions& options = request.job;
+  pb::TrainedNight& night = input.night_;
+  if (options.init != options.out) {
+    NJ_ASSIGN_OR_RETURN(input.replaced_, ReadManifestIfAny(options.out));
+  }
+  if (input.replaced_) night.set_replaced_history(InputHistoryName(input.replaced_->job()));
+  night.set_settings(DigestSettings(request.given, input.parent_ ? input.parent_->id() : ""));
+  night.set_listing(listing);
+  night.set_content(content);
+  night.set_inodes(DigestInodes(train.files));
+  for (const std::string& path : options.data) night.add_data(PublicUrl(path));
+  for (const BlobInfo& file : train.files) night.add_files(IdentifyFile(file));
+  if (CanBeReplayed(options)) RecordArguments(request, night);
+  night.set_accepts_overlap(AcceptsOverlap(options));
+  night.set_accepts_copies(AcceptsCopies(options));
+  // Nothing here could tell whether a custom worker's code has changed.
+  night.set_may_replace(request.fresh || options.no_publish || HasCustomWorker(options.model));
+  return input;
+}
+
+absl::StatusOr<KnownFiles> NightlyInput::FindIn(NightList nights) const {
+  // These files only look like that night's. The master will compare their rows.
+  std::erase_if(nights, [&](const pb::TrainedNight* night) {
+    return IsOtherContent(night->content(), night_.content()) &&
+           (night->listing() == night_.listing() ||
+            std::ranges::equal(night->files(), night_.files()));
+  });
+  NJ_ASSIGN_OR_RETURN(KnownFiles known, FindKnownFiles(nights, *train_));
+  // A night of release 0.2.0 has just been compared by its contents.
+  known.all |= std::ranges::any_of(nights, [&](const pb::TrainedNight* night) {
+    return night->listing() == night_.listing() && night->old_ends().empty();
+  });
+  if (!known.all) return known;
+  // The job is about to be skipped, which must not rest on sizes and times alone.
+  NJ_ASSIGN_OR_RETURN(known.changed, FindChangedFiles(nights, *train_));
+  known.all = known.changed.empty();
+  return known;
+}
+
+absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindFinished() const {
+  const JobOptions& options = request_->job;
+  if (train_->estimated_rows == 0 || AcceptsOverlap(options)) return std::nullopt;
+  NJ_ASSIGN_OR_RETURN(std::optional<pb::JobSpec> finished, FindSameJobInOut());
+  if (finished) return finished;
+  NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn(NightsOf(history_)));
+  if (known.all && options.init == options.out) {
+    NJ_RETURN_IF_ERROR(CheckHolder(options.out, parent_->id()));
+    return parent_;
+  }
+  if (!known.any()) return std::nullopt;
+  return absl::InvalidArgumentError(DescribeOverlap(options.init, train_->files, known));
+}
+
+absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindHolderOfRows() const {
+  const JobOptions& options = request_->job;
+  if (train_->estimated_rows == 0 || AcceptsOverlap(options) || options.init != options.out) {
+    return std::nullopt;
+  }
+  // Files that cannot be read show nothing, and the refusal has the better explanation.
+  if (!HasTrainedRows(NightsOf(history_), *train_).value_or(false)) return std::nullopt;
+  NJ_RETURN_IF_ERROR(CheckHolder(options.out, parent_->id()));
+  return parent_;
+}
+
+// A job that does not start from --out replaces the model there. That is what an experiment with
+// other settings wants, but a repeat of the first night would throw away all the later ones.
+absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() const {
+  const std::string& out = request_->job.out;
+  if (!replaced_ || night_.may_replace()) return std::nullopt;
+  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(out, *replaced_);
+  if (absl::IsDataLoss(history.status()) || absl::IsNotFound(history.status())) {
+    if (replaced_->parent_job.empty()) return std::nullopt;  // It has no later night to lose.
+    return absl::DataLossError(absl::StrCat(history.status().message(),
+                                            ". Roll the model back, or replace it with --fresh"));
+  }
+  NJ_RETURN_IF_ERROR(history.status());
+  for (int i = 0; i < history->nights_size(); ++i) {
+    const pb::TrainedNight& night = history->nights(i);
+    if (night.settings() != night_.settings()) continue;
+    // With no later night to lose, training again is the safe answer to any change.
+    const bool is_last = night.job() == replaced_->job().id();
+    if (is_last && night.listing() != night_.listing()) continue;
+    NightList alone{&night};
+    const bool has_sample = i > 0 && history->nights(i - 1).job().empty();
+    if (has_sample) alone.push_back(&history->nights(i - 1));
+    NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn(alone));
+    // The master cannot compare rows with a night of release 0.2.0, so a correction must show here.
+    // Of very many files only a sample is known, so there one match is enough.
+    if (!known.all && !is_last && night.old_ends_size() == night_.files_size() &&
+        (has_sample ? known.any() : known.some.size() == train_->files.size())) {
+      return absl::InvalidArgumentError(DescribeOverlap(out, train_->files, known));
+    }
+    // Fewer of its files are a new start.
+    const bool as_many = night.files_size() + night.old_ends_size() <= night_.files_size();
+    if (!known.all || !(as_many || known.same_night)) continue;
+    const absl::Status sound = VerifyChecksums(out, *replaced_);
+    if (is_last && absl::IsDataLoss(sound)) continue;
+    NJ_RETURN_IF_ERROR(SuggestRollback(sound, out));
+    return replaced_->job();
+  }
+  return std::nullopt;
+}
+
+pb::InputSummary NightlyInput::Summary(const InputSurvey& eval) const {
+  pb::InputSummary summary;
+  const auto report = [](const std::vector<std::string>& paths, auto* reported) {
+    for (const std::string& path : std::span(paths).first(std::min(paths.size(), kPathsToReport))) {
+      reported->Add(PublicUrl(path));
+    }
+  };
+  report(request_->job.data, summary.mutable_data());
+  report(request_->job.eval, summary.mutable_eval());
+  summary.set_files(train_->files.size());
+  summary.set_bytes(train_->bytes);
+  const uint64_t sampled = std::clamp<uint64_t>(kSampledRowsOfAFile * train_->files.size(),
+                                                kFewestSampledRows, kMostSampledRows);
+  summary.set_sample_bound(SampleBound(sampled, train_->estimated_rows));
+  const auto clicks = std::ranges::count_if(train_->sample.labels, [](float y) { return y > 0; });
+  const uint64_t with_enough_clicks =
+      std::min(kSampledClicks * train_->sample.size() / (clicks + 1), kMostRowsForClicks * sampled);
+  if (with_enough_clicks > sampled && !train_->sorted_by_label) {
+    summary.set_click_bound(SampleBound(with_enough_clicks, train_->estimated_rows));
+  }
+  summary.set_held_out_bound(SampleBound(kSampledHeldOutRows, eval.estimated_rows));
+  return summary;
+}
+
+absl::Status NightlyInput::Record(const pb::JobSpec& job) && {
+  if (parent_ && parent_->id() != job.init_job()) {
+    return absl::AbortedError(job.init() + " got another model meanwhile; run the command again");
+  }
+  night_.set_job(job.id());
+  if (HasCustomWorker(job.model())) {
+    NJ_ASSIGN_OR_RETURN(const std::vector<uint64_t> digests, DigestBytes(train_->files));
+    night_.mutable_byte_digests()->Add(digests.begin(), digests.end());
+  }
+  AddNight(std::move(night_), history_);
+  NJ_RETURN_IF_ERROR(WriteInputHistory(history_, job));
+  HoldParent(job);
+  return absl::OkStatus();
+}
+
+absl::Status CheckHolder(const std::string& folder, const std::string& job) {
+  NJ_ASSIGN_OR_RETURN(const Manifest current, ReadManifest(folder));
+  if (!job.empty() && current.job().id() != job) {
+    return absl::AbortedError(folder + " got another model meanwhile; run the command again");
+  }
+  // After a loss of power, the night is not safe in the model just because it is listed.
+  return SuggestRollback(VerifyChecksums(folder, current), folder);
+}
+
+absl::StatusOr<bool> HasChangedSince(const std::string& folder, const Manifest& version,
+                                     const InputSurvey& train) {
+  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(folder, version);
+  if (IsTransient(history.status())) return history.status();
+  if (!history.ok() || history->nights().empty()) return false;  // Only the stamps are left.
+  NJ_ASSIGN_OR_RETURN(const auto changed, FindChangedFiles({&*history->nights().rbegin()}, train));
+  return !changed.empty();
+}
+
+absl::Status StartFirstNightFromNothing(JobOptions& options) {
+  const std::string home = FolderOf(options.init);
+  if (home.empty() || !IsSameFolder(home, options.out)) return absl::OkStatus();
+  options.init.replace(0, home.size(), options.out);  // So that later code need only compare text.
+  if (options.init != options.out) return absl::OkStatus();
+  const absl::Status found = ReadManifest(options.out).status();
+  if (!absl::IsNotFound(found)) return found;
+  // A folder that has lost only its report.json must not quietly forget every night.
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(options.out));
+  // The job that made this version may be resumed. PrepareModelFolders refuses a new one.
+  if (folder.SoleUnreportedVersion() == nullptr) {
+    NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), options.out));
+  }
+  if (folder.current() != nullptr) return absl::OkStatus();  // It has just been published.
+  options.init.clear();
+  options.first_night = true;
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

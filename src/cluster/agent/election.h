@@ -1,0 +1,53 @@
+// When a candidate claims the next master attempt.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "cluster/agent/host.h"
+
+namespace nightjar {
+
+// What an agent knows first-hand when the store shows it the current record.
+struct Observation {
+  Time asked;
+  Time answered;
+  CurrentRecord current;
+  enum OwnMaster { kNone, kRunning, kStopped } own_master = kNone;  // Of the attempt in `current`.
+  Time unseated_at{};        // At that time or later, the agent in `current` had no seat.
+  bool lacks_links = false;  // Most agents have yet to dial this candidate, and there are others.
+  bool hears_stray = false;  // An agent that cannot reach the master reaches this candidate.
+};
+
+// A needless claim costs only time, since every save is a compare-and-swap. The aim is to replace a
+// lost master quickly, and a slow one rarely.
+class Election {
+ public:
+  // `boot` is random, and new at every start of the agent.
+  Election(std::string agent, uint64_t boot) : agent_(std::move(agent)), boot_(boot) {}
+
+  // Returns the record to swap in, if it is time to claim.
+  std::optional<pb::CurrentJob> Observe(const Observation& seen);
+  // A master cannot beat while the store is down, so that time does not count against it.
+  void StoreFailed() { store_failed_ = true; }
+
+  bool IsMine(const pb::CurrentJob& current) const {
+    return current.agent() == agent_ && current.agent_boot() == boot_;
+  }
+
+ private:
+  bool ShouldClaim(const Observation& seen) const;
+  bool IsVacant() const;
+  Duration Patience() const;
+
+  const std::string agent_;
+  const uint64_t boot_;
+  CurrentRecord last_;
+  Time last_answer_;
+  Time claim_seen_;           // When the attempt in `last_` first showed.
+  Duration unchanged_for_{};  // Only time in which this agent ran and the store answered.
+  bool store_failed_ = false;
+};
+
+}  // namespace nightjar

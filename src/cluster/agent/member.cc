@@ -1,0 +1,289 @@
+#include "cluster/agent/member.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <bit>
+
+#include "cluster/agent/news.h"
+#include "cluster/agent/tunnel.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kCheckInRetry = 2s;
+
+}  // namespace
+
+Member::Member(MemberSetup setup, pb::AgentRecord offer, uint64_t seed,
+               const CurrentRecord& current, Network& network, Background& background,
+               AgentHost& host)
+    : setup_(std::move(setup)),
+      current_(current),
+      network_(network),
+      background_(background),
+      host_(host),
+      jitter_(seed),
+      uplinks_(network, greeting_, setup_.remembered, setup_.seeds, jitter_.Next()),
+      hub_(network, greeting_, jitter_.Next()),
+      candidacy_(greeting_, uplinks_, setup_.store_has_login, jitter_.Next()) {
+  *greeting_.mutable_offer() = std::move(offer);
+  greeting_.set_boot(jitter_.Next());
+  greeting_.set_started_unix_ms(setup_.started_unix_ms);
+}
+
+std::optional<CurrentRecord> Member::OnMessage(Time now, ConnectionId connection,
+                                               pb::ClusterMessage message) {
+  AnswerIfAsked(connection, message.log_query());
+  if (message.parcel().agent() == greeting_.offer().machine().name()) {
+    TakeParcel(connection, std::move(*message.mutable_parcel()));
+    return std::nullopt;
+  }
+  if (message.has_handover_question()) {
+    AnswerHandover(connection, std::move(*message.mutable_handover_question()));
+    return std::nullopt;
+  }
+  if (!uplinks_.Owns(connection)) {
+    if (message.has_notice()) OnNotice(message.notice());
+    if (message.has_namesake() && message.namesake().younger() == 0) GiveUpName();
+    hub_.OnMessage(now, connection, std::move(message));
+    return std::nullopt;
+  }
+  if (message.has_namesake()) SendCluster(network_, connection, message);
+  if (message.name_taken()) GiveUpName();
+  if (!message.has_news()) return std::nullopt;
+  stale_ = true;
+  OnNotice(message.news().notice());
+  return uplinks_.OnNews(now, connection, message.news(), current_);
+}
+
+void Member::OnNotice(const pb::Notice& notice) {
+  if (notice.unix_ms() <= last_notice_ms_) return;
+  last_notice_ms_ = notice.unix_ms();
+  host_.OnNotice(notice);
+}
+
+void Member::AnswerIfAsked(ConnectionId connection, const pb::LogQuery& query) {
+  const std::string& name = greeting_.offer().machine().name();
+  if (std::ranges::count(query.agents(), name) == 0) return;
+  auto answer = std::make_shared<pb::ClusterMessage>();
+  background_.Run(
+      kLogLane,
+      [&host = host_, query, name, answer] {
+        *answer->mutable_logs() = host.ReadLogs(query);
+        answer->mutable_logs()->set_agent(name);
+        answer->mutable_logs()->set_asker(query.asker());
+      },
+      [this, connection, answer] { SendCluster(network_, connection, *answer); });
+}
+
+void Member::AnswerHandover(ConnectionId connection, pb::HandoverQuestion question) {
+  auto answer = std::make_shared<pb::ClusterMessage>();
+  background_.Run(
+      kAnswerLane,
+      [&host = host_, question = std::move(question), answer] {
+        *answer->mutable_handover_answer() = host.AnswerHandover(question);
+      },
+      [this, connection, answer] { SendCluster(network_, connection, *answer); });
+}
+
+void Member::TakeParcel(ConnectionId connection, pb::Parcel parcel) {
+  auto answer = std::make_shared<pb::ClusterMessage>();
+  answer->mutable_receipt()->set_asker(parcel.asker());
+  if (greeting_.offer().machine().draining()) {
+    answer->mutable_receipt()->set_error("that machine is draining too");
+    return SendCluster(network_, connection, *answer);
+  }
+  background_.Run(
+      kParcelLane,
+      [&host = host_, parcel = std::move(parcel), answer] {
+        const absl::Status status = host.TakeParcel(parcel);
+        if (!status.ok()) answer->mutable_receipt()->set_error(status.ToString());
+      },
+      [this, connection, answer] { SendCluster(network_, connection, *answer); });
+}
+
+void Member::GiveUpName() {
+  if (greeting_.offer().machine().draining()) return;
+  refusal_ = absl::AlreadyExistsError(absl::StrCat("another running agent has the same name, ",
+                                                   greeting_.offer().machine().name()));
+}
+
+void Member::OnClosed(Time now, ConnectionId connection) {
+  uplinks_.OnClosed(now, connection);
+  hub_.OnClosed(connection);
+}
+
+void Member::OnCurrent(Time now, bool is_mine) {
+  const pb::CurrentJob& job = current_.job;
+  has_current_ = stale_ = true;
+  if (!job.address().empty() && std::exchange(master_, NameOfMaster(job)) != NameOfMaster(job)) {
+    uplinks_.Revive(now, job.agent());
+  }
+  runs_master_now_ = is_mine && !job.ended();
+  hub_.SetMaster(is_mine ? NameOfMaster(job) : "", runs_master_now_ ? job.address() : "");
+}
+
+void Member::Drain() {
+  greeting_.mutable_offer()->mutable_machine()->set_draining(true);
+  uplinks_.GreetAgain();
+  stale_ = true;
+}
+
+bool Member::KnowsUntriedAgent() const {
+  const auto untried = [this](const pb::Seat& seat) {
+    return seat.agent() != greeting_.offer().machine().name() &&
+           std::ranges::count(current_.job.failed_on(), seat.agent()) == 0;
+  };
+  return std::ranges::any_of(uplinks_.known().record.seats(), untried) ||
+         std::ranges::any_of(uplinks_.reserves(), untried);
+}
+
+bool Member::HearsStray() const {
+  return current_.job.stranded() && hub_.AnyFollowerMisses(NameOfMaster(current_.job));
+}
+
+Time Member::SeenWithoutSeat(const std::string& agent) const {
+  return HasSeatFor(uplinks_.known().record.seats(), agent) ? Time() : known_since_;
+}
+
+bool Member::LeaveSeat(pb::Candidates& candidates) const {
+  auto& seats = *candidates.mutable_seats();
+  const auto own = std::ranges::find(seats, greeting_.offer().machine().name(), &pb::Seat::agent);
+  if (own == seats.end()) return false;
+  seats.erase(own);
+  return true;
+}
+
+Time Member::Poll(Time now) {
+  if (!checked_in_) return PollCheckIn(now);
+  if (answer_) OnAnswer(now, *std::exchange(answer_, std::nullopt));
+  if (std::exchange(stale_, false)) {
+    UpdateGreeting();
+    UpdateNews();
+  }
+  UpdateComplaint(now);
+  return std::min({uplinks_.Poll(now), hub_.Poll(now), PollStore(now), PollCheckIn(now)});
+}
+
+void Member::UpdateGreeting() {
+  // A draining agent keeps its seat only to carry its master, which has to move its work away.
+  const bool wants_seat = !(greeting_.offer().machine().draining() || aside_) || runs_master_now_;
+  const std::string address = wants_seat ? setup_.address : "";
+  const uint64_t cluster = uplinks_.known().record.cluster();
+  if (address != greeting_.address() || cluster != greeting_.cluster()) uplinks_.GreetAgain();
+  greeting_.set_address(address);
+  greeting_.set_cluster(cluster);
+}
+
+void Member::UpdateComplaint(Time now) {
+  const pb::CurrentJob& job = current_.job;
+  const auto is_missed_master = [&](const pb::Seat& seat) {
+    return seat.agent() == job.agent() &&
+           uplinks_.ContactWith(now, seat) == Uplinks::Contact::kNone;
+  };
+  const bool misses = job.stranded() && !runs_master_now_ &&
+                      std::ranges::any_of(uplinks_.known().record.seats(), is_missed_master);
+  const std::string master = misses ? NameOfMaster(job) : "";
+  if (master == greeting_.misses_master()) return;
+  greeting_.set_misses_master(master);
+  uplinks_.GreetAgain();
+}
+
+void Member::UpdateNews() {
+  if (setup_.address.empty()) return;
+  pb::ClusterNews news;
+  *news.mutable_candidates() = uplinks_.known().record;
+  news.set_candidates_version(uplinks_.known().version);
+  news.set_first_hand(candidacy_.first_hand() && has_current_);
+  *news.mutable_current() = current_.job;
+  news.set_current_version(current_.version);
+  hub_.SetNews(std::move(news));
+}
+
+Time Member::PollStore(Time now) {
+  if (reading_) return Time::max();
+  const Time next = candidacy_.NextRead(now);
+  if (next == Time::max() && std::exchange(uses_store_, false)) {
+    background_.Run(
+        kSeatLane, [&host = host_] { host.LeaveStore(); }, [] {});
+  }
+  if (now < next) return next;
+  UseStore(now);
+  return Time::max();
+}
+
+// Reads the candidates' record, after trying to swap it if asked. The read shows who won.
+void Member::UseStore(Time now, std::optional<pb::Candidates> swap) {
+  reading_ = uses_store_ = true;
+  asked_ = now;
+  swapped_ = swap ? std::optional(uplinks_.known().version) : std::nullopt;
+  auto answer = std::make_shared<absl::StatusOr<CandidatesRecord>>();
+  background_.Run(
+      kSeatLane,
+      [&host = host_, answer, swap = std::move(swap), expected = uplinks_.known().version] {
+        if (swap) host.SwapCandidates(expected, *swap).IgnoreError();
+        *answer = host.ReadCandidates();
+      },
+      [this, answer] { answer_ = std::move(*answer); });
+}
+
+void Member::OnAnswer(Time now, const absl::StatusOr<CandidatesRecord>& answer) {
+  reading_ = false;
+  stale_ = true;
+  const bool is_first = !std::exchange(last_answer_, answer.status());
+  if (is_first && absl::IsPermissionDenied(answer.status())) refusal_ = answer.status();
+  if (!answer.ok()) return candidacy_.StoreFailed(asked_, now);
+  uplinks_.OnRead(*answer);
+  known_since_ = asked_;
+  UpdateGreeting();
+  looked_up_ = !follows_store() && current_.version != 0;
+  const bool stranded = current_.job.stranded() && !current_.job.ended();
+  std::optional<pb::Candidates> next = candidacy_.Observe(asked_, now, hub_.followers(), stranded);
+  // A store that refuses writes is not asked again at once.
+  if (next && swapped_ != answer->version) UseStore(now, std::move(next));
+}
+
+Time Member::PollCheckIn(Time now) {
+  if (checking_in_) return Time::max();
+  const pb::Candidates& known = uplinks_.known().record;
+  const bool ready =
+      candidacy_.first_hand() || uplinks_.BestContact(now) == Uplinks::Contact::kFirstHand;
+  std::string gist = absl::StrCat(ready, seated(), last_answer_ && !last_answer_->ok(), " ",
+                                  std::bit_width(known.agents()), " ", known.cluster());
+  for (const pb::Seat& seat : known.seats()) gist += seat.address();
+  for (const pb::Seat& reserve : uplinks_.reserves()) gist += reserve.address();
+  if (std::exchange(last_check_in_, gist) == gist && now < next_check_in_) return next_check_in_;
+
+  CheckIn check_in{.seated = seated()};
+  *check_in.known.mutable_candidates() = known;
+  check_in.known.mutable_reserves()->Add(uplinks_.reserves().begin(), uplinks_.reserves().end());
+  if (!ready) {
+    check_in.ready = last_answer_.value_or(absl::OkStatus());
+    check_in.ready.Update(absl::UnavailableError("no agent that may run the master answers"));
+  }
+  StartCheckIn(now, std::move(check_in));
+  return Time::max();
+}
+
+void Member::StartCheckIn(Time now, CheckIn check_in) {
+  checking_in_ = true;
+  auto disk = std::make_shared<absl::StatusOr<pb::AgentReport>>();
+  background_.Run(
+      kCheckInLane,
+      [&host = host_, check_in = std::move(check_in), disk] { *disk = host.OnCheckIn(check_in); },
+      [this, now, disk] {
+        checking_in_ = false;
+        next_check_in_ =
+            now + jitter_.Around(disk->ok() ? setup_.check_in_interval : kCheckInRetry);
+        if (!checked_in_ && absl::IsPermissionDenied(disk->status())) {
+          refusal_ = disk->status();
+        }
+        if (!disk->ok()) return;
+        checked_in_ = true;
+        pb::AgentReport& machine = *greeting_.mutable_offer()->mutable_machine();
+        machine.set_disk_bytes((*disk)->disk_bytes());
+        *machine.mutable_replica_bytes() = (*disk)->replica_bytes();
+      });
+}
+
+}  // namespace nightjar

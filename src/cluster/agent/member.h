@@ -1,0 +1,123 @@
+// An agent's part in the cluster, which outlasts jobs: it finds the candidates, keeps a link to
+// each, and may be one itself. A local cluster's agent has none.
+#pragma once
+
+#include "cluster/agent/candidacy.h"
+#include "cluster/agent/hub.h"
+
+namespace nightjar {
+
+enum AgentLane : uint32_t {
+  kCurrentLane,
+  kSeatLane,
+  kCheckInLane,
+  kCleanLane,
+  kDiskLane,
+  kLinkLane,
+  kLogLane,
+  kHandoverLane,
+  kParcelLane,
+  kAnswerLane,
+  kWatchLane
+};
+
+struct MemberSetup {
+  std::string address;  // Where the agent listens. Empty unless it may run the master.
+  pb::KnownCluster remembered;
+  std::vector<std::string> seeds;
+  bool store_has_login = false;
+  Duration check_in_interval{};
+  int64_t started_unix_ms = 0;
+};
+
+class Member {
+ public:
+  // The ports and `current`, the agent's record of the job, must outlive this.
+  Member(MemberSetup setup, pb::AgentRecord offer, uint64_t seed, const CurrentRecord& current,
+         Network& network, Background& background, AgentHost& host);
+
+  // Returns a later record than `current`, if a candidate has sent one.
+  std::optional<CurrentRecord> OnMessage(Time now, ConnectionId connection,
+                                         pb::ClusterMessage message);
+  void OnClosed(Time now, ConnectionId connection);
+  Time Poll(Time now);
+
+  // `current` is new. `is_mine` says that its master is this agent's.
+  void OnCurrent(Time now, bool is_mine);
+  void Drain();
+  // Leaves its seat to another agent, or wants one again.
+  void SetAside(bool aside) { stale_ |= std::exchange(aside_, aside) != aside; }
+  // Some other candidate or reserve has not yet had masters of this job crash.
+  bool KnowsUntriedAgent() const;
+  // An agent that cannot reach the stranded master reaches this one.
+  bool HearsStray() const;
+
+  bool seated() const { return candidacy_.seated(); }
+  bool may_have_seat() const { return seated() || swapped_; }
+  // Whether the agent should be reading the current job from the store.
+  bool follows_store() const { return seated() || candidacy_.challenging(); }
+  // Most agents have yet to dial this one, and it is not the only candidate.
+  bool LacksLinks() const {
+    const pb::Candidates& record = uplinks_.known().record;
+    return record.seats_size() > 1 && 2 * (hub_.followers() + 1) < record.agents();
+  }
+  // True once after each lookup: the store may have been restored, with an earlier job.
+  bool TakeLookedUp() { return std::exchange(looked_up_, false); }
+  ConnectionId LinkTo(const std::string& agent) const { return uplinks_.LinkTo(agent); }
+  // When the last read began, if it showed no seat for `agent`. Otherwise long ago.
+  Time SeenWithoutSeat(const std::string& agent) const;
+  // Not OK if the agent was started with the wrong certificate or password. AlreadyExists if an
+  // agent that has run for longer has its name.
+  const absl::Status& refusal() const { return refusal_; }
+  // Returns whether the record had a seat of this agent's.
+  bool LeaveSeat(pb::Candidates& candidates) const;
+
+ private:
+  void UpdateGreeting();
+  void UpdateComplaint(Time now);
+  void UpdateNews();
+  Time PollStore(Time now);
+  void UseStore(Time now, std::optional<pb::Candidates> swap = std::nullopt);
+  void OnAnswer(Time now, const absl::StatusOr<CandidatesRecord>& answer);
+  Time PollCheckIn(Time now);
+  void StartCheckIn(Time now, CheckIn check_in);
+  void OnNotice(const pb::Notice& notice);
+  void AnswerIfAsked(ConnectionId connection, const pb::LogQuery& query);
+  void AnswerHandover(ConnectionId connection, pb::HandoverQuestion question);
+  void TakeParcel(ConnectionId connection, pb::Parcel parcel);
+  void GiveUpName();
+
+  const MemberSetup setup_;
+  const CurrentRecord& current_;
+  Network& network_;
+  Background& background_;
+  AgentHost& host_;
+  Jitter jitter_;
+  pb::Greeting greeting_;
+  Uplinks uplinks_;
+  Hub hub_;
+  Candidacy candidacy_;
+  std::string master_;  // The last one that was heard to listen.
+  bool runs_master_now_ = false;
+  bool aside_ = false;
+  bool has_current_ = false;
+  bool stale_ = true;  // The news and the next check-in may have changed.
+  int64_t last_notice_ms_ = 0;
+
+  bool reading_ = false;
+  bool uses_store_ = false;
+  bool looked_up_ = false;
+  Time asked_;
+  Time known_since_;                 // When the last read that succeeded began.
+  std::optional<uint64_t> swapped_;  // The version that the last call tried to replace.
+  std::optional<absl::StatusOr<CandidatesRecord>> answer_;  // Waits for the next Poll.
+  std::optional<absl::Status> last_answer_;
+  absl::Status refusal_;
+
+  bool checking_in_ = false;
+  bool checked_in_ = false;
+  Time next_check_in_;
+  std::string last_check_in_;  // Its gist.
+};
+
+}  // namespace nightjar

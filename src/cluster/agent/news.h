@@ -1,0 +1,34 @@
+// What counts as a change in the records that candidates pass on. The rest can wait.
+#pragma once
+
+#include <algorithm>
+
+#include "cluster/records/cluster.pb.h"
+
+namespace nightjar {
+
+inline bool SameToAgents(pb::CurrentJob a, pb::CurrentJob b) {
+  for (pb::CurrentJob* job : {&a, &b}) {
+    job->clear_beats();
+    job->clear_fruitless_claims();
+    job->clear_isolated();
+  }
+  return a.SerializeAsString() == b.SerializeAsString();
+}
+
+inline bool SameSeats(const auto& a, const auto& b) {
+  return std::ranges::equal(a, b, [](const pb::Seat& one, const pb::Seat& other) {
+    return one.agent() == other.agent() && one.address() == other.address() &&
+           one.boot() == other.boot();
+  });
+}
+
+inline bool SameToAgents(const pb::Candidates& a, const pb::Candidates& b) {
+  return a.cluster() == b.cluster() && SameSeats(a.seats(), b.seats());
+}
+
+inline bool HasSeatFor(const auto& seats, const std::string& agent) {
+  return std::ranges::find(seats, agent, &pb::Seat::agent) != seats.end();
+}
+
+}  // namespace nightjar

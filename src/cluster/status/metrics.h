@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "core/protocol/status.pb.h"
+
+namespace nightjar {
+
+// In Prometheus's text format. No label holds a user's text, and no series is for a single task.
+std::string PrometheusText(const pb::JobStatus& status);
+
+}  // namespace nightjar

@@ -1,0 +1,31 @@
+// A job's status, for people.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/protocol/status.pb.h"
+
+namespace nightjar {
+
+std::string StateName(pb::JobStatus::State state);
+std::string RoleName(const pb::ProcessId& process);
+std::string CauseName(int cause);
+
+// The replaced attempts and the lost masters, oldest first.
+std::vector<pb::Replacement> ReplacedAndLost(const pb::JobStatus& status);
+// One line, without its end.
+std::string DescribeReplacement(const pb::Replacement& old);
+
+// Over about the last tenth of the rows, since the mean over all of them hides how it goes now.
+double RecentLoss(const pb::JobStatus& status);
+
+// One line: progress, rows/s, loss, time left, and why the job is stalled if it is.
+std::string ProgressLine(const pb::JobStatus& status);
+// Several lines. `page_url` may be empty.
+std::string StatusText(const pb::JobStatus& status, const std::string& page_url);
+
+// Such as "12.3M".
+std::string Abbreviate(double count);
+
+}  // namespace nightjar

@@ -1,0 +1,43 @@
+#include "cluster/status/times.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+namespace nightjar {
+namespace {
+
+double ToThousandths(double seconds) { return std::round(seconds * 1000) / 1000; }
+
+nlohmann::ordered_json ActivitiesJson(const google::protobuf::Map<std::string, double>& seconds) {
+  std::map<std::string, double> sorted;
+  for (const auto& [name, spent] : seconds) sorted[name] = ToThousandths(spent);
+  return sorted;
+}
+
+}  // namespace
+
+nlohmann::ordered_json PhasesJson(const pb::JobStatus& status, double now) {
+  const pb::Milestones& at = status.milestones();
+  auto phases = nlohmann::ordered_json::object();
+  const auto add = [&](const char* name, double begin, double end) {
+    if (begin > 0) phases[name] = ToThousandths(std::max((end > 0 ? end : now) - begin, 0.0));
+  };
+  if (at.planned() > 0) phases["planning"] = ToThousandths(at.planned());
+  add("placing", at.planned(), at.placed());
+  add("loading", at.placed(), at.loaded());
+  add("training", at.loaded(), at.trained());
+  add("scoring", at.trained(), at.scored());
+  add("exporting", at.trained(), at.exported());
+  if (at.scored() > 0 && at.exported() > 0) {
+    add("publishing", std::max(at.scored(), at.exported()), 0);
+  }
+  return phases;
+}
+
+nlohmann::ordered_json TimeSpentJson(const pb::JobStatus& status) {
+  return {{"workers", ActivitiesJson(status.worker_seconds())},
+          {"servers", ActivitiesJson(status.server_seconds())}};
+}
+
+}  // namespace nightjar

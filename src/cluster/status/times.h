@@ -1,0 +1,16 @@
+// Where a job's time has gone, for the status and the report.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "core/protocol/status.pb.h"
+
+namespace nightjar {
+
+// The seconds of each phase that has begun by `now`, which counts from the job's submission.
+nlohmann::ordered_json PhasesJson(const pb::JobStatus& status, double now);
+
+// For workers and for servers, the seconds of each activity, summed over their processes.
+nlohmann::ordered_json TimeSpentJson(const pb::JobStatus& status);
+
+}  // namespace nightjar

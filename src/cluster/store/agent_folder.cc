@@ -1,0 +1,70 @@
+#include "cluster/store/agent_folder.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <fstream>
+
+#include "io/os/files.h"
+
+namespace nightjar {
+namespace {
+
+constexpr char kReady[] = "ready";
+
+void ReplaceSmallFile(const std::filesystem::path& path, std::string_view text) {
+  const std::string draft = path.string() + ".draft";
+  std::ofstream(draft) << text;
+  std::error_code ignored;
+  std::filesystem::rename(draft, path, ignored);
+}
+
+}  // namespace
+
+pb::KnownCluster RecallCluster(const StateFolder& folder, const std::string& store_url) {
+  pb::KnownCluster known;
+  std::ifstream file(folder.cluster_file());
+  if (!known.ParseFromIstream(&file) || known.store() != store_url) known.Clear();
+  known.set_store(store_url);
+  return known;
+}
+
+void RememberCluster(const StateFolder& folder, const pb::KnownCluster& known) {
+  ReplaceSmallFile(folder.cluster_file(), known.SerializeAsString());
+}
+
+absl::Status AdoptUnsignedJob(const JobStore& store, const StateFolder& folder) {
+  std::error_code ignored;
+  if (exists(folder.signing_mark(), ignored)) return absl::OkStatus();
+  if (folder.HoldsServers()) {
+    NJ_RETURN_IF_ERROR(
+        store.AdoptCurrent([&](const std::string& job) { return !folder.ServersOf(job).empty(); }));
+  }
+  return ReadOrCreateWord(folder.signing_mark(), "1").status();
+}
+
+void NoteAgentHealth(const StateFolder& folder, const absl::Status& ready) {
+  ReplaceSmallFile(folder.health_file(), absl::StrCat(ready.ok() ? kReady : ready.message(), "\n"));
+}
+
+absl::Status CheckAgentHealth(const StateFolder& folder, bool ready) {
+  std::error_code error;
+  const auto noted = last_write_time(folder.health_file(), error);
+  const bool never_ran = error == std::errc::no_such_file_or_directory;
+  const absl::Status lock =
+      never_ran ? absl::OkStatus() : LockFile(folder.agent_lock(), 0s).status();
+  if (lock.ok()) return absl::UnavailableError("no agent is running in " + folder.root().string());
+  if (!absl::IsAlreadyExists(lock)) {
+    return absl::UnavailableError(
+        absl::StrCat("only the agent's user or root can tell whether it runs: ", lock.message()));
+  }
+  const auto silence = std::filesystem::file_time_type::clock::now() - noted;
+  if (silence > 4 * kAgentCheckIn) {
+    return absl::UnavailableError(absl::StrCat("the agent has hung for ", silence / 1s, " s"));
+  }
+  if (!ready) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const std::string note, ReadWord(folder.health_file()));
+  return note == kReady ? absl::OkStatus()
+                        : absl::UnavailableError("the agent is in no cluster: " + note);
+}
+
+}  // namespace nightjar

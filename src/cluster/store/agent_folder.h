@@ -1,0 +1,25 @@
+// What an agent keeps in its folder besides its jobs.
+#pragma once
+
+#include "cluster/store/job_store.h"
+#include "cluster/store/state_folder.h"
+
+namespace nightjar {
+
+// Empty if nothing is remembered of the cluster at `store_url`.
+pb::KnownCluster RecallCluster(const StateFolder& folder, const std::string& store_url);
+// Only a hint, so it is not synced, and a failure is ignored.
+void RememberCluster(const StateFolder& folder, const pb::KnownCluster& known);
+
+// The first time in a folder, adopts a job that a release without signatures left in the store.
+// Anyone could forge such records, so the folder must hold a server of that job. Blocks.
+absl::Status AdoptUnsignedJob(const JobStore& store, const StateFolder& folder);
+
+// A sign of life, for a scheduler's probes. Call it every kAgentCheckIn.
+void NoteAgentHealth(const StateFolder& folder, const absl::Status& ready);
+// OK if an agent runs in the folder, and has lately given a sign of life. With `ready`, it must
+// also hear from the store or a candidate. Restarting an agent helps only if this fails without
+// `ready`.
+absl::Status CheckAgentHealth(const StateFolder& folder, bool ready);
+
+}  // namespace nightjar

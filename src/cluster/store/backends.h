@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "cluster/store/store.h"
+
+namespace nightjar {
+
+inline constexpr char kSqliteFile[] = "store.sqlite";
+
+absl::StatusOr<std::unique_ptr<Store>> OpenSqliteStore(const std::filesystem::path& folder);
+absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& url,
+                                                     const pb::StoreAccess& access);
+
+}  // namespace nightjar

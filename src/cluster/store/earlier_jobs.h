@@ -1,0 +1,43 @@
+// What a cluster remembers of the jobs before its current one, so that their owners can learn how
+// they ended, and resume them, after other jobs have run.
+#pragma once
+
+#include <utility>
+
+#include "cluster/records/job_records.h"
+
+namespace nightjar {
+
+inline constexpr char kReplacedByFresh[] = "another command replaced it, with --fresh";
+
+// Whether a job with this priority and --out goes before one that has started. It never overtakes
+// one for the same --out, which could then no longer publish.
+inline bool Outranks(uint32_t priority, const std::string& out, const pb::CurrentJob& started) {
+  return priority > started.priority() && out != started.out();
+}
+
+// Returns `next` as the record that follows `current`. If that job has not ended, it is suspended
+// if `next` outranks it, and otherwise ended.
+pb::CurrentJob Succeed(pb::CurrentJob current, pb::CurrentJob next);
+
+// The record with which an earlier job starts again.
+pb::CurrentJob NextRun(pb::CurrentJob job);
+
+// If the current job has ended, puts the latest suspended one in its place. Otherwise false.
+bool ResumeSuspended(pb::CurrentJob& current);
+
+// The record of the current job or of an earlier one. Null if the cluster has forgotten that job.
+const pb::CurrentJob* FindJobRecord(const pb::CurrentJob& current, const std::string& job);
+inline pb::CurrentJob* FindJobRecord(pb::CurrentJob& current, const std::string& job) {
+  return const_cast<pb::CurrentJob*>(FindJobRecord(std::as_const(current), job));
+}
+
+// Marks the replicas of an ended job for deletion. False if there is no such job.
+bool DiscardCopies(pb::CurrentJob& current, const std::string& job);
+
+// No job that has run has a higher id. One that has may be on its way to becoming current.
+inline const std::string& NewestJob(const pb::CurrentJob& current) {
+  return std::max(current.job(), current.newest_job());
+}
+
+}  // namespace nightjar

@@ -1,0 +1,69 @@
+#include "cluster/store/earlier_jobs.h"
+
+#include <gtest/gtest.h>
+
+namespace nightjar {
+namespace {
+
+pb::CurrentJob Follow(const pb::CurrentJob& current, int id, const std::string& out,
+                      bool succeeds) {
+  pb::CurrentJob next;
+  next.set_job(std::to_string(id));
+  next.set_out(out);
+  next = Succeed(current, next);
+  next.set_ended(true);
+  next.set_succeeded(succeeds);
+  return next;
+}
+
+TEST(EarlierJobs, AFailedJobOutlastsAnyNumberOfSuccessesUntilItsOutIsReused) {
+  pb::CurrentJob current = Follow({}, 100, "ads", false);
+  for (int id = 101; id < 150; ++id) current = Follow(current, id, "search", true);
+  EXPECT_EQ(current.earlier_size(), 3);
+  ASSERT_NE(FindJobRecord(current, "100"), nullptr);
+  EXPECT_TRUE(NeedsReplicas(*FindJobRecord(current, "100")));
+  EXPECT_EQ(FindJobRecord(Follow(current, 150, "ads", true), "100"), nullptr);
+}
+
+TEST(EarlierJobs, TheListIsBoundedAndAResumedJobLeavesIt) {
+  pb::CurrentJob current;
+  for (int id = 100; id < 150; ++id) current = Follow(current, id, std::to_string(id), false);
+  EXPECT_EQ(current.earlier_size(), 8);
+  current = Follow(current, 145, "145", false);
+  EXPECT_EQ(std::ranges::count(current.earlier(), "145", &pb::CurrentJob::job), 0);
+  EXPECT_EQ(NewestJob(current), "149");
+}
+
+TEST(EarlierJobs, SuccessesDoNotCountAgainstTheUnfinishedJobs) {
+  pb::CurrentJob current;
+  for (int id = 100; id < 120; ++id) current = Follow(current, id, std::to_string(id), id >= 108);
+  EXPECT_NE(FindJobRecord(current, "100"), nullptr);
+}
+
+pb::CurrentJob Urgent(const pb::CurrentJob& current, uint32_t priority) {
+  pb::CurrentJob next;
+  next.set_job(std::to_string(100 + priority));
+  next.set_out(next.job());
+  next.set_priority(priority);
+  next.set_logins("logins");
+  return Succeed(current, next);
+}
+
+TEST(EarlierJobs, SuspendedJobsAreNeverForgottenAndResumeInOrderOfPriority) {
+  pb::CurrentJob current;
+  for (uint32_t priority = 0; priority <= 12; ++priority) current = Urgent(current, priority);
+  for (int priority = 11; priority >= 0; --priority) {
+    EXPECT_FALSE(ResumeSuspended(current));
+    current.set_ended(true);
+    ASSERT_TRUE(ResumeSuspended(current));
+    EXPECT_EQ(current.priority(), priority);
+    EXPECT_EQ(current.run(), 1);
+    EXPECT_EQ(current.logins(), "logins");
+  }
+  current.set_ended(true);
+  EXPECT_FALSE(ResumeSuspended(current));
+  EXPECT_EQ(NewestJob(current), "112");
+}
+
+}  // namespace
+}  // namespace nightjar

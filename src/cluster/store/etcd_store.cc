@@ -1,0 +1,231 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include <xxhash.h>
+
+#include <atomic>
+#include <set>
+
+#include "cluster/store/backends.h"
+#include "cluster/store/etcd_gateway.h"
+#include "cluster/store/etcd_outage.h"
+#include "cluster/store/etcd_transfer.h"
+#include "io/os/files.h"
+#include "io/os/logins.h"
+
+namespace nightjar {
+namespace {
+
+using nlohmann::json;
+
+// etcd keeps every old value until told otherwise, and stops taking writes at its quota.
+constexpr uint64_t kHistoryBytes = 64 << 20;
+constexpr uint64_t kBytesBetweenChecks = 8 << 20;
+constexpr uint64_t kRevisionsBetweenChecks = 1000;
+
+// The gateway writes 64-bit numbers as strings, and leaves out zeros and empty fields.
+uint64_t Number(const json& object, const char* name) {
+  uint64_t number = 0;
+  return absl::SimpleAtoi(object.value(name, "0"), &number) ? number : 0;
+}
+
+std::string Decoded(const json& object, const char* name) {
+  std::string bytes;
+  absl::Base64Unescape(object.value(name, ""), &bytes);
+  return bytes;
+}
+
+std::string Encoded(std::string_view bytes) {
+  return absl::Base64Escape({bytes.data(), bytes.size()});
+}
+
+class EtcdStore final : public Store {
+ public:
+  EtcdStore(EtcdAddress address, std::string prefix)
+      : gateway_(std::move(address)), prefix_(std::move(prefix)) {}
+
+  // etcd's reads are linearizable unless asked to be otherwise.
+  absl::StatusOr<StoreEntry> Get(std::string_view key) override {
+    NJ_ASSIGN_OR_RETURN(const auto reply, gateway_.Call("kv/range", {{"key", FullKey(key)}}));
+    auto entries = EntriesIn(reply.body);
+    return entries.empty() ? StoreEntry{std::string(key)} : std::move(entries.front());
+  }
+
+  absl::StatusOr<std::vector<StoreEntry>> List(std::string_view prefix) override {
+    std::string end = prefix_ + std::string(prefix);
+    while (end.back() == '\xff') end.pop_back();
+    ++end.back();
+    const json range{{"key", FullKey(prefix)}, {"range_end", Encoded(end)}};
+    NJ_ASSIGN_OR_RETURN(const auto reply, gateway_.Call("kv/range", range));
+    return EntriesIn(reply.body);
+  }
+
+  absl::Status RenewLease(std::string_view key, Duration lifetime) override {
+    NJ_ASSIGN_OR_RETURN(const auto renewed,
+                        gateway_.Call("lease/keepalive", {{"ID", LeaseOf(key)}}));
+    if (Number(renewed.body, "TTL") > 0) return absl::OkStatus();
+    const json grant{{"ID", LeaseOf(key)}, {"TTL", std::to_string(lifetime / 1s)}};
+    const absl::Status granted = gateway_.Call("lease/grant", grant).status();
+    return absl::IsAlreadyExists(granted) ? absl::OkStatus() : granted;
+  }
+
+  // The list saves a call for each live key, but only the leader can say that a lease is gone. A
+  // member's list may lag, and recent releases refuse it if any lease holds another user's key.
+  absl::StatusOr<std::vector<bool>> AreLeased(const std::vector<StoreEntry>& entries) override {
+    std::set<std::string> listed;
+    if (auto list = gateway_.Call("kv/lease/leases", json::object()); !EtcdDenied(list.status())) {
+      NJ_RETURN_IF_ERROR(list.status());
+      for (const json& lease : list->body["leases"]) listed.insert(lease.value("ID", ""));
+    }
+    std::vector<bool> leased;
+    for (const StoreEntry& entry : entries) {
+      leased.push_back(listed.contains(LeaseOf(entry.key)));
+      if (leased.back()) continue;
+      NJ_ASSIGN_OR_RETURN(const auto lease,
+                          gateway_.Call("kv/lease/timetolive", {{"ID", LeaseOf(entry.key)}}));
+      leased.back() = Number(lease.body, "grantedTTL") > 0;
+    }
+    return leased;
+  }
+
+  // Some releases tell only their root user of an alarm, but all refuse a write when full. This one
+  // never takes effect, since etcd's first write is revision 2.
+  absl::Status CheckHasRoom() override {
+    return IfAt("room", 1, {{"request_put", {{"key", FullKey("room")}}}}).status();
+  }
+
+  void Disconnect() override { gateway_.Disconnect(); }
+
+ private:
+  absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
+                                    std::string_view value) override {
+    const json put{{"request_put", {{"key", FullKey(key)}, {"value", Encoded(value)}}}};
+    NJ_ASSIGN_OR_RETURN(auto reply, IfAt(key, expected, put));
+    if (reply.body.value("succeeded", false)) {
+      const StoreVersion revision = Number(reply.body["header"], "revision");
+      LimitHistory(revision, value.size());
+      return revision;
+    }
+
+    const auto found = EntriesIn(reply.body["responses"][0]["response_range"]);
+    if (!reply.repeated) return kAbsent;
+    if (!found.empty() && found[0].version > expected && found[0].value == value) {
+      return found[0].version;
+    }
+    return AsEtcdOutage(
+        absl::UnavailableError("etcd's reply was lost, and another writer has changed the key"));
+  }
+
+  absl::StatusOr<bool> Erase(std::string_view key, StoreVersion expected) override {
+    NJ_ASSIGN_OR_RETURN(auto reply,
+                        IfAt(key, expected, {{"request_delete_range", {{"key", FullKey(key)}}}}));
+    return reply.body.value("succeeded", false) ||
+           EntriesIn(reply.body["responses"][0]["response_range"]).empty();
+  }
+
+  // Runs `operation` if the key is at `version`, and otherwise reads the key.
+  absl::StatusOr<EtcdGateway::Reply> IfAt(std::string_view key, StoreVersion version,
+                                          const json& operation) {
+    const json compare{
+        {"key", FullKey(key)}, {"target", "MOD"}, {"mod_revision", std::to_string(version)}};
+    const json read{{"request_range", {{"key", FullKey(key)}}}};
+    return gateway_.Call("kv/txn", {{"compare", json::array({compare})},
+                                    {"success", json::array({operation})},
+                                    {"failure", json::array({read})}});
+  }
+
+  // Asks etcd for its size after many bytes from this process, or many writes from all processes
+  // together. Each revision has one writer, who takes that turn.
+  void LimitHistory(StoreVersion revision, uint64_t bytes) {
+    const bool our_turn = revision % kRevisionsBetweenChecks == 0;
+    if ((unchecked_bytes_ += bytes) < kBytesBetweenChecks && !our_turn) return;
+    unchecked_bytes_ = 0;
+    const auto status = gateway_.Call("maintenance/status", json::object());
+    if (!status.ok() || Number(status->body, "dbSizeInUse") < kHistoryBytes) return;
+    const json request{{"revision", std::to_string(Number(status->body["header"], "revision"))}};
+    if (EtcdDenied(gateway_.Call("kv/compaction", request).status())) {
+      spdlog::warn(
+          "this etcd lets only its root user drop old history, so it will fill up unless it runs "
+          "with --auto-compaction-retention=1h");
+    }
+  }
+
+  std::string FullKey(std::string_view key) const { return Encoded(prefix_ + std::string(key)); }
+
+  // A positive 64-bit number.
+  std::string LeaseOf(std::string_view key) const {
+    const std::string name = FullKey(key);
+    return std::to_string(XXH3_64bits(name.data(), name.size()) >> 1 | 1);
+  }
+
+  StoreEntry EntryOf(const json& pair) const {
+    return {.key = Decoded(pair, "key").substr(prefix_.size()),
+            .value = Decoded(pair, "value"),
+            .version = Number(pair, "mod_revision"),
+            .history = {Number(pair, "create_revision"), Number(pair, "version")}};
+  }
+
+  std::vector<StoreEntry> EntriesIn(const json& range) const {
+    std::vector<StoreEntry> entries;
+    if (!range.contains("kvs")) return entries;
+    for (const json& pair : range["kvs"]) entries.push_back(EntryOf(pair));
+    return entries;
+  }
+
+  EtcdGateway gateway_;
+  std::string prefix_;
+  std::atomic<uint64_t> unchecked_bytes_ = kBytesBetweenChecks;
+};
+
+absl::Status CheckAccess(const EtcdAddress& address) {
+  const pb::StoreAccess& files = address.files;
+  if (!address.tls && !(files.ca() + files.cert() + files.key()).empty()) {
+    return absl::InvalidArgumentError(
+        "--store-ca, --store-cert and --store-key need a store that starts with etcds://");
+  }
+  if (files.cert().empty() && !files.key().empty()) {
+    return absl::InvalidArgumentError("--store-key needs --store-cert");
+  }
+  for (const std::string& file : {files.ca(), files.cert(), files.key(), files.login()}) {
+    if (!file.empty() && access(file.c_str(), R_OK) != 0) {
+      return absl::InvalidArgumentError(FileError("read", file).message());
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Store>> OpenEtcdStore(const std::string& url,
+                                                     const pb::StoreAccess& access) {
+  const std::string bare = TakeLogin(url);
+  const size_t start = bare.find("://") + 3;
+  const std::string location = bare.substr(start);
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(location, absl::MaxSplits('/', 1));
+  std::vector<std::string> members = absl::StrSplit(parts.first, ',');
+  for (const std::string& member : members) {
+    const size_t colon = member.rfind(':');
+    uint32_t port = 0;
+    if (colon == 0 || colon == std::string::npos ||
+        !absl::SimpleAtoi(member.substr(colon + 1), &port) || port > UINT16_MAX) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("etcd member '", member, "' is not HOST:PORT"));
+    }
+  }
+  std::string prefix = parts.second.empty() ? "nightjar" : parts.second;
+  // A URL cannot hold a bare "@" here. Other escapes stay, as existing clusters have them in keys.
+  absl::StrReplaceAll({{"%40", "@"}, {"%2540", "%40"}}, &prefix);
+  if (!prefix.ends_with('/')) prefix += '/';
+  EtcdAddress address{std::move(members), bare.starts_with("etcds:"), access};
+  if (const std::string whole = WithLogin(bare); whole != bare) {
+    address.escaped_login = whole.substr(start, whole.size() - bare.size() - 1);
+  }
+  NJ_RETURN_IF_ERROR(CheckAccess(address));
+  return std::make_unique<EtcdStore>(std::move(address), "/" + prefix);
+}
+
+}  // namespace nightjar

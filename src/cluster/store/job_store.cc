@@ -1,0 +1,282 @@
+#include "cluster/store/job_store.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include "cluster/records/names.h"
+#include "cluster/store/earlier_jobs.h"
+#include "cluster/store/etcd_outage.h"
+#include "cluster/store/signed_store.h"
+#include "io/os/process.h"
+#include "io/os/secret.h"
+#include "job/schema_upgrade.h"
+
+namespace nightjar {
+namespace {
+
+constexpr char kOverdue[] = "its deadline passed; the same command resumes it";
+constexpr char kOverdueWhilePublishing[] =
+    "its deadline passed as it was publishing, so its model may yet become current; the same "
+    "command resumes it";
+constexpr char kSuspendedInBackup[] =
+    "the store was restored from a backup, and cannot tell whether this suspended job was "
+    "cancelled since; the same command resumes it";
+constexpr size_t kPlanChunkBytes = 1'000'000;
+constexpr size_t kIdTimeDigits = 11;
+constexpr int kMostUnansweredSwaps = 3;
+constexpr char kCurrentKey[] = "current";
+constexpr char kCandidatesPrefix[] = "candidates/";
+
+std::string PlanKey(const std::string& job, uint32_t chunk) {
+  return JobKey(job, absl::StrCat("plan/", chunk));
+}
+
+template <typename Record>
+absl::StatusOr<Stored<Record>> Read(Store& store, const std::string& key) {
+  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store.Get(key));
+  return DecodeRecord<Record>(entry);
+}
+
+template <typename Record>
+absl::StatusOr<Record> ReadExisting(Store& store, const std::string& key) {
+  NJ_ASSIGN_OR_RETURN(Stored<Record> stored, Read<Record>(store, key));
+  if (!stored.exists()) return absl::NotFoundError(absl::StrCat("the store lacks ", key));
+  return std::move(stored.record);
+}
+
+// Reads a record whoever wrote it, to judge it.
+template <typename Record = pb::CurrentJob>
+absl::StatusOr<Stored<Record>> DecodeUnverified(StoreEntry entry) {
+  entry.signer = Signer::kUs;
+  return DecodeRecord<Record>(entry);
+}
+
+// A damaged state says nothing of that, and must not keep other jobs waiting.
+absl::StatusOr<bool> HasFoundStoreOutdated(const JobStore& store, const std::string& job) {
+  const absl::StatusOr<MasterLog> master = store.ReadMaster(job);
+  if (absl::IsUnavailable(master.status())) return master.status();
+  if (!master.ok()) return false;
+  const std::optional<pb::MasterState> state = master->State().value_or(std::nullopt);
+  return state && state->outdated();
+}
+
+}  // namespace
+
+int64_t UnixMillis() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+std::string NewJobId(const std::string& previous) {
+  int64_t earlier = 0;
+  if (!absl::SimpleHexAtoi(previous.substr(0, kIdTimeDigits), &earlier)) earlier = 0;
+  return absl::StrFormat("%0*x%s", kIdTimeDigits, std::max(UnixMillis(), earlier + 1),
+                         RandomHex(4));
+}
+
+absl::StatusOr<JobStore> JobStore::Open(const std::string& url, const std::string& secret,
+                                        const pb::StoreAccess& access) {
+  NJ_ASSIGN_OR_RETURN(std::unique_ptr<Store> store, Store::Open(url, access));
+  if (!url.starts_with("sqlite://")) store = SignedStore(std::move(store), secret);
+  return JobStore(std::move(store), secret);
+}
+
+absl::StatusOr<Stored<pb::CurrentJob>> JobStore::ReadCurrent() const {
+  return Read<pb::CurrentJob>(*store_, kCurrentKey);
+}
+
+absl::StatusOr<StoreVersion> JobStore::SwapCurrent(StoreVersion expected,
+                                                   pb::CurrentJob current) const {
+  return store_->CompareAndSwap(kCurrentKey, expected, EncodeRecord(std::move(current)));
+}
+
+absl::Status JobStore::UpdateCurrent(const std::function<bool(pb::CurrentJob&)>& change) const {
+  for (int unanswered = 0;;) {
+    NJ_ASSIGN_OR_RETURN(Stored<pb::CurrentJob> current, ReadCurrent());
+    if (!change(current.record)) return absl::AbortedError("the cluster's job has changed");
+    absl::Status swapped = SwapCurrent(current.version, std::move(current.record)).status();
+    if (IsEtcdOutage(swapped) && ++unanswered < kMostUnansweredSwaps) continue;
+    if (!absl::IsAborted(swapped)) return swapped;
+  }
+}
+
+absl::Status JobStore::EndJob(const std::string& job,
+                              const std::function<std::string(const pb::CurrentJob&)>& why) const {
+  const absl::Status updated = UpdateCurrent([&](pb::CurrentJob& current) {
+    pb::CurrentJob* record = FindJobRecord(current, job);
+    if (record == nullptr || record->ended()) return false;
+    record->set_abandoned(why(*record));
+    record->set_ended(true);
+    // A suspended job gives up the run as which it would have resumed by itself. That run can then
+    // be barred from publishing, without harm to the one that a command starts.
+    if (record != &current) record->set_run(record->run() + 1);
+    return !record->abandoned().empty();
+  });
+  return absl::IsAborted(updated) ? absl::OkStatus() : updated;
+}
+
+absl::Status JobStore::Abandon(const std::string& job, const std::string& reason) const {
+  return EndJob(job, [&](const pb::CurrentJob&) { return reason; });
+}
+
+absl::Status JobStore::Cancel(const std::string& job) const {
+  bool too_late = false;
+  NJ_RETURN_IF_ERROR(EndJob(job, [&](const pb::CurrentJob& record) {
+    too_late = record.publishing();
+    return too_late ? "" : kCancelledWithoutMaster;
+  }));
+  if (!too_late) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("job ", job,
+                   " has begun to publish its model, so it is too late to cancel it. Let it "
+                   "finish; `nightjar rollback` then undoes it"));
+}
+
+absl::Status JobStore::EndIfOverdue(const pb::CurrentJob& seen) const {
+  const auto why = [now = UnixMillis()](const pb::CurrentJob& job) -> std::string {
+    if (job.deadline_unix_ms() == 0 || now < job.deadline_unix_ms()) return "";
+    return job.publishing() ? kOverdueWhilePublishing : kOverdue;
+  };
+  return seen.ended() || why(seen).empty() ? absl::OkStatus() : EndJob(seen.job(), why);
+}
+
+absl::Status JobStore::NoteWithdrawn(const pb::CurrentJob& seen) const {
+  const absl::Status updated = UpdateCurrent([&](pb::CurrentJob& current) {
+    pb::CurrentJob* record = FindJobRecord(current, seen.job());
+    if (record == nullptr || record->run() != seen.run()) return false;
+    record->clear_publishing();
+    if (record->abandoned() == kOverdueWhilePublishing) record->set_abandoned(kOverdue);
+    return true;
+  });
+  return absl::IsAborted(updated) ? absl::OkStatus() : updated;
+}
+
+absl::Status JobStore::ResumeIfFree(const pb::CurrentJob& seen) const {
+  pb::CurrentJob next = seen;
+  if (!ResumeSuspended(next)) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const bool is_restored, HasFoundStoreOutdated(*this, seen.job()));
+  if (is_restored) return Abandon(next.job(), kSuspendedInBackup);
+  const absl::Status updated = UpdateCurrent([&](pb::CurrentJob& current) {
+    return current.job() == seen.job() && ResumeSuspended(current);
+  });
+  return absl::IsAborted(updated) ? absl::OkStatus() : updated;
+}
+
+absl::Status JobStore::Discard(const std::string& job) const {
+  return UpdateCurrent([&](pb::CurrentJob& current) { return DiscardCopies(current, job); });
+}
+
+absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const {
+  const std::string job = record.spec().id();
+  const std::string packed = Compress(plan.SerializeAsString());
+  uint32_t chunks = 0;
+  for (size_t offset = 0; offset < packed.size(); offset += kPlanChunkBytes) {
+    pb::PlanChunk chunk;
+    chunk.set_data(packed.substr(offset, kPlanChunkBytes));
+    NJ_RETURN_IF_ERROR(
+        SwapOnce(*store_, PlanKey(job, chunks++), kAbsent, EncodeRecord(chunk)).status());
+  }
+  record.set_plan_chunks(chunks);
+  return SwapOnce(*store_, JobKey(job, "spec"), kAbsent, EncodeRecord(std::move(record))).status();
+}
+
+absl::StatusOr<pb::JobRecord> JobStore::ReadJob(const std::string& job) const {
+  NJ_ASSIGN_OR_RETURN(auto record, ReadExisting<pb::JobRecord>(*store_, JobKey(job, "spec")));
+  UpgradeJobSpec(*record.mutable_spec());
+  return record;
+}
+
+absl::StatusOr<pb::InputPlan> JobStore::ReadPlan(const pb::JobRecord& record) const {
+  std::string packed;
+  for (uint32_t index = 0; index < record.plan_chunks(); ++index) {
+    NJ_ASSIGN_OR_RETURN(const auto chunk,
+                        ReadExisting<pb::PlanChunk>(*store_, PlanKey(record.spec().id(), index)));
+    packed += chunk.data();
+  }
+  pb::InputPlan plan;
+  const std::optional<std::string> plain = Decompress(packed);
+  if (!plain || !plan.ParseFromString(*plain)) return DamagedInStore("the input's splits");
+  return plan;
+}
+
+absl::Status JobStore::RemoveForgottenJobs(const pb::CurrentJob& current) const {
+  NJ_ASSIGN_OR_RETURN(const std::vector<StoreEntry> entries, store_->List("jobs/"));
+  for (const StoreEntry& entry : entries) {
+    const std::string job = entry.key.substr(entry.key.find('/') + 1, kJobIdDigits);
+    if (!IsJobId(job) || job > NewestJob(current) || FindJobRecord(current, job) != nullptr)
+      continue;
+    NJ_RETURN_IF_ERROR(store_->Delete(entry.key));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status JobStore::RestoreCurrent(const pb::CurrentJob& last) const {
+  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(kCurrentKey));
+  if (entry.version != kAbsent && entry.signer == Signer::kUs) return absl::OkStatus();
+  return SwapCurrent(entry.version, last).status();
+}
+
+absl::Status JobStore::DiscardCurrent(bool even_unfinished) const {
+  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(kCurrentKey));
+  if (entry.signer == Signer::kUs) return absl::OkStatus();
+  const auto claimed = DecodeUnverified(entry);
+  if (even_unfinished || (claimed.ok() && claimed->record.ended())) {
+    return store_->CompareAndDelete(kCurrentKey, entry.version);
+  }
+  return absl::UnauthenticatedError(
+      absl::StrCat(CheckSigner(entry).message(), ". To discard that job, use --fresh"));
+}
+
+absl::Status JobStore::AdoptCurrent(const std::function<bool(const std::string&)>& is_known) const {
+  NJ_ASSIGN_OR_RETURN(const StoreEntry current, store_->Get(kCurrentKey));
+  if (current.signer != Signer::kNobody) return absl::OkStatus();
+  const auto claimed = DecodeUnverified(current);
+  if (!claimed.ok() || !is_known(claimed->record.job())) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(std::vector<StoreEntry> entries,
+                      store_->List(JobKey(claimed->record.job(), "")));
+  entries.push_back(current);  // Last, since agents act as soon as it is signed.
+  for (const StoreEntry& entry : entries) {
+    if (entry.signer != Signer::kNobody) continue;
+    const absl::Status status =
+        store_->CompareAndSwap(entry.key, entry.version, entry.value).status();
+    if (!absl::IsAborted(status)) NJ_RETURN_IF_ERROR(status);  // Or another agent was first.
+  }
+  return absl::OkStatus();
+}
+
+std::string JobStore::CandidatesKey() const {
+  return kCandidatesPrefix + absl::BytesToHexString(Sign(secret_, {"candidates key"}).substr(0, 8));
+}
+
+absl::StatusOr<Stored<pb::Candidates>> JobStore::ReadCandidates() const {
+  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(CandidatesKey()));
+  if (entry.signer != Signer::kUs) return Stored<pb::Candidates>{.version = entry.version};
+  return DecodeRecord<pb::Candidates>(entry);
+}
+
+absl::Status JobStore::SwapCandidates(StoreVersion expected, pb::Candidates candidates) const {
+  NJ_RETURN_IF_ERROR(RenewCandidates());
+  return store_->CompareAndSwap(CandidatesKey(), expected, EncodeRecord(std::move(candidates)))
+      .status();
+}
+
+absl::Status JobStore::RenewCandidates() const {
+  return store_->RenewLease(CandidatesKey(), 4 * kAgentCheckIn);
+}
+
+absl::StatusOr<LiveCandidates> JobStore::ListCandidates() const {
+  NJ_ASSIGN_OR_RETURN(const std::vector<StoreEntry> entries, store_->List(kCandidatesPrefix));
+  NJ_ASSIGN_OR_RETURN(const std::vector<bool> leased, store_->AreLeased(entries));
+  LiveCandidates live;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const auto stored = DecodeUnverified<pb::Candidates>(entries[i]);
+    if (!leased[i] || !stored.ok() || stored->record.seats().empty()) continue;
+    if (entries[i].key != CandidatesKey()) {
+      live.strangers += stored->record.agents();
+    } else if (entries[i].signer == Signer::kUs) {
+      live.ours = stored->record;
+    }
+  }
+  return live;
+}
+
+}  // namespace nightjar

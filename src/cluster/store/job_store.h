@@ -1,0 +1,108 @@
+// A cluster's records in the store:
+//
+//   current            pb::CurrentJob; swapping it submits a job or claims its master
+//   jobs/ID/spec       pb::JobRecord
+//   jobs/ID/plan/N     pb::PlanChunk
+//   jobs/ID/master[/N] pb::MasterRecord
+//   candidates/HASH    pb::Candidates; agents with another secret have another HASH
+//   queue/RANDOM       pb::Ticket
+//   history/TIME-ID    pb::PastJob
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/time.h"
+#include "cluster/store/job_history.h"
+#include "cluster/store/job_queue.h"
+#include "cluster/store/master_log.h"
+
+namespace nightjar {
+
+// How often an agent gives a sign of life. A candidate also renews its record's lease, which lasts
+// several times as long.
+constexpr Duration kAgentCheckIn = 30s;
+
+constexpr Duration kNoticeLifetime = 1min;
+
+inline constexpr char kCancelledWithoutMaster[] = "it was cancelled while it had no master";
+
+struct LiveCandidates {
+  pb::Candidates ours;
+  size_t strangers = 0;  // About how many agents have another secret.
+};
+
+int64_t UnixMillis();
+
+// A later job's id sorts after an earlier one's.
+std::string NewJobId(const std::string& previous);
+
+// Calls block and are thread-safe. Errors are those of Store, or a record that cannot be read.
+// Unauthenticated means that the record was not written with the secret.
+class JobStore {
+ public:
+  static absl::StatusOr<JobStore> Open(const std::string& url, const std::string& secret,
+                                       const pb::StoreAccess& access = {});
+  JobStore(std::shared_ptr<Store> store, std::string secret)
+      : store_(std::move(store)), secret_(std::move(secret)) {}
+
+  const std::string& secret() const { return secret_; }
+  JobQueue queue() const { return JobQueue(store_); }
+  JobHistory history() const { return JobHistory(store_); }
+  void Disconnect() const { store_->Disconnect(); }
+  absl::Status CheckHasRoom() const { return store_->CheckHasRoom(); }
+
+  absl::StatusOr<Stored<pb::CurrentJob>> ReadCurrent() const;
+  absl::StatusOr<StoreVersion> SwapCurrent(StoreVersion expected, pb::CurrentJob current) const;
+  // Reads, changes and swaps, again if it loses a race or the reply. So `change` may find its own
+  // work done. Aborted if it returns false.
+  absl::Status UpdateCurrent(const std::function<bool(pb::CurrentJob&)>& change) const;
+  // Ends a running or suspended job without asking its master. Does nothing to any other.
+  absl::Status Abandon(const std::string& job, const std::string& reason) const;
+  // Likewise, if this machine's clock is past the job's deadline.
+  absl::Status EndIfOverdue(const pb::CurrentJob& seen) const;
+  // Abandons a job so that it publishes nothing. Fails if it is too late for that.
+  absl::Status Cancel(const std::string& job) const;
+  // Records that no master of the run in `seen` can publish any more.
+  absl::Status NoteWithdrawn(const pb::CurrentJob& seen) const;
+  // If `seen` has ended, gives the cluster back to the job that it suspended.
+  absl::Status ResumeIfFree(const pb::CurrentJob& seen) const;
+  // Has the agents delete the replicas of an ended job. Aborted if there is no such job.
+  absl::Status Discard(const std::string& job) const;
+
+  absl::Status WriteJob(pb::JobRecord record, const pb::InputPlan& plan) const;
+  absl::StatusOr<pb::JobRecord> ReadJob(const std::string& job) const;
+  absl::StatusOr<pb::InputPlan> ReadPlan(const pb::JobRecord& record) const;
+  absl::Status RemoveForgottenJobs(const pb::CurrentJob& current) const;
+
+  absl::StatusOr<MasterLog> ReadMaster(const std::string& job) const {
+    return MasterLog::Read(store_, job);
+  }
+
+  // The next three deal with a current record that is not ours, and do nothing to one that is.
+  // Puts `last` back, also if the record was deleted.
+  absl::Status RestoreCurrent(const pb::CurrentJob& last) const;
+  // Removes it. Unless `even_unfinished`, fails if it claims that its job has not ended.
+  absl::Status DiscardCurrent(bool even_unfinished) const;
+  // Signs the records of a job from a release that did not sign, if `is_known` vouches for it.
+  absl::Status AdoptCurrent(const std::function<bool(const std::string& job)>& is_known) const;
+
+  // A record that was written without the secret counts as empty, so that a swap replaces it.
+  absl::StatusOr<Stored<pb::Candidates>> ReadCandidates() const;
+  absl::Status SwapCandidates(StoreVersion expected, pb::Candidates candidates) const;
+  absl::Status RenewCandidates() const;
+  // Leaves out the records that no candidate has lately renewed.
+  absl::StatusOr<LiveCandidates> ListCandidates() const;
+
+ private:
+  // Ends the job for the reason that `why` gives, unless that is empty or the job has ended.
+  absl::Status EndJob(const std::string& job,
+                      const std::function<std::string(const pb::CurrentJob&)>& why) const;
+  std::string CandidatesKey() const;
+
+  std::shared_ptr<Store> store_;
+  std::string secret_;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,215 @@
+#include "cluster/store/job_store.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/store/agent_folder.h"
+#include "cluster/store/memory_store.h"
+#include "cluster/store/signed_store.h"
+#include "io/os/files.h"
+#include "io/os/process.h"
+
+namespace nightjar {
+namespace {
+
+class JobStoreTest : public testing::Test {
+ protected:
+  ~JobStoreTest() override { std::filesystem::remove_all(folder_.root()); }
+
+  JobStore With(const std::string& secret) {
+    return {SignedStore(std::make_unique<MemoryStore>(contents_), secret), secret};
+  }
+
+  // As someone without the secret can.
+  void Put(const std::string& key, const std::string& value) {
+    MemoryStore raw(contents_);
+    ASSERT_TRUE(raw.CompareAndSwap(key, raw.Get(key)->version, value).ok());
+  }
+
+  pb::CurrentJob Current(uint32_t version = kRecordVersion) const {
+    pb::CurrentJob current;
+    current.set_version(version);
+    current.set_job(job_);
+    return current;
+  }
+
+  pb::MasterState StateAt(uint64_t rows) const {
+    pb::MasterState state;
+    state.mutable_summary()->set_explanation(filling_);
+    state.mutable_summary()->set_rows_trained(rows);
+    return state;
+  }
+
+  uint64_t SavedRows() const {
+    return store_.ReadMaster(job_)->State().value()->summary().rows_trained();
+  }
+
+  MemoryStoreContents contents_;
+  const JobStore store_ = With("ours");
+  const std::string job_ = NewJobId("");
+  const std::string filling_ = RandomHex(20'000);
+  const StateFolder folder_{testing::TempDir() + RandomHex(8)};
+};
+
+TEST_F(JobStoreTest, AJobThatIsPublishingCannotBeCancelled) {
+  pb::CurrentJob current = Current();
+  current.set_publishing(true);
+  const StoreVersion version = store_.SwapCurrent(kAbsent, current).value();
+  EXPECT_TRUE(absl::IsFailedPrecondition(store_.Cancel(job_)));
+  ASSERT_TRUE(store_.SwapCurrent(version, Current()).ok());
+  EXPECT_TRUE(store_.Cancel(job_).ok());
+  EXPECT_EQ(store_.ReadCurrent()->record.abandoned(), kCancelledWithoutMaster);
+}
+
+TEST_F(JobStoreTest, ATicketIsEitherCancelledOrStarted) {
+  const JobQueue queue = store_.queue();
+  pb::Ticket ticket;
+  ticket.set_command("q1");
+  ASSERT_TRUE(queue.Join(JobQueue::NewKey(), ticket).ok());
+  QueuedTicket seen = queue.Read()->front();
+  ASSERT_TRUE(queue.Cancel("q1").value());
+  seen.ticket.set_starting(job_);
+  EXPECT_TRUE(absl::IsAborted(queue.Rewrite(seen)));
+  EXPECT_TRUE(absl::IsAborted(queue.Remove(seen)));
+
+  seen.version = queue.Read()->front().version;
+  ASSERT_TRUE(queue.Rewrite(seen).ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(queue.Cancel("q1").status()));
+}
+
+TEST_F(JobStoreTest, AFolderLosesOnlyTheJobsThatItsClusterHasListed) {
+  const std::string users = "1799000000000000000", theirs = NewJobId(job_), last = NewJobId(theirs);
+  for (const std::string& job : {users, job_, theirs}) {
+    ASSERT_TRUE(folder_.PrepareServer(job, 0).ok() && MakeFolders(folder_.logs(job)).ok());
+    std::filesystem::last_write_time(folder_.logs(job),
+                                     std::filesystem::file_time_type::clock::now() - 1000h);
+  }
+  const auto run = [&](const std::string& job, const std::string& cluster) {
+    pb::CurrentJob current;
+    current.set_job(job);
+    folder_.RemoveSpentJobs(current, cluster);
+  };
+  run(theirs, "theirs");
+  run(job_, "ours");
+  run(last, "ours");
+  EXPECT_FALSE(exists(folder_.server(job_, 0)) || exists(folder_.logs(job_)));
+  folder_.RemoveServersOfOtherJobs(NewJobId(last), "");
+  folder_.RemoveAll();
+  for (const std::string& job : {users, theirs}) {
+    EXPECT_TRUE(exists(folder_.server(job, 0)) && exists(folder_.logs(job))) << job;
+  }
+}
+
+TEST_F(JobStoreTest, RefusesRecordsOfOthersAndOldRecordsPutBack) {
+  const StoreVersion first = store_.SwapCurrent(kAbsent, Current()).value();
+  const std::string old = contents_.entries["current"].value;
+  EXPECT_TRUE(absl::IsUnauthenticated(With("theirs").ReadCurrent().status()));
+  ASSERT_TRUE(store_.SwapCurrent(first, Current()).ok());
+  ASSERT_TRUE(store_.ReadCurrent().ok());
+
+  Put("current", old);
+  EXPECT_TRUE(absl::IsUnauthenticated(store_.ReadCurrent().status()));
+  contents_.entries.clear();
+  Put("current", "");
+  Put("current", old);
+  EXPECT_TRUE(absl::IsUnauthenticated(store_.ReadCurrent().status()));
+}
+
+TEST_F(JobStoreTest, RefusesAJobIdThatIsAPathEvenIfItIsSigned) {
+  for (const char* id : {"/some/folder", "../../../../../../a", ""}) {
+    contents_.entries.clear();
+    pb::CurrentJob current;
+    current.set_job(id);
+    ASSERT_TRUE(store_.SwapCurrent(kAbsent, current).ok());
+    EXPECT_TRUE(absl::IsDataLoss(store_.ReadCurrent().status())) << id;
+  }
+}
+
+TEST_F(JobStoreTest, AnAgentAdoptsAnUnsignedJobOnlyOnceAndOnlyIfItHoldsAServerOfIt) {
+  Put("current", Current(1).SerializeAsString());
+  const StateFolder unrelated(folder_.root() / "unrelated");
+  ASSERT_TRUE(unrelated.PrepareServer(NewJobId(job_), 0).ok());
+  ASSERT_TRUE(AdoptUnsignedJob(store_, unrelated).ok());
+  EXPECT_FALSE(store_.ReadCurrent().ok());
+
+  ASSERT_TRUE(folder_.PrepareServer(job_, 0).ok());
+  ASSERT_TRUE(AdoptUnsignedJob(store_, folder_).ok());
+  EXPECT_EQ(store_.ReadCurrent().value().record.job(), job_);
+
+  Put("current", Current(1).SerializeAsString());
+  ASSERT_TRUE(AdoptUnsignedJob(store_, folder_).ok());
+  EXPECT_FALSE(store_.ReadCurrent().ok());
+}
+
+TEST_F(JobStoreTest, EachSecretHasCandidatesOfItsOwn) {
+  pb::Candidates candidates;
+  candidates.add_seats()->set_agent("a");
+  candidates.set_agents(7);
+  ASSERT_TRUE(With("theirs").SwapCandidates(kAbsent, candidates).ok());
+  EXPECT_FALSE(store_.ReadCandidates().value().exists());
+  ASSERT_TRUE(store_.SwapCandidates(kAbsent, candidates).ok());
+  const LiveCandidates live = store_.ListCandidates().value();
+  EXPECT_EQ(live.ours.seats_size(), 1);
+  EXPECT_EQ(live.strangers, 7);
+}
+
+TEST_F(JobStoreTest, ForgedCandidatesCountAsNoneAndCanBeReplaced) {
+  pb::Candidates candidates;
+  candidates.add_seats()->set_agent("a");
+  ASSERT_TRUE(store_.SwapCandidates(kAbsent, candidates).ok());
+  Put(contents_.entries.begin()->first, EncodeRecord(candidates));
+  const Stored<pb::Candidates> forged = store_.ReadCandidates().value();
+  EXPECT_EQ(forged.record.seats_size(), 0);
+  EXPECT_EQ(store_.ListCandidates().value().ours.seats_size(), 0);
+  ASSERT_TRUE(store_.SwapCandidates(forged.version, candidates).ok());
+  EXPECT_EQ(store_.ReadCandidates().value().record.seats_size(), 1);
+}
+
+TEST_F(JobStoreTest, TheMasterWritesLittleMoreThanWhatChanged) {
+  MasterLog log = store_.ReadMaster(job_).value();
+  constexpr size_t kSaves = 2 * MasterLog::kSlots;
+  for (size_t rows = 1; rows <= kSaves; ++rows) ASSERT_TRUE(log.Save(1, StateAt(rows)).ok());
+  EXPECT_EQ(SavedRows(), kSaves);
+  EXPECT_LT(contents_.bytes_written / kSaves, filling_.size() / 100);
+}
+
+TEST_F(JobStoreTest, ANewMasterFencesTheOldAtEverySlot) {
+  MasterLog old = store_.ReadMaster(job_).value();
+  // Three writes a turn, so the fences fall on either side of the ring's end too.
+  for (uint32_t attempt = 1; attempt <= MasterLog::kSlots; ++attempt) {
+    ASSERT_TRUE(old.Save(attempt, StateAt(0)).ok() && old.Save(attempt, StateAt(attempt)).ok());
+    MasterLog next = store_.ReadMaster(job_).value();
+    ASSERT_TRUE(next.Fence(attempt + 1).ok());
+    ASSERT_TRUE(absl::IsAborted(old.Save(attempt, StateAt(0))));
+    ASSERT_EQ(SavedRows(), attempt);
+    old = next;
+  }
+}
+
+TEST_F(JobStoreTest, AGapInTheMastersRecordsFailsTheJobForGood) {
+  MasterLog log = store_.ReadMaster(job_).value();
+  for (int rows = 0; rows < 4; ++rows) ASSERT_TRUE(log.Save(1, StateAt(rows)).ok());
+  contents_.entries.erase(JobKey(job_, "master/2"));
+  for (uint32_t attempt = 2; attempt < 5; ++attempt) {
+    MasterLog next = store_.ReadMaster(job_).value();
+    EXPECT_TRUE(next.State().value()->outdated());
+    EXPECT_EQ(next.State().value()->summary().state(), pb::JobStatus::FAILED);
+    ASSERT_TRUE(next.Fence(attempt).ok());
+  }
+}
+
+TEST_F(JobStoreTest, NoSaveSucceedsInAStoreThatWasRestoredUnderTheMaster) {
+  MasterLog log = store_.ReadMaster(job_).value();
+  for (const size_t saves : {size_t{3}, MasterLog::kSlots + 3}) {
+    contents_.entries.clear();
+    log = store_.ReadMaster(job_).value();
+    for (size_t rows = 0; rows < saves; ++rows) ASSERT_TRUE(log.Save(1, StateAt(rows)).ok());
+    const auto backup = contents_.entries;
+    ASSERT_TRUE(log.Save(1, StateAt(1000)).ok());
+    contents_.entries = backup;
+    EXPECT_TRUE(absl::IsAborted(log.Save(1, StateAt(1001))));
+    EXPECT_TRUE(store_.ReadMaster(job_).value().State().value()->outdated());
+  }
+}
+
+}  // namespace
+}  // namespace nightjar

@@ -1,0 +1,100 @@
+#include "core/master/judgement/leadership.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "core/master/judgement/placement.h"
+#include "core/master/judgement/stall.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kSlowJoinerWait = 4s;
+
+// Reasons not to let a replica lead, gravest first.
+struct Doubts {
+  bool silent;
+  bool draining;
+  bool export_hangs;  // Another export would wait behind that one.
+  bool slow;
+  bool in_trouble;
+  bool catches_up;  // On another shard.
+  bool crowded;     // Its machine leads another shard.
+  auto rank() const {
+    return std::tuple(silent, draining, export_hangs, slow, in_trouble, catches_up, crowded);
+  }
+};
+
+// In a ring every server leads a shard of its own, so this says nothing there.
+bool LeadsAnotherShard(const Cluster& cluster, const MachineView& machine, ServerId server) {
+  return cluster.map.spread() && std::ranges::any_of(machine.servers, [&](ServerId other) {
+           const pb::ShardConfig& config = cluster.config(cluster.map.ShardsOf(other)[0]);
+           return other != server && config.has_primary() && config.primary().server() == other;
+         });
+}
+
+// Catching up fills a server's link for as long as it lasts. A shard that it led meanwhile would
+// commit at a crawl, and the workers' steps would crowd out the catching up.
+bool JoinsAnotherShard(const Cluster& cluster, ShardId shard, const pb::Member& member) {
+  return std::ranges::any_of(cluster.map.ShardsOf(member.server()), [&](ShardId other) {
+    return other != shard && Contains(cluster.config(other).joining(), member);
+  });
+}
+
+Doubts DoubtsAbout(const Cluster& cluster, ShardId shard, const pb::Member& member) {
+  const MachineView* machine = cluster.MachineOf(Slot::Server(member.server()));
+  return {!cluster.Responsive(cluster.servers[member.server()]),
+          machine == nullptr || machine->report.draining(),
+          OutlastsCutExport(cluster, member.server()),
+          machine != nullptr && FoundSlow(cluster, *machine),
+          (machine != nullptr && InTrouble(cluster, *machine)) ||
+              WritesSlowly(cluster.servers[member.server()]),
+          JoinsAnotherShard(cluster, shard, member),
+          machine != nullptr && LeadsAnotherShard(cluster, *machine, member.server())};
+}
+
+}  // namespace
+
+const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Members& in_sync) {
+  const pb::ShardConfig& config = cluster.config(shard);
+  const auto doubts = [&](const pb::Member& member) { return DoubtsAbout(cluster, shard, member); };
+  const pb::Member& best = *std::min_element(
+      in_sync.begin(), in_sync.end(),
+      [&](const auto& a, const auto& b) { return doubts(a).rank() < doubts(b).rank(); });
+  if (!config.has_primary() || !Contains(in_sync, config.primary())) return best;
+
+  // A primary that is still in sync hands over only when all is well.
+  const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
+  const pb::ReplicaReport* heir = cluster.ReplicaOf(shard, best.server());
+  const bool ready = report != nullptr && report->serving() && heir != nullptr &&
+                     heir->state() == pb::ReplicaReport::BACKUP &&
+                     Contains(config.in_sync(), best) && !doubts(best).silent &&
+                     !doubts(best).draining;
+  const bool draining = doubts(config.primary()).draining;
+  const bool slow = doubts(config.primary()).slow && !doubts(best).slow;
+  // A backup with a machine to itself leads at full speed, so then the lead need not go back.
+  const bool evens_load = cluster.map.spread()
+                              ? doubts(config.primary()).crowded && !doubts(best).crowded
+                              : best.server() == cluster.map.PreferredPrimary(shard);
+  const bool preferred = evens_load && !doubts(best).in_trouble;
+  const bool exporting = cluster.phase() == pb::JobStatus::EXPORTING;
+  const bool hangs = ExportShouldMove(cluster, shard) && !doubts(best).export_hangs;
+  return ready && (draining || hangs || ((slow || preferred) && !exporting)) ? best
+                                                                             : config.primary();
+}
+
+bool JoinerHoldsCommits(const Cluster& cluster, ShardId shard) {
+  const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
+  const pb::ShardConfig& config = cluster.config(shard);
+  if (report == nullptr || config.in_sync_size() < 2) return false;
+  const Duration waited = std::min(Millis(report->commit_wait_ms()),
+                                   cluster.clock.Since(cluster.shards[shard].changed));
+  // One that comes back to do it again is slow, and has not hung. It must get in sync, since only
+  // there can it be measured and moved.
+  const Duration extra = kSlowJoinerWait * std::min(cluster.shards[shard].repeated_epochs, 2);
+  return waited >= cluster.clock.overdue() + extra &&
+         std::any_of(report->lagging().begin(), report->lagging().end(),
+                     [&](const pb::Member& member) { return Contains(config.joining(), member); });
+}
+
+}  // namespace nightjar

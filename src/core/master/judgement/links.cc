@@ -1,0 +1,190 @@
+#include "core/master/judgement/links.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kHistoryLasts = kPromise;
+constexpr Duration kHearingWhileBusy = 3 * kTick;
+constexpr size_t kMachinesAgainstServer = 3;
+
+// A server that has missed a change of primary expects to hear from the wrong peers.
+bool KnowsTermsSharedWith(const Cluster& cluster, ServerId server, ServerId peer) {
+  return std::ranges::all_of(cluster.map.ShardsOf(peer), [&](ShardId shard) {
+    const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, server);
+    return replica == nullptr || replica->epoch() >= cluster.config(shard).term();
+  });
+}
+
+// Some shard needs both servers in order to commit.
+bool CommitsNeedLink(const Cluster& cluster, ServerId server, ServerId peer) {
+  return std::ranges::any_of(cluster.map.ShardsOf(peer), [&](ShardId shard) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    return in_sync.size() < 2 ||
+           (Contains(in_sync, cluster.Newest(server)) && Contains(in_sync, cluster.Newest(peer)));
+  });
+}
+
+}  // namespace
+
+Duration Links::Limit(Slot a, Slot b, bool lenient) const {
+  const MachineView* first = cluster_.MachineOf(a);
+  const MachineView* second = cluster_.MachineOf(b);
+  if (first == nullptr || second == nullptr || first == second) return Duration::max();
+  return cluster_.clock.patience() + (lenient ? kNewLink : Duration{}) +
+         std::max(CrowdingAllowance(*first), CrowdingAllowance(*second));
+}
+
+// Reports from the two ends may have been queued for different times, and so describe different
+// moments. A link is broken only if both answer a call made after its limit has passed.
+bool Links::Confirm(Slot a, Slot b, Moment since, Duration limit) {
+  if (cluster_.clock.Since(since) < limit) return false;
+  bool confirmed = true;
+  for (const Slot end : {a, b}) {
+    if (cluster_.view(end).call_answered >= since + limit) continue;
+    unconfirmed_.insert(cluster_.attempt(end).machine());
+    confirmed = false;
+  }
+  return confirmed;
+}
+
+// A full link loses packets, and a stream then stands still while TCP sends them again. So a cut is
+// timed from the last packet. A link gets that allowance once in a while, or it could crawl for
+// ever.
+Moment Links::ExcuseCongestion(ServerId a, ServerId b, Moment began, Duration packets_for) {
+  const MachineId one = cluster_.attempt(Slot::Server(a)).machine();
+  const MachineId other = cluster_.attempt(Slot::Server(b)).machine();
+  Moment& first = congested_since_.try_emplace(std::minmax(one, other), began).first->second;
+  if (began - first > kHistoryLasts) first = began;
+  return std::max(began, std::min(began + packets_for, first + kNewLink));
+}
+
+std::vector<Blame> Links::BlameAmongServers() {
+  std::map<ServerId, std::set<ServerId>> cut_from;
+  std::map<ServerId, ServerId> suspects;
+  for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+    const ServerView& server = cluster_.servers[id];
+    if (!cluster_.Responsive(server)) continue;
+    for (const pb::Silence& silence : server.report.silent_servers()) {
+      const ServerId other = silence.id();
+      if (other >= cluster_.servers.size() || !cluster_.Responsive(cluster_.servers[other]) ||
+          cluster_.attempt(Slot::Server(other)).number() != silence.attempt() ||
+          !KnowsTermsSharedWith(cluster_, id, other)) {
+        continue;
+      }
+      cut_from[id].insert(other);
+      cut_from[other].insert(id);
+      // A peer that was merely held up was silent to the master too.
+      const ServerView& peer = cluster_.servers[other];
+      const bool lenient = silence.first_contact() || !CommitsNeedLink(cluster_, id, other);
+      const Duration limit = Limit(Slot::Server(id), Slot::Server(other), lenient) - 2 * kTick;
+      Moment began = server.last_heard - Millis(silence.ms());
+      if (!lenient && silence.packets_for_ms() > 0 && cluster_.clock.Since(began) >= limit) {
+        began = ExcuseCongestion(id, other, began, Millis(silence.packets_for_ms()));
+      }
+      // Catching up can take all of a joiner's link and processor.
+      const Moment since = std::max({began, peer.steady_since, server.steady_since,
+                                     peer.caught_up_more, server.caught_up_more});
+      if (Confirm(Slot::Server(id), Slot::Server(other), since, limit)) {
+        suspects[id] = other;
+        suspects[other] = id;
+      }
+    }
+  }
+  std::vector<Blame> blames;
+  blames.reserve(suspects.size());
+  for (const auto& [id, other] : suspects) {
+    blames.push_back({Slot::Server(id),
+                      {.cause = pb::Replacement::UNREACHABLE,
+                       .detail = absl::StrCat("it lost contact with server ", other),
+                       .cut_from = other}});
+  }
+  // The server with the most broken links goes, and of equals the one that holds the least.
+  const auto guilt = [&](const Blame& blame) {
+    return std::tuple(cut_from[blame.slot.id].size(), !cluster_.servers[blame.slot.id].whole_since);
+  };
+  std::ranges::stable_sort(blames, std::greater(), guilt);
+  return blames;
+}
+
+std::vector<Links::Complaint> Links::Complaints() {
+  std::vector<Complaint> complaints;
+  for (TaskIndex task = 0; task < cluster_.workers.size(); ++task) {
+    const WorkerView& worker = cluster_.workers[task];
+    if (worker.report.shard_waits().empty() || !cluster_.IsFresh(worker)) continue;
+    for (const pb::ShardWait& wait : worker.report.shard_waits()) {
+      if (wait.shard() >= cluster_.shards.size() || !cluster_.PrimaryReport(wait.shard())) continue;
+      const ShardView& shard = cluster_.shards[wait.shard()];
+      const ServerId server = cluster_.config(wait.shard()).primary().server();
+      const ServerView& primary = cluster_.servers[server];
+      if (!shard.calm_since || !cluster_.Responsive(primary)) continue;
+      const Moment began = worker.last_heard - Millis(wait.ms());
+      // While others are still getting through for the first time, this one's turn may yet come.
+      const Moment queued = wait.first_contact() ? shard.welcomed : Moment{};
+      const Moment since =
+          std::max({began, queued, *shard.calm_since, primary.steady_since, worker.steady_since});
+      const Duration limit = Limit(Slot::Worker(task), Slot::Server(server), wait.first_contact());
+      // A busy primary may be late for anyone, but not for long. An idle one has no excuse.
+      const Duration excused = cluster_.IsIdle(wait.shard()) ? Duration{} : kOneFault;
+      complaints.push_back(
+          {task, server,
+           Confirm(Slot::Worker(task), Slot::Server(server), since + excused, limit)});
+    }
+  }
+  return complaints;
+}
+
+bool Links::Isolated(ServerId server, const std::set<MachineId>& complaining) const {
+  const auto with_workers = std::ranges::count_if(
+      cluster_.machines, [](const MachineView& machine) { return machine.workers > 0; });
+  return history_[server].machines.size() >= kMachinesAgainstServer ||
+         (complaining.size() >= 2 && std::cmp_greater(2 * complaining.size(), with_workers));
+}
+
+std::vector<Blame> Links::BlameBetweenWorkersAndServers() {
+  // In a large job every worker can be waiting for every shard, and reviews come in bursts.
+  if (cluster_.clock.Since(last_hearing_) < kTick) return {};
+  bool any_idle = false;
+  for (ShardId shard = 0; shard < cluster_.shards.size(); ++shard)
+    any_idle |= cluster_.IsIdle(shard);
+  if (!any_idle && cluster_.clock.Since(last_hearing_) < kHearingWhileBusy) return {};
+  last_hearing_ = cluster_.clock.now();
+  const std::vector<Complaint> complaints = Complaints();
+  if (std::ranges::none_of(complaints, &Complaint::proven)) return {};
+  const auto machine_of = [&](TaskIndex task) { return cluster_.task(task).attempt().machine(); };
+  std::map<ServerId, std::set<MachineId>> complaining;
+  std::map<TaskIndex, std::set<ServerId>> missing;
+  for (const Complaint& complaint : complaints) {
+    complaining[complaint.server].insert(machine_of(complaint.task));
+    missing[complaint.task].insert(complaint.server);
+  }
+  std::map<TaskIndex, ServerId> cut_off;
+  for (const auto& [task, server, proven] : complaints) {
+    if (!proven) continue;
+    History& history = history_[server];
+    if (cluster_.clock.Since(history.last) > kHistoryLasts) history.machines.clear();
+    history.last = cluster_.clock.now();
+    if (missing[task].size() == 1) history.machines.insert(machine_of(task));
+    if (Isolated(server, complaining[server])) {
+      history.machines.clear();
+      return {{Slot::Server(server), {pb::Replacement::UNREACHABLE, "workers could not reach it"}}};
+    }
+    cut_off[task] = server;
+  }
+  std::vector<Blame> blames;
+  blames.reserve(cut_off.size());
+  for (const auto& [task, server] : cut_off) {
+    blames.push_back({Slot::Worker(task),
+                      {.cause = pb::Replacement::UNREACHABLE,
+                       .detail = absl::StrCat("it could not reach server ", server),
+                       .cut_from = server}});
+  }
+  return blames;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,54 @@
+// Finds broken links between processes that both still reach the master, and picks the end to move.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/master/judgement/liveness.h"
+
+namespace nightjar {
+
+struct Blame {
+  Slot slot;
+  Verdict verdict;
+};
+
+class Links {
+ public:
+  explicit Links(const Cluster& cluster) : cluster_(cluster), history_(cluster.servers.size()) {}
+
+  // Servers of which replacing any one would help, likeliest first.
+  std::vector<Blame> BlameAmongServers();
+  // Workers that cannot reach a primary, or the primary that too many of them cannot reach.
+  std::vector<Blame> BlameBetweenWorkersAndServers();
+  // Machines that must answer a call before their links can be judged.
+  std::set<MachineId> TakeUnconfirmed() { return std::exchange(unconfirmed_, {}); }
+
+ private:
+  struct Complaint {
+    TaskIndex task;
+    ServerId server;
+    bool proven;  // Else it only shows how widely a fault is felt.
+  };
+  // Machines whose workers were moved because of this server alone.
+  struct History {
+    std::set<MachineId> machines;
+    Moment last{};
+  };
+
+  // `lenient`: the link is new, or the job does not wait for it.
+  Duration Limit(Slot a, Slot b, bool lenient) const;
+  bool Confirm(Slot a, Slot b, Moment since, Duration limit);
+  // When a silence between two servers counts from.
+  Moment ExcuseCongestion(ServerId a, ServerId b, Moment began, Duration packets_for);
+  std::vector<Complaint> Complaints();
+  bool Isolated(ServerId server, const std::set<MachineId>& complaining) const;
+
+  const Cluster& cluster_;
+  std::vector<History> history_;
+  std::map<std::pair<MachineId, MachineId>, Moment> congested_since_;
+  std::set<MachineId> unconfirmed_;
+  Moment last_hearing_{};
+};
+
+}  // namespace nightjar

@@ -1,0 +1,494 @@
+#include "core/master/judgement/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "core/master/judgement/layout.h"
+
+namespace nightjar {
+namespace {
+
+// All servers together do about this share of the work that all workers do.
+constexpr double kServersShare = 0.5;
+// Workers that mostly wait for the servers lose nothing by sharing a core.
+constexpr uint32_t kWaitingWorkersPerCore = 2;
+constexpr double kShareToJoin = 0.5;
+constexpr double kShareToStay = 0.7;
+
+// Late reports anywhere make Responsive lenient, so it can still hold for a machine that has just
+// been found lost. No such verdict comes before the least patience.
+bool IsPresent(const Cluster& cluster, const MachineView& machine) {
+  return cluster.Responsive(machine) && cluster.Silence(machine) < cluster.clock.least_patience();
+}
+
+// Workers' machines are lost in bulk, and an idle one reports too seldom to be missed with them. So
+// the longer before a loss it was last heard, the likelier it has gone too.
+Duration UnheardAtLastLoss(const Cluster& cluster, const MachineView& machine) {
+  const Duration unheard = cluster.observed.last_machine_loss - machine.last_heard;
+  return machine.report.runs_workers() ? std::max(unheard, kWitnessedLimit) : kWitnessedLimit;
+}
+
+// The disk is at hand, and its server may be started there. A draining agent stays for that.
+bool IsBack(const Cluster& cluster, const pb::ReplicaDisk& disk) {
+  const MachineView& machine = cluster.machines[disk.machine()];
+  return IsPresent(cluster, machine) && machine.HasDisk(disk.server());
+}
+
+// A shard's last replica may leave only if no other can join it, so that the shard cannot commit
+// anyway, and two disks will be there to recover from.
+bool MayLeave(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    if (cluster.ReplicasWithout(server, shard) > 0) return true;
+    for (const ServerId other : cluster.map.ServersOf(shard)) {
+      if (other != server && cluster.attempt(Slot::Server(other)).has_machine()) return false;
+    }
+    const auto stays = [&](const pb::ReplicaDisk& disk) {
+      return IsBack(cluster, disk) && !cluster.machines[disk.machine()].report.draining();
+    };
+    return CountDistinctDisks(cluster, shard, stays) >= 2;
+  });
+}
+
+// The disk has a twin at hand, and its machine is wanted for another of the shard's disks: one that
+// has none, or whose server got there first.
+bool GivesWayToPeer(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk) {
+  const auto is_back = [&](const pb::ReplicaDisk& each) { return IsBack(cluster, each); };
+  const auto is_here = [&](ServerId server) {
+    return cluster.MachineOf(Slot::Server(server)) == &cluster.machines[disk.machine()];
+  };
+  return AnyTwin(cluster, shard, disk, is_back) &&
+         std::ranges::any_of(cluster.shard(shard).in_sync_disks(), [&](const auto& other) {
+           return other.machine() == disk.machine() && is_back(other) &&
+                  (!AnyTwin(cluster, shard, other, is_back) ||
+                   (is_here(other.server()) && !is_here(disk.server())));
+         });
+}
+
+// The machine whose replica of this server's files a shard without a primary needs, if that machine
+// is back and the server is free to be there. Of two such machines, the one that it is on comes
+// first.
+std::optional<MachineId> ClaimedDisk(const Cluster& cluster, ServerId server) {
+  const MachineView* present = cluster.MachineOf(Slot::Server(server));
+  std::optional<MachineId> elsewhere;
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
+    if (cluster.config(shard).has_primary() || cluster.shards[shard].yields) continue;
+    for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
+      if (disk.server() != server || !IsBack(cluster, disk)) continue;
+      if (GivesWayToPeer(cluster, shard, disk)) continue;
+      if (present == &cluster.machines[disk.machine()]) return disk.machine();
+      if (!elsewhere) elsewhere = disk.machine();
+    }
+  }
+  return elsewhere && MayLeave(cluster, server) ? elsewhere : std::nullopt;
+}
+
+// The machine runs only workers, and `workers` like them would use less than this share of it.
+bool WorkersFit(const MachineView& machine, uint32_t workers, double share) {
+  const double busy = machine.busy_cores.value();
+  return machine.busy_cores.measured() && busy > 0 && machine.workers > 0 &&
+         machine.servers.empty() && workers <= kWaitingWorkersPerCore * machine.cores() &&
+         busy * workers / machine.workers < share * machine.capacity();
+}
+
+bool AnyMachineTakes(const Cluster& cluster, Slot slot,
+                     const std::function<bool(const MachineView&)>& suits) {
+  const auto peers = slot.is_server() ? std::optional(PeerSites(cluster, slot.id)) : std::nullopt;
+  const Needs needs(cluster.job);
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const MachineView& machine = cluster.machines[id];
+    if (suits(machine) && Accepts(cluster, machine, slot) && !(peers && peers->Excludes(id)) &&
+        HasRoom(machine, slot, Occupancy(machine).With(slot), needs)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Both servers have files on that machine which their shards recover from.
+bool AreBothAtHome(const Cluster& cluster, ServerId server, ServerId peer, MachineId id) {
+  const auto is_home = [&](ServerId holder) {
+    return std::ranges::any_of(cluster.map.ShardsOf(holder), [&](ShardId shard) {
+      return std::ranges::any_of(cluster.shard(shard).in_sync_disks(), [&](const auto& disk) {
+        return disk.server() == holder && disk.machine() == id;
+      });
+    });
+  };
+  return cluster.map.PeersMayShare() && is_home(server) && is_home(peer);
+}
+
+// Servers that are yet to be placed need its last ports, since their shards wait for its disks.
+bool ArePortsPromised(const Cluster& cluster, MachineId id, Occupancy after) {
+  const pb::AgentReport& machine = cluster.machines[id].report;
+  if (!machine.has_server_ports()) return false;
+  const auto is_coming = [&](ServerId server) {
+    return server < cluster.servers.size() &&
+           !cluster.attempt(Slot::Server(server)).has_machine() &&
+           AwaitedDisk(cluster, server) == id;
+  };
+  return after.servers + std::ranges::count_if(machine.server_disks(), is_coming) >
+         machine.server_ports();
+}
+
+bool IsSound(const Cluster& cluster, const MachineView& machine) {
+  return !InTrouble(cluster, machine) && !machine.launch_failed[pb::ProcessId::SERVER];
+}
+
+// Each of the shard's servers is on its primary's machine, or has nowhere to go.
+bool IsConfined(const Cluster& cluster, ShardId shard) {
+  if (!cluster.config(shard).has_primary()) return false;
+  const ServerId primary = cluster.config(shard).primary().server();
+  std::vector<ServerId> homeless = cluster.map.ServersOf(shard);
+  std::erase_if(homeless,
+                [&](ServerId id) { return id == primary || cluster.ShareMachine(id, primary); });
+  const auto is_placed = [&](ServerId id) {
+    return cluster.attempt(Slot::Server(id)).has_machine();
+  };
+  const auto has_place = [&](ServerId id) {
+    return Placer(cluster).Choose(Slot::Server(id)).has_value();
+  };
+  return std::ranges::none_of(homeless, is_placed) && std::ranges::none_of(homeless, has_place);
+}
+
+// Which server leaves a confined shard's machine. One from the middle of the shard's arc confines
+// no other shard by that, since its neighbours stay. If that is the last replica of some shard, the
+// trouble is passed along the ring, always the same way, until it meets one that is not.
+std::optional<ServerId> ChooseLeaver(const Cluster& cluster, ShardId shard) {
+  std::vector<ServerId> servers = cluster.map.ServersOf(shard);
+  std::rotate(servers.begin(), servers.begin() + 1, servers.end() - 1);
+  const auto leaver = std::ranges::find_if(servers, [&](ServerId id) {
+    return cluster.attempt(Slot::Server(id)).has_machine() && cluster.ReplicasWithout(id) > 0;
+  });
+  return leaver == servers.end() ? std::nullopt : std::optional(*leaver);
+}
+
+}  // namespace
+
+Occupancy Occupancy::With(Slot slot) const {
+  Occupancy after = *this;
+  ++after.OfKind(slot);
+  return after;
+}
+
+double Occupancy::Pressure(const Cluster& cluster) const {
+  const double server =
+      std::max(1.0, kServersShare * cluster.job.workers() / cluster.job.servers());
+  return (workers + server * servers) / capacity;
+}
+
+PeerSites::PeerSites(const Cluster& cluster, ServerId server)
+    : cluster_(cluster), attempt_(cluster.attempt(Slot::Server(server))) {
+  for (const ServerId peer : cluster.map.PeersOf(server)) {
+    const pb::AttemptState& attempt = cluster.attempt(Slot::Server(peer));
+    if (attempt.has_machine()) {
+      taken_.push_back(attempt.machine());
+      const MachineView& machine = cluster.machines[attempt.machine()];
+      sheltered_ |= machine.heard && !machine.report.runs_workers();
+    }
+    const auto claimed = ClaimedDisk(cluster, peer);
+    if (claimed && std::ranges::count(taken_, *claimed) == 0) taken_.push_back(*claimed);
+    for (const ShardId shard : cluster.map.ShardsOf(peer)) {
+      for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
+        if (disk.server() == peer && cluster.machines[disk.machine()].HasDisk(peer)) {
+          holding_.push_back(disk.machine());
+        }
+      }
+    }
+  }
+}
+
+bool PeerSites::Excludes(MachineId id) const {
+  return std::ranges::count(taken_, id) > 0 && !cluster_.machines[id].report.whole_cluster();
+}
+
+bool PeerSites::HoldsFiles(MachineId id) const { return std::ranges::count(holding_, id) > 0; }
+
+std::pair<int, int> PeerSites::Near(MachineId id) const {
+  const pb::AgentReport& machine = cluster_.machines[id].report;
+  std::pair<int, int> near;
+  for (const MachineId taken : taken_) {
+    const pb::AgentReport& peer = cluster_.machines[taken].report;
+    near.first += !machine.domain().empty() && peer.domain() == machine.domain() ? 1 : 0;
+    near.second += peer.host() == machine.host() ? 1 : 0;
+  }
+  return near;
+}
+
+bool PeerSites::IsWrongKind(MachineId id) const {
+  return cluster_.map.spread() && cluster_.machines[id].report.runs_workers() != sheltered_;
+}
+
+bool PeerSites::Shelters(MachineId id, Occupancy after) const {
+  return cluster_.map.spread() && !sheltered_ && !IsWrongKind(id) && !after.overloaded();
+}
+
+bool PeerSites::IsWorseKind(MachineId id) const {
+  return IsWrongKind(id) && !IsWrongKind(attempt_.machine());
+}
+
+std::optional<MachineId> Placer::Choose(Slot slot) {
+  return slot.is_server() ? ChooseForServer(slot.id) : ChooseForWorker(slot);
+}
+
+std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
+  if (const auto home = AwaitedDisk(cluster_, server)) return home;
+  if (!speeds_) speeds_.emplace(cluster_);
+  const Slot slot = Slot::Server(server);
+  const PeerSites peers(cluster_, server);
+  if (!layout_) layout_ = PlanLayout(cluster_);
+  if (!layout_->empty() && !peers.Excludes((*layout_)[server])) return (*layout_)[server];
+  const auto cost_of = [&](MachineId id, Occupancy after) {
+    const MachineView& machine = cluster_.machines[id];
+    const bool has_disk = machine.HasDisk(server);
+    const bool stays = has_disk && id == cluster_.servers[server].former_machine;
+    // If only such machines are left, the disk that failed longest ago may have been mended.
+    const bool in_trouble = InTrouble(cluster_, machine);
+    // Once steps are at stake, a machine without workers is worth sharing with one more server.
+    const bool may_share = cluster_.draft.opened() && !machine.report.runs_workers();
+    const bool unfit =
+        peers.IsWrongKind(id) || (cluster_.map.spread() && after.servers > (may_share ? 2 : 1));
+    return std::tuple(peers.HoldsFiles(id), machine.launch_failed[slot.role], in_trouble,
+                      in_trouble ? machine.disk_failed : std::nullopt, FoundSlow(cluster_, machine),
+                      !stays, !has_disk, peers.Near(id), !peers.Shelters(id, after), unfit,
+                      after.overloaded(), after.servers, machine.report.runs_workers(),
+                      machine.hosts_master, UnheardAtLastLoss(cluster_, machine), speeds_->Rank(id),
+                      after.Pressure(cluster_), id);
+  };
+  std::optional<std::invoke_result_t<decltype(cost_of), MachineId, Occupancy>> lowest;
+  std::optional<MachineId> best, sound;
+  for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+    const MachineView& machine = cluster_.machines[id];
+    if (!Accepts(cluster_, machine, slot) || peers.Excludes(id)) continue;
+    const Occupancy after = Occupancy(machine).With(slot);
+    if (!HasRoom(machine, slot, after, needs_) || ArePortsPromised(cluster_, id, after)) continue;
+    if (!sound && IsSound(cluster_, machine)) sound = id;
+    if (const auto cost = cost_of(id, after); !lowest || cost < *lowest) {
+      lowest = cost;
+      best = id;
+    }
+  }
+  if (best && IsSound(cluster_, cluster_.machines[*best])) return best;
+  const std::optional<MachineId> beside = ChooseBesidePeer(server);
+  if (best && !(beside && IsSound(cluster_, cluster_.machines[*beside]))) return best;
+  // From beside a peer it would at once be moved on, since a sound machine is free.
+  return sound ? sound : beside;
+}
+
+// In a small ring every machine may hold a peer, while a shard is down to one machine and cannot
+// commit. The server then joins a peer that lacks that shard. Each shard counts only one of them.
+std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
+  const Slot slot = Slot::Server(server);
+  // A first attempt is in sync from the start, so no shard could leave it out.
+  if (!cluster_.map.PeersMayShare() || cluster_.attempt(slot).number() == 1) return std::nullopt;
+  // With all its servers on one machine, a shard would have none left to place elsewhere.
+  const auto confines_a_shard = [&](const MachineView& machine) {
+    return std::ranges::any_of(cluster_.map.ShardsOf(server), [&](ShardId shard) {
+      return std::ranges::all_of(cluster_.map.ServersOf(shard), [&](ServerId other) {
+        return other == server || cluster_.MachineOf(Slot::Server(other)) == &machine;
+      });
+    });
+  };
+  std::optional<MachineId> best;
+  for (const ShardId shard : cluster_.map.ShardsOf(server)) {
+    const pb::ShardConfig& config = cluster_.config(shard);
+    const ServerId primary = config.primary().server();
+    if (!config.has_primary() || !cluster_.attempt(Slot::Server(primary)).has_machine()) continue;
+    const auto is_second = [&](ServerId other) {
+      return other != primary && cluster_.attempt(Slot::Server(other)).has_machine() &&
+             !cluster_.ShareMachine(other, primary);
+    };
+    if (std::ranges::any_of(cluster_.map.ServersOf(shard), is_second)) continue;
+    for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+      const MachineView& machine = cluster_.machines[id];
+      const auto cost = [&](const MachineView& each) {
+        return std::tuple(!IsSound(cluster_, each), each.servers.size(), !each.HasDisk(server));
+      };
+      if (&machine != cluster_.MachineOf(Slot::Server(primary)) && !machine.servers.empty() &&
+          !confines_a_shard(machine) && Accepts(cluster_, machine, slot) &&
+          HasRoom(machine, slot, Occupancy(machine).With(slot), needs_) &&
+          (!best || cost(machine) < cost(cluster_.machines[*best]))) {
+        best = id;
+      }
+    }
+  }
+  return best;
+}
+
+// The whole job may be waiting for a successor. A machine that is at work has a path to every
+// server, where an idle one's first packets can take seconds. And one that has just reported did
+// not fail together with the last.
+std::optional<Placer::WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
+  const MachineView& machine = cluster_.machines[id];
+  const Occupancy after = Occupancy(machine).With(slot);
+  if (!Accepts(cluster_, machine, slot) || !HasRoom(machine, slot, after, needs_)) return {};
+  const Duration quiet = cluster_.draft.opened() ? cluster_.Silence(machine) : Duration{};
+  return WorkerCost(machine.launch_failed[slot.role], InTrouble(cluster_, machine),
+                    FoundSlow(cluster_, machine), !WorkersFit(machine, after.workers, kShareToJoin),
+                    after.rationed(), !after.rationed() && after.servers > 0,
+                    after.Pressure(cluster_), after.servers > 0, machine.hosts_master, quiet, id);
+}
+
+// A machine's cost changes only when it is chosen, and so is at the top of the queue.
+std::optional<MachineId> Placer::ChooseForWorker(Slot slot) {
+  const auto enqueue = [&](MachineId id) {
+    if (const auto cost = CostForWorker(slot, id)) queue_->push(*cost);
+  };
+  if (!queue_) {
+    queue_.emplace();
+    for (MachineId id = 0; id < cluster_.machines.size(); ++id) enqueue(id);
+  } else if (!queue_->empty()) {
+    const MachineId last = std::get<MachineId>(queue_->top());
+    queue_->pop();
+    enqueue(last);
+  }
+  return queue_->empty() ? std::nullopt : std::optional(std::get<MachineId>(queue_->top()));
+}
+
+bool CanPlace(const Cluster& cluster, Slot slot) {
+  return (slot.is_server() && AwaitedDisk(cluster, slot.id)) ||
+         AnyMachineTakes(cluster, slot, [](const MachineView&) { return true; });
+}
+
+bool HasUntriedMachine(const Cluster& cluster, Slot slot) {
+  return AnyMachineTakes(cluster, slot, [&](const MachineView& machine) {
+    return &machine != cluster.MachineOf(slot) && !machine.launch_failed[slot.role];
+  });
+}
+
+bool IsStranded(const Cluster& cluster) {
+  if (cluster.ending() || cluster.draft.publishing()) return false;
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    const auto reports = [&](ServerId id) { return cluster.Responsive(cluster.servers[id]); };
+    if (!cluster.shard(shard).in_sync_disks().empty() && DisksAtHand(cluster, shard) < 2 &&
+        (!AnyMemberReports(cluster, shard) ||
+         std::ranges::count_if(cluster.map.ServersOf(shard), reports) < 2)) {
+      return true;
+    }
+  }
+  const auto homeless = std::ranges::find_if(cluster.slots, [&](Slot slot) {
+    const pb::AttemptState& attempt = cluster.attempt(slot);
+    return !attempt.has_machine() && !attempt.vacant() &&
+           !(slot.is_server() && cluster.draft.opened());
+  });
+  return homeless != cluster.slots.end() && !CanPlace(cluster, *homeless);
+}
+
+bool CanLeavePeer(const Cluster& cluster, ServerId server) {
+  const pb::Member member = cluster.Newest(server);
+  const auto leaves_it_out = [&](ShardId shard) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    return !Contains(in_sync, member) && std::ranges::any_of(in_sync, [&](const pb::Member& other) {
+      return cluster.ShareMachine(server, other.server());
+    });
+  };
+  return std::ranges::any_of(cluster.map.ShardsOf(server), leaves_it_out) &&
+         AnyMachineTakes(cluster, Slot::Server(server), [&](const MachineView& machine) {
+           return IsSound(cluster, machine) && IsSteady(cluster, machine);
+         });
+}
+
+std::optional<MachineId> WayOutOfConfinement(const Cluster& cluster, ServerId server) {
+  const auto must_leave = [&](ShardId shard) {
+    return IsConfined(cluster, shard) && ChooseLeaver(cluster, shard) == server;
+  };
+  if (std::ranges::none_of(cluster.map.ShardsOf(server), must_leave)) return std::nullopt;
+  const Slot slot = Slot::Server(server);
+  const Needs needs(cluster.job);
+  std::optional<MachineId> best;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const MachineView& machine = cluster.machines[id];
+    if (&machine != cluster.MachineOf(slot) && Accepts(cluster, machine, slot) &&
+        IsSound(cluster, machine) && IsSteady(cluster, machine) &&
+        HasRoom(machine, slot, Occupancy(machine).With(slot), needs) &&
+        (!best || machine.servers.size() < cluster.machines[*best].servers.size())) {
+      best = id;
+    }
+  }
+  return best;
+}
+
+bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot) {
+  const pb::AgentReport& report = machine.report;
+  return (slot.is_server() ? report.runs_servers() : report.runs_workers()) && !report.draining() &&
+         IsPresent(cluster, machine);
+}
+
+// An agent that gives no size for its memory or disk sets no limit.
+bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, const Needs& needs) {
+  const pb::AgentReport& report = machine.report;
+  if (report.whole_cluster()) return true;
+  if (slot.is_server() && after.servers > PortsForServers(report)) return false;
+  if (report.memory_bytes() != 0 &&
+      after.servers * needs.server_memory + after.workers * needs.worker_memory >
+          report.memory_bytes()) {
+    return false;
+  }
+  return !slot.is_server() || report.disk_bytes() == 0 || machine.HasDisk(slot.id) ||
+         after.servers * needs.server_disk <= report.disk_bytes();
+}
+
+bool IsSteady(const Cluster& cluster, const MachineView& machine) {
+  return cluster.clock.Since(machine.steady_since) >= kSurveyInterval;
+}
+
+bool WorkersMostlyWait(const MachineView& machine) {
+  return WorkersFit(machine, machine.workers, kShareToStay);
+}
+
+bool InTrouble(const Cluster& cluster, const MachineView& machine) {
+  if (machine.report.whole_cluster()) return false;
+  return machine.cut_from ||
+         (machine.trouble && cluster.clock.Since(*machine.trouble) < kTroubleLasts);
+}
+
+std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server) {
+  const auto claimed = ClaimedDisk(cluster, server);
+  if (!claimed) return std::nullopt;
+  const MachineView& machine = cluster.machines[*claimed];
+  const auto clashes = [&](ServerId other) {
+    return cluster.map.ArePeers(server, other) && !AreBothAtHome(cluster, server, other, *claimed);
+  };
+  const bool free =
+      machine.report.whole_cluster() || std::ranges::none_of(machine.servers, clashes);
+  return free ? claimed : std::nullopt;
+}
+
+bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server) {
+  const MachineId here = cluster.attempt(Slot::Server(server)).machine();
+  if (cluster.machines[here].report.whole_cluster() || ClaimedDisk(cluster, server) == here) {
+    return false;
+  }
+  return std::ranges::any_of(cluster.map.PeersOf(server), [&](ServerId peer) {
+    return ClaimedDisk(cluster, peer) == here && !cluster.ShareMachine(server, peer) &&
+           !AreBothAtHome(cluster, peer, server, here);
+  });
+}
+
+bool FoundSlow(const Cluster& cluster, const MachineView& machine) {
+  return machine.found_slow && cluster.clock.Since(*machine.found_slow) < kSlownessLasts;
+}
+
+std::vector<MachineId> SpareMachines(const Cluster& cluster, Slot slot) {
+  const auto peers = slot.is_server() ? std::optional(PeerSites(cluster, slot.id)) : std::nullopt;
+  const Needs needs(cluster.job);
+  std::vector<MachineId> spares;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const MachineView& machine = cluster.machines[id];
+    const Occupancy after = Occupancy(machine).With(slot);
+    if (Accepts(cluster, machine, slot) && &machine != cluster.MachineOf(slot) &&
+        !after.overloaded() && machine.servers.empty() &&
+        !(peers && (peers->Excludes(id) || peers->IsWorseKind(id))) &&
+        !InTrouble(cluster, machine) && IsSteady(cluster, machine) &&
+        HasRoom(machine, slot, after, needs)) {
+      spares.push_back(id);
+    }
+  }
+  const MachineSpeeds speeds(cluster);
+  std::ranges::stable_sort(spares, {}, [&](MachineId id) {
+    const MachineView& machine = cluster.machines[id];
+    return std::tuple(FoundSlow(cluster, machine), machine.hosts_master, speeds.Rank(id),
+                      Occupancy(machine).With(slot).Pressure(cluster));
+  });
+  return spares;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,124 @@
+// Chooses machines for attempts that have none.
+#pragma once
+
+#include <queue>
+#include <tuple>
+
+#include "core/master/judgement/machine_speeds.h"
+#include "core/master/sizing.h"
+#include "core/master/state/cluster.h"
+
+namespace nightjar {
+
+// What runs on a machine.
+struct Occupancy {
+  explicit Occupancy(const MachineView& machine)
+      : workers(machine.workers),
+        servers(static_cast<uint32_t>(machine.servers.size())),
+        cores(machine.cores()),
+        capacity(machine.capacity()) {}
+
+  uint32_t& OfKind(Slot slot) { return slot.is_server() ? servers : workers; }
+  Occupancy With(Slot slot) const;
+  uint32_t processes() const { return workers + servers; }
+  bool overloaded() const { return processes() > cores; }
+  // Each process gets less than a core's time, for lack of cores or of quota.
+  bool rationed() const { return processes() > capacity; }
+  // An estimate of the work for each core, in workers.
+  double Pressure(const Cluster& cluster) const;
+
+  uint32_t workers;
+  uint32_t servers;
+  uint32_t cores;
+  double capacity;
+};
+
+// Where the other replicas of a server's shards are.
+class PeerSites {
+ public:
+  PeerSites(const Cluster& cluster, ServerId server);
+
+  // A peer runs there, or a shard needs it to.
+  bool Excludes(MachineId id) const;
+  // It has a peer's files that a shard may yet need.
+  bool HoldsFiles(MachineId id) const;
+  // How many of the peers are in its failure domain, and on its host.
+  std::pair<int, int> Near(MachineId id) const;
+  // Workers' machines are the likeliest to be preempted together. So a shard with spread replicas
+  // keeps one on a machine that runs no workers, and leaves the other such machines to other
+  // shards.
+  bool IsWrongKind(MachineId id) const;
+  // No peer is on a machine without workers, and this is one with a core for the server.
+  bool Shelters(MachineId id, Occupancy after) const;
+  // A move there would trade the right kind of machine for the wrong one.
+  bool IsWorseKind(MachineId id) const;
+
+ private:
+  const Cluster& cluster_;
+  const pb::AttemptState& attempt_;
+  bool sheltered_ = false;  // A peer is on a machine that runs no workers.
+  std::vector<MachineId> taken_;
+  std::vector<MachineId> holding_;
+};
+
+// Places many attempts in a row, without a search of all machines for each worker. Servers come
+// first, and between calls nothing may change but that the last choice is assigned.
+class Placer {
+ public:
+  explicit Placer(const Cluster& cluster) : cluster_(cluster) {}
+
+  // The best machine for the slot, if any may take it.
+  std::optional<MachineId> Choose(Slot slot);
+
+ private:
+  using WorkerCost = std::tuple<std::optional<Moment>, bool, bool, bool, bool, bool, double, bool,
+                                bool, Duration, MachineId>;
+
+  std::optional<MachineId> ChooseForServer(ServerId server);
+  std::optional<MachineId> ChooseBesidePeer(ServerId server) const;
+  std::optional<MachineId> ChooseForWorker(Slot slot);
+  std::optional<WorkerCost> CostForWorker(Slot slot, MachineId id) const;
+
+  const Cluster& cluster_;
+  const Needs needs_{cluster_.job};
+  std::optional<MachineSpeeds> speeds_;
+  std::optional<std::vector<MachineId>> layout_;
+  std::optional<std::priority_queue<WorkerCost, std::vector<WorkerCost>, std::greater<>>> queue_;
+};
+
+// Whether any machine may take one more attempt of this slot now. Workers are all alike.
+bool CanPlace(const Cluster& cluster, Slot slot);
+// Whether a machine besides its own may, on which no launch has failed.
+bool HasUntriedMachine(const Cluster& cluster, Slot slot);
+// The job cannot go on with the machines that this master hears.
+bool IsStranded(const Cluster& cluster);
+// It is left out of one of its shards, because its machine runs another server of that shard, and
+// a sound machine without a peer would take it.
+bool CanLeavePeer(const Cluster& cluster, ServerId server);
+// Where the server should go, if a shard is confined to its machine and only its move can end that.
+std::optional<MachineId> WayOutOfConfinement(const Cluster& cluster, ServerId server);
+
+// The machine reports, is not draining, and runs that role.
+bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot);
+// It has the memory and disk for `after`, which includes the slot.
+bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, const Needs& needs);
+// It has reported steadily for long enough that healthy work may move there.
+bool IsSteady(const Cluster& cluster, const MachineView& machine);
+// It runs only workers, and they wait so much that sharing its cores costs them nothing.
+bool WorkersMostlyWait(const MachineView& machine);
+
+// The machine whose replica of this server's files a shard without a primary is waiting for, if
+// that machine is back.
+std::optional<MachineId> AwaitedDisk(const Cluster& cluster, ServerId server);
+// Whether this running server keeps a peer from such a machine.
+bool BlocksAwaitedDisk(const Cluster& cluster, ServerId server);
+
+// Other machines with a free core and no server, to which a slow attempt could move, best first.
+// Those that were found slow themselves come last, since that verdict may have been wrong.
+std::vector<MachineId> SpareMachines(const Cluster& cluster, Slot slot);
+
+// An attempt there has lately set the job's pace.
+bool FoundSlow(const Cluster& cluster, const MachineView& machine);
+bool InTrouble(const Cluster& cluster, const MachineView& machine);
+
+}  // namespace nightjar

@@ -1,0 +1,349 @@
+#include "core/master/judgement/progress.h"
+
+#include <absl/strings/str_format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/master/judgement/placement.h"
+
+namespace nightjar {
+namespace {
+
+constexpr int kTimesUsual = 2;
+// A hang and an honestly long step look alike until the step ends. So many attempts in a row are
+// cut off in time to keep the promise; only after that is the work taken to be long.
+constexpr uint32_t kHangsInARow = 3;
+// Work that honestly takes long is remembered for this many times its length. Start-up does not
+// get faster as a job goes on, so that is remembered for good.
+constexpr int kForgetting = 100;
+constexpr int kNeverForgetting = 1'000'000;
+// An attempt that has saved fewer steps has yet to show that its steps are short.
+constexpr uint64_t kFirstSteps = 3;
+// One task alone loads the previous model, so it has no peers to be compared with.
+constexpr Duration kUsualComparison = 2 * kPromise;
+
+// A successor is on trial until it saves a step, or shows that it only waits for the others: at the
+// staleness bound, it can save none while they hang. In scoring, the trial goes with the split.
+bool IsOnTrial(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  if (slot.is_server()) return attempt.stalls() > 0;
+  const WorkerView& worker = cluster.workers[slot.id];
+  if (worker.sent.scoring) return cluster.observed.scoring_stalls.contains(*worker.sent.scoring);
+  if (attempt.stalls() == 0) return false;
+  if (cluster.task(slot.id).done()) return attempt.has_machine() && !worker.report.joined();
+  return !(worker.heard && worker.report.joined() && worker.report.waiting() &&
+           Millis(worker.report.waited_ms()) >= kStallLimit / 2);
+}
+
+// Computing may honestly take minutes, but storage that gives nothing for as long has failed.
+bool AwaitsStorage(Stall::Activity activity) {
+  return activity == Stall::kReading || activity == Stall::kSync;
+}
+
+// It shows progress piece by piece. But one piece may be a first contact with remote storage.
+bool ComesInPieces(Stall::Activity activity) {
+  return activity == Stall::kLoading || activity == Stall::kExport;
+}
+
+bool IsUsersWork(const pb::JobSpec& job, Stall::Activity activity) {
+  return job.model() == pb::JobSpec::CUSTOM && !AwaitsStorage(activity);
+}
+
+// Its disk is slow, but finishes one write after another. A successor would get the same disk, and
+// a shard has no two quick replicas that could commit meanwhile.
+bool IsSlowButNeeded(const Cluster& cluster, ServerId id, const Stall& stall) {
+  if ((stall.activity != Stall::kSync && stall.activity != Stall::kLoading) ||
+      !WritesSlowly(cluster.servers[id]) || stall.lasted >= kPromise) {
+    return false;
+  }
+  const auto needs_it = [&](ShardId shard) {
+    const auto stands_in = [&](const pb::Member& member) {
+      return cluster.Usable(shard, member) && !WritesSlowly(cluster.servers[member.server()]);
+    };
+    return std::ranges::count_if(cluster.config(shard).in_sync(), stands_in) < 2;
+  };
+  return std::ranges::any_of(cluster.map.ShardsOf(id), needs_it) &&
+         !HasUntriedMachine(cluster, Slot::Server(id));
+}
+
+}  // namespace
+
+Duration HangLimit(uint32_t stalls) {
+  if (stalls >= kHangsInARow) return kPromise * (4 << 2 * std::min(stalls - kHangsInARow, 7U));
+  return std::array{kStallLimit, (kStallLimit + kOneFault) / 2, kUnprovenStallLimit}[stalls];
+}
+
+Duration CrowdingAllowance(const MachineView& machine) {
+  if (machine.load() <= machine.cores()) return {};
+  return std::min(kCrowdingPerProcess * (machine.load() - machine.cores()) / machine.cores(),
+                  kMostCrowding);
+}
+
+bool HangsOnWorkingDisk(const ServerView& server) {
+  return server.disk_answered && server.last_heard - *server.disk_answered >= kDiskBacklog;
+}
+
+Progress::Progress(const Cluster& cluster)
+    : cluster_(cluster), watches_(cluster.slots.size()), recurring_step_(kForgetting) {
+  // Only a user's own program may be slow in ways that nothing shows yet.
+  for (const auto activity : {Stall::kStarting, Stall::kReading, Stall::kStep, Stall::kSync}) {
+    if (!IsUsersWork(cluster.job, activity)) Learn(activity, {});
+  }
+  peers_[Stall::kComparing].usual.emplace(kNeverForgetting).Observe({}, kUsualComparison);
+  const pb::StepLengths& known = cluster.draft.step_lengths();
+  if (known.usual_seconds() > 0) Learn(Stall::kStep, 1s * known.usual_seconds());
+  recurring_step_.Observe(cluster.clock.now(), 1s * known.recurring_seconds());
+}
+
+pb::StepLengths Progress::step_lengths() const {
+  const auto seconds = [&](const RecentMaximum& longest) {
+    const Duration length = longest.At(cluster_.clock.now());
+    return kTimesUsual * length > kStallLimit ? std::lround(Seconds(length)) : 0;
+  };
+  pb::StepLengths lengths;
+  lengths.set_usual_seconds(seconds(peers_[Stall::kStep].usual.value_or(RecentMaximum())));
+  lengths.set_recurring_seconds(seconds(recurring_step_));
+  return lengths;
+}
+
+size_t Progress::IndexOf(Slot slot) const {
+  return slot.id + (slot.is_server() ? 0 : cluster_.servers.size());
+}
+
+void Progress::Learn(Stall::Activity activity, Duration lasted) {
+  // A shard that is empty says nothing of the others.
+  if (activity == Stall::kLoading || activity == Stall::kFollowing) return;
+  const Moment now = cluster_.clock.now();
+  Peers& peers = peers_[activity];
+  if (!peers.usual)
+    peers.usual.emplace(activity == Stall::kStarting ? kNeverForgetting : kForgetting);
+  if (!AwaitsStorage(activity)) return peers.usual->Observe(now, lasted);
+  // A wait for storage is usual only if it comes again. Waits that overlap are one outage.
+  const Duration earlier = peers.longest_wait.At(now);
+  if (now - lasted >= peers.longest_wait.observed_at()) {
+    peers.usual->Observe(now, std::min({lasted, earlier, kUnprovenStallLimit / kTimesUsual}));
+  }
+  peers.longest_wait.Observe(now, lasted);
+}
+
+// Steps that overlap may have had one cause, and a warm-up comes again only with a new process.
+void Progress::LearnStep(Duration lasted, bool warms_up) {
+  const Moment now = cluster_.clock.now();
+  const std::optional<RecentMaximum>& longest = peers_[Stall::kStep].usual;
+  if (!longest || lasted > std::max(kStallLimit, kTimesUsual * longest->At(now))) {
+    novel_step_ended_ = now;
+  } else if (!warms_up && now - lasted + kStallLimit / 2 >= novel_step_ended_) {
+    recurring_step_.Observe(now, lasted);
+  }
+}
+
+void Progress::CountCuts(TaskIndex task, bool was_cut) {
+  const auto found = cuts_.find(task);
+  if (found == cuts_.end() && !was_cut) return;
+  const Observations& observed = cluster_.observed;
+  const auto place = observed.task_places.find(task);
+  if (place == observed.task_places.end()) return;  // The job has no input.
+  const WorkerView& worker = cluster_.workers[task];
+  const bool has_worked =
+      worker.heard && observed.task_advanced[task] - worker.first_heard >= kPromise;
+  if (found != cuts_.end() && (found->second.place != place->second || has_worked))
+    cuts_.erase(found);
+  if (was_cut) ++cuts_.try_emplace(task, Cuts{place->second}).first->second.count;
+}
+
+// How often the attempt's work has been cut off, also in other tasks.
+uint32_t Progress::TriesOf(Slot slot) const {
+  uint32_t tries = cluster_.attempt(slot).stalls();
+  if (slot.is_server()) return tries;
+  // A few steps that leave the cursor alone may be work on a batch, or only catch up with the other
+  // tasks on the way to the same long step. So a cut with those before it counts as half a try.
+  if (const auto cuts = cuts_.find(slot.id); cuts != cuts_.end())
+    tries = std::max(tries, cuts->second.count / 2);
+  const std::optional<uint32_t>& scoring = cluster_.workers[slot.id].sent.scoring;
+  const auto& stalls = cluster_.observed.scoring_stalls;
+  const auto split = scoring ? stalls.find(*scoring) : stalls.end();
+  return split == stalls.end() ? tries : std::max(tries, split->second);
+}
+
+uint64_t Progress::StepsOfAttempt(Slot slot, const Watch& watch) const {
+  const pb::WorkerReport& report = cluster_.workers[slot.id].report;
+  const uint64_t saved = report.saved_steps();
+  return saved -
+         std::min(saved, std::max(watch.first_step.value_or(saved), report.seeking_steps()));
+}
+
+void Progress::Follow(Slot slot) {
+  const pb::AttemptState& attempt = cluster_.attempt(slot);
+  const ProcessView& view = cluster_.view(slot);
+  const Watch before = watches_[IndexOf(slot)];
+  Watch& now = watches_[IndexOf(slot)] = {.attempt = attempt.number(),
+                                          .stalls = attempt.stalls(),
+                                          .stall = StallOf(cluster_, slot),
+                                          .on_trial = IsOnTrial(cluster_, slot)};
+  now.has_work =
+      slot.is_server() || !cluster_.task(slot.id).done() || cluster_.workers[slot.id].sent.scoring;
+  if (before.on_trial && before.has_work && !now.on_trial && now.stalls <= before.stalls)
+    cured_at_[slot.role] = cluster_.clock.now();
+  if (!slot.is_server()) CountCuts(slot.id, before.attempt != 0 && now.stalls > before.stalls);
+  if (before.attempt == now.attempt) now.first_step = before.first_step;
+  if (!slot.is_server() && !now.first_step && cluster_.workers[slot.id].report.joined())
+    now.first_step = cluster_.workers[slot.id].report.saved_steps();
+  now.warms_up = !slot.is_server() && attempt.stalls() == 0 && StepsOfAttempt(slot, now) == 0;
+  const bool was_stalled = before.stall && before.attempt == now.attempt;
+  const bool goes_on = was_stalled && now.stall && now.stall->activity == before.stall->activity &&
+                       now.stall->lasted >= before.stall->lasted;
+  if (now.stall) {
+    const Contact& witness =
+        view.heard ? static_cast<const Contact&>(view) : *cluster_.MachineOf(slot);
+    now.heard = witness.last_heard;
+    const Moment since = std::max(witness.steady_since, goes_on ? before.heard : Moment{});
+    now.witnessed = std::min(now.stall->lasted, (goes_on ? before.witnessed : Duration{}) +
+                                                    std::max(Duration{}, now.heard - since));
+  }
+  if (!was_stalled || goes_on || !view.heard) return;
+  const Stall::Activity activity = before.stall->activity;
+  // Only a start that this master ordered was timed from its beginning.
+  if (activity == Stall::kStarting && view.launched_on == 0) return;
+  // It has lost the lead, and its export still hangs.
+  if (activity == Stall::kExport && OutlastsCutExport(cluster_, slot.id)) return;
+  // It went on for some time after the last report of it.
+  const Duration lasted =
+      before.witnessed + std::min(before.witnessed, Millis(cluster_.job.report_interval_ms()));
+  if (activity == Stall::kStep) LearnStep(lasted, before.warms_up);
+  Learn(activity, lasted);
+}
+
+void Progress::Survey() {
+  at_work_ = {};
+  for (Peers& peers : peers_) peers = {peers.usual, peers.longest_wait, 0, {}};
+  for (const Slot slot : cluster_.slots) {
+    Follow(slot);
+    const Watch& watch = watches_[IndexOf(slot)];
+    // At a slow pace, those that have lately reported are a sample of all.
+    const ProcessView& view = cluster_.view(slot);
+    if (!watch.stall || (view.slack > Duration{} && !cluster_.IsFresh(view))) continue;
+    ++at_work_[slot.role];
+    if (!slot.is_server() && cluster_.task(slot.id).steps() > 0) Learn(Stall::kStep, {});
+    if (watch.stall->lasted < kStallLimit / 2) continue;
+    Peers& peers = peers_[watch.stall->activity];
+    ++peers.stalled;
+    if (!peers.probe) peers.probe = slot;
+  }
+  // An attempt on trial stays the probe, or an outage would have them all replaced in turn.
+  for (const Slot slot : cluster_.slots) {
+    if (!watches_[IndexOf(slot)].on_trial) continue;
+    for (Peers& peers : peers_) {
+      if (peers.probe && peers.probe->role == slot.role) peers.probe = slot;
+    }
+  }
+}
+
+// Verdicts in series share one deadline, or their limits would add up to more than the promise.
+bool Progress::IsPastDeadline(Slot slot) const {
+  if (!cluster_.resumed && cluster_.draft.summary().attempts_replaced() == 0) return false;
+  const std::vector<Moment>& advanced = cluster_.observed.task_advanced;
+  const Moment since = slot.is_server() ? std::ranges::max(advanced) : advanced[slot.id];
+  return cluster_.phase() != pb::JobStatus::EXPORTING &&
+         cluster_.clock.Since(since) >= kSeriesLimit;
+}
+
+// Nearly all are stalled alike, as in an outage of the input's storage, and no replacement has yet
+// been seen to help.
+bool Progress::SharesCause(Slot slot, const Stall& stall) const {
+  if (slot.is_server() && HangsOnWorkingDisk(cluster_.servers[slot.id])) return false;
+  const uint32_t stalled = peers_[stall.activity].stalled;
+  const std::optional<Moment>& cured = cured_at_[slot.role];
+  const bool curable = cured && cluster_.clock.Since(*cured) >= kStallLimit / 2 &&
+                       cluster_.clock.Since(*cured) + kStallLimit < stall.lasted;
+  const Slot probe = peers_[stall.activity].probe.value_or(slot);
+  const Watch& tried = watches_[IndexOf(probe)];
+  const bool restarting =
+      tried.on_trial && (!tried.stall || tried.stall->activity != stall.activity ||
+                         tried.stall->lasted < kStallLimit / 2);
+  const size_t at_work =
+      stall.activity == Stall::kExport ? cluster_.shards.size() : at_work_[slot.role];
+  return stalled >= 2 && size_t{3} * (stalled + (restarting ? 1 : 0)) > 2 * at_work && !curable;
+}
+
+// Every attempt stands on one ladder of limits. Each predecessor that hung at the same point puts
+// it a rung higher, and the less there is to go by, the higher it starts.
+Duration Progress::LeastLimit(Slot slot, Stall::Activity activity, bool urgent) const {
+  // An export passes to another server with the lead, so its tries are counted for the whole job.
+  const uint32_t tries =
+      activity == Stall::kExport ? cluster_.observed.export_stalls : TriesOf(slot);
+  if (urgent && tries < kHangsInARow && IsPastDeadline(slot)) return {};
+  constexpr uint32_t kUnproven = kHangsInARow - 1;  // The last rung within the promise.
+  // A user's own work that was cut off once may simply be longer than any seen so far.
+  const bool has_usual =
+      peers_[activity].usual && (tries == 0 || !IsUsersWork(cluster_.job, activity));
+  const uint32_t first = !urgent                   ? kUnproven
+                         : ComesInPieces(activity) ? 1
+                         : has_usual               ? 0
+                                                   : kUnproven;
+  return HangLimit(std::max(first, AwaitsStorage(activity) ? std::min(tries, kUnproven) : tries));
+}
+
+Duration Progress::Limit(Slot slot, const Watch& watch, bool urgent) const {
+  const ListeningClock& clock = cluster_.clock;
+  const Peers& peers = peers_[watch.stall->activity];
+  const Duration usual = peers.usual ? peers.usual->At(clock.now()) : Duration{};
+  const Duration least = LeastLimit(slot, watch.stall->activity, urgent);
+  // Late reports hint at a busy cluster, which cannot explain why a later write has finished. Past
+  // the deadline, the promise leaves no time for the hint.
+  const bool overtaken = slot.is_server() && HangsOnWorkingDisk(cluster_.servers[slot.id]);
+  const Duration lateness = overtaken || least == Duration{} ? Duration{} : clock.lateness();
+  // An outage does not end for everybody at the same moment.
+  const bool in_outage = clock.Since(peers.longest_wait.observed_at()) < watch.witnessed;
+  // The higher rungs already use all that the promise leaves, so lateness does not add to them.
+  return std::max({std::max(kStallLimit, kTimesUsual * usual) + 2 * lateness, least,
+                   in_outage ? peers.longest_wait.At(clock.now()) + kStallLimit : Duration{}}) +
+         CrowdingAllowance(*cluster_.MachineOf(slot));
+}
+
+// The built-in trainers compute or read all through a step. A user's program may instead wait for
+// something of its own, and is believed once steps have taken that long more than once.
+bool Progress::IsIdleTooLong(Slot slot, const Watch& watch) const {
+  if (watch.stall->activity != Stall::kStep) return false;
+  Duration limit = kIdleLimit;
+  if (IsUsersWork(cluster_.job, Stall::kStep)) {
+    if (TriesOf(slot) > 0 || StepsOfAttempt(slot, watch) < kFirstSteps) return false;
+    limit = std::max(limit, kTimesUsual * recurring_step_.At(cluster_.clock.now()));
+  }
+  return std::min(watch.witnessed, Millis(cluster_.workers[slot.id].report.idle_ms())) >=
+         limit + CrowdingAllowance(*cluster_.MachineOf(slot));
+}
+
+std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
+  const Watch& watch = watches_[IndexOf(slot)];
+  if (watch.witnessed < kStallLimit) return std::nullopt;
+  const Stall::Activity activity = watch.stall->activity;
+  const bool common = SharesCause(slot, *watch.stall);
+  // A server's successor can show nothing while its peers are hung, so servers have no probe.
+  if (common && !slot.is_server() && peers_[activity].probe != slot) return std::nullopt;
+  if (slot.is_server() && IsSlowButNeeded(cluster_, slot.id, *watch.stall)) return std::nullopt;
+  // Exports are cut off one at a time, since the fault may be in the storage that all write to.
+  const bool exports = activity == Stall::kExport;
+  const Observations& observed = cluster_.observed;
+  if (exports && observed.export_stalls > 0 &&
+      cluster_.clock.Since(observed.last_export_stall) < HangLimit(observed.export_stalls)) {
+    return std::nullopt;
+  }
+  if (watch.witnessed < Limit(slot, watch, (awaited || exports) && !common) &&
+      !IsIdleTooLong(slot, watch)) {
+    return std::nullopt;
+  }
+  // A part has been finished since the last was cut off, so those that hung with it go together.
+  // A shard's last replica first gives the others time to come back.
+  const bool follows =
+      exports && observed.export_stalls == 0 && OutlastsCutExport(cluster_, slot.id);
+  const bool is_last = follows && cluster_.ReplicasWithout(slot.id) == 0;
+  if (is_last && cluster_.clock.Since(observed.last_export_stall) < kOneFault) return std::nullopt;
+  return Verdict{
+      .cause = activity == Stall::kSync ? pb::Replacement::DISK_FAILED : pb::Replacement::HUNG,
+      .detail = absl::StrFormat("%s after %.1f s", Describe(activity), Seconds(watch.witnessed)),
+      .stalled = watch.witnessed,
+      .in_export = exports && (!follows || is_last)};
+}
+
+}  // namespace nightjar

@@ -1,0 +1,306 @@
+#include "core/master/judgement/replacement.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+#include "core/master/judgement/placement.h"
+#include "core/master/judgement/relief.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kCrashLimit = 4;
+constexpr uint32_t kRunningServerCrashLimit = 7;  // With delays between them: 15 s in all.
+constexpr uint32_t kKillsByChance = 3;            // So many in a row may be preemptions.
+constexpr uint32_t kKillsAtFullPace = 30;
+constexpr Duration kSameWave = 500ms;
+constexpr Duration kGatherFor = 1s;
+constexpr Duration kGatherPerProcess = 5ms;
+constexpr Duration kLongestGather = 8s;
+
+std::optional<Verdict> FailedReplica(const ServerView& server) {
+  for (const pb::ReplicaReport& replica : server.report.replicas()) {
+    if (replica.state() != pb::ReplicaReport::FAILED) continue;
+    return Verdict{pb::Replacement::DISK_FAILED, absl::StrCat("its copy of shard ", replica.shard(),
+                                                              " failed: ", replica.error())};
+  }
+  return std::nullopt;
+}
+
+// A job that has trained waits for a disk to be freed, as it would for an absent one.
+bool ShardsCanSpare(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    return in_sync.size() - (Contains(in_sync, cluster.Newest(server)) ? 1 : 0) >= 2 ||
+           (cluster.draft.opened() &&
+            cluster.clock.Since(cluster.shards[shard].last_commit) < kGoneForGood);
+  });
+}
+
+bool APeerCanBePlaced(const Cluster& cluster, ServerId server) {
+  return std::ranges::any_of(cluster.map.PeersOf(server), [&](ServerId peer) {
+    const Slot slot = Slot::Server(peer);
+    return !cluster.attempt(slot).has_machine() && CanPlace(cluster, slot);
+  });
+}
+
+// Whether the disks at hand could lead the shard without its silent replicas.
+bool EnoughDisksAreBack(const Cluster& cluster, ShardId shard) {
+  const pb::ShardState& state = cluster.shard(shard);
+  const auto is_back = [&](const pb::ReplicaDisk& disk) {
+    return cluster.Responsive(cluster.machines[disk.machine()]);
+  };
+  const auto restarted = [&](const pb::ReplicaDisk& disk) {
+    const auto is_away = [&](const pb::ReplicaDisk& twin) { return !is_back(twin); };
+    return is_back(disk) && (!Contains(state.config().in_sync(), cluster.Newest(disk.server())) ||
+                             AnyTwin(cluster, shard, disk, is_away));
+  };
+  const auto withdrawn = [&](const pb::ReplicaDisk& disk) {
+    return cluster.IsWithdrawn(shard, disk.server());
+  };
+  const bool one_may_do = state.has_commit_bound() || !cluster.draft.opened() ||
+                          std::ranges::any_of(state.in_sync_disks(), withdrawn) ||
+                          std::ranges::all_of(cluster.draft.tasks(), &pb::TaskState::done) ||
+                          std::ranges::all_of(state.in_sync_disks(), is_back);
+  return std::ranges::any_of(state.in_sync_disks(), restarted) &&
+         (one_may_do || DisksAtHand(cluster, shard) >= 2);
+}
+
+// Whether giving up this silent server would let a shard recover from another disk.
+bool AnotherDiskIsBack(const Cluster& cluster, ServerId server) {
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    if (!Contains(in_sync, cluster.Newest(server)) || AnyMemberReports(cluster, shard)) continue;
+    if (cluster.shard(shard).in_sync_disks().empty() || EnoughDisksAreBack(cluster, shard))
+      return true;
+  }
+  return false;
+}
+
+// Before a job opens, agents that all reconnect are arriving again. Later, that must not hold up
+// the successors of lost processes.
+Moment ArrivalOf(const Cluster& cluster, const MachineView& machine) {
+  return cluster.draft.opened() ? machine.first_heard : machine.steady_since;
+}
+
+Decision Move(const char* why, std::optional<MachineId> to = std::nullopt) {
+  return {{pb::Replacement::MOVED, why}, to};
+}
+
+// Where a move leaves a shard one running replica, the files that stay behind must be able to stand
+// in for it, which takes a commit bound. So the server first leaves the in-sync set, and runs on as
+// a witness until the other replica has reported that bound.
+std::optional<Decision> MoveOnceProven(const Cluster& cluster, ServerId server, const char* why,
+                                       std::optional<MachineId> to = std::nullopt) {
+  Decision decision = Move(why, to);
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    if (in_sync.size() == 2 && Contains(in_sync, cluster.Newest(server))) {
+      // Until then, the server's log may lack the entry that opens this term.
+      const pb::ReplicaReport* primary = cluster.ReportInEpoch(shard);
+      if (primary == nullptr || !primary->serving()) return std::nullopt;
+      decision.withdraws = true;
+    } else if (cluster.IsWithdrawn(shard, server) && !cluster.shard(shard).has_commit_bound()) {
+      decision.withdraws = true;
+    }
+  }
+  return decision;
+}
+
+// Its move gives a shard one more machine, but stops those that have only two replicas for as long
+// as the copying takes. So it waits for whatever else could give them a third.
+std::optional<Decision> LeavePeer(const Cluster& cluster, ServerId server) {
+  if (!cluster.map.PeersMayShare() || cluster.servers[server].whole_since) return std::nullopt;
+  const auto is_joining = [&](const pb::Member& member) {
+    return member.server() != server && cluster.Responsive(cluster.servers[member.server()]);
+  };
+  bool is_needed = false;
+  for (const ShardId shard : cluster.map.ShardsOf(server)) {
+    const pb::ShardConfig& config = cluster.config(shard);
+    if (!config.has_primary() || std::ranges::any_of(config.joining(), is_joining))
+      return std::nullopt;
+    is_needed |= config.in_sync_size() < 2;
+  }
+  if ((is_needed || IsWorthCopying(cluster, server)) && CanLeavePeer(cluster, server) &&
+      !APeerCanBePlaced(cluster, server)) {
+    return MoveOnceProven(cluster, server,
+                          "it shares its machine with a peer, and another is free");
+  }
+  const auto to = is_needed ? WayOutOfConfinement(cluster, server) : std::nullopt;
+  if (!to) return std::nullopt;
+  return MoveOnceProven(cluster, server, "a shard has servers only on this machine", to);
+}
+
+}  // namespace
+
+std::optional<Decision> DecideOnServer(const Cluster& cluster, const Liveness& liveness,
+                                       ServerId id) {
+  const Slot slot = Slot::Server(id);
+  const MachineView* machine = cluster.MachineOf(slot);
+  if (machine == nullptr) return std::nullopt;
+  const ServerView& server = cluster.servers[id];
+  const uint32_t others = cluster.ReplicasWithout(id);
+  if (const auto verdict = liveness.Judge(slot)) {
+    // A shard's last replica is worth more silent than gone, unless another disk can stand in.
+    // One that has never told its address holds nothing.
+    const bool dispensable =
+        verdict->certain || others > 0 || cluster.server(id).address().empty() ||
+        verdict->cause == pb::Replacement::STOPPED || verdict->stalled >= kLastReplicaLimit ||
+        (verdict->stalled > Duration{} && HangsOnWorkingDisk(server)) ||
+        (cluster.clock.Since(server.last_heard) >= kLastReplicaLimit &&
+         AnotherDiskIsBack(cluster, id));
+    if (dispensable) return Decision{*verdict};
+    if (verdict->stalled == Duration{}) return std::nullopt;
+  }
+  if (const auto verdict = FailedReplica(server); verdict && others > 0) return Decision{*verdict};
+  const auto disk = AwaitedDisk(cluster, id);
+  if (disk && &cluster.machines[*disk] != machine &&
+      (others > 0 || !APeerCanBePlaced(cluster, id))) {
+    // The machine is named now, since the move may take down another shard that wants it back.
+    return Move("a shard needs its earlier disk", disk);
+  }
+  if (others == 0) return std::nullopt;
+  if (BlocksAwaitedDisk(cluster, id)) return Move("a peer needs its earlier disk on this machine");
+  // A shard that waits for this disk comes before the drain.
+  if (disk) return std::nullopt;
+  if (!machine->report.draining()) return LeavePeer(cluster, id);
+  // Machines are preempted in waves, so the others must show that they have outlived this notice.
+  const uint32_t alive = cluster.ReplicasWithout(id, machine->draining_since + kSameWave);
+  if (alive >= std::min(2U, cluster.job.replicas() - 1) && CanPlace(cluster, slot)) {
+    return MoveOnceProven(cluster, id, "its machine is draining");
+  }
+  return std::nullopt;
+}
+
+std::optional<Decision> DecideOnWorker(const Cluster& cluster, const Liveness& liveness,
+                                       TaskIndex id, bool workers_can_be_placed) {
+  const Slot slot = Slot::Worker(id);
+  const MachineView* machine = cluster.MachineOf(slot);
+  if (machine == nullptr) return std::nullopt;
+  if (const auto verdict = liveness.Judge(slot)) return Decision{*verdict};
+  if (machine->report.draining() && (cluster.task(id).done() || workers_can_be_placed)) {
+    return Move("its machine is draining");
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> FindOtherRelease(const Cluster& cluster, ServerId id) {
+  for (const pb::ReplicaReport& replica : cluster.servers[id].report.replicas()) {
+    if (!replica.other_release() || replica.shard() >= cluster.shards.size() ||
+        cluster.config(replica.shard()).has_primary()) {
+      continue;
+    }
+    return absl::StrCat("another release wrote shard ", replica.shard(), " on ",
+                        cluster.HostOf(Slot::Server(id)), ": ", replica.error(),
+                        ". Resume the job with that release, or start over with --fresh");
+  }
+  return std::nullopt;
+}
+
+bool StartsWithout(const Cluster& cluster, ServerId id) {
+  const auto has_servers = [](const MachineView& machine) { return !machine.servers.empty(); };
+  return cluster.attempt(Slot::Server(id)).number() == 1 && cluster.clock.now() >= kOneFault &&
+         std::ranges::any_of(cluster.machines, has_servers);
+}
+
+bool AgentsAreStillArriving(const Cluster& cluster) {
+  size_t cores = 0;
+  size_t worker_cores = 0;
+  size_t server_machines = 0;
+  size_t machines = 0;
+  Moment last_arrival{};
+  for (const MachineView& machine : cluster.machines) {
+    if (!cluster.Responsive(machine)) continue;
+    if (machine.report.whole_cluster()) return false;
+    ++machines;
+    cores += machine.cores();
+    if (machine.report.runs_workers()) worker_cores += machine.cores();
+    if (machine.report.runs_servers()) ++server_machines;
+    last_arrival = std::max(last_arrival, ArrivalOf(cluster, machine));
+  }
+  const Duration quiet = cluster.clock.Since(last_arrival);
+  const auto processes = static_cast<int>(cluster.slots.size());
+  // Servers that start on one machine move apart later, so known agents are worth a longer wait.
+  if (!cluster.draft.opened() && machines < cluster.expected_agents &&
+      server_machines < cluster.servers.size() && quiet < kLongestGather) {
+    return true;
+  }
+  const bool enough = cores >= cluster.slots.size() && server_machines >= cluster.servers.size() &&
+                      worker_cores >= cluster.workers.size();
+  const bool nearly_all =
+      cluster.expected_agents > 0 && 10 * machines >= size_t{9} * cluster.expected_agents;
+  // Among thousands, stragglers keep coming, and the job waits for the successors meanwhile.
+  if (nearly_all && cluster.draft.opened() && cluster.clock.now() >= kLongestGather) return false;
+  const Duration wait = nearly_all
+                            ? kGatherFor
+                            : std::min(kGatherFor + kGatherPerProcess * processes, kLongestGather);
+  // A job that has run may have more agents by now than it was submitted to.
+  const bool all = nearly_all && machines >= cluster.expected_agents && !cluster.draft.opened();
+  return machines == 0 || quiet < (enough || all ? kTick : wait);
+}
+
+bool ServersAgentsHaveArrived(const Cluster& cluster) {
+  size_t machines = 0;
+  size_t without_workers = 0;
+  Moment last_arrival{};
+  for (const MachineView& machine : cluster.machines) {
+    if (!cluster.Responsive(machine) || !machine.report.runs_servers()) continue;
+    ++machines;
+    if (machine.report.runs_workers()) continue;
+    ++without_workers;
+    last_arrival = std::max(last_arrival, ArrivalOf(cluster, machine));
+  }
+  // A server that has run before may be wanted where its disk is.
+  return !cluster.draft.opened() && machines >= cluster.servers.size() &&
+         without_workers >= cluster.shards.size() && cluster.clock.Since(last_arrival) >= kTick;
+}
+
+Duration LaunchDelay(const Cluster& cluster, Slot slot) {
+  // It is killed wherever it goes, and each try leaves a log.
+  if (cluster.attempt(slot).kills() > kKillsAtFullPace) return 1s;
+  const uint32_t crashes = cluster.attempt(slot).crashes();
+  const bool starting = cluster.draft.summary().state() == pb::JobStatus::STARTING;
+  if (!slot.is_server() || crashes < (starting ? kCrashLimit : 3)) return {};
+  return 1s * (1 << std::min(crashes - 3, 3U));
+}
+
+bool IsOwnFault(const Cluster& cluster, Slot slot, const Verdict& verdict) {
+  // A failed launch is the machine's fault, until there is no other to try. A server is also sent
+  // back to such a machine if a shard needs its disk.
+  if (verdict.never_ran) {
+    return !HasUntriedMachine(cluster, slot) ||
+           (slot.is_server() && cluster.MachineOf(slot)->launch_failed[slot.role]);
+  }
+  return verdict.cause == pb::Replacement::CRASHED || verdict.cause == pb::Replacement::DISK_FAILED;
+}
+
+bool BlamesMachine(const Cluster& cluster, Slot slot, const Verdict& verdict) {
+  // A program that crashes twice in one place may do better in another. Once is enough to fail a
+  // machine's trial.
+  if (verdict.cause == pb::Replacement::CRASHED)
+    return cluster.attempt(slot).crashes() >= 2 || verdict.never_ran ||
+           cluster.MachineOf(slot)->trouble;
+  if (verdict.cause == pb::Replacement::KILLED)
+    return cluster.attempt(slot).kills() > kKillsByChance;
+  // Its disk has just taken the agent's write, and holds replicas that its shards may need.
+  if (slot.is_server() && cluster.attempt(slot).stalls() == 0 && verdict.stalled > Duration{} &&
+      cluster.servers[slot.id].disk_answered) {
+    return false;
+  }
+  return verdict.cause == pb::Replacement::DISK_FAILED || verdict.cause == pb::Replacement::HUNG ||
+         verdict.cause == pb::Replacement::UNREACHABLE ||
+         verdict.cause == pb::Replacement::SILENT || verdict.cause == pb::Replacement::NOT_STARTED;
+}
+
+bool CrashedTooOften(const Cluster& cluster, Slot slot, const Verdict& verdict) {
+  const bool started = cluster.phase() != pb::JobStatus::STARTING;
+  const uint32_t limit = slot.is_server() && started ? kRunningServerCrashLimit : kCrashLimit;
+  // A bad disk costs the job one replica, and no more.
+  const bool bad_machine =
+      verdict.cause == pb::Replacement::DISK_FAILED || (slot.is_server() && verdict.never_ran);
+  return cluster.attempt(slot).crashes() >= limit &&
+         !(bad_machine && ShardsCanSpare(cluster, slot.id));
+}
+
+}  // namespace nightjar

@@ -1,0 +1,91 @@
+// The master's state machine: a job's control plane, from the first launch to the published model.
+// Agents and status queries connect to it; it opens no connection itself. Servers and workers talk
+// to it through their agents.
+//
+//   state/      What it has decided and heard, the transitions that change that, and its outbox.
+//   safety/     What may be saved, promoted, fenced, granted or published. A mistake here loses
+//   data. judgement/  Who seems dead or slow, and where work should go. A mistake here costs only
+//   time. reporting/  What users see.
+//
+// Judgement and reporting get only the constant view, Cluster, and return their conclusions.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "core/protocol/master_state.pb.h"
+#include "core/protocol/pace.h"
+#include "core/protocol/ports.h"
+
+namespace nightjar {
+
+struct MasterSetup {
+  pb::JobSpec job;
+  pb::InputPlan plan;
+  std::optional<pb::MasterState> saved;  // What the store holds; nothing for a new job.
+  std::string host;
+  uint32_t pid = 0;
+  uint32_t attempt = 0;  // The master takes this number or the last saved one plus 1, if higher.
+  uint32_t agents = 0;   // How many there were when it was submitted. 0 if unknown.
+  uint32_t run = 0;      // As in CurrentJob.
+  Duration job_age{};    // How long ago the job was submitted.
+  // The simulator lowers this, so that its small clusters report as seldom as large ones.
+  uint32_t reports_per_second = kOtherReportsPerSecond;
+};
+
+// What the master needs besides the network. Each `done` runs later, on the master's thread, and
+// is followed by a Poll. The host drops callbacks that would outlive the master.
+class MasterHost {
+ public:
+  virtual ~MasterHost() = default;
+  // Replaces the stored state, provided that this master still leads. The host retries until it
+  // knows; `saved` is false if another master has taken over. One save is in flight at a time,
+  // and one starts at least every second, so the store's revision is the master's heartbeat.
+  // `state` stays valid and unchanged until `done`.
+  virtual void Save(const pb::MasterState& state, std::function<void(bool saved)> done) = 0;
+  // Writes the manifest and the report. A later master may repeat the call with the same parts.
+  // An error fails the job with that message. AlreadyExists means that the input repeats rows.
+  virtual void Publish(const pb::Publication& publication,
+                       std::function<void(absl::Status)> done) = 0;
+  // Changes whenever a call to storage gets somewhere.
+  virtual Time LastStorageProgress() const { return {}; }
+  // False while what carries the agents' frames is silent, so that their silence means nothing.
+  virtual bool HearsAgents(Time /*now*/) const { return true; }
+  // Before each save: whether the job needs machines that this master does not hear.
+  virtual void SetStranded(bool /*stranded*/) {}
+};
+
+class Master : public Node {
+ public:
+  // Refuses a saved state of another version or another job. The ports must outlive the master.
+  static absl::StatusOr<std::unique_ptr<Master>> Create(MasterSetup setup, Network& network,
+                                                        MasterHost& host);
+
+  // What a StatusQuery and a Cancel frame do, for callers in the same process, who then Poll.
+  // `answer` runs after a save that starts after this call; never, if this master is deposed.
+  virtual void QueryStatus(std::function<void(const pb::JobStatus&)> answer) = 0;
+  virtual void Cancel() = 0;
+  virtual void Fail(const std::string& cause) = 0;
+  // Ends the job with the outcome of a publication that its saved state does not know of.
+  virtual void Conclude(const absl::Status& outcome) = 0;
+
+  // Another master has taken over. This one sends nothing more, and its process should exit.
+  virtual bool deposed() const = 0;
+  // Its Publish has hung, and that is saved. Its process should exit, for a new master to try.
+  virtual bool hung() const = 0;
+  // Set once the job's end is saved. By then every connected agent has been sent Dismiss with
+  // job_ended. The master goes on answering queries and dismissing latecomers.
+  virtual const std::optional<pb::JobStatus>& outcome() const = 0;
+};
+
+inline bool HasEnded(pb::JobStatus::State state) { return state >= pb::JobStatus::SUCCEEDED; }
+
+// The status that a stored state shows, without the live details that only its master knows.
+pb::JobStatus DescribeJob(const pb::MasterState& state);
+
+// Makes a cancelled or failed job's state fit to be resumed by a new master.
+void ReopenJob(pb::MasterState& state);
+
+}  // namespace nightjar

@@ -1,0 +1,261 @@
+// Answers "why is my job stalled?", from the deepest cause outwards.
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "core/master/judgement/placement.h"
+#include "core/master/reporting/status.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kNoticeable = 2s;
+constexpr Duration kLongerThanAStep = 5s;
+
+std::string Where(const Cluster& cluster, Slot slot) {
+  const std::string host = cluster.HostOf(slot);
+  return host.empty() ? slot.Name() : absl::StrCat(slot.Name(), " on ", host);
+}
+
+std::string NeedsMachine(const Cluster& cluster, Slot slot) {
+  const auto agents = std::ranges::count_if(cluster.machines, [&](const MachineView& machine) {
+    return cluster.Responsive(machine) && !machine.report.draining();
+  });
+  if (CanPlace(cluster, slot)) return absl::StrCat(slot.Name(), " is about to be placed");
+  if (!slot.is_server()) {
+    return absl::StrFormat("%s needs a machine that runs workers and has memory free (agents: %d)",
+                           slot.Name(), agents);
+  }
+  return absl::StrFormat(
+      "%s needs a machine with %d MiB of memory, four times that of disk, a port, and no other "
+      "copy of its "
+      "shards (agents: %d, copies of each shard: %d)",
+      slot.Name(), (Needs(cluster.job).server_memory >> 20) + 1, agents, cluster.job.replicas());
+}
+
+// What keeps this attempt from working, if the master can see anything.
+std::string Hindrance(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  const ProcessView& view = cluster.view(slot);
+  if (!attempt.has_machine()) {
+    const std::string failure = CanPlace(cluster, slot) ? LastFailure(cluster, slot) : "";
+    return failure.empty() ? NeedsMachine(cluster, slot) : failure;
+  }
+  if (attempt.needs_fence()) return absl::StrCat(slot.Name(), " is being replaced");
+  if (cluster.Responsive(view)) return "";
+  if (!view.heard && !cluster.resumed) return absl::StrCat(Where(cluster, slot), " is starting");
+  return absl::StrFormat("%s has been silent for %.0f s", Where(cluster, slot),
+                         Seconds(cluster.clock.Since(view.last_heard)));
+}
+
+// What keeps this server out of the shard's in-sync set.
+std::string Absence(const Cluster& cluster, ShardId shard, ServerId server) {
+  const Slot slot = Slot::Server(server);
+  if (std::string hindrance = Hindrance(cluster, slot); !hindrance.empty()) return hindrance;
+  if (!cluster.Usable(shard, cluster.Newest(server))) {
+    return absl::StrCat("the disk of ", Where(cluster, slot), " has failed");
+  }
+  if (cluster.IsWithdrawn(shard, server)) return Where(cluster, slot) + " is about to move";
+  if (!Contains(cluster.config(shard).joining(), cluster.Newest(server))) {
+    return Where(cluster, slot) + " shares that machine with another copy, until one is free";
+  }
+  std::string text = Where(cluster, slot) + " is catching up";
+  const pb::ReplicaReport* report = cluster.PrimaryReport(shard);
+  if (report == nullptr) return text;
+  for (const pb::CatchUp& joiner : report->catch_up()) {
+    if (joiner.member().server() != server) continue;
+    if (joiner.bytes_left() > 0)
+      absl::StrAppend(&text, ", with ", (joiner.bytes_left() >> 20) + 1, " MiB to go");
+    if (joiner.slows_training()) text += ", and training yields to it";
+  }
+  return text;
+}
+
+std::string ShardProblem(const Cluster& cluster, ShardId shard) {
+  const pb::ShardConfig& config = cluster.config(shard);
+  if (!config.has_primary()) return "has no primary: " + cluster.shards[shard].recovery.obstacle;
+  const pb::ReplicaReport* replica = cluster.PrimaryReport(shard);
+  const bool commits = replica != nullptr && replica->serving() && config.in_sync_size() >= 2 &&
+                       Millis(replica->commit_wait_ms()) < kNoticeable;
+  if (commits && cluster.Responsive(cluster.servers[config.primary().server()])) return "";
+  for (const pb::Member& member : config.in_sync()) {
+    const std::string hindrance = Hindrance(cluster, Slot::Server(member.server()));
+    if (hindrance.empty()) continue;
+    const bool needed = cluster.draft.opened() && !cluster.shard(shard).has_commit_bound() &&
+                        !AnyMemberReports(cluster, shard) && DisksAtHand(cluster, shard) == 1;
+    return absl::StrCat(
+        "cannot commit: ", hindrance,
+        needed ? "; one disk alone may be out of date, so it waits for a second" : "");
+  }
+  if (config.in_sync_size() < 2) {
+    std::string hindrance = "no other copy is usable";
+    for (const pb::Member& member : config.joining()) {
+      const Slot slot = Slot::Server(member.server());
+      hindrance = Hindrance(cluster, slot);
+      if (hindrance.empty()) return "has one copy while " + Where(cluster, slot) + " catches up";
+    }
+    return "has only one copy: " + hindrance;
+  }
+  if (replica == nullptr || replica->lagging().empty() || !cluster.IsCurrent(replica->lagging(0))) {
+    return "is waiting for its primary to take over";
+  }
+  return absl::StrFormat("has waited %.0f s for %s to sync",
+                         Seconds(Millis(replica->commit_wait_ms())),
+                         Where(cluster, Slot::Server(replica->lagging(0).server())));
+}
+
+std::string TaskProblem(const Cluster& cluster, TaskIndex id) {
+  if (cluster.task(id).done()) return "";
+  const Slot slot = Slot::Worker(id);
+  if (std::string hindrance = Hindrance(cluster, slot); !hindrance.empty()) return hindrance;
+  const pb::WorkerReport& report = cluster.workers[id].report;
+  const Duration unaided = Millis(report.unaided_ms());
+  if (report.seeking_steps() > 0 && report.seeking_steps() >= report.saved_steps() &&
+      unaided >= kLongerThanAStep) {
+    return absl::StrFormat("%s has been reading input for %.0f s, to find its place",
+                           Where(cluster, slot), Seconds(unaided));
+  }
+  for (const pb::ShardWait& wait : report.shard_waits()) {
+    if (Millis(wait.ms()) < kNoticeable) continue;
+    return absl::StrFormat("%s has had no answer from shard %d for %.0f s", Where(cluster, slot),
+                           wait.shard(), Seconds(Millis(wait.ms())));
+  }
+  return "";
+}
+
+std::string Straggler(const Cluster& cluster) {
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    const pb::ReplicaReport* replica = cluster.PrimaryReport(shard);
+    const Duration idle = cluster.clock.Since(cluster.shards[shard].active);
+    if (replica == nullptr || replica->holding_tasks().empty() || idle < cluster.clock.patience() ||
+        replica->holding_tasks(0) >= cluster.workers.size()) {
+      continue;
+    }
+    return absl::StrFormat("reads have waited %.0f s at the staleness bound for %s, which is alive",
+                           Seconds(idle), Where(cluster, Slot::Worker(replica->holding_tasks(0))));
+  }
+  return "";
+}
+
+// No read waits at the bound when every task is held up, as by an outage of the input's storage.
+std::string Standstill(const Cluster& cluster) {
+  Duration idle = Duration::max();
+  for (const ShardView& shard : cluster.shards) {
+    idle = std::min(idle, cluster.clock.Since(shard.active));
+  }
+  for (TaskIndex id = 0; id < cluster.workers.size() && idle >= kLongerThanAStep; ++id) {
+    const pb::WorkerReport& report = cluster.workers[id].report;
+    if (cluster.task(id).done() || !report.joined()) continue;
+    if (report.waiting() && !report.awaits_input()) continue;
+    // Before the first step, the shards' idle time includes their loading.
+    if (cluster.draft.summary().rows_trained() == 0 &&
+        Millis(report.unaided_ms()) < kLongerThanAStep)
+      continue;
+    return absl::StrFormat(
+        "no task has taken a step for %.0f s; %s is %s", Seconds(idle),
+        Where(cluster, Slot::Worker(id)),
+        report.awaits_input() ? "waiting for input" : "reading input or computing");
+  }
+  return "";
+}
+
+// A first attempt that is merely taking its time to start.
+bool IsComingUp(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  if (attempt.number() > 1 || cluster.view(slot).heard || cluster.resumed) return false;
+  return attempt.has_machine() || CanPlace(cluster, slot);
+}
+
+// Nothing if more is wrong than that the servers need time.
+std::optional<std::string> DescribeLoading(const Cluster& cluster) {
+  std::vector<Slot> pending;
+  for (ServerId server = 0; server < cluster.servers.size(); ++server) {
+    const Slot slot = Slot::Server(server);
+    bool loading = IsComingUp(cluster, slot);
+    if (!loading && !Hindrance(cluster, slot).empty()) return Hindrance(cluster, slot);
+    for (const pb::ReplicaReport& replica : cluster.servers[server].report.replicas()) {
+      if (replica.state() == pb::ReplicaReport::FAILED) return std::nullopt;
+      loading |= replica.state() == pb::ReplicaReport::LOADING;
+    }
+    if (loading) pending.push_back(slot);
+  }
+  if (!pending.empty()) {
+    return absl::StrFormat("%d of %d servers are ready; %s is loading",
+                           cluster.servers.size() - pending.size(), cluster.servers.size(),
+                           Where(cluster, pending[0]));
+  }
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    if (!cluster.config(shard).has_primary()) return std::nullopt;
+  }
+  return "the servers have loaded, and are connecting to each other";
+}
+
+}  // namespace
+
+std::string LastFailure(const Cluster& cluster, Slot slot) {
+  const pb::AttemptState& attempt = cluster.attempt(slot);
+  if (attempt.crashes() < 2) return "";
+  for (const pb::Replacement& entry : cluster.draft.summary().timeline()) {
+    const pb::ProcessId& ended = entry.process();
+    if (ended.role() == slot.role && ended.id() == slot.id &&
+        ended.attempt() + 1 == attempt.number()) {
+      return absl::StrCat(slot.Name(), " keeps failing, last on ", entry.host(), ": ",
+                          entry.detail());
+    }
+  }
+  return "";
+}
+
+std::string ExplainShortage(const Cluster& cluster, ShardId shard) {
+  std::vector<std::string> absences;
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
+    if (Contains(cluster.config(shard).in_sync(), cluster.Newest(server))) continue;
+    absences.push_back(Absence(cluster, shard, server));
+  }
+  if (absences.empty()) return "";
+  return absl::StrFormat("shard %d has %d of %d copies: %s", shard.value(),
+                         cluster.job.replicas() - absences.size(), cluster.job.replicas(),
+                         absl::StrJoin(absences, "; "));
+}
+
+std::string ExplainStall(const Cluster& cluster) {
+  if (cluster.draft.publishing()) {
+    const Duration idle = cluster.clock.Since(cluster.observed.publishing_advanced);
+    if (idle < kNoticeable) return "";
+    return absl::StrFormat("the master is publishing the model, and has waited %.0f s for storage",
+                           Seconds(idle));
+  }
+  if (IsLoading(cluster)) {
+    if (std::optional<std::string> loading = DescribeLoading(cluster)) return *loading;
+  }
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    const std::string problem = ShardProblem(cluster, shard);
+    if (!problem.empty()) return absl::StrCat("shard ", shard, " ", problem);
+  }
+  for (ShardId shard = 0; shard < cluster.shards.size(); ++shard) {
+    const pb::ReplicaReport* replica = cluster.PrimaryReport(shard);
+    if (replica == nullptr || Millis(replica->export_wait_ms()) < kNoticeable) continue;
+    return absl::StrFormat("%s is exporting shard %d, and has waited %.0f s for storage",
+                           Where(cluster, Slot::Server(cluster.config(shard).primary().server())),
+                           shard.value(), Seconds(Millis(replica->export_wait_ms())));
+  }
+  size_t coming = 0;
+  for (TaskIndex id = 0; id < cluster.workers.size(); ++id) {
+    if (cluster.draft.summary().rows_trained() == 0 && IsComingUp(cluster, Slot::Worker(id))) {
+      ++coming;
+    } else if (std::string problem = TaskProblem(cluster, id); !problem.empty()) {
+      return problem;
+    }
+  }
+  if (cluster.phase() == pb::JobStatus::STARTING) {
+    return absl::StrFormat("the servers are ready, and %d of %d workers have started",
+                           cluster.workers.size() - coming, cluster.workers.size());
+  }
+  if (coming > 0) return "";
+  const std::string straggler = Straggler(cluster);
+  return straggler.empty() ? Standstill(cluster) : straggler;
+}
+
+}  // namespace nightjar

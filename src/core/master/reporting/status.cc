@@ -1,0 +1,194 @@
+#include "core/master/reporting/status.h"
+
+#include <algorithm>
+#include "core/protocol/trained_weight.h"
+
+namespace nightjar {
+namespace {
+
+constexpr int kMostSamples = 240;
+constexpr double kLeastSampleGap = 0.4;
+constexpr double kRateSeconds = 3;
+
+pb::ProcessStatus DescribeAttempt(const pb::MasterState& state, Slot slot) {
+  const pb::AttemptState& attempt = AttemptIn(state, slot);
+  pb::ProcessStatus process;
+  process.set_id(slot.id);
+  process.set_attempt(attempt.shown());
+  if (!MayLaunch(attempt)) return process;
+  process.set_host(state.machines(static_cast<int>(attempt.machine())).host());
+  if (!HasEnded(state.summary().state())) process.set_pid(attempt.pid());
+  return process;
+}
+
+pb::ShardStatus DescribeShard(const pb::MasterState& state, const pb::ShardConfig& config) {
+  pb::ShardStatus shard;
+  shard.set_id(config.shard());
+  shard.set_epoch(config.epoch());
+  if (config.has_primary()) shard.set_primary(config.primary().server());
+  // A new master leaves a configuration as it is until it has heard from that shard.
+  for (const pb::Member& member : config.in_sync()) {
+    if (AttemptIn(state, Slot::Server(member.server())).number() == member.attempt()) {
+      shard.add_in_sync(member.server());
+    }
+  }
+  for (const pb::Member& member : config.joining()) shard.add_joining(member.server());
+  return shard;
+}
+
+void AddToHistory(const pb::Sample& sample, pb::JobStatus& summary) {
+  auto& history = *summary.mutable_history();
+  if (!history.empty()) {
+    const double span = sample.seconds() - history[0].seconds();
+    const double gap = sample.seconds() - history.rbegin()->seconds();
+    if (gap < std::max(kLeastSampleGap, span / kMostSamples)) return;
+  }
+  if (history.size() == kMostSamples) {
+    // Drop the sample that leaves the smallest gap.
+    const auto gap_without = [&](int i) {
+      return history[i + 1].seconds() - history[i - 1].seconds();
+    };
+    int spare = 1;
+    for (int i = 2; i + 1 < history.size(); ++i) {
+      if (gap_without(i) < gap_without(spare)) spare = i;
+    }
+    history.DeleteSubrange(spare, 1);
+  }
+  *history.Add() = sample;
+}
+
+}  // namespace
+
+pb::JobStatus DescribeJob(const pb::MasterState& state) {
+  pb::JobStatus status = state.summary();
+  for (const pb::ServerState& server : state.servers()) {
+    const Slot slot = Slot::Server(static_cast<ServerId>(status.servers_size()));
+    pb::ProcessStatus& process = *status.add_servers() = DescribeAttempt(state, slot);
+    process.set_state_dir(server.state_dir());
+  }
+  for (const pb::TaskState& task : state.tasks()) {
+    const Slot slot = Slot::Worker(static_cast<TaskIndex>(status.tasks_size()));
+    pb::ProcessStatus& process = *status.add_tasks() = DescribeAttempt(state, slot);
+    process.set_finished(task.retired());
+    process.set_steps(task.steps());
+    *process.mutable_clocks() = task.clocks();
+  }
+  for (const pb::ShardState& shard : state.shards()) {
+    const pb::ShardStatus& described = *status.add_shards() = DescribeShard(state, shard.config());
+    if (std::cmp_less(described.in_sync_size(), state.replicas())) {
+      status.set_degraded_shards(status.degraded_shards() + 1);
+    }
+  }
+  return status;
+}
+
+pb::JobStatus DescribeLive(const Cluster& cluster) {
+  pb::JobStatus status = DescribeJob(cluster.saved());
+  if (HasEnded(status.state())) return status;
+  status.set_explanation(ExplainStall(cluster));
+  if (const auto& setter = cluster.observed.pace_setter) {
+    pb::PaceSetter& shown = *status.mutable_pace_setter();
+    *shown.mutable_process() =
+        setter->slot.Process(AttemptIn(cluster.saved(), setter->slot).shown());
+    shown.set_host(cluster.HostOf(setter->slot));
+    shown.set_detail(setter->evidence);
+  }
+  status.mutable_step_times()->Add(cluster.observed.step_times.begin(),
+                                   cluster.observed.step_times.end());
+  for (pb::ProcessStatus& task : *status.mutable_tasks()) {
+    const WorkerView& worker = cluster.workers[task.id()];
+    task.set_waiting(worker.report.waiting());
+    if (worker.steps.value() > 0 && !task.finished()) {
+      const double working = std::max(1 - worker.waiting.value(), 0.0);
+      task.set_work_ms_per_step(1000 * working / worker.steps.value());
+    }
+    if (const MachineView* machine = cluster.MachineOf(Slot::Worker(task.id()))) {
+      status.set_task_report_ms(
+          std::max(status.task_report_ms(), ToMilliseconds(machine->interval)));
+    }
+  }
+  for (pb::ProcessStatus& server : *status.mutable_servers()) {
+    server.set_queued_bytes(cluster.servers[server.id()].report.queued_bytes());
+  }
+  for (pb::ShardStatus& shard : *status.mutable_shards()) {
+    if (std::string shortage = ExplainShortage(cluster, shard.id());
+        !shortage.empty() && !IsLoading(cluster)) {
+      status.add_short_shards(std::move(shortage));
+    }
+    const pb::ReplicaReport* replica = cluster.PrimaryReport(shard.id());
+    if (replica == nullptr) continue;
+    shard.set_serving(replica->serving() && shard.in_sync_size() >= 2);
+    shard.set_commit_wait_ms(replica->commit_wait_ms());
+    shard.set_parked_reads(replica->parked_reads());
+    shard.set_keys_per_second(cluster.shards[shard.id()].keys_per_second);
+  }
+  return status;
+}
+
+pb::JobStatus Chronicle::Update(double saved_share) {
+  pb::JobStatus summary = cluster_.draft.summary();
+  double cpu_seconds = cluster_.draft.past_cpu_seconds();
+  for (const auto& machine : cluster_.draft.machines()) cpu_seconds += machine.cpu_seconds();
+  summary.set_cpu_seconds(std::max(summary.cpu_seconds(), cpu_seconds));
+  if (HasEnded(cluster_.saved().summary().state())) return summary;
+  summary.set_seconds(std::max(summary.seconds(), cluster_.observed.seconds));
+
+  // Splits give exact but coarse bounds, and the estimated rows fill in between them.
+  const double epochs = std::max(cluster_.job.epochs(), 1U);
+  const double in_hand =
+      cluster_.job.workers() / std::max(cluster_.plan.train_size() * epochs, 1.0);
+  const double expected = static_cast<double>(cluster_.plan.estimated_rows()) * epochs;
+  const auto seen = static_cast<double>(summary.rows_trained() + summary.rows_skipped());
+  const double share =
+      std::clamp(expected > 0 ? seen / expected : 0, saved_share, saved_share + in_hand);
+  // Workers report their splits before the servers report the rows in them.
+  if (seen > 0 || expected == 0)
+    summary.set_progress(std::max(summary.progress(), std::min(share, 0.999)));
+
+  // Workers time their own waits, but none may be left to do so.
+  uint64_t steps = summary.rows_trained();
+  for (const pb::TaskState& task : cluster_.draft.tasks()) steps += task.steps();
+  const bool advanced = std::exchange(steps_, steps) != steps;
+  if (advanced_ && summary.state() == pb::JobStatus::RUNNING) {
+    const Duration stall = cluster_.clock.Since(*advanced_) - cluster_.clock.overdue();
+    summary.set_longest_stall_seconds(std::max(summary.longest_stall_seconds(), Seconds(stall)));
+  }
+  if (advanced) advanced_ = cluster_.clock.now();
+  if (summary.state() == pb::JobStatus::STARTING) return summary;
+  // The rows that a new master inherits lack those trained while there was none.
+  if (summary.rows_trained() > 0 && cluster_.observed.rows_counted_at == 0) {
+    summary.set_rows_per_second(0);
+    return summary;
+  }
+
+  // Rows come in reports, so they are dated by the report unless one is overdue.
+  pb::Sample sample;
+  sample.set_seconds(std::max(cluster_.observed.rows_counted_at,
+                              cluster_.observed.seconds - Seconds(cluster_.clock.overdue())));
+  sample.set_rows(summary.rows_trained());
+  sample.set_loss_sum(summary.loss_sum());
+  sample.set_weight(TrainedWeight(summary));
+  UpdateRates(sample, summary);
+  AddToHistory(sample, summary);
+  return summary;
+}
+
+void Chronicle::UpdateRates(const pb::Sample& sample, pb::JobStatus& summary) {
+  if (recent_.empty() || sample.seconds() >= recent_.back().seconds() + kLeastSampleGap) {
+    recent_.push_back(sample);
+  }
+  while (recent_.size() > 1 && sample.seconds() - recent_[1].seconds() >= kRateSeconds) {
+    recent_.pop_front();
+  }
+  const double span = sample.seconds() - recent_.front().seconds();
+  const auto rows = static_cast<double>(sample.rows() - recent_.front().rows());
+  const bool running = summary.state() == pb::JobStatus::RUNNING;
+  summary.set_rows_per_second(running && span >= kLeastSampleGap ? rows / span : 0);
+  summary.clear_seconds_left();
+  if (summary.rows_per_second() > 0 && summary.progress() > 0) {
+    const double rows_left = static_cast<double>(sample.rows()) * (1 / summary.progress() - 1);
+    summary.set_seconds_left(rows_left / summary.rows_per_second());
+  }
+}
+
+}  // namespace nightjar

@@ -1,0 +1,167 @@
+#include "core/master/safety/attempts.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+#include "core/master/judgement/placement.h"
+#include "core/master/judgement/relief.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kServerProvesItself = 3s;
+
+bool InSyncEverywhere(const Cluster& cluster, ServerId server) {
+  return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
+    const Members& in_sync = cluster.config(shard).in_sync();
+    return in_sync.size() >= 2 && Contains(in_sync, cluster.Newest(server));
+  });
+}
+
+}  // namespace
+
+void Attempts::Replace(size_t scorers_wanted) {
+  liveness_.Survey();
+  state_.SetStepLengths(liveness_.step_lengths());
+  for (ServerId id = 0; id < cluster_.servers.size(); ++id) {
+    if (const auto cause = FindOtherRelease(cluster_, id)) return state_.Fail(*cause);
+    TrackWholeness(id);
+    const std::optional<Decision> decision = DecideOnServer(cluster_, liveness_, id);
+    if (decision && decision->withdraws) {
+      state_.Withdraw(id);
+    } else {
+      state_.Reinstate(id);
+      Apply(Slot::Server(id), decision);
+    }
+  }
+  if (!cluster_.StoreIsTrusted()) return;
+  const bool workers_can_be_placed = CanPlace(cluster_, Slot::Worker(0));
+  for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) {
+    Apply(Slot::Worker(id), DecideOnWorker(cluster_, liveness_, id, workers_can_be_placed));
+  }
+  MendLinks();
+  KeepScorers(scorers_wanted);
+  LeaveSlowMachine();
+  if (gathering_) return;
+  for (const PlannedMove& move : rebalancer_.Plan()) {
+    Apply(move.slot, Decision{{pb::Replacement::MOVED, move.evidence}, move.to});
+  }
+}
+
+void Attempts::TrackWholeness(ServerId id) {
+  if (cluster_.MachineOf(Slot::Server(id)) == nullptr) return;
+  const ServerView& server = cluster_.servers[id];
+  state_.SetWhole(id, server.heard && InSyncEverywhere(cluster_, id));
+  if (server.whole_since && cluster_.clock.Since(*server.whole_since) >= kServerProvesItself) {
+    state_.ForgiveCrashes(Slot::Server(id));
+  }
+}
+
+void Attempts::Apply(Slot slot, const std::optional<Decision>& decision) {
+  if (!decision) return;
+  Supersede(slot, decision->verdict);
+  if (decision->move_to) state_.Assign(slot, *decision->move_to);
+}
+
+void Attempts::MendLinks() {
+  // Replacing one server voids the evidence against the others.
+  for (const auto& [slot, verdict] : links_.BlameAmongServers()) {
+    if (cluster_.ReplicasWithout(slot.id) > 0) return Supersede(slot, verdict);
+  }
+  for (const auto& [slot, verdict] : links_.BlameBetweenWorkersAndServers()) {
+    if (!slot.is_server() || cluster_.ReplicasWithout(slot.id) > 0) Supersede(slot, verdict);
+  }
+}
+
+void Attempts::KeepScorers(size_t wanted) {
+  const auto& tasks = cluster_.draft.tasks();
+  auto running = static_cast<size_t>(std::count_if(
+      tasks.begin(), tasks.end(), [](const auto& task) { return !task.attempt().vacant(); }));
+  for (TaskIndex id = 0; id < cluster_.workers.size() && running < wanted; ++id) {
+    if (!cluster_.task(id).attempt().vacant()) continue;
+    state_.NumberNextAttempt(Slot::Worker(id));
+    ++running;
+  }
+}
+
+bool Attempts::AllServersAreWhole() const {
+  return std::ranges::all_of(
+      cluster_.servers, [](const ServerView& server) { return server.whole_since.has_value(); });
+}
+
+void Attempts::LeaveSlowMachine() {
+  if (!pace_.Survey()) return;
+  const std::optional<Laggard> laggard = pace_.laggard();
+  state_.SetPaceSetter(laggard ? std::optional(laggard->who) : std::nullopt);
+  if (!laggard || !laggard->slow_machine) return;
+  const Slot slot = laggard->who.slot;
+  const std::optional<Relief> relief = ChooseRelief(cluster_, *laggard, AllServersAreWhole());
+  if (!relief) return;
+  // The mark on its machine makes a server that stays hand over its lead.
+  state_.NoteSlowMachine(cluster_.attempt(slot).machine(), laggard->share);
+  if (!relief->move_to) return pace_.NoteHandOver();
+  pace_.NoteMove(slot);
+  Apply(slot, Decision{{pb::Replacement::SLOW, laggard->who.evidence}, relief->move_to});
+  for (const TaskIndex task : laggard->neighbours) {
+    const Laggard neighbour{{Slot::Worker(task), laggard->who.evidence}, laggard->share};
+    const std::optional<Relief> place = ChooseRelief(cluster_, neighbour, AllServersAreWhole());
+    if (!place) return;
+    pace_.NoteMove(neighbour.who.slot);
+    Apply(neighbour.who.slot,
+          Decision{{pb::Replacement::SLOW, neighbour.who.evidence}, place->move_to});
+  }
+}
+
+void Attempts::Supersede(Slot slot, const Verdict& verdict) {
+  const pb::AttemptState& attempt = cluster_.attempt(slot);
+  if (!attempt.has_machine()) return;
+  if (IsOwnFault(cluster_, slot, verdict)) {
+    state_.CountCrash(slot);
+    if (CrashedTooOften(cluster_, slot, verdict)) {
+      return state_.Fail(absl::StrCat(slot.Name(), " failed ", attempt.crashes(),
+                                      " times without progress, last on ", cluster_.HostOf(slot),
+                                      ": ", verdict.detail));
+    }
+  }
+  if (verdict.cause == pb::Replacement::KILLED) state_.CountKill(slot);
+  if (verdict.never_ran) state_.NoteFailedLaunch(slot);
+  if (BlamesMachine(cluster_, slot, verdict)) state_.BlameMachine(attempt.machine(), verdict);
+  if (verdict.cause == pb::Replacement::MACHINE_LOST) state_.NoteLostMachine();
+  const bool finished = !slot.is_server() && cluster_.task(slot.id).done();
+  const bool stalled = verdict.stalled > Duration{};
+  if (stalled) state_.CountStall(slot, verdict);
+  if (!finished || stalled) state_.RecordReplacement(slot, verdict);
+  state_.EndAttempt(slot);
+  if (!finished) state_.NumberNextAttempt(slot);
+}
+
+void Attempts::Place() {
+  gathering_ = gathering_ && AgentsAreStillArriving(cluster_);
+  if (gathering_ && !ServersAgentsHaveArrived(cluster_)) return;
+  Placer placer(cluster_);
+  bool servers_placed = true;
+  for (const Slot slot : cluster_.slots) {
+    if (!slot.is_server() && servers_placed) state_.NotePlaced();
+    if (!slot.is_server() && gathering_) return;
+    const pb::AttemptState& attempt = cluster_.attempt(slot);
+    if (attempt.has_machine() || attempt.vacant()) continue;
+    // At the start, workers could use up the memory that a server is still to get.
+    if (!slot.is_server() && !servers_placed && attempt.number() == 1 &&
+        cluster_.draft.shards(0).in_sync_disks().empty()) {
+      return;
+    }
+    if (cluster_.clock.Since(cluster_.view(slot).last_heard) < LaunchDelay(cluster_, slot))
+      continue;
+    if (const auto machine = placer.Choose(slot)) {
+      state_.Assign(slot, *machine);
+    } else if (slot.is_server()) {
+      if (!gathering_ && StartsWithout(cluster_, slot.id)) state_.NumberNextAttempt(slot);
+      servers_placed &= attempt.number() > 1;
+    } else {
+      return;  // Workers are alike, so none of the others fits either.
+    }
+  }
+}
+
+}  // namespace nightjar

@@ -1,0 +1,41 @@
+// Carries out judgement's decisions: ends attempts, and numbers and places their successors.
+#pragma once
+
+#include "core/master/judgement/links.h"
+#include "core/master/judgement/pace.h"
+#include "core/master/judgement/rebalance.h"
+#include "core/master/judgement/replacement.h"
+#include "core/master/state/master_state.h"
+
+namespace nightjar {
+
+class Attempts {
+ public:
+  explicit Attempts(MasterState& state)
+      : state_(state), liveness_(cluster_), links_(cluster_), pace_(cluster_) {}
+
+  // Replaces what must go. `scorers_wanted` workers are kept running after their tasks retire.
+  void Replace(size_t scorers_wanted);
+  // Finds machines for attempts without one. The shards must have been reviewed since Replace.
+  void Place();
+  std::set<MachineId> TakeUnconfirmedLinkEnds() { return links_.TakeUnconfirmed(); }
+
+ private:
+  void TrackWholeness(ServerId id);
+  void MendLinks();
+  void KeepScorers(size_t wanted);
+  void LeaveSlowMachine();
+  bool AllServersAreWhole() const;
+  void Apply(Slot slot, const std::optional<Decision>& decision);
+  void Supersede(Slot slot, const Verdict& verdict);
+
+  MasterState& state_;
+  const Cluster& cluster_ = state_.view();
+  Liveness liveness_;
+  Links links_;
+  PaceSurvey pace_;
+  Rebalancer rebalancer_{cluster_};
+  bool gathering_ = true;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,209 @@
+#include "core/master/safety/finish.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "core/master/judgement/progress.h"
+#include "job/eval_sums.h"
+#include "job/level.h"
+
+namespace nightjar {
+namespace {
+
+constexpr double kRowsWorthStopping = 1e6;  // A smaller job soon ends, with exact counts.
+constexpr double kEstimateMargin = 2;       // The plan's count of rows may be this far too low.
+
+bool Exporting(const pb::MasterState& state) {
+  return state.summary().state() == pb::JobStatus::EXPORTING;
+}
+
+// Only an earlier release exports a part with no shift.
+bool AwaitsLevel(const pb::JobSpec& job, const pb::MasterState& state) {
+  return NeedsLevel(job) && !state.has_bias_shift() &&
+         std::ranges::none_of(state.shards(), &pb::ShardState::has_part);
+}
+
+}  // namespace
+
+Finish::Finish(MasterState& state, Outbox& outbox, MasterHost& host)
+    : state_(state), outbox_(outbox), host_(host), exports_(cluster_.shards.size()) {
+  ListOrders(AwaitsLevel(cluster_.job, cluster_.draft));
+}
+
+// The level sample is scored first, and everything else once the shift is known.
+void Finish::ListOrders(bool level) {
+  sums_.Clear();
+  for (int index = 0; index < cluster_.plan.eval_size(); ++index) {
+    if ((cluster_.plan.eval(index).purpose() == pb::Split::LEVEL) != level) continue;
+    unscored_.insert(static_cast<uint32_t>(index));
+  }
+}
+
+bool Finish::SetLevel() {
+  const pb::ReplicaReport* totals = cluster_.PrimaryReport(0);
+  if (!unscored_.empty() || totals == nullptr || totals->retired_tasks() < cluster_.job.workers()) {
+    return false;
+  }
+  const FinalLevel level = FindLevel(cluster_.job, sums_, *totals);
+  state_.SetLevel(level.bias_shift, level.averages);
+  ListOrders(/*level=*/false);
+  return true;
+}
+
+size_t Finish::ScorersWanted() const { return Exporting(cluster_.draft) ? unscored_.size() : 0; }
+
+void Finish::Review() {
+  const pb::MasterState& draft = cluster_.draft;
+  CheckDamage(false);
+  if (cluster_.ending()) return;
+  if (!Exporting(draft)) {
+    const auto retired = [](const pb::TaskState& task) { return task.retired(); };
+    if (!std::all_of(draft.tasks().begin(), draft.tasks().end(), retired)) return;
+    const auto splits = static_cast<uint64_t>(cluster_.plan.train_size());
+    if (draft.next_split() < splits * cluster_.job.epochs()) {
+      return state_.Fail("every task has finished, but some of the input was never granted");
+    }
+    state_.BeginExport();
+  }
+  if (AwaitsLevel(cluster_.job, draft) && !SetLevel()) return;
+  if (unscored_.empty()) state_.NoteScored();
+  if (!CollectParts() || !TotalsAgree()) return;
+  CheckDamage(true);
+  if (cluster_.ending() || !unscored_.empty()) return;
+  state_.BeginPublishing(sums_);
+}
+
+// Before the end, fails only when the rest of the input could not bring the share down enough.
+void Finish::CheckDamage(bool final) {
+  const pb::JobStatus& summary = cluster_.draft.summary();
+  const auto skipped = static_cast<double>(summary.rows_skipped());
+  const double seen = skipped + static_cast<double>(summary.rows_trained());
+  const double expected = static_cast<double>(cluster_.plan.estimated_rows()) *
+                          std::max(cluster_.job.epochs(), 1U) * kEstimateMargin;
+  const double limit = cluster_.job.input().max_damaged_share();
+  const bool may_be_early = seen <= expected && expected >= kRowsWorthStopping;
+  if ((!final && !may_be_early) || skipped <= limit * (final ? seen : expected)) return;
+  const std::string examples = absl::StrJoin(summary.damaged(), "; ");
+  // A line counts once, however many epochs have met it.
+  const double passes =
+      final ? std::max(cluster_.job.epochs(), 1U)
+            : std::max(seen / static_cast<double>(cluster_.plan.estimated_rows()), 1.0);
+  state_.RefuseInput(absl::StrFormat(
+      "%.0f of %.0f lines are damaged, more than the %g%% allowed%s%s", skipped / passes,
+      seen / passes, 100 * limit, examples.empty() ? "" : ": ", examples));
+}
+
+bool Finish::CollectParts() {
+  bool complete = true;
+  for (ShardId id = 0; id < cluster_.shards.size(); ++id) {
+    const pb::ShardState& shard = cluster_.shard(id);
+    const pb::ReplicaReport* replica = cluster_.PrimaryReport(id);
+    if (!shard.has_part() && replica != nullptr) {
+      if (replica->has_exported()) {
+        state_.KeepPart(id, *replica);
+      } else if (!replica->export_error().empty()) {
+        state_.Fail(
+            absl::StrCat("shard ", id, " could not be exported: ", replica->export_error()));
+      }
+    }
+    complete &= shard.has_part();
+  }
+  return complete;
+}
+
+bool Finish::TotalsAgree() {
+  const pb::JobStatus& summary = cluster_.draft.summary();
+  for (ShardId id = 0; id < cluster_.shards.size(); ++id) {
+    const pb::ShardState& shard = cluster_.shard(id);
+    if (shard.final_rows() == summary.rows_trained() &&
+        shard.final_skipped() == summary.rows_skipped()) {
+      continue;
+    }
+    state_.Fail(absl::StrFormat(
+        "the shards disagree: shard %d has %d rows and %d damaged lines, and others %d and %d", id,
+        shard.final_rows(), shard.final_skipped(), summary.rows_trained(), summary.rows_skipped()));
+    return false;
+  }
+  return true;
+}
+
+void Finish::Send() {
+  if (!Exporting(cluster_.saved()) || cluster_.ending()) return;
+  if (cluster_.saved().publishing()) return Publish();
+  if (!AwaitsLevel(cluster_.job, cluster_.saved())) {
+    OrderExports();
+  } else if (cluster_.draft.has_bias_shift()) {
+    return;  // Every later order carries the shift, so it must be saved first.
+  }
+  OrderScoring();
+}
+
+void Finish::OrderExports() {
+  for (ShardId id = 0; id < exports_.size(); ++id) {
+    if (cluster_.shard(id).has_part() || !exports_[id].Due(cluster_, id)) continue;
+    outbox_.OrderExport(cluster_.RouteToPrimary(id), id);
+  }
+}
+
+void Finish::OrderScoring() {
+  unassigned_ = unscored_;
+  for (const WorkerView& worker : cluster_.workers) {
+    if (worker.sent.scoring) unassigned_.erase(*worker.sent.scoring);
+  }
+  for (TaskIndex id = 0; id < cluster_.workers.size(); ++id) OrderScore(id);
+}
+
+void Finish::OrderScore(TaskIndex id) {
+  const WorkerView& worker = cluster_.workers[id];
+  if (unassigned_.empty() || worker.sent.scoring || !worker.report.joined() ||
+      worker.connection == 0 || worker.greeted_on != worker.connection) {
+    return;
+  }
+  const uint32_t split = unassigned_.extract(unassigned_.begin()).value();
+  state_.NoteScoring(id, split);
+  outbox_.OrderScoring(cluster_.RouteTo(Slot::Worker(id)), split);
+}
+
+void Finish::OnEvalResult(TaskIndex from, const pb::EvalResult& result) {
+  if (!Exporting(cluster_.saved())) return;
+  if (unscored_.erase(result.index()) > 0) {
+    MergeSums(result.sums(), sums_);
+    state_.ForgiveCrashes(Slot::Worker(from));
+  }
+  unassigned_.erase(result.index());
+  if (cluster_.workers[from].sent.scoring == result.index()) state_.NoteScoring(from, std::nullopt);
+  OrderScore(from);
+  if (unscored_.empty()) state_.RequestReview();
+}
+
+void Finish::WatchPublishing() {
+  const Time progress = host_.LastStorageProgress();
+  if (std::exchange(storage_progress_, progress) != progress || !publication_) {
+    state_.NotePublishingAdvanced();
+  }
+  if (cluster_.clock.Since(cluster_.observed.publishing_advanced) >= HangLimit(earlier_stalls_) &&
+      cluster_.draft.publishing_stalls() == earlier_stalls_) {
+    state_.CountPublishingStall();
+  }
+}
+
+bool Finish::publishing_hung() const {
+  return cluster_.draft.publishing() && cluster_.saved().publishing_stalls() > earlier_stalls_;
+}
+
+void Finish::Publish() {
+  if (publication_) return;
+  const pb::MasterState& saved = cluster_.saved();
+  pb::Publication& publication = publication_.emplace();
+  for (const pb::ShardState& shard : saved.shards()) *publication.add_parts() = shard.part();
+  *publication.mutable_eval() = saved.eval();
+  if (saved.has_averages()) *publication.mutable_averages() = saved.averages();
+  *publication.mutable_status() = DescribeJob(saved);
+  host_.Publish(publication,
+                [this](const absl::Status& status) { state_.FinishPublishing(status); });
+}
+
+}  // namespace nightjar

@@ -1,0 +1,148 @@
+#include "core/master/safety/grants.h"
+
+#include <algorithm>
+#include <queue>
+
+namespace nightjar {
+namespace {
+
+constexpr double kSecondsAhead = 15;  // Enough to ride out the master's own restart.
+// A task that slows down trains what it holds late, and old rows undo what was learnt of drift.
+constexpr double kMostOfJob = 0.125;
+constexpr double kMemorySeconds = 10;
+constexpr double kPrior = 0.5;       // Splits credited to every task, so that no pace is zero.
+constexpr uint64_t kLeastHeld = 2;   // One to read, and one to fetch meanwhile.
+constexpr double kGrowth = 8;        // The most splits to hold for each that the task has finished.
+constexpr double kMostShare = 1.25;  // Of an equal one: an early starter only looks fast.
+constexpr uint64_t kMostHeldInAll = 50000;  // Bounds the saved state.
+
+}  // namespace
+
+Grants::Grants(MasterState& state)
+    : state_(state),
+      total_(static_cast<uint64_t>(cluster_.plan.train_size()) *
+             std::max(cluster_.job.epochs(), 1U)),
+      paces_(cluster_.workers.size()) {
+  for (TaskIndex id = 0; id < paces_.size(); ++id) {
+    paces_[id].known = !cluster_.resumed;
+    paces_[id].reading = cluster_.task(id).first_sequence();
+  }
+}
+
+uint64_t Grants::Held(TaskIndex id) const {
+  const uint64_t granted = GrantCount(cluster_.task(id));
+  return granted - std::min(granted, paces_[id].reading);
+}
+
+void Grants::OnReport(TaskIndex id) {
+  const pb::WorkerReport& report = cluster_.workers[id].report;
+  if (!report.joined()) return;
+  if (!faded_) faded_ = cluster_.clock.now();
+  Pace& pace = paces_[id];
+  const uint64_t reading = std::min(report.reading_split(), GrantCount(cluster_.task(id)));
+  if (reading > pace.reading) {
+    if (pace.known) pace.lately += static_cast<double>(reading - pace.reading);
+    pace.reading = reading;
+  }
+  pace.known = pace.asked = true;
+  if (!cluster_.task(id).last() && Held(id) < std::max(kLeastHeld, pace.wanted / 4) &&
+      cluster_.StoreIsTrusted()) {
+    state_.RequestSave();
+  }
+}
+
+void Grants::Fade() {
+  if (!faded_) return;
+  const double elapsed = Seconds(cluster_.clock.Since(*faded_));
+  faded_ = cluster_.clock.now();
+  const double kept = kMemorySeconds / (kMemorySeconds + elapsed);
+  window_seconds_ = (window_seconds_ + elapsed) * kept;
+  for (Pace& pace : paces_) pace.lately *= kept;
+}
+
+Grants::Outlook Grants::Survey() const {
+  Outlook outlook;
+  outlook.outstanding = static_cast<double>(total_ - cluster_.draft.next_split());
+  for (TaskIndex id = 0; id < paces_.size(); ++id) {
+    if (cluster_.task(id).last()) continue;
+    outlook.total_lately += paces_[id].lately + kPrior;
+    outlook.outstanding += static_cast<double>(Held(id));
+    if (++outlook.open_tasks == 1 || paces_[id].lately > paces_[outlook.fastest].lately) {
+      outlook.fastest = id;
+    }
+  }
+  return outlook;
+}
+
+uint64_t Grants::Wanted(TaskIndex id, const Outlook& outlook) const {
+  const double lately = paces_[id].lately;
+  const double total_rate = outlook.total_lately / std::max(window_seconds_, 1e-3);
+  const double seconds_left = outlook.outstanding / total_rate;
+  // A grant cannot be taken back, so the end is dealt in ever smaller portions.
+  const double portion = std::max(seconds_left / 2, 0.9 * seconds_left - 1.5);
+  const double job_seconds = static_cast<double>(total_) / total_rate;
+  const double ahead = std::min({kSecondsAhead, portion, kMostOfJob * job_seconds});
+  const double share =
+      std::min((lately + kPrior) / outlook.total_lately, kMostShare / outlook.open_tasks);
+  // A count of a few splits says little about pace. Whoever reported first would get a long run of
+  // them, and the others would be dealt later ones to train at the same time.
+  const double earned = kLeastHeld + std::min(kGrowth, lately) * lately;
+  const double splits = std::min(ahead * total_rate * share + 1, earned);
+  return std::max(kLeastHeld,
+                  std::min(static_cast<uint64_t>(splits), kMostHeldInAll / paces_.size()));
+}
+
+// Near the end, a slow task would still be on one more split long after the others had finished.
+bool Grants::WouldFinishLate(TaskIndex id, const Outlook& outlook) const {
+  if (id == outlook.fastest) return false;  // Someone must take what is left.
+  const double mean = outlook.total_lately / outlook.open_tasks;
+  const double speed = std::max(paces_[id].lately - kPrior, kPrior) / mean;
+  const double rounds_left = outlook.outstanding / outlook.open_tasks;
+  if (mean < 2 || speed > 0.6 || (Held(id) < kLeastHeld && rounds_left > 16)) return false;
+  return static_cast<double>(Held(id) + 1) / speed > rounds_left;
+}
+
+void Grants::Deal() {
+  const pb::MasterState& draft = cluster_.draft;
+  if (!cluster_.StoreIsTrusted() || cluster_.ending()) return;
+  Fade();
+  const Outlook outlook = Survey();
+  // Each split goes to the task that will reach it soonest, which keeps training in file order.
+  using Turn = std::pair<double, TaskIndex>;
+  std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;
+  const auto queue = [&](TaskIndex id) {
+    if (Held(id) >= paces_[id].wanted) return;
+    turns.emplace(static_cast<double>(Held(id)) / (paces_[id].lately + kPrior), id);
+  };
+  for (TaskIndex id = 0; id < paces_.size(); ++id) {
+    if (cluster_.task(id).last() || !paces_[id].known) continue;
+    // A grant costs a message. The others will report before they run short.
+    if (!std::exchange(paces_[id].asked, false)) continue;
+    paces_[id].wanted = Wanted(id, outlook);
+    queue(id);
+  }
+  while (!turns.empty() && draft.next_split() < total_) {
+    const TaskIndex id = turns.top().second;
+    turns.pop();
+    if (WouldFinishLate(id, outlook)) {
+      // A task is never left waiting for an answer.
+      if (Held(id) < kLeastHeld) state_.CloseGrants(id);
+      continue;
+    }
+    state_.GrantNextSplit(id);
+    queue(id);
+  }
+  if (draft.next_split() < total_) return;
+  for (TaskIndex id = 0; id < paces_.size(); ++id) state_.CloseGrants(id);
+}
+
+double Grants::SavedShare() const {
+  if (total_ == 0) return 0;
+  uint64_t saved = 0;
+  for (const pb::TaskState& task : cluster_.draft.tasks()) {
+    saved += task.done() ? GrantCount(task) : task.first_sequence();
+  }
+  return static_cast<double>(saved) / static_cast<double>(total_);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,290 @@
+#include "core/master/safety/recovery.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "core/master/reporting/status.h"
+
+namespace nightjar {
+namespace {
+
+// The report of a replica that has read its disk and refuses every earlier primary.
+const pb::ReplicaReport* SettledReplica(const Cluster& cluster, ShardId shard, ServerId server) {
+  const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, server);
+  const bool settled = replica != nullptr && cluster.Responsive(cluster.servers[server]) &&
+                       replica->state() != pb::ReplicaReport::LOADING &&
+                       replica->state() != pb::ReplicaReport::FAILED &&
+                       replica->epoch() >= cluster.shard(shard).down_epoch();
+  return settled ? replica : nullptr;
+}
+
+bool AtHome(const Cluster& cluster, const pb::ReplicaDisk& disk) {
+  return cluster.MachineOf(Slot::Server(disk.server())) == &cluster.machines[disk.machine()];
+}
+
+// A failed read may pass, so the disk is given a moment before the others go on without it.
+bool StaysUnreadable(const Cluster& cluster, ShardId shard, ServerId server) {
+  const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, server);
+  return replica != nullptr && replica->unreadable() &&
+         replica->epoch() >= cluster.shard(shard).down_epoch() &&
+         cluster.Responsive(cluster.servers[server]) &&
+         cluster.clock.Since(cluster.servers[server].first_heard) >= kAbsentDiskGrace;
+}
+
+// What the replica lacks of all that is known to have been committed.
+std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::ReplicaReport& replica) {
+  std::vector<const pb::TaskMark*> marks(cluster.workers.size(), &pb::TaskMark::default_instance());
+  for (const pb::TaskMark& mark : replica.marks()) {
+    if (mark.task() < marks.size()) marks[mark.task()] = &mark;
+  }
+  for (TaskIndex id = 0; id < marks.size(); ++id) {
+    const pb::TaskState& task = cluster.task(id);
+    const pb::AttemptState& attempt = task.attempt();
+    const AttemptNumber fenced = attempt.needs_fence() ? attempt.shown() : attempt.number();
+    if (marks[id]->steps() <
+            std::max(task.steps(), cluster.shards[replica.shard()].witnessed[id]) ||
+        std::max(marks[id]->attempt(), 1U) < fenced || (task.retired() && !marks[id]->retired())) {
+      return absl::StrCat("all saved steps of task ", id);
+    }
+  }
+  const uint64_t committed = cluster.shard(replica.shard()).commit_index();
+  if (replica.last().index() < committed) return absl::StrCat("its log through entry ", committed);
+  return std::nullopt;
+}
+
+// A replica that is in sync alone can commit nothing, so what it holds bounds all that ever was.
+// This sees every configuration before the next replaces it, so no commit bound outlives a second
+// replica.
+void UpdateCommitBound(MasterState& master, ShardId shard) {
+  const Cluster& cluster = master.view();
+  const pb::ShardState& state = cluster.shard(shard);
+  if (state.config().in_sync_size() >= 2) return master.LiftCommitBound(shard);
+  const pb::ReplicaReport* replica = cluster.PrimaryReport(shard);
+  if (state.has_commit_bound() || replica == nullptr || replica->epoch() != state.config().epoch())
+    return;
+  const uint64_t opening_entry = replica->last().term() > state.replicated_term() ? 1 : 0;
+  master.SetCommitBound(
+      shard, replica->serving() ? replica->committed() : replica->last().index() - opening_entry);
+}
+
+std::pair<uint64_t, uint64_t> Rank(const pb::ReplicaReport& replica) {
+  return {replica.last().term(), replica.last().index()};
+}
+
+// A disk that was rolled back, or lost its last entries, looks like a whole one. So it is trusted
+// without a second disk only if nothing can have been committed beyond its end.
+bool ProvenWhole(const Cluster& cluster, const pb::ReplicaReport& replica) {
+  const pb::ShardState& state = cluster.shard(replica.shard());
+  return (state.has_commit_bound() &&
+          Rank(replica) >= std::pair(state.replicated_term(), state.commit_bound())) ||
+         std::cmp_equal(std::ranges::count_if(replica.marks(), &pb::TaskMark::retired),
+                        cluster.workers.size());
+}
+
+// A process that has run ever since it was in sync holds all that was committed, and has not read
+// that back from any disk. It proves no other replica, since an earlier primary may yet commit more
+// with its help.
+std::optional<ServerId> WithdrawnReplica(const Cluster& cluster, ShardId shard) {
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
+    if (cluster.IsWithdrawn(shard, server) && SettledReplica(cluster, shard, server)) return server;
+  }
+  return std::nullopt;
+}
+
+// What has become of the disks that held everything committed.
+struct Census {
+  int with_data = 0;
+  int coming = 0;          // Its machine is here, and it has not been read yet.
+  std::string unreadable;  // The error of one that is here, and like a damaged one cannot lead.
+  std::vector<std::string> absent;
+  Duration absent_for = Duration::max();  // The shortest silence of those disks' machines.
+  std::string failure;  // Why one of them, on a machine that reports, cannot be read.
+
+  std::string Awaited() const {
+    return absl::StrCat("the disk of ", absl::StrJoin(absent, " or "),
+                        failure.empty() ? "" : " (" + failure + ")");
+  }
+};
+
+// The disk has been read, and is not known to lack anything.
+bool HasData(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk) {
+  const pb::ReplicaReport* replica = SettledReplica(cluster, shard, disk.server());
+  // An empty log is a lost disk, unless no worker has yet been let in. So is a short one.
+  return AtHome(cluster, disk) && replica != nullptr &&
+         (replica->last().index() > 0 || !cluster.draft.opened()) &&
+         !FindShortfall(cluster, *replica);
+}
+
+// Its server then moves to the twin, which the shard waits for as it would have for this disk.
+void ForgetBadDisksWithTwins(MasterState& state, ShardId shard) {
+  const Cluster& cluster = state.view();
+  const auto at_hand = [&](const pb::ReplicaDisk& disk) { return AtHand(cluster, disk); };
+  for (int place = cluster.shard(shard).in_sync_disks_size() - 1; place >= 0; --place) {
+    const pb::ReplicaDisk& disk = cluster.shard(shard).in_sync_disks(place);
+    if (!AtHome(cluster, disk) || !AnyTwin(cluster, shard, disk, at_hand)) continue;
+    const bool is_bad = SettledReplica(cluster, shard, disk.server()) != nullptr
+                            ? !HasData(cluster, shard, disk)
+                            : StaysUnreadable(cluster, shard, disk.server());
+    if (is_bad) state.ForgetDisk(shard, place);
+  }
+}
+
+// A server runs in one place, so at most one of its twins counts as having data.
+Census CountDisks(const Cluster& cluster, ShardId shard) {
+  const auto has_data = [&](const pb::ReplicaDisk& disk) { return HasData(cluster, shard, disk); };
+  Census census;
+  for (const pb::ReplicaDisk& disk : cluster.shard(shard).in_sync_disks()) {
+    if (AnyTwin(cluster, shard, disk, has_data)) continue;
+    const MachineView& machine = cluster.machines[disk.machine()];
+    if (AtHome(cluster, disk) && SettledReplica(cluster, shard, disk.server()) != nullptr) {
+      census.with_data += has_data(disk) ? 1 : 0;
+    } else if (AtHome(cluster, disk) && StaysUnreadable(cluster, shard, disk.server())) {
+      census.unreadable = cluster.ReplicaOf(shard, disk.server())->error();
+    } else if (cluster.Responsive(machine) && !machine.HasDisk(disk.server())) {
+      continue;
+    } else if (AtHome(cluster, disk) && cluster.Responsive(machine) &&
+               cluster.attempt(Slot::Server(disk.server())).crashes() == 0) {
+      ++census.coming;
+    } else {
+      if (census.failure.empty() && cluster.Responsive(machine)) {
+        census.failure = LastFailure(cluster, Slot::Server(disk.server()));
+      }
+      census.absent_for = std::min(census.absent_for, cluster.clock.Since(machine.last_heard));
+      census.absent.push_back(
+          absl::StrCat("server ", disk.server(), " on ",
+                       cluster.draft.machines(static_cast<int>(disk.machine())).host()));
+    }
+  }
+  return census;
+}
+
+std::optional<ServerId> LongestLog(const Cluster& cluster, ShardId shard) {
+  std::optional<ServerId> best;
+  std::pair<uint64_t, uint64_t> longest;
+  for (const ServerId server : cluster.map.ServersOf(shard)) {
+    const pb::ReplicaReport* replica = SettledReplica(cluster, shard, server);
+    if (replica == nullptr) continue;
+    if (!best || Rank(*replica) > longest) {
+      best = server;
+      longest = Rank(*replica);
+    }
+  }
+  return best;
+}
+
+bool WitnessesHeard(const Cluster& cluster, ShardId shard) {
+  return std::ranges::all_of(cluster.workers, [&](const WorkerView& worker) {
+    return !cluster.Responsive(worker) || worker.last_heard > cluster.shards[shard].down_since;
+  });
+}
+
+// Two down shards may need the same server on different machines. The second cannot read its
+// disks until the first recovers, so do not wait for its report.
+bool OtherShardsHeard(const Cluster& cluster) {
+  const auto heard = [](const ShardView& view) { return view.heard || view.yields; };
+  return cluster.StoreIsTrusted() || std::ranges::all_of(cluster.shards, heard);
+}
+
+void ChooseLeader(MasterState& state, ShardId shard, const Census& census) {
+  const Cluster& cluster = state.view();
+  const ShardView& view = cluster.shards[shard];
+  const auto wait = [&](std::string why) { state.SetRecovery(shard, {std::move(why), {}}); };
+  const std::optional<ServerId> withdrawn = WithdrawnReplica(cluster, shard);
+  const std::optional<ServerId> best = withdrawn ? withdrawn : LongestLog(cluster, shard);
+  if (!best && census.coming == 0 && !census.unreadable.empty()) return wait(census.unreadable);
+  if (!best || census.coming > 0) {
+    return wait(census.coming > 0 || census.absent.empty() ? "its copies are reading their disks"
+                                                           : "it waits for " + census.Awaited());
+  }
+  const Moment candidate_since = std::max(view.down_since, cluster.servers[*best].first_heard);
+  const bool grace_over = cluster.clock.Since(candidate_since) >= kAbsentDiskGrace;
+  const pb::ReplicaReport& candidate = *cluster.ReplicaOf(shard, *best);
+  const auto shortfall = FindShortfall(cluster, candidate);
+  // An absent disk may hold acknowledged steps that nobody else remembers, and no wait disproves
+  // that. Two disks check each other. Until workers are let in, there are no steps.
+  const bool enough_disks = census.with_data >= (cluster.draft.opened() ? 2 : 1);
+  const bool waited = grace_over || census.absent_for >= kAbsentDiskGrace;
+  const bool vouched = census.absent.empty() || (enough_disks && waited) ||
+                       ProvenWhole(cluster, candidate) || withdrawn;
+  if (!shortfall && vouched) {
+    state.NoteShardHeard(shard);
+    const int disks = cluster.shard(shard).in_sync_disks_size();
+    const bool witnesses_matter = census.with_data < disks;
+    // It cannot wait for ever for the other shards: their disks may need these servers to move.
+    const bool ready = grace_over || (OtherShardsHeard(cluster) &&
+                                      (!witnesses_matter || WitnessesHeard(cluster, shard)));
+    return state.SetRecovery(shard, {"its copies are being compared", ready ? best : std::nullopt});
+  }
+  const std::string lack = shortfall      ? "no copy at hand has " + *shortfall
+                           : enough_disks ? "another copy may be newer"
+                                          : "one disk alone may be out of date";
+  if (census.absent.empty()) {
+    if (!census.unreadable.empty()) return wait(absl::StrCat(lack, ": ", census.unreadable));
+    wait(lack);
+    return state.Fail(absl::StrCat("all copies of shard ", shard, " are gone: ", lack));
+  }
+  wait(absl::StrCat(lack, ", so it waits for ", census.Awaited()));
+}
+
+// The two disks cannot be read at once: they need one server in two places, or peers in one.
+bool Compete(const Cluster& cluster, const pb::ReplicaDisk& a, const pb::ReplicaDisk& b) {
+  const bool clash = a.machine() != b.machine()
+                         ? a.server() == b.server()
+                         : cluster.map.ArePeers(a.server(), b.server()) &&
+                               !cluster.map.PeersMayShare() &&
+                               !cluster.machines[a.machine()].report.whole_cluster();
+  return clash && AtHand(cluster, a) && AtHand(cluster, b);
+}
+
+// Two down shards could each hold one disk that the other needs, and wait for ever. So the one that
+// went down later lets the other recover first.
+bool MustYield(const Cluster& cluster, ShardId shard) {
+  const auto turn = [&](ShardId id) { return std::pair(cluster.shards[id].down_since, id); };
+  for (ShardId other = 0; other < cluster.shards.size(); ++other) {
+    if (cluster.config(other).has_primary() || turn(other) >= turn(shard)) continue;
+    for (const pb::ReplicaDisk& mine : cluster.shard(shard).in_sync_disks()) {
+      for (const pb::ReplicaDisk& theirs : cluster.shard(other).in_sync_disks()) {
+        if (Compete(cluster, mine, theirs)) return true;
+      }
+    }
+  }
+  return false;
+}
+
+void GiveUp(MasterState& state, ShardId shard) {
+  const Cluster& cluster = state.view();
+  const Census census = CountDisks(cluster, shard);
+  const std::string limit = absl::StrCat(Seconds(kGoneForGood), " s");
+  if (!census.unreadable.empty()) {
+    return state.Fail(absl::StrCat("shard ", shard,
+                                   " has no readable copy that is up to date, after ", limit, ": ",
+                                   census.unreadable));
+  }
+  if (DisksAtHand(cluster, shard) == 0 || census.absent.empty()) {
+    return state.Fail(
+        absl::StrCat("all copies of shard ", shard, " are gone: none came back within ", limit));
+  }
+  state.Fail(absl::StrCat("shard ", shard, " has no disk that is known to be up to date, after ",
+                          limit, " of waiting for ", census.Awaited()));
+}
+
+}  // namespace
+
+void ReviewRecovery(MasterState& state, ShardId shard) {
+  const Cluster& cluster = state.view();
+  UpdateCommitBound(state, shard);
+  state.SetYields(shard, !cluster.config(shard).has_primary() && MustYield(cluster, shard));
+  bool present = cluster.shard(shard).in_sync_disks().empty() || AnyMemberReports(cluster, shard);
+  if (!cluster.config(shard).has_primary()) {
+    ForgetBadDisksWithTwins(state, shard);
+    const Census census = CountDisks(cluster, shard);
+    ChooseLeader(state, shard, census);
+    present |= census.coming > 0;
+  }
+  if (present) state.NoteShardPresent(shard);
+  if (cluster.clock.Since(cluster.shards[shard].last_present) >= kGoneForGood) GiveUp(state, shard);
+}
+
+}  // namespace nightjar

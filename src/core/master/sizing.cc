@@ -1,0 +1,83 @@
+#include "core/master/sizing.h"
+
+#include <algorithm>
+
+#include "core/protocol/shard_map.h"
+#include "core/table/matrix_spec.h"
+
+namespace nightjar {
+namespace {
+
+uint64_t ReplicaBytes(const pb::JobSpec& job) {
+  uint64_t bytes = 0;
+  for (const pb::MatrixSpec& matrix : job.matrices()) {
+    bytes += ShardMap(job).RowsIn(matrix, 0) * HeldRowBytes(matrix);
+  }
+  return bytes;
+}
+
+// Only Criteo's rows have a known width. docs/reference/sizing.md has the measurements.
+uint64_t WorkerBytes(const pb::JobSpec& job) {
+  constexpr uint64_t kLeast = uint64_t{64} << 20;
+  constexpr uint64_t kWithoutRows = uint64_t{34} << 20;
+  constexpr uint64_t kPerCriteoRow = 358;
+  const bool is_known =
+      job.model() != pb::JobSpec::CUSTOM && job.input().format() == pb::InputSpec::CRITEO;
+  return std::max(kLeast, is_known ? kWithoutRows + kPerCriteoRow * job.step_rows() : 0);
+}
+
+}  // namespace
+
+Needs::Needs(const pb::JobSpec& job)
+    : server_memory(ReplicaBytes(job) * ShardMap(job).replicas_per_server() * 5 / 4),
+      server_disk(4 * server_memory),
+      worker_memory(WorkerBytes(job)) {}
+
+uint64_t Needs::ServersOn(const pb::AgentReport& machine) const {
+  return std::min({machine.memory_bytes() / std::max<uint64_t>(server_memory, 1),
+                   machine.disk_bytes() / std::max<uint64_t>(server_disk, 1),
+                   PortsForServers(machine)});
+}
+
+uint64_t MachineRoom::WorkersBeside(uint64_t servers, const Needs& needs) const {
+  return (memory_bytes - std::min(memory_bytes, servers * needs.server_memory)) /
+         needs.worker_memory;
+}
+
+Packing PackForMostWorkers(const pb::JobSpec& job, const std::vector<MachineRoom>& machines) {
+  const Needs needs(job);
+  const uint64_t servers = ShardMap(job).servers();
+  // By the number of servers on the machines so far: the most workers, and for each machine how
+  // many of those servers it then takes.
+  std::vector<uint64_t> most = {0};
+  std::vector<std::vector<uint32_t>> taken;
+  for (const MachineRoom& machine : machines) {
+    std::vector<uint64_t> with_it(std::min(most.size() + machine.most_servers, servers + 1));
+    std::vector<uint32_t>& choice = taken.emplace_back(with_it.size());
+    for (uint32_t here = 0; here <= machine.most_servers; ++here) {
+      const uint64_t workers = machine.WorkersBeside(here, needs);
+      for (size_t before = 0; before < most.size() && before + here <= servers; ++before) {
+        // Of equal choices, the fewest that are possible.
+        const bool is_first = here == 0 || before + 1 == most.size();
+        if (!is_first && most[before] + workers <= with_it[before + here]) continue;
+        with_it[before + here] = most[before] + workers;
+        choice[before + here] = here;
+      }
+    }
+    most = std::move(with_it);
+  }
+  Packing packing{most.back(), std::vector<uint32_t>(machines.size())};
+  for (size_t id = machines.size(), left = most.size() - 1; id-- > 0; left -= packing.servers[id]) {
+    packing.servers[id] = taken[id][left];
+  }
+  return packing;
+}
+
+// A snapshot can be put off until the log is nearly twice as long as asked, and the log grows on
+// while that is written.
+uint64_t LongestSnapshotLog(const pb::JobSpec& job, uint64_t disk_bytes) {
+  const uint64_t for_replica = disk_bytes / ShardMap(job).replicas_per_server();
+  return (for_replica - std::min(for_replica, 2 * ReplicaBytes(job))) * 2 / 5;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,51 @@
+// What the master will ask of the machines, for whoever checks a cluster before submitting a job.
+#pragma once
+
+#include <vector>
+
+#include "core/protocol/master.pb.h"
+#include "job/job.pb.h"
+
+namespace nightjar {
+
+// What each process needs, in bytes. Sparse matrices count as empty.
+struct Needs {
+  explicit Needs(const pb::JobSpec& job);
+
+  // For how many servers the machine has memory, disk and ports.
+  uint64_t ServersOn(const pb::AgentReport& machine) const;
+
+  uint64_t server_memory;
+  uint64_t server_disk;  // For two snapshots, and the shortest log that is kept between them.
+  uint64_t worker_memory;
+};
+
+inline uint64_t PortsForServers(const pb::AgentReport& machine) {
+  return machine.has_server_ports() ? machine.server_ports() : UINT32_MAX;
+}
+
+// What one machine can give a job.
+struct MachineRoom {
+  // A worker cannot use what is left over on several machines, so each is counted by itself.
+  uint64_t WorkersBeside(uint64_t servers, const Needs& needs) const;
+
+  uint64_t most_servers = 0;
+  uint64_t memory_bytes = 0;  // For servers and workers. 0 if it runs no workers.
+};
+
+struct Packing {
+  uint64_t workers = 0;
+  std::vector<uint32_t> servers;  // On each machine.
+};
+
+// Puts as many of the job's servers as fit wherever they leave room for the most workers.
+Packing PackForMostWorkers(const pb::JobSpec& job, const std::vector<MachineRoom>& machines);
+
+// The largest JobSpec.snapshot_log_bytes with which one server's files stay within `disk_bytes`.
+uint64_t LongestSnapshotLog(const pb::JobSpec& job, uint64_t disk_bytes);
+
+// No more servers than this can share a machine without two holding the same shard. Any machines
+// that have room for all servers within this bound can be given them: see judgement/layout.h.
+uint32_t MostServersOnAMachine(const pb::JobSpec& job);
+
+}  // namespace nightjar

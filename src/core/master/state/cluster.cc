@@ -1,0 +1,201 @@
+#include "core/master/state/cluster.h"
+
+#include <algorithm>
+
+#include "job/level.h"
+
+namespace nightjar {
+namespace {
+
+std::vector<Slot> AllSlots(const pb::JobSpec& job) {
+  std::vector<Slot> slots;
+  for (ServerId id = 0; id < ShardMap(job).servers(); ++id) slots.push_back(Slot::Server(id));
+  for (TaskIndex id = 0; id < job.workers(); ++id) slots.push_back(Slot::Worker(id));
+  return slots;
+}
+
+}  // namespace
+
+const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot) {
+  const int index = static_cast<int>(slot.id);
+  return slot.is_server() ? state.servers(index).attempt() : state.tasks(index).attempt();
+}
+
+bool Contains(const Members& members, const pb::Member& member) {
+  return std::find(members.begin(), members.end(), member) != members.end();
+}
+
+Cluster::Cluster(MasterSetup setup, StateStore& store, const Observations& observations)
+    : job(std::move(setup.job)),
+      plan(WithLevelOrders(job, std::move(setup.plan))),
+      resumed(setup.saved.has_value()),
+      expected_agents(setup.agents),
+      reports_per_second(setup.reports_per_second),
+      slots(AllSlots(job)),
+      saved_state(store.saved()),
+      draft(store.draft()),
+      observed(observations) {}
+
+bool Cluster::StoreIsTrusted() const {
+  return !resumed || std::ranges::all_of(shards, &ShardView::heard);
+}
+
+const ProcessView& Cluster::view(Slot slot) const {
+  if (slot.is_server()) return servers[slot.id];
+  return workers[slot.id];
+}
+
+const MachineView* Cluster::MachineOf(Slot slot) const {
+  return attempt(slot).has_machine() ? &machines[attempt(slot).machine()] : nullptr;
+}
+
+std::string Cluster::HostOf(Slot slot) const {
+  if (!attempt(slot).has_machine()) return "";
+  return draft.machines(static_cast<int>(attempt(slot).machine())).host();
+}
+
+bool Cluster::Responsive(const Contact& contact) const {
+  return contact.connection != 0 && Silence(contact) <= clock.overdue();
+}
+
+bool Cluster::IsFresh(const Contact& contact) const {
+  return contact.connection != 0 && clock.Since(contact.last_heard) <= clock.overdue();
+}
+
+bool Cluster::MayBeQueued(const MachineView& machine) const {
+  if (clock.now() < machine.held_up_until) return true;
+  const Moment due = machine.last_heard + machine.slack + clock.report_interval();
+  return clock.now() >= due + kWitnessedLimit / 2 &&
+         observed.last_call_answered < due + kWitnessedLimit / 2;
+}
+
+pb::Member Cluster::Newest(ServerId server) const {
+  pb::Member member;
+  member.set_server(server);
+  member.set_attempt(attempt(Slot::Server(server)).number());
+  return member;
+}
+
+bool Cluster::IsCurrent(const pb::Member& member) const {
+  return member.server() < map.servers() &&
+         attempt(Slot::Server(member.server())).number() == member.attempt();
+}
+
+const pb::ReplicaReport* Cluster::ReplicaOf(ShardId shard, ServerId server) const {
+  for (const pb::ReplicaReport& replica : servers[server].report.replicas()) {
+    if (replica.shard() == shard) return &replica;
+  }
+  return nullptr;
+}
+
+const pb::ReplicaReport* Cluster::PrimaryReport(ShardId shard) const {
+  const pb::ShardConfig& current = config(shard);
+  if (!current.has_primary() || !IsCurrent(current.primary())) return nullptr;
+  const pb::ReplicaReport* replica = ReplicaOf(shard, current.primary().server());
+  const bool leads = replica != nullptr && replica->state() == pb::ReplicaReport::PRIMARY &&
+                     replica->epoch() >= current.term();
+  return leads ? replica : nullptr;
+}
+
+bool Cluster::IsIdle(ShardId shard) const {
+  if (PrimaryReport(shard) == nullptr || !shards[shard].calm_since) return false;
+  const ServerView& primary = servers[config(shard).primary().server()];
+  return primary.last_heard - shards[shard].active >= clock.overdue();
+}
+
+Route Cluster::RouteTo(Slot slot) const {
+  return {view(slot).connection, slot.Process(attempt(slot).number())};
+}
+
+Route Cluster::RouteToPrimary(ShardId shard) const {
+  const pb::ShardConfig& current = saved_config(shard);
+  if (!current.has_primary() || !IsCurrent(current.primary())) return {};
+  const Slot primary = Slot::Server(current.primary().server());
+  return view(primary).greeted_on == view(primary).connection ? RouteTo(primary) : Route();
+}
+
+bool Cluster::ShareMachine(ServerId a, ServerId b) const {
+  const MachineView* machine = MachineOf(Slot::Server(a));
+  return a != b && machine != nullptr && machine == MachineOf(Slot::Server(b)) &&
+         !machine->report.whole_cluster();
+}
+
+bool Cluster::IsWithdrawn(ShardId id, ServerId server) const {
+  return std::ranges::any_of(shard(id).in_sync_disks(), [&](const pb::ReplicaDisk& disk) {
+    return disk.server() == server &&
+           disk.withdrawn_attempt() == attempt(Slot::Server(server)).number();
+  });
+}
+
+bool Cluster::Usable(ShardId shard, const pb::Member& member) const {
+  if (!IsCurrent(member)) return false;
+  const pb::ReplicaReport* replica = ReplicaOf(shard, member.server());
+  return replica == nullptr || replica->state() != pb::ReplicaReport::FAILED;
+}
+
+const pb::ReplicaReport* Cluster::ReportInEpoch(ShardId shard) const {
+  const pb::ReplicaReport* report = PrimaryReport(shard);
+  return report != nullptr && report->epoch() == config(shard).epoch() ? report : nullptr;
+}
+
+uint32_t Cluster::ReplicasWithout(ServerId server, ShardId shard, Moment heard_since) const {
+  uint32_t others = 0;
+  bool counted_on = false;
+  for (const pb::Member& member : config(shard).in_sync()) {
+    if (!Usable(shard, member)) continue;
+    if (member.server() == server) {
+      counted_on = true;
+    } else if (Responsive(servers[member.server()]) && !IsWithdrawn(shard, member.server()) &&
+               servers[member.server()].last_heard >= heard_since) {
+      ++others;
+    }
+  }
+  return counted_on ? others : job.replicas();
+}
+
+uint32_t Cluster::ReplicasWithout(ServerId server, Moment heard_since) const {
+  uint32_t fewest = job.replicas();
+  for (const ShardId shard : map.ShardsOf(server)) {
+    fewest = std::min(fewest, ReplicasWithout(server, shard, heard_since));
+  }
+  return fewest;
+}
+
+bool AnyMemberReports(const Cluster& cluster, ShardId shard) {
+  const Members& in_sync = cluster.config(shard).in_sync();
+  return std::any_of(in_sync.begin(), in_sync.end(), [&](const pb::Member& member) {
+    return cluster.IsCurrent(member) && cluster.Responsive(cluster.servers[member.server()]);
+  });
+}
+
+bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk) {
+  const MachineView& machine = cluster.machines[disk.machine()];
+  return cluster.Responsive(machine) && machine.HasDisk(disk.server());
+}
+
+int CountDistinctDisks(const Cluster& cluster, ShardId shard,
+                       absl::FunctionRef<bool(const pb::ReplicaDisk&)> passes) {
+  const auto& disks = cluster.shard(shard).in_sync_disks();
+  int count = 0;
+  for (auto disk = disks.begin(); disk != disks.end(); ++disk) {
+    const auto is_counted_twin = [&](const pb::ReplicaDisk& earlier) {
+      return earlier.server() == disk->server() && passes(earlier);
+    };
+    if (passes(*disk) && std::none_of(disks.begin(), disk, is_counted_twin)) ++count;
+  }
+  return count;
+}
+
+bool AnyTwin(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk,
+             absl::FunctionRef<bool(const pb::ReplicaDisk&)> passes) {
+  return std::ranges::any_of(cluster.shard(shard).in_sync_disks(), [&](const auto& other) {
+    return other.server() == disk.server() && other.machine() != disk.machine() && passes(other);
+  });
+}
+
+int DisksAtHand(const Cluster& cluster, ShardId shard) {
+  const auto at_hand = [&](const pb::ReplicaDisk& disk) { return AtHand(cluster, disk); };
+  return CountDistinctDisks(cluster, shard, at_hand);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,135 @@
+// A constant view of all that the master knows: what it has decided, and what it has heard.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "core/master/state/observations.h"
+#include "core/master/state/state_store.h"
+#include "core/protocol/control.h"
+#include "core/protocol/shard_map.h"
+
+namespace nightjar {
+
+const pb::AttemptState& AttemptIn(const pb::MasterState& state, Slot slot);
+inline bool MayLaunch(const pb::AttemptState& attempt) {
+  return attempt.has_machine() && !attempt.needs_fence();
+}
+
+using Members = google::protobuf::RepeatedPtrField<pb::Member>;
+bool Contains(const Members& members, const pb::Member& member);
+
+// Why an attempt is to end.
+struct Verdict {
+  pb::Replacement::Cause cause;
+  std::string detail;
+  bool certain = false;  // The process is known to be gone.
+  Duration stalled{};    // For how long it reported without getting anywhere, if that is the cause.
+  std::optional<ServerId> cut_from;  // The server that it could not reach.
+  bool in_export = false;            // That is where it stalled.
+  bool never_ran = false;            // Its machine could not start the program.
+};
+
+// Nothing can be changed through it. MasterState has the transitions.
+struct Cluster {
+  Cluster(MasterSetup setup, StateStore& store, const Observations& observations);
+
+  const pb::MasterState& saved() const { return *saved_state; }
+  bool ending() const { return HasEnded(draft.summary().state()); }
+  pb::JobStatus::State phase() const { return draft.summary().state(); }
+  // Every shard has shown that it is no newer than the store. Until then, nothing is decided that
+  // a newer store might have decided differently.
+  bool StoreIsTrusted() const;
+
+  const pb::TaskState& task(TaskIndex id) const { return draft.tasks(static_cast<int>(id)); }
+  const pb::ServerState& server(ServerId id) const { return draft.servers(static_cast<int>(id)); }
+  const pb::ShardState& shard(ShardId id) const { return draft.shards(static_cast<int>(id)); }
+  const pb::ShardConfig& config(ShardId id) const { return shard(id).config(); }
+  const pb::TaskState& saved_task(TaskIndex id) const {
+    return saved().tasks(static_cast<int>(id));
+  }
+  const pb::ShardConfig& saved_config(ShardId id) const {
+    return saved().shards(static_cast<int>(id)).config();
+  }
+  const pb::AttemptState& attempt(Slot slot) const { return AttemptIn(draft, slot); }
+  const ProcessView& view(Slot slot) const;
+  const MachineView* MachineOf(Slot slot) const;
+  std::string HostOf(Slot slot) const;
+
+  // The time since its last report, less what its pace excuses.
+  Duration Silence(const Contact& contact) const {
+    return clock.Since(contact.last_heard) - contact.slack;
+  }
+  // Its reports are arriving on time.
+  bool Responsive(const Contact& contact) const;
+  // Its last report also says how it is now. At a slow pace, that is so only for a moment.
+  bool IsFresh(const Contact& contact) const;
+  // A queue may have built up at the master since the machine last reported. So its next report
+  // is known to be missing only once a later call to another has been answered, and no
+  // frame of its own is under way.
+  bool MayBeQueued(const MachineView& machine) const;
+  pb::Member Newest(ServerId server) const;
+  // Two different servers do, and it is not a local cluster's only one.
+  bool ShareMachine(ServerId a, ServerId b) const;
+  // The server's newest attempt is kept out of the shard: see ReplicaDisk.withdrawn_attempt.
+  bool IsWithdrawn(ShardId id, ServerId server) const;
+  // The disk was copied from its server's newest attempt: see ReplicaDisk.stopped_attempt.
+  bool ShowsStop(const pb::ReplicaDisk& disk) const {
+    return disk.stopped_attempt() == attempt(Slot::Server(disk.server())).number();
+  }
+  // This attempt is the server's newest.
+  bool IsCurrent(const pb::Member& member) const;
+  // From the newest attempt of that server, or null.
+  const pb::ReplicaReport* ReplicaOf(ShardId shard, ServerId server) const;
+  // From the shard's primary, provided that it knows of its term; else null.
+  const pb::ReplicaReport* PrimaryReport(ShardId shard) const;
+  // Its primary could commit, and has lately had neither steps nor reads.
+  bool IsIdle(ShardId shard) const;
+  Route RouteTo(Slot slot) const;
+  // To the saved primary, once it has had the placement. Until then its `agent` is 0.
+  Route RouteToPrimary(ShardId shard) const;
+  // The attempt is the newest, and its replica of the shard has not failed.
+  bool Usable(ShardId shard, const pb::Member& member) const;
+  // The primary's report, if it was made in the shard's current epoch; else null.
+  const pb::ReplicaReport* ReportInEpoch(ShardId shard) const;
+  // The in-sync replicas that the shard would have left without this server, counting only those
+  // that report on time, and have done so since `heard_since`.
+  uint32_t ReplicasWithout(ServerId server, ShardId shard, Moment heard_since = {}) const;
+  // The fewest over all its shards.
+  uint32_t ReplicasWithout(ServerId server, Moment heard_since = {}) const;
+
+  const pb::JobSpec job;
+  const ShardMap map{job};
+  const pb::InputPlan plan;
+  const bool resumed;
+  const uint32_t expected_agents;
+  const uint32_t reports_per_second;
+  const std::vector<Slot> slots;  // Servers, then workers.
+  const SavedState saved_state;
+  const pb::MasterState& draft;
+  const Observations& observed;
+  const ListeningClock& clock = observed.clock;
+  const std::vector<MachineView>& machines = observed.machines;
+  const std::vector<WorkerView>& workers = observed.workers;
+  const std::vector<ServerView>& servers = observed.servers;
+  const std::vector<ShardView>& shards = observed.shards;
+};
+
+inline uint64_t GrantCount(const pb::TaskState& task) {
+  return task.first_sequence() + static_cast<uint64_t>(task.splits_size());
+}
+
+// Whether any in-sync replica of the shard reports on time.
+bool AnyMemberReports(const Cluster& cluster, ShardId shard);
+// The disk's machine reports, and still has the files.
+bool AtHand(const Cluster& cluster, const pb::ReplicaDisk& disk);
+// How many of the shard's in-sync disks pass the test. Twins count as one, since one is a copy of
+// the other, whatever that lacked.
+int CountDistinctDisks(const Cluster& cluster, ShardId shard,
+                       absl::FunctionRef<bool(const pb::ReplicaDisk&)> passes);
+// Whether the shard lists a twin of this disk that passes the test.
+bool AnyTwin(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk,
+             absl::FunctionRef<bool(const pb::ReplicaDisk&)> passes);
+// How many of the shard's in-sync disks are at hand.
+int DisksAtHand(const Cluster& cluster, ShardId shard);
+
+}  // namespace nightjar

@@ -1,0 +1,86 @@
+// Time as the failure detector counts it.
+#pragma once
+
+#include <optional>
+
+#include "core/master/state/timeouts.h"
+
+namespace nightjar {
+
+constexpr Duration kTick = 100ms;  // The master asks to be polled at least this often.
+
+// A reading of the listening clock.
+using Moment = Duration;
+
+inline double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+inline Duration Millis(uint32_t ms) { return std::chrono::milliseconds(ms); }
+
+// The longest duration seen lately. A second of it is forgotten in `forgetting` seconds.
+class RecentMaximum {
+ public:
+  RecentMaximum() = default;
+  explicit RecentMaximum(int forgetting) : forgetting_(forgetting) {}
+
+  void Observe(Moment now, Duration duration);
+  Duration At(Moment now) const;
+  Moment observed_at() const { return longest_at_; }
+
+ private:
+  int forgetting_ = 20;
+  Duration longest_{};
+  Moment longest_at_{};
+};
+
+// How much a total has lately grown in a second. For a total of seconds, that is a share of time.
+class RecentShare {
+ public:
+  RecentShare() = default;
+  explicit RecentShare(double memory_seconds) : memory_seconds_(memory_seconds) {}
+
+  // A total below the last one has started over.
+  void Observe(Moment now, double total_seconds);
+  double value() const { return seconds_ > 0 ? counted_ / seconds_ : 0; }
+  // It has been watched for a good part of its memory.
+  bool measured() const { return seconds_ >= 0.3 * memory_seconds_; }
+
+ private:
+  double memory_seconds_ = 3;
+  std::optional<Moment> observed_;
+  double total_ = 0;
+  double counted_ = 0;
+  double seconds_ = 0;
+};
+
+// Runs only while the master could have heard a report and acted on it, and learns how late
+// reports from healthy processes come.
+class ListeningClock {
+ public:
+  explicit ListeningClock(Duration report_interval) : report_interval_(report_interval) {}
+
+  void Advance(Time now, bool able_to_act);
+  // Two reports in a row came this far apart, from a process that turned out to be alive.
+  void ObserveGap(Duration gap, RecentMaximum& sender);
+
+  Moment now() const { return now_; }
+  // When it last went on after standing still. What others timed before then cannot be checked.
+  Moment awake_since() const { return awake_since_; }
+  Duration Since(Moment moment) const { return now_ - moment; }
+  // Of servers, and of every machine in a small cluster. The limits below assume it.
+  Duration report_interval() const { return report_interval_; }
+  // The silence after which a report has clearly been missed.
+  Duration overdue() const { return report_interval_ * 3 / 2 + lateness(); }
+  // The least silence that may count as a failure, where no report has been late.
+  Duration least_patience() const { return report_interval_ + 1s; }
+  // The same, allowing for the latest sender of all.
+  Duration patience() const { return least_patience() + 2 * lateness(); }
+  Duration lateness() const { return lateness_.At(now_); }
+
+ private:
+  Duration report_interval_;
+  Time last_ = Time::min();
+  Moment now_{};
+  Moment awake_since_{};
+  RecentMaximum lateness_;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,467 @@
+#include "core/master/state/master_state.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+#include "core/protocol/already_held.h"
+#include "core/protocol/outdated.h"
+#include "core/protocol/utf8.h"
+
+namespace nightjar {
+namespace {
+
+// These bound the saved state. Older replacements keep their time, process, host and cause.
+constexpr int kTimelineLength = 10'000;
+constexpr int kDetailedEntries = 200;
+constexpr size_t kDetailLength = 160;
+constexpr int kDamagedExamples = 5;
+constexpr size_t kMostActivities = 32;
+
+// Cuts between characters, since a protobuf string must be valid UTF-8.
+std::string Shorten(const std::string& text) {
+  size_t end = std::min(text.size(), kDetailLength);
+  while (end > 0 && (static_cast<unsigned char>(text[end]) & 0xc0) == 0x80) --end;
+  return text.substr(0, end);
+}
+
+}  // namespace
+
+MasterState::MasterState(MasterSetup setup, StateStore& store, Observations& observations)
+    : store_(store),
+      draft_(store.draft()),
+      observed_(observations),
+      cluster_(std::move(setup), store, observations) {}
+
+pb::AttemptState& MasterState::attempt(Slot slot) {
+  return *(slot.is_server() ? server(slot.id).mutable_attempt() : task(slot.id).mutable_attempt());
+}
+
+void MasterState::AdmitWorkers() {
+  draft_.set_opened(true);
+  milestones().set_loaded(observed_.seconds);
+  store_.SaveSoon();
+}
+
+void MasterState::BeginTraining() {
+  if (cluster_.phase() == pb::JobStatus::STARTING) summary().set_state(pb::JobStatus::RUNNING);
+}
+
+void MasterState::BeginExport() {
+  summary().set_state(pb::JobStatus::EXPORTING);
+  milestones().set_trained(observed_.seconds);
+  milestones().clear_scored();
+  milestones().clear_exported();
+  store_.SaveSoon();
+}
+
+void MasterState::SetLevel(float bias_shift, const pb::ColumnAverages& averages) {
+  draft_.set_bias_shift(bias_shift);
+  *draft_.mutable_averages() = averages;
+  store_.SaveSoon();
+}
+
+void MasterState::KeepPart(ShardId id, const pb::ReplicaReport& primary) {
+  observed_.export_stalls = 0;
+  *shard(id).mutable_part() = primary.exported();
+  shard(id).set_final_rows(primary.rows());
+  shard(id).set_final_skipped(primary.skipped());
+  if (std::ranges::all_of(draft_.shards(), &pb::ShardState::has_part)) {
+    milestones().set_exported(observed_.seconds);
+  }
+}
+
+void MasterState::BeginPublishing(const pb::EvalSums& eval) {
+  *draft_.mutable_eval() = eval;
+  *summary().mutable_eval()->mutable_totals() = eval.totals();
+  summary().set_progress(1);
+  draft_.set_publishing(true);
+  NotePublishingAdvanced();
+  store_.SaveSoon();
+}
+
+void MasterState::CountPublishingStall() {
+  draft_.set_publishing_stalls(draft_.publishing_stalls() + 1);
+  store_.SaveSoon();
+}
+
+void MasterState::FinishPublishing(const absl::Status& result) {
+  draft_.clear_publishing_stalls();
+  draft_.clear_publishing();
+  draft_.clear_eval();
+  if (cluster_.ending()) return;
+  if (result.message() == kAlreadyHeld) return End(pb::JobStatus::SUCCEEDED, kAlreadyHeld);
+  End(result.ok() ? pb::JobStatus::SUCCEEDED : pb::JobStatus::FAILED,
+      std::string(result.message()));
+  summary().set_input_refused(absl::IsAlreadyExists(result));
+}
+
+void MasterState::End(pb::JobStatus::State state, const std::string& explanation) {
+  if (cluster_.ending() || draft_.publishing()) return;
+  summary().set_state(state);
+  summary().set_explanation(AsUtf8(explanation));
+  summary().clear_input_refused();
+  store_.SaveSoon();
+}
+
+void MasterState::RefuseInput(const std::string& cause) {
+  if (cluster_.ending() || draft_.publishing()) return;
+  Fail(cause);
+  summary().set_input_refused(true);
+}
+
+void MasterState::FailOutdated(const std::string& evidence) {
+  if (cluster_.ending() || draft_.publishing()) return;
+  draft_.set_outdated(true);
+  Fail(OutdatedBecause(evidence));
+}
+
+void MasterState::RecordReplacement(Slot slot, const Verdict& verdict) {
+  pb::JobStatus& summary = this->summary();
+  summary.set_attempts_replaced(summary.attempts_replaced() + 1);
+  summary.set_replaced_by_cause(verdict.cause, summary.replaced_by_cause(verdict.cause) + 1);
+  if (summary.timeline_size() == kTimelineLength) summary.mutable_timeline()->DeleteSubrange(0, 1);
+  if (summary.timeline_size() >= kDetailedEntries) {
+    summary.mutable_timeline(summary.timeline_size() - kDetailedEntries)->clear_detail();
+  }
+  pb::Replacement& entry = *summary.add_timeline();
+  entry.set_seconds(observed_.seconds);
+  *entry.mutable_process() = slot.Process(cluster_.attempt(slot).number());
+  entry.set_cause(verdict.cause);
+  entry.set_detail(Shorten(verdict.detail));
+  entry.set_host(cluster_.HostOf(slot));
+}
+
+void MasterState::EndAttempt(Slot slot) {
+  pb::AttemptState& attempt = this->attempt(slot);
+  MachineView& machine = observed_.machines[attempt.machine()];
+  machine.strays.push_back({slot, attempt.number()});
+  std::erase(machine.listed, slot);
+  if (slot.is_server()) {
+    std::erase(machine.servers, slot.id);
+    observed_.servers[slot.id] = {};
+    observed_.servers[slot.id].former_machine = attempt.machine();
+    server(slot.id).clear_address();
+  } else {
+    --machine.workers;
+    observed_.workers[slot.id] = {};
+  }
+  observed_.view(slot).last_heard = cluster_.clock.now();
+  attempt.clear_machine();
+  attempt.clear_pid();
+  attempt.set_vacant(true);
+  store_.SaveSoon();
+}
+
+void MasterState::NumberNextAttempt(Slot slot) {
+  pb::AttemptState& attempt = this->attempt(slot);
+  attempt.set_number(attempt.number() + 1);
+  attempt.set_needs_fence(!slot.is_server());
+  attempt.set_vacant(false);
+  store_.SaveSoon();
+}
+
+void MasterState::Assign(Slot slot, MachineId id) {
+  pb::AttemptState& attempt = this->attempt(slot);
+  MachineView& machine = observed_.machines[id];
+  attempt.set_machine(id);
+  attempt.set_incarnation(machine.report.incarnation());
+  if (MayLaunch(attempt)) attempt.set_shown(attempt.number());
+  if (slot.is_server()) machine.servers.push_back(slot.id);
+  if (!slot.is_server()) ++machine.workers;
+  observed_.view(slot).last_heard = cluster_.clock.now();
+  store_.SaveSoon();
+}
+
+void MasterState::CompleteFence(TaskIndex id) {
+  pb::AttemptState& attempt = *task(id).mutable_attempt();
+  attempt.set_needs_fence(false);
+  attempt.set_shown(attempt.number());
+  observed_.workers[id].last_heard = cluster_.clock.now();
+  store_.SaveSoon();
+}
+
+void MasterState::ConfirmLaunch(Slot slot, const pb::ProcessReport& process) {
+  attempt(slot).set_pid(process.pid());
+  if (slot.is_server()) server(slot.id).set_state_dir(process.state_dir());
+}
+
+void MasterState::SetAddress(ServerId id, const std::string& address) {
+  if (server(id).address() == address) return;
+  server(id).set_address(address);
+  RequestReview();
+  store_.SaveSoon();
+}
+
+void MasterState::NoteFailedLaunch(Slot slot) {
+  observed_.machines[attempt(slot).machine()].launch_failed[slot.role] = cluster_.clock.now();
+}
+
+void MasterState::CountCrash(Slot slot) { attempt(slot).set_crashes(attempt(slot).crashes() + 1); }
+
+void MasterState::CountStall(Slot slot, const Verdict& verdict) {
+  attempt(slot).set_stalls(attempt(slot).stalls() + 1);
+  if (!slot.is_server()) {
+    if (const auto split = cluster_.workers[slot.id].sent.scoring)
+      ++observed_.scoring_stalls[*split];
+  }
+  if (!verdict.in_export) return;
+  ++observed_.export_stalls;
+  observed_.last_export_stall = cluster_.clock.now();
+  observed_.cut_exports.clear();
+  for (const ShardId id : cluster_.map.ShardsOf(slot.id)) {
+    if (!shard(id).has_part() && cluster_.config(id).primary().server() == slot.id)
+      observed_.cut_exports.push_back(id);
+  }
+}
+
+void MasterState::ForgiveCrashes(Slot slot) {
+  attempt(slot).clear_crashes();
+  attempt(slot).clear_kills();
+  attempt(slot).clear_stalls();
+}
+
+void MasterState::SetWhole(ServerId id, bool whole) {
+  std::optional<Moment>& since = observed_.servers[id].whole_since;
+  since = whole ? std::optional(since.value_or(cluster_.clock.now())) : std::nullopt;
+}
+
+MachineId MasterState::AddMachine(const std::string& name) {
+  draft_.add_machines()->set_name(name);
+  observed_.machines.emplace_back();
+  return static_cast<MachineId>(observed_.machines.size() - 1);
+}
+
+bool MasterState::NoteAgent(MachineId id, const pb::AgentReport& report) {
+  pb::MachineState& machine = *draft_.mutable_machines(static_cast<int>(id));
+  const bool restarted = machine.incarnation() != report.incarnation();
+  if (restarted) {
+    draft_.set_past_cpu_seconds(draft_.past_cpu_seconds() + machine.cpu_seconds());
+    machine.set_cpu_seconds(0);
+    machine.set_incarnation(report.incarnation());
+    machine.set_host(report.host());
+    RequestReview();
+  }
+  machine.set_cpu_seconds(std::max(machine.cpu_seconds(), report.cpu_seconds()));
+  return restarted;
+}
+
+void MasterState::BlameMachine(MachineId id, const Verdict& verdict) {
+  MachineView& machine = observed_.machines[id];
+  machine.trouble = cluster_.clock.now();
+  if (verdict.cut_from) machine.cut_from = verdict.cut_from;
+  if (verdict.cause == pb::Replacement::DISK_FAILED) machine.disk_failed = cluster_.clock.now();
+}
+
+void MasterState::InstallConfig(ShardId id, pb::ShardConfig next) {
+  pb::ShardState& state = shard(id);
+  ShardView& view = observed_.shards[id];
+  const bool new_primary = !(next.primary() == state.config().primary());
+  next.set_shard(id);
+  next.set_epoch(state.config().epoch() + 1);
+  next.set_term(new_primary && next.has_primary() ? next.epoch() : state.config().term());
+  if (new_primary) view.calm_since.reset();
+  if (new_primary && !next.has_primary()) {
+    state.set_down_epoch(next.epoch());
+    view.down_since = cluster_.clock.now();
+  }
+  const bool repeats =
+      !new_primary &&
+      std::ranges::equal(next.in_sync(), state.config().in_sync(), std::equal_to()) &&
+      std::ranges::equal(next.joining(), state.config().joining(), std::equal_to());
+  view.repeated_epochs = repeats ? view.repeated_epochs + 1 : 0;
+  view.changed = cluster_.clock.now();
+  view.recovery.leader.reset();
+  for (pb::ReplicaDisk& disk : *state.mutable_in_sync_disks()) {
+    const pb::Member member = cluster_.Newest(disk.server());
+    const bool is_named = Contains(next.in_sync(), member) || Contains(next.joining(), member);
+    if (next.has_primary() && is_named) disk.clear_withdrawn_attempt();
+  }
+  *state.mutable_config() = std::move(next);
+  store_.SaveSoon();
+}
+
+void MasterState::RecordInSyncDisks(ShardId id) {
+  const Members& in_sync = cluster_.config(id).in_sync();
+  // A set can commit only once every member's address is known.
+  const auto reachable = [&](const pb::Member& member) {
+    return !server(member.server()).address().empty();
+  };
+  if (in_sync.size() < 2 || !std::ranges::all_of(in_sync, reachable)) return;
+  // Nor can it once a member has stopped. The twins stay listed until another set takes over.
+  const auto shows_stopped_member = [&](const pb::ReplicaDisk& disk) {
+    return cluster_.ShowsStop(disk) && Contains(in_sync, cluster_.Newest(disk.server()));
+  };
+  if (std::ranges::any_of(shard(id).in_sync_disks(), shows_stopped_member)) return;
+  shard(id).clear_in_sync_disks();
+  for (const pb::Member& member : in_sync) {
+    pb::ReplicaDisk& disk = *shard(id).add_in_sync_disks();
+    disk.set_server(member.server());
+    disk.set_machine(attempt(Slot::Server(member.server())).machine());
+  }
+}
+
+void MasterState::ForgetDisk(ShardId id, int place) {
+  shard(id).mutable_in_sync_disks()->DeleteSubrange(place, 1);
+  store_.SaveSoon();
+}
+
+void MasterState::Withdraw(ServerId id) {
+  const pb::Member member = cluster_.Newest(id);
+  for (const ShardId held : cluster_.map.ShardsOf(id)) {
+    const Members& in_sync = cluster_.config(held).in_sync();
+    if (in_sync.size() != 2 || !Contains(in_sync, member)) continue;
+    for (pb::ReplicaDisk& disk : *shard(held).mutable_in_sync_disks()) {
+      if (disk.server() == id) disk.set_withdrawn_attempt(member.attempt());
+    }
+  }
+}
+
+void MasterState::Reinstate(ServerId id) {
+  for (const ShardId held : cluster_.map.ShardsOf(id)) {
+    if (!shard(held).has_commit_bound() || !cluster_.config(held).has_primary()) continue;
+    for (pb::ReplicaDisk& disk : *shard(held).mutable_in_sync_disks()) {
+      if (disk.server() == id) disk.clear_withdrawn_attempt();
+    }
+  }
+}
+
+void MasterState::RaiseCommitIndex(ShardId id, uint64_t index) {
+  // Until workers are let in, a log may start over.
+  if (!draft_.opened() || index <= shard(id).commit_index()) return;
+  shard(id).set_commit_index(index);
+  observed_.shards[id].last_commit = cluster_.clock.now();
+}
+
+void MasterState::SetCommitBound(ShardId id, uint64_t index) {
+  shard(id).set_commit_bound(index);
+  store_.SaveSoon();
+}
+
+void MasterState::LiftCommitBound(ShardId id) {
+  shard(id).set_replicated_term(cluster_.config(id).term());
+  shard(id).clear_commit_bound();
+}
+
+void MasterState::GrantNextSplit(TaskIndex id) {
+  task(id).add_splits(draft_.next_split());
+  draft_.set_next_split(draft_.next_split() + 1);
+}
+
+void MasterState::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
+  pb::TaskState& task = this->task(id);
+  if (report.saved_steps() > task.steps()) {
+    task.set_steps(report.saved_steps());
+    // A successor also reports the empty steps that its predecessor saved just before it crashed.
+    const std::pair place(report.saved_split(), report.saved_record());
+    const bool moved =
+        !report.has_saved_record() || std::exchange(observed_.task_places[id], place) != place;
+    if (report.saved_steps() > report.seeking_steps()) {
+      // It got past the point where it hung, though the row that it crashes on may still be ahead.
+      attempt(Slot::Worker(id)).clear_stalls();
+      attempt(Slot::Worker(id)).clear_kills();
+      if (moved) ForgiveCrashes(Slot::Worker(id));
+    }
+  }
+  for (int matrix = 0; matrix < std::min(report.clocks_size(), task.clocks_size()); ++matrix) {
+    task.set_clocks(matrix, std::max(task.clocks(matrix), report.clocks(matrix)));
+  }
+  const uint64_t needed_from = std::min(report.saved_split(), GrantCount(task));
+  if (needed_from > task.first_sequence()) {
+    auto& splits = *task.mutable_splits();
+    splits.erase(splits.begin(),
+                 splits.begin() + static_cast<int>(needed_from - task.first_sequence()));
+    task.set_first_sequence(needed_from);
+  }
+}
+
+void MasterState::FinishTask(TaskIndex id) {
+  task(id).set_done(true);
+  task(id).set_last(true);
+  store_.SaveSoon();
+}
+
+void MasterState::RetireTask(TaskIndex id) {
+  task(id).set_retired(true);
+  RequestReview();
+}
+
+void MasterState::CountRows(const pb::ReplicaReport& primary) {
+  if (primary.rows() > summary().rows_trained()) {
+    summary().set_rows_trained(primary.rows());
+    observed_.rows_counted_at = observed_.seconds;
+    summary().set_loss_sum(primary.loss());
+  }
+  summary().set_rows_skipped(std::max(summary().rows_skipped(), primary.skipped()));
+  if (primary.rows() == summary().rows_trained() && primary.skipped() == summary().rows_skipped()) {
+    *summary().mutable_labels() = primary.labels();
+  }
+}
+
+void MasterState::AddDamagedExample(const std::string& example) {
+  const auto& known = summary().damaged();
+  if (known.size() < kDamagedExamples && std::ranges::find(known, example) == known.end()) {
+    summary().add_damaged(example);
+  }
+}
+
+void MasterState::NoteStall(double seconds) {
+  summary().set_longest_stall_seconds(std::max(summary().longest_stall_seconds(), seconds));
+}
+
+void MasterState::NotePlanned() {
+  if (milestones().planned() == 0) milestones().set_planned(observed_.seconds);
+}
+
+void MasterState::NotePlaced() {
+  if (milestones().placed() == 0) milestones().set_placed(observed_.seconds);
+}
+
+void MasterState::NoteScored() {
+  if (milestones().scored() == 0) milestones().set_scored(observed_.seconds);
+}
+
+void MasterState::CountTime(Slot slot, const SecondsSpent& before, const SecondsSpent& after) {
+  if (cluster_.ending()) return;
+  SecondsSpent& totals =
+      *(slot.is_server() ? summary().mutable_server_seconds() : summary().mutable_worker_seconds());
+  // An attempt's first report is only a baseline: an earlier master may have counted it.
+  if (before.empty()) return;
+  for (const auto& [name, seconds] : after) {
+    const auto known = before.find(name);
+    const double added = seconds - (known == before.end() ? 0 : known->second);
+    if (added > 0 && totals.size() < kMostActivities) totals[name] += added;
+  }
+}
+
+void MasterState::SetFigures(pb::JobStatus figures) {
+  summary().set_cpu_seconds(figures.cpu_seconds());
+  summary().set_seconds(figures.seconds());
+  summary().set_progress(figures.progress());
+  NoteStall(figures.longest_stall_seconds());
+  summary().set_rows_per_second(figures.rows_per_second());
+  summary().clear_seconds_left();
+  if (figures.has_seconds_left()) summary().set_seconds_left(figures.seconds_left());
+  summary().mutable_history()->Swap(figures.mutable_history());
+}
+
+void MasterState::NoteGreeted(Slot slot) {
+  ProcessView& view = observed_.view(slot);
+  view.greeted_on = view.connection;
+  if (!slot.is_server()) observed_.workers[slot.id].sent = {};
+}
+
+void MasterState::NoteGrantsSent(TaskIndex id) {
+  observed_.workers[id].sent.grants = GrantCount(cluster_.saved_task(id));
+  observed_.workers[id].sent.last = cluster_.saved_task(id).last();
+}
+
+void MasterState::NoteScoring(TaskIndex id, std::optional<uint32_t> split) {
+  observed_.workers[id].sent.scoring = split;
+}
+
+void MasterState::DrainStops(MachineId id, absl::FunctionRef<bool(const Supersession&)> sent) {
+  std::erase_if(observed_.machines[id].strays, sent);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,58 @@
+#include "core/master/state/observations.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+#include "core/protocol/pace.h"
+#include "core/protocol/shard_map.h"
+
+namespace nightjar {
+namespace {
+
+// Reports that come faster than usual make no machine more punctual.
+Duration ReportInterval(const pb::JobSpec& job) {
+  return std::max<Duration>({Millis(job.report_interval_ms()), 500ms,
+                             Duration(1s) * ShardMap(job).servers() / kTroubledReportsPerSecond});
+}
+
+}  // namespace
+
+std::string Slot::Name() const { return absl::StrCat(is_server() ? "server " : "task ", id); }
+
+pb::ProcessId Slot::Process(AttemptNumber attempt) const {
+  pb::ProcessId process;
+  process.set_role(role);
+  process.set_id(id);
+  process.set_attempt(attempt);
+  return process;
+}
+
+bool MachineView::HasDisk(ServerId server) const {
+  const auto& disks = report.server_disks();
+  return std::find(disks.begin(), disks.end(), server) != disks.end();
+}
+
+Observations::Observations(const pb::JobSpec& job, const pb::MasterState& state)
+    : clock(ReportInterval(job)),
+      task_advanced(job.workers(), -kStallLimit),  // An election may have come before.
+      machines(static_cast<size_t>(state.machines_size())),
+      workers(job.workers()),
+      servers(ShardMap(job).servers()),
+      shards(static_cast<size_t>(state.shards_size())) {
+  for (ServerId id = 0; id < servers.size(); ++id) {
+    const pb::AttemptState& attempt = state.servers(static_cast<int>(id)).attempt();
+    if (attempt.has_machine()) machines[attempt.machine()].servers.push_back(id);
+  }
+  for (const pb::TaskState& task : state.tasks()) {
+    if (task.attempt().has_machine()) ++machines[task.attempt().machine()].workers;
+  }
+  for (ShardView& shard : shards) shard.witnessed.resize(job.workers());
+}
+
+ProcessView& Observations::view(Slot slot) {
+  if (slot.is_server()) return servers[slot.id];
+  return workers[slot.id];
+}
+
+}  // namespace nightjar

@@ -1,0 +1,181 @@
+// What a master has heard since it began. None of it is saved, and a new master starts without it.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "core/master/state/listening.h"
+#include "core/protocol/control.h"
+#include "core/protocol/master_state.pb.h"
+#include "core/protocol/step_times.h"
+
+namespace nightjar {
+
+using MachineId = uint32_t;
+
+// Names a task or a server.
+struct Slot {
+  pb::ProcessId::Role role;
+  uint32_t id;
+
+  static Slot Worker(TaskIndex id) { return {pb::ProcessId::WORKER, id}; }
+  static Slot Server(ServerId id) { return {pb::ProcessId::SERVER, id}; }
+  bool operator==(const Slot&) const = default;
+  bool is_server() const { return role == pb::ProcessId::SERVER; }
+  std::string Name() const;
+  pb::ProcessId Process(AttemptNumber attempt) const;
+};
+
+// An attempt that is to be stopped once its end is saved.
+struct Supersession {
+  Slot slot;
+  AttemptNumber attempt;
+};
+
+// The way to one attempt: its agent passes on what names it.
+struct Route {
+  ConnectionId agent = 0;
+  pb::ProcessId process;
+};
+
+// The master's contact with an agent or an attempt.
+struct Contact {
+  ConnectionId connection = 0;  // The agent's. 0 until it has been heard on one that is open.
+  bool heard = false;
+  Moment first_heard{};
+  Moment last_heard{};    // Until it is heard: when the master began to expect it.
+  Moment steady_since{};  // No report has been overdue since.
+  // When the master made the latest roll call that it has answered.
+  Moment call_answered{};
+  // How much later than the clock's report interval its next report is due, at its machine's pace.
+  Duration slack{};
+  RecentMaximum lateness;  // Of its reports.
+};
+
+struct MachineView : Contact {
+  pb::AgentReport report;
+  std::vector<Slot> listed;  // The newest attempts in that report.
+  Duration interval{};       // Between its roll calls, as it was told on this connection.
+  Moment held_up_until{};    // Its reports wait behind a frame that is still arriving.
+  std::optional<Moment> closed;
+  Moment draining_since{};
+  Moment start_advanced{};  // When an attempt here last got its process, or first reported.
+  uint32_t workers = 0;     // Placed here in the draft.
+  std::vector<ServerId> servers;
+  std::vector<Supersession> strays;  // Ended in the draft, and not yet stopped.
+  bool hosts_master = false;
+  RecentShare busy_cores{10};
+
+  std::optional<Moment> trouble;     // When an attempt here last lost its disk or its peers.
+  std::optional<ServerId> cut_from;  // Until its agent has reached that server.
+  std::optional<Moment> disk_failed;
+  std::array<std::optional<Moment>, 2> launch_failed;  // By role, until a launch works.
+  bool ran_worker = false;                             // One has reported from here to this master.
+  std::optional<Moment> found_slow;
+  double slow_share = 0;  // For how much of its time the job then waited for this machine.
+
+  uint32_t load() const { return workers + static_cast<uint32_t>(servers.size()); }
+  bool HasDisk(ServerId server) const;
+  uint32_t cores() const { return std::max(report.cores(), 1U); }
+  // The processor time that it may use, in cores.
+  double capacity() const {
+    return report.cpu_quota() > 0 ? std::min<double>(report.cpu_quota(), cores()) : cores();
+  }
+};
+
+// Starts afresh with each attempt.
+struct ProcessView : Contact {
+  std::optional<pb::ProcessReport> seen;  // By its agent.
+  Moment seen_since{};                    // In that state.
+  uint64_t listed_in = 0;                 // The last agent report that named it.
+  bool vanished = false;                  // Its agent once listed it, and no longer does.
+  ConnectionId launched_on = 0;
+  ConnectionId greeted_on = 0;  // The connection that has had the whole placement.
+};
+
+struct WorkerView : ProcessView {
+  pb::WorkerReport report;
+  RecentShare waiting{10};  // For the servers.
+  RecentShare steps{10};
+  // On greeted_on.
+  struct Sent {
+    uint64_t grants = 0;
+    bool last = false;
+    std::optional<uint32_t> scoring;
+  } sent;
+};
+
+struct ServerView : ProcessView {
+  pb::ServerReport report;
+  std::optional<MachineId> former_machine;  // Of the attempt before it.
+  std::optional<Moment> disk_answered;      // To its agent, while its own write was overdue.
+  Moment caught_up_more{};            // As a joiner, it last wrote something that a primary sent.
+  std::optional<Moment> whole_since;  // In sync for all its shards.
+};
+
+// What the last review concluded about a shard that has no primary.
+struct Recovery {
+  std::string obstacle;            // Why it cannot be recovered yet.
+  std::optional<ServerId> leader;  // The replica that may become its primary.
+};
+
+struct ShardView {
+  bool heard = false;       // From a replica that has read its disk.
+  Moment changed{};         // When its configuration last did.
+  int repeated_epochs = 0;  // The latest in a row that changed no member.
+  Moment down_since{};
+  Moment last_commit{};
+  Moment last_present{};             // When a replica that could lead it was last at hand.
+  std::optional<Moment> calm_since;  // Its primary has been committing promptly.
+  Moment active{};                   // When a report last showed new steps or reads.
+  uint64_t activity = 0;
+  Moment welcomed{};  // When one last showed commits without either, as each Hello makes.
+  uint64_t committed = 0;
+  uint64_t keys = 0;
+  Moment keys_at{};
+  double keys_per_second = 0;
+  double sole_wait_seconds = 0;     // Summed over workers: they waited for this shard alone.
+  std::vector<uint64_t> witnessed;  // By task: steps that a worker says this shard acknowledged.
+  Recovery recovery;
+  bool yields = false;  // It is down, and another shard gets its disks read first.
+};
+
+// The one process that the rest of the job spends its time waiting for.
+struct PaceSetter {
+  Slot slot;
+  std::string evidence;
+};
+
+struct Observations {
+  Observations(const pb::JobSpec& job, const pb::MasterState& state);
+
+  ProcessView& view(Slot slot);
+
+  ListeningClock clock;
+  double seconds = 0;          // Since the job was submitted.
+  double rows_counted_at = 0;  // When, likewise, a report last raised the rows trained.
+  std::array<uint64_t, kStepTimeBuckets> step_times{};
+  Moment last_call_answered{};  // When the master made the latest roll call that has come back.
+  Moment last_machine_loss{};
+  // Exports that were cut off as hung since a part was last finished, and when the latest was.
+  uint32_t export_stalls = 0;
+  Moment last_export_stall{};
+  std::vector<ShardId> cut_exports;  // The shards that the latest left without a part.
+  // By held-out split, which passes from task to task: how often its scoring was cut off as hung.
+  std::map<uint32_t, uint32_t> scoring_stalls;
+  Moment publishing_advanced{};
+  std::vector<Moment> task_advanced;  // When each was last seen to save a step, in any attempt.
+  std::map<TaskIndex, std::pair<uint64_t, uint64_t>> task_places;  // Saved split and record.
+  std::optional<PaceSetter> pace_setter;
+
+  std::vector<MachineView> machines;
+  std::vector<WorkerView> workers;
+  std::vector<ServerView> servers;
+  std::vector<ShardView> shards;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,57 @@
+#include "core/master/state/report_pace.h"
+
+#include <algorithm>
+
+namespace nightjar {
+namespace {
+
+// Trouble that comes and goes must not cost a change of pace each time.
+constexpr Duration kWatchedAfterTrouble = kStallLimit;
+
+bool IsQuiet(const Cluster& cluster, ShardId shard, ServerId id) {
+  const ServerView& server = cluster.servers[id];
+  const pb::ReplicaReport* replica = cluster.ReplicaOf(shard, id);
+  return cluster.Responsive(server) && server.report.silent_servers().empty() &&
+         Millis(server.report.disk_wait_ms()) < kWitnessedLimit && server.seen &&
+         server.seen->state() == pb::ProcessReport::RUNNING && replica != nullptr &&
+         (replica->state() == pb::ReplicaReport::PRIMARY ||
+          replica->state() == pb::ReplicaReport::BACKUP);
+}
+
+}  // namespace
+
+bool ReportPace::IsWell(ShardId shard) const {
+  const Members& in_sync = cluster_.config(shard).in_sync();
+  return cluster_.ReportInEpoch(shard) != nullptr && cluster_.shards[shard].calm_since &&
+         std::cmp_equal(in_sync.size(), cluster_.job.replicas()) &&
+         std::ranges::all_of(in_sync, [&](const pb::Member& member) {
+           return IsQuiet(cluster_, shard, member.server());
+         });
+}
+
+void ReportPace::Survey() {
+  for (ShardId shard = 0; shard < troubled_at_.size(); ++shard) {
+    if (!IsWell(shard)) troubled_at_[shard] = cluster_.clock.now();
+  }
+}
+
+Duration ReportPace::TurnOf(const MachineView& machine) const {
+  const auto machines =
+      static_cast<uint32_t>(std::max<size_t>(cluster_.machines.size(), cluster_.expected_agents));
+  const auto turn = [&](uint32_t sharers, uint32_t per_second) {
+    return Duration(1s) * std::min(machines, sharers) / per_second;
+  };
+  Duration shortest = turn(machines, cluster_.reports_per_second);
+  for (const ServerId server : machine.servers) {
+    for (const ShardId shard : cluster_.map.ShardsOf(server)) {
+      if (cluster_.clock.Since(troubled_at_[shard]) < kWatchedAfterTrouble) {
+        shortest = std::min(shortest, turn(cluster_.map.servers(), kTroubledReportsPerSecond));
+      } else if (cluster_.config(shard).primary().server() == server) {
+        shortest = std::min(shortest, turn(cluster_.map.shards(), cluster_.reports_per_second));
+      }
+    }
+  }
+  return shortest;
+}
+
+}  // namespace nightjar

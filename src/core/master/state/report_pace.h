@@ -1,0 +1,26 @@
+// How often each machine reports. While a shard is well, its replicas watch each other and speak up
+// at once, so the master needs frequent reports only from the shards that are in trouble.
+#pragma once
+
+#include "core/master/state/cluster.h"
+
+namespace nightjar {
+
+class ReportPace {
+ public:
+  explicit ReportPace(const Cluster& cluster)
+      : cluster_(cluster), troubled_at_(cluster.shards.size()) {}
+
+  // Notes which shards are in trouble now.
+  void Survey();
+  // The time in which all machines like this one can report once, within their share of reports.
+  Duration TurnOf(const MachineView& machine) const;
+
+ private:
+  bool IsWell(ShardId shard) const;
+
+  const Cluster& cluster_;
+  std::vector<Moment> troubled_at_;
+};
+
+}  // namespace nightjar

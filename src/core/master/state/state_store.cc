@@ -1,0 +1,143 @@
+#include "core/master/state/state_store.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <cmath>
+
+#include "core/protocol/shard_map.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kHeartbeat = 500ms;
+// A save costs time in proportion to the tasks, so a large job groups its changes for a moment.
+constexpr Duration kSaveGapPerTask = 50us;
+
+void SetFirstAttempt(pb::AttemptState& attempt) {
+  attempt.set_number(1);
+  attempt.set_shown(1);
+}
+
+pb::MasterState NewJobState(const pb::JobSpec& job) {
+  pb::MasterState state;
+  state.set_version(kMasterStateVersion);
+  state.set_job(job.id());
+  state.set_replicas(job.replicas());
+  for (TaskIndex id = 0; id < job.workers(); ++id) {
+    pb::TaskState& task = *state.add_tasks();
+    SetFirstAttempt(*task.mutable_attempt());
+    task.mutable_clocks()->Resize(job.matrices_size(), 0);
+  }
+  const ShardMap map(job);
+  for (ServerId server = 0; server < map.servers(); ++server) {
+    SetFirstAttempt(*state.add_servers()->mutable_attempt());
+  }
+  for (ShardId shard = 0; shard < map.shards(); ++shard) {
+    pb::ShardConfig& config = *state.add_shards()->mutable_config();
+    config.set_shard(shard);
+    config.set_epoch(1);
+    config.set_term(1);
+    for (const ServerId server : map.ServersOf(shard)) {
+      pb::Member& member = *config.add_in_sync();
+      member.set_server(server);
+      member.set_attempt(1);
+    }
+    *config.mutable_primary() = config.in_sync(0);
+  }
+  return state;
+}
+
+absl::Status CheckFits(const pb::MasterState& state, const pb::JobSpec& job) {
+  if (state.version() != kMasterStateVersion) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("the stored job state has version ", state.version(),
+                     ", and this program reads only version ", kMasterStateVersion));
+  }
+  if (state.job() != job.id() || std::cmp_not_equal(state.tasks_size(), job.workers()) ||
+      std::cmp_not_equal(state.servers_size(), ShardMap(job).servers()) ||
+      std::cmp_not_equal(state.shards_size(), ShardMap(job).shards())) {
+    return absl::FailedPreconditionError("the stored job state belongs to another job");
+  }
+  return absl::OkStatus();
+}
+
+void NoteLostMaster(const MasterSetup& successor, pb::JobStatus& summary) {
+  constexpr int kMostListed = 100;
+  if (summary.lost_masters_size() == kMostListed) {
+    summary.mutable_lost_masters()->DeleteSubrange(0, 1);
+  }
+  pb::Replacement& lost = *summary.add_lost_masters();
+  lost.set_seconds(summary.seconds());
+  lost.mutable_process()->set_role(pb::ProcessId::MASTER);
+  lost.mutable_process()->set_attempt(summary.master().attempt());
+  lost.set_host(summary.master().host());
+  lost.set_detail(absl::StrCat(std::lround(Seconds(successor.job_age) - summary.seconds()),
+                               " s after its last save, a master on ", successor.host,
+                               " took over"));
+}
+
+}  // namespace
+
+absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
+  const pb::JobSpec& job = setup.job;
+  if (job.workers() == 0 || job.replicas() < 2 || job.replicas() > job.servers()) {
+    return absl::InvalidArgumentError(
+        "a job needs a worker, two or more copies of each shard, and a server for each copy");
+  }
+  pb::MasterState state = setup.saved ? *setup.saved : NewJobState(job);
+  NJ_RETURN_IF_ERROR(CheckFits(state, job));
+  state.mutable_summary()->mutable_replaced_by_cause()->Resize(pb::Replacement::Cause_ARRAYSIZE, 0);
+  // The master of an earlier run was not lost: its job was ended or suspended.
+  if (setup.saved && state.summary().run() == setup.run && !HasEnded(state.summary().state())) {
+    NoteLostMaster(setup, *state.mutable_summary());
+  }
+  state.mutable_summary()->set_run(setup.run);
+  pb::ProcessStatus& master = *state.mutable_summary()->mutable_master();
+  master.set_attempt(std::max(master.attempt() + 1, setup.attempt));
+  master.set_host(setup.host);
+  master.set_pid(setup.pid);
+  return state;
+}
+
+void ReopenJob(pb::MasterState& state) {
+  pb::JobStatus& summary = *state.mutable_summary();
+  if (summary.state() <= pb::JobStatus::SUCCEEDED || state.outdated()) return;
+  summary.set_state(summary.rows_trained() > 0 ? pb::JobStatus::RUNNING : pb::JobStatus::STARTING);
+  summary.clear_explanation();
+  summary.clear_eval();
+  state.clear_publishing();
+  state.clear_eval();
+  for (pb::ShardState& shard : *state.mutable_shards()) shard.clear_part();
+  for (pb::TaskState& task : *state.mutable_tasks()) task.mutable_attempt()->clear_crashes();
+  for (pb::ServerState& server : *state.mutable_servers()) {
+    server.mutable_attempt()->clear_crashes();
+  }
+}
+
+StateStore::StateStore(pb::MasterState state, MasterHost& host)
+    : host_(host), draft_(state), saved_(std::move(state)) {}
+
+Time StateStore::NextSaveTime() const {
+  if (in_flight_ || completed_ || deposed_) return Time::max();
+  if (!ever_saved_) return Time::min();
+  if (!wanted_) return started_ + kHeartbeat;
+  const Duration gap = kSaveGapPerTask * std::max(0, draft_.tasks_size() - kTasksWithoutGap);
+  return started_ + std::min(gap, kHeartbeat);
+}
+
+void StateStore::StartSave(Time now) {
+  draft_.set_saves(draft_.saves() + 1);
+  saving_ = draft_;
+  started_ = now;
+  wanted_ = false;
+  in_flight_ = true;
+  host_.Save(saving_, [this](bool saved) {
+    in_flight_ = false;
+    deposed_ = !saved;
+    if (!saved) return;
+    saved_.Swap(&saving_);
+    completed_ = ever_saved_ = true;
+  });
+}
+
+}  // namespace nightjar

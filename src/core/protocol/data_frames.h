@@ -1,0 +1,171 @@
+// The flat frames between workers and primaries. Every part starts on an 8-byte boundary.
+//
+//   request = RequestHeader [step] [read]
+//   step    = StepHeader (SectionHeader keys values)* [tallies] [sample] [labels]
+//   tallies = SectionHeader Tally*                        the header names kTalliesMatrix
+//   sample  = SectionHeader u64*                          the header names kSampleMatrix
+//   labels  = SectionHeader LabelSums                     the header names kLabelsMatrix
+//   read    = ReadHeader (SectionHeader keys)* [sample]   an empty sample asks for the shard's
+//   reply   = ReplyHeader values* u64*                    an array for each section, and the sample
+//
+// A reply may leave out zeros: see sparse_reply.h.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "core/protocol/shard_map.h"
+#include "nightjar/types.h"
+
+namespace nightjar {
+
+// What a worker may have open at one shard. The server closes a connection that exceeds them.
+constexpr size_t kMaxOpenReads = 16;
+constexpr size_t kMaxUnsavedSteps = 64;              // Bounds StepHeader::number - saved_steps.
+constexpr size_t kMaxStepBytes = size_t{128} << 20;  // Also bounds a read, and its reply.
+
+// kInt32 is only for pushes, and stands for the same 64-bit integers. kSquares is only for reads,
+// and gives AdaGrad's sums of squared gradients, as 32-bit floats.
+enum class Encoding : uint8_t { kFloat32 = 0, kBfloat16 = 1, kInt64 = 2, kInt32 = 3, kSquares = 4 };
+
+constexpr bool IsInteger(Encoding encoding) {
+  return encoding == Encoding::kInt64 || encoding == Encoding::kInt32;
+}
+
+// What a section has in the place of its keys.
+enum class KeyForm : uint8_t {
+  kPlain = 0,     // 32-bit rows of the shard if the matrix is dense, else 64-bit keys.
+  kPacked = 1,    // See packed_rows.h.
+  kRecalled = 2,  // A KeyReference, which is never logged. See recent_keys.h.
+  kNumbered = 3,  // Only in the log. See numbered_rows.h.
+  kSubset = 4,    // A SubsetReference, and then its mask. Never logged either.
+};
+
+struct KeyReference {
+  uint32_t read = 0;  // The low bits of its id.
+  uint32_t section = 0;
+};
+
+// Some of a read's keys. The mask has a bit for each, which is set if the section has that key.
+struct SubsetReference {
+  KeyReference keys;
+  uint64_t mask_bytes = 0;
+};
+
+constexpr size_t ValueBytes(Encoding encoding) {
+  return encoding == Encoding::kBfloat16 ? 2 : encoding == Encoding::kInt64 ? 8 : 4;
+}
+
+// Every reply acknowledges what is saved so far, so a busy worker needs no frames just for that.
+// With kAcknowledge the primary also replies as soon as all steps received so far are saved.
+// A request with neither step nor read asks for that, and shows that the worker is alive.
+constexpr uint32_t kAcknowledge = 1;
+// The read also waits for a turn, which lasts until the task's next step: see core/replica/turns.h.
+constexpr uint32_t kTurn = 2;
+constexpr ShardId kTurnKeeper = 0;
+
+// The most rows that a built-in trainer's read may fail to reflect.
+inline uint64_t RowsInFlight(const pb::JobSpec& job) {
+  if (job.rows_in_flight() > 0) return job.rows_in_flight();
+  return job.window_rows() * (job.staleness() + uint64_t{1});
+}
+
+struct RequestHeader {
+  ShardId shard = 0;
+  uint32_t flags = 0;
+  uint32_t step_bytes = 0;
+  uint32_t read_bytes = 0;
+};
+
+// How many of its task's splits a step that ends here has touched or passed.
+inline uint64_t SplitsBegun(Position end) { return end.split + (end.record > 0 ? 1 : 0); }
+
+// Only a worker's own parser knows where a split ends, so its next step may begin at the next
+// split.
+inline bool BeginsNextSplit(Position last, Position begin) {
+  return last.record > 0 && begin == Position{last.split + 1, 0};
+}
+
+struct StepHeader {
+  TaskIndex task = 0;
+  AttemptNumber attempt = 0;
+  StepNumber number = 0;
+  StepNumber saved_steps = 0;  // Every shard has acknowledged the steps below this.
+  StepSummary summary;
+};
+
+struct ReadHeader {
+  uint64_t id = 0;  // Not 0.
+};
+
+// A step's sections ascend by matrix, and a matrix may have several. The step ticks each matrix
+// that has one, even an empty one. A read's section waits until every task has ticked its matrix
+// clock - staleness times; the read is answered whole.
+struct SectionHeader {
+  TaskClock clock = 0;
+  uint32_t count = 0;  // Of keys.
+  uint16_t matrix = 0;
+  Encoding encoding = Encoding::kFloat32;
+  KeyForm form = KeyForm::kPlain;
+};
+
+struct ReplyHeader {
+  ShardId shard = 0;
+  uint32_t parked_reads = 0;   // Other reads now waiting at the bound: a hint to slow tasks.
+  StepNumber saved_steps = 0;  // This shard has saved the task's steps below this.
+  uint64_t read = 0;           // 0 in a bare acknowledgement.
+  uint32_t parked_micros = 0;  // How long this read waited at the bound.
+  uint32_t unused = 0;
+  uint64_t job_rows = 0;      // In all tasks' saved steps.
+  StepNumber mean_steps = 0;  // Of the tasks that have not retired, saved or not.
+};
+
+// Points into a frame or a log entry.
+struct Section : SectionHeader {
+  ByteView keys;          // Plain. In any other form, empty unless they are unpacked or recalled.
+  ByteView values;        // count * width of them; empty in a read.
+  ByteView coded_keys;    // In any other form.
+  bool distinct = false;  // Known to repeat no key, nor one of another section beside it.
+
+  ByteView wire_keys() const { return form == KeyForm::kPlain ? keys : coded_keys; }
+};
+
+inline size_t KeyBytes(const pb::MatrixSpec& matrix) { return IsSparse(matrix) ? 8 : 4; }
+
+inline size_t ValuesSize(const pb::JobSpec& job, const SectionHeader& section) {
+  return size_t{section.count} * job.matrices(section.matrix).width() *
+         ValueBytes(section.encoding);
+}
+
+inline uint64_t CountKeys(std::span<const Section> sections) {
+  uint64_t keys = 0;
+  for (const Section& section : sections) keys += section.count;
+  return keys;
+}
+
+// What a step says about its rows, after its sections.
+struct StepTrailer {
+  LabelSums labels;
+  ByteView tallies;                // See tallies.h. Points into a frame or a log entry.
+  std::optional<ByteView> sample;  // See level.h. Likewise.
+};
+
+enum class SectionKind { kStep, kLoggedStep, kRead };
+
+// Replaces `sections` with those in `bytes`. Checks their layout, matrices and encodings, but not
+// their keys or values. A trailer goes to `trailer`. Without that, only a sample is allowed.
+absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView bytes,
+                           std::vector<Section>& sections, StepTrailer* trailer = nullptr);
+
+void AppendSection(const Section& section, Bytes& out);
+
+constexpr uint16_t kSampleMatrix = 0xfffd;
+constexpr uint16_t kTalliesMatrix = 0xfffe;
+constexpr uint16_t kLabelsMatrix = 0xffff;
+
+// Ends a step. An empty trailer takes no bytes.
+void AppendTrailer(const StepTrailer& trailer, Bytes& step);
+void AddLabels(const LabelSums& labels, pb::LabelTotals& totals);
+
+}  // namespace nightjar

@@ -1,0 +1,43 @@
+// The keys of the last two reads on one connection. A worker mostly pushes to the keys that it has
+// pulled, so a step's section may name a read's section and leave its keys out. If many of its
+// gradients are 0, as in a thinned push, it leaves those out too, and a mask says which.
+//
+// Both ends note the same reads in the same order, and so agree without a word. A new connection
+// starts with none, so steps that are sent again after a failure carry their keys.
+#pragma once
+
+#include <array>
+
+#include "core/protocol/data_frames.h"
+
+namespace nightjar {
+
+class RecentKeys {
+ public:
+  // Call with each well-formed read that is sent or received, header included. It keeps neither a
+  // small one, nor one that exceeds this worker's share of a server's memory.
+  void Note(const pb::JobSpec& job, ByteView read);
+  // The same, if its sections have been parsed.
+  void Note(const pb::JobSpec& job, ByteView read, std::span<const Section> sections);
+
+  // The step, with references in place of keys. Nothing if that would hardly shorten it.
+  std::optional<Bytes> Shorten(const pb::JobSpec& job, ByteView step) const;
+  // Gives a parsed step its keys back, which last until the next Note or Recall. Gradients of 0
+  // stay out, with their keys. False if a reference is to no such section.
+  bool Recall(std::span<Section> sections);
+
+ private:
+  struct KeptRead {
+    uint32_t id = 0;
+    Bytes bytes;
+    std::vector<Section> sections;  // Point into `bytes`.
+  };
+
+  std::optional<KeyReference> Find(const Section& section) const;
+  const Section* Resolve(KeyReference reference) const;
+
+  std::array<KeptRead, 2> reads_;  // The newer first.
+  std::vector<Bytes> subsets_;     // The keys of the last step's masked sections.
+};
+
+}  // namespace nightjar

@@ -1,0 +1,69 @@
+// Which shard holds a key, and which servers hold a shard.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/numbers.h"
+#include "job/job.pb.h"
+#include "nightjar/types.h"
+
+namespace nightjar {
+
+inline bool IsSparse(const pb::MatrixSpec& matrix) { return matrix.rows() == 0; }
+
+// A job has `job.servers()` shards, and server s is the first to lead shard s. Its backups are on
+// the servers after s, in a ring, so that a few processes hold everything. With machines to spare
+// the replicas are spread instead: each has a server of its own, which is placed, replaced and
+// moved by itself. See journal/spread-replicas.md. Cheap to make and to copy.
+class ShardMap {
+ public:
+  explicit ShardMap(const pb::JobSpec& job)
+      : shards_(job.servers()), replicas_(job.replicas()), spread_(job.spread_replicas()) {}
+
+  uint32_t shards() const { return shards_; }
+  // Of server processes.
+  uint32_t servers() const { return spread_ ? shards_ * replicas_ : shards_; }
+  uint32_t replicas_per_server() const { return spread_ ? 1 : replicas_; }
+  bool spread() const { return spread_; }
+
+  // A dense matrix deals its keys to the shards in turn; a sparse one hashes them first.
+  ShardId ShardOf(const pb::MatrixSpec& matrix, Key key) const {
+    return static_cast<uint32_t>((IsSparse(matrix) ? Mix64(key) : key) % shards());
+  }
+  // What a shard calls a key: its row number there if the matrix is dense, else the key itself.
+  Key LocalKey(const pb::MatrixSpec& matrix, Key key) const {
+    return IsSparse(matrix) ? key : key / shards();
+  }
+  Key GlobalKey(const pb::MatrixSpec& matrix, ShardId shard, Key local) const {
+    return IsSparse(matrix) ? local : local * shards() + shard;
+  }
+  // How many of a dense matrix's keys below `end` the shard holds.
+  uint64_t KeysBelow(Key end, ShardId shard) const {
+    return (end + shards() - 1 - shard) / shards();
+  }
+  uint64_t RowsIn(const pb::MatrixSpec& matrix, ShardId shard) const {
+    return KeysBelow(matrix.rows(), shard);
+  }
+
+  ServerId PreferredPrimary(ShardId shard) const { return shard.value(); }
+  // The preferred primary comes first.
+  std::vector<ServerId> ServersOf(ShardId shard) const;
+  // The shard that it should lead comes first.
+  std::vector<ShardId> ShardsOf(ServerId server) const;
+  // Peers are different servers that share a shard.
+  bool ArePeers(ServerId a, ServerId b) const;
+  std::vector<ServerId> PeersOf(ServerId server) const;
+  // Whether two peers on one machine can help a shard that is short of machines. With two replicas,
+  // their common shard would be left with one, and servers of the same shards gain nothing.
+  bool PeersMayShare() const {
+    return replicas_per_server() > 2 && replicas_per_server() < shards_;
+  }
+
+ private:
+  uint32_t shards_;
+  uint32_t replicas_;
+  bool spread_;
+};
+
+}  // namespace nightjar

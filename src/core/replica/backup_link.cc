@@ -1,0 +1,321 @@
+#include "core/replica/backup_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/replica/term_history.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kRetryDelay = 150ms;
+constexpr Duration kLogKeptFor = 10s;
+// A backup is near if it has no more left to sync than it has just written in this time, or than
+// this size.
+constexpr Duration kNearTime = 250ms;
+constexpr size_t kNearBytes = size_t{256} << 10;
+// If a forwarded entry is not acknowledged in time, the backup is served directly for a while,
+// and twice as long each time that this happens again.
+constexpr Duration kForwardingPatience = 300ms;
+constexpr Duration kDirectFor = 5s;
+
+}  // namespace
+
+BackupLink::BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t term,
+                       pb::Member backup, bool joins)
+    : context_(context),
+      storage_(storage),
+      term_(term),
+      backup_(std::move(backup)),
+      wants_fresh_snapshot_(joins),
+      retry_at_(context.now),
+      last_heard_(context.now),
+      progressed_at_(context.now),
+      log_kept_for_(kLogKeptFor) {
+  pace_.Allow(storage.BacklogBytes());
+}
+
+BackupLink::~BackupLink() { Disconnect(); }
+
+void BackupLink::StartJoining() {
+  pace_ = {};
+  pace_.Allow(storage_.BacklogBytes());
+}
+
+template <typename Handler>
+auto BackupLink::WhileOpen(Handler handler) {
+  reading_ = true;
+  return [weak = weak_from_this(), connection = connection_, handler](auto result) {
+    const auto link = weak.lock();
+    if (!link || link->connection_ != connection) return;
+    link->reading_ = false;
+    handler(std::move(result));
+  };
+}
+
+std::optional<LogIndex> BackupLink::NeedsAfter() const {
+  const bool hung =
+      context_.now - progressed_at_ >= log_kept_for_ && sent_ < storage_.state().applied();
+  return phase_ == Phase::kDisconnected || hung ? std::nullopt : std::optional(sent_);
+}
+
+bool BackupLink::IsNear() const {
+  const bool keeps_up = unsynced_bytes_ == 0 || context_.now - progressed_at_ < kNearTime;
+  return phase_ == Phase::kStreaming && reached_commit_index_ && keeps_up &&
+         unsynced_bytes_ <= std::max<uint64_t>(kNearBytes, sample_bytes_);
+}
+
+void BackupLink::Report(pb::CatchUp& report) const {
+  *report.mutable_member() = backup_;
+  const bool in_snapshot = phase_ == Phase::kSendingSnapshot || snapshot_written_ < snapshot_sent_;
+  report.set_phase(phase_ == Phase::kStreaming ? pb::CatchUp::LOG
+                   : in_snapshot               ? pb::CatchUp::SNAPSHOT
+                   : phase_ == Phase::kProbing ? pb::CatchUp::LOADING
+                                               : pb::CatchUp::CONNECTING);
+  uint64_t left = storage_.LogBytesAfter(sent_);
+  if (phase_ == Phase::kStreaming) left += unsynced_bytes_;
+  if (in_snapshot) {
+    left += std::max(storage_.state().weights->SnapshotBytes(), snapshot_sent_) - snapshot_written_;
+  }
+  report.set_bytes_left(left);
+  report.set_bytes_done(pace_.written());
+  report.set_idle_ms(context_.MillisSince(std::max(progressed_at_, starved_at_)));
+}
+
+void BackupLink::Enter(Phase phase) {
+  phase_ = phase;
+  progressed_at_ = context_.now;
+  pace_.Suspend();
+}
+
+void BackupLink::OnWritten(uint64_t bytes) {
+  progressed_at_ = context_.now;
+  pace_.OnWritten(context_.now, bytes);
+  sample_bytes_ += bytes;
+}
+
+void BackupLink::Connect() {
+  const pb::ServerAddress& known = context_.servers[backup_.server()];
+  if (known.member() != backup_ || known.address().empty()) {
+    last_heard_ = context_.now;  // It has not started, so it is not silent.
+    return;
+  }
+  // A fresh snapshot costs less than sending and replaying a long log. Starting it now lets it be
+  // written while the joiner is still loading its own disk.
+  if (std::exchange(wants_fresh_snapshot_, false)) storage_.RefreshSnapshot();
+  connection_ = context_.network.Connect(known.address());
+  stream_ = context_.jitter.Next();
+  Enter(Phase::kProbing);
+  sent_ = storage_.state().snapshot_index;
+  pb::Replication message;
+  pb::Probe& probe = *message.mutable_probe();
+  probe.set_job(context_.job().id());
+  *probe.mutable_from() = context_.self();
+  *probe.mutable_to() = backup_;
+  probe.set_term(term_);
+  Send(message);
+}
+
+void BackupLink::Disconnect() {
+  if (connection_ != 0) context_.network.Close(std::exchange(connection_, 0));
+  phase_ = Phase::kDisconnected;
+  pace_.Suspend();
+  retry_at_ = context_.now + context_.jitter.Around(kRetryDelay);
+  reading_ = reached_commit_index_ = false;
+  forwarded_at_.reset();
+  snapshot_.reset();
+  snapshot_written_ = snapshot_sent_;
+}
+
+void BackupLink::OnClosed(ConnectionId connection) {
+  if (connection == connection_) Disconnect();
+}
+
+void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& message) {
+  if (connection != connection_ || message.stream() != stream_) return;
+  if (message.has_closed()) return Disconnect();
+  last_heard_ = context_.now;
+  ever_heard_ = true;
+  if (message.has_history() && phase_ == Phase::kProbing) OnHistory(message.history());
+  if (message.snapshot_written() > snapshot_written_ &&
+      message.snapshot_written() <= snapshot_sent_) {
+    OnWritten(message.snapshot_written() - snapshot_written_);
+    snapshot_written_ = message.snapshot_written();
+    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_) pace_.Suspend();
+  }
+  if (message.has_synced() && phase_ == Phase::kStreaming) OnSynced(message.synced());
+}
+
+void BackupLink::OnSynced(LogIndex index) {
+  synced_ = std::max(synced_, std::min(index, sent_));
+  while (!unsynced_sizes_.empty() && sent_ - unsynced_sizes_.size() < synced_) {
+    OnWritten(unsynced_sizes_.front());
+    unsynced_bytes_ -= unsynced_sizes_.front();
+    unsynced_sizes_.pop_front();
+    if (forwarded_at_) {
+      forwarded_at_ = context_.now;
+      failed_forwardings_ = 0;
+    }
+    if (unsynced_sizes_.empty()) forwarded_at_.reset();
+  }
+}
+
+void BackupLink::OnHistory(const pb::TermHistory& history) {
+  const LogIndex common = CommonPrefix(storage_.state().log, history);
+  synced_ = 0;
+  const bool empty = history.last_index() == 0 &&
+                     (storage_.state().snapshot_index > 0 || storage_.snapshot_underway());
+  if (common < storage_.dropped_through() || empty) {
+    spdlog::info("shard {}: sending a snapshot to server {}", storage_.shard(), backup_.server());
+    // A second snapshot may mean that the log was dropped while the backup loaded the first.
+    if (snapshot_sent_ > 0) log_kept_for_ = std::min<Duration>(2 * log_kept_for_, 1h);
+    Enter(Phase::kSendingSnapshot);
+    sent_ = storage_.state().snapshot_index;
+    snapshot_sent_ = snapshot_written_ = 0;
+    return;
+  }
+  Enter(Phase::kStreaming);
+  sent_ = common;
+  unsynced_sizes_.clear();
+  unsynced_bytes_ = 0;
+  pb::Replication message;
+  message.set_keep_through(common);
+  if (common < history.last_index()) {
+    const auto tip = storage_.state().LedgerAtTip(context_.job());
+    message.set_log_is_complete(tip.ok() && tip->retired_tasks() == tip->tasks());
+  }
+  Send(message);
+}
+
+void BackupLink::Poll() {
+  if (context_.now - sample_began_ > kNearTime) {
+    sample_began_ = context_.now;
+    sample_bytes_ = 0;
+  }
+  if (reading_ && unsynced_bytes_ == 0 && snapshot_written_ == snapshot_sent_)
+    starved_at_ = context_.now;
+  if (phase_ == Phase::kDisconnected && context_.now >= retry_at_) Connect();
+  if (phase_ == Phase::kSendingSnapshot) SendSnapshot();
+  if (phase_ == Phase::kStreaming) SendEntries();
+  if (phase_ != Phase::kDisconnected && context_.now - last_sent_ >= kHeartbeatInterval &&
+      context_.network.UnsentBytes(connection_) == 0) {
+    pb::Replication message;
+    message.set_commit_index(storage_.state().applied());
+    Send(message);
+  }
+}
+
+void BackupLink::SendSnapshot() {
+  if (reading_ || snapshot_sent_ - snapshot_written_ >= context_.setup.limits.unacknowledged_bytes)
+    return;
+  if (!snapshot_) {
+    progressed_at_ = context_.now;  // The backup waits for us, so it is not hung.
+    if (storage_.snapshot_underway()) return storage_.RefreshSnapshot();
+    sent_ = storage_.state().snapshot_index;
+  }
+  storage_.ReadSnapshot(snapshot_, context_.setup.limits.disk_read_bytes,
+                        WhileOpen([this](ReplicaStorage::SnapshotRun run) {
+                          if (!run.reader) return Disconnect();
+                          SendSnapshotPieces(run.records.view(), run.last);
+                          snapshot_ = run.last ? nullptr : std::move(run.reader);
+                          if (run.last) phase_ = Phase::kProbing;
+                        }));
+}
+
+void BackupLink::SendSnapshotPieces(ByteView records, bool last) {
+  do {
+    const ByteView data = records.substr(0, context_.setup.limits.snapshot_piece_bytes);
+    records.remove_prefix(data.size());
+    pb::Replication message;
+    pb::SnapshotPiece& piece = *message.mutable_snapshot();
+    piece.set_offset(snapshot_sent_);
+    piece.set_data(std::string(data));
+    piece.set_last(last && records.empty());
+    Send(std::move(message));
+    snapshot_sent_ += data.size();
+  } while (!records.empty());
+}
+
+void BackupLink::SendEntries() {
+  const ShardState& state = storage_.state();
+  if (forwarded_at_ && context_.now - *forwarded_at_ >= kForwardingPatience) {
+    direct_until_ = context_.now + kDirectFor * (1 << std::min(failed_forwardings_++, 6));
+    StopForwarding();
+  }
+  if (forwarded_at_ && sent_ < state.last()) StopForwarding();
+  while (!reading_ && sent_ < state.last() &&
+         unsynced_bytes_ < context_.setup.limits.unacknowledged_bytes) {
+    if (sent_ >= state.applied()) {
+      SendEntry(state.TailEntry(sent_ + 1));
+      continue;
+    }
+    if (sent_ < storage_.dropped_through()) return Disconnect();
+    storage_.ReadLog(sent_ + 1, context_.setup.limits.disk_read_bytes,
+                     WhileOpen([this, wanted = state.applied()](std::vector<SharedBytes> entries) {
+                       if (entries.empty()) return Disconnect();
+                       for (const SharedBytes& entry : entries) SendEntry(entry);
+                       // The log grows during each read, so compare with where it was before.
+                       reached_commit_index_ = sent_ >= wanted;
+                     }));
+  }
+  if (sent_ >= state.applied()) {
+    reached_commit_index_ = true;
+  } else if (unsynced_bytes_ >= context_.setup.limits.unacknowledged_bytes) {
+    reached_commit_index_ = false;
+  }
+}
+
+bool BackupLink::CanSendFromTail() const {
+  return phase_ == Phase::kStreaming && !reading_ && sent_ >= storage_.state().applied() &&
+         sent_ < storage_.state().last() &&
+         unsynced_bytes_ < context_.setup.limits.unacknowledged_bytes;
+}
+
+// The way changes only when nothing is under way, or later entries could overtake earlier ones.
+void BackupLink::SendForBoth(BackupLink& other) {
+  while (CanSendFromTail() && other.CanSendFromTail() && sent_ == other.sent_ && !forwarded_at_) {
+    const SharedBytes& entry = storage_.state().TailEntry(sent_ + 1);
+    const bool starts = other.unsynced_bytes_ == 0 && context_.now >= other.direct_until_ &&
+                        entry->size() >= context_.setup.limits.least_bytes_to_forward;
+    if (!starts && !other.forwarded_at_) return;
+    SendEntry(entry, &other);
+    other.NoteSent(entry);
+    if (!other.forwarded_at_) other.forwarded_at_ = context_.now;
+  }
+}
+
+// What is unacknowledged will be sent again. The backup ignores what it has.
+void BackupLink::StopForwarding() {
+  forwarded_at_.reset();
+  resent_at_ = context_.now;
+  sent_ -= std::exchange(unsynced_sizes_, {}).size();
+  unsynced_bytes_ = 0;
+}
+
+void BackupLink::SendEntry(const SharedBytes& entry, const BackupLink* onward) {
+  EntryFrameHeader header{storage_.shard(), stream_, storage_.state().applied()};
+  if (onward != nullptr) {
+    header.onward_stream = onward->stream_;
+    header.onward_server = onward->backup_.server();
+  }
+  context_.network.Send(connection_, FrameType::kEntry, AsBytes<EntryFrameHeader>({&header, 1}),
+                        entry);
+  NoteSent(entry);
+  last_sent_ = context_.now;
+}
+
+void BackupLink::NoteSent(const SharedBytes& entry) {
+  ++sent_;
+  unsynced_sizes_.push_back(entry->size());
+  unsynced_bytes_ += entry->size();
+}
+
+void BackupLink::Send(pb::Replication message) {
+  pb::Control control;
+  message.set_shard(storage_.shard());
+  message.set_stream(stream_);
+  *control.mutable_replication() = std::move(message);
+  context_.Send(connection_, control);
+  last_sent_ = context_.now;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,101 @@
+// A primary's connection to one backup. It finds the last entry that their logs share, sends a
+// snapshot if the log after that is gone, and then streams entries.
+#pragma once
+
+#include "core/replica/catch_up_pace.h"
+#include "core/replica/replica_storage.h"
+
+namespace nightjar {
+
+class BackupLink : public std::enable_shared_from_this<BackupLink> {
+ public:
+  BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t term, pb::Member backup,
+             bool joins);
+  ~BackupLink();
+  BackupLink(const BackupLink&) = delete;
+  BackupLink& operator=(const BackupLink&) = delete;
+
+  void OnMessage(ConnectionId connection, const pb::Replication& message);
+  void OnClosed(ConnectionId connection);
+  void Poll();
+  // Sends the entries that both backups need next to this one only, which forwards them.
+  void SendForBoth(BackupLink& other);
+  // The backup was in sync, and must now catch up.
+  void StartJoining();
+
+  const pb::Member& backup() const { return backup_; }
+  // The backup has this primary's log on its disk up to here. Raft calls this the match index.
+  LogIndex synced() const { return synced_; }
+  // True if the backup is so close behind that commits can afford to wait for it.
+  bool IsNear() const;
+  // The backup still needs the log after this entry. Nothing if it is disconnected or seems hung.
+  std::optional<LogIndex> NeedsAfter() const;
+  CatchUpPace& pace() { return pace_; }
+  void Report(pb::CatchUp& report) const;
+  // When it last gave up on the other backup's forwarding.
+  Time resent_at() const { return resent_at_; }
+  ConnectionId connection() const { return connection_; }
+  Time last_heard() const { return last_heard_; }
+  bool ever_heard() const { return ever_heard_; }
+
+ private:
+  enum class Phase { kDisconnected, kProbing, kSendingSnapshot, kStreaming };
+
+  void Connect();
+  void Disconnect();
+  void Enter(Phase phase);
+  void OnWritten(uint64_t bytes);
+  void OnSynced(LogIndex index);
+  void OnHistory(const pb::TermHistory& history);
+  void SendSnapshot();
+  void SendSnapshotPieces(ByteView records, bool last);
+  void SendEntries();
+  bool CanSendFromTail() const;
+  void SendEntry(const SharedBytes& entry, const BackupLink* onward = nullptr);
+  void NoteSent(const SharedBytes& entry);
+  void StopForwarding();
+  void Send(pb::Replication message);
+  // Wraps a disk read's handler so that it runs only if this stream is still open.
+  template <typename Handler>
+  auto WhileOpen(Handler handler);
+
+  ServerContext& context_;
+  ReplicaStorage& storage_;
+  const uint64_t term_;
+  const pb::Member backup_;
+  bool wants_fresh_snapshot_;
+
+  Phase phase_ = Phase::kDisconnected;
+  ConnectionId connection_ = 0;
+  uint64_t stream_ = 0;
+  Time retry_at_;
+  Time last_sent_;
+  Time last_heard_;
+  bool ever_heard_ = false;
+  bool reading_ = false;
+
+  CatchUpPace pace_;
+  Time progressed_at_;
+  Time starved_at_;            // It last had nothing to write, and waited for the primary's disk.
+  Time sample_began_;          // Its speed is sampled over short spans.
+  uint64_t sample_bytes_ = 0;  // What it has written in the latest.
+  Duration log_kept_for_;      // How long the log is kept for a backup that makes no progress.
+
+  bool reached_commit_index_ = false;  // It was sent all that was committed a moment ago.
+  LogIndex sent_ = 0;
+  LogIndex synced_ = 0;
+  std::deque<size_t> unsynced_sizes_;  // Of the unacknowledged entries, the last being sent_.
+  size_t unsynced_bytes_ = 0;
+  // If the unacknowledged entries went by the other backup: when the first did, or the latest
+  // acknowledgement came.
+  std::optional<Time> forwarded_at_;
+  Time resent_at_;
+  Time direct_until_;
+  int failed_forwardings_ = 0;  // In a row.
+
+  std::shared_ptr<SnapshotReader> snapshot_;
+  uint64_t snapshot_sent_ = 0;
+  uint64_t snapshot_written_ = 0;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,166 @@
+#include "core/replica/changes.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "core/protocol/packed_rows.h"
+
+namespace nightjar {
+namespace {
+
+struct ChangeHeader {
+  // A kStepAndSums holds a whole kStep change, and then what a kSums does.
+  enum Kind : uint32_t { kStep = 1, kFence = 2, kSums = 3, kStepAndSums = 4, kRowSums = 5 };
+  uint32_t kind;
+  uint32_t size;
+};
+
+std::optional<std::pair<uint32_t, ByteView>> TakeChange(ByteReader& reader) {
+  const auto header = reader.Take<ChangeHeader>();
+  const auto bytes = header ? reader.TakePadded(header->size) : std::nullopt;
+  if (!bytes) return std::nullopt;
+  return std::pair(header->kind, *bytes);
+}
+
+// Sums are sections with packed rows. Those of format version 1 do not say so in their headers.
+bool ParseSums(const pb::JobSpec& job, ByteView bytes, std::vector<Section>& sums) {
+  sums.clear();
+  for (ByteReader reader(bytes); !reader.done();) {
+    const auto header = reader.Take<SectionHeader>();
+    if (!header || header->matrix >= job.matrices_size() ||
+        !IsPacked(job.matrices(header->matrix)) || header->encoding != Encoding::kBfloat16) {
+      return false;
+    }
+    const auto rows =
+        reader.TakePadded(PackedRowsBytes(RegionsOf(job, header->matrix), header->count));
+    const auto values = reader.TakePadded(ValuesSize(job, *header));
+    if (!rows || !values) return false;
+    sums.push_back({*header, {}, *values, *rows});
+    sums.back().form = KeyForm::kPacked;
+  }
+  return true;
+}
+
+class Player {
+ public:
+  Player(const pb::JobSpec& job, Ledger& ledger, Weights* weights, bool checked)
+      : job_(job), ledger_(ledger), weights_(weights), checked_(checked) {}
+
+  bool Play(uint32_t kind, ByteView bytes) {
+    switch (kind) {
+      case ChangeHeader::kStep:
+        return PlayStep(bytes) && PlayPushes(step_.sections, step_.header.summary.rows);
+      case ChangeHeader::kFence:
+        return PlayFence(bytes);
+      case ChangeHeader::kSums:
+        return ParseSums(job_, bytes, sums_) && PlayPushes(sums_, 0);
+      case ChangeHeader::kStepAndSums:
+        return PlayStepAndSums(bytes);
+      case ChangeHeader::kRowSums:
+        return ParseSections(job_, SectionKind::kLoggedStep, bytes, sums_).ok() &&
+               PlayPushes(sums_, 0);
+      default:
+        return false;
+    }
+  }
+
+ private:
+  bool PlayFence(ByteView bytes) {
+    const auto fence = ByteReader(bytes).Take<TaskFence>();
+    if (!fence || fence->task >= ledger_.tasks()) return false;
+    ledger_.Record(*fence);
+    return true;
+  }
+
+  // Leaves its pushes to the caller.
+  bool PlayStep(ByteView bytes) {
+    if (!ParseStep(job_, bytes, step_, SectionKind::kLoggedStep).ok()) return false;
+    if (!checked_ &&
+        (ledger_.JudgeLogged(step_.header, step_.sections) || ledger_.Holds(step_.header))) {
+      return false;
+    }
+    ledger_.Record(step_);
+    return true;
+  }
+
+  bool PlayStepAndSums(ByteView bytes) {
+    ByteReader reader(bytes);
+    const auto step = TakeChange(reader);
+    if (!step || !PlayStep(step->second) || !PlayPushes(step_.sections, 0) ||
+        !ParseSums(job_, reader.rest(), sums_)) {
+      return false;
+    }
+    for (Section& section : sums_) section.distinct = true;
+    return PlayPushes(sums_, step_.header.summary.rows);
+  }
+
+  bool PlayPushes(std::span<Section> sections, uint32_t rows) {
+    if (weights_ == nullptr) return true;
+    if (!unpacker_.Unpack(job_, sections)) return false;
+    if (!checked_ && !weights_->Check(sections).ok()) return false;
+    weights_->Apply(sections, rows);
+    return true;
+  }
+
+  const pb::JobSpec& job_;
+  Ledger& ledger_;
+  Weights* const weights_;
+  const bool checked_;
+  Step step_;
+  std::vector<Section> sums_;
+  RowUnpacker unpacker_;
+};
+
+template <typename Write>
+void AddChange(Bytes& entry, ChangeHeader::Kind kind, Write write) {
+  const size_t start = entry.size();
+  entry.Extend(sizeof(ChangeHeader));
+  write();
+  const ChangeHeader header{kind, static_cast<uint32_t>(entry.size() - start - sizeof header)};
+  std::memcpy(entry.data() + start, &header, sizeof header);
+}
+
+}  // namespace
+
+void AddChange(Bytes& entry, const Step& step) {
+  AddChange(entry, ChangeHeader::kStep, [&] {
+    entry.Put(step.header);
+    for (const Section& section : step.sections) AppendSection(section, entry);
+    AppendTrailer(step.trailer, entry);
+  });
+}
+
+void AddChange(Bytes& entry, PushMerger& sums) {
+  if (sums.bytes() > 0) AddChange(entry, ChangeHeader::kSums, [&] { sums.MoveTo(entry); });
+}
+
+void AddChange(Bytes& entry, RowMerger& sums, Weights& weights) {
+  if (sums.bytes() == 0) return;
+  AddChange(entry, ChangeHeader::kRowSums, [&] { sums.MoveTo(weights, entry); });
+}
+
+void AddChange(Bytes& entry, const Step& step, PushMerger& sums) {
+  if (sums.bytes() == 0) return AddChange(entry, step);
+  AddChange(entry, ChangeHeader::kStepAndSums, [&] {
+    AddChange(entry, step);
+    sums.MoveTo(entry);
+  });
+}
+
+void AddChange(Bytes& entry, const TaskFence& fence) {
+  AddChange(entry, ChangeHeader::kFence, [&] { entry.Put(fence); });
+}
+
+absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, Weights* weights,
+                       bool checked) {
+  Player player(job, ledger, weights, checked);
+  for (ByteReader reader(BodyOf(entry)); !reader.done();) {
+    const auto change = TakeChange(reader);
+    if (!change || !player.Play(change->first, change->second)) {
+      return absl::DataLossError(
+          absl::StrCat("entry ", HeaderOf(entry).index, " does not follow from those before it"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

@@ -1,0 +1,76 @@
+// What all parts of one server share.
+#pragma once
+
+#include "base/jitter.h"
+#include "core/protocol/control.h"
+#include "core/replica/server.h"
+
+namespace nightjar {
+
+// A primary and its backups hear from each other at least this often.
+constexpr Duration kHeartbeatInterval = 250ms;
+constexpr Duration kMissedAfter = 2 * kHeartbeatInterval;
+
+struct ServerContext {
+  ServerSetup setup;
+  Network& network;
+  Disk& disk;
+  Background& background;
+  Jitter jitter{setup.seed};
+  std::vector<pb::ServerAddress> servers;
+  // Does not advance while the process is paused, so a server that wakes up does not report the
+  // others as silent.
+  Time now;
+  Time polled;                           // `now` at the last poll.
+  bool report_soon = false;              // Report now: the master has something to act on.
+  size_t parked_bytes = 0;               // Keys of the reads that wait, over all shards.
+  bool snapshot_underway = false;        // One of this server's replicas is writing a snapshot.
+  std::optional<Time> slow_write_ended;  // The latest piece of disk work that took long.
+
+  const pb::JobSpec& job() const { return setup.job; }
+  void Send(ConnectionId connection, const pb::Control& message) {
+    SendControl(network, connection, message);
+  }
+  pb::Member self() const {
+    pb::Member member;
+    member.set_server(setup.id);
+    member.set_attempt(setup.attempt);
+    return member;
+  }
+  uint32_t MillisSince(Time then) const { return ToMilliseconds(now - then); }
+  void AddSilence(google::protobuf::RepeatedPtrField<pb::Silence>& list, uint32_t id,
+                  AttemptNumber attempt, Time last_heard) const {
+    pb::Silence& silence = *list.Add();
+    silence.set_id(id);
+    silence.set_attempt(attempt);
+    silence.set_ms(MillisSince(last_heard));
+  }
+  // For every poll. The master may not ask for seconds, so it is told when a peer is first missed.
+  void ReportWhenMissed(Time last_heard) {
+    report_soon |= polled - last_heard < kMissedAfter && now - last_heard >= kMissedAfter;
+  }
+  void NoteIfSilent(pb::ServerReport& report, const pb::Member& server, ConnectionId connection,
+                    Time last_heard, bool first_contact = false) const {
+    if (now - last_heard < kMissedAfter) return;
+    AddSilence(*report.mutable_silent_servers(), server.server(), server.attempt(), last_heard);
+    pb::Silence& silence = *report.mutable_silent_servers()->rbegin();
+    silence.set_first_contact(first_contact);
+    const std::optional<Duration> quiet = network.SinceLastPacket(connection);
+    if (quiet && now - *quiet > last_heard) {
+      silence.set_packets_for_ms(ToMilliseconds(now - *quiet - last_heard));
+    }
+  }
+};
+
+// Precedes the entry in a kEntry frame.
+struct EntryFrameHeader {
+  uint64_t shard = 0;
+  uint64_t stream = 0;
+  uint64_t commit_index = 0;
+  // Unless this is 0, the receiver passes the entry on to `onward_server`, under this stream.
+  uint64_t onward_stream = 0;
+  uint32_t onward_server = 0;
+  uint32_t forwarded = 0;  // 1 if it comes from another backup.
+};
+
+}  // namespace nightjar

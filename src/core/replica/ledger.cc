@@ -1,0 +1,205 @@
+#include "core/replica/ledger.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "job/level.h"
+
+namespace nightjar {
+namespace {
+
+std::vector<uint32_t> Ticked(std::span<const Section> sections) {
+  std::vector<uint32_t> ticked;
+  ticked.reserve(sections.size());
+  for (const Section& section : sections) {
+    if (ticked.empty() || ticked.back() != section.matrix) ticked.push_back(section.matrix);
+  }
+  return ticked;
+}
+
+}  // namespace
+
+absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step, SectionKind kind) {
+  ByteReader reader(bytes);
+  const auto header = reader.Take<StepHeader>();
+  if (!header || header->task >= job.workers()) {
+    return absl::InvalidArgumentError("a step names no task of this job");
+  }
+  step.header = *header;
+  return ParseSections(job, kind, reader.rest(), step.sections, &step.trailer);
+}
+
+Ledger::Ledger(const pb::JobSpec& job)
+    : lines_(job.workers(), Line{.clocks = std::vector<TaskClock>(job.matrices_size())}),
+      lowest_(job.matrices_size(), Lowest{0, job.workers()}) {}
+
+absl::StatusOr<Ledger> Ledger::Load(const pb::JobSpec& job, const pb::SnapshotHead& head) {
+  const absl::Status misfit = absl::DataLossError("its ledger does not fit the job");
+  Ledger ledger(job);
+  if (static_cast<size_t>(head.tasks_size()) != ledger.tasks()) return misfit;
+  for (TaskIndex task = 0; task < ledger.tasks(); ++task) {
+    const pb::LedgerLine& saved = head.tasks(static_cast<int>(task));
+    const pb::Welcome& progress = saved.progress();
+    if (progress.clocks_size() != job.matrices_size()) return misfit;
+    Line& line = ledger.lines_[task];
+    line = {saved.attempt(),
+            progress.retired(),
+            progress.steps(),
+            {progress.clocks().begin(), progress.clocks().end()}};
+    for (const pb::SavedStep& step : progress.recent()) {
+      const auto summary = ByteReader(step.summary()).Take<StepSummary>();
+      if (!summary) return misfit;
+      line.recent.push_back({*summary, {step.ticked().begin(), step.ticked().end()}});
+    }
+    if (line.recent.size() > line.steps) return misfit;
+    ledger.retired_tasks_ += line.retired ? 1 : 0;
+    ledger.active_steps_ += line.retired ? 0 : line.steps;
+  }
+  for (MatrixId matrix = 0; matrix < ledger.lowest_.size(); ++matrix) ledger.FindLowest(matrix);
+  ledger.totals_ = {head.rows(), head.skipped(), head.loss(), head.labels()};
+  ledger.totals_.tallies.Add(head.tallies());
+  ledger.totals_.sample = head.sample();
+  return ledger;
+}
+
+void Ledger::Save(pb::SnapshotHead& head) const {
+  for (TaskIndex task = 0; task < tasks(); ++task) {
+    pb::LedgerLine& saved = *head.add_tasks();
+    saved.set_attempt(attempt(task));
+    *saved.mutable_progress() = Describe(task);
+  }
+  head.set_rows(totals_.rows);
+  head.set_skipped(totals_.skipped);
+  head.set_loss(totals_.loss);
+  *head.mutable_labels() = totals_.labels;
+  head.set_tallies(totals_.tallies.Serialize());
+  head.set_sample(totals_.sample);
+}
+
+std::optional<Ledger::Objection> Ledger::JudgeAttempt(TaskIndex task, AttemptNumber attempt) const {
+  const AttemptNumber fenced = lines_[task].attempt;
+  if (attempt == fenced) return std::nullopt;
+  return Objection{attempt < fenced ? pb::Refusal::SUPERSEDED : pb::Refusal::GAP,
+                   absl::StrCat("task ", task, " belongs to attempt ", fenced, ", not ", attempt)};
+}
+
+std::optional<Ledger::Objection> Ledger::Judge(const StepHeader& header,
+                                               std::span<const Section> sections) const {
+  if (auto objection = JudgeLogged(header, sections)) return objection;
+  const Cursor& cursor = header.summary.cursor;
+  const Position last = lines_[header.task].position();
+  const bool goes_on = cursor.begin == last || BeginsNextSplit(last, cursor.begin);
+  if (Holds(header) || (goes_on && cursor.begin <= cursor.end)) return std::nullopt;
+  return Objection{pb::Refusal::INVALID, "its cursor does not go on from where the last one ended"};
+}
+
+std::optional<Ledger::Objection> Ledger::JudgeLogged(const StepHeader& header,
+                                                     std::span<const Section> sections) const {
+  if (auto objection = JudgeAttempt(header.task, header.attempt)) return objection;
+  const Line& line = lines_[header.task];
+  if (Holds(header)) {
+    if (header.number < line.first_recent()) return std::nullopt;
+    const RecentStep& saved = line.recent[header.number - line.first_recent()];
+    if (saved.summary.cursor == header.summary.cursor && saved.ticked == Ticked(sections)) {
+      return std::nullopt;
+    }
+    return Objection{pb::Refusal::DIFFERENT_STEP, "the step is saved with other rows or ticks"};
+  }
+  if (header.number > line.steps) {
+    return Objection{pb::Refusal::GAP, absl::StrCat("the next step is ", line.steps)};
+  }
+  if (line.retired) return Objection{pb::Refusal::INVALID, "the task has retired"};
+  if (header.saved_steps > header.number || header.number - header.saved_steps > kMaxUnsavedSteps) {
+    return Objection{pb::Refusal::INVALID, "too many steps are unsaved"};
+  }
+  if (!std::isfinite(header.summary.loss)) {
+    return Objection{pb::Refusal::INVALID, "the loss is not finite"};
+  }
+  for (const Section& section : sections) {
+    if (section.clock != line.clocks[section.matrix]) {
+      return Objection{pb::Refusal::INVALID,
+                       absl::StrCat("matrix ", section.matrix, " is at clock ",
+                                    line.clocks[section.matrix], ", not ", section.clock)};
+    }
+  }
+  return std::nullopt;
+}
+
+void Ledger::Record(const Step& step) {
+  Line& line = lines_[step.header.task];
+  const StepSummary& summary = step.header.summary;
+  line.recent.push_back({summary, Ticked(step.sections)});
+  ++line.steps;
+  ++active_steps_;
+  for (const MatrixId matrix : line.recent.back().ticked) LeaveClock(matrix, line.clocks[matrix]++);
+  // The step before the first unsaved one stays: its cursor is where a new attempt resumes.
+  while (line.first_recent() + 1 < step.header.saved_steps) line.recent.pop_front();
+  totals_.rows += summary.rows;
+  totals_.skipped += summary.skipped;
+  totals_.loss += summary.loss;
+  AddLabels(step.trailer.labels, totals_.labels);
+  totals_.tallies.Add(step.trailer.tallies);
+  const ByteView sample = step.trailer.sample.value_or("");
+  if (totals_.sample.size() + sample.size() <= kMaxSampleBytes) totals_.sample += sample;
+}
+
+void Ledger::Record(const TaskFence& fence) {
+  Line& line = lines_[fence.task];
+  line.attempt = std::max(line.attempt, fence.attempt);
+  if (fence.retired == 0 || line.retired) return;
+  line.retired = true;
+  ++retired_tasks_;
+  active_steps_ -= line.steps;
+  for (MatrixId matrix = 0; matrix < lowest_.size(); ++matrix) {
+    LeaveClock(matrix, line.clocks[matrix]);
+  }
+}
+
+void Ledger::LeaveClock(MatrixId matrix, TaskClock clock) {
+  Lowest& lowest = lowest_[matrix];
+  if (clock == lowest.clock && --lowest.tasks == 0) FindLowest(matrix);
+}
+
+void Ledger::FindLowest(MatrixId matrix) {
+  Lowest lowest{kNoTaskLeft, 0};
+  for (const Line& line : lines_) {
+    if (line.retired) continue;
+    if (line.clocks[matrix] < lowest.clock) lowest = {line.clocks[matrix], 0};
+    if (line.clocks[matrix] == lowest.clock) ++lowest.tasks;
+  }
+  lowest_[matrix] = lowest;
+}
+
+bool Ledger::HasSteps() const {
+  return std::ranges::any_of(lines_, [](const Line& line) { return line.steps > 0; });
+}
+
+pb::Welcome Ledger::Describe(TaskIndex task) const {
+  const Line& line = lines_[task];
+  pb::Welcome welcome;
+  welcome.set_steps(line.steps);
+  welcome.mutable_clocks()->Add(line.clocks.begin(), line.clocks.end());
+  welcome.set_retired(line.retired);
+  StepNumber number = line.first_recent();
+  for (const RecentStep& recent : line.recent) {
+    pb::SavedStep& step = *welcome.add_recent();
+    step.set_number(number++);
+    step.set_summary(&recent.summary, sizeof recent.summary);
+    step.mutable_ticked()->Add(recent.ticked.begin(), recent.ticked.end());
+  }
+  return welcome;
+}
+
+pb::TaskMark Ledger::Mark(TaskIndex task) const {
+  pb::TaskMark mark;
+  mark.set_task(task);
+  mark.set_attempt(lines_[task].attempt);
+  mark.set_steps(lines_[task].steps);
+  mark.set_retired(lines_[task].retired);
+  mark.set_splits(SplitsBegun(lines_[task].position()));
+  return mark;
+}
+
+}  // namespace nightjar

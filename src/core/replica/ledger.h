@@ -1,0 +1,119 @@
+// The ledger: which attempt owns each task, and how far the task has got, as one shard knows it.
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <optional>
+
+#include "core/protocol/data_frames.h"
+#include "core/protocol/replication.pb.h"
+#include "job/tallies.h"
+
+namespace nightjar {
+
+struct Step {
+  StepHeader header;
+  std::vector<Section> sections;
+  StepTrailer trailer;
+};
+
+// Reuses `step`'s memory. The step points into `bytes`.
+absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step,
+                       SectionKind kind = SectionKind::kStep);
+
+struct TaskFence {
+  TaskIndex task = 0;
+  AttemptNumber attempt = 0;
+  uint64_t retired = 0;
+};
+
+class Ledger {
+ public:
+  static constexpr TaskClock kNoTaskLeft = std::numeric_limits<TaskClock>::max();
+
+  struct Totals {
+    uint64_t rows = 0;
+    uint64_t skipped = 0;
+    double loss = 0;
+    pb::LabelTotals labels;
+    Tallies tallies;
+    std::string sample;  // See job/level.h.
+  };
+
+  // Why a step or a Hello must be refused.
+  struct Objection {
+    pb::Refusal::Reason reason;
+    std::string detail;
+  };
+
+  explicit Ledger(const pb::JobSpec& job);
+  static absl::StatusOr<Ledger> Load(const pb::JobSpec& job, const pb::SnapshotHead& head);
+  void Save(pb::SnapshotHead& head) const;
+
+  // No objection means that the step is the task's next, or repeats one that the ledger holds.
+  std::optional<Objection> Judge(const StepHeader& header, std::span<const Section> sections) const;
+  // The same for a step that is already in a log. Earlier releases did not check its cursor.
+  std::optional<Objection> JudgeLogged(const StepHeader& header,
+                                       std::span<const Section> sections) const;
+  std::optional<Objection> JudgeAttempt(TaskIndex task, AttemptNumber attempt) const;
+  bool Holds(const StepHeader& header) const { return header.number < steps(header.task); }
+
+  // The step must be the task's next.
+  void Record(const Step& step);
+  void Record(const TaskFence& fence);
+
+  size_t tasks() const { return lines_.size(); }
+  AttemptNumber attempt(TaskIndex task) const { return lines_[task].attempt; }
+  StepNumber steps(TaskIndex task) const { return lines_[task].steps; }
+  // The lowest clock of any task that has not retired.
+  TaskClock lowest_clock(MatrixId matrix) const { return lowest_[matrix].clock; }
+  bool IsBelow(TaskIndex task, MatrixId matrix, TaskClock clock) const {
+    return !lines_[task].retired && lines_[task].clocks[matrix] < clock;
+  }
+  uint32_t retired_tasks() const { return retired_tasks_; }
+  // The mean step count of the tasks that have not retired, rounded down.
+  StepNumber mean_steps() const {
+    return active_steps_ / std::max<size_t>(tasks() - retired_tasks_, 1);
+  }
+  bool IsBehind(TaskIndex task) const {
+    return !lines_[task].retired && steps(task) < mean_steps();
+  }
+  const Totals& totals() const { return totals_; }
+
+  bool HasSteps() const;
+  pb::Welcome Describe(TaskIndex task) const;
+  pb::TaskMark Mark(TaskIndex task) const;
+
+ private:
+  struct RecentStep {
+    StepSummary summary;
+    std::vector<uint32_t> ticked;
+  };
+  // All that the ledger holds about one task.
+  struct Line {
+    AttemptNumber attempt = 1;
+    bool retired = false;
+    StepNumber steps = 0;
+    std::vector<TaskClock> clocks;
+    std::deque<RecentStep> recent;  // The last of them is step `steps - 1`.
+    StepNumber first_recent() const { return steps - recent.size(); }
+    Position position() const {
+      return recent.empty() ? Position() : recent.back().summary.cursor.end;
+    }
+  };
+  struct Lowest {
+    TaskClock clock = 0;
+    size_t tasks = 0;  // How many are at that clock. Only the last one's tick needs a scan.
+  };
+
+  void FindLowest(MatrixId matrix);
+  void LeaveClock(MatrixId matrix, TaskClock clock);
+
+  std::vector<Line> lines_;
+  std::vector<Lowest> lowest_;
+  uint32_t retired_tasks_ = 0;
+  StepNumber active_steps_ = 0;  // Summed over the tasks that have not retired.
+  Totals totals_;
+};
+
+}  // namespace nightjar

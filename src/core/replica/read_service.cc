@@ -1,0 +1,158 @@
+#include "core/replica/read_service.h"
+
+#include <algorithm>
+
+#include "base/time_spent.h"
+#include "core/protocol/sparse_reply.h"
+
+namespace nightjar {
+namespace {
+
+absl::Status Malformed() { return absl::DataLossError("a malformed read"); }
+
+}  // namespace
+
+ReadService::ReadService(ServerContext& context, const ReplicaStorage& storage, const Ledger& tip,
+                         WorkerSessions& sessions, const BackPressure& back_pressure,
+                         QuietTasks& quiet)
+    : context_(context),
+      storage_(storage),
+      tip_(tip),
+      sessions_(sessions),
+      back_pressure_(back_pressure),
+      quiet_(quiet),
+      gate_(context, committed()),
+      replies_(context),
+      turns_(context, tip, committed()) {}
+
+absl::Status ReadService::OnRead(WorkerSession& session, ByteView bytes, bool turn) {
+  ByteReader reader(bytes);
+  const auto header = reader.Take<ReadHeader>();
+  if (!header || header->id == 0 || !Parse(reader.rest())) return Malformed();
+  if (turn && (CountKeys(sections_) > 0 || std::ssize(sections_) > context_.job().matrices_size()))
+    return Malformed();
+  session.recent_keys.Note(context_.job(), bytes, sections_);
+  const size_t reply_bytes = ReplyBytes();
+  if (reply_bytes > kMaxStepBytes + sizeof(ReplyHeader)) {
+    return absl::InvalidArgumentError("the read is too large");
+  }
+  NJ_RETURN_IF_ERROR(storage_.state().weights->Check(sections_));
+  if (std::ranges::count(session.open_reads, header->id) > 0) return absl::OkStatus();
+  if (turn) turns_.End(session.id);
+  if (!turn && !back_pressure_.Yields(session.connection) && !turns_.WeightsLag() &&
+      std::ranges::all_of(sections_, [&](const Section& s) { return gate_.Allows(s); }) &&
+      replies_.HasRoom(session.connection, reply_bytes)) {
+    Answer(session, header->id, {});
+    return absl::OkStatus();
+  }
+  if (session.open_reads.size() >= kMaxOpenReads) return Malformed();
+  session.open_reads.push_back(header->id);
+  gate_.Park({session.connection,
+              session.id,
+              header->id,
+              context_.now,
+              reply_bytes,
+              {sections_.begin(), sections_.end()},
+              turn},
+             reader.rest());
+  return absl::OkStatus();
+}
+
+void ReadService::OnEnded(const WorkerSession& session) {
+  if (!session.open_reads.empty()) gate_.Forget(session.id);
+  turns_.End(session.id);
+}
+
+bool ReadService::AnswerAllowed() {
+  const auto has_room = [this](const ParkedRead& read) {
+    return (!read.turn || turns_.HasRoom()) && !back_pressure_.Yields(read.connection) &&
+           replies_.HasRoom(read.connection, read.reply_bytes);
+  };
+  if (turns_.WeightsLag()) return false;
+  const uint64_t enough = keys_read_ + context_.setup.limits.keys_in_one_poll;
+  while (keys_read_ < enough) {
+    const std::optional<ParkedRead> read = gate_.TakeAllowed(has_room);
+    if (!read) return false;
+    WorkerSession* session = FindSession(sessions_, read->connection, read->session);
+    if (session == nullptr) continue;
+    std::erase(session->open_reads, read->id);
+    quiet_.OnReadAnswered(session->task);
+    if (read->sections) {
+      if (read->turn) turns_.Give(session->id, session->task);
+      NJ_CHECK(Parse(read->sections->view()));
+      Answer(*session, read->id, read->allowed - read->arrived);
+      continue;
+    }
+    pb::Control message;
+    message.mutable_read_again()->set_shard(storage_.shard());
+    message.mutable_read_again()->set_read(read->id);
+    context_.Send(session->connection, message);
+  }
+  return true;
+}
+
+bool ReadService::NeedCommit() const {
+  if (turns_.NeedCommit()) return true;
+  // Turns bring a commit with every window, well ahead of the reads that need it.
+  if (context_.job().rows_in_flight() > 0 && gate_.waiting() == 0) return false;
+  for (int matrix = 0; matrix < context_.job().matrices_size(); ++matrix) {
+    if (tip_.lowest_clock(matrix) != committed().lowest_clock(matrix)) return true;
+  }
+  return false;
+}
+
+std::vector<TaskIndex> ReadService::HoldingTasks() const {
+  std::vector<TaskIndex> holding = gate_.HoldingTasks();
+  if (holding.empty() && gate_.has_allowed()) holding = turns_.StuckHolders(QuietTasks::kNotable);
+  std::ranges::sort(holding);
+  return holding;
+}
+
+bool ReadService::Parse(ByteView sections) {
+  return ParseSections(context_.job(), SectionKind::kRead, sections, sections_, &trailer_).ok() &&
+         unpacker_.Unpack(context_.job(), sections_);
+}
+
+ByteView ReadService::WantedSample() const {
+  return trailer_.sample ? ByteView(committed().totals().sample) : ByteView();
+}
+
+size_t ReadService::ReplyBytes() const {
+  size_t bytes = sizeof(ReplyHeader) + WantedSample().size();
+  for (const Section& section : sections_) bytes += PadTo8(ValuesSize(context_.job(), section));
+  return bytes;
+}
+
+void ReadService::Answer(WorkerSession& session, uint64_t read, Duration parked) {
+  const Spending spending(Activity::kReading);
+  Bytes values;
+  values.Reserve(ReplyBytes());
+  storage_.state().weights->Read(sections_, values);
+  const uint64_t keys = CountKeys(sections_);
+  keys_read_ += keys;
+  // Wider values seldom have zeros enough to pay for looking at each word.
+  if (values.size() <= keys * sizeof(float)) {
+    if (auto sparse = OmitZeros(values.view())) values = *std::move(sparse);
+  }
+  values.Append(WantedSample());
+  replies_.OnSent(session.connection, values.size());
+  bytes_read_ += values.size();
+  session.read_at = context_.now;
+  SendReply(session, read, parked, Share(std::move(values)));
+}
+
+void ReadService::SendReply(const WorkerSession& session, uint64_t read, Duration parked,
+                            SharedBytes values) {
+  const ReplyHeader header{storage_.shard(),
+                           static_cast<uint32_t>(gate_.waiting()),
+                           committed().steps(session.task),
+                           read,
+                           static_cast<uint32_t>(std::min<int64_t>(parked / 1us, UINT32_MAX)),
+                           0,
+                           committed().totals().rows,
+                           tip_.mean_steps()};
+  context_.network.Send(session.connection, FrameType::kReply, AsBytes(std::span(&header, 1)),
+                        std::move(values));
+}
+
+}  // namespace nightjar

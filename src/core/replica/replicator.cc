@@ -1,0 +1,251 @@
+#include "core/replica/replicator.h"
+
+#include <algorithm>
+
+#include "core/replica/changes.h"
+
+namespace nightjar {
+namespace {
+
+// An entry costs each replica a sync and two messages. So while nobody waits for its commit, it
+// collects steps for this long, or until it is full.
+constexpr Duration kLongestGathering = 100ms;
+// The more pushes are summed together, the fewer sums there are for each of them to log, send and
+// apply. Turns say when a commit is needed, so a job that takes them can gather for longer.
+constexpr size_t kMostBytesToSum = size_t{8} << 20;
+constexpr Duration kLongestGatheringWithTurns = 400ms;
+// Training yields in short bursts. Reports smooth over the gaps between them.
+constexpr Duration kYieldReportedFor = 2s;
+
+}  // namespace
+
+Replicator::Replicator(ServerContext& context, ReplicaStorage& storage,
+                       const pb::ShardConfig& config)
+    : context_(context),
+      storage_(storage),
+      self_(context.self()),
+      term_(config.term()),
+      first_index_(open_index()),
+      merger_(context.job()),
+      row_merger_(context.job(), context.setup.limits.least_keys_to_sum) {
+  Reconfigure(config);
+  // As in Raft, entries of earlier terms are committed only by committing one of this term.
+  OpenEntry();
+  Seal();
+}
+
+// Commits stop waiting for joiners here. That is safe because the master adds a joiner only in the
+// epoch in which the primary reported it as caught up.
+void Replicator::Reconfigure(const pb::ShardConfig& config) {
+  std::vector<Progress> backups;
+  const auto add = [&](const pb::Member& id, bool in_sync) {
+    if (id == self_ || id.server() >= context_.servers.size()) return;
+    const auto known =
+        std::ranges::find_if(backups_, [&](const Progress& b) { return b.link->backup() == id; });
+    if (known != backups_.end() && known->in_sync && !in_sync) {
+      known->link->StartJoining();
+      stall_watch_.OnDropped(context_.now);
+    }
+    backups.push_back({known != backups_.end()
+                           ? known->link
+                           : std::make_shared<BackupLink>(context_, storage_, term_, id, !in_sync),
+                       in_sync});
+  };
+  for (const pb::Member& id : config.in_sync()) add(id, true);
+  for (const pb::Member& id : config.joining()) add(id, false);
+  backups_ = std::move(backups);
+  stalled_.reset();
+}
+
+void Replicator::OnMessage(ConnectionId connection, const pb::Replication& message) {
+  for (const Progress& backup : backups_) backup.link->OnMessage(connection, message);
+}
+
+void Replicator::OnClosed(ConnectionId connection) {
+  for (const Progress& backup : backups_) backup.link->OnClosed(connection);
+}
+
+Bytes& Replicator::OpenEntry() {
+  if (OpenIsFull()) Seal();
+  if (open_.empty()) {
+    open_ = StartEntry();
+    opened_at_ = context_.now;
+    open_.Reserve(usual_entry_bytes_);
+  }
+  return open_;
+}
+
+void Replicator::AddStep(const Step& step) {
+  Weights& weights = *storage_.state().weights;
+  if (!window_rows_) {  // The term's first step: earlier ones have been applied, or never will be.
+    window_rows_ = weights.WindowRows();
+    weights.CancelNumbers();
+  }
+  unmerged_ = step;
+  for (Section& section : unmerged_.sections) {
+    if (!merger_.Take(section) && !row_merger_.Take(section)) continue;
+    section.count = 0;
+    section.form = KeyForm::kPlain;
+    section.keys = section.values = {};
+  }
+  *window_rows_ += step.header.summary.rows;
+  const bool closes_window = *window_rows_ >= context_.job().window_rows();
+  if (closes_window && row_merger_.has_gradients()) AddChange(open_, row_merger_, weights);
+  // Only now: rows must be numbered in the order in which they are logged.
+  numbered_.resize(step.sections.size());
+  for (size_t i = 0; i < numbered_.size(); ++i) weights.Number(unmerged_.sections[i], numbered_[i]);
+  if (!closes_window) return AddChange(open_, unmerged_);
+  // This step closes the optimizer's window, so the sums so far must be logged with it.
+  open_ends_window_ = merger_.bytes() >= context_.setup.limits.sums_worth_an_entry;
+  AddChange(open_, unmerged_, merger_);
+  window_rows_ = 0;
+}
+
+bool Replicator::OpenIsFull() const {
+  return open_ends_window_ || open_.size() >= context_.setup.limits.full_entry_bytes ||
+         merger_.bytes() >= kMostBytesToSum ||
+         row_merger_.bytes() >= context_.setup.limits.most_summed_bytes;
+}
+
+void Replicator::Seal() {
+  AddChange(open_, merger_);
+  AddChange(open_, row_merger_, *storage_.state().weights);
+  open_ends_window_ = false;
+  // The next entry reserves this much, because growing it would copy its steps again.
+  usual_entry_bytes_ = std::min(std::max(usual_entry_bytes_ / 8 * 7, open_.size() / 2 * 3),
+                                2 * context_.setup.limits.full_entry_bytes);
+  const EntryHeader header{term_, open_index(), storage_.state().applied()};
+  for (const Progress& backup : backups_) {
+    if (!backup.counts()) backup.link->pace().OnLogGrew(context_.now, open_.size());
+  }
+  replicated_bytes_ += open_.size() * backups_.size();
+  storage_.Append(SealEntry(std::exchange(open_, Bytes()), header));
+  sealed_at_.push_back(context_.now);
+}
+
+void Replicator::Commit() {
+  if (std::ranges::none_of(backups_, &Progress::in_sync)) return;  // One machine is not enough.
+  LogIndex commit_index = storage_.synced();
+  for (const Progress& backup : backups_) {
+    if (backup.counts()) commit_index = std::min(commit_index, backup.link->synced());
+  }
+  if (commit_index < first_index_) return;
+  if (!serving()) context_.report_soon = true;
+  if (commit_index > storage_.state().applied()) committed_at_ = context_.now;
+  storage_.Commit(commit_index, term_);
+  while (sealed_at_.size() > storage_.state().tail.size()) sealed_at_.pop_front();
+}
+
+void Replicator::Poll(bool awaited) {
+  const Duration longest =
+      context_.job().rows_in_flight() > 0 ? kLongestGatheringWithTurns : kLongestGathering;
+  const bool due = awaited || context_.now - opened_at_ >= longest;
+  if (OpenIsFull() || (!open_.empty() && due && sealed_at_.empty())) Seal();
+  // In a ring every server would forward as much as it saved.
+  if (ShardMap(context_.job()).spread() && backups_.size() >= 2 && backups_[0].in_sync &&
+      backups_[1].in_sync) {
+    backups_[0].link->SendForBoth(*backups_[1].link);
+  }
+  std::optional<LogIndex> pin;
+  for (Progress& backup : backups_) {
+    backup.link->Poll();
+    context_.ReportWhenMissed(backup.link->last_heard());
+    if (!backup.in_sync) AdvanceJoin(backup);
+    if (const auto after = backup.link->NeedsAfter()) pin = std::min(*after, pin.value_or(*after));
+  }
+  storage_.Pin(pin);
+  TimeReplicas();
+  WatchForStall();
+}
+
+void Replicator::NoteYield() {
+  const auto headroom = [this](const Progress& backup) { return backup.Headroom(context_.now); };
+  std::ranges::min_element(backups_, {}, headroom)->yielded_at = context_.now;
+}
+
+int64_t Replicator::Headroom() const {
+  int64_t headroom = CatchUpPace::kNoLimit;
+  for (const Progress& backup : backups_)
+    headroom = std::min(headroom, backup.Headroom(context_.now));
+  return headroom - static_cast<int64_t>(open_bytes());
+}
+
+Replicator::Replicas Replicator::Lacking(LogIndex index) const {
+  Replicas lacking;
+  if (sealed_at_.empty()) return lacking;
+  if (storage_.synced() < index) lacking.push_back(&self_);
+  for (const Progress& backup : backups_) {
+    if (backup.counts() && backup.link->synced() < index) lacking.push_back(&backup.link->backup());
+  }
+  return lacking;
+}
+
+Replicator::Replicas Replicator::Lagging() const {
+  return Lacking(open_index() - sealed_at_.size());
+}
+
+void Replicator::TimeReplicas() {
+  const Duration passed = context_.now - std::exchange(polled_at_, context_.now);
+  for (auto& [server, times] : times_) {
+    if (std::exchange(times.is_awaited, false)) times.waited += passed;
+    if (std::exchange(times.is_busy, false)) times.busy += passed;
+  }
+  const Replicas lagging = Lagging();
+  if (lagging.size() == 1) times_[lagging[0]->server()].is_awaited = true;
+  for (const pb::Member* member : Lacking(storage_.state().last())) {
+    times_[member->server()].is_busy = true;
+  }
+}
+
+// In a ring the stalled server also leads a shard, so the job would wait for it all the same.
+void Replicator::WatchForStall() {
+  if (!ShardMap(context_.job()).spread()) return;
+  const Replicas lagging = Lagging();
+  std::optional<StallWatch::Wait> wait;
+  if (lagging.size() == 1 && *lagging[0] != self_ && serving() &&
+      std::ranges::count_if(backups_, &Progress::in_sync) >= 2) {
+    // The time that the other backup waited for this one to forward the entry was not its own.
+    Time began = WaitBegan();
+    for (const Progress& backup : backups_) began = std::max(began, backup.link->resent_at());
+    wait = {lagging[0]->server(), storage_.state().applied() + 1, began};
+  }
+  stall_watch_.Observe(context_.now, wait);
+  const std::optional<ServerId> before =
+      std::exchange(stalled_, stall_watch_.Stalled(context_.now));
+  if (stalled_ && !before) context_.report_soon = true;
+}
+
+void Replicator::AdvanceJoin(Progress& backup) {
+  if (!backup.join_index && backup.link->IsNear()) backup.join_index = storage_.state().last();
+  if (backup.join_index && !backup.caught_up && backup.link->synced() >= *backup.join_index) {
+    backup.caught_up = true;
+    context_.report_soon = true;
+  }
+}
+
+void Replicator::Report(pb::ReplicaReport& replica, pb::ServerReport& report) const {
+  replica.set_serving(serving());
+  if (!sealed_at_.empty()) replica.set_commit_wait_ms(context_.MillisSince(WaitBegan()));
+  for (const pb::Member* member : Lagging()) *replica.add_lagging() = *member;
+  for (const ServerId server : ShardMap(context_.job()).ServersOf(storage_.shard())) {
+    const Times times = times_.contains(server) ? times_.at(server) : Times{};
+    replica.add_waited_us(times.waited / 1us);
+    replica.add_busy_us(times.busy / 1us);
+  }
+  replica.set_snapshot_bytes(storage_.state().weights->SnapshotBytes());
+  for (const Progress& backup : backups_) {
+    const BackupLink& link = *backup.link;
+    if (!backup.in_sync) {
+      pb::CatchUp& catch_up = *replica.add_catch_up();
+      link.Report(catch_up);
+      catch_up.set_slows_training(backup.yielded_at &&
+                                  context_.now - *backup.yielded_at < kYieldReportedFor);
+    }
+    if (stalled_ == link.backup().server()) *replica.mutable_stalled() = link.backup();
+    if (backup.caught_up) *replica.add_caught_up() = link.backup();
+    context_.NoteIfSilent(report, link.backup(), link.connection(), link.last_heard(),
+                          !link.ever_heard());
+  }
+}
+
+}  // namespace nightjar

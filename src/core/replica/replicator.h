@@ -1,0 +1,109 @@
+// The primary's side of replication for one term: it groups changes into entries, and decides
+// when they are committed and when a joiner may be added.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+
+#include "core/replica/backup_link.h"
+#include "core/replica/push_merger.h"
+#include "core/replica/row_merger.h"
+#include "core/replica/stall_watch.h"
+
+namespace nightjar {
+
+class Replicator {
+ public:
+  Replicator(ServerContext& context, ReplicaStorage& storage, const pb::ShardConfig& config);
+
+  // Takes the configuration of a later epoch in the same term.
+  void Reconfigure(const pb::ShardConfig& config);
+  void OnMessage(ConnectionId connection, const pb::Replication& message);
+  void OnClosed(ConnectionId connection);
+
+  // Returns the entry that is collecting changes, and starts one if need be. Its commit proves that
+  // this replica was still the primary after the call, so even an empty one is of use.
+  Bytes& OpenEntry();
+  LogIndex open_index() const { return storage_.state().last() + 1; }
+  // Adds a checked step to the entry that OpenEntry gave. Only while serving.
+  void AddStep(const Step& step);
+
+  // Advances the commit index, and applies the entries up to it.
+  void Commit();
+  // Seals the open entry if it is due, and sends to the backups. `awaited` says that someone is
+  // waiting for that entry's commit.
+  void Poll(bool awaited);
+
+  uint64_t term() const { return term_; }
+  // True once it has committed an entry of its own term.
+  bool serving() const { return storage_.state().applied() >= first_index_; }
+  uint64_t replicated_bytes() const { return replicated_bytes_; }
+  size_t uncommitted_bytes() const { return storage_.state().tail_bytes + open_bytes(); }
+  // How many more bytes of steps the slowest joiner allows for now. See catch_up_pace.h.
+  int64_t Headroom() const;
+  // Call while a worker is paused for lack of headroom, so that reports can name the joiner.
+  void NoteYield();
+  void Report(pb::ReplicaReport& replica, pb::ServerReport& report) const;
+
+ private:
+  struct Progress {
+    std::shared_ptr<BackupLink> link;
+    bool in_sync = false;
+    // Set once commits wait for this joiner. It has caught up when it has synced this entry, which
+    // is at or after every entry that was committed without it.
+    std::optional<LogIndex> join_index;
+    bool caught_up = false;
+    std::optional<Time> yielded_at;  // When training last had to yield to this joiner.
+    bool counts() const { return in_sync || join_index.has_value(); }
+    int64_t Headroom(Time now) const {
+      return counts() ? CatchUpPace::kNoLimit : link->pace().Headroom(now);
+    }
+  };
+
+  size_t open_bytes() const { return open_.size() + merger_.bytes() + row_merger_.bytes(); }
+  bool OpenIsFull() const;
+  void Seal();
+  void AdvanceJoin(Progress& backup);
+  using Replicas = absl::InlinedVector<const pb::Member*, 3>;
+  // Those that commits wait for, and that have yet to sync this entry.
+  Replicas Lacking(LogIndex index) const;
+  // Likewise, for the oldest uncommitted entry.
+  Replicas Lagging() const;
+  void TimeReplicas();
+  void WatchForStall();
+  // When the oldest uncommitted entry began to wait for the replicas.
+  Time WaitBegan() const { return std::max(sealed_at_.front(), committed_at_); }
+
+  ServerContext& context_;
+  ReplicaStorage& storage_;
+  const pb::Member self_;
+  const uint64_t term_;
+  const LogIndex first_index_;
+  std::vector<Progress> backups_;
+  Bytes open_;
+  PushMerger merger_;     // The open entry's summed pushes, which are added when it is sealed.
+  RowMerger row_merger_;  // Likewise.
+  bool open_ends_window_ = false;
+  Step unmerged_;
+  std::vector<Bytes> numbered_;          // For each of its sections.
+  std::optional<uint64_t> window_rows_;  // Weights::WindowRows() after all admitted steps.
+  Time opened_at_;
+  size_t usual_entry_bytes_ = 0;
+  uint64_t replicated_bytes_ = 0;
+  std::deque<Time> sealed_at_;  // Of this term's uncommitted entries.
+  Time committed_at_;           // When the commit index last advanced.
+
+  struct Times {
+    Duration waited{};  // By commits, for this replica alone.
+    Duration busy{};    // With any entry left to sync.
+    bool is_awaited = false;
+    bool is_busy = false;
+  };
+  std::map<ServerId, Times> times_;
+  Time polled_at_;
+  StallWatch stall_watch_;
+  std::optional<ServerId> stalled_;
+};
+
+}  // namespace nightjar

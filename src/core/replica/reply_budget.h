@@ -1,0 +1,39 @@
+// Bounds the memory of the replies that one primary has built and its workers have not yet taken.
+//
+// A reply is built only when its connection has little left to send. Large replies must also fit a
+// limit that all connections share.
+#pragma once
+
+#include <map>
+
+#include "core/replica/context.h"
+
+namespace nightjar {
+
+class ReplyBudget {
+ public:
+  explicit ReplyBudget(ServerContext& context) : context_(context) {}
+
+  bool HasRoom(ConnectionId connection, size_t reply_bytes);
+  void OnSent(ConnectionId connection, size_t reply_bytes);
+  // Notes what the workers have taken. If a read is waiting for the shared limit, returns the
+  // connections whose workers have stopped reading. The caller must close those.
+  std::vector<ConnectionId> Poll();
+
+  size_t unsent_bytes() const { return unsent_bytes_; }
+
+ private:
+  struct Backlog {
+    size_t bytes = 0;
+    Time moved_at;
+  };
+
+  size_t small_bytes() const { return context_.setup.limits.reply_bytes / 128; }
+
+  ServerContext& context_;
+  std::map<ConnectionId, Backlog> backlogs_;  // Of the connections that were sent a large reply.
+  size_t unsent_bytes_ = 0;                   // Their sum.
+  bool wanted_ = false;  // The shared limit has held a read back since the last Poll.
+};
+
+}  // namespace nightjar

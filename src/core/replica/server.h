@@ -1,0 +1,77 @@
+// A server process's state machine: the replicas that it holds, and its link to its agent.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "core/protocol/ports.h"
+#include "core/protocol/shard_map.h"
+#include "core/table/weights.h"
+
+namespace nightjar {
+
+// Sizes at which a server takes another path. The simulator's data is tiny, so it shrinks them.
+struct ServerLimits {
+  // For each shard that it leads: steps that are not committed, and replies that are not sent.
+  size_t uncommitted_bytes = size_t{32} << 20;
+  size_t reply_bytes = size_t{128} << 20;
+  size_t large_request_bytes = size_t{256} << 10;  // A larger one must wait for room to arrive.
+  size_t parked_bytes = size_t{64} << 20;          // For the keys of all reads that wait.
+  // Reads that become allowed together are answered a few at a time, between other work.
+  size_t keys_in_one_poll = 100'000;
+
+  size_t full_entry_bytes = size_t{1} << 20;
+  // A log entry that went on into the optimizer's next window would split that one's sums in two.
+  size_t sums_worth_an_entry = size_t{16} << 10;
+
+  // For RowMerger: of a section, and of an entry's sums.
+  size_t least_keys_to_sum = 128;
+  size_t most_summed_bytes = size_t{8} << 20;
+
+  // How much a backup may be sent and not yet acknowledge. This bounds the memory at both ends.
+  size_t unacknowledged_bytes = size_t{16} << 20;
+  // A smaller entry is not worth a second hop, and is sent to each backup.
+  size_t least_bytes_to_forward = size_t{256} << 10;
+  size_t disk_read_bytes = size_t{4} << 20;
+  // A backup acknowledges whole pieces, so on a slow link large ones would look like no progress.
+  size_t snapshot_piece_bytes = size_t{1} << 20;
+};
+
+struct ServerSetup {
+  pb::JobSpec job;
+  ServerId id = 0;
+  AttemptNumber attempt = 0;
+  std::string address;  // Where it listens.
+  uint64_t seed = 0;    // For jitter.
+
+  // These three run as background work. The first gives a shard's weights before any step.
+  std::function<absl::StatusOr<std::unique_ptr<Weights>>(ShardId)> initial_weights;
+  std::function<absl::StatusOr<pb::ModelPart>(ShardId, const Weights&, float bias_shift)>
+      export_part;
+  // Optional, and only for kTallyKeeper.
+  std::function<absl::Status(const pb::ModelPart&, ByteView)> export_tallies;
+  // When such work last got anywhere, as in base/storage_progress.h.
+  std::function<Time()> storage_progress = [] { return Time(); };
+  // Makes the empty weights into which a snapshot is restored.
+  std::function<decltype(Weights::Create)> create_weights = Weights::Create;
+
+  Offload offload = RunWhenAwaited;
+
+  ServerLimits limits;
+};
+
+class Server : public Node {
+ public:
+  // The ports must outlive the server, and background work must have stopped before it goes.
+  static std::unique_ptr<Server> Create(ServerSetup setup, Network& network, Disk& disk,
+                                        Background& background);
+
+  // The connection to its agent, which stands in for the master. It is never made again.
+  virtual void SetAgent(ConnectionId link) = 0;
+  // Set, to the reason, once this process has been told to exit.
+  virtual const std::optional<std::string>& dismissal() const = 0;
+};
+
+}  // namespace nightjar

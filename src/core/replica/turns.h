@@ -1,0 +1,64 @@
+// Bounds the rows that are between a read of the weights and the commit of their gradients, which
+// is the delay that costs a model quality. The staleness bound alone would allow workers x step
+// rows x (staleness + 1) of them, and so force many workers into tiny steps.
+//
+// A trainer asks one shard for a turn before it reads. No promise depends on turns: a new primary
+// knows of none, and a task that redoes a step takes none, since their holders may be waiting for
+// it.
+#pragma once
+
+#include <map>
+
+#include "core/replica/context.h"
+#include "core/replica/ledger.h"
+
+namespace nightjar {
+
+class Turns {
+ public:
+  Turns(const ServerContext& context, const Ledger& tip, const Ledger& committed)
+      : context_(context), tip_(tip), committed_(committed) {}
+
+  // Whether the committed weights lack too many rows to be read. Every shard checks this.
+  bool WeightsLag() const { return limit() > 0 && uncommitted() > limit(); }
+  // There is always room for one, however large a step is.
+  bool HasRoom() const {
+    const uint64_t taken = uncommitted() + holders_.size() * context_.job().step_rows();
+    return taken == 0 || taken + context_.job().step_rows() <= limit();
+  }
+  // Whether to stop gathering steps into the open entry. Their rows use up turns until it commits.
+  bool NeedCommit() const {
+    const bool only_commits_free_one = holders_.empty() && !HasRoom();
+    return limit() > 0 && (uncommitted() >= context_.job().window_rows() || only_commits_free_one);
+  }
+
+  void Give(uint64_t session, TaskIndex task) {
+    if (!tip_.Mark(task).retired()) holders_[session] = task;
+    given_at_ = context_.now;
+  }
+  // The session's step has arrived, or the session has ended.
+  void End(uint64_t session) { holders_.erase(session); }
+  void OnRetired(TaskIndex task) {
+    std::erase_if(holders_, [task](const auto& holder) { return holder.second == task; });
+  }
+
+  // The tasks that hold the job back, if none of them has made room for this long.
+  std::vector<TaskIndex> StuckHolders(Duration patience) const {
+    std::vector<TaskIndex> tasks;
+    if (HasRoom() || context_.now - given_at_ < patience) return tasks;
+    for (const auto& [session, task] : holders_) tasks.push_back(task);
+    return tasks;
+  }
+
+ private:
+  uint64_t limit() const { return context_.job().rows_in_flight(); }
+  uint64_t uncommitted() const { return tip_.totals().rows - committed_.totals().rows; }
+
+  const ServerContext& context_;
+  const Ledger& tip_;
+  const Ledger& committed_;
+  std::map<uint64_t, TaskIndex> holders_;  // By session.
+  Time given_at_;
+};
+
+}  // namespace nightjar

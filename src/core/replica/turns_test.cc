@@ -1,0 +1,55 @@
+// Who gets a turn, and when it passes on.
+#include "core/replica/testing.h"
+
+namespace nightjar {
+namespace {
+
+// There is room for one step of ten rows.
+class TurnTest : public ServerTest {
+ protected:
+  TurnTest() : ServerTest(6, 1, /*rows_in_flight=*/10) {}
+
+  uint64_t AskForTurn(Puppet& worker, TaskClock clock = 0) {
+    const uint64_t id = world_.NewId();
+    Bytes read;
+    read.Put(ReadHeader{id});
+    read.Put(SectionHeader{clock, 0, 0, Encoding::kInt64});
+    Send(worker, {}, read, kTurn);
+    Settle();
+    return id;
+  }
+
+  Puppet& first_ = Join(0);
+  Puppet& second_ = Join(1);
+};
+
+TEST_F(TurnTest, PassesOnOnlyWhenTheHoldersStepIsCommitted) {
+  EXPECT_TRUE(Answered(first_, AskForTurn(first_)));
+  const uint64_t waiting = AskForTurn(second_);
+  Settle();
+  EXPECT_FALSE(Answered(second_, waiting));
+  EXPECT_THAT(master_.reports[0].holding_tasks(), testing::ElementsAre(0));
+  processes_[2]->Pause();
+  Push(first_, {0, 1, 0, 0, {.rows = 10}}, 5);
+  EXPECT_FALSE(Answered(second_, waiting));
+  processes_[2]->Resume();
+  Settle();
+  EXPECT_TRUE(Answered(second_, waiting));
+}
+
+TEST_F(TurnTest, AFencedHolderLosesIts) {
+  AskForTurn(first_);
+  const uint64_t waiting = AskForTurn(second_);
+  Fence(0, 2);
+  EXPECT_TRUE(Answered(second_, waiting));
+}
+
+TEST_F(TurnTest, ATaskAtTheBoundDoesNotKeepOneFromTheTaskThatItWaitsFor) {
+  Push(first_, {0, 1, 0}, 5);
+  const uint64_t ahead = AskForTurn(first_, 1);
+  EXPECT_TRUE(Answered(second_, AskForTurn(second_)));
+  EXPECT_FALSE(Answered(first_, ahead));
+}
+
+}  // namespace
+}  // namespace nightjar

@@ -1,0 +1,35 @@
+#include "core/replica/worker_heartbeats.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kOrdinaryPatience = 2s;
+constexpr Duration kSlowestCommit = 24s;
+
+}  // namespace
+
+void WorkerHeartbeats::Poll(LogIndex applied) {
+  if (context_.now < next_round_) return;
+  next_round_ = context_.now + kHeartbeatInterval;
+  // Commits still go on while the next is not long overdue, however slow they are.
+  const Duration waited = context_.now - committed_at_;
+  const bool committed = std::exchange(applied_, applied) != applied;
+  if (committed) {
+    patience_ = std::min(2 * waited, kSlowestCommit);
+    committed_at_ = context_.now;
+  }
+  const bool committing = committed || (patience_ > kOrdinaryPatience && waited < patience_);
+  for (auto& [connection, session] : sessions_) {
+    if (!session.welcomed || quiet_.QuietFor(session.task) < kHeartbeatInterval) continue;
+    const size_t partial = context_.network.PartialFrameBytes(connection);
+    const bool arriving = partial > std::exchange(session.partial_frame_bytes, partial);
+    if (arriving) quiet_.Hear(session.task);
+    const bool queued = committing && session.acknowledge_after;
+    if ((back_pressure_.IsPaused(connection) || arriving || queued) &&
+        context_.network.UnsentBytes(connection) == 0) {
+      reads_.SendBareReply(session);
+    }
+  }
+}
+
+}  // namespace nightjar

@@ -1,0 +1,1 @@
+nightjar_module(session nightjar_table absl::strings)

@@ -1,0 +1,43 @@
+// What a worker has asked of the shards and may have to ask again.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/session/read.h"
+
+namespace nightjar {
+
+// One shard's share of a step. If a read was first sent with it, that follows it in `frame`.
+struct StepShare {
+  std::shared_ptr<Bytes> frame;  // Null once that shard has saved the step.
+  uint32_t step_bytes = 0;
+  bool sent = false;
+};
+
+struct UnsavedStep {
+  std::vector<StepShare> shares;
+  std::vector<MatrixId> ticked;
+  Position end;
+  size_t bytes = 0;
+};
+
+struct OpenRead {
+  Read read;
+  bool turn = false;
+  bool abandoned = false;  // Kept until it is answered, since the servers still count it.
+  std::optional<Time> asked_at = {};
+};
+
+struct SessionOutbox {
+  StepNumber saved_steps = 0;     // Acknowledged by every shard.
+  std::deque<UnsavedStep> steps;  // The later ones.
+  StepNumber hurried_steps = 0;   // Someone waits for the steps below this to be saved.
+  std::map<ReadId, OpenRead> reads;
+  bool read_follows_step = false;  // Its reply will do to acknowledge the step.
+  ReadId released_read = 0;        // Later reads are held back.
+
+  StepNumber next_step() const { return saved_steps + steps.size(); }
+};
+
+}  // namespace nightjar

@@ -1,0 +1,75 @@
+// One read of several matrices: its share of each shard's request, and the values that came back.
+#pragma once
+
+#include "core/session/routing.h"
+
+namespace nightjar {
+
+using ReadId = uint64_t;
+
+struct ReadPart {
+  std::shared_ptr<const RoutedKeys> keys;
+  TaskClock clock = 0;
+  Encoding encoding = Encoding::kFloat32;  // kInt64 for a matrix of integers.
+};
+
+// Goes only to shards that hold some of its keys. A part with no keys goes to the `home` shard, so
+// that the staleness bound holds it back like any other.
+class Read {
+ public:
+  // `job` must outlive the read.
+  static absl::StatusOr<Read> Create(const pb::JobSpec& job, std::vector<ReadPart> parts,
+                                     ShardId home);
+
+  // For a read of no keys: also asks the `home` shard for its share of the level sample.
+  void WantSample() { wants_sample_ = true; }
+  ByteView sample() const { return shards_[home_].reply.view(); }
+
+  bool Awaits(ShardId shard) const { return shards_[shard].awaited; }
+  uint32_t shards_asked() const { return asked_; }
+  bool answered() const { return unanswered_ == 0; }
+  void AppendRequest(ShardId shard, ReadId id, Bytes& frame) const;
+  // False if `values` are not of the size that was asked for.
+  bool Accept(const ReplyHeader& header, Bytes values);
+
+  // Once answered: the values of parts[part], in the order in which its keys were given.
+  absl::Status Get(size_t part, std::span<float> values) const;
+  absl::Status Get(size_t part, std::span<int64_t> values) const;
+
+  const std::vector<ReadPart>& parts() const { return parts_; }
+  size_t bytes() const { return bytes_; }  // Of all its requests and replies.
+  // These come from the replies' headers. Each is the greatest value that any shard sent.
+  uint32_t parked_reads() const { return parked_reads_; }
+  uint64_t parked_micros() const { return parked_micros_; }
+  uint64_t job_rows() const { return job_rows_; }
+  StepNumber mean_steps() const { return mean_steps_; }
+
+ private:
+  struct Share {
+    bool awaited = false;
+    size_t reply_bytes = 0;
+    Bytes reply;
+  };
+
+  Read(const pb::JobSpec& job, std::vector<ReadPart> parts, ShardId home);
+  bool GoesTo(const ReadPart& part, ShardId shard) const;
+  absl::Status CheckOutput(size_t part, Encoding encoding, size_t values) const;
+  template <typename Wire, typename Value, typename Convert>
+  void Scatter(size_t part, std::span<Value> values, Convert convert) const;
+
+  const pb::JobSpec* job_;
+  std::vector<ReadPart> parts_;
+  ShardId home_;
+  std::vector<Share> shards_;
+  std::vector<uint32_t> offsets_;  // [part][shard]: where that part's values start in the reply.
+  size_t bytes_ = 0;
+  uint32_t asked_ = 0;
+  uint32_t unanswered_ = 0;
+  uint32_t parked_reads_ = 0;
+  uint64_t parked_micros_ = 0;
+  uint64_t job_rows_ = 0;
+  StepNumber mean_steps_ = 0;
+  bool wants_sample_ = false;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,5 @@
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+nightjar_module(storage nightjar_protocol PkgConfig::xxhash absl::str_format)
+if(NIGHTJAR_TESTS)
+  target_link_libraries(storage_test PRIVATE nightjar_world)
+endif()

@@ -1,0 +1,150 @@
+#include "core/storage/record.h"
+
+#include <absl/strings/str_cat.h>
+#include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // The same hashes, with the widest vectors that the processor has.
+#endif
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kReadAheadBytes = size_t{1} << 20;
+constexpr size_t kDiskBlockBytes = 4096;
+constexpr char kUnreadableMark[] = "nightjar/unreadable";
+
+struct RecordHeader {
+  uint64_t checksum;
+  uint64_t size;
+};
+
+struct FileHeader {
+  uint32_t version;
+  ShardId shard;
+  uint64_t job;
+};
+
+uint64_t Checksum(ByteView record) { return XXH3_64bits(record.data() + 8, record.size() - 8); }
+
+}  // namespace
+
+Bytes StartRecord() {
+  Bytes record;
+  record.Put(RecordHeader{});
+  return record;
+}
+
+Bytes SealRecord(Bytes record) {
+  RecordHeader header{0, record.size() - kRecordHeaderBytes};
+  record.Append(ByteView("\0\0\0\0\0\0\0", PadTo8(record.size()) - record.size()));
+  std::memcpy(record.data(), &header, sizeof header);
+  header.checksum = Checksum(record.view());
+  std::memcpy(record.data(), &header, sizeof header);
+  return record;
+}
+
+Bytes MakeRecord(ByteView payload) {
+  Bytes record;
+  record.Reserve(kRecordHeaderBytes + PadTo8(payload.size()));
+  AppendRecord(payload, record);
+  return record;
+}
+
+void AppendRecord(ByteView payload, Bytes& records) {
+  const size_t start = records.size();
+  records.Put(RecordHeader{0, payload.size()});
+  records.AppendPadded(payload);
+  const uint64_t checksum = Checksum(records.view().substr(start));
+  std::memcpy(records.data() + start, &checksum, sizeof checksum);
+}
+
+bool IsIntactRecord(ByteView record) {
+  ByteReader reader(record);
+  const auto header = reader.Take<RecordHeader>();
+  return header && reader.TakePadded(header->size) && reader.done() &&
+         header->checksum == Checksum(record);
+}
+
+ByteView RecordPayload(ByteView record) {
+  return record.substr(kRecordHeaderBytes, ByteReader(record).Take<RecordHeader>()->size);
+}
+
+FileOwner::FileOwner(const std::string& job, ShardId shard)
+    : job_(XXH3_64bits(job.data(), job.size())),
+      shard_(shard),
+      prefix_(absl::StrCat("shard-", shard, ".")) {}
+
+Bytes FileOwner::HeaderRecord() const {
+  Bytes record = StartRecord();
+  record.Put(FileHeader{kFormatVersion, shard_, job_});
+  return SealRecord(std::move(record));
+}
+
+absl::Status FileOwner::CheckHeader(ByteView record) const {
+  const auto header = ByteReader(RecordPayload(record)).Take<FileHeader>();
+  if (!header) return absl::DataLossError("a file has no header");
+  if (header->version != kFormatVersion) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("shard files have format version ", header->version,
+                     ", but this build reads version ", kFormatVersion));
+  }
+  if (header->job != job_ || header->shard != shard_) {
+    return absl::FailedPreconditionError("shard files belong to another job or shard");
+  }
+  return absl::OkStatus();
+}
+
+bool IsUnreadable(const absl::Status& status) {
+  return status.GetPayload(kUnreadableMark).has_value();
+}
+
+// A bad block that only the read-ahead touches must not cost the records before it.
+absl::StatusOr<Bytes> RecordReader::ReadBlockByBlock(size_t size) {
+  Bytes bytes;
+  while (bytes.size() < size + kReadAheadBytes) {
+    const uint64_t at = offset_ + bytes.size();
+    const size_t wanted = kDiskBlockBytes - at % kDiskBlockBytes;
+    const absl::StatusOr<Bytes> block = file_->Read(at, wanted);
+    if (!absl::IsDataLoss(block.status())) {
+      NJ_RETURN_IF_ERROR(block.status());
+      bytes.Append(block->view());
+      if (block->size() < wanted) break;
+    } else if (bad_blocks_ == BadBlocks::kCountAsDamage) {
+      bytes.Append(std::string(wanted, '\xff'));  // No record starts so, and no checksum allows it.
+    } else if (bytes.size() >= size) {
+      break;
+    } else {
+      absl::Status unreadable = absl::UnavailableError(block.status().message());
+      unreadable.SetPayload(kUnreadableMark, {});
+      return unreadable;
+    }
+  }
+  return bytes;
+}
+
+absl::StatusOr<ByteView> RecordReader::Peek(size_t size) {
+  if (offset_ + size > buffer_offset_ + buffer_.size()) {
+    absl::StatusOr<Bytes> read = file_->Read(offset_, size + kReadAheadBytes);
+    if (absl::IsDataLoss(read.status())) read = ReadBlockByBlock(size);
+    NJ_ASSIGN_OR_RETURN(buffer_, std::move(read));
+    buffer_offset_ = offset_;
+  }
+  return buffer_.view().substr(offset_ - buffer_offset_, size);
+}
+
+absl::StatusOr<std::optional<Bytes>> RecordReader::Next() {
+  NJ_ASSIGN_OR_RETURN(const ByteView start, Peek(kRecordHeaderBytes));
+  if (start.find_first_not_of('\0') == ByteView::npos) return std::nullopt;
+  const auto header = ByteReader(start).Take<RecordHeader>();
+  if (header && header->size <= kMaxFrameBytes) {
+    NJ_ASSIGN_OR_RETURN(const ByteView record, Peek(kRecordHeaderBytes + PadTo8(header->size)));
+    if (IsIntactRecord(record)) {
+      offset_ += record.size();
+      return Bytes(record);
+    }
+  }
+  return absl::DataLossError(absl::StrCat("damaged record at byte ", offset_));
+}
+
+}  // namespace nightjar

@@ -1,0 +1,44 @@
+// Shows an array of rows as it was at one moment, a block at a time, while it goes on changing.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "core/table/zeroed_memory.h"
+
+namespace nightjar {
+
+// It costs a bit for each row, and a copy of each non-zero row that changes before its turn.
+class FrozenView {
+ public:
+  FrozenView() = default;
+  FrozenView(size_t rows, size_t row_bytes);
+
+  bool done() const { return next_ == end_; }
+  size_t kept_bytes() const { return kept_bytes_; }  // In those copies.
+  // The next block.
+  size_t first() const { return next_; }
+  size_t count() const { return std::min(size_t{1} << block_bits_, end_ - next_); }
+
+  void BeforeChange(size_t row, const void* contents) {
+    if (row >= next_ && row < end_ &&
+        (changed_.data<uint64_t>()[row / 64] >> (row % 64) & 1) == 0) {
+      Remember(row, {static_cast<const char*>(contents), row_bytes_});
+    }
+  }
+  // Turns a copy of the next block as it is into the block as it was, and moves past it.
+  void RewindBlock(char* block);
+
+ private:
+  void Remember(size_t row, ByteView contents);
+
+  size_t next_ = 0;
+  size_t end_ = 0;
+  size_t row_bytes_ = 0;
+  size_t kept_bytes_ = 0;
+  int block_bits_ = 0;
+  ZeroedMemory changed_;
+  std::vector<Bytes> old_rows_;  // For each block: (16-bit place in the block, contents)*.
+};
+
+}  // namespace nightjar

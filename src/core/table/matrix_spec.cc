@@ -1,0 +1,76 @@
+#include "core/table/matrix_spec.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "core/protocol/shard_map.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kMaxWidth = 1 << 20;
+constexpr uint64_t kMaxShardRows = uint64_t{1} << 32;
+constexpr float kLargestSetting = 1e9F;
+
+const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
+  if (!pb::MatrixSpec::Rule_IsValid(matrix.rule())) return "its rule is unknown";
+  if (matrix.width() == 0 || matrix.width() > kMaxWidth) return "its width must be 1 to 1048576";
+  if (matrix.bias_values() > matrix.width()) return "it has more biases than values";
+  if (matrix.rows() > kMaxShardRows * shards) {
+    return "it needs more servers, as each holds at most 2^32 rows of a matrix";
+  }
+  for (const float setting : {matrix.learning_rate(), matrix.beta(), matrix.l1(), matrix.l2(),
+                              matrix.init_scale(), matrix.bias_unit()}) {
+    if (!(setting >= 0 && setting <= kLargestSetting)) {
+      return "its learning rate, beta, l1, l2 and initial scale must be 0 to 1e9";
+    }
+  }
+  if (matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD &&
+      matrix.learning_rate() < 1 / kLargestSetting) {
+    return "its learning rate must be at least 1e-9";
+  }
+  if (matrix.rule() == pb::MatrixSpec::INTEGER_SUM && matrix.init_scale() > 0) {
+    return "integer sums cannot start as noise";
+  }
+  if (matrix.expire_after() > 0 &&
+      (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD || matrix.init_scale() > 0)) {
+    return "only AdaGrad rows that start as zeros expire";
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+bool HasPlane(const pb::MatrixSpec& matrix, Plane plane) {
+  if (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD) return plane == Plane::kValues;
+  return plane == Plane::kUnshrunk ? matrix.l1() > 0 : plane <= Plane::kSquares;
+}
+
+size_t RowBytes(const pb::MatrixSpec& matrix) {
+  const bool integers = matrix.rule() == pb::MatrixSpec::INTEGER_SUM;
+  return matrix.width() * (integers ? sizeof(int64_t) : sizeof(float));
+}
+
+size_t HeldRowBytes(const pb::MatrixSpec& matrix) {
+  if (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD) return RowBytes(matrix);
+  return 2 * RowBytes(matrix) + (IsPacked(matrix) ? 0 : sizeof(uint32_t));
+}
+
+bool IsPacked(const pb::MatrixSpec& matrix) {
+  return matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD && matrix.rows() > 0 &&
+         matrix.width() == 1 && matrix.init_scale() == 0;
+}
+
+absl::Status CheckMatrices(const pb::JobSpec& job) {
+  if (job.servers() == 0 || job.matrices().empty() || job.matrices_size() > kMaxMatrices) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("a job needs servers, and 1 to ", kMaxMatrices, " matrices"));
+  }
+  for (const pb::MatrixSpec& matrix : job.matrices()) {
+    if (const char* fault = FindFault(matrix, ShardMap(job).shards())) {
+      return absl::InvalidArgumentError(absl::StrCat("matrix ", matrix.name(), ": ", fault));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

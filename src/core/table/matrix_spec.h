@@ -1,0 +1,32 @@
+// What follows from a matrix's settings.
+#pragma once
+
+#include "base/status.h"
+#include "job/job.pb.h"
+
+namespace nightjar {
+
+constexpr int kMaxMatrices = 1 << 16;  // Frames and files number them in 16 bits.
+
+// What can be exported about a row. Each is `width` floats, or integers under INTEGER_SUM.
+enum class Plane : uint8_t {
+  kValues = 0,    // What a read returns.
+  kUnshrunk = 1,  // AdaGrad with L1 only: the values before L1 pulls them towards zero.
+  kSquares = 2,   // AdaGrad only: the sum of squared window gradients.
+};
+
+bool HasPlane(const pb::MatrixSpec& matrix, Plane plane);
+
+// Of one plane of one row.
+size_t RowBytes(const pb::MatrixSpec& matrix);
+
+// Of one row in a server's memory, optimizer state included. A sparse row's key comes on top.
+size_t HeldRowBytes(const pb::MatrixSpec& matrix);
+
+// Whether these are logistic weights, which are held at 8 bytes each.
+bool IsPacked(const pb::MatrixSpec& matrix);
+
+// Refuses shapes and learning settings that no shard could hold or compute with.
+absl::Status CheckMatrices(const pb::JobSpec& job);
+
+}  // namespace nightjar

@@ -1,0 +1,347 @@
+#include "data/input/encode/column_encoder.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "base/vectorize.h"
+#include "data/input/encode/durations.h"
+#include "data/input/encode/kept_text.h"
+#include "data/input/encode/list_literals.h"
+#include "data/input/encode/timestamps.h"
+#include "data/input/encode/values.h"
+
+namespace nightjar {
+namespace {
+
+using pb::ColumnEncoding;
+
+// Keeps a list's items apart from the feature of its length, and a misfit apart from any bucket.
+constexpr uint64_t kOtherValues = UINT64_MAX;
+
+// Takes off the spaces, and then one pair of any of the `opening` and `closing` characters.
+[[gnu::always_inline]] inline std::string_view Unwrap(std::string_view text,
+                                                      std::string_view opening,
+                                                      std::string_view closing) {
+  text = WithoutSpaces(text);
+  for (size_t pair = 0; text.size() >= 2 && pair < opening.size(); ++pair) {
+    if (text.front() == opening[pair] && text.back() == closing[pair]) {
+      return text.substr(1, text.size() - 2);
+    }
+  }
+  return text;
+}
+
+// A cross of lists has the product of their lengths.
+constexpr size_t kMostCrossedItems = 1 << 16;
+
+NJ_VECTORIZED void FoldIn(const Feature* __restrict features, size_t count,
+                          Feature* __restrict hashes) {
+  for (size_t i = 0; i < count; ++i) hashes[i] = HashWord(hashes[i], features[i]);
+}
+
+}  // namespace
+
+std::optional<double> ReadNumber(std::string_view text, pb::ColumnEncoding::Comma comma) {
+  const std::optional<double> number = ParseNumber(text, kMaxBucketedNumber);
+  if (number || comma == ColumnEncoding::UNCLEAR) return number;
+  return ParseFormatted(text, kMaxBucketedNumber,
+                        comma == ColumnEncoding::DECIMAL ? Comma::kDecimal : Comma::kThousands);
+}
+
+ColumnEncoder::ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding,
+                             std::vector<uint32_t> crossed)
+    : encoding_(encoding),
+      seed_(ColumnSeed(name)),
+      verbatim_(encoding.verbatim()),
+      empty_(HashText(seed_, "")),
+      spelt_empty_(HashText(seed_, encoding.empty_spelling())),
+      crossed_(std::move(crossed)) {}
+
+std::optional<Feature> ColumnEncoder::Encode(std::string_view text) const {
+  if (passing()) return empty_;
+  if (encoding_.reads_literals() && !IsPackedList(text)) text = WithoutPadding(text);
+  switch (type()) {
+    case ColumnEncoding::NUMBER: {
+      const std::optional<double> number = ReadNumber(text, encoding_.comma());
+      return number ? HashNumber(seed_, *number, cuts()) : EncodeMisfit(text);
+    }
+    case ColumnEncoding::DURATION: {
+      const std::optional<double> seconds = ParseDuration(text);
+      return seconds ? HashNumber(seed_, *seconds, cuts()) : EncodeMisfit(text);
+    }
+    case ColumnEncoding::FLAG: {
+      const std::optional<bool> truth = ParseFlag(text);
+      return truth ? HashText(seed_, *truth ? "1" : "0") : EncodeMisfit(text);
+    }
+    case ColumnEncoding::HOUR:
+    case ColumnEncoding::WEEKDAY: {
+      const std::optional<Moment> moment = ParseTimestamp(text, encoding_.digits());
+      // A number that is no Unix time, such as 20240131 or a spreadsheet's count of days.
+      const bool implausible = moment && moment->year == 1970 && !encoding_.declared() &&
+                               ParseNumber(text, kMaxBucketedNumber) > 0;
+      if (!moment || implausible) return EncodeMisfit(text);
+      if (encoding_.reads_literals() && !encoding_.declared() && !IsPlausible(*moment))
+        return empty_;
+      if (encoding_.one_day()) return HashWord(seed_, 1);
+      if (type() == ColumnEncoding::WEEKDAY && !moment->weekday) return EncodeMisfit(text);
+      // Word 0 is the empty value, which is also the hour of a date.
+      std::optional<int> part = type() == ColumnEncoding::HOUR ? moment->hour : moment->weekday;
+      if (part && (encoding_.unseen_weekdays() >> *part & 1) != 0) {
+        part = static_cast<int>(encoding_.last_weekday() % 7);
+      }
+      return HashWord(seed_, 1 + part.value_or(-1));
+    }
+    case ColumnEncoding::LIST: {
+      size_t items = 0;
+      VisitItems(text, [&](std::string_view) { ++items; });
+      return EncodeItemCount(items);
+    }
+    case ColumnEncoding::TEXT: {
+      if (encoding_.raw_number()) {
+        return std::bit_cast<Feature>(ReadNumber(text, encoding_.comma()).value_or(NAN));
+      }
+      std::array<char, 24> buffer;  // NOLINT(*-member-init)
+      if (IsPackedList(text) && !encoding_.list_separator().empty()) {
+        return FeatureOfKeptText(ShowValue(text, encoding_.list_separator()));
+      }
+      return FeatureOfKeptText(IsNullMarker(text) ? "" : AsWholeNumber(text, buffer));
+    }
+    default: {
+      // CSV cannot tell a value's own CRLF from that of a file that was saved on Windows.
+      const bool has_crlf =
+          encoding_.reads_literals() && text.find("\r\n") != std::string_view::npos;
+      Feature feature =
+          has_crlf ? EncodeCategory(absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}}))
+                   : EncodeCategory(text);
+      MergeEmpty({&feature, 1});
+      return feature;
+    }
+  }
+}
+
+std::string_view ColumnEncoder::Respell(std::string_view text, SpellingBuffer& buffer) const {
+  if (of_numbers() && !std::ranges::all_of(text, absl::ascii_isdigit)) {
+    const double number = ReadNumber(text, encoding_.comma()).value_or(NAN);
+    if (number == std::trunc(number) && std::abs(number) < 0x1p53) {
+      return SpellWord(static_cast<int64_t>(number), {ValueKind::kSigned}, buffer);
+    }
+  }
+  if (text.find('.') == std::string_view::npos) return text;
+  if (encoding_.reads_literals()) return RespellNumber(text, buffer);
+  return AsWholeNumber(text, std::span(buffer).first<24>());
+}
+
+Feature ColumnEncoder::EncodeRespelt(std::string_view text) const {
+  SpellingBuffer buffer;  // NOLINT(*-member-init)
+  if (encoding_.reads_literals()) text = WithoutPadding(text);
+  text = IsNullMarker(text) ? "" : Respell(text, buffer);
+  if (drops_zeros() && text.starts_with('0')) {
+    if (std::ranges::all_of(text, absl::ascii_isdigit)) {
+      if (encoding_.ignores_zeros()) text = WithoutLeadingZeros(text);
+    } else if (ShortensYears(encoding_) && YearDigits(text) == 4) {
+      text.remove_prefix(4 - WithoutLeadingZeros(text.substr(0, 4)).size());
+    }
+  }
+  if (text.size() >= padded_digits() || text.empty() ||
+      !std::ranges::all_of(text, absl::ascii_isdigit)) {
+    return HashText(seed_, text);
+  }
+  return HashText(seed_, std::string(padded_digits() - text.size(), '0').append(text));
+}
+
+std::optional<Feature> ColumnEncoder::EncodeMisfit(std::string_view text) const {
+  text = WithoutSpaces(text);
+  if (IsMissingNumber(text)) return empty_;
+  if (encoding_.declared() && !encoding_.any_text()) return std::nullopt;
+  // A ratio may be infinite too rarely for the sample to show it.
+  const bool known = encoding_.any_text() || std::ranges::count(encoding_.words(), text) > 0 ||
+                     text == "inf" || text == "-inf" || text == "Infinity" || text == "-Infinity";
+  if (!known) return std::nullopt;
+  return HashText(HashWord(seed_, kOtherValues), text);
+}
+
+void ColumnEncoder::VisitItems(std::string_view text,
+                               absl::FunctionRef<void(std::string_view)> visit) const {
+  const std::string& separator = encoding_.list_separator();
+  if (IsPackedList(text)) return VisitPackedItems(text, visit);
+  if (IsNullMarker(WithoutPadding(text))) return;
+  const std::string_view inside = Unwrap(text, "[{(", "]})");
+  if (encoding_.reads_literals() && inside.size() < WithoutSpaces(text).size()) {
+    return VisitLiteralItems(inside, separator, visit);
+  }
+  for (text = inside; !text.empty();) {
+    const size_t found = separator.size() == 1 ? text.find(separator[0]) : text.find(separator);
+    const size_t end = separator.empty() ? text.size() : std::min(found, text.size());
+    const std::string_view item = Unwrap(text.substr(0, end), "'\"", "'\"");
+    if (!item.empty()) visit(item);
+    text.remove_prefix(std::min(end + separator.size(), text.size()));
+  }
+}
+
+Feature ColumnEncoder::HashItem(std::string_view item) const {
+  if (encoding_.reads_literals() && (item == "True" || item == "False")) {
+    item = item == "True" ? "true" : "false";
+  }
+  SpellingBuffer buffer;  // NOLINT(*-member-init)
+  return Tagged(HashText(HashWord(seed_, kOtherValues), Respell(item, buffer)));
+}
+
+void ColumnEncoder::AppendItems(std::string_view text, Rows& rows) const {
+  VisitItems(text, [&](std::string_view item) {
+    rows.features.push_back(EncodeItem(item).value_or(0));
+    rows.values.push_back(1);
+  });
+}
+
+void ColumnEncoder::EncodeCross(const Rows& rows, std::vector<Feature>& out) const {
+  const size_t first = out.size();
+  out.resize(rows.columns[crossed_[0]].size(), seed_);
+  for (const uint32_t column : crossed_) {
+    FoldIn(rows.columns[column].data() + first, out.size() - first, out.data() + first);
+  }
+}
+
+std::string ColumnEncoder::Fault(std::string_view text) const {
+  const std::string place = absl::StrCat("in column ", source(), ",");
+  if (type() == ColumnEncoding::NUMBER) return BadNumber(place, text, kMaxBucketedNumber);
+  if (type() == ColumnEncoding::FLAG) {
+    return absl::StrCat(place, " ", Excerpt(text), " is neither true nor false");
+  }
+  return absl::StrCat(place, " ", Excerpt(text),
+                      type() == ColumnEncoding::DURATION
+                          ? " is not a duration like 00:03:24"
+                          : " is not a time like 2024-01-31 18:30:00");
+}
+
+std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec) {
+  NJ_CHECK(CheckEncodings(spec).ok());
+  std::vector<ColumnEncoder> encoders;
+  encoders.reserve(spec.columns_size());
+  for (int i = 0; i < spec.columns_size(); ++i) {
+    std::vector<uint32_t> crossed;
+    for (const std::string& name : spec.encodings(i).crossed()) {
+      crossed.push_back(std::ranges::find(spec.columns(), name) - spec.columns().begin());
+    }
+    encoders.emplace_back(spec.columns(i), spec.encodings(i), std::move(crossed));
+  }
+  return encoders;
+}
+
+int PlainColumns(const pb::InputSpec& spec) {
+  const auto crosses =
+      std::ranges::count(spec.encodings(), ColumnEncoding::CROSS, &ColumnEncoding::type);
+  return spec.columns_size() - static_cast<int>(crosses);
+}
+
+absl::Status CheckEncodings(const pb::InputSpec& spec) {
+  if (spec.encodings_size() != spec.columns_size()) {
+    return absl::DataLossError("it does not list one encoding for each column");
+  }
+  const auto too_long = [](const ColumnEncoding& encoding) {
+    return encoding.padded_digits() > kMostPaddedDigits;
+  };
+  if (std::ranges::any_of(spec.encodings(), too_long))
+    return absl::DataLossError("it pads a column wrongly");
+  const int plain = PlainColumns(spec);
+  const auto is_plain = [&](const std::string& name) {
+    return std::ranges::find(spec.columns(), name) - spec.columns().begin() < plain;
+  };
+  for (int column = 0; const ColumnEncoding& encoding : spec.encodings()) {
+    const bool is_cross = encoding.type() == ColumnEncoding::CROSS;
+    if (is_cross != (column++ >= plain) || is_cross == encoding.crossed().empty() ||
+        !std::ranges::all_of(encoding.crossed(), is_plain)) {
+      return absl::DataLossError("it lists a cross wrongly");
+    }
+  }
+  return absl::OkStatus();
+}
+
+ItemEncoder::ItemEncoder(std::span<const ColumnEncoder> encoders) : encoders_(encoders) {
+  const auto is_list = [&](uint32_t column) {
+    return encoders[column].type() == ColumnEncoding::LIST;
+  };
+  for (uint32_t column = 0; column < encoders.size(); ++column) {
+    if (is_list(column)) lists_.push_back(column);
+    if (std::ranges::any_of(encoders[column].crossed(), is_list)) crosses_.push_back(column);
+  }
+  if (has_lists()) items_.resize(lists_.back() + 1);
+}
+
+absl::Status ItemEncoder::Append(size_t row, absl::FunctionRef<std::string_view(size_t)> value_of,
+                                 Rows& rows) {
+  const auto append = [&](size_t column) { encoders_[column].AppendItems(value_of(column), rows); };
+  return AppendEncoded(row, append, rows);
+}
+
+absl::Status ItemEncoder::AppendEncoded(size_t row, absl::FunctionRef<void(size_t)> append_items,
+                                        Rows& rows) {
+  const size_t first = rows.features.size();
+  for (const uint32_t column : lists_) {
+    items_[column].first = rows.features.size();
+    append_items(column);
+    items_[column].second = rows.features.size();
+  }
+  for (const uint32_t column : crosses_) {
+    if (AppendCross(encoders_[column], row, rows)) continue;
+    rows.features.resize(first);
+    rows.values.resize(first);
+    return absl::InvalidArgumentError(absl::StrCat("a cross of column ", encoders_[column].source(),
+                                                   " has over ", kMostCrossedItems, " items"));
+  }
+  rows.values.resize(rows.features.size(), 1);
+  rows.row_ends.push_back(rows.features.size());
+  return absl::OkStatus();
+}
+
+// Each list multiplies the hashes so far by its items, in place and so from the back.
+bool ItemEncoder::AppendCross(const ColumnEncoder& cross, size_t row, Rows& rows) {
+  std::vector<Feature>& features = rows.features;
+  const size_t first = features.size();
+  features.push_back(cross.seed());
+  for (const uint32_t column : cross.crossed()) {
+    const bool is_list = encoders_[column].type() == ColumnEncoding::LIST;
+    const size_t items = is_list ? items_[column].second - items_[column].first : 1;
+    const size_t count = (features.size() - first) * items;
+    if (count > kMostCrossedItems) return false;
+    features.resize(first + count);
+    const Feature* own =
+        is_list ? features.data() + items_[column].first : &rows.columns[column][row];
+    for (size_t i = count; i-- > 0;) {
+      features[first + i] = HashWord(features[first + i / items], own[i % items]);
+    }
+  }
+  for (Feature& item : std::span(features).subspan(first)) item = cross.Tagged(item);
+  return true;
+}
+
+bool HasLists(const pb::InputSpec& spec) {
+  return std::ranges::count(spec.encodings(), ColumnEncoding::LIST, &ColumnEncoding::type) > 0;
+}
+
+absl::Status EncodeRow(std::span<const ColumnEncoder> encoders,
+                       absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows) {
+  rows.columns.resize(encoders.size());
+  for (size_t column = 0; column < encoders.size(); ++column) {
+    const ColumnEncoder& encoder = encoders[column];
+    if (encoder.type() == ColumnEncoding::CROSS) {
+      encoder.EncodeCross(rows, rows.columns[column]);
+      continue;
+    }
+    const std::string_view text = value_of(column);
+    const std::optional<Feature> feature = encoder.Encode(text);
+    if (!feature) return absl::InvalidArgumentError(encoder.Fault(text));
+    rows.columns[column].push_back(*feature);
+  }
+  if (ItemEncoder items(encoders); items.has_lists()) {
+    NJ_RETURN_IF_ERROR(items.Append(rows.size(), value_of, rows));
+  }
+  rows.labels.push_back(0);
+  return absl::OkStatus();
+}
+
+}  // namespace nightjar

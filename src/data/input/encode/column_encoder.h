@@ -1,0 +1,155 @@
+// The step from a column's value to its feature. It knows nothing of files, so that training,
+// scoring and callers with values in memory all get the same features.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "data/input/encode/feature_hash.h"
+#include "data/input/encode/typed_values.h"
+#include "job/job.pb.h"
+#include "job/leading_zeros.h"
+
+namespace nightjar {
+
+inline constexpr size_t kMostPaddedDigits = 64;
+
+inline bool HasWholeSpelling(const pb::ColumnEncoding& encoding) {
+  return encoding.spelling() == pb::ColumnEncoding::WHOLE_NUMBERS ||
+         encoding.spelling() == pb::ColumnEncoding::ZERO_PADDED ||
+         encoding.spelling() == pb::ColumnEncoding::NEVER_PADDED;
+}
+
+// Immutable, so threads may share one.
+class ColumnEncoder {
+ public:
+  // For a CROSS, `crossed` has the indices of its columns.
+  ColumnEncoder(std::string_view name, const pb::ColumnEncoding& encoding,
+                std::vector<uint32_t> crossed = {});
+
+  // The feature of a field without its quotes, or of a typed value as typed_values.h spells it.
+  // An empty or absent value of any type gives
+  // HashText(seed(), ""). Nothing if the value does not fit the type.
+  std::optional<Feature> Encode(std::string_view text) const;
+
+  // Encode for a CATEGORY column, in two steps that a batch can take one after the other.
+  Feature EncodeCategory(std::string_view text) const {
+    const bool plain =
+        verbatim_ || text.empty() || (text[0] > '9' && text[0] != '\\' && text.back() > ' ');
+    return plain && !of_numbers() ? HashText(seed_, text) : EncodeRespelt(text);
+  }
+  void MergeEmpty(std::span<Feature> features) const {
+    if (has_spelt_empty()) std::ranges::replace(features, spelt_empty_, empty_);
+  }
+
+  // For a LIST column: appends its items to the sparse part of `rows`, but does not end the row.
+  void AppendItems(std::string_view text, Rows& rows) const;
+  void VisitItems(std::string_view text, absl::FunctionRef<void(std::string_view)> visit) const;
+
+  // For a list that comes as items, not as text: an item's feature unless it is empty, and the
+  // column's own.
+  std::optional<Feature> EncodeItem(std::string_view item) const {
+    return item.empty() ? std::nullopt : std::optional(HashItem(item));
+  }
+  Feature EncodeItemCount(size_t items) const {
+    return items == 0 ? empty_ : HashNumber(seed_, static_cast<double>(items));
+  }
+
+  // For a CROSS column, in place of Encode: extends `out` to the length of the crossed columns.
+  void EncodeCross(const Rows& rows, std::vector<Feature>& out) const;
+
+  // Why Encode gave nothing.
+  std::string Fault(std::string_view text) const;
+
+  // The column of the input that it reads. Several encoders may read one.
+  const std::string& source() const { return encoding_.source(); }
+  const pb::ColumnEncoding& encoding() const { return encoding_; }
+  pb::ColumnEncoding::Type type() const { return encoding_.type(); }
+  bool passing() const { return encoding_.passing(); }  // Encode then ignores the text.
+  std::span<const uint32_t> crossed() const { return crossed_; }
+  size_t padded_digits() const { return encoding_.padded_digits(); }
+  // Whether a value that begins with 0 may be another's spelling.
+  bool drops_zeros() const { return encoding_.ignores_zeros() || ShortensYears(encoding_); }
+  bool of_numbers() const { return encoding_.of_numbers(); }
+  bool has_spelt_empty() const { return spelt_empty_ != empty_; }
+  // For a list, or a cross of one: an item's final feature.
+  Feature Tagged(Feature item) const {
+    return encoding_.tags_items() ? TagItem(seed_, item) : item;
+  }
+  // Whether the sample had only whole numbers, so that a rounded one has lost digits. Training
+  // takes a declared category as it is.
+  bool has_whole_ids(bool held_out) const {
+    return HasWholeSpelling(encoding_) && encoding_.reads_literals() &&
+           (held_out || !encoding_.declared());
+  }
+  uint64_t seed() const { return seed_; }
+  std::span<const double> cuts() const {
+    return {encoding_.cuts().data(), static_cast<size_t>(encoding_.cuts_size())};
+  }
+
+ private:
+  std::string_view Respell(std::string_view text, SpellingBuffer& buffer) const;
+  Feature HashItem(std::string_view item) const;
+  Feature EncodeRespelt(std::string_view text) const;
+  std::optional<Feature> EncodeMisfit(std::string_view text) const;
+
+  pb::ColumnEncoding encoding_;
+  uint64_t seed_;
+  bool verbatim_;
+  Feature empty_;
+  Feature spelt_empty_;
+  std::vector<uint32_t> crossed_;
+};
+
+// Whether a column of this type gives a range of a number.
+inline bool IsBucketed(pb::ColumnEncoding::Type type) {
+  return type == pb::ColumnEncoding::NUMBER || type == pb::ColumnEncoding::DURATION;
+}
+
+// What a NUMBER column makes of a value.
+std::optional<double> ReadNumber(std::string_view text, pb::ColumnEncoding::Comma comma);
+
+// One for each of the spec's columns.
+std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec);
+
+// How many columns are not crosses. They come first.
+int PlainColumns(const pb::InputSpec& spec);
+
+// Refuses encodings that MakeEncoders cannot take, as from a damaged file.
+absl::Status CheckEncodings(const pb::InputSpec& spec);
+
+// Makes the sparse part of rows: the items of their lists, and of the crosses of those.
+class ItemEncoder {
+ public:
+  // `encoders` must outlive it.
+  explicit ItemEncoder(std::span<const ColumnEncoder> encoders);
+
+  bool has_lists() const { return !lists_.empty(); }
+  // Appends the items of a row whose columns are encoded, and ends it. `value_of` is as for
+  // EncodeRow. An error leaves `rows` as it was.
+  absl::Status Append(size_t row, absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows);
+  // The same, where `append_items` appends a list column's items to `rows.features`.
+  absl::Status AppendEncoded(size_t row, absl::FunctionRef<void(size_t)> append_items, Rows& rows);
+
+ private:
+  bool AppendCross(const ColumnEncoder& cross, size_t row, Rows& rows);
+
+  std::span<const ColumnEncoder> encoders_;
+  std::vector<uint32_t> lists_;                   // These two hold columns.
+  std::vector<uint32_t> crosses_;                 // Those of a list.
+  std::vector<std::pair<size_t, size_t>> items_;  // By list column: a range of Rows::features.
+};
+
+// Whether rows have a sparse part beside their columns.
+bool HasLists(const pb::InputSpec& spec);
+
+// Appends one row with label 0. `value_of` gives the value that an encoder reads, by its index.
+// After an error, `rows` is of no further use.
+absl::Status EncodeRow(std::span<const ColumnEncoder> encoders,
+                       absl::FunctionRef<std::string_view(size_t)> value_of, Rows& rows);
+
+}  // namespace nightjar

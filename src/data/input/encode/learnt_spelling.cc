@@ -1,0 +1,164 @@
+#include "data/input/encode/learnt_spelling.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "data/input/encode/column_encoder.h"
+#include "data/input/encode/values.h"
+
+namespace nightjar {
+namespace {
+
+using pb::ColumnEncoding;
+
+absl::StatusOr<std::string_view> SpellTruth(bool truth, const ColumnEncoding& encoding) {
+  if (HasWholeSpelling(encoding)) return truth ? "1" : "0";
+  if (IsTruthForm(encoding.form())) {
+    return kTruthWords[encoding.form() - ColumnEncoding::LOWER_TRUTH][truth ? 1 : 0];
+  }
+  // Earlier releases had booleans as a category only from text, such as pandas writes.
+  const std::string_view text = truth ? "True" : "False";
+  if (KnowsItsTexts(encoding)) return CannotSpell(encoding, text);
+  return text;
+}
+
+absl::StatusOr<std::string_view> SpellMoment(uint64_t word, FieldType type,
+                                             const ColumnEncoding& encoding,
+                                             SpellingBuffer& buffer) {
+  constexpr int64_t kSecondsInDay = 86'400;
+  auto ticks = static_cast<int64_t>(word);
+  if (encoding.form() == ColumnEncoding::TIMES && type.kind == ValueKind::kDate) {
+    ticks *= kSecondsInDay;
+    type = {.kind = ValueKind::kTimestamp, .ticks_per_second = 1};
+  } else if (encoding.form() == ColumnEncoding::DATES && type.kind == ValueKind::kTimestamp &&
+             ticks % (kSecondsInDay * type.ticks_per_second) == 0) {
+    ticks /= kSecondsInDay * type.ticks_per_second;
+    type = {ValueKind::kDate};
+  }
+  std::string_view text = SpellWord(ticks, type, buffer);
+  const size_t digits = YearDigits(text);
+  const bool has_short_year = digits > 0 && digits < 4;
+  if (encoding.pads_years() && has_short_year) {
+    const std::string padded = std::string(4 - digits, '0').append(text);
+    text = {buffer.data(), padded.copy(buffer.data(), buffer.size())};
+  }
+  const auto form = type.kind == ValueKind::kDate ? ColumnEncoding::DATES : ColumnEncoding::TIMES;
+  if (form == encoding.form() || !KnowsItsTexts(encoding)) return text;
+  if (has_short_year && form == encoding.short_years()) return text;
+  return CannotSpell(encoding, text);
+}
+
+absl::StatusOr<std::string_view> SpellFloating(uint64_t word, FieldType type,
+                                               const ColumnEncoding& encoding,
+                                               SpellingBuffer& buffer) {
+  const auto number = std::bit_cast<double>(word);
+  const bool is_float = type.kind == ValueKind::kFloat;
+  const std::string_view text = SpellWord(word, type, buffer);
+  // Release 0.2.0 could learn ids that floats had rounded, and must still score them.
+  if ((encoding.reads_literals() || KnowsItsTexts(encoding)) && IsRoundedId(word, type, encoding)) {
+    return CannotSpell(encoding, text, "an id that has lost digits as a float");
+  }
+  if (number == std::trunc(number)) return SpellWholeAsLearnt(text, encoding, buffer);
+  if (encoding.has_written_numbers() ||
+      (encoding.form() == ColumnEncoding::PADDED_DECIMALS && !encoding.reads_literals()) ||
+      (encoding.form() == ColumnEncoding::LONG_DECIMALS && is_float)) {
+    return CannotSpell(encoding, text);
+  }
+  if (encoding.reads_literals()) return text;
+  const bool was_widened = encoding.form() == ColumnEncoding::SHORT_DECIMALS && !FitsFloat(text) &&
+                           number == static_cast<float>(number);
+  return was_widened ? SpellWord(word, {ValueKind::kFloat}, buffer) : text;
+}
+
+}  // namespace
+
+bool FitsFloat(std::string_view number) {
+  constexpr size_t kMostFloatDigits = 9;
+  number = number.substr(0, number.find('e'));
+  number.remove_prefix(std::min(number.find_first_not_of("-0."), number.size()));
+  return static_cast<size_t>(std::ranges::count_if(number, absl::ascii_isdigit)) <=
+         kMostFloatDigits;
+}
+
+absl::Status CannotSpell(const ColumnEncoding& encoding, std::string_view text,
+                         std::string_view reason) {
+  return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) + " has the value " +
+                                    Excerpt(text) + ", " + std::string(reason));
+}
+
+bool IsRoundedId(uint64_t word, FieldType type, const pb::ColumnEncoding& encoding) {
+  const bool is_float = type.kind == ValueKind::kFloat;
+  const double size = std::abs(std::bit_cast<double>(word));
+  if (!(is_float || type.kind == ValueKind::kDouble) ||
+      !(HasWholeSpelling(encoding) || (encoding.has_long_ids() && KnowsItsTexts(encoding))) ||
+      !std::isfinite(size) || size <= (is_float ? kLargestFloatId : 0x1p53)) {
+    return false;
+  }
+  if (size > 0x1p53) return true;
+  if (encoding.has_fits_floats()) return !encoding.fits_floats();
+  // Among short numbers, a round one such as 1e9 is a limit or a placeholder.
+  const double unit = std::pow(10, std::floor(std::log10(size)) - 2);
+  return std::fmod(size, unit) != 0 && !std::has_single_bit(static_cast<uint64_t>(size));
+}
+
+absl::StatusOr<std::string_view> SpellAsLearnt(uint64_t word, FieldType type,
+                                               const pb::ColumnEncoding& encoding,
+                                               SpellingBuffer& buffer) {
+  using enum ValueKind;
+  if (type.kind == kBoolean) return SpellTruth(word != 0, encoding);
+  if (type.kind == kSigned || type.kind == kUnsigned) {
+    return SpellWholeAsLearnt(SpellWord(word, type, buffer), encoding, buffer);
+  }
+  const bool is_real = type.kind == kFloat || type.kind == kDouble;
+  if (is_real && std::isnan(std::bit_cast<double>(word))) return "";
+  // To a model that compares bytes, 7.0 may or may not be the 7 of the training files.
+  if (encoding.verbatim()) {
+    return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) +
+                                      " takes strings, integers or None");
+  }
+  return (is_real ? SpellFloating : SpellMoment)(word, type, encoding, buffer);
+}
+
+absl::StatusOr<std::string_view> SpellWholeAsLearnt(std::string_view digits,
+                                                    const pb::ColumnEncoding& encoding,
+                                                    SpellingBuffer& buffer) {
+  if (encoding.has_written_numbers()) return CannotSpell(encoding, digits);
+  const size_t width = encoding.written_digits();
+  if (digits.size() >= width || !std::ranges::all_of(digits, absl::ascii_isdigit)) return digits;
+  const std::string padded = std::string(width - digits.size(), '0').append(digits);
+  return std::string_view(buffer.data(), padded.copy(buffer.data(), buffer.size()));
+}
+
+absl::StatusOr<std::string_view> SpellDecimalAsLearnt(std::string_view text,
+                                                      const pb::ColumnEncoding& encoding,
+                                                      SpellingBuffer& buffer) {
+  if (!KnowsItsTexts(encoding) || encoding.has_exact_decimals()) return text;
+  if (encoding.has_written_numbers()) return CannotSpell(encoding, text);
+  const size_t point = text.find('.');
+  if (point == text.npos || text.find_first_not_of('0', point + 1) == text.npos) {
+    return SpellWholeAsLearnt(text.substr(0, point), encoding, buffer);
+  }
+  // Without literals, 7.10 is not 7.1.
+  const bool is_shortest = encoding.form() == ColumnEncoding::SHORT_DECIMALS ||
+                           encoding.form() == ColumnEncoding::LONG_DECIMALS;
+  if (encoding.reads_literals() || !is_shortest) return text;
+  return text.substr(0, text.find_last_not_of('0') + 1);
+}
+
+absl::Status CheckUuid(std::string_view text, const pb::ColumnEncoding& encoding) {
+  const bool is_other = encoding.uuids() == ColumnEncoding::WRITTEN_UUIDS ||
+                        encoding.uuids() == ColumnEncoding::RAW_UUIDS;
+  return is_other && KnowsItsTexts(encoding) ? CannotSpell(encoding, text) : absl::OkStatus();
+}
+
+absl::Status CheckHalf(const pb::ColumnEncoding& encoding) {
+  if (!encoding.exceeds_halves() || !KnowsItsTexts(encoding)) return absl::OkStatus();
+  return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) +
+                                    " has 16-bit floats, which cannot hold the numbers that the "
+                                    "model learnt. Give them as the training files' text");
+}
+
+}  // namespace nightjar

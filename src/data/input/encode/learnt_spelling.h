@@ -1,0 +1,57 @@
+// Every interface scores a typed value as the text that the training files would have had for it,
+// or refuses it. data/input/schema/typed_forms.h notes how they wrote each column.
+#pragma once
+
+#include "base/status.h"
+#include "data/input/encode/typed_values.h"
+#include "job/schema.pb.h"
+
+namespace nightjar {
+
+// False and true, for each form from LOWER_TRUTH on.
+inline constexpr std::array<std::array<std::string_view, 2>, 3> kTruthWords{
+    {{"false", "true"}, {"False", "True"}, {"FALSE", "TRUE"}}};
+inline constexpr double kLargestFloatId = 0x1p24;
+
+inline bool IsTruthForm(pb::ColumnEncoding::Form form) {
+  return form >= pb::ColumnEncoding::LOWER_TRUTH && form <= pb::ColumnEncoding::UPPER_TRUTH;
+}
+
+// Otherwise nothing says that a value in the usual spelling would be unknown.
+inline bool KnowsItsTexts(const pb::ColumnEncoding& encoding) {
+  return encoding.form() != pb::ColumnEncoding::UNNOTED && !encoding.untyped() &&
+         !encoding.passing();
+}
+
+// Whether a number has no more digits than a 32-bit float is written with.
+bool FitsFloat(std::string_view number);
+
+absl::Status CannotSpell(const pb::ColumnEncoding& encoding, std::string_view text,
+                         std::string_view reason =
+                             "but the model learnt such values in another "
+                             "spelling. Give them as the training files' text");
+
+// Whether a value is an id of this column that has lost digits by being held as a float.
+bool IsRoundedId(uint64_t word, FieldType type, const pb::ColumnEncoding& encoding);
+
+// The text that the training files would have had for a typed value of this category, or for an
+// item of this list. The error names the column. The result may lie in `buffer`.
+absl::StatusOr<std::string_view> SpellAsLearnt(uint64_t word, FieldType type,
+                                               const pb::ColumnEncoding& encoding,
+                                               SpellingBuffer& buffer);
+
+// The same for the digits of a whole number, which may have any length.
+absl::StatusOr<std::string_view> SpellWholeAsLearnt(std::string_view digits,
+                                                    const pb::ColumnEncoding& encoding,
+                                                    SpellingBuffer& buffer);
+
+// The same for the text of a DECIMAL.
+absl::StatusOr<std::string_view> SpellDecimalAsLearnt(std::string_view text,
+                                                      const pb::ColumnEncoding& encoding,
+                                                      SpellingBuffer& buffer);
+
+// These refuse a typed UUID, and a column of 16-bit floats, that cannot give the learnt text.
+absl::Status CheckUuid(std::string_view text, const pb::ColumnEncoding& encoding);
+absl::Status CheckHalf(const pb::ColumnEncoding& encoding);
+
+}  // namespace nightjar

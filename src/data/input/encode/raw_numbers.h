@@ -1,0 +1,18 @@
+// Carries the values of numeric columns through the readers as they are, for custom workers.
+#pragma once
+
+#include "job/job.pb.h"
+#include "nightjar/rows.h"
+
+namespace nightjar {
+
+// In the order of Rows::numbers.
+std::vector<std::string> NumericColumns(const pb::InputSpec& spec);
+
+// A spec whose rows have one more column for each of those.
+pb::InputSpec WithRawNumbers(pb::InputSpec spec);
+
+// Moves those columns to `rows.numbers`. `spec` is the one that they were read with.
+void SplitOffNumbers(const pb::InputSpec& spec, Rows& rows);
+
+}  // namespace nightjar

@@ -1,0 +1,231 @@
+#include "data/input/encode/timestamps.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/time.h>
+
+#include <array>
+#include <charconv>
+#include <chrono>
+#include <cmath>
+
+#include "data/input/encode/values.h"
+
+namespace nightjar {
+namespace {
+
+namespace chrono = std::chrono;
+
+// Takes from 1 to `most` digits. -1 if there are none.
+int TakeNumber(std::string_view& text, size_t most) {
+  int number = 0;
+  size_t size = 0;
+  for (; size < std::min(most, text.size()) && absl::ascii_isdigit(text[size]); ++size) {
+    number = 10 * number + (text[size] - '0');
+  }
+  text.remove_prefix(size);
+  return size == 0 ? -1 : number;
+}
+
+bool Take(std::string_view& text, char wanted) { return TakePrefix(text, {&wanted, 1}); }
+
+Moment MomentOf(chrono::sys_seconds time) {
+  const auto day = chrono::floor<chrono::days>(time);
+  return {int{chrono::year_month_day(day).year()},
+          static_cast<int>(chrono::weekday(day).c_encoding()),
+          static_cast<int>(chrono::floor<chrono::hours>(time - day).count())};
+}
+
+std::optional<Moment> MomentOf(int year, int month, int day, std::optional<int> hour,
+                               int minutes = 0) {
+  const auto date = chrono::year(year) / month / day;
+  if (!date.ok() || (hour && (*hour < 0 || *hour > 23))) return std::nullopt;
+  Moment moment =
+      MomentOf(chrono::sys_days(date) + chrono::hours(hour.value_or(0)) + chrono::minutes(minutes));
+  if (!hour) moment.hour.reset();
+  return moment;
+}
+
+// By the machine's database of zones. Loading takes a lock, so each thread keeps the latest.
+std::optional<int> OffsetOfRegion(std::string_view name, absl::CivilMinute time) {
+  thread_local std::string latest;
+  thread_local absl::TimeZone zone;
+  if (name != latest) {
+    // The name becomes a path.
+    if (!absl::ascii_isupper(name[0]) || name.find_first_of(".: ") != std::string_view::npos ||
+        name.size() > 40) {
+      return std::nullopt;
+    }
+    latest = absl::LoadTimeZone(std::string(name), &zone) ? name : "";
+    if (latest.empty()) return std::nullopt;
+  }
+  return zone.At(absl::FromCivil(time, zone)).offset / 60;
+}
+
+// Minutes ahead of UTC. An offset counts, whatever name follows it. An abbreviation by itself
+// leaves the time as written, since IST or CST may be any of several zones.
+std::optional<int> ParseZone(std::string_view text, absl::CivilMinute time) {
+  Take(text, ' ');
+  const bool universal = TakePrefix(text, "UTC") || TakePrefix(text, "GMT") || Take(text, 'Z');
+  if (text.empty() || (universal && text[0] == '[')) return 0;
+  const bool behind = Take(text, '-');
+  if (!behind && !Take(text, '+')) {
+    if (text.find('/') != std::string_view::npos) return OffsetOfRegion(text, time);
+    const bool abbreviated =
+        text.size() >= 3 && text.size() <= 5 && std::ranges::all_of(text, absl::ascii_isupper);
+    return abbreviated ? std::optional(0) : std::nullopt;
+  }
+  const int hours = TakeNumber(text, 2);
+  Take(text, ':');
+  const int minutes = 60 * hours + std::max(TakeNumber(text, 2), 0);
+  if (hours < 0 || !(text.empty() || text[0] == ' ' || text[0] == '[')) return std::nullopt;
+  return behind ? -minutes : minutes;
+}
+
+std::optional<Moment> ParseTimeOn(int year, int month, int day, std::string_view text) {
+  int hour = TakeNumber(text, 2);
+  const int minute = Take(text, ':') ? TakeNumber(text, 2) : 0;
+  if (Take(text, ':')) TakeNumber(text, 2);
+  if (Take(text, '.') || Take(text, ',')) TakeNumber(text, 9);
+  const bool afternoon = TakePrefix(text, " PM");
+  if (afternoon || TakePrefix(text, " AM")) {
+    if (hour < 1 || hour > 12) return std::nullopt;
+    hour = hour % 12 + (afternoon ? 12 : 0);
+  }
+  const std::optional<int> zone =
+      ParseZone(text, absl::CivilMinute(year, month, day, hour, minute));
+  if (minute < 0 || minute > 59 || !zone) return std::nullopt;
+  return MomentOf(year, month, day, hour, minute - *zone);
+}
+
+std::optional<Moment> ParseWritten(std::string_view text) {
+  const char mark = text[4];
+  const int year = TakeNumber(text, 4);
+  const int month = Take(text, mark) ? TakeNumber(text, 2) : -1;
+  const int day = Take(text, mark) ? TakeNumber(text, 2) : -1;
+  if (year < 1000) return std::nullopt;
+  if (text.empty()) return MomentOf(year, month, day, std::nullopt);
+  if (!Take(text, 'T') && !Take(text, ' ') && !Take(text, '-')) return std::nullopt;
+  return ParseTimeOn(year, month, day, text);
+}
+
+// 31/Jan/2024:18:30:00 as web servers write it, Wed, 31 Jan 2024, 31-Jan-24, 1/31/24 6:30 PM,
+// 31.01.2024 18:30, or 18:30. Unless `digits` tells the month from the day, only the hour is known.
+std::optional<Moment> ParseYearLast(std::string_view text, pb::ColumnEncoding::Digits digits) {
+  constexpr std::string_view kMonths = "janfebmaraprmayjunjulaugsepoctnovdec";
+  if (text.size() > 5 && absl::ascii_isalpha(text[0]) && text[3] == ',') text.remove_prefix(5);
+  std::optional<int> year;
+  if (text.find(':') > 2) {
+    int day = TakeNumber(text, 2);
+    const char mark = text.empty() ? '\0' : text[0];
+    if (day < 1 || std::string_view("/.- ").find(mark) == std::string_view::npos)
+      return std::nullopt;
+    text.remove_prefix(1);
+    const size_t name = kMonths.find(absl::AsciiStrToLower(std::string(text.substr(0, 3))));
+    const bool named = text.size() > 3 && name < kMonths.size() && name % 3 == 0;
+    if (named) text.remove_prefix(3);
+    int month = named ? static_cast<int>(name / 3 + 1) : TakeNumber(text, 2);
+    if (month < 1 || (mark == ' ' && !named) || !Take(text, mark)) return std::nullopt;
+    const size_t before = text.size();
+    year = TakeNumber(text, 4);
+    // 1.2.24 is more likely a version.
+    if (before - text.size() == 2 && (named || mark == '/' || !text.empty())) *year += 2000;
+    if (*year < 1000 || !(text.empty() || Take(text, ' ') || Take(text, ':'))) return std::nullopt;
+    const bool month_first = !named && digits == pb::ColumnEncoding::MONTH_FIRST;
+    if (month_first) std::swap(day, month);
+    if (named || month_first || digits == pb::ColumnEncoding::DAY_FIRST) {
+      return text.empty() ? MomentOf(*year, month, day, std::nullopt)
+                          : ParseTimeOn(*year, month, day, text);
+    }
+  }
+  const std::optional<Moment> time = ParseTimeOn(2000, 1, 1, text);
+  return time ? std::optional(Moment{.year = year, .hour = time->hour}) : std::nullopt;
+}
+
+// Wed Jan 31 18:30:00 CET 2024, as Java's Date and the date command write it. The zone is optional.
+std::optional<Moment> ParseCalendarTime(std::string_view text, pb::ColumnEncoding::Digits digits) {
+  const std::string_view day = WithoutSpaces(text.substr(8, 2));
+  const std::string_view time = WithoutSpaces(text.substr(10, text.size() - 14));
+  const std::string reordered = std::string(day)
+                                    .append(text.substr(3, 5))
+                                    .append(text.substr(text.size() - 4))
+                                    .append(" ")
+                                    .append(time);
+  return ParseYearLast(reordered, digits);
+}
+
+// Jan 31, 2024 6:30:00 PM, as Java's and spreadsheets' American formats have it.
+std::optional<Moment> ParseMonthFirst(std::string_view text, pb::ColumnEncoding::Digits digits) {
+  const size_t comma = text.find(',');
+  const std::string reordered = absl::StrCat(
+      std::string(text.substr(4, comma - 4)), " ", std::string(text.substr(0, 3)),
+      absl::StrReplaceAll(std::string(text.substr(comma)), {{",", ""}, {"\u202f", " "}}));
+  return ParseYearLast(reordered, digits);
+}
+
+// 20240131T183000Z, or 20240131 18:30:00.
+std::optional<Moment> ParseBasic(std::string text) {
+  if (text[11] != ':') text.insert(13, ":").insert(11, ":");
+  return ParseWritten(text.replace(8, 1, " ").insert(6, "-").insert(4, "-"));
+}
+
+std::optional<Moment> ParseSerial(std::string_view text) {
+  constexpr double kDaysTo1970 = 25569;
+  const std::optional<double> days = ParseNumber(text, 1e5);
+  if (!days) return std::nullopt;
+  const chrono::seconds since(std::llround((*days - kDaysTo1970) * 86400));
+  return MomentOf(chrono::sys_seconds(since));
+}
+
+std::optional<Moment> ParseEpoch(std::string_view text) {
+  constexpr double kMostSeconds = 1e11;  // As milliseconds, this is in 1973.
+  std::optional<double> time = ParseNumber(text, 1e19);
+  if (!time || *time < 0) return std::nullopt;
+  while (*time >= kMostSeconds) *time /= 1000;
+  return MomentOf(chrono::sys_seconds(chrono::seconds(static_cast<int64_t>(*time))));
+}
+
+std::optional<Moment> ParseCompact(std::string_view text, bool has_century) {
+  std::array<char, 24> buffer{};
+  text = AsWholeNumber(text, buffer);
+  const bool fits = has_century ? text.size() == 17 || (text.size() <= 14 && text.size() % 2 == 0)
+                                : text.size() == 8;
+  if (!fits || text.size() < 8 || !std::ranges::all_of(text, absl::ascii_isdigit)) {
+    return std::nullopt;
+  }
+  const int year = has_century ? TakeNumber(text, 4) : 2000 + TakeNumber(text, 2);
+  const int month = TakeNumber(text, 2);
+  const int day = TakeNumber(text, 2);
+  return MomentOf(year, month, day,
+                  text.empty() ? std::nullopt : std::optional(TakeNumber(text, 2)));
+}
+
+}  // namespace
+
+std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::Digits digits) {
+  const size_t mark = std::ranges::find_if_not(text, absl::ascii_isdigit) - text.begin();
+  if (mark == 4 && text.size() >= 8 && (text[4] == '-' || text[4] == '/'))
+    return ParseWritten(text);
+  if (mark == 4 && text.size() >= 16 && text[4] == '.' && text[13] == ':')
+    return ParseWritten(text);
+  if (mark == 8 && text.size() >= 15 && (text[8] == 'T' || text[8] == ' ')) {
+    return ParseBasic(std::string(text));
+  }
+  if (mark == 0 && text.size() >= 11 && text[3] == ' ' && (text[5] == ',' || text[6] == ',') &&
+      text.find(',') > 4) {
+    return ParseMonthFirst(text, digits);
+  }
+  if (mark == 0 && text.size() >= 24 && text[3] == ' ' && text[13] == ':') {
+    return ParseCalendarTime(text, digits);
+  }
+  if (mark <= 2 && mark < text.size() && !ParseNumber(text, 1e19))
+    return ParseYearLast(text, digits);
+  if (digits == pb::ColumnEncoding::SERIAL) return ParseSerial(text);
+  if (digits != pb::ColumnEncoding::YYYYMMDD && digits != pb::ColumnEncoding::YYMMDDHH) {
+    return ParseEpoch(text);
+  }
+  return ParseCompact(text, digits == pb::ColumnEncoding::YYYYMMDD);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,27 @@
+// Timestamps, as databases and data frames write them.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "job/schema.pb.h"
+
+namespace nightjar {
+
+// In UTC if the text names a zone or counts from 1970, and otherwise as written.
+struct Moment {
+  std::optional<int> year;     // A time of day has none.
+  std::optional<int> weekday;  // 0 is Sunday. None where day and month could be swapped.
+  std::optional<int> hour;     // A date has none.
+};
+
+// Writers put other years, such as 1970 or 9999, in place of an absent time.
+inline bool IsPlausible(const Moment& moment) {
+  return !moment.year || (*moment.year >= 1990 && *moment.year <= 2060);
+}
+
+// Takes YYYY-MM-DD or YYYY/MM/DD, perhaps with a time and a zone; a time alone, or after a date
+// that ends in its year; or digits in the given form.
+std::optional<Moment> ParseTimestamp(std::string_view text, pb::ColumnEncoding::Digits digits);
+
+}  // namespace nightjar

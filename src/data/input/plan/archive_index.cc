@@ -1,0 +1,116 @@
+#include "data/input/plan/archive_index.h"
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
+#include "data/input/archive/decompressor.h"
+#include "data/input/read/file_text.h"
+#include "data/input/read/packing.h"
+#include "data/input/text/record_scanner.h"
+
+namespace nightjar {
+namespace {
+
+// A piece's last record ends a little beyond the next point.
+constexpr uint64_t kStoredOverhangBytes = 256 << 10;
+constexpr uint64_t kLargestSharedWindowBytes = 128 << 20;
+
+std::string RestartFolder(const pb::JobSpec& job) { return JoinUrl(job.out(), ".restart-points"); }
+
+}  // namespace
+
+RestartFile::RestartFile(const pb::JobSpec& job) : url_(JoinUrl(RestartFolder(job), job.id())) {}
+
+absl::StatusOr<pb::Piece> RestartFile::Append(std::string_view state) {
+  const std::string packed = PackBytes(state);
+  const std::lock_guard lock(mutex_);
+  if (!writer_) {
+    NJ_ASSIGN_OR_RETURN(writer_, CreateBlob(url_));
+  }
+  NJ_RETURN_IF_ERROR(writer_->Append(packed));
+  pb::Piece place;
+  place.set_begin(bytes_);
+  place.set_end(bytes_ += packed.size());
+  return place;
+}
+
+absl::Status RestartFile::Commit(std::initializer_list<ArchiveIndexes*> inputs) {
+  if (!writer_) return absl::OkStatus();
+  NJ_RETURN_IF_ERROR(writer_->Commit());
+  NJ_ASSIGN_OR_RETURN(const BlobInfo file, StatBlob(url_));
+  const auto enter = [&](ArchiveIndex& index) {
+    for (pb::RestartPoint& point : index.points) {
+      if (!point.has_state()) continue;
+      point.mutable_state()->set_url(file.url);
+      point.mutable_state()->set_file_size(file.size);
+      point.mutable_state()->set_file_version(file.version);
+    }
+  };
+  for (ArchiveIndexes* indexes : inputs) {
+    for (auto& [file, index] : *indexes) enter(index);
+  }
+  return absl::OkStatus();
+}
+
+void RemoveRestartFiles(const pb::JobSpec& job) {
+  const std::string folder = RestartFolder(job);
+  if (!IsRemoteUrl(folder)) {  // A killed submitter leaves a draft, which no listing shows.
+    std::error_code ignored;
+    std::filesystem::remove_all(folder, ignored);
+    return;
+  }
+  for (const BlobInfo& file : ListBlobs(JoinUrl(folder, "")).value_or(std::vector<BlobInfo>())) {
+    RemoveBlob(file.url).IgnoreError();
+  }
+}
+
+absl::StatusOr<ArchiveIndex> IndexArchive(const pb::InputSpec& spec, const BlobInfo& archive,
+                                          uint64_t spacing, RestartFile& states) {
+  NJ_ASSIGN_OR_RETURN(TextStream text, OpenText(archive, UINT64_MAX));
+  auto* decompressor = dynamic_cast<Decompressor*>(text.reader.get());
+  if (decompressor == nullptr) return absl::DataLossError(archive.url + " has changed");
+  const bool zstd = text.zstd;
+  std::vector<pb::RestartPoint> points;
+  decompressor->MarkRestartPoints(
+      spacing, [&](pb::RestartPoint point, std::string_view state) -> absl::Status {
+        if (!state.empty()) {
+          NJ_ASSIGN_OR_RETURN(*point.mutable_state(), states.Append(state));
+        }
+        point.set_zstd(zstd);
+        points.push_back(std::move(point));
+        return absl::OkStatus();
+      });
+
+  // Only a reader that comes from the start can tell a record's start from a line inside quotes.
+  const pb::Piece whole = FileText{}.Cut(archive, 0, UINT64_MAX);
+  NJ_ASSIGN_OR_RETURN(const auto scanner,
+                      RecordScanner::Open(spec, Labels::kRequired, whole, std::move(text)));
+  // It takes about three windows of memory, and zstd's longest is 2 GiB.
+  static std::mutex one_at_a_time;
+  std::unique_lock alone(one_at_a_time, std::defer_lock);
+  if (decompressor->window_bytes() > kLargestSharedWindowBytes) alone.lock();
+  ArchiveIndex index;
+  std::array<Record, 512> records{};
+  size_t next = 0;  // The first point that no record has reached.
+  for (size_t count = 1; count > 0;) {
+    NJ_ASSIGN_OR_RETURN(count, scanner->Next(records));
+    for (const Record& record : std::span(records).first(count)) {
+      const size_t before = next;
+      while (next < points.size() && points[next].text_offset() <= record.offset) ++next;
+      if (next == before) continue;
+      pb::RestartPoint& point = index.points.emplace_back(std::move(points[next - 1]));
+      point.set_record_offset(record.offset);
+      point.set_record_line(record.line);
+    }
+  }
+  uint64_t stored_end = UINT64_MAX;
+  for (auto point = index.points.rbegin(); point != index.points.rend(); ++point) {
+    point->set_stored_end(stored_end);
+    stored_end = point->stored_offset() + kStoredOverhangBytes;
+  }
+  index.text_bytes = std::max<uint64_t>(decompressor->text_offset(), 1);
+  return index;
+}
+
+}  // namespace nightjar

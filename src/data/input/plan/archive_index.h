@@ -1,0 +1,46 @@
+// One pass over an archive finds restart points, from which it can then be read in pieces.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "io/blob/blob.h"
+#include "job/job.pb.h"
+
+namespace nightjar {
+
+struct ArchiveIndex {
+  uint64_t text_bytes = 0;
+  std::vector<pb::RestartPoint> points;  // In order. The archive's start is not among them.
+};
+
+using ArchiveIndexes = std::map<size_t, ArchiveIndex>;  // By the file's place in its input.
+
+// Holds the decoder states of all of a job's restart points, which are too large for the store.
+// It lies in the job's output folder, which every machine can read. Thread-safe.
+class RestartFile {
+ public:
+  explicit RestartFile(const pb::JobSpec& job);
+
+  // Returns the range of the file that holds `state`, compressed.
+  absl::StatusOr<pb::Piece> Append(std::string_view state);
+  // Makes the file readable, and enters its name and version in the points.
+  absl::Status Commit(std::initializer_list<ArchiveIndexes*> inputs);
+
+ private:
+  const std::string url_;
+  std::mutex mutex_;
+  std::unique_ptr<BlobWriter> writer_;  // Null until the first state.
+  uint64_t bytes_ = 0;
+};
+
+// Removes the restart files of this job and of earlier ones. What it cannot remove, it leaves.
+void RemoveRestartFiles(const pb::JobSpec& job);
+
+// Puts points about `spacing` bytes of text apart, and verifies the archive's checksums.
+absl::StatusOr<ArchiveIndex> IndexArchive(const pb::InputSpec& spec, const BlobInfo& archive,
+                                          uint64_t spacing, RestartFile& states);
+
+}  // namespace nightjar

@@ -1,0 +1,23 @@
+// Finds input that cannot be trained in file order, because it is sorted by something other than
+// time. It goes by values alone, never by a column's name.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "data/input/encode/column_encoder.h"
+#include "data/input/plan/survey.h"
+
+namespace nightjar {
+
+// Whether the rows are grouped: at half of the sampled places or more, the average row has a
+// feature that is common there and absent from some other place. Dates, times and counters do not
+// count. Rows that are sorted by their chance of a click, as by an earlier model's score, are
+// grouped too: in file order the bias would follow that chance, and leave the weights nothing.
+absl::StatusOr<bool> IsGrouped(const InputSurvey& input);
+
+// The hour of the day that each of a column's features would stand for. A column is an hour column
+// if it has the type of one, or is a category whose values are the whole numbers from 0 to 23.
+// Empty for other types.
+absl::flat_hash_map<Feature, int> HoursByFeature(const ColumnEncoder& encoder);
+
+}  // namespace nightjar

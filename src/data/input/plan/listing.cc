@@ -1,0 +1,295 @@
+#include "data/input/plan/listing.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fnmatch.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "base/percent.h"
+#include "data/input/parquet/parquet_file.h"
+#include "data/input/plan/managed_folders.h"
+#include "io/blob/parallel.h"
+#include "io/os/logins.h"
+
+namespace nightjar {
+namespace {
+
+namespace fs = std::filesystem;
+using Files = std::vector<BlobInfo>;
+using Names = std::vector<std::string>;
+
+// Where the first wildcard is. In a web address, `?` starts a query and `[` may be part of the
+// host.
+size_t FindWildcard(std::string_view url) {
+  if (!IsWebUrl(url)) return url.find_first_of("*?[{");
+  return url.substr(0, url.find('?')).find_first_of("*[{", url.find('/', url.find("//") + 2));
+}
+
+// From a{b,c}d to abd and acd.
+absl::StatusOr<Names> ExpandBraces(const std::string& url) {
+  constexpr size_t kMostPatterns = 100'000;
+  Names patterns;
+  for (Names pending{url}; !pending.empty();) {
+    const std::string pattern = std::move(pending.back());
+    pending.pop_back();
+    const size_t close = pattern.find('}');
+    const size_t open = pattern.rfind('{', close);
+    if (close == std::string::npos || open == std::string::npos) {
+      patterns.push_back(pattern);
+      continue;
+    }
+    const Names choices = absl::StrSplit(pattern.substr(open + 1, close - open - 1), ',');
+    if (patterns.size() + pending.size() + choices.size() > kMostPatterns) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("the braces in ", url, " stand for over ", kMostPatterns, " names"));
+    }
+    for (auto choice = choices.rbegin(); choice != choices.rend(); ++choice) {
+      pending.push_back(pattern.substr(0, open) + *choice + pattern.substr(close + 1));
+    }
+  }
+  return patterns;
+}
+
+// Whether the pattern names this file, or a folder that holds it.
+bool Matches(std::span<const std::string> pattern, std::span<const std::string> path) {
+  if (pattern.empty()) return true;
+  if (path.empty()) return false;
+  if (pattern[0] == "**") {
+    return Matches(pattern.subspan(1), path) || Matches(pattern, path.subspan(1));
+  }
+  // As in a folder, names such as _SUCCESS and .part.crc are not data.
+  const bool hidden = IsHiddenName(path[0]) && !IsHiddenName(pattern[0]);
+  return !hidden && fnmatch(pattern[0].c_str(), path[0].c_str(), FNM_NOESCAPE) == 0 &&
+         Matches(pattern.subspan(1), path.subspan(1));
+}
+
+Names Components(const std::string& path) { return absl::StrSplit(path, '/', absl::SkipEmpty()); }
+
+// A web server may escape any character of a name, so both sides are compared without escapes.
+Names PlainComponents(const std::string& url) {
+  Names names = Components(url);
+  if (IsWebUrl(url)) std::ranges::transform(names, names.begin(), PercentDecoded);
+  return names;
+}
+
+// An escaped wildcard stands for itself.
+Names PatternComponents(const std::string& pattern) {
+  if (!IsWebUrl(pattern)) return Components(pattern);
+  return PlainComponents(absl::StrReplaceAll(pattern, {{"%2A", "[*]"},
+                                                       {"%2a", "[*]"},
+                                                       {"%3F", "[?]"},
+                                                       {"%3f", "[?]"},
+                                                       {"%5B", "[[]"},
+                                                       {"%5b", "[[]"}}));
+}
+
+// The paths directly in `folder` that one component of a pattern names. Unlike glob(), it fails
+// where it cannot tell: in a folder that may not be read, or behind a link to a missing mount.
+absl::StatusOr<Names> MatchInFolder(const std::string& folder, const std::string& component) {
+  const auto failure = [&](const std::error_code& error) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("cannot list ", folder, ": ", error.message()));
+  };
+  std::error_code error;
+  const bool is_folder = fs::is_directory(folder, error);
+  if (error) return failure(error);
+  Names paths;
+  if (!is_folder) return paths;
+  if (FindWildcard(component) == std::string::npos) {
+    const std::string path = JoinUrl(folder, component);
+    const fs::file_type type = fs::symlink_status(path, error).type();
+    if (type == fs::file_type::not_found) return paths;
+    if (error) return failure(error);
+    return Names{path};
+  }
+  NJ_ASSIGN_OR_RETURN(const Names names, ListNames(folder));
+  for (const std::string& name : names) {
+    if (fnmatch(component.c_str(), name.c_str(), FNM_NOESCAPE | FNM_PERIOD) != 0) continue;
+    paths.push_back(JoinUrl(folder, name));
+  }
+  return paths;
+}
+
+// What to list in order to find all matches, which leaves out the folders of other days. For remote
+// storage it is the pattern up to its first wildcard.
+absl::StatusOr<Names> FindCandidates(const std::string& pattern) {
+  const size_t wildcard = FindWildcard(pattern);
+  if (IsRemoteUrl(pattern) || wildcard == std::string::npos)
+    return Names{pattern.substr(0, wildcard)};
+  const size_t fixed = pattern.rfind('/', wildcard) + 1;
+  Names paths{pattern.substr(0, fixed)};
+  if (std::error_code error; !fs::exists(paths[0], error) && !error) return Names{};
+  for (const std::string& component : Components(pattern.substr(fixed))) {
+    if (component.starts_with("**")) break;
+    Names inner;
+    for (const std::string& folder : paths) {
+      NJ_ASSIGN_OR_RETURN(Names matches, MatchInFolder(folder, component));
+      std::ranges::move(matches, std::back_inserter(inner));
+    }
+    paths = std::move(inner);
+  }
+  if (pattern.ends_with('/') && !absl::StrContains(pattern, "/**")) {
+    std::erase_if(paths, [](const std::string& path) {
+      std::error_code error;
+      return fs::is_regular_file(path, error);
+    });
+  }
+  return paths;
+}
+
+// For a pattern without braces. `roots` receives what was listed.
+absl::StatusOr<BlobListing> ListPattern(const std::string& pattern,
+                                        std::vector<ListedRoot>& roots) {
+  const bool has_wildcard = FindWildcard(pattern) != std::string::npos;
+  const Names wanted = PatternComponents(pattern);
+  NJ_ASSIGN_OR_RETURN(const Names candidates, FindCandidates(pattern));
+  BlobListing all;
+  for (const std::string& candidate : candidates) {
+    const bool is_cut = IsRemoteUrl(pattern) && has_wildcard;
+    const size_t name = is_cut ? candidate.rfind('/') + 1 : candidate.size();
+    absl::StatusOr<BlobListing> listed =
+        ListWithHidden(candidate.substr(0, name), candidate.substr(name));
+    if (absl::IsNotFound(listed.status()) && is_cut) break;
+    NJ_RETURN_IF_ERROR(listed.status());
+    // Where names were left out, so were any that mark the folder as a table.
+    roots.emplace_back(candidate, *listed).is_file |= name < candidate.size();
+    std::erase_if(listed->files, [&](const BlobInfo& file) {
+      if (Matches(wanted, PlainComponents(file.url))) return false;
+      listed->hidden.push_back(file.url);
+      return true;
+    });
+    // A web server's index may not show the hidden folders between the pattern and its matches.
+    for (size_t i = 0; IsWebUrl(pattern) && i < listed->files.size(); ++i) {
+      roots.emplace_back(listed->files[i].url, BlobListing{{listed->files[i]}});
+    }
+    all.Append(*std::move(listed));
+  }
+  if (all.files.empty() && has_wildcard) return absl::NotFoundError("no file matches " + pattern);
+  return all;
+}
+
+// Each name that the braces stand for must be there, as if a shell had listed them one by one.
+absl::StatusOr<BlobListing> ListGlob(const std::string& url, std::vector<ListedRoot>& roots) {
+  NJ_ASSIGN_OR_RETURN(const Names patterns, ExpandBraces(url));
+  BlobListing all;
+  for (const std::string& pattern : patterns) {
+    NJ_ASSIGN_OR_RETURN(BlobListing listed, ListPattern(pattern, roots));
+    all.Append(std::move(listed));
+  }
+  Files& files = all.files;
+  SortNaturally(files);
+  const auto same = [](const BlobInfo& a, const BlobInfo& b) { return a.url == b.url; };
+  files.erase(std::unique(files.begin(), files.end(), same), files.end());
+  return all;
+}
+
+absl::StatusOr<BlobListing> ListPath(const std::string& url, std::vector<ListedRoot>& roots) {
+  NJ_RETURN_IF_ERROR(CheckScheme(url));
+  absl::StatusOr<BlobListing> listed = ListWithHidden(url);
+  if (listed.ok()) roots.emplace_back(url, *listed);
+  const bool is_glob = !listed.ok() && FindWildcard(url) != std::string::npos;
+  return is_glob && !IsTransient(listed.status()) ? ListGlob(url, roots) : std::move(listed);
+}
+
+// Overlapping folders, or a link such as `latest`, would have a file's rows counted twice.
+absl::Status RefuseRepeatedFiles(const Files& files) {
+  // Resolving a path costs a system call for each component, so each folder is resolved once.
+  absl::flat_hash_map<std::string_view, fs::path> folders;
+  const auto split = [](std::string_view url) {
+    return std::pair(url.substr(0, url.rfind('/') + 1), url.substr(url.rfind('/') + 1));
+  };
+  for (const BlobInfo& file : files) {
+    if (IsRemoteUrl(file.url)) continue;
+    const auto [folder, is_new] = folders.try_emplace(split(file.url).first);
+    std::error_code error;
+    if (is_new) folder->second = fs::canonical(folder->first, error);
+  }
+  const auto resolve = [&](const std::string& url) -> std::string {
+    if (IsRemoteUrl(url)) return url;
+    std::error_code error;
+    struct stat status {};
+    if (lstat(url.c_str(), &status) == 0 && S_ISLNK(status.st_mode))
+      return fs::canonical(url, error);
+    return JoinUrl(folders.at(split(url).first).native(), split(url).second);
+  };
+  std::vector<std::pair<size_t, size_t>> hashes(files.size());
+  NJ_RETURN_IF_ERROR(ForEachInBatches(files.size(), [&](size_t index) {
+    hashes[index] = {absl::HashOf(resolve(files[index].url)), index};
+    return absl::OkStatus();
+  }));
+  std::ranges::sort(hashes);
+  for (size_t i = 1; i < hashes.size(); ++i) {
+    const std::string& first = files[hashes[i - 1].second].url;
+    const std::string& second = files[hashes[i].second].url;
+    if (hashes[i - 1].first != hashes[i].first || resolve(first) != resolve(second)) continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat("the input names one file twice, as ", first, " and as ", second));
+  }
+  return absl::OkStatus();
+}
+
+// An archive or a Parquet file has a header even if it holds no rows.
+absl::Status RefuseEmptiedFile(const BlobInfo& file) {
+  for (const char* suffix : {".gz", ".gzip", ".zst", ".zstd", ".parquet", ".bz2", ".xz", ".zip"}) {
+    if (!absl::EndsWithIgnoreCase(file.url, suffix)) continue;
+    return absl::DataLossError(file.url + " is truncated: it has no bytes");
+  }
+  return absl::OkStatus();
+}
+
+// An hour may have had no rows, so this is no error. But a share may not be mounted, either.
+void WarnOfEmptyFolders(const Names& paths, const std::vector<BlobListing>& listings) {
+  const auto is_empty = [](const BlobListing& listing) { return listing.files.empty(); };
+  const size_t count = std::ranges::count_if(listings, is_empty);
+  if (count == 0 || count == paths.size()) return;  // Input without any file is reported anyway.
+  spdlog::warn("the folder {} holds no files to read{}",
+               WithoutLogin(paths[std::ranges::find_if(listings, is_empty) - listings.begin()]),
+               count > 1 ? absl::StrCat(", like ", count - 1, " more") : "");
+}
+
+}  // namespace
+
+absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empty) {
+  std::vector<BlobListing> listings(paths.size());
+  std::vector<std::vector<ListedRoot>> roots(paths.size());
+  const auto path = [&](size_t index) -> std::string_view { return paths[index]; };
+  NJ_RETURN_IF_ERROR(ForEachUrlInParallel(paths.size(), path, [&](size_t index) -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(listings[index], ListPath(AbsoluteUrl(paths[index]), roots[index]));
+    return absl::OkStatus();
+  }));
+  WarnOfEmptyFolders(paths, listings);
+  BlobListing all;
+  std::vector<ListedRoot> all_roots;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    all.Append(std::move(listings[index]));
+    std::ranges::move(roots[index], std::back_inserter(all_roots));
+  }
+  NJ_RETURN_IF_ERROR(RefuseManagedFolders(all, all_roots));
+  Files files = std::move(all.files);
+  for (const BlobInfo& file : files) {
+    if (file.size > 0) continue;
+    NJ_RETURN_IF_ERROR(RefuseEmptiedFile(file));
+    if (empty != nullptr) empty->push_back(file);
+  }
+  std::erase_if(files, [](const BlobInfo& file) { return file.size == 0; });
+  if (repeats == Repeats::kRefused) NJ_RETURN_IF_ERROR(RefuseRepeatedFiles(files));
+  return files;
+}
+
+absl::StatusOr<bool> IsParquetInput(const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    if (path.ends_with(".parquet") || path.ends_with(".parquet/")) return true;
+    NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, ListInput({path}, Repeats::kAllowed));
+    if (!files.empty()) return RequireParquet(files.front()).ok();
+  }
+  if (paths.empty()) return false;
+  return absl::InvalidArgumentError("--data holds no rows: " + paths[0] + " is empty");
+}
+
+}  // namespace nightjar

@@ -1,0 +1,21 @@
+// From the user's paths, folders, URLs and globs to files.
+#pragma once
+
+#include "io/blob/blob.h"
+
+namespace nightjar {
+
+enum class Repeats { kRefused, kAllowed };
+
+// The files that are not empty, with absolute names: path by path, and in natural order for each.
+// A path with `*`, `?`, `[...]`, `{a,b}` or `**` is a glob, unless something has that very name.
+// A glob, or a choice in its braces, that matches nothing is an error, and so is what
+// managed_folders.h refuses. `empty` receives the other files.
+absl::StatusOr<std::vector<BlobInfo>> ListInput(const std::vector<std::string>& paths,
+                                                Repeats repeats,
+                                                std::vector<BlobInfo>* empty = nullptr);
+
+// Judges by the first path: by its name, or else by its first file.
+absl::StatusOr<bool> IsParquetInput(const std::vector<std::string>& paths);
+
+}  // namespace nightjar

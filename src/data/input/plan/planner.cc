@@ -1,0 +1,319 @@
+#include "data/input/plan/planner.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numbers>
+#include <numeric>
+#include <set>
+
+#include "data/input/encode/values.h"
+#include "data/input/plan/cut_input.h"
+#include "data/input/plan/input_order.h"
+#include "data/input/plan/label_runs.h"
+#include "data/input/read/packing.h"
+#include "io/blob/parallel.h"
+#include "io/os/machine.h"
+
+namespace nightjar {
+namespace {
+
+using Splits = std::vector<pb::Split>;
+
+constexpr uint64_t kSplitsPerWorker = 16;  // Enough for a slow machine to take fewer.
+constexpr uint64_t kMinSplitBytes = 32 << 10;
+constexpr uint64_t kMaxSplitBytes = 32 << 20;
+constexpr uint64_t kMaxSplits = 100'000;
+constexpr uint64_t kFileCostBytes = 4 << 10;  // Opening a file takes as long as reading this.
+constexpr uint64_t kQuickSeekBytes = 64 << 20;
+// In fewer rows, each hour passes in too few steps to be told from the bias, so they are mixed.
+constexpr uint64_t kFewestRowsInOrder = 200'000;
+constexpr uint64_t kInterleavedPieces = 16;
+constexpr uint64_t kArchivePieces = 64;  // In all, when archives must be cut for the model's sake.
+constexpr uint64_t kPiecesInMixedArchive = 4;  // At least, as it may have an order of its own.
+
+uint64_t DivideUp(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
+
+uint64_t SplitBytes(const InputSurvey& survey, uint32_t workers) {
+  const uint64_t total = survey.text_bytes() + survey.files.size() * kFileCostBytes;
+  const uint64_t share = total / (std::max(workers, 1U) * kSplitsPerWorker);
+  return std::max(std::clamp(share, kMinSplitBytes, kMaxSplitBytes), DivideUp(total, kMaxSplits));
+}
+
+// Steps through the segments by the golden ratio, so that every stretch of the new order draws
+// evenly on the whole input.
+std::vector<Segment> Mix(std::span<const Segment> segments) {
+  const size_t count = segments.size();
+  auto stride = static_cast<size_t>(static_cast<double>(count) / std::numbers::phi);
+  while (count > 0 && std::gcd(stride, count) != 1) ++stride;
+  std::vector<Segment> mixed(count);
+  for (size_t i = 0; i < count; ++i) mixed[i] = segments[i * stride % count];
+  return mixed;
+}
+
+// Scoring a split takes a request to every shard, however few its rows are.
+uint64_t ScoredSplitBytes(const InputSurvey& eval, uint32_t workers) {
+  constexpr uint64_t kWorthARound = 4 << 20;
+  constexpr uint32_t kFewWorkers = 4;
+  return std::max(SplitBytes(eval, workers), std::min(SplitBytes(eval, kFewWorkers), kWorthARound));
+}
+
+// Makes splits of one input's segments.
+class SplitMaker {
+ public:
+  SplitMaker(const InputSurvey& input, bool held_out) : input_(input), held_out_(held_out) {}
+
+  Splits Take() { return std::move(splits_); }
+
+  // Small segments share a split.
+  void AddInOrder(std::span<const Segment> segments, uint64_t split_bytes) {
+    while (!segments.empty()) {
+      size_t count = 0;
+      for (uint64_t filled = 0; count < segments.size(); ++count) {
+        filled += segments[count].bytes() + kFileCostBytes;
+        if (count > 0 && filled > split_bytes) break;
+      }
+      Add(segments.first(count), false);
+      segments = segments.subspan(count);
+    }
+  }
+
+  // `mixed` is in the order that Mix gives.
+  void AddMixed(std::span<const Segment> mixed, uint64_t split_bytes, size_t fewest_splits) {
+    const size_t count = mixed.size();
+    uint64_t bytes = 0;
+    for (const Segment& segment : mixed) bytes += segment.bytes();
+    // Tiny files mix well enough one after another.
+    if (bytes < count * kFileCostBytes / 4) return AddInOrder(mixed, split_bytes);
+    // Segments of archives may be large, and every worker must still get some splits.
+    const size_t splits =
+        std::max(DivideUp(count, kInterleavedPieces), std::min(count, fewest_splits));
+    for (size_t i = 0; i < splits; ++i) {
+      const size_t begin = i * count / splits;
+      AddInterleaved(mixed.subspan(begin, (i + 1) * count / splits - begin));
+    }
+  }
+
+  void AddBalanced(const SegmentsByLabel& by_label, size_t splits) {
+    uneven_ = true;
+    auto portions = Apportion(Mix(by_label[0]), splits);
+    const auto clicks = Apportion(Mix(by_label[1]), splits);
+    for (size_t i = 0; i < splits; ++i) {
+      std::vector<Segment>& pieces = portions[i];
+      pieces.insert(pieces.end(), clicks[i].begin(), clicks[i].end());
+      if (!pieces.empty()) Add(pieces, true);
+    }
+  }
+
+ private:
+  void AddInterleaved(std::span<const Segment> segments) {
+    uint64_t seek_bytes = 0;
+    for (const Segment& segment : segments) seek_bytes += SeekBytes(input_, segment);
+    if (seek_bytes <= kMaxSeekBytes || segments.size() == 1) return Add(segments, true);
+    AddInterleaved(segments.first(segments.size() / 2));
+    AddInterleaved(segments.subspan(segments.size() / 2));
+  }
+
+  void Add(std::span<const Segment> segments, bool interleaved) {
+    pb::Split split;
+    split.set_interleaved(interleaved);
+    split.set_uneven(uneven_);
+    for (const Segment& segment : segments) {
+      pb::Piece& piece = *split.add_pieces() = PieceOf(input_, segment);
+      if (held_out_) *piece.mutable_held_out_dialect() = input_.spec.dialect();
+    }
+    splits_.push_back(PackSplit(std::move(split)));
+  }
+
+  const InputSurvey& input_;
+  const bool held_out_;
+  bool uneven_ = false;
+  Splits splits_;
+};
+
+// A piece takes up to a millisecond to open, so a small input should have few. But rows that are
+// sorted by label need many splits to keep both labels in every step: see journal/calibration.md.
+uint64_t MixedPieceBytes(const InputSurvey& train, const pb::JobSpec& job, bool by_label) {
+  const uint32_t workers = by_label ? std::max(job.workers(), 16U) : DivideUp(job.workers(), 4);
+  return std::max(SplitBytes(train, workers) / kInterleavedPieces,
+                  DivideUp(train.text_bytes(), kMaxSplits));
+}
+
+// How many pieces each training archive needs for the model's sake.
+uint64_t ArchivePieces(const InputSurvey& train, const pb::JobSpec& job, bool mixed) {
+  const uint64_t files = std::max<size_t>(train.files.size(), 1);
+  if (mixed) return DivideUp(kArchivePieces, files);
+  // With fewer splits than workers, the epochs would run side by side and count as one.
+  if (job.epochs() <= 1) return 1;
+  return std::min(DivideUp(job.workers(), files), kArchivePieces);
+}
+
+bool IsRemote(const InputSurvey& input) {
+  return !input.files.empty() && IsRemoteUrl(input.files[0].url);
+}
+
+// Without an index, the last worker may be busy for as long as the largest file takes it. A pass
+// for an index is a few times faster by the byte, but covers all files, with this machine's cores.
+bool IndexSavesTime(const InputSurvey& input) {
+  constexpr uint64_t kTimesFaster = 3;
+  uint64_t largest = 0;
+  for (const FileText& text : input.texts) largest = std::max(largest, text.bytes);
+  // Remote files come through one link, however many cores there are.
+  const uint64_t cores =
+      IsRemote(input) ? 1 : std::min<uint64_t>(DescribeMachine("/").cores(), kUsualThreads);
+  return largest > kMaxSeekBytes || input.text_bytes() / cores < kTimesFaster * largest;
+}
+
+// Whether workers that take whole files in turn would be idle for over a third of the job. Below
+// that, a pass for an index costs more than they could gain.
+bool LeavesWorkersIdle(const InputSurvey& input, const pb::JobSpec& job) {
+  const uint64_t workers = std::max(job.workers(), 1U);
+  std::multiset<uint64_t> ends;  // When each worker is done, in bytes.
+  while (ends.size() < workers) ends.insert(0);
+  for (const FileText& text : input.texts) {
+    ends.insert(ends.extract(ends.begin()).value() + text.bytes);
+  }
+  return 2 * *ends.rbegin() * workers > 3 * input.text_bytes();
+}
+
+// An index costs one more pass over the archive, on one machine. It pays where a new attempt could
+// not soon find its place, or where one worker would still be reading after the others had ended.
+absl::Status IndexLargeArchives(InputSurvey& survey, const pb::JobSpec& job, bool all,
+                                RestartFile& states) {
+  const uint64_t spacing = std::max<uint64_t>(SplitBytes(survey, job.workers()), 256 << 10);
+  uint64_t least_bytes = kMaxSeekBytes;
+  if (all) {
+    least_bytes = 0;
+  } else if (job.model() != pb::JobSpec::CUSTOM) {  // Which may read whole archives by itself.
+    // Without points in a few large archives, their order could be neither sampled nor kept.
+    constexpr uint64_t kFewestShares = 12;
+    const bool finer = job.latest_level() || LeavesWorkersIdle(survey, job);
+    const uint64_t shares =
+        std::clamp<uint64_t>(finer ? 2 * uint64_t{job.workers()} : 0, kFewestShares, 48);
+    least_bytes = std::clamp(survey.text_bytes() / shares, 2 * kMinSplitBytes, kMaxSeekBytes);
+  }
+  return IndexArchives(survey, least_bytes, spacing, states);
+}
+
+bool LearnsClicks(const InputSurvey& train, const pb::JobSpec& job) {
+  return job.model() != pb::JobSpec::CUSTOM && job.model() != pb::JobSpec::COUNT &&
+         train.spec.format() != pb::InputSpec::RATINGS;
+}
+
+// Every split draws on many places at once. An archive is cut into `fewest_pieces`, or more if the
+// input is small enough to be decompressed again for each.
+absl::StatusOr<Splits> PlanMixed(InputSurvey& train, const pb::JobSpec& job, bool by_label,
+                                 uint64_t fewest_pieces) {
+  const uint64_t affordable = kMaxSeekBytes / std::max<uint64_t>(train.text_bytes(), 1);
+  const uint64_t pieces = std::clamp(
+      affordable, fewest_pieces, std::max(ArchivePieces(train, job, true), kPiecesInMixedArchive));
+  const uint64_t piece_bytes = MixedPieceBytes(train, job, by_label || train.sorted_by_label);
+  NJ_ASSIGN_OR_RETURN(auto segments, CutInput(train, piece_bytes, {pieces, pieces}));
+  // A long zstd window makes each piece cost much time and memory, so a split gets about two.
+  const bool slow_seeks =
+      by_label && std::ranges::any_of(segments, [&](const Segment& segment) {
+        return !IsPlain(train, segment) && SeekBytes(train, segment) > kQuickSeekBytes;
+      });
+  if (slow_seeks) {
+    NJ_ASSIGN_OR_RETURN(segments, CutInput(train, piece_bytes, {1, 1}));
+  }
+  std::optional<SegmentsByLabel> separated;
+  if (by_label) {
+    NJ_ASSIGN_OR_RETURN(separated, SeparateLabels(train, segments));
+  }
+  SplitMaker maker(train, false);
+  if (separated) {
+    maker.AddBalanced(*separated, DivideUp(segments.size(), slow_seeks ? 1 : kInterleavedPieces));
+  } else {
+    maker.AddMixed(Mix(segments), SplitBytes(train, job.workers()), job.workers());
+  }
+  return maker.Take();
+}
+
+absl::StatusOr<Splits> PlanInOrder(InputSurvey& input, uint64_t split_bytes, bool held_out,
+                                   ArchiveCuts cuts = {}) {
+  NJ_ASSIGN_OR_RETURN(const auto segments, CutInput(input, split_bytes, cuts));
+  SplitMaker maker(input, held_out);
+  maker.AddInOrder(segments, split_bytes);
+  return maker.Take();
+}
+
+absl::StatusOr<Splits> PlanTraining(InputSurvey& train, const pb::JobSpec& job, RestartFile& states,
+                                    InputSurvey& eval) {
+  bool by_label = false;
+  if (LearnsClicks(train, job)) {
+    NJ_ASSIGN_OR_RETURN(by_label, HasRunOfClicks(train));
+  }
+  const bool whole_night = LearnsClicks(train, job) && !job.latest_level();
+  const bool mixed = by_label || train.sorted_by_label ||
+                     (whole_night && train.estimated_rows < kFewestRowsInOrder);
+  const uint64_t pieces = ArchivePieces(train, job, mixed);
+  // To find where the label changes takes each archive's exact size, and short seeks.
+  const bool all = by_label || pieces > 1;
+  if (all || !IsRemote(train) || IndexSavesTime(train)) {
+    NJ_RETURN_IF_ERROR(IndexLargeArchives(train, job, all, states));
+  }
+  NJ_RETURN_IF_ERROR(states.Commit({&train.indexes, &eval.indexes}));
+  if (mixed) return PlanMixed(train, job, by_label, kPiecesInMixedArchive);
+  NJ_ASSIGN_OR_RETURN(const bool grouped, whole_night ? IsGrouped(train) : false);
+  if (grouped) {
+    spdlog::info("the rows are grouped by something other than time, so they are mixed");
+    return PlanMixed(train, job, false, 1);
+  }
+  const ArchiveCuts cuts{.between_points = std::max(pieces, ArchiveCuts().between_points)};
+  return PlanInOrder(train, SplitBytes(train, job.workers()), false, cuts);
+}
+
+// A job's records can hold no other text.
+absl::Status RequireUtf8Paths(std::span<const BlobInfo> files) {
+  for (const BlobInfo& file : files) {
+    if (IsUtf8(file.url)) continue;
+    return absl::InvalidArgumentError("the path " + absl::CHexEscape(file.url) +
+                                      " is not UTF-8: rename it");
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Splits> CutSplits(InputSurvey survey, uint32_t workers) {
+  return PlanInOrder(survey, SplitBytes(survey, workers), false);
+}
+
+absl::StatusOr<pb::InputPlan> PlanInput(InputSurvey& train, InputSurvey eval,
+                                        const pb::JobSpec& job) {
+  for (InputSurvey* input : {&train, &eval}) {
+    input->indexes.clear();  // An earlier plan's belong to its job.
+    NJ_RETURN_IF_ERROR(RequireUtf8Paths(input->files));
+    NJ_RETURN_IF_ERROR(RequireUtf8Paths(input->empty_files));
+  }
+  RestartFile states(job);
+  if (IndexSavesTime(eval)) NJ_RETURN_IF_ERROR(IndexLargeArchives(eval, job, false, states));
+  NJ_ASSIGN_OR_RETURN(Splits train_splits, PlanTraining(train, job, states, eval));
+  NJ_ASSIGN_OR_RETURN(Splits eval_splits,
+                      PlanInOrder(eval, ScoredSplitBytes(eval, job.workers()), true));
+  pb::InputPlan plan;
+  for (pb::Split& split : train_splits) *plan.add_train() = std::move(split);
+  for (pb::Split& split : eval_splits) *plan.add_eval() = std::move(split);
+  for (const InputSurvey* input : {&train, &eval}) {
+    if (!input->empty_files.empty())
+      *plan.add_empty_files() = PackSplit(WholeFiles(input->empty_files));
+  }
+  plan.set_estimated_rows(train.estimated_rows);
+  return plan;
+}
+
+absl::StatusOr<std::vector<BlobInfo>> FilesOf(const PlannedSplits& splits) {
+  std::vector<BlobInfo> files;
+  for (const pb::Split& packed : splits) {
+    NJ_ASSIGN_OR_RETURN(const pb::Split split, UnpackSplit(packed));
+    for (const pb::Piece& piece : split.pieces()) {
+      if (piece.begin() == 0)
+        files.push_back({piece.url(), piece.file_size(), piece.file_version()});
+    }
+  }
+  return files;
+}
+
+}  // namespace nightjar

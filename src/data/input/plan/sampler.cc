@@ -1,0 +1,143 @@
+#include "data/input/plan/sampler.h"
+
+#include <algorithm>
+
+#include "data/input/plan/cut_input.h"
+#include "io/blob/parallel.h"
+
+namespace nightjar {
+namespace {
+
+// The size and storage of a file that the survey has not opened are only estimates. An archive's
+// text is no shorter than the archive, so a large one need not be measured.
+absl::StatusOr<FileText> KnownText(const InputSurvey& survey, size_t file, uint64_t depth) {
+  const FileText& text = survey.texts[file];
+  if (text.storage != FileText::kUnknown) return text;
+  if (std::min(survey.files[file].size, text.bytes) > 2 * depth) {
+    const absl::StatusOr<TextStream> stream = OpenText(survey.files[file], 0);
+    if (stream.ok() && stream->compressed) return FileText{FileText::kCompressed, text.bytes};
+  }
+  return MeasureText(survey.files[file]);
+}
+
+// Moves the places in one file to where they are cheap to read.
+absl::StatusOr<std::vector<pb::Piece>> PlacesInFile(const InputSurvey& survey, Sampling sampling,
+                                                    size_t file,
+                                                    std::span<const uint64_t> offsets) {
+  const uint64_t depth = std::max(sampling.max_seek_bytes, offsets.size() * sampling.bytes);
+  NJ_ASSIGN_OR_RETURN(const FileText text, KnownText(survey, file, depth));
+  const uint64_t spacing = survey.text_bytes() / sampling.places;
+  std::vector<pb::Piece> places;
+  uint64_t end = 0;  // Of the last place.
+  for (uint64_t begin : offsets) {
+    begin = std::min(begin, text.bytes - std::min(text.bytes, sampling.bytes));
+    if (spacing > 2 * sampling.bytes) begin = text.CheapOffsetNear(begin, spacing / 2);
+    const pb::RestartPoint* point = PointBefore(survey, file, begin);
+    const uint64_t entry = point == nullptr ? 0 : point->record_offset();
+    if (text.storage == FileText::kCompressed && begin - entry > sampling.max_seek_bytes) {
+      begin = entry;
+    }
+    // To get far into a remote row group fetches all that precedes the place. The input's very end
+    // is worth that, since rows that are sorted by label show there.
+    const bool is_end = file + 1 == survey.files.size() && begin + sampling.bytes >= text.bytes;
+    if (text.storage == FileText::kParquet && IsRemoteUrl(survey.files[file].url) && !is_end &&
+        begin - text.RowGroupAt(begin) > sampling.max_seek_bytes) {
+      begin = text.RowGroupAt(begin);
+    }
+    begin = std::max(begin, end);
+    if (begin >= text.bytes) break;
+    end = std::min(begin + sampling.bytes, text.bytes);
+    pb::Piece& place = places.emplace_back(text.Cut(survey.files[file], begin, end));
+    place.set_text_bytes(end - begin);
+    if (point != nullptr) *place.mutable_restart() = *point;
+  }
+  return places;
+}
+
+// A place in remote Parquet takes a request or two for each column. So in a large input, each
+// sample keeps to the places of the next finer one, and their blocks are fetched once.
+uint64_t OffsetOfPlace(const InputSurvey& survey, uint64_t total, size_t place, size_t places) {
+  constexpr uint64_t kLargeBytes = uint64_t{2} << 30;
+  if (place + 1 == places) return total - 1;
+  if (total >= kLargeBytes && survey.texts[0].storage == FileText::kParquet &&
+      IsRemoteUrl(survey.files[0].url)) {
+    for (const size_t finer : {kOrderPlaces, kSpreadPlaces}) {
+      if (places >= finer) continue;
+      place = place * finer / places;
+      places = finer;
+    }
+  }
+  return total * place / places;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<pb::Piece>> ChoosePlaces(const InputSurvey& survey, Sampling sampling) {
+  const uint64_t total = survey.text_bytes();
+  sampling.bytes = std::clamp<uint64_t>(total / sampling.places, 1, sampling.bytes);
+  std::vector<std::pair<size_t, std::vector<uint64_t>>> offsets;  // By file.
+  uint64_t file_begin = 0;
+  for (size_t place = 0, file = 0; total > 0 && place < sampling.places; ++place) {
+    const uint64_t offset = OffsetOfPlace(survey, total, place, sampling.places);
+    while (offset >= file_begin + survey.texts[file].bytes)
+      file_begin += survey.texts[file++].bytes;
+    if (offsets.empty() || offsets.back().first != file) offsets.push_back({file, {}});
+    offsets.back().second.push_back(offset - file_begin);
+  }
+  std::vector<std::vector<pb::Piece>> by_file(offsets.size());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(offsets.size(), [&](size_t i) -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(by_file[i],
+                        PlacesInFile(survey, sampling, offsets[i].first, offsets[i].second));
+    return absl::OkStatus();
+  }));
+  std::vector<pb::Piece> places;
+  for (auto& pieces : by_file) std::ranges::move(pieces, std::back_inserter(places));
+  return places;
+}
+
+absl::StatusOr<std::vector<Rows>> ReadPlaces(const InputSurvey& survey, Sampling sampling,
+                                             Labels labels) {
+  NJ_ASSIGN_OR_RETURN(const auto places, ChoosePlaces(survey, sampling));
+  return ReadPlaces(survey, places, labels);
+}
+
+absl::StatusOr<std::vector<Rows>> ReadPlaces(const InputSurvey& survey,
+                                             std::span<const pb::Piece> places, Labels labels) {
+  pb::InputSpec spec = survey.spec;
+  for (pb::ColumnEncoding& encoding : *spec.mutable_encodings()) encoding.clear_passing();
+  std::vector<Rows> rows(places.size());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(places.size(), [&](size_t i) {
+    pb::Split split;
+    *split.add_pieces() = places[i];
+    // The last place in an archive runs to its real end, which may lie far beyond the estimate.
+    const uint64_t most_records = places[i].text_bytes();
+    return SplitReader(spec, std::move(split), labels).Read(most_records, rows[i]).status();
+  }));
+  return rows;
+}
+
+Rows JoinRows(std::span<const Rows> parts) {
+  const auto append = [](const auto& some, auto& all) {
+    all.insert(all.end(), some.begin(), some.end());
+  };
+  size_t rows = 0;
+  for (const Rows& part : parts) rows += part.size();
+  Rows all;
+  for (const Rows& part : parts) {
+    append(part.labels, all.labels);
+    append(part.weights, all.weights);
+    all.columns.resize(std::max(part.columns.size(), all.columns.size()));
+    for (size_t i = 0; i < part.columns.size(); ++i) {
+      if (!part.columns[i].empty()) all.columns[i].reserve(rows);
+      append(part.columns[i], all.columns[i]);
+    }
+    for (const uint32_t end : part.row_ends) all.row_ends.push_back(all.features.size() + end);
+    append(part.features, all.features);
+    append(part.values, all.values);
+    all.skipped += part.skipped;
+    all.skipped_clicks += part.skipped_clicks;
+  }
+  return all;
+}
+
+}  // namespace nightjar

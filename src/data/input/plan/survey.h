@@ -1,0 +1,40 @@
+// What is known of an input before it is cut into splits: its files, its schema and a sample.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "data/input/plan/archive_index.h"
+#include "data/input/read/file_text.h"
+#include "data/input/read/split_reader.h"
+#include "data/input/schema/schema.h"
+#include "io/blob/blob.h"
+
+namespace nightjar {
+
+struct InputSurvey {
+  pb::InputSpec spec;           // With the schema resolved. libsvm has no columns.
+  std::vector<BlobInfo> files;  // In reading order, with absolute names. None is empty.
+  std::vector<BlobInfo> empty_files;
+  uint64_t bytes = 0;  // As stored.
+  uint64_t estimated_rows = 0;
+  std::vector<FileText> texts;         // One for each file.
+  ArchiveIndexes indexes;              // PlanInput makes them.
+  Rows sample;                         // Some thousands of rows, from places all over the input.
+  std::vector<ColumnProfile> columns;  // One for each of the spec's.
+  // The sampled places differ so much in their labels that file order would spoil training.
+  bool sorted_by_label = false;
+
+  uint64_t text_bytes() const;
+};
+
+// Lists `paths` (files, folders or URLs) and samples them. Resolves the schema, unless `spec` has
+// one: then the files are held-out data, and must have its columns. Fails, with a message for the
+// user, on a missing path, a missing column, or input in which no sampled record fits the format.
+// Input with no rows is no error: `estimated_rows` is then 0.
+absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
+                                        const pb::InputSpec& spec,
+                                        Labels labels = Labels::kRequired,
+                                        const SchemaHints& hints = {});
+
+}  // namespace nightjar

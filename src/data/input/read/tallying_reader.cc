@@ -1,0 +1,157 @@
+#include "data/input/read/tallying_reader.h"
+
+#include <array>
+
+#include "data/input/encode/feature_hash.h"
+
+namespace nightjar {
+namespace {
+
+// Runs that start close together share most of their rows. One in 8 is nearly independent.
+constexpr uint64_t kHighestRunBound = UINT64_MAX / 8;
+
+// A column that passes with time is empty to the model. Its dates or counters are what best tells
+// two nights apart, and it may pass in one order of the rows and not in another. So it is read for
+// the hash, unless other features are made from it.
+pb::InputSpec ReadPassingColumns(pb::InputSpec spec,
+                                 std::vector<std::pair<uint32_t, Feature>>& passing) {
+  for (int column = 0; column < spec.encodings_size(); ++column) {
+    pb::ColumnEncoding& encoding = *spec.mutable_encodings(column);
+    const auto crosses_it = [&](const pb::ColumnEncoding& other) {
+      return std::ranges::count(other.crossed(), spec.columns(column)) > 0;
+    };
+    if (!encoding.passing() || !IsHashed(encoding) || encoding.type() == pb::ColumnEncoding::LIST ||
+        std::ranges::any_of(spec.encodings(), crosses_it)) {
+      continue;
+    }
+    encoding.clear_passing();
+    encoding.clear_declared();  // With any_text, no value can make its row damaged.
+    encoding.set_any_text(true);
+    passing.emplace_back(column, EmptyFeatureOf(spec, column));
+  }
+  return spec;
+}
+
+// Now every bit has the label.
+uint64_t Labelled(uint64_t hash) { return hash * (2 * (hash & kClickedBit) + 1); }
+
+Tally BareTotals(uint64_t file, std::span<const uint64_t> hashes) {
+  Tally totals{.file = BareFileKey(file), .count = hashes.size()};
+  for (const uint64_t hash : hashes) totals.sum += Labelled(hash);
+  return totals;
+}
+
+}  // namespace
+
+uint64_t FileKey(std::string_view url) { return HashText(0, url); }
+
+TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound)
+    : bound_(bound),
+      spec_(spec),
+      hasher_(spec),
+      source_(ReadPassingColumns(spec, passing_), std::move(split)) {}
+
+TallyingReader::TallyingReader(const pb::InputSpec& spec, pb::Split split,
+                               const pb::InputSummary& inputs)
+    : TallyingReader(spec, std::move(split), inputs.sample_bound()) {
+  click_bound_ = inputs.click_bound();
+  for (const uint64_t hash : inputs.watched()) {
+    watched_[hash] = 0;
+    watched_[hash ^ kClickedBit] = 0;
+    may_be_watched_.set(hash >> (64 - kFilterBits));
+  }
+}
+
+absl::StatusOr<uint64_t> TallyingReader::Read(uint64_t records, Rows& rows, Tallies& tallies) {
+  const size_t first = rows.size();
+  NJ_ASSIGN_OR_RETURN(const uint64_t read, source_.Read(records, rows));
+  if (rows.size() == first) return read;
+  hasher_.Hash(rows, first, hashes_);
+  if (bound_ != 0) hasher_.AddClicks(rows, first, tallies);
+  for (const auto& [column, empty] : passing_) {
+    std::ranges::fill(std::span(rows.columns[column]).subspan(first), empty);
+  }
+  if (bound_ == 0) return read;
+  if (!watched_.empty()) AddWatched(tallies);
+
+  for (auto& [keys, bare] : bare_) {
+    if (bare) bare->of_read.clear();
+  }
+  size_t row = first;
+  std::span<const DamagedRecord> damaged = source_.damaged();
+  for (const Origin& origin : source_.origins()) {
+    size_t end = row + origin.records;
+    for (; !damaged.empty() && damaged[0].before_row < end; damaged = damaged.subspan(1)) --end;
+    if (end == row) continue;
+    const auto [entry, is_new] = pieces_.try_emplace(origin.piece);
+    PieceState& piece = entry->second;
+    if (is_new) {
+      piece.totals.file = FileKey(origin.piece->url());
+      piece.bare = BareHashesFor(origin.piece->url());
+    }
+    if (piece.totals.count == 0) touched_.push_back(origin.piece);
+    Add(std::span(hashes_).subspan(row - first, end - row), piece, tallies);
+    if (BareHashes* const bare = piece.bare) {
+      if (bare->of_read.empty()) bare->hasher.Hash(rows, first, bare->of_read);
+      tallies.Add(
+          BareTotals(piece.totals.file, std::span(bare->of_read).subspan(row - first, end - row)));
+    }
+    row = end;
+  }
+  for (const pb::Piece* piece : touched_) {
+    Tally& totals = pieces_[piece].totals;
+    tallies.Add(std::exchange(totals, {.file = totals.file}));
+  }
+  touched_.clear();
+  return read;
+}
+
+TallyingReader::BareHashes* TallyingReader::BareHashesFor(std::string_view url) {
+  const Names keys = FolderValues(url).keys;
+  const auto is_hashed_key = [&](const pb::ColumnEncoding& encoding) {
+    return IsHashed(encoding) &&
+           std::ranges::count(keys, FoldName(encoding.source()), FoldName) > 0;
+  };
+  const auto [entry, is_new] = bare_.try_emplace(keys);
+  std::optional<BareHashes>& bare = entry->second;
+  if (is_new && !keys.empty() && std::ranges::any_of(spec_.encodings(), is_hashed_key)) {
+    pb::InputSpec without = spec_;
+    for (pb::ColumnEncoding& encoding : *without.mutable_encodings()) {
+      if (is_hashed_key(encoding)) encoding.set_dropout(true);
+    }
+    bare = BareHashes{RowHasher(without)};
+  }
+  return bare ? &*bare : nullptr;
+}
+
+void TallyingReader::AddWatched(Tallies& tallies) {
+  constexpr int kMostTimes = 3;  // More tell nothing, and a common row would burden every step.
+  for (const uint64_t hash : hashes_) {
+    if (!may_be_watched_[hash >> (64 - kFilterBits)]) continue;
+    const auto found = watched_.find(hash);
+    if (found == watched_.end() || found->second == kMostTimes) continue;
+    ++found->second;
+    tallies.Add({kWatchedRows, hash, 1});
+  }
+}
+
+void TallyingReader::Add(std::span<const uint64_t> hashes, PieceState& piece,
+                         Tallies& tallies) const {
+  const uint64_t bound = bound_;
+  const uint64_t run_bound = std::min(bound, kHighestRunBound);
+  const std::array<uint64_t, 2> bounds = {bound, std::max(bound, click_bound_)};  // By label.
+  auto [totals, run, rows, bare] = piece;  // Copies, which can stay in registers.
+  for (const uint64_t hash : hashes) {
+    const uint64_t labelled = Labelled(hash);
+    totals.sum += labelled;
+    totals.variety |= uint64_t{1} << (labelled >> 58);
+    run = (run << 64 / kRunRows) + labelled;  // Older rows are shifted out.
+    ++rows;
+    if (hash < bounds[hash & kClickedBit]) tallies.Add({totals.file, hash, 1});
+    if (run < run_bound && rows >= kRunRows) tallies.Add({totals.file, run | kRunBit, 1});
+  }
+  totals.count += hashes.size();
+  piece = {totals, run, rows, bare};
+}
+
+}  // namespace nightjar

@@ -1,0 +1,73 @@
+// Reads a split and tallies its rows: see job/tallies.h.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+#include <map>
+#include <optional>
+
+#include "data/input/encode/column_names.h"
+#include "data/input/read/row_hasher.h"
+#include "data/input/read/split_reader.h"
+#include "job/tallies.h"
+
+namespace nightjar {
+
+uint64_t FileKey(std::string_view url);  // For Tally::file.
+// Likewise, for the totals of its rows without the columns that come from key=value folders.
+inline uint64_t BareFileKey(uint64_t file_key) { return ~file_key; }
+
+// Not thread-safe.
+class TallyingReader {
+ public:
+  // Lists the rows and the runs of rows that hash below `bound`. If that is 0, it tallies nothing.
+  TallyingReader(const pb::InputSpec& spec, pb::Split split, uint64_t bound);
+  // For training rows. It also lists the rare clicks and the watched rows that `inputs` asks for.
+  TallyingReader(const pb::InputSpec& spec, pb::Split split, const pb::InputSummary& inputs);
+
+  // Like SplitReader::Read.
+  absl::StatusOr<uint64_t> Read(uint64_t records, Rows& rows, Tallies& tallies);
+
+  // For everything but reading.
+  SplitReader& source() { return source_; }
+
+ private:
+  static constexpr uint64_t kRunRows = 16;
+  static constexpr int kFilterBits = 16;
+
+  // Whether a folder's key is hashed depends on the night's other folders, which may show that it
+  // varies or is a time. So rows get a second hash, which no key is part of.
+  struct BareHashes {
+    RowHasher hasher;
+    std::vector<uint64_t> of_read;  // Empty until this Read needs them.
+  };
+
+  struct PieceState {
+    Tally totals;                // Since the last Read.
+    uint64_t run = 0;            // A rolling hash of the latest rows.
+    uint64_t rows = 0;           // That this reader has had from the piece.
+    BareHashes* bare = nullptr;  // Unless they would be the same.
+  };
+
+  BareHashes* BareHashesFor(std::string_view url);
+
+  void Add(std::span<const uint64_t> hashes, PieceState& piece, Tallies& tallies) const;
+
+  void AddWatched(Tallies& tallies);
+
+  uint64_t bound_;
+  uint64_t click_bound_ = 0;
+  absl::flat_hash_map<uint64_t, int> watched_;    // With either label, and how often each has come.
+  std::bitset<1 << kFilterBits> may_be_watched_;  // By a hash's highest bits.
+  std::vector<std::pair<uint32_t, Feature>> passing_;  // Columns to empty after hashing.
+  pb::InputSpec spec_;
+  RowHasher hasher_;
+  std::map<Names, std::optional<BareHashes>> bare_;  // By the keys of a file's folders.
+  SplitReader source_;
+  std::vector<uint64_t> hashes_;
+  absl::flat_hash_map<const pb::Piece*, PieceState> pieces_;
+  std::vector<const pb::Piece*> touched_;  // By this Read.
+};
+
+}  // namespace nightjar

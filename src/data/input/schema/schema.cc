@@ -1,0 +1,557 @@
+#include "data/input/schema/schema.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+#include <utility>
+
+#include "data/input/encode/column_encoder.h"
+#include "data/input/encode/column_names.h"
+#include "data/input/encode/labels.h"
+#include "data/input/encode/typed_values.h"
+#include "data/input/encode/values.h"
+#include "data/input/schema/absent_columns.h"
+#include "data/input/schema/column_types.h"
+#include "data/input/schema/crosses.h"
+#include "data/input/schema/passing_columns.h"
+#include "data/input/schema/spelling.h"
+#include "data/input/schema/typed_forms.h"
+#include "data/input/schema/untyped_columns.h"
+
+namespace nightjar {
+namespace {
+
+using pb::ColumnEncoding;
+
+struct NamedEncoding {
+  std::string name;
+  ColumnEncoding encoding;
+};
+using Encodings = std::vector<NamedEncoding>;  // The features of one column of the input.
+
+bool ReadsNumbers(const ColumnEncoding& encoding) {
+  return encoding.type() == ColumnEncoding::NUMBER || encoding.of_numbers();
+}
+
+// The types that options give, by the column's place in the spec.
+absl::StatusOr<std::map<uint32_t, ColumnEncoding>> DeclaredTypes(const pb::InputSpec& spec) {
+  Names names(spec.columns().begin(), spec.columns().end());
+  names.insert(names.end(), spec.unused_columns().begin(), spec.unused_columns().end());
+  const NameIndex columns(std::move(names));
+  std::map<uint32_t, ColumnEncoding> declared;
+  absl::Status status;
+  const auto declare = [&](const std::string& name, ColumnEncoding::Type type,
+                           const std::string& items) {
+    const std::optional<uint32_t> column = columns.Find(name);
+    if (!column || std::cmp_greater_equal(*column, spec.columns_size())) return;  // It is ignored.
+    ColumnEncoding& encoding = declared[*column];
+    if (encoding.declared() && encoding.type() != type) {
+      status = absl::InvalidArgumentError("the column " + Excerpt(name) + " is given two types");
+    }
+    encoding.set_declared(true);
+    encoding.set_type(type);
+    encoding.set_list_separator(items);
+  };
+  for (const std::string& name : spec.numeric()) declare(name, ColumnEncoding::NUMBER, "");
+  for (const std::string& name : spec.categorical()) declare(name, ColumnEncoding::CATEGORY, "");
+  for (const std::string& name : spec.timestamps()) declare(name, ColumnEncoding::HOUR, "");
+  for (const auto& [name, separator] : spec.lists()) declare(name, ColumnEncoding::LIST, separator);
+  for (const std::string& name : spec.columns()) {
+    if (spec.format() == pb::InputSpec::CSV) break;
+    const bool number = spec.format() == pb::InputSpec::CRITEO && name[0] == 'I';
+    declare(name, number ? ColumnEncoding::NUMBER : ColumnEncoding::CATEGORY, "");
+  }
+  if (!status.ok()) return status;
+  return declared;
+}
+
+// The encodings of a warm start's model, by the input column that they read.
+class Inheritance {
+ public:
+  explicit Inheritance(const pb::InputSpec* previous) {
+    std::map<std::string, size_t> of_source;
+    Names names;
+    for (pb::AbsentColumn& column : KnownColumns(previous)) {
+      ColumnEncoding& encoding = *column.mutable_encoding();
+      if (encoding.untyped()) untyped_.emplace(column.name(), encoding);
+      if (encoding.untyped() || encoding.type() == ColumnEncoding::CROSS) continue;
+      const auto [found, is_new] = of_source.try_emplace(encoding.source(), groups_.size());
+      if (is_new) names.push_back(column.name());
+      groups_.resize(names.size());
+      groups_[found->second].push_back({column.name(), encoding});
+    }
+    names_ = NameIndex(std::move(names));
+  }
+
+  // Empty for a new column. `tonight` keeps two columns from taking over the same one.
+  Encodings Of(const std::string& name, const NameIndex& tonight) const {
+    const std::optional<uint32_t> place = names_.Find(name);
+    if (!place || tonight.Find(names_.names()[*place]) != tonight.Find(name)) return {};
+    return groups_[*place];
+  }
+
+  // What a column without a type has had so far. The default for any other.
+  ColumnEncoding Untyped(const std::string& name) const {
+    const auto found = untyped_.find(name);
+    return found == untyped_.end() ? ColumnEncoding() : found->second;
+  }
+
+ private:
+  std::map<std::string, ColumnEncoding> untyped_;
+  std::vector<Encodings> groups_;
+  NameIndex names_{{}};
+};
+
+Encodings TimeEncodings(const ColumnSample& column, ColumnEncoding hour) {
+  const std::string name(column.name);
+  const TimeForm form = FindTimeForm(column).value_or(TimeForm{});
+  hour.set_digits(form.digits);
+  if (!form.has_weekdays) return {{name, hour}};
+  ColumnEncoding weekday = hour;
+  weekday.set_type(ColumnEncoding::WEEKDAY);
+  weekday.set_one_day(true);  // Until the input shows more.
+  if (!form.has_hours) return {{name, weekday}};
+  return {{name, hour}, {name + ".weekday", weekday}};
+}
+
+// `encoding` has the declared type, if there is one.
+Encodings NewEncodings(const ColumnSample& column, ColumnEncoding encoding, bool infers_type) {
+  const std::string name(column.name);
+  const ColumnKind kind = infers_type ? InferKind(column) : ColumnKind::kCategory;
+  // A declared number or time still takes its buckets or its form from the values.
+  const bool follows_values = infers_type || encoding.type() == ColumnEncoding::NUMBER ||
+                              encoding.type() == ColumnEncoding::HOUR;
+  encoding.set_untyped(follows_values && !Varies(column.values));
+  if (infers_type && kind == ColumnKind::kCategory) {
+    encoding.set_empty_spelling(FindEmptySpelling(column));
+    // If it is a category again tomorrow, it keeps its features.
+    encoding.set_untyped(IsNearlyUnused(column.values));
+    encoding.set_of_numbers(AreSpeltWholeNumbers(column.values));
+  }
+  if (kind == ColumnKind::kList) {
+    encoding.set_type(ColumnEncoding::LIST);
+    encoding.set_list_separator(",");
+  }
+  if (kind == ColumnKind::kFlag) encoding.set_type(ColumnEncoding::FLAG);
+  if (kind == ColumnKind::kTimestamp || kind == ColumnKind::kTimestampAndCategory) {
+    encoding.set_type(ColumnEncoding::HOUR);
+  }
+  if (kind == ColumnKind::kNumber || kind == ColumnKind::kNumberAndCategory) {
+    encoding.set_type(ColumnEncoding::NUMBER);
+  }
+  // A custom worker, whose columns read no literals, gets the raw value of each NUMBER.
+  if (kind == ColumnKind::kDuration || (encoding.type() == ColumnEncoding::NUMBER &&
+                                        encoding.reads_literals() && AreDurations(column.values))) {
+    encoding.set_type(ColumnEncoding::DURATION);
+  }
+  if (IsBucketed(encoding.type())) {
+    for (const double cut : ChooseCuts(column, encoding.type())) encoding.add_cuts(cut);
+  }
+  Encodings encodings = encoding.type() == ColumnEncoding::HOUR ? TimeEncodings(column, encoding)
+                                                                : Encodings{{name, encoding}};
+  if (kind == ColumnKind::kNumberAndCategory || kind == ColumnKind::kTimestampAndCategory) {
+    encodings.push_back({name + ".value"});
+    encodings.back().encoding.set_reads_literals(encoding.reads_literals());
+    encodings.back().encoding.set_of_numbers(true);
+    encodings.back().encoding.set_ignores_zeros(true);
+  }
+  return encodings;
+}
+
+// A category without a type is chosen afresh each night, but its padded numbers have weights.
+void KeepRuleForZeros(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
+  if (untyped.longest_padded() == 0 || encoding.type() != ColumnEncoding::CATEGORY) return;
+  encoding.set_has_numbers(true);
+  encoding.set_ignores_zeros(untyped.ignores_zeros());
+  encoding.set_padded_digits(untyped.padded_digits());
+  encoding.set_longest_padded(untyped.longest_padded());
+}
+
+// What becomes of leading zeros is settled before any number has a weight, and then never changes.
+void NoteCategory(std::span<const std::string> values, ColumnEncoding& encoding) {
+  const bool is_unsettled = encoding.reads_literals() && !encoding.has_numbers();
+  // Release 0.2.0 noted that all numbers had one width, but not which.
+  const bool lacks_width = encoding.spelling() == ColumnEncoding::ZERO_PADDED &&
+                           encoding.form() == ColumnEncoding::UNNOTED;
+  const uint32_t width = encoding.padded_digits();
+  NoteSpelling(values, encoding);
+  if (!is_unsettled && !lacks_width) encoding.set_padded_digits(width);
+  if (is_unsettled) encoding.set_ignores_zeros(ZerosMeanNothing(values));
+  NoteForm(values, encoding);
+}
+
+// Counts and custom workers keep the texts 007 and 7 apart, and fill up only typed numbers.
+void NoteCountedCategory(std::span<const std::string> values, ColumnEncoding& encoding) {
+  NoteSpelling(values, encoding);
+  NoteForm(values, encoding);
+  // A night that merely lacks leading zeros does not show that they are no longer written.
+  const auto is_short = [width = encoding.written_digits()](const std::string& text) {
+    return text.size() < width && IsWhole(text);
+  };
+  if (encoding.spelling() != ColumnEncoding::ZERO_PADDED && std::ranges::any_of(values, is_short)) {
+    encoding.clear_written_digits();
+  }
+  if (encoding.padded_digits() > 0) encoding.set_written_digits(encoding.padded_digits());
+  encoding.clear_padded_digits();
+}
+
+absl::Status CheckTypeIsKept(const NamedEncoding& before, const ColumnEncoding& declared) {
+  const auto family = [](ColumnEncoding::Type type) {
+    if (type == ColumnEncoding::FLAG) return ColumnEncoding::CATEGORY;
+    if (type == ColumnEncoding::DURATION) return ColumnEncoding::NUMBER;
+    return type == ColumnEncoding::WEEKDAY ? ColumnEncoding::HOUR : type;
+  };
+  if (family(before.encoding.type()) == declared.type()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "cannot start from the model of --init: the column %s is %s there, but %s here",
+      Excerpt(before.name), TypeName(before.encoding.type()), TypeName(declared.type())));
+}
+
+// A model's first list decides for all later ones, since its items' weights must stay where they
+// are.
+void TagItems(const SchemaHints& hints, pb::InputSpec& spec) {
+  bool tags = hints.tags_items;
+  for (const pb::AbsentColumn& column : KnownColumns(hints.previous)) {
+    if (column.encoding().type() == ColumnEncoding::LIST) tags = column.encoding().tags_items();
+  }
+  std::set<std::string> lists;  // They come before the crosses.
+  for (int column = 0; ColumnEncoding & encoding : *spec.mutable_encodings()) {
+    const std::string& name = spec.columns(column++);
+    if (encoding.type() == ColumnEncoding::LIST) lists.insert(name);
+    const auto is_list = [&](const std::string& other) { return lists.contains(other); };
+    encoding.set_tags_items(tags &&
+                            (is_list(name) || std::ranges::any_of(encoding.crossed(), is_list)));
+  }
+}
+
+absl::Status CheckPlacesAreKept(const pb::InputSpec& previous, const pb::InputSpec& spec) {
+  const auto moved = std::ranges::mismatch(previous.columns(), spec.columns()).in1;
+  if (moved == previous.columns().end()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "cannot start from the model of --init: its worker knows columns by their places, and the "
+      "column %s would lose its place. Give the input that model's columns, even if empty",
+      Excerpt(*moved)));
+}
+
+// Columns without known names are read in the usual order. In another order, an id would be the
+// rating, and a time or the rating would be an id.
+absl::Status CheckIsId(const ColumnSample& column, const Names& ratings, const pb::InputSpec& spec,
+                       const std::string& source) {
+  constexpr size_t kFewestIds = 23;
+  constexpr double kHighestGrade = 10;
+  const bool rates_ids = std::set(ratings.begin(), ratings.end()).size() >= kFewestIds &&
+                         std::ranges::all_of(ratings, IsWhole);
+  const bool is_time =
+      InferKind(column) == ColumnKind::kTimestamp && (rates_ids || FindTimeForm(column)->written);
+  const auto is_grade = [](const std::string& text) {
+    return ParseNumber(text, kHighestGrade).has_value();
+  };
+  const bool is_rating =
+      rates_ids && spec.label().empty() && std::ranges::all_of(column.values, is_grade);
+  if (!is_time && !is_rating) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the column %s is read as the %s, but seems to hold %s. Name the columns with "
+      "--features USER,ITEM "
+      "and --label RATING, and with --columns if there is no header",
+      Excerpt(source), column.name, is_time ? "times" : "ratings"));
+}
+
+// Each file may have its own way to write no click, so a few changes between the two mean nothing.
+bool MixesZeroAndMinusOne(const Names& labels) {
+  constexpr size_t kMostChanges = 100;
+  size_t changes = 0;
+  for (double before = 0; const std::string& label : labels) {
+    const double number = ParseNumber(label, 1).value_or(1);
+    if (number <= 0 && std::exchange(before, number) != number) ++changes;
+  }
+  return changes > kMostChanges;
+}
+
+// With --trials, all labels have one reading. TargetReader holds each row against it.
+void ChooseRatesOrCounts(const Names& labels, pb::InputSpec& spec) {
+  size_t positive = 0;
+  size_t fractions = 0;  // Under 1.
+  size_t above_one = 0;
+  size_t broken = 0;  // Above 1, and not whole.
+  for (const std::string& label : labels) {
+    const double number = ParseNumber(label, kMaxTrials).value_or(0);
+    positive += number > 0 ? 1 : 0;
+    fractions += number > 0 && number < 1 ? 1 : 0;
+    above_one += number > 1 ? 1 : 0;
+    broken += number > 1 && number != std::trunc(number) ? 1 : 0;
+  }
+  // A few damaged lines must not change what all the others mean.
+  const auto is_common = [&](size_t count) { return 100 * count > positive; };
+  spec.set_fractional_counts(is_common(broken));
+  spec.set_labels_are_rates(fractions > above_one && !is_common(above_one));
+}
+
+absl::Status ExplainUnknownLabels(const std::map<std::string, double>& counts, double unknown,
+                                  double rows, const pb::InputSpec& spec) {
+  std::vector<std::pair<std::string, double>> common(counts.begin(), counts.end());
+  std::ranges::stable_sort(common, std::greater(), &std::pair<std::string, double>::second);
+  Names shown;
+  for (const auto& [label, count] : std::span(common).first(std::min<size_t>(common.size(), 6))) {
+    shown.push_back(absl::StrFormat("%s (%.0f)", Excerpt(label), count));
+  }
+  const ClickReader reader(spec);
+  Names others;  // Than the usual labels.
+  for (const auto& [label, count] : common) {
+    if (!reader.Read(label)) others.push_back(label);
+  }
+  const bool counts_clicks = counts.contains("0") && counts.contains("1") &&
+                             std::ranges::all_of(others, [](const std::string& label) {
+                               return ParseNumber(label, kMaxRowWeight) > 1;
+                             });
+  std::string advice = "Name the label that means a click, such as --positive ";
+  if (counts_clicks) {
+    others.resize(std::min<size_t>(others.size(), 10));
+    advice =
+        "If they count clicks, name the column of impressions with --trials, or take each as one "
+        "click with --positive 1," +
+        absl::StrJoin(others, ",");
+  } else {
+    const std::string quoted = Excerpt(others.back());
+    advice += std::ranges::all_of(others.back(), absl::ascii_isalnum) ? others.back() : quoted;
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "%.0f of %.0f sampled rows have a label that is not 0 or 1, -1 or +1, yes or no, or a rate. "
+      "The labels are %s. %s",
+      unknown, rows, absl::StrJoin(shown, ", "), advice));
+}
+
+}  // namespace
+
+std::string_view TypeName(pb::ColumnEncoding::Type type) {
+  constexpr std::array<std::string_view, ColumnEncoding::Type_ARRAYSIZE> kNames{
+      "category", "numeric", "flag", "hour", "weekday", "list", "cross", "text", "duration"};
+  return ColumnEncoding::Type_IsValid(type) ? kNames[type] : "unknown";
+}
+
+absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
+                             pb::InputSpec& spec) {
+  if (!spec.dialect().separator_given() && !sample.separators.empty()) {
+    const auto rows_of = [](const auto& entry) { return entry.second; };
+    spec.mutable_dialect()->set_separator(
+        std::ranges::max_element(sample.separators, {}, rows_of)->first);
+  }
+  const ClickReader clicks(spec);
+  std::vector<float> labels;
+  labels.reserve(sample.labels.size());
+  for (const std::string& label : sample.labels) {
+    labels.push_back(clicks.Read(label).value_or(ParseNumber(label, kMaxTrials) > 0 ? 1 : 0));
+  }
+  NJ_ASSIGN_OR_RETURN(auto declared, DeclaredTypes(spec));
+  const Inheritance inheritance(hints.previous);
+  const NameIndex tonight({spec.columns().begin(), spec.columns().end()});
+  const double rows = sample.share > 0 ? static_cast<double>(labels.size()) / sample.share : 0;
+  const bool in_time_order = IsInTimeOrder(sample);
+  for (int column = 0; column < std::ssize(tonight.names()); ++column) {
+    const std::string& name = tonight.names()[column];
+    const ColumnEncoding found = spec.encodings(column);
+    ColumnEncoding& given = declared[column];
+    given.set_reads_literals(hints.infers_types);
+    Encodings encodings = inheritance.Of(name, tonight);
+    // Leaving a column out for a night is the way to give it another type.
+    if (!encodings.empty() && given.declared() && !CheckTypeIsKept(encodings[0], given).ok() &&
+        IsAbsent(encodings[0].name, *hints.previous)) {
+      encodings.clear();
+    }
+    const bool is_new = encodings.empty();
+    ColumnSample values{name, sample.columns[column], labels, rows};
+    if (spec.format() == pb::InputSpec::RATINGS && spec.features().empty() && is_new) {
+      NJ_RETURN_IF_ERROR(CheckIsId(values, sample.labels, spec, found.source()));
+    }
+    values.comma =
+        FindComma(values.values, is_new ? ColumnEncoding::UNCLEAR : encodings[0].encoding.comma());
+    if (is_new) {
+      encodings = NewEncodings(values, given, hints.infers_types && !given.declared());
+      if (hints.keeps_places) encodings[0].encoding.clear_untyped();
+      if (hints.infers_types) KeepRuleForZeros(inheritance.Untyped(name), encodings[0].encoding);
+      // Writers differ over True and true, so a category of them is a flag that takes other text
+      // too.
+      if (hints.infers_types && given.declared() && given.type() == ColumnEncoding::CATEGORY &&
+          IsFlag(values.values)) {
+        encodings[0].encoding.set_type(ColumnEncoding::FLAG);
+        encodings[0].encoding.set_any_text(true);
+      }
+    } else if (given.declared()) {
+      NJ_RETURN_IF_ERROR(CheckTypeIsKept(encodings[0], given));
+      encodings[0].encoding.set_list_separator(given.list_separator());
+    }
+    const bool passing = hints.infers_types && !given.declared() &&
+                         PassesWithTime(values, encodings[0].encoding, in_time_order);
+    if (hints.infers_types && !given.declared())
+      NoteLearntDates(values, passing, encodings[0].encoding);
+    for (bool first = true; auto& [feature_name, encoding] : encodings) {
+      encoding.set_passing(passing);
+      encoding.set_source(found.source());
+      encoding.set_optional(found.optional());
+      encoding.set_dropout(found.dropout());
+      if (encoding.type() == ColumnEncoding::WEEKDAY) NoteWeekdays(values, encoding);
+      if (ReadsNumbers(encoding)) encoding.set_comma(values.comma);
+      if (encoding.type() == ColumnEncoding::LIST) NoteFormOfItems(values.values, encoding);
+      if (encoding.type() != ColumnEncoding::CATEGORY) {
+        AllowWords(values, is_new, encoding);
+      } else if (first && !encoding.verbatim()) {
+        (hints.infers_types ? NoteCategory : NoteCountedCategory)(values.values, encoding);
+        if (hints.infers_types && !given.declared())
+          NJ_RETURN_IF_ERROR(CheckIdsAreWhole(values.values, name));
+      }
+      if (encoding.type() == ColumnEncoding::CATEGORY) NotePaddedLength(values.values, encoding);
+      // What an earlier night has learnt from literals stays in the model.
+      encoding.set_has_literals((encoding.reads_literals() && encoding.has_literals()) ||
+                                HasLiterals(values.values, encoding));
+      *(first ? spec.mutable_columns(column) : spec.add_columns()) = feature_name;
+      *(first ? spec.mutable_encodings(column) : spec.add_encodings()) = encoding;
+      first = false;
+    }
+  }
+  NoteAbsentColumns(hints.previous, spec);
+  NJ_RETURN_IF_ERROR(AddCrosses(hints.previous, spec));
+  TagItems(hints, spec);
+  NoteUntypedValues(sample, hints.previous, spec);
+  return hints.keeps_places && hints.previous != nullptr ? CheckPlacesAreKept(*hints.previous, spec)
+                                                         : absl::OkStatus();
+}
+
+void FindCommas(const TextSample& sample, pb::InputSpec& spec) {
+  std::map<std::string, size_t> first_of_source;
+  for (size_t column = 0; ColumnEncoding & encoding : *spec.mutable_encodings()) {
+    const size_t first = first_of_source.try_emplace(encoding.source(), column++).first->second;
+    if (ReadsNumbers(encoding) && first < sample.columns.size()) {
+      encoding.set_comma(FindComma(sample.columns[first], encoding.comma()));
+    }
+  }
+}
+
+absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec) {
+  if (spec.format() == pb::InputSpec::RATINGS) return absl::OkStatus();
+  if (!spec.trials().empty() && spec.positive().empty()) {
+    if (!spec.dialect().held_out()) ChooseRatesOrCounts(sample.labels, spec);
+    return absl::OkStatus();
+  }
+  if (spec.positive().empty() && MixesZeroAndMinusOne(sample.labels)) {
+    return absl::InvalidArgumentError(
+        "rows side by side have the labels 0 and -1, so one may stand for an unknown outcome. "
+        "Leave those rows out or, if neither is a click, give --positive 1");
+  }
+  const ClickReader reader(spec);
+  std::map<std::string, double> counts;
+  for (const std::string& label : sample.labels) {
+    if (!label.empty()) ++counts[label];
+  }
+  double clicks = 0;
+  double others = 0;
+  double unknown = 0;
+  double most_of_one = 0;
+  for (const auto& [label, count] : counts) {
+    const std::optional<float> click = reader.Read(label);
+    if (click) clicks += *click * count;
+    if (click) others += (1 - *click) * count;
+    if (click || IsMissingNumber(label)) continue;
+    unknown += count;
+    most_of_one = std::max(most_of_one, count);
+  }
+  if (!spec.positive().empty() && clicks == 0 && counts.size() > 1 && !spec.dialect().held_out()) {
+    Names seen;
+    for (const auto& [label, count] : counts) seen.push_back(label);
+    if (sample.share < 0.9) return absl::OkStatus();  // Clicks may be rare.
+    return absl::InvalidArgumentError("no row has the label of --positive; the labels are " +
+                                      ListNames(seen));
+  }
+  // Unknown labels that recur mean something, and skipping them could remove most of one class.
+  const bool recur = most_of_one > 1 && counts.size() <= 100;
+  const double allowed = spec.max_damaged_share() * (unknown + std::min(clicks, others));
+  const double chance = sample.share < 0.9 ? 3 * std::sqrt(allowed) : 0;
+  const bool two_classes = counts.size() == 2 && std::min(clicks, others) == 0;
+  if (unknown <= allowed + chance || !(recur || two_classes)) return absl::OkStatus();
+  return ExplainUnknownLabels(counts, unknown, static_cast<double>(sample.labels.size()), spec);
+}
+
+bool ChecksScoredValues(const pb::ColumnEncoding& encoding) {
+  return encoding.spelling() != ColumnEncoding::ANY || encoding.form() > ColumnEncoding::OTHER ||
+         !encoding.time_shapes().empty() ||
+         (encoding.type() == ColumnEncoding::LIST && encoding.has_long_ids()) ||
+         (encoding.type() == ColumnEncoding::FLAG && encoding.declared());
+}
+
+absl::Status CheckScoredValues(std::span<const std::string> values,
+                               const pb::ColumnEncoding& encoding) {
+  NJ_RETURN_IF_ERROR(CheckSpelling(values, encoding));
+  NJ_RETURN_IF_ERROR(CheckKindRemains(values, encoding));
+  return CheckForm(values, encoding);
+}
+
+absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec) {
+  constexpr size_t kFewestRowsToTell = 10;
+  for (int column = 0; column < std::ssize(sample.columns); ++column) {
+    ColumnEncoding strict = spec.encodings(column);
+    if (spec.dialect().held_out()) {
+      NJ_RETURN_IF_ERROR(CheckScoredValues(sample.columns[column], strict));
+    }
+    if (strict.declared() || strict.type() == ColumnEncoding::CATEGORY) continue;
+    strict.set_declared(true);
+    strict.clear_any_text();
+    const ColumnEncoder encoder("", strict);
+    const Names& values = sample.columns[column];
+    const auto is_misfit = [&](const std::string& value) { return !encoder.Encode(value); };
+    const size_t misfits = std::ranges::count_if(values, is_misfit);
+    if (misfits < kFewestRowsToTell || 2 * misfits < values.size()) continue;
+    absl::flat_hash_set<std::string> words;
+    size_t numbers = 0;
+    for (const std::string& value : values) {
+      if (is_misfit(value)) {
+        words.insert(value);
+      } else if (!IsMissingNumber(value)) {
+        ++numbers;
+      }
+    }
+    if (words.size() <= kMostPlaceholders && numbers > 0) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "most values no longer have the type that the model learnt: %s. A warm start can leave the "
+        "column out with --ignore, and a new model can read it with --categorical",
+        encoder.Fault(*std::ranges::find_if(values, is_misfit))));
+  }
+  return absl::OkStatus();
+}
+
+std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::InputSpec& spec) {
+  std::vector<ColumnProfile> profiles;
+  std::map<std::string, size_t> first_of_source;
+  for (const ColumnEncoding& encoding : spec.encodings()) {
+    if (encoding.type() == ColumnEncoding::CROSS) break;
+    const size_t column =
+        first_of_source.try_emplace(encoding.source(), profiles.size()).first->second;
+    if (column < profiles.size()) {
+      profiles.push_back(profiles[column]);
+      continue;
+    }
+    ColumnEncoding read = encoding;
+    read.clear_passing();
+    const ColumnEncoder encoder(spec.columns(static_cast<int>(column)), read);
+    const Feature empty = HashText(encoder.seed(), "");
+    ColumnProfile& profile = profiles.emplace_back();
+    absl::flat_hash_set<Feature> distinct;
+    Rows lists;
+    for (const std::string& value : sample.columns[column]) {
+      ++profile.rows;
+      if (encoding.type() == ColumnEncoding::LIST) encoder.AppendItems(value, lists);
+      if (encoder.Encode(value) == empty) {
+        ++profile.empty;
+      } else if (distinct.insert(encoder.EncodeCategory(value)).second && distinct.size() == 1) {
+        profile.example = ShowValue(value);
+      }
+    }
+    profile.distinct = distinct.size();
+    profile.items.assign(lists.features.begin(), lists.features.end());
+  }
+  return profiles;
+}
+
+}  // namespace nightjar

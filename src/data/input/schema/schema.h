@@ -1,0 +1,58 @@
+// Resolves the schema: which columns the input has, how each becomes features, and what the labels
+// mean. SurveyInput takes these steps in order, before training, and the model stores the result.
+#pragma once
+
+#include <span>
+
+#include "data/input/schema/text_sample.h"
+#include "io/blob/blob.h"
+
+namespace nightjar {
+
+struct SchemaHints {
+  // That of a warm start's model. The columns that it knows keep their encodings.
+  const pb::InputSpec* previous = nullptr;
+  bool infers_types = true;   // Otherwise an undeclared column is a category.
+  bool parquet = false;       // The user has said that every file is.
+  bool keeps_places = false;  // Of the columns of `previous`, for a worker that knows them so.
+  bool tags_items = false;    // The user names each list's matrix.
+};
+
+// What a sample shows of the values behind one feature column.
+struct ColumnProfile {
+  uint64_t rows = 0;
+  uint64_t empty = 0;
+  uint64_t distinct = 0;  // Among the others.
+  std::string example;
+  std::vector<Feature> items;  // Of all the lists of a LIST column, with their repeats.
+};
+
+// Gives the spec one column for each feature of the training files, as yet without a type.
+absl::Status FindColumns(std::span<const BlobInfo> files, const SchemaHints& hints,
+                         pb::InputSpec& spec);
+
+// Gives each column its type. A column that yields a second feature adds a column at the end.
+absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
+                             pb::InputSpec& spec);
+
+// Scored files may have another writer than the model's, so their own values say what 1,234 is.
+void FindCommas(const TextSample& sample, pb::InputSpec& spec);
+
+// Refuses labels whose meaning is unclear, with the option that would settle it.
+absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec);
+
+// Refuses a sample of values to be scored, from a file or from memory, that the training files
+// would have spelt otherwise. It passes all unless ChecksScoredValues.
+bool ChecksScoredValues(const pb::ColumnEncoding& encoding);
+absl::Status CheckScoredValues(std::span<const std::string> values,
+                               const pb::ColumnEncoding& encoding);
+
+// Refuses a column whose values mostly do not fit the type that earlier input gave it.
+absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec);
+
+std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::InputSpec& spec);
+
+// As users see it.
+std::string_view TypeName(pb::ColumnEncoding::Type type);
+
+}  // namespace nightjar

@@ -1,0 +1,19 @@
+// A process at its limit of open files cannot accept connections, and its peers would wait for
+// good.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "job/job.pb.h"
+
+namespace nightjar {
+
+// The hard limit, to which TuneProcess raises the soft one.
+uint64_t OpenFileLimit();
+
+// Fails, with the remedy, unless `limit` lets a master or a server of `job` run on `machine`.
+absl::Status CheckOpenFileLimit(const pb::JobSpec& job, uint64_t limit = OpenFileLimit(),
+                                const std::string& machine = "this machine");
+
+}  // namespace nightjar

@@ -1,0 +1,1 @@
+nightjar_module(job nightjar_protocol)

@@ -1,0 +1,187 @@
+#include "job/level.h"
+
+#include <array>
+#include <cmath>
+#include <span>
+
+#include "job/column_averages.h"
+#include "job/eval_sums.h"
+
+namespace nightjar {
+namespace {
+
+// Sampled rows that have one label and about one margin.
+struct Bin {
+  double margin;
+  double share;  // Of the night's weight.
+};
+
+// The level sample beside the counted click rate.
+struct ScoredNight {
+  std::vector<Bin> bins;
+  double rate = 0;
+
+  double MeanPrediction(double shift) const {
+    double mean = 0;
+    for (const Bin& bin : bins) mean += bin.share / (1 + std::exp(-bin.margin - shift));
+    return mean;
+  }
+
+  // The shift of all margins that makes the mean prediction the rate, or that balances its error
+  // with a `pull` towards `anchor`.
+  double ShiftToRate(double anchor = 0, double pull = 0) const {
+    double low = -2 * kMarginLimit;
+    double high = 2 * kMarginLimit;
+    while (high - low > 1e-6) {
+      const double middle = (low + high) / 2;
+      (MeanPrediction(middle) + pull * (middle - anchor) < rate ? low : high) = middle;
+    }
+    return low;
+  }
+
+  bool has_both_labels() const { return !bins.empty() && rate > 0 && rate < 1; }
+};
+
+ScoredNight ScoreNight(const pb::EvalSums& sample, const pb::ReplicaReport& totals) {
+  const auto& histogram = sample.histogram();
+  std::array<double, 2> sampled{};  // The weight without a click, and that with one.
+  for (int i = 0; i < histogram.size(); ++i) sampled[i % 2] += histogram[i];
+  // Release 0.1.0 counted no labels.
+  const pb::LabelTotals& counted = totals.labels();
+  ScoredNight night;
+  night.rate = counted.rows() == totals.rows() ? counted.labels() / counted.weight()
+                                               : sampled[1] / (sampled[0] + sampled[1]);
+  if (!(night.rate >= 0 && night.rate <= 1)) return {};
+
+  // Giving both labels their counted shares removes the chance in the sample's own click rate.
+  const std::array<double, 2> shares{1 - night.rate, night.rate};
+  for (int i = 0; i < histogram.size(); ++i) {
+    const int label = i % 2;
+    if (histogram[i] <= 0) continue;
+    night.bins.push_back({MarginOfBin(i / 2), shares[label] * histogram[i] / sampled[label]});
+  }
+  return night;
+}
+
+// How far a click rate is from an expected one, in squared deviations for each impression.
+double Deviance(double rate, double expected) {
+  const auto term = [](double p, double q) { return p > 0 ? 2 * p * std::log(p / q) : 0; };
+  return term(rate, expected) + term(1 - rate, 1 - expected);
+}
+
+// One step of a Kalman filter. The true level may have moved a little since the parent, or by as
+// much as it seems to have, once that is beyond chance. `bias` is the one that training has left.
+pb::Level WeighAgainstParent(const pb::Level& parent, const ScoredNight& night, double impressions,
+                             double bias) {
+  constexpr double kUsualDrift = 0.02;
+  constexpr double kBeyondChance = 9;  // Three deviations.
+  // The parent's bias still holds unless the weights have moved the mean margin, as a young model's
+  // do. Its click rate holds unless the traffic has changed. So the night is drawn only as far as
+  // both agree.
+  const double by_bias = parent.bias() - bias;
+  const double by_rate =
+      parent.rate() > 0 ? ScoredNight{night.bins, parent.rate()}.ShiftToRate() : by_bias;
+  const double anchor =
+      std::clamp(night.ShiftToRate(), std::min(by_bias, by_rate), std::max(by_bias, by_rate));
+  const double expected = std::clamp(night.MeanPrediction(anchor), 1e-12, 1 - 1e-12);
+  const auto information = [&](double rate) { return impressions * rate * (1 - rate); };
+  const double most = std::max(information(expected), information(night.rate));
+  double variance = parent.variance() + kUsualDrift * kUsualDrift;
+  const double surprise = impressions * Deviance(night.rate, expected) / (1 + variance * most);
+  variance += std::max(surprise - kBeyondChance, 0.0) * (variance + 1 / most);
+  const double shift = night.ShiftToRate(anchor, 1 / (variance * impressions));
+  pb::Level level;
+  level.set_bias(static_cast<float>(bias + shift));
+  level.set_rate(static_cast<float>(night.MeanPrediction(shift)));
+  level.set_variance(
+      static_cast<float>(1 / (1 / variance + information(night.MeanPrediction(shift)))));
+  return level;
+}
+
+pb::ColumnAverages FindRatingRange(const pb::JobSpec& job, const pb::LabelTotals& counted) {
+  pb::ColumnAverages found;
+  if (!counted.has_ratings()) return found;
+  // The job's own range is that of a sample, and of its parent.
+  found.mutable_ratings()->set_lowest(std::min(counted.ratings().lowest(), job.lowest_rating()));
+  found.mutable_ratings()->set_highest(std::max(counted.ratings().highest(), job.highest_rating()));
+  return found;
+}
+
+struct FoundBias {
+  float shift = 0;
+  std::optional<pb::Level> level;  // If the night shows one.
+};
+
+FoundBias FindBias(const pb::JobSpec& job, const pb::EvalSums& sample,
+                   const pb::ReplicaReport& totals) {
+  FoundBias found{BiasShift(sample, totals)};
+  const ScoredNight night = ScoreNight(sample, totals);
+  const size_t of_bias = job.input().columns_size() * kColumnSums;
+  const std::span sums(sample.columns().data(), sample.columns_size());
+  const pb::LabelTotals& counted = totals.labels();
+  if (night.bins.empty() || sums.size() < of_bias + kBiasSums || counted.rows() == 0) return found;
+  const double bias = sums[of_bias + kBiasTotal] / sums[of_bias + kBiasReadings];
+  const double unit = job.series().weight_unit() > 0 ? job.series().weight_unit() : 1;
+  const double impressions = counted.weight() / unit / std::max(job.epochs(), 1U);
+  if (job.averages().has_level()) {
+    found.level = WeighAgainstParent(job.averages().level(), night, impressions, bias);
+    found.shift = static_cast<float>(found.level->bias() - bias);
+  } else if (night.has_both_labels()) {
+    pb::Level& level = found.level.emplace();
+    level.set_bias(static_cast<float>(bias + found.shift));
+    level.set_rate(static_cast<float>(night.rate));
+    level.set_variance(static_cast<float>(1 / (impressions * night.rate * (1 - night.rate))));
+  }
+  return found;
+}
+
+}  // namespace
+
+pb::InputPlan WithLevelOrders(const pb::JobSpec& job, pb::InputPlan plan) {
+  if (!job.has_level_sample()) return plan;
+  for (uint32_t number = 0; pb::Split & split : *plan.mutable_train()) split.set_number(number++);
+  if (job.level_sample().reread()) {
+    for (const pb::Split& split : plan.train()) {
+      pb::Split& order = *plan.add_eval() = split;
+      order.set_purpose(pb::Split::LEVEL);
+    }
+    return plan;
+  }
+  for (uint32_t shard = 0; shard < job.servers(); ++shard) {
+    pb::Split& order = *plan.add_eval();
+    order.set_purpose(pb::Split::LEVEL);
+    order.set_shard(shard);
+  }
+  return plan;
+}
+
+float BiasShift(const pb::EvalSums& sample, const pb::ReplicaReport& totals) {
+  const ScoredNight night = ScoreNight(sample, totals);
+  return night.has_both_labels() ? static_cast<float>(night.ShiftToRate()) : 0;
+}
+
+bool NeedsLevel(const pb::JobSpec& job) {
+  return job.has_level_sample() || job.model() == pb::JobSpec::MF;
+}
+
+FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
+                     const pb::ReplicaReport& totals) {
+  if (job.model() == pb::JobSpec::MF) return {0, FindRatingRange(job, totals.labels())};
+  const pb::ColumnAverages& parent = job.averages();
+  WarmNight night{.rows = static_cast<double>(totals.rows()) / std::max(job.epochs(), 1U)};
+  // Fewer rows say less about the level and the averages than the model that they are added to.
+  constexpr double kFewestRows = 200;
+  if (!job.init().empty() && night.rows < kFewestRows) {
+    FinalLevel found{0, WithLearntEmpties(job, sample, night.rows)};
+    if (job.latest_level()) found.averages.clear_level();
+    return found;
+  }
+  const auto [shift, level] = job.latest_level() ? FoundBias() : FindBias(job, sample, totals);
+  if (level && parent.has_level()) night.bias_change = level->bias() - parent.level().bias();
+  FinalLevel found{shift, AverageColumns(job, sample, night)};
+  if (level) *found.averages.mutable_level() = *level;
+  if (job.latest_level()) found.averages.clear_level();
+  return found;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,30 @@
+#include "job/series.h"
+
+#include <algorithm>
+
+namespace nightjar {
+
+void AdoptRatingRange(const pb::ColumnAverages& found, pb::JobSpec& job) {
+  if (!found.has_ratings()) return;
+  job.set_lowest_rating(found.ratings().lowest());
+  job.set_highest_rating(found.ratings().highest());
+}
+
+pb::JobSpec AsPublished(pb::JobSpec job, uint64_t rows_trained) {
+  AdoptRatingRange(job.averages(), job);
+  if (job.model() == pb::JobSpec::MF) job.clear_averages();
+  if (job.has_series()) {
+    job.mutable_series()->set_rows(job.series().rows() + rows_trained / std::max(job.epochs(), 1U));
+  }
+  return job;
+}
+
+void GuessSeries(uint64_t rows, pb::JobSpec& model) {
+  model.mutable_series()->set_rows(rows);
+  // With row weights the unit stays unknown, so the next job rescales nothing. Beta does not tell
+  // it: 0.1.0 gave all the same one, and 0.2.0 followed the mean weight and not a click's.
+  const bool of_clicks = model.model() == pb::JobSpec::LR || model.model() == pb::JobSpec::FM;
+  if (of_clicks && model.input().weight().empty()) model.mutable_series()->set_weight_unit(1);
+}
+
+}  // namespace nightjar

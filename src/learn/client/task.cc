@@ -1,0 +1,326 @@
+#include <absl/strings/str_cat.h>
+
+#include <cmath>
+
+#include "data/input/archive/decompress.h"
+#include "data/input/encode/raw_numbers.h"
+#include "data/input/read/level_sample.h"
+#include "data/input/read/packing.h"
+#include "data/input/read/tallying_reader.h"
+#include "io/blob/parallel.h"
+#include "io/os/process.h"
+#include "learn/client/forked_child.h"
+#include "learn/client/input.h"
+#include "learn/client/task_state.h"
+
+namespace nightjar {
+namespace {
+
+JobInfo Describe(const pb::JobSpec& job) {
+  JobInfo info{.workers = job.workers(),
+               .servers = job.servers(),
+               .staleness = job.staleness(),
+               .step_rows = job.step_rows(),
+               .seed = job.seed(),
+               .feature_columns = {job.input().columns().begin(), job.input().columns().end()},
+               .numeric_columns = NumericColumns(job.input()),
+               .spec = job.SerializeAsString()};
+  for (const pb::MatrixSpec& matrix : job.matrices()) {
+    info.matrices.push_back(
+        {matrix.name(), matrix.rows(), matrix.width(), ExactEncoding(matrix) == Encoding::kInt64});
+  }
+  return info;
+}
+
+Encoding EncodingOf(Precision precision) {
+  return precision == Precision::kBfloat16 ? Encoding::kBfloat16 : Encoding::kFloat32;
+}
+
+// The planner does not look into every small file. It ends such a piece at the stored size, which
+// is not the end of the text if the file is an archive.
+bool MayEndAtStoredSize(const pb::Piece& piece) {
+  return !piece.compressed() && piece.begin() == 0 && piece.end() == piece.file_size();
+}
+
+// Adds this split's files to `packed`, which is kept because a worker may ask for a grant often.
+absl::Status FindPackedFiles(const pb::Split& split, std::map<std::string, bool>& packed) {
+  std::map<std::string, bool> found;
+  std::vector<const pb::Piece*> unknown;
+  for (const pb::Piece& piece : split.pieces()) {
+    if (!MayEndAtStoredSize(piece)) continue;
+    const auto known = packed.find(piece.url());
+    found[piece.url()] = known != packed.end() && known->second;
+    if (known == packed.end()) unknown.push_back(&piece);
+  }
+  NJ_RETURN_IF_ERROR(ForEachInParallel(unknown.size(), [&](size_t index) {
+    const pb::Piece& piece = *unknown[index];
+    const auto text = OpenText({piece.url(), piece.file_size(), piece.file_version()}, 0);
+    found.at(piece.url()) = !text.ok() || text->compressed;
+    return IsParquetRefusal(text.status()) ? absl::OkStatus() : text.status();
+  }));
+  packed.merge(found);
+  return absl::OkStatus();
+}
+
+Grant ToGrant(Worker& worker, Grant::State state, const pb::Split& split,
+              std::map<std::string, bool>& packed) {
+  Grant grant{.state = state};
+  const pb::Split unpacked = ValueOrThrow(UnpackSplit(split));
+  if (absl::Status found = FindPackedFiles(unpacked, packed); !found.ok()) {
+    CheckInput<bool>(worker, std::move(found));
+  }
+  for (const pb::Piece& piece : unpacked.pieces()) {
+    const bool to_the_end = MayEndAtStoredSize(piece) && packed.at(piece.url());
+    grant.pieces.push_back({piece.url(), piece.begin(), to_the_end ? UINT64_MAX : piece.end()});
+  }
+  return grant;
+}
+
+Scores ScoreLevelSample(Worker& worker, ShardId shard,
+                        const std::function<Scores(const RowSource&)>& score) {
+  const ReadId id = worker.Use([shard](Session& session) {
+    const ReadId started = ValueOrThrow(session.StartSampleRead(shard));
+    session.SendReads();
+    return started;
+  });
+  worker.Flush();
+  worker.Await([id](const Session& session) { return session.Answered(id); });
+  const Read read = worker.Use([id](Session& session) { return session.TakeRead(id); });
+  SampledRows sample = CheckInput(worker, SampledRows::Join(worker.job(), read.sample()));
+  return score([&](Rows& rows, size_t max_rows) { return sample.Take(max_rows, rows); });
+}
+
+// Scores as it reads, or the master would take a large split for a stall.
+Scores RereadLevelSample(Worker& worker, const pb::Split& split,
+                         const std::function<Scores(const RowSource&)>& score) {
+  const pb::JobSpec& job = worker.job();
+  SplitReader reader(job.input(), split);
+  reader.Prefetch(job.step_rows());
+  LevelSampler sampler(job);
+  return score([&](Rows& rows, size_t max_rows) {
+    Bytes drawn;
+    while (drawn.size() == 0) {
+      rows.clear();
+      if (CheckInput(worker, reader.Read(max_rows, rows)) == 0) return false;
+      sampler.Draw(rows, 0, drawn);
+    }
+    return CheckInput(worker, SampledRows::Join(job, drawn.view())).Take(max_rows, rows);
+  });
+}
+
+void AddSums(const Scores& scores, pb::EvalSums& sums) {
+  sums.mutable_totals()->Add(scores.totals.begin(), scores.totals.end());
+  sums.mutable_histogram()->Add(scores.histogram.begin(), scores.histogram.end());
+  sums.mutable_columns()->Add(scores.columns.begin(), scores.columns.end());
+  for (const auto& [pair, sum] : scores.covariances) (*sums.mutable_covariances())[pair] = sum;
+}
+
+pb::EvalResult Evaluate(Worker& worker, const pb::InputSpec& input, const pb::EvalOrder& order,
+                        const std::function<Scores(const RowSource&)>& score,
+                        const std::function<std::string()>& compare) {
+  pb::EvalResult result;
+  result.set_index(order.index());
+  pb::EvalSums* sums = result.mutable_sums();
+  if (order.split().purpose() == pb::Split::COMPARISON) {
+    if (compare) sums->mutable_comparison()->ParseFromString(compare());
+    return result;
+  }
+  if (order.split().purpose() == pb::Split::TRAINING_SAMPLE) sums = sums->mutable_training_sample();
+  if (!score) worker.Fail("--eval needs a worker that gives Finish a way to score rows");
+  if (order.split().purpose() == pb::Split::LEVEL) {
+    AddSums(worker.job().level_sample().reread()
+                ? RereadLevelSample(worker, order.split(), score)
+                : ScoreLevelSample(worker, order.split().shard(), score),
+            *sums);
+    return result;
+  }
+  const bool held_out = order.split().purpose() == pb::Split::HELD_OUT;
+  TallyingReader reader(input, order.split(),
+                        held_out ? worker.job().inputs().held_out_bound() : 0);
+  Tallies tallies;
+  reader.source().Prefetch(worker.job().step_rows());
+  const Scores scores = score([&](Rows& rows, size_t max_rows) {
+    rows.clear();
+    while (rows.size() < max_rows &&
+           CheckInput(worker, reader.Read(max_rows - rows.size(), rows, tallies)) > 0) {
+    }
+    SplitOffNumbers(input, rows);
+    return rows.size() > 0;
+  });
+  sums->set_tallies(tallies.Serialize());
+  AddSums(scores, *sums);
+  return result;
+}
+
+}  // namespace
+
+MatrixId KeySet::matrix() const { return routed_->matrix; }
+size_t KeySet::size() const { return routed_->size(); }
+
+Task Task::Join(std::function<void()> while_waiting) {
+  auto agent = ValueOrThrow(AgentChannel::AwaitAssignment());
+  TuneProcess();
+  return Task(std::make_shared<Worker>(std::move(agent), std::move(while_waiting)));
+}
+
+Task::Task(std::shared_ptr<Worker> worker) {
+  joined_process = getpid();
+  worker->Await([](const Session& session) { return session.joined(); });
+  const pb::JobSpec& job = worker->job();
+  state_ = std::make_unique<State>(State{std::move(worker), Describe(job), StepBuilder(job)});
+}
+
+Task::Task(Task&&) noexcept = default;
+Task& Task::operator=(Task&&) noexcept = default;
+Task::~Task() { LeakInForkedChild(state_); }
+
+TaskId Task::id() const { return state_->worker->setup().task; }
+Attempt Task::attempt() const { return state_->worker->setup().attempt; }
+const JobInfo& Task::job() const { return state_->job; }
+void Task::KeepNumbers() { state_->input = WithRawNumbers(state_->worker->job().input()); }
+Pace Task::pace() const { return *state_->pace; }
+
+StepNumber Task::step() const { return state_->worker->Use(std::mem_fn(&Session::next_step)); }
+Position Task::position() const { return state_->worker->Use(std::mem_fn(&Session::position)); }
+bool Task::retired() const { return state_->worker->Use(std::mem_fn(&Session::retired)); }
+
+StepNumber Task::saved_steps() const {
+  return state_->worker->Use(std::mem_fn(&Session::saved_steps));
+}
+
+Clock Task::clock(MatrixId matrix) const {
+  ThrowIfError(CheckMatrix(state_->worker->job(), matrix));
+  return state_->worker->Use([matrix](Session& session) { return session.clocks()[matrix]; });
+}
+
+std::optional<Redo> Task::redo(StepNumber step) const {
+  return state_->worker->Use([step](Session& session) -> std::optional<Redo> {
+    const RedoStep* redo = session.Redo(step);
+    if (redo == nullptr) return std::nullopt;
+    return Redo{redo->summary, redo->ticked};
+  });
+}
+
+KeySet Task::Route(MatrixId matrix, std::span<const Key> keys) const {
+  return KeySet(ValueOrThrow(RouteKeys(state_->worker->job(), matrix, keys)));
+}
+
+Pulled Task::Pull(const std::vector<KeySet>& sets, PullOptions options) {
+  if (options.precisions.empty()) options.precisions.assign(sets.size(), options.precision);
+  if (options.precisions.size() != sets.size()) throw Error("each key set needs one precision");
+  auto pulled = std::make_unique<Pulled::State>();
+  pulled->worker = state_->worker;
+  pulled->pace = state_->pace;
+  pulled->id = state_->worker->Use([&](Session& session) {
+    std::vector<ReadPart> parts;
+    for (const KeySet& set : sets) {
+      const Clock clock = session.clocks()[set.matrix()] + options.ahead;
+      const bool integer = job().matrices[set.matrix()].integer;
+      const Precision precision = options.precisions[parts.size()];
+      const Encoding floats = options.squares ? Encoding::kSquares : EncodingOf(precision);
+      parts.push_back({set.routed_, clock, integer ? Encoding::kInt64 : floats});
+      pulled->clocks.emplace_back(set.matrix(), clock);
+    }
+    return ValueOrThrow(session.StartRead(std::move(parts)));
+  });
+  return Pulled(std::move(pulled));
+}
+
+void Task::AwaitTurn() {
+  auto pulled = std::make_unique<Pulled::State>();
+  pulled->worker = state_->worker;
+  pulled->pace = state_->pace;
+  pulled->id = ValueOrThrow(
+      state_->worker->Use([](Session& session) { return session.StartEmptyRead(/*turn=*/true); }));
+  Pulled(std::move(pulled)).Wait();
+}
+
+void Task::Push(const KeySet& keys, std::span<const float> values, Precision precision) {
+  ThrowIfError(state_->step.Push(*keys.routed_, values, EncodingOf(precision)));
+}
+
+void Task::Push(const KeySet& keys, std::span<const int64_t> values) {
+  ThrowIfError(state_->step.Push(*keys.routed_, values));
+}
+
+void Task::Tick(MatrixId matrix) { ThrowIfError(state_->step.Tick(matrix)); }
+
+void Task::CountLabels(const LabelSums& sums) {
+  if (!std::isfinite(sums.weight + sums.labels)) throw Error("a sum of labels is not finite");
+  state_->step.SetLabels(sums);
+}
+
+void Task::KeepSample(uint64_t id, std::string_view row) { state_->step.AddSample(id, row); }
+float Task::bias_shift() const { return state_->bias_shift; }
+const std::string& Task::column_averages() const { return state_->column_averages; }
+
+StepNumber Task::Commit(const StepSummary& summary) {
+  Worker& worker = *state_->worker;
+  worker.Await([](const Session& session) { return !session.end() && session.CanCommit(); });
+  const absl::StatusOr<StepNumber> number =
+      worker.Use([&](Session& session) -> absl::StatusOr<StepNumber> {
+        session.SetOwnParser(!state_->has_feed);
+        NJ_RETURN_IF_ERROR(session.CheckStep(state_->step, summary));
+        UncommittedTallies& tallies = *state_->tallies;
+        for (; !tallies.empty() && tallies.front().first <= summary.cursor.end;
+             tallies.pop_front()) {
+          state_->step.AddTallies(tallies.front().second);
+        }
+        NJ_RETURN_IF_ERROR(session.Commit(state_->step, summary));
+        return session.next_step() - 1;
+      });
+  // The master must hear of a failure before the exception ends the process.
+  if (absl::IsFailedPrecondition(number.status()))
+    worker.Fail(std::string(number.status().message()));
+  worker.Flush();
+  return ValueOrThrow(number);
+}
+
+void Task::WaitUntilSaved(StepNumber step) {
+  if (step >= this->step()) throw Error(absl::StrCat("step ", step, " has not been committed"));
+  if (step < saved_steps()) return;
+  state_->worker->Use(std::mem_fn(&Session::HurrySaves));
+  state_->worker->Flush();
+  state_->worker->Await([step](const Session& session) { return step < session.saved_steps(); });
+}
+
+Grant Task::PeekGrant(uint64_t split) {
+  pb::Split granted;
+  const Grant::State state = state_->worker->PeekGrant(split, granted);
+  return ToGrant(*state_->worker, state, granted, state_->packed_files);
+}
+
+Grant Task::AwaitGrant(uint64_t split) {
+  pb::Split granted;
+  const Grant::State state = state_->worker->AwaitGrant(split, granted);
+  return ToGrant(*state_->worker, state, granted, state_->packed_files);
+}
+
+void Task::Finish(const std::function<Scores(const RowSource&)>& score,
+                  const std::function<std::string()>& compare) {
+  if (!state_->step.Ticked().empty()) throw Error("the open step must be committed before Finish");
+  Worker& worker = *state_->worker;
+  worker.Use(std::mem_fn(&Session::Finish));
+  worker.Flush();
+  worker.Await([](const Session& session) { return session.saved_steps() == session.next_step(); });
+  while (true) {
+    worker.Await([](const Session& s) { return s.end() || s.NextEvalOrder() != nullptr; });
+    const auto order = worker.Use([](Session& session) {
+      return session.end() ? std::nullopt : std::optional(*session.NextEvalOrder());
+    });
+    if (!order) return;
+    state_->bias_shift = order->bias_shift();
+    state_->column_averages = order->averages().SerializeAsString();
+    try {
+      const pb::EvalResult result = Evaluate(worker, state_->input, *order, score, compare);
+      worker.Use([&](Session& session) { session.SetEvalResult(result); });
+      worker.Flush();
+    } catch (const Superseded&) {
+      return;  // The master no longer needs this score.
+    }
+  }
+}
+
+void Task::Fail(const std::string& message) { state_->worker->Fail(message); }
+
+}  // namespace nightjar

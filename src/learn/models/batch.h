@@ -1,0 +1,79 @@
+// One step's rows, in the form in which a model works on them. It knows nothing of the cluster.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "job/job.pb.h"
+#include "nightjar/client.h"
+
+namespace nightjar {
+
+// A step's rows are held in memory, at a few bytes a feature.
+constexpr uint32_t kMaxStepRows = 1 << 20;
+// Rows parsed at a time. They stay in cache until the batch has taken them in.
+constexpr size_t kChunkRows = 512;
+
+// Keys of one matrix, and room for their values.
+struct KeyedValues {
+  MatrixId matrix = 0;
+  Precision precision = Precision::kFloat32;
+  std::span<const Key> keys;
+  std::variant<std::span<float>, std::span<int64_t>> values;
+};
+
+// Gets a column's number in Rows::columns, and the weight of its feature in each row.
+using ColumnVisitor = std::function<void(uint32_t column, std::span<const float> weights)>;
+
+// Where in the job a step is.
+struct StepContext {
+  TaskId task = 0;
+  StepNumber number = 0;
+  uint64_t job_rows = 0;  // That the pulled weights reflect.
+};
+
+// Use: Add any number of times, Seal, fill the parts with pulled values, then Learn or Score, and
+// Clear for the next step. A batch keeps its memory from step to step.
+class Batch {
+ public:
+  virtual ~Batch() = default;
+
+  virtual void Clear() = 0;
+  // At most kMaxStepRows in all.
+  virtual void Add(const Rows& rows) = 0;
+  // Every matrix has at least one part. They are valid until Clear.
+  virtual std::vector<KeyedValues> Seal() = 0;
+  // If it has no use for pulled values: how many of a part's first keys to pull all the same.
+  virtual std::optional<size_t> TokenPull() const { return std::nullopt; }
+  // Replaces the parts' values with what to push, and returns the rows' summed loss.
+  virtual double Learn(const StepContext& step) = 0;
+  // After Learn: what to push in place of this matrix's only part, if it has fewer keys.
+  virtual std::optional<KeyedValues> NarrowedPush(MatrixId /*matrix*/) { return std::nullopt; }
+  // One for each row, of the model's ScoreType. Leaves the parts as they are.
+  virtual std::span<const float> Score() = 0;
+  // For click models, with pulled values.
+  virtual void VisitColumns(const ColumnVisitor& /*visit*/) const {}
+  virtual float bias() const { return 0; }
+
+  // For click models, after Learn: the centred derivative of each row's loss by its margin.
+  virtual std::span<const float> residuals() const { return {}; }
+  // Likewise: appends the gradients of `row` that do not follow from its residual.
+  virtual void AddOwnGradients(size_t /*row*/, std::vector<float>& /*gradients*/) const {}
+  // Takes out of Score's `scores` what the rows of a level sample taught the model themselves.
+  // `pull_squares` fills the parts with AdaGrad's sums of squared gradients.
+  virtual void Unlearn(const Rows& /*sample*/, const std::function<void()>& /*pull_squares*/,
+                       std::span<float> /*scores*/) {}
+
+  // Makes `rows` the whole batch, and seals it.
+  std::vector<KeyedValues> Hold(const Rows& rows) {
+    Clear();
+    Add(rows);
+    return Seal();
+  }
+};
+
+}  // namespace nightjar

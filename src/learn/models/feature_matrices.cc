@@ -1,0 +1,143 @@
+#include "learn/models/feature_matrices.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "data/input/schema/absent_columns.h"
+#include "learn/models/inherited_matrices.h"
+#include "learn/models/matrix_shares.h"
+#include "learn/models/value_scales.h"
+#include "registry/model_io/features.h"
+
+namespace nightjar {
+namespace {
+
+// AdaGrad's default beta for click models, where rows weigh 1 and are not very wide.
+constexpr float kClickBeta = 10;
+
+template <typename... Pieces>
+absl::Status Invalid(const Pieces&... pieces) {
+  return absl::InvalidArgumentError(absl::StrCat(pieces...));
+}
+
+absl::Status ShareWeights(const ModelRequest& request, uint64_t weights, pb::JobSpec& job) {
+  const std::vector<uint64_t> shares = MatrixShares(request, job, weights);
+  const pb::JobSpec* previous = request.previous;
+  const int kept = previous == nullptr || request.options.weights ? 0 : LinearMatrices(*previous);
+  for (int i = 0; i < job.matrices_size(); ++i) {
+    pb::MatrixSpec& matrix = *job.mutable_matrices(i);
+    if (matrix.rows() == 0 && i < kept) matrix.set_rows(previous->matrices(i).rows());
+    if (matrix.rows() == 0 && (weights == kEveryKey || i < kept)) continue;
+    if (matrix.rows() == 0) matrix.set_rows(shares[i]);
+    if (matrix.rows() < 2) return Invalid("matrix ", matrix.name(), " needs at least 2 weights");
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckEachColumnOnce(const pb::JobSpec& job) {
+  std::vector<int> uses(job.input().columns_size());
+  for (const pb::MatrixSpec& matrix : job.matrices()) {
+    for (const uint32_t column : matrix.columns()) ++uses[column];
+  }
+  for (int column = 0; column < job.input().columns_size(); ++column) {
+    if (uses[column] == 1) continue;
+    return Invalid("the column '", job.input().columns(column), "' must be in one matrix, not in ",
+                   uses[column]);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+// Row weights may have any unit, as when they sum to 1, and beta must not drown small ones. Those
+// above 1 stand for several rows each, as unclicked rows do after downsampling, so a click's
+// counts.
+float WeightUnit(const Rows& sample) {
+  if (sample.weights.empty()) return 1;
+  const double weight = std::reduce(sample.weights.begin(), sample.weights.end(), 0.0);
+  double unit = weight / static_cast<double>(sample.weights.size());
+  const double of_clicks = WeightOfClicks(sample);
+  if (of_clicks > 0) {
+    unit = std::min(unit, of_clicks / std::reduce(sample.labels.begin(), sample.labels.end(), 0.0));
+  }
+  return unit > 0 && unit < 1 ? static_cast<float>(unit) : 1;
+}
+
+double WeightOfClicks(const Rows& sample) {
+  if (sample.weights.empty()) return std::reduce(sample.labels.begin(), sample.labels.end(), 0.0);
+  return std::inner_product(sample.weights.begin(), sample.weights.end(), sample.labels.begin(),
+                            0.0);
+}
+
+float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec) {
+  if (sample.size() == 0) return 25;
+  double squares = 0;
+  ValueScaler scaler(spec);
+  for (const float value : scaler.Scale(sample).values) squares += std::min(value * value, 1.0F);
+  return static_cast<float>(spec.columns_size() + squares / static_cast<double>(sample.size()));
+}
+
+// A margin's spread is shared by the features of its row, so the more there are, the less each
+// moves. Beta holds back a weight's first steps, which in wide rows add up to a large error.
+pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input) {
+  const float features = std::max(FeaturesInRow(request.input.sample, input), 2.0F);
+  pb::MatrixSpec matrix;
+  matrix.set_width(1);
+  matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
+  matrix.set_learning_rate(request.options.learning_rate.value_or(0.5F / std::sqrt(features)));
+  matrix.set_beta(kClickBeta * WeightUnit(request.input.sample) *
+                  std::pow(std::max(features / kWideRowFeatures, 1.0F), 1.5F));
+  matrix.set_l1(request.options.l1.value_or(0));
+  matrix.set_l2(request.options.l2.value_or(0));
+  return matrix;
+}
+
+absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototype,
+                      pb::JobSpec& job) {
+  pb::MatrixSpec& matrix = *job.add_matrices() = prototype;
+  matrix.set_name(table.name);
+  matrix.set_rows(table.size.value_or(0));
+  if (table.learning_rate) matrix.set_learning_rate(*table.learning_rate);
+  if (table.l1) matrix.set_l1(*table.l1);
+  if (table.l2) matrix.set_l2(*table.l2);
+  const auto& names = job.input().columns();
+  for (const std::string& name : table.columns) {
+    const auto found = std::find(names.begin(), names.end(), name);
+    if (IsAbsent(name, job.input())) continue;
+    if (found == names.end()) {
+      return Invalid("matrix ", table.name, " names the column '", name,
+                     "', but the input's features are: ", absl::StrJoin(names, ", "));
+    }
+    // A column that gives two features, as a timestamp does, brings both.
+    const auto& encodings = job.input().encodings();
+    const std::string& source = encodings[static_cast<int>(found - names.begin())].source();
+    for (int column = 0; column < encodings.size(); ++column) {
+      if (encodings[column].source() == source) matrix.add_columns(column);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AddFeatureMatrices(const ModelRequest& request, const pb::MatrixSpec& prototype,
+                                uint64_t default_weights, pb::JobSpec& job) {
+  const ModelChoices& options = request.options;
+  for (const MatrixOptions& table : options.matrix_tables) {
+    NJ_RETURN_IF_ERROR(AddTable(table, prototype, job));
+  }
+  const pb::JobSpec* previous = request.previous;
+  if (options.matrix_tables.empty()) {
+    const int usual = previous == nullptr ? 1 : LinearMatrices(*previous);
+    DealColumns(previous, options.matrices.value_or(usual), prototype, job);
+  } else if (previous != nullptr) {
+    OrderAsParent(*previous, options, prototype, job);
+  }
+  if (previous != nullptr) NoteMatricesOfAbsent(*previous, *job.mutable_input());
+  job.mutable_matrices(kBiasMatrix)->set_summed_rows(1);
+  NJ_RETURN_IF_ERROR(CheckEachColumnOnce(job));
+  return ShareWeights(request, options.weights.value_or(default_weights), job);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,95 @@
+#include "learn/models/fm/kind.h"
+
+#include <cmath>
+
+#include "core/protocol/shard_map.h"
+#include "data/input/encode/column_encoder.h"
+#include "data/input/read/level_sample.h"
+#include "learn/models/feature_matrices.h"
+#include "learn/models/fm/machine.h"
+#include "learn/models/lr/kind.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kDefaultRank = 8;
+
+// The features of the bag share one pair weight, so the more there are, the less each may move.
+constexpr float kSmallBag = 20;
+
+pb::MatrixSpec& AddSparseMatrix(const char* name, uint32_t width, pb::JobSpec& job) {
+  pb::MatrixSpec& matrix = *job.add_matrices();
+  matrix.set_name(name);
+  matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
+  matrix.set_width(width);
+  return matrix;
+}
+
+std::optional<uint32_t> RankOfFm(const pb::JobSpec* job) {
+  if (job == nullptr || job->model() != pb::JobSpec::FM) return std::nullopt;
+  return job->matrices(LinearMatrices(*job)).width();
+}
+
+float FeaturesInBag(const Rows& sample, const pb::InputSpec& input) {
+  const size_t others = FieldsOf(input).own_columns() + input.columns_size() - PlainColumns(input);
+  return FeaturesInRow(sample, input) - static_cast<float>(others);
+}
+
+class Machine : public ModelKind {
+ public:
+  ModelTraits traits() const override {
+    return {.score = ScoreType::kLogOdds, .takes_rank = true, .hashes_features = true};
+  }
+
+  absl::Status CheckFormat(pb::InputSpec::Format format) const override {
+    if (format != pb::InputSpec::RATINGS) return absl::OkStatus();
+    return absl::InvalidArgumentError("--model fm predicts clicks: use --model mf for ratings");
+  }
+
+  absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    NJ_RETURN_IF_ERROR(LogisticKind().Configure(request, job));
+    // Pair weights and factors are learnt for one kind of field, whatever columns come and go.
+    if (RankOfFm(request.previous)) {
+      const bool own = FieldsOf(request.previous->input()).own_columns() > 0;
+      // Release 0.2.0 cannot read a model that names the kind, so it is named only where needed.
+      job.mutable_input()->clear_fields();
+      if (own != (FieldsOf(job.input()).own_columns() > 0)) {
+        job.mutable_input()->set_fields(own ? pb::InputSpec::OWN : pb::InputSpec::SHARED);
+      }
+    }
+    const Rows& sample = request.input.sample;
+    const float scale = kSmallBag / std::max(FeaturesInBag(sample, job.input()), kSmallBag);
+    NJ_ASSIGN_OR_RETURN(const uint32_t rank,
+                        ChooseRank(request, RankOfFm(request.previous), kDefaultRank));
+    if (job.level_sample().rows() > 0 && KeepsFactorGradients(job)) {
+      *job.mutable_level_sample() =
+          PlanLevelSample(sample, request.input.estimated_rows, job.epochs(), job.servers(), rank);
+    }
+    pb::MatrixSpec& factors = AddSparseMatrix("factors", rank, job);
+    factors.set_learning_rate(0.1F * scale);
+    factors.set_beta(3 * WeightUnit(sample) / scale);
+    factors.set_l2(request.options.l2.value_or(0));
+    pb::MatrixSpec& pairs = AddSparseMatrix("pairs", 1, job);
+    pairs.set_learning_rate(0.06F);
+    pairs.set_beta(10 * WeightUnit(sample));
+    // A larger input can ask for more evidence, and has more features that would pass on less.
+    const double repeats = std::sqrt(static_cast<double>(request.input.estimated_rows)) / 500;
+    job.set_repeats_for_factors(std::max(static_cast<uint32_t>(repeats), 4U));
+    return absl::OkStatus();
+  }
+
+  bool Accepts(const pb::JobSpec& job) const override { return IsMachine(job); }
+
+  std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
+    return std::make_unique<MachineBatch>(job);
+  }
+};
+
+}  // namespace
+
+const ModelKind& MachineKind() {
+  static const Machine kind;
+  return kind;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "learn/models/model_kind.h"
+
+namespace nightjar {
+
+// --model fm.
+const ModelKind& MachineKind();
+
+}  // namespace nightjar

@@ -1,0 +1,75 @@
+#include "learn/models/inherited_matrices.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_cat.h>
+
+#include "registry/model_io/features.h"
+#include "registry/model_io/warm_start.h"
+
+namespace nightjar {
+
+void DealColumns(const pb::JobSpec* previous, uint32_t count, const pb::MatrixSpec& prototype,
+                 pb::JobSpec& job) {
+  const int inherited = previous == nullptr ? 0 : LinearMatrices(*previous);
+  absl::flat_hash_set<std::string> names;
+  for (int i = 0; std::cmp_less(i, count); ++i) {
+    std::string name = i < inherited ? previous->matrices(i).name() : absl::StrCat("m", i);
+    while (!names.insert(name).second) name += "_";
+    pb::MatrixSpec& matrix = *job.add_matrices() = prototype;
+    matrix.set_name(name);
+  }
+  absl::flat_hash_map<std::string, int> known;
+  if (previous != nullptr) known = MatrixOfEachColumn(*previous);
+  size_t turn = known.size();
+  for (int column = 0; column < job.input().columns_size(); ++column) {
+    const auto found = known.find(job.input().columns(column));
+    // Too few matrices are refused later.
+    const size_t matrix = (found != known.end() ? found->second : turn++) % count;
+    job.mutable_matrices(static_cast<int>(matrix))->add_columns(column);
+  }
+}
+
+void OrderAsParent(const pb::JobSpec& previous, const ModelChoices& options,
+                   const pb::MatrixSpec& prototype, pb::JobSpec& job) {
+  const int inherited = LinearMatrices(previous);
+  const std::vector<pb::MatrixSpec> tables(job.matrices().begin(), job.matrices().end());
+  std::vector<const pb::MatrixSpec*> ordered(inherited);
+  std::vector<bool> placed(tables.size());
+  // `place_of` gives a table's place among the parent's matrices, or any number beyond them.
+  const auto match = [&](auto place_of) {
+    for (size_t table = 0; table < tables.size(); ++table) {
+      const auto place = placed[table] ? SIZE_MAX : static_cast<size_t>(place_of(table));
+      if (place >= ordered.size() || ordered[place] != nullptr) continue;
+      ordered[place] = &tables[table];
+      placed[table] = true;
+    }
+  };
+  match([&](size_t table) {
+    return std::ranges::find(previous.matrices(), tables[table].name(), &pb::MatrixSpec::name) -
+           previous.matrices().begin();
+  });
+  // A table with a new name is known by its columns. libsvm has none, which leaves the order.
+  const auto known = MatrixOfEachColumn(previous);
+  match([&](size_t table) {
+    for (const std::string& column : options.matrix_tables[table].columns) {
+      const auto found = known.find(column);
+      if (found != known.end()) return found->second;
+    }
+    return job.input().columns().empty() ? static_cast<int>(table) : inherited;
+  });
+  job.clear_matrices();
+  for (int i = 0; i < inherited; ++i) {
+    pb::MatrixSpec& matrix = *job.add_matrices() = ordered[i] != nullptr ? *ordered[i] : prototype;
+    if (ordered[i] == nullptr) matrix.set_name(previous.matrices(i).name());
+  }
+  for (size_t table = 0; table < tables.size(); ++table) {
+    if (!placed[table]) *job.add_matrices() = tables[table];
+  }
+}
+
+void NoteMatricesOfAbsent(const pb::JobSpec& previous, pb::InputSpec& input) {
+  auto known = MatrixOfEachColumn(previous);
+  for (pb::AbsentColumn& column : *input.mutable_absent()) column.set_matrix(known[column.name()]);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,92 @@
+#include "learn/models/lr/kind.h"
+
+#include <cmath>
+
+#include "data/input/plan/sampler.h"
+#include "data/input/read/level_sample.h"
+#include "learn/models/column_averages.h"
+#include "learn/models/feature_matrices.h"
+#include "learn/models/lr/logistic.h"
+#include "learn/models/lr/thinning.h"
+#include "learn/models/table_sizing.h"
+#include "learn/models/value_scales.h"
+
+namespace nightjar {
+namespace {
+
+absl::Status ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
+  if (request.previous != nullptr) {
+    ExtendValueScales(request.input.sample, request.previous->input(), input);
+  } else if (HasUnitsOfTheirOwn(request.input.sample)) {
+    const Sampling larger{.bytes = 1 << 20, .max_seek_bytes = 32 << 20};
+    NJ_ASSIGN_OR_RETURN(const std::vector<Rows> more, ReadPlaces(request.input, larger));
+    ChooseValueScales(JoinRows(more), input);
+  } else {
+    ChooseValueScales(request.input.sample, input);
+  }
+  return absl::OkStatus();
+}
+
+// From a bias of 0, the weight of each hour in turn would take a part of the way, and rows without
+// a known hour would lack it. Gives 0 if the sample has only one label.
+float InitialBias(const Rows& sample) {
+  double clicks = 0;
+  double others = 0;
+  for (size_t row = 0; row < sample.size(); ++row) {
+    const double weight = sample.weights.empty() ? 1 : sample.weights[row];
+    clicks += weight * sample.labels[row];
+    others += weight * (1 - sample.labels[row]);
+  }
+  return clicks > 0 && others > 0 ? static_cast<float>(std::log(clicks / others)) : 0;
+}
+
+// A night's mean weight varies, and a user may mean one night to count for less than another. But
+// rows that weigh a small fraction of the earlier ones would teach nothing, so that is a new unit.
+float UnitOfSeries(const ModelRequest& request) {
+  constexpr float kNewUnit = 16;
+  const float unit = WeightUnit(request.input.sample);
+  if (request.previous == nullptr) return unit;
+  const float before = request.previous->series().weight_unit();
+  if (WeightOfClicks(request.input.sample) == 0) return before;  // It cannot show a click's weight.
+  return unit < before * kNewUnit && before < unit * kNewUnit ? before : unit;
+}
+
+class Logistic : public ModelKind {
+ public:
+  ModelTraits traits() const override {
+    return {.score = ScoreType::kLogOdds, .hashes_features = true};
+  }
+
+  absl::Status CheckFormat(pb::InputSpec::Format format) const override {
+    if (format != pb::InputSpec::RATINGS) return absl::OkStatus();
+    return absl::InvalidArgumentError("--model lr predicts clicks: use --model mf for ratings");
+  }
+
+  absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    if (job.input().format() == pb::InputSpec::LIBSVM) {
+      NJ_RETURN_IF_ERROR(ScaleValues(request, *job.mutable_input()));
+    }
+    *job.mutable_level_sample() = PlanLevelSample(
+        request.input.sample, request.input.estimated_rows, job.epochs(), job.servers());
+    if (request.previous == nullptr) job.set_initial_bias(InitialBias(request.input.sample));
+    job.mutable_series()->set_weight_unit(UnitOfSeries(request));
+    job.set_least_push(LeastPush(request, job));
+    NJ_RETURN_IF_ERROR(AddFeatureMatrices(request, AdaGradMatrix(request, job.input()),
+                                          DefaultWeights(request, job.replicas()), job));
+    InheritAverages(request.previous, job);
+    return absl::OkStatus();
+  }
+
+  std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
+    return std::make_unique<LogisticBatch>(job);
+  }
+};
+
+}  // namespace
+
+const ModelKind& LogisticKind() {
+  static const Logistic kind;
+  return kind;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,80 @@
+#include "learn/models/lr/leave_one_out.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/numbers.h"
+#include "learn/models/lr/weight_replay.h"
+
+namespace nightjar {
+namespace {
+
+void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
+                 std::span<const LearntWeight> weights, const Rows& sample,
+                 std::span<float> margins) {
+  const std::vector<Adagrad> rules(job.matrices().begin(), job.matrices().end());
+  const WeightReplay replay(sample);
+  std::vector<float> own(sample.residuals.size() / sample.size());  // By epoch.
+  std::vector<float> sums(weights.size());
+  design.MultiplyTransposed(std::vector<float>(margins.size(), 1), sums);
+  const auto other_rows = static_cast<float>(std::max<size_t>(margins.size(), 2) - 1);
+  design.VisitEntries([&](size_t row, size_t place, float x) {
+    const LearntWeight& weight = weights[place];
+    const Adagrad& rule = rules[weight.matrix];
+    // Centring gave the opposite of the residual to the other rows, and some have this feature.
+    const float net = x - (sums[place] - x) / other_rows;
+    if (x == 0 || std::abs(net) < 1e-6F) return;
+    for (size_t epoch = 0; epoch < own.size(); ++epoch) {
+      // As it was pushed. Beside a heavy row, the rounding is more than all that the others add.
+      own[epoch] =
+          net / x * FromBfloat16(ToBfloat16(x * sample.residuals[row * own.size() + epoch]));
+    }
+    const float without = replay.Without(rule, weight.value, weight.squares, own, net * net);
+    margins[row] += (without - weight.value) * x;
+  });
+}
+
+// A row's margin went from `untrained` in its first epoch to `trained` after its last. Each step
+// shifted its margins until its residuals summed to 0, and so does this.
+void EstimateResiduals(uint32_t epochs, std::span<const float> untrained,
+                       std::span<const float> trained, Rows& sample) {
+  constexpr int kNewtonSteps = 4;
+  sample.residuals.resize(sample.size() * epochs);
+  for (uint32_t epoch = 0; epoch < epochs; ++epoch) {
+    // AdaGrad's equal gradients move a weight by the root of their number.
+    const float way = std::sqrt(static_cast<float>(epoch) / static_cast<float>(epochs));
+    float shift = 0;
+    for (int step = 0; step < kNewtonSteps; ++step) {
+      float gradient = 0;
+      float curvature = 1e-9F;
+      for (size_t row = 0; row < sample.size(); ++row) {
+        const float predicted =
+            1 / (1 + std::exp(-std::lerp(untrained[row], trained[row], way) - shift));
+        const float error = sample.weights[row] * (predicted - sample.labels[row]);
+        sample.residuals[row * epochs + epoch] = error * sample.chances[row];
+        gradient += error;
+        curvature += sample.weights[row] * predicted * (1 - predicted);
+      }
+      shift -= std::clamp(gradient / curvature, -1.0F, 1.0F);
+    }
+  }
+}
+
+}  // namespace
+
+void LeaveOneOut(const pb::JobSpec& job, const DesignMatrix& design,
+                 std::span<const LearntWeight> weights, const Rows& sample,
+                 std::span<float> margins) {
+  if (!sample.residuals.empty()) return TakeOutRows(job, design, weights, sample, margins);
+  // The residuals follow from the margins that are sought, and a few rounds settle both.
+  constexpr int kRounds = 4;
+  const std::vector<float> trained(margins.begin(), margins.end());
+  Rows estimated = sample;
+  for (int round = 0; round < kRounds; ++round) {
+    EstimateResiduals(std::max(job.epochs(), 1U), margins, trained, estimated);
+    std::ranges::copy(trained, margins.begin());
+    TakeOutRows(job, design, weights, estimated, margins);
+  }
+}
+
+}  // namespace nightjar

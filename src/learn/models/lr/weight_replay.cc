@@ -1,0 +1,125 @@
+#include "learn/models/lr/weight_replay.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <utility>
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kSquareBins = 1024;  // Four for each power of two.
+
+size_t BinOf(float squares) { return (std::bit_cast<uint32_t>(squares) >> 21) % kSquareBins; }
+
+// A weight in the course of the night, as own + pulled * P, where P is the other rows' unknown
+// pull.
+struct Course {
+  // Many small steps, in which `stiffness` wears away whatever the weight has.
+  void Follow(float pull, float stiffness, float step) {
+    const float wear = stiffness * step;
+    const float left = 1 / (1 + wear + wear * wear / 2);  // About e^-wear.
+    own *= left;
+    pulled = (pulled + pull * step * (1 + wear / 2)) * left;
+  }
+
+  float own = 0;
+  float pulled = 0;
+};
+
+}  // namespace
+
+WeightReplay::WeightReplay(const Rows& sample)
+    : epochs_(sample.residuals.size() / sample.size()),
+      lighter_(kSquareBins),
+      curvatures_(kSquareBins * epochs_),
+      shares_(epochs_) {
+  for (size_t row = 0; row < sample.size(); ++row) {
+    const auto residuals = std::span(sample.residuals).subspan(row * epochs_, epochs_);
+    const float stands_for = 1 / sample.chances[row];
+    const float weight = sample.weights[row] * sample.chances[row];
+    const size_t bin = BinOf(SumOfSquares(residuals));
+    lighter_[bin].rows += stands_for;
+    lighter_[bin].squares += stands_for * SumOfSquares(residuals);
+    for (size_t epoch = 0; epoch < epochs_; ++epoch) {
+      const float predicted = std::clamp(sample.labels[row] + residuals[epoch] / weight, 0.F, 1.F);
+      curvatures_[bin * epochs_ + epoch] += sample.weights[row] * predicted * (1 - predicted);
+      shares_[epoch] += stands_for * residuals[epoch] * residuals[epoch];
+    }
+  }
+  for (size_t bin = 1; bin < kSquareBins; ++bin) {
+    lighter_[bin].rows += lighter_[bin - 1].rows;
+    lighter_[bin].squares += lighter_[bin - 1].squares;
+  }
+  for (size_t i = epochs_; i < curvatures_.size(); ++i) curvatures_[i] += curvatures_[i - epochs_];
+  for (size_t i = 0; i < curvatures_.size(); ++i) {
+    curvatures_[i] /= std::max(lighter_[i / epochs_].rows, 1.0F);
+  }
+  const float all = lighter_.back().squares;
+  for (float& share : shares_) share = all > 0 ? share / all : 1;
+}
+
+WeightReplay WeightReplay::OfFactors(const Rows& sample, std::span<const float> squares) {
+  // Other rows wear a factor's change away, but also pass it on to their other factors, which
+  // return it. This share is measured, not derived.
+  constexpr float kNetWear = 0.6F;
+  WeightReplay replay(sample);
+  const float all = std::reduce(squares.begin(), squares.end());
+  for (size_t epoch = 0; epoch < replay.epochs_ && all > 0; ++epoch) {
+    const float share = squares[epoch] / all;
+    const float growth = share / std::max(std::exchange(replay.shares_[epoch], share), 1e-9F);
+    for (size_t bin = 0; bin < kSquareBins; ++bin) {
+      replay.curvatures_[bin * replay.epochs_ + epoch] *= kNetWear * growth;
+    }
+  }
+  return replay;
+}
+
+// How many rows it takes to sum to `squares`. None of them can have more than that.
+float WeightReplay::RowsBehind(float squares) const {
+  const Totals& lighter = lighter_[BinOf(squares)];
+  const float rows = lighter_.back().rows;
+  const float capped = lighter.squares + (rows - lighter.rows) * squares;
+  return capped > 0 ? squares / capped * rows : 0;
+}
+
+float WeightReplay::Without(const Adagrad& rule, float value, float squares,
+                            std::span<const float> gradients, float scale) const {
+  float rest = squares - SumOfSquares(gradients);
+  if (rest < 1e-5F * squares) rest = 0;
+  const float rows = RowsBehind(rest / scale);
+  const float* curvatures = &curvatures_[BinOf(rest / scale) * epochs_];
+  Course with;
+  Course without;
+  float own_squares = 0;
+  float other_squares = 0;
+  const auto follow_others = [&](size_t epoch) {
+    other_squares += rest * shares_[epoch] / 2;
+    const float pull = std::sqrt(shares_[epoch]);
+    const auto follow = [&](Course& course, float step) {
+      float stiffness = scale * curvatures[epoch];
+      if (rule.l2() > 0) stiffness += rule.l2() / (1 - rule.l2() * step / 2);  // It acts in leaps.
+      course.Follow(pull, rows / 2 * stiffness, step);
+    };
+    follow(without, rule.StepSize(other_squares));
+    if (own_squares > 0) return follow(with, rule.StepSize(other_squares + own_squares));
+    with = without;
+  };
+  for (size_t epoch = 0; epoch < epochs_; ++epoch) {
+    follow_others(epoch);
+    const float own = gradients[epoch];
+    float so_far = other_squares + own_squares;
+    rule.shrinks() ? rule.FoldOne<true>(own, with.own, so_far)
+                   : rule.FoldOne<false>(own, with.own, so_far);
+    own_squares += own * own;
+    if (rule.l2() > 0) with.pulled *= 1 - rule.l2() * rule.StepSize(so_far);
+    follow_others(epoch);
+  }
+  if (!(with.pulled > 0)) return value;
+  if (!rule.shrinks()) return (value - with.own) / with.pulled * without.pulled;
+  const float shrinkage = value == 0 ? 0 : std::copysign(rule.l1() * rule.StepSize(squares), value);
+  const float left = (value + shrinkage - with.own) / with.pulled * without.pulled;
+  return left - Saturate(left, rule.l1() * rule.StepSize(rest));
+}
+
+}  // namespace nightjar

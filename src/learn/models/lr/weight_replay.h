@@ -1,0 +1,47 @@
+// Finds what a weight would be had one row of a level sample not been trained: journal/level.md.
+#pragma once
+
+#include <numeric>
+#include <span>
+#include <vector>
+
+#include "core/table/arithmetic.h"
+#include "nightjar/rows.h"
+
+namespace nightjar {
+
+inline float SumOfSquares(std::span<const float> terms) {
+  return std::inner_product(terms.begin(), terms.end(), terms.begin(), 0.0F);
+}
+
+// Replays AdaGrad for one weight, with the row in the middle of each epoch and the other rows
+// spread evenly. It finds the pull with which those end at the weight's real value, and then where
+// that pull alone would have ended. The sample says what the other rows are like.
+class WeightReplay {
+ public:
+  // `sample` has at least one row, with residuals.
+  explicit WeightReplay(const Rows& sample);
+  // For factors, whose gradients grow with the factors. `squares` sums them for each epoch.
+  static WeightReplay OfFactors(const Rows& sample, std::span<const float> squares);
+
+  // The weight has `value` and `squares`, and got `gradients` from the row, one in each epoch.
+  // `scale` is the usual square of a gradient over its row's residual.
+  float Without(const Adagrad& rule, float value, float squares, std::span<const float> gradients,
+                float scale) const;
+
+ private:
+  struct Totals {
+    float rows = 0;
+    float squares = 0;
+  };
+
+  float RowsBehind(float squares) const;
+
+  size_t epochs_;
+  // The night's rows are binned by their squared residuals.
+  std::vector<Totals> lighter_;    // Of a bin and those below.
+  std::vector<float> curvatures_;  // [bin][epoch]: the mean over the same rows.
+  std::vector<float> shares_;      // Each epoch's, of all squared residuals.
+};
+
+}  // namespace nightjar

@@ -1,0 +1,150 @@
+#include "learn/models/mf/factorization.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "registry/model_io/features.h"
+
+namespace nightjar {
+namespace {
+
+// A high rate lets every factor grow out of its noise in time, but leaves the rows jittering. So
+// gradients fade through the job's second half, which AdaGrad is too slow to make up for. They keep
+// a tenth, since the job's size is an estimate.
+float Cooling(const pb::JobSpec& job, uint64_t job_rows) {
+  if (job.cooled_at_rows() == 0) return 1;
+  const float done = static_cast<float>(job_rows) / static_cast<float>(job.cooled_at_rows());
+  return std::clamp(2 * (1 - done), 0.1F, 1.0F);
+}
+
+// Every pass over a warm start's ratings pulls the rows away from the earlier ones, which are not
+// there to pull back. So gradients shrink with tonight's share of all ratings. They keep enough for
+// new users and items. The constants are fitted: see journal/nights-of-ratings.md.
+float Restraint(const pb::JobSpec& job) {
+  if (job.series().rows() == 0 || job.cooled_at_rows() == 0) return 1;
+  const float earlier = static_cast<float>(job.series().rows()) * static_cast<float>(job.epochs());
+  const float share = 1 / (1 + earlier / static_cast<float>(job.cooled_at_rows()));
+  return std::max({share * share, 0.65F * std::sqrt(share), 0.15F});
+}
+
+// A factor that has yet to grow out of its noise has nothing to forget, and under the restraint
+// small nights would never grow it. Returns how many times more gradient each of a row's values
+// gets for that, or nothing if none does. The constants are fitted, like those of the restraint.
+std::vector<float> YoungFactorGains(const pb::JobSpec& job, float restraint,
+                                    std::span<const uint32_t> ids, size_t width,
+                                    std::span<const float> values) {
+  constexpr float kRestraintOfNoise = 0.5F;
+  constexpr size_t kSampledRatings = 1024;
+  // A mean square, which has the penalty's unit. A high rank spreads the same tastes more thinly.
+  constexpr float kFittedRank = 8;
+  const float thinning = std::min(1.0F, kFittedRank / static_cast<float>(width - 1));
+  const float grown = 1.2F * job.factor_l2() * thinning;
+  if (restraint >= kRestraintOfNoise || grown <= 0 || ids.empty()) return {};
+  std::vector<float> squares(width);
+  float sampled = 0;
+  for (size_t at = 0; at < ids.size(); at += ids.size() / kSampledRatings + 1) {
+    const std::span row = values.subspan(ids[at] * width, width);
+    for (size_t i = 1; i < width; ++i) squares[i] += row[i] * row[i];
+    ++sampled;
+  }
+  std::vector<float> gains(width, 1);
+  for (size_t i = 1; i < width; ++i) {
+    const float youth = 1 - squares[i] / sampled / grown;
+    if (youth > 0) gains[i] += youth * (kRestraintOfNoise / restraint - 1);
+  }
+  return std::ranges::max(gains) > 1 ? gains : std::vector<float>();
+}
+
+void ScaleRows(std::span<const float> gains, std::span<float> rows) {
+  if (gains.empty()) return;
+  for (size_t first = 0; first < rows.size(); first += gains.size()) {
+    for (size_t i = 0; i < gains.size(); ++i) rows[first + i] *= gains[i];
+  }
+}
+
+// A change in the level of ratings is no noise, and only the biases can follow it. So the part of
+// their gradients that all of a step's ratings have in common is freed from the restraint.
+void FreeCommonError(float restraint, std::span<const uint32_t> ids, std::span<const float> weights,
+                     size_t width, std::span<float> gradients) {
+  if (restraint == 1) return;
+  const double weight = std::reduce(weights.begin(), weights.end(), 0.0);
+  if (weight == 0) return;
+  double sum = 0;
+  for (size_t bias = 0; bias < gradients.size(); bias += width) sum += gradients[bias];
+  const double withheld = sum * (1 / restraint - 1) / weight;
+  for (size_t rating = 0; rating < ids.size(); ++rating) {
+    gradients[ids[rating] * width] += static_cast<float>(withheld * weights[rating]);
+  }
+}
+
+}  // namespace
+
+FactorizationBatch::FactorizationBatch(const pb::JobSpec& job)
+    : job_(job),
+      width_(job.matrices(kUserMatrix).width()),
+      sides_{Side{FactorRows(width_)}, Side{FactorRows(width_)}},
+      mean_row_(width_) {}
+
+void FactorizationBatch::Clear() {
+  targets_.Clear();
+  for (Side& side : sides_) side.features.clear();
+}
+
+void FactorizationBatch::Add(const Rows& rows) {
+  targets_.Add(rows);
+  for (const MatrixId matrix : {kUserMatrix, kItemMatrix}) {
+    std::vector<Feature>& features = sides_[matrix].features;
+    features.insert(features.end(), rows.columns[matrix].begin(), rows.columns[matrix].end());
+  }
+}
+
+std::vector<KeyedValues> FactorizationBatch::Seal() {
+  std::vector<KeyedValues> parts;
+  for (const MatrixId matrix : {kUserMatrix, kItemMatrix}) {
+    Side& side = sides_[matrix];
+    side.ids.resize(side.features.size());
+    side.distinct.Clear();
+    side.distinct.Add(side.features, side.ids.data());
+    const uint64_t rows = job_.matrices(static_cast<int>(matrix)).rows();
+    side.keys.resize(side.distinct.hashes().size());
+    std::ranges::transform(side.distinct.hashes(), side.keys.begin(),
+                           [rows](Feature feature) { return KeyOfFeature(feature, rows); });
+    side.values.resize(side.keys.size() * width_);
+    parts.push_back({matrix, Precision::kBfloat16, side.keys, std::span(side.values)});
+  }
+  parts.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(mean_row_)});
+  return parts;
+}
+
+std::span<const float> FactorizationBatch::Score() {
+  scores_.resize(targets_.size());
+  for (size_t i = 0; i < scores_.size(); ++i) {
+    scores_[i] = PredictRating(job_, mean_row_[0], RowOf(sides_[kUserMatrix], i),
+                               RowOf(sides_[kItemMatrix], i));
+  }
+  return scores_;
+}
+
+// The mean is not learnt: the job's first step sets it, unless a warm start has, and the biases
+// make up for its error. Centring each step would hide a user's bias in input that is sorted by
+// user.
+double FactorizationBatch::Learn(const StepContext& step) {
+  const bool mean_unset = mean_row_[0] == 0;
+  for (Side& side : sides_) side.rows.Load(side.values);
+  const auto view = [](Side& side) { return FactorSide{side.ids.data(), side.rows}; };
+  const double loss = AddFactorGradients(view(sides_[kUserMatrix]), view(sides_[kItemMatrix]),
+                                         mean_unset ? job_.mean_rating() : mean_row_[0],
+                                         job_.factor_l2(), targets_);
+  const float restraint = Restraint(job_);
+  for (Side& side : sides_) {
+    const std::vector gains = YoungFactorGains(job_, restraint, side.ids, width_, side.values);
+    side.rows.StoreGradients(restraint * Cooling(job_, step.job_rows), side.values);
+    ScaleRows(gains, side.values);
+    FreeCommonError(restraint, side.ids, targets_.weights, width_, side.values);
+  }
+  std::ranges::fill(mean_row_, 0);
+  if (mean_unset && step.task == 0 && step.number == 0) mean_row_[0] = job_.mean_rating();
+  return loss;
+}
+
+}  // namespace nightjar

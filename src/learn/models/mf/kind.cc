@@ -1,0 +1,125 @@
+#include "learn/models/mf/kind.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "data/input/plan/sampler.h"
+#include "learn/models/mf/factorization.h"
+#include "registry/model_io/features.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kDefaultMfRank = 8;
+constexpr float kBetaOfDeviation = 4;
+
+// The survey samples only the start of an archive, which has the lowest ratings if they are sorted.
+absl::StatusOr<std::vector<float>> TypicalRatings(const InputSurvey& input) {
+  if (!input.sorted_by_label) return input.sample.labels;
+  const Sampling deep{.max_seek_bytes = kMaxCutArchiveBytes};
+  NJ_ASSIGN_OR_RETURN(const std::vector<Rows> places, ReadPlaces(input, deep));
+  return JoinRows(places).labels;
+}
+
+// Sets the job's mean rating and range of ratings, and returns their deviation.
+float DescribeRatings(std::span<const float> ratings, pb::JobSpec& job) {
+  if (ratings.empty()) return 1;
+  const auto count = static_cast<double>(ratings.size());
+  const double mean = std::reduce(ratings.begin(), ratings.end(), 0.0) / count;
+  double squares = 0;
+  for (const float rating : ratings) squares += (rating - mean) * (rating - mean);
+  job.set_mean_rating(static_cast<float>(mean));
+  job.set_lowest_rating(std::ranges::min(ratings));
+  job.set_highest_rating(std::ranges::max(ratings));
+  return squares > 0 ? static_cast<float>(std::sqrt(squares / count)) : 1;
+}
+
+std::optional<uint32_t> RankOfMf(const pb::JobSpec* job) {
+  if (job == nullptr || job->model() != pb::JobSpec::MF) return std::nullopt;
+  return job->matrices(kUserMatrix).width() - 1;
+}
+
+// The constants suit ratings that deviate by 1. Factors scale as the root of the ratings.
+absl::Status AddFactors(const ModelRequest& request, pb::JobSpec& job) {
+  const ModelChoices& options = request.options;
+  const InputSurvey& input = request.input;
+  if (options.weights || options.matrices.value_or(2) != 2 || !options.matrix_tables.empty()) {
+    return absl::InvalidArgumentError(
+        "--model mf has two matrices, which grow with the input: give only --rank");
+  }
+  NJ_ASSIGN_OR_RETURN(const uint32_t rank,
+                      ChooseRank(request, RankOfMf(request.previous), kDefaultMfRank));
+  const bool warm = RankOfMf(request.previous).has_value();
+  NJ_ASSIGN_OR_RETURN(const std::vector<float> ratings, TypicalRatings(input));
+  const float deviation = DescribeRatings(ratings, job);
+  const float scale =
+      warm ? request.previous->matrices(kUserMatrix).beta() / kBetaOfDeviation : deviation;
+  job.mutable_series()->set_default_l2(!options.l2 &&
+                                       (!warm || request.previous->series().default_l2()));
+  // A small input has few ratings for each user and item, and overfits sooner.
+  const float l2 =
+      25 / std::sqrt(static_cast<float>(job.series().rows() + input.estimated_rows + 1));
+  job.set_factor_l2(options.l2.value_or(scale * std::clamp(l2, 0.008F, 0.1F)));
+  for (const MatrixId id : {kUserMatrix, kItemMatrix}) {
+    pb::MatrixSpec& matrix = *job.add_matrices();
+    matrix.set_name(id == kUserMatrix ? "users" : "items");
+    matrix.add_columns(id);
+    matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
+    matrix.set_width(1 + rank);
+    matrix.set_bias_values(1);
+    matrix.set_learning_rate(options.learning_rate.value_or(0.4F * std::sqrt(scale)));
+    matrix.set_beta(kBetaOfDeviation * scale);
+    // Near 1 the biases' unit and the factors' hardly differ, and one rule for both is faster.
+    if (scale < 0.5F || scale > 2) matrix.set_bias_unit(scale);
+    matrix.set_init_scale(0.01F * std::sqrt(scale));
+    matrix.set_l1(options.l1.value_or(0));
+  }
+  return absl::OkStatus();
+}
+
+class Factorization : public ModelKind {
+ public:
+  // Factors grow out of noise, and with too few round trips one of them sometimes fails to.
+  ModelTraits traits() const override {
+    return {
+        .score = ScoreType::kRating, .takes_rank = true, .round_trips = 160, .lockstep_steps = 100};
+  }
+
+  absl::Status CheckFormat(pb::InputSpec::Format format) const override {
+    if (format == pb::InputSpec::RATINGS) return absl::OkStatus();
+    return absl::InvalidArgumentError("--model mf needs --format ratings");
+  }
+
+  absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    NJ_RETURN_IF_ERROR(AddFactors(request, job));
+    job.mutable_matrices(kBiasMatrix)->set_summed_rows(1);
+    job.set_cooled_at_rows(request.input.estimated_rows * job.epochs());
+    if (const pb::JobSpec* previous = request.previous) {
+      job.set_lowest_rating(std::min(job.lowest_rating(), previous->lowest_rating()));
+      job.set_highest_rating(std::max(job.highest_rating(), previous->highest_rating()));
+    }
+    return absl::OkStatus();
+  }
+
+  // Factors need several passes to settle, and fewer where most ratings have been learnt before.
+  uint32_t DefaultEpochs(uint64_t rows, uint64_t earlier_rows) const override {
+    const uint64_t most = 2 * earlier_rows > rows ? 5 : 10;
+    return static_cast<uint32_t>(
+        std::clamp<uint64_t>(4'000'000 / (earlier_rows + rows + 1), 3, most));
+  }
+
+  bool Accepts(const pb::JobSpec& job) const override { return IsFactorization(job); }
+
+  std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
+    return std::make_unique<FactorizationBatch>(job);
+  }
+};
+
+}  // namespace
+
+const ModelKind& FactorizationKind() {
+  static const Factorization kind;
+  return kind;
+}
+
+}  // namespace nightjar

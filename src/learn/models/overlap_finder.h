@@ -1,0 +1,46 @@
+// Two averages in one row would count twice how their columns go together. See pb::Overlap.
+#pragma once
+
+#include <vector>
+
+#include "learn/models/column_averages.h"
+
+namespace nightjar {
+
+// Finds the rows in which both columns of an overlap have unseen values.
+class OverlapFinder {
+ public:
+  explicit OverlapFinder(const pb::ColumnAverages& averages);
+
+  // To be called for every column, with the same rows. `weights` are their stored ones.
+  void Note(uint32_t column, const ColumnAverage& average, std::span<const Feature> features,
+            const float* weights);
+
+  // Calls `visit(row, overlap)`.
+  void Visit(auto visit) const {
+    for (const pb::Overlap* overlap : overlaps_) {
+      const Column& first = columns_[overlap->first()];
+      const Column& second = columns_[overlap->second()];
+      if (!first.has_unseen || !second.has_unseen) continue;
+      for (size_t row = 0; row < first.unseen.size(); ++row) {
+        if ((first.unseen[row] & second.unseen[row]) != 0) visit(row, *overlap);
+      }
+    }
+  }
+
+  void Subtract(std::span<float> margins) const {
+    Visit([&](size_t row, const pb::Overlap& overlap) { margins[row] -= overlap.weight(); });
+  }
+
+ private:
+  struct Column {
+    bool overlaps = false;
+    bool has_unseen = false;
+    std::vector<uint8_t> unseen;  // By row.
+  };
+
+  std::vector<const pb::Overlap*> overlaps_;  // They lie in the constructor's argument.
+  std::vector<Column> columns_;
+};
+
+}  // namespace nightjar

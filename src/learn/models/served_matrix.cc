@@ -1,0 +1,105 @@
+#include "learn/models/served_matrix.h"
+
+#include "core/table/arithmetic.h"
+
+namespace nightjar {
+
+namespace {
+
+constexpr size_t kAhead = 64;
+
+}  // namespace
+
+ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, Layout layout)
+    : layout_(layout),
+      rows_(spec.rows()),
+      row_bytes_(RowBytes(spec)),
+      zeros_(row_bytes_),
+      array_(layout == Layout::kArray ? rows_ * row_bytes_ : 0),
+      index_(row_bytes_) {}
+
+void ServedMatrix::Add(const RowBatch& rows, ShardId shard, uint32_t shards) {
+  std::vector<Key> keys(rows.keys.begin(), rows.keys.end());
+  if (rows_ > 0) {
+    for (Key& key : keys) key = key * shards + shard;
+  }
+  if (layout_ == Layout::kThin) {
+    const std::span<const float> values = AsSpan<float>(rows.values);
+    Waiting more{std::move(keys), {values.begin(), values.end()}};
+    const std::lock_guard lock(*adding_);
+    waiting_.push_back(std::move(more));
+    return;
+  }
+  std::unique_lock lock(*adding_, std::defer_lock);
+  if (layout_ == Layout::kIndexed) lock.lock();
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (i + kAhead < keys.size()) Prefetch({&keys[i + kAhead], 1});
+    char* row = layout_ == Layout::kArray ? array_.data() + keys[i] * row_bytes_
+                                          : index_.RowAt(index_.FindOrAdd(keys[i]));
+    std::memcpy(row, rows.values.data() + i * row_bytes_, row_bytes_);
+  }
+}
+
+void ServedMatrix::Seal() {
+  if (layout_ != Layout::kThin) return;
+  std::erase_if(waiting_, [](const Waiting& some) { return some.keys.empty(); });
+  // The shards' blocks then fill each stretch of the array while it is in cache.
+  std::ranges::sort(waiting_, {}, [](const Waiting& some) { return some.keys[0]; });
+  size_t count = 0;
+  for (const Waiting& some : waiting_) count += some.keys.size();
+  if (!thin_.emplace(rows_, count).has_memory()) return;
+  for (Waiting& some : waiting_) {
+    const auto [keys, values] = std::move(some);
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (i + kAhead < keys.size()) thin_->Prefetch(keys[i + kAhead]);
+      thin_->Set(keys[i], values[i]);
+    }
+  }
+  waiting_.clear();
+}
+
+ByteView ServedMatrix::Row(Key key) const {
+  const float* row = zeros_.data<float>();
+  if (rows_ == 0 || key < rows_) Find({&key, 1}, &row);
+  return {reinterpret_cast<const char*>(row), row_bytes_};
+}
+
+void ServedMatrix::Find(std::span<const Key> keys, const float** found) const {
+  if (layout_ == Layout::kArray) {
+    const float* const array = array_.data<float>();
+    const size_t floats = width();
+    for (const Key key : keys) *found++ = array + key * floats;
+  } else if (thin_) {
+    for (const Key key : keys) *found++ = thin_->Find(key);
+  } else {
+    FindIndexed(keys, found);
+  }
+}
+
+void ServedMatrix::FindIndexed(std::span<const Key> keys, const float** found) const {
+  KeyIndex::Search search;  // NOLINT(*-member-init)
+  for (; !keys.empty(); keys = keys.subspan(search.count)) {
+    search.count = std::min(keys.size(), KeyIndex::Search::kMostKeys);
+    std::copy_n(keys.data(), search.count, search.keys);
+    KeyIndex::Hash(search);
+    index_.Guess(search, row_bytes_, search);
+    index_.Find(search);
+    for (size_t i = 0; i < search.count; ++i) {
+      const char* const choices[] = {index_.RowAt(search.places[i]), zeros_.data()};
+      *found++ = reinterpret_cast<const float*>(choices[search.absent >> i & 1]);
+    }
+  }
+}
+
+void ServedMatrix::ForEachRow(const std::function<void(Key, ByteView)>& visit) const {
+  std::vector<Key> keys;
+  for (size_t place = 0; place < index_.size(); ++place) keys.push_back(index_.KeyAt(place));
+  std::ranges::sort(keys);
+  const bool indexed = layout_ == Layout::kIndexed;
+  for (size_t i = 0; i < (indexed ? keys.size() : rows_); ++i) {
+    const Key key = indexed ? keys[i] : i;
+    if (const ByteView row = Row(key); !AllZero(row)) visit(key, row);
+  }
+}
+
+}  // namespace nightjar

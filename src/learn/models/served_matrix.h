@@ -1,0 +1,103 @@
+// One whole matrix of a loaded model.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "core/table/key_index.h"
+#include "core/table/weights.h"
+#include "core/table/zeroed_memory.h"
+#include "learn/models/thin_array.h"
+#include "registry/model_io/features.h"
+
+namespace nightjar {
+
+// Use: Add, Seal, and then read from any number of threads.
+class ServedMatrix {
+ public:
+  enum class Layout {
+    kArray,    // Of all rows of a dense matrix. In the others, only stored rows take room.
+    kThin,     // For a dense matrix of hashed weights.
+    kIndexed,  // For any matrix.
+  };
+
+  ServedMatrix(const pb::MatrixSpec& spec, Layout layout);
+
+  uint64_t rows() const { return rows_; }  // As in MatrixSpec.
+  size_t width() const { return row_bytes_ / sizeof(float); }
+  bool has_memory() const { return array_.data() != nullptr && (!thin_ || thin_->has_memory()); }
+
+  // Several threads may add rows at once, if they add different shards.
+  void Add(const RowBatch& rows, ShardId shard, uint32_t shards);
+  void Seal();
+
+  // Zeros for an absent key.
+  ByteView Row(Key key) const;
+  std::span<const float> Values(Key key) const { return AsSpan<float>(Row(key)); }
+
+  // Values for many keys, in two steps whose cache misses overlap. In a dense matrix the keys must
+  // be below rows().
+  void Prefetch(std::span<const Key> keys) const {
+    if (layout_ == Layout::kArray) {
+      for (const Key key : keys) PrefetchFar(array_.data() + key * row_bytes_);
+    } else if (thin_) {
+      for (const Key key : keys) thin_->Prefetch(key);
+    } else {
+      for (const Key key : keys) index_.Prefetch(key);
+    }
+  }
+  void Find(std::span<const Key> keys, const float** found) const;
+
+  // Prefetch for features, whose keys it writes.
+  void Request(std::span<const Feature> features, Key* keys) const {
+    const auto each = [features, keys, rows = rows_](auto prefetch) {
+      for (size_t i = 0; i < features.size(); ++i)
+        prefetch(keys[i] = KeyOfFeature(features[i], rows));
+    };
+    if (layout_ == Layout::kArray) {
+      each([array = array_.data(), bytes = row_bytes_](Key key) {
+        PrefetchFar(array + key * bytes);
+      });
+    } else if (thin_) {
+      each([&](Key key) { thin_->Prefetch(key); });
+    } else {
+      each([&](Key key) { index_.Prefetch(key); });
+    }
+  }
+  // In place of Find: copies each row's first value.
+  void GetWeights(std::span<const Key> keys, float* weights) const {
+    if (layout_ == Layout::kArray) {
+      for (const Key key : keys) *weights++ = array_.data<float>()[key * width()];
+    } else if (thin_) {
+      for (const Key key : keys) *weights++ = *thin_->Find(key);
+    } else {
+      for (const Key key : keys) *weights++ = Values(key)[0];
+    }
+  }
+
+  // Visits the rows that are not all zero, by ascending key.
+  void ForEachRow(const std::function<void(Key, ByteView)>& visit) const;
+
+ private:
+  // Thin weights wait here until their number is known.
+  struct Waiting {
+    std::vector<Key> keys;
+    std::vector<float> values;
+  };
+
+  void FindIndexed(std::span<const Key> keys, const float** found) const;
+
+  Layout layout_;
+  uint64_t rows_;
+  size_t row_bytes_;
+  ZeroedMemory zeros_;
+  ZeroedMemory array_;
+  std::optional<ThinArray> thin_;
+  KeyIndex index_;
+  std::vector<Waiting> waiting_;
+  std::unique_ptr<std::mutex> adding_ = std::make_unique<std::mutex>();
+};
+
+}  // namespace nightjar

@@ -1,0 +1,57 @@
+#include "learn/train/pacer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace nightjar {
+namespace {
+// Leaves most of the promised 30 s for a sudden slowdown, with two steps already parsed.
+constexpr double kLongestPeriod = 4;  // Seconds.
+constexpr double kFewestRows = 1024;  // Fewer would make a step no quicker.
+constexpr double kSlowSpeed = 0.7;
+// At the start few rows are saved, so the average seems low, and a slow task would take whole
+// steps.
+constexpr double kMostGrowth = 2.5;
+}  // namespace
+
+void Pacer::Speed::Add(uint64_t more_rows, Duration time) {
+  constexpr double kMemory = 0.75;
+  rows = kMemory * rows + static_cast<double>(more_rows);
+  seconds = kMemory * seconds + std::chrono::duration<double>(time).count();
+}
+
+void Pacer::Observe(const Step& step, const Pace& pace) {
+  const uint64_t before = job_rows_.value_or(pace.job_rows);
+  const bool first = !job_rows_;
+  job_rows_ = std::max(before, pace.job_rows);
+  // The counts are from replies, so their time is that between replies. While steps grow, a step's
+  // period is longer, and a slow task would take the others for as slow as itself.
+  const Duration counted = std::exchange(pace_age_, step.pace_age) + step.period - step.pace_age;
+  if (first) return;
+  job_.Add(*job_rows_ - before, counted);
+  if (step.rows > 0) own_.Add(step.rows, step.period - step.waited);
+  if (job_.rows == 0 || own_.seconds == 0) return;
+
+  // A task that holds the others back also drags the average down, so it must aim well below it.
+  const bool holding = pace.parked.count() == 0 && 2 * pace.others_parked >= workers_;
+  const double average = job_.rows / job_.seconds / workers_;
+  const double speed = own_.rows / own_.seconds / average;
+  slow_ = speed < kSlowSpeed;
+  const double share = (holding ? 0.5 : 0.92) * speed;
+  const double fair = std::clamp(share, 1.0 / 16, 1.0) * step_rows_;
+  const double timely = std::max(kLongestPeriod * average, kFewestRows);
+  // The average tends to 0 while the job stands still.
+  const std::chrono::duration<double> period(
+      std::min(std::min<double>(step_rows_, timely) / average, kLongestPeriod));
+  usual_period_ = std::chrono::duration_cast<Duration>(period);
+  quota_ = static_cast<size_t>(
+      std::ceil(std::min({fair, timely, kMostGrowth * static_cast<double>(quota_)})));
+}
+
+uint32_t StepsBehind(StepNumber step, const Pace& pace, uint32_t staleness) {
+  const StepNumber behind = pace.mean_steps - std::min(pace.mean_steps, step);
+  return static_cast<uint32_t>(std::min<StepNumber>(behind, staleness));
+}
+
+}  // namespace nightjar

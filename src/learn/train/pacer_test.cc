@@ -1,0 +1,115 @@
+#include "learn/train/pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace nightjar {
+namespace {
+
+constexpr uint32_t kRows = 16000;
+constexpr uint32_t kWorkers = 16;
+
+// The other tasks take whole steps every `period`, unless this one makes them wait.
+double SettledQuota(Duration row_time, Duration period, Pace pace = {}) {
+  Pacer pacer(kRows, kWorkers);
+  for (int i = 0; i < 40; ++i) {
+    const auto rows = static_cast<uint32_t>(pacer.quota());
+    const Duration busy = rows * row_time;
+    pace.job_rows += (kWorkers - 1) * kRows + rows;
+    if (busy > period) pace.others_parked = kWorkers - 1;
+    pacer.Observe({rows, std::max(busy, period), std::max(busy, period) - busy}, pace);
+    if (busy > period) pace.others_parked = 0;
+  }
+  return static_cast<double>(pacer.quota());
+}
+
+TEST(Pacer, AQuarterOfTheSpeedTakesAQuarterOfTheRows) {
+  EXPECT_NEAR(SettledQuota(4us, 16ms), 0.24 * kRows, 0.01 * kRows);
+}
+
+TEST(Pacer, EqualTasksKeepNearlyWholeSteps) { EXPECT_GT(SettledQuota(1us, 16ms), 0.9 * kRows); }
+
+TEST(Pacer, StepsStayWholeWhenTheServersAreSlow) {
+  EXPECT_EQ(SettledQuota(1us, 100ms, {.others_parked = kWorkers - 1}), kRows);
+}
+
+TEST(Pacer, LargeStepsShrinkUntilEachTakesAFewSecondsOfASlowJob) {
+  constexpr uint64_t kJobRowsASecond = 160'000;
+  Pacer pacer(500'000, kWorkers);
+  Pace pace;
+  for (int i = 0; i < 10; ++i) {
+    const uint64_t rows = pacer.quota() * kWorkers;
+    const Duration period = 1ms * static_cast<int64_t>(1000 * rows / kJobRowsASecond);
+    EXPECT_LT(period, 5s);
+    pace.job_rows += rows;
+    pacer.Observe({static_cast<uint32_t>(pacer.quota()), period, period - 10ms}, pace);
+  }
+  EXPECT_NEAR(pacer.quota(), 40'000, 400);
+}
+
+TEST(Pacer, OnlyItsOwnTimeMakesATaskSlow) {
+  for (const Duration waited : {0ms, 48ms}) {
+    Pacer pacer(kRows, kWorkers);
+    Pace pace;
+    for (int i = 0; i < 5; ++i) {
+      pace.job_rows += 4 * kWorkers * kRows;
+      pacer.Observe({kRows, 64ms, waited}, pace);
+    }
+    EXPECT_EQ(pacer.slow(), waited == 0ms);
+  }
+}
+
+TEST(Pacer, OneLookAtAJobThatIsStartingDoesNotMakeAStepWhole) {
+  Pacer pacer(500'000, kWorkers);
+  pacer.Observe({32768, 200ms, 0s}, {});
+  pacer.Observe({32768, 200ms, 0s}, {.job_rows = kWorkers * 24000});
+  EXPECT_GT(pacer.quota(), 32768);
+  EXPECT_LT(pacer.quota(), 500'000 / 4);
+}
+
+// The others do 400,000 rows a second each, and this task a quarter of that. Its replies come as
+// its steps begin.
+TEST(Pacer, ASlowTaskDoesNotOverrateItselfWhileItsStepsGrow) {
+  Pacer pacer(400'000, kWorkers);
+  Pace pace;
+  for (int i = 0; i < 10; ++i) {
+    const auto rows = static_cast<uint32_t>(pacer.quota());
+    EXPECT_LT(rows, 100'000);
+    const Duration period = rows * 10us;
+    pacer.Observe({.rows = rows, .period = period, .pace_age = period}, pace);
+    pace.job_rows += uint64_t{4} * kWorkers * rows;
+  }
+  EXPECT_GT(pacer.quota(), 90'000);
+}
+
+TEST(Pacer, DeadlineStaysShortWhileNoRowsAreSaved) {
+  Pacer pacer(kRows, kWorkers);
+  pacer.Observe({kRows, 16ms, 0s}, {});
+  for (int i = 0; i < 3000; ++i) {
+    pacer.Observe({kRows, 16ms, 0s}, {.job_rows = kWorkers * kRows});
+    ASSERT_LE(pacer.deadline(), 6s);
+    ASSERT_GE(pacer.quota(), 1000);
+  }
+}
+
+TEST(Pacer, StepsHaveAFloor) { EXPECT_EQ(SettledQuota(1ms, 16ms), kRows / 16); }
+
+TEST(Pacer, OnlyATaskBelowTheMeanSkipsAndNeverBeyondTheBound) {
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 9}, 3), 0);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 10}, 3), 0);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 12}, 3), 2);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 20}, 3), 3);
+  EXPECT_EQ(StepsBehind(10, {.mean_steps = 11}, 0), 0);
+}
+
+TEST(Pacer, DeadlineFollowsTheOthersStepsAndNotItsOwn) {
+  Pacer pacer(kRows, kWorkers);
+  Pace pace;
+  for (int i = 0; i < 10; ++i) {
+    pace.job_rows += 10 * kWorkers * kRows;
+    pacer.Observe({kRows, 20s, 0s}, pace);
+  }
+  EXPECT_NEAR(pacer.deadline() / 1ms, 3000, 10);
+}
+
+}  // namespace
+}  // namespace nightjar

@@ -1,5 +1,0 @@
-pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
-nightjar_module(log nightjar_protocol PkgConfig::xxhash absl::str_format)
-if(NIGHTJAR_TESTS)
-  target_link_libraries(log_test PRIVATE nightjar_world)
-endif()

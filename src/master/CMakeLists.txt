@@ -1,3 +1,0 @@
-nightjar_module(master nightjar_weights absl::str_format)
-file(GLOB parts CONFIGURE_DEPENDS */*.cc */*.h)
-target_sources(nightjar_master PRIVATE ${parts})

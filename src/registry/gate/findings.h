@@ -1,0 +1,82 @@
+// The gate's checks, by the names that refusals and --accept use.
+//
+// A check objects only if a difference is both large and beyond chance. Size alone would refuse
+// small jobs for their noise, and chance alone would refuse large ones for a weekend.
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "job/gate.pb.h"
+#include "registry/model_io/manifest.h"
+
+namespace nightjar {
+
+enum class Check {
+  kOneClass,
+  kVolume,
+  kHours,
+  kRepeats,
+  kColdStart,
+  kClickRate,
+  kLostClicks,
+  kRatings,
+  kColumns,
+  kEmpty,
+  kUnseen,
+  kSlices,
+  kLeak,
+  kNoSignal,
+  kHeldOutOverlap,
+  kHeldOut,
+  kConstant,
+  kCalibration,
+  kWorse,
+  kMaxLoss,
+  // Submit makes the last two checks.
+  kCopies,
+  kOverlap,  // With the files that the parent has trained on.
+};
+inline constexpr std::array kCheckNames = {
+    "one-class",  "volume",      "hours",       "repeats",   "cold-start",
+    "click-rate", "lost-clicks", "ratings",     "columns",   "empty",
+    "unseen",     "slices",      "leak",        "no-signal", "held-out-overlap",
+    "held-out",   "constant",    "calibration", "worse",     "max-loss",
+    "copies",     "overlap"};
+inline constexpr char kEveryCheck[] = "all";
+
+// Standard errors that count as beyond chance. More than usual, since a log's rows are not
+// independent and each night makes many tests.
+constexpr double kSureDeviations = 5;
+
+// The objections of one round of checks.
+class Findings {
+ public:
+  Findings() = default;
+  explicit Findings(const pb::GatePlan& plan);  // Knows the faults of the parent's nights.
+
+  // A check's further reasons are joined to its first.
+  void Add(Check check, const std::string& reason);
+
+  // For a check that needs no parent. Its objection counts as accepted if a recent night was
+  // published although the same `measure` was about as large.
+  void AddFault(Check check, const std::string& measure, double size, const std::string& reason);
+  const std::vector<pb::Fault>& faults() const { return faults_; }  // For tonight's record.
+
+  // Notes that these have made their last test. No other check is shown as passed.
+  void Complete(std::initializer_list<Check> checks);
+
+  // Returns those that the plan does not accept, and appends the others to plan.accepted.
+  std::vector<Refusal> Settle(pb::GatePlan& plan) const;
+
+ private:
+  std::vector<pb::Finding> list_;
+  std::vector<Check> complete_;
+  std::map<std::string, double> overruled_;  // The largest size of each measure.
+  std::vector<pb::Finding> usual_;
+  std::vector<pb::Fault> faults_;
+};
+
+}  // namespace nightjar

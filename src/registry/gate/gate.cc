@@ -1,0 +1,307 @@
+#include "registry/gate/gate.h"
+
+#include <google/protobuf/util/json_util.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "learn/models/model_kind.h"
+#include "registry/gate/hours.h"
+#include "registry/gate/input_checks.h"
+#include "registry/gate/model_checks.h"
+#include "registry/gate/profile.h"
+#include "registry/gate/refusal.h"
+#include "registry/gate/repeats.h"
+#include "registry/gate/sample_split.h"
+#include "registry/gate/series.h"
+#include "registry/gate/slice_tallies.h"
+#include "registry/gate/slices.h"
+#include "registry/gate/watched_rows.h"
+#include "registry/model_io/input_history.h"
+
+namespace nightjar {
+namespace {
+
+constexpr char kGateSection[] = "gate";
+// Jobs without --init that have agreed for this many nights are a schedule, not experiments.
+constexpr int kNightsOfASchedule = 3;
+
+// The error of a score depends on the clicks among its rows, more than on the rows.
+uint64_t RowsWithClicks(const pb::GatePlan& plan, double clicks, double least, double most) {
+  const double rate = std::max(std::abs(plan.sample().label_mean()), 1e-9);
+  return static_cast<uint64_t>(std::clamp(clicks / rate, least, most));
+}
+
+absl::StatusOr<std::optional<Manifest>> ModelIn(const std::string& folder) {
+  if (folder.empty()) return std::nullopt;
+  return ReadManifestIfAny(folder);
+}
+
+// Empty if the model has none. `report` is the text of its report.json.
+pb::GateRecord GateRecordOf(const std::string& report) {
+  const auto json = nlohmann::json::parse(report, nullptr, /*allow_exceptions=*/false);
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = true;
+  pb::GateRecord record;
+  const bool sound =
+      json.contains(kGateSection) &&
+      google::protobuf::util::JsonStringToMessage(json[kGateSection].dump(), &record, options).ok();
+  return sound ? record : pb::GateRecord();
+}
+
+bool PredictSameThing(const pb::JobSpec& a, const pb::JobSpec& b) {
+  return KindOf(a.model()).traits().score == KindOf(b.model()).traits().score &&
+         a.input().format() == b.input().format() && a.input().label() == b.input().label();
+}
+
+bool SharesVocabulary(const pb::SampleProfile& parent, const pb::SampleProfile& sample) {
+  const auto known = std::ranges::count_if(parent.columns(), [](const pb::ColumnProfile& column) {
+    return !column.grouped() && column.frequent_per_row() > 0;
+  });
+  const auto kept = std::ranges::count_if(sample.columns(), [](const pb::ColumnProfile& column) {
+    return !column.grouped() && column.kept() > 0.3;
+  });
+  return kept > 0 && 2 * kept >= known;
+}
+
+// A column whose encoding has changed, such as its cuts, has other features for the same text.
+void ForgetRecodedValues(const pb::InputSpec& before, const pb::InputSpec& tonight,
+                         pb::SampleProfile& parent) {
+  for (pb::ColumnProfile& column : *parent.mutable_columns()) {
+    const pb::ColumnEncoding was = EncodingOf(before, column.name());
+    const pb::ColumnEncoding is = EncodingOf(tonight, column.name());
+    if (was.type() == is.type() && std::ranges::equal(was.cuts(), is.cuts())) continue;
+    column.clear_frequent();
+    column.clear_frequent_shares();
+    column.clear_frequent_per_row();
+  }
+}
+
+// The same columns, and about as many rows.
+bool LooksLikeNextNight(const pb::InputSpec& before, const pb::GateRecord& parent,
+                        const InputSurvey& input) {
+  if (parent.nights().empty() || input.estimated_rows < kLeastRowsOfANight) return false;
+  const auto [low, high] = std::minmax({parent.nights().rbegin()->rows(), input.estimated_rows});
+  return 2 * high <= 3 * low && std::ranges::equal(before.columns(), input.spec.columns()) &&
+         before.weight() == input.spec.weight() && before.trials() == input.spec.trials();
+}
+
+// A warm start's parent is the model that it starts from. Any other job may be an experiment that
+// only reuses the folder, so it has a parent only if its rows have the same values. Even then it
+// may differ in size and click rate, unless something shows that it is a scheduled job.
+void FindParent(const pb::JobSpec& job, const InputSurvey& input, const Rows& sample,
+                const std::optional<Manifest>& candidate, pb::GatePlan& plan) {
+  const bool warm = !job.init().empty();
+  const bool alike = candidate && (warm || PredictSameThing(candidate->index.job(), job));
+  pb::GateRecord parent = alike ? GateRecordOf(candidate->text) : pb::GateRecord();
+  if (alike)
+    ForgetRecodedValues(candidate->index.job().input(), job.input(), *parent.mutable_sample());
+  *plan.mutable_sample() = ProfileSample(input, sample, parent.sample());
+  if (!alike || !(warm || SharesVocabulary(parent.sample(), plan.sample()))) return;
+  *plan.mutable_parent() = parent;
+  plan.set_parent_binds(warm || job.no_worse() || job.max_loss() != 0 ||
+                        parent.nights_size() >= kNightsOfASchedule ||
+                        LooksLikeNextNight(candidate->index.job().input(), parent, input));
+}
+
+// Whether the previous model finds its columns in the rows, and the same labels.
+absl::StatusOr<bool> CanScore(const pb::JobSpec& previous, const pb::JobSpec& job,
+                              const pb::Split& split) {
+  constexpr uint64_t kRows = 200;
+  if (!PredictSameThing(previous, job) || !KindOf(previous.model()).Accepts(previous)) return false;
+  SplitReader reader(job.input(), split);
+  Rows rows;
+  while (rows.size() < kRows) {  // Damaged lines show nothing.
+    NJ_ASSIGN_OR_RETURN(const uint64_t records, reader.Read(kRows, rows));
+    if (records == 0) break;
+  }
+  Rows old_rows;
+  const absl::Status read =
+      SplitReader(previous.input(), split).Read(reader.position(), old_rows).status();
+  if (IsTransient(read)) return read;
+  return read.ok() && 2 * old_rows.size() > rows.size() &&
+         (rows.size() != old_rows.size() || rows.labels == old_rows.labels);
+}
+
+// On rows that it was trained on, the previous model would beat a better one.
+absl::StatusOr<InputSurvey> RowsNewTo(const std::string& folder, const Manifest& previous,
+                                      const InputSurvey& eval, const pb::JobSpec& job,
+                                      Findings& findings) {
+  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(folder, previous);
+  if (IsTransient(history.status())) return history.status();
+  NJ_ASSIGN_OR_RETURN(InputSurvey rest, HeldOutNewTo(history.value_or(pb::InputHistory()), eval));
+  if (rest.estimated_rows > 0) return rest;
+  job.no_worse() ? findings.Add(Check::kHeldOutOverlap, kPreviousSawHeldOut)
+                 : spdlog::warn(kPreviousSawHeldOut);
+  return rest;
+}
+
+absl::Status PlanComparison(const Manifest& previous, pb::Baseline baseline,
+                            const InputSurvey& input, uint64_t rows, pb::JobSpec& job,
+                            pb::InputPlan& input_plan) {
+  NJ_RETURN_IF_ERROR(ChooseComparedRows(input, rows, baseline));
+  for (pb::Piece& piece : *baseline.mutable_rows()->mutable_pieces()) {
+    *piece.mutable_held_out_dialect() = input.spec.dialect();
+  }
+  *baseline.mutable_model() = previous.index;
+  pb::JobSpec& earlier = *baseline.mutable_model()->mutable_job();
+  // A column that is spelt otherwise tonight is unseen to it, and must not end the comparison.
+  for (pb::ColumnEncoding& encoding : *earlier.mutable_input()->mutable_encodings()) {
+    encoding.clear_form();
+    encoding.clear_spelling();
+  }
+  NJ_ASSIGN_OR_RETURN(const bool can_score, CanScore(earlier, job, baseline.rows()));
+  if (!can_score) return absl::OkStatus();
+  // An extract costs its writer a pass over the rows, which a small model is not worth.
+  uint64_t model_bytes = 0;
+  for (const pb::ModelPart& part : previous.index.parts()) model_bytes += part.bytes();
+  const uint64_t row_bytes = input.text_bytes() / input.estimated_rows;
+  baseline.set_extracts(model_bytes > row_bytes * std::min(rows, input.estimated_rows));
+  *job.mutable_baseline() = std::move(baseline);
+  // It takes longest, so it goes first.
+  auto& orders = *input_plan.mutable_eval();
+  orders.Add()->set_purpose(pb::Split::COMPARISON);
+  orders.SwapElements(0, orders.size() - 1);
+  return absl::OkStatus();
+}
+
+pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
+                          const Evidence& evidence, const Findings& findings) {
+  pb::Night night = NightOf(job, evidence);
+  *night.mutable_hours() = plan.hours();
+  *night.mutable_slices() = plan.slices();
+  night.mutable_faults()->Add(findings.faults().begin(), findings.faults().end());
+  pb::GateRecord record;
+  Nights& nights = *record.mutable_nights() = plan.parent().nights();
+  const bool ratings = job.input().format() == pb::InputSpec::RATINGS;
+  if (!plan.parent_binds() &&
+      (OddVolume(nights, night.rows(), 1) || (!ratings && OddClickRate(nights, night)))) {
+    nights.Clear();
+  }
+  night.set_rate_jumped(!ratings && OddClickRate(nights, night).has_value());
+  // The same rows again, with other options, are not another night.
+  const auto repeated = std::ranges::find_if(nights, [&](const pb::Night& earlier) {
+    return earlier.rows() == night.rows() &&
+           std::abs(earlier.label_mean() - night.label_mean()) < 1e-12;
+  });
+  if (repeated != nights.end() && job.init().empty()) nights.erase(repeated);
+  if (night.rows() > 0) *nights.Add() = night;
+  if (nights.size() > kNightsRemembered)
+    nights.DeleteSubrange(0, nights.size() - kNightsRemembered);
+  for (int old = 0; old + kNightsOfSlices < nights.size(); ++old) nights[old].clear_slices();
+  const bool too_small = plan.sample().rows() < kLeastProfileRows && plan.parent().has_sample();
+  *record.mutable_sample() = too_small ? plan.parent().sample() : plan.sample();
+  if (ComparesHeldOutRows(job)) *record.mutable_comparison() = evidence.comparison;
+  *record.mutable_accepted() = plan.accepted();
+  return record;
+}
+
+Evidence EvidenceIn(const pb::Publication& publication, const Report& report) {
+  const pb::JobStatus& status = publication.status();
+  // A job that the first release began has counted only some of its labels.
+  const bool counted = status.labels().rows() == status.rows_trained();
+  return {.totals = counted ? status.labels() : pb::LabelTotals(),
+          .rows_skipped = status.rows_skipped(),
+          .loss = status.loss_sum(),
+          .training = Summarize(publication.eval().training_sample()),
+          .held_out = report.eval,
+          .comparison = publication.eval().comparison()};
+}
+
+nlohmann::ordered_json ToJson(const pb::GateRecord& record) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  std::string text;
+  NJ_CHECK(google::protobuf::util::MessageToJsonString(record, &text, options).ok());
+  return nlohmann::ordered_json::parse(text);
+}
+
+}  // namespace
+
+absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
+                      const std::vector<std::string>& accept, pb::JobSpec& job,
+                      pb::InputPlan& input_plan) {
+  pb::GatePlan& plan = *input_plan.mutable_gate();
+  plan.mutable_accept()->Add(accept.begin(), accept.end());
+  NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> in_out, ModelIn(job.out()));
+  // Only a custom worker knows what its labels mean, and how to score a row.
+  if (HasCustomWorker(job.model()) || !KindOf(job.model()).traits().score) {
+    if (job.no_worse() && in_out && in_out->loss) plan.set_recorded_loss(*in_out->loss);
+    return absl::OkStatus();
+  }
+  NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> in_init,
+                      job.init() == job.out() ? in_out : ModelIn(job.init()));
+  const std::optional<Manifest>& parent = in_init ? in_init : in_out;
+  NJ_ASSIGN_OR_RETURN(const SpreadRows spread, SampleEvenly(train));
+  FindParent(job, train, spread.rows, parent, plan);
+  CountHoursInNames(train.files, *plan.mutable_hours());
+  CountHoursInColumns(train.spec, spread, *plan.mutable_hours());
+  KeepClocks(plan.parent().nights(), *plan.mutable_hours());
+  *plan.mutable_slices() = TallySlices(job.input(), spread.rows, plan.sample());
+
+  Findings findings(plan);
+  CheckSample(train, plan, findings);
+  if (parent && plan.parent_binds()) {
+    CheckColumnsRemain(parent->index.job().input(), job.input(), plan.parent().sample(), findings);
+    const auto spell = [&](int column, uint32_t value) {
+      return SpellValue(train, spread, column, value);
+    };
+    CheckSlices(job.input(), plan, spell, findings);
+    if (job.init().empty() && parent->parent_number != 0) {
+      CheckColdStart(train, plan.parent().nights(), findings);
+    }
+  }
+  CheckHeldOutSample(eval, findings);
+  const std::optional<std::string> in_data = FindHeldOutFile(train, eval);
+  if (in_data) findings.Add(Check::kHeldOutOverlap, *in_data);
+  // A job that goes back to an earlier version is compared with that, not with later nights.
+  const bool from_version = in_init && job.init() != job.out() && FolderOf(job.init()) == job.out();
+  const bool previous_is_init = from_version || !in_out;
+  const std::optional<Manifest>& previous = previous_is_init ? in_init : in_out;
+  InputSurvey compared = eval;
+  if (previous && eval.estimated_rows > 0 && !in_data) {
+    const std::string& folder = previous_is_init ? job.init() : job.out();
+    NJ_ASSIGN_OR_RETURN(compared, RowsNewTo(folder, *previous, eval, job, findings));
+  }
+  const std::vector<Refusal> refusals = findings.Settle(plan);
+  if (!refusals.empty()) return RefusedInput(refusals);
+
+  NJ_RETURN_IF_ERROR(WatchHeldOutRows(eval, job));
+  const uint64_t rows = RowsWithClicks(plan, 5e3, 100e3, 1e6);
+  pb::Baseline baseline;
+  if (previous && compared.estimated_rows > 0) {
+    baseline.set_is_init(previous_is_init);
+    NJ_RETURN_IF_ERROR(PlanComparison(*previous, baseline, compared, rows, job, input_plan));
+  }
+  if (in_init && !job.has_baseline() && !LossIsOfNewRows(job) && train.estimated_rows > 0) {
+    baseline.set_is_init(job.init() != job.out());
+    baseline.set_on_training_rows(true);
+    NJ_RETURN_IF_ERROR(PlanComparison(*in_init, baseline, train, rows, job, input_plan));
+  }
+  NJ_ASSIGN_OR_RETURN(pb::Split sample, SampleSplit(train, RowsWithClicks(plan, 500, 8e3, 100e3)));
+  sample.set_purpose(pb::Split::TRAINING_SAMPLE);
+  *input_plan.add_eval() = std::move(sample);
+  return absl::OkStatus();
+}
+
+pb::GatePlan JudgeModel(const pb::JobSpec& job, pb::GatePlan plan,
+                        const pb::Publication& publication, Report& report) {
+  const Evidence evidence = EvidenceIn(publication, report);
+  Findings findings(plan);
+  CheckModel(job, plan, evidence, findings);
+  report.refusals = findings.Settle(plan);
+
+  nlohmann::ordered_json details = nlohmann::ordered_json::object();
+  if (const pb::Night night = NightOf(job, evidence); night.rows() > 0) {
+    details["rows"] = night.rows();
+    if (job.input().format() != pb::InputSpec::RATINGS) {
+      details["clicks"] = std::llround(evidence.totals.labels() / std::max(job.epochs(), 1U));
+    }
+  }
+  if (plan.has_sample()) details[kGateSection] = ToJson(NextRecord(job, plan, evidence, findings));
+  report.details = details.dump();
+  return plan;
+}
+
+}  // namespace nightjar

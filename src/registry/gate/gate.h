@@ -1,0 +1,24 @@
+// The gate decides whether a night's model may replace the one in use. docs/reference/gate.md lists
+// its checks. It acts twice: when a job is submitted, and when its model is about to be published.
+#pragma once
+
+#include "core/protocol/status.pb.h"
+#include "data/input/plan/planner.h"
+#include "registry/model_io/manifest.h"
+
+namespace nightjar {
+
+// Makes the checks that a sample allows, and fails with RefusedInput if any objects.
+// Adds what the later checks need to `job` and `input_plan`, which are otherwise complete.
+// `eval` may be empty. Blocks on storage.
+absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
+                      const std::vector<std::string>& accept, pb::JobSpec& job,
+                      pb::InputPlan& input_plan);
+
+// Fills in the report's refusals, and its details: the clicks, and the record for the next night.
+// It reads no storage, so every master of a job comes to the same verdict.
+// Returns the plan, with the checks that have now run and the objections that were overruled.
+pb::GatePlan JudgeModel(const pb::JobSpec& job, pb::GatePlan plan,
+                        const pb::Publication& publication, Report& report);
+
+}  // namespace nightjar

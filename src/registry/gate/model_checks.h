@@ -1,0 +1,33 @@
+// The checks of a trained model, and of the exact totals that only training gives.
+#pragma once
+
+#include "job/job.pb.h"
+#include "registry/gate/findings.h"
+#include "registry/model_io/metrics.h"
+
+namespace nightjar {
+
+// What the cluster measured.
+struct Evidence {
+  pb::LabelTotals totals;  // These three cover all epochs.
+  uint64_t rows_skipped = 0;
+  double loss = 0;
+  Metrics training;  // Of the final model, on a sample of the training rows.
+  std::optional<Metrics> held_out;
+  pb::Comparison comparison;  // Without rows if the previous model was not scored.
+};
+
+// Whether the loss during training shows how well the parent fits tonight's rows. Otherwise the
+// parent must score some of them.
+bool LossIsOfNewRows(const pb::JobSpec& job);
+
+inline bool ComparesHeldOutRows(const pb::JobSpec& job) {
+  return job.has_baseline() && !job.baseline().on_training_rows();
+}
+
+pb::Night NightOf(const pb::JobSpec& job, const Evidence& evidence);
+
+void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence& evidence,
+                Findings& findings);
+
+}  // namespace nightjar

@@ -1,0 +1,50 @@
+#include "registry/gate/model_checks.h"
+
+#include <gmock/gmock.h>
+
+namespace nightjar {
+namespace {
+
+// What the gate says of a night with 0.5% clicks, whose sample has another rate.
+std::string Objections(double sampled_rate, double mean_prediction) {
+  pb::JobSpec job;
+  pb::GatePlan plan;
+  plan.mutable_sample()->set_rows(4000);
+  Evidence evidence;
+  evidence.totals.set_rows(1'000'000);
+  evidence.totals.set_weight(1'000'000);
+  evidence.totals.set_labels(5000);
+  evidence.training.rows = 4000;
+  evidence.training.label_mean = sampled_rate;
+  evidence.training.mean_prediction = mean_prediction;
+  if (sampled_rate > 0) evidence.training.calibration = mean_prediction / sampled_rate;
+  Findings findings;
+  CheckModel(job, plan, evidence, findings);
+  std::string reasons;
+  for (const Refusal& refusal : findings.Settle(plan)) reasons += refusal.reason;
+  return reasons;
+}
+
+TEST(ModelChecksTest, RefusesAModelFarFromASampleThatIsLikeItsNight) {
+  EXPECT_THAT(Objections(0.005, 0.0001), testing::HasSubstr("times the real clicks"));
+  EXPECT_THAT(Objections(0.005, 0.2), testing::HasSubstr("times the real clicks"));
+}
+
+TEST(ModelChecksTest, RefusesANightWithoutWeight) {
+  pb::GatePlan plan;
+  plan.mutable_sample();
+  Evidence evidence;
+  evidence.totals.set_rows(1000);
+  Findings findings;
+  CheckModel({}, plan, evidence, findings);
+  EXPECT_EQ(findings.Settle(plan).size(), 1);
+}
+
+TEST(ModelChecksTest, PassesAModelThatPredictsTheRateOfEither) {
+  EXPECT_EQ(Objections(0.03, 0.005), "");
+  EXPECT_EQ(Objections(0.03, 0.03), "");
+  EXPECT_EQ(Objections(0, 0.005), "");
+}
+
+}  // namespace
+}  // namespace nightjar

@@ -1,0 +1,280 @@
+#include "registry/gate/repeats.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+
+#include "registry/gate/findings.h"
+#include "registry/gate/model_checks.h"
+#include "registry/gate/refusal.h"
+#include "registry/gate/watched_rows.h"
+#include "registry/model_io/cleaning.h"
+#include "registry/model_io/export.h"
+#include "registry/model_io/fingerprint.h"
+#include "registry/model_io/metrics.h"
+#include "registry/model_io/old_nights/overlap.h"
+#include "registry/model_io/old_nights/stored_prints.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint64_t kToyRows = 20;  // So few may be both trained and held out by chance.
+
+InputSurvey AsSurvey(const pb::InputSpec& spec, std::vector<BlobInfo> files) {
+  InputSurvey survey{.spec = spec, .files = std::move(files)};
+  for (const BlobInfo& file : survey.files) survey.bytes += file.size;
+  return survey;
+}
+
+// One job's rows against each other and against the nights before it.
+class RepeatJudge {
+ public:
+  RepeatJudge(pb::JobSpec& job, pb::InputPlan& input, pb::InputHistory& history)
+      : job_(job), input_(input), tonight_(*history.mutable_nights()->rbegin()) {
+    earlier_ = NightsOf(history);
+    earlier_.pop_back();
+  }
+
+  // If another job has removed it meanwhile, there is nothing left to protect.
+  absl::Status ReadReplacedHistory() {
+    if (tonight_.replaced_history().empty()) return absl::OkStatus();
+    const absl::StatusOr<std::string> bytes =
+        ReadBlob(JoinUrl(JoinUrl(job_.out(), kVersionsFolder), tonight_.replaced_history()));
+    if (!absl::IsNotFound(bytes.status())) NJ_RETURN_IF_ERROR(bytes.status());
+    if (!replaced_.ParseFromString(bytes.value_or(""))) replaced_.Clear();
+    return absl::OkStatus();
+  }
+
+  // Adds the fingerprint to tonight's entry of the history.
+  absl::Status CheckTrainingRows(const pb::Publication& publication) {
+    tonight_.mutable_rows();
+    if (job_.inputs().sample_bound() == 0) return CheckFilesOfOldJob();
+    NJ_ASSIGN_OR_RETURN(const Tallies tallies, ReadTallies(job_, publication.parts(kTallyKeeper)));
+    NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> planned, FilesOf(input_.train()));
+    const std::vector<BlobInfo> files = InListedOrder(std::move(planned));
+    const uint32_t epochs = std::max(job_.epochs(), 1U);
+    const InputPrints prints(tallies, files, job_.inputs().sample_bound(), epochs, job_.input(),
+                             job_.inputs().click_bound());
+    // A custom worker may read its files without a Feed, and then tallies nothing.
+    if (prints.rows() == 0 || prints.rows() * epochs != publication.status().rows_trained()) {
+      return absl::OkStatus();
+    }
+    prints.StoreIn(tonight_);
+    has_watched_rows_ = TrainedOnWatchedRows(job_, tallies);
+    if (!tonight_.accepts_overlap()) CheckOverlap(prints, files);
+    if (verdict_.held() || tonight_.accepts_copies()) return absl::OkStatus();
+    if (const auto copy = prints.FindCopy()) RefuseCopy(files[copy->first], files[copy->second]);
+    return absl::OkStatus();
+  }
+
+  absl::Status CheckHeldOutRows(pb::EvalSums& sums) {
+    if (!input_.gate().has_sample() || verdict_.held()) return absl::OkStatus();
+    // The check `held-out` has the better explanation for rows that have lost all their clicks.
+    if (Summarize(sums).label_mean == 0) return absl::OkStatus();
+    Tallies tallies;
+    tallies.Add(sums.tallies());
+    PlannedSplits splits;
+    for (const pb::Split& split : input_.eval()) {
+      if (split.purpose() == pb::Split::HELD_OUT) *splits.Add() = split;
+    }
+    NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> files, FilesOf(splits));
+    const auto find_in = [&](const NightList& nights) {
+      const InputPrints prints(tallies, files, job_.inputs().held_out_bound(), 1, job_.input());
+      return prints.rows() < kToyRows ? InputPrints::Shared()
+                                      : prints.FindIn(nights, InputPrints::Least::kAFifth);
+    };
+    if (const InputPrints::Shared shared = find_in({&tonight_});
+        shared.any() || has_watched_rows_) {
+      const std::string of =
+          shared.files.empty() ? "" : " of " + PublicUrl(files[shared.files[0]].url);
+      findings_.Add(Check::kHeldOutOverlap, absl::StrCat("--data has the held-out rows", of));
+      return absl::OkStatus();
+    }
+    if (!ComparesHeldOutRows(job_)) return absl::OkStatus();
+    const bool is_parent = job_.baseline().model().job().id() == job_.init_job();
+    const NightList previous = is_parent ? earlier_ : NightsOf(replaced_);
+    // The comparison has left these out already.
+    NJ_ASSIGN_OR_RETURN(const KnownFiles known,
+                        FindKnownFiles(previous, AsSurvey(job_.input(), files)));
+    for (const size_t index : known.some) files[index].url.clear();
+    if (!find_in(previous).any()) return absl::OkStatus();
+    job_.no_worse() ? findings_.Add(Check::kHeldOutOverlap, kPreviousSawHeldOut)
+                    : spdlog::warn(kPreviousSawHeldOut);
+    sums.clear_comparison();
+    job_.clear_baseline();
+    return absl::OkStatus();
+  }
+
+  std::optional<pb::RepeatVerdict> Settle() {
+    for (const auto& [check, reason] : findings_.Settle(*input_.mutable_gate())) {
+      pb::Finding& refusal = *verdict_.add_refusals();
+      refusal.set_check(check);
+      refusal.set_reason(reason);
+    }
+    return verdict_.ByteSizeLong() > 0 ? std::optional(verdict_) : std::nullopt;
+  }
+
+ private:
+  // For a job of over 1,000 files, release 0.2.0 recorded only a sample of them. It left its master
+  // to list them all and to look for repeats, and its workers tally no rows.
+  absl::Status CheckFilesOfOldJob() {
+    if (tonight_.old_stride() != 0) return absl::OkStatus();  // That master got so far.
+    NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> files, FilesOf(input_.train()));
+    const InputSurvey train = AsSurvey(job_.input(), std::move(files));
+    NJ_ASSIGN_OR_RETURN(const pb::TrainedNight stored, old_nights::FingerprintFiles(train.files));
+    tonight_.MergeFrom(stored);
+    if (!tonight_.accepts_overlap()) {
+      NightList nights = earlier_;
+      if (!nights.empty() && nights.back()->job().empty()) nights.pop_back();  // Its own sample.
+      NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindKnownFiles(nights, train));
+      if (known.any()) verdict_.set_overlap(DescribeOverlap(job_.init(), train.files, known));
+    }
+    if (tonight_.accepts_copies()) return absl::OkStatus();
+    NJ_ASSIGN_OR_RETURN(const auto copy, old_nights::FindCopy(stored, train));
+    if (copy) RefuseCopy(train.files[copy->first], train.files[copy->second]);
+    return absl::OkStatus();
+  }
+
+  void RefuseCopy(const BlobInfo& a, const BlobInfo& b) {
+    findings_.Add(Check::kCopies,
+                  absl::StrCat(PublicUrl(a.url), " and ", PublicUrl(b.url), " hold the same rows"));
+  }
+
+  // The order of TrainedNight.files. The plan lacks those that can hold no row.
+  std::vector<BlobInfo> InListedOrder(std::vector<BlobInfo> planned) const {
+    absl::flat_hash_map<uint64_t, BlobInfo*> by_identity;
+    for (BlobInfo& file : planned) by_identity[IdentifyFile(file)] = &file;
+    std::vector<BlobInfo> files;
+    for (const uint64_t identity : tonight_.files()) {
+      const BlobInfo* file = by_identity[identity];
+      files.push_back(file != nullptr ? *file : BlobInfo());
+    }
+    return files;
+  }
+
+  void CheckOverlap(const InputPrints& prints, std::span<const BlobInfo> files) {
+    const InputPrints::Shared shared = prints.FindIn(earlier_);
+    if (shared.all && job_.init() == job_.out()) return verdict_.set_held(true);
+    const auto refuse = [&](const std::string& model, const NightList& nights,
+                            const InputPrints::Shared& found) {
+      const KnownFiles known{.some = found.files,
+                             .changed = AtKnownPlaces(nights, files, found.partly)};
+      verdict_.set_overlap(DescribeOverlap(model, files, known));
+    };
+    if (shared.any()) return refuse(job_.init(), earlier_, shared);
+    // To train an earlier night of the model in --out from its start would lose the later ones.
+    for (int i = 0; i + 1 < replaced_.nights_size() && !tonight_.may_replace(); ++i) {
+      const pb::TrainedNight& night = replaced_.nights(i);
+      if (night.settings() != tonight_.settings()) continue;
+      if (night.rows().digest() == tonight_.rows().digest()) return verdict_.set_held(true);
+      const NightList one{&night};
+      if (prints.NearlyEquals(night)) return refuse(job_.out(), one, prints.FindIn(one));
+    }
+  }
+
+  pb::JobSpec& job_;
+  pb::InputPlan& input_;
+  pb::TrainedNight& tonight_;
+  NightList earlier_;
+  pb::InputHistory replaced_;
+  bool has_watched_rows_ = false;
+  Findings findings_;
+  pb::RepeatVerdict verdict_;
+};
+
+}  // namespace
+
+std::optional<std::string> FindHeldOutFile(const InputSurvey& train, const InputSurvey& eval) {
+  absl::flat_hash_set<std::string_view> urls;
+  for (const BlobInfo& file : eval.files) urls.insert(file.url);
+  for (const BlobInfo& file : train.files) {
+    if (urls.contains(file.url)) {
+      return "the held-out file " + PublicUrl(file.url) + " is also in --data";
+    }
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<InputSurvey> HeldOutNewTo(const pb::InputHistory& history, const InputSurvey& eval) {
+  NJ_ASSIGN_OR_RETURN(const KnownFiles seen, FindKnownFiles(NightsOf(history), eval));
+  InputSurvey rest{.spec = eval.spec};
+  if (seen.elsewhere) return rest;
+  if (seen.some.empty()) return eval;
+  for (size_t i = 0; i < eval.files.size(); ++i) {
+    if (std::ranges::binary_search(seen.some, i)) continue;
+    rest.files.push_back(eval.files[i]);
+    rest.texts.push_back(eval.texts[i]);
+    rest.bytes += eval.files[i].size;
+  }
+  const double share =
+      static_cast<double>(rest.text_bytes()) / static_cast<double>(eval.text_bytes());
+  rest.estimated_rows = std::llround(share * static_cast<double>(eval.estimated_rows));
+  return rest;
+}
+
+absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
+                                                              pb::InputPlan& input,
+                                                              pb::Publication& publication) {
+  // An earlier release began this job, and wrote its whole history or none.
+  if (job.inputs().history_checksum() != 0 || !job.has_inputs()) return std::nullopt;
+  NJ_RETURN_IF_ERROR(CheckOutKnowsJob(job));
+  NJ_ASSIGN_OR_RETURN(pb::InputHistory history, ReadOwnHistory(job));
+  // An earlier master may have completed the history, and published, which removes the tallies.
+  const bool incomplete = !history.nights().rbegin()->has_rows();
+  RepeatJudge judge(job, input, history);
+  NJ_RETURN_IF_ERROR(judge.ReadReplacedHistory());
+  if (incomplete) NJ_RETURN_IF_ERROR(judge.CheckTrainingRows(publication));
+  NJ_RETURN_IF_ERROR(judge.CheckHeldOutRows(*publication.mutable_eval()));
+  if (std::optional<pb::RepeatVerdict> verdict = judge.Settle()) {
+    NJ_RETURN_IF_ERROR(WriteBlob(VerdictUrl(job), verdict->SerializeAsString()));
+    return verdict;
+  }
+  // These bytes depend only on the tallies, so masters that race write the same.
+  if (incomplete) NJ_RETURN_IF_ERROR(WriteInputHistory(history, job));
+  job.mutable_inputs()->set_history_checksum(ChecksumOf(history));
+  return std::nullopt;
+}
+
+absl::Status SupplyMissingHistory(pb::JobRecord& record, const pb::InputPlan& input) {
+  pb::JobSpec& job = *record.mutable_spec();
+  if (job.has_inputs() || input.train().empty()) return absl::OkStatus();
+  // An earlier master may have published a version with this history's checksum.
+  absl::StatusOr<pb::InputHistory> history = ReadOwnHistory(job);
+  if (absl::IsNotFound(history.status()) || absl::IsDataLoss(history.status())) {
+    NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FilesOf(input.train()));
+    NJ_ASSIGN_OR_RETURN(pb::TrainedNight night, old_nights::FingerprintFiles(files));
+    night.set_job(job.id());
+    night.set_listing(record.input_digest());
+    night.set_settings(
+        DigestSettings({record.options().begin(), record.options().end()}, job.init_job()));
+    // Its parent is of that release too, and has no history to go before this night.
+    *history.emplace().add_nights() = std::move(night);
+    NJ_RETURN_IF_ERROR(WriteInputHistory(*history, job));
+  }
+  NJ_RETURN_IF_ERROR(history.status());
+  job.mutable_inputs()->set_history_checksum(ChecksumOf(*history));
+  return absl::OkStatus();
+}
+
+std::optional<pb::RepeatVerdict> TakeVerdict(const pb::JobSpec& job) {
+  const absl::StatusOr<std::string> bytes = ReadBlob(VerdictUrl(job));
+  pb::RepeatVerdict verdict;
+  if (!bytes.ok() || !verdict.ParseFromString(*bytes)) return std::nullopt;
+  const absl::StatusOr<ModelFolder> folder = ModelFolder::Read(job.out());
+  if (!folder.ok()) return verdict;  // The next publication removes the files.
+  if (folder->FindJob(job.id()) != nullptr) return std::nullopt;
+  RemoveFilesOfJob(*folder, job);
+  return verdict;
+}
+
+absl::Status RefusedRepeats(const pb::RepeatVerdict& verdict) {
+  if (!verdict.overlap().empty()) return absl::InvalidArgumentError(verdict.overlap());
+  std::vector<Refusal> refusals;
+  for (const pb::Finding& finding : verdict.refusals()) {
+    refusals.push_back({finding.check(), finding.reason()});
+  }
+  return RefusedInput(refusals);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,41 @@
+// Finds rows that are used twice: in two nights, in two files of one, or as held-out rows too.
+// Before training only files can be compared. After it, the rows themselves are.
+#pragma once
+
+#include "cluster/records/records.pb.h"
+#include "core/protocol/status.pb.h"
+#include "data/input/plan/planner.h"
+#include "registry/model_io/input_history.h"
+
+namespace nightjar {
+
+// Says which held-out file is a training file too, if one is.
+std::optional<std::string> FindHeldOutFile(const InputSurvey& train, const InputSurvey& eval);
+
+// The held-out input without the files that a model of this history was trained on.
+absl::StatusOr<InputSurvey> HeldOutNewTo(const pb::InputHistory& history, const InputSurvey& eval);
+
+inline constexpr char kPreviousSawHeldOut[] =
+    "the previous model was trained on the held-out rows, so the new one cannot be compared with "
+    "it";
+
+// Decides whether a trained job may go on to the gate's other checks. If so, it completes the job's
+// history, notes its checksum in `job`, and adds any accepted objection to input.gate. It drops a
+// comparison that would favour the previous model. If not, it leaves its verdict for TakeVerdict.
+// Blocks on storage. Any master of the job may call it, any number of times.
+absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
+                                                              pb::InputPlan& input,
+                                                              pb::Publication& publication);
+
+// Release 0.1.0 gave a job no history, so its night would be trained again. This stores one, as
+// 0.2.0 did for a night of many files, and notes its checksum in the record's spec. It leaves other
+// jobs alone. Blocks on storage. Any master of the job may call it, any number of times.
+absl::Status SupplyMissingHistory(pb::JobRecord& record, const pb::InputPlan& input);
+
+// For a job that has ended. If a verdict kept it from making a version, removes its files.
+std::optional<pb::RepeatVerdict> TakeVerdict(const pb::JobSpec& job);
+
+// An InvalidArgument that explains a verdict other than `held`.
+absl::Status RefusedRepeats(const pb::RepeatVerdict& verdict);
+
+}  // namespace nightjar

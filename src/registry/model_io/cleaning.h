@@ -1,0 +1,31 @@
+// Removes the files that no version needs. A failure only leaves them for the next job to remove.
+#pragma once
+
+#include "registry/model_io/model_folder.h"
+
+namespace nightjar {
+
+// Asks the folder of job.init to keep that version while the job may need it, since a server that
+// restarts may read it again. If the job may not write there, it takes a copy instead.
+void HoldParent(const pb::JobSpec& job);
+
+// The jobs whose versions are held, once a version of this generation is current.
+std::set<std::string> HeldJobs(const ModelFolder& folder, uint64_t generation);
+
+// Removes whatever is not kept, up to the history's generation. That is safe however old `folder`
+// is, since no later history can take any of it back.
+void RemoveUnkeptFiles(const ModelFolder& folder);
+
+// Removes all but the newest `keep` of the refused versions, and likewise of replays' steps.
+void RemoveOldRefusals(const ModelFolder& folder, uint32_t keep);
+
+// For a job that no longer needs the version that it started from.
+void ReleaseParent(const pb::JobSpec& job);
+
+// Removes the drafts, uploads and working files of a job that has made its version.
+void RemoveScratchOfJob(const ModelFolder& folder, const pb::JobSpec& job);
+
+// Removes the files of a job whose model can never become a version.
+void RemoveFilesOfJob(const ModelFolder& folder, const pb::JobSpec& job);
+
+}  // namespace nightjar

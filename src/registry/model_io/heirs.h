@@ -1,0 +1,21 @@
+// Which of a job's matrices takes over each matrix of the model that it starts from.
+#pragma once
+
+#include <vector>
+
+#include "job/job.pb.h"
+
+namespace nightjar {
+
+constexpr int kNoHeir = -1;
+
+// One place among the job's matrices for each of `old`'s, or kNoHeir. A custom worker's matrices
+// are in the order of its job file, so they are found by name. A built-in model has been given its
+// parent's order, with new linear matrices after the old ones.
+std::vector<int> Heirs(const pb::JobSpec& old, const pb::JobSpec& job);
+
+// By how much the job's gradients are larger than `old`'s because its row weights have another
+// unit.
+float GradientGrowth(const pb::JobSpec& old, const pb::JobSpec& job);
+
+}  // namespace nightjar

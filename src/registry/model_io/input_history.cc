@@ -1,0 +1,221 @@
+#include "registry/model_io/input_history.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "registry/model_io/job_files.h"
+#include "registry/model_io/old_nights/overlap.h"
+
+namespace nightjar {
+namespace {
+
+uint64_t HashBytes(std::string_view bytes, uint64_t seed = 0) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+// A list ends in a checksum of the rest, since no version vouches for it while its job runs. To a
+// parser that is field 15, of 16 bytes, which it passes over.
+constexpr size_t kSealBytes = 18;
+std::string Sealed(std::string_view body) {
+  return absl::StrCat(std::string(body), "\x7a\x10", absl::Hex(HashBytes(body), absl::kZeroPad16));
+}
+
+// A reply may be damaged on its way, so a list counts as damaged only after a second reading.
+absl::Status ReadList(const std::string& url, const char* what,
+                      absl::FunctionRef<bool(const std::string&)> accept) {
+  for (int reading = 0; reading < 2; ++reading) {
+    NJ_ASSIGN_OR_RETURN(const std::string bytes, ReadModelFile(url));
+    if (accept(bytes)) return absl::OkStatus();
+  }
+  return absl::DataLossError(absl::StrCat(url, ", the list of files ", what, ", is damaged"));
+}
+
+void ThinSample(pb::Fingerprint& print, int hashes) {
+  if (print.sample_size() <= hashes) return;
+  print.set_bound(print.sample(hashes));
+  print.mutable_sample()->Truncate(hashes);
+}
+
+using FileMatch = old_nights::Match;
+
+}  // namespace
+
+uint64_t IdentifyFile(const BlobInfo& file) {
+  const uint64_t place = HashBytes(PublicUrl(file.url));
+  return place << 32 | HashBytes(file.version, place + file.size) >> 32;
+}
+
+bool IsAboutPublishing(const std::string& option) {
+  return option == "out" || option == "init" || option == "no-publish";
+}
+
+uint64_t DigestSettings(const std::map<std::string, std::string>& options,
+                        const std::string& parent) {
+  std::string text = parent;
+  for (const auto& [name, value] : options) {
+    if (IsAboutPublishing(name) || name == "data" || name == "accept") continue;
+    absl::StrAppend(&text, "\n", name, "=", value);
+  }
+  return HashBytes(text);
+}
+
+void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_listed) {
+  history.DiscardUnknownFields();
+  size_t listed = night.files_size();
+  for (int i = history.nights_size() - 1; i >= 0; --i) {
+    pb::TrainedNight& earlier = *history.mutable_nights(i);
+    const int age = history.nights_size() - i;
+    if (age >= kFullySampledNights) ThinSample(*earlier.mutable_rows(), 8192);
+    if (age >= kWellSampledNights) {
+      ThinSample(*earlier.mutable_rows(), 256);
+      earlier.mutable_rows()->clear_click_bound();
+      earlier.mutable_rows()->clear_clicks();
+      earlier.clear_old_sketch();
+      earlier.clear_old_run_sketch();
+    }
+    listed += earlier.files_size() + earlier.old_ends_size();
+    if (listed <= most_listed) continue;
+    earlier.clear_files();
+    earlier.clear_file_digests();
+    earlier.clear_bare_digests();
+    earlier.clear_byte_digests();
+    earlier.clear_old_ends();
+    earlier.clear_old_starts();
+    earlier.clear_old_middles();
+    earlier.clear_old_trailers();
+    earlier.clear_old_stamps();
+    earlier.clear_old_heads();
+    earlier.clear_old_bodies();
+    earlier.clear_old_rows();
+  }
+  *history.add_nights() = std::move(night);
+}
+
+NightList NightsOf(const pb::InputHistory& history) {
+  return {history.nights().pointer_begin(), history.nights().pointer_end()};
+}
+
+absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights, const InputSurvey& input) {
+  const std::vector<BlobInfo>& files = input.files;
+  absl::flat_hash_map<uint64_t, size_t> indexes;
+  for (size_t i = 0; i < files.size(); ++i) indexes[IdentifyFile(files[i])] = i;
+  std::vector<FileMatch> matches(files.size());
+  NightList overlapping;
+  for (const pb::TrainedNight* night : nights) {
+    for (int i = 0; i < night->files_size(); ++i) {
+      const auto found = indexes.find(night->files(i));
+      if (found == indexes.end()) continue;
+      const bool empty = i < night->file_digests_size() && night->file_digests(i) == 0;
+      matches[found->second] = empty ? FileMatch::kQuiet : FileMatch::kRepeated;
+      if (!empty && (overlapping.empty() || overlapping.back() != night))
+        overlapping.push_back(night);
+    }
+  }
+  KnownFiles known{.all = !files.empty()};
+  if (std::ranges::count(matches, FileMatch::kNone) > 0) {
+    NJ_ASSIGN_OR_RETURN(const auto old, old_nights::FindOverlap(nights, input));
+    for (size_t i = 0; i < files.size(); ++i) {
+      if (matches[i] == FileMatch::kNone) matches[i] = old.files[i];
+    }
+    known.same_night = old.same_night;
+    known.elsewhere = old.regrouped;
+  }
+  std::vector<size_t> unknown;
+  for (size_t i = 0; i < files.size(); ++i) {
+    const FileMatch match = matches[i];
+    known.all &= match == FileMatch::kRepeated || match == FileMatch::kQuiet;
+    if (match == FileMatch::kNone) unknown.push_back(i);
+    if (match != FileMatch::kNone && match != FileMatch::kQuiet) known.some.push_back(i);
+    if (match == FileMatch::kChanged) known.changed.push_back(i);
+  }
+  // Of a file that was cut up, only the first piece begins alike.
+  known.elsewhere =
+      (known.elsewhere && known.some.empty()) || std::ranges::count(matches, FileMatch::kAlike) > 0;
+  for (const size_t index : AtKnownPlaces(overlapping, files, std::move(unknown))) {
+    known.changed.push_back(index);
+  }
+  return known;
+}
+
+std::vector<size_t> AtKnownPlaces(const NightList& nights, std::span<const BlobInfo> files,
+                                  std::vector<size_t> chosen) {
+  absl::flat_hash_set<uint64_t> places;
+  for (const pb::TrainedNight* night : nights) {
+    for (const uint64_t file : night->files()) places.insert(PlaceOfFile(file));
+  }
+  std::erase_if(chosen,
+                [&](size_t i) { return !places.contains(PlaceOfFile(IdentifyFile(files[i]))); });
+  return chosen;
+}
+
+std::string DescribeOverlap(const std::string& model, std::span<const BlobInfo> files,
+                            const KnownFiles& known) {
+  constexpr size_t kFilesToName = 5;
+  const std::span named = known.changed.empty() ? known.some : known.changed;
+  std::vector<std::string> names;
+  for (const size_t index : named.first(std::min(named.size(), kFilesToName))) {
+    names.push_back(PublicUrl(files[index].url));
+  }
+  if (named.size() > names.size()) {
+    names.push_back(absl::StrCat("and ", named.size() - names.size(), " more"));
+  }
+  std::string what = absl::StrCat(named.size(), " of these ", files.size(), " files: ");
+  if (!known.changed.empty()) what = "this input, of which these files have changed since: ";
+  if (named.empty()) what = "this input, which came in other files, order or columns";
+  return absl::StrCat(
+      "the model in ", model, " already holds rows of ", what, absl::StrJoin(names, ", "),
+      ". Leave those rows out, or train on them twice with --accept overlap. If a night was "
+      "corrected, `nightjar replay` trains it again from the version before it");
+}
+
+absl::StatusOr<pb::InputHistory> ReadInputHistory(const std::string& model,
+                                                  const Manifest& manifest) {
+  pb::InputHistory history;
+  if (manifest.inputs_checksum == 0) return history;
+  const std::string url = InputHistoryUrl(FolderOf(model), manifest.job());
+  const absl::Status status = ReadList(url, "that the model holds", [&](const std::string& bytes) {
+    return HashBytes(bytes) == manifest.inputs_checksum && history.ParseFromString(bytes);
+  });
+  if (absl::IsNotFound(status)) {
+    return absl::NotFoundError(url + ", the list of files that the model holds, is missing");
+  }
+  NJ_RETURN_IF_ERROR(status);
+  return history;
+}
+
+absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job) {
+  const std::string url = InputHistoryUrl(job.out(), job);
+  pb::InputHistory history;
+  NJ_RETURN_IF_ERROR(ReadList(url, "for the new model", [&](const std::string& bytes) {
+    const std::string body = bytes.substr(0, bytes.size() - std::min(bytes.size(), kSealBytes));
+    const bool sealed = Sealed(body) == bytes;
+    const bool from_earlier_release = job.inputs().sample_bound() == 0;
+    return (sealed || from_earlier_release) && history.ParseFromString(sealed ? body : bytes) &&
+           !history.nights().empty() && history.nights().rbegin()->job() == job.id();
+  }));
+  return history;
+}
+
+absl::Status WriteInputHistory(const pb::InputHistory& history, const pb::JobSpec& job) {
+  constexpr int kMostUploads = 3;
+  const std::string url = InputHistoryUrl(job.out(), job);
+  const std::string bytes = Sealed(history.SerializeAsString());
+  // A web server checks no digest, and only this process could write the list again.
+  for (int upload = 1;; ++upload) {
+    NJ_RETURN_IF_ERROR(WriteBlob(url, bytes));
+    absl::Status status =
+        ReadList(url, "for the new model", [&](const std::string& read) { return read == bytes; });
+    if (!absl::IsDataLoss(status) || upload == kMostUploads) return status;
+  }
+}
+
+uint64_t ChecksumOf(const pb::InputHistory& history) {
+  return HashBytes(Sealed(history.SerializeAsString()));
+}
+
+}  // namespace nightjar

@@ -1,0 +1,73 @@
+#include "registry/model_io/job_files.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+
+#include <regex>
+
+#include "io/blob/blob.h"
+#include "registry/model_io/manifest.h"
+
+namespace nightjar {
+namespace {
+
+std::string InVersions(const std::string& folder, const std::string& name) {
+  return JoinUrl(JoinUrl(folder, kVersionsFolder), name);
+}
+
+// The name that a draft was to get, or any other name as it is.
+std::string WithoutDraftMarks(const std::string& name) {
+  static const std::regex kDraft(R"(\.(.+)\.draft-\d+(-\d+)?)");
+  std::smatch match;
+  return std::regex_match(name, match, kDraft) ? match.str(1) : name;
+}
+
+}  // namespace
+
+std::string JobPrefix(const pb::JobSpec& job) {
+  return absl::StrCat(job.generation(), "-", job.id(), "-");
+}
+
+std::string InputHistoryName(const pb::JobSpec& job) { return JobPrefix(job) + "trained.inputs"; }
+
+std::string InputHistoryUrl(const std::string& folder, const pb::JobSpec& job) {
+  return InVersions(folder, InputHistoryName(job));
+}
+
+std::string VerdictUrl(const pb::JobSpec& job) {
+  return InVersions(job.out(), JobPrefix(job) + "repeated.inputs");
+}
+
+std::string HoldUrl(const pb::JobSpec& job) {
+  return InVersions(FolderOf(job.init()),
+                    absl::StrCat(JobPrefix(job), "from-", job.init_job(), ".hold"));
+}
+
+std::string WithdrawalUrl(const pb::JobSpec& job, uint32_t run) {
+  return InVersions(job.out(), absl::StrCat(JobPrefix(job), "run", run, ".withdrawn"));
+}
+
+std::optional<FolderFile> ParseFolderFile(const std::string& name) {
+  // Groups 3 to 7 are the kinds, in their order.
+  static const std::regex kName(
+      R"((\d+)-(\w+)-(?:(shard\d+-server\d+-attempt\d+(?:-[0-9a-f]{16})?\.(?:weights|state)))"
+      R"(|(trained\.inputs)|(repeated\.inputs)|from-(\w+)\.hold|run(\d{1,9})\.withdrawn)"
+      R"(|shard\d+-(?:server\d+-attempt\d+(?:-[0-9a-f]{16})?\.tallies)"
+      R"(|from\d+\.pieces?|probe|previous|parent\.(?:weights|state|json))))");
+  constexpr int kFirstKind = 3;
+  const std::string whole = WithoutDraftMarks(name);
+  std::smatch match;
+  FolderFile file;
+  if (!std::regex_match(whole, match, kName) || !absl::SimpleAtoi(match.str(1), &file.generation)) {
+    return std::nullopt;
+  }
+  file.job = match[2];
+  file.held_job = match[kFirstKind + FolderFile::kHold];
+  std::ignore = absl::SimpleAtoi(match.str(kFirstKind + FolderFile::kWithdrawal), &file.run);
+  for (int kind = 0; kind < FolderFile::kScratch && whole == name; ++kind) {
+    if (match[kFirstKind + kind].matched) file.kind = static_cast<FolderFile::Kind>(kind);
+  }
+  return file;
+}
+
+}  // namespace nightjar

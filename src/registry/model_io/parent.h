@@ -1,0 +1,19 @@
+// The version that a job starts from, which a server that restarts may have to read again.
+#pragma once
+
+#include "registry/model_io/manifest.h"
+#include "registry/model_io/part_file.h"
+
+namespace nightjar {
+
+// Copies that version among the job's working files in job.out, for when nothing can stop its own
+// folder from removing it.
+absl::Status CopyParent(const pb::JobSpec& job);
+
+// These read the copy, if there is one and the original has gone. NotFound if there is neither.
+absl::StatusOr<Manifest> ReadParentManifest(const pb::JobSpec& job);
+// `old` is the parent's job.
+absl::Status ReadParentPart(const pb::JobSpec& job, const pb::JobSpec& old,
+                            const pb::ModelPart& part, PartKind kind, const PlaneVisitor& visit);
+
+}  // namespace nightjar

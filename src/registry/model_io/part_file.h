@@ -1,0 +1,68 @@
+// A shard's two files: its serving weights, and the optimizer state that only warm starts read.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "core/table/weights.h"
+#include "io/blob/blob.h"
+
+namespace nightjar {
+
+enum class PartKind { kWeights, kState };
+
+struct PartFile {
+  std::string url;
+  uint64_t bytes = 0;
+  uint64_t checksum = 0;
+};
+
+PartFile FileOf(const std::string& folder, const pb::ModelPart& part, PartKind kind);
+
+class Checksum;
+
+// Writes one file of rows. Nothing shows under its name before Commit.
+class PartWriter {
+ public:
+  static absl::StatusOr<std::unique_ptr<PartWriter>> Create(const std::string& url, ShardId shard);
+  ~PartWriter();
+
+  absl::Status Add(Plane plane, const RowBatch& rows);
+  absl::StatusOr<PartFile> Commit();
+
+ private:
+  PartWriter(std::string url, std::unique_ptr<BlobWriter> blob);
+  absl::Status Flush();
+
+  PartFile file_;
+  std::unique_ptr<BlobWriter> blob_;
+  std::unique_ptr<Checksum> checksum_;
+  Bytes pending_;
+};
+
+// Writes one shard to job.out as `parts`, whose shards and names are set, and fills in the rest.
+// Several parts are laid out as if the job had that many times its shards: for shard s of S, they
+// are s, s + S, s + 2S and so on. `bias_shift` is 0 unless the shard holds a click model's bias.
+absl::Status WriteParts(const pb::JobSpec& job, const Weights& weights,
+                        std::span<pb::ModelPart> parts, float bias_shift = 0);
+
+// The error names the file if it is missing or has the wrong size.
+absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file);
+
+// Reads the whole file. DataLoss if its checksum is wrong.
+absl::Status VerifyPartFile(const PartFile& file);
+
+// It sees only rows that suit the job and shard. They are sound only if the whole read succeeds.
+using PlaneVisitor = std::function<absl::Status(Plane, const RowBatch&)>;
+
+absl::Status ReadPart(const std::string& folder, const pb::JobSpec& job, const pb::ModelPart& part,
+                      PartKind kind, const PlaneVisitor& visit);
+
+absl::Status ReadPartFile(const PartFile& file, const pb::JobSpec& job, ShardId shard,
+                          const PlaneVisitor& visit);
+
+// The same for an open file. Damage is DataLoss.
+absl::Status ParsePart(BlobReader& reader, const PartFile& file, const pb::JobSpec& job,
+                       ShardId shard, const PlaneVisitor& visit);
+
+}  // namespace nightjar

@@ -1,0 +1,665 @@
+#include "registry/model_io/versions.h"
+
+#include <absl/functional/function_ref.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include "io/blob/blob.h"
+#include "io/os/process.h"
+#include "registry/model_io/cleaning.h"
+#include "registry/model_io/input_history.h"
+#include "registry/model_io/swap_file.h"
+
+namespace nightjar {
+namespace {
+
+constexpr char kParentCheck[] = "parent";
+constexpr char kSameFolderAdvice[] = "; every machine must see the same output folder";
+constexpr char kNothingLeftAdvice[] = "restore the folder, or remove it and train its nights again";
+
+std::string NewSwapName() { return RandomHex(8); }
+
+// The swap has taken effect whatever this does, and the next writer tries again.
+void CopyReport(const ModelFolder& folder) {
+  if (const absl::Status status = folder.SaveHistory(); !status.ok()) {
+    spdlog::warn("report.json has no copy yet: {}", std::string(status.message()));
+  }
+}
+
+// What a step returns after a swap of its own, to go on from a fresh reading of the folder.
+absl::Status ReadAgain() { return absl::AbortedError("it keeps changing"); }
+
+// Calls `step` on the folder as it now is, until no other writer comes between.
+absl::Status Update(const std::string& url,
+                    absl::FunctionRef<absl::Status(const ModelFolder&)> step) {
+  constexpr int kMostReadings = 30;
+  absl::Status status;
+  for (int reading = 0; reading < kMostReadings; ++reading) {
+    NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(url));
+    status = step(folder);
+    if (!absl::IsAborted(status)) return status;
+  }
+  return absl::UnavailableError(absl::StrCat("cannot update ", url, ": ", status.message()));
+}
+
+// The current version or, if report.json is lost, the one that most likely was.
+const Manifest* LastPublished(const ModelFolder& folder) {
+  if (folder.current() != nullptr || folder.history().earlier.empty()) return folder.current();
+  return folder.Find(folder.history().earlier.front());
+}
+
+// The history once `next` is current, with every kept version still in it. Going to an earlier
+// version sets aside those after it; going to any other adds to the line of earlier ones.
+History HistoryWith(const ModelFolder& folder, const Manifest& next) {
+  History history = {.generation = std::max(folder.history().generation, next.job().generation()),
+                     .keep = folder.history().keep};
+  if (folder.current() != nullptr) history.earlier.push_back(folder.current()->number);
+  // After the loss of report.json, the versions that are set aside here have been current too.
+  if (const Manifest* last = LastPublished(folder);
+      last != nullptr && !folder.knows_last_current()) {
+    history.generation = std::max(history.generation, last->job().generation());
+  }
+  std::ranges::copy_if(
+      folder.history().earlier, std::back_inserter(history.earlier), [&](uint32_t number) {
+        return folder.Find(number) != nullptr || folder.unreadable().contains(number);
+      });
+  if (const auto at = std::ranges::find(history.earlier, next.number);
+      at != history.earlier.end()) {
+    history.earlier.erase(history.earlier.begin(), at + 1);
+  }
+  for (const auto& [number, version] : folder.versions()) {
+    if (!folder.StateOf(version) || number == next.number) continue;
+    if (std::ranges::count(history.earlier, number) == 0) history.set_aside.push_back(number);
+  }
+  for (const auto& [number, damage] : folder.unreadable()) {
+    if (std::ranges::count(history.earlier, number) == 0) history.set_aside.push_back(number);
+  }
+  std::ranges::sort(history.set_aside, std::greater());
+  return history;
+}
+
+// A web server answers before its disk has a file. Linux takes up to 35 seconds to write one out.
+bool MayBeUnwritten(const ModelFolder& folder, const Manifest& version) {
+  constexpr absl::Duration kWritebackTime = absl::Minutes(2);
+  return IsWebUrl(folder.url()) && absl::Now() - version.finished < kWritebackTime;
+}
+
+// Whatever `keep` says, some version must stay that would survive a loss of power.
+// A damaged version does not count towards `keep`, or it could push out the last good one.
+// The versions of the jobs in `held` stay too.
+absl::Status DropOldVersions(const ModelFolder& folder, std::set<std::string> held,
+                             History& history) {
+  size_t length = 0;
+  uint32_t whole = 0;
+  bool has_durable = !IsWebUrl(folder.url());
+  while ((whole < history.keep || !has_durable) && length < history.earlier.size()) {
+    const Manifest* version = folder.Find(history.earlier[length++]);
+    if (version == nullptr) continue;
+    const absl::Status status = CheckWhole(folder.url(), *version);
+    if (!absl::IsDataLoss(status)) NJ_RETURN_IF_ERROR(status);
+    whole += status.ok() ? 1 : 0;
+    has_durable |= status.ok() && !MayBeUnwritten(folder, *version);
+  }
+  held.merge(HeldJobs(folder, history.generation));
+  const auto refusal = std::ranges::find_if(history.set_aside, [&](uint32_t number) {
+    const Manifest* version = folder.Find(number);
+    return version != nullptr && folder.StateOf(*version) == VersionState::kRefused;
+  });
+  const uint32_t latest_refusal = refusal != history.set_aside.end() ? *refusal : 0;
+  const auto may_go = [&](uint32_t number) {
+    if (const Manifest* version = folder.Find(number)) {
+      return number != latest_refusal && !held.contains(version->job().id());
+    }
+    // A hold on a job without a readable version may be on this one.
+    return std::ranges::all_of(held,
+                               [&](const auto& job) { return folder.FindJob(job) != nullptr; });
+  };
+  std::vector<uint32_t>& earlier = history.earlier;
+  earlier.erase(
+      std::remove_if(earlier.begin() + static_cast<ptrdiff_t>(length), earlier.end(), may_go),
+      earlier.end());
+  // Candidates, and so a replay's steps, are counted apart. They must not push out a version to
+  // which a user may want to return.
+  uint32_t candidates = 0;
+  uint32_t others = 0;
+  for (const uint32_t number : std::exchange(history.set_aside, {})) {
+    const Manifest* version = folder.Find(number);
+    const bool is_candidate =
+        version != nullptr && folder.StateOf(*version) == VersionState::kCandidate;
+    uint32_t& newer = is_candidate ? candidates : others;
+    const bool is_old =
+        version != nullptr ? newer++ >= history.keep : candidates + others >= history.keep;
+    if (!is_old || !may_go(number)) history.set_aside.push_back(number);
+  }
+  // An empty file cannot be mended, so it goes with the versions of its age.
+  const uint32_t oldest = history.earlier.empty() ? UINT32_MAX : std::ranges::min(history.earlier);
+  std::erase_if(history.set_aside, [&](uint32_t number) {
+    return folder.blank().contains(number) && whole >= history.keep && number < oldest;
+  });
+  return absl::OkStatus();
+}
+
+// The folder's --keep once `next` is published. A job that has been overtaken, or was withheld, may
+// only raise it, so that a stale number deletes nothing.
+uint32_t KeepWith(const ModelFolder& folder, const Manifest& next) {
+  const auto is_new = [&](const Manifest& version) {
+    return version.job().generation() > folder.history().generation;
+  };
+  if (next.keep && is_new(next) && !next.withheld()) return *next.keep;
+  uint32_t keep = std::max(folder.history().keep, next.keep.value_or(0));
+  for (const auto& [number, version] : folder.versions()) {
+    if (version.withheld() && is_new(version)) keep = std::max(keep, version.keep.value_or(0));
+  }
+  return keep;
+}
+
+// The history once `next` has become current for the first time, by its job or by a promotion.
+absl::StatusOr<History> HistoryAfterPublishing(const ModelFolder& folder, const Manifest& next) {
+  History history = HistoryWith(folder, next);
+  history.keep = KeepWith(folder, next);
+  // A replay adds no night, and may have to be repeated from the same version.
+  if (next.replayed) return history;
+  if (!folder.damage().ok()) return history;  // A rebuilt history is no ground for deleting.
+  std::set<std::string> rivals;               // The user may yet prefer one of them.
+  for (const auto& [number, version] : folder.versions()) {
+    if (next.withheld() && folder.StateOf(version) == VersionState::kCandidate &&
+        version.job().generation() > folder.history().generation) {
+      rivals.insert(version.job().id());
+    }
+  }
+  NJ_RETURN_IF_ERROR(DropOldVersions(folder, std::move(rivals), history));
+  return history;
+}
+
+// Publishing would undo a rollback, or lose the night that another job has added.
+std::optional<Refusal> CheckParentIsCurrent(const ModelFolder& folder, const pb::JobSpec& job) {
+  const Manifest* current = folder.current();
+  // A job of release 0.2.0 says so only by its --init.
+  const bool continues = job.has_expected_job() || job.init() == job.out();
+  const std::string& expected = job.has_expected_job() ? job.expected_job() : job.init_job();
+  if (!continues || current == nullptr || current->job().id() == expected) return std::nullopt;
+  return Refusal{kParentCheck, absl::StrCat("version ", current->number,
+                                            " became current after this job started ",
+                                            job.init().empty() ? "from nothing" : "from another")};
+}
+
+absl::Status Refused(const std::string& folder, const Manifest& version) {
+  const auto describe = [](std::string* text, const Refusal& refusal) {
+    absl::StrAppend(text, refusal.reason, " (", refusal.check, ")");
+  };
+  return absl::FailedPreconditionError(absl::StrCat(
+      "the quality gate refused the model: ", absl::StrJoin(version.refusals, "; ", describe),
+      ". It is kept in ", folder, " as version ", version.number,
+      ", which `nightjar promote` publishes"));
+}
+
+// Reads back every file that the version names.
+absl::Status VerifyVersion(const std::string& folder, const Manifest& version) {
+  NJ_RETURN_IF_ERROR(CheckWhole(folder, version));
+  absl::Status listed = ReadInputHistory(folder, version).status();
+  if (absl::IsNotFound(listed)) return absl::DataLossError(listed.message());
+  return listed.ok() ? VerifyChecksums(folder, version) : listed;
+}
+
+absl::Status CheckNotWithdrawn(const pb::JobSpec& job, uint32_t run) {
+  NJ_ASSIGN_OR_RETURN(const auto names, ListNames(JoinUrl(job.out(), kVersionsFolder)));
+  for (const std::string& name : names) {
+    const std::optional<FolderFile> file = ParseFolderFile(name);
+    if (file && file->kind == FolderFile::kWithdrawal && file->IsOf(job) && file->run >= run) {
+      return absl::FailedPreconditionError(
+          "it was cancelled, or ended as it was publishing; the same command resumes it");
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Makes every swap of report.json, or of the job's new version, start over that is past its guard,
+// however late it lands.
+absl::Status InterruptSwaps(const ModelFolder& folder, const pb::JobSpec& job) {
+  const bool has_version = folder.FindJob(job.id()) != nullptr;
+  if (!folder.url().starts_with("s3://")) {  // A swap begins by removing the others' drafts.
+    const auto leave = [](const auto&) { return false; };
+    if (!has_version) {
+      NJ_RETURN_IF_ERROR(SwapFile(VersionUrl(folder.url(), folder.NextNumber()), "", leave));
+    }
+    return SwapFile(JoinUrl(folder.url(), kManifestName), "", leave);
+  }
+  // On S3, only a new ETag stops a write that is on its way.
+  if (!has_version) {
+    NJ_RETURN_IF_ERROR(folder.SwapVersion(folder.NextNumber(), std::string(kRemovedVersion)));
+  }
+  if (const Manifest* current = folder.current()) {
+    return folder.SwapCurrent(*current, HistoryWith(folder, *current), NewSwapName());
+  }
+  if (!has_version) return absl::OkStatus();
+  return absl::FailedPreconditionError("S3 cannot stop the write of a folder's first report.json");
+}
+
+// One master's try at a job's publication.
+class Publisher {
+ public:
+  // Without a `fresh` version, it only finds out what other masters have settled.
+  Publisher(const pb::JobSpec& job, std::optional<Manifest> fresh, SwapGuard guard = {})
+      : job_(job), fresh_(std::move(fresh)), guard_(std::move(guard)) {}
+
+  absl::Status Run() { return Update(job_.out(), std::bind_front(&Publisher::Advance, this)); }
+  // Whether what Run returned is the job's outcome, and not this try's.
+  bool settled() const { return settled_; }
+
+ private:
+  // Takes the publication one step further, from wherever any master has left it.
+  absl::Status Advance(const ModelFolder& folder) {
+    const Manifest* own = folder.FindJob(job_.id());
+    if (own == nullptr || own != folder.SoleUnreportedVersion()) {
+      NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
+    }
+    const std::optional<VersionState> state = own != nullptr ? folder.StateOf(*own) : std::nullopt;
+    const bool overtaken = folder.history().generation >= job_.generation();
+    if (AwaitsPromotion(state)) {
+      if (overtaken && added_ && !own->promoted &&
+          std::ranges::count(folder.history().set_aside, own->number) == 0) {
+        // The newer job may have looked before this version was there, and be removing its parts.
+        NJ_RETURN_IF_ERROR(folder.SwapVersion(own->number, std::string(kRemovedVersion)));
+        return ReadAgain();
+      }
+      NJ_RETURN_IF_ERROR(VerifyOrReplace(folder, *own));
+      return SettleWithheld(folder, *own);
+    }
+    if (state && folder.current() != nullptr) {
+      if (state == VersionState::kCurrent) {
+        NJ_RETURN_IF_ERROR(SuggestRollback(Verify(folder, *own), folder.url()));
+      }
+      CopyReport(folder);
+      ReleaseParent(job_);
+      RemoveUnkeptFiles(folder);
+      return Settle(absl::OkStatus());
+    }
+    if (overtaken) {
+      RemoveFilesOfJob(folder, job_);
+      return Settle(absl::FailedPreconditionError(job_.out() + " holds the model of a newer job"));
+    }
+    if (!fresh_) return absl::OkStatus();
+    if (own == nullptr) return WriteFresh(folder, folder.NextNumber());
+    NJ_RETURN_IF_ERROR(VerifyOrReplace(folder, *own));
+    return SwapIn(folder, *own);
+  }
+
+  // OK only if that was known before `folder` was read, since verifying may take minutes.
+  absl::Status Verify(const ModelFolder& folder, const Manifest& version) {
+    std::string parts;
+    for (const pb::ModelPart& part : version.index.parts())
+      absl::StrAppend(&parts, part.name(), " ");
+    if (verified_.contains(parts)) return absl::OkStatus();
+    const absl::Status status = VerifyVersion(folder.url(), version);
+    if (IsTransient(status)) return status;
+    if (status.ok()) {
+      verified_.insert(parts);
+      return ReadAgain();
+    }
+    // Parts also go missing when another master or job publishes first.
+    NJ_ASSIGN_OR_RETURN(const ModelFolder now, ModelFolder::Read(folder.url()));
+    if (now.HasChangedSince(folder)) return ReadAgain();
+    if (!absl::StrContains(status.message(), "is missing")) return status;
+    return absl::DataLossError(absl::StrCat(status.message(), kSameFolderAdvice));
+  }
+
+  // An earlier run's version stands only while its parts do.
+  absl::Status VerifyOrReplace(const ModelFolder& folder, const Manifest& own) {
+    const absl::Status status = Verify(folder, own);
+    return absl::IsDataLoss(status) && fresh_ ? WriteFresh(folder, own.number) : status;
+  }
+
+  absl::Status WriteFresh(const ModelFolder& folder, uint32_t number) {
+    Manifest version = fresh_.value();  // NOLINT(bugprone-unchecked-optional-access)
+    NJ_RETURN_IF_ERROR(Verify(folder, version));
+    NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
+    version.number = number;
+    const std::optional<Refusal> refusal = CheckParentIsCurrent(folder, job_);
+    if (refusal && !version.withheld()) version.refusals.push_back(*refusal);
+    added_ = true;
+    NJ_RETURN_IF_ERROR(folder.SwapVersion(number, Reformat(version), guard_));
+    return ReadAgain();
+  }
+
+  absl::Status SwapIn(const ModelFolder& folder, Manifest version) const {
+    if (const std::optional<Refusal> refusal = CheckParentIsCurrent(folder, job_)) {
+      version.refusals.push_back(*refusal);
+      NJ_RETURN_IF_ERROR(folder.SwapVersion(version.number, Reformat(version)));
+      return ReadAgain();
+    }
+    if (job_.has_keep()) version.keep = job_.keep();  // Release 0.2.0 did not record it.
+    NJ_ASSIGN_OR_RETURN(const History history, HistoryAfterPublishing(folder, version));
+    NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
+    NJ_RETURN_IF_ERROR(folder.SwapCurrent(std::move(version), history, NewSwapName(), guard_));
+    return ReadAgain();
+  }
+
+  absl::Status SettleWithheld(const ModelFolder& folder, const Manifest& own) {
+    if (folder.current() != nullptr && folder.HasLaterCopy()) {
+      NJ_RETURN_IF_ERROR(ConfirmCurrent(folder.url(), 0));
+      return ReadAgain();
+    }
+    ReleaseParent(job_);
+    RemoveScratchOfJob(folder, job_);
+    // A job that publishes nothing cannot lower the number that the folder remembers.
+    const bool has_own_number = job_.has_keep() && folder.current() == nullptr;
+    RemoveOldRefusals(folder,
+                      std::max({job_.keep(), has_own_number ? 0 : folder.history().keep, 1U}));
+    return Settle(own.refusals.empty() ? absl::OkStatus() : Refused(folder.url(), own));
+  }
+
+  absl::Status Settle(absl::Status outcome) {
+    settled_ = true;
+    return outcome;
+  }
+
+  const pb::JobSpec& job_;
+  const std::optional<Manifest> fresh_;
+  const SwapGuard guard_;
+  std::set<std::string> verified_;  // Each is the names of a version's parts.
+  bool added_ = false;              // This try has written the job's version.
+  bool settled_ = false;
+};
+
+// A version with sound parts can still be served without its list of inputs.
+absl::Status VerifyChosen(const std::string& folder, const Manifest& version) {
+  absl::Status status = VerifyVersion(folder, version);
+  if (!absl::IsDataLoss(status) ||
+      !absl::StrContains(status.message(), InputHistoryName(version.job()))) {
+    return status;
+  }
+  return absl::DataLossError(absl::StrCat(status.message(), " (to do without it, copy versions/",
+                                          version.number, ".json to report.json)"));
+}
+
+absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder,
+                                         std::vector<std::string>& passed_over) {
+  // The newest may have been rolled back. Release 0.2.0 recorded that only in report.json.
+  if (folder.current() == nullptr && !folder.knows_last_current() &&
+      folder.history().earlier.size() > 1) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "nothing in ", folder.url(),
+        " says which version was current. Name one: `nightjar rollback ", folder.url(), " ",
+        folder.history().earlier.front(), "` is right unless that version had been rolled back"));
+  }
+  for (const uint32_t number : folder.history().earlier) {
+    const Manifest* version = folder.Find(number);
+    if (version == nullptr && !folder.unreadable().contains(number)) continue;
+    const absl::Status status =
+        version != nullptr ? VerifyChosen(folder.url(), *version) : folder.unreadable().at(number);
+    if (status.ok()) return number;
+    if (!absl::IsDataLoss(status)) return status;
+    passed_over.push_back(absl::StrCat("version ", number, ": ", status.message()));
+  }
+  passed_over.insert(passed_over.begin(), folder.url() + " keeps no earlier version that is whole");
+  if (folder.current() == nullptr) passed_over.emplace_back(kNothingLeftAdvice);
+  return absl::FailedPreconditionError(absl::StrJoin(passed_over, "; "));
+}
+
+// Describes the nights that the model would no longer hold with `next` as its current version.
+std::vector<std::string> LostNights(const ModelFolder& folder, const Manifest& next) {
+  const Manifest* last = LastPublished(folder);
+  if (last == nullptr || last == &next || last->job().id() == next.parent_job) return {};
+  const auto held = ReadInputHistory(folder.url(), *last);
+  const auto kept = ReadInputHistory(folder.url(), next);
+  std::vector<std::string> jobs;
+  if (held.ok() && kept.ok() && !held->nights().empty()) {
+    for (const pb::TrainedNight& night : held->nights()) {
+      const auto same = [&](const pb::TrainedNight& other) {
+        return other.job() == night.job() ||
+               (night.listing() != 0 && other.listing() == night.listing()) ||
+               (night.rows().digest() != 0 && other.rows().digest() == night.rows().digest());
+      };
+      if (std::ranges::none_of(kept->nights(), same) && !night.job().empty()) {
+        jobs.push_back(night.job());
+      }
+    }
+  } else if (last->number > next.number) {  // A damaged list must not stand in a rollback's way.
+    jobs.push_back(last->job().id());
+  }
+  std::vector<std::string> nights;
+  for (const std::string& job : jobs) {
+    const Manifest* version = folder.FindJob(job);
+    std::string& text = nights.emplace_back(
+        version != nullptr ? absl::StrCat("version ", version->number) : "job " + job);
+    if (version == nullptr || version->data.empty()) continue;
+    absl::StrAppend(&text, " (", version->data[0], version->data.size() > 1 ? ", ...)" : ")");
+  }
+  return nights;
+}
+
+// The earliest of the withheld versions that were trained one from another, up to this one.
+const Manifest& StartOfChain(const ModelFolder& folder, const Manifest& version) {
+  const Manifest* parent = folder.FindJob(version.parent_job);
+  const bool goes_on = parent != nullptr && parent->number < version.number &&
+                       AwaitsPromotion(folder.StateOf(*parent));
+  return goes_on ? StartOfChain(folder, *parent) : version;
+}
+
+// Promoting it would lose a later night, or undo a rollback.
+absl::Status CheckNotOvertaken(const ModelFolder& folder, const Manifest& refused) {
+  const Manifest* last = LastPublished(folder);
+  if (last == nullptr || last == &refused) return absl::OkStatus();
+  const Manifest& first = StartOfChain(folder, refused);
+  const std::string& parent = first.parent_job;
+  if (last->job().id() == parent) return absl::OkStatus();
+  // One that did not start from this folder was to replace the model anyway.
+  const bool continues = first.continues || folder.FindJob(parent) != nullptr ||
+                         std::ranges::count(first.refusals, kParentCheck, &Refusal::check) > 0;
+  if (!continues && last->number < first.number) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat(
+      "the latest ", refused.refusals.empty() ? "candidate, " : "refused version, ", refused.number,
+      ", was not trained from version ", last->number,
+      ", which is current. Train its night again with --accept or, to ", "replace version ",
+      last->number, " and lose what it added, name it: nightjar promote ", folder.url(), " ",
+      refused.number));
+}
+
+// A repeated promotion must find its own work done, and not go on to an older refusal.
+absl::StatusOr<uint32_t> LatestRefusal(const ModelFolder& folder) {
+  for (const auto& [number, version] : folder.versions()) {
+    const std::optional<VersionState> state = folder.StateOf(version);
+    if (!state || !version.withheld()) continue;
+    if (state == VersionState::kEarlier && folder.current() != nullptr) break;
+    if (state == VersionState::kRefused && version.no_publish && !version.promoted) {
+      // A script promotes what `train --no-publish` has left, and does not mean to overrule the
+      // gate.
+      return absl::InvalidArgumentError(absl::StrCat(
+          "there is no new candidate, since the gate refused version ", number,
+          ". To publish it all the same, name it: nightjar promote ", folder.url(), " ", number));
+    }
+    if (state != VersionState::kRolledBack) return number;
+    return absl::InvalidArgumentError(absl::StrCat(
+        "version ", number, " was promoted and then rolled back. Name the version to publish"));
+  }
+  return absl::FailedPreconditionError(folder.url() +
+                                       " keeps no refused version or candidate to promote");
+}
+
+absl::StatusOr<const Manifest*> FindKept(const ModelFolder& folder, uint32_t number,
+                                         bool despite_refusals) {
+  if (folder.unreadable().contains(number)) return folder.unreadable().at(number);
+  const Manifest* found = folder.Find(number);
+  const std::optional<VersionState> state =
+      found != nullptr ? folder.StateOf(*found) : std::nullopt;
+  if (!state) {
+    return absl::NotFoundError(absl::StrCat(folder.url(), " keeps no version ", number,
+                                            "; `nightjar versions` lists those that it does"));
+  }
+  if (AwaitsPromotion(state) && !despite_refusals) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "version ", number, state == VersionState::kRefused ? " was refused" : " is a candidate",
+        ", so only `nightjar promote` can publish it"));
+  }
+  return found;
+}
+
+absl::Status MakeCurrent(const ModelFolder& folder, Manifest version, const std::string& swap) {
+  const bool is_first_time = AwaitsPromotion(folder.StateOf(version));
+  NJ_ASSIGN_OR_RETURN(const History history,
+                      is_first_time ? HistoryAfterPublishing(folder, version)
+                                    : absl::StatusOr<History>(HistoryWith(folder, version)));
+  if (is_first_time && !std::exchange(version.promoted, true)) {
+    // From here on, RemoveOldRefusals spares it.
+    NJ_RETURN_IF_ERROR(folder.SwapVersion(version.number, Reformat(version)));
+  }
+  NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
+  NJ_RETURN_IF_ERROR(folder.SwapCurrent(version, history, swap));
+  return ReadAgain();
+}
+
+absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint32_t> number,
+                                     bool promoting, std::optional<uint32_t> replacing = {}) {
+  const bool named = number.has_value();
+  bool verified = false;
+  const std::string swap = NewSwapName();
+  VersionChange change;
+  NJ_RETURN_IF_ERROR(Update(url, [&](const ModelFolder& folder) -> absl::Status {
+    if (std::ranges::count(folder.history().swaps, swap) > 0) {
+      CopyReport(folder);
+      if (promoting) RemoveUnkeptFiles(folder);
+      return absl::OkStatus();
+    }
+    if (folder.versions().empty()) {
+      if (folder.damage().ok()) return absl::NotFoundError("no model in " + url);
+      return absl::DataLossError(
+          absl::StrCat(folder.damage().message(), ". No version is left: ", kNothingLeftAdvice));
+    }
+    change.from = folder.current() != nullptr ? folder.current()->number : 0;
+    // The user decided with this version in view, and must not undo one that came later.
+    if (!replacing) replacing = change.from;
+    if (change.from != *replacing && change.from != number) {
+      return absl::FailedPreconditionError(absl::StrCat(
+          "version ", change.from, " became current meanwhile; run the command again"));
+    }
+    // Chosen once: after a lost race, a second choice could go back twice.
+    if (!number) {
+      NJ_ASSIGN_OR_RETURN(
+          number, promoting ? LatestRefusal(folder) : PreviousVersion(folder, change.passed_over));
+      verified = !promoting;
+    }
+    NJ_ASSIGN_OR_RETURN(const Manifest* version, FindKept(folder, *number, promoting));
+    if (promoting && !named) NJ_RETURN_IF_ERROR(CheckNotOvertaken(folder, *version));
+    NJ_RETURN_IF_ERROR(std::exchange(verified, true) ? CheckWhole(url, *version)
+                                                     : VerifyChosen(url, *version));
+    change.to = *number;
+    change.lost_nights = LostNights(folder, *version);
+    if (change.from != change.to || folder.HasLaterCopy())
+      return MakeCurrent(folder, *version, swap);
+    CopyReport(folder);
+    return absl::OkStatus();
+  }));
+  return change;
+}
+
+}  // namespace
+
+absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
+                          const Report& report, uint32_t run) {
+  NJ_ASSIGN_OR_RETURN(const Manifest fresh, ParseManifest(JoinUrl(job.out(), kManifestName),
+                                                          FormatManifest(job, parts, report)));
+  return Publisher(job, fresh, [&] { return CheckNotWithdrawn(job, run); }).Run();
+}
+
+absl::Status WithdrawPublication(const pb::JobSpec& job, uint32_t run) {
+  bool marked = false;
+  bool interrupted = false;
+  return Update(job.out(), [&](const ModelFolder& folder) -> absl::Status {
+    NJ_RETURN_IF_ERROR(SuggestRollback(folder.damage(), folder.url()));
+    const Manifest* own = folder.FindJob(job.id());
+    const std::optional<VersionState> state = own != nullptr ? folder.StateOf(*own) : std::nullopt;
+    if (AwaitsPromotion(state) || (state && folder.current() != nullptr)) {
+      return absl::AlreadyExistsError(absl::StrCat("it has made version ", own->number));
+    }
+    if (folder.history().generation >= job.generation()) return absl::OkStatus();
+    if (interrupted) {
+      CopyReport(folder);
+      // Without a report.json, a rollback could take it for one that has been current.
+      return own != nullptr ? folder.SwapVersion(own->number, std::string(kRemovedVersion))
+                            : absl::OkStatus();
+    }
+    if (std::exchange(marked, true)) {
+      NJ_RETURN_IF_ERROR(InterruptSwaps(folder, job));
+      interrupted = true;
+    } else {
+      NJ_RETURN_IF_ERROR(CheckOutKnowsJob(job));  // This machine may see another folder.
+      NJ_RETURN_IF_ERROR(WriteBlob(WithdrawalUrl(job, run), ""));
+    }
+    return ReadAgain();
+  });
+}
+
+std::optional<absl::Status> SettledOutcome(const pb::JobSpec& job) {
+  Publisher publisher(job, std::nullopt);
+  const absl::Status status = publisher.Run();
+  return publisher.settled() ? std::optional(status) : std::nullopt;
+}
+
+absl::Status CheckOutKnowsJob(const pb::JobSpec& job) {
+  if (!job.has_inputs()) return absl::OkStatus();  // Release 0.1.0 left no list.
+  const std::string url = InputHistoryUrl(job.out(), job);
+  // Release 0.2.0 gave the job the checksum of its list, which publishing checks.
+  const absl::Status status =
+      job.inputs().history_checksum() != 0 ? StatBlob(url).status() : ReadOwnHistory(job).status();
+  if (!absl::IsNotFound(status)) return status;
+  return absl::DataLossError(
+      absl::StrCat(PublicUrl(url), ", which was written when the job was submitted, is missing",
+                   kSameFolderAdvice));
+}
+
+absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::string& job_id) {
+  // Any server can give the current model, even one that lists no folders.
+  if (auto current = ReadManifest(url); current.ok() && current->job().id() == job_id) {
+    return current;
+  }
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(FolderOf(url)));
+  const Manifest* version = folder.FindJob(job_id);
+  if (version != nullptr && folder.StateOf(*version)) return *version;
+  return absl::NotFoundError(absl::StrCat(url, " keeps no model of job ", job_id));
+}
+
+absl::Status ConfirmCurrent(const std::string& url, uint32_t keep) {
+  bool swapped = false;
+  return Update(url, [&](const ModelFolder& folder) -> absl::Status {
+    const Manifest* current = folder.current();
+    if (current == nullptr) return absl::OkStatus();
+    if (keep <= folder.history().keep && !folder.HasLaterCopy()) {
+      if (swapped) CopyReport(folder);
+      return absl::OkStatus();
+    }
+    History history = HistoryWith(folder, *current);
+    history.keep = std::max(history.keep, keep);
+    NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
+    NJ_RETURN_IF_ERROR(folder.SwapCurrent(*current, history, NewSwapName()));
+    swapped = true;
+    return ReadAgain();
+  });
+}
+
+absl::Status CheckNoRefusalAwaitsPromotion(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const ModelFolder folder, ModelFolder::Read(url));
+  const absl::StatusOr<uint32_t> number = LatestRefusal(folder);
+  if (!number.ok()) return absl::OkStatus();
+  const Manifest& version = *folder.Find(*number);
+  if (folder.StateOf(version) != VersionState::kRefused ||
+      !CheckNotOvertaken(folder, version).ok()) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrCat(
+      "this night leaves no candidate, and `nightjar promote` would publish version ", *number,
+      ", which the gate refused. Train that version's night again, or leave out --no-publish"));
+}
+
+absl::StatusOr<VersionChange> RollBack(const std::string& folder, std::optional<uint32_t> number) {
+  return Choose(folder, number, /*promoting=*/false);
+}
+
+absl::StatusOr<VersionChange> Promote(const std::string& folder, std::optional<uint32_t> number,
+                                      std::optional<uint32_t> replacing) {
+  return Choose(folder, number, /*promoting=*/true, replacing);
+}
+
+}  // namespace nightjar

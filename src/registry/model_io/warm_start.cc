@@ -1,0 +1,150 @@
+#include "registry/model_io/warm_start.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+
+#include "registry/model_io/features.h"
+#include "registry/model_io/heirs.h"
+#include "registry/model_io/manifest.h"
+#include "registry/model_io/parent.h"
+#include "registry/model_io/part_file.h"
+#include "registry/model_io/row_importer.h"
+#include "registry/model_io/table_size.h"
+
+namespace nightjar {
+namespace {
+
+// A factorization machine can take over the weights of a logistic regression.
+pb::JobSpec::Model ModelAsInherited(const pb::JobSpec& old, const pb::JobSpec& job) {
+  const bool gains_factors = old.model() == pb::JobSpec::LR && job.model() == pb::JobSpec::FM;
+  return gains_factors ? old.model() : job.model();
+}
+
+std::string DescribeKind(pb::JobSpec::Model model, const pb::JobSpec& job) {
+  const bool libsvm = job.input().format() == pb::InputSpec::LIBSVM;
+  return absl::AsciiStrToLower(pb::JobSpec::Model_Name(model)) + (libsvm ? " on libsvm" : "");
+}
+
+std::string DescribeShape(const pb::MatrixSpec& matrix) {
+  return absl::StrCat(IsSparse(matrix) ? "sparse" : absl::StrCat(matrix.rows()), " rows of width ",
+                      matrix.width(), " under ",
+                      absl::AsciiStrToLower(pb::MatrixSpec::Rule_Name(matrix.rule())));
+}
+
+absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
+  const auto same = [&](const std::string& what, const auto& there, const auto& here) {
+    if (there == here) return absl::OkStatus();
+    return absl::InvalidArgumentError(absl::StrCat("cannot start from ", job.init(), ": ", what,
+                                                   " is ", there, " there, but ", here, " here"));
+  };
+  NJ_RETURN_IF_ERROR(same("the model", DescribeKind(old.model(), old),
+                          DescribeKind(ModelAsInherited(old, job), job)));
+  const bool custom = job.model() == pb::JobSpec::CUSTOM;
+  // Hashed weights cannot be merged into fewer matrices, and spread entries depend on their number.
+  if (!custom && (LinearMatrices(job) < LinearMatrices(old) || SpreadsEntries(old.input()))) {
+    NJ_RETURN_IF_ERROR(same("the number of matrices", LinearMatrices(old), LinearMatrices(job)));
+  }
+  const std::vector<int> heirs = Heirs(old, job);
+  for (int i = 0; i < old.matrices_size(); ++i) {
+    const pb::MatrixSpec& there = old.matrices(i);
+    if (heirs[i] == kNoHeir) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("cannot start from ", job.init(), ": its matrix '", there.name(),
+                       "' would be lost. Keep a [[matrix]] table of that name"));
+    }
+    pb::MatrixSpec here = job.matrices(heirs[i]);
+    // A custom worker's keys are its own, so there may be any number of new ones.
+    const bool extended = custom && !IsSparse(there) && here.rows() > there.rows();
+    if (extended || Doublings(there, here) > 0) here.set_rows(there.rows());
+    NJ_RETURN_IF_ERROR(same("matrix " + there.name(), DescribeShape(there), DescribeShape(here)));
+  }
+  const auto before = MatrixOfEachColumn(old);
+  const auto now = MatrixOfEachColumn(job);
+  for (const std::string& name : job.input().columns()) {
+    if (!before.contains(name) || !now.contains(name)) continue;
+    NJ_RETURN_IF_ERROR(same("the matrix of column " + name,
+                            job.matrices(heirs[before.at(name)]).name(),
+                            job.matrices(now.at(name)).name()));
+  }
+  return absl::OkStatus();
+}
+
+// Another version may have become current meanwhile. A copy that started from that one would differ
+// from its peers without anyone noticing.
+absl::StatusOr<Manifest> ReadParent(const pb::JobSpec& job) {
+  absl::StatusOr<Manifest> parent = ReadParentManifest(job);
+  if (!absl::IsNotFound(parent.status())) return parent;
+  return absl::FailedPreconditionError(
+      job.init() +
+      " no longer keeps the version that this job started from; start it again with --fresh");
+}
+
+}  // namespace
+
+absl::StatusOr<pb::JobSpec> ReadModelJob(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(url));
+  return manifest.index.job();
+}
+
+absl::flat_hash_map<std::string, int> MatrixOfEachColumn(const pb::JobSpec& job) {
+  absl::flat_hash_map<std::string, int> matrices;
+  for (int matrix = 0; matrix < job.matrices_size(); ++matrix) {
+    for (const uint32_t column : job.matrices(matrix).columns()) {
+      matrices[job.input().columns(static_cast<int>(column))] = matrix;
+    }
+  }
+  for (const pb::AbsentColumn& column : job.input().absent()) {
+    if (std::cmp_less(column.matrix(), job.matrices_size())) {
+      matrices.try_emplace(column.name(), column.matrix());
+    }
+  }
+  return matrices;
+}
+
+absl::StatusOr<std::string> CheckWarmStart(const pb::JobSpec& job) {
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(job.init()));
+  NJ_RETURN_IF_ERROR(CheckSuits(manifest.index.job(), job));
+  for (const pb::ModelPart& part : manifest.index.parts()) {
+    for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
+      NJ_RETURN_IF_ERROR(FindPartFile(FileOf(job.init(), part, kind)).status());
+    }
+  }
+  return manifest.index.job().id();
+}
+
+absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, ShardId shard,
+                                                        Resharder* resharder) {
+  NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, Weights::Create(job, shard));
+  if (const float bias = job.initial_bias();
+      bias != 0 && ShardMap(job).ShardOf(job.matrices(kBiasMatrix), kBiasKey) == shard) {
+    const RowBatch row{kBiasMatrix, {&kBiasKey, 1}, AsBytes<float>({&bias, 1})};
+    NJ_RETURN_IF_ERROR(weights->Import(Plane::kValues, row));
+  }
+  if (job.init().empty()) return weights;
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadParent(job));
+  const pb::JobSpec& old = manifest.index.job();
+  NJ_RETURN_IF_ERROR(CheckSuits(old, job));
+  RowImporter importer(old, job, shard, *weights);
+  for (const pb::ModelPart& part : manifest.index.parts()) {
+    if (!importer.Needs(part.shard())) continue;
+    const auto import = [&](Plane plane, const RowBatch& rows) {
+      return importer.Import(part.shard(), plane, rows);
+    };
+    const absl::StatusOr<bool> sorted =
+        resharder != nullptr ? resharder->ReadPiece(manifest.index, part.shard(), shard, import)
+                             : false;
+    if (!sorted.ok()) {
+      spdlog::warn("shard {} starts again from whole parts: {}", shard, sorted.status().ToString());
+      weights.reset();
+      return InitialWeights(job, shard);
+    }
+    if (*sorted) continue;
+    for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
+      NJ_RETURN_IF_ERROR(ReadParentPart(job, old, part, kind, import));
+    }
+  }
+  return weights;
+}
+
+}  // namespace nightjar

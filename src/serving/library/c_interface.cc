@@ -1,0 +1,155 @@
+// Implements nightjar/model.h.
+#include <map>
+
+#include "io/blob/blob.h"
+#include "nightjar/model.h"
+#include "serving/predict/live_model.h"
+
+// NOLINTBEGIN(readability-identifier-naming)
+struct nightjar_model {
+  std::unique_ptr<nightjar::LiveModel> live;
+  // Every list of columns that was handed out.
+  mutable std::mutex mutex;
+  mutable std::map<nightjar::Names, std::vector<const char*>> columns;
+};
+
+struct nightjar_scorer {
+  std::unique_ptr<nightjar::LiveScorer> live;
+  nightjar::Explanation explanation;
+  std::vector<nightjar_effect> effects;
+};
+// NOLINTEND(readability-identifier-naming)
+
+namespace nightjar {
+namespace {
+
+thread_local std::string latest_error;
+
+// Runs `call`, and turns its error or exception into `failure`.
+template <typename Result>
+Result Guard(Result failure, auto call) noexcept {
+  try {
+    const absl::StatusOr<Result> result = call();
+    if (result.ok()) return *result;
+    latest_error = std::string(result.status().message());
+  } catch (const std::exception& error) {
+    latest_error = error.what();
+  }
+  return failure;
+}
+
+auto ValuesAt(const nightjar_scorer* scorer, const nightjar_value* values) {
+  return [values, width = scorer->live->names()](size_t row, size_t place) {
+    const nightjar_value value = values[row * width + place];
+    return value.size == 0 ? "" : std::string_view(value.data, value.size);
+  };
+}
+
+int64_t Predict(nightjar_scorer* scorer, const auto& source, std::span<float> predictions) {
+  return Guard<int64_t>(-1, [&]() -> absl::StatusOr<int64_t> {
+    NJ_ASSIGN_OR_RETURN(const Misfits misfits, scorer->live->Use([&](ValueScorer& own) {
+      return own.Predict(source, predictions);
+    }));
+    if (misfits.rows > 0) latest_error = std::string(misfits.first.message());
+    return misfits.rows;
+  });
+}
+
+int64_t Explain(nightjar_scorer* scorer, const auto& source, const nightjar_effect** effects) {
+  return Guard<int64_t>(-1, [&]() -> absl::StatusOr<int64_t> {
+    NJ_ASSIGN_OR_RETURN(scorer->explanation,
+                        scorer->live->Use([&](ValueScorer& own) { return own.Explain(source); }));
+    scorer->effects.clear();
+    for (const ValueEffect& line : scorer->explanation) {
+      scorer->effects.push_back({line.column.c_str(), line.value.c_str(), line.effect});
+    }
+    *effects = scorer->effects.data();
+    return scorer->effects.size();
+  });
+}
+
+}  // namespace
+}  // namespace nightjar
+
+using nightjar::Guard;
+
+const char* nightjar_error() { return nightjar::latest_error.c_str(); }
+
+nightjar_model* nightjar_model_open(const char* path, double poll_seconds) {
+  return Guard<nightjar_model*>(nullptr, [&]() -> absl::StatusOr<nightjar_model*> {
+    if (nightjar::IsRemoteUrl(path)) {
+      return absl::InvalidArgumentError(
+          "this library reads paths: copy or mount the model's folder");
+    }
+    NJ_ASSIGN_OR_RETURN(auto live, nightjar::LiveModel::Open(path, poll_seconds));
+    NJ_RETURN_IF_ERROR(nightjar::CheckPredicts(live->current()->job()));
+    return new nightjar_model{std::move(live)};
+  });
+}
+
+void nightjar_model_close(nightjar_model* model) { delete model; }
+
+int nightjar_model_refresh(nightjar_model* model) {
+  return Guard(-1, [&]() -> absl::StatusOr<int> {
+    NJ_ASSIGN_OR_RETURN(const bool moved, model->live->Refresh());
+    return moved ? 1 : 0;
+  });
+}
+
+int nightjar_model_check(const nightjar_model* model) {
+  return Guard(-1, [&]() -> absl::StatusOr<int> {
+    NJ_RETURN_IF_ERROR(model->live->status());
+    return 0;
+  });
+}
+
+uint32_t nightjar_model_version(const nightjar_model* model) { return model->live->version(); }
+
+const char* const* nightjar_model_columns(const nightjar_model* model) {
+  return Guard<const char* const*>(nullptr, [&] {
+    const std::lock_guard lock(model->mutex);
+    auto& [names, pointers] =
+        *model->columns.try_emplace(nightjar::SourceColumns(model->live->current()->job().input()))
+             .first;
+    if (pointers.empty()) {
+      for (const std::string& name : names) pointers.push_back(name.c_str());
+      pointers.push_back(nullptr);
+    }
+    return pointers.data();
+  });
+}
+
+nightjar_scorer* nightjar_scorer_create(nightjar_model* model, const char* const* columns,
+                                        size_t count) {
+  return Guard<nightjar_scorer*>(nullptr, [&]() -> absl::StatusOr<nightjar_scorer*> {
+    NJ_ASSIGN_OR_RETURN(auto live,
+                        nightjar::LiveScorer::Create(*model->live, {columns, columns + count}));
+    return new nightjar_scorer{std::move(live)};
+  });
+}
+
+void nightjar_scorer_destroy(nightjar_scorer* scorer) { delete scorer; }
+
+int64_t nightjar_score(nightjar_scorer* scorer, const nightjar_value* values, size_t rows,
+                       float* predictions) {
+  return nightjar::Predict(scorer, nightjar::ValuesAt(scorer, values), {predictions, rows});
+}
+
+int64_t nightjar_score_sparse(nightjar_scorer* scorer, const uint64_t* row_starts,
+                              const uint64_t* indices, const float* values, size_t rows,
+                              float* predictions) {
+  return nightjar::Predict(scorer, nightjar::SparseRows{row_starts, indices, values},
+                           {predictions, rows});
+}
+
+int64_t nightjar_explain(nightjar_scorer* scorer, const nightjar_value* values,
+                         const nightjar_effect** effects) {
+  return nightjar::Explain(scorer, nightjar::ValuesAt(scorer, values), effects);
+}
+
+int64_t nightjar_explain_sparse(nightjar_scorer* scorer, const uint64_t* indices,
+                                const float* values, size_t count,
+                                const nightjar_effect** effects) {
+  const std::array<uint64_t, 2> starts{0, count};
+  return nightjar::Explain(scorer, nightjar::SparseRows{starts.data(), indices, values}, effects);
+}

@@ -1,0 +1,391 @@
+#include "serving/predict/live_model.h"
+
+#include <absl/strings/str_cat.h>
+#include <pthread.h>
+
+#include <condition_variable>
+#include <set>
+
+#include "base/storage_progress.h"
+#include "data/input/encode/labels.h"
+#include "io/blob/blob.h"
+#include "registry/model_io/manifest.h"
+#include "serving/predict/key_filter.h"
+
+namespace nightjar {
+namespace {
+
+constexpr Duration kLongestRest = 300s;
+constexpr Duration kForksPatience = 5s;
+
+// Values such as 1 and `true` are clicks anyway, so naming only those is like naming none.
+std::set<std::string> SpecialPositives(const pb::InputSpec& input) {
+  const ClickReader usual({});
+  const auto is_usual = [&](const std::string& text) { return usual.Read(text) == 1; };
+  std::set<std::string> values;
+  if (std::ranges::all_of(input.positive(), is_usual)) return values;
+  for (const std::string& text : input.positive()) values.insert(PlainLabel(text));
+  return values;
+}
+
+// Only csv chooses its label by name.
+bool PredictOtherEvents(const pb::InputSpec& a, const pb::InputSpec& b) {
+  const bool named = a.format() == pb::InputSpec::CSV && b.format() == pb::InputSpec::CSV &&
+                     !a.label().empty() && !b.label().empty();
+  if (named && FoldName(a.label()) != FoldName(b.label())) return true;
+  return SpecialPositives(a) != SpecialPositives(b);
+}
+
+absl::Status StaysInUse(uint32_t refused, uint32_t kept, const absl::Status& reason) {
+  return {reason.code(), absl::StrCat("cannot take up version ", refused, ", so version ", kept,
+                                      " stays in use: ", reason.message())};
+}
+
+// Whether a call that `old` can score may lack a column for `next`.
+bool NeedsMoreColumns(const pb::InputSpec& next, const pb::InputSpec& old) {
+  std::set<std::string> needed;
+  for (const pb::ColumnEncoding& encoding : old.encodings()) {
+    if (!encoding.optional()) needed.insert(encoding.source());
+  }
+  return !FindPlaces(next, {needed.begin(), needed.end()}).ok();
+}
+
+// Whether `old` is worth keeping for calls that lack a column. A version that was rolled back must
+// score nothing more.
+bool CanStandIn(const Model& old, const Model& next, const Manifest& folder) {
+  const bool rolled_back =
+      next.version() <= old.version() ||
+      (folder.history && std::ranges::count(folder.history->set_aside, old.version()) > 0);
+  return !rolled_back && NeedsMoreColumns(next.job().input(), old.job().input());
+}
+
+}  // namespace
+
+// Only the thread that forks lives on in the child, so no other may hold a lock at that moment.
+class LiveModel::ForkHandlers {
+ public:
+  static ForkHandlers& Get() {
+    static auto* const instance = new ForkHandlers;  // Models may outlive static destructors.
+    return *instance;
+  }
+
+  void Add(LiveModel* model) {
+    const std::lock_guard lock(mutex_);
+    models_.push_back(model);
+    model->StartPolling();
+  }
+  void Remove(LiveModel* model) {
+    const std::lock_guard lock(mutex_);
+    models_.remove(model);
+  }
+
+  void Announce() {
+    ++announced_;
+    const std::lock_guard lock(mutex_);
+    for (LiveModel* model : models_) model->EndRefresh();
+  }
+  void Withdraw() { --announced_; }
+  bool IsAnnounced() const { return announced_ > 0; }
+
+ private:
+  ForkHandlers() {
+    NJ_CHECK(pthread_atfork([] { Get().Lock(); }, [] { Get().Unlock(); },
+                            [] { Get().ResumeInChild(); }) == 0);
+  }
+
+  void Lock() {
+    mutex_.lock();
+    for (LiveModel* model : models_) {
+      model->EndRefresh().release();
+      model->scorers_mutex_.lock();
+      model->mutex_.lock();
+    }
+  }
+
+  void Unlock() {
+    for (LiveModel* model : models_) {
+      model->mutex_.unlock();
+      model->scorers_mutex_.unlock();
+      model->refresh_mutex_.unlock();
+    }
+    mutex_.unlock();
+  }
+
+  void ResumeInChild() {
+    announced_ = 0;
+    for (LiveModel* model : models_) {
+      // The parent's threads are not here: their uses will never end, and none can be joined.
+      for (LiveScorer* scorer : model->scorers_) scorer->uses_ = 0;
+      std::ignore = model->poller_.release();
+      model->StartPolling();
+    }
+    Unlock();
+  }
+
+  std::mutex mutex_;
+  std::list<LiveModel*> models_;
+  std::atomic<int> announced_ = 0;
+};
+
+absl::StatusOr<std::unique_ptr<LiveModel>> LiveModel::Open(const std::string& url,
+                                                           double poll_seconds, Columns columns) {
+  constexpr double kLongestPoll = 1e9;
+  if (!(poll_seconds >= 0 && poll_seconds <= kLongestPoll)) {
+    return absl::InvalidArgumentError("the seconds between polls must be from 0 to a billion");
+  }
+  NJ_ASSIGN_OR_RETURN(std::shared_ptr<const Model> first, Model::Load(url));
+  // The process may change its folder later.
+  std::unique_ptr<LiveModel> model(
+      new LiveModel(AbsoluteUrl(url), poll_seconds, columns, std::move(first)));
+  ForkHandlers::Get().Add(model.get());
+  return model;
+}
+
+LiveModel::~LiveModel() {
+  closing_.request_stop();
+  ForkHandlers::Get().Remove(this);
+}
+
+void LiveModel::AnnounceFork() { ForkHandlers::Get().Announce(); }
+void LiveModel::EndFork() { ForkHandlers::Get().Withdraw(); }
+
+void LiveModel::StartPolling() {
+  if (poll_seconds_ == 0) return;
+  poller_ = std::make_unique<std::jthread>([this](const std::stop_token& stop) { Poll(stop); });
+}
+
+void LiveModel::Poll(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  const std::chrono::duration<double> pause(poll_seconds_);
+  while (!stopped.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); })) {
+    Refresh(/*polling=*/true).IgnoreError();  // status() keeps it.
+  }
+}
+
+absl::StatusOr<bool> LiveModel::Refresh(bool polling) {
+  std::unique_lock refreshing(refresh_mutex_);
+  while (ForkHandlers::Get().IsAnnounced()) {
+    refreshing.unlock();
+    std::this_thread::sleep_for(1ms);  // A condition variable would not survive the fork.
+    refreshing.lock();
+  }
+  absl::StatusOr<bool> moved = false;
+  try {
+    moved = TakeUpCurrentVersion(polling);
+  } catch (const std::bad_alloc&) {
+    moved = absl::ResourceExhaustedError("there is no memory for a second version of the model");
+  }
+  const std::lock_guard lock(mutex_);
+  status_ = moved.status();
+  return moved;
+}
+
+template <typename Read>
+std::invoke_result_t<Read> LiveModel::ReadUnlessForkWaits(bool is_long, Read read) {
+  std::stop_source stop;
+  {
+    const std::lock_guard lock(mutex_);
+    read_ = stop;
+    read_moved_ = Time::clock::now();
+  }
+  const std::stop_callback on_close(closing_.get_token(), [&] { stop.request_stop(); });
+  const StoppableStorage stoppable(stop.get_token(), is_long ? &read_moved_ : nullptr);
+  auto result = read();
+  if (result.ok() || !stop.stop_requested()) return result;
+  return absl::UnavailableError("the model's storage did not answer in time for a fork");
+}
+
+absl::StatusOr<bool> LiveModel::TakeUpCurrentVersion(bool polling) {
+  const auto look = [&] { return ReadManifest(url_); };
+  NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadUnlessForkWaits(/*is_long=*/false, look));
+  if (const std::lock_guard lock(mutex_); manifest.job().id() == current_->job().id()) return false;
+  if (FolderOf(url_) != url_) {
+    return absl::FailedPreconditionError(
+        "the pinned version's file now holds another model, so the one that was loaded stays in "
+        "use");
+  }
+  const absl::Status status = [&]() -> absl::Status {
+    NJ_RETURN_IF_ERROR(CheckCanServe(manifest.job()));
+    std::unique_lock lock(mutex_);
+    // Calls keep their versions through the load, which may also fail.
+    const bool is_spare = spare_ != nullptr && spare_->job().id() == manifest.job().id();
+    std::shared_ptr<const Model> model;
+    if (is_spare) {
+      model = spare_;
+    } else if (!IsSpareNeeded()) {
+      model.swap(spare_);
+    }
+    lock.unlock();
+    if (!is_spare) {
+      model.reset();  // To make room.
+      NJ_ASSIGN_OR_RETURN(model, Load(manifest.job().id(), polling));
+    }
+    return MoveTo(std::move(model), manifest);
+  }();
+  if (status.ok()) return true;
+  return StaysInUse(manifest.number, version(), status);
+}
+
+// A small read that takes too long is given up, and a long one that stands still, so that hung
+// storage holds up no fork.
+std::unique_lock<std::mutex> LiveModel::EndRefresh() {
+  while (!refresh_mutex_.try_lock()) {
+    std::this_thread::sleep_for(1ms);
+    const std::lock_guard lock(mutex_);
+    if (Time::clock::now() > read_moved_.load() + kForksPatience) read_.request_stop();
+  }
+  return {refresh_mutex_, std::adopt_lock};
+}
+
+absl::StatusOr<std::shared_ptr<const Model>> LiveModel::Load(const std::string& job, bool polling) {
+  const Time start = Time::clock::now();
+  if (polling && job == damage_.job && start < damage_.read_again_at) return damage_.status;
+  // The folder may have moved on. One thread leaves the other cores to the caller's requests.
+  const auto all_rows =
+      [&](const pb::ModelIndex& index) -> absl::StatusOr<std::unique_ptr<KeyFilter>> {
+    NJ_RETURN_IF_ERROR(CheckCanServe(index.job()));
+    return nullptr;
+  };
+  auto model = ReadUnlessForkWaits(/*is_long=*/true,
+                                   [&] { return Model::Load(url_, all_rows, /*threads=*/1); });
+  // A damaged version must not keep a core busy. An outage is no damage, however long it took.
+  if (!model.ok() && !IsTransient(model.status())) {
+    const Time now = Time::clock::now();
+    damage_ = {job, model.status(), now + std::min<Duration>(10 * (now - start), kLongestRest)};
+  }
+  return model;
+}
+
+// Before the weights are read, which may take minutes.
+absl::Status LiveModel::CheckCanServe(const pb::JobSpec& job) const {
+  const std::shared_ptr<const Model> old = current();
+  const auto kind = [](const pb::JobSpec& of) {
+    return std::tuple(CheckPredicts(of).ok(), ScoreTypeOf(of),
+                      of.input().format() == pb::InputSpec::LIBSVM);
+  };
+  if (kind(job) != kind(old->job())) {
+    return absl::FailedPreconditionError("it takes or predicts another kind of value");
+  }
+  if (PredictOtherEvents(job.input(), old->job().input())) {
+    return absl::FailedPreconditionError("it was trained with another --label or --positive");
+  }
+  const std::lock_guard lock(scorers_mutex_);
+  for (const LiveScorer* scorer : scorers_) {
+    NJ_RETURN_IF_ERROR(FindPlaces(job.input(), scorer->names_).status());
+  }
+  const std::lock_guard reading(mutex_);
+  return latest_names_ ? FindPlaces(job.input(), *latest_names_).status() : absl::OkStatus();
+}
+
+absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model, const Manifest& folder) {
+  std::shared_ptr<const Model> old_spare;  // The old versions are freed after the locks are.
+  const std::lock_guard lock(scorers_mutex_);
+  std::vector<std::unique_ptr<ValueScorer>> replacements;
+  for (const LiveScorer* scorer : scorers_) {
+    NJ_ASSIGN_OR_RETURN(replacements.emplace_back(), ValueScorer::Create(*model, scorer->names_));
+  }
+  for (size_t i = 0; LiveScorer * scorer : scorers_) scorer->Replace(std::move(replacements[i++]));
+  const std::lock_guard swapping(mutex_);
+  const bool was_needed = IsSpareNeeded();
+  current_.swap(model);
+  old_spare.swap(spare_);
+  if (was_needed && CanStandIn(*old_spare, *current_, folder)) {
+    spare_ = old_spare;
+  } else if (columns_ == Columns::kOfEachCall && CanStandIn(*model, *current_, folder)) {
+    spare_ = model;
+  }
+  calls_ = {};
+  return absl::OkStatus();
+}
+
+// Files leave no names to check a new version by, so only a call can show that they suit it.
+bool LiveModel::IsSpareNeeded() const {
+  return spare_ != nullptr && (calls_.of_spare || (scores_files_ && !calls_.of_current));
+}
+
+std::shared_ptr<const Model> LiveModel::VersionFor(const Names& names) {
+  const std::lock_guard lock(mutex_);
+  if (latest_names_ == names && spare_ == nullptr) return current_;
+  const absl::Status fits = FindPlaces(current_->job().input(), names).status();
+  if (!fits.ok() && (spare_ == nullptr || !FindPlaces(spare_->job().input(), names).ok())) {
+    return current_;
+  }
+  // While other calls get the current version, one that the spare serves holds up no later one.
+  if (fits.ok() || !calls_.of_current) latest_names_ = names;
+  NoteCall(fits);
+  calls_.values_went_back = !fits.ok();
+  return fits.ok() ? current_ : spare_;
+}
+
+absl::Status LiveModel::ScoreFiles(absl::FunctionRef<absl::Status(const Model&)> score) {
+  std::unique_lock lock(mutex_);
+  scores_files_ = true;
+  // Files get the same scores as the latest values did, if they can.
+  const bool spare_first = calls_.values_went_back;
+  const std::shared_ptr<const Model> first = spare_first ? spare_ : current_;
+  // Not shared, or a long call would keep it in memory.
+  const std::weak_ptr<const Model> other = spare_first ? current_ : spare_;
+  lock.unlock();
+  const absl::Status status = score(*first);
+  const std::shared_ptr<const Model> used = absl::IsInvalidArgument(status) ? other.lock() : first;
+  if (!status.ok() && (used == nullptr || used == first || !score(*used).ok())) return status;
+  const std::lock_guard noting(mutex_);
+  if (used == current_) NoteCall(absl::OkStatus());
+  if (used == spare_ && !status.ok() && first == current_) NoteCall(status);
+  return absl::OkStatus();
+}
+
+// `fits` says why the call got the spare, if it did.
+void LiveModel::NoteCall(const absl::Status& fits) {
+  (fits.ok() ? calls_.of_current : calls_.of_spare) = true;
+  calls_.went_back = fits.ok() ? fits : StaysInUse(current_->version(), spare_->version(), fits);
+  if (fits.ok()) calls_.values_went_back = false;
+}
+
+absl::Status LiveModel::status() const {
+  const std::lock_guard lock(mutex_);
+  return status_.ok() ? calls_.went_back : status_;
+}
+
+std::shared_ptr<const Model> LiveModel::current() const {
+  const std::lock_guard lock(mutex_);
+  return calls_.went_back.ok() ? current_ : spare_;
+}
+
+// Without sharing the model, or this thread might be the one to free it.
+uint32_t LiveModel::version() const {
+  const std::lock_guard lock(mutex_);
+  return (calls_.went_back.ok() ? current_ : spare_)->version();
+}
+
+absl::StatusOr<std::unique_ptr<LiveScorer>> LiveScorer::Create(LiveModel& model, Names names) {
+  const std::lock_guard lock(model.scorers_mutex_);
+  NJ_ASSIGN_OR_RETURN(auto scorer, ValueScorer::Create(*model.current(), names));
+  return std::unique_ptr<LiveScorer>(new LiveScorer(model, std::move(names), std::move(scorer)));
+}
+
+LiveScorer::LiveScorer(LiveModel& model, Names names, std::unique_ptr<ValueScorer> scorer)
+    : model_(model),
+      names_(std::move(names)),
+      owned_(std::move(scorer)),
+      place_(model.scorers_.insert(model.scorers_.end(), this)),
+      scorer_(owned_.get()) {}
+
+LiveScorer::~LiveScorer() {
+  const std::lock_guard lock(model_.scorers_mutex_);
+  model_.scorers_.erase(place_);
+  owned_.reset();
+}
+
+// Any use that starts later sees the new scorer, so only one that is under way can hold the old.
+void LiveScorer::Replace(std::unique_ptr<ValueScorer> scorer) {
+  scorer_ = scorer.get();
+  for (const uint64_t uses = uses_; uses % 2 == 1 && uses_ == uses;) {
+    std::this_thread::sleep_for(std::chrono::microseconds(50));
+  }
+  owned_ = std::move(scorer);
+}
+
+}  // namespace nightjar

@@ -1,0 +1,148 @@
+// A folder's current model, which follows new versions and rollbacks while it is being scored.
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "base/time.h"
+#include "serving/predict/value_scorer.h"
+
+namespace nightjar {
+
+class LiveScorer;
+struct Manifest;
+
+// Thread-safe. All the work of a change of version, from reading the new weights to freeing the old
+// ones, falls to the thread that refreshes.
+//
+// A forked child gets a working copy, which polls for itself. `fork` waits for a load to end,
+// or to stand still for 5 s.
+class LiveModel {
+ public:
+  // Whether callers name their columns once, to a LiveScorer, or for each call, to VersionFor.
+  enum class Columns { kOfScorers, kOfEachCall };
+
+  // Unless `poll_seconds` is 0, a thread of its own refreshes that often.
+  static absl::StatusOr<std::unique_ptr<LiveModel>> Open(const std::string& url,
+                                                         double poll_seconds,
+                                                         Columns columns = Columns::kOfScorers);
+  ~LiveModel();
+
+  // Whether it moved to another version. After an error, it and all its scorers keep the old one.
+  absl::StatusOr<bool> Refresh() { return Refresh(/*polling=*/false); }
+  // That of the latest Refresh, or else why the latest call got an older version.
+  absl::Status status() const;
+  // The version in use, which is the older one if the latest call got that.
+  std::shared_ptr<const Model> current() const;
+  uint32_t version() const;
+
+  // The version for a call that gives these columns. No later one that needs others is taken up
+  // until a call gives those. If one has been already, this call gets an older one.
+  std::shared_ptr<const Model> VersionFor(const Names& names);
+  // For files, whose columns show only when they are read. If `score` finds them invalid for one of
+  // the versions in memory, it is called again with the other. An error is that of its first call.
+  absl::Status ScoreFiles(absl::FunctionRef<absl::Status(const Model&)> score);
+
+  // For a caller that will hold a lock of its own while it forks, such as Python's GIL. The first
+  // waits for every model's refresh to end. None starts again until the parent calls the second.
+  static void AnnounceFork();
+  static void EndFork();
+
+ private:
+  friend class LiveScorer;
+
+  class ForkHandlers;
+
+  LiveModel(std::string url, double poll_seconds, Columns columns,
+            std::shared_ptr<const Model> model)
+      : url_(std::move(url)),
+        poll_seconds_(poll_seconds),
+        columns_(columns),
+        current_(std::move(model)) {}
+
+  // A version whose weights were damaged. Polls leave it alone for a while.
+  struct Damage {
+    std::string job;
+    absl::Status status;
+    Time read_again_at;
+  };
+
+  // What calls have got since the current version was taken up.
+  struct Calls {
+    bool of_current = false;
+    bool of_spare = false;
+    absl::Status went_back;         // Why the latest got the spare, if it did.
+    bool values_went_back = false;  // Whether it did so because of a call to VersionFor.
+  };
+
+  absl::StatusOr<bool> Refresh(bool polling);
+  absl::StatusOr<bool> TakeUpCurrentVersion(bool polling);
+  absl::StatusOr<std::shared_ptr<const Model>> Load(const std::string& job, bool polling);
+  template <typename Read>
+  std::invoke_result_t<Read> ReadUnlessForkWaits(bool is_long, Read read);
+  std::unique_lock<std::mutex> EndRefresh();
+  absl::Status CheckCanServe(const pb::JobSpec& job) const;
+  absl::Status MoveTo(std::shared_ptr<const Model> model, const Manifest& folder);
+  bool IsSpareNeeded() const;  // These two under `mutex_`.
+  void NoteCall(const absl::Status& fits);
+  void StartPolling();
+  void Poll(const std::stop_token& stop);
+
+  const std::string url_;
+  const double poll_seconds_;
+  const Columns columns_;
+  std::stop_source closing_;
+  std::mutex refresh_mutex_;  // Locked in this order.
+  mutable std::mutex scorers_mutex_;
+  mutable std::mutex mutex_;
+  Damage damage_;  // Under `refresh_mutex_`.
+  std::list<LiveScorer*> scorers_;
+  std::shared_ptr<const Model> current_;  // These under `mutex_`.
+  // With kOfEachCall: an older version, if the current one needs more columns.
+  std::shared_ptr<const Model> spare_;
+  Calls calls_;
+  bool scores_files_ = false;
+  std::stop_source read_;              // Of the latest read from the folder.
+  std::atomic<Time> read_moved_;       // When it began or, if it is a long one, last got bytes.
+  std::optional<Names> latest_names_;  // Those that a new version must be content with.
+  absl::Status status_;
+  std::unique_ptr<std::jthread> poller_;  // Last, so that it stops first.
+};
+
+// A ValueScorer that moves with its model. For one thread at a time, which never waits for a lock.
+class LiveScorer {
+ public:
+  // `model` must outlive the scorer.
+  static absl::StatusOr<std::unique_ptr<LiveScorer>> Create(LiveModel& model, Names names);
+  ~LiveScorer();
+
+  // Returns `use(ValueScorer&)`.
+  auto Use(auto use) {
+    ++uses_;
+    const absl::Cleanup done = [this] { ++uses_; };
+    return use(*scorer_.load());
+  }
+
+  size_t names() const { return names_.size(); }
+
+ private:
+  friend class LiveModel;
+
+  LiveScorer(LiveModel& model, Names names, std::unique_ptr<ValueScorer> scorer);
+
+  void Replace(std::unique_ptr<ValueScorer> scorer);
+
+  LiveModel& model_;
+  const Names names_;
+  std::unique_ptr<ValueScorer> owned_;
+  std::list<LiveScorer*>::iterator place_;
+  alignas(64) std::atomic<ValueScorer*> scorer_;
+  std::atomic<uint64_t> uses_ = 0;  // Odd during a use.
+};
+
+}  // namespace nightjar

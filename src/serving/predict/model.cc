@@ -1,0 +1,125 @@
+#include "serving/predict/model.h"
+
+#include <absl/strings/str_format.h>
+#include <unistd.h>
+
+#include "io/blob/parallel.h"
+#include "learn/models/formula.h"
+#include "registry/model_io/manifest.h"
+#include "registry/model_io/part_file.h"
+#include "serving/predict/key_filter.h"
+
+namespace nightjar {
+namespace {
+
+// About what an index costs for each row, with room to grow.
+constexpr double kIndexBytes = 64;
+
+ServedMatrix::Layout ChooseLayout(const pb::JobSpec& job, const pb::MatrixSpec& spec, bool direct) {
+  if (IsSparse(spec)) return ServedMatrix::Layout::kIndexed;
+  if (direct) return ServedMatrix::Layout::kArray;
+  const bool hashed = CheckPredicts(job).ok() && RowBytes(spec) == sizeof(float);
+  return hashed ? ServedMatrix::Layout::kThin : ServedMatrix::Layout::kIndexed;
+}
+
+absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex& index,
+                                                           const KeyFilter* filter) {
+  double array_bytes = 0;
+  for (const pb::MatrixSpec& spec : index.job().matrices()) {
+    array_bytes += static_cast<double>(spec.rows()) * static_cast<double>(RowBytes(spec));
+  }
+  double indexed_bytes = 0;
+  double file_bytes = 0;
+  for (const pb::ModelPart& part : index.parts()) {
+    file_bytes += static_cast<double>(part.bytes());
+    indexed_bytes += kIndexBytes * static_cast<double>(part.nonzero_rows());
+  }
+  if (filter != nullptr) {
+    const double wanted_bytes = kIndexBytes * static_cast<double>(filter->size());
+    file_bytes *= std::min(wanted_bytes / indexed_bytes, 1.0);
+    indexed_bytes = std::min(wanted_bytes, indexed_bytes);
+  }
+  const bool direct = array_bytes <= indexed_bytes + file_bytes;
+  const double needed = std::max(file_bytes / 2, direct ? array_bytes : indexed_bytes / 2);
+  const auto memory = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  const absl::Status too_large = absl::ResourceExhaustedError(
+      absl::StrFormat("the model needs at least %.1f GB of memory; this machine has %.1f",
+                      needed / 1e9, memory / 1e9));
+  if (needed > memory) return too_large;
+  std::vector<ServedMatrix> matrices;
+  for (const pb::MatrixSpec& spec : index.job().matrices()) {
+    matrices.emplace_back(spec, ChooseLayout(index.job(), spec, direct));
+    if (!matrices.back().has_memory()) return too_large;
+  }
+  return matrices;
+}
+
+absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
+                                                       const pb::ModelIndex& index,
+                                                       const KeyFilter* filter, size_t threads) {
+  NJ_ASSIGN_OR_RETURN(std::vector<ServedMatrix> matrices, AllocateMatrices(index, filter));
+  const uint32_t shards = ShardMap(index.job()).shards();
+  NJ_RETURN_IF_ERROR(ForEachInParallel(
+      shards,
+      [&](size_t shard) {
+        const pb::ModelPart& part = index.parts(static_cast<int>(shard));
+        std::vector<Key> keys;
+        Bytes values;
+        return ReadPart(url, index.job(), part, PartKind::kWeights,
+                        [&](Plane, const RowBatch& rows) {
+                          const RowBatch kept =
+                              filter != nullptr ? filter->Select(rows, shard, keys, values) : rows;
+                          matrices[rows.matrix].Add(kept, part.shard(), shards);
+                          return absl::OkStatus();
+                        });
+      },
+      threads));
+  const auto seal = [&](size_t matrix) {
+    matrices[matrix].Seal();
+    if (matrices[matrix].has_memory()) return absl::OkStatus();
+    return absl::ResourceExhaustedError("there is no memory for the model");
+  };
+  NJ_RETURN_IF_ERROR(ForEachInParallel(matrices.size(), seal, threads));
+  return matrices;
+}
+
+}  // namespace
+
+absl::Status CheckPredicts(const pb::JobSpec& job) {
+  const auto holds_floats = [](const pb::MatrixSpec& matrix) {
+    return matrix.rule() != pb::MatrixSpec::INTEGER_SUM;
+  };
+  const FormulaKind* formula = FormulaOf(job.model());
+  const bool fits = formula != nullptr && formula->accepts(job);
+  if (fits && std::ranges::all_of(job.matrices(), holds_floats)) return absl::OkStatus();
+  return absl::InvalidArgumentError("only lr, fm and mf models predict; dump shows any model");
+}
+
+ScoreType ScoreTypeOf(const pb::JobSpec& job) {
+  const FormulaKind* formula = FormulaOf(job.model());
+  return formula != nullptr ? formula->score : ScoreType::kLogOdds;
+}
+
+absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url) {
+  return Load(url, [](const pb::ModelIndex&) { return std::unique_ptr<KeyFilter>(); });
+}
+
+absl::StatusOr<std::unique_ptr<Model>> Model::Load(const std::string& url, const ChooseRows& choose,
+                                                   size_t threads) {
+  std::unique_ptr<Model> model(new Model);
+  absl::Status chosen;  // Its failure is no fault of the model's files.
+  NJ_RETURN_IF_ERROR(ReadCurrentModel(url, [&](const Manifest& manifest) -> absl::Status {
+    const absl::StatusOr<std::unique_ptr<KeyFilter>> filter = choose(manifest.index);
+    chosen = filter.status();
+    if (!chosen.ok()) return absl::OkStatus();
+    model->job_ = manifest.job();
+    model->version_ = manifest.number;
+    NJ_ASSIGN_OR_RETURN(model->matrices_,
+                        LoadMatrices(url, manifest.index, filter->get(), threads));
+    return absl::OkStatus();
+  }));
+  NJ_RETURN_IF_ERROR(chosen);
+  return model;
+}
+
+}  // namespace nightjar

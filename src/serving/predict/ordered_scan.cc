@@ -1,0 +1,128 @@
+#include "serving/predict/ordered_scan.h"
+
+#include <spdlog/spdlog.h>
+
+#include "data/input/encode/column_encoder.h"
+#include "data/input/plan/planner.h"
+#include "learn/models/model_kind.h"
+#include "serving/predict/scorer.h"
+
+namespace nightjar {
+namespace {
+
+constexpr uint64_t kScannedRecords = 512;
+constexpr uint32_t kReaders = 16;
+constexpr int kLoggedDamage = 5;
+// Reading a row of data once more costs about as much as keeping this many of a model's rows.
+constexpr uint64_t kModelRowsPerDataRow = 100;
+
+}  // namespace
+
+void WantWeights(const pb::JobSpec& job, const Rows& rows, Batch& batch, KeyFilter& filter) {
+  if (!IsWellFormed(rows, job)) return;  // Scoring refuses them.
+  for (const KeyedValues& part : batch.Hold(rows)) filter.Add(part);
+}
+
+absl::Status OrderedScan::Plan(const pb::JobSpec& job, const ScoredFiles& files) {
+  NJ_RETURN_IF_ERROR(CheckPredicts(job));
+  pb::InputSpec spec = job.input();
+  if (!kept_.empty() && spec.format() == pb::InputSpec::LIBSVM) {
+    return absl::InvalidArgumentError("--by names a column, and libsvm input has none");
+  }
+  if (!files.reading.field_names().empty()) spec.clear_field_names();
+  if (files.reading.dialect().quote_given()) spec.mutable_dialect()->clear_quote();
+  spec.MergeFrom(files.reading);
+  if (files.max_damaged_share) spec.set_max_damaged_share(*files.max_damaged_share);
+  NJ_ASSIGN_OR_RETURN(const InputSurvey survey, SurveyInput(files.paths, spec, labels_));
+  spec_ = survey.spec;
+  first_text_ = PlainColumns(spec_);
+  texts_ = 0;
+  const auto list = spec_.lists().find(kept_);
+  if (!kept_.empty())
+    KeepText(kept_, /*optional=*/false, list == spec_.lists().end() ? "," : list->second);
+  estimated_rows_ = survey.estimated_rows;
+  NJ_ASSIGN_OR_RETURN(splits_, CutSplits(survey, kReaders));
+  return absl::OkStatus();
+}
+
+void OrderedScan::KeepAllTexts() {
+  for (int column = 0; column < first_text_; ++column, ++texts_) AddTextOfColumn(column, spec_);
+}
+
+void OrderedScan::KeepText(const std::string& source, bool optional,
+                           const std::string& list_separator) {
+  const int column = AddTextColumn(source, optional, spec_);
+  spec_.mutable_encodings(column)->set_list_separator(list_separator);
+  ++texts_;
+}
+
+absl::StatusOr<std::unique_ptr<Model>> OrderedScan::PlanAndLoad(const std::string& url,
+                                                                const ScoredFiles& files) {
+  using Filter = absl::StatusOr<std::unique_ptr<KeyFilter>>;
+  return Model::Load(url, [&](const pb::ModelIndex& index) -> Filter {
+    NJ_RETURN_IF_ERROR(Plan(index.job(), files));
+    uint64_t model_rows = 0;
+    for (const pb::ModelPart& part : index.parts()) model_rows += part.nonzero_rows();
+    if (model_rows / kModelRowsPerDataRow <= estimated_rows_) return nullptr;
+    auto filter = std::make_unique<KeyFilter>(index.job());
+    NJ_RETURN_IF_ERROR(ForEachInParallel(splits_.size(), [&](size_t split) {
+      const std::unique_ptr<Batch> batch = NewBatch(index.job());
+      return ReadQuietly(split, [&](const ScannedRows& scanned) {
+        WantWeights(index.job(), scanned.rows, *batch, *filter);
+        return absl::OkStatus();
+      });
+    }));
+    return filter;
+  });
+}
+
+absl::StatusOr<uint64_t> OrderedScan::ReadBatch(SplitReader& reader, uint64_t records,
+                                                ScannedRows& batch) const {
+  batch.rows.clear();
+  NJ_ASSIGN_OR_RETURN(const uint64_t count, reader.Read(records, batch.rows));
+  const auto texts = batch.rows.columns.begin() + first_text_;
+  batch.texts.assign(texts, texts + texts_);
+  batch.rows.columns.erase(texts, texts + texts_);
+  batch.damaged.assign(reader.damaged().begin(), reader.damaged().end());
+  return count;
+}
+
+absl::Status OrderedScan::Run(const std::function<absl::Status(size_t split)>& scan_split) {
+  const absl::Status outcome = ForEachInParallel(splits_.size(), [&](size_t split) {
+    absl::Status status = scan_split(split);
+    AwaitEarlierSplits(split).IgnoreError();
+    const std::lock_guard lock(mutex_);
+    failure_.Update(status);
+    ++ended_splits_;
+    split_ended_.notify_all();
+    return failure_;
+  });
+  if (damaged_ > kLoggedDamage) spdlog::warn("{} lines in all are damaged", damaged_.load());
+  return outcome;
+}
+
+absl::Status OrderedScan::Read(size_t split, const Visit& visit) {
+  return ReadQuietly(split, [&](const ScannedRows& batch) {
+    for (const DamagedRecord& record : batch.damaged) {
+      if (damaged_++ < kLoggedDamage) spdlog::warn("{}", record.message);
+    }
+    return visit(batch);
+  });
+}
+
+absl::Status OrderedScan::AwaitEarlierSplits(size_t split) {
+  std::unique_lock lock(mutex_);
+  split_ended_.wait(lock, [&] { return ended_splits_ == split; });
+  return failure_;
+}
+
+absl::Status OrderedScan::ReadQuietly(size_t split, const Visit& visit) const {
+  SplitReader reader = Open(split);
+  for (ScannedRows batch;;) {
+    NJ_ASSIGN_OR_RETURN(const uint64_t records, ReadBatch(reader, kScannedRecords, batch));
+    NJ_RETURN_IF_ERROR(visit(batch));
+    if (records < kScannedRecords) return absl::OkStatus();
+  }
+}
+
+}  // namespace nightjar

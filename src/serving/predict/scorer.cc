@@ -1,0 +1,98 @@
+#include "serving/predict/scorer.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "data/input/encode/column_encoder.h"
+
+namespace nightjar {
+
+bool IsWellFormed(const Rows& rows, const pb::JobSpec& job) {
+  const auto whole = [&](const auto& column) { return column.size() == rows.size(); };
+  if (std::cmp_not_equal(rows.columns.size(), job.input().columns_size())) return false;
+  if (job.input().format() != pb::InputSpec::LIBSVM) {
+    if (rows.columns.empty() || !std::ranges::all_of(rows.columns, whole)) return false;
+    if (!HasLists(job.input())) return rows.row_ends.empty();
+  }
+  return whole(rows.row_ends) && std::ranges::is_sorted(rows.row_ends) &&
+         (rows.size() == 0 ||
+          rows.row_ends.back() <= std::min(rows.features.size(), rows.values.size()));
+}
+
+absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& model) {
+  const auto differs = [](const std::string& what) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("these rows were encoded for another job, which reads ", what,
+                     " differently from the model: pass the values or the files instead"));
+  };
+  if (rows.format() != model.format() || !std::ranges::equal(rows.columns(), model.columns()) ||
+      rows.encodings_size() != model.encodings_size()) {
+    return differs("its columns");
+  }
+  // These record how an encoding was chosen, or which files it accepts. A custom worker never
+  // reads literals, which matters only if its input has some, such as the category 7.50.
+  const auto essence = [](pb::ColumnEncoding encoding, uint32_t width) {
+    encoding.clear_declared();
+    encoding.clear_untyped();
+    encoding.clear_optional();
+    encoding.clear_spelling();
+    encoding.clear_form();
+    encoding.clear_time_shapes();
+    encoding.clear_pads_years();
+    encoding.clear_has_written_numbers();
+    encoding.clear_fits_floats();
+    encoding.clear_has_numbers();
+    encoding.clear_longest_number_start();
+    encoding.clear_learnt_dates();
+    encoding.clear_ignores_zeros();
+    encoding.clear_longest_padded();
+    encoding.clear_short_years();
+    encoding.clear_has_long_ids();
+    encoding.clear_exceeds_halves();
+    encoding.clear_has_exact_decimals();
+    encoding.clear_uuids();
+    // A custom worker fills up no number, but notes a width only if its input has none shorter.
+    if (encoding.written_digits() > 0 && encoding.written_digits() == width) {
+      encoding.set_padded_digits(width);
+    }
+    encoding.clear_written_digits();
+    encoding.clear_has_literals();
+    encoding.clear_reads_literals();
+    return encoding.SerializeAsString();
+  };
+  for (int column = 0; column < model.encodings_size(); ++column) {
+    const pb::ColumnEncoding& given = rows.encodings(column);
+    const pb::ColumnEncoding& learnt = model.encodings(column);
+    const bool literals_differ = given.reads_literals() != learnt.reads_literals() &&
+                                 (given.reads_literals() ? learnt : given).has_literals();
+    const bool zeros_differ =
+        DropsZerosThatOtherKeeps(given, learnt) || DropsZerosThatOtherKeeps(learnt, given);
+    const uint32_t width = learnt.padded_digits();
+    if (!literals_differ && !zeros_differ && essence(given, width) == essence(learnt, width))
+      continue;
+    return differs(absl::StrCat("the column '", learnt.source(), "'"));
+  }
+  return absl::OkStatus();
+}
+
+Scorer::Scorer(const Model& model)
+    : model_(model),
+      type_(ScoreTypeOf(model.job())),
+      formula_(FormulaOf(model.job().model())->make(model.job(), model.matrices())) {}
+
+absl::StatusOr<std::span<const float>> Scorer::Score(const Rows& rows) {
+  scores_.resize(rows.size());
+  if (rows.size() == 0) return scores_;
+  if (!IsWellFormed(rows, model_.job())) {
+    return absl::InvalidArgumentError("the rows do not have the model's columns");
+  }
+  formula_->Score(rows, scores_);
+  return scores_;
+}
+
+absl::StatusOr<std::span<const float>> Scorer::Predict(const Rows& rows) {
+  NJ_RETURN_IF_ERROR(Score(rows).status());
+  for (float& score : scores_) score = PredictionOf(type_, score);
+  return scores_;
+}
+
+}  // namespace nightjar

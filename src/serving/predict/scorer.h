@@ -1,0 +1,37 @@
+// Scores encoded rows against a loaded model. Every interface predicts through this.
+#pragma once
+
+#include "learn/models/formula.h"
+#include "serving/predict/model.h"
+
+namespace nightjar {
+
+// For one thread at a time. It keeps its memory from call to call.
+class Scorer {
+ public:
+  // `model` must pass CheckPredicts, and outlive the scorer.
+  explicit Scorer(const Model& model);
+
+  const Model& model() const { return model_; }
+  ScoreType type() const { return type_; }
+  // One for each row, valid until the next call. Both refuse rows that do not have the model's
+  // columns.
+  absl::StatusOr<std::span<const float>> Score(const Rows& rows);
+  absl::StatusOr<std::span<const float>> Predict(const Rows& rows);
+
+  // `rows` must be well formed.
+  Effects Explain(const Rows& rows, size_t row) { return formula_->Explain(rows, row); }
+
+ private:
+  const Model& model_;
+  ScoreType type_;
+  std::unique_ptr<Formula> formula_;
+  std::vector<float> scores_;
+};
+
+// Whether these rows, which may come from a user's own code, have the columns of `job`.
+bool IsWellFormed(const Rows& rows, const pb::JobSpec& job);
+// Whether rows that were encoded for one input have the features that the model's would give them.
+absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& model);
+
+}  // namespace nightjar

@@ -1,0 +1,158 @@
+#include "serving/predict/value_scorer.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cmath>
+
+#include "data/input/encode/raw_numbers.h"
+#include "data/input/encode/values.h"
+
+namespace nightjar {
+namespace {
+
+constexpr size_t kEncodedRows = 64;  // At a time, so that they stay in cache.
+
+// Takes back what a failed encoding had appended.
+void DropUnfinishedRow(Rows& rows) {
+  for (std::vector<Feature>& column : rows.columns) column.resize(rows.size());
+  rows.features.resize(rows.row_ends.empty() ? 0 : rows.row_ends.back());
+  rows.values.resize(rows.features.size());
+}
+
+}  // namespace
+
+ValueScorer::ValueScorer(const Model& model)
+    : spec_(model.job().input()), scorer_(model), encoders_(MakeEncoders(spec_)) {}
+
+absl::StatusOr<std::unique_ptr<ValueScorer>> ValueScorer::Create(const Model& model, Names names) {
+  NJ_RETURN_IF_ERROR(CheckPredicts(model.job()));
+  std::unique_ptr<ValueScorer> scorer(new ValueScorer(model));
+  NJ_ASSIGN_OR_RETURN(scorer->places_, FindPlaces(scorer->spec_, std::move(names)));
+  return scorer;
+}
+
+absl::StatusOr<Places> FindPlaces(const pb::InputSpec& spec, Names names) {
+  Places places;
+  const NameIndex index(std::move(names), RivalNames(spec));
+  for (int column = 0; column < spec.columns_size(); ++column) {
+    const pb::ColumnEncoding& encoding = spec.encodings(column);
+    std::optional<uint32_t>& place = places.emplace_back();
+    if (encoding.type() == pb::ColumnEncoding::CROSS) continue;
+    if (encoding.raw_number() && spec.format() != pb::InputSpec::CSV) {  // It repeats a column.
+      place = places[std::ranges::find(spec.columns(), encoding.source()) - spec.columns().begin()];
+      continue;
+    }
+    const bool fixed_name = spec.format() != pb::InputSpec::CSV && !index.Find(encoding.source());
+    const std::string& name = fixed_name ? spec.columns(column) : encoding.source();
+    if (index.Find(name)) {
+      NJ_ASSIGN_OR_RETURN(place, index.Require(name));  // It may be there twice.
+    } else if (!encoding.optional()) {
+      return absl::InvalidArgumentError("the column " + encoding.source() + " is missing");
+    }
+  }
+  return places;
+}
+
+absl::Status ValueScorer::CheckForm(bool sparse) const {
+  if (sparse == (spec_.format() == pb::InputSpec::LIBSVM)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      sparse ? "this model takes named columns, not sparse rows"
+             : "this model's input has no columns: give it files or sparse rows");
+}
+
+absl::Status ValueScorer::Encode(ValueOf value_of, size_t row) {
+  return EncodeRow(
+      encoders_, [&](size_t column) { return Text(value_of, row, column); }, rows_);
+}
+
+absl::Status ValueScorer::Encode(SparseRows sparse, size_t row) {
+  const uint64_t seed = ColumnSeed(kLibsvmColumn);
+  for (uint64_t at = sparse.starts[row]; at < sparse.starts[row + 1]; ++at) {
+    const float value = sparse.values[at];
+    if (!(std::abs(value) <= kMaxFeatureValue)) {
+      return absl::InvalidArgumentError(
+          BadNumber("at index " + std::to_string(sparse.indices[at]) + ", the value",
+                    std::to_string(value), kMaxFeatureValue));
+    }
+    rows_.features.push_back(HashWord(seed, sparse.indices[at]));
+    rows_.values.push_back(value);
+  }
+  rows_.row_ends.push_back(rows_.features.size());
+  rows_.labels.push_back(0);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Misfits> ValueScorer::PredictRows(auto source, std::span<float> predictions) {
+  NJ_RETURN_IF_ERROR(CheckForm(std::is_same_v<decltype(source), SparseRows>));
+  Misfits misfits;
+  for (size_t row = 0; row < predictions.size();) {
+    rows_.clear();
+    sound_.clear();
+    for (; row < predictions.size() && sound_.size() < kEncodedRows; ++row) {
+      const absl::Status status = Encode(source, row);
+      if (status.ok()) {
+        sound_.push_back(row);
+        continue;
+      }
+      DropUnfinishedRow(rows_);
+      predictions[row] = NAN;
+      ++misfits.rows;
+      misfits.first.Update(status);
+    }
+    NJ_ASSIGN_OR_RETURN(const std::span<const float> some, scorer_.Predict(rows_));
+    for (size_t i = 0; i < some.size(); ++i) predictions[sound_[i]] = some[i];
+  }
+  return misfits;
+}
+
+absl::StatusOr<Misfits> ValueScorer::Predict(ValueOf value_of, std::span<float> predictions) {
+  return PredictRows(value_of, predictions);
+}
+
+absl::StatusOr<Misfits> ValueScorer::Predict(SparseRows sparse, std::span<float> predictions) {
+  return PredictRows(sparse, predictions);
+}
+
+absl::StatusOr<Explanation> ValueScorer::Explain(ValueOf value_of) {
+  NJ_RETURN_IF_ERROR(CheckForm(/*sparse=*/false));
+  rows_.clear();
+  NJ_RETURN_IF_ERROR(Encode(value_of, 0));
+  return ExplainRow(scorer_, encoders_, rows_, 0,
+                    [&](size_t column) { return Text(value_of, 0, column); });
+}
+
+absl::StatusOr<Explanation> ValueScorer::Explain(SparseRows sparse) {
+  NJ_RETURN_IF_ERROR(CheckForm(/*sparse=*/true));
+  rows_.clear();
+  NJ_RETURN_IF_ERROR(Encode(sparse, 0));
+  return ExplainRow(scorer_, encoders_, rows_, 0, [](size_t) { return std::string_view(); });
+}
+
+absl::StatusOr<Rows> EncodeValues(const pb::InputSpec& spec, Names names,
+                                  ValueScorer::ValueOf value_of, size_t count) {
+  const pb::InputSpec with_numbers = WithRawNumbers(spec);
+  NJ_ASSIGN_OR_RETURN(const Places places, FindPlaces(with_numbers, std::move(names)));
+  const std::vector<ColumnEncoder> encoders = MakeEncoders(with_numbers);
+  Rows rows{.columns = std::vector<std::vector<Feature>>(encoders.size())};
+  for (size_t row = 0; row < count; ++row) {
+    const auto text = [&](size_t column) {
+      return ValueScorer::TextAt(value_of, row, places[column]);
+    };
+    NJ_RETURN_IF_ERROR(EncodeRow(encoders, text, rows));
+  }
+  SplitOffNumbers(with_numbers, rows);
+  return rows;
+}
+
+Names SourceColumns(const pb::InputSpec& spec) {
+  Names names;
+  absl::flat_hash_set<std::string> seen;
+  for (int column = 0; column < PlainColumns(spec); ++column) {
+    const std::string& name = spec.format() == pb::InputSpec::CSV ? spec.encodings(column).source()
+                                                                  : spec.columns(column);
+    if (seen.insert(name).second) names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,78 @@
+// Scores values that are in memory, as if they had been read from a file.
+#pragma once
+
+#include "data/input/encode/column_encoder.h"
+#include "data/input/encode/column_names.h"
+#include "data/input/encode/typed_values.h"
+#include "data/input/encode/values.h"
+#include "serving/predict/explanation.h"
+#include "serving/predict/scorer.h"
+
+namespace nightjar {
+
+// LIBSVM rows. Row i has the entries from starts[i] up to starts[i + 1].
+struct SparseRows {
+  const uint64_t* starts;
+  const uint64_t* indices;
+  const float* values;
+};
+
+// Rows that got NaN, because a value does not fit its column.
+struct Misfits {
+  size_t rows = 0;
+  absl::Status first;
+};
+
+// For each of a model's encodings, the place of its column among `names`. Empty if it needs none.
+using Places = std::vector<std::optional<uint32_t>>;
+absl::StatusOr<Places> FindPlaces(const pb::InputSpec& spec, Names names);
+
+// For one thread at a time.
+class ValueScorer {
+ public:
+  // Gives a row's value under the name at `place`. The text must last until the next call.
+  using ValueOf = absl::FunctionRef<std::string_view(size_t row, size_t place)>;
+
+  static std::string_view TextAt(ValueOf value_of, size_t row, std::optional<uint32_t> place) {
+    const std::string_view text = place ? value_of(row, *place) : "";
+    return IsPackedList(text) ? text : WithoutPadding(text);
+  }
+
+  // Finds the model's columns among `names`. `model` must outlive the scorer.
+  static absl::StatusOr<std::unique_ptr<ValueScorer>> Create(const Model& model, Names names);
+
+  // These fail only if the model has the other form of input.
+  absl::StatusOr<Misfits> Predict(ValueOf value_of, std::span<float> predictions);
+  absl::StatusOr<Misfits> Predict(SparseRows sparse, std::span<float> predictions);
+
+  // Of row 0.
+  absl::StatusOr<Explanation> Explain(ValueOf value_of);
+  absl::StatusOr<Explanation> Explain(SparseRows sparse);
+
+ private:
+  explicit ValueScorer(const Model& model);
+
+  absl::Status CheckForm(bool sparse) const;
+  std::string_view Text(ValueOf value_of, size_t row, size_t column) const {
+    return TextAt(value_of, row, places_[column]);
+  }
+  absl::Status Encode(ValueOf value_of, size_t row);
+  absl::Status Encode(SparseRows sparse, size_t row);
+  absl::StatusOr<Misfits> PredictRows(auto source, std::span<float> predictions);
+
+  const pb::InputSpec& spec_;
+  Scorer scorer_;
+  std::vector<ColumnEncoder> encoders_;
+  Places places_;
+  Rows rows_;
+  std::vector<size_t> sound_;  // For each of `rows_`, its place among the caller's.
+};
+
+// The rows, with their raw numbers, that a worker would have read from a file of these values.
+absl::StatusOr<Rows> EncodeValues(const pb::InputSpec& spec, Names names,
+                                  ValueScorer::ValueOf value_of, size_t count);
+
+// The columns of the input that a model reads.
+Names SourceColumns(const pb::InputSpec& spec);
+
+}  // namespace nightjar

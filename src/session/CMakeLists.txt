@@ -1,1 +1,0 @@
-nightjar_module(session nightjar_weights absl::strings)
