@@ -203,14 +203,14 @@ Columns on the wrong rows give the same figures, so the cure lies in the rate, a
 
 **Wide nights and roll-outs.** Fixes for [2,000 columns](bugs/wide-night-refused-by-slices.md) and for [a column that fills up](bugs/filled-column-refused.md) let bad nights pass, and were undone.
 
-**A campaign's own day.** `slices` refuses 2 of the bench's 240 ordinary nights with `--seeds 0 20 --nights 12`. One campaign went from 12.6% clicks to 20.8%, and another from 23.8% to 10.4% (`tests/bugs/nights/campaigns-own-day-refused.py`).
+**A campaign's own day.** `slices` refuses 2 of the bench's 240 ordinary nights with `--seeds 0 20 --nights 12`. One campaign went from 12.6% clicks to 20.8%, and another from 23.8% to 10.4% (`tests/bugs/gate/campaigns-own-day-refused.py`).
 The bench moves each campaign's log odds by a deviation of 0.15 a day, and a large move now and then meets an unlucky count. A device that loses half its clicks looks the same, so the limits were left alone.
 
-**A column that changes every weekend.** A model acting as an independent tester found that `empty` and `unseen` refuse it every week, though the week before was accepted (`tests/bugs/nights/weekend-column-refused-every-week.py`).
+**A column that changes every weekend.** A model acting as an independent tester found that `empty` and `unseen` refuse it every week, though the week before was accepted (`tests/bugs/gate/weekend-column-refused-every-week.py`).
 The record holds only the last night's profile of each column. Keeping the profiles from before and after an accepted change for 14 nights, and letting either excuse tonight, would cure that.
 It was not built: one accepted outage would then excuse the same outage on any day for two weeks, and each further one would renew that. Tying the excuse to the weekday needs dates, which a series may lack.
 
-**A number that drifts out of its buckets** is no refusal, but a miss, and the same tester found it (`tests/bugs/nights/drifting-number-outruns-its-buckets.py`). Cuts are chosen once, in the powers of two that the first night filled, so a later power of two is one bucket.
+**A number that drifts out of its buckets** is no refusal, but a miss, and the same tester found it (`tests/bugs/columns/drifting-number-outruns-its-buckets.py`). Cuts are chosen once, in the powers of two that the first night filled, so a later power of two is one bucket.
 In 80 nights with two drifting numbers, the loss above the truth rose from 1.3% to 3.0%, against 1.1% for a retraining on the last ten. A bucket's feature counts the cuts below it, so new cuts would change the meaning of stored weights and the hashes by which old nights are recognized.
 That needs a new model format, and was not built. A note when one bucket holds most rows would mend nothing, and was not added either.
 Leaving the column out for a night, so that it gets new cuts, ended in a refusal by `worse` when we tried it, so the manual advises a retraining.

@@ -40,7 +40,7 @@ A reference in NumPy says how much of the gap could close. It solves each night 
 | The diagonal, which is the size of AdaGrad's sums | 0.5139 | 0.5145 | 0.5174 |
 
 So about 0.7% is the price of keeping one sum for each factor, and the rest is the update rule. The exact step falls with a row's number of ratings, and AdaGrad's only with its root, so one scale cannot suit both popular and rare rows.
-`tests/bugs/nights/mf-nights-worse-than-one-job.py` shows the gap.
+`tests/bugs/learning/mf-nights-worse-than-one-job.py` shows the gap.
 
 ## Other update rules
 

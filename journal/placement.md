@@ -90,7 +90,7 @@ The whole master's processor time, with 10,000 workers and 256 servers on 6,200 
 
 ## Room for sparse matrices
 
-They count as empty, so an accepted job can fill its disks (`tests/bugs/jobs/sparse-matrices-need-no-room.py`). These ways were weighed, and none was built:
+They count as empty, so an accepted job can fill its disks (`tests/bugs/placement/sparse-matrices-need-no-room.py`). These ways were weighed, and none was built:
 
 | Option | Why not |
 | --- | --- |

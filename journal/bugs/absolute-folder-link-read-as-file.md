@@ -8,4 +8,4 @@
 
 **Cost.** Its files must be named one by one, as before.
 
-**Test.** `tests/bugs/storage/absolute-folder-link-read-as-file.py`, which fails without the fix.
+**Test.** `tests/bugs/reading/absolute-folder-link-read-as-file.py`, which fails without the fix.

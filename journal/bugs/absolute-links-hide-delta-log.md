@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/absolute-links-hide-delta-log.py`, which fails without the fix.
+**Test.** `tests/bugs/reading/absolute-links-hide-delta-log.py`, which fails without the fix.

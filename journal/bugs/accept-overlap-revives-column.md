@@ -9,4 +9,4 @@ So does any job if the column left under `--accept overlap`, as in a series of s
 
 **Cost.** One added field.
 
-**Test.** `tests/bugs/nights/accept-overlap-revives-column.py`, and the test of a series that always overlaps in `tests/cluster/test_known_nights.py`. Before the fix, the column was back.
+**Test.** `tests/bugs/columns/accept-overlap-revives-column.py`, and the test of a series that always overlaps in `tests/cluster/test_known_nights.py`. Before the fix, the column was back.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a job is refused. One that fits only with the best placement of its servers is accepted, and [gets that placement](tight-job-never-placed.md).
 
-**Test.** `tests/bugs/jobs/accepted-workers-do-not-fit.py`, which fails without the fix.
+**Test.** `tests/bugs/placement/accepted-workers-do-not-fit.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/edges/agent-beside-etcd-stalls-job.py`.
+**Tests.** `tests/bugs/store/agent-beside-etcd-stalls-job.py`.

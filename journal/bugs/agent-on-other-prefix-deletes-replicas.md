@@ -8,4 +8,4 @@
 
 **Cost.** The files of a cluster whose store is lost, and old logs of earlier releases, stay until they are deleted by hand.
 
-**Test.** `tests/bugs/jobs/agent-on-other-prefix-deletes-replicas.py`, which fails without the fix.
+**Test.** `tests/bugs/store/agent-on-other-prefix-deletes-replicas.py`, which fails without the fix.

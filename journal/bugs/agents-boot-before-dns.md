@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/agents-boot-before-dns.py`, which fails without the fix.
+**Test.** `tests/bugs/deployment/agents-boot-before-dns.py`, which fails without the fix.

@@ -6,4 +6,4 @@
 
 **Tried.** No other rule for the rate.
 
-**Test.** `tests/bugs/inputs/alike-columns-unsettle-training.py`, which is expected to fail.
+**Test.** `tests/bugs/learning/alike-columns-unsettle-training.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** A field is added to the model. Scoring tests the values of overlapping columns twice, and the level sample takes a sum for each pair. Neither was timed.
 
-**Test.** `tests/bugs/clients/averages-add-up.py`, which fails without the fix.
+**Test.** `tests/bugs/learning/averages-add-up.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A program that is missing everywhere is tried on every machine before the job fails.
 
-**Tests.** `tests/bugs/cluster/bad-machines-use-up-retries.py`, `Placement.MachinesThatCannotLaunchFailTheJobOnlyIfThereIsNoOther`.
+**Tests.** `tests/bugs/recovery/bad-machines-use-up-retries.py`, `Placement.MachinesThatCannotLaunchFailTheJobOnlyIfThereIsNoOther`.

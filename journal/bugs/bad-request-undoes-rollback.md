@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/bad-request-undoes-rollback.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/bad-request-undoes-rollback.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/booleans-score-as-unseen.py`, which fails at 71d9c1c.
+**Test.** `tests/bugs/spelling/booleans-score-as-unseen.py`, which fails at 71d9c1c.

@@ -8,4 +8,4 @@
 
 **Cost.** Nights of 2,000 columns and few rows are refused again.
 
-**Test.** `tests/bugs/nights/bot-passes-after-small-sites-luck.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/bot-passes-after-small-sites-luck.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** Nights of 2,000 columns and few rows are refused again.
 
-**Test.** `tests/bugs/inputs/bot-passes-among-many-columns.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/bot-passes-among-many-columns.py`, which fails without the fix.

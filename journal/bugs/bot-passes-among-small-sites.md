@@ -17,4 +17,4 @@ Ignoring such slices altogether is simpler, but refuses more sound nights. We co
 
 **Cost.** The table's difference. After seven nights, or at a deviation of 0.35, there was none. Where sites really differ, luck still widens the range somewhat.
 
-**Test.** `tests/bugs/inputs/bot-passes-among-small-sites.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/bot-passes-among-small-sites.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** Only the union of all choices had to match something.
 - **Fix:** Each name that the braces stand for must be there, locally and remotely, as if a shell had expanded them.
 - **Cost:** `*.{csv,gz}` is refused if only one kind is there.
-- **Test:** `tests/bugs/edges/brace-skips-missing-folder.py`, and `src/input/plan/listing_test.cc`.
+- **Test:** `tests/bugs/reading/brace-skips-missing-folder.py`, and `src/input/plan/listing_test.cc`.

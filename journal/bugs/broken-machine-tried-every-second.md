@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/broken-machine-tried-every-second.py`, which fails without the fix.
+**Test.** `tests/bugs/recovery/broken-machine-tried-every-second.py`, which fails without the fix.

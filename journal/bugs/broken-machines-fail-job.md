@@ -8,4 +8,4 @@
 
 **Cost.** A program that breaks everywhere in mid-job is first tried on each unused machine.
 
-**Test.** `tests/bugs/cluster/broken-machines-fail-job.py`, which fails without the fix.
+**Test.** `tests/bugs/recovery/broken-machines-fail-job.py`, which fails without the fix.

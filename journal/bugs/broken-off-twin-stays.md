@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/broken-off-twin-stays.py`, which fails without the fix.
+**Test.** `tests/bugs/handover/broken-off-twin-stays.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A reader that spins for ever is treated like a worker that does.
 
-**Test.** `tests/bugs/cluster/busy-parquet-reader-looks-idle.py`.
+**Test.** `tests/bugs/hangs/busy-parquet-reader-looks-idle.py`.

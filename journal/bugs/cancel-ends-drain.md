@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/cancel-ends-drain.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/cancel-ends-drain.py`, which fails without the fix.

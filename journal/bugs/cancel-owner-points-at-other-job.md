@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/cancel-owner-points-at-other-job.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/cancel-owner-points-at-other-job.py`, which fails without the fix.

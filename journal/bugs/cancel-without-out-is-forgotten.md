@@ -10,4 +10,4 @@ Having `cancel` fail without the note would have failed every cancel from an ope
 
 **Cost.** Up to 100 small files in a candidate's state folder. Without the note in `--out`, the job is protected only if one of the candidates that saw the cancellation is still one.
 
-**Test.** `tests/bugs/operator/cancel-without-out-is-forgotten.py`, which failed before.
+**Test.** `tests/bugs/job-control/cancel-without-out-is-forgotten.py`, which failed before.

@@ -8,4 +8,4 @@
 
 **Cost.** A job whose master is lost while publishing cannot be cancelled. One new field in the record.
 
-**Test.** `tests/bugs/models/cancelled-job-publishes.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/cancelled-job-publishes.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A few more calls to etcd at submission.
 
-**Test.** `tests/bugs/jobs/cancelled-waiting-job-runs.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/cancelled-waiting-job-runs.py`, which fails without the fix.

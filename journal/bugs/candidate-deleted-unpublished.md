@@ -5,4 +5,4 @@
 - **Cause:** Any candidate with a child was taken for a step of a replay.
 - **Fix:** A replay's nights say so in their reports, and only those go early.
 - **Cost:** One new field in the job and the report.
-- **Test:** `tests/bugs/jobs/candidate-deleted-unpublished.py`.
+- **Test:** `tests/bugs/versions/candidate-deleted-unpublished.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/candidate-job-trained-again.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/candidate-job-trained-again.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None. Between jobs, such candidates still keep their seats.
 
-**Tests.** `tests/bugs/cluster/candidates-cut-off-keep-seats.py`.
+**Tests.** `tests/bugs/recovery/candidates-cut-off-keep-seats.py`.

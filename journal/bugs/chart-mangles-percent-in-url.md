@@ -8,4 +8,4 @@
 
 **Cost.** A format's field can no longer have such a width.
 
-**Test.** `tests/bugs/edges/chart-mangles-percent-in-url.py`, which fails without the fix.
+**Test.** `tests/bugs/deployment/chart-mangles-percent-in-url.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** They verified only the parts.
 - **Fix:** They verify what a publication does. A bare `rollback` passes over such a version.
 - **Cost:** To serve such a version all the same, copy its file to `report.json`.
-- **Test:** `tests/bugs/storage/chosen-version-lacks-inputs.py`, which fails without the fix.
+- **Test:** `tests/bugs/versions/chosen-version-lacks-inputs.py`, which fails without the fix.

@@ -9,4 +9,4 @@ An agent also greets whoever holds a seat in its name.
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/jobs/cloned-state-folder-stalls-job.py`, and `cloned-agents-count-as-one.py`, which listed none of five agents before.
+**Tests.** `tests/bugs/store/cloned-state-folder-stalls-job.py`, and `cloned-agents-count-as-one.py`, which listed none of five agents before.

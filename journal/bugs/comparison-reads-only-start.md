@@ -8,4 +8,4 @@
 
 **Cost.** The worker that compares decompresses up to 32 held-out archives three times, at the end of the job. Plain text and Parquet are unaffected.
 
-**Test.** `tests/bugs/nights/comparison-reads-only-start.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/comparison-reads-only-start.py`, which fails without the fix.

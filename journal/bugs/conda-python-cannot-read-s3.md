@@ -10,4 +10,4 @@
 
 **Cost.** A newer libcurl still refuses to sign a key with such a component.
 
-**Test.** `tests/bugs/storage/conda-python-cannot-read-s3.py` and `HttpTest.DotsInAKeyReachNoOtherObject`.
+**Test.** `tests/bugs/deployment/conda-python-cannot-read-s3.py` and `HttpTest.DotsInAKeyReachNoOtherObject`.

@@ -10,4 +10,4 @@
 
 **What remained.** A key that is [first taken for a time on a later night](late-hour-key-hides-copy.md) still changes the hashes.
 
-**Test.** `tests/bugs/nights/copied-hour-trained-twice.py`, which failed before.
+**Test.** `tests/bugs/trained-once/copied-hour-trained-twice.py`, which failed before.

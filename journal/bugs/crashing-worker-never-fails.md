@@ -8,4 +8,4 @@
 
 **Cost.** A custom job with `--data` that takes steps without reading rows gets four crashes for all of them.
 
-**Tests.** `tests/bugs/models/crashing-worker-never-fails.py`, `Liveness.StepsThatLeaveTheCursorWhereItWasAreNoProgress`.
+**Tests.** `tests/bugs/job-control/crashing-worker-never-fails.py`, `Liveness.StepsThatLeaveTheCursorWhereItWasAreNoProgress`.

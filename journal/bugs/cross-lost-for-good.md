@@ -8,4 +8,4 @@
 
 **Cost.** The model format gains `input.absent`.
 
-**Tests.** `tests/bugs/nights/cross-lost-for-good.py`, and `src/submit/warm_start_test.cc`.
+**Tests.** `tests/bugs/columns/cross-lost-for-good.py`, and `src/submit/warm_start_test.cc`.

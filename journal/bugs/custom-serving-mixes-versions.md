@@ -8,4 +8,4 @@
 
 **Cost.** Rows from `encode` keep their version in memory.
 
-**Test.** `tests/bugs/clients/custom-serving-mixes-versions.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/custom-serving-mixes-versions.py`, which fails without the fix.

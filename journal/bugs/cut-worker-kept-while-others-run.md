@@ -8,4 +8,4 @@
 
 **Cost.** The master looks through the workers' complaints three times a second in a busy job too.
 
-**Tests.** `tests/bugs/cluster/cut-worker-kept-while-others-run.py`, `Links.AWorkerThatIsCutOffMovesThoughOthersKeepTheShardBusy`.
+**Tests.** `tests/bugs/recovery/cut-worker-kept-while-others-run.py`, `Links.AWorkerThatIsCutOffMovesThoughOthersKeepTheShardBusy`.

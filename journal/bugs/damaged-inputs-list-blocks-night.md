@@ -5,4 +5,4 @@
 - **Cause:** Resuming asked only whether the list existed, and nothing wrote it again.
 - **Fix:** See [damaged-inputs-list-is-published](damaged-inputs-list-is-published.md). If the stored list is damaged later, the same command starts a new job.
 - **Cost:** None beyond that.
-- **Test:** `tests/bugs/storage/damaged-inputs-list-blocks-night.py`.
+- **Test:** `tests/bugs/trained-once/damaged-inputs-list-blocks-night.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The list had no checksum until the master computed one from what it had read.
 - **Fix:** The list ends in its own checksum. Each upload is read back, and repeated if it differs.
 - **Cost:** 18 bytes that earlier releases pass over, and four more readings of the list in a job.
-- **Test:** `tests/bugs/storage/damaged-inputs-list-is-published.py`, `VersionsTest.AJobKnowsDamageToItsListOfInputsThatStillParses`.
+- **Test:** `tests/bugs/versions/damaged-inputs-list-is-published.py`, `VersionsTest.AJobKnowsDamageToItsListOfInputsThatStillParses`.

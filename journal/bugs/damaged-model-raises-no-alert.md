@@ -5,4 +5,4 @@
 - **Cause:** Both compared only sizes.
 - **Fix:** Both verify checksums. The exporter does so in the background, and then rests 100 times as long as that took.
 - **Cost:** `metrics` without `--port`, and a `train` that has nothing to do, read the whole model.
-- **Test:** `tests/bugs/edges/damaged-model-raises-no-alert.py`.
+- **Test:** `tests/bugs/reporting/damaged-model-raises-no-alert.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The report had no checksum.
 - **Fix:** It has two, which every reader checks: one of the report and one of its `history`. They cover values and not layout, and survive a rollback by 0.2.0. Reports of earlier releases have none.
 - **Cost:** Two new fields. A program that edits a report must remove `checksum`.
-- **Test:** `tests/bugs/clients/damaged-report-is-scored.py`, `VersionsTest.DamageToAReportShows`.
+- **Test:** `tests/bugs/serving/damaged-report-is-scored.py`, `VersionsTest.DamageToAReportShows`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/models/damaged-start-skips-comparison.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/damaged-start-skips-comparison.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** Three versions are in memory during a load, for as long as some calls lack a column.
 
-**Test.** `tests/bugs/clients/damaged-version-brings-back-oldest.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/damaged-version-brings-back-oldest.py`, which fails without the fix.

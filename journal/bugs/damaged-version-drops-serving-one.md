@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/damaged-version-drops-serving-one.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/damaged-version-drops-serving-one.py`, which fails without the fix.

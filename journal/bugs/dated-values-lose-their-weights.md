@@ -8,4 +8,4 @@
 
 **Cost.** In shuffled input, a column with the night's date and one older date, for late rows, is now learnt.
 
-**Test.** `tests/bugs/nights/dated-values-lose-their-weights.py`, which fails without the fix.
+**Test.** `tests/bugs/columns/dated-values-lose-their-weights.py`, which fails without the fix.

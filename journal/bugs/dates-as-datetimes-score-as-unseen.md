@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/dates-as-datetimes-score-as-unseen.py`, which fails without the fix.
+**Test.** `tests/bugs/spelling/dates-as-datetimes-score-as-unseen.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/nights/day-of-week-dropped.py`.
+**Tests.** `tests/bugs/columns/day-of-week-dropped.py`.

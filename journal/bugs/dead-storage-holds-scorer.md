@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/dead-storage-holds-scorer.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/dead-storage-holds-scorer.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/dead-storage-holds-scrape.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/dead-storage-holds-scrape.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A command that would have succeeded over 10 s after its deadline now exits 1.
 
-**Test.** `tests/bugs/jobs/deadline-ignored-without-etcd.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/deadline-ignored-without-etcd.py`, which fails without the fix.

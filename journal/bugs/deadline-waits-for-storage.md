@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/models/deadline-waits-for-storage.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/deadline-waits-for-storage.py`, which fails without the fix.

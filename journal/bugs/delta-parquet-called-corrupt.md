@@ -5,4 +5,4 @@
 - **Cause:** The cap for one page's decoder was compared with all that the process held, other threads' pages included.
 - **Fix:** The decoder has a pool that counts only its own bytes.
 - **Cost:** None.
-- **Test:** `tests/bugs/clients/delta-parquet-called-corrupt.py`.
+- **Test:** `tests/bugs/reading/delta-parquet-called-corrupt.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/dict-of-dicts-scores-row-numbers.py`, which fails at 71d9c1c.
+**Test.** `tests/bugs/spelling/dict-of-dicts-scores-row-numbers.py`, which fails at 71d9c1c.

@@ -5,4 +5,4 @@
 - **Cause:** A withdrawal interrupted only swaps of `report.json`.
 - **Fix:** It also interrupts the swap of the next version's file.
 - **Cost:** On S3, such a withdrawal uses up a version's number.
-- **Test:** `tests/bugs/storage/discarded-job-leaves-candidate.py`, which fails without the fix.
+- **Test:** `tests/bugs/job-control/discarded-job-leaves-candidate.py`, which fails without the fix.

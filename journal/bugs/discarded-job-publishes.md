@@ -8,4 +8,4 @@
 
 **Cost.** Such a job keeps its replicas until it is resumed, or another job for its `--out` starts.
 
-**Test.** `tests/bugs/models/discarded-job-publishes.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/discarded-job-publishes.py`, which fails without the fix.

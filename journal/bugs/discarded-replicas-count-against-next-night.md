@@ -8,4 +8,4 @@
 
 **Cost.** A field in the agents' offer.
 
-**Test.** `tests/bugs/jobs/discarded-replicas-count-against-next-night.py`, which fails without the fix. `src/submit/offer_test.cc` checks that other replicas do not count. `tests/bugs/jobs/stopped-local-night-counts-against-next.py` shows the same refusal on a local cluster, and also fails without the fix.
+**Test.** `tests/bugs/placement/discarded-replicas-count-against-next-night.py`, which fails without the fix. `src/submit/offer_test.cc` checks that other replicas do not count. `tests/bugs/placement/stopped-local-night-counts-against-next.py` shows the same refusal on a local cluster, and also fails without the fix.

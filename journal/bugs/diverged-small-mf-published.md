@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/models/diverged-small-mf-published.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/diverged-small-mf-published.py`, which fails without the fix.

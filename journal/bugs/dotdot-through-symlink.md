@@ -8,4 +8,4 @@
 
 **Cost.** Such a path now names what it does for other programs.
 
-**Test.** `tests/bugs/jobs/dotdot-through-symlink.py`, which fails without the fix.
+**Test.** `tests/bugs/reading/dotdot-through-symlink.py`, which fails without the fix.

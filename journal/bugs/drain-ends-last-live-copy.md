@@ -8,4 +8,4 @@
 
 **Cost.** A draining server stays about a second longer.
 
-**Tests.** `tests/bugs/cluster/drain-ends-last-live-copy.py`.
+**Tests.** `tests/bugs/handover/drain-ends-last-live-copy.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/cluster/drain-ends-with-its-master.py`.
+**Tests.** `tests/bugs/handover/drain-ends-with-its-master.py`.

@@ -10,4 +10,4 @@
 
 **Limit.** The disk proves itself by what the other replica reports once it is alone. If that replica's machine is lost for good between its last report before the move and its first after it, the job is still lost.
 
-**Tests.** `tests/bugs/cluster/drain-leaves-one-copy.py`, `Recovery.DrainedDiskStandsInUntilItsSuccessorHasTheShard`.
+**Tests.** `tests/bugs/handover/drain-leaves-one-copy.py`, `Recovery.DrainedDiskStandsInUntilItsSuccessorHasTheShard`.

@@ -11,4 +11,4 @@ Resuming the job for the drain was not tried: it would stop the urgent job, whos
 
 **Cost.** A drain takes as long as that copy, and all of `--drain-seconds` if no machine can take it. `cancel --discard` spares that.
 
-**Tests.** `tests/bugs/jobs/drain-loses-suspended-job.py`, and `drain-loses-cancelled-job.py`, whose job stood still until its deadline before.
+**Tests.** `tests/bugs/handover/drain-loses-suspended-job.py`, and `drain-loses-cancelled-job.py`, whose job stood still until its deadline before.

@@ -8,4 +8,4 @@
 
 **Cost.** With two replicas the shard stops, with one copy, while its new replica catches up. That used to happen at the end of the notice.
 
-**Tests.** `tests/bugs/cluster/drain-never-moves-two-replicas.py`.
+**Tests.** `tests/bugs/handover/drain-never-moves-two-replicas.py`.

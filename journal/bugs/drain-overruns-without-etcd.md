@@ -8,4 +8,4 @@
 
 **Cost.** If etcd is slower, the other agents notice its absence by their timeouts.
 
-**Test.** `tests/bugs/jobs/drain-overruns-without-etcd.py`, which fails without the fix.
+**Test.** `tests/bugs/handover/drain-overruns-without-etcd.py`, which fails without the fix.

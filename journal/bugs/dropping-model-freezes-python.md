@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/models/dropping-model-freezes-python.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/dropping-model-freezes-python.py`, which fails without the fix.

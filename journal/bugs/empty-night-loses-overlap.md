@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/empty-night-loses-overlap.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/empty-night-loses-overlap.py`, which fails without the fix.

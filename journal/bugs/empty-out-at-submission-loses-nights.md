@@ -5,4 +5,4 @@
 - **Cause:** A first night's `--init` was dropped, so nothing recorded that the job expected an empty folder. Nor did the master need the job's list of inputs. That had already changed, so the script held, but the job failed without saying why.
 - **Fix:** See [first-night-skips-parent-check](first-night-skips-parent-check.md). A job also fails unless `--out` holds the list that its submitter wrote.
 - **Cost:** None.
-- **Test:** `tests/bugs/models/empty-out-at-submission-loses-nights.py`, `VersionsTest.AVersionIsNotPublishedWithoutItsListOfInputs`.
+- **Test:** `tests/bugs/versions/empty-out-at-submission-loses-nights.py`, `VersionsTest.AVersionIsNotPublishedWithoutItsListOfInputs`.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a step of over 15 s takes six restarts. Seven separate hangs on one batch, each within 30 s of a restart, cost two minutes.
 
-**Tests.** `tests/bugs/clients/empty-pushes-keep-long-step-killed.py`, and `Progress.ALongStepGetsThroughThoughEachSuccessorFirstSavesOthersOnTheSameBatch`.
+**Tests.** `tests/bugs/hangs/empty-pushes-keep-long-step-killed.py`, and `Progress.ALongStepGetsThroughThoughEachSuccessorFirstSavesOthersOnTheSameBatch`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/encode-forgets-zeros.py`, which fails without the fix.
+**Test.** `tests/bugs/spelling/encode-forgets-zeros.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** Two fields are added to the model. Some calls that got unknown keys now raise.
 
-**Test.** `tests/bugs/clients/encode-misspells-booleans.py`, which fails without the fix. `typed-values-score-as-unseen.py` has the other forms.
+**Test.** `tests/bugs/spelling/encode-misspells-booleans.py`, which fails without the fix. `typed-values-score-as-unseen.py` has the other forms.

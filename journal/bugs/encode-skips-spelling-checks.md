@@ -8,4 +8,4 @@
 
 **Cost.** A custom job's held-out files are now checked for respelt values too.
 
-**Test.** `tests/bugs/clients/encode-skips-spelling-checks.py`, which fails without the fix.
+**Test.** `tests/bugs/spelling/encode-skips-spelling-checks.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** The same.
 
-**Test.** `test_gate.py::test_several_epochs_hide_no_shuffled_labels`, which fails without the fix, and `tests/bugs/nights/epochs-switch-off-gate.py`.
+**Test.** `test_gate.py::test_several_epochs_hide_no_shuffled_labels`, which fails without the fix, and `tests/bugs/gate/epochs-switch-off-gate.py`.

@@ -5,4 +5,4 @@
 - **Cause:** To find a piece's first row, each inner line was followed to the record's end.
 - **Fix:** Under `escaped`, only the line before can span a line, so each is looked at once.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/escaped-newlines-quadratic.py`.
+- **Test:** `tests/bugs/reading/escaped-newlines-quadratic.py`.

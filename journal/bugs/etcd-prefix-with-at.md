@@ -8,4 +8,4 @@
 
 **Cost.** A prefix that has a literal `%40` must now be written with `%2540`.
 
-**Test.** `tests/bugs/clients/etcd-prefix-with-at.py`, which fails without the fix.
+**Test.** `tests/bugs/store/etcd-prefix-with-at.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The readers took the limit from the model.
 - **Fix:** The option replaces the model's limit before the files are read.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/eval-ignores-max-damaged.py`.
+- **Test:** `tests/bugs/damaged-lines/eval-ignores-max-damaged.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** A file of under 100 lines with one damaged now needs `--max-damaged`.
 
-**Test.** `tests/bugs/clients/eval-passes-one-damaged-line.py`, which fails without the fix.
+**Test.** `tests/bugs/damaged-lines/eval-passes-one-damaged-line.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/exit-aborts-while-threads-score.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/exit-aborts-while-threads-score.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/exit-waits-for-dead-load.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/exit-waits-for-dead-load.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A path with a date in the future stops expiry until that date.
 
-**Tests.** `tests/bugs/shards/expiry-counts-date-changes.py`, and `src/submit/warm_start_test.cc`.
+**Tests.** `tests/bugs/learning/expiry-counts-date-changes.py`, and `src/submit/warm_start_test.cc`.

@@ -8,4 +8,4 @@
 
 **Cost.** An outage of `--out` costs three needless replacements in its first minute.
 
-**Test.** `tests/bugs/cluster/export-hang-never-judged.py`, which fails at 71d9c1c. `Progress.AServerThatLeadsEveryShardAndHangsInItsExportIsNamedAndReplaced` has the rule.
+**Test.** `tests/bugs/hangs/export-hang-never-judged.py`, which fails at 71d9c1c. `Progress.AServerThatLeadsEveryShardAndHangsInItsExportIsNamedAndReplaced` has the rule.

@@ -8,4 +8,4 @@
 
 **Cost.** A message is cut at 4,000 bytes.
 
-**Tests.** `tests/bugs/clients/fail-with-non-utf8-message.py`, `SessionTest.TextThatIsNotUtf8StillReachesTheMaster`.
+**Tests.** `tests/bugs/reporting/fail-with-non-utf8-message.py`, `SessionTest.TextThatIsNotUtf8StillReachesTheMaster`.

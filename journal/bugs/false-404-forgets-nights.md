@@ -5,4 +5,4 @@
 - **Cause:** One 404 for the parent's list of inputs was believed.
 - **Fix:** See [the other trigger](false-404-repeats-first-night.md).
 - **Cost:** The same.
-- **Test:** `tests/bugs/storage/false-404-forgets-nights.py`, which fails without the fix.
+- **Test:** `tests/bugs/versions/false-404-forgets-nights.py`, which fails without the fix.

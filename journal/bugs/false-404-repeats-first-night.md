@@ -5,4 +5,4 @@
 - **Cause:** `ReadManifest` believed one 404.
 - **Fix:** `ReadModelFile` asks twice, for reports and for lists of inputs.
 - **Cost:** One more reading of an absent file.
-- **Test:** `tests/bugs/storage/false-404-repeats-first-night.py`, which fails without the fix.
+- **Test:** `tests/bugs/trained-once/false-404-repeats-first-night.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** A job's generation was raised only above those of finished versions.
 - **Fix:** It is also raised above every job that has left its list of inputs in the folder.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/fast-clock-replaces-later-job.py`.
+- **Test:** `tests/bugs/job-control/fast-clock-replaces-later-job.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/jobs/few-clicks-throw-bias.py`.
+**Tests.** `tests/bugs/learning/few-clicks-throw-bias.py`.

@@ -10,4 +10,4 @@ Clicked rows must bear it out, and must seldom come with the other label, so tha
 
 **Cost.** With `--eval`: a look into a filter of 8 KiB for each training row, 6 KiB in the job's record, and 4,000 to 100,000 held-out rows read at submission.
 
-**Test.** `tests/bugs/nights/few-held-out-rows-unnoticed.py`, and `test_a_few_held_out_rows_in_a_large_night` in `tests/cluster/test_known_nights.py`, which exited 0 before.
+**Test.** `tests/bugs/gate/few-held-out-rows-unnoticed.py`, and `test_a_few_held_out_rows_in_a_large_night` in `tests/cluster/test_known_nights.py`, which exited 0 before.

@@ -5,4 +5,4 @@
 - **Cause:** The check ran beside the export, and its answer was kept.
 - **Fix:** It runs after the export, as the last thing before the gate and the swap.
 - **Cost:** The request for each file no longer overlaps the export.
-- **Test:** `tests/bugs/inputs/file-changed-during-export.py`.
+- **Test:** `tests/bugs/exactly-once/file-changed-during-export.py`.

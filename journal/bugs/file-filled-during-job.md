@@ -5,4 +5,4 @@
 - **Cause:** Empty files were dropped from the listing, so the check before publishing never saw them.
 - **Fix:** The plan lists them in `empty_files`, and they are checked with the others.
 - **Cost:** One new field in the plan.
-- **Test:** `tests/bugs/inputs/file-filled-during-job.py`.
+- **Test:** `tests/bugs/exactly-once/file-filled-during-job.py`.

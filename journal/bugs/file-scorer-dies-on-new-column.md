@@ -8,4 +8,4 @@
 
 **Cost.** Such files are opened twice, and three versions are in memory during a load.
 
-**Test.** `tests/bugs/clients/file-scorer-dies-on-new-column.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/file-scorer-dies-on-new-column.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/finished-night-deletes-interrupted-one.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/finished-night-deletes-interrupted-one.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/finished-seek-makes-waiting-worker-hung.py`, which fails without the fix.
+**Test.** `tests/bugs/hangs/finished-seek-makes-waiting-worker-hung.py`, which fails without the fix.

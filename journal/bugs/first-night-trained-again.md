@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/first-night-trained-again.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/first-night-trained-again.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** `import nightjar` imports NumPy.
 
-**Test.** `tests/bugs/clients/first-predicts-deadlock.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/first-predicts-deadlock.py`, which fails without the fix.

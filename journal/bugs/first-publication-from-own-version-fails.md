@@ -5,4 +5,4 @@
 - **Cause:** A version with a parent in its folder counted as proof of an earlier report.
 - **Fix:** It does not if that parent is withheld and was never promoted.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/first-publication-from-own-version-fails.py`.
+- **Test:** `tests/bugs/versions/first-publication-from-own-version-fails.py`.

@@ -11,4 +11,4 @@ Keeping neighbours apart from the start would not do: an odd ring on two machine
 
 **Cost.** One or more servers are copied while the job, which stood still anyway, waits.
 
-**Tests.** `tests/bugs/jobs/five-servers-stall-on-two-machines.py`, and `Placement.ServersMakeWaySoThatEveryShardHasTwoMachines`, which also passed once with 60 orders of loss for each ring of 4 to 9.
+**Tests.** `tests/bugs/placement/five-servers-stall-on-two-machines.py`, and `Placement.ServersMakeWaySoThatEveryShardHasTwoMachines`, which also passed once with 60 orders of loss for each ring of 4 to 9.

@@ -8,4 +8,4 @@
 
 **Cost.** The model format gains `input.fields`. A model that grows far beyond 64 columns pays for all their pairs.
 
-**Tests.** `tests/bugs/nights/fm-65th-column.py`, and `src/submit/warm_start_test.cc`.
+**Tests.** `tests/bugs/columns/fm-65th-column.py`, and `src/submit/warm_start_test.cc`.

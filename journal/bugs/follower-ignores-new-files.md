@@ -8,4 +8,4 @@
 
 **Cost.** A follower lists and samples its input, as a resumer does.
 
-**Test.** `tests/bugs/jobs/follower-ignores-new-files.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/follower-ignores-new-files.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/fork-cancels-healthy-load.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/fork-cancels-healthy-load.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** The forking thread itself still waits for a load.
 
-**Test.** `tests/bugs/storage/fork-freezes-scoring.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/fork-freezes-scoring.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** That poll counts as failed. A fork still waits for a version that is being loaded.
 
-**Test.** `tests/bugs/storage/fork-freezes-thread-pool.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/fork-freezes-thread-pool.py`, which fails without the fix.

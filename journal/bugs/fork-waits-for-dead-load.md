@@ -8,4 +8,4 @@
 
 **Cost.** That poll counts as failed. A fork still waits for a load that moves.
 
-**Test.** `tests/bugs/storage/fork-waits-for-dead-load.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/fork-waits-for-dead-load.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/forked-child-ends-worker.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/forked-child-ends-worker.py`, which fails without the fix.

@@ -9,4 +9,4 @@
 - A fork could wait for every open and every call on files. Those can take hours, and the wait would [freeze thread pools](fork-freezes-thread-pool.md) in programs whose children work today.
 - A fork could take each lock. But those of kept heads, AWS credentials and archive indexes are held while storage is read, so each needs a way to start anew in the child. Those inside protobuf, libcurl and OpenSSL are out of reach.
 
-**Test.** `tests/bugs/storage/forked-child-inherits-held-locks.py`, which is expected to fail.
+**Test.** `tests/bugs/threads-and-forks/forked-child-inherits-held-locks.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** A fork may wait that long.
 
-**Test.** `tests/bugs/storage/forks-starve-polls.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/forks-starve-polls.py`, which fails without the fix.

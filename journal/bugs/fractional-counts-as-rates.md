@@ -5,4 +5,4 @@
 - **Cause:** Each label under 1 was a rate, whatever the others were.
 - **Fix:** The sample chooses rates, whole counts or fractional counts for the column. A count among rates stops the job. A fraction under 1 among whole counts is damage, weighed as a rate, so that `lost-clicks` sees it.
 - **Cost:** One new field in the schema.
-- **Test:** `tests/bugs/nights/fractional-counts-as-rates.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/learning/fractional-counts-as-rates.py`, and `src/input/plan/whole_input_test.cc`.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a category must be scored from its text.
 
-**Tests.** `tests/bugs/clients/fractions-of-seconds-score-as-unseen.py`.
+**Tests.** `tests/bugs/spelling/fractions-of-seconds-score-as-unseen.py`.

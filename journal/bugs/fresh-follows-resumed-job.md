@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/fresh-follows-resumed-job.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/fresh-follows-resumed-job.py`, which fails without the fix.

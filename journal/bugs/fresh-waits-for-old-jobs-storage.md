@@ -1,6 +1,6 @@
 # --fresh waits for the storage of the job that it replaces
 
-**Found by** a model acting as an independent tester. Still open: `tests/bugs/storage/fresh-waits-for-old-jobs-storage.py`.
+**Found by** a model acting as an independent tester. Still open: `tests/bugs/job-control/fresh-waits-for-old-jobs-storage.py`.
 
 **Cause.** The submission [withdraws the old job's publication](job-replaced-by-fresh-publishes-late.md), and gives that storage the minute that every request gets to ride out a restart.
 

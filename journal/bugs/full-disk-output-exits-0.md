@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/full-disk-output-exits-0.py`, which fails without the fix.
+**Test.** `tests/bugs/reporting/full-disk-output-exits-0.py`, which fails without the fix.

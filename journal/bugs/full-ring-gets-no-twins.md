@@ -8,4 +8,4 @@
 
 **Cost.** None. Four servers on four machines still get no twins (`four-servers-get-no-twins.py`): after one loss, every pair that is left is the last of some shard. A twin would have to lie beside the only disk that can check it, and servers would have to be moved apart again at the resume. That was not built.
 
-**Test.** `tests/bugs/cluster/full-ring-gets-no-twins.py`, which fails without the fix.
+**Test.** `tests/bugs/handover/full-ring-gets-no-twins.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/nights/grouped-totals-miscalibrated.py`.
+**Tests.** `tests/bugs/learning/grouped-totals-miscalibrated.py`.

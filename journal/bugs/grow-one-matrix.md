@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/shards/grow-one-matrix.py`, and `src/submit/warm_start_test.cc`.
+**Tests.** `tests/bugs/learning/grow-one-matrix.py`, and `src/submit/warm_start_test.cc`.

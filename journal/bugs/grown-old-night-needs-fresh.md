@@ -6,4 +6,4 @@
 
 **Tried.** Nothing: [a wrong pass would replace the later nights](../repeated-nights.md#new-nights-that-are-still-refused).
 
-**Test.** `tests/bugs/nights/grown-old-night-needs-fresh.py`, which is expected to fail.
+**Test.** `tests/bugs/trained-once/grown-old-night-needs-fresh.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/clients/hang-behind-ahead-pull.py`.
+**Tests.** `tests/bugs/hangs/hang-behind-ahead-pull.py`.

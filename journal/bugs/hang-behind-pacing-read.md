@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/hang-behind-pacing-read.py`, which fails without the fix.
+**Test.** `tests/bugs/hangs/hang-behind-pacing-read.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/cluster/hang-hidden-by-idle-read.py`, `SessionTest.AReadIsAWaitOnlyWhileTheCallerLooksForItsAnswer`.
+**Tests.** `tests/bugs/hangs/hang-hidden-by-idle-read.py`, `SessionTest.AReadIsAWaitOnlyWhileTheCallerLooksForItsAnswer`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/cluster/hangs-add-up-without-cursor.py`, `Progress.HangsDoNotAddUpOverStepsThatLeaveTheCursorWhereItWas`.
+**Tests.** `tests/bugs/hangs/hangs-add-up-without-cursor.py`, `Progress.HangsDoNotAddUpOverStepsThatLeaveTheCursorWhereItWas`.

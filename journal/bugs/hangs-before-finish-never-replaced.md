@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/hangs-before-finish-never-replaced.py`, which fails without the fix.
+**Test.** `tests/bugs/hangs/hangs-before-finish-never-replaced.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** One value that recurred below the first line made it a row, even if that was a column's name.
 - **Fix:** Names from `--columns` make the line a row only if all of them recur.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/header-taken-for-row-under-columns.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/columns/header-taken-for-row-under-columns.py`, and `src/input/plan/whole_input_test.cc`.

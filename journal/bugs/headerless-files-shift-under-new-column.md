@@ -6,4 +6,4 @@
 
 **Why it is open.** The width does not say which is meant. Preferring the older version would misread the new rows instead. Refusing the new version would stop the scorers whose files gain the column with the training data, which work today. Neither was built.
 
-**Test.** `tests/bugs/clients/headerless-files-shift-under-new-column.py`, which is expected to fail.
+**Test.** `tests/bugs/columns/headerless-files-shift-under-new-column.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/operator/health-denies-live-agent.py`, which fails without the fix.
+**Test.** `tests/bugs/reporting/health-denies-live-agent.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** That mark in the state folder. A copy that was delivered and never recorded [is confirmed by the next](unrecorded-handover-blocks-heir.md).
 
-**Test.** `tests/bugs/jobs/heir-with-old-files-refuses-handover.py`, which fails without the fix.
+**Test.** `tests/bugs/handover/heir-with-old-files-refuses-handover.py`, which fails without the fix.

@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/nights/held-out-sample-unnoticed.py`, which fails at 71d9c1c.
+**Test.** `tests/bugs/gate/held-out-sample-unnoticed.py`, which fails at 71d9c1c.
 
 A smaller share was [a bug of its own](few-held-out-rows-unnoticed.md).

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/helper-process-holds-agent.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/helper-process-holds-agent.py`, which fails without the fix.

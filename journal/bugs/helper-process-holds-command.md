@@ -8,4 +8,4 @@
 
 **Cost.** A local job with such a helper ends 13 s late.
 
-**Test.** `tests/bugs/cluster/helper-process-holds-command.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/helper-process-holds-command.py`, which fails without the fix.

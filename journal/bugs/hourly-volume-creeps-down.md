@@ -4,4 +4,4 @@
 
 **Cause, fix and cost.** As for [the late export](late-export-loosens-volume.md).
 
-**Test.** `tests/bugs/nights/hourly-volume-creeps-down.py`, which failed before.
+**Test.** `tests/bugs/gate/hourly-volume-creeps-down.py`, which failed before.

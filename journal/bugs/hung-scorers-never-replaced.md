@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/hung-scorers-never-replaced.py` and `Progress.HungScorersGoOnceAnotherTaskHasScoredTheFirstOnesSplit`, which fail without the fix.
+**Test.** `tests/bugs/hangs/hung-scorers-never-replaced.py` and `Progress.HungScorersGoOnceAnotherTaskHasScoredTheFirstOnesSplit`, which fail without the fix.

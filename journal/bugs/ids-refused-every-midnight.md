@@ -6,6 +6,6 @@
 
 **Fix.** A column's profile counts the jobs that its values have lasted. Once two changes have been published, the next passes if it comes after as many jobs, give or take an eighth. That needs no clock, and serves weekly ids too. [Numbers are excluded](unit-change-passes-when-due.md).
 
-**Cost.** The first two changes are still refused (`tests/bugs/nights/ids-change-at-midnight.py`). In such a column, ids that are respelt just when they were due to change pass. The report gains `age` and `last_lifetime`.
+**Cost.** The first two changes are still refused (`tests/bugs/gate/ids-change-at-midnight.py`). In such a column, ids that are respelt just when they were due to change pass. The report gains `age` and `last_lifetime`.
 
 **Test.** `test_ids_may_change_when_they_have_lasted_as_long_as_the_last_ones` in `tests/cluster/test_gate_learning.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/nights/ignore-timestamp-refused.py`, which fails without the fix.
+**Test.** `tests/bugs/columns/ignore-timestamp-refused.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/init-read-hang.py`, which fails at 71d9c1c. At 71d9c1c it showed only in some runs, by which read hung. `Progress.AServerThatHangsWhileItLoadsGoesWithinThePromise` does not depend on chance.
+**Test.** `tests/bugs/hangs/init-read-hang.py`, which fails at 71d9c1c. At 71d9c1c it showed only in some runs, by which read hung. `Progress.AServerThatHangsWhileItLoadsGoesWithinThePromise` does not depend on chance.

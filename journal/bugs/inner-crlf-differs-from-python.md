@@ -3,4 +3,4 @@
 - **Found by:** A model acting as an independent tester.
 - **How it showed:** All scores of the values in memory differed from the file's.
 - **Cause, fix and cost:** See [quoted-padding-differs-from-parquet](quoted-padding-differs-from-parquet.md).
-- **Test:** `tests/bugs/clients/inner-crlf-differs-from-python.py`.
+- **Test:** `tests/bugs/spelling/inner-crlf-differs-from-python.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/inspect-refuses-custom-job-file.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/inspect-refuses-custom-job-file.py`, which fails without the fix.

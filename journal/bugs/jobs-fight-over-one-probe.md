@@ -5,4 +5,4 @@
 - **Cause:** All swapped the same file. On a web server, a swap also started again whenever the draft of any other file went while it listed them.
 - **Fix:** Each job has its own probe, and a publication removes those of earlier jobs. A swap lists only the drafts' names.
 - **Cost:** One or two more listings for each publication.
-- **Test:** `tests/bugs/storage/jobs-fight-over-one-probe.py`, `VersionsTest.APublicationRemovesTheProbesOfEarlierJobs`.
+- **Test:** `tests/bugs/remote-storage/jobs-fight-over-one-probe.py`, `VersionsTest.APublicationRemovesTheProbesOfEarlierJobs`.

@@ -8,4 +8,4 @@
 
 **Cost.** Two new messages between agents.
 
-**Test.** `tests/bugs/jobs/joined-agent-cannot-hand-over.py`, which fails without the fix.
+**Test.** `tests/bugs/handover/joined-agent-cannot-hand-over.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/joined-agent-waits-for-route-to-etcd.py`, which fails without the fix.
+**Test.** `tests/bugs/deployment/joined-agent-waits-for-route-to-etcd.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The list of versions set aside was cut to `keep`.
 - **Fix:** The latest refusal is spared.
 - **Cost:** Its room on disk.
-- **Test:** `tests/bugs/models/keep-0-drops-latest-refusal.py`.
+- **Test:** `tests/bugs/versions/keep-0-drops-latest-refusal.py`.

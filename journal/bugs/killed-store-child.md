@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/killed-store-child.py`, which fails without the fix.
+**Test.** `tests/bugs/store/killed-store-child.py`, which fails without the fix.

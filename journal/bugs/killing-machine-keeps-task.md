@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/killing-machine-keeps-task.py`, which fails without the fix.
+**Test.** `tests/bugs/recovery/killing-machine-keeps-task.py`, which fails without the fix.

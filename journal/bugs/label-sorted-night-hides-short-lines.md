@@ -5,4 +5,4 @@
 - **Cause:** [The richest eighth of the sampled places](one-torn-line-refuses-sorted-night.md) stood for no more than the next one, which had no clicks. So the limit for each line was a tenth of the true one.
 - **Fix:** That rule is undone: the whole sample is scaled alike.
 - **Cost:** One torn line can again refuse a large file that is sorted by falling weight.
-- **Test:** `tests/bugs/inputs/label-sorted-night-hides-short-lines.py`.
+- **Test:** `tests/bugs/damaged-lines/label-sorted-night-hides-short-lines.py`.

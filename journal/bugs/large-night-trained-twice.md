@@ -8,4 +8,4 @@
 
 **Cost.** A rewritten night is recognized after training, not before.
 
-**Test.** `tests/bugs/nights/large-night-trained-twice.py`, which fails at 71d9c1c. `tests/cluster/test_repeated_rows.py` has overlaps, copies and held-out rows, which now take the same path at any size.
+**Test.** `tests/bugs/trained-once/large-night-trained-twice.py`, which fails at 71d9c1c. `tests/cluster/test_repeated_rows.py` has overlaps, copies and held-out rows, which now take the same path at any size.

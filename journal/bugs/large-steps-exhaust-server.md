@@ -8,4 +8,4 @@
 
 **Cost.** One more small frame for each large request, and no round trip. On quick links, very large steps arrive two at a time.
 
-**Tests.** `tests/bugs/edges/large-steps-exhaust-server.py` and `OverloadTest.LargeRequestsWaitForRoomButNotForASenderThatHasStopped`. Two in five of the simulator's seeds announce their requests.
+**Tests.** `tests/bugs/replicas/large-steps-exhaust-server.py` and `OverloadTest.LargeRequestsWaitForRoomButNotForASenderThatHasStopped`. Two in five of the simulator's seeds announce their requests.

@@ -8,4 +8,4 @@
 
 **Cost.** Where links are the limit, a server's memory can again grow by a step for each worker, and a large request can wait 6 s.
 
-**Tests.** `tests/bugs/cluster/large-steps-take-turns.py` and `OverloadTest.ALargeRequestDoesNotWaitForEachOfManySlowSendersInTurn`.
+**Tests.** `tests/bugs/replicas/large-steps-take-turns.py` and `OverloadTest.ALargeRequestDoesNotWaitForEachOfManySlowSendersInTurn`.

@@ -5,4 +5,4 @@
 - **Cause:** Trials had a weight's limit, and a damaged line counted as at most one click.
 - **Fix:** Trials may reach 10¹⁰. `CountLostClicks` weighs a damaged row by its count, trials and weight, in text, Parquet and held-out rows.
 - **Cost:** None.
-- **Test:** `tests/bugs/nights/large-totals-dropped.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/reading/large-totals-dropped.py`, and `src/input/plan/whole_input_test.cc`.

@@ -6,6 +6,6 @@
 
 **Fix.** The guess is gone, and each job counts as a night. Each way in which it failed needed a rule of its own, and a wrong guess publishes a bad night.
 
-**Cost.** The day after a history and quiet hours need `--accept volume` again, and ids that last a day may need `unseen` in an hourly series: `tests/bugs/nights/gate-false-alarms.py`.
+**Cost.** The day after a history and quiet hours need `--accept volume` again, and ids that last a day may need `unseen` in an hourly series: `tests/bugs/gate/gate-false-alarms.py`.
 
-**Test.** `tests/bugs/nights/late-export-loosens-volume.py`, which failed before.
+**Test.** `tests/bugs/gate/late-export-loosens-volume.py`, which failed before.

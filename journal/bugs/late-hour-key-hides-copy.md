@@ -10,4 +10,4 @@ Two simpler rules are worse. Never hashing a key would take equal rows under two
 
 **Cost.** Rows under a hashed key are hashed twice, and the history takes 8 more bytes for each such file. Across such a change, only whole files are recognized.
 
-**Test.** `tests/bugs/nights/late-hour-key-hides-copy.py`, which failed before.
+**Test.** `tests/bugs/trained-once/late-hour-key-hides-copy.py`, which failed before.

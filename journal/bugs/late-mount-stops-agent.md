@@ -5,4 +5,4 @@
 - **Cause:** The unit took exit code 2 for a mistake in the options, which no restart would mend. A missing file gives the same code.
 - **Fix:** The unit restarts the agent after every exit, as Kubernetes does.
 - **Cost:** With a wrong option, the unit tries again every 2 s and logs the error each time. It no longer shows as failed.
-- **Test:** `tests/bugs/jobs/late-mount-stops-agent.py`, which failed with the old unit. It applies the unit's restart settings itself, to a real agent, and does not run systemd.
+- **Test:** `tests/bugs/deployment/late-mount-stops-agent.py`, which failed with the old unit. It applies the unit's restart settings itself, to a real agent, and does not run systemd.

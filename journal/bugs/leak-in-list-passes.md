@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/nights/leak-in-list-passes.py`, which fails at 71d9c1c. `test_gate_slices.py::test_the_items_of_lists_are_slices` has other faults of items.
+**Test.** `tests/bugs/gate/leak-in-list-passes.py`, which fails at 71d9c1c. `test_gate_slices.py::test_the_items_of_lists_are_slices` has other faults of items.

@@ -5,4 +5,4 @@
 - **Cause:** [The rule for stray spellings](one-stray-value-stops-typed-scoring.md) left that text out of the column's form, so it looked respelt.
 - **Fix:** That rule is undone for booleans and dates.
 - **Cost:** One such row gets the column's typed values refused again. Their texts score.
-- **Test:** `tests/bugs/clients/learnt-stray-text-refused.py`.
+- **Test:** `tests/bugs/spelling/learnt-stray-text-refused.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a column never again has an average for new values. A field is added to the model.
 
-**Test.** `tests/bugs/clients/learnt-zero-takes-tonights-average.py`, which fails without the fix.
+**Test.** `tests/bugs/learning/learnt-zero-takes-tonights-average.py`, which fails without the fix.

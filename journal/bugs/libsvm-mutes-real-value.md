@@ -8,4 +8,4 @@
 
 **Cost.** A real time in `libsvm` can again put the calibration [about 7% off](libsvm-time-miscalibrates.md).
 
-**Tests.** `tests/bugs/nights/libsvm-mutes-real-value.py`.
+**Tests.** `tests/bugs/columns/libsvm-mutes-real-value.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/models/libsvm-time-miscalibrates.py`.
+**Tests.** `tests/bugs/learning/libsvm-time-miscalibrates.py`.

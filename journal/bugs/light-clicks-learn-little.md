@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/clients/light-clicks-learn-little.py`.
+**Tests.** `tests/bugs/learning/light-clicks-learn-little.py`.

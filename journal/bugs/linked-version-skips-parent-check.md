@@ -5,4 +5,4 @@
 - **Cause:** Only a bare folder was recognized as another name of `--out`.
 - **Fix:** So is the folder of a version.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/linked-version-skips-parent-check.py`.
+- **Test:** `tests/bugs/versions/linked-version-skips-parent-check.py`.

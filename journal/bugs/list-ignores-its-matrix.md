@@ -8,4 +8,4 @@
 
 **Cost.** Such items have other features, marked by `tags_items`, which earlier releases cannot score.
 
-**Tests.** `tests/bugs/nights/list-ignores-its-matrix.py`, and `src/submit/warm_start_test.cc`.
+**Tests.** `tests/bugs/columns/list-ignores-its-matrix.py`, and `src/submit/warm_start_test.cc`.

@@ -6,4 +6,4 @@
 
 **Tried.** Numbers [were excluded](unit-change-passes-when-due.md). Whole amounts cannot be told from numeric ids, and a limit on their count would be one more guess. `--numeric` avoids it.
 
-**Test.** `tests/bugs/nights/listed-prices-change-unit-when-due.py`, which is expected to fail.
+**Test.** `tests/bugs/gate/listed-prices-change-unit-when-due.py`, which is expected to fail.

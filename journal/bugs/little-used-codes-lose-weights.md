@@ -5,4 +5,4 @@
 - **Cause:** A column without a type [kept its zeros](../leading-zeros.md), and began to drop them once it had one.
 - **Fix:** Such a column follows the same rule as any other. Once it has had a padded number, it keeps that rule and its width from night to night.
 - **Cost:** The few rows of such a column may settle that `01` and `001` are one value.
-- **Test:** `tests/bugs/nights/little-used-codes-lose-weights.py`.
+- **Test:** `tests/bugs/spelling/little-used-codes-lose-weights.py`.

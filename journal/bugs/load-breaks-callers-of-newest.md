@@ -8,4 +8,4 @@
 
 **Cost.** The same.
 
-**Test.** `tests/bugs/clients/load-breaks-callers-of-newest.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/load-breaks-callers-of-newest.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/local-discard-keeps-replicas.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/local-discard-keeps-replicas.py`, which fails without the fix.

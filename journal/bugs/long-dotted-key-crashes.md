@@ -5,4 +5,4 @@
 - **Cause:** The TOML parser recurses for each part.
 - **Fix:** A line with over 1,000 points outside strings and comments is refused before parsing.
 - **Cost:** None.
-- **Test:** `tests/bugs/edges/long-dotted-key-crashes.py`.
+- **Test:** `tests/bugs/job-control/long-dotted-key-crashes.py`.

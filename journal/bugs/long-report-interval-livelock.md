@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/long-report-interval-livelock.py`, which fails at 71d9c1c.
+**Test.** `tests/bugs/hangs/long-report-interval-livelock.py`, which fails at 71d9c1c.

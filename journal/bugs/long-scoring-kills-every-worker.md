@@ -8,4 +8,4 @@
 
 **Cost.** None. A new master starts again from each task's own count.
 
-**Tests.** `tests/bugs/cluster/long-scoring-kills-every-worker.py`, `Progress.LongScoringIsCutOffThreeTimesHoweverManyTasksCouldTryIt`.
+**Tests.** `tests/bugs/hangs/long-scoring-kills-every-worker.py`, `Progress.LongScoringIsCutOffThreeTimesHoweverManyTasksCouldTryIt`.

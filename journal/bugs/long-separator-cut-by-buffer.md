@@ -5,4 +5,4 @@
 - **Cause:** Half a separator after a closing quote, at the end of the buffer, read as stray text.
 - **Fix:** `IsUndecided` asks for more text wherever the rest of the buffer could begin a separator.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/long-separator-cut-by-buffer.py`.
+- **Test:** `tests/bugs/reading/long-separator-cut-by-buffer.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** A custom worker's second step of over 20 s is cut off once, if it only sleeps or waits for another process. A hang that spins still gets twice the longest step, since it looks like one.
 
-**Tests.** `tests/bugs/cluster/long-step-then-hang.py`. In the simulator, `Stalls.AHangAfterOneLongStepEndsWithinThePromise` took 82 s without the fix, and `Stalls.EveryHangOfABuiltInWorkerEndsWithinThePromise` 121 s. `Stalls.LongStepsThatRecurAreLeftAlone` and `Progress.OnlyAWorkerThatComputesGetsTwiceOneLongStep` guard healthy workers.
+**Tests.** `tests/bugs/hangs/long-step-then-hang.py`. In the simulator, `Stalls.AHangAfterOneLongStepEndsWithinThePromise` took 82 s without the fix, and `Stalls.EveryHangOfABuiltInWorkerEndsWithinThePromise` 121 s. `Stalls.LongStepsThatRecurAreLeftAlone` and `Progress.OnlyAWorkerThatComputesGetsTwiceOneLongStep` guard healthy workers.

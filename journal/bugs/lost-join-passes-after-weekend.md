@@ -8,4 +8,4 @@
 
 **Cost.** The night that completes a roll-out needs `--accept slices` again.
 
-**Test.** `tests/bugs/nights/lost-join-passes-after-weekend.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/lost-join-passes-after-weekend.py`, which fails without the fix.

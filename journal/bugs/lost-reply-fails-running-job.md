@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/lost-reply-fails-running-job.py`, which fails at 71d9c1c.
+**Test.** `tests/bugs/store/lost-reply-fails-running-job.py`, which fails at 71d9c1c.

@@ -5,4 +5,4 @@
 - **Cause:** Uploads that were named like a kept part were spared.
 - **Fix:** Every upload of a job that is no newer than the latest publication is aborted.
 - **Cost:** None.
-- **Test:** `tests/bugs/models/lost-reply-leaves-upload.py`.
+- **Test:** `tests/bugs/remote-storage/lost-reply-leaves-upload.py`.

@@ -6,4 +6,4 @@
 
 **Tried.** Nothing. The check could be skipped for that version's own job alone.
 
-**Test.** `tests/bugs/storage/lost-report-hidden-by-unfinished-job.py`, which is expected to fail.
+**Test.** `tests/bugs/versions/lost-report-hidden-by-unfinished-job.py`, which is expected to fail.

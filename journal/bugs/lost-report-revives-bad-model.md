@@ -5,4 +5,4 @@
 - **Cause:** Only `report.json` held the history.
 - **Fix:** Each swap is followed by a copy, `versions/report-N.copy`, from which the history is rebuilt. A folder with a copy but no report is damaged, not empty.
 - **Cost:** Three more small files in a folder.
-- **Test:** `tests/bugs/storage/lost-report-revives-bad-model.py`, `VersionsTest.TheHistoryOutlivesTheReport`.
+- **Test:** `tests/bugs/versions/lost-report-revives-bad-model.py`, `VersionsTest.TheHistoryOutlivesTheReport`.

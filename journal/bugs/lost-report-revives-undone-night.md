@@ -5,4 +5,4 @@
 - **Cause:** Every version of a higher generation than the last copy of the report was taken to have become current since.
 - **Fix:** Only those that the copy's swap had not seen are.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/lost-report-revives-undone-night.py`.
+- **Test:** `tests/bugs/versions/lost-report-revives-undone-night.py`.

@@ -5,4 +5,4 @@
 - **Cause:** That release recorded a rollback only in `report.json`, and the newest version was taken for the current one.
 - **Fix:** Without a copy of the report, and with several versions to choose from, `rollback` asks for a number. A version that a later night passed over counts as rolled back.
 - **Cost:** Such a folder needs `rollback MODEL VERSION`, until a job of this release has touched it.
-- **Test:** `tests/bugs/storage/lost-report-undoes-old-rollback.py`, which fails without the fix.
+- **Test:** `tests/bugs/versions/lost-report-undoes-old-rollback.py`, which fails without the fix.

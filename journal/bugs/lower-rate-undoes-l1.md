@@ -8,4 +8,4 @@
 
 **Cost.** One more pass over each imported row under L1.
 
-**Tests.** `tests/bugs/nights/lower-rate-undoes-l1.py`, and `src/submit/warm_start_test.cc`.
+**Tests.** `tests/bugs/learning/lower-rate-undoes-l1.py`, and `src/submit/warm_start_test.cc`.

@@ -8,4 +8,4 @@
 
 **Cost.** A machine that comes later than that gets its replicas by catching up.
 
-**Tests.** `tests/bugs/cluster/machine-silent-before-start.py`, and `simulate --trial lost-before-start`, in which all 16 seeds stood still before.
+**Tests.** `tests/bugs/recovery/machine-silent-before-start.py`, and `simulate --trial lost-before-start`, in which all 16 seeds stood still before.

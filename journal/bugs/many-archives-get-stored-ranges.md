@@ -8,4 +8,4 @@
 
 **Cost.** One small read for each such file, in workers that call `AwaitGrant` or `PeekGrant`.
 
-**Tests.** `tests/bugs/models/many-archives-get-stored-ranges.py`.
+**Tests.** `tests/bugs/reading/many-archives-get-stored-ranges.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None. The record has a new field.
 
-**Tests.** `tests/bugs/cluster/master-stays-in-minority.py`, `ElectionTest.TakesOverFromAStrandedMasterOnlyIfItHearsAnAgentThatMissesIt`.
+**Tests.** `tests/bugs/recovery/master-stays-in-minority.py`, `ElectionTest.TakesOverFromAStrandedMasterOnlyIfItHearsAnAgentThatMissesIt`.

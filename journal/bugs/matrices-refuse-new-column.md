@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/nights/matrices-refuse-new-column.py`, and `src/submit/warm_start_test.cc`.
+**Tests.** `tests/bugs/columns/matrices-refuse-new-column.py`, and `src/submit/warm_start_test.cc`.

@@ -8,4 +8,4 @@
 
 **Cost.** Mending only the scoring function now trains again too.
 
-**Test.** `tests/bugs/clients/mended-worker-never-runs.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/mended-worker-never-runs.py`, which fails without the fix.

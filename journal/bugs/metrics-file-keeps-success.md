@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/operator/metrics-file-keeps-success.py`, which fails without the fix. `tests/cluster/test_exit_code.py` has other triggers.
+**Test.** `tests/bugs/reporting/metrics-file-keeps-success.py`, which fails without the fix. `tests/cluster/test_exit_code.py` has other triggers.

@@ -8,4 +8,4 @@
 
 **Cost.** None. A single item's or user's drift is still followed at the lower rate.
 
-**Tests.** `tests/bugs/nights/mf-ignores-moved-mean.py`.
+**Tests.** `tests/bugs/learning/mf-ignores-moved-mean.py`.

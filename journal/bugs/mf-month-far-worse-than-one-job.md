@@ -6,4 +6,4 @@
 
 **Tried.** [Restraining young factors less](mf-small-nights-never-grow-factors.md) took the gap from 20% to 9%. [Other update rules](../nights-of-ratings.md#other-update-rules) were no better on all shapes of series.
 
-**Test.** `tests/bugs/nights/mf-month-far-worse-than-one-job.py`, which is expected to fail.
+**Test.** `tests/bugs/learning/mf-month-far-worse-than-one-job.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** The model format gains `series`.
 
-**Tests.** `tests/bugs/nights/mf-night-spoils-history.py`.
+**Tests.** `tests/bugs/learning/mf-night-spoils-history.py`.

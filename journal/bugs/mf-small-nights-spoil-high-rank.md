@@ -10,4 +10,4 @@
 
 **What remains.** On this data, ranks of 16 to 256 still end 0.002 to 0.003 above 99f2ece. On MovieLens they end slightly below it.
 
-**Test.** `tests/bugs/nights/mf-small-nights-spoil-high-rank.py`, which fails without the fix.
+**Test.** `tests/bugs/learning/mf-small-nights-spoil-high-rank.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** Servers update such matrices row by row, which is slower. The model format gains `bias_unit`.
 
-**Tests.** `tests/bugs/nights/mf-small-ratings.py`.
+**Tests.** `tests/bugs/learning/mf-small-ratings.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A version whose file did not parse counted as absent, for the history and for cleaning.
 - **Fix:** Such a file is read again. If it is still damaged, the version keeps its place in the history, and cleaning spares the files of every job that has no readable version.
 - **Cost:** The leftovers of failed jobs stay while a kept version is unreadable.
-- **Test:** `tests/bugs/storage/misread-version-is-deleted.py`, `VersionsTest.AVersionWhoseFileIsDamagedIsKeptUntilItsTurn`.
+- **Test:** `tests/bugs/versions/misread-version-is-deleted.py`, `VersionsTest.AVersionWhoseFileIsDamagedIsKeptUntilItsTurn`.

@@ -5,4 +5,4 @@
 - **Cause:** A loose match could take a field that another column named exactly.
 - **Fix:** `NameIndex` ranks matches by case, punctuation and table, and gives a field only to the closest of the known columns. The schema records the unused columns, so that they keep their fields too.
 - **Cost:** One new field in the schema.
-- **Test:** `tests/bugs/inputs/missing-column-read-from-namesake.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/columns/missing-column-read-from-namesake.py`, and `src/input/plan/whole_input_test.cc`.

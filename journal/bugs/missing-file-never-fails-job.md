@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/missing-file-never-fails-job.py`, which fails without the fix.
+**Test.** `tests/bugs/remote-storage/missing-file-never-fails-job.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** Usually one more snapshot after damage.
 
-**Tests.** `tests/bugs/shards/missing-segment-loop.py`.
+**Tests.** `tests/bugs/replicas/missing-segment-loop.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/mixed-callers-lose-old-version.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/mixed-callers-lose-old-version.py`, which fails without the fix.

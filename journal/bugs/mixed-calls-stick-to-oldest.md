@@ -8,4 +8,4 @@
 
 **Cost.** Three versions are in memory during such a load.
 
-**Test.** `tests/bugs/clients/mixed-calls-stick-to-oldest.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/mixed-calls-stick-to-oldest.py`, which fails without the fix.

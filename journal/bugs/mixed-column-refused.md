@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/mixed-column-refused.py`, which fails without the fix.
+**Test.** `tests/bugs/spelling/mixed-column-refused.py`, which fails without the fix.

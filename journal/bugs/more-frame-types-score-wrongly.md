@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/more-frame-types-score-wrongly.py`, which fails at 71d9c1c. `tests/cluster/test_one_encoder.py` tries each type in each form.
+**Test.** `tests/bugs/spelling/more-frame-types-score-wrongly.py`, which fails at 71d9c1c. `tests/cluster/test_one_encoder.py` tries each type in each form.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/negative-loss-dropped.py`, which fails without the fix.
+**Test.** `tests/bugs/reporting/negative-loss-dropped.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/cluster/new-candidates-found-late.py`.
+**Tests.** `tests/bugs/recovery/new-candidates-found-late.py`.

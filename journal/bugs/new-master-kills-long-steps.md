@@ -8,4 +8,4 @@
 
 **Cost.** Two numbers more in the master's state, and one for each attempt's kills.
 
-**Test.** `tests/bugs/cluster/new-master-kills-long-steps.py`, which fails without the fix.
+**Test.** `tests/bugs/hangs/new-master-kills-long-steps.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/models/new-matrix-inherits-penalty.py`.
+**Tests.** `tests/bugs/learning/new-matrix-inherits-penalty.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Up to 192 reads of 4 KiB at submission, and one new field in each record.
 
-**Test.** `tests/bugs/nights/new-rows-same-size-skipped.py`, which fails without the fix. `tests/cluster/test_exit_code.py` has other triggers.
+**Test.** `tests/bugs/trained-once/new-rows-same-size-skipped.py`, which fails without the fix. `tests/cluster/test_exit_code.py` has other triggers.

@@ -6,4 +6,4 @@
 - **Why it is open:** Both ways to mend it were rejected without being built.
   - To take the old name from the record would delete files on the word of whoever can write to etcd.
   - To remove the jobs of any other name would delete the only state of a resumable job when an agent is started with the wrong secret or prefix.
-- **Test:** `tests/bugs/operator/new-secret-leaks-replicas.py`, which is expected to fail.
+- **Test:** `tests/bugs/replicas/new-secret-leaks-replicas.py`, which is expected to fail.

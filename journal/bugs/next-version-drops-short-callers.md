@@ -8,4 +8,4 @@
 
 **Cost.** That version scored all calls during the load, and after one that failed. [Both are now kept](damaged-version-brings-back-oldest.md).
 
-**Test.** `tests/bugs/clients/next-version-drops-short-callers.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/next-version-drops-short-callers.py`, which fails without the fix.

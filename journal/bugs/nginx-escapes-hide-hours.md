@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/nginx-escapes-hide-hours.py`, which fails without the fix.
+**Test.** `tests/bugs/reading/nginx-escapes-hide-hours.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The command took over an unfinished job's spelling of `--out`, even for a new job.
 - **Fix:** The request keeps its spelling. Each reading of the store gives that spelling to an unfinished job for the same folder.
 - **Cost:** A waiting command compares the folders at each look.
-- **Test:** `tests/bugs/jobs/night-goes-to-other-jobs-link.py`, which fails without the fix.
+- **Test:** `tests/bugs/job-control/night-goes-to-other-jobs-link.py`, which fails without the fix.

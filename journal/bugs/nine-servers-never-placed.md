@@ -8,4 +8,4 @@
 
 **Cost.** Such a layout ignores the machines' measured speeds.
 
-**Tests.** `tests/bugs/cluster/nine-servers-never-placed.py`, `Placement.EveryRingThatFitsIsPlaced`.
+**Tests.** `tests/bugs/placement/nine-servers-never-placed.py`, `Placement.EveryRingThatFitsIsPlaced`.

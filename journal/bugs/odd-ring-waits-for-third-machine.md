@@ -8,4 +8,4 @@
 
 **Cost.** Twice as many server processes, all listed in status. They hold the same bytes. A job that an earlier release began keeps its ring.
 
-**Tests.** `tests/bugs/cluster/odd-ring-waits-for-third-machine.py`, `OfferTest.TwoReplicasAreSpreadOnAnyCluster`, `Placement.TwoSpreadReplicasGoOnWithAnyTwoMachines`.
+**Tests.** `tests/bugs/placement/odd-ring-waits-for-third-machine.py`, `OfferTest.TwoReplicasAreSpreadOnAnyCluster`, `Placement.TwoSpreadReplicasGoOnWithAnyTwoMachines`.

@@ -6,4 +6,4 @@
 - **Fix:** If version 1 is the only one and no copy of a report exists, that version's own unfinished job may swap it in. In both cases that is right, and with one version there is no rollback to undo.
   The folder still counts as damaged for every other job and command.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/old-first-job-stuck-at-swap.py`, which fails without the fix. It also checks that new jobs are still refused after a real loss.
+- **Test:** `tests/bugs/versions/old-first-job-stuck-at-swap.py`, which fails without the fix. It also checks that new jobs are still refused after a real loss.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a night is read once by the command.
 
-**Test.** `tests/bugs/nights/old-night-again-refused-by-gate.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/old-night-again-refused-by-gate.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** 2 KiB for each job in the history's file.
 
-**Test.** `tests/bugs/nights/old-night-in-part-trained-again.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/old-night-in-part-trained-again.py`, which fails without the fix.

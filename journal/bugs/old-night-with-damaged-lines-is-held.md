@@ -8,4 +8,4 @@
 
 **Cost.** The gate may still refuse such a file when it is fetched again.
 
-**Test.** `tests/bugs/nights/old-night-with-damaged-lines-is-held.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/old-night-with-damaged-lines-is-held.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** Their scorers must be upgraded first. Version 2 still has the averages for unseen values, which 0.2.0 ignores.
 
-**Tests.** `tests/bugs/nights/old-release-misscores-new-model.py`.
+**Tests.** `tests/bugs/serving/old-release-misscores-new-model.py`.

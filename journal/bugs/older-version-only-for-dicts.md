@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/older-version-only-for-dicts.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/older-version-only-for-dicts.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A master that crashes by itself fails the job later. The record has a new field.
 
-**Tests.** `tests/bugs/cluster/one-bad-disk-fails-job.py`.
+**Tests.** `tests/bugs/recovery/one-bad-disk-fails-job.py`.

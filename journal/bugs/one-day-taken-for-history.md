@@ -4,4 +4,4 @@
 
 **Cause, fix and cost.** As for [the late export](late-export-loosens-volume.md).
 
-**Test.** `tests/bugs/nights/one-day-taken-for-history.py`, which failed before.
+**Test.** `tests/bugs/gate/one-day-taken-for-history.py`, which failed before.

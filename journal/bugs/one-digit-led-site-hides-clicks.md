@@ -5,4 +5,4 @@
 - **Cause:** After any value that began with a digit, a number of any length passed for a [torn id](torn-id-counts-as-weight.md) of that column.
 - **Fix:** The column notes the longest such start. Only a number that is no longer passes for a torn id.
 - **Cost:** Beside `4399.com` or hexadecimal ids, `1000` still counts one click. Counting those lines too would refuse nights for their torn ids.
-- **Test:** `tests/bugs/inputs/one-digit-led-site-hides-clicks.py`, and `ALineThatCouldBeTornCountsAQuarterOfWhatTheNightMayLose`.
+- **Test:** `tests/bugs/damaged-lines/one-digit-led-site-hides-clicks.py`, and `ALineThatCouldBeTornCountsAQuarterOfWhatTheNightMayLose`.

@@ -10,8 +10,8 @@
 
 **Tried and undone.** The same rule for booleans and dates left the stray text out of the column's form. A call with that very text [was then refused](learnt-stray-text-refused.md), though the model had learnt it. So those two cases are open again.
 
-**Left open.** A rare text whose value has no such twin, as `1,000` among the positions, still stops the column. Passing over whatever is rare in the whole column would score a typed 1000 as unseen, though the model learnt it. Refusing only that value needs the model to list such values. `tests/bugs/clients/lone-value-stops-typed-scoring.py` shows it, and the cases of booleans and dates.
+**Left open.** A rare text whose value has no such twin, as `1,000` among the positions, still stops the column. Passing over whatever is rare in the whole column would score a typed 1000 as unseen, though the model learnt it. Refusing only that value needs the model to list such values. `tests/bugs/spelling/lone-value-stops-typed-scoring.py` shows it, and the cases of booleans and dates.
 
 **Cost.** The sample's rows are counted by text, once a night.
 
-**Test.** `tests/bugs/clients/one-stray-value-stops-typed-scoring.py`, which also checks that a value whose main spelling is the rare one is not scored by the other.
+**Test.** `tests/bugs/spelling/one-stray-value-stops-typed-scoring.py`, which also checks that a value whose main spelling is the rare one is not scored by the other.

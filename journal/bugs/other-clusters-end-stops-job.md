@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/other-clusters-end-stops-job.py`. A candidate now keeps its first port for as long as it runs, and its master needs a second. So the script starts the other cluster later, gives it exactly the ports that the first one had, and checks that it took them. Against 71d9c1c it failed in 6 runs of 6.
+**Test.** `tests/bugs/store/other-clusters-end-stops-job.py`. A candidate now keeps its first port for as long as it runs, and its master needs a second. So the script starts the other cluster later, gives it exactly the ports that the first one had, and checks that it took them. Against 71d9c1c it failed in 6 runs of 6.

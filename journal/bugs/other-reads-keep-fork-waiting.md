@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/other-reads-keep-fork-waiting.py`, which fails without the fix.
+**Test.** `tests/bugs/threads-and-forks/other-reads-keep-fork-waiting.py`, which fails without the fix.

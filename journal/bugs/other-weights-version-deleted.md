@@ -8,4 +8,4 @@
 
 **Cost.** This release cannot resume such a job, and [says so](other-weights-version-waits.md). No release writes another version yet.
 
-**Test.** `tests/bugs/models/other-weights-version-deleted.py`, which fails without the fix.
+**Test.** `tests/bugs/versions/other-weights-version-deleted.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/models/other-weights-version-deleted.py` now also demands that failure. `Stalls.SnapshotsOfAnotherReleaseFailTheJobByName` has it in the simulator.
+**Tests.** `tests/bugs/versions/other-weights-version-deleted.py` now also demands that failure. `Stalls.SnapshotsOfAnotherReleaseFailTheJobByName` has it in the simulator.

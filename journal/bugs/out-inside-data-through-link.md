@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/inputs/out-inside-data-through-link.py`, which fails without the fix.
+**Test.** `tests/bugs/reading/out-inside-data-through-link.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The comparison read the previous model without waiting for storage.
 - **Fix:** It waits as the export does.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/outage-at-end-fails-job-with-eval.py`.
+- **Test:** `tests/bugs/remote-storage/outage-at-end-fails-job-with-eval.py`.

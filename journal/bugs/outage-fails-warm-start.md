@@ -5,4 +5,4 @@
 - **Cause:** A refused connection got 4 s of retries, and each failure counted against the server.
 - **Fix:** Reading `--init` waits for storage as the export does.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/outage-fails-warm-start.py`.
+- **Test:** `tests/bugs/remote-storage/outage-fails-warm-start.py`.

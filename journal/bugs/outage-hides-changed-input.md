@@ -5,4 +5,4 @@
 - **Cause:** `CheckUnchanged` took every error for success.
 - **Fix:** Only a file that is gone passes. The master waits for storage, as it does to publish, and any other error fails the job.
 - **Cost:** Publishing waits for the input's storage.
-- **Test:** `tests/bugs/storage/outage-hides-changed-input.py`.
+- **Test:** `tests/bugs/exactly-once/outage-hides-changed-input.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Any failure to read `report.json` or the list of inputs was taken for their absence.
 - **Fix:** `ReadManifestIfAny` gives nothing only for "not found", and every other error ends the command.
 - **Cost:** Such a command fails during an outage.
-- **Test:** `tests/bugs/storage/outage-lets-first-night-replace-model.py`.
+- **Test:** `tests/bugs/versions/outage-lets-first-night-replace-model.py`.

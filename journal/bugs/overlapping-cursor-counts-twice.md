@@ -8,4 +8,4 @@
 
 **Cost.** See there.
 
-**Tests.** `tests/bugs/models/overlapping-cursor-counts-twice.py`.
+**Tests.** `tests/bugs/exactly-once/overlapping-cursor-counts-twice.py`.

@@ -5,4 +5,4 @@
 - **Cause:** None of the three had a fitting limit. Each of the sorted file's many small pieces parsed the megabyte before it to find its first row.
 - **Fix:** Braces may stand for 100,000 names, 50,000 columns may be features, and a job may have 15,000 workers. A piece first looks for a nearby line that cannot be inside quotes, since stray text would follow the closing one.
 - **Cost:** Those three limits.
-- **Test:** `tests/bugs/inputs/oversized-input.py`.
+- **Test:** `tests/bugs/reading/oversized-input.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The command resumed a job that could never publish, since a rollback does not lower the folder's generation.
 - **Fix:** The command starts a new job, unless that would replace a newer job's model that is still current.
 - **Cost:** None.
-- **Test:** `tests/bugs/jobs/overtaken-night-fails-for-ever.py`, which fails without the fix.
+- **Test:** `tests/bugs/job-control/overtaken-night-fails-for-ever.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/clients/own-cursor-blames-store.py`, `SessionWithInputTest.ACursorStaysWithinTheGrants`.
+**Tests.** `tests/bugs/exactly-once/own-cursor-blames-store.py`, `SessionWithInputTest.ACursorStaysWithinTheGrants`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/own-parser-next-split-refused.py`, which fails without the fix.
+**Test.** `tests/bugs/exactly-once/own-parser-next-split-refused.py`, which fails without the fix.

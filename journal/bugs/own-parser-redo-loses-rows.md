@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/own-parser-redo-loses-rows.py`, which fails without the fix.
+**Test.** `tests/bugs/exactly-once/own-parser-redo-loses-rows.py`, which fails without the fix.

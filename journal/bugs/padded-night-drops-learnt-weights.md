@@ -10,4 +10,4 @@
 
 **Cost.** Such a column of an older model gets no width.
 
-**Test.** `tests/bugs/nights/padded-night-drops-learnt-weights.py`, which fails without the fix.
+**Test.** `tests/bugs/spelling/padded-night-drops-learnt-weights.py`, which fails without the fix.

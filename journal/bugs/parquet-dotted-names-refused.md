@@ -5,4 +5,4 @@
 - **Cause:** Stored types were kept by folded name.
 - **Fix:** They are kept by field, and reach a column through the same matching as its values.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/parquet-dotted-names-refused.py`.
+- **Test:** `tests/bugs/columns/parquet-dotted-names-refused.py`.

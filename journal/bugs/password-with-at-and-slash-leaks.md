@@ -8,4 +8,4 @@
 
 **Cost.** Such a path must spell its `@` as `%40`.
 
-**Test.** `tests/bugs/operator/password-with-at-and-slash-leaks.py`, which fails without the fix.
+**Test.** `tests/bugs/security/password-with-at-and-slash-leaks.py`, which fails without the fix.

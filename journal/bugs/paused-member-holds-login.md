@@ -8,4 +8,4 @@
 
 **Cost.** A process may have one login in flight at each member, where it had one in all.
 
-**Test.** `tests/bugs/jobs/paused-member-holds-login.py`, which fails without the fix.
+**Test.** `tests/bugs/store/paused-member-holds-login.py`, which fails without the fix.

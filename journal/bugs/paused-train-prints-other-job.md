@@ -8,4 +8,4 @@
 
 **Cost.** If `--keep` has removed its version by then, it exits 1, and a repeat exits 0.
 
-**Test.** `tests/bugs/jobs/paused-train-prints-other-job.py`, which fails without the fix.
+**Test.** `tests/bugs/reporting/paused-train-prints-other-job.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/models/pinned-version-switches.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/pinned-version-switches.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/polling-sleeps-after-outage.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/polling-sleeps-after-outage.py`, which fails without the fix.

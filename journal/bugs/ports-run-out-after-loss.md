@@ -8,4 +8,4 @@
 
 **Cost.** With no port to spare, a lost server stays lost until a machine comes.
 
-**Test.** `tests/bugs/operator/ports-run-out-after-loss.py`, which fails without the fix.
+**Test.** `tests/bugs/placement/ports-run-out-after-loss.py`, which fails without the fix.

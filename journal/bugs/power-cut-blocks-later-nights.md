@@ -8,4 +8,4 @@
 
 **Cost.** Some syncs for each job on each machine.
 
-**Test.** `tests/bugs/storage/power-cut-blocks-later-nights.py`, which fails without the fix.
+**Test.** `tests/bugs/versions/power-cut-blocks-later-nights.py`, which fails without the fix.

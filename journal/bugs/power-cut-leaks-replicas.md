@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/power-cut-leaks-replicas.py`, which fails without the fix.
+**Test.** `tests/bugs/replicas/power-cut-leaks-replicas.py`, which fails without the fix.

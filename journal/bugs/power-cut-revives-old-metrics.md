@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/power-cut-revives-old-metrics.py`, which fails without the fix.
+**Test.** `tests/bugs/reporting/power-cut-revives-old-metrics.py`, which fails without the fix.

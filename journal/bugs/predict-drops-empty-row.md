@@ -5,4 +5,4 @@
 - **Cause:** A line of separators was a spreadsheet's blank row whenever the header had the label, even if labels were not read.
 - **Fix:** It is blank only where labels are read. In a file of one column, a blank line before the end is refused.
 - **Cost:** A spreadsheet's blank rows get a score.
-- **Test:** `tests/bugs/clients/predict-drops-empty-row.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/serving/predict-drops-empty-row.py`, and `src/input/plan/whole_input_test.cc`.

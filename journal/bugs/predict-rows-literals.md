@@ -8,4 +8,4 @@
 
 **Cost.** A field is added to the model. A program that got wrong scores now gets an error.
 
-**Test.** `tests/bugs/clients/predict-rows-literals.py`, which fails without the fix.
+**Test.** `tests/bugs/spelling/predict-rows-literals.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A program that got wrong scores now gets an error.
 
-**Test.** `tests/bugs/clients/predict-rows-of-other-schema.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/predict-rows-of-other-schema.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/models/predict-stdin-twice.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/predict-stdin-twice.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** Its name held the job's id, and nothing looked for it.
 - **Fix:** A publication removes the probes of earlier jobs. See [jobs-fight-over-one-probe](jobs-fight-over-one-probe.md).
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/probe-leftovers-stay.py`.
+- **Test:** `tests/bugs/remote-storage/probe-leftovers-stay.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A parent that was not in the folder was taken for one from elsewhere.
 - **Fix:** The report says whether its job `continues` the folder's model. For older reports, a refusal by `parent` says so.
 - **Cost:** One new field in the report.
-- **Test:** `tests/bugs/storage/promote-loses-later-night.py`, `VersionsTest.ABarePromotionSparesALaterNightOnceTheParentIsGone`.
+- **Test:** `tests/bugs/versions/promote-loses-later-night.py`, `VersionsTest.ABarePromotionSparesALaterNightOnceTheParentIsGone`.

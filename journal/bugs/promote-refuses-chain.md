@@ -5,4 +5,4 @@
 - **Cause:** Only its own parent was compared with the current version.
 - **Fix:** The chain's first withheld version is judged instead.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/promote-refuses-chain.py`, which fails without the fix.
+- **Test:** `tests/bugs/versions/promote-refuses-chain.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** It took the latest version that had ever been withheld, whatever its state.
 - **Fix:** If that one has been rolled back, it exits 2 and asks for a number.
 - **Cost:** None.
-- **Test:** `tests/bugs/jobs/promote-undoes-rollback.py`.
+- **Test:** `tests/bugs/versions/promote-undoes-rollback.py`.

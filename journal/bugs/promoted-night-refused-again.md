@@ -10,4 +10,4 @@ Rows with only one label are still refused each time: they teach or show nothing
 
 **Cost.** One added field.
 
-**Test.** `tests/bugs/nights/promoted-night-refused-again.py`, and `test_a_promoted_calibration_passes_but_does_not_creep` in `tests/cluster/test_gate_learning.py`, whose second night exited 3 before.
+**Test.** `tests/bugs/trained-once/promoted-night-refused-again.py`, and `test_a_promoted_calibration_passes_but_does_not_creep` in `tests/cluster/test_gate_learning.py`, whose second night exited 3 before.

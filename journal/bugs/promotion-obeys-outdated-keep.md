@@ -5,4 +5,4 @@
 - **Cause:** A promoted version's number replaced the folder's.
 - **Fix:** A version that was withheld can only raise the number, also when it is promoted.
 - **Cost:** Only a job that publishes by itself can lower `--keep`.
-- **Test:** `tests/bugs/storage/promotion-obeys-outdated-keep.py`, which fails without the fix.
+- **Test:** `tests/bugs/versions/promotion-obeys-outdated-keep.py`, which fails without the fix.

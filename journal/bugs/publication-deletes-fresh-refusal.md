@@ -5,4 +5,4 @@
 - **Cause:** A refusal of a lower generation that the swap did not list counted as dropped.
 - **Fix:** The history records the highest version number that the swap has `seen`, and later ones are kept. A job that finds itself overtaken just after writing its version takes that back, since its parts may be going.
 - **Cost:** One new field in the history.
-- **Test:** `tests/bugs/storage/publication-deletes-fresh-refusal.py`, `VersionsTest.ARefusalThatWasAnnouncedSurvivesALaterJobsSwap`.
+- **Test:** `tests/bugs/versions/publication-deletes-fresh-refusal.py`, `VersionsTest.ARefusalThatWasAnnouncedSurvivesALaterJobsSwap`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/python-scores-words-for-digits.py`, which fails without the fix.
+**Test.** `tests/bugs/spelling/python-scores-words-for-digits.py`, which fails without the fix.

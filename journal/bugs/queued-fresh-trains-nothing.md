@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/queued-fresh-trains-nothing.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/queued-fresh-trains-nothing.py`, which fails without the fix.

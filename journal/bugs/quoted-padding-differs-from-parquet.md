@@ -5,4 +5,4 @@
 - **Cause:** Only a quoted field kept its padding, and only CSV turned CRLF into LF.
 - **Fix:** The padding was already fixed in this tree, for columns that this release is the first to learn. In those, CRLF now becomes LF in Parquet and in memory too.
 - **Cost:** One more search through the texts of each Parquet page, and through each category in memory.
-- **Test:** `tests/bugs/inputs/quoted-padding-differs-from-parquet.py`, and `src/input/plan/whole_input_test.cc`. The script fails against 0.2.0.
+- **Test:** `tests/bugs/spelling/quoted-padding-differs-from-parquet.py`, and `src/input/plan/whole_input_test.cc`. The script fails against 0.2.0.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/nights/rare-clicks-calibrate-low.py`.
+**Tests.** `tests/bugs/learning/rare-clicks-calibrate-low.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The MOVE that places a draft was never repeated, and always came straight after another request.
 - **Fix:** It is repeated with the usual backoff, each time to a new name, so a late one still cannot bring back a draft. If the upload has gone, only the reply was lost, and nothing is repeated.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/rate-limit-stops-every-swap.py`, which fails without the fix.
+- **Test:** `tests/bugs/remote-storage/rate-limit-stops-every-swap.py`, which fails without the fix.

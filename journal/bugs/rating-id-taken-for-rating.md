@@ -5,4 +5,4 @@
 - **Cause:** `id` was tried after the word of every role.
 - **Fix:** It is tried only for the user and the item.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/rating-id-taken-for-rating.py`.
+- **Test:** `tests/bugs/columns/rating-id-taken-for-rating.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Workers read the parent's weights for those rows, as they do with `--eval`. The second night of a series of ratings has no earlier gain to go by.
 
-**Test.** `tests/bugs/nights/ratings-on-wrong-rows-pass.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/ratings-on-wrong-rows-pass.py`, which fails without the fix.

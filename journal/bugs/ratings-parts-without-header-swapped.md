@@ -5,4 +5,4 @@
 - **Cause:** A file without a header was always read in the usual order.
 - **Fix:** The schema records the width of a header in another order. A file of that width without a header, trained or scored, then needs `--columns`. The same holds for `criteo`.
 - **Cost:** The heads of up to 256 files are read at submission. One new field in the schema.
-- **Test:** `tests/bugs/inputs/ratings-parts-without-header-swapped.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/columns/ratings-parts-without-header-swapped.py`, and `src/input/plan/whole_input_test.cc`.

@@ -5,4 +5,4 @@
 - **Cause:** The header's width was never compared with the rows'.
 - **Fix:** Rows that are wider than their header are refused, unless `--columns` names all their fields.
 - **Cost:** A header that leaves out the last columns needs `--columns` too.
-- **Test:** `tests/bugs/inputs/ratings-row-names-shift.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/columns/ratings-row-names-shift.py`, and `src/input/plan/whole_input_test.cc`.

@@ -8,4 +8,4 @@
 
 **Cost.** It reopened [long-step-then-hang](long-step-then-hang.md), which has since been fixed in another way.
 
-**Tests.** `tests/bugs/cluster/recurring-long-step-always-killed.py`.
+**Tests.** `tests/bugs/hangs/recurring-long-step-always-killed.py`.

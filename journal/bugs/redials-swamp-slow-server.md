@@ -8,4 +8,4 @@
 
 **Cost.** A server that needs over 15 s for all its handshakes meets the same cliff at the handshake's own limit.
 
-**Test.** `tests/bugs/cluster/redials-swamp-slow-server.py`, which fails without the fix.
+**Test.** `tests/bugs/recovery/redials-swamp-slow-server.py`, which fails without the fix.

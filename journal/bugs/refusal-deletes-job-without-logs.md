@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/refusal-deletes-job-without-logs.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/refusal-deletes-job-without-logs.py`, which fails without the fix.

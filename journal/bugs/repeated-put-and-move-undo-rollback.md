@@ -10,4 +10,4 @@ A folder in the place of a removed draft would also stop nginx, but another serv
 
 **Cost.** Two more requests for each swap on a web server, and an empty file in `.drafts/` and in `versions/.drafts/` for each of the last week's publications. A server that refuses to delete folders, with 403, [404](seal-refuses-server-that-keeps-folders.md), 405, 409 or 501, works without the seal. One that always answers 500 no longer works: that looks like a passing fault, which must not cost the seal.
 
-**Test.** `tests/bugs/storage/repeated-put-and-move-undo-rollback.py` now repeats every request, during the job and after it. All four cases failed before. `tests/cluster/test_web_drafts.py` has the removal of seals.
+**Test.** `tests/bugs/versions/repeated-put-and-move-undo-rollback.py` now repeats every request, during the job and after it. All four cases failed before. `tests/cluster/test_web_drafts.py` has the removal of seals.

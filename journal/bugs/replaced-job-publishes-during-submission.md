@@ -8,4 +8,4 @@
 
 **Cost.** The input is planned twice in that case.
 
-**Test.** `tests/bugs/storage/replaced-job-publishes-during-submission.py`, which failed before. It now also demands exit code 0 and every row.
+**Test.** `tests/bugs/job-control/replaced-job-publishes-during-submission.py`, which failed before. It now also demands exit code 0 and every row.

@@ -5,4 +5,4 @@
 - **Cause:** Steps and refusals were counted together against `--keep`.
 - **Fix:** They are counted apart, and a publication spares the latest refusal.
 - **Cost:** None.
-- **Test:** `tests/bugs/jobs/replay-deletes-latest-refusal.py`.
+- **Test:** `tests/bugs/replay/replay-deletes-latest-refusal.py`.

@@ -5,4 +5,4 @@
 - **Cause:** See [the other trigger](replay-doubles-night-under-shared-names.md).
 - **Fix:** The same refusal.
 - **Cost:** The same.
-- **Test:** `tests/bugs/storage/replay-doubles-corrected-file.py`, which fails without the fix.
+- **Test:** `tests/bugs/replay/replay-doubles-corrected-file.py`, which fails without the fix.

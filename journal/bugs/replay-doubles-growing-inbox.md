@@ -8,4 +8,4 @@
 
 **Cost.** Its bug is open again.
 
-**Test.** `tests/bugs/storage/replay-doubles-growing-inbox.py`, which fails without the fix.
+**Test.** `tests/bugs/replay/replay-doubles-growing-inbox.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** The list of nights holds each night's tables.
 
-**Test.** `tests/bugs/jobs/replay-drops-matrix-tables.py`, which fails without the fix.
+**Test.** `tests/bugs/replay/replay-drops-matrix-tables.py`, which fails without the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** `replay` exits 2 unless no night would be lost. [replay-takes-patch-for-correction](replay-takes-patch-for-correction.md) has the rule and its cost.
 
-**Test.** `tests/bugs/jobs/replay-drops-overlap-nights.py`, which fails without the fix.
+**Test.** `tests/bugs/replay/replay-drops-overlap-nights.py`, which fails without the fix.

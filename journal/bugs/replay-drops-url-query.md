@@ -5,4 +5,4 @@
 - **Cause:** A query may hold a secret, so it is not recorded, but the night still counted as replayable.
 - **Fix:** A night with a query in `--data` or `--eval` records no arguments, so `replay` refuses it before training anything.
 - **Cost:** Such nights must be trained again by hand, even if the query selects nothing.
-- **Test:** `tests/bugs/storage/replay-drops-url-query.py`, which fails without the fix.
+- **Test:** `tests/bugs/replay/replay-drops-url-query.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The option is recorded apart from the night's arguments, and was not put back.
 - **Fix:** `replay` passes it to the nights that had it.
 - **Cost:** None.
-- **Test:** `tests/bugs/jobs/replay-forgets-accept-overlap.py`, which fails without the fix.
+- **Test:** `tests/bugs/replay/replay-forgets-accept-overlap.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/replay-ignores-deadline-on-storage.py`, which fails without the fix.
+**Test.** `tests/bugs/replay/replay-ignores-deadline-on-storage.py`, which fails without the fix.

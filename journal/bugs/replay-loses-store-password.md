@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/replay-loses-store-password.py`, which fails without the fix.
+**Test.** `tests/bugs/replay/replay-loses-store-password.py`, which fails without the fix.

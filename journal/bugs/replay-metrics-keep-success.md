@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/replay-metrics-keep-success.py`, which fails without the fix.
+**Test.** `tests/bugs/replay/replay-metrics-keep-success.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The guess of [replay-takes-new-night-for-correction](replay-takes-new-night-for-correction.md).
 - **Fix:** `--correction JOB`, which the refusal spells out.
 - **Cost:** None.
-- **Test:** `tests/bugs/jobs/replay-refuses-documented-correction.py`, which now gives that option and also counts the rows.
+- **Test:** `tests/bugs/replay/replay-refuses-documented-correction.py`, which now gives that option and also counts the rows.

@@ -8,4 +8,4 @@
 
 **Cost.** A window that has both lost a file and gained one is still refused.
 
-**Test.** `tests/bugs/storage/replay-refuses-late-file-in-window.py`, which failed before.
+**Test.** `tests/bugs/replay/replay-refuses-late-file-in-window.py`, which failed before.

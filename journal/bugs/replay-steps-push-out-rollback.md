@@ -5,4 +5,4 @@
 - **Cause:** Candidates counted among the refused and rolled-back versions.
 - **Fix:** They are counted apart.
 - **Cost:** A folder may keep up to `--keep` more versions.
-- **Test:** `tests/bugs/jobs/replay-steps-push-out-rollback.py`, which fails without the fix.
+- **Test:** `tests/bugs/replay/replay-steps-push-out-rollback.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/replay-stuck-on-state.py`, which fails without the fix.
+**Test.** `tests/bugs/replay/replay-stuck-on-state.py`, which fails without the fix.

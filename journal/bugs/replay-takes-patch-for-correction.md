@@ -10,4 +10,4 @@
 
 [That guess has since been replaced by an option.](replay-takes-new-night-for-correction.md)
 
-**Test.** `tests/bugs/jobs/replay-takes-patch-for-correction.py`, and `tests/cluster/test_candidates.py`, whose correction again replaces every row.
+**Test.** `tests/bugs/replay/replay-takes-patch-for-correction.py`, and `tests/cluster/test_candidates.py`, whose correction again replaces every row.

@@ -5,4 +5,4 @@
 - **Cause:** A report without a history was taken to have an empty one.
 - **Fix:** The history is rebuilt as for a lost report, and the copied version counts as rolled back to.
 - **Cost:** None.
-- **Test:** `tests/bugs/storage/report-from-version-file-deletes-all.py`, `VersionsTest.AReportFromAnEarlierVersionsFileIsARollback`.
+- **Test:** `tests/bugs/versions/report-from-version-file-deletes-all.py`, `VersionsTest.AReportFromAnEarlierVersionsFileIsARollback`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/requests-fail-while-version-loads.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/requests-fail-while-version-loads.py`, which fails without the fix.

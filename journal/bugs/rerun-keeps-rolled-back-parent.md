@@ -8,4 +8,4 @@
 
 **Cost.** An interrupted job starts over if its `--init` has moved on.
 
-**Test.** `tests/bugs/nights/rerun-keeps-rolled-back-parent.py`, which fails without the fix. `tests/cluster/test_exit_code.py` has other triggers.
+**Test.** `tests/bugs/trained-once/rerun-keeps-rolled-back-parent.py`, which fails without the fix. `tests/cluster/test_exit_code.py` has other triggers.

@@ -8,4 +8,4 @@
 
 **Why it is open.** Counting only different values would end the refusal. But a service that respells every user's UUID sends one user in each call, so it would then get scores for unseen users and no error. So would any column of under ten different codes. Only the weights can tell the two cases apart, and the check has none: it also serves `encode` and custom models.
 
-**Test.** `tests/bugs/clients/respelt-check-depends-on-batch.py`, expected to fail.
+**Test.** `tests/bugs/spelling/respelt-check-depends-on-batch.py`, expected to fail.

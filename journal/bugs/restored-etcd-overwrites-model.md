@@ -5,4 +5,4 @@
 - **Cause:** Part names held only the job, server and attempt, which a restored store gives out again. The master looked for its version only after the export.
 - **Fix:** Every export has a random name. A master that starts asks `--out` for the job's outcome (`SettledOutcome`), and ends the job with it.
 - **Cost:** Part names are 17 characters longer. Each master reads the folder when it starts.
-- **Test:** `tests/bugs/operator/restored-etcd-overwrites-model.py`, `VersionsTest.TheSameAttemptExportsUnderANewNameAndFindsThatItHasPublished`.
+- **Test:** `tests/bugs/store/restored-etcd-overwrites-model.py`, `VersionsTest.TheSameAttemptExportsUnderANewNameAndFindsThatItHasPublished`.

@@ -8,4 +8,4 @@
 
 **Cost.** One more request after a timeout.
 
-**Test.** `tests/bugs/jobs/restored-etcd-strands-logged-in-agents.py`, which fails without the fix.
+**Test.** `tests/bugs/store/restored-etcd-strands-logged-in-agents.py`, which fails without the fix.

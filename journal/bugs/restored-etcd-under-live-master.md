@@ -8,4 +8,4 @@
 
 **Cost.** One more read of the store for each save.
 
-**Tests.** `tests/bugs/operator/restored-etcd-under-live-master.py`, `JobStoreTest.NoSaveSucceedsInAStoreThatWasRestoredUnderTheMaster`.
+**Tests.** `tests/bugs/store/restored-etcd-under-live-master.py`, `JobStoreTest.NoSaveSucceedsInAStoreThatWasRestoredUnderTheMaster`.

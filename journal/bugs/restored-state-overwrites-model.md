@@ -5,4 +5,4 @@
 - **Cause:** See [restored-etcd-overwrites-model](restored-etcd-overwrites-model.md).
 - **Fix:** The same.
 - **Cost:** None.
-- **Test:** `tests/bugs/operator/restored-state-overwrites-model.py`.
+- **Test:** `tests/bugs/store/restored-state-overwrites-model.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** A small message and a synced write twice a second. A new master's first status may wait 2 s. Format: one more field in the state, and a file `servers/JOB/store-mark`.
 
-**Tests.** `tests/bugs/cluster/restored-store-status-falls.py`, `tests/bugs/operator/wiped-etcd-not-named.py`, `Master.StatusWaitsForAnAgentThatCanTellARestoredStore`.
+**Tests.** `tests/bugs/reporting/restored-store-status-falls.py`, `tests/bugs/reporting/wiped-etcd-not-named.py`, `Master.StatusWaitsForAnAgentThatCanTellARestoredStore`.

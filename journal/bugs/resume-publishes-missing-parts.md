@@ -5,4 +5,4 @@
 - **Cause:** An existing version of the job was swapped in unchecked.
 - **Fix:** Every version is verified before its swap. One that is damaged is replaced by the new export.
 - **Cost:** See [damaged-part-is-published](damaged-part-is-published.md).
-- **Test:** `tests/bugs/storage/resume-publishes-missing-parts.py`.
+- **Test:** `tests/bugs/versions/resume-publishes-missing-parts.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Agents with all roles and only two ports, which is fewer than the manual asks for, now have their jobs refused. Some such jobs used to run.
 
-**Test.** `tests/bugs/cluster/resumed-server-finds-port-taken.py`, which fails without the fix.
+**Test.** `tests/bugs/placement/resumed-server-finds-port-taken.py`, which fails without the fix.

@@ -6,6 +6,6 @@
 
 **Fix.** The check is gone. Asking for a worse loss as well would not do: a first night's loss is no measure for the second, and the weekend's loss is truly worse.
 
-**Cost.** Without `--eval`, a few columns on the wrong rows can pass again: `tests/bugs/nights/shuffled-columns-pass.py`.
+**Cost.** Without `--eval`, a few columns on the wrong rows can pass again: `tests/bugs/gate/shuffled-columns-pass.py`.
 
-**Test.** `tests/bugs/nights/retargeted-campaign-refused.py`, which failed before.
+**Test.** `tests/bugs/gate/retargeted-campaign-refused.py`, which failed before.

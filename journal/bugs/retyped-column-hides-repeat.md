@@ -9,4 +9,4 @@ A retyped column also counts as another column, so a whole night is known by its
 
 **Cost.** Two added fields in a column's encoding, one with the text of up to 32 values that each filled 5% of a night. No stored hash changes.
 
-**Test.** `tests/bugs/jobs/retyped-column-hides-repeat.py`, and `test_a_night_is_known_after_a_column_got_its_type` in `tests/cluster/test_known_nights.py`. Before the fix, the copy was trained.
+**Test.** `tests/bugs/trained-once/retyped-column-hides-repeat.py`, and `test_a_night_is_known_after_a_column_got_its_type` in `tests/cluster/test_known_nights.py`. Before the fix, the copy was trained.

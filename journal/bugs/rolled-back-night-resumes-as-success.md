@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/operator/rolled-back-night-resumes-as-success.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/rolled-back-night-resumes-as-success.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** Those calls raise, as after any rollback.
 
-**Test.** `tests/bugs/clients/rolled-back-version-kept-as-spare.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/rolled-back-version-kept-as-spare.py`, which fails without the fix.

@@ -9,4 +9,4 @@ A small model's log is far larger than its snapshots. Refusing every disk under 
 
 **Cost.** Jobs with two to four times their memory in disk are refused. Small disks mean more snapshots. Sparse matrices still count as empty, since nothing tells their size before the input is read.
 
-**Tests.** `tests/bugs/jobs/room-is-misjudged.py`, and two cases in `offer_test.cc`.
+**Tests.** `tests/bugs/placement/room-is-misjudged.py`, and two cases in `offer_test.cc`.

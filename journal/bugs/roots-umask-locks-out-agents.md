@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/nights/roots-umask-locks-out-agents.py`, which fails without the fix.
+**Test.** `tests/bugs/security/roots-umask-locks-out-agents.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/rotating-etcd-login-fails-job.py`, which fails without the fix.
+**Test.** `tests/bugs/store/rotating-etcd-login-fails-job.py`, which fails without the fix.

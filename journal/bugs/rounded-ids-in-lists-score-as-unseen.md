@@ -5,4 +5,4 @@
 - **Cause:** The check needed a spelling that is noted only for categories without any word.
 - **Fix:** The model notes whether the numbers of a category or list are long whole ones. Rounded floats are then refused, and so is their text in a list.
 - **Cost:** The model gains a field.
-- **Test:** `tests/bugs/inputs/rounded-ids-in-lists-score-as-unseen.py`, and `tests/cluster/typed_spellings.py`, which scored them.
+- **Test:** `tests/bugs/spelling/rounded-ids-in-lists-score-as-unseen.py`, and `tests/cluster/typed_spellings.py`, which scored them.

@@ -5,4 +5,4 @@
 - **Cause:** Only the text parser held each row against the sample's whole numbers.
 - **Fix:** The Parquet parser does too. A 32-bit float over 2^24 passes only if the training sample's long numbers all fitted one, or if the sample had none and the number is round, as a placeholder is.
 - **Cost:** One more comparison for each float, or text with a point, in a category. It was not timed.
-- **Test:** `tests/bugs/inputs/rounded-ids-in-parquet-unsampled.py`.
+- **Test:** `tests/bugs/spelling/rounded-ids-in-parquet-unsampled.py`.

@@ -10,4 +10,4 @@ Otherwise `train` reads the files and compares their rows with the digests that 
 **Cost.** A rerun reads the night once if it is on a web server, if its inodes have changed, as by `chmod`, or if it names only some of the files. With other labels, such a rerun exits 2 and not 0. With other columns or types, [nothing is compared](untouched-file-said-changed.md).
 A night without a fingerprint, from 0.2.0 or a worker without a `Feed`, is still known by stamps.
 
-**Test.** `tests/bugs/jobs/same-size-and-time-change-missed.py`, and `test_a_change_that_keeps_size_and_time` in `tests/cluster/test_known_nights.py`. All its three cases exited 0 before.
+**Test.** `tests/bugs/trained-once/same-size-and-time-change-missed.py`, and `test_a_change_that_keeps_size_and_time` in `tests/cluster/test_known_nights.py`. All its three cases exited 0 before.

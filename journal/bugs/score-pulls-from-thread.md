@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/clients/score-pulls-from-thread.py`, which fails without the fix.
+**Test.** `tests/bugs/hangs/score-pulls-from-thread.py`, which fails without the fix.

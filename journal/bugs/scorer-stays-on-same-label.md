@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/inputs/scorer-stays-on-same-label.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/scorer-stays-on-same-label.py`, which fails without the fix.

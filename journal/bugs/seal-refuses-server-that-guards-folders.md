@@ -8,4 +8,4 @@
 
 **Cost.** A server that answers 500 there is still refused, since that looks like a passing fault.
 
-**Test.** `tests/bugs/storage/seal-refuses-server-that-guards-folders.py`, which fails without the fix.
+**Test.** `tests/bugs/remote-storage/seal-refuses-server-that-guards-folders.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** The first night after such a change is refused only if no column predicts its labels.
 
-**Test.** `tests/bugs/inputs/second-epoch-refused-as-worse.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/second-epoch-refused-as-worse.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/second-follower-of-repeat-fails.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/second-follower-of-repeat-fails.py`, which fails without the fix.

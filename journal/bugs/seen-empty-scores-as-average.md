@@ -8,4 +8,4 @@
 
 **Cost.** One vectorized comparison for each value of a column that has never been empty. It was not timed.
 
-**Test.** `tests/bugs/clients/seen-empty-scores-as-average.py`, which fails without the fix.
+**Test.** `tests/bugs/learning/seen-empty-scores-as-average.py`, which fails without the fix.

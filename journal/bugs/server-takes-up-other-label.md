@@ -8,4 +8,4 @@
 
 **Cost.** After a label's column is really renamed, servers must open the model again.
 
-**Test.** `tests/bugs/clients/server-takes-up-other-label.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/server-takes-up-other-label.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A scorer must be opened again after a synonym is added to `--positive`.
 
-**Test.** `tests/bugs/clients/server-takes-up-other-positive.py`, which fails without the fix.
+**Test.** `tests/bugs/serving/server-takes-up-other-positive.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None. An agent that restarts between the two moves forgets the first.
 
-**Test.** `tests/bugs/jobs/shared-machine-cannot-hand-over.py`, which fails without the fix.
+**Test.** `tests/bugs/handover/shared-machine-cannot-hand-over.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** Its shards wait for the copy.
 
-**Tests.** `tests/bugs/cluster/shared-machines-never-left.py`.
+**Tests.** `tests/bugs/placement/shared-machines-never-left.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Such machines are shared by more servers, up to one for each core.
 
-**Tests.** `tests/bugs/cluster/shelter-never-regained.py`.
+**Tests.** `tests/bugs/placement/shelter-never-regained.py`.

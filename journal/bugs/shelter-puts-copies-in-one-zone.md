@@ -8,4 +8,4 @@
 
 **Cost.** A shard may have all its replicas on workers' machines, in different domains, while a shelter stands free in its primary's.
 
-**Tests.** `tests/bugs/cluster/shelter-puts-copies-in-one-zone.py`, `Spread.DomainsAreNotGivenUpForAMachineWithoutWorkers`.
+**Tests.** `tests/bugs/placement/shelter-puts-copies-in-one-zone.py`, `Spread.DomainsAreNotGivenUpForAMachineWithoutWorkers`.

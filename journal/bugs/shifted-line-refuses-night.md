@@ -5,4 +5,4 @@
 - **Cause:** The count and the weight were read from their usual places in a line whose fields had shifted.
 - **Fix:** A line with too many fields counts the least that any place for its extra separators gives. Any other line of the wrong shape counts at most one click.
 - **Cost:** `lost-clicks` does not see the totals of a line that is cut short or badly quoted.
-- **Test:** `tests/bugs/inputs/shifted-line-refuses-night.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/damaged-lines/shifted-line-refuses-night.py`, and `src/input/plan/whole_input_test.cc`.

@@ -8,4 +8,4 @@
 - **Cost:** The refusal understates the loss, and now says "at least". Held-out lines keep the old rule. Two cases stay open:
   - `few-short-lines-hide-clicks.py`: fewer than five such lines.
   - `torn-lines-hide-lost-clicks.py`: the weight is gone, so the file is the same as one in which ten ordinary lines were torn. Charging each the largest sound weight gives 190 clicks, not 40,000, and charging more refuses ordinary nights.
-- **Test:** `tests/bugs/inputs/short-line-after-words-hides-clicks.py`, and `ALineThatCouldBeTornCountsAQuarterOfWhatTheNightMayLose`.
+- **Test:** `tests/bugs/damaged-lines/short-line-after-words-hides-clicks.py`, and `ALineThatCouldBeTornCountsAQuarterOfWhatTheNightMayLose`.

@@ -5,4 +5,4 @@
 - **Cause:** Each could also be a line with the ad `90000` and no click that was torn off before its sales.
 - **Fix:** That of [short-line-after-words-hides-clicks](short-line-after-words-hides-clicks.md).
 - **Cost:** The same.
-- **Test:** `tests/bugs/inputs/short-line-before-count-hides-clicks.py`.
+- **Test:** `tests/bugs/damaged-lines/short-line-before-count-hides-clicks.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/silent-candidate-starves-handovers.py`, which fails without the fix.
+**Test.** `tests/bugs/handover/silent-candidate-starves-handovers.py`, which fails without the fix.

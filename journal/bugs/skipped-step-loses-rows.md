@@ -8,4 +8,4 @@
 
 **Cost.** A worker with its own parser must commit a step for a split without records. See [own-parser-next-split-refused](own-parser-next-split-refused.md).
 
-**Tests.** `tests/bugs/clients/skipped-step-loses-rows.py`, `SessionTest.ACursorMustBeginWhereTheLastEnded`, `ServerTest.StepMustBeginWhereTheLastEnded`.
+**Tests.** `tests/bugs/exactly-once/skipped-step-loses-rows.py`, `SessionTest.ACursorMustBeginWhereTheLastEnded`, `ServerTest.StepMustBeginWhereTheLastEnded`.

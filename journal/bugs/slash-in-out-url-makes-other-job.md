@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/edges/slash-in-out-url-makes-other-job.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/slash-in-out-url-makes-other-job.py`, which fails without the fix.

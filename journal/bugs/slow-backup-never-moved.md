@@ -8,4 +8,4 @@
 
 **Cost.** Commits may wait up to 8 s longer for a joiner that keeps coming back.
 
-**Tests.** `tests/bugs/cluster/slow-backup-never-moved.py`.
+**Tests.** `tests/bugs/recovery/slow-backup-never-moved.py`.

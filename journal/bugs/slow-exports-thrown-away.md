@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/slow-exports-thrown-away.py`.
+**Test.** `tests/bugs/hangs/slow-exports-thrown-away.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/cluster/slow-machine-with-two-workers.py`, and `Stalls.AllWorkersOfASlowMachineMove` in the simulator.
+**Tests.** `tests/bugs/recovery/slow-machine-with-two-workers.py`, and `Stalls.AllWorkersOfASlowMachineMove` in the simulator.

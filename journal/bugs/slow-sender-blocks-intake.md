@@ -4,4 +4,4 @@
 
 **Cause, fix and cost.** As in [large-steps-take-turns](large-steps-take-turns.md). Such a step now holds the others up for 2 s.
 
-**Test.** `tests/bugs/cluster/slow-sender-blocks-intake.py`.
+**Test.** `tests/bugs/recovery/slow-sender-blocks-intake.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** A thread for each folder, at the start. A single sync of over 12 s still keeps a server from starting.
 
-**Test.** `tests/bugs/cluster/slow-syncs-keep-servers-from-starting.py`, which fails without the fix.
+**Test.** `tests/bugs/recovery/slow-syncs-keep-servers-from-starting.py`, which fails without the fix.

@@ -10,4 +10,4 @@ The bias alone was a bad anchor for a young model, whose weights still move the 
 
 **Cost.** A real change within a small night's chance error takes a few nights to follow. The first night after a model of 0.2.0 has no level to weigh in.
 
-**Tests.** `tests/bugs/nights/small-nights-throw-the-bias.py`, and `src/protocol/level_test.cc`.
+**Tests.** `tests/bugs/learning/small-nights-throw-the-bias.py`, and `src/protocol/level_test.cc`.

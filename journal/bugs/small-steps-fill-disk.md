@@ -8,4 +8,4 @@
 
 **Cost.** More snapshots for jobs with small steps.
 
-**Tests.** `tests/bugs/shards/small-steps-fill-disk.py`.
+**Tests.** `tests/bugs/replicas/small-steps-fill-disk.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/small-untruths.py`. At 71d9c1c all three show, and the report has half of the CPU time.
+**Test.** `tests/bugs/reporting/small-untruths.py`. At 71d9c1c all three show, and the report has half of the CPU time.

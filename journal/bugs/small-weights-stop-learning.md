@@ -8,4 +8,4 @@
 
 **Cost.** The model format gains `series`.
 
-**Tests.** `tests/bugs/nights/small-weights-stop-learning.py`, and `src/submit/warm_start_test.cc`.
+**Tests.** `tests/bugs/learning/small-weights-stop-learning.py`, and `src/submit/warm_start_test.cc`.

@@ -8,4 +8,4 @@
 
 **Cost.** On a slow disk the old rows can now pass a quarter of the shard's size, by one log write every 2 s.
 
-**Tests.** `tests/bugs/shards/snapshot-holds-commits.py`.
+**Tests.** `tests/bugs/replicas/snapshot-holds-commits.py`.

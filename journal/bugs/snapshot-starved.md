@@ -8,4 +8,4 @@
 
 **Cost.** Training that outruns the disk slows during a snapshot.
 
-**Tests.** `tests/bugs/shards/snapshot-starved.py`.
+**Tests.** `tests/bugs/replicas/snapshot-starved.py`.

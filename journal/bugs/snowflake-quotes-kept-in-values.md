@@ -5,4 +5,4 @@
 - **Cause:** Its nulls counted as a sign of the dialect without quotes, although every quote worked.
 - **Fix:** Nulls no longer outvote quotes that enclose fields and work.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/snowflake-quotes-kept-in-values.py`.
+- **Test:** `tests/bugs/reading/snowflake-quotes-kept-in-values.py`.

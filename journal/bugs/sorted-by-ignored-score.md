@@ -13,4 +13,4 @@ The loss is now within 0.1% of the unsorted one, also at 0.4% clicks, and within
 
 **Cost.** Under 4% clicks, planning reads a second sample of up to 61 MiB. A strong cycle or drift without a time column is mixed if the features change with it.
 
-**Test.** `tests/bugs/clients/sorted-by-ignored-score.py`, which fails without the fix.
+**Test.** `tests/bugs/learning/sorted-by-ignored-score.py`, which fails without the fix.

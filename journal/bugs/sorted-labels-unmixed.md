@@ -8,4 +8,4 @@
 
 **Cost.** Up to 480 more reads of tiny files.
 
-**Tests.** `tests/bugs/nights/sorted-labels-unmixed.py`.
+**Tests.** `tests/bugs/learning/sorted-labels-unmixed.py`.

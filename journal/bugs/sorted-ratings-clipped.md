@@ -8,4 +8,4 @@
 
 **Cost.** A step of ratings has 8 more bytes, in the log too. A sorted archive is read once more.
 
-**Tests.** `tests/bugs/nights/sorted-ratings-clipped.py` and `tests/bugs/nights/rare-ratings-clipped.py`.
+**Tests.** `tests/bugs/learning/sorted-ratings-clipped.py` and `tests/bugs/learning/rare-ratings-clipped.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Each file chose its quoting afresh, and only `\"` showed Spark's.
 - **Fix:** The schema records that training read two backslashes as two, and scored files are then read so. A training row with `\"` contradicts that and stops the job. A warm start keeps `backslash`. Spark's files without any `\"` cannot be told from others, and still need `--quote backslash` to agree with values in memory.
 - **Cost:** One new field in the schema.
-- **Test:** `tests/bugs/edges/spark-backslashes-kept.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/reading/spark-backslashes-kept.py`, and `src/input/plan/whole_input_test.cc`.

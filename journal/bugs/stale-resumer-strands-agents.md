@@ -8,4 +8,4 @@
 
 **Cost.** One more read when resuming.
 
-**Test.** `tests/bugs/edges/stale-resumer-strands-agents.py`, which fails without the fix.
+**Test.** `tests/bugs/store/stale-resumer-strands-agents.py`, which fails without the fix.

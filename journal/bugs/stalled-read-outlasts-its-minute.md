@@ -10,4 +10,4 @@
 
 **Cost.** A server that hangs for one to five minutes now fails a read, as one that answers 503 for so long always did.
 
-**Test.** `tests/bugs/storage/stalled-read-outlasts-its-minute.py`.
+**Test.** `tests/bugs/remote-storage/stalled-read-outlasts-its-minute.py`.

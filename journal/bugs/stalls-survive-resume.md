@@ -6,4 +6,4 @@
 
 **Tried.** Nothing. Clearing it would cut off an honestly long step three more times after each resume or suspension.
 
-**Test.** `tests/bugs/cluster/stalls-survive-resume.py`, which is expected to fail.
+**Test.** `tests/bugs/hangs/stalls-survive-resume.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** On such a machine, a start that hangs is found only after the others are through.
 
-**Tests.** `tests/bugs/cluster/starved-master.py`, and `Stalls.WorkersThatWaitForABusyAgentToStartThemAreLeftAlone` in the simulator.
+**Tests.** `tests/bugs/recovery/starved-master.py`, and `Stalls.WorkersThatWaitForABusyAgentToStartThemAreLeftAlone` in the simulator.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/state-folder-writes-into-data.py`, which fails without the fix.
+**Test.** `tests/bugs/reading/state-folder-writes-into-data.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/edges/status-empties-restored-store.py`, which fails without the fix.
+**Test.** `tests/bugs/store/status-empties-restored-store.py`, which fails without the fix.

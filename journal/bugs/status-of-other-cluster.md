@@ -8,4 +8,4 @@
 
 **Cost.** One new field on the wire.
 
-**Test.** `tests/bugs/jobs/status-of-other-cluster.py`, which fails without the fix.
+**Test.** `tests/bugs/reporting/status-of-other-cluster.py`, which fails without the fix.

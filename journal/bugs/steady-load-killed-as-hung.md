@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/steady-load-killed-as-hung.py`, which fails at 71d9c1c. `Progress.ALoadThatShowsProgressMayTakeAnyTime` has the rule.
+**Test.** `tests/bugs/hangs/steady-load-killed-as-hung.py`, which fails at 71d9c1c. `Progress.ALoadThatShowsProgressMayTakeAnyTime` has the rule.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/edges/stopped-store-ignores-ctrl-c.py`, which fails without the fix.
+**Test.** `tests/bugs/store/stopped-store-ignores-ctrl-c.py`, which fails without the fix.

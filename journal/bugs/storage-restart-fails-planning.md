@@ -8,4 +8,4 @@
 
 **Cost.** A command whose storage goes away for good fails after a minute, not 4 s.
 
-**Test.** `tests/bugs/storage/storage-restart-fails-planning.py`, which fails without the fix.
+**Test.** `tests/bugs/remote-storage/storage-restart-fails-planning.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A SIGKILL of the helper or a power cut leaves that small folder behind.
 
-**Test.** In `tests/bugs/storage`: `storage-sh-hangup-stops-writes.py`, `storage-sh-second-start-stops-writes.py`, `storage-sh-relative-path-loses-nginx.py` and `storage-sh-outlives-its-half.py`. All failed before.
+**Test.** In `tests/bugs/deployment`: `storage-sh-hangup-stops-writes.py`, `storage-sh-second-start-stops-writes.py`, `storage-sh-relative-path-loses-nginx.py` and `storage-sh-outlives-its-half.py`. All failed before.

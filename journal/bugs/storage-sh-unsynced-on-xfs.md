@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/storage-sh-unsynced-on-xfs.py`, which fails without the fix.
+**Test.** `tests/bugs/versions/storage-sh-unsynced-on-xfs.py`, which fails without the fix.

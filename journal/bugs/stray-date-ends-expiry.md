@@ -8,4 +8,4 @@
 
 **Cost.** None. A backfill that follows an undated job still ages nothing until its dates pass that job's day.
 
-**Tests.** `tests/bugs/nights/stray-date-ends-expiry.py`.
+**Tests.** `tests/bugs/learning/stray-date-ends-expiry.py`.

@@ -5,4 +5,4 @@
 - **Cause:** In the vote on whether quoted lines are rows, blank lines and labels of two words voted against, and a damaged first line ended the vote.
 - **Fix:** Blank lines do not vote, any text is a label under `--positive`, and a damaged first line only asks for a clearer vote. The job then stops and names `--quote`.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/stray-quotes-swallow-rows.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/reading/stray-quotes-swallow-rows.py`, and `src/input/plan/whole_input_test.cc`.

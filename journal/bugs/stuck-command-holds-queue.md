@@ -8,4 +8,4 @@
 
 **Cost.** The next job starts up to 20 s after that deadline.
 
-**Test.** `tests/bugs/edges/stuck-command-holds-queue.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/stuck-command-holds-queue.py`, which fails without the fix.

@@ -23,4 +23,4 @@ A machine that merely reboots causes the same copies. While a job is suspended, 
 
 **Not helped.** A job that has failed or was cancelled is not watched: an idle cluster would do so for ever, for up to eight jobs that nobody may want. Nor is a disk that goes bad under an agent that still answers.
 
-**Tests.** `tests/bugs/cluster/suspended-job-not-repaired.py`, `tests/bugs/jobs/suspended-job-loses-machine-after-machine.py`, and `Twins` in the master's tests.
+**Tests.** `tests/bugs/handover/suspended-job-not-repaired.py`, `tests/bugs/handover/suspended-job-loses-machine-after-machine.py`, and `Twins` in the master's tests.

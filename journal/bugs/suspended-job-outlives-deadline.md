@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/jobs/suspended-job-outlives-deadline.py`, which fails without the fix.
+**Test.** `tests/bugs/job-control/suspended-job-outlives-deadline.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None. An outage of `--out` still costs three replacements.
 
-**Tests.** `tests/bugs/cluster/three-hung-exports-take-a-minute.py`, and `Stalls.ExportsThatHangInEveryServerCostOneVerdict` in the simulator.
+**Tests.** `tests/bugs/hangs/three-hung-exports-take-a-minute.py`, and `Stalls.ExportsThatHangInEveryServerCostOneVerdict` in the simulator.

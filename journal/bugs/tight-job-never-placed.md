@@ -8,4 +8,4 @@
 
 **Cost.** Such a layout ignores the machines' measured speeds. It is made only at the start: after a loss, no server moves to make room for a worker.
 
-**Tests.** `tests/bugs/jobs/tight-job-never-placed.py`, `tests/bugs/cluster/server-takes-workers-room.py`, `Placement.ServersLeaveRoomForTheWorkersWhereverThatIsPossible`.
+**Tests.** `tests/bugs/placement/tight-job-never-placed.py`, `tests/bugs/placement/server-takes-workers-room.py`, `Placement.ServersLeaveRoomForTheWorkersWhereverThatIsPossible`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/cluster/tight-layout-ignores-zones.py`, which fails without the fix.
+**Test.** `tests/bugs/placement/tight-layout-ignores-zones.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The fix of [tiny-night-empty](tiny-night-empty.md) counted the empty value as learnt, though its weight had hardly left 0.
 - **Fix:** Nights of every size share one rule: an empty value is learnt only from a night that has other values too.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/tiny-empty-night-drops-average.py`, which gave 0.059.
+- **Test:** `tests/bugs/learning/tiny-empty-night-drops-average.py`, which gave 0.059.

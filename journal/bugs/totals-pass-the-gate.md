@@ -8,4 +8,4 @@
 
 **Cost.** `report.json` has a new optional field.
 
-**Test.** `tests/bugs/nights/totals-pass-the-gate.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/totals-pass-the-gate.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A job file for `train` must drop them.
 
-**Test.** `tests/bugs/models/train-ignores-matrix-keys.py`, which fails without the fix.
+**Test.** `tests/bugs/columns/train-ignores-matrix-keys.py`, which fails without the fix.

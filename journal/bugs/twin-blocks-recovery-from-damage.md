@@ -8,4 +8,4 @@
 
 **Cost.** If the twin's machine is away too, the shard waits for it.
 
-**Test.** `tests/bugs/cluster/twin-blocks-recovery-from-damage.py` and `tests/bugs/cluster/damaged-disk-hides-twin.py`, which fail without the fix. So does `Twins.AreReadIfTheirOriginalLacksItsDataThoughTheyMayLackItToo`.
+**Test.** `tests/bugs/handover/twin-blocks-recovery-from-damage.py` and `tests/bugs/handover/damaged-disk-hides-twin.py`, which fail without the fix. So does `Twins.AreReadIfTheirOriginalLacksItsDataThoughTheyMayLackItToo`.

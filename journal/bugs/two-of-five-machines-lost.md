@@ -8,4 +8,4 @@
 
 **Cost.** Shards with two copies wait while it moves on. The master's state has one more field.
 
-**Tests.** `tests/bugs/cluster/two-of-five-machines-lost.py`, and `simulate --trial small-ring`, in which all 16 seeds stood still before.
+**Tests.** `tests/bugs/recovery/two-of-five-machines-lost.py`, and `simulate --trial small-ring`, in which all 16 seeds stood still before.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a ring may again wait for a third machine.
 
-**Test.** `tests/bugs/operator/two-replicas-run-out-of-ports.py` and `tests/bugs/cluster/two-replicas-need-more-ports.py`, which fail without the fix.
+**Test.** `tests/bugs/placement/two-replicas-run-out-of-ports.py` and `tests/bugs/placement/two-replicas-need-more-ports.py`, which fail without the fix.

@@ -6,4 +6,4 @@
 
 **Tried.** Nothing. One `pwritev` for each batch may do. The test's disk is slow for each write, and one that is slow for each sync would suffer less.
 
-**Test.** `tests/bugs/cluster/two-slow-disks-and-larger-steps.py`, which is expected to fail.
+**Test.** `tests/bugs/recovery/two-slow-disks-and-larger-steps.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a job runs at the pace of those disks.
 
-**Tests.** `tests/bugs/cluster/two-slow-disks.py`, and `Stalls.TwoSlowDisksThatTheirShardsNeedKeepThePromise` in the simulator.
+**Tests.** `tests/bugs/recovery/two-slow-disks.py`, and `Stalls.TwoSlowDisksThatTheirShardsNeedKeepThePromise` in the simulator.

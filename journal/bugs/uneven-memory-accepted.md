@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/cluster/uneven-memory-accepted.py`, `OfferTest.ALargeMachineDoesNotMakeUpForSmallOnes`.
+**Tests.** `tests/bugs/placement/uneven-memory-accepted.py`, `OfferTest.ALargeMachineDoesNotMakeUpForSmallOnes`.

@@ -8,4 +8,4 @@
 
 **Cost.** A number that really changes its range at fixed intervals needs `--accept unseen` each time.
 
-**Test.** `tests/bugs/nights/unit-change-passes-when-due.py`, which fails without the fix.
+**Test.** `tests/bugs/gate/unit-change-passes-when-due.py`, which fails without the fix.

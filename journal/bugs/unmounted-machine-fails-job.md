@@ -8,4 +8,4 @@
 
 **Cost.** A file that is really gone fails the job after four attempts, not one. Several unmounted machines can still use those up.
 
-**Test.** `tests/bugs/cluster/unmounted-machine-fails-job.py`, which fails without the fix.
+**Test.** `tests/bugs/recovery/unmounted-machine-fails-job.py`, which fails without the fix.

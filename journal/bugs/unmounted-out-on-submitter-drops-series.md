@@ -5,4 +5,4 @@
 - **Cause:** See [empty-out-at-submission-loses-nights](empty-out-at-submission-loses-nights.md).
 - **Fix:** The same. The first master checks for the list, so the job fails at once. The script already held, with a failure after training.
 - **Cost:** None.
-- **Test:** `tests/bugs/jobs/unmounted-out-on-submitter-drops-series.py`.
+- **Test:** `tests/bugs/versions/unmounted-out-on-submitter-drops-series.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/shards/unreadable-block-last-copy.py`, `ServerTest.FilesAreWholeAgainAfterThePrimaryFailedToReadThem`. The simulator's disks now have unreadable bytes too.
+**Tests.** `tests/bugs/replicas/unreadable-block-last-copy.py`, `ServerTest.FilesAreWholeAgainAfterThePrimaryFailedToReadThem`. The simulator's disks now have unreadable bytes too.

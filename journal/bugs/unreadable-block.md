@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/bugs/shards/unreadable-block.py`, `StorageTest.UnreadableBlockIsCutOnlyWhenThatIsAsked`, `ServerTest.ReplicaKeepsFilesThatAreUnreadableForAWhile`, `Recovery.UnreadableDisksAreWaitedForOnlyIfNoOtherWillDo`.
+**Tests.** `tests/bugs/replicas/unreadable-block.py`, `StorageTest.UnreadableBlockIsCutOnlyWhenThatIsAsked`, `ServerTest.ReplicaKeepsFilesThatAreUnreadableForAWhile`, `Recovery.UnreadableDisksAreWaitedForOnlyIfNoOtherWillDo`.

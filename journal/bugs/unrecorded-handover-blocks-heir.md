@@ -8,4 +8,4 @@
 
 **Cost.** The files are sent again.
 
-**Test.** `tests/bugs/jobs/unrecorded-handover-blocks-heir.py`, which failed before, and `src/roles/parcels_test.cc`.
+**Test.** `tests/bugs/handover/unrecorded-handover-blocks-heir.py`, which failed before, and `src/roles/parcels_test.cc`.

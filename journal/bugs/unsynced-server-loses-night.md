@@ -8,9 +8,9 @@
 
 **Cost.** On such file systems it needs Python 3, and each upload crosses one more socket and waits for the disk.
 
-**Test.** `tests/bugs/storage/storage-sh-unsynced-on-xfs.py` no longer accepts a warning, and cuts the power at once. Before the fix it lost the candidate on XFS.
+**Test.** `tests/bugs/versions/storage-sh-unsynced-on-xfs.py` no longer accepts a warning, and cuts the power at once. Before the fix it lost the candidate on XFS.
 
-**Still open for other servers:** `tests/bugs/storage/unsynced-server-loses-night.py`. A client cannot close it:
+**Still open for other servers:** `tests/bugs/versions/unsynced-server-loses-night.py`. A client cannot close it:
 
 | Idea | Why not |
 | --- | --- |

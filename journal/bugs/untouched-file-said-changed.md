@@ -8,4 +8,4 @@
 
 **Cost.** Such a night is known only by its files' places, sizes, times and sampled blocks, as in 0.2.0.
 
-**Test.** `tests/bugs/nights/untouched-file-said-changed.py`, and `test_untouched_nights_are_skipped_after_a_column_got_its_type` in `tests/cluster/test_known_nights.py`. Both exited 2 before.
+**Test.** `tests/bugs/exactly-once/untouched-file-said-changed.py`, and `test_untouched_nights_are_skipped_after_a_column_got_its_type` in `tests/cluster/test_known_nights.py`. Both exited 2 before.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a job must start over. One whose half-saved steps read as before resumes, and reads the rest of its input by the new rules.
 
-**Tests.** `tests/bugs/operator/upgrade-resume-splits-rows.py`, which now also works without the program of 0.1.0, and `SessionTest.ARedoThatFindsOtherRowsFailsTheJobAndIsNotSent`.
+**Tests.** `tests/bugs/exactly-once/upgrade-resume-splits-rows.py`, which now also works without the program of 0.1.0, and `SessionTest.ARedoThatFindsOtherRowsFailsTheJobAndIsNotSent`.

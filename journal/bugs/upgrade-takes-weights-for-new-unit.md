@@ -8,4 +8,4 @@
 
 **Cost.** A change of unit on the very night of the upgrade is not followed, as in 0.2.0.
 
-**Tests.** `tests/bugs/nights/upgrade-takes-weights-for-new-unit.py`, on models that 0.1.0 and 0.2.0 wrote. Without the fix, 269 and 270 weights become 15 and 17.
+**Tests.** `tests/bugs/gate/upgrade-takes-weights-for-new-unit.py`, on models that 0.1.0 and 0.2.0 wrote. Without the fix, 269 and 270 weights become 15 and 17.

@@ -8,4 +8,4 @@
 
 **Cost.** A retraining from nothing on such a window needs `--fresh` once.
 
-**Test.** `tests/bugs/nights/upgraded-first-command-loses-series.py`, which fails without the fix.
+**Test.** `tests/bugs/trained-once/upgraded-first-command-loses-series.py`, which fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The check that a column of digits still has numbers read them as a numeric column does, which has a largest number.
 - **Fix:** Digits of any length pass.
 - **Cost:** None.
-- **Test:** `tests/bugs/inputs/very-long-ids-cannot-be-scored.py`, which was refused.
+- **Test:** `tests/bugs/spelling/very-long-ids-cannot-be-scored.py`, which was refused.

@@ -8,4 +8,4 @@
 
 **Cost.** A custom job can no longer rename a matrix.
 
-**Tests.** `tests/bugs/shards/warm-start-ignores-names.py`, and `src/submit/warm_start_test.cc`.
+**Tests.** `tests/bugs/learning/warm-start-ignores-names.py`, and `src/submit/warm_start_test.cc`.

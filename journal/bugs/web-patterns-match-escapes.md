@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/web-patterns-match-escapes.py`, which fails without the fix.
+**Test.** `tests/bugs/reading/web-patterns-match-escapes.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A warm start of 10 million rows or more thins only the pushes to new weights, unless it has `--expire-after 255`. In [an earlier trial](../thinned-pushes.md) that dropped 28% of the keys instead of 79%.
 
-**Tests.** `tests/bugs/nights/weekday-weights-expire.py`, and `src/models/lr/thinning_test.cc`.
+**Tests.** `tests/bugs/learning/weekday-weights-expire.py`, and `src/models/lr/thinning_test.cc`.

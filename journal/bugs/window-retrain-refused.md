@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/nights/window-retrain-refused.py`, which fails at 71d9c1c.
+**Test.** `tests/bugs/trained-once/window-retrain-refused.py`, which fails at 71d9c1c.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/storage/withheld-keep-deletes-refusals.py`, which fails without the fix.
+**Test.** `tests/bugs/versions/withheld-keep-deletes-refusals.py`, which fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a column takes the slower parsing of any padded one. Among as many words as numbers, a typed number is still refused, or taken as it is if under 5% are padded.
 
-**Test.** `tests/bugs/clients/word-hides-leading-zeros.py`, in which all five spellings got another key before the fix.
+**Test.** `tests/bugs/spelling/word-hides-leading-zeros.py`, in which all five spellings got another key before the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** A short number that the worker's sample missed is not filled up.
 
-**Test.** `tests/bugs/clients/worker-rows-refused-for-zip-and-word.py`, which fails without the fix.
+**Test.** `tests/bugs/spelling/worker-rows-refused-for-zip-and-word.py`, which fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** One more field in the current record. An agent that has itself lost the store cannot write it.
 
-**Tests.** `tests/bugs/jobs/wrong-login-shows-no-cause.py`.
+**Tests.** `tests/bugs/reporting/wrong-login-shows-no-cause.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Any run of zeros between members was taken for padding.
 - **Fix:** Zeros pass only where they fill the file's last block of 512 or 10,240 bytes, or are too few to have been a member.
 - **Cost:** A file that is padded to a larger block is refused.
-- **Test:** `tests/bugs/edges/zeroed-gzip-members-skipped.py`, and `src/input/plan/whole_input_test.cc`.
+- **Test:** `tests/bugs/reading/zeroed-gzip-members-skipped.py`, and `src/input/plan/whole_input_test.cc`.

@@ -8,4 +8,4 @@
 
 **Cost.** Its bug is open again.
 
-**Test.** `tests/bugs/cluster/zone-move-stops-job.py` and `tests/bugs/cluster/slow-zone-takes-server-back.py`, which fail without the fix.
+**Test.** `tests/bugs/placement/zone-move-stops-job.py` and `tests/bugs/placement/slow-zone-takes-server-back.py`, which fail without the fix.

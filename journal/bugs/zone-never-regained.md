@@ -7,4 +7,4 @@
 **Tried.** In c5fb64d, a shard that was wholly in one domain moved a server to another. That [stopped or slowed healthy jobs](zone-move-stops-job.md) where the other domain was badly connected, and did nothing with two replicas, so it is undone.
 A sound move must first try the links from the workers, and back off by domain and not by machine.
 
-**Test.** `tests/bugs/cluster/zone-never-regained.py`, which is expected to fail.
+**Test.** `tests/bugs/placement/zone-never-regained.py`, which is expected to fail.

@@ -1,0 +1,24 @@
+#!/usr/bin/python3
+"""A file of totals has its clicked rows first. 40 lines lack a field of words and hold half of all clicks, so
+`lost-clicks` must refuse the night. --control does not sort the file."""
+
+import random
+
+from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+
+enter_folder()
+draw, rows = random.Random(1), []
+for _ in range(1000000):
+    ad = draw.randrange(50)
+    click = int(draw.random() < 0.02 + ad / 500)
+    rows.append([click, f"ad{ad}", f"site{draw.randrange(9)}", draw.randrange(1, 20)])
+if not CONTROL:
+    rows.sort(key=lambda row: -row[0])
+for line in range(40):
+    rows[2011 + 1500 * line] = [1, "ad7", 17000]
+write_csv("log.csv", ["click", "ad", "site", "n"], rows)
+options = ["--format", "csv", "--label", "click", "--weight", "n"]
+code, report, last = train("--data", "log.csv", *options, "--out", "m")
+if code == 0:
+    finish(1, "published without 680,000 of about 1,370,000 clicks")
+finish(0 if "lost-clicks" in str(report.get("refusals")) else 2, f"exit {code}: {last}")

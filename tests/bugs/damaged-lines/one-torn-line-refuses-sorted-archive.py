@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""A gzip file of totals is sorted by its weights, largest first. One line of millions, whose site is a number, is torn
+off before its weight. That must not refuse the night. --control does not sort the file."""
+
+import gzip
+import random
+
+from rig.jobs import CONTROL, enter_folder, finish, train
+
+enter_folder()
+draw, rows = random.Random(1), []
+for _ in range(3000000):
+    ad = draw.randrange(50)
+    click = int(draw.random() < 0.02 + ad / 500)
+    weight = min(int(draw.paretovariate(1)), 5000)
+    rows.append([click, f"ad{ad}", f"site{draw.randrange(9)}", weight])
+if not CONTROL:
+    rows.sort(key=lambda row: -row[3])
+rows[333333] = [1, "ad7", 90210]
+with gzip.open("log.csv.gz", "wt", compresslevel=1) as file:
+    file.write("click,ad,site,n\n" + "".join(",".join(map(str, row)) + "\n" for row in rows))
+options = ["--format", "csv", "--label", "click", "--weight", "n"]
+code, report, last = train("--data", "log.csv.gz", *options, "--out", "m")
+if "lost-clicks" in str(report.get("refusals")):
+    finish(1, f"one line refused the night: {report['refusals']}")
+finish(2 if code else 0, f"exit {code}: {last}")

@@ -1,0 +1,26 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""A file of totals is sorted by its weights, largest first. One line of a million, whose site is a number, is torn off before its
+weight. That must not refuse the night. --control does not sort the file."""
+
+import random
+
+from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+
+enter_folder()
+draw, rows = random.Random(1), []
+for _ in range(1000000):
+    ad = draw.randrange(50)
+    click = int(draw.random() < 0.02 + ad / 500)
+    rows.append(
+        [click, f"ad{ad}", f"site{draw.randrange(9)}", min(int(draw.paretovariate(1)), 5000)]
+    )
+if not CONTROL:
+    rows.sort(key=lambda row: -row[3])
+rows[333333] = [1, "ad7", 90210]
+write_csv("log.csv", ["click", "ad", "site", "n"], rows)
+options = ["--format", "csv", "--label", "click", "--weight", "n"]
+code, report, last = train("--data", "log.csv", *options, "--out", "m")
+if "lost-clicks" in str(report.get("refusals")):
+    finish(1, f"one line refused the night: {report['refusals']}")
+finish(2 if code else 0, f"exit {code}: {last}")

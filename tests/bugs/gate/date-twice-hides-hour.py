@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""Hourly files are named 2027-01-08/2027-01-08-03.csv. A quiet hour must pass the gate.
+
+--control gives that hour as many rows as the others.
+"""
+
+import numpy as np
+from rig.nightly_kit import CONTROL, clicks, end, must, run, said, scratch, write_csv
+
+rng = np.random.default_rng(1)
+effects = rng.normal(0, 0.7, 200)
+
+
+def hour(number, rows):
+    ad, site = rng.integers(0, 200, rows), rng.integers(0, 5000, rows)
+    name = f"2027-01-08/2027-01-08-{number:02}.csv"
+    write_csv(name, dict(click=clicks(rng, effects[ad] - 2), ad_id=ad, site_id=site))
+    job = ["train", "--format", "csv", "--label", "click", "--init", "m", "--out", "m"]
+    return [*job, "--data", name]
+
+
+with scratch():
+    for number in (0, 1, 2):
+        must(*hour(number, 50_000))
+    quiet = run(*hour(3, 50_000 if CONTROL else 12_000))
+    end(int(quiet.returncode != 0), f"the quiet hour exited {quiet.returncode}: {said(quiet)}")

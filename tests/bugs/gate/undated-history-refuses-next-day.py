@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""A model is trained on a week's history in one job, and neither names nor columns tell the time. Its first sound
+day must pass the gate, but `volume` refuses it.
+
+--control: the first job has one day.
+"""
+
+import numpy as np
+from rig.nightly_kit import CONTROL, clicks, end, must, run, said, scratch, write_csv
+
+rng = np.random.default_rng(1)
+effects = rng.normal(0, 0.7, 200)
+
+
+def day(folder, number):
+    ad, site = rng.integers(0, 200, 20000), rng.integers(0, 5000, 20000)
+    columns = dict(click=clicks(rng, effects[ad] - 2), ad_id=ad, site_id=site)
+    write_csv(f"{folder}/part-{number}.csv", columns)
+
+
+with scratch():
+    job = ["train", "--format", "csv", "--label", "click", "--out", "m"]
+    for n in range(1, 2 if CONTROL else 8):
+        day("history", n)
+    must(*job, "--data", "history")
+    day("new", 8)
+    night = run(*job, "--data", "new", "--init", "m")
+    code = 0 if night.returncode == 0 else 1 if "volume" in night.stderr else 2
+    end(code, f"the first day exited {night.returncode}: {said(night)}")

@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+"""An agent with --drain-seconds 3 gets SIGTERM while etcd hangs. It must exit in about that time.
+--control leaves etcd running."""
+
+import signal
+import time
+
+from rig.jobs_rig import CONTROL, main
+
+
+def case(r):
+    r.days(1, 100000)
+    store = "etcd://" + r.etcd()[0]
+    agents = r.agents(store, 3, "--drain-seconds", 3)
+    r.start(
+        "train",
+        "--data",
+        "days/1/train",
+        "--format",
+        "criteo",
+        "--out",
+        "model",
+        "--store",
+        store,
+        "--workers",
+        2,
+        "--step-rows",
+        10,
+        "--epochs",
+        50,
+    )
+    r.await_rows(store)
+    if not CONTROL:
+        r.members[0].signal(signal.SIGSTOP)
+    start = time.monotonic()
+    agents[0].signal(signal.SIGTERM)
+    agents[0].wait(120)
+    took = time.monotonic() - start
+    return took > 8, f"with --drain-seconds 3 the agent exited after {took:.1f} s"
+
+
+main(case)

@@ -1,0 +1,59 @@
+#!/usr/bin/python3
+"""A machine reboots, and is back only after the job was cancelled. The machine that took its server
+is then drained. The job must resume. --control: the first machine returns with an empty disk."""
+
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from rig.jobs_rig import CONTROL, CannotJudge, main, until
+
+
+def case(rig):
+    rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
+    store = "etcd://" + rig.etcd()[0]
+    rig.agents(store, 1, "--roles", "master,worker", prefix="head")
+    options = ["--roles", "server", "--drain-seconds", 8]
+    first = rig.agents(store, 3, *options)[0]
+    command = ["train", "--data", "g/train", "--format", "criteo", "--model", "count"]
+    command += ["--out", "model", "--store", store, "--workers", 2, "--step-rows", 100]
+    command += ["--servers", 3, "--replicas", 2, "--epochs", 5000]
+    job = rig.start(*command)
+    rig.await_rows(store)
+    spare = rig.agents(store, 1, *options, prefix="spare")[0]
+    first.kill()
+
+    def is_whole():
+        status = rig.ask("status", store)
+        moved = list(Path(rig.path("spare0")).glob("servers/*/[0-9]"))
+        return moved and status and status["degraded_shards"] == 0
+
+    until("the successor", is_whole)
+    time.sleep(2)
+    rig.must("cancel", "--store", store)
+    job.wait()
+    if CONTROL:
+        shutil.rmtree(rig.path("agent0", "servers"))
+    rig.agent(store, "agent0", *options)
+    until("the machine's return", lambda: len(rig.ask("agents", store) or []) == 5)
+    time.sleep(1)
+    spare.signal(signal.SIGTERM)
+    if spare.wait() != 0:
+        raise CannotJudge("the drain failed: " + spare.last)
+    shutil.rmtree(rig.path("spare0"))
+
+    again = rig.start(*command)
+    until("the resumption", lambda: "Resuming" in again.err)
+    base, status, end = None, {}, time.monotonic() + 25
+    while time.monotonic() < end and again.code is None:
+        status = rig.ask("status", store) or status
+        if status.get("state") == "running":
+            base = base or status["rows_trained"]
+            if status["rows_trained"] > base + 30000:
+                return False, "the job trains again"
+        time.sleep(0.5)
+    return True, f"the job stands still: {status.get('explanation')}. The agent said: {spare.last}"
+
+
+main(case)

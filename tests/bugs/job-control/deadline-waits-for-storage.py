@@ -1,0 +1,32 @@
+#!/usr/bin/python3
+"""S3 starts to answer 503 while a night with --deadline 10s trains on agents. The command must exit 1 at its deadline.
+With --control S3 stays healthy."""
+
+import time
+
+from rig.case_rig import CONTROL, S3, CannotJudge, last_line, main, night, until
+
+
+def case(r):
+    day, s3 = r.nights(1, 400000)[0], S3(r)
+    store = r.cluster(["master,server,worker"] * 3)
+    began = time.time()
+    job = r.start(*night(day, "s3://b/m", "--store", store, "--deadline", "10s", "--step-rows", 1))
+    until(lambda: '"running"' in r.run("status", "--store", store, "--json")[1], 9, "training")
+    if not CONTROL:
+        s3.hook = lambda request, serve: S3.error(503, "SlowDown")
+    try:
+        code, text = r.finish(job, 70)
+    except CannotJudge:
+        code, text = None, "it still runs"
+    seconds = time.time() - began
+    if code == 0:
+        raise CannotJudge("the night ended before its deadline")
+    state = r.run("status", "--store", store)[1].splitlines()[0]
+    return (
+        seconds > 30,
+        f"exit {code} after {seconds:.0f} s ({last_line(text)}); status says '{state}'",
+    )
+
+
+main(case)

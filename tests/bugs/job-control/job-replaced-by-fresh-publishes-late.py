@@ -1,0 +1,41 @@
+#!/usr/bin/python3
+"""A job's write of report.json is held up, and its command is killed. `--fresh` discards that job for another night.
+The late write must not publish the discarded job and get the new one refused. --control: it never arrives."""
+
+import signal
+import threading
+
+from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main, until
+
+
+def case(rig):
+    proxy = Proxy(Nginx(rig).port)
+    out = proxy.url + "/models/m"
+    rig.must(*rig.counted(0, out))
+    swapping, go, done = (threading.Event() for _ in range(3))
+
+    def hook(request, serve):
+        if request.command == "PUT" and "-attempt" in request.path and swapping.is_set():
+            go.set()  # The new job is exporting.
+            done.wait(10)
+        if not request.headers.get("Destination", "").endswith("/report.json") or swapping.is_set():
+            return serve()
+        swapping.set()
+        go.wait(60)
+        reply = None if CONTROL else serve()
+        done.set()
+        return reply
+
+    proxy.hook = hook
+    job = rig.start(*rig.counted(1, out, "--state", "state"))
+    until(swapping.is_set, 60, "the swap")
+    job.send_signal(signal.SIGKILL)
+    rig.finish(job)
+    code, said = rig.run(*rig.counted(2, out, "--state", "state", "--fresh", rows=500))
+    rows = rig.rows(out)
+    return code != 0 or rows != 1500, (
+        f"--fresh exited {code}, and the model holds {rows} rows for 1500: {last_line(said)}"
+    )
+
+
+main(case)

@@ -1,0 +1,46 @@
+#!/usr/bin/python3
+"""`cancel --discard` on a local cluster must delete the job's replicas. --control does it on agents."""
+
+import glob
+import os
+import time
+
+from rig.jobs_rig import CONTROL, main
+
+
+def case(r):
+    r.days(1, 100000)
+    where = ["--state", r.path("state")]
+    if CONTROL:
+        where = ["--store", "etcd://" + r.etcd()[0]]
+        r.agents(where[1], 3)
+    p = r.start(
+        "train",
+        "--data",
+        "days/1/train",
+        "--format",
+        "criteo",
+        "--out",
+        "model",
+        *where,
+        "--workers",
+        2,
+        "--step-rows",
+        5,
+    )
+    r.await_rows(where[1], 10000)
+    said = r.must("cancel", *where, "--discard").out.strip()
+    p.wait()
+    time.sleep(5)
+    left = sum(
+        os.path.getsize(f)
+        for f in glob.glob(r.path("*", "servers", "**"), recursive=True)
+        if os.path.isfile(f)
+    )
+    return (
+        left > 0,
+        f"cancel said '{said}', train said '{p.last}', and {left} bytes of replicas remain",
+    )
+
+
+main(case)

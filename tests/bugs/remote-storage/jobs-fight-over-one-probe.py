@@ -1,0 +1,59 @@
+#!/usr/bin/python3
+"""Jobs that are submitted together for one --out, on storage 60 ms away, must all get started."""
+
+import time
+
+from rig.storage_rig import CONTROL, CannotJudge, Nginx, Proxy, last_line, main, night
+
+JOBS = 12
+
+
+def case(rig):
+    days = rig.nights(2, 2000)
+    proxy = Proxy(Nginx(rig).port)
+    out = proxy.url + "/models/m"
+    rig.must(*night(days[0], out))
+
+    def far_away(request, serve):
+        time.sleep(0.03)
+        reply = serve()
+        time.sleep(0.03)
+        return reply
+
+    def said(job):
+        with open(f"/proc/self/fd/{job.log.fileno()}", errors="replace") as log:
+            return log.read()
+
+    proxy.hook = far_away
+    jobs = []
+    for n in range(JOBS):
+        more = ["--no-publish", "--state", f"s{n}", "--workers", 1, "--servers", 2]
+        target = out + f"-{n}" if CONTROL else out
+        words = [
+            "--data",
+            days[1],
+            "--init",
+            out,
+            "--out",
+            target,
+            "--learning-rate",
+            (10 + n) / 500,
+        ]
+        jobs.append(rig.start("train", "--format", "criteo", *words, *more))
+    end = time.time() + 50
+    while time.time() < end:
+        for job in jobs:
+            if job.poll() not in (None, 0):
+                if "probe" not in said(job):
+                    raise CannotJudge(last_line(said(job)))
+                return True, f"exit {job.returncode}: {last_line(said(job))}"
+        if all("Starting job" in said(job) for job in jobs):
+            return False, f"all {JOBS} jobs started"
+        time.sleep(0.2)
+    return (
+        True,
+        f"{sum('Starting job' not in said(job) for job in jobs)} jobs had not started in 50 s",
+    )
+
+
+main(case)

@@ -1,0 +1,60 @@
+#!/usr/bin/python3
+"""A preloaded library stands in for a machine with an NFS client, whose listings are a moment late to show what
+other machines have created. A master's rename of its draft is slow, and `rollback` succeeds on that machine
+meanwhile. The rollback must hold. --control: listings are never late."""
+
+import os
+import subprocess
+
+from rig.storage_rig import CONTROL, main, until
+
+LIBRARY = r"""
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+int rename(const char *from, const char *to) {
+  const char *gate = getenv("SLOW_SWAP");
+  if (gate && strstr(to, "/m/report.json")) {
+    fclose(fopen(gate, "a"));
+    while (access(gate, F_OK) == 0) usleep(10000);
+  }
+  return ((int (*)(const char *, const char *))dlsym(RTLD_NEXT, "rename"))(from, to);
+}
+
+/* The first few listings that would show a draft come from a cache that is older than any. */
+struct dirent *readdir(DIR *folder) {
+  static int stale = 3, hid;
+  struct dirent *entry;
+  while ((entry = ((struct dirent *(*)(DIR *))dlsym(RTLD_NEXT, "readdir"))(folder)) && stale &&
+         getenv("LATE_LISTINGS") && strstr(entry->d_name, "draft-of-report.json")) hid = 1;
+  if (!entry && hid) stale--, hid = 0;
+  return entry;
+}
+"""
+
+
+def case(rig):
+    for number in range(2):
+        rig.must(*rig.counted(number, "m"))
+    library, gate = rig.path("nfs.so"), rig.path("gate")
+    compiler = ["cc", "-x", "c", "-shared", "-fPIC", "-o", library, "-", "-ldl"]
+    subprocess.run(compiler, input=LIBRARY, text=True, check=True)
+    plain = rig.env
+    rig.env = plain | {"LD_PRELOAD": library, "SLOW_SWAP": gate}
+    job = rig.start(*rig.counted(2, "m"))
+    until(lambda: os.path.exists(gate), 60, "the swap")
+    rig.env = plain if CONTROL else plain | {"LD_PRELOAD": library, "LATE_LISTINGS": "1"}
+    rig.must("rollback", "m")
+    rig.env = plain
+    os.remove(gate)
+    code, _ = rig.finish(job)
+    rows = rig.rows("m")
+    return rows != 1000, f"after a rollback to 1000 rows, train exited {code} and left {rows}"
+
+
+main(case)

@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""A job is cancelled, and the secret is replaced between jobs. Another job for the same --out then
+succeeds, which should free the first one's replicas."""
+
+import glob
+import os
+
+from rig.operator_rig import CONTROL, Etcd, must, nights, run, start, status, stop, until, verdict
+
+nights(1, 200000)
+etcd = Etcd()
+agents = etcd.agents(3)
+where = ["--store", etcd.url]
+train = ["train", "--data", "logs/1/train", "--format", "criteo", "--out", "m", *where]
+job = start(*train, "--step-rows", 20, "--epochs", 50)
+must(lambda: status(*where).get("rows_trained"), 60, "training")
+run("cancel", *where, need=True)
+job.wait(60)
+for agent in agents:
+    stop(agent)
+old = glob.glob("a?/servers/*") or verdict(2, "could not judge: no replicas")
+if not CONTROL:
+    os.remove("secret")
+etcd.agents(3)
+run(*train, need=True)
+freed = until(lambda: not any(map(os.path.exists, old)), 30)
+discard = run("cancel", os.path.basename(old[0]), "--discard", *where)
+freed = freed or until(lambda: not any(map(os.path.exists, old)), 10)
+verdict(int(not freed), f"freed: {bool(freed)}; cancel --discard said: {discard.last}")

@@ -1,0 +1,60 @@
+#!/usr/bin/python3
+"""After a power cut, etcd is restored from a backup that is some seconds old. The job is not stopped, and status goes backward.
+
+--control: etcd keeps its own data. Needs root and etcd.
+"""
+
+import shutil
+import signal
+import sys
+import time
+
+from rig import cluster_rig as rig
+
+folder = rig.enter_sandbox(150)
+toml, worker = rig.ticking_job(folder)
+cluster = rig.Rig(folder, ["master,server,worker"] * 3, worker)
+etcd, data, backup = cluster.etcds[0], folder / "etcd/etcd0", folder / "etcd/backup"
+job = cluster.start(
+    "run", toml, "--workers", 3, "--servers", 3, "--agents", 3, "--out", folder / "model"
+)
+status = rig.wait_for(
+    lambda: (s := cluster.status()) and s["tasks"] and min(rig.steps_of(s)) > 20 and s, 40
+) or rig.give_up("the job did not start")
+rig.signal_all(etcd.pids(), signal.SIGSTOP)
+shutil.copytree(data, backup)
+rig.signal_all(etcd.pids(), signal.SIGCONT)
+for _ in range(2):
+    rig.signal_all([status["master"]["pid"]], signal.SIGKILL)
+    status = rig.wait_for(
+        lambda: (
+            (s := cluster.status()) and s["master"]["attempt"] > status["master"]["attempt"] and s  # noqa: B023
+        ),
+        30,
+    ) or rig.give_up("no new master")
+    time.sleep(3)
+
+
+def figures(s):
+    return [s["master"]["attempt"]] + [t["clocks"][0] for t in s["tasks"]]
+
+
+before = figures(cluster.status() or rig.give_up("no status"))
+rig.signal_all([pid for box in cluster.boxes + [etcd] for pid in box.pids()], signal.SIGSTOP)
+for box in cluster.boxes + [etcd]:
+    box.crash()
+if "--control" not in sys.argv:
+    shutil.rmtree(data)
+    backup.rename(data)
+for box in [etcd] + cluster.boxes:
+    box.boot()
+lowest, stop = before, rig.clock() + 25
+while rig.clock() < stop and job.poll() is None:
+    if (status := cluster.status()) and status["state"] == "running":
+        lowest = [min(pair) for pair in zip(lowest, figures(status), strict=False)]
+    time.sleep(0.1)
+rig.conclude(
+    lowest != before and job.poll() is None,
+    f"master's attempt and tasks' clocks: {before} before, at least {lowest} afterwards; "
+    f"the job {'goes on' if job.poll() is None else f'ended with exit code {job.poll()}'}",
+)

@@ -1,0 +1,23 @@
+#!/usr/bin/python3
+# Open: see docs/known-issues.md.
+"""A declared category has the app versions 4.1 and 4.10, both frequent, which click very differently.
+Release 0.2.0 told them apart. The control has 4.12 in place of 4.10."""
+
+import random
+
+from rig.operator_rig import CONTROL, run, verdict
+
+LATE = "4.12" if CONTROL else "4.10"
+RATES = {"4.1": 0.05, "4.2": 0.15, "4.9": 0.15, LATE: 0.3, "4.10.1": 0.15, "4.11": 0.15}
+draw = random.Random(1)
+with open("day.csv", "w") as file:
+    file.write("click,site,app_version\n")
+    for _ in range(100000):
+        version = draw.choice(list(RATES))
+        file.write(f"{int(draw.random() < RATES[version])},s{draw.randrange(50)},{version}\n")
+with open("ask.csv", "w") as file:
+    file.write(f"site,app_version\ns1,4.1\ns1,{LATE}\n")
+options = "--data day.csv --format csv --label click --categorical app_version --out m"
+run("train", *options.split(), need=True)
+early, late = map(float, run("predict", "m", "--data", "ask.csv", need=True).stdout.split())
+verdict(int(late < 2 * early), f"4.1 (5% clicks) scores {early}, and {LATE} (30%) {late}")

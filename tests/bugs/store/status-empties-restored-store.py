@@ -1,0 +1,84 @@
+#!/usr/bin/python3
+"""A local job dies with all its processes, as in a power cut. Its state folder is replaced by an exact
+copy while `status` is polled. The job must resume from the copy. --control polls nothing."""
+
+import os
+import shutil
+import signal
+import time
+
+from rig.jobs_rig import CONTROL, CannotJudge, main
+
+
+def case(r):
+    r.days(1, 30000)
+    command = [
+        "train",
+        "--data",
+        "days/1/train",
+        "--format",
+        "criteo",
+        "--out",
+        "model",
+        "--state",
+        "state",
+        "--workers",
+        2,
+        "--step-rows",
+        8,
+    ]
+    r.start(*command)
+    r.await_rows("state")
+    ours = []
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        try:
+            if (
+                f"NIGHTJAR_SECRET_FILE={r.path('secret')}".encode()
+                in open(f"/proc/{pid}/environ", "rb").read()
+            ):
+                ours.append(int(pid))
+        except OSError:
+            pass
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in sorted(ours, reverse=True):
+            try:
+                os.kill(pid, number)
+            except ProcessLookupError:
+                pass
+    time.sleep(0.5)
+    shutil.copytree(r.path("state"), r.path("backup"))
+    log = r.path("state/store/store.sqlite-wal")
+    if not os.path.exists(log):
+        raise CannotJudge("the store left no log")
+    shutil.copytree(r.path("backup"), r.path("copy"))
+    for swap in range(1, 2 if CONTROL else 30):
+        written = os.stat(log[:-4]).st_mtime_ns
+        status = None if CONTROL else r.start("status", "--state", "state")
+        while status and status.code is None and os.stat(log[:-4]).st_mtime_ns == written:
+            pass  # The swap is timed to fall where `status` closes the store.
+        os.rename(r.path("state"), r.path("old"))
+        os.rename(r.path("copy"), r.path("state"))
+        if status:
+            status.wait()
+        shutil.rmtree(r.path("old"))
+        shutil.copytree(r.path("backup"), r.path("copy"))
+        if status and not os.path.exists(log):
+            again = r.run(*command)
+            if again.code != 0:
+                return (
+                    True,
+                    f"after swap {swap}, the same command exits {again.code}: {again.last[:200]}",
+                )
+            if "Resuming" not in again.err:
+                return True, f"after swap {swap}, the job starts from nothing"
+            shutil.rmtree(r.path("model"))
+            shutil.rmtree(r.path("state"))
+            shutil.copytree(r.path("backup"), r.path("state"))
+        if time.monotonic() > END:
+            break
+    again = r.must(*command)
+    return False, f"the job resumed after {swap} swaps"
+
+
+END = time.monotonic() + 110
+main(case)

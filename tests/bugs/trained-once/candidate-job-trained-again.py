@@ -1,0 +1,57 @@
+#!/usr/bin/python3
+"""Repeating a `--no-publish` job that succeeded trains it again.
+--control: no `--no-publish`."""
+
+import json
+import os
+import random
+
+from rig.jobs_rig import CONTROL, main
+
+
+def write_day(rig, folder, seed, rows=10000, extra=None):
+    """`extra` gives the value of one more column, `discount`."""
+    draw = random.Random(seed)
+    os.makedirs(rig.path(folder), exist_ok=True)
+    with open(rig.path(folder, "part.csv"), "w") as file:
+        file.write("click,site,ad,user" + (",discount" if extra else "") + "\n")
+        for _ in range(rows):
+            site, ad, user = draw.randrange(30), draw.randrange(200), draw.randrange(50000)
+            click = int(draw.random() < 0.04 + 0.2 * (site % 3 == 0) + 0.15 * (ad % 4 == 0))
+            file.write(
+                f"{click},s{site},a{ad},u{user}" + (f",{extra(draw)}" if extra else "") + "\n"
+            )
+
+
+def night(folder, *more):
+    return [
+        "train",
+        "--data",
+        folder,
+        "--format",
+        "csv",
+        "--label",
+        "click",
+        "--init",
+        "m",
+        "--out",
+        "m",
+        *more,
+    ]
+
+
+def states(rig):
+    return {v["version"]: v["state"] for v in json.loads(rig.must("versions", "m", "--json").out)}
+
+
+def case(rig):
+    write_day(rig, "d1", 1)
+    write_day(rig, "d2", 2)
+    rig.must(*night("d1"))
+    for _ in range(2):
+        rig.must(*night("d2", "--state", "st", *([] if CONTROL else ["--no-publish"])))
+    kept = states(rig)
+    return len(kept) > 2, f"the folder keeps {kept}"
+
+
+main(case)

@@ -1,0 +1,58 @@
+#!/usr/bin/python3
+"""A worker without a Feed trains a file. One row changes, and the file keeps its size and time. The same command
+must not exit 0 while the model lacks that row. If the file is only written anew, it must still exit 0.
+
+--control: the file gets a new time."""
+
+import os
+
+from rig import common
+
+PADDING = globals().get("PADDING", 0)  # Of each row.
+
+WORKER = """
+import numpy as np, nightjar
+from nightjar import Position, StepSummary
+
+task = nightjar.join()
+split = task.position.split
+while not task.retired:
+    grant = task.await_grant(split)
+    if grant.no_more:
+        break
+    ids = []
+    for piece in [] if grant.pending else grant.pieces:
+        at = 0
+        for line in open(piece.url, "rb"):
+            if piece.begin <= at < piece.end:
+                ids.append(int(line.split(b":")[1]))
+            at += len(line)
+    split += not grant.pending
+    task.push(task.route(0, np.array(ids, dtype=np.uint64)), np.ones(len(ids), dtype=np.int64))
+    task.commit(StepSummary(task.position, Position(split, 0), len(ids)))
+task.finish()
+"""
+
+
+def night(ids, time):
+    common.write("rows.svm", "".join(f"{i % 2} 1:{i}{' ' * PADDING}\n" for i in ids))
+    os.utime("rows.svm", (time, time))
+    options = "--data rows.svm --format libsvm --workers 1 --init model --out model".split()
+    return common.run_worker(WORKER, *options, limit=50)
+
+
+with common.scratch():
+    common.write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
+    ids = list(range(10000, 30000))
+    first = night(ids, 1_700_000_000)
+    if first.code != 0 or len(common.dump("model")) != len(ids):
+        common.end(2, f"could not judge: the first night gave {first.code}: {first.last}")
+    same = night(ids, 1_700_000_000)
+    if same.code != 0:
+        common.end(1, f"the same bytes gave {same.code}: {same.last}")
+    ids[5000] = 77777
+    again = night(ids, 1_700_000_000 + common.CONTROL)
+    if again.code not in (0, 2):
+        common.end(2, f"could not judge: the second run gave {again.code}: {again.last}")
+    missed = again.code == 0 and (0, 77777) not in common.dump("model")
+    common.end(int(missed), f"exit {again.code}, the new row was missed: {missed}. {again.last}")

@@ -1,0 +1,48 @@
+#!/usr/bin/python3
+"""Night 3 is submitted from a machine on which the models' share is not mounted, so it sees an empty folder.
+The agents see the real one. The model of nights 1 and 2 must stay. Needs root, for a mount namespace.
+--control has the share mounted."""
+
+import subprocess
+
+from rig.jobs_rig import CONTROL, NJ, CannotJudge, main
+
+
+def case(r):
+    if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
+        raise CannotJudge("no mount namespace")
+    r.days(3, 50000)
+    store = "etcd://" + r.etcd()[0]
+    r.agents(store, 3)
+
+    def night(n):
+        return [
+            "train",
+            "--data",
+            f"days/{n}/train",
+            "--eval",
+            "days/1/test",
+            "--format",
+            "criteo",
+            "--init",
+            "models/clicks",
+            "--out",
+            "models/clicks",
+            "--store",
+            store,
+        ]
+
+    r.must(*night(1))
+    r.must(*night(2))
+    hide = "true" if CONTROL else "mount -t tmpfs tmpfs models"
+    p = r.spawn(["unshare", "--mount", "sh", "-c", hide + ' && exec "$@"', "sh", NJ, *night(3)])
+    p.wait()
+    report = r.report("models/clicks")
+    cold = report["parent"] is None
+    return cold, (
+        f"night 3 exited {p.code} ({p.last[:90]}); the current model is version {report['version']}, "
+        f"{'trained from nothing' if cold else 'with its earlier nights'}"
+    )
+
+
+main(case)
