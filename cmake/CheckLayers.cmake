@@ -34,6 +34,7 @@ check_layers(
   "base"
   "job"
   "core/protocol"
+  "learn/calibration"
   "core/table core/storage cluster/records"
   "core/replica core/session core/master"
   "io/os"

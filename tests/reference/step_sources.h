@@ -6,7 +6,7 @@
 #include <atomic>
 
 #include "fresh_clicks.h"
-#include "job/level.h"
+#include "learn/calibration/level.h"
 #include "learn/models/batch.h"
 
 namespace nightjar {

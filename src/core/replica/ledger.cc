@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "job/level.h"
+#include "learn/calibration/level.h"
 
 namespace nightjar {
 namespace {

@@ -37,7 +37,7 @@ class Ledger {
     double loss = 0;
     pb::LabelTotals labels;
     Tallies tallies;
-    std::string sample;  // See job/level.h.
+    std::string sample;  // See learn/calibration/level.h.
   };
 
   // Why a step or a Hello must be refused.

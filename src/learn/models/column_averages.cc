@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "job/column_averages.h"
+#include "learn/calibration/column_averages.h"
 #include "learn/models/distinct.h"
 #include "learn/models/lr/kernels.h"
 #include "learn/models/overlap_finder.h"

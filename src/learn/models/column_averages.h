@@ -1,4 +1,4 @@
-// Measures and applies the averages of job/column_averages.h.
+// Measures and applies the averages of learn/calibration/column_averages.h.
 #pragma once
 
 #include <utility>

@@ -22,7 +22,7 @@ absl::Status OutwaitStorage(const std::string& task, absl::FunctionRef<absl::Sta
 absl::Status PrepareModelFolders(pb::JobSpec& job);
 
 // Writes one shard's files under new names, which mean nothing until they are published. `attempt`
-// is the server's. For `bias_shift`, see job/level.h.
+// is the server's. For `bias_shift`, see learn/calibration/level.h.
 absl::StatusOr<pb::ModelPart> ExportPart(const pb::JobSpec& job, ShardId shard, ServerId server,
                                          AttemptNumber attempt, const Weights& weights,
                                          float bias_shift = 0);

@@ -1,4 +1,4 @@
-// Checks a simulated job's level (job/level.h). Its sample is all of its records.
+// Checks a simulated job's level (learn/calibration/level.h). Its sample is all of its records.
 #pragma once
 
 #include <map>

@@ -8,7 +8,7 @@
 
 #include "core/master/judgement/progress.h"
 #include "job/eval_sums.h"
-#include "job/level.h"
+#include "learn/calibration/level.h"
 
 namespace nightjar {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "job/level.h"
+#include "learn/calibration/level.h"
 
 namespace nightjar {
 namespace {

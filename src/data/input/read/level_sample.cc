@@ -8,7 +8,7 @@
 #include "base/numbers.h"
 #include "base/vectorize.h"
 #include "data/input/encode/feature_hash.h"
-#include "job/column_averages.h"
+#include "learn/calibration/column_averages.h"
 
 namespace nightjar {
 namespace {

@@ -1,4 +1,4 @@
-// Draws and stores the rows of a level sample: see job/level.h.
+// Draws and stores the rows of a level sample: see learn/calibration/level.h.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -1,11 +1,11 @@
-#include "job/level.h"
+#include "learn/calibration/level.h"
 
 #include <gtest/gtest.h>
 
 #include <cmath>
 
-#include "job/column_averages.h"
 #include "job/eval_sums.h"
+#include "learn/calibration/column_averages.h"
 
 namespace nightjar {
 namespace {

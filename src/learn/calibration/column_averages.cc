@@ -1,4 +1,4 @@
-#include "job/column_averages.h"
+#include "learn/calibration/column_averages.h"
 
 #include <algorithm>
 #include <cmath>

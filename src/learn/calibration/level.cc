@@ -1,11 +1,11 @@
-#include "job/level.h"
+#include "learn/calibration/level.h"
 
 #include <array>
 #include <cmath>
 #include <span>
 
-#include "job/column_averages.h"
 #include "job/eval_sums.h"
+#include "learn/calibration/column_averages.h"
 
 namespace nightjar {
 namespace {

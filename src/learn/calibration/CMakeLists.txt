@@ -1,0 +1,1 @@
+nightjar_module(calibration nightjar_job)
