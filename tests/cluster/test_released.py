@@ -7,7 +7,10 @@ import tarfile
 import pytest
 from harness import ROOT, flags
 
-pytestmark = pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+def release(request):
+    return request.param
 
 
 def extract(lab, release, case):
@@ -22,6 +25,8 @@ def unpack(lab, release, case):
     """Puts the case's files in the lab's folder, and returns the options that made them."""
     if (release, case) == ("0.1.0", "models/fm"):
         pytest.skip("that release had no fm")
+    if case == "jobs/fm" and release < "0.3.0":
+        pytest.skip("that release's archive has no such job")
     extract(lab, release, case)
     return json.loads((lab.folder / "case.json").read_text())
 
@@ -31,6 +36,20 @@ def check_predictions(lab, tolerance):
     found = [float(line) for line in lab.run("predict", "model", "--data", "test").stdout.split()]
     assert len(set(expected)) > 20
     assert found == pytest.approx(expected, abs=tolerance)
+
+
+def check_resumed(lab, kind):
+    assert json.loads((lab.folder / "model/report.json").read_text())["rows_trained"] == 6000
+    if kind == "count":
+        assert lab.run("dump", "model").stdout == (lab.folder / "dump").read_text()
+    else:
+        # The order of two workers' steps differs from run to run.
+        check_predictions(lab, {"mf": 0.2, "fm": 0.1}.get(kind, 0.05))
+
+
+def check_calibrated(lab):
+    scores = json.loads(lab.run("eval", "model", "--data", "train", "--json").stdout)
+    assert scores["calibration"] == pytest.approx(1, abs=0.01)
 
 
 @pytest.mark.parametrize("kind", ["criteo", "csv", "libsvm", "mf", "fm", "count", "custom"])
@@ -51,20 +70,29 @@ def test_a_warm_start_reads_the_input_as_the_model_did(lab, release, kind):
     check_predictions(lab, {"mf": 0.2, "fm": 0.1}.get(kind, 0.05))
 
 
-@pytest.mark.parametrize("kind", ["count", "lr", "mf", "relays"])
+@pytest.mark.parametrize("kind", ["count", "lr", "mf", "fm", "relays"])
 def test_an_interrupted_job_resumes(lab, release, kind):
     if kind == "relays":
-        if release == "0.1.0":
+        if release != "0.2.0":
             pytest.skip("that release had no relays")
         release, kind = "0.2.0-relays", "count"
     options = unpack(lab, release, f"jobs/{kind}") | {"relay_group": None}
     assert "Resuming" in lab.run("train", *flags(**options)).stderr
-    assert json.loads((lab.folder / "model/report.json").read_text())["rows_trained"] == 6000
-    if kind == "count":
-        assert lab.run("dump", "model").stdout == (lab.folder / "dump").read_text()
-    else:
-        # The order of two workers' steps differs from run to run.
-        check_predictions(lab, 0.2 if kind == "mf" else 0.05)
+    check_resumed(lab, kind)
+
+
+@pytest.mark.parametrize("case", ["ring-count", "spread-count", "spread-lr"])
+def test_an_interrupted_job_on_agents_resumes(lab, etcd, case):
+    options = unpack(lab, "0.3.0", f"clusters/{case}")
+    etcd.restore(lab.folder / "etcd.snapshot")
+    (old_job,) = {folder.name for folder in lab.folder.glob("machine-*/servers/*")}
+    for index, roles in enumerate(json.loads((lab.folder / "roles.json").read_text())):
+        lab.agent(etcd.url, f"machine-{index}", roles=roles, spares=0)
+    lab.run("train", *flags(**options, store=etcd.url))
+    assert old_job in (lab.folder / "model/report.json").read_text()
+    check_resumed(lab, case.split("-")[1])
+    if case == "spread-lr":
+        check_calibrated(lab)
 
 
 @pytest.mark.parametrize("kind", ["count", "lr", "mf"])
@@ -83,8 +111,7 @@ def test_a_resumed_job_is_not_trained_again(lab, release, kind):
 def test_a_resumed_click_job_is_calibrated_to_all_of_its_rows(lab, release):
     options = unpack(lab, release, "jobs/lr")
     lab.run("train", *flags(**options | {"relay_group": None}))
-    scores = json.loads(lab.run("eval", "model", "--data", "train", "--json").stdout)
-    assert scores["calibration"] == pytest.approx(1, abs=0.01)
+    check_calibrated(lab)
 
 
 def test_a_model_becomes_the_first_version_of_its_folder(lab, release):

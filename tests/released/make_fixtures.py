@@ -3,13 +3,15 @@
     NIGHTJAR_BUILD=the/release/build PYTHONPATH=tests/cluster \\
         python3 tests/released/make_fixtures.py tests/released/0.1.0.tar.xz
 
-Commit 692b20d wrote 0.1.0.tar.xz, and 71d9c1c wrote 0.2.0.tar.xz, the first with `fm`. Add an
-archive for each release, and never remake one. 0.2.0-relays.tar.xz has only jobs/count, which
-make_job wrote at 71d9c1c with `relay_group` set to 2.
+Commit 692b20d wrote 0.1.0.tar.xz, and 71d9c1c wrote 0.2.0.tar.xz, the first with `fm`. b86985e
+wrote 0.3.0.tar.xz, the first with jobs/fm and clusters/. Add an archive for each release, and never
+remake one. 0.2.0-relays.tar.xz has only jobs/count, which make_job wrote at 71d9c1c with
+`relay_group` set to 2.
 All data is generated. Each folder holds a case.json, with the command that made it:
 
     models/KIND/    train, test, model/, and the release's own `dump` and `predict` output
     jobs/KIND/      train, test, state/ of a job killed in mid-training, and its calm result
+    clusters/NAME/  the same for a job on agents: machine-N/ for each, and etcd.snapshot
 """
 
 import json
@@ -21,11 +23,12 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from harness import BUILD, Lab, wait_until
+from harness import BUILD, Etcd, Lab, wait_until
 
 # A job's record holds absolute paths. These mean the same wherever the archive is unpacked.
 HERE = "/proc/self/cwd/"
 MODIFIED = 1_700_000_000  # A job resumes only on files of the same size and time.
+SECRET = "the-secret-of-the-released-fixtures"  # It signs the records in etcd.snapshot.
 
 
 def make_line(kind: str, draw: random.Random) -> str:
@@ -83,23 +86,52 @@ def make_model(folder: Path, options: dict[str, object]) -> None:
     record_results(lab, "model", options)
 
 
-def make_job(folder: Path, options: dict[str, object]) -> None:
+def prepare_job(folder: Path, options: dict[str, object]) -> tuple[Lab, dict[str, object]]:
+    """Records the result of a calm run, and returns the options of the run to interrupt."""
     shape = {"workers": 2, "servers": 3, "staleness": 0, "step_rows": 2, "snapshot_bytes": 20_000}
     paths = {"data": HERE + "train", "out": HERE + "model", "state": HERE + "state"}
-    options = options | shape | paths | {"report_interval_ms": 20}
+    options = shape | options | paths | {"report_interval_ms": 20}
     lab = prepare(folder, options, 6000)
     if "init" in options:
         first = {"data": "test", "out": "model", "init": None, "state": "calm-state"}
         lab.train(**(options | first)).finish()
     lab.train(**(options | {"out": "calm", "state": "calm-state"})).finish()
     record_results(lab, "calm", options)
+    for name in "calm", "calm-state":
+        shutil.rmtree(folder / name)
+    return lab, options
+
+
+def make_job(folder: Path, options: dict[str, object]) -> None:
+    lab, options = prepare_job(folder, options)
     job = lab.train(**options)
     job.wait_for(lambda status: status["rows_trained"] > 2000)
     lab.close()
     wait_until(lambda: not lab.living(), "every process to end")
-    for name in "calm", "calm-state", "state/logs":
-        shutil.rmtree(folder / name)
+    shutil.rmtree(folder / "state/logs")
     (folder / "state/secret").unlink()
+
+
+def make_cluster(folder: Path, options: dict[str, object], roles: list[str], servers: int) -> None:
+    """`servers` is how many server processes the job must have, which tells its layout."""
+    lab, options = prepare_job(folder, options)
+    del options["state"]
+    (folder / "case.json").write_text(json.dumps(options))
+    (folder / "roles.json").write_text(json.dumps(roles))
+    (folder / "shared-secret").write_text(SECRET)
+    (folder / "shared-secret").chmod(0o600)
+    store_lab = Lab(Path(tempfile.mkdtemp(dir=folder.parents[1])))
+    etcd = Etcd(store_lab)
+    for index, role in enumerate(roles):
+        lab.agent(etcd.url, f"machine-{index}", roles=role, spares=0)
+    job = lab.train(**options, store=etcd.url, agents=len(roles))
+    assert len(job.wait_for(lambda status: status["rows_trained"] > 2000)["servers"]) == servers
+    lab.close()
+    wait_until(lambda: not lab.living(), "every process to end")
+    etcd.save(folder / "etcd.snapshot")
+    store_lab.close()
+    for logs in folder.glob("machine-*/logs"):
+        shutil.rmtree(logs)
 
 
 def strip(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
@@ -122,8 +154,15 @@ def main() -> None:
         make_job(root / "jobs/count", csv | {"model": "count", "matrices": 2})
         make_job(root / "jobs/lr", csv | {"weights": 5000, "init": HERE + "model", "l1": 0.5})
         make_job(root / "jobs/mf", {"format": "ratings", "rank": 3, "epochs": 1})
+        make_job(root / "jobs/fm", fm | {"rank": 3})
+        ring = ["master,server,worker"] * 3
+        spread = ["master,worker"] + ["server"] * 12
+        count, lr = csv | {"model": "count"}, csv | {"weights": 5000}
+        make_cluster(root / "clusters/ring-count", count, ring, servers=3)
+        make_cluster(root / "clusters/spread-count", count, spread, servers=9)
+        make_cluster(root / "clusters/spread-lr", lr, spread, servers=9)
         with tarfile.open(sys.argv[1], "w:xz") as archive:
-            for part in "models", "jobs":
+            for part in "models", "jobs", "clusters":
                 archive.add(root / part, part, filter=strip)
 
 
