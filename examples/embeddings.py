@@ -34,8 +34,8 @@ def forward(rows: nightjar.Rows, vectors: Array, network: Array) -> tuple[Array,
 def predict(model: nightjar.Model, request: Any) -> Array:
     """The chance of a click for each row of a dict of columns, a data frame or an Arrow table."""
     rows = model.encode(request)
-    vectors = model.lookup(EMBEDDINGS, features_of(rows), as_of=rows)
-    margin = forward(rows, vectors, model.lookup(NETWORK, NETWORK_KEYS, as_of=rows))[2]
+    vectors = model.lookup("embeddings", features_of(rows), as_of=rows)
+    margin = forward(rows, vectors, model.lookup("network", NETWORK_KEYS, as_of=rows))[2]
     return np.asarray(1 / (1 + np.exp(-margin)))
 
 

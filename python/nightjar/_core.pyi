@@ -177,6 +177,9 @@ class Model:
     def columns(self) -> list[str]: ...
     @property
     def version(self) -> int: ...
+    @property
+    def matrices(self) -> list[str]:
+        """Their names. A custom model's keep their places through later versions."""
     def refresh(self) -> bool:
         """Takes up the folder's current version, if that is another. No other thread waits.
 
@@ -200,9 +203,10 @@ class Model:
         """One prediction for each row of some files, or of columns given by name."""
     def encode(self, data: _Columns | _ArrowTable) -> Rows:
         """The columns and numbers that a worker would have read from a file of these values."""
-    def lookup(self, matrix: int, keys: ArrayLike, as_of: Rows | None = None) -> NDArray[Any]:
-        """Values of shape (keys, width); zeros for keys that the model lacks.
+    def lookup(self, matrix: str | int, keys: ArrayLike, as_of: Rows | None = None) -> NDArray[Any]:
+        """Values of shape (keys, width), as a pull at the end of training read them.
 
+        `matrix` is a name, or a place in `matrices`.
         With `as_of`, they are from the version that encoded those rows.
         """
 

@@ -202,20 +202,21 @@ EncodedRows Encode(LoadedModel& loaded, const py::object& data) {
           std::make_shared<pb::InputSpec>(input), values.version()};
 }
 
-py::array Lookup(const LoadedModel& loaded, MatrixId matrix, const py::object& object,
-                 const EncodedRows* as_of) {
+py::array Lookup(const LoadedModel& loaded, const std::variant<MatrixId, std::string>& wanted,
+                 const py::object& object, const EncodedRows* as_of) {
   if (as_of != nullptr && as_of->version == nullptr) throw Error("as_of takes rows from encode");
   const std::shared_ptr<const Model> version =
       as_of != nullptr ? as_of->version : loaded.live->current();
   const Model& model = *version;
-  ThrowIfError(CheckMatrix(model.job(), matrix));
+  const MatrixId matrix = ValueOrThrow(
+      std::visit([&](const auto& id) { return loaded.live->PlaceOf(model, id); }, wanted));
   const pb::MatrixSpec& spec = model.job().matrices(static_cast<int>(matrix));
   const Array<Key> keys = ToKeys(object);
   const std::vector<size_t> shape{View(keys).size(), spec.width()};
   py::array values = ExactEncoding(spec) == Encoding::kInt64 ? py::array(NewArray<int64_t>(shape))
                                                              : py::array(NewArray<float>(shape));
-  auto* out = static_cast<char*>(values.mutable_data());
-  for (const Key key : View(keys)) out = std::ranges::copy(model.Row(matrix, key), out).out;
+  const std::span out(static_cast<float*>(values.mutable_data()), values.nbytes() / sizeof(float));
+  model.matrix(matrix).Copy(View(keys), out);
   return values;
 }
 
@@ -233,6 +234,8 @@ void BindModel(py::module_& module) {
       .def_property_readonly("columns", columns)
       .def_property_readonly("version",
                              [](const LoadedModel& loaded) { return loaded.live->version(); })
+      .def_property_readonly("matrices",
+                             [](const LoadedModel& loaded) { return loaded.live->matrix_names(); })
       .def("predict", Predict, "data"_a)
       .def("explain", Explain, "row"_a)
       .def("check", [](const LoadedModel& loaded) { ThrowIfError(loaded.live->status()); })

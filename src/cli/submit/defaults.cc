@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "core/protocol/data_frames.h"
+#include "learn/models/inherited_matrices.h"
 #include "learn/models/model_kind.h"
 #include "learn/models/table_sizing.h"
 
@@ -162,7 +163,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   const ModelRequest request{options, input, capacity.memory_bytes, previous};
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));
   if (kind.traits().hashes_features) RenewTable(request, job);
-  return absl::OkStatus();
+  return SettleNoise(previous, job);
 }
 
 }  // namespace nightjar

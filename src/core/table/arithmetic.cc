@@ -60,11 +60,11 @@ NJ_VECTORIZED void Adagrad::Shrink(size_t count, const float* __restrict squares
   }
 }
 
-void FillWithNoise(uint64_t seed, MatrixId matrix, Key key, float scale, std::span<float> values) {
+void DrawNoise(uint64_t noise_seed, Key key, float scale, std::span<float> values) {
   // The sum of four uniform 16-bit numbers has this mean and deviation.
   constexpr int kMean = 2 * 0xffff;
   constexpr float kDeviation = 37837.23F;
-  const uint64_t row = Mix64(Mix64(Mix64(seed) + matrix + 1) ^ key);
+  const uint64_t row = Mix64(noise_seed ^ key);
   for (size_t i = 0; i < values.size(); ++i) {
     const auto parts = std::bit_cast<std::array<uint16_t, 4>>(Mix64(row + i));
     const int sum = parts[0] + parts[1] + parts[2] + parts[3];

@@ -72,7 +72,15 @@ class Adagrad {
 };
 
 // Roughly normal, with deviation `scale`.
-void FillWithNoise(uint64_t seed, MatrixId matrix, Key key, float scale, std::span<float> values);
+void DrawNoise(uint64_t noise_seed, Key key, float scale, std::span<float> values);
+constexpr uint64_t NoiseSeedOfPlace(uint64_t job_seed, MatrixId matrix) {
+  return Mix64(Mix64(job_seed) + matrix + 1);
+}
+// For noise that a worker pushes. That of untouched rows is in noise.h.
+inline void FillWithNoise(uint64_t seed, MatrixId matrix, Key key, float scale,
+                          std::span<float> values) {
+  DrawNoise(NoiseSeedOfPlace(seed, matrix), key, scale, values);
+}
 
 // `encoding` is one of those for floats.
 void DecodeFloats(Encoding encoding, const char* encoded, size_t count, float* values);

@@ -260,8 +260,8 @@ class RowTable final : public Table {
   void AddNoise(Key key, float* zeros) const {
     if (key < slice_.summed_below) return;
     const Key job_key = slice_.map.GlobalKey(slice_.spec, slice_.shard, key);
-    FillWithNoise(slice_.seed, slice_.matrix, job_key, slice_.spec.init_scale(),
-                  std::span(zeros, width_).subspan(slice_.spec.bias_values()));
+    DrawNoise(slice_.noise_seed, job_key, slice_.spec.init_scale(),
+              std::span(zeros, width_).subspan(slice_.spec.bias_values()));
   }
 
   // `decoded` has room for the batch's values.

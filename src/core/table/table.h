@@ -17,7 +17,7 @@ struct Slice {
   MatrixId matrix = 0;
   ShardId shard = 0;
   ShardMap map;
-  uint64_t seed = 0;
+  uint64_t noise_seed = 0;
   bool sparse = false;
   uint64_t rows = 0;            // Of a dense matrix, in this shard.
   uint64_t summed_below = 0;    // Keys below this, as sections give them, are plain sums.

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "core/table/arithmetic.h"
+#include "core/table/noise.h"
 #include "core/table/table.h"
 #include "core/table/zeroed_memory.h"
 
@@ -27,7 +28,7 @@ struct ChunkHeader {
 
 Slice SliceOf(const pb::JobSpec& job, MatrixId matrix, ShardId shard) {
   const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
-  Slice slice{spec, matrix, shard, ShardMap(job), job.seed(), IsSparse(spec)};
+  Slice slice{spec, matrix, shard, ShardMap(job), NoiseSeed(job, matrix), IsSparse(spec)};
   slice.summed_below = spec.summed_rows();
   slice.most_unindexed = kMostUnindexedRows / job.matrices_size();
   if (!slice.sparse) {

@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 
+#include "core/table/noise.h"
 #include "registry/model_io/features.h"
+#include "registry/model_io/heirs.h"
 #include "registry/model_io/warm_start.h"
 
 namespace nightjar {
@@ -65,6 +67,27 @@ void OrderAsParent(const pb::JobSpec& previous, const ModelChoices& options,
   for (size_t table = 0; table < tables.size(); ++table) {
     if (!placed[table]) *job.add_matrices() = tables[table];
   }
+}
+
+absl::Status SettleNoise(const pb::JobSpec* previous, pb::JobSpec& job) {
+  for (pb::MatrixSpec& matrix : *job.mutable_matrices()) {
+    if (matrix.init_scale() > 0) matrix.set_noise_seed(NewNoiseSeed(job.seed(), matrix.name()));
+  }
+  if (previous == nullptr || previous->model() != job.model()) return absl::OkStatus();
+  const std::vector<int> heirs = Heirs(*previous, job);
+  for (int old = 0; old < previous->matrices_size(); ++old) {
+    if (heirs[old] == kNoHeir) continue;  // Refused later.
+    const float scale = previous->matrices(old).init_scale();
+    pb::MatrixSpec& matrix = *job.mutable_matrices(heirs[old]);
+    if (job.model() == pb::JobSpec::CUSTOM && matrix.init_scale() != scale) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "matrix '", matrix.name(), "' has init-scale ", scale, " in the model of --init, but ",
+          matrix.init_scale(), " here. Its noise is part of the model, so keep that value"));
+    }
+    matrix.set_init_scale(scale);
+    if (scale > 0) matrix.set_noise_seed(NoiseSeed(*previous, old));
+  }
+  return absl::OkStatus();
 }
 
 void NoteMatricesOfAbsent(const pb::JobSpec& previous, pb::InputSpec& input) {

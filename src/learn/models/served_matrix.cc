@@ -10,10 +10,11 @@ constexpr size_t kAhead = 64;
 
 }  // namespace
 
-ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, Layout layout)
+ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, Layout layout, std::optional<Noise> noise)
     : layout_(layout),
       rows_(spec.rows()),
       row_bytes_(RowBytes(spec)),
+      noise_(std::move(noise)),
       zeros_(row_bytes_),
       array_(layout == Layout::kArray ? rows_ * row_bytes_ : 0),
       index_(row_bytes_) {}
@@ -56,6 +57,26 @@ void ServedMatrix::Seal() {
     }
   }
   waiting_.clear();
+}
+
+void ServedMatrix::Copy(std::span<const Key> keys, std::span<float> out) const {
+  const auto is_inside = [this](Key key) { return rows_ == 0 || key < rows_; };
+  std::array<const float*, kAhead> found{};
+  for (size_t first = 0; first < keys.size(); first += kAhead) {
+    const auto some = keys.subspan(first, std::min(kAhead, keys.size() - first));
+    if (std::ranges::all_of(some, is_inside)) {
+      Prefetch(some);
+      Find(some, found.data());
+    } else {
+      std::ranges::transform(some, found.begin(), [this](Key key) { return Values(key).data(); });
+    }
+    for (size_t i = 0; i < some.size(); ++i) {
+      const std::span<float> row = out.subspan((first + i) * width(), width());
+      std::memcpy(row.data(), found[i], row_bytes_);
+      const bool is_absent = found[i] == zeros_.data<float>();
+      if (noise_ && is_absent && is_inside(some[i])) noise_->Fill(some[i], row);
+    }
+  }
 }
 
 ByteView ServedMatrix::Row(Key key) const {

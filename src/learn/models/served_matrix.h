@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "core/table/key_index.h"
+#include "core/table/noise.h"
 #include "core/table/weights.h"
 #include "core/table/zeroed_memory.h"
 #include "learn/models/thin_array.h"
@@ -23,7 +24,8 @@ class ServedMatrix {
     kIndexed,  // For any matrix.
   };
 
-  ServedMatrix(const pb::MatrixSpec& spec, Layout layout);
+  // Only kIndexed can tell a stored row of zeros from an absent one, so `noise` needs it.
+  ServedMatrix(const pb::MatrixSpec& spec, Layout layout, std::optional<Noise> noise = {});
 
   uint64_t rows() const { return rows_; }  // As in MatrixSpec.
   size_t width() const { return row_bytes_ / sizeof(float); }
@@ -32,6 +34,10 @@ class ServedMatrix {
   // Several threads may add rows at once, if they add different shards.
   void Add(const RowBatch& rows, ShardId shard, uint32_t shards);
   void Seal();
+
+  // Writes the rows end to end, as a pull at the end of training read them. This is the only call
+  // that gives an absent row its noise. A key beyond a dense matrix gets zeros.
+  void Copy(std::span<const Key> keys, std::span<float> out) const;
 
   // Zeros for an absent key.
   ByteView Row(Key key) const;
@@ -92,6 +98,7 @@ class ServedMatrix {
   Layout layout_;
   uint64_t rows_;
   size_t row_bytes_;
+  std::optional<Noise> noise_;
   ZeroedMemory zeros_;
   ZeroedMemory array_;
   std::optional<ThinArray> thin_;

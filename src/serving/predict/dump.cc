@@ -2,11 +2,13 @@
 // is then cut into chunks, and each chunk's rows are gathered, sorted and formatted on their own.
 #include "serving/predict/dump.h"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 #include <future>
 
 #include "core/protocol/shard_map.h"
-#include "core/table/arithmetic.h"
+#include "core/table/noise.h"
 #include "core/table/row_block.h"
 #include "io/blob/parallel.h"
 #include "registry/model_io/manifest.h"
@@ -164,11 +166,12 @@ std::vector<Chunk> CutChunks(Blocks& blocks) {
 
 // A float gets the fewest digits that read back as the same float.
 template <typename Number>
-void FormatRows(MatrixId matrix, std::span<const KeyedRow> rows, size_t width, Bytes& text) {
+void FormatRows(MatrixId matrix, std::span<const KeyedRow> rows, size_t width, bool with_zeros,
+                Bytes& text) {
   constexpr size_t kMostFieldBytes = 24;
   for (const KeyedRow& row : rows) {
     const ByteView values(row.values, width * sizeof(Number));
-    if (AllZero(values)) continue;
+    if (!with_zeros && AllZero(values)) continue;
     char* out = text.Extend((2 + width) * kMostFieldBytes);
     const auto put = [&](auto number) {
       out = std::to_chars(out, out + kMostFieldBytes, number).ptr;
@@ -201,7 +204,8 @@ absl::Status FormatChunk(const pb::JobSpec& job, MatrixId matrix, const Chunk& c
   SortByKey(rows);
   text.Resize(0);
   const bool integers = spec.rule() == pb::MatrixSpec::INTEGER_SUM;
-  (integers ? FormatRows<int64_t> : FormatRows<float>)(matrix, rows, spec.width(), text);
+  (integers ? FormatRows<int64_t> : FormatRows<float>)(matrix, rows, spec.width(),
+                                                       Noise::Of(job, matrix).has_value(), text);
   return absl::OkStatus();
 }
 
@@ -238,6 +242,11 @@ absl::Status DumpModel(const std::string& url, Print print) {
     return absl::OkStatus();
   }));
   for (MatrixId matrix = 0; matrix < matrices.size(); ++matrix) {
+    if (Noise::Of(job, matrix)) {
+      spdlog::warn(
+          "matrix {} ('{}') starts as noise, so the rows that are not listed are not zeros", matrix,
+          job.matrices(static_cast<int>(matrix)).name());
+    }
     NJ_RETURN_IF_ERROR(PrintMatrix(job, matrix, std::move(matrices[matrix]), print));
   }
   return absl::OkStatus();

@@ -1,4 +1,5 @@
-// A model as text: a line for each row that is not all zero, by matrix and then by key.
+// A model as text: a line for each stored row, by matrix and then by key. A row of zeros is left
+// out, unless it would then be taken for noise.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -4,7 +4,6 @@
 #include <pthread.h>
 
 #include <condition_variable>
-#include <set>
 
 #include "base/storage_progress.h"
 #include "data/input/encode/labels.h"
@@ -58,6 +57,15 @@ bool CanStandIn(const Model& old, const Model& next, const Manifest& folder) {
       (folder.history && std::ranges::count(folder.history->set_aside, old.version()) > 0);
   return !rolled_back && NeedsMoreColumns(next.job().input(), old.job().input());
 }
+
+absl::StatusOr<MatrixId> FindMatrix(const pb::JobSpec& job, const std::string& name) {
+  const auto found = std::ranges::find(job.matrices(), name, &pb::MatrixSpec::name);
+  if (found != job.matrices().end()) return found - job.matrices().begin();
+  return absl::InvalidArgumentError(absl::StrCat("the model has no matrix '", name, "'"));
+}
+
+// A built-in model's warm start keeps the places, and may change the names.
+bool KnowsMatricesByName(const pb::JobSpec& job) { return job.model() == pb::JobSpec::CUSTOM; }
 
 }  // namespace
 
@@ -276,6 +284,9 @@ absl::Status LiveModel::CheckCanServe(const pb::JobSpec& job) const {
     NJ_RETURN_IF_ERROR(FindPlaces(job.input(), scorer->names_).status());
   }
   const std::lock_guard reading(mutex_);
+  for (const std::string& name : matrices_in_use_) {
+    NJ_RETURN_IF_ERROR(FindMatrix(job, name).status());
+  }
   return latest_names_ ? FindPlaces(job.input(), *latest_names_).status() : absl::OkStatus();
 }
 
@@ -290,6 +301,7 @@ absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model, const Manifes
   const std::lock_guard swapping(mutex_);
   const bool was_needed = IsSpareNeeded();
   current_.swap(model);
+  NumberMatrices();
   old_spare.swap(spare_);
   if (was_needed && CanStandIn(*old_spare, *current_, folder)) {
     spare_ = old_spare;
@@ -298,6 +310,38 @@ absl::Status LiveModel::MoveTo(std::shared_ptr<const Model> model, const Manifes
   }
   calls_ = {};
   return absl::OkStatus();
+}
+
+void LiveModel::NumberMatrices() {
+  if (!KnowsMatricesByName(current_->job())) matrix_names_.clear();
+  const std::set<std::string> numbered(matrix_names_.begin(), matrix_names_.end());
+  for (const pb::MatrixSpec& matrix : current_->job().matrices()) {
+    if (!numbered.contains(matrix.name())) matrix_names_.push_back(matrix.name());
+  }
+}
+
+Names LiveModel::matrix_names() const {
+  const std::lock_guard lock(mutex_);
+  return matrix_names_;
+}
+
+absl::StatusOr<MatrixId> LiveModel::PlaceOf(const Model& version, const std::string& name) {
+  NJ_ASSIGN_OR_RETURN(const MatrixId place, FindMatrix(version.job(), name));
+  const std::lock_guard lock(mutex_);
+  if (KnowsMatricesByName(version.job())) matrices_in_use_.insert(name);
+  return place;
+}
+
+absl::StatusOr<MatrixId> LiveModel::PlaceOf(const Model& version, MatrixId number) {
+  const bool by_name = KnowsMatricesByName(version.job());
+  std::unique_lock lock(mutex_);
+  if (number >= (by_name ? matrix_names_.size() : version.matrices().size())) {
+    return absl::InvalidArgumentError(absl::StrCat("the model has no matrix ", number));
+  }
+  if (!by_name) return number;
+  const std::string name = matrix_names_[number];
+  lock.unlock();
+  return PlaceOf(version, name);
 }
 
 // Files leave no names to check a new version by, so only a call can show that they suit it.

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <list>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/time.h"
@@ -48,6 +49,13 @@ class LiveModel {
   // the versions in memory, it is called again with the other. An error is that of its first call.
   absl::Status ScoreFiles(absl::FunctionRef<absl::Status(const Model&)> score);
 
+  // The matrices, by the numbers that callers use. A custom model's keep the numbers that they had
+  // when it was opened, whatever the order of a later job file, and new ones follow.
+  Names matrix_names() const;
+  // The place of a matrix in `version`. No later custom model that lacks it is taken up.
+  absl::StatusOr<MatrixId> PlaceOf(const Model& version, const std::string& name);
+  absl::StatusOr<MatrixId> PlaceOf(const Model& version, MatrixId number);
+
   // For a caller that will hold a lock of its own while it forks, such as Python's GIL. The first
   // waits for every model's refresh to end. None starts again until the parent calls the second.
   static void AnnounceFork();
@@ -63,7 +71,9 @@ class LiveModel {
       : url_(std::move(url)),
         poll_seconds_(poll_seconds),
         columns_(columns),
-        current_(std::move(model)) {}
+        current_(std::move(model)) {
+    NumberMatrices();
+  }
 
   // A version whose weights were damaged. Polls leave it alone for a while.
   struct Damage {
@@ -88,7 +98,8 @@ class LiveModel {
   std::unique_lock<std::mutex> EndRefresh();
   absl::Status CheckCanServe(const pb::JobSpec& job) const;
   absl::Status MoveTo(std::shared_ptr<const Model> model, const Manifest& folder);
-  bool IsSpareNeeded() const;  // These two under `mutex_`.
+  bool IsSpareNeeded() const;  // These three under `mutex_`.
+  void NumberMatrices();
   void NoteCall(const absl::Status& fits);
   void StartPolling();
   void Poll(const std::stop_token& stop);
@@ -106,6 +117,8 @@ class LiveModel {
   // With kOfEachCall: an older version, if the current one needs more columns.
   std::shared_ptr<const Model> spare_;
   Calls calls_;
+  Names matrix_names_;
+  std::set<std::string> matrices_in_use_;
   bool scores_files_ = false;
   std::stop_source read_;              // Of the latest read from the folder.
   std::atomic<Time> read_moved_;       // When it began or, if it is a long one, last got bytes.

@@ -16,7 +16,7 @@ namespace {
 constexpr double kIndexBytes = 64;
 
 ServedMatrix::Layout ChooseLayout(const pb::JobSpec& job, const pb::MatrixSpec& spec, bool direct) {
-  if (IsSparse(spec)) return ServedMatrix::Layout::kIndexed;
+  if (IsSparse(spec) || spec.init_scale() > 0) return ServedMatrix::Layout::kIndexed;
   if (direct) return ServedMatrix::Layout::kArray;
   const bool hashed = CheckPredicts(job).ok() && RowBytes(spec) == sizeof(float);
   return hashed ? ServedMatrix::Layout::kThin : ServedMatrix::Layout::kIndexed;
@@ -26,6 +26,7 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
                                                            const KeyFilter* filter) {
   double array_bytes = 0;
   for (const pb::MatrixSpec& spec : index.job().matrices()) {
+    if (spec.init_scale() > 0) continue;
     array_bytes += static_cast<double>(spec.rows()) * static_cast<double>(RowBytes(spec));
   }
   double indexed_bytes = 0;
@@ -48,7 +49,8 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
   if (needed > memory) return too_large;
   std::vector<ServedMatrix> matrices;
   for (const pb::MatrixSpec& spec : index.job().matrices()) {
-    matrices.emplace_back(spec, ChooseLayout(index.job(), spec, direct));
+    matrices.emplace_back(spec, ChooseLayout(index.job(), spec, direct),
+                          Noise::Of(index.job(), matrices.size()));
     if (!matrices.back().has_memory()) return too_large;
   }
   return matrices;

@@ -41,7 +41,8 @@ class Model {
   std::span<const ServedMatrix> matrices() const { return matrices_; }
   const ServedMatrix& matrix(MatrixId matrix) const { return matrices_[matrix]; }
 
-  // A row's floats, or its integers under INTEGER_SUM. All zero if the model lacks the key.
+  // A stored row's floats, or its integers under INTEGER_SUM. All zero if the model lacks the key:
+  // only ServedMatrix::Copy adds noise.
   ByteView Row(MatrixId matrix, Key key) const { return matrices_.at(matrix).Row(key); }
   // Visits the rows that are not all zero, by ascending key.
   void ForEachRow(MatrixId matrix, const std::function<void(Key, ByteView)>& visit) const {
