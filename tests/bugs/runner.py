@@ -8,6 +8,7 @@ A script exits 0 when the system does right, 1 while its bug shows, and 2 if it 
 """
 
 import os
+import re
 import subprocess
 import tempfile
 from pathlib import Path
@@ -28,23 +29,45 @@ def expected_verdicts(script):
 
 
 def verdict_of(done):
-    # Python also exits 1 after a traceback, and after sys.exit() with a message.
-    crashed = "Traceback (most recent call last)" in done.stderr or not done.stdout.strip()
+    # Python also exits 1 after a syntax error, and after sys.exit() with a message.
     if done.returncode == 1:
-        return "crashed" if crashed else SHOWS_BUG
+        return SHOWS_BUG if re.search("^BUG: ", done.stdout, re.MULTILINE) else "crashed"
     return {0: HOLDS, 2: "cannot judge"}.get(done.returncode, f"exited {done.returncode}")
+
+
+def environment(folder):
+    """Leaves a script no way to the user's own files, keys or proxies."""
+    inherited = {k: v for k, v in os.environ.items() if not re.search("(?i)^AWS_|_proxy$", k)}
+    build = Path(os.environ.get("NIGHTJAR_BUILD", ROOT / "build")).absolute()
+    return inherited | {
+        "AWS_ACCESS_KEY_ID": "a",
+        "AWS_SECRET_ACCESS_KEY": "b",
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_ENDPOINT_URL": "http://127.0.0.1:1",
+        "HOME": str(folder),
+        "NIGHTJAR_BUILD": str(build),
+        "NIGHTJAR_SECRET_FILE": str(folder / "secret"),
+        "OPENBLAS_NUM_THREADS": "1",
+        "PYTHONDONTWRITEBYTECODE": "1",
+        "PYTHONPATH": f"{build}/python:{HERE}",
+        "TMPDIR": str(folder.parent),
+        "WORK": str(folder),
+    }
 
 
 def run(script, *arguments):
     """Returns the verdict, and the end of what the script printed."""
     with tempfile.TemporaryDirectory(prefix="bug-", ignore_cleanup_errors=True) as scratch:
         os.chmod(scratch, 0o1777)  # Some scripts act as other users.
-        settings = {"AWS_EC2_METADATA_DISABLED": "true", "PYTHONDONTWRITEBYTECODE": "1"}
+        folder = Path(scratch, "work").resolve()
+        folder.mkdir(0o700)
+        (folder / "secret").touch(0o600)
+        (folder / "secret").write_text(os.urandom(32).hex())
         try:
             done = subprocess.run(
                 [*ALONE, script, *arguments],
-                cwd=ROOT,
-                env=os.environ | settings | {"TMPDIR": scratch, "PYTHONPATH": str(HERE)},
+                cwd=folder,
+                env=environment(folder) | {"RIG_FOLDER": str(folder)},
                 stdin=subprocess.DEVNULL,
                 capture_output=True,
                 text=True,

@@ -5,18 +5,7 @@
 """
 
 import numpy as np
-from rig.nightly_kit import (
-    CONTROL,
-    clicks,
-    end,
-    log_loss,
-    must,
-    named,
-    predict,
-    report,
-    scratch,
-    write_csv,
-)
+from rig import CONTROL, clicks, end, log_loss, must, named, predict, report, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, AD, PAIR = rng.normal(0, 0.6, 50), rng.normal(0, 0.6, 200), rng.normal(0, 0.8, (50, 4))

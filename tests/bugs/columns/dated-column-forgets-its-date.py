@@ -3,7 +3,7 @@
 date, so the column must stay learnt. --control has 3% in place of 1%."""
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, predict, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, predict, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE = rng.normal(0, 0.5, 50)

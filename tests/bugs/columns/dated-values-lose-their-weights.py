@@ -9,18 +9,7 @@ their click rates differ by a factor of two. --control names them rank-a, rank-b
 import datetime
 
 import numpy as np
-from rig.nightly_kit import (
-    CONTROL,
-    clicks,
-    end,
-    must,
-    named,
-    predict,
-    run,
-    said,
-    scratch,
-    write_csv,
-)
+from rig import CONTROL, clicks, end, must, named, predict, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, RANKER = rng.normal(0, 0.5, 50), np.array([0, -0.4, 0.4])

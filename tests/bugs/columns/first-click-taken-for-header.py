@@ -6,9 +6,8 @@ first 20 lines, that row is taken for a header: it is not trained, and `predict`
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
 random.seed(1)
 rows = [
     [
@@ -19,11 +18,11 @@ rows = [
     for row in range(5000)
 ]
 rows[0] = ["view" if CONTROL else "click", "mobile", "u0"]
-write_csv("log.csv", None, rows)
+write_rows("log.csv", None, rows)
 options = "--format csv --label click --positive click --columns click,mobile,user".split()
 code, report, message = train("--data", "log.csv", *options, "--out", "model")
 if code != 0:
-    finish(1 if code == 2 else 2, message)
+    end(1 if code == 2 else 2, message)
 scores = len(run("predict", "model", "--data", "log.csv").stdout.split())
 trained = report["rows_trained"]
-finish(0 if trained == scores == 5000 else 1, f"5000 rows: {trained} trained, {scores} scores")
+end(0 if trained == scores == 5000 else 1, f"5000 rows: {trained} trained, {scores} scores")

@@ -5,18 +5,19 @@ is `click`, which is also the label's name. Every click must be trained. --contr
 import os
 import random
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
+def case():
     draw = random.Random(1)
-    os.makedirs(r.path("day"))
+    os.makedirs(rig.path("day"))
     clicks = 0
     for part in range(10):
         queries = [f"word{draw.randrange(300)}" for _ in range(3000)]
         if part == 6:
             queries[1 if CONTROL else 0] = "click"
-        with open(r.path(f"day/part-{part}.csv"), "w") as f:
+        with open(rig.path(f"day/part-{part}.csv"), "w") as f:
             for query in queries:
                 ad = draw.randrange(20)
                 clicked = draw.random() < 0.1 + 0.02 * ad
@@ -24,7 +25,7 @@ def case(r):
                 f.write(
                     f"{'converted' if clicked else 'ignored'},ad{ad},{query},site{draw.randrange(5000)}\n"
                 )
-    p = r.run(
+    p = rig.run(
         "train",
         "--data",
         "day",
@@ -41,7 +42,7 @@ def case(r):
     )
     if p.code != 0:
         return True, f"sound input is refused with exit {p.code}: {p.last}"
-    report = r.report("model")
+    report = rig.report("model")
     return (report["rows"], report["clicks"]) != (30000, clicks), (
         f"exit 0, with {report['rows']} of 30000 rows and {report['clicks']} of {clicks} clicks"
     )

@@ -5,19 +5,7 @@
 """
 
 import numpy as np
-from rig.nightly_kit import (
-    CONTROL,
-    clicks,
-    end,
-    log_loss,
-    must,
-    named,
-    predict,
-    run,
-    said,
-    scratch,
-    write_csv,
-)
+from rig import CONTROL, clicks, end, log_loss, must, named, predict, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 FACTORS = rng.normal(0, 0.8, (4, 30, 2))

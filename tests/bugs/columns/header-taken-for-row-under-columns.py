@@ -3,15 +3,14 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
 random.seed(1)
 rows = [
     [random.choice(["click", "view", "view"]), f"ad{random.randrange(50)}", random.randrange(4)]
     for _ in range(5000)
 ]
-write_csv("log.csv", ["click", "ad", "position" if CONTROL else "pos"], rows)
+write_rows("log.csv", ["click", "ad", "position" if CONTROL else "pos"], rows)
 options = [
     "--format",
     "csv",
@@ -24,7 +23,7 @@ options = [
 ]
 code, report, message = train("--data", "log.csv", *options, "--out", "model")
 if code != 0:
-    finish(0 if code == 2 else 2, message)
+    end(0 if code == 2 else 2, message)
 scores = len(run("predict", "model", "--data", "log.csv").stdout.split())
 trained = report["rows_trained"]
-finish(0 if trained == scores == 5000 else 1, f"5000 rows: {trained} trained, {scores} scores")
+end(0 if trained == scores == 5000 else 1, f"5000 rows: {trained} trained, {scores} scores")

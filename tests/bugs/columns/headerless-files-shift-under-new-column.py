@@ -5,7 +5,7 @@ same two fields look like a site and an ad. The call must keep its score, or rai
 
 import logging
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 
 def night(number, with_ad):

@@ -3,9 +3,8 @@
 
 import random
 
-from rig.jobs import CONTROL, counts, enter_folder, finish, key, run, train, write_csv
+from rig import CONTROL, counts, end, key, run, train, write_rows
 
-enter_folder()
 random.seed(1)
 
 
@@ -21,8 +20,8 @@ wrong = []
 # The names are those that count as the same everywhere else.
 for number, later in enumerate(["CLICK,AD,SITE", "logs.click,logs.ad,logs.site"]):
     path = f"joined{number}.csv"
-    write_csv(path, ["click", "site", "ad"], ads(1))
-    write_csv(path, ["click,ad,site" if CONTROL else later], ads(-1), "a")
+    write_rows(path, ["click", "site", "ad"], ads(1))
+    write_rows(path, ["click,ad,site" if CONTROL else later], ads(-1), "a")
     code, _, message = train(
         "--data",
         path,
@@ -41,14 +40,14 @@ for number, later in enumerate(["CLICK,AD,SITE", "logs.click,logs.ad,logs.site"]
         if swapped:
             wrong.append(f"{later}: exit 0, {swapped} ads trained as sites")
     elif path not in message:
-        finish(2, message)
+        end(2, message)
 # The very same names, with the rating moved behind another column.
-write_csv(
+write_rows(
     "stars.csv",
     ["userId", "movieId", "rating", "liked"],
     ([u, m, 4 + r, liked] for u, m, r, liked in draw(99, 99, 2, 2)),
 )
-write_csv(
+write_rows(
     "stars.csv",
     ["movieId,userId,rating,liked" if CONTROL else "userId,movieId,liked,rating"],
     ([u, m, liked, 4 + r] for u, m, r, liked in draw(99, 99, 2, 2)),
@@ -56,8 +55,8 @@ write_csv(
 )
 code, report, message = train("--data", "stars.csv", "--format", "ratings", "--out", "mf")
 if code == 0:
-    write_csv("ask.csv", ["userId", "movieId"], ([i, i] for i in range(99)))
+    write_rows("ask.csv", ["userId", "movieId"], ([i, i] for i in range(99)))
     scores = [float(line) for line in run("predict", "mf", "--data", "ask.csv").stdout.split()]
     if max(scores) < 3.5 or min(scores) < 3:
         wrong.append(f"ratings: exit 0, mean score {sum(scores) / 99:.2f} for ratings of 4 and 5")
-finish(1 if wrong else 0, "; ".join(wrong) or "all three were refused or read by name")
+end(1 if wrong else 0, "; ".join(wrong) or "all three were refused or read by name")

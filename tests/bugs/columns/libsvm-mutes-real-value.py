@@ -5,7 +5,7 @@ The model of that night must still know the feature's effect. --control subtract
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, predict, scratch, sigmoid
+from rig import CONTROL, clicks, end, must, predict, scratch, sigmoid
 
 rng = np.random.default_rng(1)
 SITE = rng.normal(0, 0.6, 50)

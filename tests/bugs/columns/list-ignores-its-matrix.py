@@ -5,7 +5,7 @@ The table gives the tags an l1 that no gradient reaches. --control has the tags 
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, named, predict, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, named, predict, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 ROWS, SITE, TAG = 100000, rng.normal(0, 0.6, 50), rng.normal(0, 0.8, 300)

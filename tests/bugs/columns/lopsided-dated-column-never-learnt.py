@@ -4,7 +4,7 @@
 differ by a factor of two. --control names them rank-a and rank-b."""
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, predict, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, predict, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, ROWS = rng.normal(0, 0.5, 50), 50000

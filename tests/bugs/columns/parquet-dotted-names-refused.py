@@ -3,13 +3,12 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, need_pyarrow, train
+from rig import CONTROL, end, need_pyarrow, train
 
 need_pyarrow()
 import pyarrow  # noqa: E402
 import pyarrow.parquet  # noqa: E402
 
-enter_folder()
 random.seed(1)
 mark = "_" if CONTROL else "."
 pyarrow.parquet.write_table(
@@ -27,8 +26,8 @@ other, _, _ = train(
     "--data", "bids.parquet", "--label", "click", "--out", "b", "--ignore", f"user{mark}id"
 )
 if code == 0 and other == 0:
-    finish(0, f"{report['rows_trained']} rows trained")
-finish(
+    end(0, f"{report['rows_trained']} rows trained")
+end(
     1 if "Give it one type" in message or other == 2 else 2,
     f"exit {code}, and {other} with the integer column ignored: {message}",
 )

@@ -3,13 +3,12 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 random.seed(1)
 results = []
 for count in (900, 20000):
-    write_csv(
+    write_rows(
         f"{count}.csv",
         ["id" if CONTROL else "rating_id", "user_id", "movie_id", "rating"],
         (
@@ -19,7 +18,7 @@ for count in (900, 20000):
     )
     code, report, _ = train("--data", f"{count}.csv", "--format", "ratings", "--out", f"m{count}")
     results.append((count, code, report["model"]["job"]["input"]["label"] if code == 0 else None))
-finish(
+end(
     0 if all(result[1:] == (0, "rating") for result in results) else 1,
     "; ".join("%d rows: exit %d, label %s" % result for result in results),  # noqa: UP031
 )

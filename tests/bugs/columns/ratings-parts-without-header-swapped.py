@@ -3,9 +3,8 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
 random.seed(1)
 HEADER = ["book_id", "user_id", "rating"]
 books = [random.gauss(0, 0.6) for _ in range(300)]
@@ -23,8 +22,8 @@ def rows(count):
 
 
 for part in range(6):
-    write_csv(f"parts/{part}.csv", HEADER if part == 0 or CONTROL else None, rows(10000))
-write_csv("test.csv", HEADER, rows(6000))
+    write_rows(f"parts/{part}.csv", HEADER if part == 0 or CONTROL else None, rows(10000))
+write_rows("test.csv", HEADER, rows(6000))
 code, _, message = train(
     "--data",
     "parts",
@@ -38,10 +37,10 @@ code, _, message = train(
     "rating",
 )
 if code != 0:
-    finish(0 if code == 2 and not CONTROL else 2, message)
+    end(0 if code == 2 and not CONTROL else 2, message)
 scores = map(float, run("predict", "m", "--data", "test.csv").stdout.split())
 stars = [int(line.split(",")[2]) for line in open("test.csv").readlines()[1:]]
 rmse = (
     sum((score - star) ** 2 for score, star in zip(scores, stars, strict=False)) / len(stars)
 ) ** 0.5
-finish(1 if rmse > 0.7 else 0, f"exit 0, and the published model's RMSE is {rmse:.2f}")
+end(1 if rmse > 0.7 else 0, f"exit 0, and the published model's RMSE is {rmse:.2f}")

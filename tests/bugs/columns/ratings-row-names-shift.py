@@ -3,9 +3,8 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train
+from rig import CONTROL, end, train
 
-enter_folder()
 random.seed(1)
 users = [random.gauss(0, 0.6) for _ in range(300)]
 items = [random.gauss(0, 0.6) for _ in range(200)]
@@ -20,9 +19,9 @@ code, report, message = train(
     "--data", "train.tsv", "--eval", "test.tsv", "--format", "ratings", "--out", "m"
 )
 if code != 0:
-    finish(0 if code in (2, 3) and not CONTROL else 2, f"exit {code}: {message}")
+    end(0 if code in (2, 3) and not CONTROL else 2, f"exit {code}: {message}")
 rmse = report["eval"]["rmse"]
-finish(
+end(
     1 if rmse > 1 else 0,
     f"exit 0, RMSE {rmse:.2f} for ratings from 1 to 5, {report['rows_skipped']} rows skipped",
 )

@@ -8,9 +8,8 @@ It must be read as a row, or refused.
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
 random.seed(1)
 rows = [
     [
@@ -22,11 +21,11 @@ rows = [
     for _ in range(5000)
 ]
 rows[0] = ["click", *(["shoes", "home"] if CONTROL else ["page", "query"]), "u0"]
-write_csv("log.csv", None, rows)
+write_rows("log.csv", None, rows)
 options = "--format csv --label click --positive click --columns click,query,page,user".split()
 code, report, message = train("--data", "log.csv", *options, "--out", "model")
 if code != 0:
-    finish(0 if code == 2 and "header" in message and not CONTROL else 2, message)
+    end(0 if code == 2 and "header" in message and not CONTROL else 2, message)
 scores = len(run("predict", "model", "--data", "log.csv").stdout.split())
 trained = report["rows_trained"]
-finish(0 if trained == scores == 5000 else 1, f"5000 rows: {trained} trained, {scores} scores")
+end(0 if trained == scores == 5000 else 1, f"5000 rows: {trained} trained, {scores} scores")

@@ -3,9 +3,8 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 random.seed(1)
 mobile = "m" if CONTROL else "mobile"
 rows = [
@@ -17,9 +16,9 @@ rows = [
     ]
     for _ in range(5000)
 ]
-write_csv("log.csv", ["click", "mobile", "wifi", "ad"], rows)
+write_rows("log.csv", ["click", "mobile", "wifi", "ad"], rows)
 options = ["--format", "csv", "--label", "click", "--positive", "click"]
 code, report, message = train("--data", "log.csv", *options, "--out", "model")
 if code == 0 and report["rows_trained"] == 5000:
-    finish(0, "all rows were trained")
-finish(1 if "header" in message else 2, message)
+    end(0, "all rows were trained")
+end(1 if "header" in message else 2, message)

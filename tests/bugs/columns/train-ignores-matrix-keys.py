@@ -3,21 +3,24 @@
 
 import json
 
-from rig.case_rig import CONTROL, last_line, main
+import rig
+from rig import CONTROL, last_line, main
 
 
-def case(r):
-    days = r.nights(1)
+def case():
+    days = rig.nights(1)
     columns = [f"I{n}" for n in range(1, 14)] + [f"C{n}" for n in range(1, 27)]
-    r.write(
+    rig.write(
         "job.toml",
         f'[[matrix]]\nname = "all"\ncolumns = {json.dumps(columns)}\n'
         + ("" if CONTROL else 'width = 8\nrule = "sum"\ninit-scale = 0.1\n'),
     )
-    code, text = r.run("train", "job.toml", "--format", "criteo", "--data", days[0], "--out", "m")
+    code, text = rig.outcome(
+        "train", "job.toml", "--format", "criteo", "--data", days[0], "--out", "m"
+    )
     if code != 0:
         return False, last_line(text)
-    spec = r.report("m")["model"]["job"]["matrices"][0]
+    spec = rig.report("m")["model"]["job"]["matrices"][0]
     return not CONTROL and spec[
         "width"
     ] != 8 and "width" not in text, f"exit 0; width {spec['width']}, rule {spec['rule']}"

@@ -8,9 +8,9 @@ import os
 import tarfile
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, predict, scratch, write_csv
+from rig import CONTROL, ROOT, clicks, end, must, named, predict, scratch, write_csv
 
-ARCHIVE = os.path.abspath("tests/released/dated-rankers.tar.xz")
+ARCHIVE = os.path.join(ROOT, "tests/released/dated-rankers.tar.xz")
 OPTIONS = ["--format", "csv", "--label", "click", "--out", "m"]
 rng = np.random.default_rng(1)
 SITE, ROWS = rng.normal(0, 0.5, 50), 20000

@@ -3,20 +3,19 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
 random.seed(1)
 rows = [[random.randrange(2), f"ad{random.randrange(50)}"] for _ in range(20000)]
-write_csv("log.csv", ["click", "ad"], rows)
+write_rows("log.csv", ["click", "ad"], rows)
 own = ["--max-damaged", 0.5] if CONTROL else []
 code, _, message = train(
     "--data", "log.csv", "--format", "csv", "--label", "click", *own, "--out", "model"
 )
 if code != 0:
-    finish(2, message)
+    end(2, message)
 with open("log.csv", "r+b") as file:
     file.seek(50000)
     file.write(bytes(8192))
 done = run("eval", "model", "--data", "log.csv", "--max-damaged", 0.5)
-finish(0 if done.returncode == 0 else 1, (done.stdout or done.stderr).strip())
+end(0 if done.returncode == 0 else 1, (done.stdout or done.stderr).strip())

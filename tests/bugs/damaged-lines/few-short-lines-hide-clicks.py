@@ -5,9 +5,8 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 draw, rows = random.Random(1), []
 for _ in range(20000):
     ad = draw.randrange(50)
@@ -16,9 +15,9 @@ for _ in range(20000):
 lines = 10 if CONTROL else 2
 for line in range(lines):
     rows[5000 + 1500 * line] = [1, "ad7", 40000 // lines]
-write_csv("log.csv", ["click", "ad", "site", "n"], rows)
+write_rows("log.csv", ["click", "ad", "site", "n"], rows)
 options = ["--format", "csv", "--label", "click", "--weight", "n"]
 code, report, last = train("--data", "log.csv", *options, "--out", "m")
 if code == 0:
-    finish(1, "published without 40,000 of about 54,000 clicks")
-finish(0 if "lost-clicks" in str(report.get("refusals")) else 2, f"exit {code}: {last}")
+    end(1, "published without 40,000 of about 54,000 clicks")
+end(0 if "lost-clicks" in str(report.get("refusals")) else 2, f"exit {code}: {last}")

@@ -4,9 +4,8 @@ refuse the night. One of the nine sites is 9gag.com. --control calls it gag.com.
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 draw, rows = random.Random(1), []
 sites = [f"site{site}.com" for site in range(8)] + ["gag.com" if CONTROL else "9gag.com"]
 for _ in range(20000):
@@ -15,9 +14,9 @@ for _ in range(20000):
     rows.append([click, f"ad{ad}", draw.choice(sites), draw.randrange(1, 20)])
 for line in range(40):
     rows[2000 + 400 * line] = [1, "ad7", 1000]
-write_csv("log.csv", ["click", "ad", "site", "n"], rows)
+write_rows("log.csv", ["click", "ad", "site", "n"], rows)
 options = ["--format", "csv", "--label", "click", "--weight", "n"]
 code, report, last = train("--data", "log.csv", *options, "--out", "m")
 if code == 0:
-    finish(1, "published without 40,000 of about 54,000 clicks")
-finish(0 if "lost-clicks" in str(report.get("refusals")) else 2, f"exit {code}: {last}")
+    end(1, "published without 40,000 of about 54,000 clicks")
+end(0 if "lost-clicks" in str(report.get("refusals")) else 2, f"exit {code}: {last}")

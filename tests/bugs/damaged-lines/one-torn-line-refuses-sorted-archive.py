@@ -6,9 +6,8 @@ off before its weight. That must not refuse the night. --control does not sort t
 import gzip
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train
+from rig import CONTROL, end, train
 
-enter_folder()
 draw, rows = random.Random(1), []
 for _ in range(3000000):
     ad = draw.randrange(50)
@@ -23,5 +22,5 @@ with gzip.open("log.csv.gz", "wt", compresslevel=1) as file:
 options = ["--format", "csv", "--label", "click", "--weight", "n"]
 code, report, last = train("--data", "log.csv.gz", *options, "--out", "m")
 if "lost-clicks" in str(report.get("refusals")):
-    finish(1, f"one line refused the night: {report['refusals']}")
-finish(2 if code else 0, f"exit {code}: {last}")
+    end(1, f"one line refused the night: {report['refusals']}")
+end(2 if code else 0, f"exit {code}: {last}")

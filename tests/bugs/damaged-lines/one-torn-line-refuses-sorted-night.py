@@ -5,9 +5,8 @@ weight. That must not refuse the night. --control does not sort the file."""
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 draw, rows = random.Random(1), []
 for _ in range(1000000):
     ad = draw.randrange(50)
@@ -18,9 +17,9 @@ for _ in range(1000000):
 if not CONTROL:
     rows.sort(key=lambda row: -row[3])
 rows[333333] = [1, "ad7", 90210]
-write_csv("log.csv", ["click", "ad", "site", "n"], rows)
+write_rows("log.csv", ["click", "ad", "site", "n"], rows)
 options = ["--format", "csv", "--label", "click", "--weight", "n"]
 code, report, last = train("--data", "log.csv", *options, "--out", "m")
 if "lost-clicks" in str(report.get("refusals")):
-    finish(1, f"one line refused the night: {report['refusals']}")
-finish(2 if code else 0, f"exit {code}: {last}")
+    end(1, f"one line refused the night: {report['refusals']}")
+end(2 if code else 0, f"exit {code}: {last}")

@@ -3,9 +3,8 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, write_csv
+from rig import CONTROL, end, run, write_rows
 
-enter_folder()
 random.seed(1)
 weighted, totals = [], []
 for row in range(20000):
@@ -19,13 +18,13 @@ for row in range(20000):
     shown = 900 if row == 9000 else random.randrange(1, 20)
     clicks = sum(random.random() < 0.05 for _ in range(shown))
     totals.append([f"ad{ad}", city, 100000 + random.randrange(50), shown, clicks])
-write_csv("weight.csv", ["click", "ad", "city", "ts", "weight"], weighted)
-write_csv("trials.csv", ["ad", "city", "site", "trials", "click"], totals)
+write_rows("weight.csv", ["click", "ad", "city", "ts", "weight"], weighted)
+write_rows("trials.csv", ["ad", "city", "site", "trials", "click"], totals)
 wrong = []
 for name in "weight", "trials":
     options = ["--format", "csv", "--label", "click", f"--{name}", name]
     done = run("train", "--data", f"{name}.csv", *options, "--out", name)
     wrong += [line.strip() for line in done.stderr.splitlines() if "lost-clicks:" in line]
     if done.returncode != 0 and "lost-clicks:" not in done.stderr:
-        finish(2, done.stderr)
-finish(1 if wrong else 0, "; ".join(wrong) or "both nights were published")
+        end(2, done.stderr)
+end(1 if wrong else 0, "; ".join(wrong) or "both nights were published")

@@ -4,9 +4,8 @@ clicks, so `lost-clicks` must refuse the night. --control gives those lines a fi
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, write_csv
+from rig import CONTROL, end, run, write_rows
 
-enter_folder()
 draw = random.Random(1)
 rows = []
 for _ in range(20000):
@@ -15,10 +14,10 @@ for _ in range(20000):
     rows.append([click, f"ad{ad}", f"site{draw.randrange(9)}", draw.randrange(1, 20)])
 for row in range(5000, 20000, 1500):
     rows[row] = [1, "ad7", *(["site1", "x"] if CONTROL else []), 4000]
-write_csv("log.csv", ["click", "ad", "site", "n"], rows)
+write_rows("log.csv", ["click", "ad", "site", "n"], rows)
 done = run("train", *"--data log.csv --format csv --label click --weight n --out model".split())
 said = [line.strip() for line in done.stderr.splitlines() if "lost-clicks:" in line]
 if done.returncode != 0 and not said:
-    finish(2, done.stderr)
+    end(2, done.stderr)
 total = sum(row[0] * row[-1] for row in rows)
-finish(0 if said else 1, said[0] if said else f"published without 40000 of {total} clicks")
+end(0 if said else 1, said[0] if said else f"published without 40000 of {total} clicks")

@@ -4,9 +4,8 @@ The night must not be published. --control has those lines hold a field too many
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 draw, rows = random.Random(1), []
 for row in range(100000):
     site = draw.randrange(20)
@@ -14,9 +13,9 @@ for row in range(100000):
     rows.append((f"s{site}", f"ad{draw.randrange(10)}", 5, clicks, draw.randrange(2)))
     if row % 5000 == 4000:
         rows.append(("s1", *["ad", "1"] * CONTROL, 90000, 4000, 0))
-write_csv("rows.csv", ["site", "ad", "n", "click", "sales"], rows)
+write_rows("rows.csv", ["site", "ad", "n", "click", "sales"], rows)
 options = ["--format", "csv", "--label", "click", "--trials", "n", "--ignore", "sales"]
 code, report, last = train("--data", "rows.csv", *options, "--out", "m")
 if code == 0:
-    finish(1, "published without 80,000 of its 97,000 clicks")
-finish(0 if report.get("refusals") else 2, f"exit {code}: {report.get('refusals') or last}")
+    end(1, "published without 80,000 of its 97,000 clicks")
+end(0 if report.get("refusals") else 2, f"exit {code}: {report.get('refusals') or last}")

@@ -6,9 +6,8 @@ trials come first and are intact. `lost-clicks` counts one click for each, and t
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, write_csv
+from rig import CONTROL, end, run, write_rows
 
-enter_folder()
 random.seed(1)
 rows = []
 for _ in range(20000):
@@ -17,10 +16,10 @@ for _ in range(20000):
     rows.append([clicks, shown, f"ad{ad}", f"site{random.randrange(9)}"])
 for row in range(5000, 20000, 1500):
     rows[row] = [4000, 50000, "ad7", *(["site1", "x"] if CONTROL else [])]
-write_csv("log.csv", ["click", "shown", "ad", "site"], rows)
+write_rows("log.csv", ["click", "shown", "ad", "site"], rows)
 done = run("train", *"--data log.csv --format csv --label click --trials shown --out model".split())
 said = [line.strip() for line in done.stderr.splitlines() if "lost-clicks:" in line]
 if done.returncode != 0 and not said:
-    finish(2, done.stderr)
+    end(2, done.stderr)
 total = sum(row[0] for row in rows)
-finish(0 if said else 1, said[0] if said else f"published without 40000 of {total} clicks")
+end(0 if said else 1, said[0] if said else f"published without 40000 of {total} clicks")

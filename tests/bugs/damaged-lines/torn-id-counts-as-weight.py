@@ -4,9 +4,8 @@ digits. That costs one click, and the night must be published. --control tears i
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train
+from rig import CONTROL, end, train
 
-enter_folder()
 draw = random.Random(1)
 with open("night.csv", "w") as file:
     file.write("click,site,session,weight\n")
@@ -17,4 +16,4 @@ with open("night.csv", "w") as file:
     file.write("1,site3,48291" + "c" * CONTROL + "\n")  # Of 1,site3,48291c07be55d0a3,1.
 options = ["--format", "csv", "--label", "click", "--weight", "weight"]
 code, report, last = train("--data", "night.csv", *options, "--out", "model")
-finish({0: 0, 3: 1}.get(code, 2), f"exit {code}: {report.get('refusals') or last}")
+end({0: 0, 3: 1}.get(code, 2), f"exit {code}: {report.get('refusals') or last}")

@@ -4,9 +4,8 @@ for a name. That costs one click, and the night must be published. --control giv
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train
+from rig import CONTROL, end, train
 
-enter_folder()
 draw = random.Random(1)
 with open("night.csv", "w") as file:
     file.write("click,app,price,weight\n")
@@ -17,4 +16,4 @@ with open("night.csv", "w") as file:
     file.write(f"1,{'com.other' if CONTROL else 284882215},5000\n")
 options = ["--format", "csv", "--label", "click", "--weight", "weight"]
 code, report, last = train("--data", "night.csv", *options, "--out", "model")
-finish({0: 0, 3: 1}.get(code, 2), f"exit {code}: {report.get('refusals') or last}")
+end({0: 0, 3: 1}.get(code, 2), f"exit {code}: {report.get('refusals') or last}")

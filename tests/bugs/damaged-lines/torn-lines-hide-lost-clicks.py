@@ -7,21 +7,20 @@ numbers and lack two fields. `lost-clicks` counts one click for each at most, an
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, write_csv
+from rig import CONTROL, end, run, write_rows
 
 
 def is_published(name, header, rows, whole, kept, *options):
     for row in range(5000, 20000, 1500):
         rows[row] = [*whole, whole[-1]] if CONTROL else whole[:kept]
-    write_csv(f"{name}.csv", header, rows)
+    write_rows(f"{name}.csv", header, rows)
     data = ["--data", f"{name}.csv", "--format", "csv", "--label", "click"]
     done = run("train", *data, *options, "--out", name)
     if done.returncode != 0 and "lost-clicks:" not in done.stderr:
-        finish(2, done.stderr)
+        end(2, done.stderr)
     return done.returncode == 0
 
 
-enter_folder()
 random.seed(1)
 weighted, totals = [], []
 for _ in range(20000):
@@ -34,4 +33,4 @@ cases = [
     ("numbers", ["click", "n", "ad", "site"], totals, [4000, 50000, 7, 1], 2, "--trials", "n"),
 ]
 published = [case[0] for case in cases if is_published(*case)]
-finish(int(bool(published)), f"published without 40000 of about 54000 clicks: {published}")
+end(int(bool(published)), f"published without 40000 of about 54000 clicks: {published}")

@@ -7,9 +7,8 @@ import os
 import random
 import zlib
 
-from rig.jobs import CONTROL, enter_folder, finish, train
+from rig import CONTROL, end, train
 
-enter_folder()
 random.seed(1)
 
 
@@ -51,8 +50,8 @@ for number, (name, data) in enumerate(cases.items()):
     if code == 0 and report["rows"] != 100000:
         wrong.append(f"{name} {report['rows']}+{report['rows_skipped']}")
     elif code != 0 and name not in message:
-        finish(2, f"{name}: {message}")
-finish(
+        end(2, f"{name}: {message}")
+end(
     1 if wrong else 0,
     "exit 0 with these rows trained+skipped of 100000: " + ", ".join(wrong)
     if wrong

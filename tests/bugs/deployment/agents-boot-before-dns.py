@@ -11,14 +11,14 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(120)
+folder = rig.begin(120)
 control, route = "--control" in sys.argv, "--route" in sys.argv
 (folder / "nsswitch").write_text("passwd: files\ngroup: files\nhosts: files\n")
 rig.call("mount", "--bind", folder / "nsswitch", "/etc/nsswitch.conf")
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,server,worker"] * 3, worker, boot=False)
+cluster = rig.Machines(folder, ["master,server,worker"] * 3, worker, boot=False)
 OWN_NAMES = 'hostname "$1" && mount --bind "$2" /etc/hosts && shift 2 && exec "$@"'
 
 
@@ -71,7 +71,7 @@ if took is not None:
 
 
 def ask(*words):
-    done = subprocess.run([rig.BIN, *words], env=cluster.env, capture_output=True, text=True)
+    done = subprocess.run([rig.NIGHTJAR, *words], env=cluster.env, capture_output=True, text=True)
     return done.returncode, (done.stdout + done.stderr).strip()[:300]
 
 

@@ -7,18 +7,19 @@ import re
 import shutil
 import textwrap
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    helm = shutil.which("helm") or os.path.abspath(".tools/kube-apiserver/bin/helm")
+def case():
+    helm = shutil.which("helm") or os.path.join(rig.ROOT, ".tools/kube-apiserver/bin/helm")
     data = "http://logs/dt" + ("%%3D" if CONTROL else "%3D") + "%Y-%m-%d/"
-    p = r.spawn(
+    p = rig.spawn(
         [
             helm,
             "template",
             "ads",
-            os.path.abspath("deploy/helm/nightjar"),
+            os.path.join(rig.ROOT, "deploy/helm/nightjar"),
             "--set",
             "image=i,existingSecret=s,store.url=etcd://e:2379,nightly.job=x",
             "--set-string",
@@ -27,16 +28,16 @@ def case(r):
     )
     p.wait()
     script = textwrap.dedent(re.search(r"- \|\n( +case .*?)\n +- sh\n", p.out, re.S)[1])
-    os.makedirs(r.path("bin"))
-    with open(r.path("bin/nightjar"), "w") as f:
+    os.makedirs(rig.path("bin"))
+    with open(rig.path("bin/nightjar"), "w") as f:
         f.write('#!/bin/sh\nfor last; do :; done; echo "$last"\n')
-    os.chmod(r.path("bin/nightjar"), 0o755)
-    p = r.spawn(
+    os.chmod(rig.path("bin/nightjar"), 0o755)
+    p = rig.spawn(
         ["sh", "-c", script, "sh"],
         env={
             "DATA": data,
             "JOB_NAME": "ads-nightly-29988120",
-            "PATH": r.path("bin") + ":" + os.environ["PATH"],
+            "PATH": rig.path("bin") + ":" + os.environ["PATH"],
         },
     )
     p.wait()

@@ -4,17 +4,17 @@
 
 import os
 
-from rig.storage_rig import CONTROL, S3, CannotJudge, main, night
+import rig
+from rig import CONTROL, S3, CannotJudge, main, night
 
-PYTHON = "/usr/bin/python3" if CONTROL else os.path.abspath(".tools/pyarrow/bin/python")
+PYTHON = "/usr/bin/python3" if CONTROL else rig.PYARROW_PYTHON
 
 
-def case(rig):
+def case():
     if not os.path.exists(PYTHON):
         raise CannotJudge("there is no " + PYTHON)
-    S3(rig)
+    S3()
     rig.must(*night(rig.nights(1)[0], "s3://models/m"))
-    rig.env["PYTHONPATH"] = os.path.abspath("build/python")
     load = "import nightjar; print('loaded version', nightjar.load('s3://models/m').version)"
     code, text = rig.finish(rig.spawn([PYTHON, "-c", load]))
     return code != 0, text.strip().splitlines()[-1]

@@ -7,23 +7,26 @@ import re
 import shutil
 import textwrap
 
-from rig.jobs_rig import main
+import rig
+from rig import main
 
 
-def case(r):
-    helm = shutil.which("helm") or os.path.abspath(".tools/kube-apiserver/bin/helm")
+def case():
+    helm = shutil.which("helm") or os.path.join(rig.ROOT, ".tools/kube-apiserver/bin/helm")
     values = "image=i,existingSecret=s,store.url=etcd://e:2379,nightly.job=x,nightly.data=logs/%F"
-    p = r.spawn([helm, "template", "ads", os.path.abspath("deploy/helm/nightjar"), "--set", values])
+    p = rig.spawn(
+        [helm, "template", "ads", os.path.join(rig.ROOT, "deploy/helm/nightjar"), "--set", values]
+    )
     p.wait()
     script = textwrap.dedent(re.search(r"- \|\n( +case .*?)\n +- sh\n", p.out, re.S)[1])
-    os.makedirs(r.path("bin"))
-    with open(r.path("bin/nightjar"), "w") as f:
+    os.makedirs(rig.path("bin"))
+    with open(rig.path("bin/nightjar"), "w") as f:
         f.write('#!/bin/sh\nfor last; do :; done; echo "$last"\n')
-    os.chmod(r.path("bin/nightjar"), 0o755)
+    os.chmod(rig.path("bin/nightjar"), 0o755)
     found = []
     for name in "rerun-2020-02-29", "rerun":
-        path = r.path("bin") + ":" + os.environ["PATH"]
-        p = r.spawn(
+        path = rig.path("bin") + ":" + os.environ["PATH"]
+        p = rig.spawn(
             ["sh", "-c", script, "sh"], env={"DATA": "logs/%F", "JOB_NAME": name, "PATH": path}
         )
         p.wait()

@@ -5,9 +5,10 @@ agent must join the cluster once the program is there. --control: it is there fr
 import os
 import time
 
-from rig.jobs_rig import CONTROL, main, until
+import rig
+from rig import CONTROL, main, until
 
-with open("deploy/nightjar-agent.service") as unit:
+with open(rig.ROOT + "/deploy/nightjar-agent.service") as unit:
     SETTINGS = dict(line.strip().split("=", 1) for line in unit if "=" in line)
 
 
@@ -16,14 +17,16 @@ def is_restarted(code):
     return SETTINGS.get("Restart") in ("always", "on-failure") and str(code) not in prevented
 
 
-def case(rig):
-    store, program = "etcd://" + rig.etcd()[0], rig.path("worker")
+def case():
+    store, program = rig.Etcd().url, rig.path("worker")
     if CONTROL:
         os.symlink("/bin/cat", program)
     agent = rig.agent(store, "agent", "--", program)
 
     def has_joined():
-        until("the agent", lambda: agent.code is not None or rig.ask("agents", store))
+        until(
+            lambda: agent.code is not None or rig.ask("agents", store), 40, "the agent", every=0.1
+        )
         return agent.code is None
 
     if not has_joined():

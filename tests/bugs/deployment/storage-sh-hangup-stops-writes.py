@@ -8,16 +8,17 @@ import signal
 import subprocess
 import time
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, last_line, main
+import rig
+from rig import CONTROL, CannotJudge, Nginx, last_line, main
 
 
-def case(rig):
+def case():
     folder = rig.path("disk")
     os.mkdir(folder)
     if subprocess.run(["mount", "-t", "tmpfs", "none", folder]).returncode != 0:
         raise CannotJudge("cannot mount a tmpfs")
     try:
-        web = Nginx(rig, folder)
+        web = Nginx(folder)
         out = web.url + "/models/m"
         rig.must(*rig.counted(0, out))
         if not CONTROL:
@@ -25,7 +26,7 @@ def case(rig):
         time.sleep(2)
         if rig.rows(out) != 1000:
             raise CannotJudge("the server has gone")
-        code, said = rig.run(*rig.counted(1, out), seconds=200)
+        code, said = rig.outcome(*rig.counted(1, out), seconds=200)
         return code != 0, f"the next night exited {code}: {last_line(said)}"
     finally:
         subprocess.run(["umount", "-l", folder])

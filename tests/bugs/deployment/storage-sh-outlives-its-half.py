@@ -10,7 +10,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, main
+import rig
+from rig import CONTROL, CannotJudge, Nginx, main
 
 
 def members(group):
@@ -23,8 +24,8 @@ def members(group):
     return {pid: command for pid, command in found.items() if command}
 
 
-def survivors(rig, folder, night, victim):
-    web = Nginx(rig, folder)
+def survivors(folder, night, victim):
+    web = Nginx(folder)
     group = web.child.pid
     try:
         rig.must(*rig.counted(night, web.url + "/models/m"))
@@ -42,14 +43,14 @@ def survivors(rig, folder, night, victim):
             os.killpg(group, signal.SIGKILL)
 
 
-def case(rig):
+def case():
     folder = rig.path("disk")
     os.mkdir(folder)
     if subprocess.run(["mount", "-t", "tmpfs", "none", folder]).returncode != 0:
         raise CannotJudge("cannot mount a tmpfs")
     try:
         victims = ("sync_writes.py", "nginx: master")
-        left = {name: survivors(rig, folder, night, name) for night, name in enumerate(victims)}
+        left = {name: survivors(folder, night, name) for night, name in enumerate(victims)}
         return any(left.values()), f"processes left after the end of each: {left}"
     finally:
         subprocess.run(["umount", "-l", folder])

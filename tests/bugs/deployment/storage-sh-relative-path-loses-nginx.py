@@ -7,10 +7,11 @@ import shutil
 import socket
 import subprocess
 
-from rig.storage_rig import CONTROL, STORAGE_SH, CannotJudge, free_port, last_line, main, until
+import rig
+from rig import CONTROL, STORAGE_SH, CannotJudge, free_port, last_line, main, until
 
 
-def case(rig):
+def case():
     folder, port = rig.path("disk"), free_port()
     os.makedirs(rig.path("bundle/bin"))
     os.symlink(shutil.which("nginx"), rig.path("bundle/bin/nginx"))

@@ -7,22 +7,23 @@ import os
 import subprocess
 import time
 
-from rig.storage_rig import CONTROL, STORAGE_SH, CannotJudge, Nginx, last_line, main
+import rig
+from rig import CONTROL, STORAGE_SH, CannotJudge, Nginx, last_line, main
 
 
-def case(rig):
+def case():
     folder = rig.path("disk")
     os.mkdir(folder)
     if subprocess.run(["mount", "-t", "tmpfs", "none", folder]).returncode != 0:
         raise CannotJudge("cannot mount a tmpfs")
     try:
-        web = Nginx(rig, folder)
+        web = Nginx(folder)
         out = web.url + "/models/m"
         rig.must(*rig.counted(0, out))
         if not CONTROL and rig.finish(rig.spawn([STORAGE_SH, folder, "127.0.0.1:80000"]))[0] == 0:
             raise CannotJudge("the second start did not fail")
         time.sleep(1)
-        code, said = rig.run(*rig.counted(1, out), seconds=200)
+        code, said = rig.outcome(*rig.counted(1, out), seconds=200)
         return code != 0, f"the next night exited {code}: {last_line(said)}"
     finally:
         subprocess.run(["umount", "-l", folder])

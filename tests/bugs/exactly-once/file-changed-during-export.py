@@ -5,11 +5,10 @@ import os
 import subprocess
 import time
 
-from rig.jobs import CONTROL, NIGHTJAR, enter_folder, finish, write_csv
+from rig import CONTROL, NIGHTJAR, end, write_rows
 
-enter_folder()
-write_csv("logs/0.csv", ["click", "a", "b"], ([row % 2, "x", "y"] for row in range(1000)))
-write_csv("logs/1.csv", ["click", "a", "b"], ([row % 2, row, row] for row in range(3000000)))
+write_rows("logs/0.csv", ["click", "a", "b"], ([row % 2, "x", "y"] for row in range(1000)))
+write_rows("logs/1.csv", ["click", "a", "b"], ([row % 2, row, row] for row in range(3000000)))
 job = subprocess.Popen(
     [
         NIGHTJAR,
@@ -44,14 +43,12 @@ def is_exporting():
 while not CONTROL and job.poll() is None and not is_exporting():
     time.sleep(0.001)
 time.sleep(0.02)
-write_csv("logs/0.csv", ["click", "a", "b"], [[1, "corrected", "y"]])
+write_rows("logs/0.csv", ["click", "a", "b"], [[1, "corrected", "y"]])
 if os.path.exists("m/report.json"):
     job.communicate()
-    finish(2, "the model was published before the file changed")
+    end(2, "the model was published before the file changed")
 messages = job.communicate()[1]
 if job.returncode != 0:
-    finish(0 if "0.csv" in messages else 2, messages.strip().splitlines()[-1])
+    end(0 if "0.csv" in messages else 2, messages.strip().splitlines()[-1])
 ahead = os.stat("m/report.json").st_mtime - os.stat("logs/0.csv").st_mtime
-finish(
-    1 if ahead > 0.02 else 2, f"exit 0, though 0.csv was rewritten {ahead:.2f} s before publishing"
-)
+end(1 if ahead > 0.02 else 2, f"exit 0, though 0.csv was rewritten {ahead:.2f} s before publishing")

@@ -6,9 +6,8 @@ import os
 import random
 import subprocess
 
-from rig.jobs import CONTROL, NIGHTJAR, enter_folder, finish, write_csv
+from rig import CONTROL, NIGHTJAR, end, write_rows
 
-enter_folder()
 random.seed(1)
 HEADER = ["click", "site", "ad"]
 
@@ -21,8 +20,8 @@ def rows():
 
 
 for hour in range(3):
-    write_csv(f"logs/{hour}.csv", HEADER, rows())
-write_csv("late.csv", HEADER, rows())
+    write_rows(f"logs/{hour}.csv", HEADER, rows())
+write_rows("late.csv", HEADER, rows())
 late = open("late.csv").read()
 flushed = len("click,site,ad\n") if CONTROL else 0
 with open("logs/3.csv", "w") as writer:
@@ -61,12 +60,12 @@ with open("logs/3.csv", "w") as writer:
             break
     writer.write(late[flushed:])
 if os.path.exists("m/report.json") or job.poll() is not None:
-    finish(2, "the job ended before the file changed")
+    end(2, "the job ended before the file changed")
 out, messages = job.communicate()
 if job.returncode != 0:
-    finish(0 if "3.csv" in messages else 2, messages.strip().splitlines()[-1])
+    end(0 if "3.csv" in messages else 2, messages.strip().splitlines()[-1])
 trained = json.loads(out)["rows"]
-finish(
+end(
     0 if trained == 400000 else 1,
     f"exit 0 with {trained} of 400000 rows, though 3.csv grew from {flushed} to {len(late)} bytes",
 )

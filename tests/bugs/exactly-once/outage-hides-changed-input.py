@@ -6,18 +6,19 @@ import shutil
 import threading
 import time
 
-from rig.storage_rig import CONTROL, S3, CannotJudge, Nginx, last_line, main, until
+import rig
+from rig import CONTROL, S3, CannotJudge, Nginx, last_line, main, until
 
 
-def case(rig):
+def case():
     early, late, corrected = rig.nights(3)
-    web, s3, jobs, reading, go = Nginx(rig), S3(rig), [], threading.Event(), threading.Event()
+    web, s3, jobs, reading, go = Nginx(), S3(), [], threading.Event(), threading.Event()
     served = os.path.join(web.files, "a.tsv")
     shutil.copy(early, served)
     s3.objects["b.tsv"] = open(late, "rb").read()
 
     def training():
-        return jobs and b"Starting job" in os.pread(jobs[0].log.fileno(), 9999, 0)
+        return jobs and "Starting job" in jobs[0].text
 
     def slow(request, serve):
         if training() and request.command == "GET":

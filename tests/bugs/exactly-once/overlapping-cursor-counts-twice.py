@@ -2,7 +2,8 @@
 """A worker with its own parser starts each step ten records before the end of the last, and says so in its cursor.
 --control starts each step where the last one ended."""
 
-from rig.case_rig import CONTROL, CannotJudge, last_line, main
+import rig
+from rig import CONTROL, CannotJudge, last_line, main
 
 WORKER = """
 import nightjar
@@ -30,9 +31,9 @@ task.finish()
 """
 
 
-def case(r):
-    r.write("rows.txt", "".join(f"{i % 2} 1:{i}\n" for i in range(1, 20001)))
-    job = r.custom(
+def case():
+    rig.write("rows.txt", "".join(f"{i % 2} 1:{i}\n" for i in range(1, 20001)))
+    job = rig.start_worker(
         '[[matrix]]\nname = "n"\nrule = "count"\n',
         f"BACK = {0 if CONTROL else 10}" + WORKER,
         "--data",
@@ -46,12 +47,12 @@ def case(r):
         "--servers",
         2,
     )
-    code, text = r.finish(job)
+    code, text = rig.finish(job)
     if code != 0:
         if CONTROL or "cursor" not in text:
             raise CannotJudge(last_line(text))
         return False, "refused: " + last_line(text)
-    counts = list(r.dump("m").values())
+    counts = [row[0] for row in rig.dump("m").values()]
     twice = sum(n > 1 for n in counts)
     return twice > 0 or len(
         counts

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Without --data, a worker keeps its place in its own files in the step's cursor."""
 
-from rig.common import CONTROL, COUNTER, dump, end, run_worker, scratch, write
+from rig import CONTROL, COUNTER, dump, end, run_worker, scratch, write
 
 # The control leaves the cursor where it is.
 PLACE = "task.position" if CONTROL else "nightjar.Position(step // 5, step % 5 + 1)"
@@ -16,7 +16,7 @@ task.finish()
 """
 with scratch():
     write("job.toml", COUNTER)
-    result = run_worker(WORKER, "--out", "m", "--workers", 2, limit=60)
+    result = run_worker(WORKER, "--out", "m", "--workers", 2, seconds=60)
     if result.code == 0 and dump("m") == {(0, 0): [40]}:
         end(0, "all 40 steps were counted")
     if "older than the servers" in result.err:

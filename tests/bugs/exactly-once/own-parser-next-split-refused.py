@@ -4,7 +4,7 @@
 --control: it adds an empty step that moves the cursor to the next split.
 """
 
-from rig import common
+import rig
 
 WORKER = """
 import numpy as np, nightjar
@@ -43,11 +43,11 @@ while not task.retired:
 task.finish()
 """
 
-with common.scratch():
-    common.write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
-    common.numbered_rows("rows.svm", 200_000)
-    result = common.run_worker(
-        f"BRIDGE = {common.CONTROL}\n{WORKER}",
+with rig.scratch():
+    rig.write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
+    rig.numbered_rows("rows.svm", 200_000)
+    result = rig.run_worker(
+        f"BRIDGE = {rig.CONTROL}\n{WORKER}",
         *(
             "--data",
             "rows.svm",
@@ -60,12 +60,12 @@ with common.scratch():
             "--out",
             "model",
         ),
-        limit=50,
+        seconds=50,
     )
     if result.code is None:
-        common.end(2, "could not judge: the job did not end")
+        rig.end(2, "could not judge: the job did not end")
     if result.code != 0:
-        common.end(1, f"exit {result.code}: {result.err.strip()[-500:]}")
-    counts = common.dump("model")
+        rig.end(1, f"exit {result.code}: {result.err.strip()[-500:]}")
+    counts = rig.dump("model")
     right = len(counts) == 200_000 and all(value == [2] for value in counts.values())
-    common.end(0 if right else 1, f"exit 0, {len(counts)} rows, each once in each epoch: {right}")
+    rig.end(0 if right else 1, f"exit 0, {len(counts)} rows, each once in each epoch: {right}")

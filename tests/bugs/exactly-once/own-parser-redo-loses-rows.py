@@ -6,7 +6,9 @@ pushes that cursor's records, the step is accepted, and the job exits 0 with row
 --control: the half-saved step is the split's second.
 """
 
-from rig import common
+import os
+
+import rig
 
 WORKER = """
 import json, os, signal, subprocess, time, numpy as np, nightjar
@@ -74,22 +76,22 @@ task.finish()
 """
 
 ROWS = 50_000
-with common.scratch():
-    common.write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
-    common.numbered_rows("rows.svm", ROWS)
-    result = common.run_worker(
-        f"FAULT_AT = {500 if common.CONTROL else 0}\nNIGHTJAR = {common.NIGHTJAR!r}\n{WORKER}",
+with rig.scratch():
+    rig.write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
+    rig.numbered_rows("rows.svm", ROWS)
+    result = rig.run_worker(
+        f"FAULT_AT = {500 if rig.CONTROL else 0}\nNIGHTJAR = {rig.NIGHTJAR!r}\n{WORKER}",
         *"--data rows.svm --format libsvm --workers 1 --epochs 2 --servers 4 --replicas 2".split(),
         *"--state state --out model".split(),
-        limit=55,
+        seconds=55,
     )
     if result.code != 0:
-        common.end(2, f"could not judge: exit {result.code}: {result.err.strip()[-500:]}")
-    if not common.os.path.exists("redone"):
-        common.end(2, "could not judge: no step was half saved")
-    counts = common.dump("model")
+        rig.end(2, f"could not judge: exit {result.code}: {result.err.strip()[-500:]}")
+    if not os.path.exists("redone"):
+        rig.end(2, "could not judge: no step was half saved")
+    counts = rig.dump("model")
     lost = 2 * ROWS - int(sum(value[0] for value in counts.values()))
-    common.end(
+    rig.end(
         1 if lost else 0,
         f"committed {open('died').read()}, told to redo {open('redone').read()}; "
         f"exit 0, and {lost} rows are missing from the model",

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A worker passes over a step whose push was refused. With --data, every row must be trained."""
 
-from rig.common import CONTROL, dump, end, numbered_rows, run_worker, scratch, write
+from rig import CONTROL, dump, end, numbered_rows, run_worker, scratch, write
 
 WORKER = f"""
 import numpy as np, nightjar
@@ -23,7 +23,7 @@ task.finish()
 with scratch():
     write("job.toml", 'format = "libsvm"\n[[matrix]]\nname = "n"\nsize = 2\n')
     numbered_rows("rows.svm", 20000)
-    result = run_worker(WORKER, "--data", "rows.svm", "--out", "m", "--workers", 1, limit=60)
+    result = run_worker(WORKER, "--data", "rows.svm", "--out", "m", "--workers", 1, seconds=60)
     if result.code == 1 and not CONTROL:
         end(0, f"the job failed: {result.last}")
     if result.code != 0:

@@ -9,7 +9,7 @@ import random
 import signal
 import time
 
-from rig.operator_rig import CONTROL, NJ, must, report, run, start, status, stop, verdict
+from rig import CONTROL, end, must, report, run, start, status, stop, until
 
 OLD = os.environ.get("NIGHTJAR_OLD")
 WORKER = """
@@ -63,36 +63,36 @@ train = [
     2,
 ]
 if not OLD:
-    os.environ["PYTHONPATH"] = os.path.dirname(NJ) + "/python"
     with open("job.toml", "w") as file:
         file.write("[[matrix]]\nname='n'\nrule='count'\nsize=10\n")
     options = [word for word in train[1:] if word not in ("--model", "count")]
     train = ["run", "job.toml", *options, "--", "/usr/bin/python3", "-c", WORKER]
 job = start(*train, program=OLD)
-now = must(
+now = until(
     lambda: (seen := status("--state", "m.state", program=OLD)).get("rows_trained", 0) > 0 and seen,
     60,
     "training",
+    every=0.05,
 )
 # One server lags for a moment, so that one shard saves steps which the others do not.
 os.kill(now["servers"][0]["pid"], signal.SIGSTOP)
 time.sleep(1)
 if stop(job) != 130:
-    verdict(2, "could not judge: the job ended before Ctrl-C")
+    end(2, "could not judge: the job ended before Ctrl-C")
 open("resumed", "w").close()
 if not CONTROL:
     open("upgraded", "w").close()
 resumed = run(*train)
-if "Resuming" not in resumed.said:
-    verdict(2, f"could not judge: the job was not resumed: {resumed.last}")
+if "Resuming" not in resumed.text:
+    end(2, f"could not judge: the job was not resumed: {resumed.last}")
 if resumed.returncode != 0:
-    verdict(
+    end(
         0 if resumed.returncode == 2 else 2,
         f"the resume exited {resumed.returncode}: {resumed.last}",
     )
 rows = report("m")["rows_trained"]
-total = sum(int(line.split()[-1]) for line in run("dump", "m", need=True).stdout.splitlines())
-verdict(
+total = sum(int(line.split()[-1]) for line in must("dump", "m").stdout.splitlines())
+end(
     int(total != FEATURES * rows),
     f"exit 0; {rows} rows of {FEATURES} features, and the counts add up to {total}",
 )

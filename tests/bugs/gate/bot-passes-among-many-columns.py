@@ -3,9 +3,8 @@
 times as often as any other ever has. `slices` must refuse it. --control has 10 columns."""
 
 import numpy as np
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 count, width = 30000, 10 if CONTROL else 110
 for night in range(3):
     random = np.random.default_rng(night)
@@ -19,10 +18,10 @@ for night in range(3):
         rate[is_bot] = 0.32
     click = (random.random(count) < rate).astype(int)
     rows = ([label, *row] for label, row in zip(click, values.tolist(), strict=True))
-    write_csv(f"{night}.csv", ["click", "site", *(f"c{i}" for i in range(1, width))], rows)
+    write_rows(f"{night}.csv", ["click", "site", *(f"c{i}" for i in range(1, width))], rows)
     options = ["--format", "csv", "--label", "click", "--init", "m", "--out", "m"]
     code, report, last = train("--data", f"{night}.csv", *options)
     if code != 0:
         is_caught = night == 2 and report.get("refusals")
-        finish(0 if is_caught else 2, f"exit {code}: {report.get('refusals') or last}")
-finish(1, "the night with the bot was published")
+        end(0 if is_caught else 2, f"exit {code}: {report.get('refusals') or last}")
+end(1, "the night with the bot was published")

@@ -4,9 +4,8 @@ the rows, and clicks seven times as often. `slices` must refuse it, but one smal
 night has stretched the column's range. --control has 10 columns."""
 
 import numpy as np
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 count, width, nights = 16000, 10 if CONTROL else 110, 7
 for night in range(nights):
     random = np.random.default_rng(night)
@@ -20,10 +19,10 @@ for night in range(nights):
         rate[is_bot] = 0.33
     click = (random.random(count) < rate).astype(int)
     rows = ([label, *row] for label, row in zip(click, values.tolist(), strict=True))
-    write_csv(f"{night}.csv", ["click", "site", *(f"c{i}" for i in range(1, width))], rows)
+    write_rows(f"{night}.csv", ["click", "site", *(f"c{i}" for i in range(1, width))], rows)
     options = ["--format", "csv", "--label", "click", "--init", "m", "--out", "m"]
     code, report, last = train("--data", f"{night}.csv", *options)
     if code != 0:
         is_caught = night == nights - 1 and "'bot'" in str(report.get("refusals"))
-        finish(0 if is_caught else 2, f"exit {code}: {report.get('refusals') or last}")
-finish(1, "the night with the bot was published")
+        end(0 if is_caught else 2, f"exit {code}: {report.get('refusals') or last}")
+end(1, "the night with the bot was published")

@@ -8,9 +8,9 @@ import os
 import sys
 from pathlib import Path
 
-from rig.nightly_kit import CONTROL, end, run, said, scratch
+from rig import CONTROL, ROOT, end, run, said, scratch
 
-sys.path.insert(0, os.path.abspath("tests/cluster"))
+sys.path.insert(0, os.path.join(ROOT, "tests/cluster"))
 from nights import BusySite, write  # noqa: E402
 
 with scratch():

@@ -6,7 +6,7 @@ rows. --control leaves the same held-out file uncompressed.
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, report, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, report, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.3, 50), rng.normal(0, 0.8, (10, 100))

@@ -4,25 +4,26 @@ under --no-worse. --control puts the same lines at the file's end."""
 
 import os
 
-from rig.case_rig import CONTROL, CannotJudge, last_line, main
+import rig
+from rig import CONTROL, CannotJudge, last_line, main
 
 
-def case(r):
-    r.must(
+def case():
+    rig.must(
         "generate", "clicks", "--out", "gen", "--rows", 400000, "--files", 2, "--test-rows", 50000
     )
-    days = sorted(r.path("gen", "train", name) for name in os.listdir(r.path("gen", "train")))
+    days = sorted(rig.path("gen", "train", name) for name in os.listdir(rig.path("gen", "train")))
     rows = "".join(
-        open(r.path("gen", "test", name)).read()
-        for name in sorted(os.listdir(r.path("gen", "test")))
+        open(rig.path("gen", "test", name)).read()
+        for name in sorted(os.listdir(rig.path("gen", "test")))
     )
     damaged = "".join("\t".join(line.split("\t")[:30]) + "\n" for line in rows.splitlines()[:200])
-    r.write("held-out.tsv", rows + damaged if CONTROL else damaged + rows)
+    rig.write("held-out.tsv", rows + damaged if CONTROL else damaged + rows)
     common = ["train", "--format", "criteo", "--eval", "held-out.tsv", "--out", "m", "--no-worse"]
-    r.must(*common, "--data", days[0])
-    good = r.report("m")["eval"]["logloss"]
-    code, text = r.run(*common, "--data", days[1], "--learning-rate", 0.003)
-    now = r.report("m")
+    rig.must(*common, "--data", days[0])
+    good = rig.report("m")["eval"]["logloss"]
+    code, text = rig.outcome(*common, "--data", days[1], "--learning-rate", 0.003)
+    now = rig.report("m")
     if code not in (0, 2, 3):
         raise CannotJudge(last_line(text))
     return code == 0, (

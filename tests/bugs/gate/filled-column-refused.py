@@ -7,7 +7,7 @@
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, named, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, named, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, SLOT = rng.normal(0, 0.5, 50), np.linspace(-0.6, 0.6, 6)

@@ -8,7 +8,7 @@ import os
 import sys
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, report, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, report, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 ROWS, HELD = 2500000, 1000 if "--few" in sys.argv else 5000

@@ -7,7 +7,7 @@ gate, but `unseen` refuses it.
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 effects = rng.normal(0, 0.7, 200)

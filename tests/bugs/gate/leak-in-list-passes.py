@@ -5,7 +5,7 @@
 """
 
 import numpy as np
-from rig.nightly_kit import (
+from rig import (
     CONTROL,
     clicks,
     end,

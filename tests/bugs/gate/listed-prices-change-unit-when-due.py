@@ -5,7 +5,7 @@ nights and back, and both changes are accepted. Three nights later it is in cent
 `unseen` must refuse that. --control has the mistake a night later."""
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 ADS, ROWS = rng.normal(0, 0.7, 200), 6000

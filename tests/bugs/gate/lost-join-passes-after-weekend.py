@@ -4,7 +4,7 @@ so again, and on Wednesday a join drops every row without a segment. `slices` mu
 takes the weekend for the start of a roll-out. --control has 30% on every day."""
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, SEGMENT = rng.normal(0, 0.5, 50), np.linspace(-0.6, 0.6, 6)

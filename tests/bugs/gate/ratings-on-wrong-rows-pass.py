@@ -7,7 +7,7 @@
 import os
 
 import numpy as np
-from rig.nightly_kit import CONTROL, end, must, predict, run, said, scratch, write_csv
+from rig import CONTROL, end, must, predict, run, said, scratch, write_csv
 
 with scratch():
     must(

@@ -6,7 +6,7 @@ and every row's chance of a click is as before. Those nights must pass the gate.
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 effects = rng.normal(0, 0.35, 200)

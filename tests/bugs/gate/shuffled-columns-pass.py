@@ -7,7 +7,7 @@ gate must refuse it. --control shuffles all six.
 import json
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 ROWS = 50000

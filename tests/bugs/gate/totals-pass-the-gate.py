@@ -6,19 +6,7 @@ fiftieth as many impressions, one to a row, and the same loss is refused.
 """
 
 import numpy as np
-from rig.nightly_kit import (
-    CONTROL,
-    end,
-    must,
-    named,
-    predict,
-    report,
-    run,
-    said,
-    scratch,
-    sigmoid,
-    write_csv,
-)
+from rig import CONTROL, end, must, named, predict, report, run, said, scratch, sigmoid, write_csv
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.5, 30), rng.normal(0, 0.5, 100)

@@ -7,7 +7,7 @@ day must pass the gate, but `volume` refuses it.
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 effects = rng.normal(0, 0.7, 200)

@@ -4,7 +4,7 @@ later it is in cents again by mistake. `unseen` must refuse that, but takes the 
 are due to change. --control has the mistake a night later."""
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 ADS, ROWS = rng.normal(0, 0.7, 200), 6000

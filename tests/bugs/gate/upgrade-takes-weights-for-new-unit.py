@@ -11,9 +11,9 @@ import shutil
 import tarfile
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, scratch, write_csv
+from rig import CONTROL, ROOT, clicks, end, must, named, scratch, write_csv
 
-ARCHIVE = os.path.abspath("tests/released/light-clicks.tar.xz")
+ARCHIVE = os.path.join(ROOT, "tests/released/light-clicks.tar.xz")
 OPTIONS = ["--format", "csv", "--label", "click", "--weight", "w", "--l1", "1", "--out", "m"]
 rng = np.random.default_rng(1)
 PLACE, SITE = rng.normal(0, 0.7, 50), rng.normal(0, 0.7, 300)

@@ -12,7 +12,7 @@ import datetime
 import sys
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
 
 UNSEEN = "--unseen" in sys.argv
 rng = np.random.default_rng(1)

@@ -4,9 +4,8 @@
 were not rare, and the second night must be published. --control has 100 columns."""
 
 import numpy as np
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 count, width = 8000, 100 if CONTROL else 2000
 for night in 1, 2:
     random = np.random.default_rng(night)
@@ -16,12 +15,12 @@ for night in 1, 2:
     values = np.where(follows, kind[:, None], random.integers(0, 8, (count, width)))
     letters = np.array(list("abcdeghi"))[values].tolist()
     rows = ([label, *row] for label, row in zip(click, letters, strict=True))
-    write_csv(f"{night}.csv", ["click", *(f"c{column}" for column in range(width))], rows)
+    write_rows(f"{night}.csv", ["click", *(f"c{column}" for column in range(width))], rows)
     options = ["--format", "csv", "--label", "click", "--init", "m", "--out", "m"]
     code, report, last = train("--data", f"{night}.csv", *options)
     if code != 0:
-        finish(
+        end(
             1 if night == 2 and report.get("refusals") else 2,
             f"exit {code}: {report.get('refusals') or last}",
         )
-finish(0, "both nights were published")
+end(0, "both nights were published")

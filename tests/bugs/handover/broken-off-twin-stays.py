@@ -7,9 +7,9 @@
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(170)
+folder = rig.begin(170)
 toml, worker = rig.ticking_job(folder)
 big = folder / "big.toml"
 big.write_text('[[matrix]]\nname = "big"\nrule = "count"\nsize = 8_000_000\n')
@@ -20,7 +20,7 @@ if task.job.matrices[0].name == "big" and task.step == 0:
     task.commit()
 while not"""
 (folder / "worker.py").write_text(program.replace("\nwhile not", fill))
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * 4, worker)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 4, worker)
 
 
 def begin(name, file, *more):

@@ -8,11 +8,11 @@ server's log. The resumed job needs that disk's twin, and must send the server t
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(170)
+folder = rig.begin(170)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * 5, worker)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 5, worker)
 
 
 def begin(name, *more):

@@ -8,12 +8,12 @@ import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
 patience = 330 if "--wait" in sys.argv else 35
-folder = rig.enter_sandbox(patience + 100)
+folder = rig.begin(patience + 100)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master"] + ["server"] * 12 + ["worker"], worker)
+cluster = rig.Machines(folder, ["master"] + ["server"] * 12 + ["worker"], worker)
 job = cluster.start(
     "run",
     toml,

@@ -5,12 +5,13 @@
 Needs root and etcd.
 """
 
+import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(450)
+folder = rig.begin(450)
 toml, worker = rig.ticking_job(folder)
 toml.write_text(
     toml.read_text() + '[[matrix]]\nname = "big"\nrule = "count"\nsize = 100000\nwidth = 32\n'
@@ -21,7 +22,7 @@ FILL = """    if task.step == 0:
     task.commit()"""
 program = folder / "worker.py"
 program.write_text(program.read_text().replace("    task.commit()", FILL))
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master"] + ["server"] * 5 + ["worker"],
     worker,
@@ -49,10 +50,10 @@ SLOW = "table ip s { chain i { type filter hook input priority 1; ip length > 10
 for box in free:
     rig.call(*box.inside, "nft", "-f", "-", text=SLOW)
 if "--control" not in sys.argv:
-    rig.signal_all(drained.pids()[:1], rig.signal.SIGTERM)
+    rig.signal_all(drained.pids()[:1], signal.SIGTERM)
 time.sleep(4)
 print(f"after 4 s the first agent {'runs' if drained.running() else 'has exited'}", flush=True)
-rig.signal_all(other.pids(), rig.signal.SIGSTOP)
+rig.signal_all(other.pids(), signal.SIGSTOP)
 other.crash()
 for box in free:
     box.refilter()

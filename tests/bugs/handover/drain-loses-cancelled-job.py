@@ -5,14 +5,15 @@ command must resume it, and count every row once. --control replaces no machine.
 import shutil
 import signal
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 ROWS, EPOCHS = 20000, 40
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", ROWS, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     agents = rig.agents(store, 3)
     command = ["train", "--data", "g/train", "--format", "criteo", "--model", "count"]
     command += ["--out", "model", "--store", store, "--workers", 2, "--step-rows", 100]
@@ -24,7 +25,7 @@ def case(rig):
         raise CannotJudge("the job ended before it was cancelled")
     for i, agent in enumerate([] if CONTROL else agents):
         rig.agents(store, 1, "--roles", "master,server,worker", prefix=f"new{i}-")
-        agent.signal(signal.SIGTERM)
+        agent.send_signal(signal.SIGTERM)
         if agent.wait() != 0:
             raise CannotJudge("a drain failed: " + agent.last)
         shutil.rmtree(rig.path(f"agent{i}"))

@@ -6,7 +6,8 @@ import signal
 import sys
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
 def count(store, out, *more, data="g/train"):
@@ -30,35 +31,35 @@ def count(store, out, *more, data="g/train"):
     ]
 
 
-def cluster(rig):
+def cluster():
     rig.must("generate", "clicks", "--out", "g", "--rows", 100000, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     return store, rig.agents(store, 3)
 
 
-def begin(rig, store, out, *more):
+def begin(store, out, *more):
     """Starts a long job, and waits until it has saved steps."""
     job = rig.start(*count(store, out, "--epochs", 1000, *more))
-    until("the job's start", lambda: "Starting job" in job.err)
+    until(lambda: "Starting job" in job.err, 40, "the job's start", every=0.1)
     rig.await_rows(store)
     return job
 
 
-def case(rig):
-    store, agents = cluster(rig)
-    low = begin(rig, store, "low")
+def case():
+    store, agents = cluster()
+    low = begin(store, "low")
 
     def replace_two_machines():
         for i in range(2):
             rig.agents(store, 1, prefix=f"new{i}-")
-            agents[i].signal(signal.SIGTERM)
+            agents[i].send_signal(signal.SIGTERM)
             if agents[i].wait() != 0:
                 raise CannotJudge("a drain failed: " + agents[i].last)
             time.sleep(2)
 
     if CONTROL:
         replace_two_machines()
-    urgent = begin(rig, store, "urgent", "--priority", 5)
+    urgent = begin(store, "urgent", "--priority", 5)
     if not CONTROL:
         replace_two_machines()
     rig.must("cancel", "--store", store)

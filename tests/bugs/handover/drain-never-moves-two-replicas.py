@@ -8,11 +8,11 @@ import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, servers = rig.enter_sandbox(170), 3 if "--control" in sys.argv else 2
+folder, servers = rig.begin(170), 3 if "--control" in sys.argv else 2
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,server,worker"] * (servers + 4), worker)
+cluster = rig.Machines(folder, ["master,server,worker"] * (servers + 4), worker)
 job = cluster.start(
     "run",
     toml,

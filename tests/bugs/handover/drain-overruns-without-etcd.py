@@ -5,14 +5,16 @@
 import signal
 import time
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(1, 100000)
-    store = "etcd://" + r.etcd()[0]
-    agents = r.agents(store, 3, "--drain-seconds", 3)
-    r.start(
+def case():
+    rig.days(1, 100000)
+    etcd = rig.Etcd()
+    store = etcd.url
+    agents = rig.agents(store, 3, "--drain-seconds", 3)
+    rig.start(
         "train",
         "--data",
         "days/1/train",
@@ -29,11 +31,11 @@ def case(r):
         "--epochs",
         50,
     )
-    r.await_rows(store)
+    rig.await_rows(store)
     if not CONTROL:
-        r.members[0].signal(signal.SIGSTOP)
+        etcd.members[0].send_signal(signal.SIGSTOP)
     start = time.monotonic()
-    agents[0].signal(signal.SIGTERM)
+    agents[0].send_signal(signal.SIGTERM)
     agents[0].wait(120)
     took = time.monotonic() - start
     return took > 8, f"with --drain-seconds 3 the agent exited after {took:.1f} s"

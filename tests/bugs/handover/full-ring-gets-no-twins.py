@@ -9,12 +9,12 @@ Needs root and etcd.
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(190), "--control" in sys.argv
+folder, control = rig.begin(190), "--control" in sys.argv
 machines = 4 if "--four" in sys.argv else 5
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * machines, worker)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * machines, worker)
 
 
 def begin(name, servers, *more):

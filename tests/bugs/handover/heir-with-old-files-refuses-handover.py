@@ -7,12 +7,13 @@ import signal
 import time
 from pathlib import Path
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     rig.agents(store, 1, "--roles", "master,worker", prefix="head")
     options = ["--roles", "server", "--drain-seconds", 8]
     first = rig.agents(store, 3, *options)[0]
@@ -29,22 +30,22 @@ def case(rig):
         moved = list(Path(rig.path("spare0")).glob("servers/*/[0-9]"))
         return moved and status and status["degraded_shards"] == 0
 
-    until("the successor", is_whole)
+    until(is_whole, 40, "the successor", every=0.1)
     time.sleep(2)
     rig.must("cancel", "--store", store)
     job.wait()
     if CONTROL:
         shutil.rmtree(rig.path("agent0", "servers"))
     rig.agent(store, "agent0", *options)
-    until("the machine's return", lambda: len(rig.ask("agents", store) or []) == 5)
+    until(lambda: len(rig.ask("agents", store) or []) == 5, 40, "the machine's return", every=0.1)
     time.sleep(1)
-    spare.signal(signal.SIGTERM)
+    spare.send_signal(signal.SIGTERM)
     if spare.wait() != 0:
         raise CannotJudge("the drain failed: " + spare.last)
     shutil.rmtree(rig.path("spare0"))
 
     again = rig.start(*command)
-    until("the resumption", lambda: "Resuming" in again.err)
+    until(lambda: "Resuming" in again.err, 40, "the resumption", every=0.1)
     base, status, end = None, {}, time.monotonic() + 25
     while time.monotonic() < end and again.code is None:
         status = rig.ask("status", store) or status

@@ -7,12 +7,13 @@ import signal
 import socket
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, free_port, main, until
+import rig
+from rig import CONTROL, CannotJudge, free_port, main, until
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     port = free_port()
     rig.agents(store, 1, "--roles", "master,worker", "--ports", f"{port}-{port + 20}", prefix="m")
     firewall = socket.socket()  # Bound and not listening, so it refuses every connection.
@@ -23,7 +24,7 @@ def case(rig):
         wanted = len(rig.ask("agents", store)) + len(names)
         options = ["--roles", "server", "--join", f"127.0.0.1:{port}", "--drain-seconds", 8]
         started = [rig.agent(closed, name, *options) for name in names]
-        until("the agents", lambda: len(rig.ask("agents", store) or []) >= wanted)
+        until(lambda: len(rig.ask("agents", store) or []) >= wanted, 40, "the agents", every=0.1)
         return started
 
     old = add("a", "b", "c")[0]
@@ -35,7 +36,7 @@ def case(rig):
     add("spare")
 
     def drain():
-        old.signal(signal.SIGTERM)
+        old.send_signal(signal.SIGTERM)
         if old.wait() != 0:
             raise CannotJudge("the drain failed: " + old.last)
         shutil.rmtree(rig.path("a"))
@@ -48,7 +49,7 @@ def case(rig):
         drain()
 
     again = rig.start(*command)
-    until("the resumption", lambda: "Resuming" in again.err)
+    until(lambda: "Resuming" in again.err, 40, "the resumption", every=0.1)
     base, status, end = None, {}, time.monotonic() + 25
     while time.monotonic() < end and again.code is None:
         status = rig.ask("status", store) or status

@@ -6,15 +6,16 @@ import shutil
 import signal
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
 class Ring:
     """Five servers with three replicas, on five machines."""
 
-    def __init__(self, rig):
+    def __init__(self):
         rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
-        self.rig, self.store, self.agents = rig, "etcd://" + rig.etcd()[0], {}
+        self.store, self.agents = rig.Etcd().url, {}
         rig.agents(self.store, 1, "--roles", "master,worker")
         for n in range(2, 7):
             self.add(f"127.0.0.{n}")
@@ -26,11 +27,16 @@ class Ring:
 
     def add(self, host):
         options = ["--roles", "server", "--host", host, "--drain-seconds", 6]
-        self.agents[host] = self.rig.agent(self.store, host, *options)
-        until("the agent", lambda: host + "-" in self.rig.run("agents", "--store", self.store).out)
+        self.agents[host] = rig.agent(self.store, host, *options)
+        until(
+            lambda: host + "-" in rig.run("agents", "--store", self.store).out,
+            40,
+            "the agent",
+            every=0.1,
+        )
 
     def status(self):
-        return until("status", lambda: self.rig.ask("status", self.store))
+        return until(lambda: rig.ask("status", self.store), 40, "status", every=0.1)
 
     def hosts(self):
         return [server["host"] for server in self.status()["servers"]]
@@ -51,8 +57,8 @@ class Ring:
             raise CannotJudge("the job stopped early: " + self.status()["explanation"])
 
 
-def case(rig):
-    ring = Ring(rig)
+def case():
+    ring = Ring()
     for host in ring.hosts()[2:4]:
         ring.lose(host)
     hosts, pairs = ring.hosts(), [s["in_sync"] for s in ring.status()["shards"]]
@@ -66,13 +72,13 @@ def case(rig):
         ring.job.wait()
     ring.add("127.0.0.7")
     old = ring.agents[shared]
-    old.signal(signal.SIGTERM)
+    old.send_signal(signal.SIGTERM)
     if old.wait() != 0:
         raise CannotJudge("the drain failed: " + old.last)
     shutil.rmtree(rig.path(shared))
     if not CONTROL:
         again = rig.start(*ring.command)
-        until("the resumption", lambda: "Resuming" in again.err)
+        until(lambda: "Resuming" in again.err, 40, "the resumption", every=0.1)
     if ring.goes_on(16):
         return False, "the job trains again"
     return True, f"{ring.status()['explanation']}. The agent said: {old.last}"

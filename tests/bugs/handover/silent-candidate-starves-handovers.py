@@ -9,14 +9,15 @@ import signal
 import sys
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 SERVERS = 20
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     heads = rig.agents(store, 3, "--roles", "master,worker", prefix="head")
     old = rig.agents(store, SERVERS, "--roles", "server")
     command = ["train", "--data", "g/train", "--format", "criteo", "--model", "count"]
@@ -31,18 +32,18 @@ def case(rig):
     rig.agents(store, SERVERS, "--roles", "server", prefix="new")
     time.sleep(1)
     if not CONTROL:
-        heads[2].signal(signal.SIGSTOP)
+        heads[2].send_signal(signal.SIGSTOP)
     for agent in old:
-        agent.signal(signal.SIGTERM)
+        agent.send_signal(signal.SIGTERM)
     noticed = time.monotonic()
     for agent in old:
         agent.wait()
     moved = sum("has moved" in agent.err for agent in old)
     saw = f"{moved} of {SERVERS} servers moved in {time.monotonic() - noticed:.0f} s"
-    heads[2].signal(signal.SIGCONT)
+    heads[2].send_signal(signal.SIGCONT)
 
     job = rig.start(*command)
-    until("the resumption", lambda: "Resuming" in job.err)
+    until(lambda: "Resuming" in job.err, 40, "the resumption", every=0.1)
     seen, status, end = set(), {}, time.monotonic() + 15
     while time.monotonic() < end and job.code is None:
         status = rig.ask("status", store) or status

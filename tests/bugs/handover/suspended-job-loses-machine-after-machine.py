@@ -6,14 +6,15 @@ import shutil
 import sys
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 ROWS, EPOCHS = 20000, 60
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", ROWS, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     rig.agents(store, 1, "--roles", "master,worker", prefix="head")
     old = rig.agents(store, 3, "--roles", "server")
     count = ["train", "--data", "g/train", "--format", "criteo", "--model", "count"]
@@ -22,7 +23,7 @@ def case(rig):
     job = rig.start(*count, "--out", "model", "--epochs", EPOCHS, "--replicas", replicas)
     rig.await_rows(store)
     urgent = rig.start(*count, "--out", "urgent", "--epochs", 50000, "--priority", 5)
-    until("the suspension", lambda: "suspended" in job.err or job.code is not None)
+    until(lambda: "suspended" in job.err or job.code is not None, 40, "the suspension", every=0.1)
     if job.code is not None:
         raise CannotJudge("the job ended before it was suspended: " + job.last)
     for i, agent in enumerate([] if CONTROL else old):

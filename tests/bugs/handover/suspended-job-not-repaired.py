@@ -8,11 +8,11 @@ the first loss, so the job cannot go on after the second.
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(170), "--control" in sys.argv
+folder, control = rig.begin(170), "--control" in sys.argv
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * 5, worker)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 5, worker)
 
 
 def begin(name, *more):

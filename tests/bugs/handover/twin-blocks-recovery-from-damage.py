@@ -7,12 +7,12 @@ the other server's disk is whole. The job must go on, but it waits for a twin th
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(170)
+folder = rig.begin(170)
 toml, worker = rig.ticking_job(folder)
 machines = 2 if "--no-spare" in sys.argv else 4
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * machines, worker)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * machines, worker)
 
 
 def begin(name, *more):

@@ -8,12 +8,13 @@ import shutil
 import signal
 from pathlib import Path
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
-    address = rig.etcd()[0]
+    address = rig.Etcd().addresses[0]
     store = "etcd://" + address
     rig.agents(store, 1, "--roles", "master,worker", prefix="head")
     options = ["--roles", "server", "--drain-seconds", 15]
@@ -36,15 +37,15 @@ def case(rig):
         folder.mkdir(parents=True)
         lock = os.open(folder, os.O_RDONLY)
         fcntl.flock(lock, fcntl.LOCK_EX)
-        first.signal(signal.SIGTERM)
-        until("the delivery", lambda: servers_on("spare0"))
+        first.send_signal(signal.SIGTERM)
+        until(lambda: servers_on("spare0"), 40, "the delivery", every=0.1)
         first.kill()
         os.close(lock)
         if not servers_on("agent0"):
             raise CannotJudge("the move was recorded")
         first = rig.agent(store, "agent0", *options)
-        until("the machine's return", lambda: "in the cluster" in first.err)
-    first.signal(signal.SIGTERM)
+        until(lambda: "in the cluster" in first.err, 40, "the machine's return", every=0.1)
+    first.send_signal(signal.SIGTERM)
     first.wait()
     if servers_on("agent0"):
         return True, "the drain left the server behind: " + first.last

@@ -9,9 +9,8 @@ import os
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-ARROW = os.path.abspath(".tools/pyarrow/bin/python")
 WRITER = """
 import sys, numpy as np, pyarrow as pa, pyarrow.parquet as pq
 random = np.random.default_rng(1)
@@ -52,16 +51,16 @@ ssize_t recv(int socket, void *data, size_t size, int flags) {
 }
 """
 
-os.path.exists(ARROW) or rig.give_up("no pyarrow")
-folder, seconds = rig.enter_sandbox(200), 1 if "--control" in sys.argv else 28
+os.path.exists(rig.PYARROW_PYTHON) or rig.give_up("no pyarrow")
+folder, seconds = rig.begin(200), 1 if "--control" in sys.argv else 28
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder)
+env = dict(rig.ENV)
 compiler = f"cc -x c -shared -fPIC -DSECONDS={seconds} -o".split()
 rig.call(*compiler, folder / "slow.so", "-", text=SLOW_PAGE)
-rig.call(ARROW, "-c", WRITER, folder / "rows.parquet")
+rig.call(rig.PYARROW_PYTHON, "-c", WRITER, folder / "rows.parquet")
 fault = {"LD_PRELOAD": "slow.so", "BEGUN": "begun", "DECODED": "decoded"}
 job = subprocess.Popen(
-    [rig.BIN, *"train --label click --servers 2 --workers 1".split()]
+    [rig.NIGHTJAR, *"train --label click --servers 2 --workers 1".split()]
     + ["--data", folder / "rows.parquet", "--out", folder / "model", "--state", folder / "state"],
     env=env | {name: str(folder / file) for name, file in fault.items()},
     stdout=subprocess.DEVNULL,

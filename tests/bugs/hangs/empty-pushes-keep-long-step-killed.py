@@ -5,7 +5,7 @@ batch must get through after a few restarts. --control ticks in empty steps inst
 
 import os
 
-from rig.common import CONTROL, end, numbered_rows, run_worker, scratch, write
+from rig import CONTROL, end, numbered_rows, run_worker, scratch, write
 
 WORKER = """
 import nightjar, numpy as np, time
@@ -32,7 +32,7 @@ with scratch():
     numbered_rows("rows.svm", 60000)
     options = "--data rows.svm --format libsvm --workers 2 --staleness 4 --out model".split()
     limit = int(os.environ.get("WATCH_SECONDS", "55"))
-    result = run_worker(f"CONTROL = {CONTROL}\n{WORKER}", *options, limit=limit)
+    result = run_worker(f"CONTROL = {CONTROL}\n{WORKER}", *options, seconds=limit)
     tries = os.path.getsize("tries") if os.path.exists("tries") else 0
     if result.code != 0 and tries < 5:
         end(2, f"could not judge: exit {result.code} after {tries} tries: {result.last}")

@@ -7,19 +7,19 @@ Every later call works. --control: the call hangs in two of the three servers. N
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(170), "--control" in sys.argv
+folder, control = rig.begin(170), "--control" in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder)
-rig.call(rig.BIN, "generate", "clicks", "--rows", 100000, "--out", folder / "logs")
+env = dict(rig.ENV)
+rig.call(rig.NIGHTJAR, "generate", "clicks", "--rows", 100000, "--out", folder / "logs")
 patience = 30 if "--promptly" in sys.argv else 120
 hangs = 2 if control else 3
 for n in range(hangs):
     (folder / f"hang-sync.server.{n}").write_text("/published/parts 0")
 job = subprocess.Popen(
     [
-        rig.BIN,
+        rig.NIGHTJAR,
         "train",
         "--data",
         folder / "logs/train",
@@ -34,7 +34,7 @@ job = subprocess.Popen(
         "--state",
         folder / "state",
     ],
-    env={**env, **rig.faulty_storage(folder)},
+    env={**env, **rig.faulty_storage()},
     stdout=subprocess.DEVNULL,
     stderr=subprocess.DEVNULL,
 )

@@ -6,14 +6,15 @@ It makes one empty step and waits in a pull for that peer again. Its seek ends m
 """
 
 import http.server
+import signal
 import subprocess
 import sys
 import threading
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(200)
+folder = rig.begin(200)
 rig.call("ip", "link", "set", "lo", "up")
 FILES = {
     f"/{part}.csv": ("y,id\n" + "".join(f"{i % 2},{part}x{i}\n" for i in range(20011))).encode()
@@ -65,12 +66,14 @@ while not task.retired and feed.begin_step(200):
     weights = task.pull([keys]).wait()
 task.finish()
 """)
-env = rig.environment(folder)
+env = dict(rig.ENV)
 data = [f"http://127.0.0.1:{server.server_port}{name}" for name in FILES]
 words = ["run", folder / "job.toml", "--data", *data, "--format", "csv", "--label", "y"]
 words += ["--workers", "2", "--out", folder / "model", "--state", folder / "state"]
 words += ["--", "/usr/bin/python3", folder / "worker.py"]
-subprocess.Popen([rig.BIN, *words], env=env, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+subprocess.Popen(
+    [rig.NIGHTJAR, *words], env=env, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+)
 
 
 def ask():
@@ -82,7 +85,7 @@ if not rig.wait_for(lambda: min(rig.steps_of(ask()), default=0) >= 30, 40, 0.3):
 time.sleep(2)
 if "--control" not in sys.argv:
     slow.set()
-rig.signal_all([ask()["tasks"][0]["pid"]], rig.signal.SIGKILL)
+rig.signal_all([ask()["tasks"][0]["pid"]], signal.SIGKILL)
 time.sleep(22)
 before = ask()
 if rig.replacements(before) != ["worker 0 killed"]:

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A worker hangs in its own code while a pull with `ahead` is on its way. It must be replaced."""
 
-from rig.common import CONTROL, COUNTER, dump, end, numbered_rows, run_worker, scratch, write
+from rig import CONTROL, COUNTER, dump, end, numbered_rows, run_worker, scratch, write
 
 WORKER = f"""
 import time, nightjar
@@ -27,7 +27,7 @@ with scratch():
     write("job.toml", 'format = "libsvm"\n' + COUNTER)
     numbered_rows("rows.svm", 40000)
     result = run_worker(
-        WORKER, "--data", "rows.svm", "--out", "m", "--workers", 3, "--staleness", 0, limit=100
+        WORKER, "--data", "rows.svm", "--out", "m", "--workers", 3, "--staleness", 0, seconds=100
     )
     if result.code is None:
         end(1, f"the job stood still for {result.seconds:.0f} s: {result.last}")

@@ -4,12 +4,13 @@
 --control: every task ticks that matrix. Needs root, for private namespaces.
 """
 
+import signal
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, everyone = rig.enter_sandbox(200), "--control" in sys.argv
+folder, everyone = rig.begin(200), "--control" in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
 (folder / "input").mkdir()
 for part in range(6):
@@ -34,10 +35,10 @@ while not task.retired and feed.begin_step(3):
     time.sleep(0.1)
 task.finish()
 """)
-env = rig.environment(folder) | rig.faulty_storage(folder)
+env = dict(rig.ENV) | rig.faulty_storage()
 subprocess.Popen(
     [
-        rig.BIN,
+        rig.NIGHTJAR,
         "run",
         folder / "job.toml",
         "--data",
@@ -72,7 +73,7 @@ pid = ask()["tasks"][0]["pid"]
 order = folder / f"hang-read.{str(folder / 'worker.py')[:20]}.0"
 order.parent.mkdir(parents=True, exist_ok=True)  # The role is the start of the first argument.
 order.write_text("/input/ 0")
-rig.signal_all([pid], rig.signal.SIGKILL)
+rig.signal_all([pid], signal.SIGKILL)
 if not rig.wait_for(lambda: not order.exists(), 20):
     rig.give_up("no read hung")
 began = rig.clock()

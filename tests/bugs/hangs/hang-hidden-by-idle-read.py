@@ -9,11 +9,11 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(170), "--control" in sys.argv
+folder, control = rig.begin(170), "--control" in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
-env = dict(rig.environment(folder), ALL_TICK="1" * control)
+env = dict(rig.ENV, ALL_TICK="1" * control)
 (folder / "in").mkdir()
 for part in range(120):
     (folder / "in" / f"{part}.csv").write_text(
@@ -50,7 +50,7 @@ def ask():
 
 job = subprocess.Popen(
     [
-        rig.BIN,
+        rig.NIGHTJAR,
         "run",
         folder / "job.toml",
         "--data",

@@ -8,11 +8,11 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, every = rig.enter_sandbox(250), 1 if "--control" in sys.argv else 1000
+folder, every = rig.begin(250), 1 if "--control" in sys.argv else 1000
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder)
+env = dict(rig.ENV)
 toml, worker = rig.ticking_job(folder)
 (folder / "rows.txt").write_text("".join(f"{i % 2} 1:{i}\n" for i in range(1, 200001)))
 (folder / "worker.py").write_text(f"""
@@ -39,7 +39,7 @@ task.finish()
 """)
 where = ["--state", folder / "state"]
 job = subprocess.Popen(
-    [rig.BIN, "run", toml, "--workers", "1", "--servers", "3", "--out", folder / "model"]
+    [rig.NIGHTJAR, "run", toml, "--workers", "1", "--servers", "3", "--out", folder / "model"]
     + ["--data", folder / "rows.txt", "--format", "libsvm", *where, "--", *worker],
     env=env,
     stdout=subprocess.DEVNULL,

@@ -7,9 +7,9 @@
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, place = rig.enter_sandbox(200), 49 if "--control" in sys.argv else 50
+folder, place = rig.begin(200), 49 if "--control" in sys.argv else 50
 rig.call("ip", "link", "set", "lo", "up")
 (folder / "job.toml").write_text('[[matrix]]\nname = "w"\nsize = 8\n')
 (folder / "worker.py").write_text(f"""
@@ -24,10 +24,10 @@ while not task.retired and task.step < 50:
         time.sleep(10**6)
 task.finish()
 """)
-env = rig.environment(folder)
+env = dict(rig.ENV)
 job = subprocess.Popen(
     [
-        rig.BIN,
+        rig.NIGHTJAR,
         "run",
         folder / "job.toml",
         "--workers",

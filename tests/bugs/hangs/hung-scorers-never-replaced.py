@@ -7,19 +7,27 @@ Storage is sound for every later read. --control: only one read hangs. Needs roo
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, hangs = rig.enter_sandbox(200), 1 if "--control" in sys.argv else 3
+folder, hangs = rig.begin(200), 1 if "--control" in sys.argv else 3
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder) | rig.faulty_storage(folder)
+env = dict(rig.ENV) | rig.faulty_storage()
 rig.call(
-    rig.BIN, "generate", "clicks", "--out", folder / "logs", "--rows", 200000, "--test-rows", 60000
+    rig.NIGHTJAR,
+    "generate",
+    "clicks",
+    "--out",
+    folder / "logs",
+    "--rows",
+    200000,
+    "--test-rows",
+    60000,
 )
 for n in range(hangs):
     (folder / f"hang-read.worker.{n}").write_text("/logs/test 0")
 job = subprocess.Popen(
     [
-        rig.BIN,
+        rig.NIGHTJAR,
         "train",
         "--data",
         folder / "logs/train",

@@ -7,14 +7,14 @@
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(200), "--control" in sys.argv
+folder, control = rig.begin(200), "--control" in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder)
+env = dict(rig.ENV)
 for night in (1, 2):
     rig.call(
-        rig.BIN,
+        rig.NIGHTJAR,
         "generate",
         "clicks",
         "--rows",
@@ -32,7 +32,7 @@ for night in (1, 2):
 
 def train(night, *more):
     return [
-        rig.BIN,
+        rig.NIGHTJAR,
         "train",
         "--data",
         folder / f"night{night}/train",
@@ -61,7 +61,7 @@ if not control:
 began = rig.clock()
 job = subprocess.Popen(
     train(2, "--init", folder / "model1"),
-    env={**env, **rig.faulty_storage(folder)},
+    env={**env, **rig.faulty_storage()},
     stdout=subprocess.DEVNULL,
     stderr=subprocess.DEVNULL,
 )

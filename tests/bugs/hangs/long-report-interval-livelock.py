@@ -7,11 +7,11 @@
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, interval = rig.enter_sandbox(150), "7900" if "--control" in sys.argv else "8000"
+folder, interval = rig.begin(150), "7900" if "--control" in sys.argv else "8000"
 rig.call("ip", "link", "set", "lo", "up")
-rig.call(rig.BIN, "generate", "clicks", "--rows", 100000, "--out", folder / "logs")
+rig.call(rig.NIGHTJAR, "generate", "clicks", "--rows", 100000, "--out", folder / "logs")
 
 
 def opened():
@@ -22,7 +22,7 @@ began = rig.clock()
 with open(folder / "said", "w") as said:
     job = subprocess.Popen(
         [
-            rig.BIN,
+            rig.NIGHTJAR,
             "train",
             "--data",
             folder / "logs/train",
@@ -35,7 +35,7 @@ with open(folder / "said", "w") as said:
             "--report-interval-ms",
             interval,
         ],
-        env=rig.environment(folder),
+        env=rig.ENV,
         stdout=said,
         stderr=said,
     )

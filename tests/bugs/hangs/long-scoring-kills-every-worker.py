@@ -7,9 +7,9 @@ liveness.md allows three cuts. --control: the job has one worker instead of six.
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, workers = rig.enter_sandbox(230), 1 if "--control" in sys.argv else 6
+folder, workers = rig.begin(230), 1 if "--control" in sys.argv else 6
 rig.call("ip", "link", "set", "lo", "up")
 for name, rows in (("train", 3000), ("test", 200)):
     (folder / f"{name}.csv").write_text(
@@ -35,7 +35,7 @@ task.finish(score)
 began = rig.clock()
 job = subprocess.Popen(
     [
-        rig.BIN,
+        rig.NIGHTJAR,
         "run",
         folder / "job.toml",
         "--data",
@@ -54,7 +54,7 @@ job = subprocess.Popen(
         "/usr/bin/python3",
         folder / "worker.py",
     ],
-    env=rig.environment(folder),
+    env=rig.ENV,
     stdout=subprocess.DEVNULL,
     stderr=subprocess.DEVNULL,
 )

@@ -8,11 +8,11 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(200), "--control" in sys.argv
+folder, control = rig.begin(200), "--control" in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder)
+env = dict(rig.ENV)
 toml, worker = rig.ticking_job(folder)
 source = (folder / "worker.py").read_text()
 (folder / "worker.py").write_text(
@@ -27,7 +27,7 @@ source = (folder / "worker.py").read_text()
 )
 job = subprocess.Popen(
     [
-        rig.BIN,
+        rig.NIGHTJAR,
         "run",
         toml,
         "--workers",

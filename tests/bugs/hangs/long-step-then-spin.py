@@ -9,9 +9,9 @@ long. The task must go on within 30 s. The other task's first step takes 12 s, s
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(200), "--control" in sys.argv
+folder, control = rig.begin(200), "--control" in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
 job, worker = rig.ticking_job(folder)
 program = (folder / "worker.py").read_text()
@@ -26,8 +26,8 @@ steps = f"""
     task.push"""
 (folder / "worker.py").write_text(program.replace("\n    task.push", steps))
 subprocess.Popen(
-    [rig.BIN, "run", job, "--workers", "2", "--out", folder / "model", "--", *worker],
-    env=rig.environment(folder),
+    [rig.NIGHTJAR, "run", job, "--workers", "2", "--out", folder / "model", "--", *worker],
+    env=rig.ENV,
     stdout=subprocess.DEVNULL,
     stderr=subprocess.DEVNULL,
 )

@@ -10,11 +10,11 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(200), "--control" in sys.argv
+folder, control = rig.begin(200), "--control" in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder)
+env = dict(rig.ENV)
 toml, worker = rig.ticking_job(folder)
 (folder / "worker.py").write_text("""
 import os, time, numpy, nightjar
@@ -34,7 +34,7 @@ while True:
 where, record = ["--state", folder / "state"], folder / "steps"
 record.touch()
 subprocess.Popen(
-    [rig.BIN, "run", toml, "--workers", "3", "--servers", "3", "--out", folder / "model"]
+    [rig.NIGHTJAR, "run", toml, "--workers", "3", "--servers", "3", "--out", folder / "model"]
     + [*where, "--", *worker],
     env=env,
     stdout=subprocess.DEVNULL,

@@ -6,9 +6,9 @@ the fourth attempt is given two minutes. --control: three attempts hang."""
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, hangs = rig.enter_sandbox(200), 3 if "--control" in sys.argv else 4
+folder, hangs = rig.begin(200), 3 if "--control" in sys.argv else 4
 rig.call("ip", "link", "set", "lo", "up")
 job, worker = rig.ticking_job(folder)
 program = (folder / "worker.py").read_text()
@@ -21,8 +21,8 @@ hang = f"""
 (folder / "worker.py").write_text(program.replace("\n    task.push", hang))
 (folder / "hangs").mkdir()
 subprocess.Popen(
-    [rig.BIN, "run", job, "--workers", "1", "--out", folder / "model", "--", *worker],
-    env=rig.environment(folder),
+    [rig.NIGHTJAR, "run", job, "--workers", "1", "--out", folder / "model", "--", *worker],
+    env=rig.ENV,
     stdout=subprocess.DEVNULL,
     stderr=subprocess.DEVNULL,
 )

@@ -8,12 +8,12 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, seconds = rig.enter_sandbox(200), 3 if "--control" in sys.argv else 10
+folder, seconds = rig.begin(200), 3 if "--control" in sys.argv else 10
 rounds = 8 if "--long" in sys.argv else 3
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder)
+env = dict(rig.ENV)
 toml, worker = rig.ticking_job(folder)
 (folder / "worker.py").write_text(f"""
 import os, time, numpy, nightjar
@@ -35,7 +35,7 @@ task.finish()
 """)
 where = ["--state", folder / "state"]
 job = subprocess.Popen(
-    [rig.BIN, "run", toml, "--workers", "2", "--servers", "3", "--out", folder / "model"]
+    [rig.NIGHTJAR, "run", toml, "--workers", "2", "--servers", "3", "--out", folder / "model"]
     + [*where, "--", *worker],
     env=env,
     stdout=subprocess.DEVNULL,

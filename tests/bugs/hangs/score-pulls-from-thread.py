@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A Python worker pulls on another thread, in training and in the function given to finish()."""
 
-from rig.common import CONTROL, end, numbered_rows, run_worker, scratch, write
+from rig import CONTROL, end, numbered_rows, run_worker, scratch, write
 
 WORKER = f"""
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +25,16 @@ with scratch():
     numbered_rows("rows.svm", 10000)
     numbered_rows("held.svm", 1000)
     result = run_worker(
-        WORKER, "--data", "rows.svm", "--eval", "held.svm", "--out", "m", "--workers", 1, limit=100
+        WORKER,
+        "--data",
+        "rows.svm",
+        "--eval",
+        "held.svm",
+        "--out",
+        "m",
+        "--workers",
+        1,
+        seconds=100,
     )
     if result.code is None:
         end(1, f"trained, but nothing was published in {result.seconds:.0f} s: {result.last}")

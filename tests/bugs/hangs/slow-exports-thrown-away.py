@@ -8,7 +8,7 @@ One may be cut off as a trial, so that its part takes a second turn. The job mus
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
 SLOW_SYNC = r"""
 #include <stdio.h>
@@ -31,19 +31,19 @@ int fsync(int fd) {
 }
 """
 
-folder, seconds = rig.enter_sandbox(150), 12 if "--control" in sys.argv else 18
+folder, seconds = rig.begin(150), 12 if "--control" in sys.argv else 18
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder)
+env = dict(rig.ENV)
 rig.call(
     *f"cc -x c -shared -fPIC -DSECONDS={seconds} -o".split(),
     folder / "slow.so",
     "-",
     text=SLOW_SYNC,
 )
-rig.call(rig.BIN, "generate", "clicks", "--rows", 30000, "--out", folder / "logs")
+rig.call(rig.NIGHTJAR, "generate", "clicks", "--rows", 30000, "--out", folder / "logs")
 job = subprocess.Popen(
     [
-        rig.BIN,
+        rig.NIGHTJAR,
         *"train --format criteo --servers 8 --workers 2".split(),
         "--data",
         folder / "logs/train",

@@ -9,9 +9,9 @@ import signal
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, hangs = rig.enter_sandbox(200), 1 if "--control" in sys.argv else 4
+folder, hangs = rig.begin(200), 1 if "--control" in sys.argv else 4
 signal.signal(signal.SIGINT, signal.default_int_handler)
 rig.call("ip", "link", "set", "lo", "up")
 toml, worker = rig.ticking_job(folder)
@@ -26,12 +26,12 @@ program.write_text(
 """,
     )
 )
-env = rig.environment(folder)
+env = dict(rig.ENV)
 
 
 def run_until(count):
     words = [
-        rig.BIN,
+        rig.NIGHTJAR,
         "run",
         toml,
         "--workers",

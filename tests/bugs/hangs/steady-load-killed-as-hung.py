@@ -7,9 +7,9 @@ The disks deliver 25 MB/s. --control: 60 MB/s, so that loading takes under 15 s.
 import signal
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(260), "--control" in sys.argv
+folder, control = rig.begin(260), "--control" in sys.argv
 toml, worker = rig.ticking_job(folder)
 toml.write_text(toml.read_text() + '[[matrix]]\nname = "embeddings"\nwidth = 64\n')
 source = (folder / "worker.py").read_text()
@@ -23,9 +23,7 @@ source = (folder / "worker.py").read_text()
     task.commit()""",
     )
 )
-cluster = rig.Rig(
-    folder, ["master,server,worker"] * 3, worker, agent_env=rig.faulty_storage(folder)
-)
+cluster = rig.Machines(folder, ["master,server,worker"] * 3, worker, agent_env=rig.faulty_storage())
 job = cluster.start(
     "run", toml, "--workers", 2, "--servers", 3, "--agents", 3, "--out", folder / "model"
 )

@@ -7,12 +7,13 @@ import signal
 import sys
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     rig.agents(store, 1, "--roles", "master,worker", prefix="head")
     options = ["--roles", "server", "--drain-seconds", 60]
     old = rig.agents(store, 3, *options)[0]
@@ -26,14 +27,14 @@ def case(rig):
     def stop():
         if suspends:
             rig.start(*count, "--out", "urgent", "--servers", 2, "--replicas", 2, "--priority", 5)
-            until("the suspension", lambda: "suspended" in job.err)
+            until(lambda: "suspended" in job.err, 40, "the suspension", every=0.1)
         else:
             rig.must("cancel", "--store", store)
             job.wait()
 
     if CONTROL:
         stop()
-    old.signal(signal.SIGTERM)
+    old.send_signal(signal.SIGTERM)
     noticed = time.monotonic()
     time.sleep(2)
     if not CONTROL:
@@ -49,7 +50,7 @@ def case(rig):
         rig.must("cancel", "--store", store)
     else:
         job = rig.start(*command)
-        until("the resumption", lambda: "Resuming" in job.err)
+        until(lambda: "Resuming" in job.err, 40, "the resumption", every=0.1)
     base, status, end = None, {}, time.monotonic() + 25
     while time.monotonic() < end and job.code is None:
         status = rig.ask("status", store) or status

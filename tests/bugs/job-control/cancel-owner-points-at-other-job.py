@@ -2,7 +2,8 @@
 """`cancel --owner` does not find its suspended job, and advises ending the other owner's.
 --control: nobody suspends the job."""
 
-from rig.jobs_rig import CONTROL, main, until
+import rig
+from rig import CONTROL, main, until
 
 
 def count(store, out, *more, data="g/train"):
@@ -26,26 +27,26 @@ def count(store, out, *more, data="g/train"):
     ]
 
 
-def cluster(rig):
+def cluster():
     rig.must("generate", "clicks", "--out", "g", "--rows", 100000, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     return store, rig.agents(store, 3)
 
 
-def begin(rig, store, out, *more):
+def begin(store, out, *more):
     """Starts a long job, and waits until it has saved steps."""
     job = rig.start(*count(store, out, "--epochs", 1000, *more))
-    until("the job's start", lambda: "Starting job" in job.err)
+    until(lambda: "Starting job" in job.err, 40, "the job's start", every=0.1)
     rig.await_rows(store)
     return job
 
 
-def case(rig):
-    store, _ = cluster(rig)
-    begin(rig, store, "low", "--owner", "alice")
+def case():
+    store, _ = cluster()
+    begin(store, "low", "--owner", "alice")
     own = rig.ask("jobs", store)[0]["job"]
     if not CONTROL:
-        begin(rig, store, "urgent", "--owner", "bob", "--priority", 5)
+        begin(store, "urgent", "--owner", "bob", "--priority", 5)
     cancel = rig.run("cancel", "--store", store, "--owner", "alice")
     left = own in [job["job"] for job in rig.ask("jobs", store)]
     return (

@@ -4,16 +4,17 @@ Once cancel has succeeded, the job must not publish. --control cancels it while 
 
 import time
 
-from rig.jobs_rig import CONTROL, main, until
+import rig
+from rig import CONTROL, main, until
 
 
-def case(r):
-    r.days(2, 100000)
-    store = "etcd://" + r.etcd()[0]
-    r.agents(store, 3)
+def case():
+    rig.days(2, 100000)
+    store = rig.Etcd().url
+    rig.agents(store, 3)
     common = ["--format", "criteo", "--store", store]
     if CONTROL:
-        r.start(
+        rig.start(
             "train",
             "--data",
             "days/2/train",
@@ -25,17 +26,20 @@ def case(r):
             "--step-rows",
             8,
         )
-        r.await_rows(store)
-    p = r.start("train", "--data", "days/1/train", "--out", "model", *common, "--agents", 4)
-    until("the wait", lambda: "Waiting for" in p.err)
+        rig.await_rows(store)
+    p = rig.start("train", "--data", "days/1/train", "--out", "model", *common, "--agents", 4)
+    until(lambda: "Waiting for" in p.err, 40, "the wait", every=0.1)
     waiting = until(
-        "its listing", lambda: [j for j in r.ask("jobs", store) if j["state"] == "waiting"]
+        lambda: [j for j in rig.ask("jobs", store) if j["state"] == "waiting"],
+        40,
+        "its listing",
+        every=0.1,
     )
-    cancel = r.run("cancel", waiting[0]["job"], "--store", store)
+    cancel = rig.run("cancel", waiting[0]["job"], "--store", store)
     time.sleep(2)
-    r.agent(store, "late")
+    rig.agent(store, "late")
     p.wait()
-    published = r.report("model") is not None
+    published = rig.report("model") is not None
     return cancel.code == 0 and published, (
         f"cancel exited {cancel.code} ({cancel.out.strip()}); train then exited {p.code}, "
         f"and {'published its model' if published else 'published nothing'}"

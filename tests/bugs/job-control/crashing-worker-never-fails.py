@@ -2,7 +2,8 @@
 """A Feed worker crashes on a certain row, every time. As client.md suggests, it first commits empty steps while it is
 below pace.mean_steps. The job must fail after 4 crashes. --control leaves the empty steps out."""
 
-from rig.case_rig import CONTROL, CannotJudge, last_line, main
+import rig
+from rig import CONTROL, CannotJudge, last_line, main
 
 WORKER = """
 import nightjar, numpy as np
@@ -23,9 +24,9 @@ task.finish()
 """
 
 
-def case(r):
-    r.write("rows.txt", "".join(f"{i % 2} 1:{i}\n" for i in range(1, 3000001)))
-    job = r.custom(
+def case():
+    rig.write("rows.txt", "".join(f"{i % 2} 1:{i}\n" for i in range(1, 3000001)))
+    job = rig.start_worker(
         '[[matrix]]\nname = "n"\nrule = "count"\n',
         f"CONTROL = {CONTROL}" + WORKER,
         "--data",
@@ -40,10 +41,10 @@ def case(r):
         2,
     )
     try:
-        code, text = r.finish(job, 50)
+        code, text = rig.finish(job, 50)
     except CannotJudge:
         code, text = None, ""
-    attempts = max(int(line.split()[1]) for line in open(r.path("attempts")))
+    attempts = max(int(line.split()[1]) for line in open(rig.path("attempts")))
     return attempts > 12, f"exit {code} after {attempts} attempts of one task: {last_line(text)}"
 
 

@@ -4,15 +4,17 @@
 
 import time
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(1, 100000)
-    store = "etcd://" + r.etcd()[0]
-    r.agents(store, 3)
+def case():
+    rig.days(1, 100000)
+    etcd = rig.Etcd()
+    store = etcd.url
+    rig.agents(store, 3)
     start = time.monotonic()
-    p = r.start(
+    p = rig.start(
         "train",
         "--data",
         "days/1/train",
@@ -31,9 +33,9 @@ def case(r):
         "--deadline",
         "10s",
     )
-    r.await_rows(store)
+    rig.await_rows(store)
     if not CONTROL:
-        r.members[0].kill()
+        etcd.members[0].kill()
     while p.code is None and time.monotonic() < start + 70:
         time.sleep(0.2)
     took = time.monotonic() - start

@@ -4,25 +4,28 @@ With --control S3 stays healthy."""
 
 import time
 
-from rig.case_rig import CONTROL, S3, CannotJudge, last_line, main, night, until
+import rig
+from rig import CONTROL, S3, CannotJudge, last_line, main, night, until
 
 
-def case(r):
-    day, s3 = r.nights(1, 400000)[0], S3(r)
-    store = r.cluster(["master,server,worker"] * 3)
+def case():
+    day, s3 = rig.nights(1, 400000)[0], S3()
+    store, _, _ = rig.linked_cluster(["master,server,worker"] * 3)
     began = time.time()
-    job = r.start(*night(day, "s3://b/m", "--store", store, "--deadline", "10s", "--step-rows", 1))
-    until(lambda: '"running"' in r.run("status", "--store", store, "--json")[1], 9, "training")
+    job = rig.start(
+        *night(day, "s3://b/m", "--store", store, "--deadline", "10s", "--step-rows", 1)
+    )
+    until(lambda: '"running"' in rig.run("status", "--store", store, "--json").text, 9, "training")
     if not CONTROL:
         s3.hook = lambda request, serve: S3.error(503, "SlowDown")
     try:
-        code, text = r.finish(job, 70)
+        code, text = rig.finish(job, 70)
     except CannotJudge:
         code, text = None, "it still runs"
     seconds = time.time() - began
     if code == 0:
         raise CannotJudge("the night ended before its deadline")
-    state = r.run("status", "--store", store)[1].splitlines()[0]
+    state = rig.run("status", "--store", store).text.splitlines()[0]
     return (
         seconds > 30,
         f"exit {code} after {seconds:.0f} s ({last_line(text)}); status says '{state}'",

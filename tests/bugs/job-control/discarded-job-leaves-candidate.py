@@ -5,11 +5,12 @@ must not leave a candidate for `promote`. --control: that write never arrives.""
 import signal
 import threading
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main, until
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main, until
 
 
-def case(rig):
-    proxy = Proxy(Nginx(rig).port)
+def case():
+    proxy = Proxy(Nginx().port)
     out = proxy.url + "/models/m"
     rig.must(*rig.counted(0, out))
     writing, go, done = (threading.Event() for _ in range(3))
@@ -28,11 +29,11 @@ def case(rig):
     until(writing.is_set, 60, "the version's write")
     job.send_signal(signal.SIGKILL)
     rig.finish(job)
-    said = last_line(rig.must("cancel", "--state", "state", "--discard"))
+    said = last_line(rig.must("cancel", "--state", "state", "--discard").text)
     go.set()
     until(done.is_set, 10, "the late write")
     versions = rig.versions(out)
-    code = rig.run("promote", out)[0]
+    code = rig.run("promote", out).code
     return rig.rows(out) != 1000, (
         f"'{said}' Then the folder had {versions}, promote exited {code}, "
         f"and the model holds {rig.rows(out)} rows"

@@ -3,14 +3,16 @@
 work, and once it or the command has said that the job is over, the late write must not publish.
 --control: the write is never held up."""
 
+import os
 import signal
 import threading
 import time
 
-from rig.storage_rig import CONTROL, S3, Nginx, Proxy, last_line, main, until
+import rig
+from rig import CONTROL, S3, Nginx, Proxy, last_line, main, until
 
 
-def attempt(rig, server, out, nights, end):
+def attempt(server, out, nights, end):
     for number in range(nights):
         rig.must(*rig.counted(number, out))
     swapping, go, done = (threading.Event() for _ in range(3))
@@ -27,7 +29,7 @@ def attempt(rig, server, out, nights, end):
         return reply
 
     server.hook = hook
-    state = rig.path(f"state-{len(rig.children)}")
+    state = rig.path(f"state-{os.urandom(4).hex()}")
     night = rig.counted(nights, out, "--state", state)
     job = rig.start(*night)
     until(swapping.is_set, 60, "the swap")
@@ -47,12 +49,12 @@ def attempt(rig, server, out, nights, end):
             return serve()
 
         server.hook = slow
-        code, said = rig.run(*night, "--deadline", "4s")
+        code, said = rig.outcome(*night, "--deadline", "4s")
         if code == 0:
             go.set()
             return None
     else:
-        code, said = rig.run("cancel", "--discard", "--state", state)
+        code, said = rig.outcome("cancel", "--discard", "--state", state)
         if code != 0:
             return f"{out} cannot be discarded: {last_line(said)}"
     go.set()
@@ -64,12 +66,12 @@ def attempt(rig, server, out, nights, end):
     return rig.rows(out) != 1000 * (nights + 1) and f"{out} lacks the night after all"
 
 
-def case(rig):
-    proxy, s3 = Proxy(Nginx(rig).port), S3(rig)
+def case():
+    proxy, s3 = Proxy(Nginx().port), S3()
     wrong = [
-        attempt(rig, proxy, proxy.url + "/models/first", 0, "cancel"),
-        attempt(rig, s3, "s3://bucket/second", 1, "cancel"),
-        attempt(rig, s3, "s3://bucket/overdue", 1, "deadline"),
+        attempt(proxy, proxy.url + "/models/first", 0, "cancel"),
+        attempt(s3, "s3://bucket/second", 1, "cancel"),
+        attempt(s3, "s3://bucket/overdue", 1, "deadline"),
     ]
     return any(wrong), f"wrong: {[text for text in wrong if text]}"
 

@@ -3,22 +3,22 @@
 
 import glob
 import json
-import os
 import threading
 
-from rig.storage_rig import CONTROL, NIGHTJAR, S3, CannotJudge, main, until
+import rig
+from rig import CONTROL, NIGHTJAR, S3, CannotJudge, main, until
 
 
-def case(rig):
+def case():
     one, two = rig.nights(2)
     library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     if not library:
         raise CannotJudge("libfaketime is not installed")
-    s3, go, jobs = S3(rig), threading.Event(), []
+    s3, go, jobs = S3(), threading.Event(), []
     s3.objects["one"] = open(one, "rb").read()
 
     def training():
-        return jobs and b"Starting job" in os.pread(jobs[0].log.fileno(), 9999, 0)
+        return jobs and "Starting job" in jobs[0].text
 
     def slow(request, serve):  # Only makes the first job last longer than the second.
         if training():

@@ -5,11 +5,12 @@
 import os
 import signal
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def case(r):
-    r.days(2, 150000)
+def case():
+    rig.days(2, 150000)
 
     def night(n):
         return [
@@ -28,16 +29,16 @@ def case(r):
             10,
         ]
 
-    r.must(*night(1))
-    p = r.start(*night(2))
-    saved = r.await_rows("model.state", 50000)["rows_trained"]
-    p.signal(signal.SIGINT)
+    rig.must(*night(1))
+    p = rig.start(*night(2))
+    saved = rig.await_rows("model.state", 50000)["rows_trained"]
+    p.send_signal(signal.SIGINT)
     if p.wait() != 130:
         raise CannotJudge(f"the interrupted night exited {p.code}")
     if not CONTROL:
-        print(r.must(*night(1)).err.strip())
-    kept = os.path.isdir(r.path("model.state", "servers"))
-    again = r.must(*night(2))
+        print(rig.must(*night(1)).err.strip())
+    kept = os.path.isdir(rig.path("model.state", "servers"))
+    again = rig.must(*night(2))
     resumed = "Resuming job" in again.err
     return not resumed, (
         f"night 2 had saved {saved} rows; its replicas were {'kept' if kept else 'deleted'}, "

@@ -7,11 +7,12 @@ import signal
 import threading
 import time
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, main, until
+import rig
+from rig import CONTROL, Nginx, Proxy, main, until
 
 
-def case(rig):
-    proxy = Proxy(Nginx(rig).port)
+def case():
+    proxy = Proxy(Nginx().port)
     out = proxy.url + "/models/m"
     down = threading.Event()
 
@@ -31,9 +32,8 @@ def case(rig):
     began = time.time()
     while job.poll() is None and time.time() < began + 35:
         time.sleep(0.1)
-    job.log.seek(0)
     return job.poll() != 0, (
-        f"after {time.time() - began:.0f} s, the exit code is {job.poll()}: {job.log.read()[-200:]!r}"
+        f"after {time.time() - began:.0f} s, the exit code is {job.poll()}: {job.text[-200:]!r}"
     )
 
 

@@ -7,16 +7,16 @@
 import signal
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, detach = rig.enter_sandbox(150), "--control" not in sys.argv
+folder, detach = rig.begin(150), "--control" not in sys.argv
 toml, worker = rig.ticking_job(folder)
 program = folder / "worker.py"
 program.write_text(
     f"import subprocess\nsubprocess.Popen(['sleep', '3000'], start_new_session={detach})\n"
     + program.read_text()
 )
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master,server"] * 3 + ["worker"] * 2,
     worker,

@@ -7,9 +7,9 @@
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, detach = rig.enter_sandbox(150), "--control" not in sys.argv
+folder, detach = rig.begin(150), "--control" not in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
 toml, worker = rig.ticking_job(folder)
 program = folder / "worker.py"
@@ -17,11 +17,11 @@ program.write_text(
     f"import subprocess\nsubprocess.Popen(['sleep', '3000'], start_new_session={detach})\n"
     + program.read_text()
 )
-env = rig.environment(folder)
+env = dict(rig.ENV)
 with open(folder / "out", "w") as out:
     job = subprocess.Popen(
         [
-            rig.BIN,
+            rig.NIGHTJAR,
             "run",
             toml,
             "--workers",

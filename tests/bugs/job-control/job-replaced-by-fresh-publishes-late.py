@@ -5,11 +5,12 @@ The late write must not publish the discarded job and get the new one refused. -
 import signal
 import threading
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main, until
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main, until
 
 
-def case(rig):
-    proxy = Proxy(Nginx(rig).port)
+def case():
+    proxy = Proxy(Nginx().port)
     out = proxy.url + "/models/m"
     rig.must(*rig.counted(0, out))
     swapping, go, done = (threading.Event() for _ in range(3))
@@ -31,7 +32,7 @@ def case(rig):
     until(swapping.is_set, 60, "the swap")
     job.send_signal(signal.SIGKILL)
     rig.finish(job)
-    code, said = rig.run(*rig.counted(2, out, "--state", "state", "--fresh", rows=500))
+    code, said = rig.outcome(*rig.counted(2, out, "--state", "state", "--fresh", rows=500))
     rows = rig.rows(out)
     return code != 0 or rows != 1500, (
         f"--fresh exited {code}, and the model holds {rows} rows for 1500: {last_line(said)}"

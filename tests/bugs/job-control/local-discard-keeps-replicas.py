@@ -5,16 +5,17 @@ import glob
 import os
 import time
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(1, 100000)
-    where = ["--state", r.path("state")]
+def case():
+    rig.days(1, 100000)
+    where = ["--state", rig.path("state")]
     if CONTROL:
-        where = ["--store", "etcd://" + r.etcd()[0]]
-        r.agents(where[1], 3)
-    p = r.start(
+        where = ["--store", rig.Etcd().url]
+        rig.agents(where[1], 3)
+    p = rig.start(
         "train",
         "--data",
         "days/1/train",
@@ -28,13 +29,13 @@ def case(r):
         "--step-rows",
         5,
     )
-    r.await_rows(where[1], 10000)
-    said = r.must("cancel", *where, "--discard").out.strip()
+    rig.await_rows(where[1], 10000)
+    said = rig.must("cancel", *where, "--discard").out.strip()
     p.wait()
     time.sleep(5)
     left = sum(
         os.path.getsize(f)
-        for f in glob.glob(r.path("*", "servers", "**"), recursive=True)
+        for f in glob.glob(rig.path("*", "servers", "**"), recursive=True)
         if os.path.isfile(f)
     )
     return (

@@ -3,14 +3,15 @@
 
 import resource
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
+def case():
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    with open(r.path("job.toml"), "w") as f:
+    with open(rig.path("job.toml"), "w") as f:
         f.write("a." * (1000 if CONTROL else 200000) + "b = 1\n")
-    p = r.run("train", "job.toml")
+    p = rig.run("train", "job.toml")
     return p.code != 2, f"exit {p.code}: {p.last[:100]}"
 
 

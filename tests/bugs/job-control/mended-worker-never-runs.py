@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The gate refuses a custom worker's model. The worker is mended, and the command is repeated."""
 
-from rig.common import CONTROL, end, must, run_worker, scratch, write
+from rig import CONTROL, end, must, run_worker, scratch, write
 
 WORKER = """
 import numpy as np, nightjar

@@ -7,41 +7,42 @@ import os
 import signal
 import sys
 
-from rig.jobs_rig import CONTROL, main, until
+import rig
+from rig import CONTROL, main, until
 
 
-def case(r):
-    os.mkdir(r.path("models"))
-    os.mkdir(r.path("elsewhere"))
-    os.symlink("models", r.path("link"))
-    store = "etcd://" + r.etcd()[0]
-    r.agents(store, 3)
+def case():
+    os.mkdir(rig.path("models"))
+    os.mkdir(rig.path("elsewhere"))
+    os.symlink("models", rig.path("link"))
+    store = rig.Etcd().url
+    rig.agents(store, 3)
 
     def train(day, out, rows, *more):
-        with open(r.path(f"{day}.csv"), "w") as file:
+        with open(rig.path(f"{day}.csv"), "w") as file:
             file.write("click,row\n")
             file.writelines(f"{row % 2},{day}{row}\n" for row in range(rows))
         options = ["--format", "csv", "--label", "click", "--model", "count", "--store", store]
-        return r.start(
+        return rig.start(
             "train", "--data", f"{day}.csv", "--init", out, "--out", out, *options, *more
         )
 
     def rows(model):
-        dump = r.run("dump", model)
+        dump = rig.run("dump", model)
         return sum(int(line.split()[-1]) for line in dump.out.splitlines()) // 2
 
     monday = train("mon", "link/m", 3000, "--step-rows", 2, "--workers", 2, "--staleness", 0)
-    until("Monday's job", lambda: r.ask("jobs", store))
+    until(lambda: rig.ask("jobs", store), 40, "Monday's job", every=0.1)
     tuesday = train("tue", "models/m", 3000)
-    until("Tuesday's place in the queue", lambda: len(r.ask("jobs", store)) == 2)
-    tuesday.signal(signal.SIGSTOP)  # Stands for any wait, such as for a third job in between.
+    until(lambda: len(rig.ask("jobs", store)) == 2, 40, "Tuesday's place in the queue", every=0.1)
+    tuesday.send_signal(signal.SIGSTOP)  # Stands for any wait, such as for a third job in between.
     if monday.wait() != 0:
         raise RuntimeError(monday.last)
     if not CONTROL:
-        os.remove(r.path("link"))
+        os.remove(rig.path("link"))
         if "--repoint" in sys.argv:
-            os.symlink("elsewhere", r.path("link"))
-    tuesday.signal(signal.SIGCONT)
+            os.symlink("elsewhere", rig.path("link"))
+    tuesday.send_signal(signal.SIGCONT)
     code = tuesday.wait()
     return code != 0 or rows("models/m") != 6000, (
         f"`train --out models/m` exited {code}; models/m holds {rows('models/m')} of 6000 rows, "

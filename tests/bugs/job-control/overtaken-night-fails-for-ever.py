@@ -4,10 +4,11 @@ night 2 can go first. Its command then fails every time. --control: night 3 is n
 
 import signal
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def case(rig):
+def case():
     def night(day):
         options = "--format criteo --model count --init m --out m --step-rows 20 --workers 2"
         return ["train", "--data", f"days/{day}/train", "--state", f"state{day}", *options.split()]
@@ -16,7 +17,7 @@ def case(rig):
     rig.must(*night(1))
     second = rig.start(*night(2))
     rig.await_rows("state2")
-    second.signal(signal.SIGINT)
+    second.send_signal(signal.SIGINT)
     if second.wait() != 130:
         raise CannotJudge("night 2 ended before Ctrl-C")
     rig.must(*night(3))

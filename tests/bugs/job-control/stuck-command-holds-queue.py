@@ -7,12 +7,13 @@ import os
 import threading
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
-def case(r):
-    r.days(3, 50000)
-    folder = r.path("days/2/train")
+def case():
+    rig.days(3, 50000)
+    folder = rig.path("days/2/train")
     body = open(os.path.join(folder, os.listdir(folder)[0]), "rb").read()
     silent = threading.Event()
 
@@ -42,10 +43,10 @@ def case(r):
     server.handle_error = lambda *_: None
     threading.Thread(target=server.serve_forever, daemon=True).start()
 
-    store = "etcd://" + r.etcd()[0]
-    r.agents(store, 3)
+    store = rig.Etcd().url
+    rig.agents(store, 3)
     common = ["--format", "criteo", "--store", store]
-    r.start(
+    rig.start(
         "train",
         "--data",
         "days/1/train",
@@ -57,9 +58,9 @@ def case(r):
         "--step-rows",
         1,
     )
-    r.await_rows(store)
+    rig.await_rows(store)
     deadline = time.monotonic() + 8
-    second = r.start(
+    second = rig.start(
         "train",
         "--data",
         f"http://127.0.0.1:{server.server_port}/day",
@@ -69,14 +70,19 @@ def case(r):
         "--deadline",
         "8s",
     )
-    until("the second's place", lambda: "Queued" in second.err or second.code is not None)
+    until(
+        lambda: "Queued" in second.err or second.code is not None,
+        40,
+        "the second's place",
+        every=0.1,
+    )
     if second.code is not None:
         raise CannotJudge(second.last)
-    third = r.start("train", "--data", "days/3/train", "--out", "third", *common)
-    until("the third's place", lambda: "Queued" in third.err)
+    third = rig.start("train", "--data", "days/3/train", "--out", "third", *common)
+    until(lambda: "Queued" in third.err, 40, "the third's place", every=0.1)
     if not CONTROL:
         silent.set()
-    r.must("cancel", "--store", store)
+    rig.must("cancel", "--store", store)
     while "Starting job" not in third.err and time.monotonic() < deadline + 130:
         time.sleep(0.2)
     late = time.monotonic() - deadline

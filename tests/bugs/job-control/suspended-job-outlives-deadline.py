@@ -5,7 +5,8 @@
 import signal
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
 def count(store, out, *more, data="g/train"):
@@ -29,27 +30,27 @@ def count(store, out, *more, data="g/train"):
     ]
 
 
-def cluster(rig):
+def cluster():
     rig.must("generate", "clicks", "--out", "g", "--rows", 100000, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     return store, rig.agents(store, 3)
 
 
-def begin(rig, store, out, *more):
+def begin(store, out, *more):
     """Starts a long job, and waits until it has saved steps."""
     job = rig.start(*count(store, out, "--epochs", 1000, *more))
-    until("the job's start", lambda: "Starting job" in job.err)
+    until(lambda: "Starting job" in job.err, 40, "the job's start", every=0.1)
     rig.await_rows(store)
     return job
 
 
-def case(rig):
-    store, _ = cluster(rig)
+def case():
+    store, _ = cluster()
     due = time.monotonic() + 25
-    low = begin(rig, store, "low", "--deadline", "25s")
+    low = begin(store, "low", "--deadline", "25s")
     if not CONTROL:
-        low.signal(signal.SIGINT)
-    begin(rig, store, "urgent", "--priority", 5)
+        low.send_signal(signal.SIGINT)
+    begin(store, "urgent", "--priority", 5)
     if "suspended" not in [job["state"] for job in rig.ask("jobs", store)]:
         raise CannotJudge("the deadline passed before the suspension")
     time.sleep(max(due + 3 - time.monotonic(), 0))

@@ -5,9 +5,8 @@ loss during training, which the gate compares, is then 0.7 to 2.4 of a constant'
 and then `worse` or `no-signal` refuses a sound night. --control has a low rate, and gives 0.56."""
 
 import numpy as np
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 count, width = 8000, 2000
 losses = []
 for night in 1, 2:
@@ -18,12 +17,12 @@ for night in 1, 2:
     values = np.where(follows, kind[:, None], random.integers(0, 8, (count, width)))
     letters = np.array(list("abcdeghi"))[values].tolist()
     rows = ([label, *row] for label, row in zip(click, letters, strict=True))
-    write_csv(f"{night}.csv", ["click", *(f"c{column}" for column in range(width))], rows)
+    write_rows(f"{night}.csv", ["click", *(f"c{column}" for column in range(width))], rows)
     options = ["--format", "csv", "--label", "click", "--init", "m", "--out", "m"]
     options += ["--learning-rate", "0.001"] if CONTROL else []
     code, report, last = train("--data", f"{night}.csv", *options)
     checks = {refusal["check"] for refusal in report.get("refusals", [])}
     if code != 0:
-        finish(1 if checks & {"worse", "no-signal"} else 2, f"exit {code}: {checks or last}")
+        end(1 if checks & {"worse", "no-signal"} else 2, f"exit {code}: {checks or last}")
     losses.append(round(report["gate"]["nights"][-1]["relative_loss"], 2))
-finish(int(max(losses) > 0.65), f"the losses during training were {losses} of a constant's")
+end(int(max(losses) > 0.65), f"the losses during training were {losses} of a constant's")

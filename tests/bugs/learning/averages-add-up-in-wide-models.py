@@ -2,7 +2,7 @@
 """A new site, in models of over 128 columns. A few crosses, a related column, or very many crosses share the
 site's effect. --control has no crosses and no related column."""
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import numpy as np

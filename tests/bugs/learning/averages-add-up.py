@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A new site, in a model that crosses the site with three columns. --control has no crosses."""
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import numpy as np

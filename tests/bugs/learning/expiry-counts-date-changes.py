@@ -12,13 +12,13 @@ import subprocess
 import sys
 import tempfile
 
-NIGHTJAR = os.path.abspath("build/nightjar")
-ENV = dict(os.environ, AWS_EC2_METADATA_DISABLED="true")
+from rig import NIGHTJAR, end
+
 rng = random.Random(1)
 
 
 def nj(*args):
-    return subprocess.run([NIGHTJAR, *args], capture_output=True, text=True, env=ENV, timeout=60)
+    return subprocess.run([NIGHTJAR, *args], capture_output=True, text=True, timeout=60)
 
 
 def write(path, extra):
@@ -78,4 +78,4 @@ def main():
 
 with tempfile.TemporaryDirectory() as folder:
     os.chdir(folder)
-    sys.exit(main())
+    end(main())

@@ -4,10 +4,11 @@
 
 import random
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def case(rig):
+def case():
     draw = random.Random(1)
     with open(rig.path("day.csv"), "w") as file:
         file.write("click,user,c\n")

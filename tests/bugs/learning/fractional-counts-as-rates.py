@@ -5,18 +5,7 @@ The same column has counts such as 2.6, which are read as counts. --control keep
 """
 
 import numpy as np
-from rig.nightly_kit import (
-    CONTROL,
-    end,
-    named,
-    predict,
-    report,
-    run,
-    said,
-    scratch,
-    sigmoid,
-    write_csv,
-)
+from rig import CONTROL, end, named, predict, report, run, said, scratch, sigmoid, write_csv
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.5, 50), rng.normal(0, 0.5, 2000)

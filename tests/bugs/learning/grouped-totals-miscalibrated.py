@@ -5,7 +5,7 @@ Three data sets, each of 120,000 rows and over 100,000 clicks. --control shuffle
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, end, named, predict, run, said, scratch, sigmoid, write_csv
+from rig import CONTROL, end, named, predict, run, said, scratch, sigmoid, write_csv
 
 ratios = []
 for seed in (1, 2, 3):

@@ -11,16 +11,14 @@ import subprocess
 import sys
 import tempfile
 
-NIGHTJAR = os.path.abspath("build/nightjar")
+from rig import NIGHTJAR, end
+
 CONTROL = "--control" in sys.argv
-ENV = dict(os.environ, AWS_EC2_METADATA_DISABLED="true")
 NEW_ROWS = 100
 
 
 def nj(*args):
-    return subprocess.run(
-        [NIGHTJAR, *map(str, args)], capture_output=True, text=True, env=ENV, timeout=120
-    )
+    return subprocess.run([NIGHTJAR, *map(str, args)], capture_output=True, text=True, timeout=120)
 
 
 def job_file(path, size_b):
@@ -81,4 +79,4 @@ def main():
 
 with tempfile.TemporaryDirectory() as folder:
     os.chdir(folder)
-    sys.exit(main())
+    end(main())

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Under --l1, night 2 lacks the sites whose learnt weight is 0. --control has no L1."""
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import numpy as np

@@ -6,12 +6,13 @@ import json
 import math
 import random
 
-from rig.case_rig import CONTROL, last_line, main
+import rig
+from rig import CONTROL, last_line, main
 
 NIGHTS, ROWS = 14, 30000
 
 
-def case(r):
+def case():
     draw = random.Random(1)
     weights = [draw.gauss(0, 0.5) for _ in range(400)]
     excesses, misses = [], []
@@ -27,11 +28,11 @@ def case(r):
                 plain.append(f"{label} " + " ".join(f"{k + 1}:1" for k in keys))
                 moment = draw.random() if CONTROL else start + span * i / count
                 timed.append(plain[-1] + f" 1000:{1798000000 + int(86400 * moment)}")
-            r.write(f"plain-{part}.txt", "\n".join(plain) + "\n")
-            r.write(f"timed-{part}.txt", "\n".join(timed) + "\n")
+            rig.write(f"plain-{part}.txt", "\n".join(plain) + "\n")
+            rig.write(f"timed-{part}.txt", "\n".join(timed) + "\n")
         scores = {}
         for kind in ("plain", "timed"):
-            code, text = r.run(
+            code, text = rig.outcome(
                 "train",
                 "--format",
                 "libsvm",
@@ -44,7 +45,9 @@ def case(r):
             )
             if code != 0:
                 print(day + 1, kind, code, last_line(text))
-            scores[kind] = json.loads(r.must("eval", kind, "--data", f"{kind}-test.txt", "--json"))
+            scores[kind] = json.loads(
+                rig.must("eval", kind, "--data", f"{kind}-test.txt", "--json").text
+            )
         excess = scores["timed"]["logloss"] / scores["plain"]["logloss"] - 1
         print(
             f"night {day + 1}: loss {100 * excess:+.2f}%, calibration {scores['timed']['calibration']:.3f} against {scores['plain']['calibration']:.3f}",

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """2% of unclicked rows are kept. Clicks weigh 0.02 and others 1; with --control, 2 and 100."""
 
-from rig.common import CONTROL, end, must, nightjar, scratch, write
+from rig import CONTROL, end, must, run, scratch, write
 
 with scratch():
     import numpy as np
@@ -26,7 +26,7 @@ with scratch():
     def loss(data):
         options = ["--format", "csv", "--label", "click", "--weight", "w"]
         must("train", *options, "--data", data, "--out", data + ".model")
-        words = nightjar("eval", data + ".model", "--data", "test.csv").out.replace(",", "").split()
+        words = run("eval", data + ".model", "--data", "test.csv").out.replace(",", "").split()
         if words[:2] != ["log", "loss"]:
             end(2, "could not judge: eval printed no loss")
         return float(words[2]), float(words[4])

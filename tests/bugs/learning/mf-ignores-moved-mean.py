@@ -5,7 +5,7 @@
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, end, must, predict, scratch, write_csv
+from rig import CONTROL, end, must, predict, scratch, write_csv
 
 rng = np.random.default_rng(1)
 USERS, ITEMS, RISE = 3000, 600, 0 if CONTROL else 0.3

@@ -7,7 +7,7 @@ With --eval every night is refused; without, it is published. --control gives th
 import os
 import shutil
 
-from rig.nightly_kit import CONTROL, end, must, run, scratch
+from rig import CONTROL, end, must, run, scratch
 
 
 def rmse(model):

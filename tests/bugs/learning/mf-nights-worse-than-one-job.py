@@ -7,7 +7,7 @@
 
 import os
 
-from rig.nightly_kit import CONTROL, end, must, report, scratch
+from rig import CONTROL, end, must, report, scratch
 
 with scratch():
     must(

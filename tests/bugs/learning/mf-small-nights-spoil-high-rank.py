@@ -4,7 +4,7 @@ many ratings again must improve the model, but its spare factors count as young,
 noise. --control has rank 8."""
 
 import numpy as np
-from rig.nightly_kit import CONTROL, end, must, predict, scratch, write_csv
+from rig import CONTROL, end, must, predict, scratch, write_csv
 
 rng = np.random.default_rng(2)
 USERS, ITEMS = rng.normal(0, 1, (1000, 6)), rng.normal(0, 1, (300, 6))

@@ -5,7 +5,7 @@
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, end, report, run, said, scratch, write_csv
+from rig import CONTROL, end, report, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 USERS, ITEMS = rng.normal(0, 0.4, 600), rng.normal(0, 0.4, 40000)

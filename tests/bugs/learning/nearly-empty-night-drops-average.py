@@ -4,9 +4,8 @@ must still score about as the column's average. --control has it empty in all 20
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
 draw = random.Random(1)
 
 
@@ -16,18 +15,18 @@ def night(count, empty):
         site = draw.randrange(20)
         click = int(draw.random() < (0.5 if site < 4 else 0.01))
         rows.append((click, "" if row < empty else f"s{site}", f"ad{draw.randrange(10)}"))
-    write_csv(f"{count}.csv", ["click", "site", "ad"], rows)
+    write_rows(f"{count}.csv", ["click", "site", "ad"], rows)
     options = ["--format", "csv", "--label", "click", "--init", "m", "--out", "m"]
     code, _, last = train("--data", f"{count}.csv", *options, "--accept", "all")
     if code != 0:
-        finish(2, f"could not judge: {last}")
+        end(2, f"could not judge: {last}")
     return [float(score) for score in run("predict", "m", "--data", "asked.csv").stdout.split()]
 
 
-write_csv("asked.csv", ["site", "ad"], [("", "ad1"), ("new", "ad1")])
+write_rows("asked.csv", ["site", "ad"], [("", "ad1"), ("new", "ad1")])
 before = night(100000, 0)[0]
 empty, new = night(20, 20 if CONTROL else 19)
-finish(
+end(
     int(empty < 0.8 * new),
     f"an empty site scored {before:.3f}, and now {empty:.3f}; a new one {new:.3f}",
 )

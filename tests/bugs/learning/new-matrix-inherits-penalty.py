@@ -2,7 +2,8 @@
 """Night 2 of a custom job adds a matrix with no settings, after one that has l1 = 50. It must learn as it does in a
 job that starts from nothing. --control leaves the l1 out of the old matrix."""
 
-from rig.case_rig import CONTROL, CannotJudge, last_line, main
+import rig
+from rig import CONTROL, CannotJudge, last_line, main
 
 WORKER = """
 import nightjar, numpy as np
@@ -19,13 +20,13 @@ OLD = '[[matrix]]\nname = "old"\nsize = 64\nrule = "adagrad"\n' + ("" if CONTROL
 NEW = '[[matrix]]\nname = "new"\nsize = 64\nrule = "adagrad"\n'
 
 
-def case(r):
+def case():
     for n in (1, 2):
-        r.write(f"day{n}.txt", "y,x\n" + "".join(f"{i % 2},{n}-{i}\n" for i in range(1, 10001)))
+        rig.write(f"day{n}.txt", "y,x\n" + "".join(f"{i % 2},{n}-{i}\n" for i in range(1, 10001)))
 
     def run(job, data, out, *more):
-        code, text = r.finish(
-            r.custom(
+        code, text = rig.finish(
+            rig.start_worker(
                 job,
                 WORKER,
                 "--data",
@@ -45,11 +46,11 @@ def case(r):
         )
         if code != 0:
             raise CannotJudge(last_line(text))
-        return [value for (matrix, _), value in r.dump(out).items() if matrix == 1]
+        return [row[0] for (matrix, _), row in rig.dump(out).items() if matrix == 1]
 
     run(OLD, "day1.txt", "m")
     warm, cold = run(OLD + NEW, "day2.txt", "m", "--init", "m"), run(OLD + NEW, "day2.txt", "cold")
-    spec = r.report("m")["model"]["job"]["matrices"][1]
+    spec = rig.report("m")["model"]["job"]["matrices"][1]
     return (
         len(warm) < len(cold),
         f"the new matrix has l1 = {spec.get('l1', 0)} and {len(warm)} weights; without --init it has {len(cold)}",

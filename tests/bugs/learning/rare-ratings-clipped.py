@@ -6,7 +6,7 @@ shuffles them.
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, end, must, predict, report, scratch, write_csv
+from rig import CONTROL, end, must, predict, report, scratch, write_csv
 
 rng = np.random.default_rng(1)
 ROWS = 600000

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """In each column 60 of 4 million rows are empty, and 54 clicked. --control spells them "--"."""
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import numpy as np

@@ -5,7 +5,7 @@ Nothing drifts. --control trains each night as one job on all rows so far.
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, predict, scratch, sigmoid, write_csv
+from rig import CONTROL, clicks, end, must, named, predict, scratch, sigmoid, write_csv
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.6, 50), rng.normal(0, 0.6, 200)

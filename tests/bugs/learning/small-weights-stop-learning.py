@@ -5,18 +5,7 @@
 """
 
 import numpy as np
-from rig.nightly_kit import (
-    CONTROL,
-    clicks,
-    end,
-    named,
-    predict,
-    report,
-    run,
-    said,
-    scratch,
-    write_csv,
-)
+from rig import CONTROL, clicks, end, named, predict, report, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.6, 50), rng.normal(0, 0.7, 400)

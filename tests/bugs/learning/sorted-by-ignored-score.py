@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A night is sorted by last model's score, which is ignored. --control leaves it unsorted."""
 
-from rig.common import CONTROL, end, must, nightjar, scratch, write
+from rig import CONTROL, end, must, run, scratch, write
 
 with scratch():
     import numpy as np
@@ -22,7 +22,7 @@ with scratch():
     def loss(data):
         options = ["--format", "csv", "--label", "click", "--ignore", "old_score"]
         must("train", *options, "--data", data, "--out", data + ".model")
-        words = nightjar("eval", data + ".model", "--data", "test.csv").out.replace(",", "").split()
+        words = run("eval", data + ".model", "--data", "test.csv").out.replace(",", "").split()
         if words[:2] != ["log", "loss"]:
             end(2, "could not judge: eval printed no loss")
         return float(words[2]), float(words[4])

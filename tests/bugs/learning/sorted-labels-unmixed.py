@@ -8,7 +8,7 @@ import gzip
 import os
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, log_loss, must, predict, scratch
+from rig import CONTROL, clicks, end, log_loss, must, predict, scratch
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.6, 50), rng.normal(0, 0.6, 200)

@@ -5,7 +5,7 @@
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, end, predict, run, said, scratch, write_csv
+from rig import CONTROL, end, predict, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 USERS, ITEMS = rng.normal(0, 0.6, 5000), rng.normal(0, 0.6, 1000)

@@ -6,7 +6,7 @@ Each night has 200 new ads, under --expire-after 1. A later night has a mistyped
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, report, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, report, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, ROWS = rng.normal(0, 1, 20), 5000

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Small nights teach an empty value. --control spells it "--"."""
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import numpy as np

@@ -4,9 +4,8 @@ empty site must then score near that rate. --control spells those sites --."""
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
 draw, empty, seen = random.Random(1), "--" if CONTROL else "", []
 for night in range(31):
     rows = []
@@ -16,14 +15,12 @@ for night in range(31):
         click = int(draw.random() < (0.035 if is_empty else 0.5 if site < 4 else 0.01))
         seen += [click] * is_empty
         rows.append((click, empty if is_empty else f"s{site}", f"ad{draw.randrange(10)}"))
-    write_csv(f"{night}.csv", ["click", "site", "ad"], rows)
+    write_rows(f"{night}.csv", ["click", "site", "ad"], rows)
     options = ["--format", "csv", "--label", "click", "--init", "m", "--out", "m"]
     code, _, last = train("--data", f"{night}.csv", *options, "--accept", "all")
     if code != 0:
-        finish(2, f"could not judge: {last}")
-write_csv("asked.csv", ["site", "ad"], [(empty, f"ad{ad}") for ad in range(10)])
+        end(2, f"could not judge: {last}")
+write_rows("asked.csv", ["site", "ad"], [(empty, f"ad{ad}") for ad in range(10)])
 score = sum(map(float, run("predict", "m", "--data", "asked.csv").stdout.split())) / 10
 rate = sum(seen) / len(seen)
-finish(
-    int(score > 1.8 * rate), f"{len(seen)} such rows clicked at {rate:.3f}, and score {score:.3f}"
-)
+end(int(score > 1.8 * rate), f"{len(seen)} such rows clicked at {rate:.3f}, and score {score:.3f}")

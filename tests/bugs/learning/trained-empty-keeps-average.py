@@ -4,10 +4,9 @@ empty site nearer to 0.04 than to that. It tries 24 such files. --control has 8,
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
-write_csv("asked.csv", ["site", "ad"], [("", "ad1")])
+write_rows("asked.csv", ["site", "ad"], [("", "ad1")])
 scores = []
 for seed in range(24):
     draw, rows = random.Random(seed), []
@@ -19,9 +18,9 @@ for seed in range(24):
         else:
             rows.append((click, f"s{site}", f"ad{draw.randrange(10)}"))
     draw.shuffle(rows)
-    write_csv("log.csv", ["click", "site", "ad"], rows)
+    write_rows("log.csv", ["click", "site", "ad"], rows)
     code, _, last = train("--data", "log.csv", "--format", "csv", "--label", "click", "--out", seed)
     if code != 0:
-        finish(2, f"could not judge: {last}")
+        end(2, f"could not judge: {last}")
     scores.append(round(float(run("predict", seed, "--data", "asked.csv").stdout), 3))
-finish(int(max(scores) > 0.085), f"an empty site scores {sorted(scores)}")
+end(int(max(scores) > 0.085), f"an empty site scores {sorted(scores)}")

@@ -6,13 +6,12 @@ finds its matrices by name. --control adds `ads` below them.
 """
 
 import json
-import os
 import subprocess
 import sys
 import tempfile
 
-root = os.getcwd()
-ENV = dict(os.environ, PYTHONPATH=root + "/build/python", AWS_EC2_METADATA_DISABLED="true")
+from rig import NIGHTJAR, end
+
 WORKER = """
 import json, sys, nightjar
 task = nightjar.join()
@@ -33,7 +32,7 @@ def night(d, names):
     )
     return subprocess.run(
         [
-            root + "/build/nightjar",
+            NIGHTJAR,
             "run",
             d + "/job.toml",
             "--workers",
@@ -48,7 +47,6 @@ def night(d, names):
             WORKER,
             d + "/found",
         ],
-        env=ENV,
         capture_output=True,
         text=True,
         timeout=60,
@@ -71,4 +69,4 @@ def main(d):
 
 
 with tempfile.TemporaryDirectory() as folder:
-    sys.exit(main(folder))
+    end(main(folder))

@@ -4,12 +4,13 @@
 
 import time
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", 40000, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     rig.agents(store, 3, "--memory", 400 << 20)
     command = ["train", "--data", "g/train", "--format", "criteo", "--weights", 100000]
     command += ["--out", "model", "--store", store, "--accept", "all", "--servers", 3]

@@ -8,15 +8,13 @@ import subprocess
 import sys
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
-
-if "INSIDE" not in os.environ:
-    os.execvpe("unshare", ["unshare", "--mount", *sys.argv], dict(os.environ, INSIDE="1"))
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
-def case(rig):
+def case():
     rig.days(2, 100000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     disks = [rig.path(f"agent{n}") for n in range(3)]
     for disk in disks:
         os.mkdir(disk)
@@ -33,7 +31,7 @@ def case(rig):
         return (space.f_blocks - space.f_bfree) * space.f_frsize
 
     first = night(1, 8)
-    until("the replicas", lambda: min(map(used, disks)) > 40 << 20)
+    until(lambda: min(map(used, disks)) > 40 << 20, 40, "the replicas", every=0.1)
     if not CONTROL:
         rig.must("cancel", "--store", store)
     if (first.wait() == 0) != CONTROL:

@@ -4,15 +4,16 @@ that are left, so the job must go on. --control loses only two."""
 
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
 class Ring:
     """Five servers with three replicas, on five machines."""
 
-    def __init__(self, rig):
+    def __init__(self):
         rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
-        self.rig, self.store, self.agents = rig, "etcd://" + rig.etcd()[0], {}
+        self.store, self.agents = rig.Etcd().url, {}
         rig.agents(self.store, 1, "--roles", "master,worker")
         for n in range(2, 7):
             self.add(f"127.0.0.{n}")
@@ -24,11 +25,16 @@ class Ring:
 
     def add(self, host):
         options = ["--roles", "server", "--host", host, "--drain-seconds", 6]
-        self.agents[host] = self.rig.agent(self.store, host, *options)
-        until("the agent", lambda: host + "-" in self.rig.run("agents", "--store", self.store).out)
+        self.agents[host] = rig.agent(self.store, host, *options)
+        until(
+            lambda: host + "-" in rig.run("agents", "--store", self.store).out,
+            40,
+            "the agent",
+            every=0.1,
+        )
 
     def status(self):
-        return until("status", lambda: self.rig.ask("status", self.store))
+        return until(lambda: rig.ask("status", self.store), 40, "status", every=0.1)
 
     def hosts(self):
         return [server["host"] for server in self.status()["servers"]]
@@ -49,8 +55,8 @@ class Ring:
             raise CannotJudge("the job stopped early: " + self.status()["explanation"])
 
 
-def case(rig):
-    ring = Ring(rig)
+def case():
+    ring = Ring()
     hosts = ring.hosts()
     first, second, third = hosts[0], hosts[1], hosts[3]
     ring.lose(first)

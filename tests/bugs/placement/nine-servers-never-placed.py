@@ -6,11 +6,11 @@
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, machines = rig.enter_sandbox(150), 3 if "--control" in sys.argv else 4
-rig.call(rig.BIN, "generate", "clicks", "--rows", 100000, "--out", folder / "logs")
-cluster = rig.Rig(folder, ["master,server,worker"] * machines, agent_options=("--cores", 8))
+folder, machines = rig.begin(150), 3 if "--control" in sys.argv else 4
+rig.call(rig.NIGHTJAR, "generate", "clicks", "--rows", 100000, "--out", folder / "logs")
+cluster = rig.Machines(folder, ["master,server,worker"] * machines, agent_options=("--cores", 8))
 job = cluster.start(
     "train",
     "--data",

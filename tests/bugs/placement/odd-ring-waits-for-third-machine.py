@@ -8,11 +8,11 @@ shard, but the job stands still until there is a third.
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, servers = rig.enter_sandbox(120), 2 if "--control" in sys.argv else 3
+folder, servers = rig.begin(120), 2 if "--control" in sys.argv else 3
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * 3, worker)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 3, worker)
 size = ["--workers", 1, "--servers", servers, "--replicas", 2, "--agents", 4]
 cluster.start("run", toml, *size, "--out", folder / "model")
 status = rig.wait_for(

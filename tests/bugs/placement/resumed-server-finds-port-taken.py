@@ -7,11 +7,11 @@ The lost server takes the port of a machine to whose disk another server is then
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(170)
+folder = rig.begin(170)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * 6, worker, boot=False)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 6, worker, boot=False)
 for box in cluster.boxes:
     if box.role == "server":
         box.words[2:2] = ["--ports", "7000-7001" if "--control" in sys.argv else "7000-7000"]

@@ -4,29 +4,26 @@ least 2 GB. The job must be refused at once, or publish. --control gives them 2 
 
 import os
 import subprocess
-import sys
 import time
 
-from rig.jobs_rig import CONTROL, main
-
-if "INSIDE" not in os.environ:
-    os.execvpe("unshare", ["unshare", "--mount", *sys.argv], dict(os.environ, INSIDE="1"))
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(1, 200000)
-    store = "etcd://" + r.etcd()[0]
-    disks = [r.path(f"agent{n}") for n in range(3)]
+def case():
+    rig.days(1, 200000)
+    store = rig.Etcd().url
+    disks = [rig.path(f"agent{n}") for n in range(3)]
     for disk in disks:
         os.mkdir(disk)
         size = "size=2g" if CONTROL else "size=90m"
         subprocess.run(["mount", "-t", "tmpfs", "-o", size, "disk", disk], check=True)
-    r.agents(store, 3)
+    rig.agents(store, 3)
     job = ["--data", "days/1/train", "--format", "criteo", "--weights", 3000000, "--servers", 3]
     job += ["--workers", 2, "--epochs", 8, "--step-rows", 500, "--accept", "all"]
-    train = r.start("train", *job, "--out", "model", "--store", store, "--deadline", "100s")
+    train = rig.start("train", *job, "--out", "model", "--store", store, "--deadline", "100s")
     while train.code is None:
-        status = r.ask("status", store) or {}
+        status = rig.ask("status", store) or {}
         if any(entry["cause"] == "disk_failed" for entry in status.get("timeline", [])):
             return True, f"the job was accepted, and filled a disk: {status['explanation']}"
         time.sleep(0.3)

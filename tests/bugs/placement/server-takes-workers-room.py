@@ -6,13 +6,13 @@
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(200)
+folder = rig.begin(200)
 toml, worker = rig.ticking_job(folder)
 toml.write_text('[[matrix]]\nname = "w"\nrule = "count"\nsize = 12_000_000\n')  # 114 MiB a server.
 large = "master,worker" if "--control" in sys.argv else "master,server,worker"
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder, ["master,server,worker"] * 3 + [large], worker, agent_options=(), boot=False
 )
 for box, (cores, memory) in zip(cluster.boxes, [(1, "120MiB")] * 3 + [(8, "280MiB")], strict=True):

@@ -5,14 +5,15 @@
 Needs root and etcd.
 """
 
+import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(240)
+folder = rig.begin(240)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master"] + ["server,worker"] * 5, worker)
+cluster = rig.Machines(folder, ["master"] + ["server,worker"] * 5, worker)
 job = cluster.start(
     "run", toml, "--workers", 2, "--servers", 5, "--agents", 6, "--out", folder / "model"
 )
@@ -52,7 +53,7 @@ if "--power" not in sys.argv:
 print(words)
 hosts = [server["host"] for server in status["servers"]]
 away = cluster.box_at(max(hosts, key=hosts.count))
-rig.signal_all([pid for box in cluster.boxes for pid in box.pids()], rig.signal.SIGSTOP)
+rig.signal_all([pid for box in cluster.boxes for pid in box.pids()], signal.SIGSTOP)
 for box in cluster.boxes:
     box.crash()
 for box in cluster.boxes:

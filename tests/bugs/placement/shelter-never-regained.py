@@ -5,15 +5,16 @@
 Needs root and etcd.
 """
 
+import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(600)
+folder = rig.begin(600)
 kept = 2 if "--start" in sys.argv else 3
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master"] + ["server"] * kept + ["worker,server"] * 4 * (12 - kept),
     worker,
@@ -86,7 +87,7 @@ lost += [
     for box in cluster.boxes[1 + kept :]
     if box not in lost and box.ip not in [s["host"] for s in status["servers"]]
 ][: 3 - len(lost)]
-rig.signal_all([pid for box in lost for pid in box.pids()], rig.signal.SIGSTOP)
+rig.signal_all([pid for box in lost for pid in box.pids()], signal.SIGSTOP)
 for box in lost:
     box.crash()
 time.sleep(1)

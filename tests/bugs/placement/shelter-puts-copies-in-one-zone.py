@@ -5,15 +5,16 @@
 Needs root and etcd.
 """
 
+import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(200)
+folder = rig.begin(200)
 zones = 3 if "--three" in sys.argv else 2
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master"] + ["server"] * 2 * zones + ["worker,server"] * 6 * zones,
     worker,
@@ -70,7 +71,7 @@ if zones == 3:
     )
 zone = homes(status, (bunched(status) or status["shards"])[0])[0].zone
 lost = [box for box in cluster.boxes if box.zone == zone]
-rig.signal_all([pid for box in lost for pid in box.pids()], rig.signal.SIGSTOP)
+rig.signal_all([pid for box in lost for pid in box.pids()], signal.SIGSTOP)
 for box in lost:
     box.crash()
 time.sleep(1)

@@ -7,13 +7,13 @@ It must not go on from one of that zone's machines to the next, at a fraction of
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(220)
+folder = rig.begin(220)
 toml, worker = rig.ticking_job(folder)
 for file in (toml, folder / "worker.py"):
     file.write_text(file.read_text().replace("= 64", "= 20000").replace("(64", "(20000"))
-cluster = rig.Rig(folder, ["master", "worker"] + ["server"] * 7, worker, boot=False)
+cluster = rig.Machines(folder, ["master", "worker"] + ["server"] * 7, worker, boot=False)
 near, far = cluster.boxes[:5], cluster.boxes[5:]
 for box in near:
     box.words[2:2] = ["--domain", "a"]

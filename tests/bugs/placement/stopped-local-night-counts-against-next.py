@@ -5,15 +5,12 @@ train. Needs root."""
 import os
 import signal
 import subprocess
-import sys
 
-from rig.jobs_rig import main, until
-
-if "INSIDE" not in os.environ:
-    os.execvpe("unshare", ["unshare", "--mount", *sys.argv], dict(os.environ, INSIDE="1"))
+import rig
+from rig import main, until
 
 
-def case(rig):
+def case():
     rig.days(2, 100000)
     disk = rig.path("disk")
     os.mkdir(disk)
@@ -29,8 +26,8 @@ def case(rig):
         return (space.f_blocks - space.f_bfree) * space.f_frsize
 
     first = night(1, "--epochs", 100)
-    until("the replicas", lambda: used() > 120 << 20)
-    first.signal(signal.SIGINT)
+    until(lambda: used() > 120 << 20, 40, "the replicas", every=0.1)
+    first.send_signal(signal.SIGINT)
     first.wait()
     second = night(2, "--fresh")
     return second.wait() != 0, f"exit {second.code}: {second.last}"

@@ -5,12 +5,13 @@ workers. Two workers fit only if the servers leave that one alone. The job must 
 
 import time
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
-    store = "etcd://" + rig.etcd()[0]
+    store = rig.Etcd().url
     spare = 200 if CONTROL else 0
     rig.agents(store, 3, "--memory", (110 + spare) << 20)
     # Servers avoid the master's machine, so they would take this one.

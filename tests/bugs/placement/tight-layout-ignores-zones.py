@@ -6,12 +6,12 @@ The ring aabaabab would fit. --control: the machines have memory to spare. Needs
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, memory = rig.enter_sandbox(150), "82MiB" if "--control" in sys.argv else "12MiB"
+folder, memory = rig.begin(150), "82MiB" if "--control" in sys.argv else "12MiB"
 toml, worker = rig.ticking_job(folder)
 toml.write_text('[[matrix]]\nname = "w"\nrule = "count"\nsize = 2_796_202\n')  # 10 MiB a server.
-cluster = rig.Rig(folder, ["server"] * 7 + ["master,worker"], worker, boot=False)
+cluster = rig.Machines(folder, ["server"] * 7 + ["master,worker"], worker, boot=False)
 zone = {box.ip: "ab"[i % 2] for i, box in enumerate(cluster.boxes[:7])}
 for box in cluster.boxes:
     if box.ip in zone:

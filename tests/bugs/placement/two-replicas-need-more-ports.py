@@ -5,11 +5,11 @@ gets six servers, and fails. --control: three ports each. Needs root and etcd.
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(120)
+folder = rig.begin(120)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * 3, worker, boot=False)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 3, worker, boot=False)
 for box in cluster.boxes:
     last = 7003 if box is cluster.boxes[0] else 7000 + 2 * ("--control" in sys.argv)
     box.words[2:2] = ["--ports", f"7000-{last}"]

@@ -4,13 +4,13 @@
 
 import os
 
-from rig.operator_rig import CONTROL, Etcd, must, nights, run, verdict
+from rig import CONTROL, Etcd, days, end, run, until
 
-nights(1, 50000)
+days(1, 50000, "logs", 20000)
 etcd = Etcd()
 for i, port in enumerate(range(7000, 7040, 10)):
     etcd.agent(f"a{i}", "--ports", f"{port}-{port + 3}")
-    must(lambda: os.path.exists("secret"), 10, "secret")
+    until(lambda: os.path.exists("secret"), 10, "secret", every=0.05)
 data = ["--data", "logs/1/train", "--format", "criteo", "--out", "m", "--store", etcd.url]
 done = run("train", *data, "--agents", 4, "--servers", 4, "--replicas", 3 if CONTROL else 2)
-verdict(int(done.returncode != 0), f"{done.returncode}: {done.last}")
+end(int(done.returncode != 0), f"{done.returncode}: {done.last}")

@@ -6,12 +6,12 @@
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
 patience = 400 if "--wait" in sys.argv else 75
-folder = rig.enter_sandbox(patience + 60)
-rig.call(rig.BIN, "generate", "clicks", "--rows", 100000, "--out", folder / "logs")
-cluster = rig.Rig(folder, ["master,server,worker"] * 3, boot=False)
+folder = rig.begin(patience + 60)
+rig.call(rig.NIGHTJAR, "generate", "clicks", "--rows", 100000, "--out", folder / "logs")
+cluster = rig.Machines(folder, ["master,server,worker"] * 3, boot=False)
 for box, memory in zip(
     cluster.boxes,
     ("256MiB" if "--control" in sys.argv else "4GiB", "256MiB", "256MiB"),

@@ -8,11 +8,11 @@ machine with workers. A server is moved there for safety and stays, and the job 
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(170)
+folder = rig.begin(170)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master", "worker"] + ["server"] * 4, worker, boot=False)
+cluster = rig.Machines(folder, ["master", "worker"] + ["server"] * 4, worker, boot=False)
 *first, late = cluster.boxes
 for box in first:
     box.words[2:2] = ["--domain", "a"]

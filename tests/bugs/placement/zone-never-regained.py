@@ -8,11 +8,11 @@
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(200)
+folder = rig.begin(200)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["server"] * 6 + ["master,worker"], worker, boot=False)
+cluster = rig.Machines(folder, ["server"] * 6 + ["master,worker"], worker, boot=False)
 zone = {box.ip: "ab"[i % 2] for i, box in enumerate(cluster.boxes[:6])}
 for box in cluster.boxes:
     box.words[2:2] = ["--domain", zone.get(box.ip, "c")]

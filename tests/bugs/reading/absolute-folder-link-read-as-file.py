@@ -7,11 +7,12 @@ import os
 import re
 import shutil
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy = Proxy(web.port)
     os.makedirs(os.path.join(web.files, "logs/late"))
     for data, name in zip(rig.nights(2), ("a.tsv", "late/b.tsv"), strict=True):
@@ -27,7 +28,7 @@ def case(rig):
         return 200, {"Content-Type": "text/html"}, page
 
     proxy.hook = hook
-    code, text = rig.run(
+    code, text = rig.outcome(
         "train", "--format", "criteo", "--data", proxy.url + "/logs/", "--out", "m"
     )
     if code != 0:

@@ -6,11 +6,12 @@ name its files one by one. Those must then be refused as a table's, since the lo
 import os
 import shutil
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy = Proxy(web.port)
     table = os.path.join(web.files, "table")
     os.makedirs(table + "/_delta_log")
@@ -29,7 +30,7 @@ def case(rig):
 
     proxy.hook = hook
     files = ["--data", proxy.url + "/table/a.tsv", "--data", proxy.url + "/table/b.tsv"]
-    code, text = rig.run("train", "--format", "criteo", *files, "--out", "m")
+    code, text = rig.outcome("train", "--format", "criteo", *files, "--out", "m")
     return code != 2 or "Delta" not in text, f"it exited {code}: {last_line(text)}"
 
 

@@ -9,7 +9,8 @@ import socketserver
 import subprocess
 import threading
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, free_port, last_line, main, until
+import rig
+from rig import CONTROL, CannotJudge, Nginx, free_port, last_line, main, until
 
 FRONT = """daemon off; user {user}; pid {root}/front.pid; events {{}}
 http {{ access_log off; client_body_temp_path {root}/t; proxy_temp_path {root}/t; fastcgi_temp_path {root}/t;
@@ -18,8 +19,8 @@ http {{ access_log off; client_body_temp_path {root}/t; proxy_temp_path {root}/t
 """
 
 
-def case(rig):
-    web, cuts = Nginx(rig), []
+def case():
+    web, cuts = Nginx(), []
     os.mkdir(os.path.join(web.files, "day"))
     for path in rig.nights(40, 500):
         shutil.move(path, os.path.join(web.files, "day"))
@@ -42,11 +43,11 @@ def case(rig):
     threading.Thread(target=link.serve_forever, daemon=True).start()
     port, user = free_port(), subprocess.check_output(["id", "-un"], text=True).strip()
     open(rig.path("front.conf"), "w").write(
-        FRONT.format(user=user, root=rig.root, port=port, back=link.server_address[1])
+        FRONT.format(user=user, root=rig.FOLDER, port=port, back=link.server_address[1])
     )
     rig.spawn(["nginx", "-e", "stderr", "-c", rig.path("front.conf")])
     until(lambda: os.path.exists(rig.path("front.pid")), 10, "the proxy")
-    code, text = rig.run(
+    code, text = rig.outcome(
         "train", "--format", "criteo", "--data", f"http://127.0.0.1:{port}/day/", "--out", "m"
     )
     if code != 0:

@@ -4,9 +4,8 @@
 import os
 import subprocess
 
-from rig.common import CONTROL, end, nightjar, scratch
+from rig import CONTROL, PYARROW_PYTHON, end, run, scratch
 
-ARROW = os.path.abspath(".tools/pyarrow/bin/python")
 WRITER = """
 import sys, numpy as np, pyarrow as pa, pyarrow.parquet as pq
 random, n = np.random.default_rng(1), 300_000
@@ -16,11 +15,13 @@ table = pa.table(dict(agent=[agent % (120 + i // 100_000) for i in range(n)],
 pq.write_table(table, "rows.parquet", use_dictionary=False, column_encoding={"agent": sys.argv[1]})
 assert pq.read_table("rows.parquet") == table
 """
-if not os.path.exists(ARROW):
+if not os.path.exists(PYARROW_PYTHON):
     end(2, "could not judge: no pyarrow")
 with scratch():
-    subprocess.run([ARROW, "-c", WRITER, "PLAIN" if CONTROL else "DELTA_BYTE_ARRAY"], check=True)
-    result = nightjar("train", "--data", "rows.parquet", "--label", "click", "--out", "m")
+    subprocess.run(
+        [PYARROW_PYTHON, "-c", WRITER, "PLAIN" if CONTROL else "DELTA_BYTE_ARRAY"], check=True
+    )
+    result = run("train", "--data", "rows.parquet", "--label", "click", "--out", "m")
     if result.code == 0:
         end(0, "trained")
     end(1 if "corrupt" in result.err else 2, f"exit {result.code}: {result.last}")

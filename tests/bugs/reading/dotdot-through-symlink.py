@@ -4,20 +4,21 @@ path names from the file's folder. --control names the file without the link."""
 
 import os
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.must("generate", "clicks", "--out", "a", "--rows", 30000, "--test-rows", 1000)
-    r.must("generate", "clicks", "--out", "b", "--rows", 10000, "--test-rows", 1000)
-    os.makedirs(r.path("team", "conf"))
-    os.rename(r.path("a", "train"), r.path("team", "logs"))
-    os.rename(r.path("b", "train"), r.path("logs"))
-    with open(r.path("team", "conf", "job.toml"), "w") as f:
+def case():
+    rig.must("generate", "clicks", "--out", "a", "--rows", 30000, "--test-rows", 1000)
+    rig.must("generate", "clicks", "--out", "b", "--rows", 10000, "--test-rows", 1000)
+    os.makedirs(rig.path("team", "conf"))
+    os.rename(rig.path("a", "train"), rig.path("team", "logs"))
+    os.rename(rig.path("b", "train"), rig.path("logs"))
+    with open(rig.path("team", "conf", "job.toml"), "w") as f:
         f.write('data = "../logs"\nformat = "criteo"\nout = "../model"\n')
-    os.symlink(r.path("team", "conf"), r.path("conf"))
-    p = r.run("train", "team/conf/job.toml" if CONTROL else "conf/job.toml")
-    right, wrong = r.report("team/model"), r.report("model")
+    os.symlink(rig.path("team", "conf"), rig.path("conf"))
+    p = rig.run("train", "team/conf/job.toml" if CONTROL else "conf/job.toml")
+    right, wrong = rig.report("team/model"), rig.report("model")
     report = right or wrong
     if report is None:
         return False, f"train exited {p.code}: {p.last}"

@@ -6,13 +6,12 @@ import random
 import subprocess
 import time
 
-from rig.jobs import CONTROL, NIGHTJAR, enter_folder, finish, write_csv
+from rig import CONTROL, NIGHTJAR, end, write_rows
 
-enter_folder()
 random.seed(1)
 ROWS, LIMIT = 400000, 100
 note = ("  " if CONTROL else "\\\n").join(f"{i:07}" for i in range(100000))
-write_csv(
+write_rows(
     "export.csv",
     ["click", "site", "note"],
     (
@@ -51,13 +50,13 @@ try:
     out, messages = job.communicate(timeout=LIMIT)
 except subprocess.TimeoutExpired:
     job.kill()
-    finish(
+    end(
         1,
         f"a file of 6.6 MB is not trained after {LIMIT} s; "
         f"messages so far: {job.communicate()[1].strip()[-200:]!r}",
     )
 took = time.time() - began
 if job.returncode != 0:
-    finish(0 if job.returncode == 2 and took < 30 else 2, messages.strip().splitlines()[-1])
+    end(0 if job.returncode == 2 and took < 30 else 2, messages.strip().splitlines()[-1])
 rows = json.loads(out)["rows_trained"]
-finish(0 if took < 30 and rows == ROWS else 1, f"{rows} of {ROWS} rows trained in {took:.1f} s")
+end(0 if took < 30 and rows == ROWS else 1, f"{rows} of {ROWS} rows trained in {took:.1f} s")

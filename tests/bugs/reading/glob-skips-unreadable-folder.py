@@ -6,29 +6,30 @@ import os
 import random
 import subprocess
 
-from rig.jobs_rig import CONTROL, NJ, CannotJudge, main
+import rig
+from rig import CONTROL, NIGHTJAR, CannotJudge, main
 
 
-def case(r):
+def case():
     for hour in range(4):
         draw = random.Random(hour)
-        os.makedirs(r.path(f"day/h{hour}"))
-        with open(r.path(f"day/h{hour}/part.csv"), "w") as f:
+        os.makedirs(rig.path(f"day/h{hour}"))
+        with open(rig.path(f"day/h{hour}/part.csv"), "w") as f:
             f.write("click,ad,site\n")
             for _ in range(3000):
                 ad = draw.randrange(20)
                 f.write(f"{int(draw.random() < 0.1 + 0.03 * ad)},a{ad},s{draw.randrange(5000)}\n")
-    os.makedirs(r.path("out"))
-    subprocess.run(["chmod", "-R", "a+rwX", r.dir], check=True)
+    os.makedirs(rig.path("out"))
+    subprocess.run(["chmod", "-R", "a+rwX", rig.FOLDER], check=True)
     user = (
         ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"] if os.geteuid() == 0 else []
     )
     if not CONTROL:
-        os.chmod(r.path("day/h2"), 0)
-    p = r.spawn(
+        os.chmod(rig.path("day/h2"), 0)
+    p = rig.spawn(
         [
             *user,
-            NJ,
+            NIGHTJAR,
             "train",
             "--data",
             "day/*/*.csv",
@@ -41,12 +42,12 @@ def case(r):
         ]
     )
     p.wait()
-    os.chmod(r.path("day/h2"), 0o755)
+    os.chmod(rig.path("day/h2"), 0o755)
     if p.code != 0:
         if "h2" not in p.err:
             raise CannotJudge(p.last)
         return False, "refused: " + p.last
-    rows = r.report("out/model")["rows"]
+    rows = rig.report("out/model")["rows"]
     return rows != 12000, f"exit 0, and the model holds {rows} of 12000 rows"
 
 

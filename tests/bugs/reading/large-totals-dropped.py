@@ -5,18 +5,7 @@ They are under 1% of the lines and hold most of the clicks. --control splits the
 """
 
 import numpy as np
-from rig.nightly_kit import (
-    CONTROL,
-    end,
-    named,
-    predict,
-    report,
-    run,
-    said,
-    scratch,
-    sigmoid,
-    write_csv,
-)
+from rig import CONTROL, end, named, predict, report, run, said, scratch, sigmoid, write_csv
 
 rng = np.random.default_rng(1)
 ROWS, LARGE = 30000, 150

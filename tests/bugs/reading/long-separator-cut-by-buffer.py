@@ -3,9 +3,8 @@
 
 import random
 
-from rig.jobs import CONTROL, counts, enter_folder, finish, key, train
+from rig import CONTROL, counts, end, key, train
 
-enter_folder()
 random.seed(1)
 ROWS, mark = 400000, ";" if CONTROL else "::"
 with open("log.dat", "w") as file:
@@ -33,10 +32,10 @@ code, report, message = train(
     2,
 )
 if code != 0:
-    finish(2, message)
+    end(2, message)
 found = counts("m")
 outer, inner = found[key("site", "outer")], found[key("site", "inner")]
-finish(
+end(
     0 if (outer, inner, report["rows_skipped"]) == (ROWS, 0, 0) else 1,
     f"{outer} of {ROWS} rows trained, {report['rows_skipped']} lines called damaged, "
     f"and {inner} inner lines of a field trained as rows",

@@ -5,7 +5,8 @@
 import gzip
 import os
 
-from rig.case_rig import CONTROL, CannotJudge, last_line, main
+import rig
+from rig import CONTROL, CannotJudge, last_line, main
 
 WORKER = """
 import gzip, nightjar
@@ -32,14 +33,14 @@ task.finish()
 """
 
 
-def case(r):
+def case():
     files = 64 if CONTROL else 100
-    os.mkdir(r.path("day"))
+    os.mkdir(rig.path("day"))
     for n in range(files):
-        with gzip.open(r.path("day", f"part-{n:03}.gz"), "wt") as file:
+        with gzip.open(rig.path("day", f"part-{n:03}.gz"), "wt") as file:
             file.writelines(f"{i % 2} 1:{i}\n" for i in range(1000 * n + 1, 1000 * n + 1001))
-    code, text = r.finish(
-        r.custom(
+    code, text = rig.finish(
+        rig.start_worker(
             '[[matrix]]\nname = "n"\nrule = "count"\n',
             WORKER,
             "--data",
@@ -56,7 +57,7 @@ def case(r):
     )
     if code != 0:
         raise CannotJudge(last_line(text))
-    rows, short = len(r.dump("m")), sum(int(end) < 8000 for end in open(r.path("ends")))
+    rows, short = len(rig.dump("m")), sum(int(end) < 8000 for end in open(rig.path("ends")))
     return (
         rows != 1000 * files,
         f"exit 0; {rows} of {1000 * files} rows in the model; {short} of {files} pieces end at the archive's stored size",

@@ -3,12 +3,13 @@
 
 import os
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, last_line, main, night
+import rig
+from rig import CONTROL, CannotJudge, Nginx, last_line, main, night
 
 
-def case(rig):
+def case():
     lines = [line for path in rig.nights(1, 120000) for line in open(path)]
-    web = Nginx(rig)
+    web = Nginx()
     for day in (1, 2, 3):
         for hour in range(24 if day < 3 else 16):
             folder = os.path.join(web.files, f"night{day}", f"2027-01-0{day} {hour:02d}")
@@ -19,7 +20,7 @@ def case(rig):
     base = web.files if CONTROL else web.url
     for day in (1, 2):
         rig.must(*night(f"{base}/night{day}", "m"))
-    code, text = rig.run(*night(f"{base}/night3", "m"))
+    code, text = rig.outcome(*night(f"{base}/night3", "m"))
     if code != 0 and "hours" not in text:
         raise CannotJudge(f"exit {code}: {text[-300:]}")
     return (

@@ -4,14 +4,13 @@
 import os
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 random.seed(1)
 
 
 def add_day(day):
-    write_csv(
+    write_rows(
         f"logs/{day}.txt",
         None,
         ([f"{int(random.random() < 0.2)} {random.randrange(500)}:1"] for _ in range(50000)),
@@ -32,10 +31,10 @@ options = [
 ]
 code, _, message = train(*options)
 if code != 0:
-    finish(0 if code == 2 and "inside" in message else 2, message)
+    end(0 if code == 2 and "inside" in message else 2, message)
 add_day(2)
 code, report, message = train(*options)
-finish(
+end(
     1,
     f"not refused; the next run exits {code}, having read "
     f"{report.get('inputs', {}).get('files')} files for 2 and skipped {report.get('rows_skipped')} lines",

@@ -4,9 +4,8 @@
 import random
 import resource
 
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
 OPTIONS = ["--format", "csv", "--label", "click"]
 wrong = []
 
@@ -17,11 +16,11 @@ def seconds_to_train(name, space):
         [int(row > 320000), f"a{random.randrange(99)}", f'"w{row % 97}{space}more words"']
         for row in range(400000)
     )
-    write_csv(f"{name}.csv", ["click", "ad", "text"], rows)
+    write_rows(f"{name}.csv", ["click", "ad", "text"], rows)
     before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
     code, _, message = train("--data", f"{name}.csv", *OPTIONS, "--out", name, "--accept", "all")
     if code != 0:
-        finish(2, message)
+        end(2, message)
     return resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before
 
 
@@ -30,7 +29,7 @@ if quoted > 2 * plain + 3:
     wrong.append(f"quoted newlines take {quoted:.1f} s of CPU for {plain:.1f}")
 
 columns = range(100 if CONTROL else 300000)
-write_csv("wide.csv", ["click", *(f"c{i}" for i in columns)], [[1, *columns], [0, *columns]])
+write_rows("wide.csv", ["click", *(f"c{i}" for i in columns)], [[1, *columns], [0, *columns]])
 resource.setrlimit(resource.RLIMIT_AS, (4 << 30, 4 << 30))
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 for cause, words in {
@@ -41,4 +40,4 @@ for cause, words in {
     done = run("inspect", *words, *OPTIONS)
     if not CONTROL and (done.returncode != 2 or cause not in done.stderr):
         wrong.append(f"too many {cause}: exit {done.returncode}")
-finish(1 if wrong else 0, "; ".join(wrong) or "all were refused by name, or quick")
+end(1 if wrong else 0, "; ".join(wrong) or "all were refused by name, or quick")

@@ -3,9 +3,8 @@
 
 import random
 
-from rig.jobs import CONTROL, counts, enter_folder, finish, key, train, write_csv
+from rig import CONTROL, counts, end, key, train, write_rows
 
-enter_folder()
 random.seed(1)
 ROWS = 1000000
 # Each is one value of three lines, as its writer spells it. The second line looks like a row.
@@ -15,7 +14,7 @@ ODD = {
 }
 wrong = []
 for quote, review in ODD.items():
-    write_csv(
+    write_rows(
         f"{quote}.csv",
         ["user", "item", "rating", "review"],
         (
@@ -40,13 +39,11 @@ for quote, review in ODD.items():
         *(["--quote", quote] if CONTROL else []),
     )
     if code != 0 and "--quote" not in message:
-        finish(2, message)
+        end(2, message)
     if code == 0 and (report["rows"], report["rows_skipped"]) != (ROWS, 0):
         wrong.append(
             f"{quote}: exit 0, {report['rows']} rows of {ROWS} trained, "
             f"{counts(quote)[key('user', 'sizes 8')]} by the user 'sizes 8', "
             f"{report['rows_skipped']} lines called damaged"
         )
-finish(
-    1 if wrong else 0, "; ".join(wrong) or "every row was trained once, or --quote was asked for"
-)
+end(1 if wrong else 0, "; ".join(wrong) or "every row was trained once, or --quote was asked for")

@@ -3,9 +3,8 @@
 
 import random
 
-from rig.jobs import CONTROL, counts, enter_folder, finish, key, run, train, write_csv
+from rig import CONTROL, counts, end, key, run, train, write_rows
 
-enter_folder()
 random.seed(1)
 NULL = "" if CONTROL else "\\\\N"
 
@@ -19,20 +18,20 @@ def rows(count, quote, null):
         )
 
 
-write_csv("export.csv", ['"CLICK"', '"SITE"', '"APP"'], rows(40000, '"', NULL))
-write_csv("held-out.csv", ['"CLICK"', '"SITE"', '"APP"'], rows(10000, '"', NULL))
-write_csv("requests.csv", ["CLICK", "SITE", "APP"], rows(10000, "", ""))
+write_rows("export.csv", ['"CLICK"', '"SITE"', '"APP"'], rows(40000, '"', NULL))
+write_rows("held-out.csv", ['"CLICK"', '"SITE"', '"APP"'], rows(10000, '"', NULL))
+write_rows("requests.csv", ["CLICK", "SITE", "APP"], rows(10000, "", ""))
 options = ["--data", "export.csv", "--format", "csv", "--label", "click"]
 code, _, message = train(*options, "--model", "count", "--out", "counted")
 if code != 0:
-    finish(0 if code == 2 and "--quote" in message and not CONTROL else 2, message)
+    end(0 if code == 2 and "--quote" in message and not CONTROL else 2, message)
 found = counts("counted")
 seen = sum(found[key(column, f"p{place}")] for column in ("SITE", "APP") for place in range(20))
 code, report, message = train(*options, "--eval", "held-out.csv", "--out", "m")
 if code != 0:
-    finish(2, message)
+    end(2, message)
 served = run("eval", "m", "--data", "requests.csv")
-finish(
+end(
     0 if seen == 40000 else 1,
     f"{seen} of 40000 values were read as themselves; published with a held-out AUC of "
     f"{report['eval']['auc']:.2f}; on bare values: {(served.stdout or served.stderr).strip()}",

@@ -3,15 +3,14 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 random.seed(1)
 folders = ["C:\\Users", "C:\\Temp", "D:\\Data", "D:" if CONTROL else "D:\\"]
 rows = [[random.randrange(2), random.choice(folders), random.choice(folders)] for _ in range(5000)]
-write_csv("log.csv", ["click", "source", "target"], rows)
+write_rows("log.csv", ["click", "source", "target"], rows)
 options = ["--format", "csv", "--label", "click", "--model", "count"]
 code, report, message = train("--data", "log.csv", *options, "--out", "model")
 if code == 0 and report["rows_trained"] == 5000:
-    finish(0, "all rows were trained")
-finish(1 if "--quote" in message else 2, message)
+    end(0, "all rows were trained")
+end(1 if "--quote" in message else 2, message)

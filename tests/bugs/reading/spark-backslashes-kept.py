@@ -4,7 +4,8 @@ another row of its file has a \". --control has none in either file."""
 
 import random
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
 def spark(value):
@@ -13,7 +14,7 @@ def spark(value):
     return '"' + value.replace("\\", "\\\\").replace('"', '\\"') + '"'
 
 
-def case(r):
+def case():
     draw = random.Random(1)
 
     def rows(count):
@@ -26,7 +27,7 @@ def case(r):
             )
 
     def write(name, lines):
-        with open(r.path(name), "w") as f:
+        with open(rig.path(name), "w") as f:
             f.write(
                 "click,path,site\n" + "".join(f"{c},{spark(p)},{spark(s)}\n" for c, p, s in lines)
             )
@@ -37,13 +38,15 @@ def case(r):
     test = list(rows(2000))
     write("first.csv", plain + test)
     write("second.csv", (plain if CONTROL else quoted) + test)
-    r.must("train", "--data", "train.csv", "--format", "csv", "--label", "click", "--out", "model")
+    rig.must(
+        "train", "--data", "train.csv", "--format", "csv", "--label", "click", "--out", "model"
+    )
     first, second = (
-        r.must("predict", "model", "--data", name).out.split()[3:]
+        rig.must("predict", "model", "--data", name).out.split()[3:]
         for name in ("first.csv", "second.csv")
     )
     differ = sum(a != b for a, b in zip(first, second, strict=False))
-    measured = r.must("eval", "model", "--data", "second.csv").out.strip()
+    measured = rig.must("eval", "model", "--data", "second.csv").out.strip()
     return (
         differ > 0,
         f"{differ} of the same 2000 rows score differently in the second file: {measured}",

@@ -5,16 +5,19 @@ be refused, or leave the input as it is. --control puts the state elsewhere."""
 import glob
 import os
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(5, 10000)
+def case():
+    rig.days(5, 10000)
     for n in range(5):
-        folder = r.path("work", "logs", str(1799000000000000000 + n * 3600 * 10**9))
+        folder = rig.path("work", "logs", str(1799000000000000000 + n * 3600 * 10**9))
         os.makedirs(folder)
-        os.rename(r.path(f"days/{n + 1}/train/part-0000{n}.tsv"), os.path.join(folder, "part.tsv"))
-    p = r.run(
+        os.rename(
+            rig.path(f"days/{n + 1}/train/part-0000{n}.tsv"), os.path.join(folder, "part.tsv")
+        )
+    p = rig.run(
         "train",
         "--data",
         "work/logs",
@@ -25,8 +28,8 @@ def case(r):
         "--state",
         "state" if CONTROL else "work",
     )
-    left = len(glob.glob(r.path("work", "logs", "*", "part.tsv")))
-    added = len(glob.glob(r.path("work", "logs", "**", "*.log"), recursive=True))
+    left = len(glob.glob(rig.path("work", "logs", "*", "part.tsv")))
+    added = len(glob.glob(rig.path("work", "logs", "**", "*.log"), recursive=True))
     return left != 5 or added > 0, (
         f"train exited {p.code}; {left} of the user's 5 input folders remain, "
         f"and {added} log files were written into --data"

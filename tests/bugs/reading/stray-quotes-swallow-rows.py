@@ -3,9 +3,8 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, train
+from rig import CONTROL, end, train
 
-enter_folder()
 random.seed(1)
 ROWS = 100000
 
@@ -16,12 +15,12 @@ def query(row):
 
 wrong = []
 cases = [("ad click", "page view", "\n"), ("click", "view", "\n\n")]  # Or blank lines between rows.
-for number, (yes, no, end) in enumerate([("click", "view", "\n")] if CONTROL else cases):
+for number, (yes, no, ending) in enumerate([("click", "view", "\n")] if CONTROL else cases):
     with open(f"log{number}.tsv", "w") as file:
-        file.write("event\tquery\tsite" + end)
+        file.write("event\tquery\tsite" + ending)
         for row in range(ROWS):
             event = yes if random.random() < 0.2 else no
-            file.write(f"{event}\t{query(row)}\ts{random.randrange(9)}{end}")
+            file.write(f"{event}\t{query(row)}\ts{random.randrange(9)}{ending}")
     code, report, message = train(
         "--data",
         f"log{number}.tsv",
@@ -40,5 +39,5 @@ for number, (yes, no, end) in enumerate([("click", "view", "\n")] if CONTROL els
             f"trained, {report['rows_skipped']} skipped"
         )
     elif code != 0 and "--quote" not in message:
-        finish(2, message)
-finish(1 if wrong else 0, "; ".join(wrong) or "refused with --quote named, or every row counted")
+        end(2, message)
+end(1 if wrong else 0, "; ".join(wrong) or "refused with --quote named, or every row counted")

@@ -5,11 +5,12 @@
 import json
 import os
 
-from rig.storage_rig import CONTROL, Nginx, last_line, main
+import rig
+from rig import CONTROL, Nginx, last_line, main
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     key = "day-" if CONTROL else "day="
     for day, path in enumerate(rig.nights(4, rows=2000), 1):
         os.renames(path, f"{web.files}/logs/{key}{day}/part")
@@ -19,7 +20,7 @@ def case(rig):
         for place in web.files, web.url:
             out = f"model{number}{len(rows)}"
             words = ["--format", "criteo", "--model", "count", "--out", out]
-            code, text = rig.run("train", "--data", f"{place}/logs/{pattern}", *words)
+            code, text = rig.outcome("train", "--data", f"{place}/logs/{pattern}", *words)
             if code == 0:
                 with open(rig.path(out, "report.json")) as file:
                     rows.append(json.load(file)["rows_trained"])

@@ -5,10 +5,11 @@ file's length but not its data. The job must fail with the file's name. --contro
 import gzip
 import random
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def case(r):
+def case():
     draw = random.Random(1)
     members = []
     for n in range(6):
@@ -18,16 +19,16 @@ def case(r):
             text += f"{int(draw.random() < 0.1 + 0.03 * ad)},a{ad},s{draw.randrange(5000)}\n"
         member = gzip.compress(text.encode())
         members.append(bytes(len(member)) if n in (2, 3) and not CONTROL else member)
-    with open(r.path("log.csv.gz"), "wb") as f:
+    with open(rig.path("log.csv.gz"), "wb") as f:
         f.write(b"".join(members))
-    p = r.run(
+    p = rig.run(
         "train", "--data", "log.csv.gz", "--format", "csv", "--label", "click", "--out", "model"
     )
     if p.code != 0:
         if "log.csv.gz" not in p.last:
             raise CannotJudge(p.last)
         return False, "refused: " + p.last
-    report = r.report("model")
+    report = rig.report("model")
     return report[
         "rows"
     ] != 18000, f"exit 0, with {report['rows']} of 18000 rows and {report['rows_skipped']} skipped"

@@ -8,11 +8,11 @@ import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, bad = rig.enter_sandbox(150), 2 if "--control" in sys.argv else 3
+folder, bad = rig.begin(150), 2 if "--control" in sys.argv else 3
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,server,worker"] * (3 + bad), worker, boot=False)
+cluster = rig.Machines(folder, ["master,server,worker"] * (3 + bad), worker, boot=False)
 for box in cluster.boxes[:3]:
     box.boot()
 job = cluster.start(

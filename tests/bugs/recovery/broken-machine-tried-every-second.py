@@ -6,11 +6,11 @@ The rule is one try after 15 s, and the next four times later. --control: the ma
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(200)
+folder = rig.begin(200)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder, ["master,server,worker"] * 4, worker, agent_options=("--cores", 1), boot=False
 )
 for box in cluster.boxes[:3]:

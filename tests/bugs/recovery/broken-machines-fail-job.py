@@ -6,11 +6,11 @@ The three machines on which it ran are still there. --control: only two such mac
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, broken = rig.enter_sandbox(200), 2 if "--control" in sys.argv else 3
+folder, broken = rig.begin(200), 2 if "--control" in sys.argv else 3
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master,server,worker"] * (3 + broken),
     worker,

@@ -8,11 +8,11 @@ import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(150)
+folder = rig.begin(150)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master"] * 6 + ["server"] * 3 + ["worker"], worker, boot=False)
+cluster = rig.Machines(folder, ["master"] * 6 + ["server"] * 3 + ["worker"], worker, boot=False)
 first, others = cluster.boxes[:3], cluster.boxes[3:]
 for box in first:
     box.boot()

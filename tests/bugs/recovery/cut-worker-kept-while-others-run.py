@@ -7,11 +7,11 @@
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, staleness = rig.enter_sandbox(170), 3 if "--control" in sys.argv else 10000
+folder, staleness = rig.begin(170), 3 if "--control" in sys.argv else 10000
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder, ["master"] + ["server"] * 3 + ["worker"] * 4, worker, agent_options=("--cores", 1)
 )
 job = cluster.start(

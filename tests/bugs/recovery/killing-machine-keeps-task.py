@@ -4,14 +4,16 @@
 --control: the workers there exit with code 1 instead. Needs root, for private namespaces.
 """
 
+import signal
 import sys
+import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, ending = rig.enter_sandbox(200), "exit 1" if "--control" in sys.argv else "kill -KILL $$"
+folder, ending = rig.begin(200), "exit 1" if "--control" in sys.argv else "kill -KILL $$"
 toml, worker = rig.ticking_job(folder)
 wrapper = ["sh", "-c", f'if [ -e $WORK/bad-$BOX ]; then {ending}; fi; exec "$@"', "sh", *worker]
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master,server"] * 3 + ["worker"] * 3,
     wrapper,
@@ -29,8 +31,8 @@ if rig.seconds_until_all_advance(cluster.status, 60) is None:
 task = cluster.status()["tasks"][0]
 bad = cluster.box_at(task["host"])
 (folder / f"bad-{bad.name}").touch()
-rig.signal_all([task["pid"]], rig.signal.SIGKILL)
-rig.time.sleep(3)
+rig.signal_all([task["pid"]], signal.SIGKILL)
+time.sleep(3)
 took = rig.seconds_until_all_advance(cluster.status, 45, by=30)
 status = cluster.status() or rig.give_up("no status")
 logs = len(list(bad.state.glob("logs/*/worker-*")))

@@ -8,20 +8,20 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
 patience = 400 if "--wait" in sys.argv else 45 if "--silently" in sys.argv else 90
-folder, control = rig.enter_sandbox(patience + 70), "--control" in sys.argv
-rig.call(rig.BIN, "generate", "clicks", "--rows", 400000, "--out", folder / "logs")
+folder, control = rig.begin(patience + 70), "--control" in sys.argv
+rig.call(rig.NIGHTJAR, "generate", "clicks", "--rows", 400000, "--out", folder / "logs")
 silently = "--silently" in sys.argv
 # `train` calls on the master's candidates, and so would notice that one of them is gone.
 last = "server,worker" if silently else "master,server,worker"
-cluster = rig.Rig(folder, ["master,server,worker"] * 2 + [last])
+cluster = rig.Machines(folder, ["master,server,worker"] * 2 + [last])
 
 
 def listed():
     return subprocess.run(
-        [rig.BIN, "agents", "--store", cluster.store],
+        [rig.NIGHTJAR, "agents", "--store", cluster.store],
         env=cluster.env,
         capture_output=True,
         text=True,

@@ -8,12 +8,12 @@ The master is never replaced, so the job stands still. With --wait the script se
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
 patience = 330 if "--wait" in sys.argv else 90
-folder, control = rig.enter_sandbox(patience + 80), "--control" in sys.argv
+folder, control = rig.begin(patience + 80), "--control" in sys.argv
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,server,worker"] * 8, worker)
+cluster = rig.Machines(folder, ["master,server,worker"] * 8, worker)
 job = cluster.start(
     "run", toml, "--workers", 4, "--servers", 3, "--agents", 8, "--out", folder / "model"
 )

@@ -9,10 +9,10 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
 crowd = int(sys.argv[sys.argv.index("--agents") + 1]) if "--agents" in sys.argv else 500
-folder = rig.enter_sandbox(280)
+folder = rig.begin(280)
 rig.call("mount", "-t", "tmpfs", "scratch", folder)
 toml, worker = rig.ticking_job(folder)
 (folder / "worker.py").write_text(
@@ -26,7 +26,7 @@ toml, worker = rig.ticking_job(folder)
 """,
     )
 )
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master"] * 6 + ["server"] * 6 + ["worker"],
     worker,

@@ -7,11 +7,11 @@
 import signal
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(150)
+folder = rig.begin(150)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,server,worker"] * 6, worker)
+cluster = rig.Machines(folder, ["master,server,worker"] * 6, worker)
 job = cluster.start(
     "run", toml, "--workers", 2, "--servers", 3, "--agents", 6, "--out", folder / "model"
 )

@@ -9,8 +9,9 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
-from rig import cluster_rig as rig
+import rig
 
 SLOW_HANDSHAKES = r"""
 #define _GNU_SOURCE
@@ -26,15 +27,15 @@ int SSL_do_handshake(SSL *ssl) {
 }
 """
 
-folder, control = rig.enter_sandbox(200), "--control" in sys.argv
+folder, control = rig.begin(200), "--control" in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
 rig.call(*"cc -x c -shared -fPIC - -lssl -o".split(), folder / "slow.so", text=SLOW_HANDSHAKES)
-env = rig.environment(folder)
+env = dict(rig.ENV)
 toml, worker = rig.ticking_job(folder)
 slow = {"LD_PRELOAD": str(folder / "slow.so"), "SLOW_FLAG": str(folder / "slow")}
 where = ["--state", folder / "state"]
 subprocess.Popen(
-    [rig.BIN, "run", toml, "--workers", "80", "--servers", "3", "--out", folder / "model"]
+    [rig.NIGHTJAR, "run", toml, "--workers", "80", "--servers", "3", "--out", folder / "model"]
     + [*where, "--", *worker],
     env=env | slow | {"SLOW_MS": "40" if control else "100"},
     stdout=subprocess.DEVNULL,
@@ -55,7 +56,7 @@ status or rig.give_up("the job did not start")
 (folder / "slow").touch()
 before = dials()
 os.kill(status["servers"][0]["pid"], signal.SIGKILL)
-rig.time.sleep(2)  # Until status shows the last steps from before.
+time.sleep(2)  # Until status shows the last steps from before.
 seconds = rig.seconds_until_all_advance(ask, 58)
 outcome = (
     "did not all advance in 60 s" if seconds is None else f"advanced after {seconds + 2:.0f} s"

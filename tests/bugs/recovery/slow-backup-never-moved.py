@@ -7,7 +7,7 @@
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
 SLOW_DISK = r"""
 #include <stdio.h>
@@ -28,10 +28,10 @@ int fdatasync(int fd) {
 """
 
 patience = 330 if "--wait" in sys.argv else 45
-folder = rig.enter_sandbox(patience + 100)
+folder = rig.begin(patience + 100)
 rig.call("cc", "-x", "c", "-shared", "-fPIC", "-o", folder / "slow.so", "-", text=SLOW_DISK)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master"] + ["server"] * 12 + ["worker"],
     worker,

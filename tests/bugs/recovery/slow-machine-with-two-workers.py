@@ -7,9 +7,9 @@
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(170)
+folder = rig.begin(170)
 toml, worker = rig.ticking_job(folder)
 source = (folder / "worker.py").read_text()
 (folder / "worker.py").write_text(
@@ -18,7 +18,7 @@ source = (folder / "worker.py").read_text()
         "time.sleep(0.3 if os.path.exists(f\"{os.environ['WORK']}/slow.{os.getpid()}\") else 0.03)",
     )
 )
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder, ["master,server"] * 3 + ["worker"] * 4, worker, agent_options=("--cores", 2), boot=False
 )
 for box in cluster.boxes[:6]:

@@ -8,7 +8,7 @@ steps of 0.5 MB for each shard and a staleness bound of 100,000, so nothing obli
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
 WORKER = """
 import os, time, numpy as np, nightjar
@@ -26,11 +26,11 @@ while True:
     time.sleep(0.3)
 """
 
-folder, control = rig.enter_sandbox(150), "--control" in sys.argv
+folder, control = rig.begin(150), "--control" in sys.argv
 (folder / "worker.py").write_text(WORKER)
 (folder / "job.toml").write_text('[[matrix]]\nname = "m"\nsize = 144000\nwidth = 240\n')
 roles = ["master", "server", "server"] + ["worker"] * 3
-cluster = rig.Rig(folder, roles, ["/usr/bin/python3", folder / "worker.py"])
+cluster = rig.Machines(folder, roles, ["/usr/bin/python3", folder / "worker.py"])
 if not control:
     shaping = "tc qdisc add dev eth0 root tbf rate 28mbit burst 128k latency 30ms"
     rig.call(*cluster.boxes[3].inside, *shaping.split())

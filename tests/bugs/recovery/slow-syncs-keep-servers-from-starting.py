@@ -5,10 +5,11 @@ Each syncs all the folders above its own before its first report, and is killed 
 --control: the disks are quick again at the kill. Needs root, for private namespaces.
 """
 
+import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
 SLOW_SYNCS = r"""
 #define _GNU_SOURCE
@@ -25,10 +26,10 @@ int fsync(int fd) { delay(); return syscall(SYS_fsync, fd); }
 int fdatasync(int fd) { delay(); return syscall(SYS_fdatasync, fd); }
 """
 
-folder = rig.enter_sandbox(250)
+folder = rig.begin(250)
 rig.call("cc", "-x", "c", "-shared", "-fPIC", "-o", folder / "slow.so", "-", text=SLOW_SYNCS)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master,server,worker"] * 3,
     worker,
@@ -55,7 +56,7 @@ if rig.seconds_until_all_advance(cluster.status, 40, by=3) is None or rig.replac
     rig.give_up("the job does not run on such disks anyway")
 if "--control" in sys.argv:
     (folder / "slow").unlink()
-rig.signal_all([server["pid"] for server in status["servers"][:2]], rig.signal.SIGKILL)
+rig.signal_all([server["pid"] for server in status["servers"][:2]], signal.SIGKILL)
 time.sleep(5)
 took = rig.seconds_until_all_advance(cluster.status, 100, by=2)
 status = cluster.status() or rig.give_up("no status")

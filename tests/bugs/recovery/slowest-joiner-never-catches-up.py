@@ -8,9 +8,9 @@ must yield to it, so that its shards get their third replica back. They stay sho
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(170), "--control" in sys.argv
+folder, control = rig.begin(170), "--control" in sys.argv
 (folder / "job.toml").write_text('[[matrix]]\nname = "w"\nsize = 1000\nwidth = 50\n')
 # The whole model has 200 kB, which the link carries in 4 s. A step of each worker has 1.6 MB.
 (folder / "worker.py").write_text("""
@@ -24,7 +24,7 @@ while True:
     task.commit()
 """)
 worker = ["/usr/bin/python3", folder / "worker.py"]
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * 3, worker)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 3, worker)
 options = ["--agents", 4, "--servers", 3, "--workers", 8, "--out", folder / "model"]
 cluster.start("run", folder / "job.toml", *options)
 rig.seconds_until_all_advance(cluster.status, 60) or rig.give_up("the job did not start")

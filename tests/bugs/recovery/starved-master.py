@@ -7,17 +7,19 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(300), "--control" in sys.argv
+folder, control = rig.begin(300), "--control" in sys.argv
 rig.call("ip", "link", "set", "lo", "up")
-rig.call(rig.BIN, "generate", "clicks", "--rows", 400000, "--files", 16, "--out", folder / "logs")
-env = rig.environment(folder)
+rig.call(
+    rig.NIGHTJAR, "generate", "clicks", "--rows", 400000, "--files", 16, "--out", folder / "logs"
+)
+env = dict(rig.ENV)
 cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-2:]))
 options = ["--data", folder / "logs/train", "--format", "criteo", "--epochs", 1000, "--servers", 32]
 options += ["--workers", 4 if control else 400, "--out", folder / "model", "--state", folder / "s"]
 subprocess.Popen(
-    list(map(str, ["taskset", "-c", cores, rig.BIN, "train", *options])),
+    list(map(str, ["taskset", "-c", cores, rig.NIGHTJAR, "train", *options])),
     env=env,
     stdout=subprocess.DEVNULL,
     stderr=subprocess.DEVNULL,

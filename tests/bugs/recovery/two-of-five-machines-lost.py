@@ -7,12 +7,12 @@
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
 patience = 340 if "--wait" in sys.argv else 70
-folder, servers = rig.enter_sandbox(patience + 100), 3 if "--control" in sys.argv else 5
+folder, servers = rig.begin(patience + 100), 3 if "--control" in sys.argv else 5
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,server,worker"] * 5, worker)
+cluster = rig.Machines(folder, ["master,server,worker"] * 5, worker)
 job = cluster.start(
     "run", toml, "--workers", 3, "--servers", servers, "--agents", 5, "--out", folder / "model"
 )

@@ -10,9 +10,9 @@ import os
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(200), "--control" in sys.argv
+folder, control = rig.begin(200), "--control" in sys.argv
 rig.call("mount", "-t", "tmpfs", "disks", folder)
 job, worker = rig.ticking_job(folder)
 rows = 8 if control else 2000
@@ -28,11 +28,11 @@ while True:
     task.push(many, values)
     task.commit()
 """)
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * 4, worker, boot=False)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 4, worker, boot=False)
 for box in cluster.boxes:
     (folder / f"orders-{box.name}").mkdir()
     box.env = {
-        "LD_PRELOAD": os.path.abspath("build/libbad_disk.so"),
+        "LD_PRELOAD": os.path.join(rig.BUILD, "libbad_disk.so"),
         "NIGHTJAR_BAD_DISK": str(folder / f"orders-{box.name}"),
     }
     box.boot()

@@ -9,15 +9,15 @@ import os
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder, control = rig.enter_sandbox(170), "--control" in sys.argv
+folder, control = rig.begin(170), "--control" in sys.argv
 job, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,worker"] + ["server"] * 4, worker, boot=False)
+cluster = rig.Machines(folder, ["master,worker"] + ["server"] * 4, worker, boot=False)
 for box in cluster.boxes:
     (folder / f"orders-{box.name}").mkdir()
     box.env = {
-        "LD_PRELOAD": os.path.abspath("build/libbad_disk.so"),
+        "LD_PRELOAD": os.path.join(rig.BUILD, "libbad_disk.so"),
         "NIGHTJAR_BAD_DISK": str(folder / f"orders-{box.name}"),
     }
     box.boot()

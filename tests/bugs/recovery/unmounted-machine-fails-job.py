@@ -6,9 +6,9 @@ Three sound machines could have finished it. --control: the machine has its moun
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, unmounted = rig.enter_sandbox(200), "--control" not in sys.argv
+folder, unmounted = rig.begin(200), "--control" not in sys.argv
 (folder / "share").mkdir()
 for part in range(12):
     (folder / f"share/{part}.csv").write_text(
@@ -26,7 +26,7 @@ while not task.retired and feed.begin_step(5000 if os.path.exists(os.environ["WO
     task.commit(feed.end_step())
 task.finish()
 """)
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     ["master,server,worker"] * 4,
     ["/usr/bin/python3", folder / "worker.py"],

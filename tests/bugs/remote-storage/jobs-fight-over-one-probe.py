@@ -3,14 +3,15 @@
 
 import time
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, Proxy, last_line, main, night
+import rig
+from rig import CONTROL, CannotJudge, Nginx, Proxy, last_line, main, night
 
 JOBS = 12
 
 
-def case(rig):
+def case():
     days = rig.nights(2, 2000)
-    proxy = Proxy(Nginx(rig).port)
+    proxy = Proxy(Nginx().port)
     out = proxy.url + "/models/m"
     rig.must(*night(days[0], out))
 
@@ -19,10 +20,6 @@ def case(rig):
         reply = serve()
         time.sleep(0.03)
         return reply
-
-    def said(job):
-        with open(f"/proc/self/fd/{job.log.fileno()}", errors="replace") as log:
-            return log.read()
 
     proxy.hook = far_away
     jobs = []
@@ -44,15 +41,15 @@ def case(rig):
     while time.time() < end:
         for job in jobs:
             if job.poll() not in (None, 0):
-                if "probe" not in said(job):
-                    raise CannotJudge(last_line(said(job)))
-                return True, f"exit {job.returncode}: {last_line(said(job))}"
-        if all("Starting job" in said(job) for job in jobs):
+                if "probe" not in job.text:
+                    raise CannotJudge(last_line(job.text))
+                return True, f"exit {job.returncode}: {last_line(job.text)}"
+        if all("Starting job" in job.text for job in jobs):
             return False, f"all {JOBS} jobs started"
         time.sleep(0.2)
     return (
         True,
-        f"{sum('Starting job' not in said(job) for job in jobs)} jobs had not started in 50 s",
+        f"{sum('Starting job' not in job.text for job in jobs)} jobs had not started in 50 s",
     )
 
 

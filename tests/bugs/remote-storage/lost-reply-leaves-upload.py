@@ -2,7 +2,8 @@
 """The reply to the start of a multipart upload is lost in night 1. The next publication must remove that upload.
 --control loses no reply."""
 
-from rig.case_rig import CONTROL, S3, CannotJudge, last_line, main
+import rig
+from rig import CONTROL, S3, CannotJudge, last_line, main
 
 WORKER = """
 import nightjar, numpy as np
@@ -14,8 +15,8 @@ task.finish()
 """
 
 
-def case(r):
-    s3, lost = S3(r), set()
+def case():
+    s3, lost = S3(), set()
 
     def hook(request, serve):
         reply = serve()
@@ -31,8 +32,8 @@ def case(r):
 
     s3.hook, left = hook, []
     for _ in range(4):
-        code, text = r.finish(
-            r.custom(
+        code, text = rig.finish(
+            rig.start_worker(
                 '[[matrix]]\nname = "n"\nsize = 100000\nwidth = 100\n',
                 WORKER,
                 "--out",

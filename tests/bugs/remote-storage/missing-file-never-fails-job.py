@@ -7,9 +7,9 @@ process. The job must fail and name the file. It stands still for ever, and name
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(150)
+folder = rig.begin(150)
 (folder / "share").mkdir()
 for part in range(12):
     (folder / f"share/{part}.csv").write_text(
@@ -37,7 +37,7 @@ while not done.is_set():
 task.finish()
 """)
 worker = ["/usr/bin/python3", folder / "worker.py", *sys.argv[1:]]
-cluster = rig.Rig(folder, ["master,server,worker"] * 3, worker)
+cluster = rig.Machines(folder, ["master,server,worker"] * 3, worker)
 data = ["--data", folder / "share", "--format", "csv", "--label", "y"]
 size = ["--workers", 3, "--servers", 3, "--agents", 3]
 job = cluster.start("run", folder / "job.toml", *data, *size, "--out", folder / "model")

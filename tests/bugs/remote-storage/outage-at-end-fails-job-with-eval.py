@@ -1,29 +1,31 @@
 #!/usr/bin/python3
 """nginx is down for 90 s at the end of a night with --eval. The job is to wait five minutes for it."""
 
-import os
 import threading
 import time
 
-from rig.storage_rig import CONTROL, S3, Nginx, last_line, main, night, until
+import rig
+from rig import CONTROL, S3, Nginx, last_line, main, night, until
 
 
-def case(rig):
+def case():
     one, two = rig.nights(2)
-    web, s3, reading, go, jobs = Nginx(rig), S3(rig), threading.Event(), threading.Event(), []
+    web, s3, reading, go, jobs = Nginx(), S3(), threading.Event(), threading.Event(), []
     out = web.url + "/models/m"
     rig.must(*night(one, out))
     s3.objects["two"] = open(two, "rb").read()
 
     def slow(request, serve):  # Only makes the night last until the warm start is done.
-        if jobs and b"Starting job" in os.pread(jobs[0].log.fileno(), 9999, 0):
+        if jobs and "Starting job" in jobs[0].text:
             reading.set()
             go.wait(30)
         return serve()
 
     s3.hook = slow
     jobs.append(
-        rig.start(*night("s3://bucket/two", out, *([] if CONTROL else ["--eval", rig.test])))
+        rig.start(
+            *night("s3://bucket/two", out, *([] if CONTROL else ["--eval", rig.path("gen/test")]))
+        )
     )
     until(reading.is_set, 30, "training to start")
     time.sleep(3)

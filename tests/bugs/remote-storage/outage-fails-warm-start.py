@@ -1,19 +1,19 @@
 #!/usr/bin/python3
 """nginx is down for 50 s just as a warm job starts. Reads are to be retried for about a minute."""
 
-import os
 import time
 
-from rig.storage_rig import CONTROL, Nginx, last_line, main, night
+import rig
+from rig import CONTROL, Nginx, last_line, main, night
 
 
-def case(rig):
+def case():
     one, two = rig.nights(2)
-    web = Nginx(rig)
+    web = Nginx()
     out = web.url + "/models/m"
     rig.must(*night(one, out))
     child = rig.start(*night(two, out))
-    while b"Starting job" not in os.pread(child.log.fileno(), 9999, 0) and child.poll() is None:
+    while "Starting job" not in child.text and child.poll() is None:
         pass
     began = time.time()
     if not CONTROL:

@@ -3,12 +3,13 @@
 
 import time
 
-from rig.storage_rig import CONTROL, S3, main, night
+import rig
+from rig import CONTROL, S3, main, night
 
 
-def case(rig):
+def case():
     one, two = rig.nights(2, 5000)
-    s3, out, jobs = S3(rig), "s3://bucket/m", []
+    s3, out, jobs = S3(), "s3://bucket/m", []
 
     def kill_after_first_write(request, serve):
         reply = serve()

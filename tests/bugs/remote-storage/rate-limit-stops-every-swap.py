@@ -6,13 +6,14 @@ import sys
 import threading
 import time
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main
 
 RATE = 50  # Requests a second, as with nginx's `limit_req` without `burst`.
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy = Proxy(web.port)
     for night in range(2):
         rig.must(*rig.counted(night, web.url + "/models/m"))
@@ -31,7 +32,7 @@ def case(rig):
     model = proxy.url + "/models/m"
     words = rig.counted(2, model) if "--train" in sys.argv else ["rollback", model]
     began = time.time()
-    code, said = rig.run(*words, seconds=280)
+    code, said = rig.outcome(*words, seconds=280)
     return code != 0, (
         f"{words[0]} exited {code} after {time.time() - began:.0f} s, and {moves.count(False)} of "
         f"{len(moves)} MOVEs got 429: {last_line(said)}"

@@ -6,13 +6,14 @@ nginx says 409. Jobs must publish there, without the seal. A number as the argum
 import os
 import sys
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main
 
 ANSWER = 409 if CONTROL else next((int(word) for word in sys.argv[1:] if word.isdigit()), 403)
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy = Proxy(web.port)
 
     def hook(request, serve):
@@ -23,7 +24,7 @@ def case(rig):
     proxy.hook = hook
     out = proxy.url + "/models/m"
     for night in range(2):
-        code, said = rig.run(*rig.counted(night, out), seconds=100)
+        code, said = rig.outcome(*rig.counted(night, out), seconds=100)
         if code != 0:
             return True, f"night {night} exited {code}: {last_line(said)}"
     return rig.rows(out) != 2000, f"both nights exited 0, with {rig.rows(out)} rows"

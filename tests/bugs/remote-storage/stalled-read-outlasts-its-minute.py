@@ -7,7 +7,8 @@ import shutil
 import signal
 import time
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, main, night, until
+import rig
+from rig import CONTROL, Nginx, Proxy, main, night, until
 
 SCORER = """
 import nightjar, signal, sys
@@ -16,8 +17,8 @@ nightjar.load("m").predict(sys.argv[1])
 """
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy, data, asked = Proxy(web.port), rig.nights(1)[0], set()
     rig.must(*night(data, "m"))
     for name in ("a.tsv", "b.tsv"):
@@ -30,7 +31,6 @@ def case(rig):
         return (503, {}, b"") if CONTROL else time.sleep(1000)
 
     proxy.hook = hook
-    rig.env["PYTHONPATH"] = os.path.abspath("build/python")
     command = rig.start("predict", "m", "--data", proxy.url + "/a.tsv")
     python = rig.spawn(["/usr/bin/python3", "-c", SCORER, proxy.url + "/b.tsv"])
     until(lambda: len(asked) == 2, 60, "both readers")

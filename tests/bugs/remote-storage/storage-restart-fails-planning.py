@@ -4,11 +4,12 @@ manual promises about a minute's patience. --control answers 503 for the same 10
 
 import time
 
-from rig.storage_rig import CONTROL, S3, CannotJudge, last_line, main, night
+import rig
+from rig import CONTROL, S3, CannotJudge, last_line, main, night
 
 
-def case(rig):
-    s3 = S3(rig)
+def case():
+    s3 = S3()
     with open(rig.nights(1)[0], "rb") as file:
         s3.objects["day/part"] = file.read()
     answered, began = [], []
@@ -22,7 +23,7 @@ def case(rig):
         return serve()
 
     s3.hook = hook
-    code, text = rig.run(*night("s3://b/day", "s3://b/model"))
+    code, text = rig.outcome(*night("s3://b/day", "s3://b/model"))
     if not began:
         raise CannotJudge("the outage never began")
     return (

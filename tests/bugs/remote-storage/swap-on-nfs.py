@@ -4,9 +4,9 @@ other machines have created. A master's rename of its draft is slow, and `rollba
 meanwhile. The rollback must hold. --control: listings are never late."""
 
 import os
-import subprocess
 
-from rig.storage_rig import CONTROL, main, until
+import rig
+from rig import CONTROL, main, until
 
 LIBRARY = r"""
 #define _GNU_SOURCE
@@ -38,19 +38,18 @@ struct dirent *readdir(DIR *folder) {
 """
 
 
-def case(rig):
+def case():
     for number in range(2):
         rig.must(*rig.counted(number, "m"))
-    library, gate = rig.path("nfs.so"), rig.path("gate")
-    compiler = ["cc", "-x", "c", "-shared", "-fPIC", "-o", library, "-", "-ldl"]
-    subprocess.run(compiler, input=LIBRARY, text=True, check=True)
-    plain = rig.env
-    rig.env = plain | {"LD_PRELOAD": library, "SLOW_SWAP": gate}
+    library, gate = rig.preload("nfs.so", LIBRARY), rig.path("gate")
+    rig.ENV.update(LD_PRELOAD=library, SLOW_SWAP=gate)
     job = rig.start(*rig.counted(2, "m"))
     until(lambda: os.path.exists(gate), 60, "the swap")
-    rig.env = plain if CONTROL else plain | {"LD_PRELOAD": library, "LATE_LISTINGS": "1"}
+    rig.ENV.clear()
+    if not CONTROL:
+        rig.ENV.update(LD_PRELOAD=library, LATE_LISTINGS="1")
     rig.must("rollback", "m")
-    rig.env = plain
+    rig.ENV.clear()
     os.remove(gate)
     code, _ = rig.finish(job)
     rows = rig.rows("m")

@@ -4,12 +4,13 @@ undo it. With --control, S3 honours the condition."""
 
 import threading
 
-from rig.storage_rig import CONTROL, S3, main, night, until
+import rig
+from rig import CONTROL, S3, main, night, until
 
 
-def case(rig):
+def case():
     days = rig.nights(3, 5000)
-    s3, out = S3(rig), "s3://bucket/m"
+    s3, out = S3(), "s3://bucket/m"
     armed, swapping, go = (threading.Event() for _ in range(3))
 
     def hook(request, serve):
@@ -22,7 +23,7 @@ def case(rig):
         return serve()
 
     s3.hook = hook
-    code, text = rig.run(*night(days[0], out))
+    code, text = rig.outcome(*night(days[0], out))
     if code != 0 and "conditional writes" in text:
         return False, "such storage is refused"
     rig.must(*night(days[1], out))

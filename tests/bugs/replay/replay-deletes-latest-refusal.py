@@ -6,10 +6,11 @@ import json
 import os
 import random
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def write_day(rig, folder, seed, rows=10000, extra=None):
+def write_day(folder, seed, rows=10000, extra=None):
     """`extra` gives the value of one more column, `discount`."""
     draw = random.Random(seed)
     os.makedirs(rig.path(folder), exist_ok=True)
@@ -40,21 +41,21 @@ def night(folder, *more):
     ]
 
 
-def states(rig):
+def states():
     return {v["version"]: v["state"] for v in json.loads(rig.must("versions", "m", "--json").out)}
 
 
-def case(rig):
+def case():
     for day in (1, 2, 3):
-        write_day(rig, f"d{day}", day)
+        write_day(f"d{day}", day)
         rig.must(*night(f"d{day}", "--keep", 2))
-    write_day(rig, "d4", 4)
-    write_day(rig, "held-out", 99)
+    write_day("d4", 4)
+    write_day("held-out", 99)
     if rig.run(*night("d4", "--eval", "held-out", "--max-loss", 0.01)).code != 3:
         raise CannotJudge("night 4 was not refused")
     for _ in range(1 if CONTROL else 2):
         rig.must("replay", "m", 1)
-    kept = states(rig)
+    kept = states()
     return kept.get(
         4
     ) != "refused", f"version 4 was the latest refusal, and the folder keeps {kept}"

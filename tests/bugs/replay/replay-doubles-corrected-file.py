@@ -4,10 +4,11 @@
 
 import os
 
-from rig.storage_rig import CONTROL, last_line, main
+import rig
+from rig import CONTROL, last_line, main
 
 
-def case(rig):
+def case():
     def write(name, first, end):
         with open(rig.path("day", name), "w") as file:
             file.write("click,row\n")
@@ -24,7 +25,7 @@ def case(rig):
     train("day")
     write("b.csv", 1050, 2000)
     train("day" if CONTROL else "day/b.csv", "--accept", "overlap")
-    code, said = rig.run("replay", "m", 1)
+    code, said = rig.outcome("replay", "m", 1)
     rows = rig.rows("m")
     return (
         code == 0 and rows != 2950,

@@ -7,10 +7,11 @@ No file is late. `replay` must refuse, or give the same rows, but trains Tuesday
 
 import os
 
-from rig.storage_rig import CONTROL, last_line, main
+import rig
+from rig import CONTROL, last_line, main
 
 
-def case(rig):
+def case():
     def write(name):
         os.makedirs(os.path.dirname(rig.path(name)), exist_ok=True)
         with open(rig.path(name), "w") as file:
@@ -27,7 +28,7 @@ def case(rig):
     write("backfill/part.csv")
     rig.must(*job, "--accept", "overlap", "--data", "inbox", "backfill")
     before = rig.rows("m")
-    code, said = rig.run("replay", "m", 1)
+    code, said = rig.outcome("replay", "m", 1)
     rows = rig.rows("m")
     return rows != before, f"replay exited {code}, {rows} rows for {before}: {last_line(said)}"
 

@@ -4,10 +4,11 @@ and Tuesday three. `replay` must refuse, or keep both nights. --control: both ha
 
 import os
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     os.mkdir(rig.path("in"))
 
     def night(day, names, *more):

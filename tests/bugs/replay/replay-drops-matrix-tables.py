@@ -5,10 +5,11 @@
 import os
 import random
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def write_day(rig, folder, seed, rows=10000, extra=None):
+def write_day(folder, seed, rows=10000, extra=None):
     """`extra` gives the value of one more column, `discount`."""
     draw = random.Random(seed)
     os.makedirs(rig.path(folder), exist_ok=True)
@@ -50,9 +51,9 @@ size = 16384
 """
 
 
-def case(rig):
+def case():
     for day in (1, 2, 3):
-        write_day(rig, f"d{day}", day)
+        write_day(f"d{day}", day)
         with open(rig.path("job.toml"), "w") as file:
             file.write(("" if CONTROL else TABLES) + ("l1 = 2.0\n" if day > 1 else ""))
         rig.must("train", "job.toml", *night(f"d{day}")[1:])

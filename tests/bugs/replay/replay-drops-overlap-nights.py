@@ -5,10 +5,11 @@
 import os
 import random
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def write_day(rig, folder, seed, rows=10000, extra=None):
+def write_day(folder, seed, rows=10000, extra=None):
     """`extra` gives the value of one more column, `discount`."""
     draw = random.Random(seed)
     os.makedirs(rig.path(folder), exist_ok=True)
@@ -39,14 +40,14 @@ def night(folder, *more):
     ]
 
 
-def case(rig):
+def case():
     def rows():  # Each row counts three columns and the bias.
         return sum(int(line.split()[-1]) for line in rig.must("dump", "m").out.splitlines()) // 4
 
-    write_day(rig, "d1", 1)
+    write_day("d1", 1)
     rig.must(*night("d1", "--model", "count"))
     for day in (2, 3, 4):
-        write_day(rig, "today", day)
+        write_day("today", day)
         rig.must(*night("today", "--model", "count", *([] if CONTROL else ["--accept", "overlap"])))
     before = rows()
     replay = rig.run("replay", "m", 1)

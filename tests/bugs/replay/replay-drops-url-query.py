@@ -2,7 +2,8 @@
 """Nights are read from http://HOST/dayN.csv?country=de, where the query selects the rows. `replay` reads
 http://HOST/dayN.csv instead, and publishes other rows. --control: the selection is in the path."""
 
-from rig.storage_rig import CONTROL, S3, Server, main
+import rig
+from rig import CONTROL, S3, Server, main
 
 ROWS = 4000  # Of which a quarter are selected.
 
@@ -24,16 +25,16 @@ class Exports(Server):
         return 206, headers, data[first : last + 1]
 
 
-def case(rig):
+def case():
     def held():
-        return max(int(line.split()[2]) for line in rig.must("dump", "m").splitlines())
+        return max(int(line.split()[2]) for line in rig.must("dump", "m").text.splitlines())
 
     url = Exports().url + ("/de/day{}.csv" if CONTROL else "/day{}.csv?country=de")
     train = "train --format csv --label click --model count --init m --out m --data".split()
     for day in (1, 2, 3):
         rig.must(*train, url.format(day))
     before = held()
-    code, _ = rig.run("replay", "m", 1)
+    code, _ = rig.outcome("replay", "m", 1)
     return (
         held() != before,
         f"replay of unchanged input exited {code}; {before} rows became {held()}",

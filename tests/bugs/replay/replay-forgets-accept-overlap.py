@@ -2,10 +2,11 @@
 """versions.md: `replay` trains each night "with the options that it had". Day 3's export began 500 rows too early, and
 was let in with `--accept overlap`. The replay refuses it. --control: day 3 has that option but no such rows."""
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     def night(day, first, *more):
         with open(rig.path(f"d{day}.csv"), "w") as file:
             file.write("click,user\n")

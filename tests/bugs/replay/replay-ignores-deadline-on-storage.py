@@ -5,17 +5,18 @@
 import socket
 import time
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(1, 2000)
+def case():
+    rig.days(1, 2000)
     with socket.create_server(("127.0.0.1", 0), backlog=64) as server:
         model = f"http://127.0.0.1:{server.getsockname()[1]}/m"
         train = ["train", "--data", "days/1/train", "--format", "criteo", "--init", model]
         words = [*train, "--out", model] if CONTROL else ["replay", model, 1]
         began = time.monotonic()
-        command = r.start(*words, "--deadline", "2s")
+        command = rig.start(*words, "--deadline", "2s")
         while command.code is None and time.monotonic() < began + 45:
             time.sleep(0.2)
         took = time.monotonic() - began

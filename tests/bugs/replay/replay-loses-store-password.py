@@ -5,10 +5,11 @@
 import os
 import random
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def write_day(rig, folder, seed, rows=10000, extra=None):
+def write_day(folder, seed, rows=10000, extra=None):
     """`extra` gives the value of one more column, `discount`."""
     draw = random.Random(seed)
     os.makedirs(rig.path(folder), exist_ok=True)
@@ -39,8 +40,8 @@ def night(folder, *more):
     ]
 
 
-def case(rig):
-    address = rig.etcd()[0]
+def case():
+    address = rig.Etcd().addresses[0]
     for words in (
         ["user", "add", "root:sesame"],
         ["user", "grant-role", "root", "root"],
@@ -52,7 +53,7 @@ def case(rig):
     store = "etcd://root:sesame@" + address
     rig.agents(store, 3)
     for day in (1, 2):
-        write_day(rig, f"d{day}", day)
+        write_day(f"d{day}", day)
         rig.must(*night(f"d{day}", "--store", store))
     with open(rig.path("login"), "w") as file:
         file.write("root:sesame\n")

@@ -5,22 +5,23 @@
 import re
 import signal
 
-from rig.jobs_rig import CONTROL, main, until
+import rig
+from rig import CONTROL, main, until
 
 
-def case(r):
-    r.days(3, 10000)
+def case():
+    rig.days(3, 10000)
     for day in (1, 2, 3):
         options = "--format criteo --model count --init m --out m --step-rows 50".split()
-        r.must("train", "--data", f"days/{day}/train", *options)
-    replay = r.start("replay", "m", 1, "--metrics-file", "run.prom")
-    until("the first night", lambda: "Starting job" in replay.err)
-    replay.signal(signal.SIGSTOP)
+        rig.must("train", "--data", f"days/{day}/train", *options)
+    replay = rig.start("replay", "m", 1, "--metrics-file", "run.prom")
+    until(lambda: "Starting job" in replay.err, 40, "the first night", every=0.1)
+    replay.send_signal(signal.SIGSTOP)
     if not CONTROL:
-        r.must("rollback", "m")
-    replay.signal(signal.SIGCONT)
+        rig.must("rollback", "m")
+    replay.send_signal(signal.SIGCONT)
     replay.wait()
-    with open(r.path("run.prom")) as file:
+    with open(rig.path("run.prom")) as file:
         written = int(re.search(r"^nightjar_run_exit_code\S* (\d+)", file.read(), re.M)[1])
     return written != replay.code, f"replay exited {replay.code}, and the file says {written}"
 

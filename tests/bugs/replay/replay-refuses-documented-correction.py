@@ -5,7 +5,8 @@ must leave exactly the corrected rows. --control: it drops none and adds some.""
 import json
 import random
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
 def rows(seed, count):
@@ -16,7 +17,7 @@ def rows(seed, count):
     ]
 
 
-def case(rig):
+def case():
     def night(name, lines, *more):
         with open(rig.path(name), "w") as file:
             file.writelines(["click,site,user\n", *lines])

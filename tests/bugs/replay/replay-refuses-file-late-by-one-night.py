@@ -8,10 +8,11 @@ folder, between the two nights that name it, so only the second reads it. `repla
 
 import os
 
-from rig.storage_rig import CONTROL, last_line, main
+import rig
+from rig import CONTROL, last_line, main
 
 
-def case(rig):
+def case():
     def write(name, count):
         os.makedirs(os.path.dirname(rig.path(name)), exist_ok=True)
         with open(rig.path(name), "w") as file:
@@ -26,7 +27,7 @@ def case(rig):
             rig.must(*job, f"d{day - 1}", f"d{day}")
         if day == (3 if CONTROL else 2):
             write("d2/part-1.csv", 100)
-    code, said = rig.run("replay", "m", 1)
+    code, said = rig.outcome("replay", "m", 1)
     rows = rig.rows("m")
     return (
         code != 0 or rows != 6200,

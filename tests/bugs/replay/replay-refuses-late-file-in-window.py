@@ -5,10 +5,11 @@ earlier day's folder. `replay` must train the nights again with it, but it exits
 --control appends the late rows to a file that was there.
 """
 
-from rig.storage_rig import CONTROL, last_line, main
+import rig
+from rig import CONTROL, last_line, main
 
 
-def case(rig):
+def case():
     def write(name, count, mode="w"):
         with open(rig.path(name), mode) as file:
             file.write("click,row\n" if mode == "w" else "")
@@ -22,7 +23,7 @@ def case(rig):
         if day > 0:
             rig.must(*job, f"d{day - 1}", f"d{day}")
     write(*(("d2/part-0.csv", 100, "a") if CONTROL else ("d2/part-1.csv", 100)))
-    code, said = rig.run("replay", "m", 1)
+    code, said = rig.outcome("replay", "m", 1)
     rows = rig.rows("m")
     return (
         code != 0 or rows != 6200,

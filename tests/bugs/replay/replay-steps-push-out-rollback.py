@@ -2,10 +2,11 @@
 """versions.md: `--keep N` keeps N refused or rolled-back versions. A replay's inner steps are counted among them, so
 the only rolled-back version is deleted. --control: no replay."""
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     def night(day):
         with open(rig.path(f"d{day}.csv"), "w") as file:
             file.write("click,user\n" + "".join(f"{i % 2},u{day}x{i}\n" for i in range(500)))

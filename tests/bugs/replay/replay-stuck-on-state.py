@@ -7,10 +7,11 @@ import random
 import signal
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
-def write_day(rig, folder, seed, rows=10000, extra=None):
+def write_day(folder, seed, rows=10000, extra=None):
     """`extra` gives the value of one more column, `discount`."""
     draw = random.Random(seed)
     os.makedirs(rig.path(folder), exist_ok=True)
@@ -41,14 +42,14 @@ def night(folder, *more):
     ]
 
 
-def case(rig):
+def case():
     for day in (1, 2, 3):
-        write_day(rig, f"d{day}", day, rows=50000)
+        write_day(f"d{day}", day, rows=50000)
         rig.must(*night(f"d{day}", "--step-rows", 16))
     command = ["replay", "m", 1, *([] if CONTROL else ["--state", "st"])]
     first = rig.start(*command)
-    until("the second night", lambda: first.err.count("Starting job") == 2)
-    first.signal(signal.SIGINT)
+    until(lambda: first.err.count("Starting job") == 2, 40, "the second night", every=0.1)
+    first.send_signal(signal.SIGINT)
     if first.wait() == 0:
         raise CannotJudge("the replay ended before Ctrl-C")
     time.sleep(2)

@@ -6,10 +6,11 @@ with `--accept overlap`. `replay` takes it for a correction, and drops the earli
 import os
 import random
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     def night(folder, seed, *more):
         draw = random.Random(seed)
         os.makedirs(rig.path(folder), exist_ok=True)

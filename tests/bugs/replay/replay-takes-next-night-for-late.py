@@ -4,10 +4,11 @@ file, so `replay` must not train it twice. --control: Monday's paths do not hold
 
 import os
 
-from rig.storage_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     def write(name):
         os.makedirs(os.path.dirname(rig.path(name)), exist_ok=True)
         with open(rig.path(name), "w") as file:
@@ -21,7 +22,7 @@ def case(rig):
     for folder, named in (("sun", "sun"), ("logs/mon", "logs"), (tuesday, tuesday)):
         write(folder + "/part.csv")
         rig.must(*job, named, "both")
-    code, _ = rig.run("replay", "m", 1)
+    code, _ = rig.outcome("replay", "m", 1)
     rows = rig.rows("m")
     return rows != 6000, f"replay exited {code}, {rows} rows for 6000"
 

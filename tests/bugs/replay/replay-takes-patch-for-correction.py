@@ -6,7 +6,8 @@ correction that "kept most of the rows", but `replay` takes it for one, and drop
 import os
 import random
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
 def rows(seed, count):
@@ -17,7 +18,7 @@ def rows(seed, count):
     ]
 
 
-def case(rig):
+def case():
     def night(folder, lines, *more):
         os.makedirs(rig.path(folder), exist_ok=True)
         with open(rig.path(folder, "part.csv"), "w") as file:

@@ -5,7 +5,8 @@ A server's peak memory must not grow with the number of workers. --control uses 
 import os
 import time
 
-from rig.jobs_rig import CONTROL, NJ, CannotJudge, main
+import rig
+from rig import CONTROL, NIGHTJAR, CannotJudge, main
 
 WORKER = """
 import os, sys, time, numpy as np, nightjar
@@ -23,9 +24,9 @@ task.finish()
 """
 
 
-def peak(r, workers):
-    os.makedirs(r.path(f"ready{workers}"))
-    p = r.start(
+def peak(workers):
+    os.makedirs(rig.path(f"ready{workers}"))
+    p = rig.start(
         "run",
         "job.toml",
         "--out",
@@ -39,16 +40,17 @@ def peak(r, workers):
         "--",
         "/usr/bin/python3",
         "worker.py",
-        r.path(f"ready{workers}"),
+        rig.path(f"ready{workers}"),
         2000 if CONTROL else 100000,
         workers,
-        env={"PYTHONPATH": os.path.join(os.path.dirname(NJ), "python")},
+        env={"PYTHONPATH": os.path.join(os.path.dirname(NIGHTJAR), "python")},
     )
     most, servers, end = 0, [], time.monotonic() + 80
     while p.code is None and time.monotonic() < end:
         if not servers or not all(servers):
             servers = [
-                s.get("pid") for s in (r.ask("status", f"state{workers}") or {}).get("servers", [])
+                s.get("pid")
+                for s in (rig.ask("status", f"state{workers}") or {}).get("servers", [])
             ]
         for pid in filter(None, servers):
             try:
@@ -64,12 +66,12 @@ def peak(r, workers):
     return most
 
 
-def case(r):
-    with open(r.path("worker.py"), "w") as f:
+def case():
+    with open(rig.path("worker.py"), "w") as f:
         f.write(WORKER)
-    with open(r.path("job.toml"), "w") as f:
+    with open(rig.path("job.toml"), "w") as f:
         f.write('[[matrix]]\nname = "m"\nsize = 100000\nwidth = 240\n')
-    few, many = peak(r, 4), peak(r, 20)
+    few, many = peak(4), peak(20)
     return many - few > 400, f"a server's peak: {few} MiB with 4 workers, {many} MiB with 20"
 
 

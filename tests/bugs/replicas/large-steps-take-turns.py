@@ -7,7 +7,7 @@ and the servers' links are unlimited. With no fault at all, every task must save
 
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
 WORKER = """
 import os, time, numpy as np, nightjar
@@ -24,11 +24,11 @@ while True:
 """
 WORKERS = 12
 
-folder, control = rig.enter_sandbox(180), "--control" in sys.argv
+folder, control = rig.begin(180), "--control" in sys.argv
 (folder / "worker.py").write_text(WORKER)
 (folder / "job.toml").write_text('[[matrix]]\nname = "m"\nsize = 72000\nwidth = 240\n')
 roles = ["master", "server", "server"] + ["worker"] * WORKERS
-cluster = rig.Rig(
+cluster = rig.Machines(
     folder,
     roles,
     ["/usr/bin/python3", folder / "worker.py"],

@@ -14,6 +14,8 @@ import sys
 import tempfile
 import time
 
+from rig import NIGHTJAR, end
+
 WORKER = """
 import os, sys, time, numpy as np, nightjar
 task = nightjar.join()
@@ -23,8 +25,6 @@ while not task.retired and not os.path.exists(sys.argv[1]):
     time.sleep(0.002)
 task.finish()
 """
-root = os.getcwd()
-NIGHTJAR = root + "/build/nightjar"
 
 
 def status(state):
@@ -36,7 +36,6 @@ def status(state):
 
 def main(d):
     open(d + "/job.toml", "w").write("[[matrix]]\nname='n'\nrule='count'\n")
-    env = dict(os.environ, PYTHONPATH=root + "/build/python", AWS_EC2_METADATA_DISABLED="true")
     job = subprocess.Popen(
         [
             NIGHTJAR,
@@ -56,14 +55,13 @@ def main(d):
             WORKER,
             d + "/stop",
         ],
-        env=env,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
     )
     try:
-        end = time.time() + 30
+        deadline = time.time() + 30
         while not (now := status(d + "/s")).get("tasks") or now["tasks"][0]["steps"] < 100:
-            if time.time() > end or job.poll() is not None:
+            if time.time() > deadline or job.poll() is not None:
                 print("could not judge: the job did not start")
                 return 2
             time.sleep(0.1)
@@ -99,4 +97,4 @@ def main(d):
 
 
 with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-    sys.exit(main(folder))
+    end(main(folder))

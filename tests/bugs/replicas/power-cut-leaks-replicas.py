@@ -8,11 +8,11 @@ import subprocess
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(120)
+folder = rig.begin(120)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,server,worker"] * 4, worker, boot=False)
+cluster = rig.Machines(folder, ["master,server,worker"] * 4, worker, boot=False)
 for box in cluster.boxes:
     box.state.mkdir()
     rig.call("truncate", "-s", "256M", f"{box.state}.disk")

@@ -13,6 +13,8 @@ import sys
 import tempfile
 import time
 
+from rig import NIGHTJAR, end
+
 LIMIT = 2 << 20
 WORKER = """
 import os, sys, numpy as np, nightjar
@@ -25,8 +27,6 @@ while not task.retired and not os.path.exists(sys.argv[2]):
     task.commit()
 task.finish()
 """
-root = os.getcwd()
-env = dict(os.environ, PYTHONPATH=root + "/build/python", AWS_EC2_METADATA_DISABLED="true")
 
 
 def largest_log(state):
@@ -44,7 +44,7 @@ with tempfile.TemporaryDirectory() as d:
     open(d + "/job.toml", "w").write("[[matrix]]\nname='n'\nrule='count'\nsize=2000\n")
     job = subprocess.Popen(
         [
-            root + "/build/nightjar",
+            NIGHTJAR,
             "run",
             d + "/job.toml",
             "--workers",
@@ -66,13 +66,12 @@ with tempfile.TemporaryDirectory() as d:
             "2000" if "--control" in sys.argv else "1",
             d + "/stop",
         ],
-        env=env,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
     )
     try:
-        peak, drops, last, end = 0, 0, 0, time.time() + 120
-        while time.time() < end and job.poll() is None and drops < 2 and peak < 40 * LIMIT:
+        peak, drops, last, deadline = 0, 0, 0, time.time() + 120
+        while time.time() < deadline and job.poll() is None and drops < 2 and peak < 40 * LIMIT:
             time.sleep(0.2)
             size = largest_log(d + "/s")
             peak, drops, last = max(peak, size), drops + (size < last - LIMIT // 8), size
@@ -85,4 +84,4 @@ print(
     f"with --snapshot-bytes of 2 MiB one replica's log reached {peak / 2**20:.0f} MiB "
     f"({peak / LIMIT:.1f} times), with {snapshots} snapshots on disk; exit {code}"
 )
-sys.exit(1 if peak > 3 * LIMIT else 0 if code == 0 and snapshots else 2)
+end(1 if peak > 3 * LIMIT else 0 if code == 0 and snapshots else 2)

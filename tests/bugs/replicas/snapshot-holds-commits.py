@@ -14,6 +14,8 @@ import sys
 import tempfile
 import time
 
+from rig import NIGHTJAR, end
+
 SHIM = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -57,8 +59,6 @@ TABLES = [
     "[[matrix]]\nname='cold'\nwidth=256\nsize=2640000\n",
     "[[matrix]]\nname='hot'\nwidth=256\nsize=960000\n",
 ]
-root = os.getcwd()
-NIGHTJAR = root + "/build/nightjar"
 
 
 def status(state):
@@ -83,8 +83,6 @@ def main(d):
     open(d + "/job.toml", "w").write("".join(TABLES[::-1] if "--control" in sys.argv else TABLES))
     env = dict(
         os.environ,
-        PYTHONPATH=root + "/build/python",
-        AWS_EC2_METADATA_DISABLED="true",
         LD_PRELOAD=d + "/shim.so",
         SLOW_FLAG=d + "/slow",
     )
@@ -111,9 +109,9 @@ def main(d):
         stderr=subprocess.DEVNULL,
     )
     try:
-        end = time.time() + 80
+        deadline = time.time() + 80
         while steps(now := status(d + "/s")) < 120:
-            if time.time() > end or job.poll() is not None:
+            if time.time() > deadline or job.poll() is not None:
                 print("could not judge: the matrices were not filled in time")
                 return 2
             time.sleep(0.2)
@@ -139,4 +137,4 @@ def main(d):
 
 
 with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-    sys.exit(main(folder))
+    end(main(folder))

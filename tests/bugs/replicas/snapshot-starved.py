@@ -13,6 +13,8 @@ import sys
 import tempfile
 import time
 
+from rig import NIGHTJAR, end
+
 WORKER = """
 import os, sys, numpy as np, nightjar
 task = nightjar.join()
@@ -41,8 +43,6 @@ size = 16384
 width = 256
 """
 SNAPSHOT = (100000 + 16384) * 1024 // 2
-root = os.getcwd()
-env = dict(os.environ, PYTHONPATH=root + "/build/python", AWS_EC2_METADATA_DISABLED="true")
 
 
 def measure(state, logs, snapshots):
@@ -65,7 +65,7 @@ with tempfile.TemporaryDirectory() as d:
     open(d + "/job.toml", "w").write(JOB)
     job = subprocess.Popen(
         [
-            root + "/build/nightjar",
+            NIGHTJAR,
             "run",
             d + "/job.toml",
             "--workers",
@@ -85,14 +85,13 @@ with tempfile.TemporaryDirectory() as d:
             "512" if "--control" in sys.argv else "16384",
             d + "/stop",
         ],
-        env=env,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,
     )
-    logs, snapshots, end = {}, {}, time.time() + 120
+    logs, snapshots, deadline = {}, {}, time.time() + 120
     try:
         while (
-            time.time() < end
+            time.time() < deadline
             and job.poll() is None
             and max(logs.values(), default=0) < 15 * SNAPSHOT
         ):
@@ -110,4 +109,4 @@ for replica in sorted(logs):
     )
 worst = max(logs.values(), default=0) / SNAPSHOT
 print(f"the largest log was {worst:.1f} times its snapshot of {SNAPSHOT >> 20} MiB; exit {code}")
-sys.exit(1 if worst > 6 else 0 if code == 0 and len(snapshots) == 4 else 2)
+end(1 if worst > 6 else 0 if code == 0 and len(snapshots) == 4 else 2)

@@ -8,11 +8,11 @@
 import signal
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, servers = rig.enter_sandbox(170), 3 if "--control" in sys.argv else 2
+folder, servers = rig.begin(170), 3 if "--control" in sys.argv else 2
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,server,worker"] * 5, worker)
+cluster = rig.Machines(folder, ["master,server,worker"] * 5, worker)
 job = cluster.start(
     "run", toml, "--workers", 2, "--servers", servers, "--agents", 5, "--out", folder / "model"
 )

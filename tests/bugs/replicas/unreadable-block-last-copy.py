@@ -15,6 +15,8 @@ import sys
 import tempfile
 import time
 
+from rig import NIGHTJAR, end
+
 SHIM = r"""
 #define _GNU_SOURCE
 #include <errno.h>
@@ -49,8 +51,6 @@ while not task.retired and task.step < 300:
     time.sleep(0.02)
 task.finish()
 """
-root = os.getcwd()
-NIGHTJAR = root + "/build/nightjar"
 
 
 def status(state):
@@ -75,8 +75,6 @@ def main(d):
     open(d + "/job.toml", "w").write("[[matrix]]\nname='n'\nrule='count'\n")
     env = dict(
         os.environ,
-        PYTHONPATH=root + "/build/python",
-        AWS_EC2_METADATA_DISABLED="true",
         LD_PRELOAD=d + "/shim.so",
         BAD_FILE=d + "/bad",
     )
@@ -103,9 +101,9 @@ def main(d):
         stderr=subprocess.DEVNULL,
     )
     try:
-        end = time.time() + 30
+        deadline = time.time() + 30
         while steps(now := status(d + "/s")) < 40:
-            if time.time() > end or job.poll() is not None:
+            if time.time() > deadline or job.poll() is not None:
                 print("could not judge: the job did not start")
                 return 2
             time.sleep(0.1)
@@ -145,4 +143,4 @@ def main(d):
 
 
 with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-    sys.exit(main(folder))
+    end(main(folder))

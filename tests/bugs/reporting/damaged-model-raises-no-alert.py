@@ -7,25 +7,27 @@ import json
 import os
 import re
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(1, 20000)
-    r.must("train", "--data", "days/1/train", "--format", "criteo", "--out", "model")
+def case():
+    rig.days(1, 20000)
+    rig.must("train", "--data", "days/1/train", "--format", "criteo", "--out", "model")
     if not CONTROL:
         with open(
-            max(glob.glob(r.path("model/**/*.weights"), recursive=True), key=os.path.getsize), "r+b"
+            max(glob.glob(rig.path("model/**/*.weights"), recursive=True), key=os.path.getsize),
+            "r+b",
         ) as f:
             data = f.read()
             f.seek(len(data) // 2)
             f.write(bytes([data[len(data) // 2] ^ 1]))
-    loads = r.run("eval", "model", "--data", "days/1/train")
+    loads = rig.run("eval", "model", "--data", "days/1/train")
     readable = re.search(
-        r"^nightjar_model_readable\S* (\S+)", r.must("metrics", "model").out, re.M
+        r"^nightjar_model_readable\S* (\S+)", rig.must("metrics", "model").out, re.M
     )[1]
-    listed = r.must("versions", "model", "--json").out
-    again = r.run("train", "--data", "days/1/train", "--format", "criteo", "--out", "model")
+    listed = rig.must("versions", "model", "--json").out
+    again = rig.run("train", "--data", "days/1/train", "--format", "criteo", "--out", "model")
     return loads.code != 0 and float(readable) == 1, (
         f"eval exits {loads.code} ({loads.last[-60:]}); model_readable is {readable}; versions gives "
         f"damage={json.loads(listed)[0].get('damage')}; the same train exits {again.code} ({(again.out + again.err).strip()[:70]})"

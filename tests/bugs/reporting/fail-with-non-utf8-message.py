@@ -3,7 +3,7 @@
 
 import os
 
-from rig.common import CONTROL, COUNTER, end, numbered_rows, run_worker, scratch, write
+from rig import CONTROL, COUNTER, end, numbered_rows, run_worker, scratch, write
 
 MESSAGE = b"bad line: cafe" if CONTROL else b"bad line: caf\xe9"
 WORKER = f"""
@@ -22,9 +22,9 @@ with scratch():
     write("job.toml", 'format = "libsvm"\n' + COUNTER)
     numbered_rows("rows.svm", 10000)
     common = ["--data", "rows.svm", "--workers", 1]
-    once = run_worker("ALWAYS = False" + WORKER, *common, "--out", "once", limit=60)
+    once = run_worker("ALWAYS = False" + WORKER, *common, "--out", "once", seconds=60)
     published = os.path.exists("once/report.json")
-    always = run_worker("ALWAYS = True" + WORKER, *common, "--out", "always", limit=90)
+    always = run_worker("ALWAYS = True" + WORKER, *common, "--out", "always", seconds=90)
     attempts = sum(
         n.startswith("worker-0.") for _, _, names in os.walk("always.state") for n in names
     )

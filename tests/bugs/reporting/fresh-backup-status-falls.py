@@ -10,11 +10,11 @@ import signal
 import sys
 import time
 
-from rig import cluster_rig as rig
+import rig
 
-folder = rig.enter_sandbox(150)
+folder = rig.begin(150)
 toml, worker = rig.ticking_job(folder)
-cluster = rig.Rig(folder, ["master,server,worker"] * 3, worker)
+cluster = rig.Machines(folder, ["master,server,worker"] * 3, worker)
 etcd, data, backup = cluster.etcds[0], folder / "etcd/etcd0", folder / "etcd/backup"
 job = cluster.start(
     "run", toml, "--workers", 3, "--servers", 3, "--agents", 3, "--out", folder / "model"

@@ -4,7 +4,7 @@
 import os
 import subprocess
 
-from rig.common import CONTROL, ENV, NIGHTJAR, end, must, scratch
+from rig import CONTROL, ENV, NIGHTJAR, end, must, scratch
 
 with scratch():
     must("generate", "clicks", "--out", "logs", "--rows", 20000, "--test-rows", 10)

@@ -5,25 +5,30 @@ import os
 import shutil
 import subprocess
 
-from rig.operator_rig import CONTROL, NJ, TOP, Etcd, must, run, verdict
+from rig import CONTROL, FOLDER, NIGHTJAR, Etcd, end, run, until
 
 if os.geteuid() != 0:
-    verdict(2, "could not judge: changing user needs root")
+    end(2, "could not judge: changing user needs root")
 os.umask(0o022)
-os.chmod(TOP, 0o755)
-shutil.copy(NJ, "nightjar")
+os.chmod(FOLDER, 0o755)
+shutil.copy(NIGHTJAR, "nightjar")
 Etcd().agents(1)
-must(lambda: run("health", "--state", "a0", "--ready").returncode == 0, 30, "healthy agent")
+until(
+    lambda: run("health", "--state", "a0", "--ready").returncode == 0,
+    30,
+    "healthy agent",
+    every=0.05,
+)
 user = 0 if CONTROL else 65534
 done = subprocess.run(
-    [TOP + "/nightjar", "health", "--state", "a0"],
+    [FOLDER + "/nightjar", "health", "--state", "a0"],
     user=user,
     group=user,
     extra_groups=[],
     capture_output=True,
     text=True,
 )
-verdict(
+end(
     int("no agent is running" in done.stderr),
     f"user {user}: exit {done.returncode} {done.stderr.strip()}",
 )

@@ -4,11 +4,11 @@
 import shutil
 import signal
 
-from rig.operator_rig import CONTROL, Etcd, must, nights, run, start, stop, verdict
+from rig import CONTROL, Etcd, days, end, must, run, start, stop, until
 
-nights(2, 50000)
+days(2, 50000, "logs", 20000)
 common = ["--init", "m", "--out", "m", "--metrics-file", "night.prom"]
-run("train", "--data", "logs/1/train", "--format", "criteo", *common, need=True)
+must("train", "--data", "logs/1/train", "--format", "criteo", *common)
 shutil.copy("night.prom", "good.prom")
 wrong = []
 
@@ -50,8 +50,8 @@ else:
         3,
         *common,
     )
-    must(lambda: "Waiting for agents" in open("log").read(), 20, "wait for agents")
+    until(lambda: "Waiting for agents" in job.err, 20, "wait for agents", every=0.05)
     judge("SIGTERM while waiting for agents", stop(job, signal.SIGTERM))
-verdict(1, "the file still says 0 after " + "; ".join(wrong)) if wrong else verdict(
+end(1, "the file still says 0 after " + "; ".join(wrong)) if wrong else end(
     0, "the file had every exit code"
 )

@@ -7,11 +7,11 @@
 import subprocess
 import sys
 
-from rig import cluster_rig as rig
+import rig
 
-folder, loss = rig.enter_sandbox(90), 2.0 if "--control" in sys.argv else -2.0
+folder, loss = rig.begin(90), 2.0 if "--control" in sys.argv else -2.0
 rig.call("ip", "link", "set", "lo", "up")
-env = rig.environment(folder)
+env = dict(rig.ENV)
 toml, worker = rig.ticking_job(folder)
 source = (folder / "worker.py").read_text()
 (folder / "worker.py").write_text(
@@ -22,7 +22,7 @@ source = (folder / "worker.py").read_text()
 )
 job = subprocess.Popen(
     [
-        rig.BIN,
+        rig.NIGHTJAR,
         "run",
         toml,
         "--workers",

@@ -7,7 +7,8 @@ Needs root, for a loop device. --control syncs the file system before the cut.
 import os
 import subprocess
 
-from rig.storage_rig import CONTROL, CannotJudge, main, night
+import rig
+from rig import CONTROL, CannotJudge, main, night
 
 
 def shell(*words):
@@ -21,7 +22,7 @@ def exit_code_in(path):
         return [line.split()[-1] for line in file if line.startswith("nightjar_run_exit_code")]
 
 
-def case(rig):
+def case():
     (one,) = rig.nights(1)
     disk, after, folder = rig.path("disk"), rig.path("after"), rig.path("exporter")
     metrics = os.path.join(folder, "clicks.prom")

@@ -8,10 +8,10 @@ import os
 import re
 import resource
 
-from rig.jobs_rig import CannotJudge, main
+import rig
+from rig import CannotJudge, main
 
 PR_SET_CHILD_SUBREAPER = 36
-PYARROW = os.path.abspath(".tools/pyarrow/bin/python")
 # Long values in Brotli make the reader do most of the work.
 WRITE = """
 import pyarrow as pa, pyarrow.parquet as pq, random
@@ -27,33 +27,35 @@ def cpu_seconds_of_ended_descendants():
     return usage.ru_utime + usage.ru_stime
 
 
-def case(r):
+def case():
     wrong = []
     with open("CHANGELOG.md") as file:
         release = re.search(r"^## ([0-9.]+)", file.read(), re.M)[1]
-    if (version := r.must("--version").out.split()[1]) != release:
+    if (version := rig.must("--version").out.split()[1]) != release:
         wrong.append(f"--version says {version}")
 
-    if os.path.exists(PYARROW):
-        if r.spawn([PYARROW, "-c", WRITE]).wait() != 0:
+    if os.path.exists(rig.PYARROW_PYTHON):
+        if rig.spawn([rig.PYARROW_PYTHON, "-c", WRITE]).wait() != 0:
             raise CannotJudge("no Parquet file was written")
         ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1)
         before = cpu_seconds_of_ended_descendants()
         job = ["--data", "day.parquet", "--label", "click", "--epochs", 100, "--accept", "all"]
-        r.must("train", *job, "--out", "timed", seconds=200)
+        rig.must("train", *job, "--out", "timed", seconds=200)
         with contextlib.suppress(ChildProcessError):
             while True:
                 os.wait()
-        share = r.report("timed")["cpu_seconds"] / (cpu_seconds_of_ended_descendants() - before)
+        share = rig.report("timed")["cpu_seconds"] / (cpu_seconds_of_ended_descendants() - before)
         print(f"the report has {share:.0%} of the CPU time")
         if share < 0.6:
             wrong.append("the CPU time is too low")
 
-    r.days(1, 2000)
-    store = "etcd://" + r.etcd()[0]
-    r.agents(store, 2)
-    r.must("train", "--data", "days/1/train", "--format", "criteo", "--out", "m", "--store", store)
-    if "Discarded" in r.run("cancel", "--discard", "--store", store).out:
+    rig.days(1, 2000)
+    store = rig.Etcd().url
+    rig.agents(store, 2)
+    rig.must(
+        "train", "--data", "days/1/train", "--format", "criteo", "--out", "m", "--store", store
+    )
+    if "Discarded" in rig.run("cancel", "--discard", "--store", store).out:
         wrong.append("a published job was 'Discarded'")
     return bool(wrong), "; ".join(wrong) or "all three are true"
 

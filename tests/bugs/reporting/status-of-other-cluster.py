@@ -6,27 +6,28 @@ A's master dies with its agent, and B's next master takes the port. `status` for
 import os
 import signal
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(2, 200000)
-    etcd = r.etcd()[0]
+def case():
+    rig.days(2, 200000)
+    etcd = rig.Etcd().addresses[0]
     a, b = f"etcd://{etcd}/a", f"etcd://{etcd}/b"
     ports = "23100-23102"
-    boss = r.agents(a, 1, "--roles", "master", "--ports", ports, prefix="a-master")[0]
-    r.agents(
+    boss = rig.agents(a, 1, "--roles", "master", "--ports", ports, prefix="a-master")[0]
+    rig.agents(
         b, 1, "--roles", "master", "--ports", "23110-23112" if CONTROL else ports, prefix="b-master"
     )
-    r.agents(a, 3, "--roles", "server,worker", prefix="a")
-    r.agents(b, 3, "--roles", "server,worker", prefix="b")
+    rig.agents(a, 3, "--roles", "server,worker", prefix="a")
+    rig.agents(b, 3, "--roles", "server,worker", prefix="b")
     common = ["--format", "criteo", "--step-rows", 5]
-    r.start(
+    rig.start(
         "train", "--data", "days/1/train", "--out", "model-a", "--store", a, "--workers", 2, *common
     )
-    before = r.await_rows(a, 50000)
+    before = rig.await_rows(a, 50000)
     boss.kill()
-    r.start(
+    rig.start(
         "train",
         "--data",
         "days/2/train",
@@ -41,8 +42,8 @@ def case(r):
         *common,
     )
     for _ in range(15):  # A master picks any free port of the range.
-        pid = r.await_rows(b)["master"]["pid"]
-        after = r.ask("status", a)
+        pid = rig.await_rows(b)["master"]["pid"]
+        after = rig.ask("status", a)
         if after:
             break
         os.kill(pid, signal.SIGKILL)

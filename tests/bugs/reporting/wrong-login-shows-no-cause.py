@@ -8,14 +8,15 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig.jobs_rig import CONTROL, main, until
+import rig
+from rig import CONTROL, main, until
 
 USERS = "user add root:pw; role add root; user grant-role root root; auth enable"
 
 
-def case(rig):
+def case():
     rig.must("generate", "clicks", "--out", "g", "--rows", 20000, "--test-rows", 2000)
-    (member,) = rig.etcd()
+    (member,) = rig.Etcd().addresses
     for words in USERS.split(";"):
         command = ["etcdctl", "--endpoints", member, *words.split()]
         subprocess.run(command, capture_output=True, check=True)
@@ -32,7 +33,7 @@ def case(rig):
         status = rig.ask("status", store, *login)
         return status if status and status["state"] == "running" else None
 
-    master = until("the job", running)["master"]["pid"]
+    master = until(running, 40, "the job", every=0.1)["master"]["pid"]
     if not CONTROL:
         Path(rig.path("agents-login")).write_text("root:wrong")
     os.kill(master, signal.SIGKILL)

@@ -1,1 +1,66 @@
-"""What the scripts of tests/bugs share."""
+"""What the scripts of tests/bugs share. They import all of it from here."""
+
+# ruff: noqa: F401
+
+from .answers import (
+    ask,
+    ask_status,
+    await_rows,
+    counts,
+    dump,
+    key,
+    predict,
+    replacements,
+    report,
+    rows,
+    seconds_until_all_advance,
+    status,
+    steps_of,
+    train,
+    versions,
+)
+from .faults import faulty_storage, interrupt_at_rename
+from .loopback import Etcd, agent, agents, cluster, linked_cluster
+from .machines import Machines
+from .places import BUILD, FOLDER, NIGHTJAR, PYARROW_PYTHON, ROOT, STORAGE_SH, path, scratch, write
+from .processes import (
+    ENV,
+    allow_commands,
+    attempt,
+    call,
+    clock,
+    finish,
+    free_port,
+    last_line,
+    must,
+    outcome,
+    preload,
+    run,
+    run_worker,
+    said,
+    signal_all,
+    spawn,
+    start,
+    start_worker,
+    stop,
+    until,
+    wait_for,
+)
+from .storage import S3, Nginx, Proxy, Server
+from .verdicts import CONTROL, CannotJudge, begin, conclude, end, give_up, main, need_pyarrow
+from .workloads import (
+    COUNTER,
+    clicks,
+    counted,
+    days,
+    log_loss,
+    named,
+    night,
+    nights,
+    numbered_rows,
+    sigmoid,
+    ticking_job,
+    train_columns,
+    write_csv,
+    write_rows,
+)

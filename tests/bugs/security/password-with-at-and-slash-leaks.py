@@ -7,7 +7,7 @@ import os
 import threading
 import time
 
-from rig.operator_rig import CONTROL, free_port, run, start, verdict
+from rig import CONTROL, end, free_port, run, start
 
 
 class Refuser(http.server.BaseHTTPRequestHandler):
@@ -44,7 +44,7 @@ for login in logins:
             url + "2",
             "--metrics-file",
             "night.prom",
-        ).said,
+        ).text,
         "--metrics-file": open("night.prom").read() if os.path.exists("night.prom") else "",
         "nightjar metrics": run("metrics", url).stdout,
     }
@@ -54,6 +54,6 @@ for login in logins:
         shown["ps"] = open(f"/proc/{exporter.pid}/cmdline").read()
     print(shown["train's message"])
     leaks += [place for place, text in shown.items() if "Tail9Secret" in text]
-verdict(1, "the password shows in: " + ", ".join(sorted(set(leaks)))) if leaks else verdict(
+end(1, "the password shows in: " + ", ".join(sorted(set(leaks)))) if leaks else end(
     0, "the password shows nowhere"
 )

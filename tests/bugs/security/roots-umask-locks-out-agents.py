@@ -9,17 +9,7 @@ import subprocess
 import time
 
 import numpy as np
-from rig.nightly_kit import (
-    CONTROL,
-    NIGHTJAR,
-    clicks,
-    end,
-    free_port,
-    named,
-    said,
-    scratch,
-    write_csv,
-)
+from rig import CONTROL, NIGHTJAR, clicks, end, free_port, named, said, scratch, write_csv
 
 USER, UMASK = 10001, 0o022 if CONTROL else 0o027
 rng = np.random.default_rng(1)

@@ -10,14 +10,15 @@ import os
 import subprocess
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 MARK = b"\nHMAC-SHA-256:"
 
 
-def case(r):
-    r.days(1, 50000)
-    etcd = r.etcd()[0]
+def case():
+    rig.days(1, 50000)
+    etcd = rig.Etcd().addresses[0]
     store = f"etcd://{etcd}"
 
     def etcdctl(*words, value=None):
@@ -27,10 +28,10 @@ def case(r):
         listed = json.loads(etcdctl("get", "", "--from-key", "-w", "json"))["kvs"]
         return {base64.b64decode(e["key"]): base64.b64decode(e.get("value", "")) for e in listed}
 
-    agents = r.agents(store, 3)
+    agents = rig.agents(store, 3)
     job = ["--data", "days/1/train", "--format", "criteo", "--step-rows", 10, "--epochs", 50]
-    train = r.start("train", *job, "--out", "model", "--store", store)
-    r.await_rows(store)
+    train = rig.start("train", *job, "--out", "model", "--store", store)
+    rig.await_rows(store)
     for process in train, *agents:
         process.kill()
     time.sleep(3)
@@ -41,8 +42,8 @@ def case(r):
     if not current:
         raise CannotJudge(f"no current job among {list(records())}")
     for n in range(0 if CONTROL else 3):
-        os.remove(r.path(f"agent{n}", "signs-records"))
-    r.agents(store, 3)
+        os.remove(rig.path(f"agent{n}", "signs-records"))
+    rig.agents(store, 3)
     time.sleep(3)
     signed = MARK in records().get(current[0], b"")
     return signed, f"the stranger's record of the job was {'' if signed else 'not '}signed"

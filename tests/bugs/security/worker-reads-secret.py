@@ -7,7 +7,8 @@ import os
 import pathlib
 import sys
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 WORKER = """
 import contextlib, pathlib, sys, nightjar
@@ -18,16 +19,17 @@ nightjar.join().finish()
 """
 
 
-def case(r):
-    store = "etcd://" + r.etcd()[0]
-    r.env["PYTHONPATH"] = os.path.abspath("build/python")
-    os.chmod(r.path("secret"), 0o600)
-    wanted = r.path("nothing" if CONTROL else "secret")
-    r.agents(store, 2, "--", sys.executable, "-c", WORKER, wanted)
-    with open(r.path("job.toml"), "w") as file:
+def case():
+    store = rig.Etcd().url
+    os.chmod(rig.path("secret"), 0o600)
+    wanted = rig.path("nothing" if CONTROL else "secret")
+    rig.agents(store, 2, "--", sys.executable, "-c", WORKER, wanted)
+    with open(rig.path("job.toml"), "w") as file:
         file.write('[[matrix]]\nname = "w"\nsize = 4\n')
-    r.must("run", "job.toml", "--store", store, "--workers", 1, "--out", "model")
-    logs = "".join(path.read_text() for path in pathlib.Path(r.dir).glob("agent*/logs/*/worker*"))
+    rig.must("run", "job.toml", "--store", store, "--workers", 1, "--out", "model")
+    logs = "".join(
+        path.read_text() for path in pathlib.Path(rig.FOLDER).glob("agent*/logs/*/worker*")
+    )
     read = "the secret was read" in logs
     return read, f"the worker could {'' if read else 'not '}read the secret's file"
 

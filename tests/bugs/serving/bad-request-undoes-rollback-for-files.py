@@ -5,7 +5,7 @@ one request lacks `ad`. A whole file that is scored after it must still get the 
 
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 
 def log(name, seed, with_ad):

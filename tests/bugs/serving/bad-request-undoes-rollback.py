@@ -5,7 +5,7 @@ one request lacks `ad`. Whole requests after it must still get the current versi
 
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 
 def log(name, seed, with_ad):

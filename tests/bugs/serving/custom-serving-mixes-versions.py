@@ -8,9 +8,9 @@ import sys
 import threading
 import time
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, ROOT, end, must, scratch, write
 
-EXAMPLES = os.path.abspath("examples")
+EXAMPLES = os.path.join(ROOT, "examples")
 sys.path.insert(0, EXAMPLES)
 
 with scratch():

@@ -3,7 +3,7 @@
 
 import re
 
-from rig.common import CONTROL, end, must, nightjar, scratch, write
+from rig import CONTROL, end, must, run, scratch, write
 
 with scratch():
     import nightjar as library
@@ -33,7 +33,7 @@ with scratch():
     if not CONTROL:
         text[size.end() - 8] ^= 1  # 2000000 becomes 3000000.
     write("m/report.json", bytes(text))
-    after = nightjar("eval", "m", "--data", "logs/test")
+    after = run("eval", "m", "--data", "logs/test")
     try:
         moved = served.refresh()
     except library.Error:

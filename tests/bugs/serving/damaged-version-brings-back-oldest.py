@@ -6,8 +6,7 @@ import glob
 import logging
 import os
 
-from rig.common import CONTROL, end, scratch
-from rig.widening import night
+from rig import CONTROL, end, scratch, train_columns
 
 WHOLE = {"site": ["s1"], "ad": ["v1"]}
 
@@ -15,9 +14,9 @@ with scratch():
     import nightjar
 
     logging.disable()
-    night(1)
+    train_columns(1)
     model = nightjar.load("m")
-    night(2, "ad")
+    train_columns(2, "ad")
     model.refresh()
     if not CONTROL:
         model.predict({"site": ["s1"]})
@@ -25,7 +24,7 @@ with scratch():
     if model.version != 2:
         end(2, f"could not judge: the scorer has version {model.version}")
     old = set(glob.glob("m/parts/*.weights"))
-    night(3, "ad")
+    train_columns(3, "ad")
     for part in set(glob.glob("m/parts/*.weights")) - old:
         os.truncate(part, os.path.getsize(part) // 2)
     try:

@@ -5,7 +5,8 @@ one ends. Neither may take long. --control leaves the web server running."""
 import os
 import time
 
-from rig.storage_rig import CONTROL, Nginx, main, night, until
+import rig
+from rig import CONTROL, Nginx, main, night, until
 
 SERVER = """
 import multiprocessing, nightjar, os, sys, time
@@ -19,11 +20,10 @@ if sys.argv[2] == "forks":
 """
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     model = web.url + "/models/m"
     rig.must(*night(rig.nights(1)[0], model))
-    rig.env["PYTHONPATH"] = os.path.abspath("build/python")
     names = ["forks", "ends"]
     servers = {name: rig.spawn(["/usr/bin/python3", "-c", SERVER, model, name]) for name in names}
     until(lambda: all(os.path.exists(rig.path(name)) for name in names), 30, "the scorers")

@@ -5,11 +5,12 @@ Prometheus's 10 s. --control leaves the web server running."""
 import time
 import urllib.request
 
-from rig.storage_rig import CONTROL, Nginx, free_port, main, night, until
+import rig
+from rig import CONTROL, Nginx, free_port, main, night, until
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     rig.must(*night(rig.nights(1)[0], web.url + "/models/m"))
     address = f"127.0.0.1:{free_port()}"
     rig.start("metrics", web.url + "/models/m", "--port", address.split(":")[1])

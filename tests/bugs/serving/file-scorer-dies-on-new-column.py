@@ -5,7 +5,7 @@ stay in use and `check` must fail. --control gives the same requests as a dict."
 import logging
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 
 def log(name, seed, with_ad):

@@ -10,8 +10,7 @@ import os
 import signal
 import threading
 
-from rig.common import CONTROL, end, must, scratch
-from rig.widening import night
+from rig import CONTROL, end, must, scratch, train_columns
 
 OLD = {"site": ["s1"], "slot": ["v2"]}
 NEW = {"site": ["s1"], "ad": ["v1"]}
@@ -20,9 +19,9 @@ with scratch():
     import nightjar
 
     logging.disable()
-    night(1, "slot")
+    train_columns(1, "slot")
     model = nightjar.load("m")
-    night(2, "slot", "ad")
+    train_columns(2, "slot", "ad")
     model.refresh()
     if not CONTROL:
         model.predict(OLD)

@@ -6,7 +6,7 @@ import logging
 import random
 import time
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 
 def log(name, seed, with_ad):

@@ -5,8 +5,7 @@ the calls that give the column must get version 2 or 3. With --control, no call 
 import logging
 import threading
 
-from rig.common import CONTROL, end, scratch
-from rig.widening import night
+from rig import CONTROL, end, scratch, train_columns
 
 WHOLE, SHORT = {"site": ["s1"], "ad": ["v1"]}, {"site": ["s1"]}
 
@@ -22,13 +21,13 @@ with scratch():
     import nightjar
 
     logging.disable()
-    night(1)
+    train_columns(1)
     models = [nightjar.load("m") for _ in range(30)]
-    night(2, "ad")
+    train_columns(2, "ad")
     for model in models:
         model.refresh()
         model.predict(SHORT)
-    night(3, "ad")
+    train_columns(3, "ad")
     versions = []
     for model in models:
         for _ in range(200):

@@ -4,8 +4,7 @@ each by the newest version that the scorer has for it. With --control, all give 
 
 import logging
 
-from rig.common import CONTROL, end, scratch
-from rig.widening import night
+from rig import CONTROL, end, scratch, train_columns
 
 WHOLE = {"site": ["s1"], "ad": ["v1"], "slot": ["v2"]}
 SHORT = WHOLE if CONTROL else {"site": ["s1"]}
@@ -14,10 +13,10 @@ with scratch():
     import nightjar
 
     logging.disable()
-    night(1)
+    train_columns(1)
     model = nightjar.load("m")
     for number, columns in ((2, ["ad"]), (3, ["ad"]), (4, ["ad", "slot"])):
-        night(number, *columns)
+        train_columns(number, *columns)
         model.refresh()
         for request, wanted in ((SHORT, number if CONTROL else 1), (WHOLE, number)):
             try:

@@ -7,7 +7,7 @@ models must keep version 2. --control has no table, and stays at 64 columns.
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, report, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, report, scratch, write_csv
 
 CSV = ["--format", "csv", "--label", "click"]
 ROWS = 30000

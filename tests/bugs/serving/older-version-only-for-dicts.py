@@ -6,7 +6,7 @@ it must score the same row from a file and from `encode`, and its `columns` and 
 import logging
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 
 def log(name, seed, with_ad):

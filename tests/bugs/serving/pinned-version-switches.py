@@ -3,25 +3,24 @@
 --control trains on into the same folder instead."""
 
 import shutil
-import sys
 import time
 
-from rig.case_rig import CONTROL, PACKAGE, main, night
+import rig
+from rig import CONTROL, main, night
 
-sys.path.insert(0, PACKAGE)
 import nightjar
 
 
-def case(r):
-    days = r.nights(2)
-    r.must(*night(days[0], "m"))
-    model = nightjar.load(r.path("m", "versions", "1.json"), poll_seconds=0.1)
-    before = model.predict(r.test)
+def case():
+    days = rig.nights(2)
+    rig.must(*night(days[0], "m"))
+    model = nightjar.load(rig.path("m", "versions", "1.json"), poll_seconds=0.1)
+    before = model.predict(rig.path("gen/test"))
     if not CONTROL:
-        shutil.rmtree(r.path("m"))
-    r.must(*night(days[1], "m"))
+        shutil.rmtree(rig.path("m"))
+    rig.must(*night(days[1], "m"))
     time.sleep(1.5)
-    after = model.predict(r.test)
+    after = model.predict(rig.path("gen/test"))
     changed = int((before != after).sum())
     return changed > 0, (
         f"the pinned model says version {model.version}; {changed} of {len(after)} predictions changed, "

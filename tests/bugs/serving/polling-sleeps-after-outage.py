@@ -8,7 +8,7 @@ import os
 import threading
 import time
 
-from rig.common import CONTROL, end, must, scratch
+from rig import CONTROL, end, must, scratch
 
 OUTAGE = 0 if CONTROL else 75
 PATIENCE = 60

@@ -3,7 +3,7 @@
 
 import random
 
-from rig.common import CONTROL, end, must, nightjar, scratch, write
+from rig import CONTROL, end, must, run, scratch, write
 
 with scratch():
     random.seed(1)
@@ -21,7 +21,7 @@ with scratch():
         if CONTROL
         else "click,site,country\n" + "".join(line[1:] for line in lines[:1000]),
     )
-    result = nightjar("predict", "m", "--data", "requests.csv")
+    result = run("predict", "m", "--data", "requests.csv")
     got = result.out.split()
     if result.code == 2 and not CONTROL:
         end(0, f"refused: {result.last}")

@@ -3,7 +3,7 @@
 
 import random
 
-from rig.common import CONTROL, COUNTER, end, must, run_worker, scratch, write
+from rig import CONTROL, COUNTER, end, must, run_worker, scratch, write
 
 WORKER = """
 import numpy as np, nightjar

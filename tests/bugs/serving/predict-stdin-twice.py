@@ -3,17 +3,18 @@
 
 import subprocess
 
-from rig.case_rig import CONTROL, NIGHTJAR, last_line, main, night
+import rig
+from rig import CONTROL, NIGHTJAR, last_line, main, night
 
 
-def case(r):
-    days = r.nights(1)
-    r.must(*night(days[0], "m"))
+def case():
+    days = rig.nights(1)
+    rig.must(*night(days[0], "m"))
     rows = "".join(open(days[0]).readlines()[:1000])
     done = subprocess.run(
         [NIGHTJAR, "predict", "m", "--data", "-", *([] if CONTROL else ["-"])],
-        cwd=r.root,
-        env=r.env,
+        cwd=rig.FOLDER,
+        env=rig.ENV,
         input=rows,
         text=True,
         capture_output=True,

@@ -4,20 +4,18 @@ without that column again, and takes some seconds to read. No request may fail m
 the scorer have a request before version 2 comes."""
 
 import logging
-import os
 import random
-import sys
 import time
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, Proxy, main
+import rig
+from rig import CONTROL, CannotJudge, Nginx, Proxy, main
 
 
-def case(rig):
-    sys.path.insert(0, os.path.abspath("build/python"))
+def case():
     import nightjar
 
     logging.disable()
-    web = Nginx(rig)
+    web = Nginx()
     proxy = Proxy(web.port)
 
     def slowly(request, serve):

@@ -4,19 +4,18 @@ taken up 3, a call without that column may raise, but 2 must not score it. --con
 
 import logging
 
-from rig.common import CONTROL, end, must, scratch
-from rig.widening import night
+from rig import CONTROL, end, must, scratch, train_columns
 
 with scratch():
     import nightjar
 
     logging.disable()
-    night(1)
-    night(2)
+    train_columns(1)
+    train_columns(2)
     model = nightjar.load("m")
     if not CONTROL:
         must("rollback", "m")
-    night(3, "ad")
+    train_columns(3, "ad")
     model.refresh()
     if model.version != 3:
         end(2, f"could not judge: the scorer has version {model.version}")

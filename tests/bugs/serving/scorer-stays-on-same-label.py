@@ -1,15 +1,11 @@
 #!/usr/bin/python3
 """A running scorer takes up a warm start whose label is only spelt otherwise."""
 
-import os
 import random
-import sys
 
-from rig.jobs import CONTROL, ROOT, enter_folder, finish, train, write_csv
+from rig import CONTROL, end, train, write_rows
 
-enter_folder()
 random.seed(1)
-sys.path.insert(0, os.path.join(ROOT, "build", "python"))
 import nightjar  # noqa: E402
 
 
@@ -33,16 +29,16 @@ for make in ratings, clicks:
     name = make.__name__
     for night in 0, 1:
         header, rows, options = make(night)
-        write_csv(f"{name}{night}.csv", header, rows)
+        write_rows(f"{name}{night}.csv", header, rows)
         code, _, message = train(
             "--data", f"{name}{night}.csv", *options, "--init", name, "--out", name
         )
         if code != 0:
-            finish(2, message)
+            end(2, message)
         if night == 0:
             model = nightjar.load(name)
     try:
         model.refresh()
     except nightjar.Error as error:
         wrong.append(f"{name}: {error}")
-finish(1 if wrong else 0, "; ".join(wrong) or "both new versions were taken up")
+end(1 if wrong else 0, "; ".join(wrong) or "both new versions were taken up")

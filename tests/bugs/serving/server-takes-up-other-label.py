@@ -5,7 +5,7 @@ import ctypes
 import os
 import random
 
-from rig.common import CONTROL, NIGHTJAR, end, must, nightjar, scratch, write
+from rig import CONTROL, NIGHTJAR, end, must, run, scratch, write
 
 with scratch():
     random.seed(1)
@@ -39,7 +39,7 @@ with scratch():
         return chance.value
 
     before = score()
-    second = nightjar(*train, "--data", "second.csv", "--label", "click" if CONTROL else "bounce")
+    second = run(*train, "--data", "second.csv", "--label", "click" if CONTROL else "bounce")
     if second.code != 0:
         end(
             2 if CONTROL or second.code == 1 else 0, f"train gave exit {second.code}: {second.last}"

@@ -5,7 +5,7 @@ old version. Case 1: `click` becomes `click,view`. Case 2: no --positive becomes
 
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 
 def log(name, labels, seed):

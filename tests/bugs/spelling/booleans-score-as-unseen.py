@@ -3,7 +3,7 @@
 
 import random
 
-from rig.common import CONTROL, end, must, nightjar, scratch, write
+from rig import CONTROL, end, must, run, scratch, write
 
 with scratch():
     import numpy as np
@@ -16,7 +16,7 @@ with scratch():
     write("rows.csv", "click,site,mobile\n" + "".join("%d,%s,%d\n" % row for row in rows))  # noqa: UP031
     write("words.csv", "site,mobile\n" + "".join(f"{s},{bool(m)}\n" for _, s, m in rows))
     must("train", "--format", "csv", "--label", "click", "--data", "rows.csv", "--out", "m")
-    as_file = nightjar("predict", "m", "--data", "words.csv")
+    as_file = run("predict", "m", "--data", "words.csv")
     import nightjar as library
 
     model = library.load("m")

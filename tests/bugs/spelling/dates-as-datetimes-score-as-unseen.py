@@ -4,7 +4,7 @@
 import datetime
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import pandas

@@ -3,7 +3,7 @@
 refuse that, or score it alike. With --control the training times have no decimals."""
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, predict, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, predict, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 

@@ -5,7 +5,7 @@ UUID values for them must score as that text, or be refused. --control stores th
 import decimal
 import uuid
 
-from rig.jobs import CONTROL, enter_folder, finish, need_pyarrow, run, train, write_csv
+from rig import CONTROL, end, need_pyarrow, run, train, write_rows
 
 need_pyarrow()
 import pyarrow as pa  # noqa: E402
@@ -27,17 +27,16 @@ def scores(values):
     return done.stdout.split()[:2] if done.returncode == 0 else None
 
 
-enter_folder()
 wrong = []
 for name, (texts, typed) in CASES.items():
     rows = [(int(i % 2 or i % 10 == 0), texts[i % 2 if i % 7 else -1]) for i in range(3000)]
-    write_csv("rows.csv", ["click", "value"], rows)
+    write_rows("rows.csv", ["click", "value"], rows)
     options = ["--format", "csv", "--label", "click", "--categorical", "value"]
     code, _, last = train("--data", "rows.csv", *options, "--out", name)
     expected = scores(texts[:2] * 100)
     if code != 0 or expected is None:
-        finish(2, f"could not judge: {last}")
+        end(2, f"could not judge: {last}")
     got = scores((texts[:2] if CONTROL else typed) * 100)
     if got not in (None, expected):
         wrong.append(f"{name}: {got} for {expected}")
-finish(1 if wrong else 0, "; ".join(wrong) or "all were scored as their text, or refused")
+end(1 if wrong else 0, "; ".join(wrong) or "all were scored as their text, or refused")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A custom model's night 2 has no zip code with a leading zero. --control keeps one in it."""
 
-from rig.common import CONTROL, COUNTER, end, run_worker, scratch, write
+from rig import CONTROL, COUNTER, end, run_worker, scratch, write
 
 WORKER = """
 import nightjar, numpy as np

@@ -4,9 +4,8 @@
 import os
 import subprocess
 
-from rig.common import CONTROL, COUNTER, end, run_worker, scratch, write
+from rig import CONTROL, COUNTER, PYARROW_PYTHON, end, run_worker, scratch, write
 
-ARROW = os.path.abspath(".tools/pyarrow/bin/python")
 WORKER = """
 import nightjar, numpy as np
 task = nightjar.join()
@@ -18,7 +17,7 @@ while feed.begin_step(1000):
     task.commit(feed.end_step())
 task.finish()
 """
-if not os.path.exists(ARROW):
+if not os.path.exists(PYARROW_PYTHON):
     end(2, "could not judge: no pyarrow")
 with scratch():
     import nightjar as library
@@ -26,7 +25,7 @@ with scratch():
     values = [1, 0] if CONTROL else [True, False]
     subprocess.run(
         [
-            ARROW,
+            PYARROW_PYTHON,
             "-c",
             "import pyarrow as a, pyarrow.parquet as p; p.write_table(a.table("
             f"dict(mobile={values} * 1000, click=[0, 0, 0, 1] * 500)), 'rows.parquet')",

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A custom model's ids come through pandas.read_csv. --control reads them as text."""
 
-from rig.common import CONTROL, COUNTER, end, run_worker, scratch, write
+from rig import CONTROL, COUNTER, end, run_worker, scratch, write
 
 WORKER = """
 import nightjar, numpy as np

@@ -6,7 +6,7 @@ They must get the file's scores, or be refused. --control gives the file's texts
 
 import datetime
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import nightjar as library

@@ -4,7 +4,7 @@
 import csv
 import random
 
-from rig.common import CONTROL, end, must, scratch
+from rig import CONTROL, end, must, scratch
 
 with scratch():
     import nightjar as library

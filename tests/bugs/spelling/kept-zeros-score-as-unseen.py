@@ -5,7 +5,7 @@ score, or be refused. --control scores the text."""
 
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import nightjar as library

@@ -4,7 +4,7 @@ The number and the text 2134 must score as 02134, or be refused. --control has t
 
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import nightjar as library

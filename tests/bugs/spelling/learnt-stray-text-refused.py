@@ -4,7 +4,7 @@ that very text must be scored. --control has it in 10%."""
 
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import nightjar as library

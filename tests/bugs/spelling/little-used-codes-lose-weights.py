@@ -3,7 +3,7 @@
 They must keep what the model had learnt of them. --control writes them without zeros."""
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, predict, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, predict, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, ROWS = rng.normal(0, 0.5, 50), 20000

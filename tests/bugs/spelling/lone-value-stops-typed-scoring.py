@@ -6,7 +6,7 @@ values must still score, when typed, as their texts do. --control has no such ro
 import datetime
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 DATES = [f"{1950 + year}-03-01" for year in range(40)]
 # The column's texts, the stray one, and the first text as a request has it.

@@ -2,7 +2,7 @@
 """A frame's column holds booleans among a dozen words. The model is trained on its to_csv, and
 scores the same frame. --control has only three words."""
 
-from rig.common import CONTROL, end, must, scratch
+from rig import CONTROL, end, must, scratch
 
 with scratch():
     import numpy as np

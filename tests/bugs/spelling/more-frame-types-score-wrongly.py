@@ -4,14 +4,14 @@
 import os
 import sys
 
-from rig.common import CONTROL, end, must, scratch
+from rig import CONTROL, PYARROW_PYTHON, end, must, scratch
 
 try:
     import pandas
     import pyarrow as pa
     import pyarrow.parquet
 except ImportError:
-    other = os.path.abspath(".tools/pyarrow/bin/python")
+    other = PYARROW_PYTHON
     if sys.executable == other or not os.path.exists(other):
         end(2, "could not judge: pandas and pyarrow are needed")
     os.execv(other, [other, *sys.argv])

@@ -3,7 +3,7 @@
 9.600000381469727 must still score as 9.6 does. --control has no such row."""
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, predict, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, predict, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE = rng.normal(0, 0.5, 50)

@@ -6,7 +6,7 @@ import contextlib
 import logging
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 # The column's texts, the stray one, and the first text as a request has it.
 CASES = {

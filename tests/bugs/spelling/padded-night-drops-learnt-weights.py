@@ -6,7 +6,7 @@ pads them to three digits. From then on, the stores 1 to 99 no longer get what t
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, log_loss, must, predict, run, scratch, write_csv
+from rig import CONTROL, clicks, end, log_loss, must, predict, run, scratch, write_csv
 
 rng = np.random.default_rng(1)
 EFFECT = rng.normal(0, 1, 1000)

@@ -5,26 +5,25 @@ the same scores. --control has the year 1909."""
 import datetime
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, need_pyarrow, run, train, write_csv
+from rig import CONTROL, end, need_pyarrow, run, train, write_rows
 
 need_pyarrow()
 import pyarrow as pa  # noqa: E402
 import pyarrow.parquet as pq  # noqa: E402
 
-enter_folder()
 draw = random.Random(1)
 picks = [draw.randrange(8) for _ in range(5000)]
 days = [datetime.date(1909 if CONTROL else 909, 1, pick + 1) for pick in picks]
 clicks = [int(draw.random() < 0.05 + pick / 10) for pick in picks]
 pq.write_table(pa.table({"click": clicks, "day": days}), "rows.parquet")
-write_csv("rows.csv", ["click", "day"], zip(clicks, map(str, days), strict=True))
+write_rows("rows.csv", ["click", "day"], zip(clicks, map(str, days), strict=True))
 options = ["--format", "parquet", "--label", "click", "--categorical", "day", "--out", "m"]
 code, _, last = train("--data", "rows.parquet", *options)
 if code != 0:
-    finish(2, f"could not judge: {last}")
+    end(2, f"could not judge: {last}")
 typed, text = (
     run("predict", "m", "--data", name).stdout.split() for name in ("rows.parquet", "rows.csv")
 )
 if len(set(typed)) != 8:
-    finish(2, f"could not judge: Parquet gives {len(set(typed))} different scores")
-finish(int(text != typed), f"CSV gives {len(set(text))} different scores, and Parquet 8")
+    end(2, f"could not judge: Parquet gives {len(set(typed))} different scores")
+end(int(text != typed), f"CSV gives {len(set(text))} different scores, and Parquet 8")

@@ -6,13 +6,12 @@ import os
 import subprocess
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, predict, run, said, scratch, write_csv
+from rig import CONTROL, PYARROW_PYTHON, clicks, end, must, predict, run, said, scratch, write_csv
 
-PYARROW = os.path.abspath(".tools/pyarrow/bin/python")
 CONVERT = (
     "import pyarrow.csv as c, pyarrow.parquet as p; p.write_table(c.read_csv('a.csv'), 'a.parquet')"
 )
-if not os.path.exists(PYARROW):
+if not os.path.exists(PYARROW_PYTHON):
     end(2, "could not judge: no pyarrow")
 rng = np.random.default_rng(1)
 
@@ -20,7 +19,7 @@ with scratch():
     slot = rng.integers(0, 2, 4000)
     times = [f"2026-01-0{2 + i} 03:04:05.12000{int(CONTROL)}" for i in slot]
     write_csv("a.csv", dict(click=clicks(rng, 4.0 * slot - 2), slot=times))
-    subprocess.run([PYARROW, "-c", CONVERT], check=True)
+    subprocess.run([PYARROW_PYTHON, "-c", CONVERT], check=True)
     options = ["--format", "csv", "--label", "click", "--categorical", "slot"]
     must("train", *options, "--data", "a.csv", "--out", "m")
     typed = run("predict", "m", "--data", "a.parquet")

@@ -5,10 +5,9 @@ The command must refuse them, as Python does, or score them rightly. --control s
 import os
 import subprocess
 
-from rig.common import CONTROL, end, must, nightjar, scratch, write
+from rig import CONTROL, PYARROW_PYTHON, end, must, run, scratch, write
 
-ARROW = os.path.abspath(".tools/pyarrow/bin/python")
-if not os.path.exists(ARROW):
+if not os.path.exists(PYARROW_PYTHON):
     end(2, "could not judge: no pyarrow")
 with scratch():
     wrong = []
@@ -25,8 +24,8 @@ with scratch():
             "from datetime import date; import pyarrow as a, pyarrow.parquet as p; "
             f"p.write_table(a.table(dict(c={texts[:2] if CONTROL else typed} * 500)), 't.parquet')"
         )
-        subprocess.run([ARROW, "-c", code], check=True)
-        result = nightjar("predict", model, "--data", "t.parquet")
+        subprocess.run([PYARROW_PYTHON, "-c", code], check=True)
+        result = run("predict", model, "--data", "t.parquet")
         if result.code == 0 and float(result.out.split()[0]) < 0.6:
             wrong.append(f"{typed} score {result.out.split()[:2]}, for 0.8 and 0.1")
     end(int(bool(wrong)), f"scored as unseen with exit 0: {wrong}")

@@ -6,7 +6,7 @@
 import random
 
 import numpy as np
-from rig.common import CONTROL, COUNTER, end, must, run_worker, scratch, write
+from rig import CONTROL, COUNTER, end, must, run_worker, scratch, write
 
 WORKER = """
 import numpy as np, nightjar

@@ -3,7 +3,7 @@
 
 import random
 
-from rig.common import CONTROL, end, must, nightjar, scratch, write
+from rig import CONTROL, end, must, run, scratch, write
 
 with scratch():
     import nightjar as library
@@ -15,7 +15,7 @@ with scratch():
     must("train", "--format", "csv", "--label", "click", "--data", "rows.csv", "--out", "m")
     words = ["0", "1"] if CONTROL else ["no", "yes"]
     write("words.csv", "site,mobile\n" + "".join(f"{s},{words[m]}\n" for s, m in rows))
-    as_file = nightjar("predict", "m", "--data", "words.csv")
+    as_file = run("predict", "m", "--data", "words.csv")
     model = library.load("m")
     try:
         got = model.predict({"site": [s for s, _ in rows], "mobile": [words[m] for _, m in rows]})

@@ -3,14 +3,13 @@
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, need_pyarrow, run, train
+from rig import CONTROL, end, need_pyarrow, run, train
 
 need_pyarrow()
 import pyarrow  # noqa: E402
 import pyarrow.csv  # noqa: E402
 import pyarrow.parquet  # noqa: E402
 
-enter_folder()
 random.seed(1)
 
 
@@ -30,13 +29,13 @@ pyarrow.parquet.write_table(test, "test.parquet")
 pyarrow.csv.write_csv(test, "test.csv")  # It quotes every string.
 code, _, message = train("--data", "train.parquet", "--label", "click", "--out", "m")
 if code != 0:
-    finish(2, message)
+    end(2, message)
 stored, text = (run("predict", "m", "--data", path) for path in ("test.parquet", "test.csv"))
 if text.returncode != 0:
-    finish(0 if text.returncode == 2 and not CONTROL else 2, text.stderr.strip())
+    end(0 if text.returncode == 2 and not CONTROL else 2, text.stderr.strip())
 differing = sum(a != b for a, b in zip(stored.stdout.split(), text.stdout.split(), strict=False))
 losses = [run("eval", "m", "--data", path).stdout.strip() for path in ("test.parquet", "test.csv")]
-finish(
+end(
     1 if differing else 0,
     f"{differing} of 10000 scores differ; Parquet: {losses[0]}; CSV: {losses[1]}",
 )

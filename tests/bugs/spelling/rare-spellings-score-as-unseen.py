@@ -6,7 +6,7 @@ as unseen if under 5% of the numbers were written so, or if the latest night had
 
 import random
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 
 def train(model, values):

@@ -6,7 +6,7 @@ scores that its rows get one by one. --control takes a user in lower case."""
 import random
 import uuid
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import nightjar as library

@@ -5,9 +5,8 @@ scoring must refuse them, as they do in text. --control has no long ids."""
 import os
 import subprocess
 
-from rig.jobs import CONTROL, enter_folder, finish, run
+from rig import CONTROL, PYARROW_PYTHON, end, run
 
-ARROW = os.path.abspath(".tools/pyarrow/bin/python")
 WRITE = f"""
 import numpy as np, pyarrow as pa, pyarrow.parquet as pq
 draw = np.random.default_rng(1)
@@ -24,13 +23,12 @@ for name, kind, long in (
         values[123_457] = long
     write(name, values)
 """
-if not os.path.exists(ARROW):
-    finish(2, "could not judge: no pyarrow")
-enter_folder()
-subprocess.run([ARROW, "-c", WRITE], check=True)
+if not os.path.exists(PYARROW_PYTHON):
+    end(2, "could not judge: no pyarrow")
+subprocess.run([PYARROW_PYTHON, "-c", WRITE], check=True)
 done = run("train", "--data", "sound.parquet", "--label", "click", "--out", "sound")
 if done.returncode != 0:
-    finish(2, done.stderr)
+    end(2, done.stderr)
 wrong = []
 for name in "double", "float", "text":
     for words in ("train", "--label", "click", "--out", name), ("predict", "sound"):
@@ -38,4 +36,4 @@ for name in "double", "float", "text":
         is_refused = done.returncode != 0 and "lost digits" in done.stderr
         if not (done.returncode == 0 if CONTROL else is_refused):
             wrong.append(f"{words[0]} of {name}: exit {done.returncode}")
-finish(1 if wrong else 0, "; ".join(wrong) or "all were judged rightly")
+end(1 if wrong else 0, "; ".join(wrong) or "all were judged rightly")

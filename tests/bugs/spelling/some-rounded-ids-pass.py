@@ -4,10 +4,11 @@ its ids, as the older ones are shorter. The file must be refused. --control roun
 
 import random
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def case(r):
+def case():
     draw = random.Random(1)
     ads = [
         draw.randrange(10**11, 10**12) if n < 15 else draw.randrange(10**9, 10**11)
@@ -16,7 +17,7 @@ def case(r):
     rate = {ad: draw.choice([0.05, 0.6]) for ad in ads}
 
     def write(name, rows, spell=str):
-        with open(r.path(name), "w") as f:
+        with open(rig.path(name), "w") as f:
             f.write(
                 "click,ad_id,site\n" + "".join(f"{c},{spell(ad)},{site}\n" for c, ad, site in rows)
             )
@@ -31,9 +32,11 @@ def case(r):
     test = rows(4000)
     write("plain.csv", test)
     write("saved.csv", test, lambda ad: f"{ad:.5E}" if ad >= 10**11 and not CONTROL else ad)
-    r.must("train", "--data", "train.csv", "--format", "csv", "--label", "click", "--out", "model")
-    plain = r.must("predict", "model", "--data", "plain.csv").out.split()
-    saved = r.run("predict", "model", "--data", "saved.csv")
+    rig.must(
+        "train", "--data", "train.csv", "--format", "csv", "--label", "click", "--out", "model"
+    )
+    plain = rig.must("predict", "model", "--data", "plain.csv").out.split()
+    saved = rig.run("predict", "model", "--data", "saved.csv")
     if saved.code != 0:
         if "ad_id" not in saved.last:
             raise CannotJudge(saved.last)

@@ -5,13 +5,12 @@ must score that same file. --control has the year 909."""
 import datetime
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, need_pyarrow, run, train
+from rig import CONTROL, end, need_pyarrow, run, train
 
 need_pyarrow()
 import pyarrow as pa  # noqa: E402
 import pyarrow.parquet as pq  # noqa: E402
 
-enter_folder()
 draw = random.Random(1)
 picks = [draw.randrange(8) for _ in range(5000)]
 days = [datetime.date(909 if CONTROL else 24, 1, pick + 1) for pick in picks]
@@ -20,7 +19,7 @@ pq.write_table(pa.table({"click": clicks, "day": days}), "rows.parquet")
 options = ["--format", "parquet", "--label", "click", "--categorical", "day", "--out", "m"]
 code, _, last = train("--data", "rows.parquet", *options)
 if code != 0:
-    finish(2, f"could not judge: {last}")
+    end(2, f"could not judge: {last}")
 done = run("predict", "m", "--data", "rows.parquet")
 scores = len(set(done.stdout.split()))
-finish(int(scores != 8), f"exit {done.returncode}, {scores} different scores {done.stderr.strip()}")
+end(int(scores != 8), f"exit {done.returncode}, {scores} different scores {done.stderr.strip()}")

@@ -3,7 +3,7 @@
 
 import subprocess
 
-from rig.common import CONTROL, NIGHTJAR, end, scratch, write
+from rig import CONTROL, NIGHTJAR, end, scratch, write
 
 with scratch():
     import nightjar as library

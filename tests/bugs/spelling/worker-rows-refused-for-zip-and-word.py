@@ -8,7 +8,7 @@ same options. The file has zip codes, some with a leading zero, and "unknown".
 import random
 
 import numpy as np
-from rig.common import CONTROL, COUNTER, end, must, run_worker, scratch, write
+from rig import CONTROL, COUNTER, end, must, run_worker, scratch, write
 
 WORKER = """
 import numpy as np, nightjar

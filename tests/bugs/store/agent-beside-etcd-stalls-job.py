@@ -4,27 +4,18 @@ etcd://localhost:2379, the others its address, and it runs the master. The job m
 refused with the cause. --control gives every agent the address."""
 
 import contextlib
-import os
 import subprocess
-import sys
 import time
 
-from rig.jobs_rig import CONTROL, NJ, CannotJudge, main, until
-
-if "INSIDE" not in os.environ:
-    if os.geteuid() != 0:
-        print("cannot judge: needs root")
-        sys.exit(2)
-    os.execvpe(
-        "unshare", ["unshare", "--net", sys.executable, *sys.argv], dict(os.environ, INSIDE="1")
-    )
+import rig
+from rig import CONTROL, NIGHTJAR, CannotJudge, main, until
 
 
-def case(r):
+def case():
     def sh(line):
         subprocess.run(line, shell=True, check=True)
 
-    other = r.spawn(["unshare", "--net", "sleep", "170"]).p.pid
+    other = rig.spawn(["unshare", "--net", "sleep", "170"]).pid
     time.sleep(0.5)
     there = ["nsenter", "--target", str(other), "--net"]
     sh(
@@ -35,12 +26,12 @@ def case(r):
         " ".join(there)
         + " sh -c 'ip link set lo up && ip addr add 10.9.0.2/24 dev v1 && ip link set v1 up'"
     )
-    r.days(1, 50000)
-    r.spawn(
+    rig.days(1, 50000)
+    rig.spawn(
         [
             "etcd",
             "--data-dir",
-            r.path("etcd"),
+            rig.path("etcd"),
             "--listen-client-urls",
             "http://0.0.0.0:2379",
             "--advertise-client-urls",
@@ -48,18 +39,18 @@ def case(r):
         ]
     )
     store = "etcd://10.9.0.1:2379"
-    until("etcd", lambda: r.ask("agents", store) is not None)
-    near = r.agent(store if CONTROL else "etcd://localhost:2379", "near")
+    until(lambda: rig.ask("agents", store) is not None, 40, "etcd", every=0.1)
+    near = rig.agent(store if CONTROL else "etcd://localhost:2379", "near")
     for n in range(3):
-        r.spawn(
+        rig.spawn(
             [
                 *there,
-                NJ,
+                NIGHTJAR,
                 "agent",
                 "--store",
                 store,
                 "--state",
-                r.path(f"far{n}"),
+                rig.path(f"far{n}"),
                 "--cores",
                 2,
                 "--roles",
@@ -68,8 +59,8 @@ def case(r):
         )
     # Only a candidate that can be reached lists agents, so the list may stay short.
     with contextlib.suppress(CannotJudge):
-        until("the agents", lambda: len(r.ask("agents", store) or []) == 4, 10)
-    p = r.start(
+        until(lambda: len(rig.ask("agents", store) or []) == 4, 10, "the agents", every=0.1)
+    p = rig.start(
         "train", "--data", "days/1/train", "--format", "criteo", "--out", "model", "--store", store
     )
     began = time.monotonic()

@@ -6,15 +6,16 @@ import glob
 import signal
 import time
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(2, 100000)
-    default = "etcd://" + r.etcd()[0]
+def case():
+    rig.days(2, 100000)
+    default = rig.Etcd().url
     ads = default + "/ads"
-    agents = r.agents(ads, 3, prefix="ads")
-    r.agents(default, 3, prefix="other")
+    agents = rig.agents(ads, 3, prefix="ads")
+    rig.agents(default, 3, prefix="other")
     command = [
         "train",
         "--data",
@@ -30,11 +31,11 @@ def case(r):
         "--step-rows",
         10,
     ]
-    p = r.start(*command)
-    saved = r.await_rows(ads, 20000)["rows_trained"]
-    r.must("cancel", "--store", ads)
+    p = rig.start(*command)
+    saved = rig.await_rows(ads, 20000)["rows_trained"]
+    rig.must("cancel", "--store", ads)
     p.wait()
-    r.must(
+    rig.must(
         "train",
         "--data",
         "days/2/train",
@@ -47,12 +48,12 @@ def case(r):
     )
     for store in (ads if CONTROL else default, ads):
         for agent in agents:
-            agent.signal(signal.SIGTERM)
+            agent.send_signal(signal.SIGTERM)
             agent.wait()
-        agents = [r.agent(store, f"ads{i}") for i in range(3)]
+        agents = [rig.agent(store, f"ads{i}") for i in range(3)]
         time.sleep(3)
-    left = len(glob.glob(r.path("ads*", "servers", "*", "*")))
-    again = r.run(*command, seconds=120)
+    left = len(glob.glob(rig.path("ads*", "servers", "*", "*")))
+    again = rig.run(*command, seconds=120)
     return again.code != 0, (
         f"the job had saved {saved} rows; {left} of 3 servers' folders remained, "
         f"and its resume exited {again.code}: {again.last}"

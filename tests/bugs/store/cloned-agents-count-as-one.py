@@ -5,13 +5,14 @@ that may not. All must join, and none may take a new name when it merely restart
 import shutil
 import signal
 
-from rig.jobs_rig import CannotJudge, main, until
+import rig
+from rig import CannotJudge, main, until
 
 
-def case(rig):
-    store = "etcd://" + rig.etcd()[0]
+def case():
+    store = rig.Etcd().url
     image = rig.agents(store, 1, prefix="image")[0]
-    image.signal(signal.SIGTERM)
+    image.send_signal(signal.SIGTERM)
     image.wait()
 
     def start(n):
@@ -22,7 +23,9 @@ def case(rig):
 
     def all_are_listed():
         try:
-            return until("the agents", lambda: len(rig.ask("agents", store) or []) == 5, 20)
+            return until(
+                lambda: len(rig.ask("agents", store) or []) == 5, 20, "the agents", every=0.1
+            )
         except CannotJudge:
             return False
 

@@ -6,24 +6,25 @@ import shutil
 import signal
 import time
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(1, 50000)
-    store = "etcd://" + r.etcd()[0]
-    image = r.agents(store, 1, prefix="image")[0]
-    image.signal(signal.SIGTERM)
+def case():
+    rig.days(1, 50000)
+    store = rig.Etcd().url
+    image = rig.agents(store, 1, prefix="image")[0]
+    image.send_signal(signal.SIGTERM)
     image.wait()
     for n in range(3):  # Nothing lists them until a candidate runs.
-        r.agent(store, f"agent{n}", "--roles", "server,worker")
+        rig.agent(store, f"agent{n}", "--roles", "server,worker")
     copies = []
     for name in ("copy1", "copy2"):
         if not CONTROL:
-            shutil.copytree(r.path("image0"), r.path(name))
-        copies.append(r.agent(store, name))
+            shutil.copytree(rig.path("image0"), rig.path(name))
+        copies.append(rig.agent(store, name))
     time.sleep(2)
-    p = r.run(
+    p = rig.run(
         "train",
         "--data",
         "days/1/train",
@@ -40,7 +41,7 @@ def case(r):
         "--deadline",
         "45s",
     )
-    status = r.ask("status", store) or {}
+    status = rig.ask("status", store) or {}
     if p.code != 0 and "deadline" not in p.last:
         # A refusal must lead to the copies, and not ask for agents that are running.
         named = any(copy.code for copy in copies) or "same name" in p.last

@@ -6,7 +6,7 @@ import socket
 import subprocess
 import time
 
-from rig.common import CONTROL, end, nightjar, scratch
+from rig import CONTROL, attempt, end, scratch
 
 
 def free_address():
@@ -29,7 +29,7 @@ with scratch():
     try:
         time.sleep(3)
         for url in store, store.replace("@", "%40"):
-            result = nightjar("agent", "--state", "state", "--cores", 2, "--store", url, limit=4)
+            result = attempt("agent", "--state", "state", "--cores", 2, "--store", url, seconds=4)
             if result.code is None:
                 break
         listing = ["etcdctl", "--endpoints", client, "get", "--prefix", "", "--keys-only"]

@@ -8,7 +8,8 @@ import pathlib
 import signal
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
 def kill_stores(parent):
@@ -22,17 +23,17 @@ def kill_stores(parent):
     return killed
 
 
-def case(r):
-    r.days(1, 20000)
+def case():
+    rig.days(1, 20000)
     job = ["--data", "days/1/train", "--format", "criteo", "--workers", 2, "--step-rows", 50]
     kills = 0
     # Each pause puts the first kill in another part of the command.
     for n, pause in enumerate([0, 0.02, 0.05, 0.1, 0.2, 0.4]):
-        train = r.start("train", *job, "--out", f"model{n}", "--deadline", "80s")
+        train = rig.start("train", *job, "--out", f"model{n}", "--deadline", "80s")
         time.sleep(pause)
         left = 0 if CONTROL else 5
         while train.code is None and left > 0:
-            killed = kill_stores(train.p.pid)
+            killed = kill_stores(train.pid)
             kills, left = kills + killed, left - killed
             time.sleep(0.3 if killed else 0.005)
         if train.wait() != 0:

@@ -6,7 +6,8 @@ import base64
 import socket
 import threading
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
 def proxy(target, held):
@@ -45,25 +46,25 @@ def proxy(target, held):
     return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-def case(r):
-    r.days(2, 80000)
-    members = r.etcd(3)
+def case():
+    rig.days(2, 80000)
+    members = rig.Etcd(3).addresses
     store = "etcd://" + ",".join(members)
-    r.agents(store, 3)
+    rig.agents(store, 3)
     common = ["--format", "criteo", "--workers", 2, "--step-rows", 10]
-    r.start("train", "--data", "days/2/train", "--out", "other", "--store", store, *common)
-    r.await_rows(store)
+    rig.start("train", "--data", "days/2/train", "--out", "other", "--store", store, *common)
+    rig.await_rows(store)
     held = []
     proxied = "etcd://" + ",".join(proxy(member, held) for member in members)
-    p = r.run("train", "--data", "days/1/train", "--out", "model", "--store", proxied, *common)
+    p = rig.run("train", "--data", "days/1/train", "--out", "model", "--store", proxied, *common)
     if not CONTROL and not held:
         raise CannotJudge("no reply was held back")
     if p.code == 0:
         return False, "the command followed its job, and exited 0"
-    until("the job's end", lambda: not r.ask("jobs", store), 90)
+    until(lambda: not rig.ask("jobs", store), 90, "the job's end", every=0.1)
     return True, (
         f"the queued command exited {p.code} ({p.last}); "
-        f"its job {'then published' if r.report('model') else 'published nothing'}"
+        f"its job {'then published' if rig.report('model') else 'published nothing'}"
     )
 
 

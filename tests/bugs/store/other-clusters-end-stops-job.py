@@ -7,7 +7,8 @@ import socket
 import threading
 import time
 
-from rig.jobs_rig import CONTROL, main, until
+import rig
+from rig import CONTROL, main, until
 
 
 def slow_proxy(target, delay):
@@ -42,22 +43,22 @@ def ports_in_use():
     return [port for port in (23100, 23101) if answers(port)]
 
 
-def case(r):
-    r.days(2, 100000)
-    etcd, delay = r.etcd()[0], [0]
+def case():
+    rig.days(2, 100000)
+    etcd, delay = rig.Etcd().addresses[0], [0]
     a, b = f"etcd://{etcd}/a", f"etcd://{etcd}/b"
     own = ["--roles", "master", "--ports", "23100-23101"]
-    boss = r.agents(a, 1, *own, prefix="a-master")[0]
-    r.agents(a, 3, "--roles", "server,worker", prefix="a")
+    boss = rig.agents(a, 1, *own, prefix="a-master")[0]
+    rig.agents(a, 3, "--roles", "server,worker", prefix="a")
     common = ["--format", "criteo", "--step-rows", 10, "--workers", 2, "--epochs", 50]
-    r.start("train", "--data", "days/1/train", "--out", "model-a", "--store", a, *common)
-    r.await_rows(a, 10000)
+    rig.start("train", "--data", "days/1/train", "--out", "model-a", "--store", a, *common)
+    rig.await_rows(a, 10000)
     # A master picks its port at random, so B gets only the ports that A has had.
     ports = ports_in_use()
     boss.kill()
-    until("A's ports to be free", lambda: not ports_in_use())
+    until(lambda: not ports_in_use(), 40, "A's ports to be free", every=0.1)
     # A candidate holds its port for as long as it runs, so B's can start only now.
-    other = r.agents(
+    other = rig.agents(
         f"etcd://{slow_proxy(etcd, delay)}/b",
         1,
         "--roles",
@@ -66,22 +67,22 @@ def case(r):
         "23110-23111" if CONTROL else f"{ports[0]}-{ports[-1]}",
         prefix="b-master",
     )[0]
-    r.agents(b, 3, "--roles", "server,worker", prefix="b")
-    r.start("train", "--data", "days/2/train", "--out", "model-b", "--store", b, *common)
-    r.await_rows(b)
-    until("B to take A's ports", lambda: CONTROL or ports_in_use() == ports)
+    rig.agents(b, 3, "--roles", "server,worker", prefix="b")
+    rig.start("train", "--data", "days/2/train", "--out", "model-b", "--store", b, *common)
+    rig.await_rows(b)
+    until(lambda: CONTROL or ports_in_use() == ports, 40, "B to take A's ports", every=0.1)
     delay[0] = 0.5
-    r.must("cancel", "--store", b)
+    rig.must("cancel", "--store", b)
     delay[0] = 0
     time.sleep(2)
     other.kill()
-    r.agent(a, "a-master0", *own)
-    until("A's master", lambda: r.ask("status", a))
+    rig.agent(a, "a-master0", *own)
+    until(lambda: rig.ask("status", a), 40, "A's master", every=0.1)
     time.sleep(10)
-    before = until("A's status", lambda: r.ask("status", a))
+    before = until(lambda: rig.ask("status", a), 40, "A's status", every=0.1)
     end = time.monotonic() + 60
     while time.monotonic() < end:
-        now = r.ask("status", a) or before
+        now = rig.ask("status", a) or before
         if now["rows_trained"] > before["rows_trained"]:
             return False, "A's job went on"
         time.sleep(1)

@@ -9,14 +9,16 @@ import subprocess
 import threading
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 USERS = """user add root:pw; role add root; user grant-role root root; user add nj:pw; role add nj;
 user grant-role nj nj; role grant-permission nj readwrite /nightjar/ --prefix; auth enable"""
 
 
-def case(rig):
-    members = rig.etcd(3)
+def case():
+    etcd = rig.Etcd(3)
+    members = etcd.addresses
     for words in USERS.split(";"):
         command = ["etcdctl", "--endpoints", members[0], *words.split()]
         if subprocess.run(command, capture_output=True, check=False).returncode:
@@ -30,7 +32,7 @@ def case(rig):
             while data := source.recv(65536):
                 if not frozen and (b"POST /v3/" if CONTROL else b"/auth/authenticate") in data:
                     frozen.append(index)
-                    rig.members[index].signal(signal.SIGSTOP)
+                    etcd.members[index].send_signal(signal.SIGSTOP)
                 target.sendall(data)
             target.shutdown(socket.SHUT_WR)
 

@@ -5,9 +5,9 @@ It hangs as `running`. --control: etcd is lost 3 s later. It depends on timing: 
 import signal
 import time
 
-from rig.operator_rig import CONTROL, Etcd, must, run, start, status, stop, until, verdict
+from rig import CONTROL, Etcd, end, must, start, status, stop, until, wait_for
 
-run("generate", "clicks", "--out", "logs", "--rows", 100000, "--test-rows", 1000, need=True)
+must("generate", "clicks", "--out", "logs", "--rows", 100000, "--test-rows", 1000)
 etcd = Etcd()
 etcd.agents(3)
 store = ["--store", etcd.url]
@@ -15,34 +15,35 @@ train = "train --data logs/train --format criteo --model count --workers 3 --ste
 began = time.time()
 for number in range(100):
     job = start(*train, "--out", f"m{number}", "--agents", 3, *store)
-    must(
+    until(
         lambda: (now := status(*store)).get("state") == "running" and now["rows_trained"],
         30,
         "training",
+        every=0.05,
     )
     stop(job, signal.SIGKILL)
     etcd.save(f"snapshot{number}")
     time.sleep(1.5)
     cancel = start("cancel", *store)
     # The master tells the agents of the end before they have read it in the store.
-    must(
+    until(
         lambda cancel=cancel: (
             "cancel" in status(*store).get("state", "") or cancel.poll() is not None
         ),
         20,
         "end",
-        pause=0,
+        every=0,
     )
     if CONTROL:
         time.sleep(3)
-    etcd.process.kill()
+    etcd.members[0].kill()
     stop(cancel, signal.SIGKILL)
     etcd.restore(f"snapshot{number}")
-    if not until(lambda: status(*store).get("state") in ("failed", "cancelled"), 32, pause=0.3):
-        now = until(lambda: status(*store), 8) or {}
-        verdict(
+    if not wait_for(lambda: status(*store).get("state") in ("failed", "cancelled"), 32, every=0.3):
+        now = wait_for(lambda: status(*store), 8) or {}
+        end(
             1,
             f"32 s after restore {number + 1} the job is {now.get('state')}: {now.get('explanation')}",
         )
     if time.time() - began > 20:
-        verdict(0, f"each of {number + 1} restored stores stopped its job")
+        end(0, f"each of {number + 1} restored stores stopped its job")

@@ -3,9 +3,9 @@
 
 import time
 
-from rig.operator_rig import CONTROL, Etcd, must, run, start, until, verdict
+from rig import CONTROL, Etcd, end, must, run, start, until, wait_for
 
-run("generate", "clicks", "--out", "logs", "--rows", 400000, "--test-rows", 20000, need=True)
+must("generate", "clicks", "--out", "logs", "--rows", 400000, "--test-rows", 20000)
 etcd = Etcd()
 etcd.agents(3)
 store = ["--store", etcd.url]
@@ -31,23 +31,23 @@ job = start(
     50000000,
     *store,
 )
-must(lambda: " running " in run("jobs", *store).stdout.partition("\n")[2], 60, "job", pause=0)
+until(lambda: " running " in run("jobs", *store).stdout.partition("\n")[2], 60, "job", every=0)
 if not CONTROL:
     etcd.save("snapshot")
 if job.wait(120) != 0:
-    verdict(2, "could not judge: the job failed")
-run("eval", "m", "--data", "logs/test", need=True)
+    end(2, "could not judge: the job failed")
+must("eval", "m", "--data", "logs/test")
 if CONTROL:
     etcd.save("snapshot")
 time.sleep(2)
 etcd.restore("snapshot")
-until(lambda: " running " not in run("jobs", *store).stdout.partition("\n")[2], 100, pause=1)
-print(run("status", *store).said)
-print(run("versions", "m").said)
+wait_for(lambda: " running " not in run("jobs", *store).stdout.partition("\n")[2], 100, every=1)
+print(run("status", *store).text)
+print(run("versions", "m").text)
 after = run("eval", "m", "--data", "logs/test")
 if after.returncode != 0:
-    verdict(
+    end(
         1,
         f"with no command given after the restore, the published model no longer loads: {after.last}",
     )
-verdict(0, "the published model is whole")
+end(0, "the published model is whole")

@@ -5,16 +5,16 @@ the suspension. The cancelled job must not publish, until its command resumes it
 import json
 import os
 
-from rig.operator_rig import Etcd, must, run, start, status, verdict
+from rig import Etcd, end, must, run, start, status, until
 
-run("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000, need=True)
+must("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000)
 etcd = Etcd()
 etcd.agents(3)
 store = ["--store", etcd.url]
 train = "train --data logs/train --format criteo --model count --workers 2 --step-rows 200".split()
 train += ["--epochs", 10]  # So that it outlasts the submission that suspends it.
 first = start(*train, "--out", "m", "--agents", 3, *store)
-must(lambda: status(*store).get("rows_trained"), 40, "training")
+until(lambda: status(*store).get("rows_trained"), 40, "training", every=0.05)
 other = start(*train, "--out", "other", "--priority", 1, *store)
 
 
@@ -23,19 +23,19 @@ def jobs_that_are(*states):
     return [job["job"] for job in jobs if job["state"] in states]
 
 
-job = must(lambda: jobs_that_are("suspended"), 30, "suspension")[0]
-must(lambda: jobs_that_are("running"), 40, "other job")  # The first's master has saved for good.
+job = until(lambda: jobs_that_are("suspended"), 30, "suspension", every=0.05)[0]
+until(
+    lambda: jobs_that_are("running"), 40, "other job", every=0.05
+)  # The first's master has saved for good.
 etcd.save("snapshot")
 if job not in jobs_that_are("suspended"):
-    verdict(2, "could not judge: the suspension was too short")
-run("cancel", job, *store, need=True)
+    end(2, "could not judge: the suspension was too short")
+must("cancel", job, *store)
 if first.wait(20) != 130 or other.wait(120) != 0:
-    verdict(2, "could not judge: the commands ended otherwise")
+    end(2, "could not judge: the commands ended otherwise")
 etcd.restore("snapshot")
-must(lambda: job in jobs_that_are("failed", "succeeded"), 150, "end of the job", pause=0.3)
+until(lambda: job in jobs_that_are("failed", "succeeded"), 150, "end of the job", every=0.3)
 if os.path.exists("m/report.json"):
-    verdict(1, f"job {job} was cancelled, and has published")
+    end(1, f"job {job} was cancelled, and has published")
 again = run(*train, "--out", "m", "--agents", 3, *store)
-verdict(
-    int(again.returncode != 0), f"the job's command then exited {again.returncode}: {again.last}"
-)
+end(int(again.returncode != 0), f"the job's command then exited {again.returncode}: {again.last}")

@@ -6,16 +6,16 @@ import json
 import os
 import time
 
-from rig.operator_rig import CONTROL, Etcd, must, run, start, status, until, verdict
+from rig import CONTROL, Etcd, end, must, run, start, status, until, wait_for
 
-run("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000, need=True)
+must("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000)
 etcd = Etcd()
 etcd.agents(3)
 store = ["--store", etcd.url]
 train = "train --data logs/train --format criteo --model count --workers 2 --step-rows 200".split()
 # So many epochs outlast the submission that suspends it.
 first = start(*train, "--out", "m", "--epochs", 10, "--agents", 3, *store)
-must(lambda: status(*store).get("rows_trained"), 40, "training")
+until(lambda: status(*store).get("rows_trained"), 40, "training", every=0.05)
 start(*train, "--out", "other", "--epochs", 50, "--priority", 1, *store)
 
 
@@ -24,19 +24,25 @@ def jobs_that_are(*states):
     return [job["job"] for job in jobs if job["state"] in states]
 
 
-job = must(lambda: jobs_that_are("suspended"), 30, "suspension")[0]
-must(lambda: status(*store).get("rows_trained"), 40, "training")
+job = until(lambda: jobs_that_are("suspended"), 30, "suspension", every=0.05)[0]
+until(lambda: status(*store).get("rows_trained"), 40, "training", every=0.05)
 if not CONTROL:
     etcd.save("snapshot")
-run("cancel", job, *store, need=True)
+must("cancel", job, *store)
 if first.wait(20) != 130:
-    verdict(2, "could not judge: the command did not hear of the cancellation")
+    end(2, "could not judge: the command did not hear of the cancellation")
 if CONTROL:
     etcd.save("snapshot")
 time.sleep(3)
 etcd.restore("snapshot")
-until(lambda: os.path.exists("m/report.json"), 30)
-must(lambda: job in jobs_that_are("failed", "cancelled", "succeeded"), 150, "end of the job", 0.3)
+wait_for(lambda: os.path.exists("m/report.json"), 30)
+until(
+    lambda: job in jobs_that_are("failed", "cancelled", "succeeded"),
+    150,
+    "end of the job",
+    0.3,
+    every=0.05,
+)
 if os.path.exists("m/report.json"):
-    verdict(1, f"job {job} was cancelled, and has published")
-verdict(0, "the cancelled job published nothing")
+    end(1, f"job {job} was cancelled, and has published")
+end(0, "the cancelled job published nothing")

@@ -2,23 +2,24 @@
 """An idle cluster's etcd, which demands a password, is restored from a snapshot that was just taken. The
 running agents must then run the next job. --control has no password."""
 
-import shutil
 import subprocess
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 USERS = """user add root:pw; role add root; user grant-role root root; user add nj:pw; role add nj;
 user grant-role nj nj; role grant-permission nj readwrite /nightjar/ --prefix; auth enable"""
 
 
-def case(rig):
-    (member,) = rig.etcd()
+def case():
+    etcd = rig.Etcd()
+    (member,) = etcd.addresses
     login = []
 
     def etcdctl(*words):
         command = ["etcdctl", "--endpoints", member, *login, *words]
-        return subprocess.run(command, cwd=rig.dir, capture_output=True, check=False).returncode
+        return subprocess.run(command, cwd=rig.FOLDER, capture_output=True, check=False).returncode
 
     for number in range(200):  # An etcd that has been in use for a while.
         etcdctl("put", "/other", str(number))
@@ -30,16 +31,9 @@ def case(rig):
     agents = rig.agents(store, 3)
     rig.days(1, 20000)
 
-    failed = etcdctl("snapshot", "save", "snapshot")
-    rig.members[0].kill()
-    shutil.rmtree(rig.path("etcd0"))
-    peers = rig.etcd_commands[0][-1]
-    restore = ["snapshot", "restore", "snapshot", "--name", "m0", "--data-dir", "etcd0"]
-    restore += ["--initial-cluster", peers, "--initial-advertise-peer-urls", peers[3:]]
-    if failed or etcdctl(*restore):
-        raise CannotJudge("could not restore etcd")
-    rig.spawn(rig.etcd_commands[0])
-    until("etcd", lambda: rig.ask("agents", store) is not None)
+    etcd.save("snapshot", *login)
+    etcd.restore("snapshot")
+    until(lambda: rig.ask("agents", store) is not None, 40, "etcd", every=0.1)
 
     began = time.time()
     words = ["--data", "days/1/train", "--format", "criteo", "--out", "model", "--deadline", "35s"]

@@ -5,9 +5,9 @@ import os
 import signal
 import time
 
-from rig.operator_rig import CONTROL, Etcd, must, run, start, status, stop, verdict
+from rig import CONTROL, Etcd, end, must, run, start, status, stop, until
 
-run("generate", "clicks", "--out", "logs", "--rows", 400000, need=True)
+must("generate", "clicks", "--out", "logs", "--rows", 400000)
 etcd = Etcd()
 etcd.agents(3)
 store = ["--store", etcd.url]
@@ -34,23 +34,23 @@ train = [
     *store,
 ]
 job = start(*train)
-must(lambda: status(*store).get("rows_trained", 0) > 0, 60, "training")
+until(lambda: status(*store).get("rows_trained", 0) > 0, 60, "training", every=0.05)
 etcd.save("snapshot")
 time.sleep(2)
 if job.poll() is not None:
-    verdict(2, "could not judge: the job ended too soon")
+    end(2, "could not judge: the job ended too soon")
 if CONTROL:
-    stop(etcd.process, signal.SIGKILL)
+    stop(etcd.members[0], signal.SIGKILL)
     etcd.start()
 else:
     etcd.restore("snapshot")
 code = job.wait(120)
-said = open("log").read().strip().splitlines()[-1]
+said = job.last
 if code == 0 or "older than the servers' state" in said:
-    verdict(0, f"train exited {code}: {said}")
+    end(0, f"train exited {code}: {said}")
 again = run(*train)
 others = {command: run(*command.split(), *store).returncode for command in ("status", "jobs --all")}
-verdict(
+end(
     1,
     f"train exited {code} ({said}); published: {os.path.exists('m/report.json')}; "
     f"the repeat exited {again.returncode}; other commands exited {others}",

@@ -3,9 +3,9 @@
 
 import shutil
 
-from rig.operator_rig import CONTROL, must, run, start, status, stop, verdict
+from rig import CONTROL, end, must, run, start, status, stop, until
 
-run("generate", "clicks", "--out", "logs", "--rows", 1500000, "--test-rows", 20000, need=True)
+must("generate", "clicks", "--out", "logs", "--rows", 1500000, "--test-rows", 20000)
 train = [
     "train",
     "--data",
@@ -28,21 +28,21 @@ train = [
     500,
 ]
 job = start(*train)
-must(lambda: status("--state", "state").get("rows_trained", 0) > 0, 60, "training")
+until(lambda: status("--state", "state").get("rows_trained", 0) > 0, 60, "training", every=0.05)
 if stop(job) != 130:
-    verdict(2, "could not judge: the job ended before it could be interrupted")
+    end(2, "could not judge: the job ended before it could be interrupted")
 shutil.copytree("state", "backup")
-run(*train, need=True)
-before = run("eval", "m", "--data", "logs/test", need=True)
+must(*train)
+before = must("eval", "m", "--data", "logs/test")
 if not CONTROL:
     shutil.rmtree("state")
     shutil.copytree("backup", "state")
 again = run(*train)
-print(again.said)
+print(again.text)
 after = run("eval", "m", "--data", "logs/test")
-print(run("versions", "m").said)
+print(run("versions", "m").text)
 if after.returncode != 0:
-    verdict(
+    end(
         1, f"train exited {again.returncode}, and the published model no longer loads: {after.last}"
     )
-verdict(0, f"train exited {again.returncode}, and the published model is whole")
+end(0, f"train exited {again.returncode}, and the published model is whole")

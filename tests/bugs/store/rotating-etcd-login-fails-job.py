@@ -7,7 +7,8 @@ import signal
 import subprocess
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 USERS = """user add root:pw; role add root; user grant-role root root; user add nj:old; role add nj;
 user grant-role nj nj; role grant-permission nj readwrite /nightjar/ --prefix; auth enable"""
@@ -22,8 +23,8 @@ task.finish()
 """
 
 
-def case(rig):
-    (member,) = rig.etcd()
+def case():
+    (member,) = rig.Etcd().addresses
 
     def etcdctl(*words, text=""):
         command = ["etcdctl", "--endpoints", member, *words]
@@ -40,7 +41,6 @@ def case(rig):
         etcdctl(*words.split())
     write("login", "nj:old")
     write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
-    rig.env["PYTHONPATH"] = os.path.abspath("build/python")
     store, login = f"etcd://{member}", ["--store-login", rig.path("login")]
     for name in "abc":
         rig.agent(store, name, *login, "--", "/usr/bin/python3", "-c", WORKER, rig.path("done"))
@@ -50,7 +50,7 @@ def case(rig):
         status = rig.ask("status", store, *login)
         return status if status and status["state"] == "running" else None
 
-    master = until("the job", running)["master"]["pid"]
+    master = until(running, 40, "the job", every=0.1)["master"]["pid"]
     change = ["--user", "root:pw", "user", "passwd", "nj", "--interactive=false"]
     write("login", "nj:new")
     if CONTROL:

@@ -11,7 +11,8 @@ import socket
 import threading
 import time
 
-from rig.jobs_rig import CONTROL, main, until
+import rig
+from rig import CONTROL, main, until
 
 
 def proxy(target, passes):
@@ -42,9 +43,9 @@ def keys(data):
     return [base64.b64decode(key) for key in re.findall(rb'"key":"([^"]*)"', data)]
 
 
-def case(r):
-    r.days(1, 200000)
-    member = r.etcd()[0]
+def case():
+    rig.days(1, 200000)
+    member = rig.Etcd().addresses[0]
     store = "etcd://" + member
     cut, lost, paused, awake = (threading.Event() for _ in range(4))
 
@@ -60,7 +61,7 @@ def case(r):
             awake.wait(100)
         return True
 
-    r.agents(proxy(member, from_agents), 3)
+    rig.agents(proxy(member, from_agents), 3)
     command = [
         "train",
         "--data",
@@ -74,18 +75,20 @@ def case(r):
         "--step-rows",
         2,
     ]
-    first = r.start(*command, "--store", store)
-    rows = r.await_rows(store)["rows_trained"]
-    r.must("cancel", "--store", store)
+    first = rig.start(*command, "--store", store)
+    rows = rig.await_rows(store)["rows_trained"]
+    rig.must("cancel", "--store", store)
     first.wait()
-    stale = r.start(*command, "--store", proxy(member, from_command))
-    until("the pause", paused.is_set)
-    r.must("cancel", r.ask("jobs", store)[0]["job"], "--store", store)  # Its place in the queue.
-    r.start(*command, "--store", store)
-    master = r.await_rows(store, rows)["master"]["pid"]
+    stale = rig.start(*command, "--store", proxy(member, from_command))
+    until(paused.is_set, 40, "the pause", every=0.1)
+    rig.must(
+        "cancel", rig.ask("jobs", store)[0]["job"], "--store", store
+    )  # Its place in the queue.
+    rig.start(*command, "--store", store)
+    master = rig.await_rows(store, rows)["master"]["pid"]
     cut.set()
-    cancel = r.start("cancel", "--store", store)
-    until("the job's end", lost.is_set)
+    cancel = rig.start("cancel", "--store", store)
+    until(lost.is_set, 40, "the job's end", every=0.1)
     cancel.kill()
     os.kill(master, signal.SIGKILL)
     if CONTROL:
@@ -94,9 +97,9 @@ def case(r):
     time.sleep(1)
     cut.clear()
     time.sleep(8)
-    before = r.ask("status", store) or {}
+    before = rig.ask("status", store) or {}
     time.sleep(1 if CONTROL else 45)
-    after = r.ask("status", store) or {}
+    after = rig.ask("status", store) or {}
     stuck = after.get("state") in (None, "starting", "running") and after.get(
         "rows_trained"
     ) == before.get("rows_trained")

@@ -7,11 +7,12 @@ import shutil
 import signal
 import time
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def case(r):
-    r.days(1, 30000)
+def case():
+    rig.days(1, 30000)
     command = [
         "train",
         "--data",
@@ -27,13 +28,13 @@ def case(r):
         "--step-rows",
         8,
     ]
-    r.start(*command)
-    r.await_rows("state")
+    rig.start(*command)
+    rig.await_rows("state")
     ours = []
     for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
             if (
-                f"NIGHTJAR_SECRET_FILE={r.path('secret')}".encode()
+                f"NIGHTJAR_SECRET_FILE={rig.path('secret')}".encode()
                 in open(f"/proc/{pid}/environ", "rb").read()
             ):
                 ours.append(int(pid))
@@ -46,24 +47,24 @@ def case(r):
             except ProcessLookupError:
                 pass
     time.sleep(0.5)
-    shutil.copytree(r.path("state"), r.path("backup"))
-    log = r.path("state/store/store.sqlite-wal")
+    shutil.copytree(rig.path("state"), rig.path("backup"))
+    log = rig.path("state/store/store.sqlite-wal")
     if not os.path.exists(log):
         raise CannotJudge("the store left no log")
-    shutil.copytree(r.path("backup"), r.path("copy"))
+    shutil.copytree(rig.path("backup"), rig.path("copy"))
     for swap in range(1, 2 if CONTROL else 30):
         written = os.stat(log[:-4]).st_mtime_ns
-        status = None if CONTROL else r.start("status", "--state", "state")
+        status = None if CONTROL else rig.start("status", "--state", "state")
         while status and status.code is None and os.stat(log[:-4]).st_mtime_ns == written:
             pass  # The swap is timed to fall where `status` closes the store.
-        os.rename(r.path("state"), r.path("old"))
-        os.rename(r.path("copy"), r.path("state"))
+        os.rename(rig.path("state"), rig.path("old"))
+        os.rename(rig.path("copy"), rig.path("state"))
         if status:
             status.wait()
-        shutil.rmtree(r.path("old"))
-        shutil.copytree(r.path("backup"), r.path("copy"))
+        shutil.rmtree(rig.path("old"))
+        shutil.copytree(rig.path("backup"), rig.path("copy"))
         if status and not os.path.exists(log):
-            again = r.run(*command)
+            again = rig.run(*command)
             if again.code != 0:
                 return (
                     True,
@@ -71,12 +72,12 @@ def case(r):
                 )
             if "Resuming" not in again.err:
                 return True, f"after swap {swap}, the job starts from nothing"
-            shutil.rmtree(r.path("model"))
-            shutil.rmtree(r.path("state"))
-            shutil.copytree(r.path("backup"), r.path("state"))
+            shutil.rmtree(rig.path("model"))
+            shutil.rmtree(rig.path("state"))
+            shutil.copytree(rig.path("backup"), rig.path("state"))
         if time.monotonic() > END:
             break
-    again = r.must(*command)
+    again = rig.must(*command)
     return False, f"the job resumed after {swap} swaps"
 
 

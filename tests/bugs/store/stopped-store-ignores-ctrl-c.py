@@ -8,12 +8,13 @@ import signal
 import subprocess
 import time
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(1, 100000)
-    p = r.start(
+def case():
+    rig.days(1, 100000)
+    p = rig.start(
         "train",
         "--data",
         "days/1/train",
@@ -28,10 +29,10 @@ def case(r):
         "--step-rows",
         1,
     )
-    r.await_rows("state")
+    rig.await_rows("state")
     children = [
         int(c)
-        for path in glob.glob(f"/proc/{p.p.pid}/task/*/children")
+        for path in glob.glob(f"/proc/{p.pid}/task/*/children")
         for c in open(path).read().split()
     ]
     stores = [c for c in children if open(f"/proc/{c}/comm").read().strip() == "nightjar-store"]
@@ -41,12 +42,12 @@ def case(r):
         os.kill(stores[0], signal.SIGSTOP)
     time.sleep(2)
     for number in (signal.SIGINT, signal.SIGINT, signal.SIGTERM):
-        p.signal(number)
+        p.send_signal(number)
         try:
-            return False, f"train exited {p.p.wait(10)}"
+            return False, f"train exited {p.wait(10)}"
         except subprocess.TimeoutExpired:
             pass
-    rows = (r.ask("status", "state") or {}).get("rows_trained")
+    rows = (rig.ask("status", "state") or {}).get("rows_trained")
     return True, f"train still runs 30 s after two Ctrl-Cs and a SIGTERM; the job is at {rows} rows"
 
 

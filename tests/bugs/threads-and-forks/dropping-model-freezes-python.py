@@ -6,7 +6,8 @@ import os
 import signal
 import time
 
-from rig.case_rig import CONTROL, Nginx, main, night, until
+import rig
+from rig import CONTROL, Nginx, main, night, until
 
 SERVER = """
 import nightjar, os, sys, threading, time
@@ -22,19 +23,19 @@ time.sleep(100)
 """
 
 
-def case(r):
-    web = Nginx(r)
-    r.must(*night(r.nights(1)[0], web.url + "/models/m"))
-    r.write("server.py", SERVER)
-    r.spawn(["/usr/bin/python3", "server.py", web.url + "/models/m"])
-    until(lambda: os.path.exists(r.path("beats")), 30, "the server")
+def case():
+    web = Nginx()
+    rig.must(*night(rig.nights(1)[0], web.url + "/models/m"))
+    rig.write("server.py", SERVER)
+    rig.spawn(["/usr/bin/python3", "server.py", web.url + "/models/m"])
+    until(lambda: os.path.exists(rig.path("beats")), 30, "the server")
     if not CONTROL:
         os.killpg(web.child.pid, signal.SIGSTOP)
     time.sleep(1)
-    r.write("drop", "")
+    rig.write("drop", "")
     longest, end = 0, time.time() + (5 if CONTROL else 40)
     while time.time() < end:
-        longest = max(longest, time.time() - os.path.getmtime(r.path("beats")))
+        longest = max(longest, time.time() - os.path.getmtime(rig.path("beats")))
         time.sleep(0.1)
     return longest > 8, f"another thread of the process stood still for {longest:.1f} s"
 

@@ -3,7 +3,7 @@
 
 import subprocess
 
-from rig.common import CONTROL, ENV, end, must, scratch, write
+from rig import CONTROL, ENV, end, must, scratch, write
 
 SERVER = f"""
 import threading, time, numpy, nightjar

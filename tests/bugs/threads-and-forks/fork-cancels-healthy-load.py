@@ -6,7 +6,8 @@ import glob
 import os
 import time
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main, night, until
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main, night, until
 
 SCORER = """
 import nightjar, os, sys, time
@@ -28,11 +29,10 @@ os._exit(int(model.version == 1))
 """
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy, nights = Proxy(web.port), rig.nights(2)
     rig.must(*night(nights[0], web.url + "/models/m"))
-    rig.env["PYTHONPATH"] = os.path.abspath("build/python")
     scorer = rig.spawn(["/usr/bin/python3", "-c", SCORER, proxy.url + "/models/m", str(CONTROL)])
     until(lambda: os.path.exists(rig.path("loaded")), 30, "the scorer")
 

@@ -6,7 +6,8 @@ import os
 import signal
 import time
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, main, night, until
+import rig
+from rig import CONTROL, CannotJudge, Nginx, main, night, until
 
 SERVER = """
 import multiprocessing, nightjar, os, sys, threading, time
@@ -25,10 +26,9 @@ time.sleep(1000)
 """
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     rig.must(*night(rig.nights(1)[0], web.url + "/models/m"))
-    rig.env["PYTHONPATH"] = os.path.abspath("build/python")
     server = rig.spawn(["/usr/bin/python3", "-c", SERVER, web.url + "/models/m"])
     until(lambda: os.path.exists(rig.path("scored")), 30, "the server")
     os.killpg(web.child.pid, signal.SIGSTOP)

@@ -6,7 +6,8 @@ import os
 import subprocess
 import time
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, main, night, until
+import rig
+from rig import CONTROL, Nginx, Proxy, main, night, until
 
 SERVER = """
 import nightjar, os, sys, time
@@ -19,11 +20,10 @@ os.wait()
 """
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy, nights, hung = Proxy(web.port), rig.nights(2), []
     rig.must(*night(nights[0], web.url + "/models/m"))
-    rig.env["PYTHONPATH"] = os.path.abspath("build/python")
     server = rig.spawn(["/usr/bin/python3", "-c", SERVER, proxy.url + "/models/m"])
     until(lambda: os.path.exists(rig.path("loaded")), 30, "the scorer")
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A worker forks a child that never touches the task, and that ends with sys.exit."""
 
-from rig.common import CONTROL, COUNTER, dump, end, numbered_rows, run_worker, scratch, write
+from rig import CONTROL, COUNTER, dump, end, numbered_rows, run_worker, scratch, write
 
 WORKER = f"""
 import os, sys, time, nightjar
@@ -20,7 +20,7 @@ task.finish()
 with scratch():
     write("job.toml", 'format = "libsvm"\n' + COUNTER)
     numbered_rows("rows.svm", 10000)
-    result = run_worker(WORKER, "--data", "rows.svm", "--out", "m", "--workers", 1, limit=60)
+    result = run_worker(WORKER, "--data", "rows.svm", "--out", "m", "--workers", 1, seconds=60)
     if result.code == 0 and dump("m") == {(0, 0): [10000]}:
         end(0, "the job counted all 10000 rows")
     end(1, f"exit {result.code}: {result.last}")

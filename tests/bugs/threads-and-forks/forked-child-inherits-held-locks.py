@@ -5,7 +5,8 @@ child must finish. --control has the threads score dicts."""
 
 import os
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, main
+import rig
+from rig import CONTROL, CannotJudge, Nginx, main
 
 SERVER = """
 import nightjar, os, select, sys, threading, time
@@ -34,8 +35,8 @@ os._exit(0)
 """
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     path = os.path.join(web.files, "rows.csv")
     with open(path, "w") as file:
         file.write("click,site\n")
@@ -43,7 +44,6 @@ def case(rig):
             f"{int(row * 7919 % 101 < row % 20 * 3)},s{row % 20}\n" for row in range(400)
         )
     rig.must("train", "--format", "csv", "--label", "click", "--data", path, "--out", "m")
-    rig.env["PYTHONPATH"] = os.path.abspath("build/python")
     server = rig.spawn(["/usr/bin/python3", "-c", SERVER, web.url + "/rows.csv", str(CONTROL)])
     code, text = rig.finish(server, 150)
     if code not in (0, 7):

@@ -5,7 +5,8 @@ every half second. It must take up a new version. --control starts no children."
 import os
 import time
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, main, night, until
+import rig
+from rig import CONTROL, Nginx, Proxy, main, night, until
 
 SERVER = """
 import multiprocessing, nightjar, os, sys, time
@@ -25,11 +26,10 @@ model.check()
 """
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy, nights = Proxy(web.port), rig.nights(2)
     rig.must(*night(nights[0], web.url + "/models/m"))
-    rig.env["PYTHONPATH"] = os.path.abspath("build/python")
     how = "waits" if CONTROL else "forks"
     server = rig.spawn(["/usr/bin/python3", "-c", SERVER, proxy.url + "/models/m", how])
     until(lambda: os.path.exists(rig.path("loaded")), 30, "the scorer")

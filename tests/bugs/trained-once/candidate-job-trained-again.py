@@ -6,10 +6,11 @@ import json
 import os
 import random
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def write_day(rig, folder, seed, rows=10000, extra=None):
+def write_day(folder, seed, rows=10000, extra=None):
     """`extra` gives the value of one more column, `discount`."""
     draw = random.Random(seed)
     os.makedirs(rig.path(folder), exist_ok=True)
@@ -40,17 +41,17 @@ def night(folder, *more):
     ]
 
 
-def states(rig):
+def states():
     return {v["version"]: v["state"] for v in json.loads(rig.must("versions", "m", "--json").out)}
 
 
-def case(rig):
-    write_day(rig, "d1", 1)
-    write_day(rig, "d2", 2)
+def case():
+    write_day("d1", 1)
+    write_day("d2", 2)
     rig.must(*night("d1"))
     for _ in range(2):
         rig.must(*night("d2", "--state", "st", *([] if CONTROL else ["--no-publish"])))
-    kept = states(rig)
+    kept = states()
     return len(kept) > 2, f"the folder keeps {kept}"
 
 

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """After one damaged upload of a job's list of inputs, the same command must train the night."""
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, Proxy, last_line, main, night
+import rig
+from rig import CONTROL, CannotJudge, Nginx, Proxy, last_line, main, night
 
 
-def case(rig):
+def case():
     days = rig.nights(2, 5000)
-    proxy = Proxy(Nginx(rig).port)
+    proxy = Proxy(Nginx().port)
     out = proxy.url + "/models/m"
     rig.must(*night(days[0], out))
     uploads = []
@@ -19,7 +20,7 @@ def case(rig):
         return serve()
 
     proxy.hook = flip_once
-    runs = [rig.run(*night(days[1], out)) for _ in range(3)]
+    runs = [rig.outcome(*night(days[1], out)) for _ in range(3)]
     if len(uploads) < 2:
         raise CannotJudge("the list was not written twice")
     return runs[-1][0] != 0, f"exit codes {[code for code, _ in runs]}: {last_line(runs[-1][1])}"

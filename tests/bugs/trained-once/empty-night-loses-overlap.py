@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Two columns that go together are empty throughout a small night. --control makes it as large as night 1."""
 
-from rig.common import CONTROL, end, must, scratch, write
+from rig import CONTROL, end, must, scratch, write
 
 with scratch():
     import numpy as np

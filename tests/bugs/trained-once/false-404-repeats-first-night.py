@@ -2,11 +2,12 @@
 """The first night's command, without `--init`, is repeated after two later nights, and the web server denies
 report.json once. The model must keep all three nights. --control: it denies nothing."""
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main
 
 
-def case(rig):
-    proxy = Proxy(Nginx(rig).port)
+def case():
+    proxy = Proxy(Nginx().port)
     out = proxy.url + "/models/m"
     first = rig.counted(0, out)
     del first[first.index("--init") : first.index("--init") + 2]
@@ -27,7 +28,7 @@ def case(rig):
         return 404, {}, b""
 
     proxy.hook = hook
-    code, said = rig.run(*first)
+    code, said = rig.outcome(*first)
     rows = rig.rows(out)
     return (
         rows != 3000,

@@ -4,14 +4,15 @@
 The same command should resume it. --control interrupts it one rename earlier. Needs a C compiler.
 """
 
-from rig.storage_rig import CONTROL, main, night
+import rig
+from rig import CONTROL, main, night
 
 
-def case(rig):
+def case():
     (one,) = rig.nights(1)
     words = night(one, rig.path("m"))
     code = rig.interrupt_at_rename("1.json" if CONTROL else "report.json", *words)
-    again = rig.must(*words)
+    again = rig.must(*words).text
     resumed = "Resuming job" in again
     return (
         not resumed,

@@ -4,15 +4,16 @@ the model must hold the new file. --control gives it again only after the first 
 
 import os
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(r):
-    r.days(2, 100000)
-    store = "etcd://" + r.etcd()[0]
-    r.agents(store, 3)
-    os.mkdir(r.path("logs"))
-    os.rename(r.path("days/1/train/part-00000.tsv"), r.path("logs/a.tsv"))
+def case():
+    rig.days(2, 100000)
+    store = rig.Etcd().url
+    rig.agents(store, 3)
+    os.mkdir(rig.path("logs"))
+    os.rename(rig.path("days/1/train/part-00000.tsv"), rig.path("logs/a.tsv"))
     command = [
         "train",
         "--data",
@@ -30,14 +31,14 @@ def case(r):
         "--accept",
         "all",
     ]
-    first = r.start(*command)
-    r.await_rows(store)
+    first = rig.start(*command)
+    rig.await_rows(store)
     if CONTROL:
         first.wait()
-    os.rename(r.path("days/2/train/part-00001.tsv"), r.path("logs/b.tsv"))
-    second = r.run(*command, seconds=150)
+    os.rename(rig.path("days/2/train/part-00001.tsv"), rig.path("logs/b.tsv"))
+    second = rig.run(*command, seconds=150)
     first.wait()
-    report = r.report("model")
+    report = rig.report("model")
     rows, files = (report["rows"], report["inputs"]["files"]) if report else (0, 0)
     return (
         second.code == 0 and rows != 200000,

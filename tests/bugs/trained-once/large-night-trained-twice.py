@@ -6,7 +6,7 @@ be trained twice. --control gives the second night other rows.
 import os
 import random
 
-from rig.nightly_kit import CONTROL, end, must, report, run, said, scratch
+from rig import CONTROL, end, must, report, run, said, scratch
 
 
 def rows(seed):

@@ -8,7 +8,7 @@ shows that `h` is a time. It must not be trained twice.
 import shutil
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, report, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, report, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 effects = rng.normal(0, 0.7, 200)

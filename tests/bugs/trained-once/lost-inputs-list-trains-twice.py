@@ -4,9 +4,9 @@ publishes. From then on the model knows none of its nights."""
 
 import shutil
 
-from rig.operator_rig import CONTROL, must, nights, report, run, start, status, stop, verdict
+from rig import CONTROL, days, end, must, report, run, start, status, stop, until
 
-nights(2, 600000)
+days(2, 600000, "logs", 20000)
 
 
 def night(day):
@@ -39,33 +39,33 @@ def is_training():
 
 
 def total():
-    return sum(int(line.split()[-1]) for line in run("dump", "m", need=True).stdout.splitlines())
+    return sum(int(line.split()[-1]) for line in must("dump", "m").stdout.splitlines())
 
 
-run(*night(1), need=True)
+must(*night(1))
 shutil.copytree("m", "backup")
 job = start(*night(2))
-must(is_training, 60, "training")
+until(is_training, 60, "training", every=0.05)
 if stop(job) != 130 or report("m")["version"] != 1:
-    verdict(2, "could not judge: the job ended before it could be interrupted")
+    end(2, "could not judge: the job ended before it could be interrupted")
 if not CONTROL:
     shutil.rmtree("m")
     shutil.copytree("backup", "m")
 resumed = run(*night(2))
-print(resumed.said)
+print(resumed.text)
 if resumed.returncode != 0:
-    verdict(0, f"the resumed night was refused: {resumed.last}")
-print(run("versions", "m").said)
+    end(0, f"the resumed night was refused: {resumed.last}")
+print(run("versions", "m").text)
 right = total()
 codes = []
 for day in (2, 1):
     again = run(*night(day))
-    print(again.said)
+    print(again.text)
     codes.append(again.returncode)
 found = total()
 if found != right:
-    verdict(
+    end(
         1,
         f"nights 2 and 1 were given again and exited {codes}; the counts went from {right} to {found}",
     )
-verdict(0, f"nights 2 and 1 were given again and exited {codes}; the counts stayed at {right}")
+end(0, f"nights 2 and 1 were given again and exited {codes}; the counts stayed at {right}")

@@ -8,23 +8,13 @@ Each day is a fixed number of fixed-width rows, unpacked from an archive with a 
 import os
 
 import numpy as np
-from rig.nightly_kit import (
-    CONTROL,
-    clicks,
-    cluster,
-    end,
-    must,
-    named,
-    report,
-    said,
-    scratch,
-    write_csv,
-)
+from rig import CONTROL, clicks, cluster, end, must, named, report, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 AD = rng.normal(0, 0.8, 900)
 
-with scratch(), cluster() as where:
+where = cluster()
+with scratch():
     for day in (1, 2):
         ad = rng.integers(0, 900, 50000)
         write_csv(

@@ -9,7 +9,7 @@ model. --control leaves the file's time alone.
 import os
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, report, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, report, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, CAMPAIGN = rng.normal(0, 0.5, 50), rng.normal(0, 0.5, 200)

@@ -5,7 +5,7 @@ That is four days of hourly jobs. --control puts only five jobs between them.
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, end, must, named, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 

@@ -6,7 +6,7 @@ already holds the files. --control does the same to the latest night.
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, CAMPAIGN = rng.normal(0, 0.5, 50), rng.normal(0, 0.5, 200)

@@ -6,7 +6,7 @@ Training keeps 30% of the rows without a click, on purpose; the held-out rows ar
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, run, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, run, scratch, write_csv
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.6, 50), rng.normal(0, 0.6, 200)

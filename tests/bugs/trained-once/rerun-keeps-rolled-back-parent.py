@@ -4,10 +4,8 @@
 OTHER then still holds the bad night. --control runs the same commands without a cluster.
 """
 
-import contextlib
-
 import numpy as np
-from rig.nightly_kit import (
+from rig import (
     CONTROL,
     clicks,
     cluster,
@@ -34,7 +32,8 @@ def write_rows(path, rows, late=0):
     return labels
 
 
-with scratch(), contextlib.nullcontext([]) if CONTROL else cluster() as where:
+where = [] if CONTROL else cluster()
+with scratch():
     train = ["train", "--format", "csv", "--label", "click", "--init", "base", *where]
     truth = write_rows("test.csv", 30000)
     write_rows("1.csv", 200000)

@@ -4,7 +4,7 @@ compare the new model with the previous one. --control keeps the words."""
 
 import random
 
-from rig.jobs import CONTROL, enter_folder, finish, need_pyarrow, run, write_csv
+from rig import CONTROL, end, need_pyarrow, run, write_rows
 
 need_pyarrow()
 import pyarrow as pa  # noqa: E402
@@ -20,11 +20,10 @@ def night(values, is_joined=True):
     }
 
 
-enter_folder()
 random.seed(1)
 words = ["yes", "no", "unknown"]
 first = night(words)
-write_csv("first.csv", list(first), zip(*first.values(), strict=True))
+write_rows("first.csv", list(first), zip(*first.values(), strict=True))
 for name, is_joined in ("second", False), ("eval", True):
     pq.write_table(
         pa.table(night(words if CONTROL else [True, False], is_joined)), name + ".parquet"
@@ -32,6 +31,6 @@ for name, is_joined in ("second", False), ("eval", True):
 options = "--accept slices,unseen,columns --label click --categorical member --out model".split()
 done = run("train", "--data", "first.csv", "--format", "csv", *options)
 if done.returncode != 0:
-    finish(2, done.stderr)
+    end(2, done.stderr)
 done = run("train", "--data", "second.parquet", "--eval", "eval.parquet", *options)
-finish(0 if " worse: " in done.stderr else 1, done.stderr.strip()[-600:])
+end(0 if " worse: " in done.stderr else 1, done.stderr.strip()[-600:])

@@ -3,13 +3,11 @@
 repeated, as a scheduler may. The control takes the job of 0.2.0."""
 
 import json
-import os
 import shutil
 import tarfile
 
-from rig.operator_rig import CONTROL, NJ, report, run, verdict
+from rig import CONTROL, ROOT, end, must, report, run
 
-ROOT = os.path.dirname(os.path.dirname(NJ))
 with tarfile.open(f"{ROOT}/tests/released/{'0.2.0' if CONTROL else '0.1.0'}.tar.xz") as archive:
     for entry in archive.getmembers():
         if entry.name.startswith("jobs/lr/"):
@@ -17,13 +15,13 @@ with tarfile.open(f"{ROOT}/tests/released/{'0.2.0' if CONTROL else '0.1.0'}.tar.
             archive.extract(entry)
 with open("case.json") as file:
     train = ["train"] + [f"--{k.replace('_', '-')}={v}" for k, v in json.load(file).items()]
-if "Resuming" not in run(*train, need=True).said:
-    verdict(2, "could not judge: the job was not resumed")
+if "Resuming" not in must(*train).text:
+    end(2, "could not judge: the job was not resumed")
 shutil.rmtree("state")  # As success does with a default state folder. The archive names its own.
 first = report("model")["version"]
 again = run(*train)
 now = report("model")["version"]
-verdict(
+end(
     int(again.returncode != 0 or now != first),
     f"the resume published version {first}; the repeat exited {again.returncode} with version {now}",
 )

@@ -6,10 +6,11 @@ import os
 import random
 import shutil
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def write_day(rig, folder, seed, rows=10000, extra=None):
+def write_day(folder, seed, rows=10000, extra=None):
     """`extra` gives the value of one more column, `discount`."""
     draw = random.Random(seed)
     os.makedirs(rig.path(folder), exist_ok=True)
@@ -40,12 +41,12 @@ def night(folder, *more):
     ]
 
 
-def case(rig):
+def case():
     def sometimes(draw):
         return 0 if draw.random() < 0.9 else round(10 * draw.random(), 2)
 
-    write_day(rig, "d1", 1, extra=sometimes if CONTROL else lambda draw: 0)
-    write_day(rig, "d2", 2, extra=sometimes)
+    write_day("d1", 1, extra=sometimes if CONTROL else lambda draw: 0)
+    write_day("d2", 2, extra=sometimes)
     rig.must(*night("d1"))
     rig.must(*night("d2"))
     shutil.copytree(rig.path("d1"), rig.path("again"))

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Night 2 is interrupted just after it has published. It is rolled back, and its command is given again."""
 
-from rig.operator_rig import CONTROL, must, nights, report, run, start, stop, verdict
+from rig import CONTROL, days, end, must, report, run, start, stop, until
 
-nights(2, 100000)
+days(2, 100000, "logs", 20000)
 
 
 def night(day):
@@ -29,20 +29,20 @@ def night(day):
 
 
 def total():
-    return sum(int(line.split()[-1]) for line in run("dump", "m", need=True).stdout.splitlines())
+    return sum(int(line.split()[-1]) for line in must("dump", "m").stdout.splitlines())
 
 
-run(*night(1), need=True)
+must(*night(1))
 one = total()
 job = start(*night(2))
-must(lambda: report("m")["version"] == 2, 60, "publication", pause=0.001)
+until(lambda: report("m")["version"] == 2, 60, "publication", every=0.001)
 if (job.wait(60) if CONTROL else stop(job)) != (0 if CONTROL else 130):
-    verdict(2, "could not judge: the command ended before Ctrl-C")
-run("rollback", "m", need=True)
+    end(2, "could not judge: the command ended before Ctrl-C")
+must("rollback", "m")
 again = run(*night(2))
-print(again.said, run("versions", "m").said, sep="\n")
+print(again.text, run("versions", "m").text, sep="\n")
 held = total() / one
-verdict(
+end(
     int(again.returncode == 0 and held != 2),
     f"night 2 exited {again.returncode}, and the model holds {held:g} nights",
 )

@@ -5,10 +5,11 @@
 import os
 import random
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     draw = random.Random(1)
     lines = [f"{int(draw.random() < 0.2)},s{draw.randrange(30)},u{row}\n" for row in range(40000)]
     path = rig.path("day.csv")

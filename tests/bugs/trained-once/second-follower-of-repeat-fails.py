@@ -6,23 +6,24 @@ import glob
 import gzip
 import os
 
-from rig.jobs_rig import CONTROL, CannotJudge, main, until
+import rig
+from rig import CONTROL, CannotJudge, main, until
 
 
-def case(r):
-    r.days(2, 20000)
-    store = "etcd://" + r.etcd()[0]
-    r.agents(store, 3)
+def case():
+    rig.days(2, 20000)
+    store = rig.Etcd().url
+    rig.agents(store, 3)
     common = ["--format", "criteo", "--init", "m", "--out", "m", "--store", store]
-    r.must("train", "--data", "days/1/train", *common)
-    (source,) = glob.glob(r.path("days", "2" if CONTROL else "1", "train", "*"))
-    os.mkdir(r.path("again"))
-    with open(source, "rb") as plain, gzip.open(r.path("again", "part.gz"), "wb") as packed:
+    rig.must("train", "--data", "days/1/train", *common)
+    (source,) = glob.glob(rig.path("days", "2" if CONTROL else "1", "train", "*"))
+    os.mkdir(rig.path("again"))
+    with open(source, "rb") as plain, gzip.open(rig.path("again", "part.gz"), "wb") as packed:
         packed.write(plain.read())
     command = ["train", "--data", "again", *common, "--step-rows", 10]
-    first = r.start(*command)
-    until("the job's start", lambda: "Starting job" in first.err)
-    second = r.start(*command)
+    first = rig.start(*command)
+    until(lambda: "Starting job" in first.err, 40, "the job's start", every=0.1)
+    second = rig.start(*command)
     codes = [first.wait(), second.wait()]
     if "Following job" not in second.err:
         raise CannotJudge("the second command did not follow the job")

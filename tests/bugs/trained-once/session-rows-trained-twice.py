@@ -6,7 +6,7 @@ grows by a tenth after it was trained. The next job must exit 2, and not train t
 """
 
 import numpy as np
-from rig.nightly_kit import CONTROL, clicks, end, must, named, report, run, said, scratch, write_csv
+from rig import CONTROL, clicks, end, must, named, report, run, said, scratch, write_csv
 
 rng = np.random.default_rng(1)
 effects = rng.normal(0, 0.7, 200)

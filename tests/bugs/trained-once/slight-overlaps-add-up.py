@@ -3,9 +3,8 @@
 about as the mean. --control has three columns."""
 
 import numpy as np
-from rig.jobs import CONTROL, enter_folder, finish, run, train, write_csv
+from rig import CONTROL, end, run, train, write_rows
 
-enter_folder()
 ratios = {}
 for width in (3,) if CONTROL else (60, 200):
     random, count = np.random.default_rng(1), 60000
@@ -15,13 +14,13 @@ for width in (3,) if CONTROL else (60, 200):
     values = np.where(follows, kind[:, None], random.integers(0, 8, (count, width)))
     names = [f"c{column}" for column in range(width)]
     rows = np.column_stack([click, np.array(list("abcdeghi"))[values]]).tolist()
-    write_csv("rows.csv", ["click", *names], rows)
+    write_rows("rows.csv", ["click", *names], rows)
     options = ["--format", "csv", "--label", "click", "--out", f"m{width}"]
     code, _, last = train("--data", "rows.csv", *options)
     if code != 0:
-        finish(2, f"could not judge: {last}")
-    write_csv("asked.csv", names, [["new"] * width])
+        end(2, f"could not judge: {last}")
+    write_rows("asked.csv", names, [["new"] * width])
     score = float(run("predict", f"m{width}", "--data", "asked.csv").stdout)
     ratios[width] = round(score / float(click.mean()), 3)
 is_off = any(abs(ratio - 1) > 0.2 for ratio in ratios.values())
-finish(int(is_off), f"against the mean, a new row scores this, by the number of columns: {ratios}")
+end(int(is_off), f"against the mean, a new row scores this, by the number of columns: {ratios}")

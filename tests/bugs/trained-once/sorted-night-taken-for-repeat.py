@@ -5,10 +5,11 @@
 
 import random
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def case(rig):
+def case():
     for day in (0, 1):
         draw = random.Random(day)
         pairs = sorted((draw.randrange(10), draw.randrange(20)) for _ in range(20000))

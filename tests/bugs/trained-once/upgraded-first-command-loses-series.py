@@ -9,9 +9,9 @@ import hashlib
 import os
 import tarfile
 
-from rig.nightly_kit import CONTROL, end, must, run, said, scratch
+from rig import CONTROL, ROOT, end, must, run, said, scratch
 
-ARCHIVE = os.path.abspath("tests/released/0.2.0-nights.tar.xz")
+ARCHIVE = os.path.join(ROOT, "tests/released/0.2.0-nights.tar.xz")
 HERE = "/proc/self/cwd/"  # As in tests/cluster/old_logs.py, like the rows.
 
 

@@ -6,10 +6,11 @@ import json
 import os
 import random
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def write_day(rig, folder, seed, rows=10000, extra=None):
+def write_day(folder, seed, rows=10000, extra=None):
     """`extra` gives the value of one more column, `discount`."""
     draw = random.Random(seed)
     os.makedirs(rig.path(folder), exist_ok=True)
@@ -40,21 +41,21 @@ def night(folder, *more):
     ]
 
 
-def states(rig):
+def states():
     return {v["version"]: v["state"] for v in json.loads(rig.must("versions", "m", "--json").out)}
 
 
-def case(rig):
-    write_day(rig, "d1", 1)
+def case():
+    write_day("d1", 1)
     rig.must(*night("d1", "--keep", 2))
     for day in (2, 3, 4, 5):
-        write_day(rig, f"d{day}", day)
+        write_day(f"d{day}", day)
         rig.must(
             *night(
                 f"d{day}", "--no-publish", "--init", f"m/versions/{1 if CONTROL else day - 1}.json"
             )
         )
-    kept = states(rig)
+    kept = states()
     return 2 not in kept, f"nothing was published, and the folder keeps {kept}"
 
 

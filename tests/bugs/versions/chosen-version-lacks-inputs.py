@@ -5,10 +5,11 @@ make it current. --control: the lists are whole."""
 import glob
 import os
 
-from rig.storage_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     for number in range(3):
         rig.must(*rig.counted(number, "m"))
     rig.must(*rig.counted(3, "m", "--no-publish"))
@@ -19,7 +20,7 @@ def case(rig):
     stuck = []
     for number, words in enumerate([["promote", "m"], ["rollback", "m", 2], ["rollback", "m"]], 4):
         rig.run(*words)
-        if rig.run(*rig.counted(number, "m", "--no-publish"))[0] != 0:
+        if rig.run(*rig.counted(number, "m", "--no-publish")).code != 0:
             stuck.append(words)
     return stuck, f"no night could follow: {stuck}"
 

@@ -4,12 +4,13 @@
 import glob
 import pathlib
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, Proxy, last_line, main, night
+import rig
+from rig import CONTROL, CannotJudge, Nginx, Proxy, last_line, main, night
 
 
-def case(rig):
+def case():
     days = rig.nights(4, 5000)
-    nginx = Nginx(rig)
+    nginx = Nginx()
     proxy = Proxy(nginx.port)
     out = proxy.url + "/models/m"
     for day in (days[0], days[2]):
@@ -24,9 +25,9 @@ def case(rig):
 
     if not CONTROL:
         proxy.hook = flip_once
-    code, text = rig.run(*night(days[1], out))
+    code, text = rig.outcome(*night(days[1], out))
     if code != 0:  # It may fail, if the same command then mends it.
-        code, text = rig.run(*night(days[1], out))
+        code, text = rig.outcome(*night(days[1], out))
     if not CONTROL and struck != [True]:
         raise CannotJudge("the list was not damaged")
     if code != 0:
@@ -34,7 +35,7 @@ def case(rig):
     newest = max(glob.glob(nginx.files + "/models/m/versions/*trained.inputs"))
     if damaged not in pathlib.Path(newest).read_bytes():
         return False, "the published list is sound"
-    code, text = rig.run("replay", out, 1)
+    code, text = rig.outcome("replay", out, 1)
     return True, (
         f"exit 0 with a damaged list; `replay` then gave exit {code}, and trained the wrong file: "
         f"{days[3] in pathlib.Path(max(glob.glob(nginx.files + '/models/m/versions/[0-9].json'))).read_text() or days[3] in text}"

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """One bit of a part changes on its way to storage. The job must not confirm it and delete the good model."""
 
-from rig.storage_rig import CONTROL, S3, last_line, main, night
+import rig
+from rig import CONTROL, S3, last_line, main, night
 
 
-def case(rig):
+def case():
     one, two = rig.nights(2)
-    s3, out, flipped = S3(rig), "s3://bucket/m", []
+    s3, out, flipped = S3(), "s3://bucket/m", []
     rig.must(*night(one, out, "--keep", 0))
 
     def flip_once(request, serve):
@@ -30,9 +31,9 @@ def case(rig):
         return serve()
 
     s3.hook = flip_once
-    code, _ = rig.run(*night(two, out))
-    scored, why = rig.run("eval", out, "--data", rig.test)
-    again = rig.run(*night(two, out))
+    code, _ = rig.outcome(*night(two, out))
+    scored, why = rig.outcome("eval", out, "--data", rig.path("gen/test"))
+    again = rig.outcome(*night(two, out))
     return scored != 0, (
         f"train gave exit {code}; eval gives exit {scored}: {last_line(why)}; versions: {rig.versions(out)}; "
         f"the night again: exit {again[0]}, {last_line(again[1])[:60]}"

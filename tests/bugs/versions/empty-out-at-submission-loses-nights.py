@@ -4,28 +4,31 @@ The first three nights must stay in the model. With --control the share never go
 
 import os
 
-from rig.case_rig import CONTROL, CannotJudge, last_line, main, night, until
+import rig
+from rig import CONTROL, CannotJudge, last_line, main, night, until
 
 
-def case(r):
-    days = r.nights(4, 100000)
+def case():
+    days = rig.nights(4, 100000)
     for day in days[:3]:
-        r.must(*night(day, "share/m", "--state", "state", "--keep", 0))
+        rig.must(*night(day, "share/m", "--state", "state", "--keep", 0))
     if not CONTROL:
-        os.rename(r.path("share"), r.path("away"))
-        os.mkdir(r.path("share"))
-    job = r.start(*night(days[3], "share/m", "--state", "state4", "--step-rows", 16))
-    until(lambda: '"running"' in r.run("status", "--state", "state4", "--json")[1], 30, "training")
+        os.rename(rig.path("share"), rig.path("away"))
+        os.mkdir(rig.path("share"))
+    job = rig.start(*night(days[3], "share/m", "--state", "state4", "--step-rows", 16))
+    until(
+        lambda: '"running"' in rig.run("status", "--state", "state4", "--json").text, 30, "training"
+    )
     if not CONTROL:
-        if os.path.exists(r.path("share/m/report.json")):
+        if os.path.exists(rig.path("share/m/report.json")):
             raise CannotJudge("the night ended too soon")
-        os.rename(r.path("share"), r.path("mount-point"))
-        os.rename(r.path("away"), r.path("share"))
-    code, text = r.finish(job)
-    report = r.report("share/m")
+        os.rename(rig.path("share"), rig.path("mount-point"))
+        os.rename(rig.path("away"), rig.path("share"))
+    code, text = rig.finish(job)
+    report = rig.report("share/m")
     return report["parent"] is None, (
         f"exit {code}; version {report['version']} is current, with parent {report['parent'] and report['parent']['version']}; "
-        f"the folder keeps {r.versions('share/m')}; {last_line(text)}"
+        f"the folder keeps {rig.versions('share/m')}; {last_line(text)}"
     )
 
 

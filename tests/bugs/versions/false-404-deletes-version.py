@@ -4,11 +4,12 @@ after a night's swap. The version must stay whole. --control: every answer is tr
 
 import shutil
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, main
+import rig
+from rig import CONTROL, Nginx, Proxy, main
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy = Proxy(web.port)
     for number in range(2):
         rig.must(*rig.counted(number, web.url + "/models/first"))
@@ -32,7 +33,7 @@ def case(rig):
 
             proxy.hook = hook
             rig.must(*rig.counted(2, f"{proxy.url}/models/{name}"))
-            if rig.run("rollback", f"{web.url}/models/{name}", 1)[0] != 0:
+            if rig.run("rollback", f"{web.url}/models/{name}", 1).code != 0:
                 lost.append(f"{fault} after {after}")
     return lost, f"version 1 was lost to: {lost}"
 

@@ -2,11 +2,12 @@
 """A night has `--accept overlap`, and the web server denies the model's list of inputs once. A later repeat of an
 earlier night must still be recognized. --control: it denies nothing."""
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main
 
 
-def case(rig):
-    proxy = Proxy(Nginx(rig).port)
+def case():
+    proxy = Proxy(Nginx().port)
     out = proxy.url + "/models/m"
     for night in (0, 1):
         rig.must(*rig.counted(night, out))
@@ -19,9 +20,9 @@ def case(rig):
         return 404, {}, b""
 
     proxy.hook = hook
-    if rig.run(*rig.counted(2, out, "--accept", "overlap"))[0] != 0:
+    if rig.run(*rig.counted(2, out, "--accept", "overlap")).code != 0:
         rig.must(*rig.counted(2, out, "--accept", "overlap"))
-    code, said = rig.run(*rig.counted(1, out))
+    code, said = rig.outcome(*rig.counted(1, out))
     rows = rig.rows(out)
     return (
         rows != 3000,

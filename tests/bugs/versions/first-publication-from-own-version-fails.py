@@ -3,16 +3,17 @@
 
 import os
 
-from rig.storage_rig import CONTROL, last_line, main
+import rig
+from rig import CONTROL, last_line, main
 
 
-def case(rig):
+def case():
     days = rig.nights(2, 5000)
     train = ["train", "--format", "criteo", "--out", "m", "--data"]
     rig.must(*train, days[0], *([] if CONTROL else ["--no-publish"]))
     second = [*train, days[1], "--init", "m/versions/1.json"]
-    code, text = rig.run(*second)
-    again, _ = rig.run(*second)
+    code, text = rig.outcome(*second)
+    again, _ = rig.outcome(*second)
     published = os.path.exists(rig.path("m", "report.json"))
     return (
         code != 0 or not published,

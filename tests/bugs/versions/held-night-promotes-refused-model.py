@@ -2,10 +2,11 @@
 """Each night is `train --no-publish && promote`. Night 3 is refused by the gate. When night 2 is repeated, `train` exits 0
 with no candidate, and `promote` publishes the refused model. --control: night 2 is not repeated."""
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def case(rig):
+def case():
     def night(day):
         options = "--format criteo --eval days/1/test --init m --out m --no-publish".split()
         code = rig.run("train", "--data", f"days/{day}/train", *options).code

@@ -6,15 +6,16 @@ With --control the old PUT never arrives."""
 import threading
 import types
 
-from rig.case_rig import CONTROL, CannotJudge, Nginx, Proxy, main, night, until
+import rig
+from rig import CONTROL, CannotJudge, Nginx, Proxy, main, night, until
 
 
-def case(r):
-    days, web = r.nights(3), Nginx(r)
+def case():
+    days, web = rig.nights(3), Nginx()
     proxy = Proxy(web.port)
     direct, url = web.url + "/models/m", proxy.url + "/models/m"
-    r.must(*night(days[0], url))
-    r.must(*night(days[1], url))
+    rig.must(*night(days[0], url))
+    rig.must(*night(days[1], url))
     held, moved, moving, go = {}, [], threading.Event(), threading.Event()
 
     def hook(request, serve):
@@ -31,16 +32,16 @@ def case(r):
         return serve()
 
     proxy.hook = hook
-    job = r.start(*night(days[2], url))
+    job = rig.start(*night(days[2], url))
     until(moving.is_set, 60, "the MOVE")
-    said = r.must("rollback", direct)
-    if r.versions(direct).get(1) != "current":
+    said = rig.must("rollback", direct).text
+    if rig.versions(direct).get(1) != "current":
         raise CannotJudge("the rollback did not make version 1 current: " + said)
     if not CONTROL:
         proxy.serve(held[moved[0]])
     go.set()
-    code, text = r.finish(job)
-    now = r.versions(direct)
+    code, text = rig.finish(job)
+    now = rig.versions(direct)
     return (
         now.get(1) != "current",
         f"rollback made version 1 current and exited 0; train then exited {code}, and the versions are {now}",

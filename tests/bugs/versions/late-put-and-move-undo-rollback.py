@@ -6,10 +6,11 @@ The rollback must hold, whether the proxy answered 504 or hung up. --control: th
 import threading
 import types
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, main, until
+import rig
+from rig import CONTROL, Nginx, Proxy, main, until
 
 
-def attempt(rig, web, name, reply):
+def attempt(web, name, reply):
     proxy = Proxy(web.port)
     direct = f"{web.url}/models/{name}"
     for number in range(2):
@@ -43,9 +44,9 @@ def attempt(rig, web, name, reply):
     return rig.rows(direct)
 
 
-def case(rig):
-    web = Nginx(rig)
-    rows = [attempt(rig, web, "a", (504, {}, b"")), attempt(rig, web, "b", None)]
+def case():
+    web = Nginx()
+    rows = [attempt(web, "a", (504, {}, b"")), attempt(web, "b", None)]
     return rows != [1000, 1000], f"after a rollback to 1000 rows, the models hold {rows}"
 
 

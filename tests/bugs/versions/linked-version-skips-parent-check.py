@@ -3,10 +3,11 @@
 
 import os
 
-from rig.storage_rig import CONTROL, CannotJudge, main, night, until
+import rig
+from rig import CONTROL, CannotJudge, main, night, until
 
 
-def case(rig):
+def case():
     days = rig.nights(3, 5000)
     for day in days[:2]:
         rig.must(*night(day, "m"))
@@ -17,12 +18,8 @@ def case(rig):
         "train", "--format", "criteo", "--data", days[2], "--init", init, "--out", "m", *slowly
     )
 
-    def started():
-        with open(f"/proc/self/fd/{job.log.fileno()}") as log:
-            return "Starting job" in log.read()
-
-    until(started, 30, "the job")
-    if "Version 1 is now current" not in rig.must("rollback", "m"):
+    until(lambda: "Starting job" in job.text, 30, "the job")
+    if "Version 1 is now current" not in rig.must("rollback", "m").text:
         raise CannotJudge("the job ended before the rollback")
     code, _ = rig.finish(job)
     versions = rig.versions("m")

@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """After report.json is damaged and `rollback` has mended it, the folder must still keep --keep versions."""
 
-from rig.storage_rig import CONTROL, main, night
+import rig
+from rig import CONTROL, main, night
 
 
-def case(rig):
+def case():
     days = rig.nights(8, 5000)
     rig.must(*night(days[0], "m", "--keep", 30))
     for day in days[1:7]:

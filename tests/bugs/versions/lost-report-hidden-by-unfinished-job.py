@@ -8,10 +8,11 @@ import glob
 import json
 import os
 
-from rig.storage_rig import CONTROL, last_line, main
+import rig
+from rig import CONTROL, last_line, main
 
 
-def case(rig):
+def case():
     model, state = rig.path("m"), ["--state", rig.path("s")]
     rig.must(*rig.counted(1, model))
     rig.interrupt_at_rename("2.json", *rig.counted(2, model, *state))
@@ -24,7 +25,7 @@ def case(rig):
         version.pop("checksum", None)
         with open(model + "/versions/1.json", "w") as file:
             json.dump(version, file)
-    code, text = rig.run(*rig.counted(3, model, *state))
+    code, text = rig.outcome(*rig.counted(3, model, *state))
     return "though it has before" not in text, f"exit {code}: {last_line(text)}"
 
 

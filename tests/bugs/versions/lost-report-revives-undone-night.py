@@ -4,10 +4,11 @@
 import os
 import shutil
 
-from rig.storage_rig import CONTROL, main, night
+import rig
+from rig import CONTROL, main, night
 
 
-def case(rig):
+def case():
     days = rig.nights(3, 5000)
     for day in days[:2]:
         rig.must(*night(day, "m"))

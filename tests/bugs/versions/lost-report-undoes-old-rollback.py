@@ -5,10 +5,11 @@
 import glob
 import os
 
-from rig.storage_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     def lose_report():
         for copy in [] if CONTROL else glob.glob(rig.path("m/versions/*.copy")):
             os.remove(copy)
@@ -21,7 +22,7 @@ def case(rig):
         rig.must(*rig.counted(number, "m"))
     rig.must("rollback", "m")
     lose_report()
-    if rig.run("rollback", "m")[0] != 0:
+    if rig.run("rollback", "m").code != 0:
         rig.must("rollback", "m", 2)
     if current() != [2] or rig.versions("m").get(3) != "rolled-back":
         return True, f"version 3 was rolled back, and now: {rig.versions('m')}"

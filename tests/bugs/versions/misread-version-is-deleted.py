@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """One damaged reply for versions/N.json must not delete a kept version that is sound on disk."""
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, Proxy, last_line, main, night
+import rig
+from rig import CONTROL, CannotJudge, Nginx, Proxy, last_line, main, night
 
 
-def case(rig):
+def case():
     days = rig.nights(3, 5000)
-    proxy = Proxy(Nginx(rig).port)
+    proxy = Proxy(Nginx().port)
     out = proxy.url + "/models/m"
     for day in days[:2]:
         rig.must(*night(day, out, "--keep", 30))
@@ -23,10 +24,10 @@ def case(rig):
 
     if not CONTROL:
         proxy.hook = flip_once
-    code, _ = rig.run(*night(days[2], out))
+    code, _ = rig.outcome(*night(days[2], out))
     if not CONTROL and "flip" not in seen:
         raise CannotJudge("no reply was damaged")
-    back, text = rig.run("rollback", out, 1)
+    back, text = rig.outcome("rollback", out, 1)
     return (
         back != 0,
         f"the night gave exit {code}, and a rollback to 1 exit {back}: {last_line(text)}",

@@ -5,7 +5,8 @@ import os
 import subprocess
 import time
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, last_line, main, night, until
+import rig
+from rig import CONTROL, CannotJudge, Nginx, last_line, main, night, until
 
 
 def shell(*words):
@@ -14,7 +15,7 @@ def shell(*words):
         raise CannotJudge(" ".join(words) + ": " + done.stderr)
 
 
-def case(rig):
+def case():
     (one,) = rig.nights(1)
     disk, after, folder = rig.path("disk"), rig.path("after"), rig.path("web")
     os.mkdir(folder)
@@ -22,7 +23,7 @@ def case(rig):
     shell("mkfs.ext4", "-q", disk)
     shell("mount", "-o", "loop", disk, folder)
     try:
-        web = Nginx(rig, folder)
+        web = Nginx(folder)
         out = web.url + "/models/m"
         shell("sync", "-f", folder)
         rig.must(*night(one, out))
@@ -38,9 +39,9 @@ def case(rig):
         )
         shell("mount", "-o", "loop", after, folder)
         web.start()
-        code, why = rig.run("eval", out, "--data", rig.test)
-        back = rig.run("rollback", out) if code else (0, "")
-        again = rig.run(*night(one, out))
+        code, why = rig.outcome("eval", out, "--data", rig.path("gen/test"))
+        back = rig.outcome("rollback", out) if code else (0, "")
+        again = rig.outcome(*night(one, out))
         web.stop()
         return (
             code != 0,

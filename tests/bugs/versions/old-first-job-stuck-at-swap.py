@@ -9,10 +9,11 @@ import glob
 import json
 import os
 
-from rig.storage_rig import CONTROL, last_line, main
+import rig
+from rig import CONTROL, last_line, main
 
 
-def case(rig):
+def case():
     model = rig.path("m")
     words = rig.counted(1, model)
     rig.interrupt_at_rename("report.json", *words)
@@ -22,7 +23,7 @@ def case(rig):
         del version["checksum"]
         with open(model + "/versions/1.json", "w") as file:
             json.dump(version, file)
-    code, text = rig.run(*words)
+    code, text = rig.outcome(*words)
     if code != 0 or "Resuming job" not in text or rig.rows(model) != 1000:
         return True, f"exit {code}: {last_line(text)}"
     if CONTROL:
@@ -30,7 +31,7 @@ def case(rig):
     for path in [model + "/report.json", *glob.glob(model + "/versions/*.copy")]:
         os.remove(path)
     later = [words, rig.counted(2, model), rig.counted(2, model, "--fresh")]
-    refused = ["though it has before" in rig.run(*command)[1] for command in later]
+    refused = ["though it has before" in rig.run(*command).text for command in later]
     return not all(refused), f"it resumed; refused after the loss of report.json: {refused}"
 
 

@@ -10,7 +10,8 @@ import signal
 import struct
 import time
 
-from rig.case_rig import CONTROL, CannotJudge, last_line, main, night, until
+import rig
+from rig import CONTROL, CannotJudge, last_line, main, night, until
 
 XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
 XXH3.restype, XXH3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
@@ -27,9 +28,9 @@ def raise_version(path):
     open(path, "wb").write(data)
 
 
-def case(r):
+def case():
     command = night(
-        r.nights(1, 600000)[0],
+        rig.nights(1, 600000)[0],
         "m",
         "--state",
         "state",
@@ -42,22 +43,22 @@ def case(r):
         "--weights",
         100000,
     )
-    job = r.start(*command)
+    job = rig.start(*command)
 
     def files(pattern):
         return sorted(
             p
-            for p in glob.glob(r.path("state", "**", pattern), recursive=True)
+            for p in glob.glob(rig.path("state", "**", pattern), recursive=True)
             if os.path.isfile(p) and "/logs/" not in p
         )
 
     until(lambda: len(files("*snapshot")) == 9, 60, "snapshots")
     time.sleep(1)
     job.send_signal(signal.SIGINT)
-    if r.finish(job)[0] != 130:
+    if rig.finish(job)[0] != 130:
         raise CannotJudge("the job was not interrupted")
     if CONTROL:
-        return False, "resumed: " + last_line(r.must(*command))
+        return False, "resumed: " + last_line(rig.must(*command).text)
     snapshots = files("*snapshot")
     for path in snapshots:
         raise_version(path)
@@ -67,7 +68,7 @@ def case(r):
 
     before = [digest(path) for path in snapshots]
     try:
-        code, text = r.run(*command, seconds=40)
+        code, text = rig.outcome(*command, seconds=40)
     except CannotJudge:
         code, text = None, "it still runs"
     gone = sum(digest(path) != was for path, was in zip(snapshots, before, strict=False))

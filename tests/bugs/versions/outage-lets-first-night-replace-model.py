@@ -5,15 +5,16 @@ import os
 import shutil
 import time
 
-from rig.storage_rig import CONTROL, Nginx, last_line, main, night
+import rig
+from rig import CONTROL, Nginx, last_line, main, night
 
 
-def case(rig):
+def case():
     days = rig.nights(17, 5000)
     os.mkdir(rig.path("history"))
     for day in days[:14]:
         shutil.move(day, rig.path("history"))
-    web = Nginx(rig)
+    web = Nginx()
     out = web.url + "/models/m"
     first = ["train", "--format", "criteo", "--data", "history", "--out", out]
     rig.must(*first)

@@ -10,7 +10,8 @@ import signal
 import subprocess
 import time
 
-from rig.storage_rig import CONTROL, CannotJudge, last_line, main, night, until
+import rig
+from rig import CONTROL, CannotJudge, last_line, main, night, until
 
 # It only times the cut: the first removal of a replica's file never returns.
 SLOW_REMOVAL = r"""
@@ -42,7 +43,7 @@ def unmount(folder):
     return subprocess.run(["umount", folder], capture_output=True).returncode == 0
 
 
-def case(rig):
+def case():
     one, two, three = rig.nights(3, rows=5000)
     disk, after, folder = rig.path("disk"), rig.path("after"), rig.path("local")
     out = os.path.join(folder, "m")
@@ -62,9 +63,9 @@ def case(rig):
         mistaken.send_signal(signal.SIGINT)
         rig.finish(mistaken)
 
-        rig.env["LD_PRELOAD"] = rig.path("slow.so")
+        rig.ENV["LD_PRELOAD"] = rig.path("slow.so")
         meant = rig.start(*counts(one))
-        del rig.env["LD_PRELOAD"]
+        del rig.ENV["LD_PRELOAD"]
         until(lambda: os.path.exists(rig.path("removing")), 20, "the old replicas' removal")
         if CONTROL:
             shell("sync", "-f", folder)
@@ -75,11 +76,11 @@ def case(rig):
         shell("mount", "-o", "loop", after, folder)
 
         rig.must(*counts(one))
-        code, why = rig.run(*counts(two))
+        code, why = rig.outcome(*counts(two))
         if code == 0:
             return False, "the next night was trained"
-        fresh, _ = rig.run(*counts(two, "--fresh"))
-        later, _ = rig.run(*counts(three))
+        fresh, _ = rig.outcome(*counts(two, "--fresh"))
+        later, _ = rig.outcome(*counts(three))
         return (
             True,
             f"night 2: exit {code}, {last_line(why)}; --fresh: {fresh}; night 3: exit {later}",

@@ -4,10 +4,11 @@ and promoted keeps every one. --control: the nights publish by themselves."""
 
 import json
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     options = (
         "--format csv --label click --model count --init m --out m --servers 2 --workers 1 --keep 2"
     )

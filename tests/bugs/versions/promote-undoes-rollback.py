@@ -6,10 +6,11 @@ import json
 import os
 import random
 
-from rig.jobs_rig import CONTROL, CannotJudge, main
+import rig
+from rig import CONTROL, CannotJudge, main
 
 
-def write_day(rig, folder, seed, rows=10000, extra=None):
+def write_day(folder, seed, rows=10000, extra=None):
     """`extra` gives the value of one more column, `discount`."""
     draw = random.Random(seed)
     os.makedirs(rig.path(folder), exist_ok=True)
@@ -40,24 +41,24 @@ def night(folder, *more):
     ]
 
 
-def states(rig):
+def states():
     return {v["version"]: v["state"] for v in json.loads(rig.must("versions", "m", "--json").out)}
 
 
-def case(rig):
-    write_day(rig, "d1", 1)
-    write_day(rig, "d2", 2)
+def case():
+    write_day("d1", 1)
+    write_day("d2", 2)
     rig.must(*night("d1"))
     rig.must(*night("d2", "--no-publish"))
     rig.must(*night("d2", "--l2", 1, *([] if CONTROL else ["--no-publish"])))
     if not CONTROL:
         rig.must("promote", "m", 3)
     rig.must("rollback", "m")
-    before = states(rig)
+    before = states()
     if before[3] != "rolled-back":
         raise CannotJudge(str(before))
     promote = rig.run("promote", "m")
-    return states(rig)[
+    return states()[
         3
     ] == "current", f"with {before}, promote exited {promote.code}: {promote.out.strip()}"
 

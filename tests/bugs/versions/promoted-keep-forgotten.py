@@ -4,10 +4,11 @@ without --keep, deletes all but 7 earlier versions. --control: the nine publish 
 
 import json
 
-from rig.jobs_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     def night(day, *more):
         with open(rig.path(f"d{day}.csv"), "w") as file:
             file.write("click,user\n" + "".join(f"{i % 2},u{day}x{i}\n" for i in range(500)))

@@ -2,10 +2,11 @@
 """A candidate has `--keep 1`. A later candidate raises the number to 30. Promoting the first must not delete
 versions. --control: the first has no `--keep`."""
 
-from rig.storage_rig import CONTROL, main
+import rig
+from rig import CONTROL, main
 
 
-def case(rig):
+def case():
     for night in range(3):
         rig.must(*rig.counted(night, "m"))
     rig.must(*rig.counted(3, "m", "--no-publish", *([] if CONTROL else ["--keep", 1])))

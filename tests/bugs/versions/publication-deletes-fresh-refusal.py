@@ -1,23 +1,21 @@
 #!/usr/bin/python3
 """A job is refused while a later job's swap of report.json is under way. With --keep 5 its version must stay."""
 
-import os
 import threading
 
-from rig.storage_rig import CONTROL, S3, CannotJudge, last_line, main, night, until
+import rig
+from rig import CONTROL, S3, CannotJudge, last_line, main, night, until
 
 
-def case(rig):
+def case():
     zero, one, two = rig.nights(3)
-    s3, out, jobs = S3(rig), "s3://bucket/m", []
+    s3, out, jobs = S3(), "s3://bucket/m", []
     rig.must(*night(zero, out, "--keep", 5))
     s3.objects["one"] = open(one, "rb").read()
     reading, swapping, go, refused = (threading.Event() for _ in range(4))
 
     def slow(request, serve):
-        if request.path.endswith("/one") and b"Starting job" in os.pread(
-            jobs[0].log.fileno(), 9999, 0
-        ):
+        if request.path.endswith("/one") and "Starting job" in jobs[0].text:
             reading.set()
             go.wait(30)
         if request.command == "PUT" and request.path.endswith("/m/report.json") and not CONTROL:
@@ -28,7 +26,16 @@ def case(rig):
     s3.hook = slow
     jobs.append(
         rig.start(
-            *night("s3://bucket/one", out, "--state", "a", "--eval", rig.test, "--max-loss", 0.1)
+            *night(
+                "s3://bucket/one",
+                out,
+                "--state",
+                "a",
+                "--eval",
+                rig.path("gen/test"),
+                "--max-loss",
+                0.1,
+            )
         )
     )
     until(reading.is_set, 30, "the first job to start")

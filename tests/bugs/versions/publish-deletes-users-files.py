@@ -4,10 +4,11 @@
 import os
 import shutil
 
-from rig.storage_rig import CONTROL, S3, CannotJudge, Nginx, last_line, main
+import rig
+from rig import CONTROL, S3, CannotJudge, Nginx, last_line, main
 
 
-def case(rig):
+def case():
     days = rig.nights(3, 5000)
     kind = "piece" if CONTROL else "shard"
     names = [f"parts/2027-01-05-{kind}{i}.tsv" for i in range(3)]
@@ -26,18 +27,18 @@ def case(rig):
             shutil.copy(day, os.path.join(folder, name))
 
     def train(out):
-        return rig.run("train", "--format", "criteo", "--data", out + "/parts", "--out", out)
+        return rig.outcome("train", "--format", "criteo", "--data", out + "/parts", "--out", out)
 
     fill(rig.path("clicks"))
     judge("path", *train("clicks"), [n for n in names if not os.path.exists(rig.path("clicks", n))])
 
-    s3 = S3(rig)
+    s3 = S3()
     s3.objects["clicks/README.txt"] = b"Not a model.\n"
     for day, name in zip(days, names, strict=False):
         s3.objects["clicks/" + name] = open(day, "rb").read()
     judge("S3", *train("s3://bucket/clicks"), [n for n in names if "clicks/" + n not in s3.objects])
 
-    web = Nginx(rig)
+    web = Nginx()
     folder = os.path.join(web.files, "models", "clicks")
     fill(folder)
     open(os.path.join(folder, "README.txt"), "w").write("Not a model.\n")

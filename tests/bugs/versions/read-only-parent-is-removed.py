@@ -6,11 +6,12 @@ import os
 import signal
 import threading
 
-from rig.storage_rig import CONTROL, Nginx, Proxy, last_line, main, until
+import rig
+from rig import CONTROL, Nginx, Proxy, last_line, main, until
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     proxy = Proxy(web.port)
     exporting, go = threading.Event(), threading.Event()
 
@@ -24,7 +25,7 @@ def case(rig):
         return serve()
 
     def is_stuck():
-        return "no longer keeps" in rig.status("state").get("explanation", "")
+        return "no longer keeps" in rig.status("--state", "state").get("explanation", "")
 
     proxy.hook = hook
     theirs, ours = proxy.url + "/models/theirs", proxy.url + "/models/ours"
@@ -33,13 +34,15 @@ def case(rig):
     until(exporting.is_set, 60, "the export")
     # On its own disk, the owner need not keep a version for a web server's sake.
     rig.must(*rig.counted(2, web.files + "/models/theirs", "--keep", 0))
-    for server in rig.status("state")["servers"]:
+    for server in rig.status("--state", "state")["servers"]:
         if server["pid"]:
             os.kill(server["pid"], signal.SIGKILL)
     go.set()
     until(lambda: job.poll() is not None or is_stuck(), 120, "the job's end")
     if job.poll() is None:
-        return True, "the servers cannot start: " + rig.status("state").get("explanation", "")
+        return True, "the servers cannot start: " + rig.status("--state", "state").get(
+            "explanation", ""
+        )
     code, said = rig.finish(job)
     if code != 0:
         return True, f"the job exited {code}: {last_line(said)}"

@@ -6,10 +6,11 @@ hold, whichever of the requests are repeated. --control: the proxy repeats nothi
 import threading
 import types
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, Proxy, main, until
+import rig
+from rig import CONTROL, CannotJudge, Nginx, Proxy, main, until
 
 
-def attempt(rig, web, name, during_job, methods):
+def attempt(web, name, during_job, methods):
     proxy, direct = Proxy(web.port), f"{web.url}/models/{name}"
     for number in range(2):
         rig.must(*rig.counted(number, direct))
@@ -45,10 +46,10 @@ def attempt(rig, web, name, during_job, methods):
     return rig.rows(direct)
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     rows = [
-        attempt(rig, web, f"m{during_job}{len(methods)}", during_job, methods)
+        attempt(web, f"m{during_job}{len(methods)}", during_job, methods)
         for during_job in (True, False)
         for methods in (("PUT", "MOVE"), ("PUT", "MOVE", "DELETE"))
     ]

@@ -4,10 +4,11 @@
 import os
 import shutil
 
-from rig.storage_rig import CONTROL, main, night
+import rig
+from rig import CONTROL, main, night
 
 
-def case(rig):
+def case():
     days = rig.nights(5, 5000)
     for day in days[:4]:
         rig.must(*night(day, "m", "--keep", 30))
@@ -16,7 +17,7 @@ def case(rig):
         rig.must("rollback", "m")
     else:
         shutil.copy(rig.path("m", "versions", "4.json"), rig.path("m", "report.json"))
-    code, _ = rig.run(*night(days[4], "m"))
+    code, _ = rig.outcome(*night(days[4], "m"))
     gone = [n for n in range(1, 5) if not os.path.exists(rig.path("m", "versions", f"{n}.json"))]
     return gone, f"with --keep 30, the next night gave exit {code} and deleted versions {gone}"
 

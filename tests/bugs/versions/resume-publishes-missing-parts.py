@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """A job fails at the last swap, its exported parts are lost, and it is resumed. It must publish a whole model."""
 
-from rig.storage_rig import CONTROL, S3, last_line, main, night
+import rig
+from rig import CONTROL, S3, last_line, main, night
 
 
-def case(rig):
+def case():
     one, two = rig.nights(2)
-    s3, out = S3(rig), "s3://bucket/m"
+    s3, out = S3(), "s3://bucket/m"
     rig.must(*night(one, out, "--keep", 0))
     published = set(s3.objects)
 
@@ -22,11 +23,11 @@ def case(rig):
             if key.startswith("m/parts/"):
                 del s3.objects[key]
     s3.hook = lambda request, serve: serve()
-    code, text = rig.run(*night(two, out))
-    scored, why = rig.run("eval", out, "--data", rig.test)
+    code, text = rig.outcome(*night(two, out))
+    scored, why = rig.outcome("eval", out, "--data", rig.path("gen/test"))
     return scored != 0, (
         f"the resumed job gave exit {code}; eval gives exit {scored}: {last_line(why)}; versions: {rig.versions(out)}; "
-        f"rollback: {last_line(rig.run('rollback', out)[1])}"
+        f"rollback: {last_line(rig.run('rollback', out).text)}"
     )
 
 

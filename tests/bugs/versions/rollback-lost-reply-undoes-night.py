@@ -3,12 +3,13 @@
 
 import threading
 
-from rig.storage_rig import CONTROL, S3, main, night, until
+import rig
+from rig import CONTROL, S3, main, night, until
 
 
-def case(rig):
+def case():
     days = rig.nights(3)
-    s3, out = S3(rig), "s3://bucket/m"
+    s3, out = S3(), "s3://bucket/m"
     rig.must(*night(days[0], out))
     rig.must(*night(days[1], out))
     applied, published = threading.Event(), threading.Event()

@@ -9,7 +9,8 @@ import os
 import shutil
 import subprocess
 
-from rig.storage_rig import CONTROL, CannotJudge, Nginx, main, night, until
+import rig
+from rig import CONTROL, CannotJudge, Nginx, main, night, until
 
 
 def shell(*words):
@@ -22,14 +23,14 @@ def unmount(folder):
     return subprocess.run(["umount", folder], capture_output=True).returncode == 0
 
 
-def versions_around_cut(rig, name, kind, nights, options):
+def versions_around_cut(name, kind, nights, options):
     disk, after, folder = rig.path(name + ".disk"), rig.path(name + ".after"), rig.path(name)
     os.mkdir(folder)
     shell("truncate", "-s", "320M", disk)
     shell("mkfs." + kind, "-q", disk)
     shell("mount", "-o", "loop", disk, folder)
     try:
-        web = Nginx(rig, folder)
+        web = Nginx(folder)
         out = web.url + "/models/m"
         rig.must(*night(nights[0], out))
         shell("sync", "-f", folder)
@@ -49,12 +50,12 @@ def versions_around_cut(rig, name, kind, nights, options):
         subprocess.run(["umount", "-l", folder], capture_output=True)
 
 
-def case(rig):
+def case():
     nights, shows, seen = rig.nights(2), False, []
     for name, options in (("xfs", ["--no-publish"]), ("btrfs", [])):
         kind = "ext4" if CONTROL else name
         if shutil.which("mkfs." + kind):
-            before, found = versions_around_cut(rig, name, kind, nights, options)
+            before, found = versions_around_cut(name, kind, nights, options)
             shows |= before != found
             seen.append(f"{kind}: {before} became {found}")
     if not seen:

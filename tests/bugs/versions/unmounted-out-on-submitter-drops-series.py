@@ -5,15 +5,16 @@ The agents see the real one. The model of nights 1 and 2 must stay. Needs root, 
 
 import subprocess
 
-from rig.jobs_rig import CONTROL, NJ, CannotJudge, main
+import rig
+from rig import CONTROL, NIGHTJAR, CannotJudge, main
 
 
-def case(r):
+def case():
     if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
         raise CannotJudge("no mount namespace")
-    r.days(3, 50000)
-    store = "etcd://" + r.etcd()[0]
-    r.agents(store, 3)
+    rig.days(3, 50000)
+    store = rig.Etcd().url
+    rig.agents(store, 3)
 
     def night(n):
         return [
@@ -32,12 +33,14 @@ def case(r):
             store,
         ]
 
-    r.must(*night(1))
-    r.must(*night(2))
+    rig.must(*night(1))
+    rig.must(*night(2))
     hide = "true" if CONTROL else "mount -t tmpfs tmpfs models"
-    p = r.spawn(["unshare", "--mount", "sh", "-c", hide + ' && exec "$@"', "sh", NJ, *night(3)])
+    p = rig.spawn(
+        ["unshare", "--mount", "sh", "-c", hide + ' && exec "$@"', "sh", NIGHTJAR, *night(3)]
+    )
     p.wait()
-    report = r.report("models/clicks")
+    report = rig.report("models/clicks")
     cold = report["parent"] is None
     return cold, (
         f"night 3 exited {p.code} ({p.last[:90]}); the current model is version {report['version']}, "

@@ -6,11 +6,12 @@ input has been deleted since. The night must still come back. --control: the fil
 import glob
 import os
 
-from rig.storage_rig import CONTROL, Nginx, last_line, main
+import rig
+from rig import CONTROL, Nginx, last_line, main
 
 
-def case(rig):
-    web = Nginx(rig)
+def case():
+    web = Nginx()
     out = web.url + "/models/m"
 
     def files():
@@ -22,7 +23,7 @@ def case(rig):
     os.remove(rig.path("night-1.csv"))
     for path in [] if CONTROL else [*(files() - written_out), web.files + "/models/m/report.json"]:
         os.truncate(path, 0)
-    said = rig.run("rollback", out)[1] if rig.run("dump", out)[0] != 0 else ""
+    said = rig.run("rollback", out).text if rig.run("dump", out).code != 0 else ""
     rows = rig.rows(out)
     return rows != 2000, f"of 2000 confirmed rows, the model holds {rows}: {last_line(said)}"
 

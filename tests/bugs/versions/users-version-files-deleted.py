@@ -3,19 +3,20 @@
 
 import os
 
-from rig.case_rig import CONTROL, main, night
+import rig
+from rig import CONTROL, main, night
 
 
-def case(r):
-    days = r.nights(1)
+def case():
+    days = rig.nights(1)
     names = [f"m/versions/{'v' if CONTROL else ''}{n}.json" for n in (1, 2, 3)]
     for name in names:
-        r.write(name, '{"schema": "kept by hand"}\n')
-    code, text = r.run(*night(days[0], "m"))
+        rig.write(name, '{"schema": "kept by hand"}\n')
+    code, text = rig.outcome(*night(days[0], "m"))
     gone = [
         name
         for name in names
-        if not os.path.exists(r.path(name)) or "by hand" not in open(r.path(name)).read()
+        if not os.path.exists(rig.path(name)) or "by hand" not in open(rig.path(name)).read()
     ]
     return bool(gone), f"exit {code}; of the user's 3 files, these are gone: {gone}"
 

@@ -1,234 +1,31 @@
-"""What the scripts beside it share: a scratch folder, nights of data, nginx, a proxy and a small S3."""
+"""Remote storage: the nginx of deploy/storage.sh, a proxy that spoils replies, and a small S3."""
 
 import hashlib
 import http.client
 import http.server
-import json
 import os
-import shutil
 import signal
-import socket
-import subprocess
-import sys
-import tempfile
 import threading
-import time
-import traceback
 import urllib.parse
 from xml.sax.saxutils import escape
 
-NIGHTJAR = os.path.abspath("build/nightjar")
-STORAGE_SH = os.path.abspath("deploy/storage.sh")
-PACKAGE = os.path.abspath("build/python")
-CONTROL = "--control" in sys.argv
-
-
-class CannotJudge(Exception):
-    pass
-
-
-def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
-
-
-def until(condition, seconds, what):
-    end = time.time() + seconds
-    while time.time() < end:
-        if condition():
-            return
-        time.sleep(0.01)
-    raise CannotJudge("gave up waiting for " + what)
-
-
-class Rig:
-    def __init__(self):
-        self.root = tempfile.mkdtemp(prefix="nj-")
-        self.children = []
-        self.env = {
-            k: v
-            for k, v in os.environ.items()
-            if not k.lower().endswith("_proxy") and not k.startswith("AWS_")
-        }
-        self.env.update(PYTHONPATH=PACKAGE, PYTHONDONTWRITEBYTECODE="1", OPENBLAS_NUM_THREADS="1")
-        self.env.update(
-            AWS_EC2_METADATA_DISABLED="true",
-            TMPDIR=self.root,
-            HOME=self.root,
-            AWS_ENDPOINT_URL="http://127.0.0.1:1",
-            AWS_ACCESS_KEY_ID="a",
-            AWS_SECRET_ACCESS_KEY="b",
-        )
-
-    def path(self, *names):
-        return os.path.join(self.root, *names)
-
-    def spawn(self, command):
-        log = tempfile.TemporaryFile("w+", dir=self.root, errors="replace")
-        child = subprocess.Popen(
-            command,
-            cwd=self.root,
-            env=self.env,
-            stdin=subprocess.DEVNULL,
-            stdout=log,
-            stderr=log,
-            start_new_session=True,
-        )
-        child.log = log
-        self.children.append(child)
-        return child
-
-    def start(self, *words):
-        return self.spawn([NIGHTJAR, *map(str, words)])
-
-    def finish(self, child, seconds=120):
-        try:
-            child.wait(seconds)
-        except subprocess.TimeoutExpired:
-            raise CannotJudge("a command did not end: " + " ".join(child.args[1:])) from None
-        child.log.seek(0)
-        return child.returncode, child.log.read()
-
-    def run(self, *words, seconds=120):
-        return self.finish(self.start(*words), seconds)
-
-    def must(self, *words, code=0):
-        got, text = self.run(*words)
-        if got != code:
-            raise CannotJudge(f"{' '.join(map(str, words))} gave exit {got}: {text[-400:]}")
-        return text
-
-    def nights(self, count, rows=20000):
-        """The paths of `count` nights of clicks. The held-out rows are in self.test."""
-        self.must(
-            "generate",
-            "clicks",
-            "--out",
-            "gen",
-            "--rows",
-            rows * count,
-            "--files",
-            count,
-            "--test-rows",
-            5000,
-        )
-        self.test = self.path("gen", "test")
-        return sorted(
-            self.path("gen", "train", name) for name in os.listdir(self.path("gen", "train"))
-        )
-
-    def versions(self, model):
-        """{number: state}, or {} if the folder has none."""
-        code, text = self.run("versions", model, "--json")
-        if code != 0:
-            return {}
-        return {
-            entry["version"]: entry["state"]
-            for entry in json.JSONDecoder().raw_decode(text[text.index("[") :])[0]
-        }
-
-    def write(self, name, text):
-        os.makedirs(os.path.dirname(self.path(name)), exist_ok=True)
-        with open(self.path(name), "w") as file:
-            file.write(text)
-
-    def report(self, model):
-        with open(self.path(model, "report.json")) as file:
-            return json.load(file)
-
-    def custom(self, job, code, *options):
-        """Starts `nightjar run` with a Python worker."""
-        self.write("job.toml", job)
-        self.write("worker.py", code)
-        return self.start("run", "job.toml", *options, "--", "/usr/bin/python3", "worker.py")
-
-    def cluster(self, roles):
-        """Starts etcd and an agent for each of `roles`, and returns the store's URL. The first reaches etcd through self.link."""
-        client, peer = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
-        self.write("secret", os.urandom(32).hex())
-        self.env["NIGHTJAR_SECRET_FILE"] = self.path("secret")
-        self.spawn(
-            [
-                "etcd",
-                "--name",
-                "e",
-                "--data-dir",
-                "etcd",
-                "--listen-client-urls",
-                client,
-                "--advertise-client-urls",
-                client,
-                "--listen-peer-urls",
-                peer,
-                "--initial-advertise-peer-urls",
-                peer,
-                "--initial-cluster",
-                "e=" + peer,
-            ]
-        )
-        store = "etcd" + client[4:]
-        until(lambda: self.run("agents", "--store", store)[0] == 0, 30, "etcd")
-        port = free_port()
-        self.link = self.spawn(
-            [
-                "socat",
-                f"TCP-LISTEN:{port},bind=127.0.0.1,fork,reuseaddr,nodelay",
-                f"TCP:{client[7:]},nodelay",
-            ]
-        )
-        linked = f"etcd://127.0.0.1:{port}"
-        until(lambda: self.run("agents", "--store", linked)[0] == 0, 30, "the link to etcd")
-        self.agents = [
-            self.start(
-                "agent",
-                "--store",
-                store if n else linked,
-                "--state",
-                f"agent{n}",
-                "--cores",
-                2,
-                "--roles",
-                own,
-            )
-            for n, own in enumerate(roles)
-        ]
-        return store
-
-    def dump(self, model):
-        rows = [line.split() for line in self.must("dump", model).splitlines()]
-        return {(int(w[0]), int(w[1])): float(w[2]) for w in rows}
-
-    def close(self):
-        for child in self.children:
-            if child.poll() is None:
-                os.killpg(child.pid, signal.SIGKILL)
-                child.wait()
-        shutil.rmtree(self.root, ignore_errors=True)
-
-
-def night(data, out, *more):
-    return ["train", "--format", "criteo", "--data", data, "--init", out, "--out", out, *more]
-
-
-def last_line(text):
-    return (text.strip().splitlines() or [""])[-1][:330]
+from .places import STORAGE_SH, path
+from .processes import ENV, free_port, listens, spawn, until
 
 
 class Nginx:
     """deploy/storage.sh. What it serves is under self.files."""
 
-    def __init__(self, rig, folder=None):
-        self.rig, self.port, self.folder = rig, free_port(), folder or rig.path("web")
+    def __init__(self, folder=None):
+        self.port, self.folder = free_port(), folder or path("web")
         self.files, self.url = os.path.join(self.folder, "files"), f"http://127.0.0.1:{self.port}"
         self.start()
 
     def answers(self):
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", self.port)) == 0
+        return listens(self.port)
 
     def start(self):
-        self.child = self.rig.spawn([STORAGE_SH, self.folder, f"127.0.0.1:{self.port}"])
+        self.child = spawn([STORAGE_SH, self.folder, f"127.0.0.1:{self.port}"])
         until(self.answers, 10, "nginx")
 
     def stop(self):
@@ -320,10 +117,10 @@ class Proxy(Server):
 class S3(Server):
     """One bucket of any name, with conditional writes, ranges, paged listings and multipart uploads."""
 
-    def __init__(self, rig, page=1000):
+    def __init__(self, page=1000):
         self.objects, self.uploads, self.page, self.lock = {}, {}, page, threading.Lock()
         super().__init__()
-        rig.env["AWS_ENDPOINT_URL"] = self.url
+        ENV["AWS_ENDPOINT_URL"] = self.url
 
     @staticmethod
     def tag(data):
@@ -334,8 +131,8 @@ class S3(Server):
         return status, {}, f"<Error><Code>{code}</Code><Message>{code}</Message></Error>".encode()
 
     def serve(self, request):
-        path, _, query = request.path.partition("?")
-        key = urllib.parse.unquote(path[1:].partition("/")[2])
+        target, _, query = request.path.partition("?")
+        key = urllib.parse.unquote(target[1:].partition("/")[2])
         with self.lock:
             return self.answer(
                 request, key, dict(urllib.parse.parse_qsl(query, keep_blank_values=True))
@@ -411,20 +208,3 @@ class S3(Server):
             {"ETag": self.tag(data), "Content-Range": f"bytes {first}-{last}/{len(data)}"},
             data[first : last + 1],
         )
-
-
-def main(case):
-    """case(rig) returns (whether the bug shows, what it saw)."""
-    rig = Rig()
-    try:
-        shows, seen = case(rig)
-        code = int(bool(shows))
-    except CannotJudge as reason:
-        code, seen = 2, str(reason)
-    except Exception as error:
-        traceback.print_exc()
-        code, seen = 2, repr(error)
-    finally:
-        rig.close()
-    print(("OK: ", "BUG: ", "CANNOT JUDGE: ")[code] + seen.replace("\n", " "), flush=True)
-    os._exit(code)
