@@ -75,7 +75,7 @@ All of the above made catch-up faster, and none of it made catch-up finish. A jo
 same rate as any backup, and its backlog too. When that rate is what bounds the job, nothing is left for the backlog.
 An outside audit saw 30 snapshots in 100 s: the log was kept through only one later snapshot, so each try was in vain.
 
-**Decision.** The log may grow by an allowance, and then by half of what the joiner writes (`catch_up_pace.h`; now a quarter, see below). The rule
+**Decision.** The log may grow by an allowance, and then by half of what the joiner writes (`catch_up_throttle.h`; now a quarter, see below). The rule
 counts bytes, so it need not know whether the link, the disk or the processor is slow. A quick joiner never uses up the
 allowance. The log is kept for as long as the joiner makes progress, and the same rule bounds how much that is.
 

@@ -1,14 +1,14 @@
 #include "cluster/agent/carrier.h"
 
-#include "core/protocol/pace.h"
+#include "core/protocol/report_rates.h"
 
 namespace nightjar {
 namespace {
 
 // Later answers follow as news.
 constexpr Duration kRollCallWait = 100ms;
-// A master that has not yet set the pace may be swamped, so it is not pressed.
-constexpr Duration kUnpacedInterval = 10s;
+// A master that has not yet sent a schedule may be swamped, so it is not pressed.
+constexpr Duration kUnscheduledInterval = 10s;
 
 }  // namespace
 
@@ -64,16 +64,16 @@ void Carrier::DismissAll() {
 
 void Carrier::StartOver(Time now) {
   Forget();
-  interval_ = std::max(interval_, kUnpacedInterval);
+  interval_ = std::max(interval_, kUnscheduledInterval);
   CallRoll(now);
 }
 
 // Of the interval, so that machines that had news together do not go on reporting together.
 Duration Carrier::RandomShare() { return Duration(jitter_.Next() % interval_.count()); }
 
-void Carrier::SetPace(Time now, const pb::Pace& pace) {
-  interval_ = std::max(pace.interval_ms(), 1U) * 1ms;
-  news_gap_ = pace.news_gap_ms() * 1ms;
+void Carrier::SetSchedule(Time now, const pb::ReportSchedule& schedule) {
+  interval_ = std::max(schedule.interval_ms(), 1U) * 1ms;
+  news_gap_ = schedule.news_gap_ms() * 1ms;
   next_call_ = std::min(next_call_, now + RandomShare());
 }
 

@@ -1,5 +1,5 @@
 // Carries messages between an agent's processes and the master. It calls the roll at the master's
-// pace, so that a machine's reports are fresh and travel together, and it passes on news in
+// schedule, so that a machine's reports are fresh and travel together, and it passes on news in
 // between.
 #pragma once
 
@@ -29,7 +29,7 @@ class Carrier {
 
   // For a new connection to the master, which must get nothing that was said before it.
   void StartOver(Time now);
-  void SetPace(Time now, const pb::Pace& pace);
+  void SetSchedule(Time now, const pb::ReportSchedule& schedule);
   // The next Dispatch returns `call` to the master.
   void Answer(Time now, const pb::RollCall& call);
   void CallRoll(Time now);

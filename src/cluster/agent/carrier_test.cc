@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/protocol/pace.h"
+#include "core/protocol/report_rates.h"
 
 namespace nightjar {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// Workers 1 and 2 are on the links of those numbers. They have reported, and the pace is set.
+// Workers 1 and 2 are on the links of those numbers. They have reported, and the schedule is set.
 class CarrierTest : public testing::Test, public Network {
  protected:
   CarrierTest() {
@@ -18,10 +18,10 @@ class CarrierTest : public testing::Test, public Network {
     carrier_.StartOver(now_);
     for (const uint32_t task : {1, 2}) Report(task, 0);
     Dispatch();
-    pb::Pace pace;
-    pace.set_interval_ms(8000);
-    pace.set_news_gap_ms(1000);
-    carrier_.SetPace(now_, pace);
+    pb::ReportSchedule schedule;
+    schedule.set_interval_ms(8000);
+    schedule.set_news_gap_ms(1000);
+    carrier_.SetSchedule(now_, schedule);
     now_ = carrier_.CallRollIfDue(now_);
   }
 

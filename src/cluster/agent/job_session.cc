@@ -51,8 +51,8 @@ void JobSession::OnOrder(Time now, const pb::Control& message) {
         launch.job().id() == machine_.job()) {
       processes_.Launch(launch);
     }
-  } else if (message.has_pace()) {
-    carrier_.SetPace(now, message.pace());
+  } else if (message.has_report_schedule()) {
+    carrier_.SetSchedule(now, message.report_schedule());
   } else if (message.has_roll_call()) {
     carrier_.Answer(now, message.roll_call());
   } else if (message.has_discard()) {

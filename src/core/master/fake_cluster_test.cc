@@ -291,9 +291,10 @@ void FakeCluster::Obey(size_t index, const pb::Control& order) {
     machine.next_roll_call = now;
     *machine.outgoing.mutable_answered() = order.roll_call();
   }
-  if (order.has_pace()) {
-    machine.interval = order.pace().interval_ms() * 1ms;
-    const Duration phase = 1ms * (Mix64(machine.connection) % order.pace().interval_ms());
+  if (order.has_report_schedule()) {
+    machine.interval = order.report_schedule().interval_ms() * 1ms;
+    const Duration phase =
+        1ms * (Mix64(machine.connection) % order.report_schedule().interval_ms());
     machine.next_roll_call = std::min(machine.next_roll_call, now + phase);
   }
   if (order.has_link_trial() && machine.links_work) machine.has_news = machine.link_answered = true;

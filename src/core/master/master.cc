@@ -197,7 +197,7 @@ class MasterImpl final : public Master {
     AnnounceChanges(state_, outbox_);
     fences_.Send();
     finish_.Send();
-    reports_.SendPaces();
+    reports_.SendSchedules();
     suspects_.AddLinkEnds(attempts_.TakeUnconfirmedLinkEnds());
     for (const MachineId machine : suspects_.Choose()) reports_.CallRoll(machine);
   }

@@ -16,8 +16,8 @@
 #include <string>
 
 #include "core/protocol/master_state.pb.h"
-#include "core/protocol/pace.h"
 #include "core/protocol/ports.h"
+#include "core/protocol/report_rates.h"
 
 namespace nightjar {
 

@@ -31,14 +31,14 @@ BackupLink::BackupLink(ServerContext& context, ReplicaStorage& storage, uint64_t
       last_heard_(context.now),
       progressed_at_(context.now),
       log_kept_for_(kLogKeptFor) {
-  pace_.Allow(storage.BacklogBytes());
+  throttle_.Allow(storage.BacklogBytes());
 }
 
 BackupLink::~BackupLink() { Disconnect(); }
 
 void BackupLink::StartJoining() {
-  pace_ = {};
-  pace_.Allow(storage_.BacklogBytes());
+  throttle_ = {};
+  throttle_.Allow(storage_.BacklogBytes());
 }
 
 template <typename Handler>
@@ -77,19 +77,19 @@ void BackupLink::Report(pb::CatchUp& report) const {
     left += std::max(storage_.state().weights->SnapshotBytes(), snapshot_sent_) - snapshot_written_;
   }
   report.set_bytes_left(left);
-  report.set_bytes_done(pace_.written());
+  report.set_bytes_done(throttle_.written());
   report.set_idle_ms(context_.MillisSince(std::max(progressed_at_, starved_at_)));
 }
 
 void BackupLink::Enter(Phase phase) {
   phase_ = phase;
   progressed_at_ = context_.now;
-  pace_.Suspend();
+  throttle_.Suspend();
 }
 
 void BackupLink::OnWritten(uint64_t bytes) {
   progressed_at_ = context_.now;
-  pace_.OnWritten(context_.now, bytes);
+  throttle_.OnWritten(context_.now, bytes);
   sample_bytes_ += bytes;
 }
 
@@ -118,7 +118,7 @@ void BackupLink::Connect() {
 void BackupLink::Disconnect() {
   if (connection_ != 0) context_.network.Close(std::exchange(connection_, 0));
   phase_ = Phase::kDisconnected;
-  pace_.Suspend();
+  throttle_.Suspend();
   retry_at_ = context_.now + context_.jitter.Around(kRetryDelay);
   reading_ = reached_commit_index_ = false;
   forwarded_at_.reset();
@@ -140,7 +140,7 @@ void BackupLink::OnMessage(ConnectionId connection, const pb::Replication& messa
       message.snapshot_written() <= snapshot_sent_) {
     OnWritten(message.snapshot_written() - snapshot_written_);
     snapshot_written_ = message.snapshot_written();
-    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_) pace_.Suspend();
+    if (phase_ == Phase::kProbing && snapshot_written_ == snapshot_sent_) throttle_.Suspend();
   }
   if (message.has_synced() && phase_ == Phase::kStreaming) OnSynced(message.synced());
 }

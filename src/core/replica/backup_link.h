@@ -2,7 +2,7 @@
 // snapshot if the log after that is gone, and then streams entries.
 #pragma once
 
-#include "core/replica/catch_up_pace.h"
+#include "core/replica/catch_up_throttle.h"
 #include "core/replica/replica_storage.h"
 
 namespace nightjar {
@@ -30,7 +30,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   bool IsNear() const;
   // The backup still needs the log after this entry. Nothing if it is disconnected or seems hung.
   std::optional<LogIndex> NeedsAfter() const;
-  CatchUpPace& pace() { return pace_; }
+  CatchUpThrottle& throttle() { return throttle_; }
   void Report(pb::CatchUp& report) const;
   // When it last gave up on the other backup's forwarding.
   Time resent_at() const { return resent_at_; }
@@ -74,7 +74,7 @@ class BackupLink : public std::enable_shared_from_this<BackupLink> {
   bool ever_heard_ = false;
   bool reading_ = false;
 
-  CatchUpPace pace_;
+  CatchUpThrottle throttle_;
   Time progressed_at_;
   Time starved_at_;            // It last had nothing to write, and waited for the primary's disk.
   Time sample_began_;          // Its speed is sampled over short spans.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/protocol/pace.h"
+#include "core/protocol/report_rates.h"
 
 namespace nightjar {
 namespace {

@@ -219,13 +219,13 @@ void ReplicaStorage::RefreshSnapshot() {
   snapshot_hurried_ = snapshot_underway_ || state_->bytes_since_snapshot > BacklogBytes();
 }
 
-uint64_t ReplicaStorage::LogBytesCoveredByPace() const {
+uint64_t ReplicaStorage::LogBytesMatchedBySnapshot() const {
   return snapshot_pieces_ * kSnapshotWriteBytes / kSnapshotBytesPerLogByte;
 }
 
 bool ReplicaStorage::SnapshotPieceIsDue() const {
   return damaged_through_ || snapshot_hurried_ || context_.now >= snapshot_piece_at_ ||
-         LogBytesCoveredByPace() < state_->bytes_since_snapshot ||
+         LogBytesMatchedBySnapshot() < state_->bytes_since_snapshot ||
          state_->weights->UndoBytes() > SlackBytes() / 2;
 }
 
@@ -235,7 +235,7 @@ bool ReplicaStorage::SnapshotPieceIsDue() const {
 bool ReplicaStorage::SnapshotIsBehind() const {
   return snapshot_underway() &&
          (state_->weights->UndoBytes() > SlackBytes() ||
-          state_->bytes_since_snapshot > LogBytesCoveredByPace() + SlackBytes());
+          state_->bytes_since_snapshot > LogBytesMatchedBySnapshot() + SlackBytes());
 }
 
 void ReplicaStorage::ContinueSnapshot() {

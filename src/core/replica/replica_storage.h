@@ -93,7 +93,7 @@ class ReplicaStorage {
   bool FilesNeedMending() const {
     return damaged_through_ && state_->applied() >= *damaged_through_;
   }
-  uint64_t LogBytesCoveredByPace() const;
+  uint64_t LogBytesMatchedBySnapshot() const;
   bool SnapshotPieceIsDue() const;
   void ContinueSnapshot();
   void FinishSnapshot(LogIndex index);

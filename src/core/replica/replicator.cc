@@ -116,7 +116,7 @@ void Replicator::Seal() {
                                 2 * context_.setup.limits.full_entry_bytes);
   const EntryHeader header{term_, open_index(), storage_.state().applied()};
   for (const Progress& backup : backups_) {
-    if (!backup.counts()) backup.link->pace().OnLogGrew(context_.now, open_.size());
+    if (!backup.counts()) backup.link->throttle().OnLogGrew(context_.now, open_.size());
   }
   replicated_bytes_ += open_.size() * backups_.size();
   storage_.Append(SealEntry(std::exchange(open_, Bytes()), header));
@@ -164,7 +164,7 @@ void Replicator::NoteYield() {
 }
 
 int64_t Replicator::Headroom() const {
-  int64_t headroom = CatchUpPace::kNoLimit;
+  int64_t headroom = CatchUpThrottle::kNoLimit;
   for (const Progress& backup : backups_)
     headroom = std::min(headroom, backup.Headroom(context_.now));
   return headroom - static_cast<int64_t>(open_bytes());

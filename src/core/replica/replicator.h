@@ -40,7 +40,7 @@ class Replicator {
   bool serving() const { return storage_.state().applied() >= first_index_; }
   uint64_t replicated_bytes() const { return replicated_bytes_; }
   size_t uncommitted_bytes() const { return storage_.state().tail_bytes + open_bytes(); }
-  // How many more bytes of steps the slowest joiner allows for now. See catch_up_pace.h.
+  // How many more bytes of steps the slowest joiner allows for now. See catch_up_throttle.h.
   int64_t Headroom() const;
   // Call while a worker is paused for lack of headroom, so that reports can name the joiner.
   void NoteYield();
@@ -57,7 +57,7 @@ class Replicator {
     std::optional<Time> yielded_at;  // When training last had to yield to this joiner.
     bool counts() const { return in_sync || join_index.has_value(); }
     int64_t Headroom(Time now) const {
-      return counts() ? CatchUpPace::kNoLimit : link->pace().Headroom(now);
+      return counts() ? CatchUpThrottle::kNoLimit : link->throttle().Headroom(now);
     }
   };
 

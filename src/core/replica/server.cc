@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/time_spent.h"
-#include "core/protocol/pace.h"
+#include "core/protocol/report_rates.h"
 #include "core/replica/replica.h"
 #include "core/replica/standbys.h"
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "core/protocol/pace.h"
+#include "core/protocol/report_rates.h"
 #include "core/replica/context.h"
 
 namespace nightjar {

@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "core/protocol/pace.h"
+#include "core/protocol/report_rates.h"
 
 namespace nightjar {
 namespace {

@@ -1,6 +1,6 @@
 #include "core/session/standby.h"
 
-#include "core/protocol/pace.h"
+#include "core/protocol/report_rates.h"
 
 namespace nightjar {
 

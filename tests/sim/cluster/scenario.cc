@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "core/protocol/pace.h"
+#include "core/protocol/report_rates.h"
 
 namespace nightjar::sim {
 namespace {

@@ -220,7 +220,7 @@ void Progress::Survey() {
   for (const Slot slot : cluster_.slots) {
     Follow(slot);
     const Watch& watch = watches_[IndexOf(slot)];
-    // At a slow pace, those that have lately reported are a sample of all.
+    // When reports are seldom, the processes that have just reported stand for all the others.
     const ProcessView& view = cluster_.view(slot);
     if (!watch.stall || (view.slack > Duration{} && !cluster_.IsFresh(view))) continue;
     ++at_work_[slot.role];

@@ -13,7 +13,7 @@ namespace {
 constexpr uint32_t kCrashLimit = 4;
 constexpr uint32_t kRunningServerCrashLimit = 7;  // With delays between them: 15 s in all.
 constexpr uint32_t kKillsByChance = 3;            // So many in a row may be preemptions.
-constexpr uint32_t kKillsAtFullPace = 30;
+constexpr uint32_t kKillsWithoutDelay = 30;
 constexpr Duration kSameWave = 500ms;
 constexpr Duration kGatherFor = 1s;
 constexpr Duration kGatherPerProcess = 5ms;
@@ -258,7 +258,7 @@ bool ServersAgentsHaveArrived(const Cluster& cluster) {
 
 Duration LaunchDelay(const Cluster& cluster, Slot slot) {
   // It is killed wherever it goes, and each try leaves a log.
-  if (cluster.attempt(slot).kills() > kKillsAtFullPace) return 1s;
+  if (cluster.attempt(slot).kills() > kKillsWithoutDelay) return 1s;
   const uint32_t crashes = cluster.attempt(slot).crashes();
   const bool starting = cluster.draft.summary().state() == pb::JobStatus::STARTING;
   if (!slot.is_server() || crashes < (starting ? kCrashLimit : 3)) return {};

@@ -50,7 +50,7 @@ bool IsAwaited(const Cluster& cluster, TaskIndex id) {
          Millis(worker.report.unaided_ms()) >= kStallLimit / 2;
 }
 
-// At the servers' pace its report would be due by now, and it has not been asked yet.
+// At the servers' interval its report would be due by now, and it has not been asked yet.
 bool IsWorthAsking(const Cluster& cluster, const Contact& contact) {
   const Duration usual = cluster.clock.report_interval();
   return cluster.clock.Since(contact.last_heard) >= usual && cluster.Silence(contact) < usual;

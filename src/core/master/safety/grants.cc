@@ -22,30 +22,30 @@ Grants::Grants(MasterState& state)
     : state_(state),
       total_(static_cast<uint64_t>(cluster_.plan.train_size()) *
              std::max(cluster_.job.epochs(), 1U)),
-      paces_(cluster_.workers.size()) {
-  for (TaskIndex id = 0; id < paces_.size(); ++id) {
-    paces_[id].known = !cluster_.resumed;
-    paces_[id].reading = cluster_.task(id).first_sequence();
+      readers_(cluster_.workers.size()) {
+  for (TaskIndex id = 0; id < readers_.size(); ++id) {
+    readers_[id].known = !cluster_.resumed;
+    readers_[id].reading = cluster_.task(id).first_sequence();
   }
 }
 
 uint64_t Grants::Held(TaskIndex id) const {
   const uint64_t granted = GrantCount(cluster_.task(id));
-  return granted - std::min(granted, paces_[id].reading);
+  return granted - std::min(granted, readers_[id].reading);
 }
 
 void Grants::OnReport(TaskIndex id) {
   const pb::WorkerReport& report = cluster_.workers[id].report;
   if (!report.joined()) return;
   if (!faded_) faded_ = cluster_.clock.now();
-  Pace& pace = paces_[id];
+  Reader& reader = readers_[id];
   const uint64_t reading = std::min(report.reading_split(), GrantCount(cluster_.task(id)));
-  if (reading > pace.reading) {
-    if (pace.known) pace.lately += static_cast<double>(reading - pace.reading);
-    pace.reading = reading;
+  if (reading > reader.reading) {
+    if (reader.known) reader.lately += static_cast<double>(reading - reader.reading);
+    reader.reading = reading;
   }
-  pace.known = pace.asked = true;
-  if (!cluster_.task(id).last() && Held(id) < std::max(kLeastHeld, pace.wanted / 4) &&
+  reader.known = reader.asked = true;
+  if (!cluster_.task(id).last() && Held(id) < std::max(kLeastHeld, reader.wanted / 4) &&
       cluster_.StoreIsTrusted()) {
     state_.RequestSave();
   }
@@ -57,17 +57,17 @@ void Grants::Fade() {
   faded_ = cluster_.clock.now();
   const double kept = kMemorySeconds / (kMemorySeconds + elapsed);
   window_seconds_ = (window_seconds_ + elapsed) * kept;
-  for (Pace& pace : paces_) pace.lately *= kept;
+  for (Reader& reader : readers_) reader.lately *= kept;
 }
 
 Grants::Outlook Grants::Survey() const {
   Outlook outlook;
   outlook.outstanding = static_cast<double>(total_ - cluster_.draft.next_split());
-  for (TaskIndex id = 0; id < paces_.size(); ++id) {
+  for (TaskIndex id = 0; id < readers_.size(); ++id) {
     if (cluster_.task(id).last()) continue;
-    outlook.total_lately += paces_[id].lately + kPrior;
+    outlook.total_lately += readers_[id].lately + kPrior;
     outlook.outstanding += static_cast<double>(Held(id));
-    if (++outlook.open_tasks == 1 || paces_[id].lately > paces_[outlook.fastest].lately) {
+    if (++outlook.open_tasks == 1 || readers_[id].lately > readers_[outlook.fastest].lately) {
       outlook.fastest = id;
     }
   }
@@ -75,7 +75,7 @@ Grants::Outlook Grants::Survey() const {
 }
 
 uint64_t Grants::Wanted(TaskIndex id, const Outlook& outlook) const {
-  const double lately = paces_[id].lately;
+  const double lately = readers_[id].lately;
   const double total_rate = outlook.total_lately / std::max(window_seconds_, 1e-3);
   const double seconds_left = outlook.outstanding / total_rate;
   // A grant cannot be taken back, so the end is dealt in ever smaller portions.
@@ -89,14 +89,14 @@ uint64_t Grants::Wanted(TaskIndex id, const Outlook& outlook) const {
   const double earned = kLeastHeld + std::min(kGrowth, lately) * lately;
   const double splits = std::min(ahead * total_rate * share + 1, earned);
   return std::max(kLeastHeld,
-                  std::min(static_cast<uint64_t>(splits), kMostHeldInAll / paces_.size()));
+                  std::min(static_cast<uint64_t>(splits), kMostHeldInAll / readers_.size()));
 }
 
 // Near the end, a slow task would still be on one more split long after the others had finished.
 bool Grants::WouldFinishLate(TaskIndex id, const Outlook& outlook) const {
   if (id == outlook.fastest) return false;  // Someone must take what is left.
   const double mean = outlook.total_lately / outlook.open_tasks;
-  const double speed = std::max(paces_[id].lately - kPrior, kPrior) / mean;
+  const double speed = std::max(readers_[id].lately - kPrior, kPrior) / mean;
   const double rounds_left = outlook.outstanding / outlook.open_tasks;
   if (mean < 2 || speed > 0.6 || (Held(id) < kLeastHeld && rounds_left > 16)) return false;
   return static_cast<double>(Held(id) + 1) / speed > rounds_left;
@@ -111,14 +111,14 @@ void Grants::Deal() {
   using Turn = std::pair<double, TaskIndex>;
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;
   const auto queue = [&](TaskIndex id) {
-    if (Held(id) >= paces_[id].wanted) return;
-    turns.emplace(static_cast<double>(Held(id)) / (paces_[id].lately + kPrior), id);
+    if (Held(id) >= readers_[id].wanted) return;
+    turns.emplace(static_cast<double>(Held(id)) / (readers_[id].lately + kPrior), id);
   };
-  for (TaskIndex id = 0; id < paces_.size(); ++id) {
-    if (cluster_.task(id).last() || !paces_[id].known) continue;
+  for (TaskIndex id = 0; id < readers_.size(); ++id) {
+    if (cluster_.task(id).last() || !readers_[id].known) continue;
     // A grant costs a message. The others will report before they run short.
-    if (!std::exchange(paces_[id].asked, false)) continue;
-    paces_[id].wanted = Wanted(id, outlook);
+    if (!std::exchange(readers_[id].asked, false)) continue;
+    readers_[id].wanted = Wanted(id, outlook);
     queue(id);
   }
   while (!turns.empty() && draft.next_split() < total_) {
@@ -133,7 +133,7 @@ void Grants::Deal() {
     queue(id);
   }
   if (draft.next_split() < total_) return;
-  for (TaskIndex id = 0; id < paces_.size(); ++id) state_.CloseGrants(id);
+  for (TaskIndex id = 0; id < readers_.size(); ++id) state_.CloseGrants(id);
 }
 
 double Grants::SavedShare() const {

@@ -18,7 +18,7 @@ class Grants {
   double SavedShare() const;
 
  private:
-  struct Pace {
+  struct Reader {
     bool known = false;    // This master has had a report from the task.
     bool asked = true;     // It has reported since it was last topped up.
     uint64_t reading = 0;  // The highest sequence number that it has reached.
@@ -41,7 +41,7 @@ class Grants {
   MasterState& state_;
   const Cluster& cluster_ = state_.view();
   const uint64_t total_;
-  std::vector<Pace> paces_;
+  std::vector<Reader> readers_;
   std::optional<Moment> faded_;
   double window_seconds_ = 0;  // The time that `lately` covers, fading likewise.
 };

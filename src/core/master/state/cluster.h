@@ -55,13 +55,13 @@ struct Cluster {
   const MachineView* MachineOf(Slot slot) const;
   std::string HostOf(Slot slot) const;
 
-  // The time since its last report, less what its pace excuses.
+  // The time since its last report, less what its interval excuses.
   Duration Silence(const Contact& contact) const {
     return clock.Since(contact.last_heard) - contact.slack;
   }
   // Its reports are arriving on time.
   bool Responsive(const Contact& contact) const;
-  // Its last report also says how it is now. At a slow pace, that is so only for a moment.
+  // Its last report also says how it is now. If reports are seldom, that is so only for a moment.
   bool IsFresh(const Contact& contact) const;
   // A queue may have built up at the master since the machine last reported. So its next report
   // is known to be missing only once a later call to another has been answered, and no

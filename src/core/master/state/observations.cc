@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "core/protocol/pace.h"
+#include "core/protocol/report_rates.h"
 #include "core/protocol/shard_map.h"
 
 namespace nightjar {

@@ -51,7 +51,7 @@ struct Contact {
   Moment steady_since{};  // No report has been overdue since.
   // When the master made the latest roll call that it has answered.
   Moment call_answered{};
-  // How much later than the clock's report interval its next report is due, at its machine's pace.
+  // How much later than the clock's report interval its next report is due, on its machine.
   Duration slack{};
   RecentMaximum lateness;  // Of its reports.
 };

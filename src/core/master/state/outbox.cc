@@ -130,11 +130,11 @@ void Outbox::MarkStore(ConnectionId agent, double master_since) {
   SendControl(network_, agent, message);
 }
 
-void Outbox::SetPace(ConnectionId agent, Duration interval, Duration news_gap) {
+void Outbox::SetSchedule(ConnectionId agent, Duration interval, Duration news_gap) {
   network_.StopKeepalives(agent);  // They would outnumber the reports.
   pb::Control message;
-  message.mutable_pace()->set_interval_ms(ToMilliseconds(interval));
-  message.mutable_pace()->set_news_gap_ms(ToMilliseconds(news_gap));
+  message.mutable_report_schedule()->set_interval_ms(ToMilliseconds(interval));
+  message.mutable_report_schedule()->set_news_gap_ms(ToMilliseconds(news_gap));
   SendControl(network_, agent, message);
 }
 

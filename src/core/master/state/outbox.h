@@ -22,7 +22,7 @@ class Outbox {
   void Launch(ConnectionId agent, Slot slot);
   // Sends nothing, and returns false, until the attempt's end is saved.
   bool Stop(ConnectionId agent, const Supersession& old);
-  void SetPace(ConnectionId agent, Duration interval, Duration news_gap);
+  void SetSchedule(ConnectionId agent, Duration interval, Duration news_gap);
   void CallRoll(ConnectionId agent, Moment now);
   void OrderDiskTrial(ConnectionId agent, uint64_t bytes);
   void OrderLinkTrial(ConnectionId agent, ServerId server);

@@ -118,30 +118,30 @@ void Reports::CallRoll(MachineId id) {
   outbox_.CallRoll(machine.connection, cluster_.clock.now());
 }
 
-void Reports::SendPaces() {
-  pace_.Survey();
+void Reports::SendSchedules() {
+  intervals_.Survey();
   for (const pb::ServerState& server : cluster_.draft.servers()) {
     if (!server.attempt().has_machine()) continue;
     MachineView& machine = observed_.machines[server.attempt().machine()];
     const Duration before = machine.interval;
-    if (machine.connection != 0) SetPace(machine);
+    if (machine.connection != 0) SetSchedule(machine);
     if (machine.interval < before) CallRoll(server.attempt().machine());
   }
-  for (const auto& [agent, pace] : std::exchange(unsent_paces_, {})) {
-    outbox_.SetPace(agent, pace.first, pace.second);
+  for (const auto& [agent, schedule] : std::exchange(unsent_schedules_, {})) {
+    outbox_.SetSchedule(agent, schedule.first, schedule.second);
   }
   store_witnesses_.SendMark();
 }
 
-void Reports::SetPace(MachineView& machine) {
-  const Duration turn = pace_.TurnOf(machine);
+void Reports::SetSchedule(MachineView& machine) {
+  const Duration turn = intervals_.TurnOf(machine);
   const uint32_t asked_ms = cluster_.job.report_interval_ms();
   const Duration interval =
       std::max(turn, asked_ms > 0 ? Millis(asked_ms) : cluster_.clock.report_interval());
   // Machines join one by one, and each must not cost a message to all the others.
   if (interval >= machine.interval && interval <= machine.interval * 5 / 4) return;
   machine.interval = interval;
-  unsent_paces_[machine.connection] = {interval, turn / kNewsPerReport};
+  unsent_schedules_[machine.connection] = {interval, turn / kNewsPerReport};
 }
 
 void Reports::OnFrameUnderWay(ConnectionId connection) {
@@ -202,7 +202,7 @@ std::optional<MachineId> Reports::OnAgent(ConnectionId connection, pb::Control& 
         std::max<Moment>(machine.call_answered, 1ms * static_cast<int64_t>(called_ms));
     observed_.last_call_answered = std::max(observed_.last_call_answered, machine.call_answered);
   }
-  SetPace(machine);
+  SetSchedule(machine);
   // A machine without work may have been away, which says nothing about delays.
   Hear(machine, machine, typical && machine.load() > 0);
   return found->second;

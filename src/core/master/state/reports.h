@@ -7,7 +7,7 @@
 
 #include "core/master/state/master_state.h"
 #include "core/master/state/outbox.h"
-#include "core/master/state/report_pace.h"
+#include "core/master/state/report_intervals.h"
 #include "core/master/state/store_witnesses.h"
 
 namespace nightjar {
@@ -31,14 +31,14 @@ class Reports {
   void CallRoll(MachineId id);
   // Beside the other orders, so that they share a packet. A machine that must report more often
   // is also asked now. The store's witnesses get their marks here too.
-  void SendPaces();
+  void SendSchedules();
 
   StoreWitnesses& store_witnesses() { return store_witnesses_; }
 
  private:
   MachineId FindMachine(const pb::AgentReport& report);
   void Attach(MachineId id, ConnectionId connection);
-  void SetPace(MachineView& machine);
+  void SetSchedule(MachineView& machine);
   void NoteMachine(MachineId id, pb::AgentReport report);
   void NoteProcesses(MachineId id);
   void NoteProcess(MachineId id, const pb::ProcessReport& process);
@@ -55,11 +55,12 @@ class Reports {
   const Cluster& cluster_ = state_.view();
   Observations& observed_;
   Outbox& outbox_;
-  ReportPace pace_{cluster_};
+  ReportIntervals intervals_{cluster_};
   StoreWitnesses store_witnesses_{state_, outbox_};
   absl::flat_hash_map<std::string, MachineId> machines_by_name_;
   absl::flat_hash_map<ConnectionId, MachineId> agent_connections_;
-  std::map<ConnectionId, std::pair<Duration, Duration>> unsent_paces_;  // Interval and news gap.
+  std::map<ConnectionId, std::pair<Duration, Duration>>
+      unsent_schedules_;  // Interval and news gap.
   uint64_t agent_reports_ = 0;
 };
 

@@ -12,7 +12,7 @@
 
 namespace nightjar {
 
-class CatchUpPace {
+class CatchUpThrottle {
  public:
   // A joiner that writes nothing for this long may be hung, so training stops yielding to it.
   static constexpr Duration kStuckAfter = 5s;

@@ -6,9 +6,9 @@
 
 namespace nightjar {
 
-class ReportPace {
+class ReportIntervals {
  public:
-  explicit ReportPace(const Cluster& cluster)
+  explicit ReportIntervals(const Cluster& cluster)
       : cluster_(cluster), troubled_at_(cluster.shards.size()) {}
 
   // Notes which shards are in trouble now.

@@ -1,11 +1,11 @@
-#include "core/master/state/report_pace.h"
+#include "core/master/state/report_intervals.h"
 
 #include <algorithm>
 
 namespace nightjar {
 namespace {
 
-// Trouble that comes and goes must not cost a change of pace each time.
+// Trouble that comes and goes must not cost a new schedule each time.
 constexpr Duration kWatchedAfterTrouble = kStallLimit;
 
 bool IsQuiet(const Cluster& cluster, ShardId shard, ServerId id) {
@@ -20,7 +20,7 @@ bool IsQuiet(const Cluster& cluster, ShardId shard, ServerId id) {
 
 }  // namespace
 
-bool ReportPace::IsWell(ShardId shard) const {
+bool ReportIntervals::IsWell(ShardId shard) const {
   const Members& in_sync = cluster_.config(shard).in_sync();
   return cluster_.ReportInEpoch(shard) != nullptr && cluster_.shards[shard].calm_since &&
          std::cmp_equal(in_sync.size(), cluster_.job.replicas()) &&
@@ -29,13 +29,13 @@ bool ReportPace::IsWell(ShardId shard) const {
          });
 }
 
-void ReportPace::Survey() {
+void ReportIntervals::Survey() {
   for (ShardId shard = 0; shard < troubled_at_.size(); ++shard) {
     if (!IsWell(shard)) troubled_at_[shard] = cluster_.clock.now();
   }
 }
 
-Duration ReportPace::TurnOf(const MachineView& machine) const {
+Duration ReportIntervals::TurnOf(const MachineView& machine) const {
   const auto machines =
       static_cast<uint32_t>(std::max<size_t>(cluster_.machines.size(), cluster_.expected_agents));
   const auto turn = [&](uint32_t sharers, uint32_t per_second) {
