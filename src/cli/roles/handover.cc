@@ -49,8 +49,8 @@ absl::Status Handover::MakeTwins(const pb::CurrentJob& job) {
   absl::Status status;
   for (const uint32_t server : folder_.ServersOf(job.job())) {
     if (stop_ || stop_twins_) break;
-    const absl::StatusOr<std::optional<std::string>> host =
-        CopyToHeir(QuestionOn(job, server, pb::HandoverQuestion::FIND_HEIRS_FOR_TWIN), stop_twins_);
+    const absl::StatusOr<std::optional<std::string>> host = CopyToRecipient(
+        QuestionOn(job, server, pb::HandoverQuestion::FIND_RECIPIENTS_FOR_TWIN), stop_twins_);
     status.Update(host.status());
     if (const std::optional<std::string> twin = host.value_or(std::nullopt)) {
       spdlog::info("server {} of job {} has been copied to {}", server, job.job(), *twin);
@@ -144,32 +144,32 @@ absl::Status Handover::Record(pb::HandoverQuestion question) {
   return Ask(question).status();
 }
 
-absl::StatusOr<std::optional<std::string>> Handover::CopyToHeir(pb::HandoverQuestion question,
-                                                                const std::atomic<bool>& stop) {
+absl::StatusOr<std::optional<std::string>> Handover::CopyToRecipient(
+    pb::HandoverQuestion question, const std::atomic<bool>& stop) {
   NJ_ASSIGN_OR_RETURN(const pb::HandoverAnswer found, Ask(question));
-  question.set_kind(question.kind() == pb::HandoverQuestion::FIND_HEIRS
+  question.set_kind(question.kind() == pb::HandoverQuestion::FIND_RECIPIENTS
                         ? pb::HandoverQuestion::RECORD
                         : pb::HandoverQuestion::RECORD_TWIN);
   absl::Status status;
-  for (const pb::HandoverAnswer::Heir& heir : found.heirs()) {
+  for (const pb::HandoverAnswer::Recipient& recipient : found.recipients()) {
     pb::Parcel label;
-    label.set_agent(heir.machine().name());
+    label.set_agent(recipient.machine().name());
     label.set_job(question.job());
     label.set_run(question.run());
     label.set_server(question.server());
-    status = SendFolder(folder_, label, store_.secret(), heir.carrier(), stop);
+    status = SendFolder(folder_, label, store_.secret(), recipient.carrier(), stop);
     if (stop) return absl::CancelledError("the copy was broken off");
     if (!status.ok()) continue;
-    *question.mutable_to() = heir.machine();
+    *question.mutable_to() = recipient.machine();
     while (!stop) {
       status = Record(question);
-      // The heir takes no second copy, so only a verdict ends the tries.
+      // The recipient takes no second copy, so only a verdict ends the tries.
       if (status.ok() || absl::IsFailedPrecondition(status) || absl::IsNotFound(status)) break;
       std::this_thread::sleep_for(kRecordRetry);
     }
     if (stop) return absl::CancelledError("the copy was broken off");
     NJ_RETURN_IF_ERROR(status);
-    return heir.machine().host();
+    return recipient.machine().host();
   }
   NJ_RETURN_IF_ERROR(status);
   return std::nullopt;
@@ -177,9 +177,9 @@ absl::StatusOr<std::optional<std::string>> Handover::CopyToHeir(pb::HandoverQues
 
 absl::Status Handover::MoveServer(const pb::CurrentJob& job, uint32_t server) {
   std::set<uint32_t>& moved = moved_[{job.job(), job.run()}];
-  pb::HandoverQuestion question = QuestionOn(job, server, pb::HandoverQuestion::FIND_HEIRS);
+  pb::HandoverQuestion question = QuestionOn(job, server, pb::HandoverQuestion::FIND_RECIPIENTS);
   question.mutable_moved()->Add(moved.begin(), moved.end());
-  NJ_ASSIGN_OR_RETURN(const std::optional<std::string> host, CopyToHeir(question, stop_));
+  NJ_ASSIGN_OR_RETURN(const std::optional<std::string> host, CopyToRecipient(question, stop_));
   if (!host) return absl::OkStatus();
   moved.insert(server);
   spdlog::info("server {} of job {} has moved to {}", server, job.job(), *host);

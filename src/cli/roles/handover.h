@@ -43,10 +43,10 @@ class Handover {
  private:
   absl::Status RemoveStaleFiles(const pb::Parcel& parcel);
   absl::Status MoveServer(const pb::CurrentJob& job, uint32_t server);
-  // `question` asks for heirs. Returns the host that now has a recorded copy, or nothing if none is
-  // needed.
-  absl::StatusOr<std::optional<std::string>> CopyToHeir(pb::HandoverQuestion question,
-                                                        const std::atomic<bool>& stop);
+  // `question` asks for recipients. Returns the host that now has a recorded copy, or nothing if
+  // none is needed.
+  absl::StatusOr<std::optional<std::string>> CopyToRecipient(pb::HandoverQuestion question,
+                                                             const std::atomic<bool>& stop);
   absl::Status Record(pb::HandoverQuestion question);
   absl::StatusOr<pb::HandoverAnswer> Ask(pb::HandoverQuestion question);
 

@@ -15,7 +15,7 @@
 namespace nightjar {
 namespace {
 
-// What a search for heirs must know besides the job and its state.
+// What a search for recipients must know besides the job and its state.
 struct Search {
   ServerId server;
   bool for_twin = false;
@@ -24,7 +24,7 @@ struct Search {
 };
 
 bool IsForTwin(const pb::HandoverQuestion& question) {
-  return question.kind() == pb::HandoverQuestion::FIND_HEIRS_FOR_TWIN ||
+  return question.kind() == pb::HandoverQuestion::FIND_RECIPIENTS_FOR_TWIN ||
          question.kind() == pb::HandoverQuestion::RECORD_TWIN;
 }
 
@@ -84,8 +84,8 @@ uint64_t BytesOfJob(const pb::AgentReport& machine, const std::string& job) {
 }
 
 // The machines on which the server could run, best first.
-std::vector<pb::AgentReport> FindHeirs(const pb::JobSpec& job, const pb::MasterState& state,
-                                       const Roster& roster, const Search& search) {
+std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::MasterState& state,
+                                            const Roster& roster, const Search& search) {
   const Needs needs(job);
   const ServerId server = search.server;
   const std::vector<ServerId> peers = ShardMap(job).PeersOf(server);
@@ -103,7 +103,7 @@ std::vector<pb::AgentReport> FindHeirs(const pb::JobSpec& job, const pb::MasterS
   }
   std::set<std::string> beside_peer;
   std::map<std::string, int> peers_in;  // By domain.
-  std::vector<pb::AgentReport> heirs;
+  std::vector<pb::AgentReport> recipients;
   for (const pb::AgentRecord& agent : roster.ours) {
     pb::AgentReport machine = agent.machine();
     const std::string& name = agent.machine().name();
@@ -118,29 +118,30 @@ std::vector<pb::AgentReport> FindHeirs(const pb::JobSpec& job, const pb::MasterS
     machine.set_disk_bytes(machine.disk_bytes() + BytesOfJob(machine, job.id()));
     if (servers_on[name].size() < needs.ServersOn(machine) &&
         !HoldsShardOf(job, state, search, name)) {
-      heirs.push_back(machine);
+      recipients.push_back(machine);
     }
   }
   // Peers that drain together should not choose the same one.
-  if (!heirs.empty())
-    std::rotate(heirs.begin(), heirs.begin() + server % std::ssize(heirs), heirs.end());
-  std::ranges::stable_sort(heirs, {}, [&](const pb::AgentReport& machine) {
+  if (!recipients.empty())
+    std::rotate(recipients.begin(), recipients.begin() + server % std::ssize(recipients),
+                recipients.end());
+  std::ranges::stable_sort(recipients, {}, [&](const pb::AgentReport& machine) {
     return std::tuple(beside_peer.contains(machine.name()), peers_in[machine.domain()],
                       servers_on[machine.name()].size(), machine.runs_workers());
   });
-  return heirs;
+  return recipients;
 }
 
-// The heir itself if it has a seat. Otherwise any that stays, so that another try may go another
-// way.
-std::string ChooseCarrier(const Roster& roster, const std::string& heir) {
+// The recipient itself if it has a seat. Otherwise any that stays, so that another try may go
+// another way.
+std::string ChooseCarrier(const Roster& roster, const std::string& recipient) {
   std::vector<pb::Seat> seats = roster.seats;
   std::ranges::shuffle(seats, absl::BitGen());
   const auto rank = [&](const pb::Seat& seat) {
     const auto stays = [&](const pb::AgentRecord& agent) {
       return agent.machine().name() == seat.agent() && !agent.machine().draining();
     };
-    return std::pair(seat.agent() != heir, std::ranges::none_of(roster.ours, stays));
+    return std::pair(seat.agent() != recipient, std::ranges::none_of(roster.ours, stays));
   };
   return std::ranges::min(seats, {}, rank).address();
 }
@@ -157,8 +158,8 @@ bool IsTwinEnough(const pb::JobSpec& job, const pb::MasterState& state, const Se
   return HasTwin(state, search.server, asker, unfit);
 }
 
-absl::Status ListHeirs(const JobStore& store, const MasterLog& log,
-                       const pb::HandoverQuestion& question, pb::HandoverAnswer& answer) {
+absl::Status ListRecipients(const JobStore& store, const MasterLog& log,
+                            const pb::HandoverQuestion& question, pb::HandoverAnswer& answer) {
   const uint32_t server = question.server();
   NJ_ASSIGN_OR_RETURN(const std::optional<pb::MasterState> state, log.State());
   if (!state || state->outdated() || !ExpectsFilesOn(*state, server, question.agent())) {
@@ -171,12 +172,12 @@ absl::Status ListHeirs(const JobStore& store, const MasterLog& log,
   NJ_ASSIGN_OR_RETURN(const pb::JobRecord record, store.ReadJob(question.job()));
   NJ_ASSIGN_OR_RETURN(const Roster roster, ReadRoster(store));
   AddLeavers(*state, roster, search.away);
-  for (const pb::AgentReport& machine : FindHeirs(record.spec(), *state, roster, search)) {
-    pb::HandoverAnswer::Heir& heir = *answer.add_heirs();
-    *heir.mutable_machine() = machine;
-    heir.set_carrier(ChooseCarrier(roster, machine.name()));
+  for (const pb::AgentReport& machine : FindRecipients(record.spec(), *state, roster, search)) {
+    pb::HandoverAnswer::Recipient& recipient = *answer.add_recipients();
+    *recipient.mutable_machine() = machine;
+    recipient.set_carrier(ChooseCarrier(roster, machine.name()));
   }
-  if (!answer.heirs().empty() ||
+  if (!answer.recipients().empty() ||
       (!search.for_twin && IsTwinEnough(record.spec(), *state, search, question.agent()))) {
     return absl::OkStatus();
   }
@@ -230,9 +231,9 @@ absl::Status ActOnQuestion(const JobStore& store, const pb::HandoverQuestion& qu
   NJ_ASSIGN_OR_RETURN(MasterLog log, store.ReadMaster(question.job()));
   answer.set_sequence(log.sequence());
   switch (question.kind()) {
-    case pb::HandoverQuestion::FIND_HEIRS:
-    case pb::HandoverQuestion::FIND_HEIRS_FOR_TWIN:
-      return ListHeirs(store, log, question, answer);
+    case pb::HandoverQuestion::FIND_RECIPIENTS:
+    case pb::HandoverQuestion::FIND_RECIPIENTS_FOR_TWIN:
+      return ListRecipients(store, log, question, answer);
     case pb::HandoverQuestion::RECORD:
     case pb::HandoverQuestion::RECORD_TWIN:
       return RecordCopy(store, log, question);
@@ -272,7 +273,7 @@ absl::StatusOr<std::set<std::string>> FindCopiers(const JobStore& store, const s
   AddLeavers(state, roster, search.away);
   for (const auto& [agent, server] : exposed) {
     search.server = server;
-    if (!copiers.contains(agent) && !FindHeirs(record.spec(), state, roster, search).empty()) {
+    if (!copiers.contains(agent) && !FindRecipients(record.spec(), state, roster, search).empty()) {
       copiers.insert(agent);
     }
   }

@@ -280,7 +280,7 @@ TEST(Pace, NorToOneWhoseQuotaWouldSlowItAsMuch) {
   EXPECT_EQ(cluster.Server(2).machine, cluster.machines.size() - 1);
 }
 
-TEST(Pace, AServerWhoseHeirFallsBehindMovesOnceThereIsASpare) {
+TEST(Pace, AServerWhoseNextPrimaryFallsBehindMovesOnceThereIsASpare) {
   LaggingCluster cluster({.machines = 8});
   cluster.slow_replies = true;
   cluster.SlowMachineOf(2);

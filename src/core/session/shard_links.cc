@@ -65,10 +65,10 @@ void ShardLinks::PrepareStandby(Time now, ShardLink& link) {
       !config.joining().empty()) {
     return;
   }
-  const pb::Member& heir = config.in_sync(config.in_sync(0) == config.primary() ? 1 : 0);
-  if (heir == link.standby().heir()) return;
-  if (const Server* server = Locate(heir)) {
-    link.standby().Prepare(now, heir, server->address, kStandbyGap * job_.workers());
+  const pb::Member& next_primary = config.in_sync(config.in_sync(0) == config.primary() ? 1 : 0);
+  if (next_primary == link.standby().next_primary()) return;
+  if (const Server* server = Locate(next_primary)) {
+    link.standby().Prepare(now, next_primary, server->address, kStandbyGap * job_.workers());
   }
 }
 

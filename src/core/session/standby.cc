@@ -4,22 +4,23 @@
 
 namespace nightjar {
 
-void Standby::Prepare(Time now, const pb::Member& heir, std::string address, Duration spread) {
+void Standby::Prepare(Time now, const pb::Member& next_primary, std::string address,
+                      Duration spread) {
   if (connection_ != 0) network_.Close(std::exchange(connection_, 0));
-  heir_ = heir;
+  next_primary_ = next_primary;
   address_ = std::move(address);
   due_ = now + Duration(jitter_.Next() % spread.count());
 }
 
 ConnectionId Standby::Take(const pb::Member& primary) {
-  if (primary != heir_) return 0;
+  if (primary != next_primary_) return 0;
   due_ = Time::max();
   return std::exchange(connection_, 0);
 }
 
 // It is not dialled again: workers do not hear when a backup is replaced.
 void Standby::OnClosed(ConnectionId connection) {
-  if (connection == connection_) Take(heir_);
+  if (connection == connection_) Take(next_primary_);
 }
 
 Time Standby::Poll(Time now) {

@@ -13,9 +13,9 @@ class Standby {
  public:
   Standby(Network& network, Jitter& jitter) : network_(network), jitter_(jitter) {}
 
-  const pb::Member& heir() const { return heir_; }
-  // Dials once, at a random time within `spread`. An earlier heir's connection is closed.
-  void Prepare(Time now, const pb::Member& heir, std::string address, Duration spread);
+  const pb::Member& next_primary() const { return next_primary_; }
+  // Dials once, at a random time within `spread`. Closes the connection to any earlier backup.
+  void Prepare(Time now, const pb::Member& next_primary, std::string address, Duration spread);
   // Gives up the connection if it leads to `primary`. Otherwise returns 0.
   ConnectionId Take(const pb::Member& primary);
   void OnClosed(ConnectionId connection);
@@ -24,7 +24,7 @@ class Standby {
  private:
   Network& network_;
   Jitter& jitter_;
-  pb::Member heir_;
+  pb::Member next_primary_;
   std::string address_;
   ConnectionId connection_ = 0;
   Time due_ = Time::max();

@@ -65,9 +65,9 @@ const pb::Member& ChoosePrimary(const Cluster& cluster, ShardId shard, const Mem
 
   // A primary that is still in sync hands over only when all is well.
   const pb::ReplicaReport* report = cluster.ReportInEpoch(shard);
-  const pb::ReplicaReport* heir = cluster.ReplicaOf(shard, best.server());
-  const bool ready = report != nullptr && report->serving() && heir != nullptr &&
-                     heir->state() == pb::ReplicaReport::BACKUP &&
+  const pb::ReplicaReport* next_primary = cluster.ReplicaOf(shard, best.server());
+  const bool ready = report != nullptr && report->serving() && next_primary != nullptr &&
+                     next_primary->state() == pb::ReplicaReport::BACKUP &&
                      Contains(config.in_sync(), best) && !doubts(best).silent &&
                      !doubts(best).draining;
   const bool draining = doubts(config.primary()).draining;

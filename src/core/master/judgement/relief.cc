@@ -59,7 +59,7 @@ class Forecast {
   double SecondsWithoutItsLead() const {
     const double more_work =
         cluster_.map.spread() ? work_[server_] : 1 + (kTwoLeads - 1) * work_[server_];
-    return SecondsIfItStays() * std::max({kNoLead, more_work * HeirsLoad(), others_[0]});
+    return SecondsIfItStays() * std::max({kNoLead, more_work * LoadOfNextPrimary(), others_[0]});
   }
 
   // Others may be nearly as slow, and then the gain comes only once they have moved too, each to a
@@ -75,7 +75,7 @@ class Forecast {
       const double copying = static_cast<double>(moves) * SecondsToCopy(cluster_, server_) +
                              static_cast<double>(moves - 1) * Seconds(kSlowLimit);
       // Until the last of them has gone, the job is no faster than now.
-      const double load = std::max(kWhileCopying * HeirsLoad(), moves > 1 ? 1 : others_[0]);
+      const double load = std::max(kWhileCopying * LoadOfNextPrimary(), moves > 1 ? 1 : others_[0]);
       const double left = SecondsIfItStays() - copying / load;
       if (left <= 0) break;
       best = std::min(best, copying + left * std::max(others_[moves - 1], on_spares));
@@ -84,10 +84,10 @@ class Forecast {
   }
 
  private:
-  double HeirsLoad() const {
+  double LoadOfNextPrimary() const {
     const auto replicas = cluster_.map.ServersOf(cluster_.map.ShardsOf(server_)[0]);
-    const ServerId heir = replicas[replicas[0] == server_ ? 1 : 0];
-    return std::max(loads_[heir], Median(others_));
+    const ServerId next_primary = replicas[replicas[0] == server_ ? 1 : 0];
+    return std::max(loads_[next_primary], Median(others_));
   }
 
   // Servers got the best machines, so a spare often measured slower than theirs. That may be noise,
