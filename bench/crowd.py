@@ -117,8 +117,8 @@ def main() -> None:
         crowd.measure("new agents", lambda: crowd.start_agents("a", options.join))
         crowd.measure("idle for 20 s", lambda: time.sleep(20))
         if options.masters > 3:
-            seated = [agent for agent in crowd.agents if "candidate" in agent.output]
-            crowd.measure(f"{len(seated)} candidates killed", lambda: crowd.kill(seated))
+            seated = [agent for agent in crowd.agents if "delegate" in agent.output]
+            crowd.measure(f"{len(seated)} delegates killed", lambda: crowd.kill(seated))
             time.sleep(5)
         crowd.kill(crowd.agents)
         crowd.measure("started again", lambda: crowd.start_agents("a", options.join))

@@ -595,7 +595,7 @@ What was added to the audit:
 | Fault or check | Presses |
 | --- | --- |
 | `--faults candidates`: one to three killed, paused (also only their agents), or cut off from etcd, the others or each other | Promises 4 and 5 without a master |
-| `lost_candidates.py`: all three go for good, four times, while an agent restarts that remembers only them | The same |
+| `lost_delegates.py`: all three go for good, four times, while an agent restarts that remembers only them | The same |
 | `--faults lags`: a backup is slow or stopped for up to 2 s, and then the primary's machine returns with its own, an old or an empty disk. The other backup may stay away for 12 s | Promise 1, when a backup has been dropped. The master's log showed such drops |
 | `--spread`: 19 agents, 9 servers | All five |
 | `week.py`: Parquet nights, `--no-publish`, `replay`, and suspension by an urgent job that is itself counted | Each row once, and atomic publishing |
@@ -608,7 +608,7 @@ One shared 32-core machine, at a load of 35 to 113. No stall came near 30 s, so 
 | Run | Commit | Seeds | Faults | Longest stall |
 | --- | --- | --- | --: | --: |
 | `drive.py`: candidates, lags, saturated, spread | 177bb37 | 2010001, 2010002, 2010004, 2010005 | 185 | 9.6 s |
-| `lost_candidates.py` | 177bb37 | 2010006 | 4 | 11.6 s |
+| `lost_delegates.py` | 177bb37 | 2010006 | 4 | 11.6 s |
 | `week.py` on Parquet: `lr`, and counts on nginx | 177bb37 | 2010003, 2010007 | 73 | 3.9 s |
 | `hail.py`, 10 jobs | 177bb37 | From 2010100 | 414 | 0.4 s |
 | `drive.py`: every fault on a ring; saturated and sparse | 32f0549 | 2020001, 2020002 | 144 | 5.9 s |
@@ -616,7 +616,7 @@ One shared 32-core machine, at a load of 35 to 113. No stall came near 30 s, so 
 | `week.py` with suspension: counts, `lr` on nginx, copies | 84642ec | 2040001, 2040002, 2040004 | 137 | 8.4 s |
 | `drive.py`: saturated; spread; lags with candidates | **2ffd6b5** | 2050001 to 2050003 | 120 | 6.3 s |
 | `week.py` on Parquet: `lr` on nginx, and counts | **2ffd6b5** | 2050004, 2050005 | 110 | 5.6 s |
-| `lost_candidates.py`; `hail.py`, 6 jobs | **2ffd6b5** | 2050006; from 2050100 | 178 | 7.6 s |
+| `lost_delegates.py`; `hail.py`, 6 jobs | **2ffd6b5** | 2050006; from 2050100 | 178 | 7.6 s |
 
 On 84642ec, 33 of the 34 scenarios passed; `long-steps` failed, as told below. By hand: `replay` was ended by three signals at three points and repeated, locally and on agents, and always gave the exact counts.
 It published nothing when a rollback or another night overtook it. Two jobs that 0.2.0 had left on etcd, one killed and one cancelled, ended exact on new agents.
@@ -625,7 +625,7 @@ It published nothing when a rollback or another night overtook it. Two jobs that
 | --- | --- | --- | --- |
 | Every weather | 177bb37, 32f0549 | 4,000 from 2000000; 12,000 from 2020000 | 2001113: no step for 30 s |
 | `--spread` | 177bb37, 32f0549, e8fd290 | 4,000 from 2010000; 5,000 from 2040000; 12,000 from 2060000 | 2040204: no step for 30 s. Ten replaced a healthy process |
-| `--steps 400`, each weather; `--trial lost-candidates` | 84642ec | 5 × 300 from 2100000; 30 from 2110000 | None |
+| `--steps 400`, each weather; `--trial lost-delegates` | 84642ec | 5 × 300 from 2100000; 30 from 2110000 | None |
 | Every weather; `--spread` | **2ffd6b5** | 5,000 from 2200000; 4,000 from 2300000 | **2200505**: the job does not end |
 
 Of the twelve earlier seeds, 2001113 and 2012264 passed on 32f0549, and the others on 2ffd6b5; a seed replays exactly only at its own commit. 2040204 was the simulator's fault: a slow link kept its backlog slow after it had healed. Others came from a first placement that doubled servers up, and from reports that were only queued.
@@ -698,7 +698,7 @@ On 37efe86, on 8 cores of a machine at a load of 30 to 80. Links were encrypted,
 | `drive.py --saturated --guarded`: 32 million weights, every kind of fault | 3100001 | 66 | 7.6 s |
 | `--saturated --sparse`, with repeated keys | 3100002 | 47 | 6.6 s |
 | `--spread`; and with lagging backups | 3100003, 3100004 | 81 | 11.3 s |
-| `lost_candidates.py` | 3100005 | 4 | 10.4 s |
+| `lost_delegates.py` | 3100005 | 4 | 10.4 s |
 | `week.py --web --guarded`: publishing, rollback, promotion, repeats and replay | 3100006 | 51 | 4.9 s |
 | `week.py --thinned --web`: 168 million weights in 8 parts | 3100007 | 14 | 7.0 s |
 | `week.py --model count --parquet` | 3100008 | 30 | 4.4 s |

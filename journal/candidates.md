@@ -1,5 +1,7 @@
 # Three candidates, and links that outlast a job
 
+The candidates of this entry are now called *delegates*, since a candidate is also a version that awaits `promote`.
+
 ## The problem
 
 At 71d9c1c every agent held a lease, two watches and several connections in etcd, and every job and every new master began with a handshake
@@ -80,7 +82,7 @@ TLS and passwords work with etcd 3.4.23, 3.5.16 and 3.5.30.
 
 ## With first contact charged
 
-`simulate --trial crowd|outages|lost-candidates --machines 1000 --workers 64 --servers 16 --matrices 3`, seed 1. Seconds until the master has heard every machine. A candidate's first contact with
+`simulate --trial crowd|outages|lost-delegates --machines 1000 --workers 64 --servers 16 --matrices 3`, seed 1. Seconds until the master has heard every machine. A candidate's first contact with
 1,000 machines is 10 s of its core by itself.
 
 | Event | Seconds | Logins |

@@ -315,7 +315,7 @@ With `--trial`, machines have one core, and every packet, handshake and first co
 | `night` | Under 1,000 packets a second at the master, 25% of its machine, and 10% of an etcd member. |
 | `faulted-night` | All agents start at once. Then the master, two servers and a fifth of the workers' machines are struck in turn, and nobody else is replaced. |
 | `lost-master` | It costs under 10 s, and nobody is replaced. |
-| `lost-candidates` | All three lose power at once, and nobody is replaced. |
+| `lost-delegates` | All three lose power at once, and nobody is replaced. |
 | `late` | 40% of the machines come 20 s late, and within 15 s every server has its own. |
 | `backups` | A backup that hangs or vanishes stops its shard for under 1 s. |
 | `small-ring`, `lost-before-start` | Four or five servers go on without two machines, or start without them, and get all their replicas back. |

@@ -26,7 +26,7 @@ import numpy as np
 from rig import PATIENCE, Cluster, Shape, add_folder_option, add_guarded_option, laboratory  # isort: skip
 from checks import violations
 from drive import strike
-from faults import CANDIDATES, DELAYS, LINKS, LOSE_DATA, MACHINES, PROCESSES
+from faults import DELAYS, DELEGATES, LINKS, LOSE_DATA, MACHINES, PROCESSES
 from harness import Lab
 from history import by_job
 from network import isolate
@@ -41,7 +41,7 @@ LONGEST_HOLD = 3
 TOLERANCE = 2e-4
 AVERAGES_TOLERANCE = 1e-5
 CSV = {"format": "csv", "label": "click"}
-MILD = [*PROCESSES, *MACHINES, *CANDIDATES, *LINKS, *DELAYS]
+MILD = [*PROCESSES, *MACHINES, *DELEGATES, *LINKS, *DELAYS]
 FAVOURITES = ["kill-task", "kill-server", "kill-master", "kill-everything"]
 
 

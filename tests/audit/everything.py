@@ -25,11 +25,11 @@ SEEDED = {
     "sparse": "drive.py --saturated --sparse",
     "spread": "drive.py --gradients --spread --overlap 4 --bulk-keys 75000",
     "lags": "drive.py --gradients --spread --faults lags kill-server --rounds 20",
-    "lost-candidates": "lost_candidates.py",
+    "lost-delegates": "lost_delegates.py",
     "week-parquet": "week.py --model count --rows 4000000 --parquet",
     "thinned": "week.py --thinned --web",
     "endings": "endings.py",
-    "guarded": "drive.py --guarded --faults machines candidates kill-master kill-everything",
+    "guarded": "drive.py --guarded --faults machines delegates kill-master kill-everything",
 }
 SEEDS_APART = 100  # Hail takes a seed for each job.
 SIMULATOR_SEEDS = 5000

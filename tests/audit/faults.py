@@ -266,14 +266,14 @@ def indexes(machines: list[Machine]) -> str:
     return f"machines {[machine.index for machine in machines]}"
 
 
-def some_candidates(rig: Cluster, draw: Random) -> list[Machine]:
+def some_delegates(rig: Cluster, draw: Random) -> list[Machine]:
     """As often as not, all three."""
-    seated = rig.candidates()
+    seated = rig.delegates()
     return draw.sample(seated, min(len(seated), draw.choice([1, 2, 3, 3])))
 
 
-def kill_candidates(rig: Cluster, draw: Random):
-    machines = some_candidates(rig, draw)
+def kill_delegates(rig: Cluster, draw: Random):
+    machines = some_delegates(rig, draw)
     rig.signal(SIGKILL, *(pid for machine in machines for pid in machine.processes()))
     for machine in machines:
         machine.kill()
@@ -282,14 +282,14 @@ def kill_candidates(rig: Cluster, draw: Random):
         machine.boot()
 
 
-def pause_candidates(rig: Cluster, draw: Random):
-    machines, alone = some_candidates(rig, draw), draw.random() < 0.5
+def pause_delegates(rig: Cluster, draw: Random):
+    machines, alone = some_delegates(rig, draw), draw.random() < 0.5
     pids = [pid for machine in machines for pid in machine.processes()[: 1 if alone else None]]
     yield from paused(rig, indexes(machines) + (", only their agents" if alone else ""), *pids)
 
 
-def cut_candidates(rig: Cluster, draw: Random):
-    machines, addresses = some_candidates(rig, draw), rig.network.addresses
+def cut_delegates(rig: Cluster, draw: Random):
+    machines, addresses = some_delegates(rig, draw), rig.network.addresses
     inside = [addresses[machine.index] for machine in machines]
     outside = [address for address in addresses if address not in inside]
     peers = {"etcd": [HUB], "the others": outside, "each other": inside, "all": [HUB, *addresses]}
@@ -342,10 +342,10 @@ MACHINES = {
     "pause-etcd": pause_etcd,
     "store-outage": store_outage,
 }
-CANDIDATES = {
-    "kill-candidates": kill_candidates,
-    "pause-candidates": pause_candidates,
-    "cut-candidates": cut_candidates,
+DELEGATES = {
+    "kill-delegates": kill_delegates,
+    "pause-delegates": pause_delegates,
+    "cut-delegates": cut_delegates,
 }
 DISKS = {
     "empty-disk": empty_disk,
@@ -374,8 +374,8 @@ DELAYS = {
     "slow-disk": slow_disk,
     "slow-link": slow_link,
 }
-FAULTS = PROCESSES | MACHINES | CANDIDATES | LOSE_DATA | LINKS | DELAYS
+FAULTS = PROCESSES | MACHINES | DELEGATES | LOSE_DATA | LINKS | DELAYS
 GROUPS = {"processes": PROCESSES, "machines": MACHINES, "disks": DISKS, "links": LINKS}
-GROUPS |= {"delays": DELAYS, "candidates": CANDIDATES, "lags": LAGS}
-NEED_NETWORK = {*LINKS, "slow-link", "cut-candidates"}
+GROUPS |= {"delays": DELAYS, "delegates": DELEGATES, "lags": LAGS}
+NEED_NETWORK = {*LINKS, "slow-link", "cut-delegates"}
 NEED_MOUNTS = {"full-disk", "power-loss", "power-loss-everywhere"}

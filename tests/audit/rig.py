@@ -163,7 +163,7 @@ class Cluster(ABC):
     def machine_of(self, pid: int) -> Machine:
         return next(machine for machine in self.machines if pid in machine.processes())
 
-    def candidates(self) -> list[Machine]:
+    def delegates(self) -> list[Machine]:
         """Those whom the store's record names, or named when etcd last answered."""
         first, end = (b64encode(b"/nightjar/candidates" + last).decode() for last in (b"/", b"0"))
         for member in range(len(self.etcd.members)):

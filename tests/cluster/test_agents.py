@@ -190,9 +190,9 @@ def test_master_that_no_other_agent_can_reach_is_replaced(lab, etcd, counted):
     assert job.status()["master"]["attempt"] > 2
 
 
-def test_a_cluster_whose_first_candidate_is_out_of_reach_forms_around_the_next(lab, etcd, counted):
+def test_a_cluster_whose_first_delegate_is_out_of_reach_forms_around_the_next(lab, etcd, counted):
     outcast = lab.agent(etcd.url, "outcast", roles="master", listen="127.0.0.1", host="127.0.0.2")
-    wait_until(lambda: "in the cluster" in outcast.output, "the first candidate")
+    wait_until(lambda: "in the cluster" in outcast.output, "the first delegate")
     start_agents(lab, etcd, 3, roles="server,worker")
     job = lab.train(store=etcd.url, agents=4, **counted.options())
     lab.agent(etcd.url, "deputy", roles="master")

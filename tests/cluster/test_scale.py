@@ -11,7 +11,7 @@ from guarded_etcd import GuardedEtcd
 from harness import flags, parent_of, wait_until
 from traffic import count_packets, packets_since
 
-CANDIDATES = 3
+DELEGATES = 3
 
 
 @contextlib.contextmanager
@@ -54,7 +54,7 @@ def test_a_crowd_asks_little_of_a_starved_etcd_and_then_leaves_it_alone(lab):
     def users():
         return [far for _, far in count_packets([one.pid for one in agents]) if far == etcd.address]
 
-    wait_until(lambda: len(users()) <= CANDIDATES, "the other agents to leave etcd", patience=30)
+    wait_until(lambda: len(users()) <= DELEGATES, "the other agents to leave etcd", patience=30)
 
 
 def test_an_idle_cluster_writes_nothing_to_etcd(lab, counted):
@@ -71,7 +71,7 @@ def test_an_idle_cluster_writes_nothing_to_etcd(lab, counted):
         return etcd.metric("etcd_debugging_mvcc_current_revision")
 
     before, enough = writes(), reads() + 80
-    wait_until(lambda: reads() >= enough, "several rounds of the candidates' reads")
+    wait_until(lambda: reads() >= enough, "several rounds of the delegates' reads")
     assert 0 < before == writes()
 
 

@@ -31,9 +31,9 @@ void WriteSoundRecords(const JobStore& store) {
     state.mutable_summary()->set_rows_trained(rows);
     NJ_CHECK(log.Save(1, state).ok());
   }
-  pb::Candidates candidates;
-  candidates.add_seats()->set_agent("agent");
-  NJ_CHECK(store.SwapCandidates(kAbsent, candidates).ok());
+  pb::Delegates delegates;
+  delegates.add_seats()->set_agent("agent");
+  NJ_CHECK(store.SwapDelegates(kAbsent, delegates).ok());
 }
 
 template <typename Record>
@@ -54,7 +54,7 @@ void EditEntry(const Edit& edit, const std::string& key, std::string& value) {
   } else if (key.ends_with("/spec")) {
     EditAs<pb::JobRecord>(edit, value, [](auto& job, auto id) { job.mutable_spec()->set_id(id); });
   } else if (key.starts_with("candidates/")) {
-    EditAs<pb::Candidates>(edit, value);
+    EditAs<pb::Delegates>(edit, value);
   } else if (key.starts_with(JobKey(kJob, "master"))) {
     EditAs<pb::MasterRecord>(edit, value);
   } else {
@@ -85,8 +85,8 @@ std::map<std::string, std::string> ReadAll(const JobStore& store) {
     if (state.ok() && *state && log->sequence() == 3)
       accepted["state"] = (*state)->SerializeAsString();
   }
-  if (const auto live = store.ListCandidates(); live.ok() && !live->ours.seats().empty()) {
-    accepted["candidates"] = live->ours.SerializeAsString();
+  if (const auto live = store.ListDelegates(); live.ok() && !live->ours.seats().empty()) {
+    accepted["delegates"] = live->ours.SerializeAsString();
   }
   return accepted;
 }

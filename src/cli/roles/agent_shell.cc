@@ -163,15 +163,15 @@ class AgentShell : public Node, public AgentHost {
     return LogRefusal("claim the next master", store_.SwapCurrent(expected, job).status());
   }
 
-  absl::StatusOr<CandidatesRecord> ReadCandidates() override {
-    const absl::StatusOr<Stored<pb::Candidates>> candidates = store_.ReadCandidates();
-    LogChange(candidates_error_, candidates.status());
-    if (!candidates.ok()) return candidates.status();
-    return CandidatesRecord{candidates->record, candidates->version};
+  absl::StatusOr<DelegatesRecord> ReadDelegates() override {
+    const absl::StatusOr<Stored<pb::Delegates>> delegates = store_.ReadDelegates();
+    LogChange(delegates_error_, delegates.status());
+    if (!delegates.ok()) return delegates.status();
+    return DelegatesRecord{delegates->record, delegates->version};
   }
 
-  absl::Status SwapCandidates(uint64_t expected, const pb::Candidates& candidates) override {
-    return LogRefusal("change the candidates", store_.SwapCandidates(expected, candidates));
+  absl::Status SwapDelegates(uint64_t expected, const pb::Delegates& delegates) override {
+    return LogRefusal("change the delegates", store_.SwapDelegates(expected, delegates));
   }
 
   void LeaveStore() override { store_.Disconnect(); }
@@ -180,17 +180,17 @@ class AgentShell : public Node, public AgentHost {
     absl::Status adopted = AdoptUnsignedJob(store_, setup_.folder);
     NoteAgentHealth(setup_.folder, adopted.ok() ? check_in.ready : adopted);
     NJ_RETURN_IF_ERROR(LogRefusal("look for an earlier release's job", adopted));
-    *known_.mutable_candidates() = check_in.known.candidates();
+    *known_.mutable_delegates() = check_in.known.delegates();
     *known_.mutable_reserves() = check_in.known.reserves();
-    handover_.SetCandidates(known_.candidates());
+    handover_.SetDelegates(known_.delegates());
     RememberCluster(setup_.folder, known_);
     const std::string standing = !check_in.ready.ok() ? ""
-                                 : check_in.seated    ? "in the cluster, as a master candidate"
+                                 : check_in.seated    ? "in the cluster, as a delegate"
                                                       : "in the cluster";
     if (std::exchange(standing_, standing) != standing) {
       spdlog::info("{}", standing.empty() ? "lost touch with the cluster" : standing);
     }
-    if (check_in.seated) store_.RenewCandidates().IgnoreError();  // The lease outlasts a miss.
+    if (check_in.seated) store_.RenewDelegates().IgnoreError();  // The lease outlasts a miss.
     const std::map<std::string, uint64_t> held = setup_.folder.ReplicaBytes();
     pb::AgentReport disk = DescribeMachine(setup_.folder.root());
     disk.mutable_replica_bytes()->insert(held.begin(), held.end());
@@ -260,13 +260,13 @@ class AgentShell : public Node, public AgentHost {
     return next_measure_ = Time::max();
   }
 
-  // Spares the others the wait for a master and a candidate that will not be heard again.
+  // Spares the others the wait for a master and a delegate that will not be heard again.
   void Resign() const {
     store_.UpdateCurrent(std::bind_front(&Agent::ReleaseClaim, &agent_)).IgnoreError();
     while (true) {
-      absl::StatusOr<Stored<pb::Candidates>> seats = store_.ReadCandidates();
+      absl::StatusOr<Stored<pb::Delegates>> seats = store_.ReadDelegates();
       if (!seats.ok() || !agent_.LeaveSeat(seats->record)) return;
-      if (!absl::IsAborted(store_.SwapCandidates(seats->version, seats->record))) return;
+      if (!absl::IsAborted(store_.SwapDelegates(seats->version, seats->record))) return;
     }
   }
 
@@ -299,7 +299,7 @@ class AgentShell : public Node, public AgentHost {
   const std::unique_ptr<EventLoop> loop_;
   // Each of these six belongs to one background lane.
   bool current_error_ = false;
-  bool candidates_error_ = false;
+  bool delegates_error_ = false;
   pb::KnownCluster known_;
   std::string standing_;
   std::map<std::string, absl::Status> handover_errors_;  // By job.

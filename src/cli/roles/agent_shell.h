@@ -15,7 +15,7 @@ struct AgentOptions {
   std::string state;
   std::string secret_file;
   pb::ListenSpec listen;  // Without hosts: the address from which this machine reaches the store.
-  // Agents to ask for the candidates, which spares etcd a login for each new agent. Empty by
+  // Agents to ask for the delegates, which spares etcd a login for each new agent. Empty by
   // default, as it needs fixed addresses. Set it where hundreds start with a password:
   // journal/candidates.md.
   std::vector<std::string> seeds;

@@ -76,27 +76,27 @@ void Handover::OnJoin(const std::string& job) {
   ++joins_;
 }
 
-void Handover::SetCandidates(const pb::Candidates& candidates) {
+void Handover::SetDelegates(const pb::Delegates& delegates) {
   const std::scoped_lock lock(asking_);
-  candidates_.clear();
-  for (const pb::Seat& seat : candidates.seats()) candidates_.push_back(seat.address());
+  delegates_.clear();
+  for (const pb::Seat& seat : delegates.seats()) delegates_.push_back(seat.address());
 }
 
 absl::StatusOr<pb::HandoverAnswer> Handover::Ask(pb::HandoverQuestion question) {
   std::unique_lock lock(asking_);
-  const std::vector<std::string> candidates = candidates_;
+  const std::vector<std::string> delegates = delegates_;
   lock.unlock();
   question.set_agent(agent_);
   pb::ClusterMessage message;
   *message.mutable_handover_question() = question;
-  // Other agents' moves outdate an answer, so it must not wait for a silent candidate.
+  // Other agents' moves outdate an answer, so it must not wait for a silent delegate.
   const auto is_good = [](const std::string& frame) {
     const auto reply = ParseCluster(FrameType::kCluster, frame);
     return reply && reply->has_handover_answer() && StatusOfAnswer(reply->handover_answer()).ok();
   };
   absl::Status refusal;
   for (const absl::StatusOr<std::string>& frame :
-       AskAll(store_.secret(), candidates, FrameType::kCluster, message.SerializeAsString(),
+       AskAll(store_.secret(), delegates, FrameType::kCluster, message.SerializeAsString(),
               kHandoverAnswerPatience, is_good)) {
     const auto reply = frame.ok() ? ParseCluster(FrameType::kCluster, *frame) : std::nullopt;
     if (!reply || !reply->has_handover_answer()) continue;
@@ -105,7 +105,7 @@ absl::StatusOr<pb::HandoverAnswer> Handover::Ask(pb::HandoverQuestion question) 
     if (!absl::IsUnavailable(status)) refusal.Update(status);
   }
   NJ_RETURN_IF_ERROR(refusal);
-  // The candidates may all be draining too, or cut off from the store.
+  // The delegates may all be draining too, or cut off from the store.
   pb::HandoverAnswer own = AnswerFromStore(store_, question);
   NJ_RETURN_IF_ERROR(StatusOfAnswer(own));
   return own;

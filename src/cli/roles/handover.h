@@ -2,7 +2,7 @@
 // suspended, or have ended and can be resumed.
 //
 // Such a job's files do not change, so an exact copy is as good as they are. The agent copies them
-// to another machine, and then has a candidate say so in the job's saved state. That save fails if
+// to another machine, and then has a delegate say so in the job's saved state. That save fails if
 // a master has taken over meanwhile.
 //
 // An agent that stays makes a twin of a suspended job's files in the same way, and keeps its own.
@@ -36,7 +36,7 @@ class Handover {
   absl::Status Take(const pb::Parcel& parcel);
   // To be called before the agent uses a job's files, and with no name once it has left that job.
   void OnJoin(const std::string& job);
-  void SetCandidates(const pb::Candidates& candidates);
+  void SetDelegates(const pb::Delegates& delegates);
   // Makes Run and MakeTwins return soon.
   void Stop() { stop_twins_ = stop_ = true; }
 
@@ -56,7 +56,7 @@ class Handover {
   // The servers that Run has moved, by job and run.
   std::map<std::pair<std::string, uint32_t>, std::set<uint32_t>> moved_;
   std::mutex asking_;  // Guards the next.
-  std::vector<std::string> candidates_;
+  std::vector<std::string> delegates_;
   std::mutex joining_;  // Guards the next two.
   std::string joined_;
   uint64_t joins_ = 0;

@@ -1,5 +1,5 @@
 // The part of a handover that needs the store: choosing where a server's files go, and recording
-// that they have gone. Candidates do it for the other agents, which may have no way to the store.
+// that they have gone. Delegates do it for the other agents, which may have no way to the store.
 #pragma once
 
 #include <set>

@@ -20,11 +20,11 @@ constexpr Duration kReceiptPatience = 15s;
 constexpr char kIncoming[] = "-incoming";
 
 absl::Status Deliver(const pb::Parcel& parcel, const std::string& secret,
-                     const std::string& candidate) {
+                     const std::string& delegate) {
   pb::ClusterMessage message;
   *message.mutable_parcel() = parcel;
   NJ_ASSIGN_OR_RETURN(const std::string answer,
-                      AskAll(secret, {&candidate, 1}, FrameType::kCluster,
+                      AskAll(secret, {&delegate, 1}, FrameType::kCluster,
                              message.SerializeAsString(), kReceiptPatience)[0]);
   const auto reply = ParseCluster(FrameType::kCluster, answer);
   if (!reply || !reply->has_receipt()) return absl::UnavailableError("no receipt came");
@@ -111,7 +111,7 @@ bool IsBlockedByOldFiles(const StateFolder& state, const pb::Parcel& parcel) {
 }
 
 absl::Status SendFolder(const StateFolder& state, pb::Parcel label, const std::string& secret,
-                        const std::string& candidate, const std::atomic<bool>& stop) {
+                        const std::string& delegate, const std::atomic<bool>& stop) {
   // This waits for a server that was killed to let go of its files.
   const std::filesystem::path folder = state.server(label.job(), label.server());
   NJ_ASSIGN_OR_RETURN(const std::unique_ptr<Disk> disk, OpenPosixDisk(folder));
@@ -130,12 +130,12 @@ absl::Status SendFolder(const StateFolder& state, pb::Parcel label, const std::s
       const ssize_t bytes = read(file.get(), data.data(), data.size());
       if (bytes < 0) return FileError("read", folder / name);
       data.resize(static_cast<size_t>(bytes));
-      NJ_RETURN_IF_ERROR(Deliver(parcel, secret, candidate));
+      NJ_RETURN_IF_ERROR(Deliver(parcel, secret, delegate));
       parcel.set_offset(parcel.offset() + data.size());
     } while (!parcel.data().empty());
   }
   label.set_files(static_cast<uint32_t>(names.size()));
-  return Deliver(label, secret, candidate);
+  return Deliver(label, secret, delegate);
 }
 
 absl::Status TakeParcel(const StateFolder& state, const pb::Parcel& parcel) {

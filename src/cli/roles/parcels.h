@@ -1,4 +1,4 @@
-// Copies a server's folder to another agent, by way of a candidate.
+// Copies a server's folder to another agent, by way of a delegate.
 #pragma once
 
 #include <atomic>
@@ -11,7 +11,7 @@ namespace nightjar {
 // `label` names the receiver, the job and the server. Once this succeeds, the receiver has the
 // whole folder, synced. Blocks, and gives up soon after `stop` is set.
 absl::Status SendFolder(const StateFolder& state, pb::Parcel label, const std::string& secret,
-                        const std::string& candidate, const std::atomic<bool>& stop);
+                        const std::string& delegate, const std::atomic<bool>& stop);
 
 // Whether the server has a folder here that was not handed over since the job's last run.
 bool IsBlockedByOldFiles(const StateFolder& state, const pb::Parcel& parcel);

@@ -87,8 +87,8 @@ absl::StatusOr<std::string> FindProgram(const std::string& name) {
     if (IsProgram(name)) return name;
   } else if (const char* path = std::getenv("PATH")) {
     for (const auto folder : absl::StrSplit(path, ':')) {
-      const fs::path candidate = fs::path(std::string(folder)) / name;
-      if (IsProgram(candidate)) return candidate;
+      const fs::path path = fs::path(std::string(folder)) / name;
+      if (IsProgram(path)) return path;
     }
   }
   return absl::InvalidArgumentError(absl::StrCat("there is no program '", name, "' to run"));

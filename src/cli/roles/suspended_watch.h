@@ -17,7 +17,7 @@ namespace nightjar {
 
 class SuspendedWatch {
  public:
-  // `store` must outlive this. `own_address` is where this agent listens as a candidate.
+  // `store` must outlive this. `own_address` is where this agent listens as a delegate.
   SuspendedWatch(const JobStore& store, std::string own_address)
       : store_(store), own_address_(std::move(own_address)) {}
 

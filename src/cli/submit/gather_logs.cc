@@ -12,14 +12,14 @@ namespace {
 constexpr size_t kAgentsAskedAtOnce = 32;
 constexpr Duration kLogPatience = 3s;
 
-// Asks through one candidate, and moves each agent that answers from `missing` to `answers`.
+// Asks through one delegate, and moves each agent that answers from `missing` to `answers`.
 class LogGatherer : public Node {
  public:
   LogGatherer(std::set<std::string>& missing, std::vector<pb::AgentLogs>& answers)
       : missing_(missing), answers_(answers) {}
 
-  void Run(EventLoop& loop, const std::string& candidate, const pb::LogQuery& query) {
-    const ConnectionId connection = loop.Connect(candidate);
+  void Run(EventLoop& loop, const std::string& delegate, const pb::LogQuery& query) {
+    const ConnectionId connection = loop.Connect(delegate);
     std::vector<std::string> unasked(missing_.begin(), missing_.end());
     while (!closed_ && !(unasked.empty() && awaited_.empty())) {
       pb::ClusterMessage message;
@@ -33,7 +33,7 @@ class LogGatherer : public Node {
       if (Time::clock::now() < heard_ + kLogPatience) continue;
       awaited_.clear();
       heard_ = Time::clock::now();
-      // The candidate itself is silent, or the few agents that another could not reach either.
+      // The delegate itself is silent, or the few agents that another could not reach either.
       if (!std::exchange(answered_, false)) break;
     }
   }
@@ -65,19 +65,18 @@ absl::StatusOr<GatheredLogs> GatherLogs(const JobStore& store, const pb::LogQuer
   std::set<std::string> missing;
   for (const pb::AgentRecord& agent : roster.ours) missing.insert(agent.machine().name());
   GatheredLogs gathered;
-  for (const std::string& candidate : roster.candidates) {
+  for (const std::string& delegate : roster.delegates) {
     if (missing.empty()) break;
-    LogGatherer(missing, gathered.answers)
-        .Run(*EventLoop::Create(store.secret()), candidate, query);
+    LogGatherer(missing, gathered.answers).Run(*EventLoop::Create(store.secret()), delegate, query);
   }
   gathered.silent.assign(missing.begin(), missing.end());
   return gathered;
 }
 
-std::set<std::string> FindSilentAgents(const std::string& secret, const std::string& candidate,
+std::set<std::string> FindSilentAgents(const std::string& secret, const std::string& delegate,
                                        std::set<std::string> agents) {
   std::vector<pb::AgentLogs> answers;
-  if (!agents.empty()) LogGatherer(agents, answers).Run(*EventLoop::Create(secret), candidate, {});
+  if (!agents.empty()) LogGatherer(agents, answers).Run(*EventLoop::Create(secret), delegate, {});
   return agents;
 }
 

@@ -1,5 +1,5 @@
 // Collects a job's logs from the machines that ran it, through the links that they keep to the
-// candidates.
+// delegates.
 #pragma once
 
 #include <set>
@@ -16,9 +16,9 @@ struct GatheredLogs {
 // Asks every listed agent, a few at a time, so that a running job hardly notices.
 absl::StatusOr<GatheredLogs> GatherLogs(const JobStore& store, const pb::LogQuery& query);
 
-// Those of `agents` that do not answer a query for no logs through that candidate. Blocks for a few
+// Those of `agents` that do not answer a query for no logs through that delegate. Blocks for a few
 // seconds if there are any.
-std::set<std::string> FindSilentAgents(const std::string& secret, const std::string& candidate,
+std::set<std::string> FindSilentAgents(const std::string& secret, const std::string& delegate,
                                        std::set<std::string> agents);
 
 }  // namespace nightjar

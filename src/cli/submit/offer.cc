@@ -67,7 +67,7 @@ std::string LoopbackAdvice(const std::string& who) {
                       "cluster has other machines, start it with --host and its machine's address");
 }
 
-// Agents that cannot reach the candidates are on no list, so this may be why they seem to be
+// Agents that cannot reach the delegates are on no list, so this may be why they seem to be
 // missing.
 std::string AdviceOnMissingAgents(const Roster& roster, const JobRequest& request) {
   const std::string start =

@@ -17,7 +17,7 @@ constexpr Duration kRosterPatience = 6s;
 }  // namespace
 
 absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notice) {
-  NJ_ASSIGN_OR_RETURN(const LiveCandidates live, store.ListCandidates());
+  NJ_ASSIGN_OR_RETURN(const LiveDelegates live, store.ListDelegates());
   std::vector<std::string> addresses;
   for (const pb::Seat& seat : live.ours.seats()) addresses.push_back(seat.address());
   pb::ClusterMessage question;
@@ -26,7 +26,7 @@ absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notic
   const auto answers = AskAll(store.secret(), addresses, FrameType::kCluster,
                               question.SerializeAsString(), kRosterPatience);
 
-  // A new candidate has not yet met every agent, so their lists are joined.
+  // A new delegate has not yet met every agent, so their lists are joined.
   Roster roster{.strangers = live.strangers};
   for (const pb::Seat& seat : live.ours.seats()) {
     const std::string& address = seat.address();
@@ -41,7 +41,7 @@ absl::StatusOr<Roster> ReadRoster(const JobStore& store, const pb::Notice* notic
     }
     const auto answer = ParseCluster(FrameType::kCluster, *answers[i]);
     if (!answer || answer->roster().cluster() != live.ours.cluster()) continue;
-    roster.candidates.push_back(addresses[i]);
+    roster.delegates.push_back(addresses[i]);
     roster.seats.push_back(live.ours.seats(static_cast<int>(i)));
     for (const pb::AgentRecord& agent : answer->roster().agents()) {
       by_name[agent.machine().name()] = agent;

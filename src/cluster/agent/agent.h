@@ -1,6 +1,6 @@
 // The agent's state machine: offers one machine to a cluster, job after job, and runs what the
-// current job's master asks for. While it is a candidate it follows the job in the store and stands
-// for election as the next master. Otherwise it hears of the job from the candidates.
+// current job's master asks for. While it is a delegate it follows the job in the store and stands
+// for election as the next master. Otherwise it hears of the job from the delegates.
 #pragma once
 
 #include "cluster/agent/job_session.h"
@@ -39,7 +39,7 @@ class Agent : public Node {
   // the other agents the wait for a master that will not beat again.
   bool ReleaseClaim(pb::CurrentJob& current) const;
   // Likewise. Without a seat, it has nothing to release.
-  bool LeaveSeat(pb::Candidates& seats) const { return member_ && member_->LeaveSeat(seats); }
+  bool LeaveSeat(pb::Delegates& seats) const { return member_ && member_->LeaveSeat(seats); }
   bool may_have_seat() const { return member_ && member_->may_have_seat(); }
 
  private:

@@ -1,4 +1,4 @@
-// Carries messages between an agent's processes and the master. It calls the roll at the master's
+// Carries messages between an agent's processes and the master. It calls the roll on the master's
 // schedule, so that a machine's reports are fresh and travel together, and it passes on news in
 // between.
 #pragma once

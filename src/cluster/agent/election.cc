@@ -58,7 +58,7 @@ bool Election::ShouldClaim(const Observation& seen) const {
   // It had a seat when it claimed, and has lost it since. Agents link only to those with one.
   if (seen.unseated_at > claim_seen_) return true;
   // Masters die with their agent, so an earlier boot's is gone too. But a master could not hear its
-  // agents in time while they all shake hands with its machine, so another candidate goes first.
+  // agents in time while they all shake hands with its machine, so another delegate goes first.
   if (current.agent() == agent_ && seen.own_master == Observation::kNone) {
     return IsMine(current) || !seen.lacks_links || unchanged_for_ >= Patience() + kPatience;
   }

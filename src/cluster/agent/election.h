@@ -1,4 +1,4 @@
-// When a candidate claims the next master attempt.
+// When a delegate claims the next master attempt.
 #pragma once
 
 #include <optional>
@@ -16,8 +16,8 @@ struct Observation {
   CurrentRecord current;
   enum OwnMaster { kNone, kRunning, kStopped } own_master = kNone;  // Of the attempt in `current`.
   Time unseated_at{};        // At that time or later, the agent in `current` had no seat.
-  bool lacks_links = false;  // Most agents have yet to dial this candidate, and there are others.
-  bool hears_stray = false;  // An agent that cannot reach the master reaches this candidate.
+  bool lacks_links = false;  // Most agents have yet to dial this delegate, and there are others.
+  bool hears_stray = false;  // An agent that cannot reach the master reaches this delegate.
 };
 
 // A needless claim costs only time, since every save is a compare-and-swap. The aim is to replace a

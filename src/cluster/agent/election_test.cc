@@ -40,7 +40,7 @@ TEST_F(ElectionTest, ClaimsTheNextAttemptOfAJobWithoutAMaster) {
   EXPECT_TRUE(election_.IsMine(claim));
 }
 
-TEST_F(ElectionTest, AfterARebootLetsACandidateWithLinksGoFirst) {
+TEST_F(ElectionTest, AfterARebootLetsADelegateWithLinksGoFirst) {
   current().set_agent("me");
   seen_.lacks_links = true;
   const Duration waited = TimeUntilClaim();

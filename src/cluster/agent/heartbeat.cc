@@ -49,7 +49,7 @@ void Heartbeat::OnTrunk(Time now, bool with_frames) {
 }
 
 std::optional<Beat> Heartbeat::Poll(Time now, const std::optional<pb::JobStatus>& outcome) {
-  // Candidates judge a master by its beats, so one that has stopped saving must not beat. Nor must
+  // Delegates judge a master by its beats, so one that has stopped saving must not beat. Nor must
   // one whose agent has stopped carrying the others.
   const bool is_carried = TrunkSilence(now) < kBeatInterval;
   const bool works = address_.empty() || (saved_since_beat_ && is_carried);

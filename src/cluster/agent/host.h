@@ -37,8 +37,8 @@ struct CurrentRecord {
   uint64_t version = 0;  // 0: there is none.
 };
 
-struct CandidatesRecord {
-  pb::Candidates record;
+struct DelegatesRecord {
+  pb::Delegates record;
   uint64_t version = 0;  // 0: there is none, or the agent only remembers it.
 };
 
@@ -64,8 +64,8 @@ class AgentHost {
   virtual absl::StatusOr<CurrentRecord> ReadCurrent() = 0;
   // Aborted if the record has changed. After any other error, the swap may have happened.
   virtual absl::Status SwapCurrent(uint64_t expected, const pb::CurrentJob& job) = 0;
-  virtual absl::StatusOr<CandidatesRecord> ReadCandidates() = 0;
-  virtual absl::Status SwapCandidates(uint64_t expected, const pb::Candidates& candidates) = 0;
+  virtual absl::StatusOr<DelegatesRecord> ReadDelegates() = 0;
+  virtual absl::Status SwapDelegates(uint64_t expected, const pb::Delegates& delegates) = 0;
   // The agent expects to have no more use for the store.
   virtual void LeaveStore() = 0;
   // Returns `disk_bytes` and `replica_bytes`. The agent joins no cluster until this has once

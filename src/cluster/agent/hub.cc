@@ -42,7 +42,7 @@ pb::StreamFrame Closing(uint64_t stream) {
 
 void SendNoReceipt(Network& network, ConnectionId asker) {
   pb::ClusterMessage message;
-  message.mutable_receipt()->set_error("the candidate has no link to that machine");
+  message.mutable_receipt()->set_error("the delegate has no link to that machine");
   SendCluster(network, asker, message);
 }
 
@@ -137,7 +137,7 @@ void Hub::OnClosed(ConnectionId connection) {
 }
 
 void Hub::SetNews(pb::ClusterNews news) {
-  if (!SameToAgents(news.candidates(), news_.candidates()) ||
+  if (!SameToAgents(news.delegates(), news_.delegates()) ||
       news.first_hand() != news_.first_hand()) {
     news_changed_ = true;
     reserves_due_ = {};
@@ -162,7 +162,7 @@ Time Hub::Poll(Time now) {
   return std::min({next_news, reserves_due_, PollTrunk(now)});
 }
 
-// Every candidate takes the agents in the same order, so the three together are no faster than one.
+// Every delegate takes the agents in the same order, so the three together are no faster than one.
 void Hub::HastenNews(Time now) {
   const Duration spread = kChangeGap * std::max<int64_t>(std::ssize(followers_) - kToldAtOnce, 0);
   for (auto& [connection, follower] : followers_) {
@@ -208,14 +208,14 @@ void Hub::SendNews(Time now, ConnectionId connection, Follower& follower) {
 }
 
 bool Hub::MayBeReserve(const pb::Greeting& greeting) const {
-  return !greeting.address().empty() && greeting.cluster() == news_.candidates().cluster() &&
-         !HasSeatFor(news_.candidates().seats(), greeting.offer().machine().name());
+  return !greeting.address().empty() && greeting.cluster() == news_.delegates().cluster() &&
+         !HasSeatFor(news_.delegates().seats(), greeting.offer().machine().name());
 }
 
 // By a hash of their names, so that the choice seldom changes, and is spread over the machines.
 void Hub::ChooseReserves(Time now) {
   reserves_due_ = now + kReserveReview;
-  if (!HasSeatFor(news_.candidates().seats(), own_.offer().machine().name())) return;
+  if (!HasSeatFor(news_.delegates().seats(), own_.offer().machine().name())) return;
   std::map<uint64_t, pb::Seat> ranked;
   for (const auto& [connection, follower] : followers_) {
     if (!MayBeReserve(follower.greeting) || !IsPresent(now, follower)) continue;
@@ -231,14 +231,14 @@ void Hub::ChooseReserves(Time now) {
 }
 
 bool Hub::IsPresent(Time now, const Follower& follower) const {
-  return follower.greeting.cluster() == news_.candidates().cluster() &&
+  return follower.greeting.cluster() == news_.delegates().cluster() &&
          now - follower.heard < kListedWhileSilent + 2 * NewsInterval();
 }
 
 void Hub::SendRoster(Time now, ConnectionId connection) {
   pb::ClusterMessage message;
   pb::Roster& roster = *message.mutable_roster();
-  roster.set_cluster(news_.candidates().cluster());
+  roster.set_cluster(news_.delegates().cluster());
   for (const auto& [link, follower] : followers_) {
     if (IsPresent(now, follower)) *roster.add_agents() = follower.greeting.offer();
   }

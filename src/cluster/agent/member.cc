@@ -25,7 +25,7 @@ Member::Member(MemberSetup setup, pb::AgentRecord offer, uint64_t seed,
       jitter_(seed),
       uplinks_(network, greeting_, setup_.remembered, setup_.seeds, jitter_.Next()),
       hub_(network, greeting_, jitter_.Next()),
-      candidacy_(greeting_, uplinks_, setup_.store_has_login, jitter_.Next()) {
+      seating_(greeting_, uplinks_, setup_.store_has_login, jitter_.Next()) {
   *greeting_.mutable_offer() = std::move(offer);
   greeting_.set_boot(jitter_.Next());
   greeting_.set_started_unix_ms(setup_.started_unix_ms);
@@ -146,8 +146,8 @@ Time Member::SeenWithoutSeat(const std::string& agent) const {
   return HasSeatFor(uplinks_.known().record.seats(), agent) ? Time() : known_since_;
 }
 
-bool Member::LeaveSeat(pb::Candidates& candidates) const {
-  auto& seats = *candidates.mutable_seats();
+bool Member::LeaveSeat(pb::Delegates& delegates) const {
+  auto& seats = *delegates.mutable_seats();
   const auto own = std::ranges::find(seats, greeting_.offer().machine().name(), &pb::Seat::agent);
   if (own == seats.end()) return false;
   seats.erase(own);
@@ -192,9 +192,9 @@ void Member::UpdateComplaint(Time now) {
 void Member::UpdateNews() {
   if (setup_.address.empty()) return;
   pb::ClusterNews news;
-  *news.mutable_candidates() = uplinks_.known().record;
-  news.set_candidates_version(uplinks_.known().version);
-  news.set_first_hand(candidacy_.first_hand() && has_current_);
+  *news.mutable_delegates() = uplinks_.known().record;
+  news.set_delegates_version(uplinks_.known().version);
+  news.set_first_hand(seating_.first_hand() && has_current_);
   *news.mutable_current() = current_.job;
   news.set_current_version(current_.version);
   hub_.SetNews(std::move(news));
@@ -202,7 +202,7 @@ void Member::UpdateNews() {
 
 Time Member::PollStore(Time now) {
   if (reading_) return Time::max();
-  const Time next = candidacy_.NextRead(now);
+  const Time next = seating_.NextRead(now);
   if (next == Time::max() && std::exchange(uses_store_, false)) {
     background_.Run(
         kSeatLane, [&host = host_] { host.LeaveStore(); }, [] {});
@@ -212,42 +212,42 @@ Time Member::PollStore(Time now) {
   return Time::max();
 }
 
-// Reads the candidates' record, after trying to swap it if asked. The read shows who won.
-void Member::UseStore(Time now, std::optional<pb::Candidates> swap) {
+// Reads the delegates' record, after trying to swap it if asked. The read shows who won.
+void Member::UseStore(Time now, std::optional<pb::Delegates> swap) {
   reading_ = uses_store_ = true;
   asked_ = now;
   swapped_ = swap ? std::optional(uplinks_.known().version) : std::nullopt;
-  auto answer = std::make_shared<absl::StatusOr<CandidatesRecord>>();
+  auto answer = std::make_shared<absl::StatusOr<DelegatesRecord>>();
   background_.Run(
       kSeatLane,
       [&host = host_, answer, swap = std::move(swap), expected = uplinks_.known().version] {
-        if (swap) host.SwapCandidates(expected, *swap).IgnoreError();
-        *answer = host.ReadCandidates();
+        if (swap) host.SwapDelegates(expected, *swap).IgnoreError();
+        *answer = host.ReadDelegates();
       },
       [this, answer] { answer_ = std::move(*answer); });
 }
 
-void Member::OnAnswer(Time now, const absl::StatusOr<CandidatesRecord>& answer) {
+void Member::OnAnswer(Time now, const absl::StatusOr<DelegatesRecord>& answer) {
   reading_ = false;
   stale_ = true;
   const bool is_first = !std::exchange(last_answer_, answer.status());
   if (is_first && absl::IsPermissionDenied(answer.status())) refusal_ = answer.status();
-  if (!answer.ok()) return candidacy_.StoreFailed(asked_, now);
+  if (!answer.ok()) return seating_.StoreFailed(asked_, now);
   uplinks_.OnRead(*answer);
   known_since_ = asked_;
   UpdateGreeting();
   looked_up_ = !follows_store() && current_.version != 0;
   const bool stranded = current_.job.stranded() && !current_.job.ended();
-  std::optional<pb::Candidates> next = candidacy_.Observe(asked_, now, hub_.followers(), stranded);
+  std::optional<pb::Delegates> next = seating_.Observe(asked_, now, hub_.followers(), stranded);
   // A store that refuses writes is not asked again at once.
   if (next && swapped_ != answer->version) UseStore(now, std::move(next));
 }
 
 Time Member::PollCheckIn(Time now) {
   if (checking_in_) return Time::max();
-  const pb::Candidates& known = uplinks_.known().record;
+  const pb::Delegates& known = uplinks_.known().record;
   const bool ready =
-      candidacy_.first_hand() || uplinks_.BestContact(now) == Uplinks::Contact::kFirstHand;
+      seating_.first_hand() || uplinks_.BestContact(now) == Uplinks::Contact::kFirstHand;
   std::string gist = absl::StrCat(ready, seated(), last_answer_ && !last_answer_->ok(), " ",
                                   std::bit_width(known.agents()), " ", known.cluster());
   for (const pb::Seat& seat : known.seats()) gist += seat.address();
@@ -255,7 +255,7 @@ Time Member::PollCheckIn(Time now) {
   if (std::exchange(last_check_in_, gist) == gist && now < next_check_in_) return next_check_in_;
 
   CheckIn check_in{.seated = seated()};
-  *check_in.known.mutable_candidates() = known;
+  *check_in.known.mutable_delegates() = known;
   check_in.known.mutable_reserves()->Add(uplinks_.reserves().begin(), uplinks_.reserves().end());
   if (!ready) {
     check_in.ready = last_answer_.value_or(absl::OkStatus());

@@ -1,9 +1,9 @@
-// An agent's part in the cluster, which outlasts jobs: it finds the candidates, keeps a link to
+// An agent's part in the cluster, which outlasts jobs: it finds the delegates, keeps a link to
 // each, and may be one itself. A local cluster's agent has none.
 #pragma once
 
-#include "cluster/agent/candidacy.h"
 #include "cluster/agent/hub.h"
+#include "cluster/agent/seating.h"
 
 namespace nightjar {
 
@@ -36,7 +36,7 @@ class Member {
   Member(MemberSetup setup, pb::AgentRecord offer, uint64_t seed, const CurrentRecord& current,
          Network& network, Background& background, AgentHost& host);
 
-  // Returns a later record than `current`, if a candidate has sent one.
+  // Returns a later record than `current`, if a delegate has sent one.
   std::optional<CurrentRecord> OnMessage(Time now, ConnectionId connection,
                                          pb::ClusterMessage message);
   void OnClosed(Time now, ConnectionId connection);
@@ -47,18 +47,18 @@ class Member {
   void Drain();
   // Leaves its seat to another agent, or wants one again.
   void SetAside(bool aside) { stale_ |= std::exchange(aside_, aside) != aside; }
-  // Some other candidate or reserve has not yet had masters of this job crash.
+  // Some other delegate or reserve has not yet had masters of this job crash.
   bool KnowsUntriedAgent() const;
   // An agent that cannot reach the stranded master reaches this one.
   bool HearsStray() const;
 
-  bool seated() const { return candidacy_.seated(); }
+  bool seated() const { return seating_.seated(); }
   bool may_have_seat() const { return seated() || swapped_; }
   // Whether the agent should be reading the current job from the store.
-  bool follows_store() const { return seated() || candidacy_.challenging(); }
-  // Most agents have yet to dial this one, and it is not the only candidate.
+  bool follows_store() const { return seated() || seating_.challenging(); }
+  // Most agents have yet to dial this one, and it is not the only delegate.
   bool LacksLinks() const {
-    const pb::Candidates& record = uplinks_.known().record;
+    const pb::Delegates& record = uplinks_.known().record;
     return record.seats_size() > 1 && 2 * (hub_.followers() + 1) < record.agents();
   }
   // True once after each lookup: the store may have been restored, with an earlier job.
@@ -70,15 +70,15 @@ class Member {
   // agent that has run for longer has its name.
   const absl::Status& refusal() const { return refusal_; }
   // Returns whether the record had a seat of this agent's.
-  bool LeaveSeat(pb::Candidates& candidates) const;
+  bool LeaveSeat(pb::Delegates& delegates) const;
 
  private:
   void UpdateGreeting();
   void UpdateComplaint(Time now);
   void UpdateNews();
   Time PollStore(Time now);
-  void UseStore(Time now, std::optional<pb::Candidates> swap = std::nullopt);
-  void OnAnswer(Time now, const absl::StatusOr<CandidatesRecord>& answer);
+  void UseStore(Time now, std::optional<pb::Delegates> swap = std::nullopt);
+  void OnAnswer(Time now, const absl::StatusOr<DelegatesRecord>& answer);
   Time PollCheckIn(Time now);
   void StartCheckIn(Time now, CheckIn check_in);
   void OnNotice(const pb::Notice& notice);
@@ -96,7 +96,7 @@ class Member {
   pb::Greeting greeting_;
   Uplinks uplinks_;
   Hub hub_;
-  Candidacy candidacy_;
+  Seating seating_;
   std::string master_;  // The last one that was heard to listen.
   bool runs_master_now_ = false;
   bool aside_ = false;
@@ -110,7 +110,7 @@ class Member {
   Time asked_;
   Time known_since_;                 // When the last read that succeeded began.
   std::optional<uint64_t> swapped_;  // The version that the last call tried to replace.
-  std::optional<absl::StatusOr<CandidatesRecord>> answer_;  // Waits for the next Poll.
+  std::optional<absl::StatusOr<DelegatesRecord>> answer_;  // Waits for the next Poll.
   std::optional<absl::Status> last_answer_;
   absl::Status refusal_;
 

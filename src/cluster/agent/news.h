@@ -1,4 +1,4 @@
-// What counts as a change in the records that candidates pass on. The rest can wait.
+// What counts as a change in the records that delegates pass on. The rest can wait.
 #pragma once
 
 #include <algorithm>
@@ -23,7 +23,7 @@ inline bool SameSeats(const auto& a, const auto& b) {
   });
 }
 
-inline bool SameToAgents(const pb::Candidates& a, const pb::Candidates& b) {
+inline bool SameToAgents(const pb::Delegates& a, const pb::Delegates& b) {
   return a.cluster() == b.cluster() && SameSeats(a.seats(), b.seats());
 }
 

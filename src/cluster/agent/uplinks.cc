@@ -10,9 +10,9 @@ constexpr Duration kFirstDialPatience = 6s;
 constexpr Duration kStuckDial = 1s;  // By then the kernel has begun to back off.
 constexpr Duration kLateNews = 2s;
 constexpr Duration kGreetingInterval = 30s;
-// Agents spread their tries, so that a candidate meets some 250 a second however many there are.
+// Agents spread their tries, so that a delegate meets some 250 a second however many there are.
 constexpr Duration kDialGap = 4ms;
-// An agent that remembers the candidates has restarted, and the master may be waiting to learn so.
+// An agent that remembers the delegates has restarted, and the master may be waiting to learn so.
 constexpr Duration kLongestFirstWait = 2s;
 constexpr Duration kShortestScouting = 1s;
 
@@ -24,7 +24,7 @@ Uplinks::Uplinks(Network& network, const pb::Greeting& own, const pb::KnownClust
       own_(own),
       seeds_(std::move(seeds)),
       jitter_(seed),
-      known_{remembered.candidates()},
+      known_{remembered.delegates()},
       reserves_(remembered.reserves().begin(), remembered.reserves().end()) {}
 
 bool Uplinks::Owns(ConnectionId connection) const {
@@ -48,15 +48,15 @@ std::optional<CurrentRecord> Uplinks::OnNews(Time now, ConnectionId connection,
   const bool reports = !known.job.ended() && LinkTo(news.current().agent()) == connection;
   if (now - link.greeted > kGreetingInterval && !reports) Greet(now, link);
   is_seed_ |= news.boot() == own_.boot();
-  if (known_.record.cluster() == 0 && news.candidates_version() > 0) {
-    known_ = {news.candidates(), news.candidates_version()};
+  if (known_.record.cluster() == 0 && news.delegates_version() > 0) {
+    known_ = {news.delegates(), news.delegates_version()};
   }
   // The address may have passed to an agent of another cluster with the same secret.
-  if (news.candidates().cluster() != known_.record.cluster()) return std::nullopt;
-  if (news.candidates_version() > known_.version) {
-    known_ = {news.candidates(), news.candidates_version()};
+  if (news.delegates().cluster() != known_.record.cluster()) return std::nullopt;
+  if (news.delegates_version() > known_.version) {
+    known_ = {news.delegates(), news.delegates_version()};
   }
-  if (!SameToAgents(news.candidates(), known_.record)) return std::nullopt;
+  if (!SameToAgents(news.delegates(), known_.record)) return std::nullopt;
   if (!news.first_hand()) {
     link.contact = Contact::kSecondHand;
     return std::nullopt;
@@ -142,7 +142,7 @@ void Uplinks::Greet(Time now, Link& link) {
 }
 
 Time Uplinks::Poll(Time now) {
-  // A silent link is kept, since dialling again would only add to a busy candidate's load.
+  // A silent link is kept, since dialling again would only add to a busy delegate's load.
   for (const auto& [address, link] : links_) {
     if (link.answered && !link.probed && now >= link.contact_until) ProbeAll(now);
   }
@@ -152,7 +152,7 @@ Time Uplinks::Poll(Time now) {
   return next_scout_ > now ? std::min(wake, next_scout_) : wake;
 }
 
-// If every candidate is lost, a reserve will take a seat, and the others will hear of it. Asking
+// If every delegate is lost, a reserve will take a seat, and the others will hear of it. Asking
 // them in turn spares the store.
 void Uplinks::ChooseLinks(Time now) {
   const bool is_lost = BestContact(now) < Contact::kDialling;
@@ -160,7 +160,7 @@ void Uplinks::ChooseLinks(Time now) {
     scouted_.clear();
     next_scout_ = {};
   } else if (now >= next_scout_) {
-    // The first wait lets a crowd that lost the candidates together come apart.
+    // The first wait lets a crowd that lost the delegates together come apart.
     if (next_scout_ != Time()) scouted_ = reserves_[jitter_.Next() % reserves_.size()].address();
     next_scout_ = now + kShortestScouting + Within(jitter_, Spread());
   }

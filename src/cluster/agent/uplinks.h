@@ -1,4 +1,4 @@
-// An agent's standing links to the candidates, over which it learns what the store holds.
+// An agent's standing links to the delegates, over which it learns what the store holds.
 #pragma once
 
 #include <map>
@@ -19,13 +19,13 @@ class Uplinks {
   // The best that any link offers.
   enum class Contact {
     kNone,
-    kSecondHand,  // A candidate answers, but cannot reach the store either.
+    kSecondHand,  // A delegate answers, but cannot reach the store either.
     kDialling,    // It is too soon to tell.
     kFirstHand,
   };
 
   // `own` must outlive this. `remembered` is from the agent's last life, and may be out of date.
-  // `seeds` are the addresses of agents that can be asked for the candidates.
+  // `seeds` are the addresses of agents that can be asked for the delegates.
   Uplinks(Network& network, const pb::Greeting& own, const pb::KnownCluster& remembered,
           std::vector<std::string> seeds, uint64_t seed);
 
@@ -38,13 +38,13 @@ class Uplinks {
   Time Poll(Time now);
 
   // The store's word counts even if its version is lower, as it is after a restore.
-  void OnRead(const CandidatesRecord& record) { known_ = record; }
+  void OnRead(const DelegatesRecord& record) { known_ = record; }
   // The agent's own greeting has changed.
   void GreetAgain();
-  // That candidate has just shown itself alive, so a link to it that is stuck is not waited for.
+  // That delegate has just shown itself alive, so a link to it that is stuck is not waited for.
   void Revive(Time now, const std::string& agent);
 
-  const CandidatesRecord& known() const { return known_; }
+  const DelegatesRecord& known() const { return known_; }
   const std::vector<pb::Seat>& reserves() const { return reserves_; }
   // Some other agent is a seed, and can be left to ask the store.
   bool relies_on_seeds() const { return !seeds_.empty() && !is_seed_; }
@@ -84,10 +84,10 @@ class Uplinks {
   bool is_seed_ = false;
   bool has_dialled_ = false;
   Jitter jitter_;
-  CandidatesRecord known_;
+  DelegatesRecord known_;
   std::vector<pb::Seat> reserves_;
   std::map<std::string, Link> links_;  // By address.
-  std::string scouted_;                // A reserve's, while no candidate is of use.
+  std::string scouted_;                // A reserve's, while no delegate is of use.
   Time next_scout_;
   // Where a seat with this agent's name, and from another start, has lately pointed.
   std::string namesake_;

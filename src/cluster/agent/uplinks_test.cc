@@ -5,7 +5,7 @@
 namespace nightjar {
 namespace {
 
-// There is one candidate, and nothing answers at its address.
+// There is one delegate, and nothing answers at its address.
 class UplinksTest : public testing::Test, public Network {
  protected:
   UplinksTest() { Boot(1); }
@@ -17,12 +17,12 @@ class UplinksTest : public testing::Test, public Network {
   size_t UnsentBytes(ConnectionId) const override { return 0; }
 
   void Boot(uint64_t boot) {
-    pb::Candidates candidates;
-    pb::Seat& seat = *candidates.add_seats();
-    seat.set_agent("candidate");
+    pb::Delegates delegates;
+    pb::Seat& seat = *delegates.add_seats();
+    seat.set_agent("delegate");
     seat.set_address("address");
     seat.set_boot(boot);
-    uplinks_.OnRead({candidates, boot});
+    uplinks_.OnRead({delegates, boot});
   }
   // Polls only when asked to.
   void Run(Duration duration) {

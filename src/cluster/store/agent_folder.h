@@ -18,7 +18,7 @@ absl::Status AdoptUnsignedJob(const JobStore& store, const StateFolder& folder);
 // A sign of life, for a scheduler's probes. Call it every kAgentCheckIn.
 void NoteAgentHealth(const StateFolder& folder, const absl::Status& ready);
 // OK if an agent runs in the folder, and has lately given a sign of life. With `ready`, it must
-// also hear from the store or a candidate. Restarting an agent helps only if this fails without
+// also hear from the store or a delegate. Restarting an agent helps only if this fails without
 // `ready`.
 absl::Status CheckAgentHealth(const StateFolder& folder, bool ready);
 

@@ -27,7 +27,7 @@ constexpr size_t kPlanChunkBytes = 1'000'000;
 constexpr size_t kIdTimeDigits = 11;
 constexpr int kMostUnansweredSwaps = 3;
 constexpr char kCurrentKey[] = "current";
-constexpr char kCandidatesPrefix[] = "candidates/";
+constexpr char kDelegatesPrefix[] = "candidates/";  // Stored, so it keeps an earlier name.
 
 std::string PlanKey(const std::string& job, uint32_t chunk) {
   return JobKey(job, absl::StrCat("plan/", chunk));
@@ -243,34 +243,34 @@ absl::Status JobStore::AdoptCurrent(const std::function<bool(const std::string&)
   return absl::OkStatus();
 }
 
-std::string JobStore::CandidatesKey() const {
-  return kCandidatesPrefix + absl::BytesToHexString(Sign(secret_, {"candidates key"}).substr(0, 8));
+std::string JobStore::DelegatesKey() const {
+  return kDelegatesPrefix + absl::BytesToHexString(Sign(secret_, {"candidates key"}).substr(0, 8));
 }
 
-absl::StatusOr<Stored<pb::Candidates>> JobStore::ReadCandidates() const {
-  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(CandidatesKey()));
-  if (entry.signer != Signer::kUs) return Stored<pb::Candidates>{.version = entry.version};
-  return DecodeRecord<pb::Candidates>(entry);
+absl::StatusOr<Stored<pb::Delegates>> JobStore::ReadDelegates() const {
+  NJ_ASSIGN_OR_RETURN(const StoreEntry entry, store_->Get(DelegatesKey()));
+  if (entry.signer != Signer::kUs) return Stored<pb::Delegates>{.version = entry.version};
+  return DecodeRecord<pb::Delegates>(entry);
 }
 
-absl::Status JobStore::SwapCandidates(StoreVersion expected, pb::Candidates candidates) const {
-  NJ_RETURN_IF_ERROR(RenewCandidates());
-  return store_->CompareAndSwap(CandidatesKey(), expected, EncodeRecord(std::move(candidates)))
+absl::Status JobStore::SwapDelegates(StoreVersion expected, pb::Delegates delegates) const {
+  NJ_RETURN_IF_ERROR(RenewDelegates());
+  return store_->CompareAndSwap(DelegatesKey(), expected, EncodeRecord(std::move(delegates)))
       .status();
 }
 
-absl::Status JobStore::RenewCandidates() const {
-  return store_->RenewLease(CandidatesKey(), 4 * kAgentCheckIn);
+absl::Status JobStore::RenewDelegates() const {
+  return store_->RenewLease(DelegatesKey(), 4 * kAgentCheckIn);
 }
 
-absl::StatusOr<LiveCandidates> JobStore::ListCandidates() const {
-  NJ_ASSIGN_OR_RETURN(const std::vector<StoreEntry> entries, store_->List(kCandidatesPrefix));
+absl::StatusOr<LiveDelegates> JobStore::ListDelegates() const {
+  NJ_ASSIGN_OR_RETURN(const std::vector<StoreEntry> entries, store_->List(kDelegatesPrefix));
   NJ_ASSIGN_OR_RETURN(const std::vector<bool> leased, store_->AreLeased(entries));
-  LiveCandidates live;
+  LiveDelegates live;
   for (size_t i = 0; i < entries.size(); ++i) {
-    const auto stored = DecodeUnverified<pb::Candidates>(entries[i]);
+    const auto stored = DecodeUnverified<pb::Delegates>(entries[i]);
     if (!leased[i] || !stored.ok() || stored->record.seats().empty()) continue;
-    if (entries[i].key != CandidatesKey()) {
+    if (entries[i].key != DelegatesKey()) {
       live.strangers += stored->record.agents();
     } else if (entries[i].signer == Signer::kUs) {
       live.ours = stored->record;

@@ -4,7 +4,7 @@
 //   jobs/ID/spec       pb::JobRecord
 //   jobs/ID/plan/N     pb::PlanChunk
 //   jobs/ID/master[/N] pb::MasterRecord
-//   candidates/HASH    pb::Candidates; agents with another secret have another HASH
+//   candidates/HASH    pb::Delegates; agents with another secret have another HASH
 //   queue/RANDOM       pb::Ticket
 //   history/TIME-ID    pb::PastJob
 #pragma once
@@ -20,7 +20,7 @@
 
 namespace nightjar {
 
-// How often an agent gives a sign of life. A candidate also renews its record's lease, which lasts
+// How often an agent gives a sign of life. A delegate also renews its record's lease, which lasts
 // several times as long.
 constexpr Duration kAgentCheckIn = 30s;
 
@@ -28,8 +28,8 @@ constexpr Duration kNoticeLifetime = 1min;
 
 inline constexpr char kCancelledWithoutMaster[] = "it was cancelled while it had no master";
 
-struct LiveCandidates {
-  pb::Candidates ours;
+struct LiveDelegates {
+  pb::Delegates ours;
   size_t strangers = 0;  // About how many agents have another secret.
 };
 
@@ -89,17 +89,17 @@ class JobStore {
   absl::Status AdoptCurrent(const std::function<bool(const std::string& job)>& is_known) const;
 
   // A record that was written without the secret counts as empty, so that a swap replaces it.
-  absl::StatusOr<Stored<pb::Candidates>> ReadCandidates() const;
-  absl::Status SwapCandidates(StoreVersion expected, pb::Candidates candidates) const;
-  absl::Status RenewCandidates() const;
-  // Leaves out the records that no candidate has lately renewed.
-  absl::StatusOr<LiveCandidates> ListCandidates() const;
+  absl::StatusOr<Stored<pb::Delegates>> ReadDelegates() const;
+  absl::Status SwapDelegates(StoreVersion expected, pb::Delegates delegates) const;
+  absl::Status RenewDelegates() const;
+  // Leaves out the records that no delegate has lately renewed.
+  absl::StatusOr<LiveDelegates> ListDelegates() const;
 
  private:
   // Ends the job for the reason that `why` gives, unless that is empty or the job has ended.
   absl::Status EndJob(const std::string& job,
                       const std::function<std::string(const pb::CurrentJob&)>& why) const;
-  std::string CandidatesKey() const;
+  std::string DelegatesKey() const;
 
   std::shared_ptr<Store> store_;
   std::string secret_;

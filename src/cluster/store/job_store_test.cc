@@ -140,28 +140,28 @@ TEST_F(JobStoreTest, AnAgentAdoptsAnUnsignedJobOnlyOnceAndOnlyIfItHoldsAServerOf
   EXPECT_FALSE(store_.ReadCurrent().ok());
 }
 
-TEST_F(JobStoreTest, EachSecretHasCandidatesOfItsOwn) {
-  pb::Candidates candidates;
-  candidates.add_seats()->set_agent("a");
-  candidates.set_agents(7);
-  ASSERT_TRUE(With("theirs").SwapCandidates(kAbsent, candidates).ok());
-  EXPECT_FALSE(store_.ReadCandidates().value().exists());
-  ASSERT_TRUE(store_.SwapCandidates(kAbsent, candidates).ok());
-  const LiveCandidates live = store_.ListCandidates().value();
+TEST_F(JobStoreTest, EachSecretHasDelegatesOfItsOwn) {
+  pb::Delegates delegates;
+  delegates.add_seats()->set_agent("a");
+  delegates.set_agents(7);
+  ASSERT_TRUE(With("theirs").SwapDelegates(kAbsent, delegates).ok());
+  EXPECT_FALSE(store_.ReadDelegates().value().exists());
+  ASSERT_TRUE(store_.SwapDelegates(kAbsent, delegates).ok());
+  const LiveDelegates live = store_.ListDelegates().value();
   EXPECT_EQ(live.ours.seats_size(), 1);
   EXPECT_EQ(live.strangers, 7);
 }
 
-TEST_F(JobStoreTest, ForgedCandidatesCountAsNoneAndCanBeReplaced) {
-  pb::Candidates candidates;
-  candidates.add_seats()->set_agent("a");
-  ASSERT_TRUE(store_.SwapCandidates(kAbsent, candidates).ok());
-  Put(contents_.entries.begin()->first, EncodeRecord(candidates));
-  const Stored<pb::Candidates> forged = store_.ReadCandidates().value();
+TEST_F(JobStoreTest, ForgedDelegatesCountAsNoneAndCanBeReplaced) {
+  pb::Delegates delegates;
+  delegates.add_seats()->set_agent("a");
+  ASSERT_TRUE(store_.SwapDelegates(kAbsent, delegates).ok());
+  Put(contents_.entries.begin()->first, EncodeRecord(delegates));
+  const Stored<pb::Delegates> forged = store_.ReadDelegates().value();
   EXPECT_EQ(forged.record.seats_size(), 0);
-  EXPECT_EQ(store_.ListCandidates().value().ours.seats_size(), 0);
-  ASSERT_TRUE(store_.SwapCandidates(forged.version, candidates).ok());
-  EXPECT_EQ(store_.ReadCandidates().value().record.seats_size(), 1);
+  EXPECT_EQ(store_.ListDelegates().value().ours.seats_size(), 0);
+  ASSERT_TRUE(store_.SwapDelegates(forged.version, delegates).ok());
+  EXPECT_EQ(store_.ReadDelegates().value().record.seats_size(), 1);
 }
 
 TEST_F(JobStoreTest, TheMasterWritesLittleMoreThanWhatChanged) {

@@ -29,7 +29,7 @@ bool HasSoundNames(const std::string& key, const pb::CurrentJob& current);
 bool HasSoundNames(const std::string& key, const pb::JobRecord& job);
 inline bool HasSoundNames(const std::string&, const pb::Ticket&) { return true; }
 inline bool HasSoundNames(const std::string&, const pb::PastJob&) { return true; }
-inline bool HasSoundNames(const std::string&, const pb::Candidates&) { return true; }
+inline bool HasSoundNames(const std::string&, const pb::Delegates&) { return true; }
 inline bool HasSoundNames(const std::string&, const pb::PlanChunk&) { return true; }
 inline bool HasSoundNames(const std::string&, const pb::MasterRecord&) { return true; }
 

@@ -291,31 +291,30 @@ size_t HotKeys<StoredKey>::Code(std::span<const StoredKey> keys,
 
 // Tries factors for as long as that costs less than counting the keys did.
 template <typename StoredKey>
-size_t HotKeys<StoredKey>::Choose(std::span<const CountedKey<StoredKey>> candidates) {
+size_t HotKeys<StoredKey>::Choose(std::span<const CountedKey<StoredKey>> frequent) {
   constexpr size_t kMostTries = sizeof(StoredKey) == 4 ? 256 : 16;  // A long key has few rotations.
-  candidates = candidates.first(std::min(candidates.size(), (size_t{1} << table_.kMostBits) - 1));
+  frequent = frequent.first(std::min(frequent.size(), (size_t{1} << table_.kMostBits) - 1));
   table_.bits =
-      std::clamp<int>(std::bit_width(candidates.size()) + 1, table_.kFewestBits, table_.kMostBits);
+      std::clamp<int>(std::bit_width(frequent.size()) + 1, table_.kFewestBits, table_.kMostBits);
   size_t total = 0;
-  for (const auto& candidate : candidates) total += candidate.count;
+  for (const auto& each : frequent) total += each.count;
   const size_t tries = std::clamp<size_t>(total >> (table_.bits + 2), 1, kMostTries);
   std::pair<size_t, StoredKey> best;
   for (uint64_t attempt = 1; attempt <= tries; ++attempt) {
     const auto factor = static_cast<StoredKey>(Mix64(attempt) | 1);
-    best = std::max(best, {Fill(candidates, factor), factor});
+    best = std::max(best, {Fill(frequent, factor), factor});
     if (best.first == total) break;
   }
-  return best.second == table_.factor ? best.first : Fill(candidates, best.second);
+  return best.second == table_.factor ? best.first : Fill(frequent, best.second);
 }
 
 template <typename StoredKey>
-size_t HotKeys<StoredKey>::Fill(std::span<const CountedKey<StoredKey>> candidates,
-                                StoredKey factor) {
+size_t HotKeys<StoredKey>::Fill(std::span<const CountedKey<StoredKey>> frequent, StoredKey factor) {
   table_.factor = factor;
   table_.slots.assign(size_t{1} << table_.bits, 0);
   keys_.clear();
   size_t covered = 0;
-  for (const auto& [key, count] : candidates) {
+  for (const auto& [key, count] : frequent) {
     StoredKey& slot = table_.slots[table_.SlotOf(key)];
     if (slot != 0) continue;
     keys_.push_back(key);

@@ -65,7 +65,7 @@ class HotKeys {
 
   // Starts again from distinct keys in order of falling count, and returns the summed counts of
   // those that became hot.
-  size_t Choose(std::span<const CountedKey<StoredKey>> candidates);
+  size_t Choose(std::span<const CountedKey<StoredKey>> frequent);
 
   std::span<const StoredKey> keys() const { return keys_; }  // From code 1.
   size_t codes() const { return keys_.size() + 1; }
@@ -77,7 +77,7 @@ class HotKeys {
   size_t Code(std::span<const StoredKey> keys, const CodedRows<StoredKey>& out) const;
 
  private:
-  size_t Fill(std::span<const CountedKey<StoredKey>> candidates, StoredKey factor);
+  size_t Fill(std::span<const CountedKey<StoredKey>> frequent, StoredKey factor);
 
   KeySlots<StoredKey> table_;
   std::vector<StoredKey> keys_;

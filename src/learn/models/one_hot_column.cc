@@ -136,10 +136,10 @@ void OneHotColumn<StoredKey>::ChooseHotKeys(size_t rows, uint32_t least_count) {
       std::span(cold_keys_)
           .last(cold_rows_.end() - std::ranges::lower_bound(cold_rows_, rows_ - rows));
 
-  std::vector<CountedKey<StoredKey>> candidates;
+  std::vector<CountedKey<StoredKey>> frequent;
   const auto consider = [&](std::span<const StoredKey> keys, std::span<const uint32_t> counts) {
     for (size_t i = 0; i < keys.size(); ++i) {
-      if (counts[i] >= least_count) candidates.push_back({keys[i], counts[i]});
+      if (counts[i] >= least_count) frequent.push_back({keys[i], counts[i]});
     }
   };
   const std::vector<uint32_t> hot_counts = CountCodes(rows_ - rows);
@@ -153,7 +153,7 @@ void OneHotColumn<StoredKey>::ChooseHotKeys(size_t rows, uint32_t least_count) {
   for (const uint32_t id : ids) ++cold_counts[id];
   consider(distinct.hashes(), cold_counts);
 
-  const size_t covered = hot_.Choose(SortByFallingCount(candidates));
+  const size_t covered = hot_.Choose(SortByFallingCount(frequent));
   sample_rows_ = rows;
   // A sample flatters the keys that are chosen from it, by about one row each.
   cold_share_ =

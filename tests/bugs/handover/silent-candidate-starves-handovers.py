@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""A job of 20 servers is cancelled, and one of three master candidates, which holds no replica,
+"""A job of 20 servers is cancelled, and one of three delegates, which holds no replica,
 falls silent. The servers' machines drain together, with the default notice, beside 20 free ones.
 Each must hand over its few kilobytes, so that the job resumes.
 
---control leaves the candidate alone. --spare adds a fourth agent that may take its seat."""
+--control leaves the delegate alone. --spare adds a fourth agent that may take its seat."""
 
 import signal
 import sys

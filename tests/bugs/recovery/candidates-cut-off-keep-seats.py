@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The three candidates are cut off together from every other agent, but reach etcd. They keep their seats, and the job stands still.
+"""The three delegates are cut off together from every other agent, but reach etcd. They keep their seats, and the job stands still.
 
 --control: they lose etcd too. Needs root and etcd.
 """
@@ -17,11 +17,9 @@ first, others = cluster.boxes[:3], cluster.boxes[3:]
 for box in first:
     box.boot()
 rig.wait_for(
-    lambda: all(
-        "as a master candidate" in (folder / f"{box.name}.out").read_text() for box in first
-    ),
+    lambda: all("as a delegate" in (folder / f"{box.name}.out").read_text() for box in first),
     20,
-) or rig.give_up("no candidates")
+) or rig.give_up("no delegates")
 for box in others:
     box.boot()
 job = cluster.start(
@@ -46,12 +44,10 @@ time.sleep(1)
 took = rig.seconds_until_all_advance(cluster.status, 45, by=100)
 last = cluster.status() or rig.give_up("no status")
 seated = [
-    box.name
-    for box in others[:3]
-    if "as a master candidate" in (folder / f"{box.name}.out").read_text()
+    box.name for box in others[:3] if "as a delegate" in (folder / f"{box.name}.out").read_text()
 ]
 rig.conclude(
     took is None,
-    f"the tasks {'stood still for 45 s' if took is None else f'had gone on by {took:.0f} s'}; new candidates: {seated}; "
+    f"the tasks {'stood still for 45 s' if took is None else f'had gone on by {took:.0f} s'}; new delegates: {seated}; "
     f"master {last['master']['attempt']}: {last['explanation']!r}",
 )

@@ -14,7 +14,7 @@ patience = 400 if "--wait" in sys.argv else 45 if "--silently" in sys.argv else 
 folder, control = rig.begin(patience + 70), "--control" in sys.argv
 rig.call(rig.NIGHTJAR, "generate", "clicks", "--rows", 400000, "--out", folder / "logs")
 silently = "--silently" in sys.argv
-# `train` calls on the master's candidates, and so would notice that one of them is gone.
+# `train` calls on the delegates, and so would notice that one of them is gone.
 last = "server,worker" if silently else "master,server,worker"
 cluster = rig.Machines(folder, ["master,server,worker"] * 2 + [last])
 

@@ -57,7 +57,7 @@ def case():
                 "server,worker",
             ]
         )
-    # Only a candidate that can be reached lists agents, so the list may stay short.
+    # Only a delegate that can be reached lists agents, so the list may stay short.
     with contextlib.suppress(CannotJudge):
         until(lambda: len(rig.ask("agents", store) or []) == 4, 10, "the agents", every=0.1)
     p = rig.start(

@@ -16,7 +16,7 @@ def case():
     image = rig.agents(store, 1, prefix="image")[0]
     image.send_signal(signal.SIGTERM)
     image.wait()
-    for n in range(3):  # Nothing lists them until a candidate runs.
+    for n in range(3):  # Nothing lists them until a delegate runs.
         rig.agent(store, f"agent{n}", "--roles", "server,worker")
     copies = []
     for name in ("copy1", "copy2"):

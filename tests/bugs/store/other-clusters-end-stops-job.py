@@ -57,7 +57,7 @@ def case():
     ports = ports_in_use()
     boss.kill()
     until(lambda: not ports_in_use(), 40, "A's ports to be free", every=0.1)
-    # A candidate holds its port for as long as it runs, so B's can start only now.
+    # A delegate holds its port for as long as it runs, so B's can start only now.
     other = rig.agents(
         f"etcd://{slow_proxy(etcd, delay)}/b",
         1,

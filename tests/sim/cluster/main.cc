@@ -116,7 +116,7 @@ void AddTrialOptions(CLI::App& app, Overrides& overrides) {
                                                {"faulted-night", Trial::kFaultedNight},
                                                {"late", Trial::kLate},
                                                {"lost-master", Trial::kLostMaster},
-                                               {"lost-candidates", Trial::kLostCandidates},
+                                               {"lost-delegates", Trial::kLostDelegates},
                                                {"verdicts", Trial::kVerdicts},
                                                {"hangs", Trial::kHangs},
                                                {"backups", Trial::kBackups},

@@ -158,7 +158,7 @@ void Scenario::SetUpTrial(const Overrides& overrides) {
   one_machine = false;
   const bool has_spares = trial != Trial::kSmallRing && trial != Trial::kLostBeforeStart;
   server_machines = job.servers() + (has_spares ? 4 : 0);
-  master_machines = trial == Trial::kLostCandidates ? 10 : 3;
+  master_machines = trial == Trial::kLostDelegates ? 10 : 3;
   const uint32_t others = server_machines + master_machines;
   worker_machines = std::max(job.workers() + 4 + others, overrides.machines.value_or(0)) - others;
   cores = 1;

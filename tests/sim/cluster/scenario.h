@@ -26,7 +26,7 @@ enum class Trial {
   kNight,
   kFaultedNight,
   kLostMaster,
-  kLostCandidates,
+  kLostDelegates,
   kLate,
   kVerdicts,
   kHangs,

@@ -79,15 +79,15 @@ class SimAgent : public Node, public AgentHost, public Launcher {
         stage_.scenario.weather != Weather::kCalm && stage_.world.random().OneIn(10);
     return loses_reply ? absl::UnavailableError("the reply was lost") : absl::OkStatus();
   }
-  absl::StatusOr<CandidatesRecord> ReadCandidates() override {
+  absl::StatusOr<DelegatesRecord> ReadDelegates() override {
     NJ_RETURN_IF_ERROR(ReachStore({}));
-    return stage_.store.candidates;
+    return stage_.store.delegates;
   }
-  absl::Status SwapCandidates(uint64_t expected, const pb::Candidates& candidates) override {
-    NJ_RETURN_IF_ERROR(ReachStore({.reads = 2, .written_bytes = candidates.ByteSizeLong()}));
-    if (stage_.store.candidates.version != expected) return absl::AbortedError("lost the race");
-    stage_.store.candidates = {candidates, expected + 1};
-    stage_.world.Trace(self_.name(), " writes the candidates ", candidates.ShortDebugString());
+  absl::Status SwapDelegates(uint64_t expected, const pb::Delegates& delegates) override {
+    NJ_RETURN_IF_ERROR(ReachStore({.reads = 2, .written_bytes = delegates.ByteSizeLong()}));
+    if (stage_.store.delegates.version != expected) return absl::AbortedError("lost the race");
+    stage_.store.delegates = {delegates, expected + 1};
+    stage_.world.Trace(self_.name(), " writes the delegates ", delegates.ShortDebugString());
     return absl::OkStatus();
   }
   void LeaveStore() override { client_.Disconnect(); }
@@ -169,7 +169,7 @@ class SimAgent : public Node, public AgentHost, public Launcher {
   void Resign() {
     SimStore& store = stage_.store;
     if (agent_.ReleaseClaim(store.current.job)) ++store.current.version;
-    if (agent_.LeaveSeat(store.candidates.record)) ++store.candidates.version;
+    if (agent_.LeaveSeat(store.delegates.record)) ++store.delegates.version;
   }
 
   absl::Status ReachStore(StoreClient::Calls calls) {

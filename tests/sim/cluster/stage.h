@@ -23,7 +23,7 @@ struct SimStore {
   // Versions never repeat, even in a store that is restored from a backup.
   void Restore(const SimStore& old) {
     *this = {{old.current.job, current.version + 1},
-             {old.candidates.record, candidates.version + 1},
+             {old.delegates.record, delegates.version + 1},
              version + 1,
              old.attempt,
              old.state,
@@ -31,7 +31,7 @@ struct SimStore {
   }
 
   CurrentRecord current;
-  CandidatesRecord candidates;
+  DelegatesRecord delegates;
   // The master's record. One that takes over rewrites it, so the last one's saves fail.
   uint64_t version = 0;
   AttemptNumber attempt = 0;

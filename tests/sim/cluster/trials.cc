@@ -47,8 +47,8 @@ class TrialRun {
         return FaultedNight();
       case Trial::kLostMaster:
         return LostMaster();
-      case Trial::kLostCandidates:
-        return LostCandidates();
+      case Trial::kLostDelegates:
+        return LostDelegates();
       case Trial::kLate:
         return Late();
       case Trial::kVerdicts:
@@ -177,7 +177,7 @@ class TrialRun {
   void Idle() {
     BootGently();
     const auto writes = [&store = stage_.store] {
-      return static_cast<double>(store.candidates.version + store.current.version + store.version);
+      return static_cast<double>(store.delegates.version + store.current.version + store.version);
     };
     const double before = writes();
     world_.RunFor(10min);
@@ -192,9 +192,9 @@ class TrialRun {
     stage_.store.up = true;
     DemandUsable("seconds until usable, after an outage of the store");
 
-    const auto is_candidate = [this](Machine& one) { return scenario_.RunsOnlyMasters(one.id()); };
+    const auto is_delegate = [this](Machine& one) { return scenario_.RunsOnlyMasters(one.id()); };
     for (Machine& machine : machines_) {
-      if (is_candidate(machine)) machine.LosePower();
+      if (is_delegate(machine)) machine.LosePower();
     }
     world_.RunFor(kOutageTime);
     for (Machine& machine : machines_) machine.Boot();
@@ -317,15 +317,15 @@ class TrialRun {
     Show("attempts replaced after that", masters_.last_answer().attempts_replaced() - replaced, 0);
   }
 
-  void LostCandidates() {
+  void LostDelegates() {
     StartTraining();
     const uint32_t replaced = masters_.last_answer().attempts_replaced();
     const uint32_t logins = stage_.store_load.logins();
-    const auto seats = stage_.store.candidates.record.seats();
+    const auto seats = stage_.store.delegates.record.seats();
     for (const pb::Seat& seat : seats) {
       machines_[world_.Listener(seat.address())->machine()].LosePower();
     }
-    DemandUsable("seconds until usable, after the loss of all candidates");
+    DemandUsable("seconds until usable, after the loss of all delegates");
     world_.RunFor(kPromise);
     Show("attempts replaced after that", masters_.last_answer().attempts_replaced() - replaced, 0);
     Show("logins after that", stage_.store_load.logins() - logins, 20);

@@ -198,16 +198,16 @@ void ChooseLeader(MasterState& state, ShardId shard, const Census& census) {
     return wait(census.coming > 0 || census.absent.empty() ? "its copies are reading their disks"
                                                            : "it waits for " + census.Awaited());
   }
-  const Moment candidate_since = std::max(view.down_since, cluster.servers[*best].first_heard);
-  const bool grace_over = cluster.clock.Since(candidate_since) >= kAbsentDiskGrace;
-  const pb::ReplicaReport& candidate = *cluster.ReplicaOf(shard, *best);
-  const auto shortfall = FindShortfall(cluster, candidate);
+  const Moment known_since = std::max(view.down_since, cluster.servers[*best].first_heard);
+  const bool grace_over = cluster.clock.Since(known_since) >= kAbsentDiskGrace;
+  const pb::ReplicaReport& replica = *cluster.ReplicaOf(shard, *best);
+  const auto shortfall = FindShortfall(cluster, replica);
   // An absent disk may hold acknowledged steps that nobody else remembers, and no wait disproves
   // that. Two disks check each other. Until workers are let in, there are no steps.
   const bool enough_disks = census.with_data >= (cluster.draft.opened() ? 2 : 1);
   const bool waited = grace_over || census.absent_for >= kAbsentDiskGrace;
   const bool vouched = census.absent.empty() || (enough_disks && waited) ||
-                       ProvenWhole(cluster, candidate) || withdrawn;
+                       ProvenWhole(cluster, replica) || withdrawn;
   if (!shortfall && vouched) {
     state.NoteShardHeard(shard);
     const int disks = cluster.shard(shard).in_sync_disks_size();

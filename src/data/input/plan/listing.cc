@@ -118,7 +118,7 @@ absl::StatusOr<Names> MatchInFolder(const std::string& folder, const std::string
 
 // What to list in order to find all matches, which leaves out the folders of other days. For remote
 // storage it is the pattern up to its first wildcard.
-absl::StatusOr<Names> FindCandidates(const std::string& pattern) {
+absl::StatusOr<Names> FindPlaces(const std::string& pattern) {
   const size_t wildcard = FindWildcard(pattern);
   if (IsRemoteUrl(pattern) || wildcard == std::string::npos)
     return Names{pattern.substr(0, wildcard)};
@@ -148,17 +148,16 @@ absl::StatusOr<BlobListing> ListPattern(const std::string& pattern,
                                         std::vector<ListedRoot>& roots) {
   const bool has_wildcard = FindWildcard(pattern) != std::string::npos;
   const Names wanted = PatternComponents(pattern);
-  NJ_ASSIGN_OR_RETURN(const Names candidates, FindCandidates(pattern));
+  NJ_ASSIGN_OR_RETURN(const Names places, FindPlaces(pattern));
   BlobListing all;
-  for (const std::string& candidate : candidates) {
+  for (const std::string& place : places) {
     const bool is_cut = IsRemoteUrl(pattern) && has_wildcard;
-    const size_t name = is_cut ? candidate.rfind('/') + 1 : candidate.size();
-    absl::StatusOr<BlobListing> listed =
-        ListWithHidden(candidate.substr(0, name), candidate.substr(name));
+    const size_t name = is_cut ? place.rfind('/') + 1 : place.size();
+    absl::StatusOr<BlobListing> listed = ListWithHidden(place.substr(0, name), place.substr(name));
     if (absl::IsNotFound(listed.status()) && is_cut) break;
     NJ_RETURN_IF_ERROR(listed.status());
     // Where names were left out, so were any that mark the folder as a table.
-    roots.emplace_back(candidate, *listed).is_file |= name < candidate.size();
+    roots.emplace_back(place, *listed).is_file |= name < place.size();
     std::erase_if(listed->files, [&](const BlobInfo& file) {
       if (Matches(wanted, PlainComponents(file.url))) return false;
       listed->hidden.push_back(file.url);

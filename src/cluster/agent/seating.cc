@@ -1,4 +1,4 @@
-#include "cluster/agent/candidacy.h"
+#include "cluster/agent/seating.h"
 
 #include "cluster/agent/news.h"
 
@@ -11,14 +11,14 @@ constexpr Duration kSeatPoll = 700ms;
 constexpr Duration kChallengePatience = 4s;
 constexpr Duration kChallengeInterval = 5s;
 constexpr Duration kSlowSeatRead = 1s;
-// A new candidate takes a while to be found by all agents.
+// A new delegate takes a while to be found by all agents.
 constexpr Duration kCountSettles = 1min;
 
 // An agent that is lost waits half as long as it has been lost, within these bounds.
 constexpr Duration kShortestLookupWait = 200ms;
 constexpr Duration kLongestLookupWait = 4s;
 // On top of that, lost agents take turns: some 60 a second, or 20 if each costs the store a login.
-// While candidates say that the store is down, they all but leave it to those.
+// While delegates say that the store is down, they all but leave it to those.
 constexpr Duration kLookupGap = 25ms;
 constexpr Duration kLoginGap = 75ms;
 constexpr Duration kOutageLookupGap = 1s;
@@ -27,22 +27,22 @@ constexpr uint32_t kCrowdBehindSeeds = 1000;  // Until the true number is known.
 
 }  // namespace
 
-bool Candidacy::seated() const {
+bool Seating::seated() const {
   return saw_own_seat_ && HasSeatFor(uplinks_.known().record.seats(), name());
 }
 
-bool Candidacy::Misses(Time now, const pb::Seat& seat) const {
+bool Seating::Misses(Time now, const pb::Seat& seat) const {
   return uplinks_.ContactWith(now, seat) < Contact::kDialling;
 }
 
-bool Candidacy::IsNeededReserve(Time now) const {
+bool Seating::IsNeededReserve(Time now) const {
   if (own_.address().empty() || !HasSeatFor(uplinks_.reserves(), name())) return false;
   const auto& seats = uplinks_.known().record.seats();
   return seats.size() < kSeats ||
          std::ranges::any_of(seats, [&](const pb::Seat& seat) { return Misses(now, seat); });
 }
 
-Time Candidacy::NextRead(Time now) {
+Time Seating::NextRead(Time now) {
   const Contact before = std::exchange(contact_, uplinks_.BestContact(now));
   if (contact_ != before) next_lookup_.reset();
   if (before == Contact::kFirstHand) lost_since_ = now;
@@ -56,7 +56,7 @@ Time Candidacy::NextRead(Time now) {
   return *next_lookup_;
 }
 
-Duration Candidacy::LookupDelay(Time now) {
+Duration Seating::LookupDelay(Time now) {
   uint32_t crowd = uplinks_.known().record.agents();
   if (crowd == 0 && uplinks_.relies_on_seeds()) crowd = kCrowdBehindSeeds;
   if (answered_ == Time() && crowd == 0) return Within(jitter_, kShortestLookupWait / 4);
@@ -72,7 +72,7 @@ Duration Candidacy::LookupDelay(Time now) {
          (is_helped ? turns / 3 : Duration{}) + Within(jitter_, turns * 2 / 3);
 }
 
-void Candidacy::NoteAnswer(Time asked, Time now) {
+void Seating::NoteAnswer(Time asked, Time now) {
   answered_ = now;
   read_time_ = now - asked;
   next_poll_ = now + jitter_.Around(kSeatPoll);
@@ -80,22 +80,22 @@ void Candidacy::NoteAnswer(Time asked, Time now) {
   challenging_ = false;
 }
 
-void Candidacy::StoreFailed(Time asked, Time now) {
+void Seating::StoreFailed(Time asked, Time now) {
   NoteAnswer(asked, now);
   store_works_ = false;
   unanswered_.clear();
 }
 
-std::optional<pb::Candidates> Candidacy::Observe(Time asked, Time now, size_t followers,
-                                                 bool stranded) {
+std::optional<pb::Delegates> Seating::Observe(Time asked, Time now, size_t followers,
+                                              bool stranded) {
   // Only time in which this agent ran, and the store answered, counts against a seat.
   const Duration observed = std::min(now - answered_, 2 * kSeatPoll);
   if (now - asked > kSlowSeatRead) unanswered_.clear();
   NoteAnswer(asked, now);
   store_works_ = true;
 
-  const pb::Candidates& record = uplinks_.known().record;
-  pb::Candidates next = record;
+  const pb::Delegates& record = uplinks_.known().record;
+  pb::Delegates next = record;
   auto& seats = *next.mutable_seats();
   // An agent that has this one's address is gone.
   const auto is_ousted = [&](const pb::Seat& seat) {
@@ -123,8 +123,7 @@ std::optional<pb::Candidates> Candidacy::Observe(Time asked, Time now, size_t fo
   return next;
 }
 
-void Candidacy::Keep(Time now, size_t followers, bool stranded, pb::Seat& seat,
-                     pb::Candidates& next) {
+void Seating::Keep(Time now, size_t followers, bool stranded, pb::Seat& seat, pb::Delegates& next) {
   seat.set_address(own_.address());
   seat.set_boot(own_.boot());
   // One that nobody reaches is of no use. Nor are several that reach only each other, while the
@@ -135,7 +134,7 @@ void Candidacy::Keep(Time now, size_t followers, bool stranded, pb::Seat& seat,
   if (shrank || agents > next.agents() + next.agents() / 8) next.set_agents(agents);
 }
 
-void Candidacy::Challenge(Time now, Duration observed, pb::Candidates& next) {
+void Seating::Challenge(Time now, Duration observed, pb::Delegates& next) {
   const auto before = std::exchange(unanswered_, {});
   const bool may_challenge = now >= next_challenge_;
   auto& seats = *next.mutable_seats();

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Loses all three candidates for good, time after time. The job must go on without them."""
+"""Loses all three delegates for good, time after time. The job must go on without them."""
 
 import argparse
 import time
@@ -37,10 +37,10 @@ def main() -> None:
     with laboratory(options.folder) as lab, audited(lab, shape) as rig:
         lost: set[Machine] = set()
         for way in draw.sample(WAYS, len(WAYS)):
-            wait_until(lambda: len(set(rig.candidates()) - lost) == 3, "three new candidates", 30)
-            lose(rig, seated := rig.candidates(), way)
+            wait_until(lambda: len(set(rig.delegates()) - lost) == 3, "three new delegates", 30)
+            lose(rig, seated := rig.delegates(), way)
             lost.update(seated)
-            # It remembers only the lost candidates, and its work cannot go on without a master.
+            # It remembers only the lost delegates, and its work cannot go on without a master.
             other = draw.choice(rig.machines[: len(OTHERS)])
             other.kill()
             other.boot()

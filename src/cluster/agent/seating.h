@@ -1,4 +1,4 @@
-// When an agent reads the candidates' record, and when it takes, keeps or leaves a seat there.
+// When an agent reads the delegates' record, and when it takes, keeps or leaves a seat there.
 //
 // A seat is lost by a challenge: an agent that misses its holder marks it in the store, and takes
 // it if the mark is not cleared. So an idle cluster writes nothing, and one agent's broken network
@@ -11,17 +11,17 @@ namespace nightjar {
 
 inline constexpr int kSeats = 3;
 
-class Candidacy {
+class Seating {
  public:
   // Both must outlive this. The agent wants a seat while its greeting has an address.
-  Candidacy(const pb::Greeting& own, const Uplinks& uplinks, bool store_has_login, uint64_t seed)
+  Seating(const pb::Greeting& own, const Uplinks& uplinks, bool store_has_login, uint64_t seed)
       : own_(own), uplinks_(uplinks), store_has_login_(store_has_login), jitter_(seed) {}
 
-  // Never, for an ordinary agent that hears a candidate.
+  // Never, for an ordinary agent that hears a delegate.
   Time NextRead(Time now);
   // Takes what the store has just shown to Uplinks. Returns the record to swap in, if any.
   // `stranded`: so is the job's master.
-  std::optional<pb::Candidates> Observe(Time asked, Time now, size_t followers, bool stranded);
+  std::optional<pb::Delegates> Observe(Time asked, Time now, size_t followers, bool stranded);
   void StoreFailed(Time asked, Time now);
 
   // As far as this agent knows, and only once it has seen that in the store.
@@ -35,8 +35,8 @@ class Candidacy {
   bool Misses(Time now, const pb::Seat& seat) const;
   bool IsNeededReserve(Time now) const;
   Duration LookupDelay(Time now);
-  void Keep(Time now, size_t followers, bool stranded, pb::Seat& seat, pb::Candidates& next);
-  void Challenge(Time now, Duration observed, pb::Candidates& next);
+  void Keep(Time now, size_t followers, bool stranded, pb::Seat& seat, pb::Delegates& next);
+  void Challenge(Time now, Duration observed, pb::Delegates& next);
   void NoteAnswer(Time asked, Time now);
 
   const pb::Greeting& own_;
