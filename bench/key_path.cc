@@ -29,9 +29,9 @@ struct Options {
   uint32_t rounds = 3;
 };
 
-pb::JobSpec MakeJob(const Options& options, uint32_t shards) {
+pb::JobShape MakeJob(const Options& options, uint32_t shards) {
   const uint64_t rows = options.weights / options.matrices * shards;
-  pb::JobSpec job = TestJob(
+  pb::JobShape job = TestJob(
       shards, std::vector(options.matrices, TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, rows, 1)));
   job.set_window_rows(options.window);  // Each step covers one row.
   return job;
@@ -81,7 +81,7 @@ class Stopwatch {
 };
 
 void TimeWorker(const Options& options) {
-  const pb::JobSpec job = MakeJob(options, options.shards);
+  const pb::JobShape job = MakeJob(options, options.shards);
   std::mt19937_64 random(1);
   const size_t count = size_t{options.keys} * options.shards / options.matrices;
   std::vector<std::vector<Key>> sets;
@@ -113,7 +113,7 @@ void TimeWorker(const Options& options) {
   watch.Print("worker", 1.0 * options.keys * options.shards);
 }
 
-std::vector<Bytes> DrawSteps(const Options& options, const pb::JobSpec& job) {
+std::vector<Bytes> DrawSteps(const Options& options, const pb::JobShape& job) {
   std::mt19937_64 random(1);
   std::vector<Bytes> steps;
   StepBuilder step(job);
@@ -129,7 +129,7 @@ std::vector<Bytes> DrawSteps(const Options& options, const pb::JobSpec& job) {
 }
 
 void TimeServer(const Options& options) {
-  const pb::JobSpec job = MakeJob(options, 1);
+  const pb::JobShape job = MakeJob(options, 1);
   const std::vector<Bytes> steps = DrawSteps(options, job);
   const auto primary = Weights::Create(job, 0).value();
   const auto backup = Weights::Create(job, 0).value();

@@ -40,7 +40,7 @@ std::vector<Key> DrawKeys(const Options& options, std::mt19937_64& random) {
 
 void Run(const Options& options) {
   const auto rule = options.adagrad ? pb::MatrixSpec::WINDOW_ADAGRAD : pb::MatrixSpec::FLOAT_SUM;
-  const pb::JobSpec job = TestJob(1, {TestMatrix(rule, 0, options.width)});
+  const pb::JobShape job = TestJob(1, {TestMatrix(rule, 0, options.width)});
   std::array<std::array<std::unique_ptr<Weights>, 3>, 4> shards;
   for (auto& replicas : shards) {
     for (auto& replica : replicas) replica = Weights::Create(job, 0).value();

@@ -112,7 +112,7 @@ double TimeRole(const Options& options, Weights& weights, Frames& frames, bool p
   return (seconds - making) * 1e9 / static_cast<double>(steps * options.keys);
 }
 
-void TouchEveryRow(const pb::JobSpec& job, Weights& weights) {
+void TouchEveryRow(const pb::JobShape& job, Weights& weights) {
   const std::vector<float> ones(1 << 16, 1);
   std::vector<Key> keys;
   for (MatrixId matrix = 0; const pb::MatrixSpec& spec : job.matrices()) {
@@ -140,7 +140,7 @@ void TimeSnapshot(Weights& weights, Frames& frames) {
                longest * 1e3);
 }
 
-void TimeExport(const pb::JobSpec& job, const Weights& weights) {
+void TimeExport(const pb::JobShape& job, const Weights& weights) {
   pb::ModelPart part;
   const double seconds = Timed([&] { part = ExportPart(job, 0, 0, 1, weights).value(); });
   absl::PrintF("export: %d MB of weights and %d MB of state in %.2f CPU-s\n",
@@ -157,7 +157,7 @@ double PeakBytes() {
 void Run(const Options& options) {
   const auto matrix =
       TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, options.rows / options.matrices, 1);
-  pb::JobSpec job = TestJob(1, std::vector(options.matrices, matrix));
+  pb::JobShape job = TestJob(1, std::vector(options.matrices, matrix));
   job.set_window_rows(options.workers);
   job.set_workers(options.workers);
   job.set_out(options.folder + "/weights-bench");

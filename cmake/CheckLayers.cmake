@@ -5,7 +5,7 @@ cmake_minimum_required(VERSION 3.25)
 # The arguments are layers, from the lowest. Each is a list of folders.
 function(check_layers)
   # The public headers hold only vocabulary, and unit tests may use the simulator's world.
-  set(allowed nightjar sim hwy core/protocol)
+  set(allowed nightjar sim hwy)
   file(GLOB_RECURSE unplaced RELATIVE ${SOURCES} ${SOURCES}/*.cc ${SOURCES}/*.h ${SOURCES}/*.proto)
   foreach(layer IN LISTS ARGN)
     separate_arguments(layer)
@@ -32,11 +32,11 @@ endfunction()
 
 check_layers(
   "base"
-  "job"
   "core/protocol"
-  "learn/calibration"
-  "core/table core/storage cluster/records"
+  "core/table core/storage"
   "core/replica core/session core/master"
+  "job"
+  "cluster/records"
   "io/os"
   "io/net io/blob"
   "cluster/agent cluster/store cluster/status"
@@ -48,7 +48,7 @@ check_layers(
   "data/input/schema"
   "data/input/plan"
   "registry/model_io"
-  "learn/client"
+  "learn/calibration learn/client"
   "learn/models"
   "learn/train registry/gate"
   "serving/predict"

@@ -2,15 +2,46 @@
 # its file-local names must be unique. The modules that every row passes through are left as
 # separate files, so that an edit in one cannot change what is inlined in another.
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
-set(hot_modules client input models net os replica session storage table train)
+set(hot_modules client input models net os protocol replica session storage table train)
 
 include(GoogleTest)
 
 add_custom_target(layers COMMAND ${CMAKE_COMMAND} -DSOURCES=${PROJECT_SOURCE_DIR}/src
                                  -P ${PROJECT_SOURCE_DIR}/cmake/CheckLayers.cmake)
 
-# Makes the library nightjar_<name> from the sources under this folder, linked to the other arguments,
-# and the test program <name>_test from its *_test.cc files.
+set(generated ${PROJECT_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${generated})
+add_custom_target(protocol_sources) # Every generated message, for tools that only read sources.
+
+# Compiles this folder's .proto files into `library`. protoc lists what each imports, so a changed
+# message rebuilds only those that can see it.
+function(add_messages library)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  if(NOT protos)
+    return()
+  endif()
+  foreach(proto IN LISTS protos)
+    cmake_path(RELATIVE_PATH proto BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src OUTPUT_VARIABLE name)
+    cmake_path(REMOVE_EXTENSION name)
+    set(stem ${generated}/${name})
+    add_custom_command(
+      OUTPUT ${stem}.pb.cc ${stem}.pb.h
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated}
+              --dependency_out ${stem}.d ${proto}
+      DEPENDS ${proto} DEPFILE ${stem}.d)
+    list(APPEND messages ${stem}.pb.cc ${stem}.pb.h)
+  endforeach()
+  add_custom_target(${library}_messages DEPENDS ${messages})
+  add_dependencies(${library} ${library}_messages)
+  add_dependencies(protocol_sources ${library}_messages)
+  target_sources(${library} PRIVATE ${messages})
+  target_include_directories(${library} SYSTEM PUBLIC ${generated})
+  # Generated files share the names of their static tables.
+  set_source_files_properties(${messages} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+endfunction()
+
+# Makes the library nightjar_<name> from the sources and messages under this folder, linked to the
+# other arguments, and the test program <name>_test from its *_test.cc files.
 function(nightjar_module name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
@@ -31,6 +62,7 @@ function(nightjar_module name)
                                                      ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(nightjar_${name} PUBLIC ${ARGN})
   add_dependencies(nightjar_${name} layers)
+  add_messages(nightjar_${name})
   if(NIGHTJAR_TESTS AND tests)
     add_executable(${name}_test ${tests})
     set_target_properties(${name}_test PROPERTIES UNITY_BUILD ON)

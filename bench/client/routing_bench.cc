@@ -15,9 +15,9 @@ constexpr uint32_t kMatrices = 20;
 constexpr size_t kKeysInMatrix = 5000;
 constexpr uint64_t kRows = 200'000'000;
 
-pb::JobSpec MakeJob(uint32_t shards) {
+pb::JobShape MakeJob(uint32_t shards) {
   TuneProcess();
-  pb::JobSpec job;
+  pb::JobShape job;
   job.set_servers(shards);
   for (uint32_t i = 0; i < kMatrices; ++i) {
     pb::MatrixSpec& matrix = *job.add_matrices();
@@ -45,7 +45,7 @@ void CountKeys(benchmark::State& state) {
 }
 
 void RouteOnly(benchmark::State& state) {
-  const pb::JobSpec job = MakeJob(state.range(0));
+  const pb::JobShape job = MakeJob(state.range(0));
   const auto sets = SkewedKeySets();
   for ([[maybe_unused]] auto iteration : state) {
     for (MatrixId m = 0; m < kMatrices; ++m) benchmark::DoNotOptimize(RouteKeys(job, m, sets[m]));
@@ -54,7 +54,7 @@ void RouteOnly(benchmark::State& state) {
 }
 
 void WholeStep(benchmark::State& state) {
-  const pb::JobSpec job = MakeJob(state.range(0));
+  const pb::JobShape job = MakeJob(state.range(0));
   const auto sets = SkewedKeySets();
   const std::vector<TaskClock> clocks(kMatrices);
   const std::string zeros(kMatrices * kKeysInMatrix * sizeof(float) * 2, '\0');

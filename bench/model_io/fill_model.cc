@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "io/blob/blob.h"
+#include "job/shape.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/manifest.h"
 
@@ -43,7 +44,7 @@ absl::Status FillModel(const std::string& model, double rows) {
   job.clear_inputs();
   std::vector<pb::ModelPart> parts;
   for (ShardId shard = 0; shard < job.servers(); ++shard) {
-    NJ_ASSIGN_OR_RETURN(const auto weights, Weights::Create(job, shard));
+    NJ_ASSIGN_OR_RETURN(const auto weights, Weights::Create(ShapeOf(job), shard));
     NJ_RETURN_IF_ERROR(Fill(job, shard, rows, *weights));
     const Time start = Time::clock::now();
     NJ_ASSIGN_OR_RETURN(parts.emplace_back(), ExportPart(job, shard, 0, 0, *weights));

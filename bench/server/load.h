@@ -33,7 +33,7 @@ struct LoadShape {
   uint32_t compute_ms = 100;  // Between a worker's read and its push.
   double most_rate = 0;       // Million rows a second that the workers could read. 0: no limit.
 
-  pb::JobSpec Job() const;
+  pb::JobShape Job() const;
   uint32_t servers() const { return ShardMap(Job()).servers(); }
 };
 

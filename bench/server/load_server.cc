@@ -46,7 +46,7 @@ std::vector<std::pair<const char*, double>> ReadCounters() {
 }
 
 // Every weight is in use, as after a warm start, so that snapshots have their real size.
-absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, ShardId shard) {
+absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobShape& job, ShardId shard) {
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, Weights::Create(job, shard));
   std::vector<Key> rows(ShardMap(job).RowsIn(job.matrices(0), shard));
   std::iota(rows.begin(), rows.end(), 0);
@@ -97,7 +97,7 @@ class MeasuredServer final : public Node {
 
 void RunLoadServer(const LoadShape& shape, ServerId id, const pb::ListenSpec& listen,
                    const std::string& driver, const std::string& folder) {
-  const pb::JobSpec job = shape.Job();
+  const pb::JobShape job = shape.Job();
   for (bool served = false; !served; std::this_thread::sleep_for(200ms)) {
     std::filesystem::remove_all(folder);
     const auto loop = EventLoop::Create(kLoadSecret);

@@ -119,7 +119,7 @@ class LoadWorker final : private Network {
   Bytes Keep(ByteView part) override { return loop_.Keep(part); }
 
   const LoadShape& shape_;
-  const pb::JobSpec job_;
+  const pb::JobShape job_;
   const TaskIndex task_;
   EventLoop& loop_;
   Owners& owners_;
@@ -179,8 +179,8 @@ class LoadWorkers final : public Node {
 
 }  // namespace
 
-pb::JobSpec LoadShape::Job() const {
-  pb::JobSpec job;
+pb::JobShape LoadShape::Job() const {
+  pb::JobShape job;
   job.set_id("load");
   job.set_workers(workers);
   job.set_servers(shards);
@@ -205,7 +205,7 @@ pb::JobSpec LoadShape::Job() const {
 
 // The keys outside the tail have Zipf exponent 1.15, and are scattered over the table.
 DrawnStep DrawStep(const LoadShape& shape, uint64_t seed) {
-  const pb::JobSpec job = shape.Job();
+  const pb::JobShape job = shape.Job();
   std::mt19937_64 random(seed);
   const auto count = static_cast<size_t>(shape.keys) * shape.shards / kMatrices;
   // A shard holds only one in 64 of the hottest keys, so they are seldom drawn twice.

@@ -2,17 +2,15 @@
 // carries those of its own rows to one shard, whose ledger adds them exactly once.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <algorithm>
+#include <bit>
 #include <string>
 
 #include "base/bytes.h"
-#include "core/protocol/shard_map.h"
+#include "core/protocol/step_trailer.h"
 
 namespace nightjar {
 
-constexpr ShardId kTallyKeeper = 0;
+constexpr ShardId kTallyKeeper = kKeyedCounterKeeper;
 
 // The two lowest bits of a sampled hash.
 constexpr uint64_t kClickedBit = 1;  // The row's label, or that of the run's last row, is above 0.
@@ -31,42 +29,28 @@ struct Tally {
   __uint128_t sum = 0;   // Totals only: of the rows' hashes. It is exact, so epochs divide it.
 };
 
-// The result does not depend on the order of the additions.
+// Tallies travel as the core's keyed counters, whose fields they match one for one.
 class Tallies {
  public:
-  void Add(const Tally& tally) {
-    Tally& kept =
-        entries_.try_emplace({tally.file, tally.hash}, Tally{tally.file, tally.hash}).first->second;
-    kept.count += tally.count;
-    kept.variety |= tally.variety;
-    kept.sum += tally.sum;
-  }
-
+  void Add(const Tally& tally) { counters_.Add(std::bit_cast<KeyedCounter>(tally)); }
   // Takes any number of results of Serialize, joined.
-  void Add(ByteView serialized) {
-    for (ByteReader reader(serialized); const auto tally = reader.Take<Tally>();) Add(*tally);
-  }
+  void Add(ByteView serialized) { counters_.Add(serialized); }
 
-  std::string Serialize() const { return std::string(AsBytes<Tally>(Sorted())); }
+  std::string Serialize() const { return counters_.Serialize(); }
 
   // By file, and then by hash.
   std::vector<Tally> Sorted() const {
     std::vector<Tally> sorted;
-    sorted.reserve(entries_.size());
-    for (const auto& [key, tally] : entries_) sorted.push_back(tally);
-    std::ranges::sort(sorted, {},
-                      [](const Tally& each) { return std::pair(each.file, each.hash); });
+    for (const KeyedCounter& each : counters_.Sorted())
+      sorted.push_back(std::bit_cast<Tally>(each));
     return sorted;
   }
 
   // All zeros if nothing was added for that file.
-  Tally TotalsOf(uint64_t file) const {
-    const auto found = entries_.find(std::pair(file, uint64_t{0}));
-    return found == entries_.end() ? Tally() : found->second;
-  }
+  Tally TotalsOf(uint64_t file) const { return std::bit_cast<Tally>(counters_.Find(file, 0)); }
 
  private:
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Tally> entries_;
+  KeyedCounters counters_;
 };
 
 }  // namespace nightjar

@@ -4,7 +4,7 @@
 # frames_fuzzer runs seven times as fast with -DNIGHTJAR_SANITIZE=fuzzer-no-link alone and
 # -DCMAKE_CXX_FLAGS="-D_GLIBCXX_ASSERTIONS -fno-sanitize-coverage=trace-cmp". Give it -len_control=0.
 add_library(fuzz_edits STATIC edits.cc)
-target_link_libraries(fuzz_edits PUBLIC nightjar_protocol)
+target_link_libraries(fuzz_edits PUBLIC nightjar_records)
 add_library(fuzz_seeded_main STATIC seeded_main.cc)
 target_link_libraries(fuzz_seeded_main PUBLIC fuzz_edits)
 

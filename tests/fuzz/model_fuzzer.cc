@@ -3,6 +3,8 @@
 #include <cstdlib>
 
 #include "core/table/testing.h"
+#include "job/shape.h"
+#include "job/testing.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/part_file.h"
 
@@ -10,7 +12,7 @@ namespace nightjar {
 namespace {
 
 const pb::JobSpec& Job() {
-  static const pb::JobSpec job = MixedJob(2, 600);
+  static const pb::JobSpec job = WholeJob(MixedJob(2, 600));
   return job;
 }
 
@@ -29,13 +31,13 @@ class MemoryReader : public BlobReader {
 
 void Train(Weights& weights) {
   std::mt19937_64 random(1);
-  for (int step = 0; step < 4; ++step) RandomStep(Job(), 0, 4, random).ApplyTo(weights);
+  for (int step = 0; step < 4; ++step) RandomStep(ShapeOf(Job()), 0, 4, random).ApplyTo(weights);
 }
 
 // Whatever was accepted must train on to a state that is itself acceptable.
 void CheckUsable(Weights& weights) {
   Train(weights);
-  const auto copy = Weights::Create(Job(), 0).value();
+  const auto copy = Weights::Create(ShapeOf(Job()), 0).value();
   weights.BeginSnapshot();
   while (const auto chunk = weights.NextSnapshotChunk())
     NJ_CHECK(copy->Restore(chunk->view()).ok());
@@ -43,7 +45,7 @@ void CheckUsable(Weights& weights) {
 
 void Fuzz(uint8_t kind, ByteView bytes) {
   if (kind == 0) return ParseManifest("report.json", bytes).IgnoreError();
-  const auto weights = Weights::Create(Job(), 0).value();
+  const auto weights = Weights::Create(ShapeOf(Job()), 0).value();
   if (kind == 1) {
     if (weights->Restore(bytes).ok()) CheckUsable(*weights);
     return;
@@ -58,7 +60,7 @@ void Fuzz(uint8_t kind, ByteView bytes) {
 void WriteSeeds(const std::string& folder) {
   pb::JobSpec job = Job();
   job.set_out(folder + "/../model");
-  const auto weights = Weights::Create(job, 0).value();
+  const auto weights = Weights::Create(ShapeOf(job), 0).value();
   Train(*weights);
   std::vector parts(2, ExportPart(job, 0, 0, 1, *weights).value());
   parts[1].set_shard(1);

@@ -13,8 +13,8 @@ namespace {
 constexpr LogIndex kEntries = 9;
 constexpr LogIndex kSnapshotIndex = 4;
 
-pb::JobSpec MakeJob() {
-  pb::JobSpec job = MixedJob(1, 24);
+pb::JobShape MakeJob() {
+  pb::JobShape job = MixedJob(1, 24);
   job.set_window_rows(3);
   return job;
 }

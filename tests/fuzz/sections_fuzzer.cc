@@ -9,8 +9,8 @@
 namespace nightjar {
 namespace {
 
-const pb::JobSpec& Job() {
-  static const pb::JobSpec job = MixedJob(2, 1 << 19);
+const pb::JobShape& Job() {
+  static const pb::JobShape job = MixedJob(2, 1 << 19);
   return job;
 }
 

@@ -14,6 +14,8 @@
 #include "core/table/weights.h"
 #include "data/input/read/level_sample.h"
 #include "data_set.h"
+#include "job/label_totals.h"
+#include "job/shape.h"
 #include "learn/calibration/column_averages.h"
 #include "learn/calibration/level.h"
 #include "learn/models/column_averages.h"
@@ -156,9 +158,10 @@ class Replay {
     samplers_[step % samplers_.size()].Draw(rows, before, sample);
     for (size_t row = 0; row < rows.size(); ++row) {
       const double weight = rows.weights.empty() ? 1 : rows.weights[row];
-      AddLabels({.rows = 1, .weight = weight, .labels = weight * rows.labels[row]},
-                *totals_.mutable_labels());
+      AddCounters(AsCounters({.rows = 1, .weight = weight, .labels = weight * rows.labels[row]}),
+                  counters_);
     }
+    *totals_.mutable_labels() = LabelsIn(counters_);
     totals_.set_rows(totals_.labels().rows());
   }
 
@@ -193,7 +196,8 @@ class Replay {
   std::vector<LevelSampler> samplers_;  // One for each worker.
   std::mutex mutex_;                    // For the next two.
   Bytes sample_;
-  pb::ReplicaReport totals_;
+  pb::Counters counters_;
+  pb::TrainedTotals totals_;
   float bias_shift_ = 0;
   pb::ColumnAverages averages_;
 };

@@ -13,18 +13,28 @@
 #include "io/os/open_file_limit.h"
 #include "io/os/posix_disk.h"
 #include "io/os/process.h"
+#include "job/carried.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/warm_start.h"
 
 namespace nightjar {
 namespace {
 
+absl::StatusOr<std::string> ExportShard(const pb::JobSpec& job, const pb::ProcessId& self,
+                                        const FinishedShard& shard) {
+  const float shift = Carried<pb::Calibration>(shard.settlement).bias_shift();
+  NJ_ASSIGN_OR_RETURN(const pb::ModelPart part,
+                      ExportPart(job, shard.id, self.id(), self.attempt(), shard.weights, shift));
+  if (shard.id == kTallyKeeper) NJ_RETURN_IF_ERROR(ExportTallies(job, part, shard.keyed_counters));
+  return part.SerializeAsString();
+}
+
 ServerSetup SetupFor(const pb::Launch& launch, std::string address) {
-  const pb::JobSpec& job = launch.job();
+  const pb::JobSpec job = JobOf(launch);
   const pb::ProcessId& self = launch.process();
   const auto resharder = std::make_shared<Resharder>(job, self.id(), Resharder::Limits());
   return {
-      .job = job,
+      .job = launch.job(),
       .id = self.id(),
       .attempt = self.attempt(),
       .address = std::move(address),
@@ -38,11 +48,7 @@ ServerSetup SetupFor(const pb::Launch& launch, std::string address) {
             }).IgnoreError();
             return weights;
           },
-      .export_part =
-          [job, self](ShardId shard, const Weights& weights, float bias_shift) {
-            return ExportPart(job, shard, self.id(), self.attempt(), weights, bias_shift);
-          },
-      .export_tallies = std::bind_front(ExportTallies, job),
+      .export_part = std::bind_front(ExportShard, job, self),
       .storage_progress = [] { return CurrentStorageProgress().last; },
       .offload = RunOnNewThread,
   };

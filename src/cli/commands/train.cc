@@ -17,6 +17,7 @@
 #include "core/protocol/outdated.h"
 #include "io/blob/blob.h"
 #include "io/os/open_file_limit.h"
+#include "job/shape.h"
 #include "registry/gate/refusal.h"
 
 namespace nightjar {
@@ -79,7 +80,8 @@ absl::StatusOr<std::optional<pb::JobStatus>> Look(const ClusterView& view, const
   }
   NJ_RETURN_IF_ERROR(view.store().EndIfOverdue(current));
   if (local != nullptr && !agent_runs) {
-    NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job));  // A resumed job was checked under another.
+    NJ_RETURN_IF_ERROR(
+        CheckOpenFileLimit(ShapeOf(job)));  // A resumed job was checked under another.
     NJ_RETURN_IF_ERROR(local->Start());
   } else if (current.attempt() <= 1 && current.address().empty()) {
     if (display.IsDue()) display.Show("starting: the agents have yet to start the master");

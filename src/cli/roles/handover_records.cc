@@ -11,6 +11,7 @@
 #include "core/master/sizing.h"
 #include "core/master/stored_files.h"
 #include "core/protocol/shard_map.h"
+#include "job/shape.h"
 
 namespace nightjar {
 namespace {
@@ -86,7 +87,7 @@ uint64_t BytesOfJob(const pb::AgentReport& machine, const std::string& job) {
 // The machines on which the server could run, best first.
 std::vector<pb::AgentReport> FindRecipients(const pb::JobSpec& job, const pb::MasterState& state,
                                             const Roster& roster, const Search& search) {
-  const Needs needs(job);
+  const Needs needs(ShapeOf(job));
   const ServerId server = search.server;
   const std::vector<ServerId> peers = ShardMap(job).PeersOf(server);
   std::map<std::string, std::set<ServerId>> servers_on;

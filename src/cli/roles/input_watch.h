@@ -2,8 +2,8 @@
 #pragma once
 
 #include "cluster/records/records.pb.h"
-#include "core/protocol/status.pb.h"
 #include "io/blob/blob.h"
+#include "job/publication.pb.h"
 
 namespace nightjar {
 

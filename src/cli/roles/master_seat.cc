@@ -7,6 +7,8 @@
 #include "io/os/open_file_limit.h"
 
 #include "cluster/agent/heartbeat.h"
+#include "job/shape.h"
+#include "learn/models/finishing.h"
 
 namespace nightjar {
 namespace {
@@ -38,11 +40,15 @@ auto MasterSeat::Retry(Call call) const {
 absl::StatusOr<MasterSetup> MasterSeat::TakeOver() {
   MasterSetup setup;
   NJ_ASSIGN_OR_RETURN(job_record_, Retry([&] { return store_.ReadJob(job_); }));
-  NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job_record_.spec()));  // This agent may have joined late.
-  NJ_ASSIGN_OR_RETURN(setup.plan, Retry([&] { return store_.ReadPlan(job_record_); }));
+  NJ_RETURN_IF_ERROR(
+      CheckOpenFileLimit(ShapeOf(job_record_.spec())));  // This agent may have joined late.
+  NJ_ASSIGN_OR_RETURN(plan_, Retry([&] { return store_.ReadPlan(job_record_); }));
   NJ_RETURN_IF_ERROR(Fence());
   NJ_ASSIGN_OR_RETURN(setup.saved, log_->State());
-  setup.job = job_record_.spec();
+  if (setup.saved) AdoptStoredCalibration(*setup.saved);
+  setup.job = ShapeOf(job_record_.spec());
+  setup.description = job_record_.spec().SerializeAsString();
+  setup.plan = PlanWork(job_record_.spec(), plan_);
   setup.attempt = attempt_;
   if (const auto current = store_.ReadCurrent(); current.ok()) {
     setup.agents = current->record.agents();

@@ -33,6 +33,7 @@ class MasterSeat {
   void Leave() { leaving_ = true; }
 
   const pb::JobRecord& job_record() const { return job_record_; }
+  pb::InputPlan TakePlan() { return std::move(plan_); }
 
  private:
   template <typename Call>
@@ -47,6 +48,7 @@ class MasterSeat {
   const std::optional<StateFolder> local_;
   std::atomic<bool> leaving_ = false;
   pb::JobRecord job_record_;
+  pb::InputPlan plan_;
   std::optional<MasterLog> log_;
   mutable std::mutex mutex_;          // Guards the next.
   mutable pb::CurrentJob last_beat_;  // As it stood before that beat's change.

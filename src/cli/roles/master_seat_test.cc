@@ -36,7 +36,9 @@ TEST_F(MasterSeatTest, APlanMayExceedTheStoresValueLimit) {
   pb::InputPlan plan;
   for (int i = 0; i < 50'000; ++i) plan.add_train()->add_pieces()->set_url(RandomHex(64));
   Submit(plan);
-  EXPECT_EQ(Seat(1).TakeOver().value().plan.SerializeAsString(), plan.SerializeAsString());
+  auto seat = Seat(1);
+  ASSERT_TRUE(seat.TakeOver().ok());
+  EXPECT_EQ(seat.TakePlan().SerializeAsString(), plan.SerializeAsString());
 }
 
 TEST_F(MasterSeatTest, TakingOverFencesTheEarlierMaster) {

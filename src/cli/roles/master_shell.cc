@@ -17,6 +17,7 @@
 #include "core/protocol/already_held.h"
 #include "data/input/plan/archive_index.h"
 #include "io/net/event_loop.h"
+#include "learn/models/finishing.h"
 #include "registry/gate/gate.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/probe.h"
@@ -121,10 +122,9 @@ class MasterShell : public Node, public MasterHost {
   bool HearsAgents(Time now) const override { return heartbeat_.HearsAgents(now); }
   void SetStranded(bool stranded) override { heartbeat_.SetStranded(stranded); }
 
-  void Publish(const pb::Publication& publication,
-               std::function<void(absl::Status)> done) override {
+  void Publish(const pb::JobResults& results, std::function<void(absl::Status)> done) override {
     InBackground(
-        kPublishLane, [this, publication] { return PublishPatiently(publication); },
+        kPublishLane, [this, results] { return PublishPatiently(AsPublication(results)); },
         [this, done = std::move(done)](const absl::Status& status) {
           absl::IsAborted(status) ? Finish(status) : UpdateOverview([=] { done(status); });
         });
@@ -135,10 +135,11 @@ class MasterShell : public Node, public MasterHost {
     submitted_ = Time::clock::now() - setup.job_age;
     const bool is_new = !setup.saved;
     const bool is_publishing = setup.saved && setup.saved->publishing();
-    input_.emplace(seat_.job_record(), setup.plan);
+    input_.emplace(seat_.job_record(), seat_.TakePlan());
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());
-    NJ_ASSIGN_OR_RETURN(master_, Master::Create(std::move(setup), tunnel_, *this));
+    NJ_ASSIGN_OR_RETURN(
+        master_, Master::Create(std::move(setup), tunnel_, *this, NewFinisher(input_->job())));
     front_.emplace(tunnel_, heartbeat_, *master_);
     if (!is_publishing) AskOut(is_new);
     if (is_new) CheckRightToWrite();

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "core/protocol/data_frames.h"
+#include "job/shape.h"
 #include "learn/models/inherited_matrices.h"
 #include "learn/models/model_kind.h"
 #include "learn/models/table_sizing.h"

@@ -14,6 +14,7 @@
 #include "io/os/files.h"
 #include "io/os/loopback.h"
 #include "io/os/open_file_limit.h"
+#include "job/shape.h"
 #include "learn/models/model_kind.h"
 #include "registry/model_io/manifest.h"
 
@@ -93,11 +94,11 @@ absl::Status WrongSecret(const JobRequest& request) {
 // A machine may hold only one of a shard's replicas, however large it is.
 uint64_t ServersThatFit(const pb::JobSpec& job, const pb::AgentReport& machine, bool with_disk) {
   if (!machine.runs_servers()) return 0;
-  const Needs needs(job);
+  const Needs needs(ShapeOf(job));
   return std::min<uint64_t>(
       with_disk ? needs.ServersOn(machine)
                 : machine.memory_bytes() / std::max<uint64_t>(needs.server_memory, 1),
-      machine.whole_cluster() ? ShardMap(job).servers() : MostServersOnAMachine(job));
+      machine.whole_cluster() ? ShardMap(job).servers() : MostServersOnAMachine(ShapeOf(job)));
 }
 
 // Too few machines are not for this to explain.
@@ -106,8 +107,8 @@ absl::Status CheckPorts(const pb::JobSpec& job, const Offer& offer) {
   bool is_limited = false;
   for (const pb::AgentReport& machine : offer) {
     if (!machine.runs_servers()) continue;
-    usable += std::min<uint64_t>(PortsForServers(machine), MostServersOnAMachine(job));
-    is_limited |= PortsForServers(machine) < MostServersOnAMachine(job);
+    usable += std::min<uint64_t>(PortsForServers(machine), MostServersOnAMachine(ShapeOf(job)));
+    is_limited |= PortsForServers(machine) < MostServersOnAMachine(ShapeOf(job));
   }
   if (!is_limited || usable >= ShardMap(job).servers()) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrCat(
@@ -122,7 +123,8 @@ absl::Status CheckRoom(const pb::JobSpec& job, const Offer& offer, bool with_dis
     servers_that_fit += ServersThatFit(job, machine, with_disk);
   }
   if (servers_that_fit >= ShardMap(job).servers()) return absl::OkStatus();
-  const uint64_t per_server = with_disk ? Needs(job).server_disk : Needs(job).server_memory;
+  const uint64_t per_server =
+      with_disk ? Needs(ShapeOf(job)).server_disk : Needs(ShapeOf(job)).server_memory;
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the model is too large: with %d copies, each of %d servers needs %.1f GB of %s, and %s "
       "%.1f GB, with room for %d. Lower --weights, or use more machines",
@@ -139,7 +141,7 @@ uint64_t WorkersThatFit(const pb::JobSpec& job, const Offer& offer) {
     machines.push_back({ServersThatFit(job, machine, /*with_disk=*/true),
                         machine.runs_workers() ? machine.memory_bytes() : 0});
   }
-  return PackForMostWorkers(job, machines).workers;
+  return PackForMostWorkers(ShapeOf(job), machines).workers;
 }
 
 absl::Status CheckRoomForWorkers(const pb::JobSpec& job, const Offer& offer) {
@@ -285,7 +287,7 @@ bool CanSpreadReplicas(const pb::JobSpec& job, const Offer& offer) {
       std::ranges::none_of(offer, &pb::AgentReport::whole_cluster)) {
     return CheckPorts(spread, offer).ok();
   }
-  const Needs needs(spread);
+  const Needs needs(ShapeOf(spread));
   double machines = 0;
   for (const pb::AgentReport& machine : offer) {
     if (!machine.runs_servers() || needs.ServersOn(machine) == 0) continue;
@@ -306,16 +308,17 @@ uint64_t DefaultSnapshotLogBytes(const pb::JobSpec& job, const Offer& offer) {
     // Its share of the servers, and one more from a machine that is lost.
     const uint64_t share = (ShardMap(job).servers() + machines - 1) / machines + 1;
     const uint64_t disk_bytes = machine.disk_bytes() / std::min(fit(machine), share);
-    bytes = std::min(bytes, LongestSnapshotLog(job, disk_bytes));
+    bytes = std::min(bytes, LongestSnapshotLog(ShapeOf(job), disk_bytes));
   }
   return std::max(bytes, kShortest);
 }
 
 absl::Status CheckFits(const pb::JobSpec& job, const Offer& offer) {
   for (const pb::AgentReport& machine : offer) {
-    if (machine.whole_cluster()) NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job));
+    if (machine.whole_cluster()) NJ_RETURN_IF_ERROR(CheckOpenFileLimit(ShapeOf(job)));
     if (machine.open_files() == 0) continue;
-    NJ_RETURN_IF_ERROR(CheckOpenFileLimit(job, machine.open_files(), "agent " + machine.name()));
+    NJ_RETURN_IF_ERROR(
+        CheckOpenFileLimit(ShapeOf(job), machine.open_files(), "agent " + machine.name()));
   }
   NJ_RETURN_IF_ERROR(CheckPorts(job, offer));
   NJ_RETURN_IF_ERROR(CheckRoom(job, offer, /*with_disk=*/false));

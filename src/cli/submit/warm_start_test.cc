@@ -12,6 +12,7 @@
 #include "cli/submit/learning_settings.h"
 #include "core/table/testing.h"
 #include "data/input/plan/sampler.h"
+#include "job/shape.h"
 #include "learn/models/formula.h"
 #include "learn/models/model_kind.h"
 #include "registry/model_io/export.h"
@@ -79,7 +80,8 @@ class WarmStartTest : public testing::TestWithParam<int> {
 
   // Pushes random gradients to every key that the rows use.
   void Teach(const pb::JobSpec& job, ShardId shard, Weights& weights) {
-    if (HasCustomWorker(job.model())) return RandomStep(job, shard, 100, random_).ApplyTo(weights);
+    if (HasCustomWorker(job.model()))
+      return RandomStep(ShapeOf(job), shard, 100, random_).ApplyTo(weights);
     const auto batch = NewBatch(job);
     for (const KeyedValues& part : batch->Hold(Parse(job, options_.data[0]))) {
       const pb::MatrixSpec& matrix = job.matrices(static_cast<int>(part.matrix));
@@ -91,7 +93,7 @@ class WarmStartTest : public testing::TestWithParam<int> {
       }
       std::vector<float> gradients(keys.size() * matrix.width());
       for (float& gradient : gradients) gradient = std::normal_distribution<float>()(random_);
-      TestStep(job).Add(part.matrix, keys, gradients).ApplyTo(weights);
+      TestStep(ShapeOf(job)).Add(part.matrix, keys, gradients).ApplyTo(weights);
     }
   }
 

@@ -1,1 +1,1 @@
-nightjar_module(agent nightjar_protocol)
+nightjar_module(agent nightjar_records)

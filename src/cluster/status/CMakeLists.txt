@@ -1,5 +1,5 @@
 find_package(nlohmann_json REQUIRED)
-nightjar_module(status nightjar_net absl::str_format nlohmann_json::nlohmann_json)
+nightjar_module(status nightjar_net nightjar_records absl::str_format nlohmann_json::nlohmann_json)
 
 # The page is one file, compiled into the binary.
 foreach(kind html css js)

@@ -116,7 +116,7 @@ class FakeCluster : private Network, private MasterHost {
   std::function<void(pb::Control&)> edit;  // Changes what is on its way to the master.
 
   std::map<uint64_t, int> times_read;  // By place in the plan.
-  std::vector<pb::Publication> publications;
+  std::vector<pb::JobResults> publications;
   Duration idle{};  // That workers spent without a split while the job had more.
   size_t frames_sent = 0;
   size_t frames_received = 0;
@@ -130,7 +130,7 @@ class FakeCluster : private Network, private MasterHost {
   void SetReading(ConnectionId /*connection*/, bool /*reading*/) override {}
   size_t UnsentBytes(ConnectionId /*connection*/) const override { return 0; }
   void Save(const pb::MasterState& state, std::function<void(bool)> done) override;
-  void Publish(const pb::Publication& publication, std::function<void(absl::Status)> done) override;
+  void Publish(const pb::JobResults& publication, std::function<void(absl::Status)> done) override;
 
   bool IsNewest(const Process& process) const;
   void Step();

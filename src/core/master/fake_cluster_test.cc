@@ -24,6 +24,21 @@ void AddSilence(google::protobuf::RepeatedPtrField<pb::Silence>& list,
   silence.set_ms(Ms(duration));
 }
 
+// A worker's sums are one byte, so the total's size counts the splits that were scored.
+class JoiningFinisher : public Finisher {
+ public:
+  bool NeedsSettlement() const override { return false; }
+  bool Add(const std::string& sums) override {
+    joined_ += sums;
+    return true;
+  }
+  std::string Settle(const pb::ReplicaReport& /*totals*/) override { return ""; }
+  std::string Sums() const override { return joined_; }
+
+ private:
+  std::string joined_;
+};
+
 }  // namespace
 
 FakeCluster::FakeCluster(FakeShape shape) : tasks(shape.workers), shape_(shape) {
@@ -33,11 +48,11 @@ FakeCluster::FakeCluster(FakeShape shape) : tasks(shape.workers), shape_(shape) 
   setup.job.set_servers(shape.servers);
   setup.job.set_replicas(std::min(shape.servers, shape.replicas));
   setup.job.set_spread_replicas(shape.spread);
-  setup.job.mutable_input()->set_max_damaged_share(0.01);
+  setup.job.set_max_damaged_share(0.01);
   for (uint32_t i = 0; i < shape.matrices; ++i) setup.job.add_matrices()->set_width(1);
-  for (uint32_t i = 0; i < shape.splits; ++i) setup.plan.add_train()->add_pieces()->set_begin(i);
-  for (uint32_t i = 0; i < shape.eval_splits; ++i) setup.plan.add_eval();
-  setup.plan.set_estimated_rows(shape.splits * kRowsInSplit);
+  for (uint32_t i = 0; i < shape.splits; ++i) setup.plan.splits.push_back(std::to_string(i));
+  setup.plan.scoring.resize(shape.eval_splits);
+  setup.plan.estimated_rows = shape.splits * kRowsInSplit;
   for (uint32_t i = 0; i < shape.machines; ++i) AddMachine();
   StartMaster();
 }
@@ -66,7 +81,7 @@ void FakeCluster::StartMaster() {
   StopMaster();
   setup.saved = stored;
   setup.job_age = now - Time();
-  master = *Master::Create(setup, *this, *this);
+  master = *Master::Create(setup, *this, *this, std::make_unique<JoiningFinisher>());
   poll_at_ = now;
 }
 
@@ -177,7 +192,7 @@ void FakeCluster::Save(const pb::MasterState& state, std::function<void(bool)> d
   };
 }
 
-void FakeCluster::Publish(const pb::Publication& publication,
+void FakeCluster::Publish(const pb::JobResults& publication,
                           std::function<void(absl::Status)> done) {
   EXPECT_TRUE(stored->publishing());
   publications.push_back(publication);
@@ -343,8 +358,8 @@ void FakeCluster::Receive(Process& process, const pb::Control& message) {
   if (message.has_fence()) Tell(process, message);
   if (message.has_grants()) {
     uint64_t sequence = message.grants().first_sequence();
-    for (const pb::Split& split : message.grants().splits()) {
-      process.grants[sequence++] = split.pieces(0).begin();
+    for (const std::string& split : message.grants().splits()) {
+      process.grants[sequence++] = std::stoull(split);
     }
     if (message.grants().last()) process.grant_count = sequence;
     if (message.grants().last()) process.has_news = true;
@@ -356,7 +371,7 @@ void FakeCluster::Receive(Process& process, const pb::Control& message) {
   if (message.has_eval_order()) {
     pb::Control result;
     result.mutable_eval_result()->set_index(message.eval_order().index());
-    result.mutable_eval_result()->mutable_sums()->add_totals(1);
+    result.mutable_eval_result()->set_sums("+");
     Tell(process, result);
   }
 }
@@ -445,8 +460,7 @@ void FakeCluster::ReportReplica(Process& server, const pb::ShardConfig& config,
   replica.set_rows(rows_);
   replica.set_skipped(skipped);
   replica.set_keys(keys_);
-  if (server.exported.contains(config.shard()))
-    replica.mutable_exported()->set_shard(config.shard());
+  if (server.exported.contains(config.shard())) replica.set_exported("part");
   for (const pb::Member& joiner : config.joining()) {
     const Process* process = Find(pb::ProcessId::SERVER, joiner.server());
     if (joiners_catch_up && process != nullptr && process->attempt() == joiner.attempt() &&

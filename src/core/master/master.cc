@@ -33,14 +33,15 @@ using Answer = std::function<void(const pb::JobStatus&)>;
 
 class MasterImpl final : public Master {
  public:
-  MasterImpl(MasterSetup setup, pb::MasterState state, Network& network, MasterHost& host)
+  MasterImpl(MasterSetup setup, pb::MasterState state, Network& network, MasterHost& host,
+             std::unique_ptr<Finisher> finisher)
       : job_age_(setup.job_age),
         host_(host),
         store_(std::move(state), host),
         observed_(setup.job, store_.draft()),
         state_(std::move(setup), store_, observed_),
-        outbox_(network, cluster_.job, cluster_.plan, store_.saved()),
-        finish_(state_, outbox_, host) {}
+        outbox_(network, cluster_.job, cluster_.description, cluster_.plan, store_.saved()),
+        finish_(state_, outbox_, host, std::move(finisher)) {}
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
     if (deposed()) return;
@@ -258,9 +259,11 @@ class MasterImpl final : public Master {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Master>> Master::Create(MasterSetup setup, Network& network,
-                                                       MasterHost& host) {
+                                                       MasterHost& host,
+                                                       std::unique_ptr<Finisher> finisher) {
   NJ_ASSIGN_OR_RETURN(pb::MasterState state, StartingState(setup));
-  return std::make_unique<MasterImpl>(std::move(setup), std::move(state), network, host);
+  return std::make_unique<MasterImpl>(std::move(setup), std::move(state), network, host,
+                                      std::move(finisher));
 }
 
 }  // namespace nightjar

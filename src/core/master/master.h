@@ -15,6 +15,7 @@
 #include <optional>
 #include <string>
 
+#include "core/master/finisher.h"
 #include "core/protocol/master_state.pb.h"
 #include "core/protocol/ports.h"
 #include "core/protocol/report_rates.h"
@@ -22,8 +23,9 @@
 namespace nightjar {
 
 struct MasterSetup {
-  pb::JobSpec job;
-  pb::InputPlan plan;
+  pb::JobShape job;
+  std::string description;  // For Launch.description.
+  WorkPlan plan;
   std::optional<pb::MasterState> saved;  // What the store holds; nothing for a new job.
   std::string host;
   uint32_t pid = 0;
@@ -47,8 +49,7 @@ class MasterHost {
   virtual void Save(const pb::MasterState& state, std::function<void(bool saved)> done) = 0;
   // Writes the manifest and the report. A later master may repeat the call with the same parts.
   // An error fails the job with that message. AlreadyExists means that the input repeats rows.
-  virtual void Publish(const pb::Publication& publication,
-                       std::function<void(absl::Status)> done) = 0;
+  virtual void Publish(const pb::JobResults& results, std::function<void(absl::Status)> done) = 0;
   // Changes whenever a call to storage gets somewhere.
   virtual Time LastStorageProgress() const { return {}; }
   // False while what carries the agents' frames is silent, so that their silence means nothing.
@@ -61,7 +62,8 @@ class Master : public Node {
  public:
   // Refuses a saved state of another version or another job. The ports must outlive the master.
   static absl::StatusOr<std::unique_ptr<Master>> Create(MasterSetup setup, Network& network,
-                                                        MasterHost& host);
+                                                        MasterHost& host,
+                                                        std::unique_ptr<Finisher> finisher);
 
   // What a StatusQuery and a Cancel frame do, for callers in the same process, who then Poll.
   // `answer` runs after a save that starts after this call; never, if this master is deposed.

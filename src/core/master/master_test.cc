@@ -25,7 +25,7 @@ TEST(Master, SmallJobWaitsForNoTimer) {
   EXPECT_EQ(end.rows_trained(), 4 * FakeCluster::kRowsInSplit);
   ASSERT_EQ(cluster.publications.size(), 1);
   EXPECT_EQ(cluster.publications[0].parts_size(), 4);
-  EXPECT_EQ(cluster.publications[0].eval().totals(0), 7);
+  EXPECT_EQ(cluster.publications[0].eval().size(), 7);
 }
 
 TEST(Master, JobWithoutInputEnds) {
@@ -54,7 +54,7 @@ TEST(Master, SurvivesRestartsAtEveryStageWithoutGoingBackward) {
     }
     EXPECT_EQ(before.state(), pb::JobStatus::SUCCEEDED) << before.explanation();
     EXPECT_EQ(before.attempts_replaced(), 2);
-    EXPECT_EQ(before.eval().totals(0), 9);
+    EXPECT_EQ(cluster.publications.back().eval().size(), 9);
     EXPECT_THAT(cluster.times_read,
                 testing::AllOf(testing::SizeIs(40), testing::Each(testing::Pair(testing::_, 1))));
   }
@@ -157,7 +157,8 @@ TEST(Master, LaunchesAScorerWhenNoWorkerIsLeft) {
   cluster.RunUntil([&] { return cluster.stored->summary().state() == pb::JobStatus::EXPORTING; });
   cluster.Run(100ms);
   for (TaskIndex id = 0; id < 4; ++id) cluster.Exit(cluster.Worker(id), SIGKILL);
-  EXPECT_EQ(RunToEnd(cluster).eval().totals(0), 300);
+  EXPECT_EQ(RunToEnd(cluster).state(), pb::JobStatus::SUCCEEDED);
+  EXPECT_EQ(cluster.publications.back().eval().size(), 300);
 }
 
 TEST(Master, RatesAreSteadyAndHistoryIsBounded) {

@@ -149,7 +149,7 @@ TEST(Placement, TwoSpreadReplicasGoOnWithAnyTwoMachines) {
 TEST(Placement, ServersLeaveRoomForTheWorkersWhereverThatIsPossible) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     const auto servers = static_cast<uint32_t>(3 + seed % 5);
-    pb::JobSpec job = FakeCluster({.servers = servers}).setup.job;
+    pb::JobShape job = FakeCluster({.servers = servers}).setup.job;
     job.mutable_matrices(0)->set_rows(uint64_t{2'500'000} * servers);
     const Needs needs(job);
     std::vector<MachineRoom> rooms(servers + 2);

@@ -108,7 +108,7 @@ TEST(Progress, HangsDoNotAddUpOverStepsThatLeaveTheCursorWhereItWas) {
 TEST(Progress, ALongStepGetsThroughThoughEachSuccessorFirstSavesOthersOnTheSameBatch) {
   for (const Duration length : {9s, 60s}) {
     StallingCluster cluster;
-    cluster.setup.job.set_model(pb::JobSpec::CUSTOM);
+    cluster.setup.job.set_custom_worker(true);
     cluster.StartMaster();
     cluster.edit = [stall = cluster.edit](pb::Control& message) {
       stall(message);
@@ -229,7 +229,7 @@ TEST(Progress, LongStepsGetThroughAndAreThenExpectedOfAnyTask) {
 TEST(Progress, OnlyAWorkerThatComputesGetsTwiceOneLongStep) {
   for (const bool idle : {false, true}) {
     StallingCluster cluster;
-    cluster.setup.job.set_model(pb::JobSpec::CUSTOM);
+    cluster.setup.job.set_custom_worker(true);
     cluster.StartMaster();
     cluster.LongStep(1, 60s);
     cluster.RunUntil([&] { return cluster.AllStepsDone(); }, 200s);
@@ -245,7 +245,7 @@ TEST(Progress, ANewMasterStillGivesASuccessorMoreTime) {
   StallingCluster cluster;
   cluster.LongStep(1, 14s);
   cluster.TimeToReplace(1);
-  cluster.setup.job.set_model(pb::JobSpec::CUSTOM);
+  cluster.setup.job.set_custom_worker(true);
   cluster.StartMaster();
   EXPECT_LT(cluster.RunUntil([&] { return cluster.AllStepsDone(); }), 16s);
   EXPECT_EQ(cluster.Replaced(), 1);
@@ -363,7 +363,7 @@ TEST(Progress, ALoadThatShowsProgressMayTakeAnyTime) {
 
 TEST(Progress, LongScoringIsCutOffThreeTimesHoweverManyTasksCouldTryIt) {
   FakeCluster cluster({.workers = 8, .machines = 20, .splits = 100, .eval_splits = 1});
-  cluster.setup.job.set_model(pb::JobSpec::CUSTOM);
+  cluster.setup.job.set_custom_worker(true);
   cluster.StartMaster();
   cluster.edit = [&](pb::Control& message) {
     if (message.has_eval_result()) message.Clear();

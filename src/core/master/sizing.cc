@@ -8,7 +8,7 @@
 namespace nightjar {
 namespace {
 
-uint64_t ReplicaBytes(const pb::JobSpec& job) {
+uint64_t ReplicaBytes(const pb::JobShape& job) {
   uint64_t bytes = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) {
     bytes += ShardMap(job).RowsIn(matrix, 0) * HeldRowBytes(matrix);
@@ -16,22 +16,14 @@ uint64_t ReplicaBytes(const pb::JobSpec& job) {
   return bytes;
 }
 
-// Only Criteo's rows have a known width. docs/reference/sizing.md has the measurements.
-uint64_t WorkerBytes(const pb::JobSpec& job) {
-  constexpr uint64_t kLeast = uint64_t{64} << 20;
-  constexpr uint64_t kWithoutRows = uint64_t{34} << 20;
-  constexpr uint64_t kPerCriteoRow = 358;
-  const bool is_known =
-      job.model() != pb::JobSpec::CUSTOM && job.input().format() == pb::InputSpec::CRITEO;
-  return std::max(kLeast, is_known ? kWithoutRows + kPerCriteoRow * job.step_rows() : 0);
-}
+constexpr uint64_t kLeastWorkerBytes = uint64_t{64} << 20;
 
 }  // namespace
 
-Needs::Needs(const pb::JobSpec& job)
+Needs::Needs(const pb::JobShape& job)
     : server_memory(ReplicaBytes(job) * ShardMap(job).replicas_per_server() * 5 / 4),
       server_disk(4 * server_memory),
-      worker_memory(WorkerBytes(job)) {}
+      worker_memory(std::max(kLeastWorkerBytes, job.worker_bytes())) {}
 
 uint64_t Needs::ServersOn(const pb::AgentReport& machine) const {
   return std::min({machine.memory_bytes() / std::max<uint64_t>(server_memory, 1),
@@ -44,7 +36,7 @@ uint64_t MachineRoom::WorkersBeside(uint64_t servers, const Needs& needs) const 
          needs.worker_memory;
 }
 
-Packing PackForMostWorkers(const pb::JobSpec& job, const std::vector<MachineRoom>& machines) {
+Packing PackForMostWorkers(const pb::JobShape& job, const std::vector<MachineRoom>& machines) {
   const Needs needs(job);
   const uint64_t servers = ShardMap(job).servers();
   // By the number of servers on the machines so far: the most workers, and for each machine how
@@ -75,7 +67,7 @@ Packing PackForMostWorkers(const pb::JobSpec& job, const std::vector<MachineRoom
 
 // A snapshot can be put off until the log is nearly twice as long as asked, and the log grows on
 // while that is written.
-uint64_t LongestSnapshotLog(const pb::JobSpec& job, uint64_t disk_bytes) {
+uint64_t LongestSnapshotLog(const pb::JobShape& job, uint64_t disk_bytes) {
   const uint64_t for_replica = disk_bytes / ShardMap(job).replicas_per_server();
   return (for_replica - std::min(for_replica, 2 * ReplicaBytes(job))) * 2 / 5;
 }

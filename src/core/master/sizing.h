@@ -4,13 +4,13 @@
 #include <vector>
 
 #include "core/protocol/master.pb.h"
-#include "job/job.pb.h"
+#include "core/protocol/shape.pb.h"
 
 namespace nightjar {
 
 // What each process needs, in bytes. Sparse matrices count as empty.
 struct Needs {
-  explicit Needs(const pb::JobSpec& job);
+  explicit Needs(const pb::JobShape& job);
 
   // For how many servers the machine has memory, disk and ports.
   uint64_t ServersOn(const pb::AgentReport& machine) const;
@@ -39,13 +39,13 @@ struct Packing {
 };
 
 // Puts as many of the job's servers as fit wherever they leave room for the most workers.
-Packing PackForMostWorkers(const pb::JobSpec& job, const std::vector<MachineRoom>& machines);
+Packing PackForMostWorkers(const pb::JobShape& job, const std::vector<MachineRoom>& machines);
 
-// The largest JobSpec.snapshot_log_bytes with which one server's files stay within `disk_bytes`.
-uint64_t LongestSnapshotLog(const pb::JobSpec& job, uint64_t disk_bytes);
+// The largest JobShape.snapshot_log_bytes with which one server's files stay within `disk_bytes`.
+uint64_t LongestSnapshotLog(const pb::JobShape& job, uint64_t disk_bytes);
 
 // No more servers than this can share a machine without two holding the same shard. Any machines
 // that have room for all servers within this bound can be given them: see judgement/layout.h.
-uint32_t MostServersOnAMachine(const pb::JobSpec& job);
+uint32_t MostServersOnAMachine(const pb::JobShape& job);
 
 }  // namespace nightjar

@@ -1,12 +1,9 @@
 // The flat frames between workers and primaries. Every part starts on an 8-byte boundary.
 //
 //   request = RequestHeader [step] [read]
-//   step    = StepHeader (SectionHeader keys values)* [tallies] [sample] [labels]
-//   tallies = SectionHeader Tally*                        the header names kTalliesMatrix
-//   sample  = SectionHeader u64*                          the header names kSampleMatrix
-//   labels  = SectionHeader LabelSums                     the header names kLabelsMatrix
-//   read    = ReadHeader (SectionHeader keys)* [sample]   an empty sample asks for the shard's
-//   reply   = ReplyHeader values* u64*                    an array for each section, and the sample
+//   step    = StepHeader (SectionHeader keys values)* trailer      see step_trailer.h
+//   read    = ReadHeader (SectionHeader keys)* [kept]
+//   reply   = ReplyHeader values* u64*          an array for each section, and the kept bytes
 //
 // A reply may leave out zeros: see sparse_reply.h.
 #pragma once
@@ -16,6 +13,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "core/protocol/shard_map.h"
+#include "core/protocol/step_trailer.h"
 #include "nightjar/types.h"
 
 namespace nightjar {
@@ -64,12 +62,6 @@ constexpr uint32_t kAcknowledge = 1;
 // The read also waits for a turn, which lasts until the task's next step: see core/replica/turns.h.
 constexpr uint32_t kTurn = 2;
 constexpr ShardId kTurnKeeper = 0;
-
-// The most rows that a built-in trainer's read may fail to reflect.
-inline uint64_t RowsInFlight(const pb::JobSpec& job) {
-  if (job.rows_in_flight() > 0) return job.rows_in_flight();
-  return job.window_rows() * (job.staleness() + uint64_t{1});
-}
 
 struct RequestHeader {
   ShardId shard = 0;
@@ -133,7 +125,7 @@ struct Section : SectionHeader {
 
 inline size_t KeyBytes(const pb::MatrixSpec& matrix) { return IsSparse(matrix) ? 8 : 4; }
 
-inline size_t ValuesSize(const pb::JobSpec& job, const SectionHeader& section) {
+inline size_t ValuesSize(const pb::JobShape& job, const SectionHeader& section) {
   return size_t{section.count} * job.matrices(section.matrix).width() *
          ValueBytes(section.encoding);
 }
@@ -144,28 +136,13 @@ inline uint64_t CountKeys(std::span<const Section> sections) {
   return keys;
 }
 
-// What a step says about its rows, after its sections.
-struct StepTrailer {
-  LabelSums labels;
-  ByteView tallies;                // See tallies.h. Points into a frame or a log entry.
-  std::optional<ByteView> sample;  // See level.h. Likewise.
-};
-
 enum class SectionKind { kStep, kLoggedStep, kRead };
 
 // Replaces `sections` with those in `bytes`. Checks their layout, matrices and encodings, but not
-// their keys or values. A trailer goes to `trailer`. Without that, only a sample is allowed.
-absl::Status ParseSections(const pb::JobSpec& job, SectionKind kind, ByteView bytes,
+// their keys or values. A trailer goes to `trailer`. Without that, only kept bytes are allowed.
+absl::Status ParseSections(const pb::JobShape& job, SectionKind kind, ByteView bytes,
                            std::vector<Section>& sections, StepTrailer* trailer = nullptr);
 
 void AppendSection(const Section& section, Bytes& out);
-
-constexpr uint16_t kSampleMatrix = 0xfffd;
-constexpr uint16_t kTalliesMatrix = 0xfffe;
-constexpr uint16_t kLabelsMatrix = 0xffff;
-
-// Ends a step. An empty trailer takes no bytes.
-void AppendTrailer(const StepTrailer& trailer, Bytes& step);
-void AddLabels(const LabelSums& labels, pb::LabelTotals& totals);
 
 }  // namespace nightjar

@@ -36,7 +36,7 @@ NJ_VECTORIZED void WidenRows(size_t region, std::span<const uint16_t> lows,
   for (size_t i = 0; i < lows.size(); ++i) rows[i] = first + lows[i];
 }
 
-bool RowUnpacker::Unpack(const pb::JobSpec& job, std::span<Section> sections) {
+bool RowUnpacker::Unpack(const pb::JobShape& job, std::span<Section> sections) {
   size_t rows = 0;
   for (const Section& section : sections) {
     if (section.form == KeyForm::kRecalled || section.form == KeyForm::kSubset) return false;

@@ -18,7 +18,7 @@ constexpr size_t kLeastRowsInRegion = 4;
 inline size_t RegionsOf(const ShardMap& map, const pb::MatrixSpec& matrix) {
   return (map.RowsIn(matrix, 0) >> kRegionBits) + 1;
 }
-inline size_t RegionsOf(const pb::JobSpec& job, MatrixId matrix) {
+inline size_t RegionsOf(const pb::JobShape& job, MatrixId matrix) {
   return RegionsOf(ShardMap(job), job.matrices(static_cast<int>(matrix)));
 }
 
@@ -43,7 +43,7 @@ class RowUnpacker {
  public:
   // Gives the sections that have packed rows their `keys`, which last until the next call. False if
   // their counts do not add up, or if a section's keys have yet to be recalled.
-  bool Unpack(const pb::JobSpec& job, std::span<Section> sections);
+  bool Unpack(const pb::JobShape& job, std::span<Section> sections);
 
  private:
   Bytes rows_;

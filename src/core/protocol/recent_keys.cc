@@ -16,7 +16,7 @@ constexpr size_t kMostSections = 256;
 
 // How many of a section's gradients to leave out: its zeros, if they are worth a mask. Only where
 // the primary would drop them anyway, as it does when it sums a window's gradients.
-size_t OmittedZeros(const pb::JobSpec& job, const Section& section) {
+size_t OmittedZeros(const pb::JobShape& job, const Section& section) {
   constexpr size_t kFewestZeros = 16;
   const pb::MatrixSpec& matrix = job.matrices(section.matrix);
   if (section.encoding != Encoding::kBfloat16 || matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD ||
@@ -79,14 +79,14 @@ bool TakeSubset(const Section& pulled, Section& section, Bytes& room) {
 
 }  // namespace
 
-void RecentKeys::Note(const pb::JobSpec& job, ByteView read) {
+void RecentKeys::Note(const pb::JobShape& job, ByteView read) {
   std::vector<Section> sections;
   sections.reserve(reads_[0].sections.size());
   NJ_CHECK(ParseSections(job, SectionKind::kRead, read.substr(sizeof(ReadHeader)), sections).ok());
   Note(job, read, sections);
 }
 
-void RecentKeys::Note(const pb::JobSpec& job, ByteView read, std::span<const Section> sections) {
+void RecentKeys::Note(const pb::JobShape& job, ByteView read, std::span<const Section> sections) {
   if (read.size() > kBytesForAllWorkers / reads_.size() / job.workers() ||
       sections.size() > kMostSections || CountKeys(sections) < kLeastKeys) {
     return;
@@ -120,7 +120,7 @@ std::optional<KeyReference> RecentKeys::Find(const Section& section) const {
   return std::nullopt;
 }
 
-std::optional<Bytes> RecentKeys::Shorten(const pb::JobSpec& job, ByteView step) const {
+std::optional<Bytes> RecentKeys::Shorten(const pb::JobShape& job, ByteView step) const {
   if (reads_[0].sections.empty()) return std::nullopt;
   std::vector<Section> sections;
   sections.reserve(reads_[0].sections.size());

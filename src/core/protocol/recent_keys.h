@@ -16,12 +16,12 @@ class RecentKeys {
  public:
   // Call with each well-formed read that is sent or received, header included. It keeps neither a
   // small one, nor one that exceeds this worker's share of a server's memory.
-  void Note(const pb::JobSpec& job, ByteView read);
+  void Note(const pb::JobShape& job, ByteView read);
   // The same, if its sections have been parsed.
-  void Note(const pb::JobSpec& job, ByteView read, std::span<const Section> sections);
+  void Note(const pb::JobShape& job, ByteView read, std::span<const Section> sections);
 
   // The step, with references in place of keys. Nothing if that would hardly shorten it.
-  std::optional<Bytes> Shorten(const pb::JobSpec& job, ByteView step) const;
+  std::optional<Bytes> Shorten(const pb::JobShape& job, ByteView step) const;
   // Gives a parsed step its keys back, which last until the next Note or Recall. Gradients of 0
   // stay out, with their keys. False if a reference is to no such section.
   bool Recall(std::span<Section> sections);

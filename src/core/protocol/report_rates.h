@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/time.h"
-#include "job/job.pb.h"
+#include "core/protocol/shape.pb.h"
 
 namespace nightjar {
 
@@ -25,7 +25,7 @@ constexpr int kMostTasksNamed = 256;
 constexpr Duration kStandbyInterval = 20s;
 
 // Between a worker's pulses. The workers are dealt to the shards, and none gets over 100 a second.
-inline Duration PulseInterval(const pb::JobSpec& job) {
+inline Duration PulseInterval(const pb::JobShape& job) {
   return std::max<Duration>(400ms, Duration(10ms) * job.workers() / job.servers());
 }
 

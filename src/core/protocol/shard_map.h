@@ -5,7 +5,7 @@
 
 #include "base/ids.h"
 #include "base/numbers.h"
-#include "job/job.pb.h"
+#include "core/protocol/shape.pb.h"
 #include "nightjar/types.h"
 
 namespace nightjar {
@@ -18,7 +18,10 @@ inline bool IsSparse(const pb::MatrixSpec& matrix) { return matrix.rows() == 0; 
 // moved by itself. See journal/spread-replicas.md. Cheap to make and to copy.
 class ShardMap {
  public:
-  explicit ShardMap(const pb::JobSpec& job)
+  // Takes a JobShape, or the whole description that it comes from.
+  template <typename Job>
+  requires requires(Job job) { job.replicas(); }
+  explicit ShardMap(const Job& job)
       : shards_(job.servers()), replicas_(job.replicas()), spread_(job.spread_replicas()) {}
 
   uint32_t shards() const { return shards_; }

@@ -14,7 +14,7 @@ concept Comparable = requires(A a, B b) {
 static_assert(Comparable<ShardId, ShardId> && !Comparable<ShardId, ServerId>);
 
 ShardMap MapOf(uint32_t servers, uint32_t replicas, bool spread = false) {
-  pb::JobSpec job;
+  pb::JobShape job;
   job.set_servers(servers);
   job.set_replicas(replicas);
   job.set_spread_replicas(spread);

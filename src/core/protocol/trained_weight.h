@@ -7,9 +7,10 @@ namespace nightjar {
 // What JobStatus.loss_sum is to be divided by. Rows whose weights nobody counted, as in a custom
 // worker, are taken to weigh what the others do, or else 1.
 inline double TrainedWeight(const pb::JobStatus& status) {
-  const pb::LabelTotals& counted = status.labels();
-  const double mean =
-      counted.rows() > 0 ? counted.weight() / static_cast<double>(counted.rows()) : 1;
+  const pb::Counters& counted = status.counters();
+  const double mean = counted.weighed_rows() > 0
+                          ? counted.weight() / static_cast<double>(counted.weighed_rows())
+                          : 1;
   return mean * static_cast<double>(status.rows_trained());
 }
 

@@ -22,7 +22,7 @@ std::optional<std::pair<uint32_t, ByteView>> TakeChange(ByteReader& reader) {
 }
 
 // Sums are sections with packed rows. Those of format version 1 do not say so in their headers.
-bool ParseSums(const pb::JobSpec& job, ByteView bytes, std::vector<Section>& sums) {
+bool ParseSums(const pb::JobShape& job, ByteView bytes, std::vector<Section>& sums) {
   sums.clear();
   for (ByteReader reader(bytes); !reader.done();) {
     const auto header = reader.Take<SectionHeader>();
@@ -42,7 +42,7 @@ bool ParseSums(const pb::JobSpec& job, ByteView bytes, std::vector<Section>& sum
 
 class Player {
  public:
-  Player(const pb::JobSpec& job, Ledger& ledger, Weights* weights, bool checked)
+  Player(const pb::JobShape& job, Ledger& ledger, Weights* weights, bool checked)
       : job_(job), ledger_(ledger), weights_(weights), checked_(checked) {}
 
   bool Play(uint32_t kind, ByteView bytes) {
@@ -101,7 +101,7 @@ class Player {
     return true;
   }
 
-  const pb::JobSpec& job_;
+  const pb::JobShape& job_;
   Ledger& ledger_;
   Weights* const weights_;
   const bool checked_;
@@ -150,7 +150,7 @@ void AddChange(Bytes& entry, const TaskFence& fence) {
   AddChange(entry, ChangeHeader::kFence, [&] { entry.Put(fence); });
 }
 
-absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, Weights* weights,
+absl::Status PlayEntry(const pb::JobShape& job, ByteView entry, Ledger& ledger, Weights* weights,
                        bool checked) {
   Player player(job, ledger, weights, checked);
   for (ByteReader reader(BodyOf(entry)); !reader.done();) {

@@ -22,7 +22,7 @@ void AddChange(Bytes& entry, const Step& step, PushMerger& sums);
 // Applies an entry to a ledger, and to weights unless they are null. Returns DataLoss if the entry
 // does not follow from the ledger; part of it may have been applied by then. The primary that
 // admitted its steps passes `checked`, to skip checking them again.
-absl::Status PlayEntry(const pb::JobSpec& job, ByteView entry, Ledger& ledger, Weights* weights,
+absl::Status PlayEntry(const pb::JobShape& job, ByteView entry, Ledger& ledger, Weights* weights,
                        bool checked = false);
 
 }  // namespace nightjar

@@ -27,7 +27,7 @@ struct ServerContext {
   bool snapshot_underway = false;        // One of this server's replicas is writing a snapshot.
   std::optional<Time> slow_write_ended;  // The latest piece of disk work that took long.
 
-  const pb::JobSpec& job() const { return setup.job; }
+  const pb::JobShape& job() const { return setup.job; }
   void Send(ConnectionId connection, const pb::Control& message) {
     SendControl(network, connection, message);
   }

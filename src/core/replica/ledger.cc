@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "learn/calibration/level.h"
-
 namespace nightjar {
 namespace {
 
@@ -21,7 +19,7 @@ std::vector<uint32_t> Ticked(std::span<const Section> sections) {
 
 }  // namespace
 
-absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step, SectionKind kind) {
+absl::Status ParseStep(const pb::JobShape& job, ByteView bytes, Step& step, SectionKind kind) {
   ByteReader reader(bytes);
   const auto header = reader.Take<StepHeader>();
   if (!header || header->task >= job.workers()) {
@@ -31,11 +29,11 @@ absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step, Secti
   return ParseSections(job, kind, reader.rest(), step.sections, &step.trailer);
 }
 
-Ledger::Ledger(const pb::JobSpec& job)
+Ledger::Ledger(const pb::JobShape& job)
     : lines_(job.workers(), Line{.clocks = std::vector<TaskClock>(job.matrices_size())}),
       lowest_(job.matrices_size(), Lowest{0, job.workers()}) {}
 
-absl::StatusOr<Ledger> Ledger::Load(const pb::JobSpec& job, const pb::SnapshotHead& head) {
+absl::StatusOr<Ledger> Ledger::Load(const pb::JobShape& job, const pb::SnapshotHead& head) {
   const absl::Status misfit = absl::DataLossError("its ledger does not fit the job");
   Ledger ledger(job);
   if (static_cast<size_t>(head.tasks_size()) != ledger.tasks()) return misfit;
@@ -58,9 +56,9 @@ absl::StatusOr<Ledger> Ledger::Load(const pb::JobSpec& job, const pb::SnapshotHe
     ledger.active_steps_ += line.retired ? 0 : line.steps;
   }
   for (MatrixId matrix = 0; matrix < ledger.lowest_.size(); ++matrix) ledger.FindLowest(matrix);
-  ledger.totals_ = {head.rows(), head.skipped(), head.loss(), head.labels()};
-  ledger.totals_.tallies.Add(head.tallies());
-  ledger.totals_.sample = head.sample();
+  ledger.totals_ = {head.rows(), head.skipped(), head.loss(), head.counters()};
+  ledger.totals_.keyed_counters.Add(head.keyed_counters());
+  ledger.totals_.kept = head.kept();
   return ledger;
 }
 
@@ -73,9 +71,9 @@ void Ledger::Save(pb::SnapshotHead& head) const {
   head.set_rows(totals_.rows);
   head.set_skipped(totals_.skipped);
   head.set_loss(totals_.loss);
-  *head.mutable_labels() = totals_.labels;
-  head.set_tallies(totals_.tallies.Serialize());
-  head.set_sample(totals_.sample);
+  *head.mutable_counters() = totals_.counters;
+  head.set_keyed_counters(totals_.keyed_counters.Serialize());
+  head.set_kept(totals_.kept);
 }
 
 std::optional<Ledger::Objection> Ledger::JudgeAttempt(TaskIndex task, AttemptNumber attempt) const {
@@ -139,10 +137,10 @@ void Ledger::Record(const Step& step) {
   totals_.rows += summary.rows;
   totals_.skipped += summary.skipped;
   totals_.loss += summary.loss;
-  AddLabels(step.trailer.labels, totals_.labels);
-  totals_.tallies.Add(step.trailer.tallies);
-  const ByteView sample = step.trailer.sample.value_or("");
-  if (totals_.sample.size() + sample.size() <= kMaxSampleBytes) totals_.sample += sample;
+  AddCounters(step.trailer.counters, totals_.counters);
+  totals_.keyed_counters.Add(step.trailer.keyed_counters);
+  const ByteView kept = step.trailer.kept.value_or("");
+  if (totals_.kept.size() + kept.size() <= kMaxKeptBytes) totals_.kept += kept;
 }
 
 void Ledger::Record(const TaskFence& fence) {

@@ -7,7 +7,6 @@
 
 #include "core/protocol/data_frames.h"
 #include "core/protocol/replication.pb.h"
-#include "job/tallies.h"
 
 namespace nightjar {
 
@@ -18,7 +17,7 @@ struct Step {
 };
 
 // Reuses `step`'s memory. The step points into `bytes`.
-absl::Status ParseStep(const pb::JobSpec& job, ByteView bytes, Step& step,
+absl::Status ParseStep(const pb::JobShape& job, ByteView bytes, Step& step,
                        SectionKind kind = SectionKind::kStep);
 
 struct TaskFence {
@@ -35,9 +34,10 @@ class Ledger {
     uint64_t rows = 0;
     uint64_t skipped = 0;
     double loss = 0;
-    pb::LabelTotals labels;
-    Tallies tallies;
-    std::string sample;  // See learn/calibration/level.h.
+    // From the steps' trailers.
+    pb::Counters counters;
+    KeyedCounters keyed_counters;
+    std::string kept;
   };
 
   // Why a step or a Hello must be refused.
@@ -46,8 +46,8 @@ class Ledger {
     std::string detail;
   };
 
-  explicit Ledger(const pb::JobSpec& job);
-  static absl::StatusOr<Ledger> Load(const pb::JobSpec& job, const pb::SnapshotHead& head);
+  explicit Ledger(const pb::JobShape& job);
+  static absl::StatusOr<Ledger> Load(const pb::JobShape& job, const pb::SnapshotHead& head);
   void Save(pb::SnapshotHead& head) const;
 
   // No objection means that the step is the task's next, or repeats one that the ledger holds.

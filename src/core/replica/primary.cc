@@ -220,7 +220,7 @@ void Primary::Report(pb::ReplicaReport& replica, pb::ServerReport& report) const
   replica.set_rows(totals.rows);
   replica.set_skipped(totals.skipped);
   replica.set_loss(totals.loss);
-  *replica.mutable_labels() = totals.labels;
+  *replica.mutable_counters() = totals.counters;
   replica.set_keys(keys_pushed_ + reads_.keys_read());
   replica.set_sent_bytes(replicator_.replicated_bytes() + reads_.bytes_read());
   replica.set_retired_tasks(committed().retired_tasks());

@@ -66,7 +66,7 @@ NJ_VECTORIZED void SumRegion(std::span<const uint16_t> lows, uint16_t* __restric
 
 }  // namespace
 
-PushMerger::PushMerger(const pb::JobSpec& job) : job_(job) {
+PushMerger::PushMerger(const pb::JobShape& job) : job_(job) {
   for (const pb::MatrixSpec& matrix : job.matrices()) {
     // A window that counts steps instead of rows would count the sums as an extra step.
     matrices_.push_back({IsPacked(matrix) && job.window_rows() > 0});

@@ -16,7 +16,7 @@ namespace nightjar {
 class PushMerger {
  public:
   // `job` must outlive it.
-  explicit PushMerger(const pb::JobSpec& job);
+  explicit PushMerger(const pb::JobShape& job);
 
   // Takes a checked section's pushes. False if they cannot be summed.
   bool Take(const Section& section);
@@ -38,7 +38,7 @@ class PushMerger {
   void PackLoose(uint16_t matrix, Pushes& pushes) const;
   void AppendSums(uint16_t matrix, const Pushes& pushes, Bytes& out);
 
-  const pb::JobSpec& job_;
+  const pb::JobShape& job_;
   std::vector<Pushes> matrices_;
   size_t pushes_ = 0;
   std::vector<float> region_sums_;  // All zeros between regions.

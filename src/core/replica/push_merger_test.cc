@@ -15,8 +15,8 @@ class PushMergerTest : public testing::Test {
  protected:
   using Totals = std::map<std::pair<uint16_t, uint32_t>, float>;
 
-  static pb::JobSpec Job(uint64_t rows) {
-    pb::JobSpec job = MixedJob(1, rows);
+  static pb::JobShape Job(uint64_t rows) {
+    pb::JobShape job = MixedJob(1, rows);
     job.set_window_rows(100);
     return job;
   }
@@ -29,7 +29,7 @@ class PushMergerTest : public testing::Test {
                         AsBytes<uint16_t>(values)});
   }
 
-  static Totals Drain(const pb::JobSpec& job, PushMerger& merger) {
+  static Totals Drain(const pb::JobShape& job, PushMerger& merger) {
     Bytes out;
     merger.MoveTo(out);
     std::vector<Section> sections;
@@ -48,7 +48,7 @@ class PushMergerTest : public testing::Test {
 };
 
 TEST_F(PushMergerTest, EveryPushCountsOnce) {
-  const pb::JobSpec job = Job(2000);
+  const pb::JobShape job = Job(2000);
   PushMerger merger(job);
   std::mt19937_64 random(1);
   for (int entry = 0; entry < 20; ++entry) {
@@ -64,7 +64,7 @@ TEST_F(PushMergerTest, EveryPushCountsOnce) {
 }
 
 TEST_F(PushMergerTest, RowsAtTheEdgesOfRegionsSurvivePacking) {
-  const pb::JobSpec job = Job(4 * 65536 + 1);
+  const pb::JobShape job = Job(4 * 65536 + 1);
   PushMerger merger(job);
   Push(merger, 0, {4 * 65536, 65535, 0, 65536, 65535}, 1);
   EXPECT_EQ(Drain(job, merger),
@@ -72,7 +72,7 @@ TEST_F(PushMergerTest, RowsAtTheEdgesOfRegionsSurvivePacking) {
 }
 
 TEST_F(PushMergerTest, CutSumsAreRefused) {
-  const pb::JobSpec job = Job(200'000);
+  const pb::JobShape job = Job(200'000);
   PushMerger merger(job);
   Push(merger, 0, {1, 2, 3, 70'000, 199'999}, 1);
   Bytes packed;
@@ -86,7 +86,7 @@ TEST_F(PushMergerTest, CutSumsAreRefused) {
 }
 
 TEST_F(PushMergerTest, AddsPackedAndLooseRowsTogether) {
-  const pb::JobSpec job = Job(200'000);
+  const pb::JobShape job = Job(200'000);
   PushMerger packer(job);
   Push(packer, 0, {199'999, 7, 70'000}, 2);
   Bytes packed;
@@ -103,7 +103,7 @@ TEST_F(PushMergerTest, AddsPackedAndLooseRowsTogether) {
 }
 
 TEST_F(PushMergerTest, ASumThatPassesThroughZeroAppearsOnceOrNotAtAll) {
-  const pb::JobSpec job = Job(10);
+  const pb::JobShape job = Job(10);
   PushMerger merger(job);
   Push(merger, 0, {1, 2}, 1);
   Push(merger, 0, {1, 2}, -1);
@@ -112,14 +112,14 @@ TEST_F(PushMergerTest, ASumThatPassesThroughZeroAppearsOnceOrNotAtAll) {
 }
 
 TEST_F(PushMergerTest, SumsStayFinite) {
-  const pb::JobSpec job = Job(10);
+  const pb::JobShape job = Job(10);
   PushMerger merger(job);
   for (int i = 0; i < 3; ++i) Push(merger, 0, {4}, -kLargestValue);
   EXPECT_EQ(Drain(job, merger), (Totals{{{0, 4}, -kLargestValue}}));
 }
 
 TEST_F(PushMergerTest, LeavesExactAndWidePushesAlone) {
-  const pb::JobSpec job = Job(10);
+  const pb::JobShape job = Job(10);
   PushMerger merger(job);
   EXPECT_FALSE(Push(merger, 0, {1}, 1, Encoding::kFloat32));
   for (const uint16_t matrix : {1, 2, 3, 4, 5}) EXPECT_FALSE(Push(merger, matrix, {1}, 1));

@@ -19,7 +19,8 @@ class QuietTasks {
 
   // Also call this when a task could not make itself heard until now.
   void Hear(TaskIndex task);
-  // It was not quiet by choice. But it sends pulses while it waits, so an answer excuses none.
+  // A task cannot step while its read is parked, so its silence counts from the answer. A waiting
+  // worker still sends pulses, so this, unlike Hear, does not excuse a pulse that is overdue.
   void OnReadAnswered(TaskIndex task) { heard_[task] = context_.now; }
   Duration QuietFor(TaskIndex task) const { return context_.now - heard_[task]; }
   // A pulse shows that the worker's machine runs, but not that its program gets anywhere.

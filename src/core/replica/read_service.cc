@@ -113,12 +113,12 @@ bool ReadService::Parse(ByteView sections) {
          unpacker_.Unpack(context_.job(), sections_);
 }
 
-ByteView ReadService::WantedSample() const {
-  return trailer_.sample ? ByteView(committed().totals().sample) : ByteView();
+ByteView ReadService::WantedKept() const {
+  return trailer_.kept ? ByteView(committed().totals().kept) : ByteView();
 }
 
 size_t ReadService::ReplyBytes() const {
-  size_t bytes = sizeof(ReplyHeader) + WantedSample().size();
+  size_t bytes = sizeof(ReplyHeader) + WantedKept().size();
   for (const Section& section : sections_) bytes += PadTo8(ValuesSize(context_.job(), section));
   return bytes;
 }
@@ -134,7 +134,7 @@ void ReadService::Answer(WorkerSession& session, uint64_t read, Duration parked)
   if (values.size() <= keys * sizeof(float)) {
     if (auto sparse = OmitZeros(values.view())) values = *std::move(sparse);
   }
-  values.Append(WantedSample());
+  values.Append(WantedKept());
   replies_.OnSent(session.connection, values.size());
   bytes_read_ += values.size();
   session.read_at = context_.now;

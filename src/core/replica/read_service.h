@@ -42,7 +42,7 @@ class ReadService {
  private:
   bool Parse(ByteView sections);
   // These three are about the read that was parsed last.
-  ByteView WantedSample() const;
+  ByteView WantedKept() const;
   size_t ReplyBytes() const;
   void Answer(WorkerSession& session, uint64_t read, Duration parked);
   void SendReply(const WorkerSession& session, uint64_t read, Duration parked, SharedBytes values);

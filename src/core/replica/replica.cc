@@ -124,16 +124,12 @@ bool Replica::Poll() {
 void Replica::Export() {
   exporting_ = storage_.LendWeights();
   export_began_ = context_.now;
-  auto part = std::make_shared<absl::StatusOr<pb::ModelPart>>();
+  auto part = std::make_shared<absl::StatusOr<std::string>>();
   context_.background.Run(
       0,
-      [this, part, shift = export_order_->bias_shift(),
-       tallies = storage_.state().ledger.totals().tallies.Serialize()] {
-        const ServerSetup& setup = context_.setup;
-        *part = setup.export_part(storage_.shard(), *exporting_, shift);
-        if (!part->ok() || storage_.shard() != kTallyKeeper || !setup.export_tallies) return;
-        if (absl::Status status = setup.export_tallies(**part, tallies); !status.ok())
-          *part = status;
+      [this, part, settlement = export_order_->settlement(),
+       keyed = storage_.state().ledger.totals().keyed_counters.Serialize()] {
+        *part = context_.setup.export_part({storage_.shard(), *exporting_, settlement, keyed});
       },
       [this, part] {
         exporting_.reset();

@@ -50,7 +50,7 @@ class Replica {
   std::optional<pb::ExportOrder> export_order_;
   std::shared_ptr<const Weights> exporting_;
   Time export_began_;
-  std::optional<absl::StatusOr<pb::ModelPart>> exported_;
+  std::optional<absl::StatusOr<std::string>> exported_;
 };
 
 }  // namespace nightjar

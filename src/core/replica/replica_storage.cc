@@ -18,7 +18,7 @@ constexpr double kOverdueLog = 1.5;
 constexpr Duration kLoadRetryDelay = 1s;
 constexpr Duration kSlowWrite = 1s;
 
-uint64_t LeastSnapshotLog(const pb::JobSpec& job) {
+uint64_t LeastSnapshotLog(const pb::JobShape& job) {
   return job.snapshot_log_bytes() > 0 ? job.snapshot_log_bytes() : uint64_t{256} << 20;
 }
 

@@ -14,7 +14,7 @@ namespace nightjar {
 class RowMerger {
  public:
   // `job` must outlive it. Sections with fewer keys than `least_keys` are not worth taking.
-  RowMerger(const pb::JobSpec& job, size_t least_keys) : job_(job), least_keys_(least_keys) {}
+  RowMerger(const pb::JobShape& job, size_t least_keys) : job_(job), least_keys_(least_keys) {}
 
   // Takes a checked section's pushes. False if they are not to be summed.
   bool Take(const Section& section);
@@ -38,7 +38,7 @@ class RowMerger {
   void Add(const Section& section, KeyIndex::Search& search, Sums& sums) const;
   Section SectionOf(uint16_t matrix, const Sums& sums);
 
-  const pb::JobSpec& job_;
+  const pb::JobShape& job_;
   const size_t least_keys_;
   std::map<uint16_t, Sums> matrices_;
   size_t bytes_ = 0;

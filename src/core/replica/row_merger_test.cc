@@ -13,8 +13,8 @@ class RowMergerTest : public testing::Test {
  protected:
   using Spec = pb::MatrixSpec;
 
-  static pb::JobSpec Job() {
-    pb::JobSpec job =
+  static pb::JobShape Job() {
+    pb::JobShape job =
         TestJob(1, {TestMatrix(Spec::INTEGER_SUM, 0, 2), TestMatrix(Spec::INTEGER_SUM, 500, 1),
                     TestMatrix(Spec::FLOAT_SUM, 0, 9)});
     job.set_workers(2);
@@ -43,7 +43,7 @@ class RowMergerTest : public testing::Test {
     return merger_.Take(section);
   }
 
-  const pb::JobSpec job_ = Job();
+  const pb::JobShape job_ = Job();
   const std::unique_ptr<Weights> weights_ = Weights::Create(job_, 0).value();
   RowMerger merger_{job_, 2};
 };

@@ -30,7 +30,7 @@ class ServerNode final : public Server {
  public:
   ServerNode(ServerSetup setup, Network& network, Disk& disk, Background& background)
       : context_{std::move(setup), network, disk, background} {
-    const pb::JobSpec& job = context_.job();
+    const pb::JobShape& job = context_.job();
     context_.servers.resize(ShardMap(job).servers());
     std::vector<ShardId> held = ShardMap(job).ShardsOf(context_.setup.id);
     std::sort(held.begin(), held.end());

@@ -39,19 +39,25 @@ struct ServerLimits {
   size_t snapshot_piece_bytes = size_t{1} << 20;
 };
 
+// A shard whose tasks have all retired.
+struct FinishedShard {
+  ShardId id;
+  const Weights& weights;
+  ByteView settlement;      // See core/master/finisher.h.
+  ByteView keyed_counters;  // Empty, except in kKeyedCounterKeeper.
+};
+
 struct ServerSetup {
-  pb::JobSpec job;
+  pb::JobShape job;
   ServerId id = 0;
   AttemptNumber attempt = 0;
   std::string address;  // Where it listens.
   uint64_t seed = 0;    // For jitter.
 
-  // These three run as background work. The first gives a shard's weights before any step.
+  // These two run as background work. The first gives a shard's weights before any step.
   std::function<absl::StatusOr<std::unique_ptr<Weights>>(ShardId)> initial_weights;
-  std::function<absl::StatusOr<pb::ModelPart>(ShardId, const Weights&, float bias_shift)>
-      export_part;
-  // Optional, and only for kTallyKeeper.
-  std::function<absl::Status(const pb::ModelPart&, ByteView)> export_tallies;
+  // The master stores the result, and hands it over for publication.
+  std::function<absl::StatusOr<std::string>(const FinishedShard&)> export_part;
   // When such work last got anywhere, as in base/storage_progress.h.
   std::function<Time()> storage_progress = [] { return Time(); };
   // Makes the empty weights into which a snapshot is restored.

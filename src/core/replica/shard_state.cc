@@ -52,7 +52,7 @@ void ShardState::KeepThrough(LogIndex index) {
   CutHistory(log, index);
 }
 
-absl::Status ShardState::ApplyThrough(const pb::JobSpec& job, LogIndex index,
+absl::Status ShardState::ApplyThrough(const pb::JobShape& job, LogIndex index,
                                       std::optional<uint64_t> own_term) {
   while (applied() < index && !tail.empty()) {
     const Spending spending(Activity::kApplying);
@@ -66,7 +66,7 @@ absl::Status ShardState::ApplyThrough(const pb::JobSpec& job, LogIndex index,
   return absl::OkStatus();
 }
 
-absl::StatusOr<Ledger> ShardState::LedgerAtTip(const pb::JobSpec& job) const {
+absl::StatusOr<Ledger> ShardState::LedgerAtTip(const pb::JobShape& job) const {
   Ledger tip = ledger;
   for (const SharedBytes& entry : tail) {
     NJ_RETURN_IF_ERROR(PlayEntry(job, entry->view(), tip, nullptr));

@@ -31,10 +31,10 @@ struct ShardState {
   void Append(SharedBytes entry);
   void KeepThrough(LogIndex index);
   // Entries of `own_term` are not checked again: this process did that when it admitted them.
-  absl::Status ApplyThrough(const pb::JobSpec& job, LogIndex index,
+  absl::Status ApplyThrough(const pb::JobShape& job, LogIndex index,
                             std::optional<uint64_t> own_term = {});
   // The ledger as it will be once the whole tail is applied.
-  absl::StatusOr<Ledger> LedgerAtTip(const pb::JobSpec& job) const;
+  absl::StatusOr<Ledger> LedgerAtTip(const pb::JobShape& job) const;
   // The first record of a snapshot of what is applied.
   Bytes SnapshotHeadRecord() const;
 };

@@ -214,7 +214,7 @@ class ServerTest : public testing::Test {
   void Settle() { world_.RunFor(1s); }
 
   sim::World world_{1};
-  pb::JobSpec job_;
+  pb::JobShape job_;
   std::array<sim::SimDisk, 3> disks_{sim::SimDisk(world_), sim::SimDisk(world_),
                                      sim::SimDisk(world_)};
   std::array<sim::Process*, 3> processes_{};

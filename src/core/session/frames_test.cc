@@ -16,12 +16,12 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-std::shared_ptr<const RoutedKeys> Route(const pb::JobSpec& job, MatrixId matrix,
+std::shared_ptr<const RoutedKeys> Route(const pb::JobShape& job, MatrixId matrix,
                                         const std::vector<Key>& keys) {
   return RouteKeys(job, matrix, keys).value();
 }
 
-std::vector<Section> SectionsOf(const pb::JobSpec& job, const Bytes& step) {
+std::vector<Section> SectionsOf(const pb::JobShape& job, const Bytes& step) {
   std::vector<Section> sections;
   EXPECT_TRUE(
       ParseSections(job, SectionKind::kStep, step.view().substr(sizeof(StepHeader)), sections)
@@ -32,7 +32,7 @@ std::vector<Section> SectionsOf(const pb::JobSpec& job, const Bytes& step) {
 TEST(Routing, AgreesWithPlainDivision) {
   for (const auto& [shards, long_keys] : std::vector<std::pair<uint32_t, bool>>{
            {1, false}, {2, true}, {3, false}, {7, true}, {64, false}, {100, false}, {1000, true}}) {
-    pb::JobSpec job = TestJob(shards);
+    pb::JobShape job = TestJob(shards);
     const uint64_t rows = uint64_t{long_keys ? shards : 1} << 32;
     job.mutable_matrices(kDense)->set_rows(rows);
     for (const MatrixId matrix : {kDense, kWide}) {
@@ -64,7 +64,7 @@ std::vector<Key> ScatteredKeys(size_t count, uint64_t rows, uint64_t seed = 0) {
 
 TEST(Routing, PacksManyRowsIntoTwoBytesEach) {
   for (const uint64_t rows : {10, 3 * 65536, 3 * 65536 + 1, 20'000'000}) {
-    pb::JobSpec job = TestJob(3);
+    pb::JobShape job = TestJob(3);
     job.mutable_matrices(kDense)->set_rows(rows);
     const std::vector<Key> keys = ScatteredKeys(5000, rows);
     const auto routed = Route(job, kDense, keys);
@@ -84,7 +84,7 @@ TEST(Routing, PacksManyRowsIntoTwoBytesEach) {
 }
 
 TEST(Routing, MiscountedRowsAreRefused) {
-  const pb::JobSpec job = TestJob(1);
+  const pb::JobShape job = TestJob(1);
   const auto routed = Route(job, kDense, ScatteredKeys(40, 1000));
   for (const char count : {39, 41}) {
     Bytes packed(routed->KeysIn(0));
@@ -110,7 +110,7 @@ class RecentKeysTest : public ::testing::Test {
     return std::move(step.Build({}, std::vector<TaskClock>(3))[0]);
   }
 
-  const pb::JobSpec job_ = TestJob(1);
+  const pb::JobShape job_ = TestJob(1);
   const std::vector<Key> keys_ = ScatteredKeys(100, 1000);
   RecentKeys recent_;
 };
@@ -164,7 +164,7 @@ struct ThinnedStep {
     frame = recent.Shorten(job, step.Build({}, std::vector<TaskClock>(3))[0].view()).value();
   }
 
-  pb::JobSpec job = TestJob(1);
+  pb::JobShape job = TestJob(1);
   RecentKeys recent;
   std::map<Key, float> kept;
   Bytes frame;
@@ -200,14 +200,14 @@ TEST(RecentKeys, AMaskMustSuitItsReadAndItsGradients) {
 }
 
 TEST(Routing, RefusesUnknownKeysAndMatrices) {
-  const pb::JobSpec job = TestJob(2);
+  const pb::JobShape job = TestJob(2);
   const std::vector<Key> keys = {1, 1000};
   EXPECT_THAT(RouteKeys(job, kDense, keys).status().ToString(), HasSubstr("key 1000"));
   EXPECT_THAT(RouteKeys(job, 3, keys).status().ToString(), HasSubstr("no matrix 3"));
 }
 
 TEST(StepBuilder, OrdersSectionsAndTicksEveryShard) {
-  const pb::JobSpec job = TestJob(2);
+  const pb::JobShape job = TestJob(2);
   StepBuilder step(job);
   ASSERT_TRUE(step.Tick(kCounts).ok());
   ASSERT_TRUE(step.Push(*Route(job, kDense, {5, 3}), std::vector{0.5F, 0.25F}).ok());
@@ -228,7 +228,7 @@ TEST(StepBuilder, OrdersSectionsAndTicksEveryShard) {
 }
 
 TEST(StepBuilder, NarrowsIntegersOnlyIfAllFit) {
-  const pb::JobSpec job = TestJob(1);
+  const pb::JobShape job = TestJob(1);
   for (const int64_t value :
        {int64_t{INT32_MIN}, int64_t{INT32_MAX}, INT32_MIN - 1L, INT32_MAX + 1L}) {
     StepBuilder step(job);
@@ -256,7 +256,7 @@ TEST(Read, OfNarrowIntegersIsRefused) {
 }
 
 TEST(StepBuilder, ARefusedPushLeavesNoTrace) {
-  const pb::JobSpec job = TestJob(2);
+  const pb::JobShape job = TestJob(2);
   StepBuilder step(job);
   const auto keys = Route(job, kDense, {1, 2});
   EXPECT_FALSE(step.Push(*keys, std::vector{1.F, NAN}).ok());
@@ -271,7 +271,7 @@ TEST(StepBuilder, ARefusedPushLeavesNoTrace) {
 
 // Answers each shard's share of a read with the values that a step would have pushed there.
 TEST(Read, ReturnsValuesInTheOrderOfTheKeys) {
-  const pb::JobSpec job = TestJob(5);
+  const pb::JobShape job = TestJob(5);
   const auto dense = Route(job, kDense, {9, 4, 700, 3, 9});
   const auto wide = Route(job, kWide, {UINT64_MAX, 1});
   const auto counts = Route(job, kCounts, {11, 12, 13});
@@ -307,7 +307,7 @@ TEST(Read, ReturnsValuesInTheOrderOfTheKeys) {
 }
 
 TEST(Read, ReturnsPackedRowsValuesInTheOrderOfTheKeys) {
-  pb::JobSpec job = TestJob(3);
+  pb::JobShape job = TestJob(3);
   job.mutable_matrices(kDense)->set_rows(1'000'000);
   const auto keys = Route(job, kDense, ScatteredKeys(3000, 1'000'000));
   ASSERT_EQ(keys->form, KeyForm::kPacked);
@@ -329,7 +329,7 @@ TEST(Read, ReturnsPackedRowsValuesInTheOrderOfTheKeys) {
 }
 
 TEST(Read, KeysThatAreInOrderGiveTheFramesThatSortingWould) {
-  pb::JobSpec job = TestJob(3);
+  pb::JobShape job = TestJob(3);
   job.mutable_matrices(kDense)->set_rows(1'000'000);
   const std::vector<Key> scattered = ScatteredKeys(3000, 1'000'000);
   std::vector<Key> sorted = scattered;
@@ -359,7 +359,7 @@ TEST(Read, KeysThatAreInOrderGiveTheFramesThatSortingWould) {
 }
 
 TEST(Read, TakesAReplyWithoutItsZerosButNotACutOne) {
-  const pb::JobSpec job = TestJob(1);
+  const pb::JobShape job = TestJob(1);
   const auto keys = Route(job, kDense, ScatteredKeys(1004, 1000));
   std::vector<uint16_t> weights(keys->size(), ToBfloat16(2));
   EXPECT_FALSE(OmitZeros(AsBytes<uint16_t>(weights)));

@@ -37,7 +37,7 @@ Time MasterLink::Poll(Time now, const std::function<pb::WorkerReport()>& make_re
 
 void MasterLink::OnGrants(const pb::Grants& grants) {
   uint64_t sequence = grants.first_sequence();
-  for (const pb::Split& split : grants.splits()) {
+  for (const std::string& split : grants.splits()) {
     if (sequence >= saved_split_) grants_.try_emplace(sequence, split);
     ++sequence;
   }
@@ -68,7 +68,7 @@ void MasterLink::SetReadingSplit(uint64_t sequence) {
     ReportSoon();
 }
 
-const pb::Split* MasterLink::Granted(uint64_t sequence) const {
+const std::string* MasterLink::Granted(uint64_t sequence) const {
   const auto grant = grants_.find(sequence);
   return grant == grants_.end() ? nullptr : &grant->second;
 }

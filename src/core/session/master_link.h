@@ -23,7 +23,7 @@ class MasterLink {
   void SetSavedSplit(uint64_t sequence);
   uint64_t known_splits() const { return known_splits_; }
   void SetReadingSplit(uint64_t sequence);
-  const pb::Split* Granted(uint64_t sequence) const;
+  const std::string* Granted(uint64_t sequence) const;
   bool BeyondLastSplit(uint64_t sequence) const { return sequence >= split_count_; }
   bool LacksGrant() const {
     return reading_split_ >= known_splits_ && known_splits_ < split_count_;
@@ -44,7 +44,7 @@ class MasterLink {
   bool urgent_ = true;  // The first report tells the agent that this process can be called on.
   Time next_report_;
 
-  std::map<uint64_t, pb::Split> grants_;
+  std::map<uint64_t, std::string> grants_;
   uint64_t saved_split_ = 0;
   uint64_t reading_split_ = 0;
   uint64_t reported_split_ = 0;  // As `reading_split_`, in the last report.

@@ -10,10 +10,10 @@
 
 namespace nightjar {
 
-Read::Read(const pb::JobSpec& job, std::vector<ReadPart> parts, ShardId home)
+Read::Read(const pb::JobShape& job, std::vector<ReadPart> parts, ShardId home)
     : job_(&job), parts_(std::move(parts)), home_(home), shards_(ShardMap(job).shards()) {}
 
-absl::StatusOr<Read> Read::Create(const pb::JobSpec& job, std::vector<ReadPart> parts,
+absl::StatusOr<Read> Read::Create(const pb::JobShape& job, std::vector<ReadPart> parts,
                                   ShardId home) {
   Read read(job, std::move(parts), home);
   std::vector<size_t> request_bytes(ShardMap(job).shards(), sizeof(ReadHeader));
@@ -52,12 +52,12 @@ void Read::AppendRequest(ShardId shard, ReadId id, Bytes& frame) const {
     frame.Put(part.keys->HeaderFor(shard, part.clock, part.encoding));
     frame.AppendPadded(part.keys->KeysIn(shard));
   }
-  if (wants_sample_) AppendTrailer({.sample = ByteView()}, frame);
+  if (wants_kept_) AppendTrailer({.kept = ByteView()}, frame);
 }
 
 bool Read::Accept(const ReplyHeader& header, Bytes values) {
   Share& share = shards_[header.shard];
-  std::optional<Bytes> whole = wants_sample_ || values.size() == share.reply_bytes
+  std::optional<Bytes> whole = wants_kept_ || values.size() == share.reply_bytes
                                    ? std::move(values)
                                    : RestoreZeros(values.view(), share.reply_bytes);
   if (!whole) return false;

@@ -18,12 +18,12 @@ struct ReadPart {
 class Read {
  public:
   // `job` must outlive the read.
-  static absl::StatusOr<Read> Create(const pb::JobSpec& job, std::vector<ReadPart> parts,
+  static absl::StatusOr<Read> Create(const pb::JobShape& job, std::vector<ReadPart> parts,
                                      ShardId home);
 
-  // For a read of no keys: also asks the `home` shard for its share of the level sample.
-  void WantSample() { wants_sample_ = true; }
-  ByteView sample() const { return shards_[home_].reply.view(); }
+  // For a read of no keys: also asks the `home` shard for all its kept bytes.
+  void WantKept() { wants_kept_ = true; }
+  ByteView kept() const { return shards_[home_].reply.view(); }
 
   bool Awaits(ShardId shard) const { return shards_[shard].awaited; }
   uint32_t shards_asked() const { return asked_; }
@@ -51,13 +51,13 @@ class Read {
     Bytes reply;
   };
 
-  Read(const pb::JobSpec& job, std::vector<ReadPart> parts, ShardId home);
+  Read(const pb::JobShape& job, std::vector<ReadPart> parts, ShardId home);
   bool GoesTo(const ReadPart& part, ShardId shard) const;
   absl::Status CheckOutput(size_t part, Encoding encoding, size_t values) const;
   template <typename Wire, typename Value, typename Convert>
   void Scatter(size_t part, std::span<Value> values, Convert convert) const;
 
-  const pb::JobSpec* job_;
+  const pb::JobShape* job_;
   std::vector<ReadPart> parts_;
   ShardId home_;
   std::vector<Share> shards_;
@@ -69,7 +69,7 @@ class Read {
   uint64_t parked_micros_ = 0;
   uint64_t job_rows_ = 0;
   StepNumber mean_steps_ = 0;
-  bool wants_sample_ = false;
+  bool wants_kept_ = false;
 };
 
 }  // namespace nightjar

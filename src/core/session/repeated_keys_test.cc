@@ -29,7 +29,7 @@ TEST(MergeRepeats, MergesExactlyWhenHalfOfTheKeysGo) {
 
 // Pushes to the shards' real tables, and pulls the same keys back.
 template <typename Value>
-std::vector<Value> PushAndPull(const pb::JobSpec& job, std::shared_ptr<const RoutedKeys> keys,
+std::vector<Value> PushAndPull(const pb::JobShape& job, std::shared_ptr<const RoutedKeys> keys,
                                const std::vector<Value>& values, auto... push_encoding) {
   StepBuilder step(job);
   EXPECT_TRUE(step.Push(*keys, values, push_encoding...).ok());
@@ -52,7 +52,7 @@ std::vector<Value> PushAndPull(const pb::JobSpec& job, std::shared_ptr<const Rou
 }
 
 template <typename Value>
-void ExpectEveryPushToCount(const pb::JobSpec& job, MatrixId matrix, Value unit,
+void ExpectEveryPushToCount(const pb::JobShape& job, MatrixId matrix, Value unit,
                             auto... push_encoding) {
   const size_t width = job.matrices(static_cast<int>(matrix)).width();
   std::mt19937_64 random(width);
@@ -75,7 +75,7 @@ void ExpectEveryPushToCount(const pb::JobSpec& job, MatrixId matrix, Value unit,
 }
 
 TEST(RepeatedKeys, TravelOnceAndEveryPushCounts) {
-  pb::JobSpec job = TestJob(3);
+  pb::JobShape job = TestJob(3);
   for (const uint32_t width : {2, 3, 9, 16, 33}) {
     for (pb::MatrixSpec& matrix : *job.mutable_matrices()) matrix.set_width(width);
     for (const MatrixId matrix : {kDense, kWide}) {
@@ -91,7 +91,7 @@ TEST(RepeatedKeys, TravelOnceAndEveryPushCounts) {
 }
 
 TEST(RepeatedKeys, WrongPushesAreRefusedAndHugeSumsStayFinite) {
-  pb::JobSpec job = TestJob(1);
+  pb::JobShape job = TestJob(1);
   job.mutable_matrices(kWide)->set_width(1);
   job.mutable_matrices(kWide)->set_rule(pb::MatrixSpec::FLOAT_SUM);
   const auto keys = RouteKeys(job, kWide, std::vector<Key>{7, 7}).value();

@@ -17,7 +17,7 @@ std::optional<RedoStep> FindStep(const pb::Welcome& welcome, StepNumber number) 
 
 }  // namespace
 
-absl::StatusOr<ResumePoint> FindResumePoint(const pb::JobSpec& job,
+absl::StatusOr<ResumePoint> FindResumePoint(const pb::JobShape& job,
                                             std::span<const pb::Welcome> welcomes) {
   const pb::Welcome& least = *std::ranges::min_element(welcomes, {}, &pb::Welcome::steps);
   const pb::Welcome& most = *std::ranges::max_element(welcomes, {}, &pb::Welcome::steps);

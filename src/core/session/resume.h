@@ -17,7 +17,7 @@ struct ResumePoint {
 };
 
 // From every shard's Welcome. Fails if they cannot be parts of one history.
-absl::StatusOr<ResumePoint> FindResumePoint(const pb::JobSpec& job,
+absl::StatusOr<ResumePoint> FindResumePoint(const pb::JobShape& job,
                                             std::span<const pb::Welcome> welcomes);
 
 }  // namespace nightjar

@@ -168,9 +168,10 @@ void SortByRegion(std::span<const Key> keys, Key largest, uint32_t regions, Rout
 
 }  // namespace
 
-absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& job, MatrixId matrix,
+absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& job,
+                                                            MatrixId matrix,
                                                             std::span<const Key> keys) {
-  NJ_RETURN_IF_ERROR(CheckMatrix(job, matrix));
+  NJ_RETURN_IF_ERROR(CheckMatrix(matrix, job.matrices_size()));
   const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
   if (keys.size() > UINT32_MAX)
     return absl::InvalidArgumentError("a key set holds under 2^32 keys");
@@ -209,13 +210,13 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& j
   return routed;
 }
 
-absl::Status CheckMatrix(const pb::JobSpec& job, MatrixId matrix) {
-  if (matrix < static_cast<MatrixId>(job.matrices_size())) return absl::OkStatus();
+absl::Status CheckMatrix(MatrixId matrix, int matrices) {
+  if (matrix < static_cast<MatrixId>(matrices)) return absl::OkStatus();
   return absl::InvalidArgumentError(
-      absl::StrCat("there is no matrix ", matrix, ": the job has ", job.matrices_size()));
+      absl::StrCat("there is no matrix ", matrix, ": the job has ", matrices));
 }
 
-absl::Status CheckShape(const pb::JobSpec& job, const RoutedKeys& keys, Encoding encoding,
+absl::Status CheckShape(const pb::JobShape& job, const RoutedKeys& keys, Encoding encoding,
                         size_t values) {
   const pb::MatrixSpec& spec = job.matrices(static_cast<int>(keys.matrix));
   const bool integer = spec.rule() == pb::MatrixSpec::INTEGER_SUM;

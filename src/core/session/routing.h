@@ -42,16 +42,17 @@ struct RoutedKeys {
 
 // Repeats are merged (see MergeRepeats), or keep their order. Refuses an unknown matrix and keys
 // beyond its rows.
-absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobSpec& job, MatrixId matrix,
+absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& job,
+                                                            MatrixId matrix,
                                                             std::span<const Key> keys);
 
 inline Encoding ExactEncoding(const pb::MatrixSpec& matrix) {
   return matrix.rule() == pb::MatrixSpec::INTEGER_SUM ? Encoding::kInt64 : Encoding::kFloat32;
 }
 
-absl::Status CheckMatrix(const pb::JobSpec& job, MatrixId matrix);
+absl::Status CheckMatrix(MatrixId matrix, int matrices);
 // Whether `values` values of this encoding are what the keys' matrix holds for them.
-absl::Status CheckShape(const pb::JobSpec& job, const RoutedKeys& keys, Encoding encoding,
+absl::Status CheckShape(const pb::JobShape& job, const RoutedKeys& keys, Encoding encoding,
                         size_t values);
 
 }  // namespace nightjar

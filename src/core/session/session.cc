@@ -29,7 +29,7 @@ class SessionImpl final : public Session {
         jitter_(setup_.seed),
         master_(network),
         links_(setup_, network, outbox_, jitter_) {
-    outbox_.read_follows_step = setup_.job.model() != pb::JobSpec::CUSTOM;
+    outbox_.read_follows_step = !setup_.job.custom_worker();
   }
 
   void OnFrame(Time now, ConnectionId connection, FrameType type, ByteView payload) override {
@@ -103,7 +103,7 @@ class SessionImpl final : public Session {
     const StepHeader header{setup_.task, setup_.attempt, next_step(), outbox_.saved_steps,
                             redo != nullptr ? redo->summary : summary};
     // A user's program may take many steps on one batch.
-    const bool works = setup_.job.model() == pb::JobSpec::CUSTOM && step.pushed();
+    const bool works = setup_.job.custom_worker() && step.pushed();
     for (Bytes& frame : step.Build(header, clocks_)) {
       const auto bytes = static_cast<uint32_t>(frame.size());
       unsaved.bytes += bytes;
@@ -138,7 +138,7 @@ class SessionImpl final : public Session {
   void HurrySaves() override { outbox_.hurried_steps = next_step(); }
 
   absl::StatusOr<ReadId> StartRead(std::vector<ReadPart> parts) override {
-    if (setup_.job.model() == pb::JobSpec::CUSTOM) {
+    if (setup_.job.custom_worker()) {
       for (const ReadPart& part : parts) pulled_.insert(part.keys->matrix);
     }
     return Open(std::move(parts), HomeShard());
@@ -153,12 +153,12 @@ class SessionImpl final : public Session {
     return OpenEmpty(turn ? kTurnKeeper : HomeShard(), clocks, turn);
   }
 
-  absl::StatusOr<ReadId> StartSampleRead(ShardId shard) override {
+  absl::StatusOr<ReadId> StartKeptRead(ShardId shard) override {
     if (shard >= links_.all().size()) return absl::InvalidArgumentError("there is no such shard");
     // Only a ledger in which every task has retired allows this clock. A deposed primary's may not.
     const std::vector<TaskClock> never(clocks_.size(), TaskClock(uint64_t{1} << 62));
     NJ_ASSIGN_OR_RETURN(const ReadId id, OpenEmpty(shard, never, /*turn=*/false));
-    outbox_.reads.at(id).read.WantSample();
+    outbox_.reads.at(id).read.WantKept();
     return id;
   }
 
@@ -189,7 +189,7 @@ class SessionImpl final : public Session {
   }
 
   void SetReadingSplit(uint64_t sequence) override { master_.SetReadingSplit(sequence); }
-  const pb::Split* Granted(uint64_t sequence) const override { return master_.Granted(sequence); }
+  const std::string* Granted(uint64_t sequence) const override { return master_.Granted(sequence); }
   bool BeyondLastSplit(uint64_t sequence) const override {
     return resume_.retired || master_.BeyondLastSplit(sequence);
   }
@@ -216,9 +216,7 @@ class SessionImpl final : public Session {
 
  private:
   bool HasAnswer(ReadId id) const { return outbox_.reads.at(id).read.answered(); }
-  bool HasInput() const {
-    return setup_.job.model() != pb::JobSpec::CUSTOM || setup_.job.inputs().files() > 0;
-  }
+  bool HasInput() const { return !setup_.job.custom_worker() || setup_.job.reads_files(); }
   ShardId HomeShard() const { return setup_.task % ShardMap(setup_.job).shards(); }
 
   absl::StatusOr<ReadId> OpenEmpty(ShardId home, std::span<const TaskClock> clocks, bool turn) {
@@ -364,7 +362,7 @@ class SessionImpl final : public Session {
                                    : "lost: commit every step, even with no push"));
     }
     // A new attempt may not have heard of its grants yet. Without input, cursors are the worker's.
-    if (redo == nullptr && cursor.end != position_ && setup_.job.inputs().files() > 0 &&
+    if (redo == nullptr && cursor.end != position_ && setup_.job.reads_files() &&
         SplitsBegun(cursor.end) > std::max(master_.known_splits(), SplitsBegun(position_))) {
       return refuse("has a cursor that ends beyond the splits that the task was granted");
     }
@@ -374,7 +372,7 @@ class SessionImpl final : public Session {
   // Another release may tell damaged records from rows by other rules. Some shards would then hold
   // rows that the others lack. What a custom worker counts as a row is its own affair.
   absl::Status CheckSameRows(const StepSummary& saved, const StepSummary& again) {
-    const bool custom = setup_.job.model() == pb::JobSpec::CUSTOM;
+    const bool custom = setup_.job.custom_worker();
     if (again.skipped == saved.skipped && (custom || again.rows == saved.rows))
       return absl::OkStatus();
     input_refused_ = failure_.empty();

@@ -14,7 +14,7 @@
 namespace nightjar {
 
 struct SessionSetup {
-  pb::JobSpec job;
+  pb::JobShape job;
   TaskIndex task = 0;
   AttemptNumber attempt = 0;
   uint64_t seed = 0;  // For jitter.
@@ -83,8 +83,8 @@ class Session : public Node {
   // matrices that were pulled, since other tasks may never tick the rest.
   virtual absl::StatusOr<ReadId> StartEmptyRead(bool turn) = 0;
   virtual size_t matrices_pulled() const = 0;
-  // For one shard's share of the level sample, once every task has retired: see Read::sample.
-  virtual absl::StatusOr<ReadId> StartSampleRead(ShardId shard) = 0;
+  // For one shard's kept bytes, once every task has retired: see Read::kept.
+  virtual absl::StatusOr<ReadId> StartKeptRead(ShardId shard) = 0;
   // Releases the reads up to `last`, and says whether any was still held back.
   virtual bool SendReads(ReadId last) = 0;
   void SendReads() { SendReads(UINT64_MAX); }
@@ -104,7 +104,7 @@ class Session : public Node {
   // While the caller waits for its seek, it does not wait for the job, whatever reads are pending.
   virtual void SetAwaitsSeek(bool awaits) = 0;
   // Null until granted, and again once saved steps have passed it.
-  virtual const pb::Split* Granted(uint64_t sequence) const = 0;
+  virtual const std::string* Granted(uint64_t sequence) const = 0;
   // The master has said that this task gets no split with this number.
   virtual bool BeyondLastSplit(uint64_t sequence) const = 0;
   bool Decided(uint64_t sequence) const {

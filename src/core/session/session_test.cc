@@ -17,7 +17,7 @@ constexpr Cursor kSteps[] = {{{0, 0}, {0, 10}}, {{0, 10}, {1, 5}}, {{1, 5}, {1, 
 // Plays the master, and servers "s0" and "s1", each of which leads the shard of its number.
 class SessionTest : public ::testing::Test, public Network {
  protected:
-  explicit SessionTest(pb::JobSpec job = TestJob(2)) : job_(std::move(job)) {}
+  explicit SessionTest(pb::JobShape job = TestJob(2)) : job_(std::move(job)) {}
 
   ConnectionId Connect(const std::string& address) override {
     dialled_.push_back(address);
@@ -108,7 +108,7 @@ class SessionTest : public ::testing::Test, public Network {
     return session_->StartRead({{RouteKeys(job_, kDense, std::vector<Key>{0, 1}).value()}}).value();
   }
 
-  const pb::JobSpec job_;
+  const pb::JobShape job_;
   StorageProgress storage_;
   const std::unique_ptr<Session> session_ =
       Session::Create({job_, 0, 2, 1, [this] { return storage_; }}, *this);
@@ -271,9 +271,9 @@ TEST_F(SessionTest, TextThatIsNotUtf8StillReachesTheMaster) {
 class SessionWithInputTest : public SessionTest {
  protected:
   SessionWithInputTest() : SessionTest(JobWithInput()) {}
-  static pb::JobSpec JobWithInput() {
-    pb::JobSpec job = TestJob(2);
-    job.mutable_inputs()->set_files(1);
+  static pb::JobShape JobWithInput() {
+    pb::JobShape job = TestJob(2);
+    job.set_reads_files(true);
     return job;
   }
 };
@@ -314,9 +314,9 @@ class CustomSessionTest : public SessionTest {
  protected:
   CustomSessionTest() : SessionTest(CustomJob()) {}
 
-  static pb::JobSpec CustomJob() {
-    pb::JobSpec job = TestJob(2);
-    job.set_model(pb::JobSpec::CUSTOM);
+  static pb::JobShape CustomJob() {
+    pb::JobShape job = TestJob(2);
+    job.set_custom_worker(true);
     return job;
   }
 };
@@ -504,8 +504,8 @@ class SpreadSessionTest : public SessionTest {
     EXPECT_THAT(ServersDialled(), ElementsAre("s0", "s1", "s2"));
   }
 
-  static pb::JobSpec SpreadJob() {
-    pb::JobSpec job = TestJob(2);
+  static pb::JobShape SpreadJob() {
+    pb::JobShape job = TestJob(2);
     job.set_replicas(2);
     job.set_spread_replicas(true);
     return job;

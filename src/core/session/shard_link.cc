@@ -21,7 +21,7 @@ constexpr Duration kLate = 1s;
 
 }  // namespace
 
-ShardLink::ShardLink(const pb::JobSpec& job, pb::Hello hello, Network& network,
+ShardLink::ShardLink(const pb::JobShape& job, pb::Hello hello, Network& network,
                      SessionOutbox& outbox, Jitter& jitter)
     : job_(job), hello_(std::move(hello)), network_(network), outbox_(outbox), jitter_(jitter) {}
 

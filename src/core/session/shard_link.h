@@ -14,7 +14,7 @@ namespace nightjar {
 
 class ShardLink {
  public:
-  ShardLink(const pb::JobSpec& job, pb::Hello hello, Network& network, SessionOutbox& outbox,
+  ShardLink(const pb::JobShape& job, pb::Hello hello, Network& network, SessionOutbox& outbox,
             Jitter& jitter);
 
   const pb::ShardConfig& config() const { return config_; }
@@ -54,7 +54,7 @@ class ShardLink {
   // Sends an empty request, which a live primary answers.
   void Probe(Time now);
 
-  const pb::JobSpec& job_;
+  const pb::JobShape& job_;
   const pb::Hello hello_;
   Network& network_;
   SessionOutbox& outbox_;

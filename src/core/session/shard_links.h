@@ -30,7 +30,7 @@ class ShardLinks {
   Server* Locate(const pb::Member& member);
   void PrepareStandby(Time now, ShardLink& link);
 
-  const pb::JobSpec& job_;
+  const pb::JobShape& job_;
   const ShardId witness_;  // It gets this worker's pulses.
   std::vector<Server> servers_;
   std::vector<ShardLink> links_;

@@ -8,7 +8,6 @@
 #include "base/vectorize.h"
 #include "core/session/repeated_keys.h"
 #include "core/table/row_kernels.h"
-#include "job/tallies.h"
 
 namespace nightjar {
 namespace {
@@ -59,7 +58,7 @@ NJ_VECTORIZED void Place(std::span<const float> values, const uint32_t* places, 
 
 }  // namespace
 
-StepBuilder::StepBuilder(const pb::JobSpec& job) : job_(job) { Restart(); }
+StepBuilder::StepBuilder(const pb::JobShape& job) : job_(job) { Restart(); }
 
 absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const float> values,
                                Encoding encoding) {
@@ -91,9 +90,10 @@ template <typename Wire, typename Value>
 absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Value> values,
                                       Encoding encoding) {
   const size_t width = job_.matrices(static_cast<int>(keys.matrix)).width();
-  // Leaves room for this section's header and padding, for a tick of every matrix, and for labels.
+  // Leaves room for this section's header and padding, for a tick of every matrix, and for
+  // counters.
   const size_t room =
-      kMaxStepBytes - (ticked_.size() + 3) * sizeof(SectionHeader) - sizeof(LabelSums);
+      kMaxStepBytes - (ticked_.size() + 3) * sizeof(SectionHeader) - kMaxCountersBytes;
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
     const size_t bytes = keys.KeysIn(shard).size() + keys.CountIn(shard) * width * sizeof(Wire);
     if (frames_[shard].size() + bytes > room) {
@@ -126,7 +126,7 @@ absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Va
 }
 
 absl::Status StepBuilder::Tick(MatrixId matrix) {
-  NJ_RETURN_IF_ERROR(CheckMatrix(job_, matrix));
+  NJ_RETURN_IF_ERROR(CheckMatrix(matrix, job_.matrices_size()));
   if (ticked_[matrix]) return absl::OkStatus();
   const Encoding encoding = ExactEncoding(job_.matrices(static_cast<int>(matrix)));
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
@@ -164,13 +164,13 @@ std::vector<Bytes> StepBuilder::Build(const StepHeader& header, std::span<const 
       std::memcpy(frame + StartOf(section, shard), &clocks[sections_[section]], sizeof(TaskClock));
     }
     if (!ascending) frames_[shard] = InMatrixOrder(shard);
-    // A step with no room for its trailer leaves the job without a fingerprint.
-    const size_t trailer_bytes =
-        3 * sizeof(SectionHeader) + tallies_.size() + samples_[shard].size() + sizeof labels_;
+    // A step that has no room for its whole trailer carries only its counters.
+    const size_t trailer_bytes = 3 * sizeof(SectionHeader) + keyed_counters_.size() +
+                                 kept_[shard].size() + kMaxCountersBytes;
     const bool fits = frames_[shard].size() + trailer_bytes <= kMaxStepBytes;
-    StepTrailer trailer{labels_};
-    if (fits && shard == kTallyKeeper) trailer.tallies = tallies_;
-    if (fits && !samples_[shard].empty()) trailer.sample = samples_[shard];
+    StepTrailer trailer{counters_};
+    if (fits && shard == kKeyedCounterKeeper) trailer.keyed_counters = keyed_counters_;
+    if (fits && !kept_[shard].empty()) trailer.kept = kept_[shard];
     AppendTrailer(trailer, frames_[shard]);
     largest_frame_ = std::max(largest_frame_, frames_[shard].size());
   }
@@ -209,9 +209,9 @@ void StepBuilder::Restart() {
   }
   largest_frame_ = 0;
   ticked_.assign(job_.matrices_size(), false);
-  labels_ = {};
-  tallies_.clear();
-  samples_.assign(frames_.size(), {});
+  counters_ = {};
+  keyed_counters_.clear();
+  kept_.assign(frames_.size(), {});
   sections_.clear();
   section_starts_.clear();
 }

@@ -8,17 +8,18 @@ namespace nightjar {
 class StepBuilder {
  public:
   // `job` must outlive the builder.
-  explicit StepBuilder(const pb::JobSpec& job);
+  explicit StepBuilder(const pb::JobShape& job);
 
   // A push also ticks its matrix. A call that fails leaves the step as it was.
   absl::Status Push(const RoutedKeys& keys, std::span<const float> values,
                     Encoding encoding = Encoding::kFloat32);
   absl::Status Push(const RoutedKeys& keys, std::span<const int64_t> values);
   absl::Status Tick(MatrixId matrix);
-  void SetLabels(const LabelSums& labels) { labels_ = labels; }
-  void AddTallies(ByteView tallies) { tallies_ += tallies; }
-  // A row has the same keeper in every epoch, and in a step that is redone.
-  void AddSample(uint64_t id, ByteView row) { samples_[id % samples_.size()] += row; }
+  // These three fill the step's trailer: see core/protocol/step_trailer.h.
+  void SetCounters(const StepCounters& counters) { counters_ = counters; }
+  void AddKeyedCounters(ByteView serialized) { keyed_counters_ += serialized; }
+  // `id` picks the shard, so that a record goes to the same one in every epoch and every attempt.
+  void Keep(uint64_t id, ByteView record) { kept_[id % kept_.size()] += record; }
 
   std::vector<MatrixId> Ticked() const;    // Ascending.
   bool pushed() const { return pushed_; }  // At least one value.
@@ -35,15 +36,15 @@ class StepBuilder {
   Bytes InMatrixOrder(ShardId shard) const;
   void Restart();
 
-  const pb::JobSpec& job_;
+  const pb::JobShape& job_;
   std::vector<Bytes> frames_;       // Room for the header, then sections in the order of the calls.
   std::vector<MatrixId> sections_;  // Every frame has the same ones.
   std::vector<size_t> section_starts_;  // [section][shard]
   std::vector<bool> ticked_;
   bool pushed_ = false;
-  LabelSums labels_;
-  std::string tallies_;
-  std::vector<std::string> samples_;  // By shard.
+  StepCounters counters_;
+  std::string keyed_counters_;
+  std::vector<std::string> kept_;  // By shard.
   size_t largest_frame_ = 0;
 };
 

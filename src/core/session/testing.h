@@ -12,8 +12,8 @@ constexpr MatrixId kDense = 0;   // 1000 rows of one float.
 constexpr MatrixId kWide = 1;    // Sparse rows of three floats.
 constexpr MatrixId kCounts = 2;  // Sparse integers.
 
-inline pb::JobSpec TestJob(uint32_t shards) {
-  pb::JobSpec job;
+inline pb::JobShape TestJob(uint32_t shards) {
+  pb::JobShape job;
   job.set_id("job");
   job.set_workers(2);
   job.set_servers(shards);

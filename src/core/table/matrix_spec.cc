@@ -60,7 +60,7 @@ bool IsPacked(const pb::MatrixSpec& matrix) {
          matrix.width() == 1 && matrix.init_scale() == 0;
 }
 
-absl::Status CheckMatrices(const pb::JobSpec& job) {
+absl::Status CheckMatrices(const pb::JobShape& job) {
   if (job.servers() == 0 || job.matrices().empty() || job.matrices_size() > kMaxMatrices) {
     return absl::InvalidArgumentError(
         absl::StrCat("a job needs servers, and 1 to ", kMaxMatrices, " matrices"));

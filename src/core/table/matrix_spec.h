@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/status.h"
-#include "job/job.pb.h"
+#include "core/protocol/shape.pb.h"
 
 namespace nightjar {
 
@@ -27,6 +27,6 @@ size_t HeldRowBytes(const pb::MatrixSpec& matrix);
 bool IsPacked(const pb::MatrixSpec& matrix);
 
 // Refuses shapes and learning settings that no shard could hold or compute with.
-absl::Status CheckMatrices(const pb::JobSpec& job);
+absl::Status CheckMatrices(const pb::JobShape& job);
 
 }  // namespace nightjar

@@ -10,15 +10,8 @@ uint64_t NewNoiseSeed(uint64_t job_seed, std::string_view matrix_name) {
   return seed;
 }
 
-uint64_t NoiseSeed(const pb::JobSpec& job, MatrixId matrix) {
-  const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
-  return spec.has_noise_seed() ? spec.noise_seed() : NoiseSeedOfPlace(job.seed(), matrix);
-}
-
-std::optional<Noise> Noise::Of(const pb::JobSpec& job, MatrixId matrix) {
-  const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
-  if (spec.init_scale() == 0 || job.model() == pb::JobSpec::MF) return std::nullopt;
-  return Noise(spec, NoiseSeed(job, matrix));
+uint64_t NoiseSeed(const pb::MatrixSpec& spec, uint64_t job_seed, MatrixId matrix) {
+  return spec.has_noise_seed() ? spec.noise_seed() : NoiseSeedOfPlace(job_seed, matrix);
 }
 
 void Noise::Fill(Key key, std::span<float> zeros) const {

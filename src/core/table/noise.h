@@ -2,8 +2,6 @@
 // warm starts and scorers must all draw the same values.
 #pragma once
 
-#include <optional>
-
 #include "core/table/arithmetic.h"
 
 namespace nightjar {
@@ -12,21 +10,17 @@ namespace nightjar {
 uint64_t NewNoiseSeed(uint64_t job_seed, std::string_view matrix_name);
 
 // Up to release 0.3.0 a matrix had no seed of its own, and drew by its place in the job.
-uint64_t NoiseSeed(const pb::JobSpec& job, MatrixId matrix);
+uint64_t NoiseSeed(const pb::MatrixSpec& spec, uint64_t job_seed, MatrixId matrix);
 
 // The noise of one matrix of a published model.
 class Noise {
  public:
-  // Nothing if the rows that the model does not store are zeros. That includes those of `mf`, whose
-  // formula ignores the factors of an id that it has not seen.
-  static std::optional<Noise> Of(const pb::JobSpec& job, MatrixId matrix);
+  Noise(pb::MatrixSpec spec, uint64_t seed) : spec_(std::move(spec)), seed_(seed) {}
 
   // Turns a row of zeros into what a pull of that row would have read.
   void Fill(Key key, std::span<float> zeros) const;
 
  private:
-  Noise(pb::MatrixSpec spec, uint64_t seed) : spec_(std::move(spec)), seed_(seed) {}
-
   pb::MatrixSpec spec_;
   uint64_t seed_;
 };

@@ -30,7 +30,7 @@ TEST(KeyIndex, KeepsEveryRowWhileItGrowsBeyondTheHeap) {
 
 template <typename Value>
 void CompareSums(Spec::Rule rule, uint64_t rows, uint32_t width) {
-  const pb::JobSpec job = TestJob(1, {TestMatrix(rule, rows, width)});
+  const pb::JobShape job = TestJob(1, {TestMatrix(rule, rows, width)});
   const auto weights = Weights::Create(job, 0).value();
   std::vector<Key> all(400);
   std::iota(all.begin(), all.end(), 0);
@@ -61,7 +61,7 @@ TEST(RowTable, AddsRepeatedKeysInTheirOrderAtEveryWidth) {
 }
 
 TEST(RowTable, RestoresTheOpenWindowOfRelease010) {
-  const pb::JobSpec job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 0, 2)});
+  const pb::JobShape job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 0, 2)});
   const auto weights = Weights::Create(job, 0).value();
   const std::vector<Key> keys{7, 9};
   const std::vector<float> rows{1, 2, 9, 16, 4, 3, /**/ 5, 6, 1, 1, 0, 0};
@@ -91,7 +91,7 @@ struct NumberedStep {
   std::vector<Bytes> numbers;
 };
 
-std::unique_ptr<Weights> CopyOf(const pb::JobSpec& job, Weights& weights) {
+std::unique_ptr<Weights> CopyOf(const pb::JobShape& job, Weights& weights) {
   auto copy = Weights::Create(job, 0).value();
   weights.BeginSnapshot();
   while (const auto chunk = weights.NextSnapshotChunk())
@@ -115,7 +115,7 @@ std::string Visible(const Weights& weights, const TestStep& step) {
 }
 
 TEST(RowTable, NumberedStepsGiveWhatKeysDoWhileThePrimaryChanges) {
-  pb::JobSpec job = MixedJob(1, 4000);
+  pb::JobShape job = MixedJob(1, 4000);
   job.mutable_matrices(1)->set_summed_rows(5);
   const auto plain = Weights::Create(job, 0).value();
   std::array replicas{CopyOf(job, *plain), CopyOf(job, *plain), CopyOf(job, *plain)};
@@ -139,7 +139,7 @@ TEST(RowTable, NumberedStepsGiveWhatKeysDoWhileThePrimaryChanges) {
 
 TEST(RowTable, ABackupIndexesItsRowsOnceManyAreWaiting) {
   // So many matrices share the allowance that each may leave only 2,048 rows out.
-  const pb::JobSpec job = TestJob(1, std::vector(4096, TestMatrix(Spec::FLOAT_SUM, 0, 1)));
+  const pb::JobShape job = TestJob(1, std::vector(4096, TestMatrix(Spec::FLOAT_SUM, 0, 1)));
   const auto primary = Weights::Create(job, 0).value();
   const auto backup = Weights::Create(job, 0).value();
   std::vector<Key> keys(1000);
@@ -157,7 +157,7 @@ TEST(RowTable, ABackupIndexesItsRowsOnceManyAreWaiting) {
 }
 
 TEST(RowTable, RefusesNumbersFromATableWithAnotherOrder) {
-  const pb::JobSpec job = TestJob(1, {TestMatrix(Spec::FLOAT_SUM, 0, 1)});
+  const pb::JobShape job = TestJob(1, {TestMatrix(Spec::FLOAT_SUM, 0, 1)});
   const auto primary = Weights::Create(job, 0).value();
   const auto backup = Weights::Create(job, 0).value();
   TestStep(job).Add<float>(0, {7, 9}, {1, 1}).ApplyTo(*primary);
@@ -169,7 +169,7 @@ TEST(RowTable, RefusesNumbersFromATableWithAnotherOrder) {
 
 TEST(AllHashTo, AgreesWithTheShardMap) {
   for (const uint32_t shards : {1, 2, 3, 6, 7, 64, 1000}) {
-    const pb::JobSpec job = TestJob(shards, {TestMatrix(Spec::FLOAT_SUM, 0, 1)});
+    const pb::JobShape job = TestJob(shards, {TestMatrix(Spec::FLOAT_SUM, 0, 1)});
     for (Key key = 0; key < 300; ++key) {
       for (ShardId shard = 0; shard < shards; ++shard) {
         ASSERT_EQ(AllHashTo(shard, shards, {&key, 1}),

@@ -20,9 +20,9 @@ inline pb::MatrixSpec TestMatrix(pb::MatrixSpec::Rule rule, uint64_t rows, uint3
   return matrix;
 }
 
-inline pb::JobSpec TestJob(uint32_t servers, const std::vector<pb::MatrixSpec>& matrices) {
-  pb::JobSpec job;
-  job.set_model(pb::JobSpec::CUSTOM);
+inline pb::JobShape TestJob(uint32_t servers, const std::vector<pb::MatrixSpec>& matrices) {
+  pb::JobShape job;
+  job.set_custom_worker(true);
   job.set_workers(1);
   job.set_servers(servers);
   for (const pb::MatrixSpec& matrix : matrices) {
@@ -33,9 +33,9 @@ inline pb::JobSpec TestJob(uint32_t servers, const std::vector<pb::MatrixSpec>& 
 }
 
 // Has every kind of table, and three steps to a window.
-inline pb::JobSpec MixedJob(uint32_t servers, uint64_t rows) {
+inline pb::JobShape MixedJob(uint32_t servers, uint64_t rows) {
   using Spec = pb::MatrixSpec;
-  pb::JobSpec job = TestJob(
+  pb::JobShape job = TestJob(
       servers, {TestMatrix(Spec::WINDOW_ADAGRAD, rows, 1), TestMatrix(Spec::WINDOW_ADAGRAD, 0, 3),
                 TestMatrix(Spec::WINDOW_ADAGRAD, rows / 4, 2),
                 TestMatrix(Spec::INTEGER_SUM, rows, 1), TestMatrix(Spec::INTEGER_SUM, 0, 2),
@@ -53,7 +53,7 @@ inline pb::JobSpec MixedJob(uint32_t servers, uint64_t rows) {
 
 class TestStep {
  public:
-  explicit TestStep(const pb::JobSpec& job) : job_(job) {}
+  explicit TestStep(const pb::JobShape& job) : job_(job) {}
 
   // A dense matrix's keys are rows of the shard. Without values it is a read.
   template <typename Value>
@@ -77,13 +77,13 @@ class TestStep {
   }
 
  private:
-  const pb::JobSpec& job_;
+  const pb::JobShape& job_;
   std::vector<Section> sections_;
   std::vector<Bytes> held_;
 };
 
 template <typename Value>
-std::vector<Value> ReadRows(const pb::JobSpec& job, const Weights& weights, MatrixId matrix,
+std::vector<Value> ReadRows(const pb::JobShape& job, const Weights& weights, MatrixId matrix,
                             const std::vector<Key>& keys) {
   Bytes out;
   weights.Read(TestStep(job).Add<Value>(matrix, keys, {}).sections(), out);
@@ -93,7 +93,7 @@ std::vector<Value> ReadRows(const pb::JobSpec& job, const Weights& weights, Matr
 
 // Draws `count` keys of each matrix, half of them from a few hot ones, and pushes those that the
 // shard holds. The same seed gives the same step for any number of servers.
-inline TestStep RandomStep(const pb::JobSpec& job, ShardId shard, size_t count,
+inline TestStep RandomStep(const pb::JobShape& job, ShardId shard, size_t count,
                            std::mt19937_64& random) {
   TestStep step(job);
   for (int matrix = 0; matrix < job.matrices_size(); ++matrix) {

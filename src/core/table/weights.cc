@@ -26,9 +26,10 @@ struct ChunkHeader {
   uint64_t window_fill = 0;
 };
 
-Slice SliceOf(const pb::JobSpec& job, MatrixId matrix, ShardId shard) {
+Slice SliceOf(const pb::JobShape& job, MatrixId matrix, ShardId shard) {
   const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
-  Slice slice{spec, matrix, shard, ShardMap(job), NoiseSeed(job, matrix), IsSparse(spec)};
+  Slice slice{spec,          matrix, shard, ShardMap(job), NoiseSeed(spec, job.seed(), matrix),
+              IsSparse(spec)};
   slice.summed_below = spec.summed_rows();
   slice.most_unindexed = kMostUnindexedRows / job.matrices_size();
   if (!slice.sparse) {
@@ -46,7 +47,7 @@ uint64_t RowsPerQueuedSum(uint64_t packed_rows) {
 
 class ShardWeights final : public Weights {
  public:
-  ShardWeights(const pb::JobSpec& job, ShardId shard)
+  ShardWeights(const pb::JobShape& job, ShardId shard)
       : counts_rows_(job.window_rows() > 0),
         window_size_(counts_rows_ ? job.window_rows() : job.workers()) {
     for (int i = 0; i < job.matrices_size(); ++i) slices_.push_back(SliceOf(job, i, shard));
@@ -290,7 +291,7 @@ class ShardWeights final : public Weights {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Weights>> Weights::Create(const pb::JobSpec& job, ShardId shard) {
+absl::StatusOr<std::unique_ptr<Weights>> Weights::Create(const pb::JobShape& job, ShardId shard) {
   NJ_RETURN_IF_ERROR(CheckMatrices(job));
   NJ_CHECK(shard < ShardMap(job).shards());
   auto weights = std::make_unique<ShardWeights>(job, shard);

@@ -24,7 +24,7 @@ using RowVisitor = std::function<absl::Status(const RowBatch&)>;
 // snapshots come between them. Const calls may run on several threads while nothing changes it.
 class Weights {
  public:
-  static absl::StatusOr<std::unique_ptr<Weights>> Create(const pb::JobSpec& job, ShardId shard);
+  static absl::StatusOr<std::unique_ptr<Weights>> Create(const pb::JobShape& job, ShardId shard);
   virtual ~Weights() = default;
 
   // How a replica that nobody reads applies its queued windows. At first, with RunWhenAwaited.

@@ -17,7 +17,7 @@ namespace {
 using ::testing::HasSubstr;
 using Spec = pb::MatrixSpec;
 
-std::unique_ptr<Weights> Fresh(const pb::JobSpec& job, ShardId shard = 0) {
+std::unique_ptr<Weights> Fresh(const pb::JobShape& job, ShardId shard = 0) {
   return Weights::Create(job, shard).value();
 }
 
@@ -49,7 +49,7 @@ struct ReferenceValue {
 
 void CompareWithReference(uint64_t rows, uint32_t width, float l1) {
   constexpr size_t kKeys = 700;
-  pb::JobSpec job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, rows, width)});
+  pb::JobShape job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, rows, width)});
   job.mutable_matrices(0)->set_l1(l1);
   job.set_window_rows(25);
   const Spec& spec = job.matrices(0);
@@ -94,7 +94,7 @@ TEST(Adagrad, MatchesTheReferenceInEveryLayout) {
 }
 
 TEST(Adagrad, L2SettlesWhereItBalancesTheGradient) {
-  pb::JobSpec job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 4, 1)});
+  pb::JobShape job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 4, 1)});
   job.mutable_matrices(0)->set_l2(20);
   const auto weights = Fresh(job);
   for (int step = 0; step < 2000; ++step) TestStep(job).Add<float>(0, {2}, {-1}).ApplyTo(*weights);
@@ -102,7 +102,7 @@ TEST(Adagrad, L2SettlesWhereItBalancesTheGradient) {
 }
 
 TEST(Adagrad, WindowsCountStepsWhenNoRowsAreSet) {
-  pb::JobSpec job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 4, 1)});
+  pb::JobShape job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 4, 1)});
   job.set_workers(2);
   const auto weights = Fresh(job);
   for (const float push : {3.0F, -3.0F, 3.0F})
@@ -117,7 +117,7 @@ TEST(Weights, SummedRowsArePlainSumsWithoutNoiseOrL1) {
       spec.set_summed_rows(1);
       spec.set_l1(100);
       spec.set_init_scale(noise);
-      const pb::JobSpec job = TestJob(1, {spec});
+      const pb::JobShape job = TestJob(1, {spec});
       const auto weights = Fresh(job);
       TestStep(job).Add<float>(0, {0, 1, 0}, {0.5, 1, 0.25}).ApplyTo(*weights);
       EXPECT_THAT(ReadRows<float>(job, *weights, 0, {0, 1}), testing::ElementsAre(0.75, 0));
@@ -127,7 +127,7 @@ TEST(Weights, SummedRowsArePlainSumsWithoutNoiseOrL1) {
 
 TEST(Weights, IntegersAreExactAndWrap) {
   constexpr int64_t kMax = std::numeric_limits<int64_t>::max();
-  const pb::JobSpec job = TestJob(1, {TestMatrix(Spec::INTEGER_SUM, 0, 2)});
+  const pb::JobShape job = TestJob(1, {TestMatrix(Spec::INTEGER_SUM, 0, 2)});
   const auto weights = Fresh(job);
   TestStep(job).Add<int64_t>(0, {~Key{0}, ~Key{0}}, {kMax - 3, kMax, 2, 1}).ApplyTo(*weights);
   EXPECT_THAT(ReadRows<int64_t>(job, *weights, 0, {~Key{0}, 0}),
@@ -140,7 +140,7 @@ TEST(Weights, HugePushesLeaveFiniteValues) {
   harsh.set_beta(0);
   harsh.set_l1(1e9);
   harsh.set_l2(1e9);
-  pb::JobSpec job = TestJob(
+  pb::JobShape job = TestJob(
       1, {TestMatrix(Spec::FLOAT_SUM, 4, 1), harsh, TestMatrix(Spec::WINDOW_ADAGRAD, 0, 1)});
   job.set_workers(2);
   const auto weights = Fresh(job);
@@ -159,8 +159,8 @@ TEST(Weights, NoiseDependsOnlyOnSeedMatrixAndKey) {
   Spec spec = TestMatrix(Spec::FLOAT_SUM, 100, 2001);
   spec.set_init_scale(0.5);
   spec.set_bias_values(1);
-  const pb::JobSpec one = TestJob(1, {spec, spec});
-  const pb::JobSpec three = TestJob(3, {spec, spec});
+  const pb::JobShape one = TestJob(1, {spec, spec});
+  const pb::JobShape three = TestJob(3, {spec, spec});
   const std::vector<float> row = ReadRows<float>(one, *Fresh(one), 0, {7});
   EXPECT_EQ(row, ReadRows<float>(three, *Fresh(three, 1), 0, {2}));
   EXPECT_NE(row, ReadRows<float>(one, *Fresh(one), 1, {7}));
@@ -173,7 +173,7 @@ TEST(Weights, NoiseDependsOnlyOnSeedMatrixAndKey) {
 }
 
 TEST(Weights, CheckRefusesForeignKeysAndNonFiniteValues) {
-  const pb::JobSpec job =
+  const pb::JobShape job =
       TestJob(2, {TestMatrix(Spec::WINDOW_ADAGRAD, 5, 1), TestMatrix(Spec::FLOAT_SUM, 0, 1)});
   const auto weights = Fresh(job, 1);
   const auto check = [&](MatrixId matrix, Key key, float value) {
@@ -187,13 +187,13 @@ TEST(Weights, CheckRefusesForeignKeysAndNonFiniteValues) {
 }
 
 TEST(Weights, CreateNamesABadSetting) {
-  pb::JobSpec job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 5, 1)});
+  pb::JobShape job = TestJob(1, {TestMatrix(Spec::WINDOW_ADAGRAD, 5, 1)});
   job.mutable_matrices(0)->set_learning_rate(0);
   EXPECT_THAT(Weights::Create(job, 0).status().ToString(), HasSubstr("learning rate"));
 }
 
 TEST(Snapshot, IsTheStateAtItsBeginningWhateverFollows) {
-  const pb::JobSpec job = MixedJob(2, 1'200'000);
+  const pb::JobShape job = MixedJob(2, 1'200'000);
   const auto live = Fresh(job);
   const auto still = Fresh(job);
   std::mt19937_64 random(2);
@@ -234,7 +234,7 @@ TEST(Weights, ACopyThatServesNoReadsEndsUpTheSame) {
     Spec spec = TestMatrix(Spec::WINDOW_ADAGRAD, 1'200'000, 1);
     spec.set_summed_rows(2);
     spec.set_l1(0.1F);
-    pb::JobSpec job = TestJob(1, {spec, TestMatrix(Spec::WINDOW_ADAGRAD, 300, 1)});
+    pb::JobShape job = TestJob(1, {spec, TestMatrix(Spec::WINDOW_ADAGRAD, 300, 1)});
     job.set_workers(window_steps);
     const auto primary = Fresh(job);
     const auto backup = Fresh(job);
@@ -256,7 +256,7 @@ TEST(Weights, ACopyThatServesNoReadsEndsUpTheSame) {
 // Windows that are whole, partly applied, partly queued, and under a snapshot.
 TEST(Weights, FoldingAWindowsLastPushesAtOnceChangesNothing) {
   for (const uint32_t rows : {3000, 1 << 21}) {
-    pb::JobSpec job = MixedJob(1, rows);
+    pb::JobShape job = MixedJob(1, rows);
     job.set_window_rows(1);
     const auto plain = Fresh(job);
     const auto fused = Fresh(job);
@@ -292,7 +292,7 @@ TEST(Weights, FoldingAWindowsLastPushesAtOnceChangesNothing) {
 // The first copy is read after every window, so it queues none.
 void ExpectQueuedWindowsEndUpTheSame(Offload offload) {
   constexpr uint32_t kRows = 1 << 20;
-  pb::JobSpec job = MixedJob(1, kRows);
+  pb::JobShape job = MixedJob(1, kRows);
   job.set_window_rows(1);
   const std::array copies = {Fresh(job), Fresh(job)};
   for (const auto& copy : copies) copy->SetOffload(offload);
@@ -332,7 +332,7 @@ TEST(Weights, QueuedWindowsEndUpTheSame) {
 }
 
 TEST(Weights, GiveTheSameBitsOnAnyProcessor) {
-  const pb::JobSpec job = MixedJob(1, 2000);
+  const pb::JobShape job = MixedJob(1, 2000);
   const auto weights = Fresh(job);
   std::mt19937_64 random(4);
   for (int step = 0; step < 31; ++step) RandomStep(job, 0, 500, random).ApplyTo(*weights);
@@ -357,7 +357,7 @@ TEST(Snapshot, UntouchedRowsTakeNoSpace) {
 }
 
 TEST(Snapshot, RestoreSurvivesDamageAndNamesAnUnknownVersion) {
-  const pb::JobSpec job = MixedJob(1, 50);
+  const pb::JobShape job = MixedJob(1, 50);
   const auto weights = Fresh(job);
   std::mt19937_64 random(3);
   for (int step = 0; step < 4; ++step) RandomStep(job, 0, 4, random).ApplyTo(*weights);

@@ -17,7 +17,7 @@ uint64_t OpenFileLimit() {
   return files.rlim_max;
 }
 
-absl::Status CheckOpenFileLimit(const pb::JobSpec& job, uint64_t limit,
+absl::Status CheckOpenFileLimit(const pb::JobShape& job, uint64_t limit,
                                 const std::string& machine) {
   const uint64_t needed = uint64_t{job.workers()} + job.servers() + kOtherFiles;
   if (limit >= needed) return absl::OkStatus();

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/status.h"
-#include "job/job.pb.h"
+#include "core/protocol/shape.pb.h"
 
 namespace nightjar {
 
@@ -13,7 +13,7 @@ namespace nightjar {
 uint64_t OpenFileLimit();
 
 // Fails, with the remedy, unless `limit` lets a master or a server of `job` run on `machine`.
-absl::Status CheckOpenFileLimit(const pb::JobSpec& job, uint64_t limit = OpenFileLimit(),
+absl::Status CheckOpenFileLimit(const pb::JobShape& job, uint64_t limit = OpenFileLimit(),
                                 const std::string& machine = "this machine");
 
 }  // namespace nightjar

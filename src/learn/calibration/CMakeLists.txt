@@ -1,1 +1,1 @@
-nightjar_module(calibration nightjar_job)
+nightjar_module(calibration nightjar_input)

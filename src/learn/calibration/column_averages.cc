@@ -1,4 +1,5 @@
 #include "learn/calibration/column_averages.h"
+#include "data/input/read/level_sample.h"
 
 #include <algorithm>
 #include <cmath>

@@ -11,8 +11,6 @@
 
 namespace nightjar {
 
-constexpr double kFewestLevelRows = 16384;  // The level sample holds all of a smaller night.
-
 // EvalSums.columns has these for one column after another. Each row counts by its weight.
 enum ColumnSum : size_t {
   kAllRows,

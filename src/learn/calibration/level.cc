@@ -42,7 +42,7 @@ struct ScoredNight {
   bool has_both_labels() const { return !bins.empty() && rate > 0 && rate < 1; }
 };
 
-ScoredNight ScoreNight(const pb::EvalSums& sample, const pb::ReplicaReport& totals) {
+ScoredNight ScoreNight(const pb::EvalSums& sample, const pb::TrainedTotals& totals) {
   const auto& histogram = sample.histogram();
   std::array<double, 2> sampled{};  // The weight without a click, and that with one.
   for (int i = 0; i < histogram.size(); ++i) sampled[i % 2] += histogram[i];
@@ -113,7 +113,7 @@ struct FoundBias {
 };
 
 FoundBias FindBias(const pb::JobSpec& job, const pb::EvalSums& sample,
-                   const pb::ReplicaReport& totals) {
+                   const pb::TrainedTotals& totals) {
   FoundBias found{BiasShift(sample, totals)};
   const ScoredNight night = ScoreNight(sample, totals);
   const size_t of_bias = job.input().columns_size() * kColumnSums;
@@ -155,7 +155,7 @@ pb::InputPlan WithLevelOrders(const pb::JobSpec& job, pb::InputPlan plan) {
   return plan;
 }
 
-float BiasShift(const pb::EvalSums& sample, const pb::ReplicaReport& totals) {
+float BiasShift(const pb::EvalSums& sample, const pb::TrainedTotals& totals) {
   const ScoredNight night = ScoreNight(sample, totals);
   return night.has_both_labels() ? static_cast<float>(night.ShiftToRate()) : 0;
 }
@@ -165,7 +165,7 @@ bool NeedsLevel(const pb::JobSpec& job) {
 }
 
 FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
-                     const pb::ReplicaReport& totals) {
+                     const pb::TrainedTotals& totals) {
   if (job.model() == pb::JobSpec::MF) return {0, FindRatingRange(job, totals.labels())};
   const pb::ColumnAverages& parent = job.averages();
   WarmNight night{.rows = static_cast<double>(totals.rows()) / std::max(job.epochs(), 1U)};

@@ -2,24 +2,22 @@
 //
 // Each step carries a few of its rows to the shards, whose ledgers keep them exactly once. The same
 // rows are drawn in every epoch, and each goes to the same shard. After training, workers score
-// that level sample with the final weights, as if each row had been left out. The master then finds
-// the shift of the bias that makes the mean prediction equal the click rate that the ledgers have
-// counted, and sends it with its orders to export and to score. See journal/level.md.
+// that level sample with the final weights, as if each row had been left out. The finisher then
+// finds the shift of the bias that makes the mean prediction equal the click rate that the ledgers
+// have counted, which the master sends with its orders to export and to score. See
+// journal/level.md.
 #pragma once
 
-#include "core/protocol/shard.pb.h"
+#include "job/job.pb.h"
 
 namespace nightjar {
-
-// A shard ignores what comes beyond this, so that its share fits one reply. Jobs aim far lower.
-constexpr size_t kMaxSampleBytes = size_t{120} << 20;
 
 // If the job keeps a sample, numbers the splits and adds the orders to score it.
 pb::InputPlan WithLevelOrders(const pb::JobSpec& job, pb::InputPlan plan);
 
-// `sample` has the sums of the scored sample, and `totals` is a primary's report after training.
+// `sample` has the sums of the scored sample.
 // This is the shift to the night's own click rate.
-float BiasShift(const pb::EvalSums& sample, const pb::ReplicaReport& totals);
+float BiasShift(const pb::EvalSums& sample, const pb::TrainedTotals& totals);
 
 // What the master must find between training and export.
 struct FinalLevel {
@@ -30,6 +28,6 @@ bool NeedsLevel(const pb::JobSpec& job);
 // A warm start's level weighs the night's clicks against what its parent knew. A model of ratings
 // has no shift, but the range of the rows that were trained.
 FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
-                     const pb::ReplicaReport& totals);
+                     const pb::TrainedTotals& totals);
 
 }  // namespace nightjar

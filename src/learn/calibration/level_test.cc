@@ -25,7 +25,7 @@ class BiasShiftTest : public testing::Test {
 
   const double log_odds_ = std::log(100.0 / 900);
   pb::EvalSums sample_;
-  pb::ReplicaReport totals_;
+  pb::TrainedTotals totals_;
 };
 
 TEST_F(BiasShiftTest, AimsAtTheCountedRateAndNotTheSamples) {

@@ -11,6 +11,7 @@
 #include "core/session/testing.h"
 #include "data/input/plan/planner.h"
 #include "io/os/process.h"
+#include "job/testing.h"
 #include "learn/client/worker.h"
 
 namespace nightjar::testing {
@@ -24,7 +25,8 @@ using ::testing::ThrowsMessage;
 class FakeAgent : public AgentChannel {
  public:
   FakeAgent(const pb::JobSpec& job, Descriptor link) : link_(std::move(link)) {
-    *assignment_.mutable_launch()->mutable_job() = job;
+    *assignment_.mutable_launch()->mutable_job() = ShapeOf(job);
+    assignment_.mutable_launch()->set_description(job.SerializeAsString());
     assignment_.set_secret("secret");
   }
   const pb::Assignment& assignment() const override { return assignment_; }
@@ -50,7 +52,8 @@ class FeedTest : public ::testing::Test, public Node {
     job_.mutable_input()->set_max_damaged_share(0.5);
     const InputSurvey survey = SurveyInput({folder_}, job_.input()).value();
     *job_.mutable_input() = survey.spec;
-    for (const BlobInfo& file : survey.files) *grants_.add_splits() = WholeFiles({&file, 1});
+    for (const BlobInfo& file : survey.files)
+      grants_.add_splits(WholeFiles({&file, 1}).SerializeAsString());
     grants_.set_last(true);
   }
 
@@ -118,7 +121,7 @@ class FeedTest : public ::testing::Test, public Node {
   }
 
   const std::filesystem::path folder_ = ::testing::TempDir() + "feed-" + RandomHex(8);
-  pb::JobSpec job_ = TestJob(2);
+  pb::JobSpec job_ = WholeJob(TestJob(2));
   pb::Grants grants_;
   std::vector<StepCounts> counts_;
   std::vector<Cursor> saved_;
@@ -202,7 +205,7 @@ TEST_F(FeedTest, TicksEmptyStepsWhileItSeeks) {
   const BlobInfo file{
       absl::StrCat("http://127.0.0.1:", slow.bind_to_any_port("127.0.0.1"), "/file"), text.size()};
   const std::jthread server([&] { slow.set_keep_alive_max_count(1).listen_after_bind(); });
-  *grants_.mutable_splits(0) = WholeFiles({&file, 1});
+  grants_.set_splits(0, WholeFiles({&file, 1}).SerializeAsString());
   saved_ = {{{0, 0}, {0, 1}}};
   saved_at_1_ = 1;
   Task task = Join();

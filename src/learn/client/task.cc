@@ -9,6 +9,8 @@
 #include "data/input/read/tallying_reader.h"
 #include "io/blob/parallel.h"
 #include "io/os/process.h"
+#include "job/carried.h"
+#include "job/label_totals.h"
 #include "learn/client/forked_child.h"
 #include "learn/client/input.h"
 #include "learn/client/task_state.h"
@@ -79,14 +81,14 @@ Grant ToGrant(Worker& worker, Grant::State state, const pb::Split& split,
 Scores ScoreLevelSample(Worker& worker, ShardId shard,
                         const std::function<Scores(const RowSource&)>& score) {
   const ReadId id = worker.Use([shard](Session& session) {
-    const ReadId started = ValueOrThrow(session.StartSampleRead(shard));
+    const ReadId started = ValueOrThrow(session.StartKeptRead(shard));
     session.SendReads();
     return started;
   });
   worker.Flush();
   worker.Await([id](const Session& session) { return session.Answered(id); });
   const Read read = worker.Use([id](Session& session) { return session.TakeRead(id); });
-  SampledRows sample = CheckInput(worker, SampledRows::Join(worker.job(), read.sample()));
+  SampledRows sample = CheckInput(worker, SampledRows::Join(worker.job(), read.kept()));
   return score([&](Rows& rows, size_t max_rows) { return sample.Take(max_rows, rows); });
 }
 
@@ -115,28 +117,25 @@ void AddSums(const Scores& scores, pb::EvalSums& sums) {
   for (const auto& [pair, sum] : scores.covariances) (*sums.mutable_covariances())[pair] = sum;
 }
 
-pb::EvalResult Evaluate(Worker& worker, const pb::InputSpec& input, const pb::EvalOrder& order,
-                        const std::function<Scores(const RowSource&)>& score,
-                        const std::function<std::string()>& compare) {
-  pb::EvalResult result;
-  result.set_index(order.index());
-  pb::EvalSums* sums = result.mutable_sums();
-  if (order.split().purpose() == pb::Split::COMPARISON) {
+pb::EvalSums Evaluate(Worker& worker, const pb::InputSpec& input, const pb::Split& split,
+                      const std::function<Scores(const RowSource&)>& score,
+                      const std::function<std::string()>& compare) {
+  pb::EvalSums result;
+  pb::EvalSums* sums = &result;
+  if (split.purpose() == pb::Split::COMPARISON) {
     if (compare) sums->mutable_comparison()->ParseFromString(compare());
     return result;
   }
-  if (order.split().purpose() == pb::Split::TRAINING_SAMPLE) sums = sums->mutable_training_sample();
+  if (split.purpose() == pb::Split::TRAINING_SAMPLE) sums = sums->mutable_training_sample();
   if (!score) worker.Fail("--eval needs a worker that gives Finish a way to score rows");
-  if (order.split().purpose() == pb::Split::LEVEL) {
-    AddSums(worker.job().level_sample().reread()
-                ? RereadLevelSample(worker, order.split(), score)
-                : ScoreLevelSample(worker, order.split().shard(), score),
+  if (split.purpose() == pb::Split::LEVEL) {
+    AddSums(worker.job().level_sample().reread() ? RereadLevelSample(worker, split, score)
+                                                 : ScoreLevelSample(worker, split.shard(), score),
             *sums);
     return result;
   }
-  const bool held_out = order.split().purpose() == pb::Split::HELD_OUT;
-  TallyingReader reader(input, order.split(),
-                        held_out ? worker.job().inputs().held_out_bound() : 0);
+  const bool held_out = split.purpose() == pb::Split::HELD_OUT;
+  TallyingReader reader(input, split, held_out ? worker.job().inputs().held_out_bound() : 0);
   Tallies tallies;
   reader.source().Prefetch(worker.job().step_rows());
   const Scores scores = score([&](Rows& rows, size_t max_rows) {
@@ -166,8 +165,9 @@ Task Task::Join(std::function<void()> while_waiting) {
 Task::Task(std::shared_ptr<Worker> worker) {
   joined_process = getpid();
   worker->Await([](const Session& session) { return session.joined(); });
-  const pb::JobSpec& job = worker->job();
-  state_ = std::make_unique<State>(State{std::move(worker), Describe(job), StepBuilder(job)});
+  const Worker& joined = *worker;
+  state_ = std::make_unique<State>(
+      State{std::move(worker), Describe(joined.job()), StepBuilder(joined.shape())});
 }
 
 Task::Task(Task&&) noexcept = default;
@@ -189,7 +189,7 @@ StepNumber Task::saved_steps() const {
 }
 
 Clock Task::clock(MatrixId matrix) const {
-  ThrowIfError(CheckMatrix(state_->worker->job(), matrix));
+  ThrowIfError(CheckMatrix(matrix, state_->worker->shape().matrices_size()));
   return state_->worker->Use([matrix](Session& session) { return session.clocks()[matrix]; });
 }
 
@@ -202,7 +202,7 @@ std::optional<Redo> Task::redo(StepNumber step) const {
 }
 
 KeySet Task::Route(MatrixId matrix, std::span<const Key> keys) const {
-  return KeySet(ValueOrThrow(RouteKeys(state_->worker->job(), matrix, keys)));
+  return KeySet(ValueOrThrow(RouteKeys(state_->worker->shape(), matrix, keys)));
 }
 
 Pulled Task::Pull(const std::vector<KeySet>& sets, PullOptions options) {
@@ -247,10 +247,10 @@ void Task::Tick(MatrixId matrix) { ThrowIfError(state_->step.Tick(matrix)); }
 
 void Task::CountLabels(const LabelSums& sums) {
   if (!std::isfinite(sums.weight + sums.labels)) throw Error("a sum of labels is not finite");
-  state_->step.SetLabels(sums);
+  state_->step.SetCounters(AsCounters(sums));
 }
 
-void Task::KeepSample(uint64_t id, std::string_view row) { state_->step.AddSample(id, row); }
+void Task::KeepSample(uint64_t id, std::string_view row) { state_->step.Keep(id, row); }
 float Task::bias_shift() const { return state_->bias_shift; }
 const std::string& Task::column_averages() const { return state_->column_averages; }
 
@@ -264,7 +264,7 @@ StepNumber Task::Commit(const StepSummary& summary) {
         UncommittedTallies& tallies = *state_->tallies;
         for (; !tallies.empty() && tallies.front().first <= summary.cursor.end;
              tallies.pop_front()) {
-          state_->step.AddTallies(tallies.front().second);
+          state_->step.AddKeyedCounters(tallies.front().second);
         }
         NJ_RETURN_IF_ERROR(session.Commit(state_->step, summary));
         return session.next_step() - 1;
@@ -309,10 +309,15 @@ void Task::Finish(const std::function<Scores(const RowSource&)>& score,
       return session.end() ? std::nullopt : std::optional(*session.NextEvalOrder());
     });
     if (!order) return;
-    state_->bias_shift = order->bias_shift();
-    state_->column_averages = order->averages().SerializeAsString();
+    const auto found = Carried<pb::Calibration>(order->settlement());
+    state_->bias_shift = found.bias_shift();
+    state_->column_averages =
+        (found.has_averages() ? found.averages() : worker.job().averages()).SerializeAsString();
     try {
-      const pb::EvalResult result = Evaluate(worker, state_->input, *order, score, compare);
+      const auto split = Carried<pb::Split>(order->split());
+      pb::EvalResult result;
+      result.set_index(order->index());
+      result.set_sums(Evaluate(worker, state_->input, split, score, compare).SerializeAsString());
       worker.Use([&](Session& session) { session.SetEvalResult(result); });
       worker.Flush();
     } catch (const Superseded&) {

@@ -5,6 +5,7 @@
 
 #include "data/input/parquet/arrow_client.h"
 #include "io/os/processor_time.h"
+#include "job/carried.h"
 
 namespace nightjar {
 namespace {
@@ -38,6 +39,7 @@ Time Now() { return std::chrono::steady_clock::now(); }
 
 Worker::Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_waiting)
     : agent_(std::move(agent)),
+      job_(JobOf(agent_->assignment().launch())),
       setup_(SetupOf(agent_->assignment().launch())),
       while_waiting_(std::move(while_waiting)),
       loop_(EventLoop::Create(agent_->assignment().secret())),
@@ -110,9 +112,9 @@ void Worker::FailAttempt(const std::string& message) {
 Grant::State Worker::PeekGrant(uint64_t sequence, pb::Split& split) {
   return Use([&](Session& session) {
     if (session.BeyondLastSplit(sequence)) return Grant::State::kNoMore;
-    const pb::Split* granted = session.Granted(sequence);
+    const std::string* granted = session.Granted(sequence);
     if (granted == nullptr) return Grant::State::kPending;
-    split = *granted;
+    split = Carried<pb::Split>(*granted);
     return Grant::State::kGranted;
   });
 }

@@ -8,6 +8,7 @@
 #include "core/session/session.h"
 #include "io/net/agent_channel.h"
 #include "io/net/event_loop.h"
+#include "job/job.pb.h"
 #include "learn/client/throwing.h"
 #include "nightjar/client.h"
 
@@ -21,7 +22,8 @@ class Worker final : private Node {
   ~Worker() override;
 
   const SessionSetup& setup() const { return setup_; }
-  const pb::JobSpec& job() const { return setup_.job; }
+  const pb::JobShape& shape() const { return setup_.job; }
+  const pb::JobSpec& job() const { return job_; }
 
   // Calls `use` with the session to itself. Changes wait for the loop's next turn.
   template <typename Function>
@@ -51,6 +53,7 @@ class Worker final : private Node {
   void StartPacingRead(Session& session);
 
   std::unique_ptr<AgentChannel> agent_;
+  const pb::JobSpec job_;
   const SessionSetup setup_;
   const std::function<void()> while_waiting_;
   const std::unique_ptr<EventLoop> loop_;

@@ -85,7 +85,9 @@ absl::Status SettleNoise(const pb::JobSpec* previous, pb::JobSpec& job) {
           matrix.init_scale(), " here. Its noise is part of the model, so keep that value"));
     }
     matrix.set_init_scale(scale);
-    if (scale > 0) matrix.set_noise_seed(NoiseSeed(*previous, old));
+    if (scale > 0)
+      matrix.set_noise_seed(
+          NoiseSeed(previous->matrices(static_cast<int>(old)), previous->seed(), old));
   }
   return absl::OkStatus();
 }

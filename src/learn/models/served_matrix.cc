@@ -123,4 +123,10 @@ void ServedMatrix::ForEachRow(const std::function<void(Key, ByteView)>& visit) c
   }
 }
 
+std::optional<Noise> NoiseOf(const pb::JobSpec& job, MatrixId matrix) {
+  const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
+  if (spec.init_scale() == 0 || job.model() == pb::JobSpec::MF) return std::nullopt;
+  return Noise(spec, NoiseSeed(spec, job.seed(), matrix));
+}
+
 }  // namespace nightjar

@@ -10,6 +10,7 @@
 #include "core/table/noise.h"
 #include "core/table/weights.h"
 #include "core/table/zeroed_memory.h"
+#include "job/job.pb.h"
 #include "learn/models/thin_array.h"
 #include "registry/model_io/features.h"
 
@@ -106,5 +107,9 @@ class ServedMatrix {
   std::vector<Waiting> waiting_;
   std::unique_ptr<std::mutex> adding_ = std::make_unique<std::mutex>();
 };
+
+// Nothing if the rows that the model does not store are zeros. That includes those of `mf`, whose
+// formula ignores the factors of an id that it has not seen.
+std::optional<Noise> NoiseOf(const pb::JobSpec& job, MatrixId matrix);
 
 }  // namespace nightjar

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "job/label_totals.h"
 #include "learn/models/model_kind.h"
 #include "registry/gate/hours.h"
 #include "registry/gate/input_checks.h"
@@ -200,8 +201,9 @@ pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
 Evidence EvidenceIn(const pb::Publication& publication, const Report& report) {
   const pb::JobStatus& status = publication.status();
   // A job that the first release began has counted only some of its labels.
-  const bool counted = status.labels().rows() == status.rows_trained();
-  return {.totals = counted ? status.labels() : pb::LabelTotals(),
+  const pb::LabelTotals labels = LabelsIn(status.counters());
+  const bool counted = labels.rows() == status.rows_trained();
+  return {.totals = counted ? labels : pb::LabelTotals(),
           .rows_skipped = status.rows_skipped(),
           .loss = status.loss_sum(),
           .training = Summarize(publication.eval().training_sample()),

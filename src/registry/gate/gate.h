@@ -2,8 +2,8 @@
 // its checks. It acts twice: when a job is submitted, and when its model is about to be published.
 #pragma once
 
-#include "core/protocol/status.pb.h"
 #include "data/input/plan/planner.h"
+#include "job/publication.pb.h"
 #include "registry/model_io/manifest.h"
 
 namespace nightjar {

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "cluster/records/records.pb.h"
-#include "core/protocol/status.pb.h"
 #include "data/input/plan/planner.h"
+#include "job/publication.pb.h"
 #include "registry/model_io/input_history.h"
 
 namespace nightjar {

@@ -1,5 +1,5 @@
 find_package(nlohmann_json REQUIRED)
-nightjar_module(model_io nightjar_table nightjar_blob nightjar_input nlohmann_json::nlohmann_json
+nightjar_module(model_io nightjar_table nightjar_blob nightjar_input nightjar_records nlohmann_json::nlohmann_json
                 absl::str_format absl::flat_hash_set absl::time)
 if(NIGHTJAR_TESTS)
   # versions_test.cc stops a writer before each change that it makes to storage.

@@ -8,6 +8,7 @@
 
 #include "base/storage_progress.h"
 #include "io/os/process.h"
+#include "job/shape.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/model_folder.h"
@@ -39,7 +40,7 @@ uint32_t PartsOfShard(const pb::JobSpec& job) {
 }  // namespace
 
 absl::Status PrepareModelFolders(pb::JobSpec& job) {
-  NJ_RETURN_IF_ERROR(CheckMatrices(job));
+  NJ_RETURN_IF_ERROR(CheckMatrices(ShapeOf(job)));
   if (FolderOf(job.out()) != job.out()) {
     return absl::InvalidArgumentError("--out must name a model's folder, not one of its versions");
   }

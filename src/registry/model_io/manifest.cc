@@ -15,6 +15,7 @@
 #include "job/leading_zeros.h"
 #include "job/schema_upgrade.h"
 #include "job/series.h"
+#include "job/shape.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/report_checksum.h"
 #include "registry/model_io/table_size.h"
@@ -66,7 +67,7 @@ bool IsPlainPartName(const std::string& name) {
 
 absl::Status CheckIndex(const pb::ModelIndex& index) {
   const pb::JobSpec& job = index.job();
-  NJ_RETURN_IF_ERROR(CheckMatrices(job));
+  NJ_RETURN_IF_ERROR(CheckMatrices(ShapeOf(job)));
   if (!IsPlainName("job" + job.id())) return absl::DataLossError("its job's id is not a name");
   if (static_cast<uint32_t>(index.parts_size()) != ShardMap(job).shards()) {
     return absl::DataLossError("it does not list one part for each shard");

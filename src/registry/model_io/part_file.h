@@ -6,6 +6,7 @@
 
 #include "core/table/weights.h"
 #include "io/blob/blob.h"
+#include "job/job.pb.h"
 
 namespace nightjar {
 

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "core/table/testing.h"
+#include "job/testing.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/table_size.h"
 #include "registry/model_io/versions.h"
@@ -33,7 +34,8 @@ class ResharderTest : public testing::Test {
     for (ShardId shard = 0; shard < 4; ++shard) {
       const auto weights = InitialWeights(old, shard).value();
       std::mt19937_64 random(1);
-      for (int step = 0; step < 4; ++step) RandomStep(old, shard, 500, random).ApplyTo(*weights);
+      for (int step = 0; step < 4; ++step)
+        RandomStep(ShapeOf(old), shard, 500, random).ApplyTo(*weights);
       parts.push_back(ExportPart(old, shard, 0, 1, *weights).value());
     }
     EXPECT_EQ(PublishModel(old, parts, {}), absl::OkStatus());
@@ -41,7 +43,7 @@ class ResharderTest : public testing::Test {
 
   pb::JobSpec Prepare(uint32_t servers, const std::string& name, uint32_t doublings,
                       const std::string& init = "old") const {
-    pb::JobSpec job = MixedJob(servers, 3000);
+    pb::JobSpec job = WholeJob(MixedJob(servers, 3000));
     job.set_id(name);
     job.set_out(folder_ / name);
     job.mutable_matrices(6)->set_expire_after(9);

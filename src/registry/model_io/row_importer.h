@@ -7,6 +7,7 @@
 
 #include "core/protocol/shard_map.h"
 #include "core/table/weights.h"
+#include "job/job.pb.h"
 
 namespace nightjar {
 

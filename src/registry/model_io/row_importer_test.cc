@@ -4,6 +4,7 @@
 
 #include "core/table/idleness.h"
 #include "core/table/testing.h"
+#include "job/testing.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/table_size.h"
 
@@ -15,13 +16,13 @@ class Night {
  public:
   // The second matrix never grows.
   Night(uint32_t servers, uint64_t rows, uint32_t expire_after, const Night* last = nullptr)
-      : job_(TestJob(servers, {TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, rows, 1),
-                               TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, 100, 1)})) {
+      : job_(WholeJob(TestJob(servers, {TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, rows, 1),
+                                        TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, 100, 1)}))) {
     job_.mutable_matrices(0)->set_summed_rows(1);
     job_.mutable_matrices(0)->set_expire_after(expire_after);
     job_.mutable_matrices(0)->set_day(last == nullptr ? 1 : last->matrix().day() + 1);
     for (ShardId shard = 0; shard < servers; ++shard) {
-      shards_.push_back(Weights::Create(job_, shard).value());
+      shards_.push_back(Weights::Create(ShapeOf(job_), shard).value());
       if (last != nullptr) Import(*last, shard);
     }
   }
@@ -39,7 +40,8 @@ class Night {
   }
 
   float Read(Key key, MatrixId id = 0) const {
-    return ReadRows<float>(job_, ShardOf(key), id, {ShardMap(job_).LocalKey(matrix(), key)})[0];
+    return ReadRows<float>(ShapeOf(job_), ShardOf(key), id,
+                           {ShardMap(job_).LocalKey(matrix(), key)})[0];
   }
 
   double Used() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/table/weights.h"
+#include "job/job.pb.h"
 
 namespace nightjar {
 

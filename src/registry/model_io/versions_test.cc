@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "core/table/testing.h"
+#include "job/testing.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/input_history.h"
@@ -89,7 +90,7 @@ class VersionsTest : public testing::Test {
   }
 
   Night Train(std::optional<uint32_t> keep = 1, bool warm = false) {
-    Night night = {TestJob(1, {TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, 10, 1)})};
+    Night night = {WholeJob(TestJob(1, {TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, 10, 1)}))};
     pb::JobSpec& job = night.job;
     job.set_id(std::to_string(++jobs_));
     job.set_out(out_);
@@ -97,7 +98,7 @@ class VersionsTest : public testing::Test {
     if (keep) job.set_keep(*keep);
     if (warm) job.set_init(out_);
     EXPECT_EQ(PrepareModelFolders(job), absl::OkStatus());
-    night.parts = {ExportPart(job, 0, 0, 1, *Weights::Create(job, 0).value()).value()};
+    night.parts = {ExportPart(job, 0, 0, 1, *Weights::Create(ShapeOf(job), 0).value()).value()};
     return night;
   }
 
@@ -444,7 +445,7 @@ TEST_F(VersionsTest, TheSameAttemptExportsUnderANewNameAndFindsThatItHasPublishe
   const Night night = Train();
   EXPECT_EQ(SettledOutcome(night.job), std::nullopt);
   ASSERT_EQ(night.Publish(), absl::OkStatus());
-  EXPECT_NE(ExportPart(night.job, 0, 0, 1, *Weights::Create(night.job, 0).value())->name(),
+  EXPECT_NE(ExportPart(night.job, 0, 0, 1, *Weights::Create(ShapeOf(night.job), 0).value())->name(),
             night.parts[0].name());
   EXPECT_EQ(SettledOutcome(night.job), absl::OkStatus());
   FlipBit(FileOf(out_, night.parts[0], PartKind::kWeights).url);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
+#include "job/shape.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/heirs.h"
 #include "registry/model_io/manifest.h"
@@ -115,7 +116,7 @@ absl::StatusOr<std::string> CheckWarmStart(const pb::JobSpec& job) {
 
 absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, ShardId shard,
                                                         Resharder* resharder) {
-  NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, Weights::Create(job, shard));
+  NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, Weights::Create(ShapeOf(job), shard));
   if (const float bias = job.initial_bias();
       bias != 0 && ShardMap(job).ShardOf(job.matrices(kBiasMatrix), kBiasKey) == shard) {
     const RowBatch row{kBiasMatrix, {&kBiasKey, 1}, AsBytes<float>({&bias, 1})};

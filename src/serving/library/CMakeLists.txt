@@ -11,7 +11,7 @@ set(sources
   learn/models/formula.cc learn/models/overlap_finder.cc learn/models/served_matrix.cc learn/models/value_scales.cc
   serving/predict/explanation.cc serving/predict/key_filter.cc serving/predict/live_model.cc serving/predict/model.cc
   serving/predict/scorer.cc serving/predict/value_scorer.cc
-  job/series.cc core/protocol/shard_map.cc
+  job/series.cc job/shape.cc core/protocol/shard_map.cc
   serving/library/c_interface.cc serving/library/no_remote_storage.cc
   core/table/arithmetic.cc core/table/noise.cc
   core/table/key_index.cc core/table/matrix_spec.cc core/table/row_block.cc core/table/zeroed_memory.cc)
@@ -22,9 +22,11 @@ list(APPEND sources ${formulas})
 # Protobuf ends a process in which two libraries register the same name. This one may share a
 # process with the client library or the Python module, so its messages get another namespace.
 set(here ${CMAKE_CURRENT_BINARY_DIR})
-foreach(name IN ITEMS gate job schema)
-  set(proto ${PROJECT_SOURCE_DIR}/src/job/${name}.proto)
-  set(copy served/job/${name})
+foreach(name IN ITEMS core/protocol/shape job/gate job/job job/schema)
+  set(proto ${PROJECT_SOURCE_DIR}/src/${name}.proto)
+  set(copy served/${name})
+  cmake_path(GET copy PARENT_PATH folder)
+  file(MAKE_DIRECTORY ${here}/${folder})
   add_custom_command(
     OUTPUT ${copy}.proto
     COMMAND sed -e "s|^package nightjar|&_served|" -e "s|^import \"|&served/|" ${proto} > ${copy}.proto

@@ -10,6 +10,7 @@
 
 #include "core/table/testing.h"
 #include "data/input/encode/feature_hash.h"
+#include "job/testing.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/warm_start.h"
@@ -29,7 +30,7 @@ class LibraryTest : public testing::Test {
   // In this model, only the value "x" of `column` has a weight. Returns its file.
   std::string Publish(float weight, const std::string& column = "ad") {
     constexpr uint64_t kRows = 1000;
-    pb::JobSpec job = TestJob(1, {TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, kRows, 1)});
+    pb::JobSpec job = WholeJob(TestJob(1, {TestMatrix(pb::MatrixSpec::WINDOW_ADAGRAD, kRows, 1)}));
     job.set_id(std::to_string(++jobs_));
     job.set_out(folder_);
     job.set_keep(0);

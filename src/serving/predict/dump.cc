@@ -11,6 +11,7 @@
 #include "core/table/noise.h"
 #include "core/table/row_block.h"
 #include "io/blob/parallel.h"
+#include "learn/models/served_matrix.h"
 #include "registry/model_io/manifest.h"
 #include "registry/model_io/part_file.h"
 
@@ -205,7 +206,7 @@ absl::Status FormatChunk(const pb::JobSpec& job, MatrixId matrix, const Chunk& c
   text.Resize(0);
   const bool integers = spec.rule() == pb::MatrixSpec::INTEGER_SUM;
   (integers ? FormatRows<int64_t> : FormatRows<float>)(matrix, rows, spec.width(),
-                                                       Noise::Of(job, matrix).has_value(), text);
+                                                       NoiseOf(job, matrix).has_value(), text);
   return absl::OkStatus();
 }
 
@@ -242,7 +243,7 @@ absl::Status DumpModel(const std::string& url, Print print) {
     return absl::OkStatus();
   }));
   for (MatrixId matrix = 0; matrix < matrices.size(); ++matrix) {
-    if (Noise::Of(job, matrix)) {
+    if (NoiseOf(job, matrix)) {
       spdlog::warn(
           "matrix {} ('{}') starts as noise, so the rows that are not listed are not zeros", matrix,
           job.matrices(static_cast<int>(matrix)).name());

@@ -50,7 +50,7 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
   std::vector<ServedMatrix> matrices;
   for (const pb::MatrixSpec& spec : index.job().matrices()) {
     matrices.emplace_back(spec, ChooseLayout(index.job(), spec, direct),
-                          Noise::Of(index.job(), matrices.size()));
+                          NoiseOf(index.job(), matrices.size()));
     if (!matrices.back().has_memory()) return too_large;
   }
   return matrices;

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "core/table/testing.h"
+#include "job/testing.h"
 #include "registry/model_io/export.h"
 #include "registry/model_io/part_file.h"
 #include "registry/model_io/swap_file.h"
@@ -32,7 +33,7 @@ class ModelTest : public testing::Test {
   ~ModelTest() override { fs::remove_all(folder_); }
 
   pb::JobSpec Submit(uint32_t servers, const char* out = "model", const char* init = nullptr) {
-    pb::JobSpec job = MixedJob(servers, 3000);
+    pb::JobSpec job = WholeJob(MixedJob(servers, 3000));
     job.set_id(std::to_string(++jobs_));
     job.set_out(folder_ / out);
     job.set_keep(0);
@@ -49,7 +50,7 @@ class ModelTest : public testing::Test {
       const auto weights = InitialWeights(job, shard).value();
       for (int step = first; step < end; ++step) {
         std::mt19937_64 random(step);
-        RandomStep(job, shard, 200, random).ApplyTo(*weights);
+        RandomStep(ShapeOf(job), shard, 200, random).ApplyTo(*weights);
       }
       parts.push_back(ExportPart(job, shard, shard.value(), attempt, *weights, bias_shift).value());
     }
@@ -103,13 +104,13 @@ TEST_F(ModelTest, HoldsWhatAReadReturnedWithTheWindowOpen) {
   const pb::JobSpec job = Submit(1);
   const auto weights = InitialWeights(job, 0).value();
   std::mt19937_64 random(1);
-  for (int step = 0; step < 4; ++step) RandomStep(job, 0, 2000, random).ApplyTo(*weights);
+  for (int step = 0; step < 4; ++step) RandomStep(ShapeOf(job), 0, 2000, random).ApplyTo(*weights);
   ASSERT_TRUE(PublishModel(job, {ExportPart(job, 0, 0, 1, *weights).value()}, {}).ok());
   const auto model = Model::Load(job.out()).value();
   for (const MatrixId matrix : {0, 2, 6}) {
     for (Key key = 0; key < 750; ++key) {
       ASSERT_EQ(model->Row(matrix, key),
-                AsBytes<float>(ReadRows<float>(job, *weights, matrix, {key})));
+                AsBytes<float>(ReadRows<float>(ShapeOf(job), *weights, matrix, {key})));
     }
   }
 }
@@ -123,9 +124,9 @@ TEST_F(ModelTest, IsTheSameForAnyNumberOfServers) {
 TEST_F(ModelTest, DumpsEveryRowInOrder) {
   using Spec = pb::MatrixSpec;
   pb::JobSpec job = Submit(3);
-  *job.mutable_matrices() =
-      TestJob(3, {TestMatrix(Spec::INTEGER_SUM, 0, 1), TestMatrix(Spec::INTEGER_SUM, 1 << 20, 1)})
-          .matrices();
+  *job.mutable_matrices() = WholeJob(TestJob(3, {TestMatrix(Spec::INTEGER_SUM, 0, 1),
+                                                 TestMatrix(Spec::INTEGER_SUM, 1 << 20, 1)}))
+                                .matrices();
   // Enough for several runs and chunks, with sparse keys both crowded and spread to the very end.
   std::array<std::vector<Key>, 2> keys{{{UINT64_MAX}, {}}};
   for (Key key = 1; key < 1'000'000; ++key) {

@@ -234,12 +234,10 @@ void Audit::Shown(const pb::JobStatus& status, const pb::JobStatus& before) {
   shown_ = std::move(highest);
 }
 
-pb::ModelPart Audit::Export(ShardId shard, const Weights& weights) {
+std::string Audit::Export(ShardId shard, const Weights& weights) {
   probes.Hit(Probe::kPartExportedAgain, !exported_.insert(shard).second);
-  pb::ModelPart receipt;
-  receipt.set_shard(shard);
-  receipt.set_name(absl::StrCat("part-", shard, "-", parts_.size()));
-  Part& part = parts_[receipt.name()];
+  const std::string name = absl::StrCat("part-", shard, "-", parts_.size());
+  Part& part = parts_[name];
   const auto keep = [&](const RowBatch& rows) {
     for (size_t i = 0; i < rows.keys.size(); ++i) {
       if (rows.matrix == kRecordMatrix) {
@@ -251,15 +249,16 @@ pb::ModelPart Audit::Export(ShardId shard, const Weights& weights) {
     return absl::OkStatus();
   };
   NJ_CHECK(weights.Export(Plane::kValues, keep).ok());
-  return receipt;
+  return name;
 }
 
-void Audit::Published(const pb::Publication& publication) {
+void Audit::Published(const pb::JobResults& publication) {
   probes.Hit(Probe::kPublishedAgain, std::exchange(published_, true));
   std::vector<const Part*> parts;
-  for (const pb::ModelPart& part : publication.parts()) {
-    if (part.shard() != parts.size() || !parts_.contains(part.name())) break;
-    parts.push_back(&parts_[part.name()]);
+  for (const std::string& name : publication.parts()) {
+    if (!name.starts_with(absl::StrCat("part-", parts.size(), "-")) || !parts_.contains(name))
+      break;
+    parts.push_back(&parts_[name]);
   }
   if (parts.size() != ShardMap(scenario_.job).shards()) {
     return Require(false, "model is exact", "shard ", parts.size(), " has no part");
@@ -269,17 +268,24 @@ void Audit::Published(const pb::Publication& publication) {
 
   const std::string level_error = level.Violation(scenario_);
   Require(level_error.empty() || !history_holds_, "level is exact", level_error);
+  if (const pb::JobStatus& status = publication.status(); scenario_.keeps_sample) {
+    const pb::Counters& counters = status.counters();
+    const double sum = counters.sums().empty() ? 0 : counters.sums(0);
+    const bool exact = counters.weighed_rows() == status.rows_trained() &&
+                       4 * sum == static_cast<double>(status.rows_trained());
+    Require(exact || !history_holds_, "level is exact", "the counters miss or repeat a step");
+  }
 
   double held_out = 0;
-  for (const pb::Split& split : scenario_.plan.eval()) {
-    held_out += static_cast<double>(split.pieces(0).end());
+  for (const WorkPlan::Scoring& scoring : scenario_.plan.scoring) {
+    held_out += static_cast<double>(Unpack<Records>(scoring.split).end);
   }
-  const double scored = publication.eval().totals().empty() ? 0 : publication.eval().totals(0);
+  const auto scored = Unpack<double>(publication.eval());
   Require(scored == held_out, "model is exact", scored, " of ", held_out, " rows were scored");
 }
 
 void Audit::CheckRecords(const std::vector<const Part*>& parts, const pb::JobStatus& status) {
-  const pb::JobSpec& job = scenario_.job;
+  const pb::JobShape& job = scenario_.job;
   uint64_t rows = 0;
   for (Key record = 0; record < scenario_.records; ++record) {
     const auto& held = parts[ShardMap(job).ShardOf(job.matrices(kRecordMatrix), record)]->records;

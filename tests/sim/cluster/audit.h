@@ -63,8 +63,8 @@ class Audit {
   std::shared_ptr<const pb::JobStatus> shown() const { return shown_; }
   void Shown(const pb::JobStatus& status, const pb::JobStatus& before);
 
-  pb::ModelPart Export(ShardId shard, const Weights& weights);
-  void Published(const pb::Publication& publication);
+  std::string Export(ShardId shard, const Weights& weights);
+  void Published(const pb::JobResults& publication);
   bool published() const { return published_; }
 
   StepNumber SavedSteps(TaskIndex task) const;  // Acknowledged by every shard.

@@ -7,7 +7,7 @@ namespace {
 
 class AuditedWeights : public Weights {
  public:
-  AuditedWeights(const pb::JobSpec& job, ShardId shard, Audit& audit)
+  AuditedWeights(const pb::JobShape& job, ShardId shard, Audit& audit)
       : real_(*Weights::Create(job, shard)), shard_(shard), audit_(audit) {}
 
   void SetOffload(Offload offload) override { real_->SetOffload(offload); }
@@ -87,7 +87,8 @@ class AuditedWeights : public Weights {
 
 }  // namespace
 
-std::unique_ptr<Weights> CreateAuditedWeights(Audit& audit, const pb::JobSpec& job, ShardId shard) {
+std::unique_ptr<Weights> CreateAuditedWeights(Audit& audit, const pb::JobShape& job,
+                                              ShardId shard) {
   return std::make_unique<AuditedWeights>(job, shard, audit);
 }
 

@@ -5,6 +5,6 @@
 namespace nightjar::sim {
 
 // The real weights, which also tell the audit about every step that they apply.
-std::unique_ptr<Weights> CreateAuditedWeights(Audit& audit, const pb::JobSpec& job, ShardId shard);
+std::unique_ptr<Weights> CreateAuditedWeights(Audit& audit, const pb::JobShape& job, ShardId shard);
 
 }  // namespace nightjar::sim

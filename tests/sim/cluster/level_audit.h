@@ -1,4 +1,4 @@
-// Checks a simulated job's level (learn/calibration/level.h). Its sample is all of its records.
+// Checks a simulated job's kept bytes, which are all of its records, and the settlement from them.
 #pragma once
 
 #include <map>
@@ -12,11 +12,11 @@ class LevelAudit {
  public:
   void Sampled(ShardId shard, ByteView sample) { samples_[shard].insert(std::string(sample)); }
   // From an order to export, or to score held-out rows.
-  void Shifted(float shift) { shifts_.insert(shift); }
+  void Shifted(ByteView settlement) { shifts_.insert(Unpack<double>(settlement)); }
 
   // For a job that has published. Empty if all is well.
   std::string Violation(const Scenario& scenario) const {
-    if (!scenario.job.has_level_sample()) return "";
+    if (!scenario.keeps_sample) return "";
     std::map<Key, uint32_t> counts;
     for (const auto& [shard, versions] : samples_) {
       if (versions.size() > 1) return "a shard gave two different samples";
@@ -35,7 +35,7 @@ class LevelAudit {
 
  private:
   std::map<ShardId, std::set<std::string>> samples_;  // As each was read.
-  std::set<float> shifts_;
+  std::set<double> shifts_;
 };
 
 }  // namespace nightjar::sim

@@ -60,8 +60,7 @@ class Masters::Host : public Node, public MasterHost {
   bool HearsAgents(Time now) const override { return heartbeat_.HearsAgents(now); }
   void SetStranded(bool stranded) override { heartbeat_.SetStranded(stranded); }
 
-  void Publish(const pb::Publication& publication,
-               std::function<void(absl::Status)> done) override {
+  void Publish(const pb::JobResults& publication, std::function<void(absl::Status)> done) override {
     self_.Run(
         0, [&audit = stage_.audit, publication] { audit.Published(publication); },
         [done = std::move(done)] { done(absl::OkStatus()); });
@@ -118,7 +117,9 @@ class Masters::Host : public Node, public MasterHost {
       setup.saved = masters_.SavedState();
       replaced_ = static_cast<int>(setup.saved->summary().attempts_replaced());
     }
-    master_ = Master::Create(std::move(setup), tunnel_, *this).value();
+    master_ = Master::Create(std::move(setup), tunnel_, *this,
+                             std::make_unique<SummingFinisher>(stage_.scenario.keeps_sample))
+                  .value();
     front_.emplace(tunnel_, heartbeat_, *master_);
     heartbeat_.OnLoaded(self_.name(), stage_.scenario.job.report_interval_ms() * 1ms);
   }

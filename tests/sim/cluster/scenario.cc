@@ -9,7 +9,7 @@
 namespace nightjar::sim {
 namespace {
 
-pb::MatrixSpec& AddMatrix(pb::JobSpec& job, uint64_t rows, uint32_t width) {
+pb::MatrixSpec& AddMatrix(pb::JobShape& job, uint64_t rows, uint32_t width) {
   pb::MatrixSpec& matrix = *job.add_matrices();
   matrix.set_name(absl::StrCat("m", job.matrices_size() - 1));
   matrix.set_rule(pb::MatrixSpec::INTEGER_SUM);
@@ -18,12 +18,12 @@ pb::MatrixSpec& AddMatrix(pb::JobSpec& job, uint64_t rows, uint32_t width) {
   return matrix;
 }
 
-pb::JobSpec ChooseJob(Random& random, const Overrides& overrides) {
-  pb::JobSpec job;
+pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
+  pb::JobShape job;
   job.set_id("simulated");
-  job.set_model(random.OneOf({pb::JobSpec::COUNT, pb::JobSpec::CUSTOM}));
+  job.set_custom_worker(random.OneOf({false, true}));
   job.set_seed(random.Next());
-  job.mutable_input()->set_max_damaged_share(1);
+  job.set_max_damaged_share(1);
   job.set_workers(overrides.workers.value_or(random.Between(1, 5)));
   job.set_servers(overrides.servers.value_or(random.Between(2, 5)));
   job.set_replicas(job.servers() == 2 || random.OneIn(3) ? 2 : 3);
@@ -34,11 +34,9 @@ pb::JobSpec ChooseJob(Random& random, const Overrides& overrides) {
   job.set_report_interval_ms(job.workers() > 100 ? 1000 : random.OneOf({250, 250, 1000}));
   job.set_snapshot_log_bytes(random.OneOf({500, 4000, 20000, 1 << 30}) * (job.workers() / 8UL + 1));
 
-  if (job.model() != pb::JobSpec::CUSTOM) {
+  if (!job.custom_worker()) {
     job.set_rows_in_flight(random.Below(job.window_rows() + 1) * random.Between(0, 2));
   }
-
-  if (job.model() != pb::JobSpec::CUSTOM && job.seed() % 2 == 0) job.mutable_level_sample();
 
   AddMatrix(job, /*rows=*/0, /*width=*/1);
   pb::MatrixSpec& floats = AddMatrix(job, uint64_t{kFloatRowsPerShard} * ShardMap(job).shards(), 1);
@@ -52,13 +50,6 @@ pb::JobSpec ChooseJob(Random& random, const Overrides& overrides) {
   return job;
 }
 
-void AddSplit(google::protobuf::RepeatedPtrField<pb::Split>& splits, uint64_t begin, uint64_t end) {
-  pb::Piece& piece = *splits.Add()->add_pieces();
-  piece.set_url("records");
-  piece.set_begin(begin);
-  piece.set_end(end);
-}
-
 }  // namespace
 
 Scenario::Scenario(uint64_t seed, const Overrides& overrides)
@@ -69,6 +60,7 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
       join(overrides.join) {
   Random random(~seed);
   job = ChooseJob(random, overrides);
+  keeps_sample = !job.custom_worker() && job.seed() % 2 == 0;
   for (int matrix = 0; matrix < job.matrices_size(); ++matrix) {
     periods.push_back(matrix <= static_cast<int>(kFirstTally) ? 1 : random.Between(2, 5));
   }
@@ -77,11 +69,14 @@ Scenario::Scenario(uint64_t seed, const Overrides& overrides)
   const uint32_t split_records = job.step_rows() * random.Between(1, 4);
   while (records * job.epochs() * 2 < steps * job.workers() * job.step_rows()) {
     const uint64_t begin = std::exchange(records, records + random.Between(0, split_records));
-    AddSplit(*plan.mutable_train(), begin, records);
+    plan.splits.push_back(Pack(Records{begin, records}));
   }
-  plan.set_estimated_rows(records);
+  plan.estimated_rows = records;
   for (uint32_t left = random.OneOf({0, 1, 5}); left > 0; --left) {
-    AddSplit(*plan.mutable_eval(), 0, left);
+    plan.scoring.push_back({Pack(Records{.end = left})});
+  }
+  for (uint32_t shard = 0; keeps_sample && shard < job.servers(); ++shard) {
+    plan.scoring.push_back({.split = Pack(Records{.kept_by = shard}), .settles = true});
   }
   step_time = random.OneOf<Duration>({2ms, 50ms, 200ms, 400ms});
   // A few workers may take turns, and a very long job's own steps can then outlast the limit.
@@ -173,7 +168,7 @@ std::string Scenario::Describe() const {
       "%d records in %d splits, %d epochs; steps of %d ms; reports every %d ms; network %d us, "
       "disk %d us",
       kWeathers[static_cast<size_t>(weather)], job.workers(), job.servers(), job.replicas(),
-      matrices(), job.staleness(), server_machines, worker_machines, records, plan.train_size(),
+      matrices(), job.staleness(), server_machines, worker_machines, records, plan.splits.size(),
       job.epochs(), step_time / 1ms, job.report_interval_ms(), world.network_delay / 1us,
       world.work_delay / 1us);
 }

@@ -5,6 +5,7 @@
 
 #include "core/protocol/shard_map.h"
 #include "core/replica/server.h"
+#include "sim/cluster/finishing.h"
 #include "sim/world/random.h"
 #include "sim/world/world.h"
 
@@ -44,7 +45,7 @@ struct Overrides {
   std::optional<uint32_t> matrices;
   std::optional<uint32_t> steps;
   std::optional<Weather> weather;
-  bool spread = false;      // As JobSpec.spread_replicas.
+  bool spread = false;      // As JobShape.spread_replicas.
   bool with_costs = false;  // A trial always has them.
   std::optional<Trial> trial;
   std::optional<uint32_t> machines;  // In a trial, as are the rest.
@@ -94,8 +95,10 @@ struct Scenario {
   bool RunsOnlyMasters(MachineId id) const { return id >= server_machines + worker_machines; }
   std::string Describe() const;
 
-  pb::JobSpec job;
-  pb::InputPlan plan;  // A piece's offsets are the numbers of its records.
+  pb::JobShape job;
+  // Steps give the shards their records to keep, from which the model is settled.
+  bool keeps_sample = false;
+  WorkPlan plan;
   uint64_t records = 0;
   std::vector<uint32_t> periods;  // Steps between the ticks of each matrix.
   Duration step_time;

@@ -190,11 +190,10 @@ class SimAgent : public Node, public AgentHost, public Launcher {
     Process& process = *child.process;
     const auto create = std::bind_front(CreateAuditedWeights, std::ref(stage_.audit));
     const auto exported = std::make_shared<Time>();
-    const auto export_part = [&stage = stage_, exported](ShardId shard, const Weights& weights,
-                                                         float bias_shift) {
+    const auto export_part = [&stage = stage_, exported](const FinishedShard& shard) {
       *exported = stage.world.now();
-      stage.audit.level.Shifted(bias_shift);
-      return stage.audit.Export(shard, weights);
+      stage.audit.level.Shifted(shard.settlement);
+      return stage.audit.Export(shard.id, shard.weights);
     };
     ServerSetup setup{.job = stage_.scenario.job,
                       .id = id.id(),

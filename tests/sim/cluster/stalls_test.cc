@@ -15,7 +15,7 @@ struct StallShape {
   uint32_t cores = 4;
   uint32_t steps = 20'000;
   uint64_t snapshot_log_bytes = 1 << 30;
-  pb::JobSpec::Model model = pb::JobSpec::CUSTOM;
+  bool custom_worker = true;
 };
 
 // A calm cluster with a machine for each server, and none to spare.
@@ -101,7 +101,7 @@ class StalledJob {
                           .steps = shape.steps,
                           .trial = Trial::kHangs,
                           .step_ms = 100});
-    scenario.job.set_model(shape.model);
+    scenario.job.set_custom_worker(shape.custom_worker);
     scenario.job.set_snapshot_log_bytes(shape.snapshot_log_bytes);
     scenario.server_machines = shape.servers;
     scenario.worker_machines = shape.worker_machines;
@@ -155,7 +155,7 @@ TEST(Stalls, LongStepsThatRecurAreLeftAlone) {
 }
 
 TEST(Stalls, EveryHangOfABuiltInWorkerEndsWithinThePromise) {
-  StalledJob job({.model = pb::JobSpec::COUNT});
+  StalledJob job({.custom_worker = false});
   job.Submit();
   job.TimeUntilAllSave(20);
   for (int attempt = 1; attempt <= 6; ++attempt) {

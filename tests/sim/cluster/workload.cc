@@ -2,18 +2,12 @@
 
 #include <cmath>
 
-#include "job/eval_sums.h"
-
 namespace nightjar::sim {
 namespace {
 constexpr uint32_t kMostKeysInARead = 30;
 constexpr Duration kEmptyStepTime = 200ms;
 constexpr Duration kLongestSeek = 1s;
 
-// A fuzzed split may have none.
-const pb::Piece& PieceOf(const pb::Split& split) {
-  return split.pieces().empty() ? pb::Piece::default_instance() : split.pieces(0);
-}
 // Enough to be packed, and to be left out of a step that follows their read. Their order changes
 // from step to step, so a push that recalls the wrong read reaches the wrong row.
 std::vector<Key> FloatKeys(const Scenario& scenario, StepNumber step) {
@@ -174,15 +168,15 @@ bool Workload::TakeInput(Time now) {
 }
 
 void Workload::OpenSplit() {
-  piece_ = PieceOf(*session_->Granted(feed_->position().split));
+  piece_ = Unpack<Records>(*session_->Granted(feed_->position().split));
   feed_->Opened();
 }
 
 absl::Status Workload::ReadRecords(uint64_t wanted) {
   uint64_t rows = 0;
   uint64_t damaged = 0;
-  for (Key record = piece_.begin() + feed_->position().record;
-       record < piece_.end() && rows + damaged < wanted; ++record) {
+  for (Key record = piece_.begin + feed_->position().record;
+       record < piece_.end && rows + damaged < wanted; ++record) {
     ++(IsDamaged(record) ? damaged : rows);
     if (!IsDamaged(record)) records_.push_back(record);
   }
@@ -200,10 +194,10 @@ void Workload::Commit() {
   audit_.probes.Hit(Probe::kEmptyStep, summary.cursor.begin == summary.cursor.end);
   const StepNumber step = session_->next_step();
   Push(kRecordMatrix, records_, std::vector<int64_t>(records_.size(), 1));
-  if (scenario_.job.has_level_sample()) {
-    for (const Key& record : records_) step_.AddSample(record, AsBytes<Key>({&record, 1}));
+  if (scenario_.keeps_sample) {
+    for (const Key& record : records_) step_.Keep(record, AsBytes<Key>({&record, 1}));
     const double rows = summary.rows;
-    step_.SetLabels({.rows = summary.rows, .weight = rows, .labels = rows / 4});
+    step_.SetCounters({.weighed_rows = summary.rows, .weight = rows, .sums = {rows / 4}});
   }
   records_.clear();
   const Key float_key = random_.Below(scenario_.job.matrices(kFloatMatrix).rows());
@@ -243,31 +237,30 @@ void Workload::Score() {
   while (const pb::EvalOrder* order = session_->NextEvalOrder()) {
     pb::EvalResult result;
     result.set_index(order->index());
-    if (order->split().purpose() == pb::Split::LEVEL) {
-      if (!ScoreSample(order->split().shard(), *result.mutable_sums())) return;
+    const auto split = Unpack<Records>(order->split());
+    if (split.kept_by >= 0) {
+      const std::optional<double> score = ScoreSample(static_cast<uint32_t>(split.kept_by));
+      if (!score) return;
+      result.set_sums(Pack(*score));
     } else {
-      audit_.level.Shifted(order->bias_shift());
-      result.mutable_sums()->add_totals(static_cast<double>(PieceOf(order->split()).end()));
+      audit_.level.Shifted(order->settlement());
+      result.set_sums(Pack(static_cast<double>(split.end)));
     }
     session_->SetEvalResult(result);
   }
 }
 
-// False until the shard has answered. The margins are random, so no two masters find one shift.
-bool Workload::ScoreSample(ShardId shard, pb::EvalSums& sums) {
+// Empty until the shard has answered. The score is random, so two masters would settle differently.
+std::optional<double> Workload::ScoreSample(ShardId shard) {
   if (!sample_reads_.contains(shard)) {
-    sample_reads_[shard] = session_->StartSampleRead(shard).value();
+    sample_reads_[shard] = session_->StartKeptRead(shard).value();
     session_->SendReads();
   }
-  if (!session_->Answered(sample_reads_[shard])) return false;
+  if (!session_->Answered(sample_reads_[shard])) return std::nullopt;
   const Read read = session_->TakeRead(sample_reads_.extract(shard).mapped());
-  audit_.level.Sampled(shard, read.sample());
-  const auto rows = static_cast<double>(AsSpan<Key>(read.sample()).size());
-  const int bin = BinOfMargin(static_cast<float>(random_.Between(1, 9)));
-  sums.mutable_histogram()->Resize(2 * kMarginBins, 0);
-  sums.set_histogram(2 * bin, rows / 2);
-  sums.set_histogram(2 * bin + 1, rows / 2);
-  return true;
+  audit_.level.Sampled(shard, read.kept());
+  const auto rows = static_cast<double>(AsSpan<Key>(read.kept()).size());
+  return rows * static_cast<double>(random_.Between(1, 9));
 }
 
 }  // namespace nightjar::sim

@@ -45,7 +45,7 @@ class Workload : public Node {
   template <typename Value>
   void Push(MatrixId matrix, const std::vector<Key>& keys, const std::vector<Value>& values);
   void Score();
-  bool ScoreSample(ShardId shard, pb::EvalSums& sums);
+  std::optional<double> ScoreSample(ShardId shard);
 
   const Scenario& scenario_;
   Audit& audit_;
@@ -65,7 +65,7 @@ class Workload : public Node {
   std::map<ShardId, ReadId> sample_reads_;
   std::deque<OpenRead> reads_;
   std::optional<FeedState> feed_;  // Once joined.
-  pb::Piece piece_;                // Of the open split.
+  Records piece_;                  // Of the open split.
   std::optional<Time> seek_ends_;
   std::vector<Key> records_;        // Of the open step.
   std::optional<Time> busy_until_;  // Computing the open step.

@@ -144,7 +144,7 @@ void MixDomains(const Cluster& cluster, std::vector<MachineId>& layout) {
 
 }  // namespace
 
-uint32_t MostServersOnAMachine(const pb::JobSpec& job) {
+uint32_t MostServersOnAMachine(const pb::JobShape& job) {
   return ShardMap(job).servers() / job.replicas();
 }
 

@@ -262,7 +262,7 @@ Duration Liveness::RunningProcessLimit(Slot slot) const {
   const Duration limit = cluster_.clock.patience() + CrowdingAllowance(*cluster_.MachineOf(slot));
   if (view.heard) return limit + (Corroborated(slot) ? kRunning : 2 * kRunning);
   // A user's program may load much before it joins, so it is judged against its peers.
-  const bool custom = !slot.is_server() && cluster_.job.model() == pb::JobSpec::CUSTOM;
+  const bool custom = !slot.is_server() && cluster_.job.custom_worker();
   if (custom && view.seen) return Duration::max();
   if (slot.is_server()) return limit + kStartUp;
   return limit + kStartUp +

@@ -46,8 +46,8 @@ bool ComesInPieces(Stall::Activity activity) {
   return activity == Stall::kLoading || activity == Stall::kExport;
 }
 
-bool IsUsersWork(const pb::JobSpec& job, Stall::Activity activity) {
-  return job.model() == pb::JobSpec::CUSTOM && !AwaitsStorage(activity);
+bool IsUsersWork(const pb::JobShape& job, Stall::Activity activity) {
+  return job.custom_worker() && !AwaitsStorage(activity);
 }
 
 // Its disk is slow, but finishes one write after another. A successor would get the same disk, and

@@ -20,8 +20,8 @@ std::optional<Stall> WorkerStall(const Cluster& cluster, TaskIndex id) {
   const WorkerView& worker = cluster.workers[id];
   if (!worker.heard) {
     // One that an earlier master launched may be at work, and only slow to find this master.
-    if (!worker.seen || (worker.launched_on == 0 && cluster.task(id).steps() > 0 &&
-                         cluster.job.model() != pb::JobSpec::CUSTOM)) {
+    if (!worker.seen ||
+        (worker.launched_on == 0 && cluster.task(id).steps() > 0 && !cluster.job.custom_worker())) {
       return std::nullopt;
     }
     return Stall{Stall::kStarting, cluster.clock.Since(StartCountsFrom(cluster, id))};
@@ -31,10 +31,9 @@ std::optional<Stall> WorkerStall(const Cluster& cluster, TaskIndex id) {
   if (done && !worker.sent.scoring) return std::nullopt;
   if (worker.report.awaits_input()) return Stall{Stall::kReading, lasted};
   if (!done) return Stall{Stall::kStep, lasted};
-  const pb::Split& split = cluster.plan.eval(static_cast<int>(*worker.sent.scoring));
-  if (split.purpose() == pb::Split::COMPARISON) return Stall{Stall::kComparing, lasted};
+  if (cluster.plan.scoring[*worker.sent.scoring].compares) return Stall{Stall::kComparing, lasted};
   // The built-in scorers pull for every few thousand rows, as steps do.
-  return Stall{cluster.job.model() == pb::JobSpec::CUSTOM ? Stall::kScoring : Stall::kStep, lasted};
+  return Stall{cluster.job.custom_worker() ? Stall::kScoring : Stall::kStep, lasted};
 }
 
 // Of a backup that commits wait for, or of a joiner. Broken links are judged elsewhere.

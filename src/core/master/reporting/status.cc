@@ -135,9 +135,9 @@ pb::JobStatus Chronicle::Update(double saved_share) {
 
   // Splits give exact but coarse bounds, and the estimated rows fill in between them.
   const double epochs = std::max(cluster_.job.epochs(), 1U);
-  const double in_hand =
-      cluster_.job.workers() / std::max(cluster_.plan.train_size() * epochs, 1.0);
-  const double expected = static_cast<double>(cluster_.plan.estimated_rows()) * epochs;
+  const double in_hand = cluster_.job.workers() /
+                         std::max(static_cast<double>(cluster_.plan.splits.size()) * epochs, 1.0);
+  const double expected = static_cast<double>(cluster_.plan.estimated_rows) * epochs;
   const auto seen = static_cast<double>(summary.rows_trained() + summary.rows_skipped());
   const double share =
       std::clamp(expected > 0 ? seen / expected : 0, saved_share, saved_share + in_hand);

@@ -7,8 +7,6 @@
 #include <algorithm>
 
 #include "core/master/judgement/progress.h"
-#include "job/eval_sums.h"
-#include "learn/calibration/level.h"
 
 namespace nightjar {
 namespace {
@@ -20,36 +18,37 @@ bool Exporting(const pb::MasterState& state) {
   return state.summary().state() == pb::JobStatus::EXPORTING;
 }
 
-// Only an earlier release exports a part with no shift.
-bool AwaitsLevel(const pb::JobSpec& job, const pb::MasterState& state) {
-  return NeedsLevel(job) && !state.has_bias_shift() &&
+}  // namespace
+
+Finish::Finish(MasterState& state, Outbox& outbox, MasterHost& host,
+               std::unique_ptr<Finisher> finisher)
+    : state_(state),
+      outbox_(outbox),
+      host_(host),
+      finisher_(std::move(finisher)),
+      exports_(cluster_.shards.size()) {
+  ListOrders(AwaitsSettlement(cluster_.draft));
+}
+
+// A state that an earlier release saved may have parts and no settlement. It then gets none.
+bool Finish::AwaitsSettlement(const pb::MasterState& state) const {
+  return finisher_->NeedsSettlement() && !state.has_settlement() &&
          std::ranges::none_of(state.shards(), &pb::ShardState::has_part);
 }
 
-}  // namespace
-
-Finish::Finish(MasterState& state, Outbox& outbox, MasterHost& host)
-    : state_(state), outbox_(outbox), host_(host), exports_(cluster_.shards.size()) {
-  ListOrders(AwaitsLevel(cluster_.job, cluster_.draft));
-}
-
-// The level sample is scored first, and everything else once the shift is known.
-void Finish::ListOrders(bool level) {
-  sums_.Clear();
-  for (int index = 0; index < cluster_.plan.eval_size(); ++index) {
-    if ((cluster_.plan.eval(index).purpose() == pb::Split::LEVEL) != level) continue;
-    unscored_.insert(static_cast<uint32_t>(index));
+void Finish::ListOrders(bool settling) {
+  for (uint32_t index = 0; index < cluster_.plan.scoring.size(); ++index) {
+    if (cluster_.plan.scoring[index].settles == settling) unscored_.insert(index);
   }
 }
 
-bool Finish::SetLevel() {
+bool Finish::Settle() {
   const pb::ReplicaReport* totals = cluster_.PrimaryReport(0);
   if (!unscored_.empty() || totals == nullptr || totals->retired_tasks() < cluster_.job.workers()) {
     return false;
   }
-  const FinalLevel level = FindLevel(cluster_.job, sums_, *totals);
-  state_.SetLevel(level.bias_shift, level.averages);
-  ListOrders(/*level=*/false);
+  state_.Settle(finisher_->Settle(*totals));
+  ListOrders(/*settling=*/false);
   return true;
 }
 
@@ -62,18 +61,18 @@ void Finish::Review() {
   if (!Exporting(draft)) {
     const auto retired = [](const pb::TaskState& task) { return task.retired(); };
     if (!std::all_of(draft.tasks().begin(), draft.tasks().end(), retired)) return;
-    const auto splits = static_cast<uint64_t>(cluster_.plan.train_size());
+    const auto splits = cluster_.plan.splits.size();
     if (draft.next_split() < splits * cluster_.job.epochs()) {
       return state_.Fail("every task has finished, but some of the input was never granted");
     }
     state_.BeginExport();
   }
-  if (AwaitsLevel(cluster_.job, draft) && !SetLevel()) return;
+  if (AwaitsSettlement(draft) && !Settle()) return;
   if (unscored_.empty()) state_.NoteScored();
   if (!CollectParts() || !TotalsAgree()) return;
   CheckDamage(true);
   if (cluster_.ending() || !unscored_.empty()) return;
-  state_.BeginPublishing(sums_);
+  state_.BeginPublishing(finisher_->Sums());
 }
 
 // Before the end, fails only when the rest of the input could not bring the share down enough.
@@ -81,16 +80,16 @@ void Finish::CheckDamage(bool final) {
   const pb::JobStatus& summary = cluster_.draft.summary();
   const auto skipped = static_cast<double>(summary.rows_skipped());
   const double seen = skipped + static_cast<double>(summary.rows_trained());
-  const double expected = static_cast<double>(cluster_.plan.estimated_rows()) *
+  const double expected = static_cast<double>(cluster_.plan.estimated_rows) *
                           std::max(cluster_.job.epochs(), 1U) * kEstimateMargin;
-  const double limit = cluster_.job.input().max_damaged_share();
+  const double limit = cluster_.job.max_damaged_share();
   const bool may_be_early = seen <= expected && expected >= kRowsWorthStopping;
   if ((!final && !may_be_early) || skipped <= limit * (final ? seen : expected)) return;
   const std::string examples = absl::StrJoin(summary.damaged(), "; ");
   // A line counts once, however many epochs have met it.
   const double passes =
       final ? std::max(cluster_.job.epochs(), 1U)
-            : std::max(seen / static_cast<double>(cluster_.plan.estimated_rows()), 1.0);
+            : std::max(seen / static_cast<double>(cluster_.plan.estimated_rows), 1.0);
   state_.RefuseInput(absl::StrFormat(
       "%.0f of %.0f lines are damaged, more than the %g%% allowed%s%s", skipped / passes,
       seen / passes, 100 * limit, examples.empty() ? "" : ": ", examples));
@@ -133,10 +132,10 @@ bool Finish::TotalsAgree() {
 void Finish::Send() {
   if (!Exporting(cluster_.saved()) || cluster_.ending()) return;
   if (cluster_.saved().publishing()) return Publish();
-  if (!AwaitsLevel(cluster_.job, cluster_.saved())) {
+  if (!AwaitsSettlement(cluster_.saved())) {
     OrderExports();
-  } else if (cluster_.draft.has_bias_shift()) {
-    return;  // Every later order carries the shift, so it must be saved first.
+  } else if (cluster_.draft.has_settlement()) {
+    return;  // Every later order carries the settlement, so it must be saved first.
   }
   OrderScoring();
 }
@@ -170,7 +169,7 @@ void Finish::OrderScore(TaskIndex id) {
 void Finish::OnEvalResult(TaskIndex from, const pb::EvalResult& result) {
   if (!Exporting(cluster_.saved())) return;
   if (unscored_.erase(result.index()) > 0) {
-    MergeSums(result.sums(), sums_);
+    if (!finisher_->Add(result.sums())) return state_.Fail("a worker has sent malformed scores");
     state_.ForgiveCrashes(Slot::Worker(from));
   }
   unassigned_.erase(result.index());
@@ -181,7 +180,7 @@ void Finish::OnEvalResult(TaskIndex from, const pb::EvalResult& result) {
 
 void Finish::WatchPublishing() {
   const Time progress = host_.LastStorageProgress();
-  if (std::exchange(storage_progress_, progress) != progress || !publication_) {
+  if (std::exchange(storage_progress_, progress) != progress || !results_) {
     state_.NotePublishingAdvanced();
   }
   if (cluster_.clock.Since(cluster_.observed.publishing_advanced) >= HangLimit(earlier_stalls_) &&
@@ -195,15 +194,14 @@ bool Finish::publishing_hung() const {
 }
 
 void Finish::Publish() {
-  if (publication_) return;
+  if (results_) return;
   const pb::MasterState& saved = cluster_.saved();
-  pb::Publication& publication = publication_.emplace();
-  for (const pb::ShardState& shard : saved.shards()) *publication.add_parts() = shard.part();
-  *publication.mutable_eval() = saved.eval();
-  if (saved.has_averages()) *publication.mutable_averages() = saved.averages();
-  *publication.mutable_status() = DescribeJob(saved);
-  host_.Publish(publication,
-                [this](const absl::Status& status) { state_.FinishPublishing(status); });
+  pb::JobResults& results = results_.emplace();
+  for (const pb::ShardState& shard : saved.shards()) results.add_parts(shard.part());
+  results.set_eval(saved.eval());
+  results.set_settlement(saved.settlement());
+  *results.mutable_status() = DescribeJob(saved);
+  host_.Publish(results, [this](const absl::Status& status) { state_.FinishPublishing(status); });
 }
 
 }  // namespace nightjar

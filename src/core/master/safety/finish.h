@@ -1,4 +1,5 @@
-// The end of a job: setting the level, exporting the shards, scoring held-out data, and publishing.
+// The end of a job: settling the model, exporting the shards, scoring, and publishing.
+// core/master/finisher.h gives the order.
 #pragma once
 
 #include <set>
@@ -9,7 +10,7 @@ namespace nightjar {
 
 class Finish {
  public:
-  Finish(MasterState& state, Outbox& outbox, MasterHost& host);
+  Finish(MasterState& state, Outbox& outbox, MasterHost& host, std::unique_ptr<Finisher> finisher);
 
   void Review();
   // Sends the orders that the saved state allows, and publishes once that decision is saved.
@@ -25,8 +26,9 @@ class Finish {
   size_t ScorersWanted() const;
 
  private:
-  void ListOrders(bool level);
-  bool SetLevel();
+  bool AwaitsSettlement(const pb::MasterState& state) const;
+  void ListOrders(bool settling);
+  bool Settle();
   void CheckDamage(bool final);
   bool CollectParts();
   bool TotalsAgree();
@@ -39,11 +41,11 @@ class Finish {
   const Cluster& cluster_ = state_.view();
   Outbox& outbox_;
   MasterHost& host_;
+  const std::unique_ptr<Finisher> finisher_;
   std::vector<Reminder> exports_;
   std::set<uint32_t> unscored_;
   std::set<uint32_t> unassigned_;
-  pb::EvalSums sums_;
-  std::optional<pb::Publication> publication_;
+  std::optional<pb::JobResults> results_;
   Time storage_progress_;
   const uint32_t earlier_stalls_ = cluster_.draft.publishing_stalls();
 };

@@ -20,8 +20,7 @@ constexpr uint64_t kMostHeldInAll = 50000;  // Bounds the saved state.
 
 Grants::Grants(MasterState& state)
     : state_(state),
-      total_(static_cast<uint64_t>(cluster_.plan.train_size()) *
-             std::max(cluster_.job.epochs(), 1U)),
+      total_(cluster_.plan.splits.size() * std::max(cluster_.job.epochs(), 1U)),
       readers_(cluster_.workers.size()) {
   for (TaskIndex id = 0; id < readers_.size(); ++id) {
     readers_[id].known = !cluster_.resumed;

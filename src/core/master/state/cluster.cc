@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-#include "learn/calibration/level.h"
-
 namespace nightjar {
 namespace {
 
-std::vector<Slot> AllSlots(const pb::JobSpec& job) {
+std::vector<Slot> AllSlots(const pb::JobShape& job) {
   std::vector<Slot> slots;
   for (ServerId id = 0; id < ShardMap(job).servers(); ++id) slots.push_back(Slot::Server(id));
   for (TaskIndex id = 0; id < job.workers(); ++id) slots.push_back(Slot::Worker(id));
@@ -27,7 +25,8 @@ bool Contains(const Members& members, const pb::Member& member) {
 
 Cluster::Cluster(MasterSetup setup, StateStore& store, const Observations& observations)
     : job(std::move(setup.job)),
-      plan(WithLevelOrders(job, std::move(setup.plan))),
+      description(std::move(setup.description)),
+      plan(std::move(setup.plan)),
       resumed(setup.saved.has_value()),
       expected_agents(setup.agents),
       reports_per_second(setup.reports_per_second),

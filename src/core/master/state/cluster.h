@@ -97,9 +97,10 @@ struct Cluster {
   // The fewest over all its shards.
   uint32_t ReplicasWithout(ServerId server, Moment heard_since = {}) const;
 
-  const pb::JobSpec job;
+  const pb::JobShape job;
   const ShardMap map{job};
-  const pb::InputPlan plan;
+  const std::string description;
+  const WorkPlan plan;
   const bool resumed;
   const uint32_t expected_agents;
   const uint32_t reports_per_second;

@@ -55,9 +55,8 @@ void MasterState::BeginExport() {
   store_.SaveSoon();
 }
 
-void MasterState::SetLevel(float bias_shift, const pb::ColumnAverages& averages) {
-  draft_.set_bias_shift(bias_shift);
-  *draft_.mutable_averages() = averages;
+void MasterState::Settle(std::string settlement) {
+  draft_.set_settlement(std::move(settlement));
   store_.SaveSoon();
 }
 
@@ -71,9 +70,8 @@ void MasterState::KeepPart(ShardId id, const pb::ReplicaReport& primary) {
   }
 }
 
-void MasterState::BeginPublishing(const pb::EvalSums& eval) {
-  *draft_.mutable_eval() = eval;
-  *summary().mutable_eval()->mutable_totals() = eval.totals();
+void MasterState::BeginPublishing(std::string eval) {
+  draft_.set_eval(std::move(eval));
   summary().set_progress(1);
   draft_.set_publishing(true);
   NotePublishingAdvanced();
@@ -394,7 +392,7 @@ void MasterState::CountRows(const pb::ReplicaReport& primary) {
   }
   summary().set_rows_skipped(std::max(summary().rows_skipped(), primary.skipped()));
   if (primary.rows() == summary().rows_trained() && primary.skipped() == summary().rows_skipped()) {
-    *summary().mutable_labels() = primary.labels();
+    *summary().mutable_counters() = primary.counters();
   }
 }
 

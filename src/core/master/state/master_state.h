@@ -27,9 +27,9 @@ class MasterState {
   void AdmitWorkers();
   void BeginTraining();
   void BeginExport();
-  void SetLevel(float bias_shift, const pb::ColumnAverages& averages);
+  void Settle(std::string settlement);
   void KeepPart(ShardId id, const pb::ReplicaReport& primary);
-  void BeginPublishing(const pb::EvalSums& eval);
+  void BeginPublishing(std::string eval);
   void NotePublishingAdvanced() { observed_.publishing_advanced = cluster_.clock.now(); }
   void CountPublishingStall();
   void FinishPublishing(const absl::Status& result);

@@ -11,7 +11,7 @@ namespace nightjar {
 namespace {
 
 // Reports that come faster than usual make no machine more punctual.
-Duration ReportInterval(const pb::JobSpec& job) {
+Duration ReportInterval(const pb::JobShape& job) {
   return std::max<Duration>({Millis(job.report_interval_ms()), 500ms,
                              Duration(1s) * ShardMap(job).servers() / kTroubledReportsPerSecond});
 }
@@ -33,7 +33,7 @@ bool MachineView::HasDisk(ServerId server) const {
   return std::find(disks.begin(), disks.end(), server) != disks.end();
 }
 
-Observations::Observations(const pb::JobSpec& job, const pb::MasterState& state)
+Observations::Observations(const pb::JobShape& job, const pb::MasterState& state)
     : clock(ReportInterval(job)),
       task_advanced(job.workers(), -kStallLimit),  // An election may have come before.
       machines(static_cast<size_t>(state.machines_size())),

@@ -151,7 +151,7 @@ struct PaceSetter {
 };
 
 struct Observations {
-  Observations(const pb::JobSpec& job, const pb::MasterState& state);
+  Observations(const pb::JobShape& job, const pb::MasterState& state);
 
   ProcessView& view(Slot slot);
 

@@ -14,10 +14,11 @@ SharedBytes Serialize(pb::Placement placement) {
 
 }  // namespace
 
-Outbox::Outbox(Network& network, const pb::JobSpec& job, const pb::InputPlan& plan,
-               SavedState saved)
+Outbox::Outbox(Network& network, const pb::JobShape& job, const std::string& description,
+               const WorkPlan& plan, SavedState saved)
     : network_(network),
       job_(job),
+      description_(description),
       plan_(plan),
       saved_(saved),
       configs_(static_cast<size_t>(saved->shards_size())),
@@ -92,6 +93,7 @@ void Outbox::Launch(ConnectionId agent, Slot slot) {
   pb::Launch& launch = *message.mutable_launch();
   *launch.mutable_process() = slot.Process(attempt.number());
   *launch.mutable_job() = job_;
+  launch.set_description(description_);
   launch.set_incarnation(attempt.incarnation());
   SendControl(network_, agent, message);
 }
@@ -175,10 +177,9 @@ void Outbox::Grants(const Route& worker, TaskIndex id, uint64_t first) {
   pb::Grants& grants = *message.mutable_grants();
   grants.set_first_sequence(first);
   grants.set_last(task.last());
-  const auto splits_in_epoch = static_cast<uint64_t>(plan_.train_size());
   for (uint64_t sequence = first; sequence < GrantCount(task); ++sequence) {
     const uint64_t split = task.splits(static_cast<int>(sequence - task.first_sequence()));
-    *grants.add_splits() = plan_.train(static_cast<int>(split % splits_in_epoch));
+    grants.add_splits(plan_.splits[split % plan_.splits.size()]);
   }
   Send(worker, std::move(message));
 }
@@ -186,17 +187,15 @@ void Outbox::Grants(const Route& worker, TaskIndex id, uint64_t first) {
 void Outbox::OrderExport(const Route& primary, ShardId shard) {
   pb::Control message;
   message.mutable_export_order()->set_shard(shard);
-  message.mutable_export_order()->set_bias_shift(saved_->bias_shift());
+  message.mutable_export_order()->set_settlement(saved_->settlement());
   Send(primary, std::move(message));
 }
 
 void Outbox::OrderScoring(const Route& worker, uint32_t split) {
   pb::Control message;
   message.mutable_eval_order()->set_index(split);
-  message.mutable_eval_order()->set_bias_shift(saved_->bias_shift());
-  *message.mutable_eval_order()->mutable_averages() =
-      saved_->has_averages() ? saved_->averages() : job_.averages();
-  *message.mutable_eval_order()->mutable_split() = plan_.eval(static_cast<int>(split));
+  message.mutable_eval_order()->set_settlement(saved_->settlement());
+  message.mutable_eval_order()->set_split(plan_.scoring[split].split);
   Send(worker, std::move(message));
 }
 

@@ -11,7 +11,8 @@ namespace nightjar {
 
 class Outbox {
  public:
-  Outbox(Network& network, const pb::JobSpec& job, const pb::InputPlan& plan, SavedState saved);
+  Outbox(Network& network, const pb::JobShape& job, const std::string& description,
+         const WorkPlan& plan, SavedState saved);
 
   // Compares the saved placement with the one at the last call, for the two calls that follow.
   void RefreshPlacement();
@@ -46,8 +47,9 @@ class Outbox {
   void Send(const Route& to, pb::Control order, SharedBytes rest = nullptr);
 
   Network& network_;
-  const pb::JobSpec& job_;
-  const pb::InputPlan& plan_;
+  const pb::JobShape& job_;
+  const std::string& description_;
+  const WorkPlan& plan_;
   const SavedState saved_;
   // The placement at the last refresh.
   std::vector<pb::ShardConfig> configs_;

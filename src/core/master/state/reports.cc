@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kPromptCommitMs = 500;
 
-std::optional<Slot> SlotOf(const pb::JobSpec& job, pb::ProcessId::Role role, uint32_t id) {
+std::optional<Slot> SlotOf(const pb::JobShape& job, pb::ProcessId::Role role, uint32_t id) {
   if (role == pb::ProcessId::WORKER && id < job.workers()) return Slot::Worker(id);
   if (role == pb::ProcessId::SERVER && id < ShardMap(job).servers()) return Slot::Server(id);
   return std::nullopt;
@@ -59,7 +59,7 @@ bool IsSpentDisk(const Cluster& cluster, MachineId machine, ServerId server) {
 
 // In a job without input, a worker's cursors count whatever it likes.
 bool ExceedsGrants(const Cluster& cluster, TaskIndex id, uint64_t splits) {
-  return !cluster.plan.train().empty() && splits > GrantCount(cluster.saved_task(id));
+  return !cluster.plan.splits.empty() && splits > GrantCount(cluster.saved_task(id));
 }
 
 void AddSoleWaits(const pb::WorkerReport& before, const pb::WorkerReport& after,

@@ -18,7 +18,7 @@ void SetFirstAttempt(pb::AttemptState& attempt) {
   attempt.set_shown(1);
 }
 
-pb::MasterState NewJobState(const pb::JobSpec& job) {
+pb::MasterState NewJobState(const pb::JobShape& job) {
   pb::MasterState state;
   state.set_version(kMasterStateVersion);
   state.set_job(job.id());
@@ -47,7 +47,7 @@ pb::MasterState NewJobState(const pb::JobSpec& job) {
   return state;
 }
 
-absl::Status CheckFits(const pb::MasterState& state, const pb::JobSpec& job) {
+absl::Status CheckFits(const pb::MasterState& state, const pb::JobShape& job) {
   if (state.version() != kMasterStateVersion) {
     return absl::FailedPreconditionError(
         absl::StrCat("the stored job state has version ", state.version(),
@@ -79,7 +79,7 @@ void NoteLostMaster(const MasterSetup& successor, pb::JobStatus& summary) {
 }  // namespace
 
 absl::StatusOr<pb::MasterState> StartingState(const MasterSetup& setup) {
-  const pb::JobSpec& job = setup.job;
+  const pb::JobShape& job = setup.job;
   if (job.workers() == 0 || job.replicas() < 2 || job.replicas() > job.servers()) {
     return absl::InvalidArgumentError(
         "a job needs a worker, two or more copies of each shard, and a server for each copy");
@@ -104,7 +104,6 @@ void ReopenJob(pb::MasterState& state) {
   if (summary.state() <= pb::JobStatus::SUCCEEDED || state.outdated()) return;
   summary.set_state(summary.rows_trained() > 0 ? pb::JobStatus::RUNNING : pb::JobStatus::STARTING);
   summary.clear_explanation();
-  summary.clear_eval();
   state.clear_publishing();
   state.clear_eval();
   for (pb::ShardState& shard : *state.mutable_shards()) shard.clear_part();

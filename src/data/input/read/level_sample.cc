@@ -8,7 +8,6 @@
 #include "base/numbers.h"
 #include "base/vectorize.h"
 #include "data/input/encode/feature_hash.h"
-#include "learn/calibration/column_averages.h"
 
 namespace nightjar {
 namespace {

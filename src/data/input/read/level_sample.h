@@ -11,6 +11,8 @@
 
 namespace nightjar {
 
+constexpr double kFewestLevelRows = 16384;  // The level sample holds all of a smaller night.
+
 // `typical` is a sample of the input, and `rows` its estimated size.
 pb::LevelSample PlanLevelSample(const Rows& typical, uint64_t rows, uint32_t epochs,
                                 uint32_t shards, uint32_t gradients_of_feature = 0);

@@ -3,6 +3,7 @@
 #include "core/protocol/data_frames.h"
 #include "core/table/idleness.h"
 #include "data/input/encode/column_encoder.h"
+#include "job/shape.h"
 #include "learn/models/lr/weight_replay.h"
 
 namespace nightjar {

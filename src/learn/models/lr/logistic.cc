@@ -4,6 +4,7 @@
 
 #include "core/protocol/data_frames.h"
 #include "core/table/idleness.h"
+#include "job/shape.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/lr/leave_one_out.h"
 #include "learn/models/lr/thinning.h"

@@ -1,0 +1,1 @@
+nightjar_module(records nightjar_job)

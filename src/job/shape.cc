@@ -1,0 +1,40 @@
+#include "job/shape.h"
+
+namespace nightjar {
+namespace {
+
+// Only Criteo's rows have a known width. docs/reference/sizing.md has the measurements.
+uint64_t WorkerBytes(const pb::JobSpec& job) {
+  constexpr uint64_t kWithoutRows = uint64_t{34} << 20;
+  constexpr uint64_t kPerCriteoRow = 358;
+  const bool is_known =
+      job.model() != pb::JobSpec::CUSTOM && job.input().format() == pb::InputSpec::CRITEO;
+  return is_known ? kWithoutRows + kPerCriteoRow * job.step_rows() : 0;
+}
+
+}  // namespace
+
+pb::JobShape ShapeOf(const pb::JobSpec& job) {
+  pb::JobShape shape;
+  shape.set_id(job.id());
+  shape.set_workers(job.workers());
+  shape.set_servers(job.servers());
+  shape.set_replicas(job.replicas());
+  shape.set_spread_replicas(job.spread_replicas());
+  shape.set_staleness(job.staleness());
+  *shape.mutable_matrices() = job.matrices();
+  shape.set_window_rows(job.window_rows());
+  shape.set_seed(job.seed());
+  shape.set_rows_in_flight(job.rows_in_flight());
+  shape.set_epochs(job.epochs());
+  shape.set_step_rows(job.step_rows());
+  shape.set_report_interval_ms(job.report_interval_ms());
+  shape.set_snapshot_log_bytes(job.snapshot_log_bytes());
+  shape.set_custom_worker(job.model() == pb::JobSpec::CUSTOM);
+  shape.set_reads_files(job.inputs().files() > 0);
+  shape.set_max_damaged_share(job.input().max_damaged_share());
+  shape.set_worker_bytes(WorkerBytes(job));
+  return shape;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,85 @@
+#include "learn/models/finishing.h"
+
+#include <google/protobuf/unknown_field_set.h>
+
+#include "job/carried.h"
+#include "job/eval_sums.h"
+#include "job/label_totals.h"
+#include "learn/calibration/level.h"
+
+namespace nightjar {
+namespace {
+
+class ModelFinisher final : public Finisher {
+ public:
+  explicit ModelFinisher(pb::JobSpec job) : job_(std::move(job)) {}
+
+  bool NeedsSettlement() const override { return NeedsLevel(job_); }
+  std::string Sums() const override { return sums_.SerializeAsString(); }
+
+  bool Add(const std::string& serialized) override {
+    pb::EvalSums sums;
+    if (!sums.ParseFromString(serialized)) return false;
+    MergeSums(sums, sums_);
+    return true;
+  }
+
+  std::string Settle(const pb::ReplicaReport& report) override {
+    pb::TrainedTotals totals;
+    totals.set_rows(report.rows());
+    *totals.mutable_labels() = LabelsIn(report.counters());
+    const FinalLevel level = FindLevel(job_, std::exchange(sums_, {}), totals);
+    pb::Calibration calibration;
+    calibration.set_bias_shift(level.bias_shift);
+    *calibration.mutable_averages() = level.averages;
+    return calibration.SerializeAsString();
+  }
+
+ private:
+  const pb::JobSpec job_;
+  pb::EvalSums sums_;
+};
+
+}  // namespace
+
+WorkPlan PlanWork(const pb::JobSpec& job, pb::InputPlan plan) {
+  plan = WithLevelOrders(job, std::move(plan));
+  WorkPlan work{.estimated_rows = plan.estimated_rows()};
+  for (const pb::Split& split : plan.train()) work.splits.push_back(split.SerializeAsString());
+  for (const pb::Split& split : plan.eval()) {
+    work.scoring.push_back({.split = split.SerializeAsString(),
+                            .settles = split.purpose() == pb::Split::LEVEL,
+                            .compares = split.purpose() == pb::Split::COMPARISON});
+  }
+  return work;
+}
+
+std::unique_ptr<Finisher> NewFinisher(pb::JobSpec job) {
+  return std::make_unique<ModelFinisher>(std::move(job));
+}
+
+void AdoptStoredCalibration(pb::MasterState& state) {
+  auto& unknown = *pb::MasterState::GetReflection()->MutableUnknownFields(&state);
+  std::string fields;
+  unknown.SerializeToString(&fields);
+  auto stored = Carried<pb::Calibration>(fields);
+  if (!stored.has_bias_shift()) return;
+  stored.DiscardUnknownFields();
+  state.set_settlement(stored.SerializeAsString());
+  unknown.DeleteByNumber(pb::Calibration::kBiasShiftFieldNumber);
+  unknown.DeleteByNumber(pb::Calibration::kAveragesFieldNumber);
+}
+
+pb::Publication AsPublication(const pb::JobResults& results) {
+  pb::Publication publication;
+  for (const std::string& part : results.parts()) {
+    *publication.add_parts() = Carried<pb::ModelPart>(part);
+  }
+  *publication.mutable_eval() = Carried<pb::EvalSums>(results.eval());
+  *publication.mutable_status() = results.status();
+  const auto calibration = Carried<pb::Calibration>(results.settlement());
+  if (calibration.has_averages()) *publication.mutable_averages() = calibration.averages();
+  return publication;
+}
+
+}  // namespace nightjar
