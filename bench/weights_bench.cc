@@ -9,6 +9,7 @@
 #include <unordered_set>
 
 #include "core/table/testing.h"
+#include "job/testing.h"
 #include "registry/model_io/export.h"
 
 namespace nightjar {
@@ -140,7 +141,9 @@ void TimeSnapshot(Weights& weights, Frames& frames) {
                longest * 1e3);
 }
 
-void TimeExport(const pb::JobShape& job, const Weights& weights) {
+void TimeExport(const pb::JobShape& shape, const std::string& out, const Weights& weights) {
+  pb::JobSpec job = WholeJob(shape);
+  job.set_out(out);
   pb::ModelPart part;
   const double seconds = Timed([&] { part = ExportPart(job, 0, 0, 1, weights).value(); });
   absl::PrintF("export: %d MB of weights and %d MB of state in %.2f CPU-s\n",
@@ -160,7 +163,6 @@ void Run(const Options& options) {
   pb::JobShape job = TestJob(1, std::vector(options.matrices, matrix));
   job.set_window_rows(options.workers);
   job.set_workers(options.workers);
-  job.set_out(options.folder + "/weights-bench");
   Frames frames(options);
   const double bytes_before = PeakBytes();
   const auto weights = Weights::Create(job, 0).value();
@@ -174,7 +176,7 @@ void Run(const Options& options) {
       primary, backup, 2e3 / (primary + 2 * backup));
   if (options.folder.empty()) return;
   TimeSnapshot(*weights, frames);
-  TimeExport(job, *weights);
+  TimeExport(job, options.folder + "/weights-bench", *weights);
   absl::PrintF("peak memory: %.2f bytes a weight\n",
                (PeakBytes() - bytes_before) / static_cast<double>(options.rows));
 }
