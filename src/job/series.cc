@@ -12,7 +12,7 @@ void AdoptRatingRange(const pb::ColumnAverages& found, pb::JobSpec& job) {
 
 pb::JobSpec AsPublished(pb::JobSpec job, uint64_t rows_trained) {
   AdoptRatingRange(job.averages(), job);
-  if (job.model() == pb::JobSpec::MF) job.clear_averages();
+  if (job.averages().has_ratings()) job.clear_averages();  // They held nothing else.
   if (job.has_series()) {
     job.mutable_series()->set_rows(job.series().rows() + rows_trained / std::max(job.epochs(), 1U));
   }

@@ -98,15 +98,6 @@ pb::Level WeighAgainstParent(const pb::Level& parent, const ScoredNight& night, 
   return level;
 }
 
-pb::ColumnAverages FindRatingRange(const pb::JobSpec& job, const pb::LabelTotals& counted) {
-  pb::ColumnAverages found;
-  if (!counted.has_ratings()) return found;
-  // The job's own range is that of a sample, and of its parent.
-  found.mutable_ratings()->set_lowest(std::min(counted.ratings().lowest(), job.lowest_rating()));
-  found.mutable_ratings()->set_highest(std::max(counted.ratings().highest(), job.highest_rating()));
-  return found;
-}
-
 struct FoundBias {
   float shift = 0;
   std::optional<pb::Level> level;  // If the night shows one.
@@ -160,13 +151,8 @@ float BiasShift(const pb::EvalSums& sample, const pb::TrainedTotals& totals) {
   return night.has_both_labels() ? static_cast<float>(night.ShiftToRate()) : 0;
 }
 
-bool NeedsLevel(const pb::JobSpec& job) {
-  return job.has_level_sample() || job.model() == pb::JobSpec::MF;
-}
-
 FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
                      const pb::TrainedTotals& totals) {
-  if (job.model() == pb::JobSpec::MF) return {0, FindRatingRange(job, totals.labels())};
   const pb::ColumnAverages& parent = job.averages();
   WarmNight night{.rows = static_cast<double>(totals.rows()) / std::max(job.epochs(), 1U)};
   // Fewer rows say less about the level and the averages than the model that they are added to.

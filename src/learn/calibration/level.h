@@ -19,14 +19,12 @@ pb::InputPlan WithLevelOrders(const pb::JobSpec& job, pb::InputPlan plan);
 // This is the shift to the night's own click rate.
 float BiasShift(const pb::EvalSums& sample, const pb::TrainedTotals& totals);
 
-// What the master must find between training and export.
+// What must be found between training and export.
 struct FinalLevel {
   float bias_shift = 0;
   pb::ColumnAverages averages;
 };
-bool NeedsLevel(const pb::JobSpec& job);
-// A warm start's level weighs the night's clicks against what its parent knew. A model of ratings
-// has no shift, but the range of the rows that were trained.
+// A warm start's level weighs the night's clicks against what its parent knew.
 FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
                      const pb::TrainedTotals& totals);
 

@@ -6,6 +6,7 @@
 #include "job/eval_sums.h"
 #include "job/label_totals.h"
 #include "learn/calibration/level.h"
+#include "learn/models/model_kind.h"
 
 namespace nightjar {
 namespace {
@@ -14,7 +15,7 @@ class ModelFinisher final : public Finisher {
  public:
   explicit ModelFinisher(pb::JobSpec job) : job_(std::move(job)) {}
 
-  bool NeedsSettlement() const override { return NeedsLevel(job_); }
+  bool NeedsSettlement() const override { return kind_.NeedsCalibration(job_); }
   std::string Sums() const override { return sums_.SerializeAsString(); }
 
   bool Add(const std::string& serialized) override {
@@ -28,15 +29,12 @@ class ModelFinisher final : public Finisher {
     pb::TrainedTotals totals;
     totals.set_rows(report.rows());
     *totals.mutable_labels() = LabelsIn(report.counters());
-    const FinalLevel level = FindLevel(job_, std::exchange(sums_, {}), totals);
-    pb::Calibration calibration;
-    calibration.set_bias_shift(level.bias_shift);
-    *calibration.mutable_averages() = level.averages;
-    return calibration.SerializeAsString();
+    return kind_.Calibrate(job_, std::exchange(sums_, {}), totals).SerializeAsString();
   }
 
  private:
   const pb::JobSpec job_;
+  const ModelKind& kind_ = KindOf(job_.model());
   pb::EvalSums sums_;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 
+#include "learn/calibration/level.h"
 #include "learn/models/count/kind.h"
 #include "learn/models/custom/kind.h"
 #include "learn/models/fm/kind.h"
@@ -28,6 +29,15 @@ absl::StatusOr<uint32_t> ChooseRank(const ModelRequest& request, std::optional<u
   return absl::InvalidArgumentError(absl::StrCat("--rank is ", rank,
                                                  ", but the model of --init has rank ", *inherited,
                                                  ". Leave out --rank, or train a new model"));
+}
+
+pb::Calibration ModelKind::Calibrate(const pb::JobSpec& job, const pb::EvalSums& sample,
+                                     const pb::TrainedTotals& totals) const {
+  const FinalLevel level = FindLevel(job, sample, totals);
+  pb::Calibration found;
+  found.set_bias_shift(level.bias_shift);
+  *found.mutable_averages() = level.averages;
+  return found;
 }
 
 const ModelKind& KindOf(pb::JobSpec::Model model) {

@@ -61,6 +61,12 @@ class ModelKind {
   virtual bool Accepts(const pb::JobSpec& /*job*/) const { return true; }
   // The keys, gradients and scores of a step's rows. `job` must outlive the batch.
   virtual std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const = 0;
+
+  // Whether Calibrate must run between training and export. By default, if the job keeps a level
+  // sample, and it then sets a click model's level. `sample` has the sums of that sample's scores.
+  virtual bool NeedsCalibration(const pb::JobSpec& job) const { return job.has_level_sample(); }
+  virtual pb::Calibration Calibrate(const pb::JobSpec& job, const pb::EvalSums& sample,
+                                    const pb::TrainedTotals& totals) const;
 };
 
 // A model that this program does not know counts as a custom worker's.

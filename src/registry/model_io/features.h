@@ -5,6 +5,7 @@
 
 #include "data/input/encode/feature_hash.h"
 #include "job/job.pb.h"
+#include "job/model_base.h"
 #include "nightjar/rows.h"
 #include "nightjar/types.h"
 
@@ -17,7 +18,7 @@ constexpr Key kBiasKey = 0;
 
 // A factorization machine has the matrices of lr, and then those of learn/models/fm/fields.h.
 inline int LinearMatrices(const pb::JobSpec& job) {
-  return job.matrices_size() - (job.model() == pb::JobSpec::FM ? 2 : 0);
+  return job.matrices_size() - BaseOf(job.model()).added_matrices;
 }
 
 // `rows` is MatrixSpec::rows: at least 2, or 0 for a sparse matrix.

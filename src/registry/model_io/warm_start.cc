@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
+#include "job/model_base.h"
 #include "job/shape.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/heirs.h"
@@ -16,10 +17,9 @@
 namespace nightjar {
 namespace {
 
-// A factorization machine can take over the weights of a logistic regression.
+// A model can take over the weights of its base, as a factorization machine does those of lr.
 pb::JobSpec::Model ModelAsInherited(const pb::JobSpec& old, const pb::JobSpec& job) {
-  const bool gains_factors = old.model() == pb::JobSpec::LR && job.model() == pb::JobSpec::FM;
-  return gains_factors ? old.model() : job.model();
+  return old.model() == BaseOf(job.model()).model ? old.model() : job.model();
 }
 
 std::string DescribeKind(pb::JobSpec::Model model, const pb::JobSpec& job) {

@@ -85,6 +85,20 @@ class Factorization : public ModelKind {
         .score = ScoreType::kRating, .takes_rank = true, .round_trips = 160, .lockstep_steps = 100};
   }
 
+  // Predictions are clipped to the range of all trained ratings. The job's own range is only that
+  // of a sample, and of its parent.
+  bool NeedsCalibration(const pb::JobSpec& /*job*/) const override { return true; }
+  pb::Calibration Calibrate(const pb::JobSpec& job, const pb::EvalSums& /*sample*/,
+                            const pb::TrainedTotals& totals) const override {
+    pb::Calibration found;
+    if (!totals.labels().has_ratings()) return found;
+    const pb::RatingRange& trained = totals.labels().ratings();
+    pb::RatingRange& range = *found.mutable_averages()->mutable_ratings();
+    range.set_lowest(std::min(trained.lowest(), job.lowest_rating()));
+    range.set_highest(std::max(trained.highest(), job.highest_rating()));
+    return found;
+  }
+
   absl::Status CheckFormat(pb::InputSpec::Format format) const override {
     if (format == pb::InputSpec::RATINGS) return absl::OkStatus();
     return absl::InvalidArgumentError("--model mf needs --format ratings");
