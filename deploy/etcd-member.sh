@@ -6,5 +6,6 @@ dir=$1 self=$2
 shift 2
 members=$(for host; do printf '%s=http://%s:2380,' "$host" "$host"; done)
 exec etcd --name "$self" --data-dir "$dir" --initial-cluster "${members%,}" \
+  --auto-compaction-retention 1h \
   --listen-client-urls http://0.0.0.0:2379 --advertise-client-urls "http://$self:2379" \
   --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls "http://$self:2380"

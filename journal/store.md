@@ -38,7 +38,7 @@ absence a meaning that must last.
 
 At 100 KB several times a second, history fills etcd's default 2 GB quota in about an hour. Counting
 our own writes would miss many short jobs, so each client asks etcd for its size at its first write
-and after every 8 MiB, and compacts above 64 MiB. A test writes 160 MB from eight clients in turn
+and after every 8 MiB, and compacts above 64 MiB, [unless the etcd is shared](bugs/etcd-history-of-others-compacted.md). A test writes 160 MB from eight clients in turn
 under a quota of 130 MB.
 
 ## A timeout must not add load

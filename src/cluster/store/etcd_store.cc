@@ -1,16 +1,15 @@
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <spdlog/spdlog.h>
 
 #include <xxhash.h>
 
-#include <atomic>
 #include <set>
 
 #include "cluster/store/backends.h"
 #include "cluster/store/etcd_gateway.h"
+#include "cluster/store/etcd_history.h"
+#include "cluster/store/etcd_json.h"
 #include "cluster/store/etcd_outage.h"
 #include "cluster/store/etcd_transfer.h"
 #include "io/os/files.h"
@@ -20,27 +19,6 @@ namespace nightjar {
 namespace {
 
 using nlohmann::json;
-
-// etcd keeps every old value until told otherwise, and stops taking writes at its quota.
-constexpr uint64_t kHistoryBytes = 64 << 20;
-constexpr uint64_t kBytesBetweenChecks = 8 << 20;
-constexpr uint64_t kRevisionsBetweenChecks = 1000;
-
-// The gateway writes 64-bit numbers as strings, and leaves out zeros and empty fields.
-uint64_t Number(const json& object, const char* name) {
-  uint64_t number = 0;
-  return absl::SimpleAtoi(object.value(name, "0"), &number) ? number : 0;
-}
-
-std::string Decoded(const json& object, const char* name) {
-  std::string bytes;
-  absl::Base64Unescape(object.value(name, ""), &bytes);
-  return bytes;
-}
-
-std::string Encoded(std::string_view bytes) {
-  return absl::Base64Escape({bytes.data(), bytes.size()});
-}
 
 class EtcdStore final : public Store {
  public:
@@ -55,10 +33,8 @@ class EtcdStore final : public Store {
   }
 
   absl::StatusOr<std::vector<StoreEntry>> List(std::string_view prefix) override {
-    std::string end = prefix_ + std::string(prefix);
-    while (end.back() == '\xff') end.pop_back();
-    ++end.back();
-    const json range{{"key", FullKey(prefix)}, {"range_end", Encoded(end)}};
+    const std::string begin = prefix_ + std::string(prefix);
+    const json range = EtcdRange(begin, EndOfPrefix(begin));
     NJ_ASSIGN_OR_RETURN(const auto reply, gateway_.Call("kv/range", range));
     return EntriesIn(reply.body);
   }
@@ -66,7 +42,7 @@ class EtcdStore final : public Store {
   absl::Status RenewLease(std::string_view key, Duration lifetime) override {
     NJ_ASSIGN_OR_RETURN(const auto renewed,
                         gateway_.Call("lease/keepalive", {{"ID", LeaseOf(key)}}));
-    if (Number(renewed.body, "TTL") > 0) return absl::OkStatus();
+    if (EtcdNumber(renewed.body, "TTL") > 0) return absl::OkStatus();
     const json grant{{"ID", LeaseOf(key)}, {"TTL", std::to_string(lifetime / 1s)}};
     const absl::Status granted = gateway_.Call("lease/grant", grant).status();
     return absl::IsAlreadyExists(granted) ? absl::OkStatus() : granted;
@@ -86,7 +62,7 @@ class EtcdStore final : public Store {
       if (leased.back()) continue;
       NJ_ASSIGN_OR_RETURN(const auto lease,
                           gateway_.Call("kv/lease/timetolive", {{"ID", LeaseOf(entry.key)}}));
-      leased.back() = Number(lease.body, "grantedTTL") > 0;
+      leased.back() = EtcdNumber(lease.body, "grantedTTL") > 0;
     }
     return leased;
   }
@@ -94,7 +70,8 @@ class EtcdStore final : public Store {
   // Some releases tell only their root user of an alarm, but all refuse a write when full. This one
   // never takes effect, since etcd's first write is revision 2.
   absl::Status CheckHasRoom() override {
-    return IfAt("room", 1, {{"request_put", {{"key", FullKey("room")}}}}).status();
+    NJ_RETURN_IF_ERROR(IfAt("room", 1, {{"request_put", {{"key", FullKey("room")}}}}).status());
+    return history_.MakeRoom();
   }
 
   void Disconnect() override { gateway_.Disconnect(); }
@@ -102,11 +79,12 @@ class EtcdStore final : public Store {
  private:
   absl::StatusOr<StoreVersion> Swap(std::string_view key, StoreVersion expected,
                                     std::string_view value) override {
-    const json put{{"request_put", {{"key", FullKey(key)}, {"value", Encoded(value)}}}};
+    NJ_RETURN_IF_ERROR(history_.BeforeWrite());
+    const json put{{"request_put", {{"key", FullKey(key)}, {"value", EtcdEncoded(value)}}}};
     NJ_ASSIGN_OR_RETURN(auto reply, IfAt(key, expected, put));
     if (reply.body.value("succeeded", false)) {
-      const StoreVersion revision = Number(reply.body["header"], "revision");
-      LimitHistory(revision, value.size());
+      const StoreVersion revision = EtcdNumber(reply.body["header"], "revision");
+      history_.AfterWrite(revision, value.size());
       return revision;
     }
 
@@ -137,23 +115,9 @@ class EtcdStore final : public Store {
                                     {"failure", json::array({read})}});
   }
 
-  // Asks etcd for its size after many bytes from this process, or many writes from all processes
-  // together. Each revision has one writer, who takes that turn.
-  void LimitHistory(StoreVersion revision, uint64_t bytes) {
-    const bool our_turn = revision % kRevisionsBetweenChecks == 0;
-    if ((unchecked_bytes_ += bytes) < kBytesBetweenChecks && !our_turn) return;
-    unchecked_bytes_ = 0;
-    const auto status = gateway_.Call("maintenance/status", json::object());
-    if (!status.ok() || Number(status->body, "dbSizeInUse") < kHistoryBytes) return;
-    const json request{{"revision", std::to_string(Number(status->body["header"], "revision"))}};
-    if (EtcdDenied(gateway_.Call("kv/compaction", request).status())) {
-      spdlog::warn(
-          "this etcd lets only its root user drop old history, so it will fill up unless it runs "
-          "with --auto-compaction-retention=1h");
-    }
+  std::string FullKey(std::string_view key) const {
+    return EtcdEncoded(prefix_ + std::string(key));
   }
-
-  std::string FullKey(std::string_view key) const { return Encoded(prefix_ + std::string(key)); }
 
   // A positive 64-bit number.
   std::string LeaseOf(std::string_view key) const {
@@ -162,10 +126,10 @@ class EtcdStore final : public Store {
   }
 
   StoreEntry EntryOf(const json& pair) const {
-    return {.key = Decoded(pair, "key").substr(prefix_.size()),
-            .value = Decoded(pair, "value"),
-            .version = Number(pair, "mod_revision"),
-            .history = {Number(pair, "create_revision"), Number(pair, "version")}};
+    return {.key = EtcdDecoded(pair, "key").substr(prefix_.size()),
+            .value = EtcdDecoded(pair, "value"),
+            .version = EtcdNumber(pair, "mod_revision"),
+            .history = {EtcdNumber(pair, "create_revision"), EtcdNumber(pair, "version")}};
   }
 
   std::vector<StoreEntry> EntriesIn(const json& range) const {
@@ -177,7 +141,7 @@ class EtcdStore final : public Store {
 
   EtcdGateway gateway_;
   std::string prefix_;
-  std::atomic<uint64_t> unchecked_bytes_ = kBytesBetweenChecks;
+  EtcdHistory history_{gateway_, prefix_};
 };
 
 absl::Status CheckAccess(const EtcdAddress& address) {

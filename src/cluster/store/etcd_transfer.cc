@@ -1,7 +1,9 @@
 #include "cluster/store/etcd_transfer.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
@@ -27,6 +29,28 @@ constexpr char kNoGateway[] =
 size_t AppendTo(char* bytes, size_t /*one*/, size_t size, void* text) {
   static_cast<std::string*>(text)->append(bytes, size);
   return size;
+}
+
+// A watch sends a line for each message, and never ends. This breaks it off after its reply.
+size_t AppendToWatch(char* bytes, size_t /*one*/, size_t size, void* place) {
+  std::string& text = static_cast<std::string*>(place)->append(bytes, size);
+  for (size_t end = 0; (end = text.find('\n')) != text.npos; text.erase(0, end + 1)) {
+    const std::string line = text.substr(0, end);
+    if (absl::StrContains(line, "\"created\"") && !absl::StrContains(line, "\"canceled\""))
+      continue;
+    text = line;
+    return 0;
+  }
+  return size;
+}
+
+json ParseEtcdMetrics(const std::string& text) {
+  json metrics = json::object();
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    const std::pair<std::string, std::string> words = absl::StrSplit(line, ' ');
+    if (double value = 0; absl::SimpleAtod(words.second, &value)) metrics[words.first] = value;
+  }
+  return metrics;
 }
 
 // Also sees the repeat that libcurl makes by itself when a reused connection turns out dead.
@@ -82,6 +106,7 @@ EtcdTransfer::EtcdTransfer(CURLM* multi, const pb::StoreAccess& files, const std
                            const std::string& body, const std::string& token,
                            const std::string& header, std::chrono::seconds life)
     : multi(multi),
+      url(url),
       token(token),
       // libcurl leaves out a header that has no value.
       headers(curl_slist_append(curl_slist_append(nullptr, ("Authorization: " + token).c_str()),
@@ -100,7 +125,8 @@ EtcdTransfer::EtcdTransfer(CURLM* multi, const pb::StoreAccess& files, const std
   curl_easy_setopt(curl, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(curl, CURLOPT_TCP_KEEPIDLE, static_cast<long>(kMachineSilence.count()));
   curl_easy_setopt(curl, CURLOPT_TCP_KEEPINTVL, static_cast<long>(kMachineSilence.count()));
-  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, AppendTo);
+  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION,
+                   url.ends_with(kEtcdWatch) ? AppendToWatch : AppendTo);
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &text);
   curl_easy_setopt(curl, CURLOPT_PREREQFUNCTION, CountSend);
   curl_easy_setopt(curl, CURLOPT_PREREQDATA, &sends);
@@ -116,7 +142,9 @@ EtcdTransfer::EtcdTransfer(CURLM* multi, const pb::StoreAccess& files, const std
 }
 
 absl::StatusOr<json> EtcdTransfer::Reply(CURLcode code) const {
-  if (code != CURLE_OK) return TransportError(code, detail.data());
+  const bool ended_watch = code == CURLE_WRITE_ERROR && url.ends_with(kEtcdWatch);
+  if (code != CURLE_OK && !ended_watch) return TransportError(code, detail.data());
+  if (url.ends_with(kEtcdMetrics)) return ParseEtcdMetrics(text);
   return ParseEtcdReply(text);
 }
 

@@ -12,6 +12,11 @@
 
 namespace nightjar {
 
+// Two methods whose answers are not one JSON object. A watch's reply is its first message after
+// the one that it was created. The metrics become an object of numbers, empty if none are served.
+inline constexpr char kEtcdWatch[] = "watch";
+inline constexpr char kEtcdMetrics[] = "../metrics";
+
 // In flight for as long as it lives. Whoever drives `multi` fills it in.
 struct EtcdTransfer {
   EtcdTransfer(CURLM* multi, const pb::StoreAccess& files, const std::string& url,
@@ -28,6 +33,7 @@ struct EtcdTransfer {
   Duration AnsweredIn() const;
 
   CURLM* const multi;
+  const std::string url;
   const std::string token;
   const Time began = Time::clock::now();
   std::string text;

@@ -71,7 +71,7 @@ class Store {
     return std::vector(entries.size(), true);
   }
 
-  // Fails, with the remedy, if etcd says that it is full.
+  // Fails, with the remedy, if etcd is full, or too nearly so to be written.
   virtual absl::Status CheckHasRoom() { return absl::OkStatus(); }
 
   // For a process that will not call again soon: the store need not keep its connections.

@@ -20,6 +20,8 @@
 #include <thread>
 
 #include "base/time.h"
+#include "cluster/store/etcd_gateway.h"
+#include "cluster/store/etcd_json.h"
 #include "io/os/process.h"
 
 namespace {
@@ -104,6 +106,7 @@ class EtcdCluster {
   }
 
   std::string url() const { return "etcd://" + absl::StrJoin(addresses_, ","); }
+  const std::vector<std::string>& addresses() const { return addresses_; }
   const Child& member(int index) const { return members_[index]; }
 
  private:
@@ -319,17 +322,57 @@ TEST(EtcdStore, SettlesAWriteThatTimedOut) {
   EXPECT_EQ(store->Get("k").value().version, second);
 }
 
-TEST(EtcdStore, HistoryStaysInsideTheQuota) {
-  const EtcdCluster etcd(1, "--quota-backend-bytes 130000000");
+constexpr char kSmallQuota[] = "--quota-backend-bytes 130000000";
+
+// Eight clients in turn write 160 MB, up to the first failure.
+absl::Status WriteBeyondTheQuota(const EtcdCluster& etcd) {
   StoreVersion version = kAbsent;
   for (int job = 0; job < 8; ++job) {
     const auto store = Store::Open(etcd.url()).value();
     for (int i = 0; i < 20; ++i) {
-      const auto swapped = store->CompareAndSwap("k", version, std::string(1'000'000 + i, 'x'));
-      ASSERT_TRUE(swapped.ok()) << swapped.status();
-      version = *swapped;
+      NJ_ASSIGN_OR_RETURN(version,
+                          store->CompareAndSwap("k", version, std::string(1'000'000 + i, 'x')));
     }
   }
+  return absl::OkStatus();
+}
+
+TEST(EtcdStore, HistoryStaysInsideTheQuota) {
+  EXPECT_EQ(WriteBeyondTheQuota(EtcdCluster(1, kSmallQuota)), absl::OkStatus());
+}
+
+// The other program's key, and whether it has deleted that since.
+class SharedEtcdTest : public testing::TestWithParam<std::pair<const char*, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(Keys, SharedEtcdTest,
+                         testing::Values(std::pair("/billing/rate", false),
+                                         std::pair("/billing/rate", true),
+                                         std::pair("/nightjar2/rate", true)));
+
+TEST_P(SharedEtcdTest, IsNeitherCompactedNorFilled) {
+  const EtcdCluster etcd(1, kSmallQuota);
+  EtcdGateway other({.members = etcd.addresses()});
+  const auto [name, is_deleted] = GetParam();
+  const nlohmann::json key{{"key", EtcdEncoded(name)}};
+  nlohmann::json old = key;
+  old["revision"] = other.Call("kv/put", key).value().body["header"]["revision"];
+  ASSERT_EQ(other.Call(is_deleted ? "kv/deleterange" : "kv/put", key).status(), absl::OkStatus());
+
+  EXPECT_THAT(WriteBeyondTheQuota(etcd).message(), HasSubstr("near its quota"));
+  EXPECT_EQ(other.Call("kv/range", old).value().body["count"], "1");
+  const auto store = Store::Open(etcd.url()).value();
+  EXPECT_THAT(store->CheckHasRoom().message(), HasSubstr("--auto-compaction-retention"));
+
+  // The other program can still write, and Nightjar goes on once the operator has compacted.
+  const nlohmann::json compaction{
+      {"revision", other.Call("kv/put", key).value().body["header"]["revision"]},
+      {"physical", true}};
+  ASSERT_EQ(other.Call("kv/compaction", compaction).status(), absl::OkStatus());
+  for (int tries = 0; tries < 300 && !store->CheckHasRoom().ok(); ++tries) {
+    ASSERT_EQ(other.Call("kv/put", key).status(), absl::OkStatus());  // A write frees the pages.
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_EQ(store->CompareAndSwap("new", kAbsent, "x").status(), absl::OkStatus());
 }
 
 }  // namespace
