@@ -11,6 +11,8 @@ shift 2
 # only ext4 applies it to the rename that puts a file in place.
 mounted=$(findmnt -no FSTYPE,OPTIONS -T "$dir/files/models" | tail -n 1)
 dav='dav_methods PUT DELETE MOVE; create_full_put_path on;'
+# Nightjar writes a model only where a server sends this header.
+promise='add_header Nightjar-Syncs yes always;'
 writes=$dav behind='' sync='' conf=$dir/nginx.conf parent=()
 if ! [[ $mounted =~ [\ ,]sync(,|$) ]] &&
   ! { [[ $mounted == ext4\ * ]] && find "$dir/files/models" "$dir/uploads" -type d -exec chattr +S {} +; }; then
@@ -46,7 +48,9 @@ if ! [[ $mounted =~ [\ ,]sync(,|$) ]] &&
     }'
   else
     rm -r "$own"
-    echo "$0: a loss of power can damage a new model, unless $dir is mounted with -o sync" >&2
+    promise=''
+    echo "$0: cannot sync writes, so jobs will refuse to write a model here. Install Python 3," \
+      "or mount $dir with -o sync" >&2
   fi
 fi
 homes='' redirect=''
@@ -82,6 +86,7 @@ http {
     root $dir/files;
     autoindex on;
     location /models/ {
+      $promise
       $redirect
       $writes
     }

@@ -24,6 +24,7 @@ http {{
   server {{
     listen 127.0.0.1:{port}; root {root}; autoindex on;
     dav_methods {methods}; create_full_put_path on;
+    {promise}
     {extra}
   }}
 }}
@@ -39,13 +40,21 @@ def answers(server: Process, url: str) -> bool:
     return True
 
 
-def start_nginx(lab: Lab, root: Path, methods: str = "PUT DELETE MOVE", extra: str = "") -> str:
-    """Serves `root`, and takes uploads. `extra` holds more directives for the server."""
+def start_nginx(
+    lab: Lab, root: Path, methods: str = "PUT DELETE MOVE", extra: str = "", syncs: bool = True
+) -> str:
+    """Serves `root`, and takes uploads. `extra` holds more directives for the server.
+
+    With `syncs` it only says that it does, which is enough where no test cuts its power.
+    """
     (port,) = free_ports(1)
     home = lab.folder / (f"nginx-{port}" if (lab.folder / "nginx").exists() else "nginx")
     home.mkdir()
     root.mkdir(exist_ok=True)
-    settings = NGINX.format(home=home, root=root, port=port, methods=methods, extra=extra)
+    promise = "add_header Nightjar-Syncs yes always;" if syncs else ""
+    settings = NGINX.format(
+        home=home, root=root, port=port, methods=methods, promise=promise, extra=extra
+    )
     (home / "conf").write_text(settings)
     server = lab.start("/usr/sbin/nginx", "-e", "stderr", "-c", home / "conf")
     url = f"http://127.0.0.1:{port}"
@@ -54,7 +63,7 @@ def start_nginx(lab: Lab, root: Path, methods: str = "PUT DELETE MOVE", extra: s
 
 
 RELAYED_HEADERS = ["Content-Length", "Content-Range", "ETag", "Location"]
-RELAYED_HEADERS += ["x-goog-stored-content-encoding"]
+RELAYED_HEADERS += ["Nightjar-Syncs", "x-goog-stored-content-encoding"]
 
 
 class Proxy(http.server.ThreadingHTTPServer):
@@ -167,10 +176,3 @@ def put_s3(lab: Lab, url: str, data: bytes, check: bool = True) -> bool:
     stored = call_s3(lab, "PUT", url, data).returncode == 0
     assert stored or not check
     return stored
-
-
-def age_versions(folder: Path) -> None:
-    """Makes a model's versions look old enough for a web server to have written them to disk."""
-    for file in [*folder.glob("report.json"), *folder.glob("versions/*.json")]:
-        report = json.loads(file.read_text())
-        file.write_text(json.dumps(report | {"finished": "2020-01-01T00:00:00Z"}))

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import NIGHTJAR, ROOT, SANITIZED, Job, flags, free_ports, wait_until
-from storage_servers import age_versions, answers
+from storage_servers import answers
 
 DEPLOY = ROOT / "deploy"
 ROWS = 1_000_000  # The least for two storage hosts.
@@ -68,9 +68,8 @@ def test_a_night_from_a_bundle_on_several_storage_hosts(lab, etcd, request):
 
     out = f"http://{front}/models/night"
     for _ in range(3):  # The third removes the first, whose parts are on other hosts.
-        age_versions(lab.folder / "storage-2/files/models/night")
         job = lab.train(
-            "night.toml", store=etcd.url, out=out, servers=3, workers=2, fresh=True, keep=0
+            "night.toml", store=etcd.url, out=out, servers=3, workers=2, fresh=True, keep=1
         )
         job.out = lab.folder / "storage-2/files/models/night"
         report = job.finish()

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from harness import BUILD, free_ports
-from storage_servers import Proxy, age_versions, call_s3, put_s3, start_nginx, start_s3
+from storage_servers import Proxy, call_s3, put_s3, start_nginx, start_s3
 
 
 def check_blob_contract(lab, url):
@@ -94,9 +94,7 @@ def test_parts_that_are_redirected_to_other_hosts_are_cleaned_there(lab, counted
     homes = [start_nginx(lab, lab.folder / f"home{shard}") for shard in (0, 1)]
     deal = [redirect(f"-shard{shard}-", homes[shard] + "$request_uri") for shard in (0, 1)]
     out = start_nginx(lab, lab.folder / "front", extra="".join(deal)) + "/model"
-    parts = []
     for night in "first", "second", "third":
-        age_versions(lab.folder / "front/model")
         # What a server that was killed in mid-export leaves.
         stray = lab.folder / f"home1/model/parts/1-{night}-shard1-server1-attempt1.weights"
         stray.parent.mkdir(parents=True, exist_ok=True)
@@ -104,10 +102,9 @@ def test_parts_that_are_redirected_to_other_hosts_are_cleaned_there(lab, counted
         job = lab.train(**counted.options(servers=2), out=out, state=night, keep=0, fresh=True)
         assert job.process.wait() == 0, job.process.output
         report = json.loads((lab.folder / "front/model/report.json").read_text())
-        parts = [*parts[-1:], report["model"]["parts"]]  # The last model stays, even with keep=0.
         assert {str(file.relative_to(lab.folder)) for file in lab.folder.glob("*/*/parts/*")} == {
             f"home{part['shard']}/model/{part['name']}.{ending}"
-            for part in sum(parts, [])
+            for part in report["model"]["parts"]
             for ending in ("weights", "state")
         }
     assert lab.dump(out)
@@ -118,7 +115,6 @@ def test_a_lost_reply_to_the_move_still_removes_the_old_model(lab, counted):
     assert lab.train(**counted.options(), out=url + "/model", state="first").process.wait() == 0
     old_parts = set(lab.folder.glob("www/model/parts/*"))
     assert lab.train(**counted.options(), out=url + "/model", fresh=True).process.wait() == 0
-    age_versions(lab.folder / "www/model")
     lost = set()
 
     def lose_first_reply(request, forward):

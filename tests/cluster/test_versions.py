@@ -5,7 +5,7 @@ import os
 import shutil
 
 import pytest
-from storage_servers import age_versions, start_nginx, start_s3
+from storage_servers import start_nginx, start_s3
 
 
 def write_night(lab, name, hours=2, rows=50, seed=None):
@@ -40,7 +40,6 @@ def test_a_week_with_reruns_and_a_rollback(lab, storage):
     for day in "mon", "tue", "wed":
         write_night(lab, day)
         night(lab, day, out=out, more=["--keep", 1] if day == "mon" else [])
-        age_versions(lab.folder / "www/m")
     assert states(lab, out) == {3: "current", 2: "earlier"}
     for day in "mon", "wed":
         assert "already holds" in night(lab, day, out=out)
@@ -163,11 +162,11 @@ def test_a_promotion_that_would_lose_a_later_night_must_name_its_version(lab):
 
 
 @pytest.mark.parametrize("lost", ["parts", "everything"])
-def test_a_storage_host_loses_power_just_after_publishing(lab, lost):
+def test_rollback_mends_a_storage_host_that_breaks_its_promise_to_sync(lab, lost):
     out = start_nginx(lab, lab.folder / "www") + "/model"
     folder = lab.folder / "www/model"
     write_night(lab, "mon"), write_night(lab, "tue")
-    night(lab, "mon", out=out, more=["--keep", 0])
+    night(lab, "mon", out=out, more=["--keep", 1])
     on_disk = set(folder.rglob("*")) - {folder / "report.json"}
     night(lab, "tue", out=out)
     for file in set(folder.rglob("*")) - on_disk:

@@ -270,6 +270,7 @@ class Submitter {
   }
 
   absl::StatusOr<Submission> Resume() {
+    NJ_RETURN_IF_ERROR(CheckWebServerSyncs(JoinUrl(request_.job.out, kManifestName)));
     NJ_ASSIGN_OR_RETURN(MasterLog master, store_.ReadMaster(own_->job()));
     NJ_ASSIGN_OR_RETURN(std::optional<pb::MasterState> state, master.State());
     NJ_RETURN_IF_ERROR(CommitTo(own_->job()));

@@ -180,6 +180,10 @@ absl::StatusOr<std::string> LocateWebBlob(const std::string& url) {
   return HttpBackend().Locate(url);
 }
 
+absl::Status CheckWebServerSyncs(const std::string& url) {
+  return IsWebUrl(url) ? HttpBackend().CheckSyncs(url) : absl::OkStatus();
+}
+
 absl::Status MoveWebBlob(const std::string& from, const std::string& to, bool once_per_name) {
   NJ_CHECK(IsWebUrl(from) && IsWebUrl(to));
   return HttpBackend().Move(from, to, once_per_name);

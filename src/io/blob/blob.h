@@ -51,8 +51,8 @@ class BlobWriter {
  public:
   virtual ~BlobWriter() = default;
   virtual absl::Status Append(std::string_view bytes) = 0;
-  // Makes the file durable, and puts it in the place of any older one in one step. A web server
-  // may answer before its disk has the file, as nginx does.
+  // Makes the file durable, and puts it in the place of any older one in one step. For a web
+  // server, see CheckWebServerSyncs.
   virtual absl::Status Commit() = 0;
 };
 
@@ -126,6 +126,11 @@ absl::Status CheckWritesAreConditional(const std::string& url);
 
 // Where a web server's redirects put this file, which need not exist.
 absl::StatusOr<std::string> LocateWebBlob(const std::string& url);
+
+// HTTP has no request for a sync. So a web server must promise, by the header `Nightjar-Syncs:
+// yes`, to answer a write of this file only once it is on disk. The file need not exist.
+// InvalidArgument without that promise. Other storage passes.
+absl::Status CheckWebServerSyncs(const std::string& url);
 
 // Renames a file on a web server, over any file of the new name: in one step on nginx, though
 // WebDAV does not promise that. kNotFound if it is gone, which a repeat of a move also finds.

@@ -87,8 +87,9 @@ absl::StatusOr<HttpResponse> FetchOnce(const HttpRequest& request, HttpTransfer&
   const absl::Status status = transfer.Start();
   if (!request.may_be_absent || !absl::IsNotFound(status)) NJ_RETURN_IF_ERROR(status);
   NJ_ASSIGN_OR_RETURN(std::string body, transfer.ReadAll(kMaxResponseBytes));
-  return HttpResponse{std::move(body), transfer.final_url(), transfer.header("Content-Length"),
-                      transfer.header("ETag"), VersionOf(transfer)};
+  return HttpResponse{
+      std::move(body),         transfer.final_url(), transfer.header("Content-Length"),
+      transfer.header("ETag"), VersionOf(transfer),  transfer.header("Nightjar-Syncs") == "yes"};
 }
 
 }  // namespace

@@ -128,6 +128,7 @@ struct HttpResponse {
   std::string length;
   std::string etag;
   std::string version;
+  bool syncs = false;  // It has the header of CheckWebServerSyncs.
 };
 
 // A whole request with a small response, tried again while it fails transiently. `check`

@@ -9,6 +9,7 @@
 #include "base/storage_progress.h"
 #include "base/time_spent.h"
 #include "io/blob/prefetcher.h"
+#include "io/os/logins.h"
 
 namespace nightjar {
 namespace {
@@ -178,11 +179,26 @@ absl::Status RemoteBackend::CheckConditions(const std::string& url) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::string> RemoteBackend::Locate(const std::string& url) {
+absl::StatusOr<HttpResponse> RemoteBackend::HeadEvenIfAbsent(const std::string& url) const {
   HttpRequest request = MakeRequest(url, "HEAD");
   request.may_be_absent = true;
-  NJ_ASSIGN_OR_RETURN(const HttpResponse head, Fetch(request));
+  return Fetch(request);
+}
+
+absl::StatusOr<std::string> RemoteBackend::Locate(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const HttpResponse head, HeadEvenIfAbsent(url));
   return head.final_url;
+}
+
+absl::Status RemoteBackend::CheckSyncs(const std::string& url) {
+  NJ_ASSIGN_OR_RETURN(const HttpResponse head, HeadEvenIfAbsent(url));
+  if (head.syncs) return absl::OkStatus();
+  const std::string server = WithoutLogin(head.final_url);
+  return absl::InvalidArgumentError(absl::StrCat(
+      "the web server at ", server.substr(0, server.find('/', server.find("//") + 2)),
+      " does not say that it syncs its writes, so a loss of power could undo a model that was "
+      "confirmed. Use deploy/storage.sh, or mount its folder with -o sync and have it send the "
+      "header Nightjar-Syncs: yes (nginx: add_header Nightjar-Syncs yes always)"));
 }
 
 // Redirects apply to a request's own URL, never to its Destination. That is sent as a path, which

@@ -17,6 +17,7 @@ class RemoteBackend : public BlobBackend {
   absl::Status WriteIf(const std::string& url, std::string_view bytes, const std::string& version);
   absl::Status CheckConditions(const std::string& url);
   absl::StatusOr<std::string> Locate(const std::string& url);
+  absl::Status CheckSyncs(const std::string& url);
   absl::Status Move(const std::string& from, const std::string& to, bool once_per_name);
   absl::Status Delete(const std::string& url);  // Like Remove, but reports kNotFound.
   absl::Status Offer(const std::string& url, uint64_t size);
@@ -25,7 +26,9 @@ class RemoteBackend : public BlobBackend {
   virtual HttpRequest MakeRequest(const std::string& url, const char* method) const = 0;
 
   static absl::StatusOr<BlobInfo> InfoOf(const std::string& url, const HttpResponse& head);
-  // Empty if unset.
+
+ private:
+  absl::StatusOr<HttpResponse> HeadEvenIfAbsent(const std::string& url) const;
 };
 
 RemoteBackend& HttpBackend();

@@ -36,6 +36,7 @@ absl::StatusOr<ManifestFile> ReadManifestFile(const std::string& url) {
 
 absl::Status SwapIfUnchanged(const std::string& url, const std::optional<std::string>& seen,
                              const std::string& text, const SwapGuard& guard) {
+  NJ_RETURN_IF_ERROR(CheckWebServerSyncs(url));
   bool changed = false;
   NJ_RETURN_IF_ERROR(SwapFile(url, text, [&](const auto& contents) -> absl::StatusOr<bool> {
     if (guard && contents == seen) NJ_RETURN_IF_ERROR(guard());

@@ -40,6 +40,7 @@ uint64_t LikelyPartBytes(const pb::JobSpec& job, uint64_t parent_bytes) {
 absl::Status ProbePart(const pb::JobSpec& job, size_t shard, uint64_t bytes) {
   const std::string url = JoinUrl(JoinUrl(job.out(), kPartsFolder),
                                   absl::StrFormat("%sshard%d-probe", JobPrefix(job), shard));
+  NJ_RETURN_IF_ERROR(CheckWebServerSyncs(url));
   const uint64_t sent = std::clamp<uint64_t>(bytes, 1, shard == 0 ? kMostProbeBytes : 1024);
   absl::Status status = WriteBlob(url, std::string(sent, '\0'));
   if (status.ok() && IsWebUrl(url) && bytes > sent) status = OfferWebBlob(url, bytes);
@@ -99,6 +100,7 @@ absl::Status RemoveOldProbes(const std::string& out, uint64_t generation) {
 }
 
 absl::Status ProbeOutput(const pb::JobSpec& job, uint64_t parent_bytes) {
+  NJ_RETURN_IF_ERROR(CheckWebServerSyncs(JoinUrl(job.out(), kManifestName)));
   absl::Status status = ProbeSwap(job);
   if (!IsRemoteUrl(job.out())) return status;
   const bool web = IsWebUrl(job.out());

@@ -81,27 +81,18 @@ History HistoryWith(const ModelFolder& folder, const Manifest& next) {
   return history;
 }
 
-// A web server answers before its disk has a file. Linux takes up to 35 seconds to write one out.
-bool MayBeUnwritten(const ModelFolder& folder, const Manifest& version) {
-  constexpr absl::Duration kWritebackTime = absl::Minutes(2);
-  return IsWebUrl(folder.url()) && absl::Now() - version.finished < kWritebackTime;
-}
-
-// Whatever `keep` says, some version must stay that would survive a loss of power.
 // A damaged version does not count towards `keep`, or it could push out the last good one.
 // The versions of the jobs in `held` stay too.
 absl::Status DropOldVersions(const ModelFolder& folder, std::set<std::string> held,
                              History& history) {
   size_t length = 0;
   uint32_t whole = 0;
-  bool has_durable = !IsWebUrl(folder.url());
-  while ((whole < history.keep || !has_durable) && length < history.earlier.size()) {
+  while (whole < history.keep && length < history.earlier.size()) {
     const Manifest* version = folder.Find(history.earlier[length++]);
     if (version == nullptr) continue;
     const absl::Status status = CheckWhole(folder.url(), *version);
     if (!absl::IsDataLoss(status)) NJ_RETURN_IF_ERROR(status);
     whole += status.ok() ? 1 : 0;
-    has_durable |= status.ok() && !MayBeUnwritten(folder, *version);
   }
   held.merge(HeldJobs(folder, history.generation));
   const auto refusal = std::ranges::find_if(history.set_aside, [&](uint32_t number) {

@@ -94,7 +94,6 @@ class VersionsTest : public testing::Test {
     pb::JobSpec& job = night.job;
     job.set_id(std::to_string(++jobs_));
     job.set_out(out_);
-    night.report.details = R"({"finished": "2020-01-01T00:00:00Z"})";  // Long since on disk.
     if (keep) job.set_keep(*keep);
     if (warm) job.set_init(out_);
     EXPECT_EQ(PrepareModelFolders(job), absl::OkStatus());
