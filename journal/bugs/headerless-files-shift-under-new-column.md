@@ -1,9 +1,13 @@
-# A new column shifts the fields of a scored file without a header (open)
+# Scoring named a file's fields by the model's latest `--columns`
 
-**Found by** a model, while it tested the fix of [file-scorer-dies-on-new-column](file-scorer-dies-on-new-column.md). A row scored 0.50 and then 0.29. 71d9c1c does the same.
+**Found by** a model, while it tested the fix of [file-scorer-dies-on-new-column](file-scorer-dies-on-new-column.md). A row scored 0.50, and 0.29 once `--columns` had gained a name. Another found that a new order does the same at an unchanged width: 0.50, then 0.27.
 
-**Cause.** A scored file may leave out the label. After `--columns` gains a name, old rows with a label are as wide as new rows without.
+**Cause.** The model's `--columns` describes its latest night, and says nothing of a scored file. Scoring used it anyway, and guessed from the width whether the label or the weight had been left out.
 
-**Why it is open.** The width does not say which is meant. Preferring the older version would misread the new rows instead. Refusing the new version would stop the scorers whose files gain the column with the training data, which work today. Neither was built.
+**Options.** Preferring the older version would misread the new rows instead. Refusing a version with other names would stop the scorers whose files change with the training data. An exact width alone misses a new order.
 
-**Test.** `tests/bugs/columns/headerless-files-shift-under-new-column.py`, which is expected to fail.
+**Fix.** Scoring drops the model's `--columns` and `--header`. The call names the fields, and all of them. A `ratings` or `criteo` model that was trained under `--columns` refuses a file of that width too, since the format's usual order would be another guess. The gate's comparison had the same fault: the previous model read tonight's files under its own names. It now gets tonight's.
+
+**Cost.** One option for whoever scores files without a header. A held-out file without a header can no longer leave out the weight.
+
+**Test.** `tests/bugs/columns/headerless-files-shift-under-new-column.py`, and `tests/cluster/test_doubtful_input.py` for the new order and for ratings.

@@ -199,8 +199,15 @@ class Model:
         | _ArrowTable
         | _SparseMatrix
         | Rows,
+        *,
+        columns: Sequence[str] | None = None,
+        header: bool | str | None = None,
+        quote: str | None = None,
     ) -> NDArray[np.float32]:
-        """One prediction for each row of some files, or of columns given by name."""
+        """One prediction for each row of some files, or of columns given by name.
+
+        The keywords are for files, and mean what `--columns`, `--header` and `--quote` do.
+        """
     def encode(self, data: _Columns | _ArrowTable) -> Rows:
         """The columns and numbers that a worker would have read from a file of these values."""
     def lookup(self, matrix: str | int, keys: ArrayLike, as_of: Rows | None = None) -> NDArray[Any]:

@@ -1,9 +1,11 @@
 // Scoring an exported model in this process.
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <pybind11/stl/filesystem.h>
 
 #include <charconv>
 #include <future>
+#include <variant>
 
 #include "base/storage_progress.h"
 #include "binding.h"
@@ -147,8 +149,34 @@ void ParseLines(std::string_view text, std::vector<float>& numbers) {
   }
 }
 
+// What the options --columns, --header and --quote say on the command line.
+pb::InputSpec ReadingOf(const std::optional<std::vector<std::string>>& columns,
+                        const std::optional<std::variant<std::string, bool>>& header,
+                        const std::optional<std::string>& quote) {
+  pb::InputSpec reading;
+  if (columns) reading.mutable_field_names()->Add(columns->begin(), columns->end());
+  if (header) {
+    const std::string* word = std::get_if<std::string>(&*header);
+    if (word != nullptr && *word != "yes" && *word != "no") {
+      throw py::value_error("header must be True, False, 'yes' or 'no'");
+    }
+    const bool has_one = word != nullptr ? *word == "yes" : std::get<bool>(*header);
+    reading.mutable_dialect()->set_header(has_one ? pb::Dialect::YES : pb::Dialect::NO);
+  }
+  if (quote) {
+    pb::Dialect::Quote parsed{};
+    if (!pb::Dialect::Quote_Parse(absl::AsciiStrToUpper(*quote), &parsed)) {
+      throw py::value_error("quote must be 'double', 'backslash', 'escaped' or 'none'");
+    }
+    reading.mutable_dialect()->set_quote(parsed);
+    reading.mutable_dialect()->set_quote_given(true);
+  }
+  return reading;
+}
+
 // The files are read on other threads, while this one watches for Ctrl-C.
-Array<float> PredictPaths(LoadedModel& loaded, const std::vector<Path>& paths) {
+Array<float> PredictPaths(LoadedModel& loaded, const std::vector<Path>& paths,
+                          const pb::InputSpec& reading) {
   std::vector<float> predictions;
   {
     const WithoutGil gil;
@@ -156,11 +184,12 @@ Array<float> PredictPaths(LoadedModel& loaded, const std::vector<Path>& paths) {
     const auto score = [&](const Model& model) {
       const StoppableStorage stoppable(interrupt.get_token());
       predictions.clear();
-      return PredictFiles(
-          model, {.paths = {paths.begin(), paths.end()}}, [&](std::string_view lines) {
-            ParseLines(lines, predictions);
-            return interrupt.stop_requested() ? absl::CancelledError() : absl::OkStatus();
-          });
+      return PredictFiles(model, {.paths = {paths.begin(), paths.end()}, .reading = reading},
+                          [&](std::string_view lines) {
+                            ParseLines(lines, predictions);
+                            return interrupt.stop_requested() ? absl::CancelledError()
+                                                              : absl::OkStatus();
+                          });
     };
     auto done = std::async(std::launch::async, [&] { return loaded.live->ScoreFiles(score); });
     const absl::Cleanup stop = [&] { interrupt.request_stop(); };
@@ -173,16 +202,24 @@ Array<float> PredictPaths(LoadedModel& loaded, const std::vector<Path>& paths) {
   return ToArray(std::move(predictions));
 }
 
-Array<float> Predict(LoadedModel& loaded, const py::object& data) {
+Array<float> Predict(LoadedModel& loaded, const py::object& data,
+                     const std::optional<std::vector<std::string>>& columns,
+                     const std::optional<std::variant<std::string, bool>>& header,
+                     const std::optional<std::string>& quote) {
   loaded.WarnIfStale();
-  if (TypeHas(data, "tocsr") || NamedValues::Takes(data)) return PredictValues(loaded, data);
+  const bool has_values = TypeHas(data, "tocsr") || NamedValues::Takes(data);
+  if ((columns || header || quote) && (has_values || py::isinstance<EncodedRows>(data))) {
+    throw py::type_error("columns, header and quote are only for files");
+  }
+  if (has_values) return PredictValues(loaded, data);
   if (py::isinstance<EncodedRows>(data)) {
     return PredictRows(*loaded.live->current(), data.cast<const EncodedRows&>());
   }
   try {
     const bool is_one = py::isinstance<py::str>(data) || !py::isinstance<py::sequence>(data);
     return PredictPaths(loaded,
-                        is_one ? std::vector{data.cast<Path>()} : data.cast<std::vector<Path>>());
+                        is_one ? std::vector{data.cast<Path>()} : data.cast<std::vector<Path>>(),
+                        ReadingOf(columns, header, quote));
   } catch (const py::cast_error&) {
     throw py::type_error(
         "predict takes paths, a dict of columns, a data frame, an Arrow table, a sparse matrix or "
@@ -236,7 +273,8 @@ void BindModel(py::module_& module) {
                              [](const LoadedModel& loaded) { return loaded.live->version(); })
       .def_property_readonly("matrices",
                              [](const LoadedModel& loaded) { return loaded.live->matrix_names(); })
-      .def("predict", Predict, "data"_a)
+      .def("predict", Predict, "data"_a, py::kw_only(), "columns"_a = py::none(),
+           "header"_a = py::none(), "quote"_a = py::none())
       .def("explain", Explain, "row"_a)
       .def("check", [](const LoadedModel& loaded) { ThrowIfError(loaded.live->status()); })
       .def("encode", Encode, "data"_a)

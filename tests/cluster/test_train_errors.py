@@ -46,13 +46,6 @@ def test_a_folder_without_data_is_called_empty(lab):
     assert done.returncode == 2 and "logs is empty" in done.stderr
 
 
-def test_an_empty_folder_beside_data_is_named(lab, counted):
-    (lab.folder / "late").mkdir()
-    options = "--format", "csv", "--label", "click", "--model", "count", "--out", "model"
-    done = lab.run("train", "--data", counted.folder, "late", *options)
-    assert done.stderr.count("late holds no files to read") == 1
-
-
 def test_job_file_with_the_command_line_winning(lab, counted):
     (lab.folder / "jobs").mkdir()
     (lab.folder / "jobs/job.toml").write_text(

@@ -108,7 +108,8 @@ void AddModelCommands(CLI::App& app) {
                      "Files, folders or URLs, in the model's format (default: standard input)")
         ->type_name("PATH");
     for (const OptionInfo& info : InputOptions()) {
-      if (info.name != "columns" && info.name != "separator" && info.name != "quote") continue;
+      constexpr std::array kReading{"columns", "header", "separator", "quote"};
+      if (std::ranges::count(kReading, info.name) == 0) continue;
       const auto keep = [options, name = info.name](const std::string& text) {
         options->reading[name] = {text};
       };

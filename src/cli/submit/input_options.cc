@@ -53,6 +53,15 @@ absl::Status SetQuote(const std::string& text, JobRequest& request) {
   return absl::OkStatus();
 }
 
+absl::Status SetHeader(const std::string& text, JobRequest& request) {
+  const std::string word = text == "true" ? "yes" : text == "false" ? "no" : text;  // From TOML.
+  NJ_ASSIGN_OR_RETURN(
+      const auto header,
+      ParseChoice<pb::Dialect::Header>(word, {{"yes", pb::Dialect::YES}, {"no", pb::Dialect::NO}}));
+  request.job.input.mutable_dialect()->set_header(header);
+  return absl::OkStatus();
+}
+
 // An empty name keeps its place, and leaves that field out.
 absl::Status AddFieldNames(const std::string& text, JobRequest& request) {
   for (const auto name : absl::StrSplit(text, ',')) {
@@ -125,10 +134,13 @@ std::vector<OptionInfo> InputOptions() {
        kRepeated, Word(&Spec::add_crosses)},
       {"Input", "columns", "A,B", "The columns of files that have no header", kRepeated,
        AddFieldNames},
+      {"Input", "header", "yes|no", "Whether the first line of each file is a header", kValue,
+       SetHeader},
       {"Input", "separator", "X", "What separates fields, such as , or tab", kValue, SetSeparator},
       {"Input", "quote", "NAME", "How fields are quoted: double, backslash, escaped or none",
        kValue, SetQuote},
-      {"Input", "max-damaged", "SHARE", "Fail above this share of damaged lines (0.01)", kValue,
+      {"Input", "max-damaged", "SHARE",
+       "Fail above this share of damaged lines (0.01; 0 with --weight or --trials)", kValue,
        SetDamagedShare},
   };
 }
@@ -155,7 +167,8 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
   if (ratings && !input.positive().empty()) return refuse("--positive is for clicks, not ratings");
   if (input.format() == pb::InputSpec::LIBSVM &&
       (!input.label().empty() || !input.field_names().empty() || input.has_dialect())) {
-    return refuse("libsvm has no columns: leave out --label, --columns, --separator and --quote");
+    return refuse(
+        "libsvm has no columns: leave out --label, --columns, --header, --separator and --quote");
   }
   return absl::OkStatus();
 }

@@ -268,7 +268,7 @@ absl::Status CheckInput(const JobOptions& job, bool has_format) {
   NJ_RETURN_IF_ERROR(Require(!job.parquet || !job.input.label().empty(), "Parquet needs --label"));
   NJ_RETURN_IF_ERROR(
       Require(!job.parquet || (job.input.field_names().empty() && !job.input.has_dialect()),
-              "Parquet is not text: leave out --columns, --separator and --quote"));
+              "Parquet is not text: leave out --columns, --header, --separator and --quote"));
   return CheckInputOptions(job.input);
 }
 
@@ -334,7 +334,6 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
 
   JobRequest request;
   request.owner = UserName();
-  request.job.input.set_max_damaged_share(0.01);
   request.job.matrix_tables = std::move(file.matrices);
   if (!request.job.matrix_tables.empty()) {
     request.given["[[matrix]]"] = file.matrices_text;
@@ -356,6 +355,10 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   const auto given = [&](const char* name) {
     return command_line.contains(name) || file.options.contains(name);
   };
+  // With a weight, one damaged line may stand for most of a night's clicks.
+  if (!given("max-damaged") && !given("weight") && !given("trials")) {
+    request.job.input.set_max_damaged_share(0.01);
+  }
   if (worker_kind == WorkerKind::kCustom) {
     NJ_RETURN_IF_ERROR(Require(!given("model"), "a custom worker takes no --model"));
     request.job.model = pb::JobSpec::CUSTOM;

@@ -147,8 +147,10 @@ TEST(Master, RefusedPublicationFailsTheJob) {
 TEST(Master, TooMuchDamageFailsTheJobWithAnExample) {
   FakeCluster cluster({.splits = 4});
   cluster.skipped = 5;
-  EXPECT_THAT(RunToEnd(cluster).explanation(),
-              HasSubstr("5 of 405 lines are damaged, more than the 1% allowed: a.tsv line 7"));
+  EXPECT_THAT(
+      RunToEnd(cluster).explanation(),
+      HasSubstr(
+          "5 of 405 lines are damaged, more than the 1% allowed by --max-damaged: a.tsv line 7"));
   EXPECT_TRUE(cluster.publications.empty());
 }
 

@@ -147,6 +147,7 @@ absl::Status PlanComparison(const Manifest& previous, pb::Baseline baseline,
   }
   *baseline.mutable_model() = previous.index;
   pb::JobSpec& earlier = *baseline.mutable_model()->mutable_job();
+  *earlier.mutable_input()->mutable_field_names() = input.spec.field_names();  // Of these files.
   // A column that is spelt otherwise tonight is unseen to it, and must not end the comparison.
   for (pb::ColumnEncoding& encoding : *earlier.mutable_input()->mutable_encodings()) {
     encoding.clear_form();

@@ -261,8 +261,9 @@ void CheckHeldOutRows(const pb::JobSpec& job, const pb::Night& night, const Metr
   if (too_many) {
     findings.AddFault(
         Check::kHeldOut, kDamagedHeldOutLines, damaged / (rows + 1),
-        absl::StrFormat("%.0f of %.0f held-out lines are damaged, more than the %g%% allowed",
-                        damaged, damaged + rows, 100 * job.input().max_damaged_share()));
+        absl::StrFormat(
+            "%.0f of %.0f held-out lines are damaged, more than the %g%% allowed by --max-damaged",
+            damaged, damaged + rows, 100 * job.input().max_damaged_share()));
   }
   if (PredictsRatings(job) || !scores.label_mean || rows == 0) return;
   // Whoever accepts the damaged lines accepts the loss of their clicks.

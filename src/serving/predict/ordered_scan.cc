@@ -29,7 +29,11 @@ absl::Status OrderedScan::Plan(const pb::JobSpec& job, const ScoredFiles& files)
   if (!kept_.empty() && spec.format() == pb::InputSpec::LIBSVM) {
     return absl::InvalidArgumentError("--by names a column, and libsvm input has none");
   }
-  if (!files.reading.field_names().empty()) spec.clear_field_names();
+  // The model's --columns and --header describe its latest night, which a scored file need not
+  // resemble. A format's usual order is not assumed in their place either.
+  if (!spec.field_names().empty()) spec.set_reordered_header_fields(spec.field_names_size());
+  spec.clear_field_names();
+  spec.mutable_dialect()->clear_header();
   if (files.reading.dialect().quote_given()) spec.mutable_dialect()->clear_quote();
   spec.MergeFrom(files.reading);
   if (files.max_damaged_share) spec.set_max_damaged_share(*files.max_damaged_share);

@@ -12,7 +12,7 @@ namespace nightjar {
 
 struct ScoredFiles {
   std::vector<std::string> paths;  // Files, folders or URLs, in the model's own input format.
-  pb::InputSpec reading;           // Its dialect and field names, if any, replace the model's.
+  pb::InputSpec reading;           // Its field names and dialect. The model's names never apply.
   std::optional<double> max_damaged_share;  // For EvaluateFiles. By default, the model's.
   bool keeps_records = false;               // Likewise.
 };

@@ -41,7 +41,7 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_has_written_numbers();
     encoding.clear_fits_floats();
     encoding.clear_has_numbers();
-    encoding.clear_longest_number_start();
+    encoding.DiscardUnknownFields();
     encoding.clear_learnt_dates();
     encoding.clear_ignores_zeros();
     encoding.clear_longest_padded();

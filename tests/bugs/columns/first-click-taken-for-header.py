@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Under --columns, a file without a header begins with the row `click,mobile,u0`. If no other click is among its
-first 20 lines, that row is taken for a header: it is not trained, and `predict` gives one score too few.
+"""Under --columns, a file without a header begins with the row `click,mobile,u0`. No other click is among its first 20 lines.
+Under `--header no` that row must be trained and scored.
 
 --control: the first row is a view."""
 
@@ -19,10 +19,11 @@ rows = [
 ]
 rows[0] = ["view" if CONTROL else "click", "mobile", "u0"]
 write_rows("log.csv", None, rows)
-options = "--format csv --label click --positive click --columns click,mobile,user".split()
-code, report, message = train("--data", "log.csv", *options, "--out", "model")
+options = "--format csv --label click --positive click --out model".split()
+reading = "--data log.csv --columns click,mobile,user --header no".split()
+code, report, message = train(*reading, *options)
 if code != 0:
     end(1 if code == 2 else 2, message)
-scores = len(run("predict", "model", "--data", "log.csv").stdout.split())
+scores = len(run("predict", "model", *reading).stdout.split())
 trained = report["rows_trained"]
 end(0 if trained == scores == 5000 else 1, f"5000 rows: {trained} trained, {scores} scores")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A Python scorer gives `predict` a file without a header: a label and a site. Version 2 adds a column, so the
-same two fields look like a site and an ad. The call must keep its score, or raise. --control adds no column."""
+same two fields look like a site and an ad. A call that names them must keep its score, and any other must raise.
+--control adds no column."""
 
 import logging
 
@@ -27,11 +27,14 @@ with scratch():
     write("requests.csv", "0,s1\n" * 20)
     night(1, False)
     model = nightjar.load("m")
-    before = model.predict("requests.csv")[0]
+    before = model.predict("requests.csv", columns=["click", "site"])[0]
     night(2, not CONTROL)
-    try:
-        model.refresh()
-        after = model.predict("requests.csv")[0]
-    except nightjar.Error as error:
-        end(0, f"it raised: {error}")
+    model.refresh()
+    after = model.predict("requests.csv", columns=["click", "site"])[0]
+    for columns in None, ["click", "site", "ad"]:
+        try:
+            guessed = model.predict("requests.csv", columns=columns)[0]
+        except nightjar.Error:
+            continue
+        end(1, f"with columns={columns}, the file scored {guessed:.3f} for {before:.3f}")
     end(int(abs(after - before) > 0.1), f"the file scored {before:.3f}, and then {after:.3f}")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A file of totals has its clicked rows first. 40 lines lack a field of words and hold half of all clicks, so
-`lost-clicks` must refuse the night. --control does not sort the file."""
+the night must be refused. --control does not sort the file."""
 
 import random
 
@@ -17,7 +17,7 @@ for line in range(40):
     rows[2011 + 1500 * line] = [1, "ad7", 17000]
 write_rows("log.csv", ["click", "ad", "site", "n"], rows)
 options = ["--format", "csv", "--label", "click", "--weight", "n"]
-code, report, last = train("--data", "log.csv", *options, "--out", "m")
+code, _, last = train("--data", "log.csv", *options, "--out", "m")
 if code == 0:
     end(1, "published without 680,000 of about 1,370,000 clicks")
-end(0 if "lost-clicks" in str(report.get("refusals")) else 2, f"exit {code}: {last}")
+end(0 if code == 2 and "--max-damaged" in last else 2, f"exit {code}: {last}")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""In a file of totals whose weights come last, 40 lines lack a field of words. They hold most clicks, so `lost-clicks` must
-refuse the night. One of the nine sites is 9gag.com. --control calls it gag.com."""
+"""In a file of totals whose weights come last, 40 lines lack a field of words. They hold most clicks, so the night must
+be refused. One of the nine sites is 9gag.com. --control calls it gag.com."""
 
 import random
 
@@ -16,7 +16,7 @@ for line in range(40):
     rows[2000 + 400 * line] = [1, "ad7", 1000]
 write_rows("log.csv", ["click", "ad", "site", "n"], rows)
 options = ["--format", "csv", "--label", "click", "--weight", "n"]
-code, report, last = train("--data", "log.csv", *options, "--out", "m")
+code, _, last = train("--data", "log.csv", *options, "--out", "m")
 if code == 0:
     end(1, "published without 40,000 of about 54,000 clicks")
-end(0 if "lost-clicks" in str(report.get("refusals")) else 2, f"exit {code}: {last}")
+end(0 if code == 2 and "--max-damaged" in last else 2, f"exit {code}: {last}")

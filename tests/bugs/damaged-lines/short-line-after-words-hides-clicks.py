@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """In a file of totals whose counts come last, the lines of the biggest ad lack a field of words. They hold most
-clicks, so `lost-clicks` must refuse the night. --control gives those lines a field too many instead."""
+clicks, so the night must be refused. --control gives those lines a field too many instead."""
 
 import random
 
@@ -16,7 +16,7 @@ for row in range(5000, 20000, 1500):
     rows[row] = [1, "ad7", *(["site1", "x"] if CONTROL else []), 4000]
 write_rows("log.csv", ["click", "ad", "site", "n"], rows)
 done = run("train", *"--data log.csv --format csv --label click --weight n --out model".split())
-said = [line.strip() for line in done.stderr.splitlines() if "lost-clicks:" in line]
+said = [line.strip() for line in done.stderr.splitlines() if "--max-damaged" in line]
 if done.returncode != 0 and not said:
     end(2, done.stderr)
 total = sum(row[0] * row[-1] for row in rows)

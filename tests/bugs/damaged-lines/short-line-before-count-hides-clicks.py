@@ -15,7 +15,7 @@ for row in range(100000):
         rows.append(("s1", *["ad", "1"] * CONTROL, 90000, 4000, 0))
 write_rows("rows.csv", ["site", "ad", "n", "click", "sales"], rows)
 options = ["--format", "csv", "--label", "click", "--trials", "n", "--ignore", "sales"]
-code, report, last = train("--data", "rows.csv", *options, "--out", "m")
+code, _, last = train("--data", "rows.csv", *options, "--out", "m")
 if code == 0:
     end(1, "published without 80,000 of its 97,000 clicks")
-end(0 if report.get("refusals") else 2, f"exit {code}: {report.get('refusals') or last}")
+end(0 if code == 2 and "--max-damaged" in last else 2, f"exit {code}: {last}")

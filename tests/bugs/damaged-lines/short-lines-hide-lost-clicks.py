@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """In a file of totals, the lines of the biggest ads lack their last field. They hold most clicks, and their label and
-trials come first and are intact. `lost-clicks` counts one click for each, and the night is published.
+trials come first and are intact. The night must be refused.
 
 --control: those lines have a field too many instead."""
 
@@ -18,7 +18,7 @@ for row in range(5000, 20000, 1500):
     rows[row] = [4000, 50000, "ad7", *(["site1", "x"] if CONTROL else [])]
 write_rows("log.csv", ["click", "shown", "ad", "site"], rows)
 done = run("train", *"--data log.csv --format csv --label click --trials shown --out model".split())
-said = [line.strip() for line in done.stderr.splitlines() if "lost-clicks:" in line]
+said = [line.strip() for line in done.stderr.splitlines() if "--max-damaged" in line]
 if done.returncode != 0 and not said:
     end(2, done.stderr)
 total = sum(row[0] for row in rows)

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """In a file of totals, ten damaged lines hold most clicks. They are torn off before their weight, or hold only
-numbers and lack two fields. `lost-clicks` counts one click for each at most, and the night is published.
+numbers and lack two fields. The night must be refused.
 
 --control: those lines have a field too many instead."""
 
@@ -16,7 +15,7 @@ def is_published(name, header, rows, whole, kept, *options):
     write_rows(f"{name}.csv", header, rows)
     data = ["--data", f"{name}.csv", "--format", "csv", "--label", "click"]
     done = run("train", *data, *options, "--out", name)
-    if done.returncode != 0 and "lost-clicks:" not in done.stderr:
+    if done.returncode != 0 and "--max-damaged" not in done.stderr:
         end(2, done.stderr)
     return done.returncode == 0
 

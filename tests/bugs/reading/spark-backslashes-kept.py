@@ -38,9 +38,10 @@ def case():
     test = list(rows(2000))
     write("first.csv", plain + test)
     write("second.csv", (plain if CONTROL else quoted) + test)
-    rig.must(
-        "train", "--data", "train.csv", "--format", "csv", "--label", "click", "--out", "model"
-    )
+    train = "train --data train.csv --format csv --label click --out model".split()
+    if "--quote backslash" not in rig.run(*train).last:
+        return True, "train did not ask for --quote"
+    rig.must(*train, "--quote", "backslash")
     first, second = (
         rig.must("predict", "model", "--data", name).out.split()[3:]
         for name in ("first.csv", "second.csv")

@@ -91,8 +91,8 @@ void Finish::CheckDamage(bool final) {
       final ? std::max(cluster_.job.epochs(), 1U)
             : std::max(seen / static_cast<double>(cluster_.plan.estimated_rows), 1.0);
   state_.RefuseInput(absl::StrFormat(
-      "%.0f of %.0f lines are damaged, more than the %g%% allowed%s%s", skipped / passes,
-      seen / passes, 100 * limit, examples.empty() ? "" : ": ", examples));
+      "%.0f of %.0f lines are damaged, more than the %g%% allowed by --max-damaged%s%s",
+      skipped / passes, seen / passes, 100 * limit, examples.empty() ? "" : ": ", examples));
 }
 
 bool Finish::CollectParts() {

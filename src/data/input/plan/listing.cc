@@ -6,7 +6,6 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fnmatch.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -143,6 +142,27 @@ absl::StatusOr<Names> FindPlaces(const std::string& pattern) {
   return paths;
 }
 
+// An archive or a Parquet file has a header even if it holds no rows.
+absl::Status RefuseEmptiedFile(const BlobInfo& file) {
+  for (const char* suffix : {".gz", ".gzip", ".zst", ".zstd", ".parquet", ".bz2", ".xz", ".zip"}) {
+    if (!absl::EndsWithIgnoreCase(file.url, suffix)) continue;
+    return absl::DataLossError(file.url + " is truncated: it has no bytes");
+  }
+  return absl::OkStatus();
+}
+
+// A share that is not mounted looks like an empty folder, and its rows would be missed unnoticed.
+absl::Status RefuseEmptyFolder(const ListedRoot& root, const Files& files) {
+  const auto has_bytes = [](const BlobInfo& file) { return file.size > 0; };
+  if (root.is_file || std::ranges::any_of(files, has_bytes)) return absl::OkStatus();
+  for (const BlobInfo& file : files) NJ_RETURN_IF_ERROR(RefuseEmptiedFile(file));
+  return absl::InvalidArgumentError(
+      absl::StrCat("the folder ", WithoutLogin(root.url),
+                   " is empty, and so holds no rows: it has no files to read, or only empty ones. "
+                   "If that is right, "
+                   "leave it out, or give it a file with only a header or a blank line"));
+}
+
 // For a pattern without braces. `roots` receives what was listed.
 absl::StatusOr<BlobListing> ListPattern(const std::string& pattern,
                                         std::vector<ListedRoot>& roots) {
@@ -158,6 +178,7 @@ absl::StatusOr<BlobListing> ListPattern(const std::string& pattern,
     NJ_RETURN_IF_ERROR(listed.status());
     // Where names were left out, so were any that mark the folder as a table.
     roots.emplace_back(place, *listed).is_file |= name < place.size();
+    if (!has_wildcard) NJ_RETURN_IF_ERROR(RefuseEmptyFolder(roots.back(), listed->files));
     std::erase_if(listed->files, [&](const BlobInfo& file) {
       if (Matches(wanted, PlainComponents(file.url))) return false;
       listed->hidden.push_back(file.url);
@@ -191,7 +212,8 @@ absl::StatusOr<BlobListing> ListGlob(const std::string& url, std::vector<ListedR
 absl::StatusOr<BlobListing> ListPath(const std::string& url, std::vector<ListedRoot>& roots) {
   NJ_RETURN_IF_ERROR(CheckScheme(url));
   absl::StatusOr<BlobListing> listed = ListWithHidden(url);
-  if (listed.ok()) roots.emplace_back(url, *listed);
+  if (listed.ok())
+    NJ_RETURN_IF_ERROR(RefuseEmptyFolder(roots.emplace_back(url, *listed), listed->files));
   const bool is_glob = !listed.ok() && FindWildcard(url) != std::string::npos;
   return is_glob && !IsTransient(listed.status()) ? ListGlob(url, roots) : std::move(listed);
 }
@@ -233,25 +255,6 @@ absl::Status RefuseRepeatedFiles(const Files& files) {
   return absl::OkStatus();
 }
 
-// An archive or a Parquet file has a header even if it holds no rows.
-absl::Status RefuseEmptiedFile(const BlobInfo& file) {
-  for (const char* suffix : {".gz", ".gzip", ".zst", ".zstd", ".parquet", ".bz2", ".xz", ".zip"}) {
-    if (!absl::EndsWithIgnoreCase(file.url, suffix)) continue;
-    return absl::DataLossError(file.url + " is truncated: it has no bytes");
-  }
-  return absl::OkStatus();
-}
-
-// An hour may have had no rows, so this is no error. But a share may not be mounted, either.
-void WarnOfEmptyFolders(const Names& paths, const std::vector<BlobListing>& listings) {
-  const auto is_empty = [](const BlobListing& listing) { return listing.files.empty(); };
-  const size_t count = std::ranges::count_if(listings, is_empty);
-  if (count == 0 || count == paths.size()) return;  // Input without any file is reported anyway.
-  spdlog::warn("the folder {} holds no files to read{}",
-               WithoutLogin(paths[std::ranges::find_if(listings, is_empty) - listings.begin()]),
-               count > 1 ? absl::StrCat(", like ", count - 1, " more") : "");
-}
-
 }  // namespace
 
 absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empty) {
@@ -262,7 +265,6 @@ absl::StatusOr<Files> ListInput(const Names& paths, Repeats repeats, Files* empt
     NJ_ASSIGN_OR_RETURN(listings[index], ListPath(AbsoluteUrl(paths[index]), roots[index]));
     return absl::OkStatus();
   }));
-  WarnOfEmptyFolders(paths, listings);
   BlobListing all;
   std::vector<ListedRoot> all_roots;
   for (size_t index = 0; index < paths.size(); ++index) {

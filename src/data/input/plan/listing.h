@@ -9,8 +9,8 @@ enum class Repeats { kRefused, kAllowed };
 
 // The files that are not empty, with absolute names: path by path, and in natural order for each.
 // A path with `*`, `?`, `[...]`, `{a,b}` or `**` is a glob, unless something has that very name.
-// A glob, or a choice in its braces, that matches nothing is an error, and so is what
-// managed_folders.h refuses. `empty` receives the other files.
+// A glob, or a choice in its braces, that matches nothing is an error. So are a named folder
+// that holds no input, and what managed_folders.h refuses. `empty` receives the other files.
 absl::StatusOr<std::vector<BlobInfo>> ListInput(const std::vector<std::string>& paths,
                                                 Repeats repeats,
                                                 std::vector<BlobInfo>* empty = nullptr);

@@ -62,6 +62,19 @@ TEST_F(ListingTest, AnArchiveOfNoBytesIsTruncated) {
   EXPECT_THAT(List("d=2"), testing::HasSubstr("b.gz is truncated"));
 }
 
+TEST_F(ListingTest, ANamedFolderMustHoldInput) {
+  std::filesystem::create_directories(root_ + "d=3/h1");
+  for (const char* name : {"_SUCCESS", "h1/part-0"}) {
+    for (const char* pattern : {"d=3", "d=3/", "d={1,3}"}) {
+      EXPECT_THAT(List(pattern), testing::HasSubstr("the folder " + root_ + "d=3"));
+    }
+    folder_.Write(std::string("d=3/") + name, "");
+  }
+  EXPECT_THAT(List("d=3"), testing::HasSubstr("only empty ones"));
+  EXPECT_EQ(List("d=3/h1/part-0"), "");
+  EXPECT_EQ(List("d=[23]"), "d=2/h1/a.gz ");
+}
+
 TEST_F(ListingTest, ARealNameIsNoGlob) { EXPECT_EQ(List("[x].csv"), "[x].csv "); }
 
 TEST_F(ListingTest, AGlobMustMatchSomething) {

@@ -9,7 +9,6 @@
 #include "data/input/plan/listing.h"
 #include "data/input/plan/planner.h"
 #include "data/input/plan/sampler.h"
-#include "data/input/text/misshapen_lines.h"
 #include "data/input/text/parser.h"
 
 namespace nightjar {
@@ -193,8 +192,6 @@ absl::StatusOr<InputSurvey> SurveyInput(const std::vector<std::string>& paths,
       survey.files.size() <= kSamplePlaces) {
     survey.estimated_rows = text.labels.size();  // All of it was read.
   }
-  survey.spec.set_most_doubtful_clicks(
-      MostDoubtfulClicks(survey.sample, survey.estimated_rows, spec.max_damaged_share()));
   return survey;
 }
 

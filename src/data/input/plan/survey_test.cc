@@ -762,7 +762,7 @@ TEST(Schema, ReadsWhatEachWriterMeant) {
     EXPECT_EQ(Train(text, options).records, expected) << text;
   }
   EXPECT_EQ(Train("1\001tv 40\", curved\001\\N\n", options).records[0], expected[0]);  // Hive.
-  EXPECT_EQ(Score(Train("1,c,d\n", options), "c,d\n", Labels::kIgnored)[0], expected[2]);
+  EXPECT_EQ(Score(Train("1,c,d\n", options), ",c,d\n", Labels::kIgnored)[0], expected[2]);
   EXPECT_THAT(Refusal("1,c,d\n0,e,f\n"), HasSubstr("no header"));
   EXPECT_THAT(Refusal("1,c\n0,e\n", options), HasSubstr("--columns names 3 columns"));
 }

@@ -129,8 +129,8 @@ TEST(WholeInput, LostClicksAreWeighedAsTheirRowsWouldBe) {
   options.set_trials("n");
   options.add_numeric("x");
   const pb::InputSpec totals = SchemaOf("click,n,x\n3,9,1\n0,9,2\n", options);
-  EXPECT_EQ(ReadUnsampled(totals, "click,n,x\n500,900,bad\n70,900\n").rows.skipped_clicks, 570);
-  EXPECT_EQ(ReadUnsampled(totals, "click,n,x\n500,900,bad\n70,900,1,5\n").rows.skipped_clicks, 570);
+  EXPECT_EQ(ReadUnsampled(totals, "click,n,x\n500,900,bad\n70,900\n").rows.skipped_clicks, 501);
+  EXPECT_EQ(ReadUnsampled(totals, "click,n,x\n500,900,bad\n70,900,1,5\n").rows.skipped_clicks, 501);
   options.clear_trials();
   options.set_weight("n");
   const pb::InputSpec weighted = SchemaOf("click,n,x\n1,9,1\n0,9,2\n", options);
@@ -138,65 +138,24 @@ TEST(WholeInput, LostClicksAreWeighedAsTheirRowsWouldBe) {
             2'000'020);
 }
 
-TEST(WholeInput, AShiftedFieldIsNeverCountedAsLostClicks) {
-  pb::InputSpec options = Options();
-  options.set_trials("n");
-  const std::string head = "city,site,n,click,hour\n";
-  const pb::InputSpec totals = SchemaOf(head + "a,7,9,3,1\nb,8,9,0,2\n", options);
-  EXPECT_EQ(ReadUnsampled(totals, head + "a,b,5000,900,45,1\n").rows.skipped_clicks, 45);
-  EXPECT_EQ(ReadUnsampled(totals, head + "5000,900,45,23\n").rows.skipped_clicks, 23);
-  EXPECT_EQ(ReadUnsampled(totals, head + "5000,900,45,50\n").rows.skipped_clicks, 45);
-  EXPECT_EQ(ReadUnsampled(totals, head + "a,5000,900\n").rows.skipped_clicks, 0);
-  options.clear_trials();
-  options.set_weight("n");
-  const pb::InputSpec weighted = SchemaOf("click,a,b,n\n1,x,y,9\n0,z,w,9\n", options);
-  EXPECT_EQ(ReadUnsampled(weighted, "click,a,b,n\n1,x,y,5000,20\n").rows.skipped_clicks, 20);
-  EXPECT_EQ(ReadUnsampled(weighted, "click,a,b,n\n1,site3,48291\n").rows.skipped_clicks, 1);
-  const std::string apps = "click,app,price,n\n1,com.x,5,9\n0,com.y,6,9\n0,284882215,7,9\n";
-  EXPECT_EQ(ReadUnsampled(SchemaOf(apps, options), apps + "1,284882215,5000\n").rows.skipped_clicks,
-            1);
-}
-
-TEST(WholeInput, AShortLineCountsTheClicksThatItStillShows) {
-  pb::InputSpec options = Options();
-  options.set_trials("n");
-  const auto lost = [&](const std::string& sound, const std::string& line) {
+TEST(WholeInput, AMisshapenLineCountsOneClickAtMost) {
+  pb::InputSpec totals = Options();
+  totals.set_trials("n");
+  pb::InputSpec weighted = Options();
+  weighted.set_weight("n");
+  const auto lost = [&](const pb::InputSpec& options, const std::string& line) {
+    const std::string sound = "ad,click,n,site\na,0,9,s\nb,1,9,t\n";
     const Outcome outcome = ReadUnsampled(SchemaOf(sound, options), sound + line + "\n");
-    EXPECT_EQ(outcome.error, "");
+    EXPECT_EQ(outcome.rows.skipped, 1) << line;
     return outcome.rows.skipped_clicks;
   };
-  const std::string words = "click,n,ad,site\n0,9,a,s\n3,9,b,t\n";
-  for (const char* line :
-       {"70,900", "70,900,a", "70,900,\"a b", "70,900,\"a\"b,s", "70,900,a,b,c,d,e,f,g,h,i,j"}) {
-    EXPECT_EQ(lost(words, line), 70) << line;
+  for (const std::string end : {"", ",900", ",900,\"a b", ",900,\"a\"b", ",48291,900,s"}) {
+    EXPECT_EQ(lost(totals, "a,70" + end), 1) << end;
+    EXPECT_EQ(lost(weighted, "a,1" + end), 1) << end;
+    EXPECT_EQ(lost(totals, "a,0" + end), 0) << end;
+    EXPECT_EQ(lost(weighted, "a,0" + end), 0) << end;
   }
-  EXPECT_EQ(lost("ad,click,n,site\n1,0,9,s\n2,3,9,t\n", "7,70,900"), 70);
-  EXPECT_EQ(lost("ad,site,click,n\na,s,0,9\nb,t,3,9\n", "a,70,900"), 70);
-  // These could be ids.
-  EXPECT_EQ(lost("ad,site,price,n,click\na,s,5,9,0\nb,t,6,9,3\n", "a,7,6000,5000"), 0);
-  EXPECT_EQ(lost("click,n,ad,site\n0,9,1,2\n3,9,3,4\n", "3456,7777777"), 1);
-  EXPECT_EQ(lost("ad,site,n,click\na,1,9,0\nb,2,9,3\n", "a,100000,900"), 0);
-  options.clear_trials();
-  options.set_weight("n");
-  EXPECT_EQ(lost("click,n,ad\n0,9,a\n1,9,b\n", "1,20"), 20);
-  EXPECT_EQ(lost("click,app,price,n\n0,a,5,9\n1,b,6,9\n", "1,7,5000"), 1);
-  EXPECT_EQ(lost("ad,site,click,n\na,s,0,9\nb,t,1,9\n", "a,1,4000"), 4000);
-  EXPECT_EQ(lost("click,ad,price,n\n0,1,5,9\n1,2,6,9\n", "1,7,5000"), 1);
-}
-
-TEST(WholeInput, ALineThatCouldBeTornCountsAQuarterOfWhatTheNightMayLose) {
-  pb::InputSpec options = Options();
-  options.set_weight("n");
-  const auto lost = [&](const std::string& site, const std::string& line) {
-    const std::string sound = "click,ad,site,n\n" + Times(200, "1,a,s,200\n0,b," + site + ",9\n");
-    return ReadUnsampled(SchemaOf(sound, options), sound + line + "\n").rows.skipped_clicks;
-  };
-  EXPECT_NEAR(lost("t", "1,a,4000"), 100, 2);
-  EXPECT_EQ(lost("t", "1,a,30"), 30);
-  EXPECT_EQ(lost("t", "0,a,4000"), 0);
-  EXPECT_EQ(lost("t", "1,a,s"), 1);
-  EXPECT_EQ(lost("4711fe0", "1,a,4000"), 1);  // The start of an id.
-  EXPECT_NEAR(lost("9gag.com", "1,a,4000"), 100, 2);
+  EXPECT_EQ(lost(totals, "4000"), 0);
 }
 
 TEST(WholeInput, LabelsAreAllCountsOrAllRates) {
@@ -264,8 +223,10 @@ TEST(WholeInput, AFirstRowMayHoldSeveralColumnsNames) {
   pb::InputSpec options = Options();
   options.add_positive("won");
   for (const char* name : {"click", "ad", "query", "site"}) options.add_field_names(name);
-  EXPECT_THAT(Read({{"file", "won,site,click,s1\nlost,a,q,s2\nwon,b,q,s3\n"}}, options).rows.labels,
-              ElementsAre(1, 0, 1));
+  const Files files{{"file", "won,site,click,s1\nlost,a,q,s2\nwon,b,q,s3\nclick,query,ad,s4\n"}};
+  EXPECT_THAT(Read(files, options).error, HasSubstr("--header"));
+  options.mutable_dialect()->set_header(pb::Dialect::NO);
+  EXPECT_THAT(Read(files, options).rows.labels, ElementsAre(1, 0, 1, 0));
 }
 
 TEST(WholeInput, AColumnMayHoldItsOwnName) {
@@ -277,9 +238,9 @@ TEST(WholeInput, AColumnMayHoldItsOwnName) {
   EXPECT_THAT(Read({{"file", text + "click,wifi,mobile,other\n"}}, options).error,
               HasSubstr("this header differs"));
   for (const char* name : {"click", "mobile", "wifi", "ad"}) options.add_field_names(name);
-  EXPECT_EQ(Read({{"file", rows}}, options).rows.size(), 3);
+  EXPECT_THAT(Read({{"file", rows}}, options).error, HasSubstr("--header"));
   const Files renamed{{"file", "click,phone,wifi,ad\n" + rows}};
-  EXPECT_THAT(Read(renamed, options).error, HasSubstr("give its names to --columns"));
+  EXPECT_THAT(Read(renamed, options).error, HasSubstr("--header"));
   options.set_field_names(1, "phone");
   EXPECT_EQ(Read(renamed, options).rows.size(), 3);
 
@@ -292,19 +253,40 @@ TEST(WholeInput, AColumnMayHoldItsOwnName) {
 TEST(WholeInput, AFirstLineIsAHeaderOrARowOrRefused) {
   pb::InputSpec options = Options();
   for (const char* name : {"click", "mobile", "user"}) options.add_field_names(name);
-  const auto read = [&](const std::string& text) { return Read({{"file", text}}, options); };
-  EXPECT_EQ(read("click,mobile,wifi\n1,mobile,wifi\n0,desktop,cell\n").rows.skipped, 0);
   options.add_positive("click");
-  std::string views;
-  for (int row = 1; row <= 30; ++row) views += "view,desktop,u" + std::to_string(row) + "\n";
-  EXPECT_EQ(read("click,mobile,u0\n" + views + "view,mobile,u31\n").rows.size(), 32);
-  EXPECT_THAT(read("click,mobile,u0\n" + views).error, HasSubstr("--columns"));
-  EXPECT_EQ(read("click,mobile,user\n" + views).rows.size(), 30);
-  std::string members;
-  for (int row = 0; row < 9; ++row) members += "view,mobile,member\nclick,desktop,guest\n";
-  EXPECT_THAT(read("click,mobile,kind\n" + members).error, HasSubstr("--columns"));
-  EXPECT_EQ(read("click,mobile,id\nview,mobile,1\nclick,desktop,2\n").rows.size(), 2);
-  EXPECT_EQ(read("click,mobile,id,more\nview,pc,a,b\nclick,tv,c,d\n").rows.size(), 2);
+  const auto read = [&](const std::string& first, pb::Dialect::Header header = {}) {
+    options.mutable_dialect()->set_header(header);
+    return Read({{"file", first + "\nview,mobile,u1\nclick,desktop,u2\n"}}, options);
+  };
+  for (const char* header : {"click,mobile,user", "CLICK,User,mobile"}) {
+    EXPECT_EQ(read(header).rows.size(), 2) << header;
+    EXPECT_EQ(read(header, pb::Dialect::NO).rows.size(), 3) << header;
+  }
+  for (const char* row : {"click,desktop,u0", "click,click,u0", "view,mobile,7"}) {
+    EXPECT_EQ(read(row).rows.size(), 3) << row;
+  }
+  for (const char* doubtful : {"click,mobile,u0", "click,user,kind", "click,mobile,7"}) {
+    EXPECT_THAT(read(doubtful).error, HasSubstr("--header yes or --header no")) << doubtful;
+    EXPECT_EQ(read(doubtful, pb::Dialect::YES).rows.size(), 2) << doubtful;
+    EXPECT_EQ(read(doubtful, pb::Dialect::NO).rows.size(), 3) << doubtful;
+  }
+  EXPECT_THAT(read("view,a,b", pb::Dialect::YES).error, HasSubstr("no column 'click'"));
+  options.mutable_dialect()->clear_header();
+  const Files wider{{"file", "click,mobile,id,more\nview,pc,a,b\nclick,tv,c,d\n"}};
+  EXPECT_EQ(Read(wider, options).rows.size(), 2);
+  options.clear_field_names();
+  EXPECT_THAT(read("click,mobile,u0", pb::Dialect::NO).error, HasSubstr("needs --columns"));
+}
+
+TEST(WholeInput, HeaderSettlesTheFirstLineOfRatingsToo) {
+  pb::InputSpec options = Options(pb::InputSpec::RATINGS);
+  options.mutable_dialect()->set_header(pb::Dialect::YES);
+  EXPECT_THAT(Read({{"file", "7,8,1\nu,i,4\n"}}, options).rows.labels, ElementsAre(4));
+  const pb::InputSpec spec = SchemaOf("user,item,rating\nu,i,4\n", Options(options.format()));
+  pb::InputSpec headless = spec;
+  headless.mutable_dialect()->set_header(pb::Dialect::NO);
+  EXPECT_EQ(ReadUnsampled(spec, "user,book\nu,i\n", Labels::kIgnored).rows.size(), 1);
+  EXPECT_EQ(ReadUnsampled(headless, "user,book\nu,i\n", Labels::kIgnored).rows.size(), 2);
 }
 
 TEST(WholeInput, ColumnsNameTheFieldThatARatingsHeaderLacks) {
@@ -339,10 +321,42 @@ TEST(WholeInput, ARowThatContradictsTheGuessedQuotingNamesTheOption) {
   const std::string paths = "1,x,C:\\logs\\\n1,x,\"C:\\a,b\\\"\n0,\"p\",D:\\\n";
   EXPECT_EQ(ReadUnsampled(spec, head + paths).rows.size(), 5);
   EXPECT_EQ(ReadUnsampled(spec, head + "1,D:\\,D:\\\n0,D:\\,x\n").rows.size(), 4);
+}
 
-  const pb::InputSpec doubled = SchemaOf(head + "1,\"a\\\\b,c\",y\n");
-  EXPECT_THAT(ReadUnsampled(doubled, head + "1,\"5\\\", wide\",y\n").error,
-              HasSubstr("--quote backslash"));
+TEST(WholeInput, DoubledBackslashesNeedTheUsersWord) {
+  const std::string head = "click,a,b\n1,x,y\n0,z,w\n";
+  const std::string spark = head + R"(1,"a\\b,c",y)" + "\n";
+  const std::string snowflake = head + R"(1,a\\b,y)" + "\n";
+  for (const auto& [text, advice] :
+       {std::pair(spark, "--quote backslash"), {snowflake, "--quote escaped"}}) {
+    EXPECT_THAT(Read({{"file", text}}).error, HasSubstr(advice));
+    EXPECT_THAT(ReadUnsampled(SchemaOf(head), text).error, HasSubstr(advice));
+    EXPECT_THAT(Read({{"file", text}}, SchemaOf(head), Labels::kIgnored).error, HasSubstr(advice));
+  }
+  const auto value = [](const std::string& text, pb::Dialect::Quote quote) {
+    pb::InputSpec options = Options();
+    options.mutable_dialect()->set_quote(quote);
+    options.mutable_dialect()->set_quote_given(true);
+    return Read({{"file", text}}, options).rows.columns.at(0).at(2);
+  };
+  EXPECT_EQ(value(spark, pb::Dialect::BACKSLASH), Value("a", R"(a\b,c)"));
+  EXPECT_EQ(value(spark, pb::Dialect::DOUBLE), Value("a", R"(a\\b,c)"));
+  EXPECT_EQ(value(snowflake, pb::Dialect::ESCAPED), Value("a", R"(a\b)"));
+
+  pb::InputSpec ignoring = Options();
+  ignoring.add_ignore("a");
+  EXPECT_EQ(Read({{"file", spark}}, ignoring).rows.size(), 3);
+  EXPECT_EQ(ReadUnsampled(SchemaOf(head), head + "1,a\\\\b\n").rows.skipped, 1);
+}
+
+TEST(WholeInput, AnOldModelThatLearntTwoBackslashesStillReadsTwo) {
+  const std::string head = "click,a,b\n1,x,y\n0,z,w\n";
+  pb::InputSpec old = SchemaOf(head);
+  old.mutable_dialect()->set_doubled_backslashes(true);
+  for (const std::string other_row : {"", "1,\"5\\\", wide\",y\n"}) {
+    const Outcome scored = Read({{"file", head + "1,\"a\\\\b,c\",y\n" + other_row}}, old);
+    EXPECT_EQ(scored.rows.columns.at(0).at(2), Value("a", R"(a\\b,c)"));
+  }
 }
 
 TEST(WholeInput, SparksBackslashesAreReadAlikeOnANightWithoutQuotes) {

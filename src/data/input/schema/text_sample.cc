@@ -15,15 +15,10 @@ namespace {
 // A piece that was thought small may be an archive that is not.
 constexpr uint64_t kMostPieceBytes = 64 << 20;
 
-void NoteQuotedFields(std::string_view record, const Syntax& syntax, TextSample& sample) {
-  bool enclosed = false;
-  bool doubled = false;
-  VisitFields(record, syntax, [&](Field field) {
-    enclosed |= field.quoted;
-    doubled |= field.quoted && field.text.find("\\\\") != kNone && !IsNullMarker(field.text);
-  });
-  sample.enclosed += enclosed ? 1 : 0;
-  sample.doubled_backslashes += doubled ? 1 : 0;
+bool HasQuotedField(std::string_view record, const Syntax& syntax) {
+  bool found = false;
+  VisitFields(record, syntax, [&](Field field) { found |= field.quoted; });
+  return found;
 }
 
 void AddRecord(std::string_view text, const FileLayout& layout, TextSample& sample) {
@@ -38,7 +33,7 @@ void AddRecord(std::string_view text, const FileLayout& layout, TextSample& samp
   sample.quoted += quoted ? 1 : 0;
   sample.escaped += text.find('\\') != kNone ? 1 : 0;
   sample.escaped_nulls += text.find("\\\\N") != kNone ? 1 : 0;
-  if (quoted) NoteQuotedFields(text, layout.syntax, sample);
+  sample.enclosed += quoted && HasQuotedField(text, layout.syntax) ? 1 : 0;
   const Names values = ValuesOf(text, layout.syntax);
   if (values.size() < layout.fields ||
       (values.size() > layout.fields && !layout.allows_more_fields)) {
@@ -117,7 +112,6 @@ void Merge(TextSample from, TextSample& to) {
   to.quoted += from.quoted;
   to.quoted_and_damaged += from.quoted_and_damaged;
   to.enclosed += from.enclosed;
-  to.doubled_backslashes += from.doubled_backslashes;
   to.escaped += from.escaped;
   to.escaped_nulls += from.escaped_nulls;
   to.bytes += from.bytes;
@@ -192,10 +186,6 @@ absl::StatusOr<TextSample> SampleAndChooseQuote(const pb::Split& split, Labels l
     if (!is_default && !ReadsBetter(quote, *other, best)) continue;
     best = *std::move(other);
     dialect.set_quote(quote);
-  }
-  if (!dialect.held_out()) {
-    dialect.set_doubled_backslashes(dialect.quote() == pb::Dialect::DOUBLE &&
-                                    best.doubled_backslashes > 0);
   }
   return best;
 }

@@ -17,10 +17,9 @@ struct TextSample {
   uint64_t damaged = 0;  // Records that do not divide into the right fields.
   uint64_t quoted = 0;   // Records that hold a quote,
   uint64_t quoted_and_damaged = 0;
-  uint64_t enclosed = 0;             // that have a field in quotes,
-  uint64_t doubled_backslashes = 0;  // that have two backslashes in such a field,
-  uint64_t escaped = 0;              // that hold a backslash,
-  uint64_t escaped_nulls = 0;        // and that hold Snowflake's \\N.
+  uint64_t enclosed = 0;       // that have a field in quotes,
+  uint64_t escaped = 0;        // that hold a backslash,
+  uint64_t escaped_nulls = 0;  // and that hold Snowflake's \\N.
   uint64_t bytes = 0;
   double share = 1;  // Of the whole input. It is left to the caller.
 };

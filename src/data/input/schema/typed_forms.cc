@@ -249,14 +249,6 @@ absl::Status CheckTimes(std::span<const std::string> values, const ColumnEncodin
   return example != nullptr && is_common ? CannotSpell(encoding, *example) : absl::OkStatus();
 }
 
-// How many of the first bytes could be taken for a number if the rest were torn off.
-uint32_t NumberStart(std::string_view text) {
-  if (text.empty() || absl::ascii_isalpha(text[0])) return 0;
-  text = text.substr(0, text.find_first_not_of("0123456789+-.eE "));
-  const size_t last_digit = text.find_last_of("0123456789.");
-  return last_digit == text.npos ? 0 : last_digit + 1;
-}
-
 }  // namespace
 
 void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding) {
@@ -293,9 +285,6 @@ void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding)
   encoding.set_form(has_one ? *forms.rbegin() : ColumnEncoding::OTHER);
   encoding.clear_time_shapes();
   if (is_common) encoding.mutable_time_shapes()->Add(shapes.begin(), shapes.end());
-  for (const std::string_view text : distinct) {
-    encoding.set_longest_number_start(std::max(encoding.longest_number_start(), NumberStart(text)));
-  }
   NoteYears(distinct, encoding);
   NoteNumbers(distinct, rows_of_texts, encoding);
   NoteUuids(distinct, encoding);

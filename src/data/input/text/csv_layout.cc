@@ -1,11 +1,12 @@
 // The layout of a file with any columns, which a header or --columns names.
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
+#include <set>
 
 #include "data/input/encode/values.h"
 #include "data/input/text/file_head.h"
-#include "data/input/text/given_columns.h"
 
 namespace nightjar {
 namespace {
@@ -55,6 +56,25 @@ bool NamesKnownColumn(const FileHead& head, const Names& values) {
   });
 }
 
+// Under --columns a file may still have a header. But a row may hold some of the names too, as with
+// the label click in the column click.
+absl::StatusOr<bool> IsHeaderOfGivenColumns(const pb::InputSpec& spec, const Names& first) {
+  const NameIndex given({spec.field_names().begin(), spec.field_names().end()});
+  std::set<uint32_t> named;
+  for (const std::string& value : first) {
+    if (const auto place = given.Find(value); place && !value.empty()) named.insert(*place);
+  }
+  if (named.empty()) return false;
+  if (named.size() + std::ranges::count(given.names(), "") == given.names().size()) return true;
+  if (first.size() != given.names().size()) {  // It is no sound row.
+    return named.size() >= std::min<size_t>(first.size(), 2);
+  }
+  if (named.size() < 2) return false;
+  return absl::InvalidArgumentError(
+      absl::StrCat("the first line, ", ListNames(first),
+                   ", could be a header or a row. Give --header yes or --header no"));
+}
+
 // The header is the first line that names a column that we know of. Lines above it are a title.
 absl::StatusOr<std::optional<FileLayout>> FindHeader(const FileHead& head) {
   const bool may_lack_header = !head.spec.field_names().empty();
@@ -67,10 +87,10 @@ absl::StatusOr<std::optional<FileLayout>> FindHeader(const FileHead& head) {
       const bool is_prose = syntax.separator == " " &&
                             (!is_first || (head.lines.size() > 1 &&
                                            CountFields(head.lines[1], syntax) != values.size()));
-      if (is_prose || !NamesKnownColumn(head, values)) continue;
+      if (is_prose || !(may_lack_header || NamesKnownColumn(head, values))) continue;
       if (found && found->header_names.size() >= values.size()) continue;
       if (may_lack_header) {
-        NJ_ASSIGN_OR_RETURN(const bool is_header, BeginsWithHeader(head, syntax));
+        NJ_ASSIGN_OR_RETURN(const bool is_header, IsHeaderOfGivenColumns(head.spec, values));
         if (!is_header) continue;
       }
       found = FileLayout{.syntax = syntax};
@@ -99,30 +119,19 @@ std::optional<Syntax> SyntaxWithFields(const FileHead& head, size_t fields) {
   return std::nullopt;
 }
 
-Names WidestReading(const FileHead& head) {
-  Names widest;
-  for (const Syntax& syntax : head.Syntaxes()) {
-    Names values = ValuesOf(head.lines[0], syntax);
-    if (syntax.separator == " " && widest.size() > 1) continue;
-    if (values.size() > widest.size()) widest = std::move(values);
-  }
-  return widest;
-}
-
 absl::StatusOr<FileLayout> LayoutWithoutHeader(const FileHead& head) {
-  for (Names& names : FieldsWithoutHeader(head)) {
-    if (const std::optional<Syntax> syntax = SyntaxWithFields(head, names.size())) {
-      return MapColumns(head, {.syntax = *syntax, .header_names = std::move(names)});
-    }
+  const Names names(head.spec.field_names().begin(), head.spec.field_names().end());
+  if (const std::optional<Syntax> syntax = SyntaxWithFields(head, names.size())) {
+    return MapColumns(head, {.syntax = *syntax, .header_names = names});
   }
-  return absl::InvalidArgumentError(absl::StrCat("--columns names ", head.spec.field_names_size(),
-                                                 " columns, but the first line has ",
-                                                 WidestReading(head).size(), " fields"));
+  return absl::InvalidArgumentError(
+      absl::StrCat("--columns names ", names.size(), " columns, but the first line has ",
+                   CountFields(head.lines[0], head.WidestSyntax()), " fields"));
 }
 
 absl::Status ExplainMissingHeader(const FileHead& head) {
   const pb::InputSpec& spec = head.spec;
-  const Names first = WidestReading(head);
+  const Names first = ValuesOf(head.lines[0], head.WidestSyntax());
   const bool labelled = head.labels == Labels::kRequired || spec.encodings().empty();
   const std::string& wanted = labelled ? spec.label() : spec.encodings(0).source();
   if (first.size() == 1 && NameIndex(first).Find(wanted)) {
@@ -165,10 +174,27 @@ absl::StatusOr<FileLayout> MapColumns(const FileHead& head, FileLayout layout) {
 }
 
 absl::StatusOr<FileLayout> CsvLayout(const FileHead& head) {
-  NJ_ASSIGN_OR_RETURN(std::optional<FileLayout> layout, FindHeader(head));
-  if (layout) return MapColumns(head, *std::move(layout));
-  if (head.spec.field_names().empty()) return ExplainMissingHeader(head);
-  return LayoutWithoutHeader(head);
+  const bool has_names = !head.spec.field_names().empty();
+  if (head.dialect.header() == pb::Dialect::NO) {
+    if (has_names) return LayoutWithoutHeader(head);
+    return absl::InvalidArgumentError("--header no needs --columns, to name the fields");
+  }
+  if (head.dialect.header() == pb::Dialect::YES) {
+    FileLayout layout{.syntax = head.WidestSyntax()};
+    head.TakeHeader(head.lines[0], layout);
+    return MapColumns(head, std::move(layout));
+  }
+  NJ_ASSIGN_OR_RETURN(std::optional<FileLayout> header, FindHeader(head));
+  if (!header && has_names) return LayoutWithoutHeader(head);
+  absl::StatusOr<FileLayout> layout =
+      header ? MapColumns(head, *std::move(header)) : ExplainMissingHeader(head);
+  // A scored file needs no label, so any row with one column's name may have passed for a header.
+  if (layout.ok() || !head.dialect.held_out() ||
+      absl::StrContains(layout.status().message(), "--columns")) {
+    return layout;
+  }
+  return absl::InvalidArgumentError(absl::StrCat(
+      layout.status().message(), ". If the file has no header, name its fields with --columns"));
 }
 
 }  // namespace nightjar

@@ -15,6 +15,8 @@ struct FileHead {
 
   // The ones to try. Where two fit, the earlier is less likely to be part of a value.
   std::vector<Syntax> Syntaxes() const;
+  // The one that finds the most fields in the first line. Spaces count only if nothing else does.
+  Syntax WidestSyntax() const;
   // Makes `line` the header, under the layout's syntax.
   void TakeHeader(std::string_view line, FileLayout& layout) const;
 };

@@ -90,6 +90,18 @@ std::vector<Syntax> FileHead::Syntaxes() const {
   return syntaxes;
 }
 
+Syntax FileHead::WidestSyntax() const {
+  const std::vector<Syntax> syntaxes = Syntaxes();
+  Syntax widest = syntaxes[0];
+  for (const Syntax& syntax : syntaxes) {
+    const size_t most = CountFields(lines[0], widest);
+    if ((syntax.separator != " " || most <= 1) && CountFields(lines[0], syntax) > most) {
+      widest = syntax;
+    }
+  }
+  return widest;
+}
+
 void FileHead::TakeHeader(std::string_view line, FileLayout& layout) const {
   const FieldsEnd end = FindRecordEnd(line, layout.syntax);
   const size_t length =
@@ -142,6 +154,7 @@ absl::StatusOr<FileLayout> DetectLayout(const pb::InputSpec& spec, const pb::Dia
   layout.keeps_backslashes = dialect.doubled_backslashes();
   layout.held_out = dialect.held_out();
   layout.labels_are_texts = !spec.positive().empty();
+  if (dialect.header() == pb::Dialect::NO) return layout;  // No later line is a header either.
   std::ranges::transform(layout.header_names, std::back_inserter(layout.name_hashes),
                          HashFoldedName);
   std::ranges::sort(layout.name_hashes);

@@ -33,7 +33,7 @@ struct FileLayout {
   std::string header;                 // Its text, since joined files repeat it.
   uint64_t data_begin = 0;            // Just after the header, unless there are rows above it.
   Names header_names;                 // From the header, or from --columns.
-  std::vector<uint64_t> name_hashes;  // HashFoldedName of each of those, sorted.
+  std::vector<uint64_t> name_hashes;  // HashFoldedName of each, sorted. None under --header no.
 
   uint32_t fields = 0;  // 0 for libsvm, and for a file with no text.
   bool allows_more_fields = false;

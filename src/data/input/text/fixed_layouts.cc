@@ -308,8 +308,8 @@ absl::Status RefuseHeadlessPart(const FileHead& head, const FileLayout& layout) 
     return absl::OkStatus();
   }
   return absl::InvalidArgumentError(
-      "it has no header, and a training file's header has the columns in an unusual order. Say "
-      "which order it has with --columns");
+      "it has no header, and the training files had the columns in an unusual order, or one that "
+      "--columns gave. Say which order it has with --columns");
 }
 
 // Roles that no name settles go in order to the other columns, if that leaves no doubt.
@@ -349,12 +349,11 @@ absl::StatusOr<FileLayout> CriteoLayout(const FileHead& head) {
   FileLayout layout{.syntax = {"\t", head.dialect.quote()}, .fields = kCriteoColumns + 1};
   for (const Syntax& syntax : head.Syntaxes()) {
     const Names first = ValuesOf(head.lines[0], syntax);
-    if (first.size() < kCriteoColumns) continue;
+    if (first.size() < kCriteoColumns || head.dialect.header() == pb::Dialect::NO) continue;
     const bool numbered = IsNumbering(first);
-    if (!numbered && (absl::ascii_isdigit(first[0][0]) ||
-                      std::ranges::count_if(first, IsName) < kCriteoColumns)) {
-      continue;
-    }
+    const bool has_names =
+        !absl::ascii_isdigit(first[0][0]) && std::ranges::count_if(first, IsName) >= kCriteoColumns;
+    if (!numbered && !has_names && head.dialect.header() != pb::Dialect::YES) continue;
     layout.syntax = syntax;
     head.TakeHeader(head.lines[0], layout);
     if (numbered) {  // The numbers say no more than the order does.
@@ -412,7 +411,12 @@ absl::StatusOr<FileLayout> RatingsLayout(const FileHead& head) {
   };
   std::vector<uint32_t> widths{kRoles};
   if (head.labels == Labels::kIgnored) widths.push_back(2);
-  FindRatingsHeader(head, widths.back(), layout);
+  if (head.dialect.header() == pb::Dialect::YES) {
+    layout.syntax = head.WidestSyntax();
+    head.TakeHeader(head.lines[0], layout);
+  } else if (head.dialect.header() == pb::Dialect::UNSTATED) {
+    FindRatingsHeader(head, widths.back(), layout);
+  }
   if (layout.header.empty()) {
     NJ_RETURN_IF_ERROR(ChooseShape(head, widths, fits, layout));
     if (layout.fields == kRoles) {

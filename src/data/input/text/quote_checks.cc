@@ -2,6 +2,9 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <algorithm>
+
+#include "data/input/encode/values.h"
 #include "data/input/text/file_head.h"
 
 namespace nightjar {
@@ -65,17 +68,28 @@ Syntax SyntaxOfRecord(std::string_view record, const FileLayout& layout) {
 std::optional<pb::Dialect::Quote> ContradictingQuote(std::string_view record,
                                                      const FileLayout& layout) {
   if (!layout.checks_quote || record.find('\\') == kNone) return std::nullopt;
-  // Scored files are read as the model learnt them, rightly or not.
-  if (layout.keeps_backslashes && !layout.held_out &&
-      SyntaxOfRecord(record, layout) != layout.syntax) {
-    return pb::Dialect::BACKSLASH;
-  }
   const Syntax escaped{layout.syntax.separator, pb::Dialect::ESCAPED};
   if (record.find('\\' + escaped.separator) != kNone && !FitsUnder(layout.syntax, record, layout) &&
       SyntaxOfRecord(record, layout) == layout.syntax && FitsUnder(escaped, record, layout)) {
     return pb::Dialect::ESCAPED;
   }
   return std::nullopt;
+}
+
+std::string DoubledBackslashFault(std::string_view record, const FileLayout& layout) {
+  constexpr std::string_view kDoubled = R"(\\)";
+  if (record.find(kDoubled) == kNone) return {};
+  std::optional<Field> found;
+  uint32_t fields = 0;
+  const FieldsEnd end = VisitFields(record, layout.syntax, [&](Field field) {
+    const ValueSource source{.field = fields++};
+    if (field.text.find(kDoubled) == kNone || IsNullMarker(field.text)) return;
+    if (layout.label == source || std::ranges::count(layout.columns, source) > 0) found = field;
+  });
+  if (!found || end.kind != FieldsEnd::kRecordEnd || !HasRightWidth(fields, layout)) return {};
+  return absl::StrCat("a value has two backslashes in a row, which may stand for one. Give ",
+                      found->quoted ? "--quote backslash if Spark" : "--quote escaped if Snowflake",
+                      " wrote them, or --quote double if they are two");
 }
 
 std::optional<Syntax> SyntaxThatContinues(std::string_view record, bool is_open,

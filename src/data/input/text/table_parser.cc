@@ -3,7 +3,6 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
-#include <deque>
 
 #include "base/vectorize.h"
 #include "data/input/encode/column_encoder.h"
@@ -11,7 +10,6 @@
 #include "data/input/encode/values.h"
 #include "data/input/text/field_kernels.h"
 #include "data/input/text/later_headers.h"
-#include "data/input/text/misshapen_lines.h"
 #include "data/input/text/quote_checks.h"
 #include "data/input/text/quoting.h"
 
@@ -19,7 +17,8 @@ namespace nightjar {
 namespace {
 
 constexpr const char* kOtherHeader =
-    "this header differs from the file's first; keep the joined files apart";
+    "this header differs from the file's first; keep the joined files apart. If it is a row, in a "
+    "file without a header, give --header no";
 
 NJ_VECTORIZED bool MayHaveLeadingZeros(std::span<const uint64_t> words) {
   uint64_t found = 0;
@@ -36,7 +35,6 @@ class TableParser : public Parser {
       : ratings_(spec.format() == pb::InputSpec::RATINGS),
         weighted_(!spec.weight().empty() || !spec.trials().empty()),
         targets_(spec),
-        misshapen_(spec),
         encoders_(MakeEncoders(spec)),
         items_(encoders_),
         memos_(encoders_.size()),
@@ -178,10 +176,21 @@ class TableParser : public Parser {
     return loaded_.words[field % loaded_.words.size()];
   }
 
+  void StopAtDoubledBackslashes(std::span<const Record> records, const FileLayout& layout) {
+    if (!layout.checks_quote || layout.keeps_backslashes) return;
+    const std::string_view text(records[0].data, records.back().data + records.back().size);
+    if (text.find(R"(\\)") == kNone) return;
+    for (size_t row = 0; row < count_; ++row) {
+      std::string fault = DoubledBackslashFault(records[row].text(), layout);
+      if (!fault.empty()) Stop(row, std::move(fault));
+    }
+  }
+
   void SplitFields(std::span<const Record> records, const FileLayout& layout, Rows& rows) {
     const Syntax& syntax = layout.syntax;
     FoundFields found = FindBounds(records, layout);
     respelt_ = found.marked;
+    if (found.marked) StopAtDoubledBackslashes(records, layout);
     // The kernel knows only of doubled quotes.
     if (!syntax.has_quotes()) found.irregular |= found.quoted;
     for (size_t row = 0; found.marked && syntax.has_backslashes() && row < count_; ++row) {
@@ -199,7 +208,7 @@ class TableParser : public Parser {
       }
       std::string fault = SplitIrregular(records[row], layout, table_.row(row), fields);
       if (fault.empty()) return;
-      if (!ratings_) CountLostClicks(LeastTargetOf(row, fields, layout), rows);
+      if (!ratings_) CountLostClicks(MisshapenTarget(row, fields, layout), rows);
       Reject(row, std::move(fault));
       std::fill_n(table_.row(row), layout.fields + 1, 0);  // Keeps the kernel's loads in bounds.
     });
@@ -237,7 +246,6 @@ class TableParser : public Parser {
   // Rewrites the record in place as bare values, one byte apart. Returns what is wrong, if any.
   std::string SplitIrregular(const Record& record, const FileLayout& layout, uint32_t* bounds,
                              size_t& fields) {
-    surplus_.clear();
     if (record.size == 0) return kOverlongLine;
     if (record.text().find('\0') != std::string_view::npos) return "the line holds NUL bytes";
     char* out = record.data;
@@ -245,18 +253,13 @@ class TableParser : public Parser {
     const Syntax syntax = SyntaxOfRecord(record.text(), layout);
     const bool keeps_backslashes = layout.keeps_backslashes && syntax != layout.syntax;
     const FieldsEnd end = VisitFields(record.text(), syntax, [&](Field field) {
-      if (++fields > layout.fields) {
-        if (weighted_) surplus_.push_back(field.text);
-        if (surplus_.size() > layout.fields) surplus_.pop_front();
-        return;
-      }
+      if (++fields > layout.fields) return;
       // A value must not depend on whether another field has a quote.
       if (keeps_backslashes && field.quoted && field.text.find('"') == kNone) field.escape = '"';
       out = field.CopyValue(out) + 1;
       bounds[fields] = out - table_.text;
     });
     if (layout.allows_more_fields && fields >= layout.fields) return {};
-    is_broken_off_ = end.kind != FieldsEnd::kRecordEnd;
     if (end.kind == FieldsEnd::kInsideQuotes) return "a quote is not closed (see --quote)";
     if (end.kind == FieldsEnd::kStrayText) return "text follows a closing quote (see --quote)";
     if (fields == layout.fields) return {};
@@ -284,12 +287,13 @@ class TableParser : public Parser {
     if (header == LaterHeader::kOther) Stop(row, kOtherHeader);
   }
 
-  // For the row that was last split, into `fields` fields.
-  RowTarget LeastTargetOf(size_t row, size_t fields, const FileLayout& layout) const {
-    std::vector<std::string_view> values(std::min(fields, fields_));
-    for (size_t field = 0; field < values.size(); ++field) values[field] = Value(row, field);
-    values.insert(values.end(), surplus_.begin(), surplus_.end());
-    return misshapen_.LeastTarget(values, is_broken_off_, layout);
+  // A line that has split into the wrong number of `fields` counts as one click at most, since any
+  // neighbour, such as an id, may stand in the place of its count or weight.
+  RowTarget MisshapenTarget(size_t row, size_t fields, const FileLayout& layout) const {
+    if (!layout.label || (layout.label->field && *layout.label->field >= fields)) return {};
+    TargetTexts texts{Text(row, *layout.label)};
+    if (layout.trials) texts.trials = "";
+    return {targets_.Read(texts).label > 0 ? 1.0F : 0.0F, 1};
   }
 
   TargetTexts TargetTextsOf(size_t row, const FileLayout& layout) const {
@@ -518,7 +522,6 @@ class TableParser : public Parser {
   bool ratings_;
   bool weighted_;
   TargetReader targets_;
-  MisshapenLines misshapen_;
   bool takes_bits_ = targets_.Label("0") == 0 && targets_.Label("1") == 1;
   std::vector<ColumnEncoder> encoders_;
   std::vector<Shortcut> shortcuts_;  // By column, up to the crosses.
@@ -532,9 +535,6 @@ class TableParser : public Parser {
   bool held_out_ = false;
   std::vector<uint32_t> bounds_;
   Bytes copy_;
-  // Of the line that was last split: its last extra fields, and whether bad quotes hide its end.
-  std::deque<std::string_view> surplus_;
-  bool is_broken_off_ = false;
   FieldTable table_{};
   size_t fields_ = 0;
   LoadedFields loaded_{};

@@ -1,0 +1,67 @@
+"""A write to a web server is confirmed only if the server says that it syncs."""
+
+import os
+import shutil
+
+import pytest
+from harness import flags, free_ports, wait_until
+from storage_servers import answers, start_nginx
+from test_deploy import DEPLOY
+from test_doubtful_input import CSV, refusal, write_night
+
+PROMISE = "Nightjar-Syncs"
+
+
+def night(lab, name, out, **more):
+    write_night(lab, name, header=True)
+    return "train", *flags(**CSV | {"data": name, "out": out} | more)
+
+
+def files_below(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def test_no_command_changes_a_model_on_a_server_that_does_not_sync(lab):
+    root = lab.folder / "www"
+    syncing, silent = (start_nginx(lab, root, syncs=syncs) + "/m" for syncs in (True, False))
+    assert PROMISE in refusal(lab, *night(lab, "1.csv", silent))
+    assert not files_below(root)
+
+    lab.run(*night(lab, "1.csv", syncing))
+    lab.run(*night(lab, "2.csv", syncing, init=syncing))
+    lab.run(*night(lab, "3.csv", syncing, init=syncing), "--no-publish")
+    before = files_below(root)
+    for command in (
+        ("rollback", silent),
+        ("promote", silent),
+        night(lab, "4.csv", silent, init=silent),
+    ):
+        assert PROMISE in refusal(lab, *command)
+    assert files_below(root) == before
+    lab.run("predict", silent, "--data", "1.csv")
+    lab.run(*night(lab, "4.csv", "local", init=silent))
+
+
+def test_the_host_of_each_part_must_sync_too(lab):
+    home = start_nginx(lab, lab.folder / "home", syncs=False)
+    deal = f"location ~ -shard1- {{ return 307 {home}$request_uri; }}"
+    out = start_nginx(lab, lab.folder / "front", extra=deal) + "/m"
+    assert f"{home} does not say" in refusal(lab, *night(lab, "1.csv", out))
+
+
+@pytest.mark.parametrize("helper", ["python3", "false"])
+def test_the_storage_script_promises_to_sync_only_if_it_can(lab, helper):
+    """Without chattr, the script needs its helper, which is in Python."""
+    tools = lab.folder / "tools"
+    tools.mkdir()
+    (tools / "chattr").symlink_to(shutil.which("false"))
+    (tools / "python3").symlink_to(shutil.which(helper, path=os.defpath))
+    lab.env["PATH"] = f"{tools}:{os.environ['PATH']}:/usr/sbin"
+    address = f"127.0.0.1:{free_ports(1)[0]}"
+    server = lab.start(DEPLOY / "storage.sh", "storage", address)
+    wait_until(lambda: answers(server, f"http://{address}"), "nginx")
+    train = night(lab, "1.csv", f"http://{address}/models/m")
+    if helper == "python3":
+        lab.run(*train)
+    else:
+        assert PROMISE in refusal(lab, *train) and "cannot sync" in server.output
