@@ -1,7 +1,6 @@
 #include "core/master/judgement/placement.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "core/master/judgement/layout.h"
 
@@ -15,14 +14,58 @@ constexpr uint32_t kWaitingWorkersPerCore = 2;
 constexpr double kShareToJoin = 0.5;
 constexpr double kShareToStay = 0.7;
 
-// Late reports anywhere make Responsive lenient, so it can still hold for a machine that has just
-// been found lost. No such verdict comes before the least patience.
+// Reasons not to start a server on a machine, gravest first. The lowest cost wins, and the counts
+// include the new server.
+struct ServerCost {
+  bool holds_peers_files;               // The server would keep that peer from returning to them.
+  std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
+  bool in_trouble;
+  std::optional<Moment> disk_failed;  // Likewise. Set only while the machine is in trouble.
+  bool found_slow;
+  bool lacks_latest_files;  // Those that the server's last attempt wrote.
+  bool lacks_any_files;
+  PeerSites::Nearby peers;
+  bool gives_no_shelter;  // See PeerSites::Shelters.
+  bool unfit_for_spread;  // It is of the wrong kind, or has too many servers.
+  bool overloaded;
+  uint32_t servers;
+  bool runs_workers;
+  bool hosts_master;
+  Duration unheard_at_last_loss;
+  int speed_rank;
+  double pressure;
+  MachineId machine;
+
+  auto operator<=>(const ServerCost&) const = default;
+};
+
+// Likewise, for a server that must share a machine with a peer.
+struct CostBesidePeer {
+  bool unsound;
+  size_t servers;
+  bool lacks_files;
+
+  auto operator<=>(const CostBesidePeer&) const = default;
+};
+
+// Likewise, for a slow attempt that moves to a spare machine.
+struct SpareCost {
+  bool found_slow;
+  bool hosts_master;
+  int speed_rank;
+  double pressure;
+
+  auto operator<=>(const SpareCost&) const = default;
+};
+
+// Responsive grows lenient when any machine reports late, so it may still hold for a machine that
+// has just been found lost. But that machine has been silent for the least patience.
 bool IsPresent(const Cluster& cluster, const MachineView& machine) {
   return cluster.Responsive(machine) && cluster.Silence(machine) < cluster.clock.least_patience();
 }
 
-// Workers' machines are lost in bulk, and an idle one reports too seldom to be missed with them. So
-// the longer before a loss it was last heard, the likelier it has gone too.
+// Workers' machines are lost in bulk, but an idle one reports seldom, so its loss shows later than
+// theirs. The longer it had been silent when the others were lost, the likelier it has gone too.
 Duration UnheardAtLastLoss(const Cluster& cluster, const MachineView& machine) {
   const Duration unheard = cluster.observed.last_machine_loss - machine.last_heard;
   return machine.report.runs_workers() ? std::max(unheard, kWitnessedLimit) : kWitnessedLimit;
@@ -34,8 +77,8 @@ bool IsBack(const Cluster& cluster, const pb::ReplicaDisk& disk) {
   return IsPresent(cluster, machine) && machine.HasDisk(disk.server());
 }
 
-// A shard's last replica may leave only if no other can join it, so that the shard cannot commit
-// anyway, and two disks will be there to recover from.
+// Moving a shard's last replica takes the shard down. That is allowed only if the shard cannot
+// commit anyway, as none of its other servers has a machine, and has two disks to recover from.
 bool MayLeave(const Cluster& cluster, ServerId server) {
   return std::ranges::all_of(cluster.map.ShardsOf(server), [&](ShardId shard) {
     if (cluster.ReplicasWithout(server, shard) > 0) return true;
@@ -49,8 +92,8 @@ bool MayLeave(const Cluster& cluster, ServerId server) {
   });
 }
 
-// The disk has a twin at hand, and its machine is wanted for another of the shard's disks: one that
-// has none, or whose server got there first.
+// One machine has two of a shard's disks, and can run the server of only one. `disk` gives way if
+// it has a twin at hand, and the other disk has no twin or already has its server there.
 bool GivesWayToPeer(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk) {
   const auto is_back = [&](const pb::ReplicaDisk& each) { return IsBack(cluster, each); };
   const auto is_here = [&](ServerId server) {
@@ -116,7 +159,7 @@ bool AreBothAtHome(const Cluster& cluster, ServerId server, ServerId peer, Machi
   return cluster.map.PeersMayShare() && is_home(server) && is_home(peer);
 }
 
-// Servers that are yet to be placed need its last ports, since their shards wait for its disks.
+// The machine's last ports are needed by servers that must return to their disks there.
 bool ArePortsPromised(const Cluster& cluster, MachineId id, Occupancy after) {
   const pb::AgentReport& machine = cluster.machines[id].report;
   if (!machine.has_server_ports()) return false;
@@ -149,9 +192,13 @@ bool IsConfined(const Cluster& cluster, ShardId shard) {
   return std::ranges::none_of(homeless, is_placed) && std::ranges::none_of(homeless, has_place);
 }
 
-// Which server leaves a confined shard's machine. One from the middle of the shard's arc confines
-// no other shard by that, since its neighbours stay. If that is the last replica of some shard, the
-// trouble is passed along the ring, always the same way, until it meets one that is not.
+// Chooses the server that moves away when a shard is confined to one machine, so that the shard can
+// commit again. Say that its servers are s, s + 1 and s + 2. The first choice is s + 1: each of its
+// shards also has s or s + 2, which stay, so the move confines no other shard. But a server that is
+// some shard's last replica cannot move. Then s goes, and failing that s + 2. Their move may
+// confine a neighbouring shard, which chooses in turn. All shards prefer the same side, so the
+// confinement travels round the ring, and not back and forth, until it reaches a middle server that
+// can move.
 std::optional<ServerId> ChooseLeaver(const Cluster& cluster, ShardId shard) {
   std::vector<ServerId> servers = cluster.map.ServersOf(shard);
   std::rotate(servers.begin(), servers.begin() + 1, servers.end() - 1);
@@ -202,13 +249,13 @@ bool PeerSites::Excludes(MachineId id) const {
 
 bool PeerSites::HoldsFiles(MachineId id) const { return std::ranges::count(holding_, id) > 0; }
 
-std::pair<int, int> PeerSites::Near(MachineId id) const {
+PeerSites::Nearby PeerSites::Near(MachineId id) const {
   const pb::AgentReport& machine = cluster_.machines[id].report;
-  std::pair<int, int> near;
+  Nearby near;
   for (const MachineId taken : taken_) {
     const pb::AgentReport& peer = cluster_.machines[taken].report;
-    near.first += !machine.domain().empty() && peer.domain() == machine.domain() ? 1 : 0;
-    near.second += peer.host() == machine.host() ? 1 : 0;
+    near.in_domain += !machine.domain().empty() && peer.domain() == machine.domain() ? 1 : 0;
+    near.on_host += peer.host() == machine.host() ? 1 : 0;
   }
   return near;
 }
@@ -240,20 +287,31 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
     const MachineView& machine = cluster_.machines[id];
     const bool has_disk = machine.HasDisk(server);
     const bool stays = has_disk && id == cluster_.servers[server].former_machine;
-    // If only such machines are left, the disk that failed longest ago may have been mended.
     const bool in_trouble = InTrouble(cluster_, machine);
     // Once steps are at stake, a machine without workers is worth sharing with one more server.
     const bool may_share = cluster_.draft.opened() && !machine.report.runs_workers();
     const bool unfit =
         peers.IsWrongKind(id) || (cluster_.map.spread() && after.servers > (may_share ? 2 : 1));
-    return std::tuple(peers.HoldsFiles(id), machine.launch_failed[slot.role], in_trouble,
-                      in_trouble ? machine.disk_failed : std::nullopt, FoundSlow(cluster_, machine),
-                      !stays, !has_disk, peers.Near(id), !peers.Shelters(id, after), unfit,
-                      after.overloaded(), after.servers, machine.report.runs_workers(),
-                      machine.hosts_master, UnheardAtLastLoss(cluster_, machine), speeds_->Rank(id),
-                      after.Pressure(cluster_), id);
+    return ServerCost{.holds_peers_files = peers.HoldsFiles(id),
+                      .launch_failed = machine.launch_failed[slot.role],
+                      .in_trouble = in_trouble,
+                      .disk_failed = in_trouble ? machine.disk_failed : std::nullopt,
+                      .found_slow = FoundSlow(cluster_, machine),
+                      .lacks_latest_files = !stays,
+                      .lacks_any_files = !has_disk,
+                      .peers = peers.Near(id),
+                      .gives_no_shelter = !peers.Shelters(id, after),
+                      .unfit_for_spread = unfit,
+                      .overloaded = after.overloaded(),
+                      .servers = after.servers,
+                      .runs_workers = machine.report.runs_workers(),
+                      .hosts_master = machine.hosts_master,
+                      .unheard_at_last_loss = UnheardAtLastLoss(cluster_, machine),
+                      .speed_rank = speeds_->Rank(id),
+                      .pressure = after.Pressure(cluster_),
+                      .machine = id};
   };
-  std::optional<std::invoke_result_t<decltype(cost_of), MachineId, Occupancy>> lowest;
+  std::optional<ServerCost> lowest;
   std::optional<MachineId> best, sound;
   for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
     const MachineView& machine = cluster_.machines[id];
@@ -269,7 +327,7 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
   if (best && IsSound(cluster_, cluster_.machines[*best])) return best;
   const std::optional<MachineId> beside = ChooseBesidePeer(server);
   if (best && !(beside && IsSound(cluster_, cluster_.machines[*beside]))) return best;
-  // From beside a peer it would at once be moved on, since a sound machine is free.
+  // A server that is placed beside a peer while a sound machine is free would at once move there.
   return sound ? sound : beside;
 }
 
@@ -300,7 +358,9 @@ std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
     for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
       const MachineView& machine = cluster_.machines[id];
       const auto cost = [&](const MachineView& each) {
-        return std::tuple(!IsSound(cluster_, each), each.servers.size(), !each.HasDisk(server));
+        return CostBesidePeer{.unsound = !IsSound(cluster_, each),
+                              .servers = each.servers.size(),
+                              .lacks_files = !each.HasDisk(server)};
       };
       if (&machine != cluster_.MachineOf(Slot::Server(primary)) && !machine.servers.empty() &&
           !confines_a_shard(machine) && Accepts(cluster_, machine, slot) &&
@@ -313,18 +373,22 @@ std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
   return best;
 }
 
-// The whole job may be waiting for a successor. A machine that is at work has a path to every
-// server, where an idle one's first packets can take seconds. And one that has just reported did
-// not fail together with the last.
-std::optional<Placer::WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
+std::optional<WorkerCost> Placer::CostForWorker(Slot slot, MachineId id) const {
   const MachineView& machine = cluster_.machines[id];
   const Occupancy after = Occupancy(machine).With(slot);
   if (!Accepts(cluster_, machine, slot) || !HasRoom(machine, slot, after, needs_)) return {};
-  const Duration quiet = cluster_.draft.opened() ? cluster_.Silence(machine) : Duration{};
-  return WorkerCost(machine.launch_failed[slot.role], InTrouble(cluster_, machine),
-                    FoundSlow(cluster_, machine), !WorkersFit(machine, after.workers, kShareToJoin),
-                    after.rationed(), !after.rationed() && after.servers > 0,
-                    after.Pressure(cluster_), after.servers > 0, machine.hosts_master, quiet, id);
+  return WorkerCost{
+      .launch_failed = machine.launch_failed[slot.role],
+      .in_trouble = InTrouble(cluster_, machine),
+      .found_slow = FoundSlow(cluster_, machine),
+      .cannot_join_waiting_workers = !WorkersFit(machine, after.workers, kShareToJoin),
+      .rationed = after.rationed(),
+      .has_core_beside_server = !after.rationed() && after.servers > 0,
+      .pressure = after.Pressure(cluster_),
+      .has_server = after.servers > 0,
+      .hosts_master = machine.hosts_master,
+      .silence = cluster_.draft.opened() ? cluster_.Silence(machine) : Duration{},
+      .machine = id};
 }
 
 // A machine's cost changes only when it is chosen, and so is at the top of the queue.
@@ -336,11 +400,11 @@ std::optional<MachineId> Placer::ChooseForWorker(Slot slot) {
     queue_.emplace();
     for (MachineId id = 0; id < cluster_.machines.size(); ++id) enqueue(id);
   } else if (!queue_->empty()) {
-    const MachineId last = std::get<MachineId>(queue_->top());
+    const MachineId last = queue_->top().machine;
     queue_->pop();
     enqueue(last);
   }
-  return queue_->empty() ? std::nullopt : std::optional(std::get<MachineId>(queue_->top()));
+  return queue_->empty() ? std::nullopt : std::optional(queue_->top().machine);
 }
 
 bool CanPlace(const Cluster& cluster, Slot slot) {
@@ -485,8 +549,10 @@ std::vector<MachineId> SpareMachines(const Cluster& cluster, Slot slot) {
   const MachineSpeeds speeds(cluster);
   std::ranges::stable_sort(spares, {}, [&](MachineId id) {
     const MachineView& machine = cluster.machines[id];
-    return std::tuple(FoundSlow(cluster, machine), machine.hosts_master, speeds.Rank(id),
-                      Occupancy(machine).With(slot).Pressure(cluster));
+    return SpareCost{.found_slow = FoundSlow(cluster, machine),
+                     .hosts_master = machine.hosts_master,
+                     .speed_rank = speeds.Rank(id),
+                     .pressure = Occupancy(machine).With(slot).Pressure(cluster)};
   });
   return spares;
 }

@@ -1,8 +1,8 @@
 // Chooses machines for attempts that have none.
 #pragma once
 
+#include <compare>
 #include <queue>
-#include <tuple>
 
 #include "core/master/judgement/machine_speeds.h"
 #include "core/master/sizing.h"
@@ -38,12 +38,17 @@ class PeerSites {
  public:
   PeerSites(const Cluster& cluster, ServerId server);
 
-  // A peer runs there, or a shard needs it to.
+  // A peer runs on the machine, or a shard without a primary needs one to go there.
   bool Excludes(MachineId id) const;
-  // It has a peer's files that a shard may yet need.
+  // The machine has a peer's files that a shard may yet need.
   bool HoldsFiles(MachineId id) const;
-  // How many of the peers are in its failure domain, and on its host.
-  std::pair<int, int> Near(MachineId id) const;
+  struct Nearby {
+    int in_domain = 0;
+    int on_host = 0;
+    auto operator<=>(const Nearby&) const = default;
+  };
+  // How many of the peers share the machine's failure domain, and its host.
+  Nearby Near(MachineId id) const;
   // Workers' machines are the likeliest to be preempted together. So a shard with spread replicas
   // keeps one on a machine that runs no workers, and leaves the other such machines to other
   // shards.
@@ -61,6 +66,26 @@ class PeerSites {
   std::vector<MachineId> holding_;
 };
 
+// Reasons not to start a worker on a machine, gravest first. The lowest cost wins, and the counts
+// include the new worker.
+struct WorkerCost {
+  std::optional<Moment> launch_failed;  // The longer ago, the likelier that it has been mended.
+  bool in_trouble;
+  bool found_slow;
+  // It is idle, or its workers are too busy to share. A machine that is at work has a path to every
+  // server, where an idle one's first packets can take seconds, while the job may be waiting.
+  bool cannot_join_waiting_workers;
+  bool rationed;
+  bool has_core_beside_server;  // While cores are free, workers leave servers' machines alone.
+  double pressure;
+  bool has_server;
+  bool hosts_master;
+  Duration silence;  // A machine that has just reported was not lost with the worker's last one.
+  MachineId machine;
+
+  auto operator<=>(const WorkerCost&) const = default;
+};
+
 // Places many attempts in a row, without a search of all machines for each worker. Servers come
 // first, and between calls nothing may change but that the last choice is assigned.
 class Placer {
@@ -71,9 +96,6 @@ class Placer {
   std::optional<MachineId> Choose(Slot slot);
 
  private:
-  using WorkerCost = std::tuple<std::optional<Moment>, bool, bool, bool, bool, bool, double, bool,
-                                bool, Duration, MachineId>;
-
   std::optional<MachineId> ChooseForServer(ServerId server);
   std::optional<MachineId> ChooseBesidePeer(ServerId server) const;
   std::optional<MachineId> ChooseForWorker(Slot slot);
@@ -92,19 +114,19 @@ bool CanPlace(const Cluster& cluster, Slot slot);
 bool HasUntriedMachine(const Cluster& cluster, Slot slot);
 // The job cannot go on with the machines that this master hears.
 bool IsStranded(const Cluster& cluster);
-// It is left out of one of its shards, because its machine runs another server of that shard, and
-// a sound machine without a peer would take it.
+// The server is left out of one of its shards, because its machine runs another server of that
+// shard, and a sound machine without a peer would take it.
 bool CanLeavePeer(const Cluster& cluster, ServerId server);
 // Where the server should go, if a shard is confined to its machine and only its move can end that.
 std::optional<MachineId> WayOutOfConfinement(const Cluster& cluster, ServerId server);
 
 // The machine reports, is not draining, and runs that role.
 bool Accepts(const Cluster& cluster, const MachineView& machine, Slot slot);
-// It has the memory and disk for `after`, which includes the slot.
+// The machine has the memory and disk for `after`, which includes the slot.
 bool HasRoom(const MachineView& machine, Slot slot, Occupancy after, const Needs& needs);
-// It has reported steadily for long enough that healthy work may move there.
+// The machine has reported steadily for long enough that healthy work may move there.
 bool IsSteady(const Cluster& cluster, const MachineView& machine);
-// It runs only workers, and they wait so much that sharing its cores costs them nothing.
+// The machine runs only workers, and they wait so much that sharing its cores costs them nothing.
 bool WorkersMostlyWait(const MachineView& machine);
 
 // The machine whose replica of this server's files a shard without a primary is waiting for, if

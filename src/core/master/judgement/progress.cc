@@ -11,8 +11,8 @@ namespace nightjar {
 namespace {
 
 constexpr int kTimesUsual = 2;
-// A hang and an honestly long step look alike until the step ends. So many attempts in a row are
-// cut off in time to keep the promise; only after that is the work taken to be long.
+// A hang and an honestly long step look alike until the step ends. This number of attempts in a row
+// are cut off in time to keep the promise. Only then is the work taken to be long.
 constexpr uint32_t kHangsInARow = 3;
 // Work that honestly takes long is remembered for this many times its length. Start-up does not
 // get faster as a job goes on, so that is remembered for good.
@@ -41,7 +41,8 @@ bool AwaitsStorage(Stall::Activity activity) {
   return activity == Stall::kReading || activity == Stall::kSync;
 }
 
-// It shows progress piece by piece. But one piece may be a first contact with remote storage.
+// These activities show progress piece by piece. One piece may include the first contact with
+// remote storage, so their first limit is a rung higher.
 bool ComesInPieces(Stall::Activity activity) {
   return activity == Stall::kLoading || activity == Stall::kExport;
 }
@@ -50,8 +51,9 @@ bool IsUsersWork(const pb::JobShape& job, Stall::Activity activity) {
   return job.custom_worker() && !AwaitsStorage(activity);
 }
 
-// Its disk is slow, but finishes one write after another. A successor would get the same disk, and
-// a shard has no two quick replicas that could commit meanwhile.
+// The server's disk is slow, but finishes one write after another. Replacing the server would not
+// help: its successor would get the same disk, and one of its shards lacks the two quick replicas
+// that could commit meanwhile.
 bool IsSlowButNeeded(const Cluster& cluster, ServerId id, const Stall& stall) {
   if ((stall.activity != Stall::kSync && stall.activity != Stall::kLoading) ||
       !WritesSlowly(cluster.servers[id]) || stall.lasted >= kPromise) {
@@ -112,7 +114,7 @@ size_t Progress::IndexOf(Slot slot) const {
 }
 
 void Progress::Learn(Stall::Activity activity, Duration lasted) {
-  // A shard that is empty says nothing of the others.
+  // One shard may be empty and load at once, which says nothing of how long the others need.
   if (activity == Stall::kLoading || activity == Stall::kFollowing) return;
   const Moment now = cluster_.clock.now();
   Peers& peers = peers_[activity];
@@ -127,7 +129,9 @@ void Progress::Learn(Stall::Activity activity, Duration lasted) {
   peers.longest_wait.Observe(now, lasted);
 }
 
-// Steps that overlap may have had one cause, and a warm-up comes again only with a new process.
+// Notes a step's length as recurring if an earlier step was about as long. That step must have
+// ended before this one began, or both may have had one cause. A process's first step does not
+// count, since it may be a warm-up.
 void Progress::LearnStep(Duration lasted, bool warms_up) {
   const Moment now = cluster_.clock.now();
   const std::optional<RecentMaximum>& longest = peers_[Stall::kStep].usual;
@@ -156,8 +160,10 @@ void Progress::CountCuts(TaskIndex task, bool was_cut) {
 uint32_t Progress::TriesOf(Slot slot) const {
   uint32_t tries = cluster_.attempt(slot).stalls();
   if (slot.is_server()) return tries;
-  // A few steps that leave the cursor alone may be work on a batch, or only catch up with the other
-  // tasks on the way to the same long step. So a cut with those before it counts as half a try.
+  // A saved step resets `stalls`. But a successor may save a few steps that leave its cursor alone,
+  // and then be cut off as hung again. Those steps may be real work on one batch, or may only catch
+  // up with the other tasks on the way to the same long step. The master cannot tell which, so two
+  // cuts with the cursor in one place count as one try.
   if (const auto cuts = cuts_.find(slot.id); cuts != cuts_.end())
     tries = std::max(tries, cuts->second.count / 2);
   const std::optional<uint32_t>& scoring = cluster_.workers[slot.id].sent.scoring;
@@ -205,9 +211,9 @@ void Progress::Follow(Slot slot) {
   const Stall::Activity activity = before.stall->activity;
   // Only a start that this master ordered was timed from its beginning.
   if (activity == Stall::kStarting && view.launched_on == 0) return;
-  // It has lost the lead, and its export still hangs.
+  // The server has only lost the lead. Its export still hangs, so it has no length to learn from.
   if (activity == Stall::kExport && OutlastsCutExport(cluster_, slot.id)) return;
-  // It went on for some time after the last report of it.
+  // The work went on for up to a report's interval after the last report that showed it.
   const Duration lasted =
       before.witnessed + std::min(before.witnessed, Millis(cluster_.job.report_interval_ms()));
   if (activity == Stall::kStep) LearnStep(lasted, before.warms_up);
@@ -289,8 +295,9 @@ Duration Progress::Limit(Slot slot, const Watch& watch, bool urgent) const {
   const Peers& peers = peers_[watch.stall->activity];
   const Duration usual = peers.usual ? peers.usual->At(clock.now()) : Duration{};
   const Duration least = LeastLimit(slot, watch.stall->activity, urgent);
-  // Late reports hint at a busy cluster, which cannot explain why a later write has finished. Past
-  // the deadline, the promise leaves no time for the hint.
+  // Late reports suggest a busy cluster, and so raise the limit, with two exceptions. Load cannot
+  // explain a write that hangs while a later one has finished. And past the deadline, the promise
+  // leaves no time for more patience.
   const bool overtaken = slot.is_server() && HangsOnWorkingDisk(cluster_.servers[slot.id]);
   const Duration lateness = overtaken || least == Duration{} ? Duration{} : clock.lateness();
   // An outage does not end for everybody at the same moment.
@@ -333,8 +340,9 @@ std::optional<Verdict> Progress::Judge(Slot slot, bool awaited) const {
       !IsIdleTooLong(slot, watch)) {
     return std::nullopt;
   }
-  // A part has been finished since the last was cut off, so those that hung with it go together.
-  // A shard's last replica first gives the others time to come back.
+  // This export hung together with one that was cut off, and a part has been written since then. So
+  // storage works, and all such exports are cut off at once. But if this server is a shard's last
+  // replica, the other replicas first get time to come back.
   const bool follows =
       exports && observed.export_stalls == 0 && OutlastsCutExport(cluster_, slot.id);
   const bool is_last = follows && cluster_.ReplicasWithout(slot.id) == 0;

@@ -31,6 +31,21 @@ double SpeedOfEach(Occupancy occupancy, double measured) {
   return speed * std::min(1.0, occupancy.capacity / occupancy.processes());
 }
 
+// Reasons not to move a crowded server to a machine, gravest first. The lowest cost wins.
+struct ServerMoveCost {
+  bool overloaded;
+  uint32_t servers;
+  bool holds_peers_files;
+  bool lacks_files;
+  PeerSites::Nearby peers;
+  bool runs_workers;
+  bool hosts_master;
+  int speed_rank;
+  double pressure;
+
+  auto operator<=>(const ServerMoveCost&) const = default;
+};
+
 }  // namespace
 
 // One plan. It keeps its own count of what each machine would run after the moves so far.
@@ -151,7 +166,7 @@ class Rebalancer::Round {
     const Occupancy here = Here(slot);
     const PeerSites peers(cluster_, server);
     const double speed = SpeedOfEach(here, speeds_.Of(*cluster_.MachineOf(slot)));
-    const int in_domain = peers.Near(Home(slot)).first;
+    const int in_domain = peers.Near(Home(slot)).in_domain;
     const auto cost = [&](MachineId id, Occupancy there) {
       const MachineView& machine = cluster_.machines[id];
       // Servers on one machine share its link, its disk and its fate, even if not a core. So a
@@ -162,11 +177,16 @@ class Rebalancer::Round {
       const bool roomier = LessCrowded(there, here) && there.servers <= here.servers &&
                            SpeedOfEach(there, speeds_.Of(machine)) >= speed;
       const bool better = (alone || roomier) && !peers.Excludes(id) && !peers.IsWorseKind(id) &&
-                          peers.Near(id).first <= in_domain;
-      return better ? std::optional(std::tuple(
-                          there.overloaded(), there.servers, peers.HoldsFiles(id),
-                          !machine.HasDisk(server), peers.Near(id), machine.report.runs_workers(),
-                          machine.hosts_master, speeds_.Rank(id), there.Pressure(cluster_)))
+                          peers.Near(id).in_domain <= in_domain;
+      return better ? std::optional(ServerMoveCost{.overloaded = there.overloaded(),
+                                                   .servers = there.servers,
+                                                   .holds_peers_files = peers.HoldsFiles(id),
+                                                   .lacks_files = !machine.HasDisk(server),
+                                                   .peers = peers.Near(id),
+                                                   .runs_workers = machine.report.runs_workers(),
+                                                   .hosts_master = machine.hosts_master,
+                                                   .speed_rank = speeds_.Rank(id),
+                                                   .pressure = there.Pressure(cluster_)})
                     : std::nullopt;
     };
     const std::optional<MachineId> to = Cheapest(slot, for_servers_, cost);
