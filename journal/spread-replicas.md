@@ -56,6 +56,33 @@ So speed is no reason to keep the ring. These are:
 
 The price is more code and not less: the ring's recovery cases remain, and placement and leadership each ask which layout they have.
 
+## A second try at one layout
+
+A design review advised deleting the ring, on the strength of the table above. It would remove `MustYield`, `Compete`, `ChooseBesidePeer`, `ChooseLeaver`, `WayOutOfConfinement` and `StandsInFor`, some 600 lines by its estimate.
+The conditions were that documented commands keep working, and that no job gets over 5% slower. We forced every job to spread, at 07edab3, and measured what that breaks. **The ring stays.**
+
+**CPU time, which the table above left out.** Local `lr` jobs on Criteo-like rows, on four cores, alternately. The build was `-O1`, and other work loaded the machine, so the seconds are rough. CPU-seconds cover all processes.
+
+| Job | Runs | Ring, CPU-seconds | Spread | Ring, seconds | Spread |
+| --- | --: | --: | --: | --: | --: |
+| 200,000 rows | 7 | 2.74 (2.58-2.88) | 3.01 (2.93-3.26) | 1.50 (1.34-1.88) | 1.55 (1.41-1.86) |
+| The same, `--step-rows 100 --workers 4` | 5 | 4.10 (3.69-4.14) | 4.34 (4.10-4.40) | 2.68 (2.62-3.04) | 2.75 (2.62-3.19) |
+| 6M rows | 3 | 15.2 (15.0-15.6) | 15.6 (15.6-15.7) | 5.06 (4.96-5.73) | 6.10 (5.17-6.57) |
+
+Spreading costs about 0.3 CPU-seconds whatever the job's size, which is 10% of the small one. Three times as many servers to start and to shake hands with would explain that. We took no profile.
+
+**Ports.** Three agents with one port each, as the manual allows for `--servers 3`, train a ring. Spread, the job is refused: "the job has 9 servers, and the agents have ports for 3".
+Users would have to widen their firewalls and gain nothing. Even jobs with two replicas, which are otherwise always spread, fall back to a ring where ports are short.
+
+**Tests.** 80 of the master's 200 unit tests fail, among them 16 of recovery and 5 of twins. We did not sort them into those that only name a server by its number, and those whose case is real in both layouts.
+
+**Conversion, which we designed and did not build.** Server s of a ring would keep its number for shard s, and its replica of shard s - i would become server s - i + i × shards.
+An agent must split the folder before it first reports it, also for a suspended job or a twin, and finish a split that a crash interrupted. The master must copy each server's attempt to its new numbers, and renumber members and disks.
+This is work, but no obstacle. Nor is one snapshot at a time, which a lock file in the agent's folder would settle.
+
+So the ring does two things: it names replicas, and it lets them share a process and a port. Only the first causes the special cases, and a process for each replica gives up the second.
+What could work is the first option above: every replica a slot of its own, and one process on each machine that hosts a changing set of them. That changes what an attempt is, and so fencing, liveness and the Spin model.
+
 ## Which machines get backups
 
 Workers' machines are the ones that are preempted in bulk. Suppose 29% of them go at once, with 64 shards. These are computed, not measured.
