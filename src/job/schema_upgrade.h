@@ -1,4 +1,4 @@
-// Fills in what the models and jobs of earlier releases did not store.
+// The part of converting old data that models and job records have in common.
 #pragma once
 
 #include <algorithm>
@@ -22,16 +22,6 @@ inline void UpgradeInputSpec(pb::InputSpec& spec) {
     encoding.set_verbatim(!numeric);
     spec.mutable_dialect()->set_quote_given(true);  // It knew only doubled quotes.
   }
-}
-
-// A job that an earlier release began has no level sample of the rows that it has trained.
-inline void UpgradeJobSpec(pb::JobSpec& job) {
-  if (!job.has_input()) return;
-  UpgradeInputSpec(*job.mutable_input());
-  const bool clicks = job.model() == pb::JobSpec::LR || job.model() == pb::JobSpec::FM;
-  if (!clicks || job.latest_level() || job.has_level_sample()) return;
-  job.mutable_level_sample()->set_rows(65536);
-  job.mutable_level_sample()->set_reread(true);
 }
 
 }  // namespace nightjar

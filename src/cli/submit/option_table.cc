@@ -18,6 +18,7 @@
 #include "core/table/idleness.h"
 #include "core/table/matrix_spec.h"
 #include "data/input/plan/listing.h"
+#include "io/blob/final_slash.h"
 #include "learn/models/model_kind.h"
 #include "registry/gate/findings.h"
 

@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "io/blob/blob.h"
+#include "io/blob/final_slash.h"
 #include "registry/model_io/manifest.h"
 
 namespace nightjar {
@@ -42,12 +43,6 @@ std::string ResolvePath(const fs::path& base, const std::string& path) {
     }
   }
   return whole;
-}
-
-std::string WithoutFinalSlash(std::string url) {
-  if (!HasScheme(url) || absl::StrContains(url, '?')) return url;
-  while (url.ends_with('/') && !url.ends_with("://")) url.pop_back();
-  return url;
 }
 
 bool IsSameFolder(const std::string& a, const std::string& b) {

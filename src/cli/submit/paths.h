@@ -13,9 +13,6 @@ namespace nightjar {
 // follow their own, unless a `..` leads out of one. A URL is left as it is.
 std::string ResolvePath(const std::filesystem::path& base, const std::string& path);
 
-// The one spelling of a model's folder, by which jobs are compared.
-std::string WithoutFinalSlash(std::string url);
-
 // Whether both lead to one folder, as this machine sees them now.
 bool IsSameFolder(const std::string& a, const std::string& b);
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "io/blob/final_slash.h"
 #include "io/os/process.h"
 
 namespace nightjar {

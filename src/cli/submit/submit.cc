@@ -24,6 +24,7 @@
 #include "data/input/parquet/arrow_client.h"
 #include "data/input/plan/archive_index.h"
 #include "data/input/plan/summary.h"
+#include "io/blob/final_slash.h"
 #include "io/blob/kept_heads.h"
 #include "io/os/logins.h"
 #include "io/os/machine.h"
@@ -69,22 +70,19 @@ absl::StatusOr<Input> Survey(const JobOptions& options) {
   return input;
 }
 
-// An earlier release's record may have logins and final slashes in its URLs.
-std::string PlainUrl(const std::string& url) { return WithoutFinalSlash(WithoutLogin(url)); }
-
+// A URL means the same with and without a final slash.
 bool IsSameValue(const std::string& stored, const std::string& given) {
   const auto words = [](const std::string& text) -> std::vector<std::string> {
     return absl::StrSplit(text, ' ');
   };
-  return std::ranges::equal(words(stored), words(given), {}, PlainUrl, PlainUrl);
+  return std::ranges::equal(words(stored), words(given), {}, WithoutFinalSlash, WithoutFinalSlash);
 }
 
 // Empty if there is none.
 std::string FirstDifference(const pb::CurrentJob& job, const pb::JobRecord& stored,
                             const JobRequest& request, const JobStore& store) {
-  std::map<std::string, std::string> before = OptionsAsSpeltBy(request, job, stored, store);
-  before.erase("relay-group");  // An option of 0.2.0, which never changed a job's result.
-  for (const auto* options : {&std::as_const(before), &request.given}) {
+  const std::map<std::string, std::string> before = OptionsAsSpeltBy(request, job, stored, store);
+  for (const auto* options : {&before, &request.given}) {
     for (const auto& [name, value] : *options) {
       if (!before.contains(name) || !request.given.contains(name) ||
           !IsSameValue(before.at(name), request.given.at(name))) {
@@ -157,17 +155,10 @@ class Submitter {
  private:
   // The latest job for the same --out. A local cluster has only one job, whatever its --out.
   absl::Status FindOwnJob() {
-    pb::CurrentJob& current = current_.record;
+    const pb::CurrentJob& current = current_.record;
     if (!current_.exists() || (local_ && request_.fresh)) return absl::OkStatus();
-    if (current.out().empty()) {
-      const absl::StatusOr<pb::JobRecord> old = store_.ReadJob(current.job());
-      if (absl::IsUnavailable(old.status())) return old.status();
-      if (old.ok()) current.set_out(old->spec().out());
-    }
-    current.set_out(PlainUrl(current.out()));
-    const auto earlier = std::ranges::find_if(current.earlier(), [&](const pb::CurrentJob& job) {
-      return PlainUrl(job.out()) == request_.job.out;
-    });
+    const auto earlier =
+        std::ranges::find(current.earlier(), request_.job.out, &pb::CurrentJob::out);
     if (earlier != current.earlier().end()) own_ = &*earlier;
     if (local_ || current.out() == request_.job.out) own_ = &current;
     if (own_ == nullptr || request_.fresh) return absl::OkStatus();

@@ -8,10 +8,10 @@
 #include "cluster/records/names.h"
 #include "cluster/store/earlier_jobs.h"
 #include "cluster/store/etcd_outage.h"
+#include "cluster/store/record_upgrade.h"
 #include "cluster/store/signed_store.h"
 #include "io/os/process.h"
 #include "io/os/secret.h"
-#include "job/schema_upgrade.h"
 
 namespace nightjar {
 namespace {
@@ -81,7 +81,9 @@ absl::StatusOr<JobStore> JobStore::Open(const std::string& url, const std::strin
 }
 
 absl::StatusOr<Stored<pb::CurrentJob>> JobStore::ReadCurrent() const {
-  return Read<pb::CurrentJob>(*store_, kCurrentKey);
+  NJ_ASSIGN_OR_RETURN(auto current, Read<pb::CurrentJob>(*store_, kCurrentKey));
+  if (current.exists()) NJ_RETURN_IF_ERROR(UpgradeCurrentJob(*this, current.record));
+  return current;
 }
 
 absl::StatusOr<StoreVersion> JobStore::SwapCurrent(StoreVersion expected,
@@ -181,7 +183,7 @@ absl::Status JobStore::WriteJob(pb::JobRecord record, const pb::InputPlan& plan)
 
 absl::StatusOr<pb::JobRecord> JobStore::ReadJob(const std::string& job) const {
   NJ_ASSIGN_OR_RETURN(auto record, ReadExisting<pb::JobRecord>(*store_, JobKey(job, "spec")));
-  UpgradeJobSpec(*record.mutable_spec());
+  UpgradeJobRecord(record);
   return record;
 }
 

@@ -50,6 +50,30 @@ class JobStoreTest : public testing::Test {
   const StateFolder folder_{testing::TempDir() + RandomHex(8)};
 };
 
+TEST_F(JobStoreTest, AnEarlierReleasesRecordsAreReadInTodaysForm) {
+  pb::JobRecord old;
+  old.mutable_spec()->set_id(job_);
+  old.mutable_spec()->set_out("http://me:word@host/model/");
+  old.mutable_spec()->set_model(pb::JobSpec::LR);
+  old.mutable_spec()->mutable_input()->add_columns("site");
+  (*old.mutable_options())["data"] = "/logs/a http://me:word@host/b/";
+  (*old.mutable_options())["relay-group"] = "2";
+  ASSERT_TRUE(store_.WriteJob(old, {}).ok());
+  pb::CurrentJob current = Current();
+  current.add_earlier()->set_job(NewJobId(""));
+  current.mutable_earlier(0)->set_out("s3://bucket/other/");
+  ASSERT_TRUE(store_.SwapCurrent(kAbsent, current).ok());
+
+  const pb::JobRecord record = store_.ReadJob(job_).value();
+  EXPECT_EQ(record.options().size(), 1);
+  EXPECT_EQ(record.options().at("data"), "/logs/a http://host/b/");
+  EXPECT_EQ(record.spec().input().encodings_size(), 1);
+  EXPECT_TRUE(record.spec().level_sample().reread());
+  current = store_.ReadCurrent()->record;
+  EXPECT_EQ(current.out(), "http://host/model");
+  EXPECT_EQ(current.earlier(0).out(), "s3://bucket/other");
+}
+
 TEST_F(JobStoreTest, AJobThatIsPublishingCannotBeCancelled) {
   pb::CurrentJob current = Current();
   current.set_publishing(true);

@@ -6,6 +6,7 @@
 
 #include "core/table/arithmetic.h"
 #include "core/table/noise.h"
+#include "core/table/snapshot_upgrade.h"
 #include "core/table/table.h"
 #include "core/table/zeroed_memory.h"
 
@@ -176,7 +177,10 @@ class ShardWeights final : public Weights {
     for (std::vector<Key> keys; !reader.done();) {
       NJ_ASSIGN_OR_RETURN(const RowBlock block, TakeRowBlock(reader, keys));
       NJ_RETURN_IF_ERROR(CheckStoredKeys(block.rows));
-      NJ_RETURN_IF_ERROR(tables_[block.rows.matrix]->Restore(block));
+      Table& table = *tables_[block.rows.matrix];
+      NJ_RETURN_IF_ERROR(
+          UpgradeSnapshotBlock(slices_[block.rows.matrix].spec, block,
+                               [&](const RowBlock& part) { return table.Restore(part); }));
     }
     return absl::OkStatus();
   }

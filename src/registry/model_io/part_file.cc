@@ -218,9 +218,7 @@ absl::Status WriteParts(const pb::JobSpec& job, const Weights& weights,
   NJ_ASSIGN_OR_RETURN(const auto states, states_written.get());
   for (size_t i = 0; i < parts.size(); ++i) {
     pb::ModelPart& part = parts[i];
-    const std::vector<double>& used = states[i].used;
-    for (const double in_matrix : used) part.add_used_by_matrix(std::llround(in_matrix));
-    part.set_used_weights(std::llround(std::reduce(used.begin(), used.end())));
+    for (const double in_matrix : states[i].used) part.add_used_by_matrix(std::llround(in_matrix));
     part.set_rows(std::max(values[i].rows, states[i].rows));
     part.set_nonzero_rows(values[i].rows);
     part.set_bytes(values[i].file.bytes);
