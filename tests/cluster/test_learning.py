@@ -458,3 +458,27 @@ def test_factorization_matches_sequential_training(lab):
     files = generate(lab, "ratings", rows=500_000)
     best = sequential(**files, epochs=4, rates="0.15,0.25", betas="3", l2s="0.01,0.03")
     assert train(lab, **files, **SHAPE, epochs=4, l2=0.01)["rmse"] < 1.01 * best["rmse"]
+
+
+@pytest.mark.parametrize("model", ["lr", "fm"])
+def test_an_item_that_a_list_repeats_counts_once(lab, model):
+    random = np.random.default_rng(1)
+    effects = random.normal(0, 0.6, 100)
+    for name in "night", "test":
+        items = np.argsort(random.random((20_000, 100)))[:, :3]
+        clicks = random.random(len(items)) < 1 / (1 + np.exp(1.5 - effects[items].sum(axis=1)))
+        for padding in 1, 100:
+            line = "%d,i%d;i%d;i%d" + ";none" * padding
+            table = np.column_stack([clicks, items])
+            path = lab.folder / f"{name}{padding}"
+            np.savetxt(path, table, line, header="click,seen", comments="")
+    csv = {"format": "csv", "label": "click", "list": "seen:;", "model": model}
+    plain, padded = (
+        train(lab, f"m{n}", data=f"night{n}", eval=f"test{n}", **csv) for n in (1, 100)
+    )
+    assert padded["logloss"] == pytest.approx(plain["logloss"], rel=0.005)
+    (lab.folder / "rows").write_text("click,seen\n0,i1;i1;i2\n0,i1;i2;i2\n0,i1;i2;i3\n")
+    scores = lab.run("predict", "m100", "--data", "rows").stdout.split()
+    assert scores[0] == scores[1] != scores[2]
+    served = json.loads(lab.run("eval", "m100", "--data", "test100", "--json").stdout)
+    assert served["logloss"] == pytest.approx(padded["logloss"], rel=1e-5)

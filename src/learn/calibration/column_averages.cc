@@ -89,20 +89,20 @@ PairWeights FindCovariances(const pb::EvalSums& sample, int columns) {
   const std::span sums(sample.columns().data(), sample.columns_size());
   const auto common = sums.subspan(columns * kColumnSums);
   const auto mean = [&](int column) {
-    return sums[column * kColumnSums + kTiltedWeights] / common[kTilts];
+    return sums[column * kColumnSums + kWeightsByInfluence] / common[kInfluence];
   };
   PairWeights covariances;
   for (const auto& [key, sum] : sample.covariances()) {
     const auto first = static_cast<int>(key >> 32);
     const auto second = static_cast<int>(key & INT32_MAX);
     if (first >= 0 && first < second && second < columns) {
-      covariances[{first, second}] = sum / common[kTilts];
+      covariances[{first, second}] = sum / common[kInfluence];
     }
   }
   auto product = common.begin() + kBiasSums;
   for (int second = 1; second < columns && PairsOf(columns) > 0; ++second) {
     for (int first = 0; first < second; ++first) {
-      covariances[{first, second}] = *product++ / common[kTilts] - mean(first) * mean(second);
+      covariances[{first, second}] = *product++ / common[kInfluence] - mean(first) * mean(second);
     }
   }
   return covariances;
@@ -150,7 +150,7 @@ void UpdateOverlaps(const pb::JobSpec& job, const pb::EvalSums& sample, double s
   const int columns = job.input().columns_size();
   const std::span sums(sample.columns().data(), sample.columns_size());
   const auto common = sums.subspan(columns * kColumnSums);
-  if (common.size() != kBiasSums + PairsOf(columns) || !(common[kTilts] > 0)) return;
+  if (common.size() != kBiasSums + PairsOf(columns) || !(common[kInfluence] > 0)) return;
   const auto applies = [&](int column) {
     return averages.columns(column).for_new() || averages.columns(column).for_empty();
   };
@@ -169,7 +169,7 @@ void UpdateOverlaps(const pb::JobSpec& job, const pb::EvalSums& sample, double s
   PairWeights tonight;
   for (const auto& [pair, covariance] : FindCovariances(sample, columns)) {
     auto [first, second] = pair;
-    const double weight = covariance * common[kBends] / common[kSlopes];
+    const double weight = covariance * common[kSecondDerivative] / common[kFirstDerivative];
     const auto shared = std::ranges::find_first_of(crossed[first], crossed[second]);
     if (shared != crossed[first].end() && std::abs(weight) < kLeastOverlap &&
         averages.columns(first).for_new()) {

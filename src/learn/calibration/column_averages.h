@@ -15,13 +15,13 @@ namespace nightjar {
 enum ColumnSum : size_t {
   kAllRows,
   kEmptyRows,
-  kNewRows,        // Their value has no weight, or does not recur.
-  kZeroRows,       // Their value has no weight.
-  kTiltedWeights,  // The column's weights, each times its row's tilt: see kTilts.
-  kClicks,         // Predicted.
-  kBareClicks,     // Predicted without the column's weights.
-  kBareVariance,   // Of the same.
-  kEmptyWeights,   // The empty value's weight, once for each of its rows.
+  kNewRows,             // Their value has no weight, or does not recur.
+  kZeroRows,            // Their value has no weight.
+  kWeightsByInfluence,  // The column's weights, each times its row's influence: see kInfluence.
+  kClicks,              // Predicted.
+  kBareClicks,          // Predicted without the column's weights.
+  kBareVariance,        // Of the same.
+  kEmptyWeights,        // The empty value's weight, once for each of its rows.
   kEmptyLabels,
   kEmptyClicks,  // Predicted, with that weight.
   kColumnSums,
@@ -31,14 +31,19 @@ enum ColumnSum : size_t {
 enum BiasSum : size_t {
   kBiasReadings,  // Every scorer reads the same bias.
   kBiasTotal,
-  kSlopes,  // The first and second derivatives of the predicted clicks by the margins.
-  kBends,
-  kTilts,  // What the rows count for in the covariance of two columns' weights.
+  // Of the predicted clicks, by a shift of all margins. A row with chance p adds p(1 - p) to the
+  // first, and p(1 - p)(1 - 2p) to the second. Their ratio turns the covariance of two columns'
+  // weights into the shift of the margin that predicts as many clicks.
+  kFirstDerivative,
+  kSecondDerivative,
+  // A row's influence is its weight in those covariances: about its p(1 - p), since a row whose
+  // chance hardly responds to its margin hardly changes the predicted clicks.
+  kInfluence,
   kBiasSums,
 };
 
 // Up to this many columns, there follows a sum for each pair, in the order (0, 1), (0, 2), (1, 2):
-// that of both weights times the tilt. Wider models have EvalSums.covariances instead.
+// that of both weights times the influence. Wider models have EvalSums.covariances instead.
 constexpr int kMostPairedColumns = 128;
 
 constexpr size_t PairsOf(size_t columns) {

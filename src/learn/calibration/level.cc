@@ -6,6 +6,7 @@
 
 #include "job/eval_sums.h"
 #include "learn/calibration/column_averages.h"
+#include "learn/calibration/day_levels.h"
 
 namespace nightjar {
 namespace {
@@ -71,16 +72,18 @@ double Deviance(double rate, double expected) {
 
 // One step of a Kalman filter. The true level may have moved a little since the parent, or by as
 // much as it seems to have, once that is beyond chance. `bias` is the one that training has left.
+// `day_change` is what the day levels add to tonight's margins, less what they added to the
+// parent's.
 pb::Level WeighAgainstParent(const pb::Level& parent, const ScoredNight& night, double impressions,
-                             double bias) {
-  constexpr double kUsualDrift = 0.02;
+                             double bias, double day_change) {
   constexpr double kBeyondChance = 9;  // Three deviations.
   // The parent's bias still holds unless the weights have moved the mean margin, as a young model's
   // do. Its click rate holds unless the traffic has changed. So the night is drawn only as far as
   // both agree.
   const double by_bias = parent.bias() - bias;
-  const double by_rate =
-      parent.rate() > 0 ? ScoredNight{night.bins, parent.rate()}.ShiftToRate() : by_bias;
+  const double by_rate = parent.rate() > 0
+                             ? ScoredNight{night.bins, parent.rate()}.ShiftToRate() + day_change
+                             : by_bias;
   const double anchor =
       std::clamp(night.ShiftToRate(), std::min(by_bias, by_rate), std::max(by_bias, by_rate));
   const double expected = std::clamp(night.MeanPrediction(anchor), 1e-12, 1 - 1e-12);
@@ -101,6 +104,7 @@ pb::Level WeighAgainstParent(const pb::Level& parent, const ScoredNight& night, 
 struct FoundBias {
   float shift = 0;
   std::optional<pb::Level> level;  // If the night shows one.
+  pb::Stretch night;               // Empty unless it has both labels.
 };
 
 FoundBias FindBias(const pb::JobSpec& job, const pb::EvalSums& sample,
@@ -114,14 +118,25 @@ FoundBias FindBias(const pb::JobSpec& job, const pb::EvalSums& sample,
   const double bias = sums[of_bias + kBiasTotal] / sums[of_bias + kBiasReadings];
   const double unit = job.series().weight_unit() > 0 ? job.series().weight_unit() : 1;
   const double impressions = counted.weight() / unit / std::max(job.epochs(), 1U);
-  if (job.averages().has_level()) {
-    found.level = WeighAgainstParent(job.averages().level(), night, impressions, bias);
+  const pb::ColumnAverages& parent = job.averages();
+  const double day_level = MeanDayLevel(job.input(), parent, job.day_columns());
+  if (night.has_both_labels()) {
+    *found.night.mutable_columns() = job.day_columns();
+    found.night.set_level(static_cast<float>(bias + found.shift + day_level));
+    found.night.set_information(static_cast<float>(impressions * night.rate * (1 - night.rate)));
+  }
+  if (parent.has_level()) {
+    const double before =
+        parent.stretches().empty()
+            ? 0
+            : MeanDayLevel(job.input(), parent, parent.stretches().rbegin()->columns());
+    found.level = WeighAgainstParent(parent.level(), night, impressions, bias, day_level - before);
     found.shift = static_cast<float>(found.level->bias() - bias);
   } else if (night.has_both_labels()) {
     pb::Level& level = found.level.emplace();
     level.set_bias(static_cast<float>(bias + found.shift));
     level.set_rate(static_cast<float>(night.rate));
-    level.set_variance(static_cast<float>(1 / (impressions * night.rate * (1 - night.rate))));
+    level.set_variance(1 / found.night.information());
   }
   return found;
 }
@@ -162,10 +177,20 @@ FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
     if (job.latest_level()) found.averages.clear_level();
     return found;
   }
-  const auto [shift, level] = job.latest_level() ? FoundBias() : FindBias(job, sample, totals);
+  const auto [shift, level, stretch] =
+      job.latest_level() ? FoundBias() : FindBias(job, sample, totals);
   if (level && parent.has_level()) night.bias_change = level->bias() - parent.level().bias();
   FinalLevel found{shift, AverageColumns(job, sample, night)};
-  if (level) *found.averages.mutable_level() = *level;
+  if (level) {
+    // Tonight's rows keep their scores: what their day's level gains, the bias gives up.
+    LearnDayLevels(job.input(), stretch, found.averages);
+    const auto gained =
+        static_cast<float>(MeanDayLevel(job.input(), found.averages, job.day_columns()) -
+                           MeanDayLevel(job.input(), parent, job.day_columns()));
+    found.bias_shift -= gained;
+    *found.averages.mutable_level() = *level;
+    found.averages.mutable_level()->set_bias(level->bias() - gained);
+  }
   if (job.latest_level()) found.averages.clear_level();
   return found;
 }

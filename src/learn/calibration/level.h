@@ -12,6 +12,9 @@
 
 namespace nightjar {
 
+// By how much the true level may move from one night to the next, in log odds.
+constexpr double kUsualDrift = 0.02;
+
 // If the job keeps a sample, numbers the splits and adds the orders to score it.
 pb::InputPlan WithLevelOrders(const pb::JobSpec& job, pb::InputPlan plan);
 

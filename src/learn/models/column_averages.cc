@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "learn/calibration/column_averages.h"
+#include "learn/calibration/day_levels.h"
 #include "learn/models/distinct.h"
 #include "learn/models/lr/kernels.h"
 #include "learn/models/overlap_finder.h"
@@ -53,35 +54,35 @@ void InheritOverlaps(const pb::JobSpec& previous, pb::JobSpec& job) {
   }
 }
 
-// Returns each row's tilt, and adds to the sums that follow the last column's. A row counts by its
-// slope, with its margin drawn towards the mean: the averages of several columns replace a sum of
-// weights from its full effect down to none, and 0.6 of the way fits skewed weights best.
-std::vector<float> AddTilts(const Rows& rows, std::span<const float> margins, double* common) {
+// Returns each row's influence, and adds to the sums that follow the last column's. The influence
+// is p(1 - p) at a margin between the mean and the row's own, because replacing a row's weights by
+// averages moves it from its own margin to about the mean. 0.6 of the way fits skewed weights best.
+std::vector<float> AddInfluences(const Rows& rows, std::span<const float> margins, double* common) {
   constexpr float kWay = 0.6F;
   const auto chance = [](float margin) { return 1 / (1 + std::exp(-margin)); };
   const auto mean = static_cast<float>(
       std::transform_reduce(margins.begin(), margins.end(), rows.weights.begin(), 0.0) /
       std::reduce(rows.weights.begin(), rows.weights.end(), 1e-30));
-  std::vector<float> tilts(rows.size());
+  std::vector<float> influences(rows.size());
   for (size_t row = 0; row < rows.size(); ++row) {
     const float drawn = chance(std::lerp(mean, margins[row], kWay));
-    common[kTilts] += tilts[row] = rows.weights[row] * drawn * (1 - drawn);
+    common[kInfluence] += influences[row] = rows.weights[row] * drawn * (1 - drawn);
     const float own = chance(margins[row]);
     const float slope = rows.weights[row] * own * (1 - own);
-    common[kSlopes] += slope;
-    common[kBends] += slope * (1 - 2 * own);
+    common[kFirstDerivative] += slope;
+    common[kSecondDerivative] += slope * (1 - 2 * own);
   }
-  return tilts;
+  return influences;
 }
 
 // `weights` has those of each row, by column.
-void AddPairSums(std::span<const std::vector<float>> weights, std::span<const float> tilts,
+void AddPairSums(std::span<const std::vector<float>> weights, std::span<const float> influences,
                  double* pair) {
-  std::vector<double> tilted(tilts.size());
+  std::vector<double> weighed(influences.size());
   for (size_t second = 1; second < weights.size(); ++second) {
-    std::ranges::transform(tilts, weights[second], tilted.begin(), std::multiplies<double>());
+    std::ranges::transform(influences, weights[second], weighed.begin(), std::multiplies<double>());
     for (const std::vector<float>& first : weights.first(second)) {
-      *pair++ += std::transform_reduce(first.begin(), first.end(), tilted.begin(), 0.0);
+      *pair++ += std::transform_reduce(first.begin(), first.end(), weighed.begin(), 0.0);
     }
   }
 }
@@ -89,24 +90,24 @@ void AddPairSums(std::span<const std::vector<float>> weights, std::span<const fl
 // For a model with too many pairs to list. A covariance is at most the product of two deviations,
 // so only the columns whose weights vary most are paired. Their `weights` are centred on the way.
 void AddCovariances(const pb::InputSpec& input, std::span<std::vector<float>> weights,
-                    std::span<const float> tilts, pb::EvalSums& sums) {
+                    std::span<const float> influences, pb::EvalSums& sums) {
   constexpr size_t kMostColumns = 256;
   constexpr double kLeastCorrelation = 0.1;
-  const double total = std::reduce(tilts.begin(), tilts.end(), 1e-30);
-  std::vector<double> tilted(tilts.size());
-  const auto tilt = [&](size_t column) {
-    std::ranges::transform(tilts, weights[column], tilted.begin(), std::multiplies<double>());
+  const double total = std::reduce(influences.begin(), influences.end(), 1e-30);
+  std::vector<double> weighed(influences.size());
+  const auto weigh = [&](size_t column) {
+    std::ranges::transform(influences, weights[column], weighed.begin(), std::multiplies<double>());
   };
   const auto product = [&](size_t column) {
-    return std::transform_reduce(tilted.begin(), tilted.end(), weights[column].begin(), 0.0);
+    return std::transform_reduce(weighed.begin(), weighed.end(), weights[column].begin(), 0.0);
   };
   std::vector<double> squares(weights.size());
   std::vector<size_t> chosen;
   for (size_t column = 0; column < weights.size(); ++column) {
-    tilt(column);
-    const auto mean = static_cast<float>(std::reduce(tilted.begin(), tilted.end()) / total);
+    weigh(column);
+    const auto mean = static_cast<float>(std::reduce(weighed.begin(), weighed.end()) / total);
     for (float& weight : weights[column]) weight -= mean;
-    tilt(column);
+    weigh(column);
     squares[column] = product(column);
     if (squares[column] > 0) chosen.push_back(column);
   }
@@ -115,7 +116,7 @@ void AddCovariances(const pb::InputSpec& input, std::span<std::vector<float>> we
   std::ranges::sort(chosen);
   for (size_t place = 1; place < chosen.size(); ++place) {
     const size_t second = chosen[place];
-    tilt(second);
+    weigh(second);
     // The slight covariances of many crosses add up.
     const bool is_cross = !input.encodings(static_cast<int>(second)).crossed().empty();
     const double least = is_cross ? 0 : kLeastCorrelation;
@@ -137,6 +138,7 @@ void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job) {
     known = KnownAverages(*previous, L1Of(job));
     if (previous->averages().has_level()) *averages.mutable_level() = previous->averages().level();
     averages.set_usual_rows(previous->averages().usual_rows());
+    *averages.mutable_stretches() = previous->averages().stretches();
     InheritOverlaps(*previous, job);
   }
   pb::ColumnAverage unknown;
@@ -163,7 +165,7 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
   double* const common = sums.mutable_columns()->mutable_data() + columns * kColumnSums;
   common[kBiasReadings] += 1;
   common[kBiasTotal] += batch.bias();
-  const std::vector<float> tilts = AddTilts(rows, margins, common);
+  const std::vector<float> influences = AddInfluences(rows, margins, common);
   std::vector paired(columns, std::vector<float>(rows.size()));
   std::vector<float> bare_margins(rows.size());
   Distinct<Feature, uint32_t> distinct;
@@ -191,14 +193,14 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
       }
       own[kNewRows] += weights[row] == 0 || counts[ids[row]] == 1 ? rows.weights[row] : 0;
       own[kZeroRows] += weights[row] == 0 ? rows.weights[row] : 0;
-      own[kTiltedWeights] += double{tilts[row]} * weights[row];
+      own[kWeightsByInfluence] += double{influences[row]} * weights[row];
     }
     std::ranges::copy(weights, paired[column].begin());
     double* const total = sums.mutable_columns()->mutable_data() + column * kColumnSums;
     std::transform(own.begin(), own.end(), total, total, std::plus());
   });
-  if (columns > kMostPairedColumns) return AddCovariances(input, paired, tilts, sums);
-  AddPairSums(paired, tilts, common + kBiasSums);
+  if (columns > kMostPairedColumns) return AddCovariances(input, paired, influences, sums);
+  AddPairSums(paired, influences, common + kBiasSums);
 }
 
 void ApplyAverages(const pb::InputSpec& input, const pb::ColumnAverages& averages,
@@ -212,6 +214,7 @@ void ApplyAverages(const pb::InputSpec& input, const pb::ColumnAverages& average
     }
   });
   overlaps.Subtract(margins);
+  AddDayLevels(averages, rows, margins);
 }
 
 }  // namespace nightjar

@@ -23,6 +23,7 @@ struct ModelTraits {
   bool infers_types = true;  // Otherwise the values themselves matter, so each is a category.
   bool takes_rank = false;
   bool hashes_features = false;  // Into a table that may grow, and whose weights may expire.
+  bool has_day_levels = false;   // See learn/calibration/day_levels.h.
   // How often in a job the weights must go from a read to a read that reflects its push. The
   // default step is the largest that allows this.
   uint32_t round_trips = 80;

@@ -3,10 +3,12 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <map>
 #include <numeric>
 #include <span>
+#include <utility>
 
 #include "base/numbers.h"
 #include "data/input/encode/values.h"
@@ -147,11 +149,45 @@ float ValueScaler::Rule::Apply(float value) const {
 
 ValueScaler::ValueScaler(const pb::InputSpec& spec)
     : common_(spec.common_scale()),
-      changes_values_(spec.has_common_scale() || !spec.value_scales().empty()) {
+      changes_values_(spec.has_common_scale() || !spec.value_scales().empty()),
+      drops_repeats_(spec.distinct_items()) {
   for (const pb::ValueScale& scale : spec.value_scales()) own_.emplace(scale.feature(), scale);
 }
 
+// A slot that points before the row in hand is free, so the table is not cleared between rows.
+const Rows& ValueScaler::DropRepeats(const Rows& rows) {
+  size_t longest = 1;
+  for (uint32_t begin = 0; const uint32_t end : rows.row_ends) {
+    longest = std::max<size_t>(longest, end - std::exchange(begin, end));
+  }
+  kept_.assign(std::bit_ceil(16 * longest), 0);
+  const size_t mask = kept_.size() - 1;
+  scaled_.row_ends.clear();
+  scaled_.features.resize(rows.features.size());
+  Feature* const features = scaled_.features.data();
+  uint32_t* const kept = kept_.data();
+  uint32_t size = 0;
+  for (size_t i = 0; const uint32_t end : rows.row_ends) {
+    for (const uint32_t first = size; i < end; ++i) {
+      const Feature item = rows.features[i];
+      size_t slot = item >> 32 & mask;
+      // Repeats come at random, so only the rare collision may take a branch.
+      features[size] = item;
+      const auto place = [&] { return kept[slot] > first ? kept[slot] - 1 : size; };
+      while (features[place()] != item) slot = (slot + 1) & mask;
+      const uint32_t found = place();
+      kept[slot] = found + 1;
+      size += found == size ? 1 : 0;
+    }
+    scaled_.row_ends.push_back(size);
+  }
+  scaled_.features.resize(size);
+  scaled_.values.resize(size, 1);
+  return scaled_;
+}
+
 const Rows& ValueScaler::Scale(const Rows& rows) {
+  if (drops_repeats_) return DropRepeats(rows);
   if (!changes_values_) return rows;
   scaled_.row_ends.clear();
   scaled_.features.resize(2 * rows.features.size());

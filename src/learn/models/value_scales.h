@@ -20,12 +20,14 @@ void ChooseValueScales(const Rows& sample, pb::InputSpec& spec);
 // features that have become frequent and lie far from the common scale.
 void ExtendValueScales(const Rows& sample, const pb::InputSpec& previous, pb::InputSpec& spec);
 
+// Gives the entries that a model counts: libsvm values scaled, or each item of a row's lists once.
 class ValueScaler {
  public:
   explicit ValueScaler(const pb::InputSpec& spec);
 
   // Only the entries and the row ends of the result are set. It is valid until the next call.
   const Rows& Scale(const Rows& rows);
+  bool drops_repeats() const { return drops_repeats_; }
 
  private:
   struct Rule {
@@ -38,9 +40,13 @@ class ValueScaler {
     bool marks_presence;
   };
 
+  const Rows& DropRepeats(const Rows& rows);
+
   absl::flat_hash_map<Feature, Rule> own_;
   Rule common_;
   bool changes_values_;
+  bool drops_repeats_;
+  std::vector<uint32_t> kept_;  // A hash table of places in `scaled_`, plus 1.
   Rows scaled_;
 };
 

@@ -63,5 +63,20 @@ TEST(ValueScales, AWarmStartRescalesOnlyANewFeatureThatIsFarOff) {
   EXPECT_THAT(std::span(scaler.Scale(rows).values).first(3), ElementsAre(250, 2, 1));
 }
 
+TEST(ValueScaler, KeepsEachItemOfARowOnceUnlessTheModelCountedRepeats) {
+  // These features all want the same slot.
+  const Rows rows{.row_ends = {5, 5, 8},
+                  .features = {7, 3, 7, 7, 3, 3, 9, 9},
+                  .values = std::vector<float>(8, 1)};
+  pb::InputSpec spec;
+  EXPECT_EQ(ValueScaler(spec).Scale(rows).features, rows.features);
+  spec.set_distinct_items(true);
+  ValueScaler scaler(spec);
+  const Rows& kept = scaler.Scale(rows);
+  EXPECT_EQ(kept.features, (std::vector<Feature>{7, 3, 3, 9}));
+  EXPECT_EQ(kept.row_ends, (std::vector<uint32_t>{2, 2, 4}));
+  EXPECT_EQ(kept.values, std::vector<float>(4, 1));
+}
+
 }  // namespace
 }  // namespace nightjar

@@ -11,6 +11,7 @@
 #include "io/blob/blob.h"
 #include "io/net/lanes.h"
 #include "job/series.h"
+#include "learn/calibration/day_levels.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/model_kind.h"
 #include "learn/train/baseline.h"
@@ -149,6 +150,7 @@ class Trainer {
       Receive(now_);
     };
     if (!rows.chances.empty()) {
+      AddDayLevels(job_.averages(), rows, scores_);
       AddColumnSums(job_.input(), *now_.batch, rows, scores_, sums);
       now_.batch->Unlearn(rows, pull_squares, scores_);
     } else if (has_found) {

@@ -25,17 +25,20 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr uint32_t kLatestModelVersion = 3;  // Of the manifest. Version 1 had no schema.
+constexpr uint32_t kLatestModelVersion = 4;  // Of the manifest. Version 1 had no schema.
 
 // Release 0.2.0 reads up to version 2, and ignores fields that it does not know. So a model has
 // version 3 only if that release would look up other features than those that were trained.
-uint32_t ModelVersionFor(const pb::InputSpec& input) {
+uint32_t ModelVersionFor(const pb::JobSpec& job) {
+  const pb::InputSpec& input = job.input();
+  const auto has_levels = [](const pb::ColumnAverage& own) { return !own.day_levels().empty(); };
+  if (input.distinct_items() || std::ranges::any_of(job.averages().columns(), has_levels)) return 4;
   const auto is_new = [](const pb::ColumnEncoding& encoding) {
     return encoding.tags_items() || encoding.type() == pb::ColumnEncoding::DURATION ||
            (encoding.reads_literals() && encoding.has_literals()) || HasDroppedZeros(encoding);
   };
   const bool has_new_fields = input.fields() != pb::InputSpec::BY_NUMBER;
-  return has_new_fields || std::ranges::any_of(input.encodings(), is_new) ? kLatestModelVersion : 2;
+  return has_new_fields || std::ranges::any_of(input.encodings(), is_new) ? 3 : 2;
 }
 
 // Leaves out how the job was run, and its URLs, which may hold secrets.
@@ -207,7 +210,7 @@ Json TableToJson(const pb::ModelIndex& index) {
 std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
                            const Report& report) {
   pb::ModelIndex index;
-  index.set_version(ModelVersionFor(job.input()));
+  index.set_version(ModelVersionFor(job));
   *index.mutable_job() = AsPublished(job, report.rows_trained);
   for (const pb::ModelPart& first : parts) {
     (*index.add_parts() = first).clear_others();

@@ -27,7 +27,7 @@ with scratch():
         for name in [] if CONTROL else ["site", "tags"]:
             file.write(f'[[matrix]]\nname = "{name}"\ncolumns = ["{name}"]\nsize = 100_000\n')
     must("train", "job.toml", *CSV, "--data", "tags.csv", "--out", "lr")
-    found = {"a list": (version("lr"), 2 if CONTROL else 3)}
+    found = {"a list": (version("lr"), 4)}  # Its items count once.
 
     for night, others in enumerate((62, 62 if CONTROL else 63)):
         a, b = rng.integers(0, 6, (2, ROWS))

@@ -355,7 +355,7 @@ std::optional<TimeForm> FindTimeForm(const ColumnSample& column) {
   return form ? form : TryTimeForm(column, ColumnEncoding::SERIAL);
 }
 
-void NoteWeekdays(const ColumnSample& column, pb::ColumnEncoding& encoding) {
+void NoteWeekdays(const ColumnSample& column, bool has_day_levels, pb::ColumnEncoding& encoding) {
   constexpr uint32_t kWeek = 0x7f;
   std::array<double, 7> rows{};
   double all = 0;
@@ -367,7 +367,8 @@ void NoteWeekdays(const ColumnSample& column, pb::ColumnEncoding& encoding) {
   }
   uint32_t unseen = encoding.one_day() ? kWeek : encoding.unseen_weekdays();
   for (size_t day = 0; day < rows.size(); ++day) {
-    if (rows[day] + rows[(day + 1) % rows.size()] >= kNearlyAll * all) return;
+    const bool is_one_night = rows[day] + rows[(day + 1) % rows.size()] >= kNearlyAll * all;
+    if (all == 0 || (is_one_night && !has_day_levels)) return;
     if (rows[day] >= all / 50) unseen &= ~(1U << day);
   }
   encoding.set_one_day(false);

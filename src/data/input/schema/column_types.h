@@ -73,8 +73,9 @@ struct TimeForm {
 // times.
 std::optional<TimeForm> FindTimeForm(const ColumnSample& column);
 
-// Tells the input's weekdays apart, unless they are one or two in a row, as in one night's log.
-void NoteWeekdays(const ColumnSample& column, pb::ColumnEncoding& encoding);
+// Tells the input's weekdays apart. One or two in a row, as in one night's log, are told apart only
+// for a model that `has_day_levels`.
+void NoteWeekdays(const ColumnSample& column, bool has_day_levels, pb::ColumnEncoding& encoding);
 
 // Bounds that divide the crowded powers of two into slices with about equal shares of the rows.
 std::vector<double> ChooseCuts(const ColumnSample& column, pb::ColumnEncoding::Type type);

@@ -172,6 +172,14 @@ void KeepRuleForZeros(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
   encoding.set_longest_padded(untyped.longest_padded());
 }
 
+// A date that is the same all night is typed afresh each night, but its weekdays have levels.
+void KeepSeenWeekdays(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
+  if (untyped.type() != ColumnEncoding::WEEKDAY) return;
+  encoding.set_one_day(untyped.one_day());
+  encoding.set_unseen_weekdays(untyped.unseen_weekdays());
+  encoding.set_last_weekday(untyped.last_weekday());
+}
+
 // What becomes of leading zeros is settled before any number has a weight, and then never changes.
 void NoteCategory(std::span<const std::string> values, ColumnEncoding& encoding) {
   const bool is_unsettled = encoding.reads_literals() && !encoding.has_numbers();
@@ -393,7 +401,10 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
       encoding.set_source(found.source());
       encoding.set_optional(found.optional());
       encoding.set_dropout(found.dropout());
-      if (encoding.type() == ColumnEncoding::WEEKDAY) NoteWeekdays(values, encoding);
+      if (encoding.type() == ColumnEncoding::WEEKDAY) {
+        if (is_new) KeepSeenWeekdays(inheritance.Untyped(feature_name), encoding);
+        NoteWeekdays(values, hints.has_day_levels, encoding);
+      }
       if (ReadsNumbers(encoding)) encoding.set_comma(values.comma);
       if (encoding.type() == ColumnEncoding::LIST) NoteFormOfItems(values.values, encoding);
       if (encoding.type() != ColumnEncoding::CATEGORY) {

@@ -12,10 +12,11 @@ namespace nightjar {
 struct SchemaHints {
   // That of a warm start's model. The columns that it knows keep their encodings.
   const pb::InputSpec* previous = nullptr;
-  bool infers_types = true;   // Otherwise an undeclared column is a category.
-  bool parquet = false;       // The user has said that every file is.
-  bool keeps_places = false;  // Of the columns of `previous`, for a worker that knows them so.
-  bool tags_items = false;    // The user names each list's matrix.
+  bool infers_types = true;     // Otherwise an undeclared column is a category.
+  bool parquet = false;         // The user has said that every file is.
+  bool keeps_places = false;    // Of the columns of `previous`, for a worker that knows them so.
+  bool tags_items = false;      // The user names each list's matrix.
+  bool has_day_levels = false;  // The model can learn a weekday from nights of one day each.
 };
 
 // What a sample shows of the values behind one feature column.

@@ -38,7 +38,10 @@ float FeaturesInBag(const Rows& sample, const pb::InputSpec& input) {
 class Machine : public ModelKind {
  public:
   ModelTraits traits() const override {
-    return {.score = ScoreType::kLogOdds, .takes_rank = true, .hashes_features = true};
+    return {.score = ScoreType::kLogOdds,
+            .takes_rank = true,
+            .hashes_features = true,
+            .has_day_levels = true};
   }
 
   absl::Status CheckFormat(pb::InputSpec::Format format) const override {

@@ -2,8 +2,10 @@
 
 #include <cmath>
 
+#include "data/input/encode/column_encoder.h"
 #include "data/input/plan/sampler.h"
 #include "data/input/read/level_sample.h"
+#include "learn/calibration/day_levels.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/lr/logistic.h"
@@ -51,10 +53,17 @@ float UnitOfSeries(const ModelRequest& request) {
   return unit < before * kNewUnit && before < unit * kNewUnit ? before : unit;
 }
 
+void NoteDayColumns(const Rows& sample, pb::JobSpec& job) {
+  std::vector<Feature> empties(job.input().columns_size());
+  for (uint32_t i = 0; i < empties.size(); ++i) empties[i] = EmptyValueOf(job.input(), i);
+  const std::vector<pb::ColumnShares> found = FindDayColumns(job.input(), sample, empties);
+  job.mutable_day_columns()->Assign(found.begin(), found.end());
+}
+
 class Logistic : public ModelKind {
  public:
   ModelTraits traits() const override {
-    return {.score = ScoreType::kLogOdds, .hashes_features = true};
+    return {.score = ScoreType::kLogOdds, .hashes_features = true, .has_day_levels = true};
   }
 
   absl::Status CheckFormat(pb::InputSpec::Format format) const override {
@@ -66,6 +75,7 @@ class Logistic : public ModelKind {
     if (job.input().format() == pb::InputSpec::LIBSVM) {
       NJ_RETURN_IF_ERROR(ScaleValues(request, *job.mutable_input()));
     }
+    job.mutable_input()->set_distinct_items(HasLists(job.input()));
     *job.mutable_level_sample() = PlanLevelSample(
         request.input.sample, request.input.estimated_rows, job.epochs(), job.servers());
     if (request.previous == nullptr) job.set_initial_bias(InitialBias(request.input.sample));
@@ -74,6 +84,7 @@ class Logistic : public ModelKind {
     NJ_RETURN_IF_ERROR(AddFeatureMatrices(request, AdaGradMatrix(request, job.input()),
                                           DefaultWeights(request, job.replicas()), job));
     InheritAverages(request.previous, job);
+    NoteDayColumns(request.input.sample, job);
     return absl::OkStatus();
   }
 

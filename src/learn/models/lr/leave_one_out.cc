@@ -23,7 +23,7 @@ void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
     const Adagrad& rule = rules[weight.matrix];
     // Centring gave the opposite of the residual to the other rows, and some have this feature.
     const float net = x - (sums[place] - x) / other_rows;
-    if (x == 0 || std::abs(net) < 1e-6F) return;
+    if (x == 0 || weight.is_held || std::abs(net) < 1e-6F) return;
     for (size_t epoch = 0; epoch < own.size(); ++epoch) {
       // As it was pushed. Beside a heavy row, the rounding is more than all that the others add.
       own[epoch] =

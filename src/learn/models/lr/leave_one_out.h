@@ -10,6 +10,7 @@ struct LearntWeight {
   float value;
   float squares;  // AdaGrad's sum of squared gradients.
   MatrixId matrix;
+  bool is_held = false;  // The job pushed no gradient to it.
 };
 
 // Takes out of each row's margin what the row did to `weights`, itself and through the rows that

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/vectorize.h"
+#include "learn/calibration/day_levels.h"
 
 namespace nightjar {
 namespace {
@@ -32,7 +33,12 @@ LinearFormula::LinearFormula(const pb::JobSpec& job, std::span<const ServedMatri
       overlaps_(job.averages()) {
   for (int matrix = 0; matrix < std::ssize(linear_); ++matrix) {
     for (const uint32_t column : job.matrices(matrix).columns()) {
-      columns_.push_back({column, &linear_[matrix], {job.input(), job.averages(), column}});
+      const auto& averages = job.averages().columns();
+      const pb::ColumnAverage& levels = std::cmp_less(column, averages.size())
+                                            ? averages[static_cast<int>(column)]
+                                            : pb::ColumnAverage::default_instance();
+      columns_.push_back(
+          {column, &linear_[matrix], {job.input(), job.averages(), column}, &levels});
     }
   }
 }
@@ -60,6 +66,7 @@ void LinearFormula::AddColumns(const Chunk& chunk, std::span<float> scores) {
     column.matrix->GetWeights({keys, count}, weights.data());
     const std::span features(&chunk.rows.columns[column.index][chunk.begin], count);
     AddApplied(column.average, features, weights.data(), &scores[chunk.begin]);
+    AddDayLevels(*column.levels, features, scores.subspan(chunk.begin));
     overlaps_.Note(column.index, column.average, features, weights.data());
     keys += count;
   }
@@ -97,11 +104,12 @@ void LinearFormula::AddEntries(const Chunk& chunk, std::span<float> scores) {
 Effects LinearFormula::Explain(const Rows& rows, size_t row) {
   Effects effects{.bias = bias_, .columns = std::vector<float>(rows.columns.size())};
   Rows own{.columns = std::vector<std::vector<Feature>>(rows.columns.size())};
-  for (const auto& [index, matrix, average] : columns_) {
+  for (const auto& [index, matrix, average, levels] : columns_) {
     const Feature feature = rows.columns[index][row];
     own.columns[index] = {feature};
     const float stored = WeightOf(*matrix, feature);
     effects.columns[index] = average.Apply(feature, stored);
+    AddDayLevels(*levels, own.columns[index], {&effects.columns[index], 1});
     overlaps_.Note(index, average, own.columns[index], &stored);
   }
   overlaps_.Visit([&](size_t, const pb::Overlap& overlap) {
@@ -115,6 +123,8 @@ Effects LinearFormula::Explain(const Rows& rows, size_t row) {
     const Rows one{.row_ends = {1}, .features = {rows.features[at]}, .values = {rows.values[at]}};
     const Rows& scaled = scaler_.Scale(one);
     float& effect = effects.entries.emplace_back();
+    if (scaler_.drops_repeats() && std::ranges::count(own.features, rows.features[at]) > 0)
+      continue;
     for (size_t i = 0; const Feature feature : scaled.features) {
       owners.push_back(effects.entries.size() - 1);
       own.features.push_back(feature);

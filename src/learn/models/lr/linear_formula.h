@@ -44,6 +44,7 @@ class LinearFormula : public Formula {
     uint32_t index;  // In Rows::columns.
     const ServedMatrix* matrix;
     ColumnAverage average;
+    const pb::ColumnAverage* levels;
   };
 
   const ServedMatrix& MatrixOfEntry(Feature feature) const;

@@ -1,10 +1,12 @@
 #include "learn/models/lr/logistic.h"
 
 #include <cmath>
+#include <utility>
 
 #include "core/protocol/data_frames.h"
 #include "core/table/idleness.h"
 #include "job/shape.h"
+#include "learn/calibration/day_levels.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/lr/leave_one_out.h"
 #include "learn/models/lr/thinning.h"
@@ -56,11 +58,14 @@ float WeightsShare(const pb::JobSpec& job, float so_far, float row_curvature) {
 void LogisticBatch::Clear() {
   design_->Clear();
   targets_.Clear();
+  day_levels_.clear();
 }
 
 void LogisticBatch::Add(const Rows& rows) {
   design_->Add(rows);
   targets_.Add(rows);
+  day_levels_.resize(targets_.size());
+  AddDayLevels(job_.averages(), rows, std::span(day_levels_).last(rows.size()));
 }
 
 std::vector<KeyedValues> LogisticBatch::Seal() {
@@ -77,7 +82,8 @@ std::span<const float> LogisticBatch::Score(std::span<const float> terms) {
 
 double LogisticBatch::Learn(const StepContext& step, std::span<const float> terms) {
   const auto so_far = static_cast<float>(step.job_rows);
-  margins_.assign(targets_.size(), bias_);
+  margins_ = day_levels_;
+  for (float& margin : margins_) margin += bias_;
   for (size_t row = 0; row < terms.size(); ++row) margins_[row] += terms[row];
   design_->Multiply(values_, margins_);
   const double loss = SumLogLoss(margins_, targets_);
@@ -98,7 +104,30 @@ double LogisticBatch::Learn(const StepContext& step, std::span<const float> term
   ThinPushes(job_, step, parts_, weights_);
   // Tonight's date must not take a share of the bias, which tomorrow's rows would then lack.
   for (const size_t place : design_->ConstantPlaces()) values_[place] = kTrace;
+  for (const size_t place : WeekdayPlaces()) values_[place] = kTrace;
   return loss;
+}
+
+// The two weekdays of a night that spans midnight. Their weights would learn the difference between
+// evening and morning, which is reversed tomorrow, so they are left to the day levels.
+std::vector<size_t> LogisticBatch::WeekdayPlaces() const {
+  std::vector<size_t> places;
+  if (job_.day_columns_size() != 1 || job_.day_columns(0).features_size() != 2) return places;
+  const pb::ColumnShares& days = job_.day_columns(0);
+  const auto& names = job_.input().columns();
+  const auto column = static_cast<int>(std::ranges::find(names, days.column()) - names.begin());
+  if (job_.input().encodings(column).type() != pb::ColumnEncoding::WEEKDAY) return places;
+  for (size_t end = 0; const KeyedValues& part : std::span(parts_).first(parts_.size() - 1)) {
+    const size_t first = std::exchange(end, end + part.keys.size());
+    const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(part.matrix));
+    if (std::ranges::count(matrix.columns(), column) == 0) continue;
+    const Key one = KeyOfFeature(days.features(0), matrix.rows());
+    const Key other = KeyOfFeature(days.features(1), matrix.rows());
+    for (size_t i = 0; i < part.keys.size(); ++i) {
+      if (part.keys[i] == one || part.keys[i] == other) places.push_back(first + i);
+    }
+  }
+  return places;
 }
 
 void LogisticBatch::Unlearn(const Rows& sample, const std::function<void()>& pull_squares,
@@ -111,6 +140,7 @@ void LogisticBatch::Unlearn(const Rows& sample, const std::function<void()>& pul
       weights.push_back({values[weights.size()], squares, part.matrix});
     }
   }
+  for (const size_t place : WeekdayPlaces()) weights[place].is_held = true;
   LeaveOneOut(job_, *design_, weights, sample, scores);
 }
 

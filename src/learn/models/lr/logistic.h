@@ -35,6 +35,7 @@ class LogisticBatch : public Batch {
   bool GroupStandsOut(Slope slope) const;
   float Approach(Slope& slope);
   Slope SlopesAt(float shift);
+  std::vector<size_t> WeekdayPlaces() const;
 
   const pb::JobSpec& job_;
   std::unique_ptr<DesignMatrix> design_;
@@ -42,6 +43,7 @@ class LogisticBatch : public Batch {
   std::vector<float> values_;   // By place: weights, then gradients.
   std::vector<float> weights_;  // A copy of the first, if thinning needs it.
   float bias_ = 0;
+  std::vector<float> day_levels_;  // By row. Scores get theirs from ApplyAverages.
   std::vector<KeyedValues> parts_;
   std::vector<float> margins_;
   std::vector<float> residuals_;
