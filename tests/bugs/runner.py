@@ -73,6 +73,7 @@ def run(script, *arguments):
                 text=True,
                 errors="replace",
                 timeout=LIMIT_SECONDS,
+                start_new_session=True,  # Linux shares the cores out by session first.
             )
         except subprocess.TimeoutExpired:
             return "timed out", f"no verdict in {LIMIT_SECONDS} s"

@@ -9,7 +9,9 @@ rows. A degree adds 0.08 to the log odds throughout. --control keeps it at 44.
 import datetime
 
 import numpy as np
-from rig import CONTROL, clicks, end, must, named, predict, scratch, write_csv
+from rig import CONTROL, allow_commands, clicks, end, must, named, predict, scratch, write_csv
+
+allow_commands(170)
 
 rng = np.random.default_rng(1)
 SITE = rng.normal(0, 0.5, 50)

@@ -5,7 +5,22 @@
 """
 
 import numpy as np
-from rig import CONTROL, clicks, end, log_loss, must, named, predict, run, said, scratch, write_csv
+from rig import (
+    CONTROL,
+    allow_commands,
+    clicks,
+    end,
+    log_loss,
+    must,
+    named,
+    predict,
+    run,
+    said,
+    scratch,
+    write_csv,
+)
+
+allow_commands(170)
 
 rng = np.random.default_rng(1)
 FACTORS = rng.normal(0, 0.8, (4, 30, 2))

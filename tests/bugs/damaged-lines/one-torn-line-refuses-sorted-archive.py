@@ -6,7 +6,9 @@ off before its weight. Where --max-damaged allows it, that must not refuse the n
 import gzip
 import random
 
-from rig import CONTROL, end, train
+from rig import CONTROL, allow_commands, end, train
+
+allow_commands(150)
 
 draw, rows = random.Random(1), []
 for _ in range(3000000):

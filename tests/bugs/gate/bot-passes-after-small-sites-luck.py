@@ -4,7 +4,9 @@ site holds 4% of the rows, and clicks seven times as often. `slices` must refuse
 small site of any one night has stretched the column's range. --control has 10 columns."""
 
 import numpy as np
-from rig import CONTROL, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, allow_commands, end, must, named, run, said, scratch, write_csv
+
+allow_commands(170)
 
 ROWS = 16000
 SHARES = np.r_[np.full(34, (1 - 80 * 0.0062) / 34), np.full(80, 0.0062)]

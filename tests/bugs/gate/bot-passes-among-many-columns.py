@@ -3,7 +3,9 @@
 times as often as any other ever has. `slices` must refuse it. --control has 10 columns."""
 
 import numpy as np
-from rig import CONTROL, end, train, write_rows
+from rig import CONTROL, allow_commands, end, train, write_rows
+
+allow_commands(150)
 
 count, width = 30000, 10 if CONTROL else 110
 for night in range(3):

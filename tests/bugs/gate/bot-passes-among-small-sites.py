@@ -4,7 +4,9 @@ the rows, and clicks seven times as often. `slices` must refuse it, but one smal
 night has stretched the column's range. --control has 10 columns."""
 
 import numpy as np
-from rig import CONTROL, end, train, write_rows
+from rig import CONTROL, allow_commands, end, train, write_rows
+
+allow_commands(150)
 
 count, width, nights = 16000, 10 if CONTROL else 110, 7
 for night in range(nights):

@@ -8,7 +8,9 @@ import os
 import sys
 from pathlib import Path
 
-from rig import CONTROL, ROOT, end, run, said, scratch
+from rig import CONTROL, ROOT, allow_commands, end, run, said, scratch
+
+allow_commands(170)
 
 sys.path.insert(0, os.path.join(ROOT, "tests/cluster"))
 from nights import BusySite, write  # noqa: E402

@@ -7,6 +7,7 @@
 import numpy as np
 from rig import (
     CONTROL,
+    allow_commands,
     clicks,
     end,
     log_loss,
@@ -18,6 +19,8 @@ from rig import (
     scratch,
     write_csv,
 )
+
+allow_commands(170)
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.6, 50), rng.normal(0, 0.6, 200)

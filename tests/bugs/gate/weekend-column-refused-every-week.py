@@ -12,7 +12,9 @@ import datetime
 import sys
 
 import numpy as np
-from rig import CONTROL, clicks, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, allow_commands, clicks, end, must, named, run, said, scratch, write_csv
+
+allow_commands(170)
 
 UNSEEN = "--unseen" in sys.argv
 rng = np.random.default_rng(1)

@@ -4,7 +4,9 @@
 were not rare, and the second night must be published. --control has 100 columns."""
 
 import numpy as np
-from rig import CONTROL, end, train, write_rows
+from rig import CONTROL, allow_commands, end, train, write_rows
+
+allow_commands(150)
 
 count, width = 8000, 100 if CONTROL else 2000
 for night in 1, 2:

@@ -5,7 +5,9 @@ batch must get through after a few restarts. --control ticks in empty steps inst
 
 import os
 
-from rig import CONTROL, end, numbered_rows, run_worker, scratch, write
+from rig import CONTROL, allow_commands, end, numbered_rows, run_worker, scratch, write
+
+allow_commands(120)
 
 WORKER = """
 import nightjar, numpy as np, time

@@ -8,7 +8,9 @@ import os
 import signal
 import time
 
-from rig import CONTROL, Etcd, end, must, run, start, status, stop, until
+from rig import CONTROL, Etcd, allow_commands, end, must, run, start, status, stop, until
+
+allow_commands(150)
 
 must("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000)
 etcd = Etcd()

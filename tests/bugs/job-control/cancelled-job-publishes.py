@@ -12,6 +12,8 @@ import time
 import rig
 from rig import CONTROL, S3, last_line, main, night, until
 
+rig.allow_commands(120)
+
 
 def case():
     days, s3 = rig.nights(2, 100000), S3()

@@ -10,6 +10,8 @@ import time
 import rig
 from rig import CONTROL, Nginx, Proxy, main, until
 
+rig.allow_commands(120)
+
 
 def case():
     proxy = Proxy(Nginx().port)

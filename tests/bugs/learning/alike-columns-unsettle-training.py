@@ -5,7 +5,9 @@ loss during training, which the gate compares, is then 0.7 to 2.4 of a constant'
 and then `worse` or `no-signal` refuses a sound night. --control has a low rate, and gives 0.56."""
 
 import numpy as np
-from rig import CONTROL, end, train, write_rows
+from rig import CONTROL, allow_commands, end, train, write_rows
+
+allow_commands(150)
 
 count, width = 8000, 2000
 losses = []

@@ -7,7 +7,9 @@ files as a history of 29 days and one more night.
 """
 
 import numpy as np
-from rig import CONTROL, end, must, predict, scratch, write_csv
+from rig import CONTROL, allow_commands, end, must, predict, scratch, write_csv
+
+allow_commands(170)
 
 rng = np.random.default_rng(1)
 USERS, ITEMS = rng.normal(0, 0.5, (3000, 5)), rng.normal(0, 0.5, (300, 5))

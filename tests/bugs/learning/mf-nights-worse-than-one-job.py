@@ -7,7 +7,9 @@
 
 import os
 
-from rig import CONTROL, end, must, report, scratch
+from rig import CONTROL, allow_commands, end, must, report, scratch
+
+allow_commands(170)
 
 with scratch():
     must(

@@ -4,7 +4,9 @@ many ratings again must improve the model, but its spare factors count as young,
 noise. --control has rank 8."""
 
 import numpy as np
-from rig import CONTROL, end, must, predict, scratch, write_csv
+from rig import CONTROL, allow_commands, end, must, predict, scratch, write_csv
+
+allow_commands(170)
 
 rng = np.random.default_rng(2)
 USERS, ITEMS = rng.normal(0, 1, (1000, 6)), rng.normal(0, 1, (300, 6))

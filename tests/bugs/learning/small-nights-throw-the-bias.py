@@ -5,7 +5,20 @@ Nothing drifts. --control trains each night as one job on all rows so far.
 """
 
 import numpy as np
-from rig import CONTROL, clicks, end, must, named, predict, scratch, sigmoid, write_csv
+from rig import (
+    CONTROL,
+    allow_commands,
+    clicks,
+    end,
+    must,
+    named,
+    predict,
+    scratch,
+    sigmoid,
+    write_csv,
+)
+
+allow_commands(170)
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.6, 50), rng.normal(0, 0.6, 200)

@@ -4,7 +4,9 @@ empty site must then score near that rate. --control spells those sites --."""
 
 import random
 
-from rig import CONTROL, end, run, train, write_rows
+from rig import CONTROL, allow_commands, end, run, train, write_rows
+
+allow_commands(150)
 
 draw, empty, seen = random.Random(1), "--" if CONTROL else "", []
 for night in range(31):

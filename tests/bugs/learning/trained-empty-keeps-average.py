@@ -4,7 +4,9 @@ empty site nearer to 0.04 than to that. It tries 24 such files. --control has 8,
 
 import random
 
-from rig import CONTROL, end, run, train, write_rows
+from rig import CONTROL, allow_commands, end, run, train, write_rows
+
+allow_commands(150)
 
 write_rows("asked.csv", ["site", "ad"], [("", "ad1")])
 scores = []

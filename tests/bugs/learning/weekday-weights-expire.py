@@ -8,7 +8,9 @@ default expiry. --control gives --expire-after 255.
 import datetime
 
 import numpy as np
-from rig import CONTROL, clicks, end, must, named, predict, scratch, write_csv
+from rig import CONTROL, allow_commands, clicks, end, must, named, predict, scratch, write_csv
+
+allow_commands(170)
 
 rng = np.random.default_rng(1)
 SITE, AD = rng.normal(0, 0.5, 50), rng.normal(0, 0.5, 200)

@@ -5,7 +5,9 @@ machine is lost. The control gives each agent ports to spare."""
 import os
 import signal
 
-from rig import CONTROL, Etcd, days, end, start, status, stop, until, wait_for
+from rig import CONTROL, Etcd, allow_commands, days, end, start, status, stop, until, wait_for
+
+allow_commands(150)
 
 days(1, 100000, "logs", 20000)
 etcd = Etcd()

@@ -7,6 +7,8 @@ import time
 import rig
 from rig import CONTROL, S3, Nginx, last_line, main, night, until
 
+rig.allow_commands(120)
+
 
 def case():
     one, two = rig.nights(2)

@@ -6,6 +6,8 @@ import time
 import rig
 from rig import CONTROL, Nginx, last_line, main, night
 
+rig.allow_commands(120)
+
 
 def case():
     one, two = rig.nights(2)

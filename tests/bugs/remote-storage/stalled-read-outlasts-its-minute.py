@@ -10,6 +10,8 @@ import time
 import rig
 from rig import CONTROL, Nginx, Proxy, main, night, until
 
+rig.allow_commands(120)
+
 SCORER = """
 import nightjar, signal, sys
 signal.signal(signal.SIGINT, signal.default_int_handler)

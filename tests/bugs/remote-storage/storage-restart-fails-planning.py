@@ -7,6 +7,8 @@ import time
 import rig
 from rig import CONTROL, S3, CannotJudge, last_line, main, night
 
+rig.allow_commands(120)
+
 
 def case():
     s3 = S3()

@@ -6,7 +6,7 @@ import os
 import time
 
 import rig
-from rig import CONTROL, NIGHTJAR, CannotJudge, main
+from rig import CONTROL, CannotJudge, main
 
 WORKER = """
 import os, sys, time, numpy as np, nightjar
@@ -43,7 +43,6 @@ def peak(workers):
         rig.path(f"ready{workers}"),
         2000 if CONTROL else 100000,
         workers,
-        env={"PYTHONPATH": os.path.join(os.path.dirname(NIGHTJAR), "python")},
     )
     most, servers, end = 0, [], time.monotonic() + 80
     while p.code is None and time.monotonic() < end:

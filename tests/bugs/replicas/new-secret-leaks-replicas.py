@@ -6,7 +6,22 @@ succeeds, which should free the first one's replicas."""
 import glob
 import os
 
-from rig import CONTROL, Etcd, days, end, must, run, start, status, stop, until, wait_for
+from rig import (
+    CONTROL,
+    Etcd,
+    allow_commands,
+    days,
+    end,
+    must,
+    run,
+    start,
+    status,
+    stop,
+    until,
+    wait_for,
+)
+
+allow_commands(150)
 
 days(1, 200000, "logs", 20000)
 etcd = Etcd()

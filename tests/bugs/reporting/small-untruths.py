@@ -29,7 +29,7 @@ def cpu_seconds_of_ended_descendants():
 
 def case():
     wrong = []
-    with open("CHANGELOG.md") as file:
+    with open(rig.ROOT + "/CHANGELOG.md") as file:
         release = re.search(r"^## ([0-9.]+)", file.read(), re.M)[1]
     if (version := rig.must("--version").out.split()[1]) != release:
         wrong.append(f"--version says {version}")

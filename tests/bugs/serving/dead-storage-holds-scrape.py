@@ -8,6 +8,8 @@ import urllib.request
 import rig
 from rig import CONTROL, Nginx, free_port, main, night, until
 
+rig.allow_commands(120)
+
 
 def case():
     web = Nginx()

@@ -6,7 +6,9 @@ import logging
 import random
 import time
 
-from rig import CONTROL, end, must, scratch, write
+from rig import CONTROL, allow_commands, end, must, scratch, write
+
+allow_commands(120)
 
 
 def log(name, seed, with_ad):

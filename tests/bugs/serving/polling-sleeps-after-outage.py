@@ -8,7 +8,9 @@ import os
 import threading
 import time
 
-from rig import CONTROL, end, must, scratch
+from rig import CONTROL, allow_commands, end, must, scratch
+
+allow_commands(120)
 
 OUTAGE = 0 if CONTROL else 75
 PATIENCE = 60

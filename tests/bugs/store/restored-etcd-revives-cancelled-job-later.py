@@ -5,7 +5,9 @@ the suspension. The cancelled job must not publish, until its command resumes it
 import json
 import os
 
-from rig import Etcd, end, must, run, start, status, until
+from rig import Etcd, allow_commands, end, must, run, start, status, until
+
+allow_commands(150)
 
 must("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000)
 etcd = Etcd()

@@ -6,7 +6,9 @@ import json
 import os
 import time
 
-from rig import CONTROL, Etcd, end, must, run, start, status, until, wait_for
+from rig import CONTROL, Etcd, allow_commands, end, must, run, start, status, until, wait_for
+
+allow_commands(150)
 
 must("generate", "clicks", "--out", "logs", "--rows", 200000, "--test-rows", 1000)
 etcd = Etcd()
@@ -40,8 +42,7 @@ until(
     lambda: job in jobs_that_are("failed", "cancelled", "succeeded"),
     150,
     "end of the job",
-    0.3,
-    every=0.05,
+    every=0.3,
 )
 if os.path.exists("m/report.json"):
     end(1, f"job {job} was cancelled, and has published")

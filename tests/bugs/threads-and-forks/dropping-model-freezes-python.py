@@ -9,6 +9,8 @@ import time
 import rig
 from rig import CONTROL, Nginx, main, night, until
 
+rig.allow_commands(120)
+
 SERVER = """
 import nightjar, os, sys, threading, time
 model = nightjar.load(sys.argv[1], poll_seconds=0.1)

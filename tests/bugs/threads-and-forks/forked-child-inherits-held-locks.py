@@ -8,6 +8,8 @@ import os
 import rig
 from rig import CONTROL, CannotJudge, Nginx, main
 
+rig.allow_commands(120)
+
 SERVER = """
 import nightjar, os, select, sys, threading, time
 model, url = nightjar.load("m"), sys.argv[1]

@@ -5,7 +5,9 @@ That is four days of hourly jobs. --control puts only five jobs between them.
 """
 
 import numpy as np
-from rig import CONTROL, end, must, named, run, said, scratch, write_csv
+from rig import CONTROL, allow_commands, end, must, named, run, said, scratch, write_csv
+
+allow_commands(170)
 
 rng = np.random.default_rng(1)
 

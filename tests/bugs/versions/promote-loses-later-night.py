@@ -7,6 +7,8 @@ import time
 import rig
 from rig import CONTROL, S3, CannotJudge, main, night, until
 
+rig.allow_commands(120)
+
 
 def case():
     zero, one, two = rig.nights(3)

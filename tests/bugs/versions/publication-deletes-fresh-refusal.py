@@ -6,6 +6,8 @@ import threading
 import rig
 from rig import CONTROL, S3, CannotJudge, last_line, main, night, until
 
+rig.allow_commands(120)
+
 
 def case():
     zero, one, two = rig.nights(3)
