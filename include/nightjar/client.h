@@ -146,6 +146,7 @@ using RowSource = std::function<bool(Rows& rows, size_t max_rows)>;
 class Task {
  public:
   // For a process that an agent started. Blocks until every server has said where to resume.
+  // A job admits one version of the executable and its own libraries: see the manual's client.md.
   // Every wait calls `while_waiting` about ten times a second; it may throw to end the wait.
   static Task Join(std::function<void()> while_waiting = nullptr);
   explicit Task(std::shared_ptr<Worker> worker);
@@ -187,7 +188,8 @@ class Task {
   void Push(const KeySet& keys, std::span<const int64_t> values);
   // Makes the open step tick `matrix`. A step ticks a matrix once, however often it is asked to.
   void Tick(MatrixId matrix);
-  // Optional. Gives the open step the sums of its labels, which must be finite.
+  // Optional. Gives the open step the sums of its labels, which must be finite, in place of those
+  // that a Feed has counted.
   void CountLabels(const LabelSums& sums);
   // For the built-in trainers. Gives the open step one of the rows that will set the level.
   void KeepSample(uint64_t id, std::string_view row);

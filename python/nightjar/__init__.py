@@ -17,9 +17,9 @@ from nightjar._core import (
     StepSummary,
     Superseded,
     Task,
-    join,
     load,
 )
+from nightjar._program import join
 
 __all__ = [
     "Error",

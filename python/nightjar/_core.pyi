@@ -217,8 +217,8 @@ class Model:
         With `as_of`, they are from the version that encoded those rows.
         """
 
-def join() -> Task:
-    """For a process that an agent started. Waits until every server has said where to resume."""
+def join(program: dict[str, int]) -> Task:
+    """Workers call `nightjar.join()`, which gives this a digest of each file of their code."""
 
 def load(model: str | PathLike[str], poll_seconds: float = 0) -> Model:
     """Unless `poll_seconds` is 0, a background thread refreshes the model that often."""

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "binding.h"
-#include "nightjar/client.h"
+#include "learn/client/program.h"
 #include "registry/model_io/metrics.h"
 
 namespace nightjar::python {
@@ -203,7 +203,8 @@ void BindTask(py::module_& module) {
       .def("finish", Finish, "score"_a = py::none())
       .def("fail", &Task::Fail, "message"_a, Guard());
   module.def(
-      "join", [] { return Task::Join(CheckSignals); }, Guard());
+      "join", [](const ProgramDigests& program) { return JoinWithProgram(program, CheckSignals); },
+      "program"_a, Guard());
   BindFeed(module);
 }
 

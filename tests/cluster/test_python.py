@@ -62,12 +62,14 @@ def start_counter(lab, counted, leave):
     return start_worker(lab, COUNT_ROWS.format(leave=leave), **options)
 
 
-def test_finishing_with_unread_input_fails_the_job_and_a_mended_worker_resumes_it(lab, counted):
-    job = start_counter(lab, counted, "break")
+def test_finishing_with_unread_input_fails_the_job_and_a_resume_trains_it(lab, counted):
+    leave = "if not Path('mended').exists(): break"
+    job = start_counter(lab, counted, leave)
     assert job.process.wait() == 1
     assert "task 1 finished before the end of its input" in job.process.output
     assert not (job.out / "report.json").exists()
-    job = start_counter(lab, counted, "pass")
+    (lab.folder / "mended").touch()
+    job = start_counter(lab, counted, leave)
     assert job.finish()["rows_trained"] == counted.rows and "Resuming" in job.process.output
     assert lab.dump() == [["0", "0", str(counted.rows)]]
 

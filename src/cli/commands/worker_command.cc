@@ -2,13 +2,14 @@
 
 #include "base/time_spent.h"
 #include "cli/commands/commands.h"
+#include "learn/client/program.h"
 #include "learn/train/trainer.h"
 
 namespace nightjar {
 namespace {
 
 absl::Status RunWorker() try {
-  Task task = Task::Join();
+  Task task = JoinWithProgram({});
   StartCountingTime();
   RunTrainer(task);
   return absl::OkStatus();

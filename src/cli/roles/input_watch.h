@@ -19,7 +19,7 @@ class InputWatch {
 
   // After that, as the model should record them.
   const pb::JobSpec& job() const { return record_.spec(); }
-  const pb::GatePlan& gate() const { return plan_.gate(); }
+  const pb::InputPlan& plan() const { return plan_; }
 
  private:
   pb::JobRecord record_;

@@ -39,7 +39,7 @@ Report MakeReport(const pb::JobRecord& job, const InputWatch& input,
                 .attempts_replaced = status.attempts_replaced(),
                 .replacements = TimelineJson(status)};
   if (!publication.eval().totals().empty()) report.eval = Summarize(publication.eval());
-  gate.plan = JudgeModel(input.job(), input.gate(), publication, report);
+  gate.plan = JudgeModel(input.job(), input.plan(), publication, report);
   gate.refusals = report.refusals;
   gate.judged = true;
   auto details = nlohmann::ordered_json::parse(report.details);
@@ -183,7 +183,7 @@ class MasterShell : public Node, public MasterHost {
     loop_->Run(
         kPublishLane,
         [this, overview] {
-          if (!gate_results_.judged) gate_results_.plan = input_->gate();
+          if (!gate_results_.judged) gate_results_.plan = input_->plan().gate();
           *overview = MakeOverview(input_->job().out(), gate_results_);
         },
         [this, overview, then] {

@@ -52,6 +52,8 @@ class FakeCluster : private Network, private MasterHost {
     bool disk_failed = false;
     bool has_data = false;
     bool dismissed = false;
+    bool knows_servers = false;
+    std::optional<uint64_t> program;  // A worker that has one waits for the placement.
 
     uint32_t id() const { return kernel.process().id(); }
     AttemptNumber attempt() const { return kernel.process().attempt(); }
@@ -113,6 +115,9 @@ class FakeCluster : private Network, private MasterHost {
   bool joiners_catch_up = true;
   uint64_t skipped = 0;
   absl::Status publish_result;
+  std::function<uint64_t(size_t machine)> program_on;  // If set, workers are custom.
+  bool workers_load = false;                           // They have yet to say anything.
+  std::set<uint64_t> programs_admitted;
   std::function<void(pb::Control&)> edit;  // Changes what is on its way to the master.
 
   std::map<uint64_t, int> times_read;  // By place in the plan.

@@ -250,6 +250,7 @@ void FakeCluster::Step() {
       Exit(process, 0);
       continue;
     }
+    if (!process.is_server() && workers_load) continue;
     if (!process.is_server()) Train(process);
     if (std::exchange(process.has_news, false)) {
       process.read_since_report = 0;
@@ -336,6 +337,7 @@ void FakeCluster::Launch(size_t index, const pb::Launch& launch) {
     process.has_data = machine.disks_with_data.contains(id.id());
     return;
   }
+  if (program_on) process.program = program_on(index);
   for (ShardId shard = 0; shard < shape_.servers && id.attempt() > 1; ++shard) {
     EXPECT_EQ(tasks[id.id()].marks[shard].attempt(), id.attempt()) << "launched before its fence";
   }
@@ -343,6 +345,10 @@ void FakeCluster::Launch(size_t index, const pb::Launch& launch) {
 
 void FakeCluster::Receive(Process& process, const pb::Control& message) {
   process.dismissed |= message.has_dismiss();
+  if (message.has_placement() && process.program) {
+    process.knows_servers = process.has_news = true;
+    programs_admitted.insert(*process.program);
+  }
   for (const pb::ShardConfig& config : message.placement().shards()) {
     if (!process.is_server()) break;
     EXPECT_LE(config.epoch(), Config(config.shard()).epoch()) << "announced before it was saved";
@@ -378,7 +384,7 @@ void FakeCluster::Receive(Process& process, const pb::Control& message) {
 
 void FakeCluster::Train(Process& worker) {
   // A cut link soon holds everyone at the bound.
-  if (link_cut_) return;
+  if (link_cut_ || (worker.program && !worker.knows_servers)) return;
   Task& task = tasks[worker.id()];
   const auto sequence = static_cast<uint64_t>(task.position);
   if (worker.grant_count && sequence >= *worker.grant_count) return;
@@ -404,6 +410,10 @@ pb::Control FakeCluster::WorkerReport(const Process& worker) const {
   report.set_job("job");
   report.set_task(worker.id());
   report.set_attempt(worker.attempt());
+  if (worker.program && !worker.knows_servers) {
+    (*report.mutable_program())["main"] = *worker.program;
+    return message;
+  }
   report.set_joined(true);
   report.set_saved_steps(task.steps);
   report.mutable_clocks()->Resize(setup.job.matrices_size(), task.steps);

@@ -137,6 +137,9 @@ void Ledger::Record(const Step& step) {
   totals_.rows += summary.rows;
   totals_.skipped += summary.skipped;
   totals_.loss += summary.loss;
+  if (totals_.counters.first_loss() == 0 && summary.rows > 0) {
+    totals_.counters.set_first_loss(summary.loss / summary.rows);
+  }
   AddCounters(step.trailer.counters, totals_.counters);
   totals_.keyed_counters.Add(step.trailer.keyed_counters);
   const ByteView kept = step.trailer.kept.value_or("");

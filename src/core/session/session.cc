@@ -494,6 +494,7 @@ class SessionImpl final : public Session {
     report.set_task(setup_.task);
     report.set_attempt(setup_.attempt);
     report.set_joined(joined_);
+    if (!joined_) report.mutable_program()->insert(setup_.program.begin(), setup_.program.end());
     report.set_saved_steps(outbox_.saved_steps);
     report.set_seeking_steps(seeking_steps_);
     report.mutable_clocks()->Add(saved_clocks_.begin(), saved_clocks_.end());

@@ -21,6 +21,7 @@ struct SessionSetup {
   std::function<StorageProgress()> storage = [] { return StorageProgress(); };
   // The processor time that the program has used, apart from the thread that polls the session.
   std::function<Duration()> computed = [] { return Duration(); };
+  std::map<std::string, uint64_t> program = {};  // As in WorkerReport.
 };
 
 // A step that some shard has saved and another lacks.

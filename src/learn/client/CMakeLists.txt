@@ -1,4 +1,5 @@
 nightjar_module(client nightjar_session nightjar_net nightjar_input absl::strings)
+target_compile_options(nightjar_client PRIVATE -fopenmp-simd)
 if(NIGHTJAR_TESTS)
   pkg_check_modules(TEST_HTTP_SERVER REQUIRED IMPORTED_TARGET cpp-httplib)
   target_link_libraries(client_test PRIVATE PkgConfig::TEST_HTTP_SERVER)

@@ -9,6 +9,7 @@
 #include "data/input/read/tallying_reader.h"
 #include "learn/client/forked_child.h"
 #include "learn/client/input.h"
+#include "learn/client/label_sums.h"
 #include "learn/client/task_state.h"
 
 namespace nightjar {
@@ -35,7 +36,7 @@ class Feed::Impl {
   explicit Impl(const Task& task)
       : worker_(task.state_->worker),
         input_(task.state_->input),
-        uncommitted_(task.state_->tallies),
+        uncommitted_(task.state_->fed),
         state_(task.step(), task.position()) {}
 
   bool BeginStep(size_t max_rows, std::optional<std::chrono::nanoseconds> max_time) {
@@ -65,6 +66,7 @@ class Feed::Impl {
     while (rows.size() < max_rows && FollowOrder(rows, max_rows - rows.size())) {
     }
     SplitOffNumbers(input_, rows);
+    if (counts_labels_) AddLabels(rows, labels_);
     broken_ = false;
     return rows.size() > 0;
   }
@@ -82,9 +84,9 @@ class Feed::Impl {
       if (Read(none, 1)) worker_->Fail("a step has more rows than before: the input has changed");
     }
     const StepSummary summary = state_.EndStep();
-    if (std::string tallies = std::exchange(tallies_, {}).Serialize(); !tallies.empty()) {
-      worker_->Use([&](Session&) { uncommitted_->emplace_back(summary.cursor.end, tallies); });
-    }
+    FedStep step{summary.cursor.end, std::exchange(tallies_, {}).Serialize(),
+                 std::exchange(labels_, {})};
+    worker_->Use([&](Session&) { uncommitted_->push_back(std::move(step)); });
     return summary;
   }
 
@@ -166,8 +168,10 @@ class Feed::Impl {
 
   const std::shared_ptr<Worker> worker_;
   const pb::InputSpec input_;
-  const std::shared_ptr<UncommittedTallies> uncommitted_;
+  const std::shared_ptr<FedSteps> uncommitted_;
+  const bool counts_labels_ = worker_->job().model() == pb::JobSpec::CUSTOM;
   FeedState state_;
+  LabelSums labels_;                      // Of the open step.
   Tallies tallies_;                       // Of the open step.
   std::optional<TallyingReader> reader_;  // At the state's position.
   std::future<absl::StatusOr<TallyingReader>> next_reader_;

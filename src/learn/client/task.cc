@@ -13,6 +13,7 @@
 #include "job/label_totals.h"
 #include "learn/client/forked_child.h"
 #include "learn/client/input.h"
+#include "learn/client/label_sums.h"
 #include "learn/client/task_state.h"
 
 namespace nightjar {
@@ -157,9 +158,14 @@ MatrixId KeySet::matrix() const { return routed_->matrix; }
 size_t KeySet::size() const { return routed_->size(); }
 
 Task Task::Join(std::function<void()> while_waiting) {
+  return JoinWithProgram(CompiledProgram(), std::move(while_waiting));
+}
+
+Task JoinWithProgram(ProgramDigests program, std::function<void()> while_waiting) {
   auto agent = ValueOrThrow(AgentChannel::AwaitAssignment());
   TuneProcess();
-  return Task(std::make_shared<Worker>(std::move(agent), std::move(while_waiting)));
+  return Task(
+      std::make_shared<Worker>(std::move(agent), std::move(while_waiting), std::move(program)));
 }
 
 Task::Task(std::shared_ptr<Worker> worker) {
@@ -247,7 +253,7 @@ void Task::Tick(MatrixId matrix) { ThrowIfError(state_->step.Tick(matrix)); }
 
 void Task::CountLabels(const LabelSums& sums) {
   if (!std::isfinite(sums.weight + sums.labels)) throw Error("a sum of labels is not finite");
-  state_->step.SetCounters(AsCounters(sums));
+  state_->labels = sums;
 }
 
 void Task::KeepSample(uint64_t id, std::string_view row) { state_->step.Keep(id, row); }
@@ -261,11 +267,13 @@ StepNumber Task::Commit(const StepSummary& summary) {
       worker.Use([&](Session& session) -> absl::StatusOr<StepNumber> {
         session.SetOwnParser(!state_->has_feed);
         NJ_RETURN_IF_ERROR(session.CheckStep(state_->step, summary));
-        UncommittedTallies& tallies = *state_->tallies;
-        for (; !tallies.empty() && tallies.front().first <= summary.cursor.end;
-             tallies.pop_front()) {
-          state_->step.AddKeyedCounters(tallies.front().second);
+        LabelSums labels;
+        for (FedSteps& fed = *state_->fed; !fed.empty() && fed.front().end <= summary.cursor.end;
+             fed.pop_front()) {
+          state_->step.AddKeyedCounters(fed.front().tallies);
+          AddLabels(fed.front().labels, labels);
         }
+        state_->step.SetCounters(AsCounters(std::exchange(state_->labels, {}).value_or(labels)));
         NJ_RETURN_IF_ERROR(session.Commit(state_->step, summary));
         return session.next_step() - 1;
       });

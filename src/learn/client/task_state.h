@@ -8,9 +8,16 @@
 
 namespace nightjar {
 
-// The tallies of the steps that a Feed has ended, each with where its rows end. A Feed may read
-// ahead of the commits, on another thread, so this is used only under Worker::Use.
-using UncommittedTallies = std::deque<std::pair<Position, std::string>>;
+// What a Feed has counted in one step.
+struct FedStep {
+  Position end;
+  std::string tallies;
+  LabelSums labels;  // Only for a custom worker. The built-in trainers count their own.
+};
+
+// The steps that a Feed has ended. A Feed may read ahead of the commits, on another thread, so this
+// is used only under Worker::Use.
+using FedSteps = std::deque<FedStep>;
 
 struct Task::State {
   std::shared_ptr<Worker> worker;
@@ -18,10 +25,11 @@ struct Task::State {
   StepBuilder step;
   pb::InputSpec input = worker->job().input();  // As this task reads it.
   std::shared_ptr<Pace> pace = std::make_shared<Pace>();
-  std::shared_ptr<UncommittedTallies> tallies = std::make_shared<UncommittedTallies>();
+  std::shared_ptr<FedSteps> fed = std::make_shared<FedSteps>();
   // By URL, for files that are granted whole: whether it is an archive or Parquet.
   std::map<std::string, bool> packed_files = {};
   bool has_feed = false;
+  std::optional<LabelSums> labels = {};  // What CountLabels has given the open step.
   float bias_shift = 0;
   std::string column_averages = {};
 };

@@ -28,19 +28,21 @@ StorageProgress StorageProgressOfWorker() {
   return progress;
 }
 
-SessionSetup SetupOf(const pb::Launch& launch) {
+SessionSetup SetupOf(const pb::Launch& launch, ProgramDigests program) {
   return {launch.job(),           launch.process().id(),   launch.process().attempt(),
-          std::random_device()(), StorageProgressOfWorker, ComputedByOtherThreads};
+          std::random_device()(), StorageProgressOfWorker, ComputedByOtherThreads,
+          std::move(program)};
 }
 
 Time Now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-Worker::Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_waiting)
+Worker::Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_waiting,
+               ProgramDigests program)
     : agent_(std::move(agent)),
       job_(JobOf(agent_->assignment().launch())),
-      setup_(SetupOf(agent_->assignment().launch())),
+      setup_(SetupOf(agent_->assignment().launch(), std::move(program))),
       while_waiting_(std::move(while_waiting)),
       loop_(EventLoop::Create(agent_->assignment().secret())),
       session_(Session::Create(setup_, *loop_)) {

@@ -9,6 +9,7 @@
 #include "io/net/agent_channel.h"
 #include "io/net/event_loop.h"
 #include "job/job.pb.h"
+#include "learn/client/program.h"
 #include "learn/client/throwing.h"
 #include "nightjar/client.h"
 
@@ -18,7 +19,8 @@ class Worker final : private Node {
  public:
   using Condition = std::function<bool(const Session&)>;
 
-  Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_waiting);
+  Worker(std::unique_ptr<AgentChannel> agent, std::function<void()> while_waiting,
+         ProgramDigests program = {});
   ~Worker() override;
 
   const SessionSetup& setup() const { return setup_; }

@@ -6,12 +6,12 @@
 #include <thread>
 
 #include "base/time_spent.h"
-#include "base/vectorize.h"
 #include "data/input/read/level_sample.h"
 #include "io/blob/blob.h"
 #include "io/net/lanes.h"
 #include "job/series.h"
 #include "learn/calibration/day_levels.h"
+#include "learn/client/label_sums.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/model_kind.h"
 #include "learn/train/baseline.h"
@@ -33,24 +33,6 @@ struct Step {
   Time received;
   Time pushed;
 };
-
-NJ_VECTORIZED void AddLabels(const Rows& rows, LabelSums& sums) {
-  double weight = rows.weights.empty() ? static_cast<double>(rows.size()) : 0;
-  double labels = 0;
-  if (rows.weights.empty()) {
-#pragma omp simd reduction(+ : labels)
-    for (size_t row = 0; row < rows.size(); ++row) labels += rows.labels[row];
-  }
-#pragma omp simd reduction(+ : weight, labels)
-  for (size_t row = 0; row < rows.weights.size(); ++row) {
-    weight += rows.weights[row];
-    labels += double{rows.weights[row]} * rows.labels[row];
-  }
-  sums.rows += rows.size();
-  sums.skipped_clicks += rows.skipped_clicks;
-  sums.weight += weight;
-  sums.labels += labels;
-}
 
 void WidenRange(std::span<const float> ratings, LabelSums& sums) {
   if (ratings.empty()) return;

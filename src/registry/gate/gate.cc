@@ -199,14 +199,28 @@ pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
   return record;
 }
 
-Evidence EvidenceIn(const pb::Publication& publication, const Report& report) {
+std::optional<pb::Night> EstimatedNight(const pb::JobSpec& job, const pb::InputPlan& plan) {
+  if (!HasCustomWorker(job.model()) || !plan.gate().has_sample()) return std::nullopt;
+  pb::Night night;
+  night.set_rows(plan.estimated_rows());
+  night.set_label_mean(plan.gate().sample().label_mean());
+  return night;
+}
+
+Evidence EvidenceIn(const pb::JobSpec& job, const pb::InputPlan& plan,
+                    const pb::Publication& publication, const Report& report) {
   const pb::JobStatus& status = publication.status();
-  // A job that the first release began has counted only some of its labels.
   const pb::LabelTotals labels = LabelsIn(status.counters());
-  const bool counted = labels.rows() == status.rows_trained();
+  // A job that an earlier release began may have counted only some of its labels. What a custom
+  // worker counts as a trained row is its own affair.
+  const bool counted = labels.rows() == status.rows_trained() ||
+                       (HasCustomWorker(job.model()) && plan.gate().has_sample());
   return {.totals = counted ? labels : pb::LabelTotals(),
           .rows_skipped = status.rows_skipped(),
           .loss = status.loss_sum(),
+          .rows_trained = status.rows_trained(),
+          .first_loss = status.counters().first_loss(),
+          .estimate = EstimatedNight(job, plan),
           .training = Summarize(publication.eval().training_sample()),
           .held_out = report.eval,
           .comparison = publication.eval().comparison()};
@@ -228,11 +242,11 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   pb::GatePlan& plan = *input_plan.mutable_gate();
   plan.mutable_accept()->Add(accept.begin(), accept.end());
   NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> in_out, ModelIn(job.out()));
-  // Only a custom worker knows what its labels mean, and how to score a row.
-  if (HasCustomWorker(job.model()) || !KindOf(job.model()).traits().score) {
-    if (job.no_worse() && in_out && in_out->loss) plan.set_recorded_loss(*in_out->loss);
-    return absl::OkStatus();
-  }
+  if (!KindOf(job.model()).traits().score) return absl::OkStatus();
+  // A custom worker scores only held-out rows, and only with its own job's weights.
+  const bool custom = HasCustomWorker(job.model());
+  if (custom && job.no_worse() && in_out && in_out->loss) plan.set_recorded_loss(*in_out->loss);
+  if (train.files.empty()) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> in_init,
                       job.init() == job.out() ? in_out : ModelIn(job.init()));
   const std::optional<Manifest>& parent = in_init ? in_init : in_out;
@@ -263,7 +277,7 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   const bool previous_is_init = from_version || !in_out;
   const std::optional<Manifest>& previous = previous_is_init ? in_init : in_out;
   InputSurvey compared = eval;
-  if (previous && eval.estimated_rows > 0 && !in_data) {
+  if (previous && eval.estimated_rows > 0 && !in_data && !custom) {
     const std::string& folder = previous_is_init ? job.init() : job.out();
     NJ_ASSIGN_OR_RETURN(compared, RowsNewTo(folder, *previous, eval, job, findings));
   }
@@ -271,6 +285,7 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   if (!refusals.empty()) return RefusedInput(refusals);
 
   NJ_RETURN_IF_ERROR(WatchHeldOutRows(eval, job));
+  if (custom) return absl::OkStatus();
   const uint64_t rows = RowsWithClicks(plan, 5e3, 100e3, 1e6);
   pb::Baseline baseline;
   if (previous && compared.estimated_rows > 0) {
@@ -288,15 +303,16 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   return absl::OkStatus();
 }
 
-pb::GatePlan JudgeModel(const pb::JobSpec& job, pb::GatePlan plan,
+pb::GatePlan JudgeModel(const pb::JobSpec& job, const pb::InputPlan& input_plan,
                         const pb::Publication& publication, Report& report) {
-  const Evidence evidence = EvidenceIn(publication, report);
+  const Evidence evidence = EvidenceIn(job, input_plan, publication, report);
+  pb::GatePlan plan = input_plan.gate();
   Findings findings(plan);
   CheckModel(job, plan, evidence, findings);
   report.refusals = findings.Settle(plan);
 
   nlohmann::ordered_json details = nlohmann::ordered_json::object();
-  if (const pb::Night night = NightOf(job, evidence); night.rows() > 0) {
+  if (const pb::Night night = NightOf(job, evidence); night.rows() > 0 && !evidence.is_estimate()) {
     details["rows"] = night.rows();
     if (job.input().format() != pb::InputSpec::RATINGS) {
       details["clicks"] = std::llround(evidence.totals.labels() / std::max(job.epochs(), 1U));

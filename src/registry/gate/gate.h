@@ -17,8 +17,8 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
 
 // Fills in the report's refusals, and its details: the clicks, and the record for the next night.
 // It reads no storage, so every master of a job comes to the same verdict.
-// Returns the plan, with the checks that have now run and the objections that were overruled.
-pb::GatePlan JudgeModel(const pb::JobSpec& job, pb::GatePlan plan,
+// Returns its plan, with the checks that have now run and the objections that were overruled.
+pb::GatePlan JudgeModel(const pb::JobSpec& job, const pb::InputPlan& input_plan,
                         const pb::Publication& publication, Report& report);
 
 }  // namespace nightjar

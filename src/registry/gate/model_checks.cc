@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "learn/models/model_kind.h"
 #include "registry/gate/input_checks.h"
 #include "registry/gate/series.h"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr uint64_t kLeastRowsToLearn = 1000;
 constexpr double kSureNats = kSureDeviations * kSureDeviations / 2;
 constexpr double kFarWorseThanConstant = 1.05;
+constexpr double kDivergedLogLoss = 2;
 constexpr double kDivergedRmse = 1.5;
 constexpr double kNoiseClicks = 30;  // A model of so few clicks may have twice a constant's loss.
 constexpr double kHeldOutCalibrationFactor = 1.75;
@@ -209,6 +211,34 @@ void CheckCalibration(const pb::JobSpec& job, const Metrics& scores, const char*
       absl::StrFormat("on %s the model predicts %.2f times the real clicks", rows, ratio));
 }
 
+// Even a tiny job must not be far worse than its starting point, which is a coin's toss or the mean
+// rating.
+bool ScoresDiverged(const Metrics& scores) {
+  return scores.logloss > kDivergedLogLoss * Entropy(0.5) ||
+         scores.rmse > kDivergedRmse * scores.constant_loss.value_or(0);
+}
+
+// The same rule for the loss that the steps report, which needs no scores. A custom worker's loss
+// may have any scale, so the job's first step is a starting point too.
+void CheckDivergence(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence& evidence,
+                     Findings& findings) {
+  if (!std::isfinite(evidence.held_out.value_or(Metrics()).loss().value_or(0))) {
+    findings.Add(Check::kConstant, "the held-out loss is not finite");
+  }
+  if (evidence.rows_trained == 0) return;
+  const pb::LabelTotals& totals = evidence.totals;
+  const double weight =
+      totals.weight() > 0 ? totals.weight() / static_cast<double>(totals.rows()) : 1;
+  const double untrained = std::max(Entropy(0.5), std::pow(plan.sample().label_deviation(), 2));
+  const double factor = PredictsRatings(job) ? kDivergedRmse * kDivergedRmse : kDivergedLogLoss;
+  const double loss = evidence.loss / static_cast<double>(evidence.rows_trained);
+  if (loss <= factor * std::max(evidence.first_loss, weight * untrained)) return;
+  findings.Add(
+      Check::kConstant,
+      absl::StrFormat("the training loss diverged: it began at %.4g a row, and averaged %.4g",
+                      evidence.first_loss, loss));
+}
+
 void CheckTrainingScores(const pb::JobSpec& job, const pb::Night& night, const Metrics& scores,
                          Findings& findings) {
   if (!scores.label_mean) return;
@@ -220,11 +250,7 @@ void CheckTrainingScores(const pb::JobSpec& job, const pb::Night& night, const M
   // The level is that of the night's counted clicks, or else of its latest rows by design.
   const bool should_fit = night.rows() >= kLeastRowsToLearn && !job.latest_level();
   if (!typical || (!PredictsRatings(job) && *scores.label_mean == 0)) return;
-  // Even a tiny job must not be far worse than its starting point, which is a coin's toss or the
-  // mean rating.
-  const bool diverged = scores.logloss > 2 * Entropy(0.5) ||
-                        scores.rmse > kDivergedRmse * scores.constant_loss.value_or(0);
-  if (should_fit || diverged) {
+  if (should_fit || ScoresDiverged(scores)) {
     CheckAgainstConstant(job, scores, "its own training rows", ClicksToLearnFrom(job, night),
                          findings);
   }
@@ -320,10 +346,13 @@ void CheckLimit(Check check, const Evidence& evidence, double limit, const char*
 
 }  // namespace
 
-bool LossIsOfNewRows(const pb::JobSpec& job) { return !PredictsRatings(job) && job.epochs() == 1; }
+bool LossIsOfNewRows(const pb::JobSpec& job) {
+  return !PredictsRatings(job) && job.epochs() == 1 && !HasCustomWorker(job.model());
+}
 
 pb::Night NightOf(const pb::JobSpec& job, const Evidence& evidence) {
   const pb::LabelTotals& totals = evidence.totals;
+  if (evidence.is_estimate()) return evidence.estimate.value_or(pb::Night());
   if (totals.weight() <= 0) return {};
   pb::Night night =
       NightAt(totals.rows() / std::max(job.epochs(), 1U), totals.labels() / totals.weight());
@@ -348,13 +377,13 @@ void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence
     // A job that copies or overlap objects to does not get this far.
     findings.Complete({Check::kCopies});
     if (!job.init().empty()) findings.Complete({Check::kOverlap});
-    if (!PredictsRatings(job)) {
+    if (!PredictsRatings(job) && !evidence.is_estimate()) {
       findings.Complete({Check::kOneClass, Check::kLostClicks, Check::kLeak});
     }
     if (totals.rows() > 0 && totals.weight() <= 0) {
       findings.Add(Check::kOneClass, "all rows have the weight 0, so nothing was learnt");
     }
-    CheckTotals(job, plan, night, findings);
+    if (!evidence.is_estimate()) CheckTotals(job, plan, night, findings);
     CheckLostClicks(job, static_cast<double>(totals.skipped_clicks()),
                     std::max(totals.labels(), night.label_mean() * rows),
                     static_cast<double>(evidence.rows_skipped) / rows, "training",
@@ -363,14 +392,18 @@ void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence
     if (const std::optional<Metrics>& scores = evidence.held_out) {
       findings.Complete({Check::kHeldOut, Check::kHeldOutOverlap});
       CheckHeldOutRows(job, night, *scores, findings);
-      if (night.rows() >= kLeastRowsToLearn) {
-        const double clicks = ClicksToLearnFrom(job, night);
+      const bool should_fit = night.rows() >= kLeastRowsToLearn;
+      const double clicks = ClicksToLearnFrom(job, night);
+      if (should_fit || (HasCustomWorker(job.model()) && ScoresDiverged(*scores))) {
         CheckAgainstConstant(job, *scores, "the held-out rows", clicks, findings);
+      }
+      if (should_fit) {
         CheckCalibration(job, *scores, "the held-out rows", kHeldOutCalibrationFactor, clicks,
                          findings);
       }
     }
   }
+  CheckDivergence(job, plan, evidence, findings);
   CheckComparison(job, evidence, findings);
   if (plan.has_recorded_loss()) {
     CheckLimit(Check::kWorse, evidence, plan.recorded_loss(), "the previous model's ", findings);

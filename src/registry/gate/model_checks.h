@@ -9,10 +9,16 @@ namespace nightjar {
 
 // What the cluster measured.
 struct Evidence {
-  pb::LabelTotals totals;  // These three cover all epochs.
+  // A custom worker that parses its own input counts no labels.
+  bool is_estimate() const { return estimate && totals.rows() == 0; }
+
+  pb::LabelTotals totals;  // These four cover all epochs.
   uint64_t rows_skipped = 0;
   double loss = 0;
-  Metrics training;  // Of the final model, on a sample of the training rows.
+  uint64_t rows_trained = 0;
+  double first_loss = 0;              // For a row of the first step that had a loss.
+  std::optional<pb::Night> estimate;  // From the sample, for a custom worker.
+  Metrics training;                   // Of the final model, on a sample of the training rows.
   std::optional<Metrics> held_out;
   pb::Comparison comparison;  // Without rows if the previous model was not scored.
 };

@@ -40,6 +40,25 @@ TEST(ModelChecksTest, RefusesANightWithoutWeight) {
   EXPECT_EQ(findings.Settle(plan).size(), 1);
 }
 
+TEST(ModelChecksTest, RefusesADivergedLossOfAnyKindOfModel) {
+  const auto is_refused = [](pb::JobSpec::Model model, double first_loss, double mean_loss) {
+    pb::JobSpec job;
+    job.set_model(model);
+    pb::GatePlan plan;
+    Findings findings;
+    CheckModel(job, plan, {.loss = 100 * mean_loss, .rows_trained = 100, .first_loss = first_loss},
+               findings);
+    return !findings.Settle(plan).empty();
+  };
+  for (const auto model : {pb::JobSpec::LR, pb::JobSpec::FM, pb::JobSpec::CUSTOM}) {
+    EXPECT_TRUE(is_refused(model, 0.69, 2));
+    EXPECT_TRUE(is_refused(model, 0.69, INFINITY));
+    EXPECT_TRUE(is_refused(model, 400, 1000));
+    EXPECT_FALSE(is_refused(model, 400, 300));
+    EXPECT_FALSE(is_refused(model, 0.001, 0.1)) << "a first step without a click";
+  }
+}
+
 TEST(ModelChecksTest, PassesAModelThatPredictsTheRateOfEither) {
   EXPECT_EQ(Objections(0.03, 0.005), "");
   EXPECT_EQ(Objections(0.03, 0.03), "");

@@ -39,6 +39,11 @@ void SummarizeClicks(const pb::EvalSums& sums, Metrics& metrics) {
   }
   metrics.logloss = sums.totals(kLoss) / sums.totals(kWeight);
   metrics.mean_prediction = sums.totals(kPredicted) / sums.totals(kWeight);
+  if (positives + negatives > 0) {  // For sums that end before kLabels.
+    metrics.label_mean = positives / (positives + negatives);
+    metrics.constant_loss = Entropy(*metrics.label_mean);
+    metrics.weight = sums.totals(kWeight);
+  }
   if (positives > 0) metrics.calibration = sums.totals(kPredicted) / positives;
   if (positives > 0 && negatives > 0) metrics.auc = ordered_pairs / (positives * negatives);
 }

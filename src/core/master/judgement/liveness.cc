@@ -1,12 +1,14 @@
 #include "core/master/judgement/liveness.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "core/master/judgement/median.h"
+#include "core/master/state/program.h"
 
 namespace nightjar {
 namespace {
@@ -56,6 +58,18 @@ bool HasStandIn(const Cluster& cluster, ServerId server) {
              (at_hand(disk) || AnyTwin(cluster, shard, disk, at_hand));
     });
   });
+}
+
+// The task tries the other machines, which a deploy may not have reached. Then it fails the job.
+std::optional<Verdict> JudgeProgram(const Cluster& cluster, Slot slot) {
+  if (slot.is_server()) return std::nullopt;
+  const auto file = ChangedProgramFile(cluster.draft, cluster.workers[slot.id].report);
+  if (!file) return std::nullopt;
+  return Verdict{.cause = pb::Replacement::CRASHED,
+                 .detail = absl::StrCat("its program is another version than the job's ('", *file,
+                                        "' differs). Put the job's version back to resume it, or "
+                                        "start over with --fresh"),
+                 .never_ran = true};
 }
 
 }  // namespace
@@ -135,6 +149,7 @@ std::optional<Verdict> Liveness::Judge(Slot slot) const {
   if (!slot.is_server() && cluster_.workers[slot.id].report.may_be_local()) {
     return Verdict{pb::Replacement::CRASHED, cluster_.workers[slot.id].report.failure()};
   }
+  if (auto verdict = JudgeProgram(cluster_, slot)) return verdict;
   if (auto verdict = JudgeExit(slot)) return verdict;
   const ProcessView& view = cluster_.view(slot);
   const MachineView& machine = *cluster_.MachineOf(slot);

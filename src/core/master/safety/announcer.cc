@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "core/master/state/program.h"
+
 namespace nightjar {
 namespace {
 
 // A server takes part only once the state that lists its disk as in sync is saved.
 bool MayGreet(const Cluster& cluster, Slot slot) {
-  if (!slot.is_server()) return cluster.saved().opened();
+  if (!slot.is_server()) {
+    return cluster.saved().opened() &&
+           RecordsProgramOf(cluster.saved(), cluster.workers[slot.id].report);
+  }
   const pb::ServerState& saved = cluster.saved().servers(static_cast<int>(slot.id));
   return saved.attempt().number() == cluster.attempt(slot).number() && !saved.address().empty();
 }

@@ -43,6 +43,11 @@ void MasterState::AdmitWorkers() {
   store_.SaveSoon();
 }
 
+void MasterState::RecordProgram(const pb::WorkerReport& worker) {
+  draft_.mutable_program()->insert(worker.program().begin(), worker.program().end());
+  store_.SaveSoon();
+}
+
 void MasterState::BeginTraining() {
   if (cluster_.phase() == pb::JobStatus::STARTING) summary().set_state(pb::JobStatus::RUNNING);
 }

@@ -25,6 +25,8 @@ class MasterState {
 
   // Every shard has committed an entry, so workers may be told where the servers are.
   void AdmitWorkers();
+  // Makes the worker's files part of the job's program. None may differ from the job's.
+  void RecordProgram(const pb::WorkerReport& worker);
   void BeginTraining();
   void BeginExport();
   void Settle(std::string settlement);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/master/state/program.h"
+
 namespace nightjar {
 namespace {
 
@@ -391,6 +393,13 @@ void Reports::OnWorker(TaskIndex id, pb::WorkerReport report) {
   HearProcess(Slot::Worker(id));
   if (ExceedsGrants(cluster_, id, report.known_splits())) {
     state_.FailOutdated(absl::StrCat("task ", id, " holds splits that it was never granted"));
+  }
+  if (ChangedProgramFile(cluster_.draft, report)) {
+    // At once, since hearing the worker has just made its machine look sound to other tasks.
+    state_.NoteFailedLaunch(Slot::Worker(id));
+    state_.RequestReview();
+  } else if (!RecordsProgramOf(cluster_.draft, report)) {
+    state_.RecordProgram(report);
   }
   if (report.may_be_local()) {
     state_.RequestReview();

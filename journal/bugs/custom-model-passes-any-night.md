@@ -1,0 +1,23 @@
+# A custom worker's model passed any night
+
+**Found by** a model acting as a tester, at b86985e. A night without a click replaced a custom model, with `--eval` and exit code 0. `train` refused the same file.
+
+**Cause.** The gate skipped `run`, on the ground that only the worker knows what its labels mean. But Nightjar parses those labels, and most checks compare one night's input with the last.
+
+**Fix.** `run` gets the checks of the input, and with `--eval` those of the held-out scores. A `Feed` counts the labels of each step, so their totals are exact through faults. A worker with its own parser is judged by the sample's labels and estimated rows, and not by the checks that need exact totals.
+
+The worker is not asked to score training rows, as the built-in ones are: its `score` was promised held-out rows only. `worse` and `no-signal` would need its code to run on the parent's weights, so they stay out.
+
+**A diverged loss without `--eval`.** A loss that is not finite already failed the job. For a finite one, the gate had a rule: twice the loss of a coin's toss, or 1.5 times a constant's RMSE. Three ways to apply it to the reported loss were considered:
+
+| Compare the mean loss with | Why not |
+| --- | --- |
+| A coin's toss alone | A custom loss may have any scale. One with five negative samples starts at 4.2. |
+| The first step alone | A warm start's first step may hold no click, and have a tenth of the night's loss. |
+| The larger of both | Chosen, for every kind of model, with the old factors. |
+
+The ledger records the first step's loss. A worker's report could be lost with its attempt, and the status's samples are a second apart, by when a small job has diverged and ended.
+
+**Cost.** A job whose labels mean nothing may need `accept`. A loss that is huge from the first step cannot be told from a large scale, and a small late rise hides in the mean: those need `--eval`.
+
+**Test.** `tests/cluster/test_gate_custom.py`, and `model_checks_test.cc`.

@@ -1,0 +1,112 @@
+"""The gate judges a custom worker's night and model."""
+
+import json
+import sys
+
+import numpy as np
+import pytest
+from harness import BUILD, SANITIZED
+from nights import Site, where, write
+
+if SANITIZED:
+    pytest.skip("a sanitized build has no Python module", allow_module_level=True)
+
+SITE = Site(seed=3, rows=12_000, rate=0.2)
+JOB = """format = "csv"\nlabel = "click"\nstep-rows = 200\nworkers = 2
+[[matrix]]\nname = "sites"\n"""
+WORKER = """
+import numpy as np, nightjar
+task = nightjar.join()
+feed = nightjar.Feed(task)
+odds = lambda rows: task.pull([task.route(0, rows.columns[0])]).wait()[0].ravel() - 1.4
+while feed.begin_step(task.job.step_rows):
+    rows = feed.read()
+    summary = feed.end_step()
+    task.tick(0)
+    if len(rows):
+        margin = odds(rows)
+        summary.loss = SCALE * float((np.logaddexp(0, margin) - rows.labels * margin).sum())
+        error = rows.labels - (1 + np.tanh(margin / 2)) / 2
+        task.push(task.route(0, rows.columns[0]), RATE * error)
+    task.commit(summary)
+task.finish(score=lambda rows: odds(rows) + SHIFT)
+"""
+# Passes over its input without a Feed, so nothing counts its labels.
+OWN_PARSER = """
+import numpy as np, nightjar
+task = nightjar.join()
+while not (grant := task.await_grant(task.position.split)).no_more:
+    end = nightjar.Position(task.position.split + 1, 0) if grant.pieces else task.position
+    task.commit(nightjar.StepSummary(begin=task.position, end=end))
+task.finish(score=lambda rows: np.full(len(rows), SHIFT - 1.4))
+"""
+
+
+def day(number, share=1.0):
+    log = SITE.day(number, share)
+    return {name: log[name] for name in ("click", "site", "geo")}
+
+
+def night(lab, log, worker=WORKER, rate=0.01, scale=1, shift=0, held_out=True, **options):
+    """Returns the exit code, and the checks that objected."""
+    lab.env["PYTHONPATH"] = str(BUILD / "python")
+    (lab.folder / "job.toml").write_text(JOB)
+    (lab.folder / "worker.py").write_text(f"RATE, SCALE, SHIFT = {rate}, {scale}, {shift}{worker}")
+    data = write(log, lab.folder / f"night{len(list(lab.folder.glob('night*')))}.csv")
+    if held_out:
+        options["eval"] = write(day(9, 0.4), lab.folder / "held-out.csv")
+    program = ["--", sys.executable, "worker.py"]
+    job = lab.train("job.toml", *program, command="run", data=data, init="model", **options)
+    code = job.process.wait()
+    lines = [line for line in job.process.output.splitlines() if line.startswith("  ")]
+    return code, {line.split(":")[0].strip() for line in lines}
+
+
+def report(lab):
+    return json.loads((lab.folder / "model/report.json").read_text())
+
+
+@pytest.mark.parametrize("worker", [WORKER, OWN_PARSER], ids=["feed", "own-parser"])
+def test_a_bad_night_leaves_the_model_alone(lab, worker):
+    assert night(lab, day(0), worker) == (0, set())
+    log = day(1)
+    for check, bad in {
+        "one-class": log | {"click": 0 * log["click"]},
+        "volume": where(log, np.arange(len(log["click"])) % 10 == 0),
+        "empty": log | {"site": np.full(len(log["click"]), "")},
+        "leak": log | {"bought": log["click"]},
+    }.items():
+        code, checks = night(lab, bad, worker, held_out=False)
+        assert code == 2 and check in checks, (check, checks)
+    assert report(lab)["version"] == 1
+    assert night(lab, log, worker) == (0, set())
+
+
+def test_a_feed_counts_the_labels_exactly(lab):
+    die = "\n    if task.step == 5 and task.attempt == 1: raise SystemExit(1)"
+    dying = WORKER.replace("task.commit(summary)", "task.commit(summary)" + die)
+    log = day(0)
+    assert night(lab, log, dying, epochs=2) == (0, set())
+    assert report(lab)["attempts_replaced"] > 0
+    assert (report(lab)["rows"], report(lab)["clicks"]) == (len(log["click"]), log["click"].sum())
+    # Too small a fall for a sample to refuse.
+    log = day(1)
+    log["click"] *= np.arange(len(log["click"])) % 2
+    code, checks = night(lab, log, held_out=False, accept="slices")
+    assert (code, checks) == (3, {"click-rate"})
+
+
+@pytest.mark.parametrize("worker", [WORKER, OWN_PARSER], ids=["feed", "own-parser"])
+def test_held_out_scores_are_judged(lab, worker):
+    assert night(lab, day(0), worker, shift=2) == (3, {"constant", "calibration"})
+
+
+@pytest.mark.parametrize("scale", [1, 1000])
+def test_a_diverging_loss_is_refused_without_scores(lab, scale):
+    assert night(lab, day(0), scale=scale, held_out=False) == (0, set())
+    assert night(lab, day(1), scale=scale, rate=50, held_out=False) == (3, {"constant"})
+    assert report(lab)["version"] == 1
+
+
+def test_a_tiny_job_that_diverges_is_refused(lab):
+    assert night(lab, day(0, 0.05), shift=20) == (3, {"constant"})
