@@ -2,7 +2,7 @@
 // it may be refused, but must crash nothing. Damage that checksums can see must leave exactly the
 // state after some entry. Either way, a second recovery finds the same state and no damage.
 #include "core/replica/changes.h"
-#include "core/replica/shard_state.h"
+#include "core/replica/replica_state.h"
 #include "core/table/testing.h"
 #include "edits.h"
 #include "sim/world/disk.h"
@@ -39,7 +39,7 @@ struct Files {
   LogFiles log{*disk, {"job", 0}, 2000};
 };
 
-std::vector<std::string> SnapshotRecords(ShardState& state) {
+std::vector<std::string> SnapshotRecords(ReplicaState& state) {
   std::vector<std::string> records{std::string(state.SnapshotHeadRecord().view())};
   state.weights->BeginSnapshot();
   while (const auto chunk = state.weights->NextSnapshotChunk()) {
@@ -69,7 +69,7 @@ SharedBytes MakeEntry(LogIndex index, std::mt19937_64& random) {
 }
 
 // Plays the whole log, and describes the result.
-absl::StatusOr<std::string> Digest(ShardState& state) {
+absl::StatusOr<std::string> Digest(ReplicaState& state) {
   NJ_RETURN_IF_ERROR(state.LedgerAtTip(Setup().job).status());
   NJ_RETURN_IF_ERROR(state.ApplyThrough(Setup().job, state.last()));
   std::string digest = SnapshotRecords(state).front();
@@ -83,7 +83,7 @@ absl::StatusOr<std::string> Digest(ShardState& state) {
 struct History {
   History() {
     Files files;
-    ShardState state = files.Recover().value().state;
+    ReplicaState state = files.Recover().value().state;
     std::mt19937_64 random(1);
     digests.push_back(Digest(state).value());
     for (LogIndex index = 1; index <= kEntries; ++index) {

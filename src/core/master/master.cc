@@ -236,7 +236,7 @@ class MasterImpl final : public Master {
   MasterHost& host_;
   StateStore store_;
   Observations observed_;
-  MasterState state_;
+  StateEditor state_;
   const Cluster& cluster_ = state_.view();
   Outbox outbox_;
   Reports reports_{state_, observed_, outbox_};

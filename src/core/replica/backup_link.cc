@@ -236,7 +236,7 @@ void BackupLink::SendSnapshotPieces(ByteView records, bool last) {
 }
 
 void BackupLink::SendEntries() {
-  const ShardState& state = storage_.state();
+  const ReplicaState& state = storage_.state();
   if (forwarded_at_ && context_.now - *forwarded_at_ >= kForwardingPatience) {
     direct_until_ = context_.now + kDirectFor * (1 << std::min(failed_forwardings_++, 6));
     StopForwarding();

@@ -160,7 +160,7 @@ void Replica::Report(pb::ServerReport& report) const {
     replica.set_export_wait_ms(context_.MillisSince(std::max(export_began_, storage_.advanced())));
   }
   if (!storage_.ready()) return;
-  const ShardState& state = storage_.state();
+  const ReplicaState& state = storage_.state();
   replica.mutable_last()->set_term(LastTerm(state.log));
   replica.mutable_last()->set_index(state.last());
   // Before the first step the master may start the shard again from an empty disk, so a backup's

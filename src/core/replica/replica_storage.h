@@ -3,7 +3,7 @@
 #pragma once
 
 #include "core/replica/context.h"
-#include "core/replica/shard_state.h"
+#include "core/replica/replica_state.h"
 
 namespace nightjar {
 
@@ -29,7 +29,7 @@ class ReplicaStorage {
   // A primary can supply what is unreadable, so the next try gives that up.
   void GiveUpUnreadable();
   const std::string& error() const { return error_; }
-  const ShardState& state() const { return *state_; }
+  const ReplicaState& state() const { return *state_; }
   LogIndex synced() const { return synced_; }  // The last entry that is safely on the disk.
   LogIndex lost_through() const { return lost_through_; }  // As in LogFiles.
 
@@ -112,7 +112,7 @@ class ReplicaStorage {
   Time storage_progress_;        // Likewise.
   Time advanced_;
 
-  std::optional<ShardState> state_;
+  std::optional<ReplicaState> state_;
   std::shared_ptr<Weights> discarded_weights_;  // Freed by the next load.
   uint64_t generation_ = 0;                     // Counts the calls of Discard.
   bool failed_ = false;

@@ -9,7 +9,7 @@ namespace nightjar {
 struct Decision {
   Verdict verdict;
   std::optional<MachineId> move_to = std::nullopt;  // Otherwise placement chooses later.
-  // The server is to move, but must not be stopped yet: see MasterState::Withdraw.
+  // The server is to move, but must not be stopped yet: see StateEditor::Withdraw.
   bool withdraws = false;
 };
 

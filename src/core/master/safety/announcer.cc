@@ -18,7 +18,7 @@ bool MayGreet(const Cluster& cluster, Slot slot) {
 }
 
 // Repeating a launch to the same incarnation is safe, since it starts each number at most once.
-void SendLaunch(MasterState& state, Outbox& outbox, Slot slot) {
+void SendLaunch(StateEditor& state, Outbox& outbox, Slot slot) {
   const Cluster& cluster = state.view();
   const pb::AttemptState& attempt = AttemptIn(cluster.saved(), slot);
   const pb::AttemptState& newest = cluster.attempt(slot);
@@ -35,7 +35,7 @@ void SendLaunch(MasterState& state, Outbox& outbox, Slot slot) {
   outbox.Launch(machine.connection, slot);
 }
 
-void SendGrants(MasterState& state, Outbox& outbox, TaskIndex id) {
+void SendGrants(StateEditor& state, Outbox& outbox, TaskIndex id) {
   const WorkerView& worker = state.view().workers[id];
   const pb::TaskState& task = state.view().saved_task(id);
   const uint64_t count = GrantCount(task);
@@ -48,7 +48,7 @@ void SendGrants(MasterState& state, Outbox& outbox, TaskIndex id) {
 
 }  // namespace
 
-void AnnounceChanges(MasterState& state, Outbox& outbox) {
+void AnnounceChanges(StateEditor& state, Outbox& outbox) {
   const Cluster& cluster = state.view();
   // A server's successor needs its folder, so stops go before launches.
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
@@ -71,7 +71,7 @@ void AnnounceChanges(MasterState& state, Outbox& outbox) {
   }
 }
 
-void AnnounceEnd(MasterState& state, Outbox& outbox) {
+void AnnounceEnd(StateEditor& state, Outbox& outbox) {
   for (const MachineView& machine : state.view().machines) {
     if (machine.connection != 0) outbox.DismissAtEnd(machine.connection);
   }

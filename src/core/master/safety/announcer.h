@@ -1,13 +1,13 @@
 // Tells agents and processes what the saved state says: launches, stops, placements, grants.
 #pragma once
 
-#include "core/master/state/master_state.h"
 #include "core/master/state/outbox.h"
+#include "core/master/state/state_editor.h"
 
 namespace nightjar {
 
 // Sends everyone whatever they have not had yet.
-void AnnounceChanges(MasterState& state, Outbox& outbox);
-void AnnounceEnd(MasterState& state, Outbox& outbox);
+void AnnounceChanges(StateEditor& state, Outbox& outbox);
+void AnnounceEnd(StateEditor& state, Outbox& outbox);
 
 }  // namespace nightjar

@@ -5,13 +5,13 @@
 #include "core/master/judgement/pace.h"
 #include "core/master/judgement/rebalance.h"
 #include "core/master/judgement/replacement.h"
-#include "core/master/state/master_state.h"
+#include "core/master/state/state_editor.h"
 
 namespace nightjar {
 
 class Attempts {
  public:
-  explicit Attempts(MasterState& state)
+  explicit Attempts(StateEditor& state)
       : state_(state), liveness_(cluster_), links_(cluster_), pace_(cluster_) {}
 
   // Replaces what must go. `scorers_wanted` workers are kept running after their tasks retire.
@@ -29,7 +29,7 @@ class Attempts {
   void Apply(Slot slot, const std::optional<Decision>& decision);
   void Supersede(Slot slot, const Verdict& verdict);
 
-  MasterState& state_;
+  StateEditor& state_;
   const Cluster& cluster_ = state_.view();
   Liveness liveness_;
   Links links_;

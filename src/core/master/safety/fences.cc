@@ -28,7 +28,7 @@ bool Reminder::Due(const Cluster& cluster, ShardId shard) {
   return true;
 }
 
-Fences::Fences(MasterState& state, Outbox& outbox)
+Fences::Fences(StateEditor& state, Outbox& outbox)
     : state_(state), outbox_(outbox), ledgers_(cluster_.shards.size()) {
   for (Ledger& ledger : ledgers_) {
     ledger.sent.resize(cluster_.workers.size());

@@ -1,8 +1,8 @@
 // Commits new attempt numbers and retirements in every shard's ledger.
 #pragma once
 
-#include "core/master/state/master_state.h"
 #include "core/master/state/outbox.h"
+#include "core/master/state/state_editor.h"
 
 namespace nightjar {
 
@@ -20,7 +20,7 @@ class Reminder {
 
 class Fences {
  public:
-  Fences(MasterState& state, Outbox& outbox);
+  Fences(StateEditor& state, Outbox& outbox);
 
   void Send();
   void OnEcho(ServerId from, const pb::Fence& fence);
@@ -43,7 +43,7 @@ class Fences {
   void ForgetIfRecovered(ShardId shard);
   void Complete(TaskIndex id, ShardId newest);
 
-  MasterState& state_;
+  StateEditor& state_;
   const Cluster& cluster_ = state_.view();
   Outbox& outbox_;
   std::vector<Ledger> ledgers_;

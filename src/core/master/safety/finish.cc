@@ -20,7 +20,7 @@ bool Exporting(const pb::MasterState& state) {
 
 }  // namespace
 
-Finish::Finish(MasterState& state, Outbox& outbox, MasterHost& host,
+Finish::Finish(StateEditor& state, Outbox& outbox, MasterHost& host,
                std::unique_ptr<Finisher> finisher)
     : state_(state),
       outbox_(outbox),

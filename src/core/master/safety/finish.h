@@ -10,7 +10,7 @@ namespace nightjar {
 
 class Finish {
  public:
-  Finish(MasterState& state, Outbox& outbox, MasterHost& host, std::unique_ptr<Finisher> finisher);
+  Finish(StateEditor& state, Outbox& outbox, MasterHost& host, std::unique_ptr<Finisher> finisher);
 
   void Review();
   // Sends the orders that the saved state allows, and publishes once that decision is saved.
@@ -37,7 +37,7 @@ class Finish {
   void OrderScore(TaskIndex id);
   void Publish();
 
-  MasterState& state_;
+  StateEditor& state_;
   const Cluster& cluster_ = state_.view();
   Outbox& outbox_;
   MasterHost& host_;

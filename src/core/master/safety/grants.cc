@@ -18,7 +18,7 @@ constexpr uint64_t kMostHeldInAll = 50000;  // Bounds the saved state.
 
 }  // namespace
 
-Grants::Grants(MasterState& state)
+Grants::Grants(StateEditor& state)
     : state_(state),
       total_(cluster_.plan.splits.size() * std::max(cluster_.job.epochs(), 1U)),
       readers_(cluster_.workers.size()) {

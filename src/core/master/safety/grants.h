@@ -1,13 +1,13 @@
 // Deals the job's splits to tasks, in file order, at each task's own pace.
 #pragma once
 
-#include "core/master/state/master_state.h"
+#include "core/master/state/state_editor.h"
 
 namespace nightjar {
 
 class Grants {
  public:
-  explicit Grants(MasterState& state);
+  explicit Grants(StateEditor& state);
 
   // Notes the task's pace from its newest report, and asks for a save if it is running short.
   void OnReport(TaskIndex id);
@@ -38,7 +38,7 @@ class Grants {
   uint64_t Wanted(TaskIndex id, const Outlook& outlook) const;
   bool WouldFinishLate(TaskIndex id, const Outlook& outlook) const;
 
-  MasterState& state_;
+  StateEditor& state_;
   const Cluster& cluster_ = state_.view();
   const uint64_t total_;
   std::vector<Reader> readers_;

@@ -60,7 +60,7 @@ void DropStalledBackup(const Cluster& cluster, ShardId shard, pb::ShardConfig& n
 
 }  // namespace
 
-void ReviewShard(MasterState& state, ShardId shard) {
+void ReviewShard(StateEditor& state, ShardId shard) {
   const Cluster& cluster = state.view();
   const pb::ShardConfig& config = cluster.config(shard);
   pb::ShardConfig next = NextMembers(cluster, shard);

@@ -57,7 +57,7 @@ std::optional<std::string> FindShortfall(const Cluster& cluster, const pb::Repli
 // A replica that is in sync alone can commit nothing, so what it holds bounds all that ever was.
 // This sees every configuration before the next replaces it, so no commit bound outlives a second
 // replica.
-void UpdateCommitBound(MasterState& master, ShardId shard) {
+void UpdateCommitBound(StateEditor& master, ShardId shard) {
   const Cluster& cluster = master.view();
   const pb::ShardState& state = cluster.shard(shard);
   if (state.config().in_sync_size() >= 2) return master.LiftCommitBound(shard);
@@ -118,7 +118,7 @@ bool HasData(const Cluster& cluster, ShardId shard, const pb::ReplicaDisk& disk)
 }
 
 // Its server then moves to the twin, which the shard waits for as it would have for this disk.
-void ForgetBadDisksWithTwins(MasterState& state, ShardId shard) {
+void ForgetBadDisksWithTwins(StateEditor& state, ShardId shard) {
   const Cluster& cluster = state.view();
   const auto at_hand = [&](const pb::ReplicaDisk& disk) { return AtHand(cluster, disk); };
   for (int place = cluster.shard(shard).in_sync_disks_size() - 1; place >= 0; --place) {
@@ -187,7 +187,7 @@ bool OtherShardsHeard(const Cluster& cluster) {
   return cluster.StoreIsTrusted() || std::ranges::all_of(cluster.shards, heard);
 }
 
-void ChooseLeader(MasterState& state, ShardId shard, const Census& census) {
+void ChooseLeader(StateEditor& state, ShardId shard, const Census& census) {
   const Cluster& cluster = state.view();
   const ShardView& view = cluster.shards[shard];
   const auto wait = [&](std::string why) { state.SetRecovery(shard, {std::move(why), {}}); };
@@ -253,7 +253,7 @@ bool MustYield(const Cluster& cluster, ShardId shard) {
   return false;
 }
 
-void GiveUp(MasterState& state, ShardId shard) {
+void GiveUp(StateEditor& state, ShardId shard) {
   const Cluster& cluster = state.view();
   const Census census = CountDisks(cluster, shard);
   const std::string limit = absl::StrCat(Seconds(kGoneForGood), " s");
@@ -272,7 +272,7 @@ void GiveUp(MasterState& state, ShardId shard) {
 
 }  // namespace
 
-void ReviewRecovery(MasterState& state, ShardId shard) {
+void ReviewRecovery(StateEditor& state, ShardId shard) {
   const Cluster& cluster = state.view();
   UpdateCommitBound(state, shard);
   state.SetYields(shard, !cluster.config(shard).has_primary() && MustYield(cluster, shard));

@@ -29,7 +29,7 @@ struct Verdict {
   bool never_ran = false;            // Its machine could not start the program.
 };
 
-// Nothing can be changed through it. MasterState has the transitions.
+// Nothing can be changed through it. StateEditor has the transitions.
 struct Cluster {
   Cluster(MasterSetup setup, StateStore& store, const Observations& observations);
 

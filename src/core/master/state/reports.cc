@@ -76,7 +76,7 @@ void AddSoleWaits(const pb::WorkerReport& before, const pb::WorkerReport& after,
 
 }  // namespace
 
-Reports::Reports(MasterState& state, Observations& observations, Outbox& outbox)
+Reports::Reports(StateEditor& state, Observations& observations, Outbox& outbox)
     : state_(state), observed_(observations), outbox_(outbox) {
   MachineId id = 0;
   for (const pb::MachineState& machine : cluster_.draft.machines()) {

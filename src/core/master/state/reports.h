@@ -5,16 +5,16 @@
 
 #include <map>
 
-#include "core/master/state/master_state.h"
 #include "core/master/state/outbox.h"
 #include "core/master/state/report_intervals.h"
+#include "core/master/state/state_editor.h"
 #include "core/master/state/store_witnesses.h"
 
 namespace nightjar {
 
 class Reports {
  public:
-  Reports(MasterState& state, Observations& observations, Outbox& outbox);
+  Reports(StateEditor& state, Observations& observations, Outbox& outbox);
 
   // Takes in all but the carried messages. Returns nothing for an agent of another job.
   std::optional<MachineId> OnAgent(ConnectionId connection, pb::Control& message);
@@ -51,7 +51,7 @@ class Reports {
   void Hear(Contact& contact, const MachineView& machine, bool typical);
   void HearProcess(Slot slot);
 
-  MasterState& state_;
+  StateEditor& state_;
   const Cluster& cluster_ = state_.view();
   Observations& observed_;
   Outbox& outbox_;

@@ -5,14 +5,14 @@
 
 #include <map>
 
-#include "core/master/state/master_state.h"
 #include "core/master/state/outbox.h"
+#include "core/master/state/state_editor.h"
 
 namespace nightjar {
 
 class StoreWitnesses {
  public:
-  StoreWitnesses(MasterState& state, Outbox& outbox) : state_(state), outbox_(outbox) {}
+  StoreWitnesses(StateEditor& state, Outbox& outbox) : state_(state), outbox_(outbox) {}
 
   // Ends the job if an earlier master saved more than this one found.
   void OnReport(MachineId id, const pb::StoreMark& kept);
@@ -31,7 +31,7 @@ class StoreWitnesses {
   std::vector<ConnectionId> Connections() const;
   void Mark(ConnectionId agent);
 
-  MasterState& state_;
+  StateEditor& state_;
   const Cluster& cluster_ = state_.view();
   Outbox& outbox_;
   const uint64_t saves_found_ = cluster_.saved().saves();

@@ -1,4 +1,4 @@
-#include "core/replica/shard_state.h"
+#include "core/replica/replica_state.h"
 
 #include <absl/strings/str_cat.h>
 
@@ -9,10 +9,10 @@
 namespace nightjar {
 namespace {
 
-absl::StatusOr<std::optional<ShardState>> LoadSnapshot(const ServerSetup& setup, ShardId shard,
-                                                       SnapshotFile& snapshot,
-                                                       LoadProgress& progress,
-                                                       BadBlocks bad_blocks) {
+absl::StatusOr<std::optional<ReplicaState>> LoadSnapshot(const ServerSetup& setup, ShardId shard,
+                                                         SnapshotFile& snapshot,
+                                                         LoadProgress& progress,
+                                                         BadBlocks bad_blocks) {
   NJ_ASSIGN_OR_RETURN(const auto reader, snapshot.Open(bad_blocks));
   if (!reader) return std::nullopt;
   NJ_ASSIGN_OR_RETURN(const auto first, reader->Next());
@@ -30,21 +30,21 @@ absl::StatusOr<std::optional<ShardState>> LoadSnapshot(const ServerSetup& setup,
     if (absl::IsUnimplemented(restored)) return restored;  // Another release can read it.
     if (!restored.ok()) return absl::DataLossError(restored.message());
   }
-  return ShardState{.ledger = std::move(ledger),
-                    .weights = std::move(weights),
-                    .log = head.log(),
-                    .snapshot_index = head.log().last_index()};
+  return ReplicaState{.ledger = std::move(ledger),
+                      .weights = std::move(weights),
+                      .log = head.log(),
+                      .snapshot_index = head.log().last_index()};
 }
 
 }  // namespace
 
-void ShardState::Append(SharedBytes entry) {
+void ReplicaState::Append(SharedBytes entry) {
   ExtendHistory(log, HeaderOf(entry->view()));
   tail_bytes += entry->size();
   tail.push_back(std::move(entry));
 }
 
-void ShardState::KeepThrough(LogIndex index) {
+void ReplicaState::KeepThrough(LogIndex index) {
   for (LogIndex dropped = last(); dropped > index; --dropped) {
     tail_bytes -= tail.back()->size();
     tail.pop_back();
@@ -52,8 +52,8 @@ void ShardState::KeepThrough(LogIndex index) {
   CutHistory(log, index);
 }
 
-absl::Status ShardState::ApplyThrough(const pb::JobShape& job, LogIndex index,
-                                      std::optional<uint64_t> own_term) {
+absl::Status ReplicaState::ApplyThrough(const pb::JobShape& job, LogIndex index,
+                                        std::optional<uint64_t> own_term) {
   while (applied() < index && !tail.empty()) {
     const Spending spending(Activity::kApplying);
     const ByteView entry = tail.front()->view();
@@ -66,7 +66,7 @@ absl::Status ShardState::ApplyThrough(const pb::JobShape& job, LogIndex index,
   return absl::OkStatus();
 }
 
-absl::StatusOr<Ledger> ShardState::LedgerAtTip(const pb::JobShape& job) const {
+absl::StatusOr<Ledger> ReplicaState::LedgerAtTip(const pb::JobShape& job) const {
   Ledger tip = ledger;
   for (const SharedBytes& entry : tail) {
     NJ_RETURN_IF_ERROR(PlayEntry(job, entry->view(), tip, nullptr));
@@ -74,7 +74,7 @@ absl::StatusOr<Ledger> ShardState::LedgerAtTip(const pb::JobShape& job) const {
   return tip;
 }
 
-Bytes ShardState::SnapshotHeadRecord() const {
+Bytes ReplicaState::SnapshotHeadRecord() const {
   pb::SnapshotHead head;
   *head.mutable_log() = log;
   CutHistory(*head.mutable_log(), applied());
@@ -92,10 +92,10 @@ absl::StatusOr<RecoveredState> RecoverState(const ServerSetup& setup, ShardId sh
     NJ_RETURN_IF_ERROR(snapshot.Remove());
     loaded = std::nullopt;
   }
-  NJ_ASSIGN_OR_RETURN(std::optional<ShardState> state, std::move(loaded));
+  NJ_ASSIGN_OR_RETURN(std::optional<ReplicaState> state, std::move(loaded));
   if (!state) {
     NJ_ASSIGN_OR_RETURN(auto weights, setup.initial_weights(shard));
-    state = ShardState{.ledger = Ledger(setup.job), .weights = std::move(weights)};
+    state = ReplicaState{.ledger = Ledger(setup.job), .weights = std::move(weights)};
   }
   state->weights->SetOffload(setup.offload);
   state->block_bytes = log.block_bytes();

@@ -1,4 +1,4 @@
-// The master's state. Everyone may read it through view(); it changes only by these transitions.
+// The only way to change the master's state. Everyone may read the state through view().
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -9,9 +9,9 @@ namespace nightjar {
 
 // A transition changes the draft, and asks for a prompt save if anyone is waiting for the change.
 // Nothing is visible outside the master until that save has succeeded: see Outbox.
-class MasterState {
+class StateEditor {
  public:
-  MasterState(MasterSetup setup, StateStore& store, Observations& observations);
+  StateEditor(MasterSetup setup, StateStore& store, Observations& observations);
 
   const Cluster& view() const { return cluster_; }
 

@@ -12,7 +12,7 @@
 
 namespace nightjar {
 
-struct ShardState {
+struct ReplicaState {
   Ledger ledger;
   std::shared_ptr<Weights> weights;
   pb::TermHistory log;
@@ -40,7 +40,7 @@ struct ShardState {
 };
 
 struct RecoveredState {
-  ShardState state;
+  ReplicaState state;
   std::string damage;         // What had to be discarded, if anything.
   LogIndex lost_through = 0;  // As in LogFiles.
 };

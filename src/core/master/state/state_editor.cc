@@ -1,4 +1,4 @@
-#include "core/master/state/master_state.h"
+#include "core/master/state/state_editor.h"
 
 #include <absl/strings/str_cat.h>
 
@@ -27,32 +27,32 @@ std::string Shorten(const std::string& text) {
 
 }  // namespace
 
-MasterState::MasterState(MasterSetup setup, StateStore& store, Observations& observations)
+StateEditor::StateEditor(MasterSetup setup, StateStore& store, Observations& observations)
     : store_(store),
       draft_(store.draft()),
       observed_(observations),
       cluster_(std::move(setup), store, observations) {}
 
-pb::AttemptState& MasterState::attempt(Slot slot) {
+pb::AttemptState& StateEditor::attempt(Slot slot) {
   return *(slot.is_server() ? server(slot.id).mutable_attempt() : task(slot.id).mutable_attempt());
 }
 
-void MasterState::AdmitWorkers() {
+void StateEditor::AdmitWorkers() {
   draft_.set_opened(true);
   milestones().set_loaded(observed_.seconds);
   store_.SaveSoon();
 }
 
-void MasterState::RecordProgram(const pb::WorkerReport& worker) {
+void StateEditor::RecordProgram(const pb::WorkerReport& worker) {
   draft_.mutable_program()->insert(worker.program().begin(), worker.program().end());
   store_.SaveSoon();
 }
 
-void MasterState::BeginTraining() {
+void StateEditor::BeginTraining() {
   if (cluster_.phase() == pb::JobStatus::STARTING) summary().set_state(pb::JobStatus::RUNNING);
 }
 
-void MasterState::BeginExport() {
+void StateEditor::BeginExport() {
   summary().set_state(pb::JobStatus::EXPORTING);
   milestones().set_trained(observed_.seconds);
   milestones().clear_scored();
@@ -60,12 +60,12 @@ void MasterState::BeginExport() {
   store_.SaveSoon();
 }
 
-void MasterState::Settle(std::string settlement) {
+void StateEditor::Settle(std::string settlement) {
   draft_.set_settlement(std::move(settlement));
   store_.SaveSoon();
 }
 
-void MasterState::KeepPart(ShardId id, const pb::ReplicaReport& primary) {
+void StateEditor::KeepPart(ShardId id, const pb::ReplicaReport& primary) {
   observed_.export_stalls = 0;
   *shard(id).mutable_part() = primary.exported();
   shard(id).set_final_rows(primary.rows());
@@ -75,7 +75,7 @@ void MasterState::KeepPart(ShardId id, const pb::ReplicaReport& primary) {
   }
 }
 
-void MasterState::BeginPublishing(std::string eval) {
+void StateEditor::BeginPublishing(std::string eval) {
   draft_.set_eval(std::move(eval));
   summary().set_progress(1);
   draft_.set_publishing(true);
@@ -83,12 +83,12 @@ void MasterState::BeginPublishing(std::string eval) {
   store_.SaveSoon();
 }
 
-void MasterState::CountPublishingStall() {
+void StateEditor::CountPublishingStall() {
   draft_.set_publishing_stalls(draft_.publishing_stalls() + 1);
   store_.SaveSoon();
 }
 
-void MasterState::FinishPublishing(const absl::Status& result) {
+void StateEditor::FinishPublishing(const absl::Status& result) {
   draft_.clear_publishing_stalls();
   draft_.clear_publishing();
   draft_.clear_eval();
@@ -99,7 +99,7 @@ void MasterState::FinishPublishing(const absl::Status& result) {
   summary().set_input_refused(absl::IsAlreadyExists(result));
 }
 
-void MasterState::End(pb::JobStatus::State state, const std::string& explanation) {
+void StateEditor::End(pb::JobStatus::State state, const std::string& explanation) {
   if (cluster_.ending() || draft_.publishing()) return;
   summary().set_state(state);
   summary().set_explanation(AsUtf8(explanation));
@@ -107,19 +107,19 @@ void MasterState::End(pb::JobStatus::State state, const std::string& explanation
   store_.SaveSoon();
 }
 
-void MasterState::RefuseInput(const std::string& cause) {
+void StateEditor::RefuseInput(const std::string& cause) {
   if (cluster_.ending() || draft_.publishing()) return;
   Fail(cause);
   summary().set_input_refused(true);
 }
 
-void MasterState::FailOutdated(const std::string& evidence) {
+void StateEditor::FailOutdated(const std::string& evidence) {
   if (cluster_.ending() || draft_.publishing()) return;
   draft_.set_outdated(true);
   Fail(OutdatedBecause(evidence));
 }
 
-void MasterState::RecordReplacement(Slot slot, const Verdict& verdict) {
+void StateEditor::RecordReplacement(Slot slot, const Verdict& verdict) {
   pb::JobStatus& summary = this->summary();
   summary.set_attempts_replaced(summary.attempts_replaced() + 1);
   summary.set_replaced_by_cause(verdict.cause, summary.replaced_by_cause(verdict.cause) + 1);
@@ -135,7 +135,7 @@ void MasterState::RecordReplacement(Slot slot, const Verdict& verdict) {
   entry.set_host(cluster_.HostOf(slot));
 }
 
-void MasterState::EndAttempt(Slot slot) {
+void StateEditor::EndAttempt(Slot slot) {
   pb::AttemptState& attempt = this->attempt(slot);
   MachineView& machine = observed_.machines[attempt.machine()];
   machine.strays.push_back({slot, attempt.number()});
@@ -156,7 +156,7 @@ void MasterState::EndAttempt(Slot slot) {
   store_.SaveSoon();
 }
 
-void MasterState::NumberNextAttempt(Slot slot) {
+void StateEditor::NumberNextAttempt(Slot slot) {
   pb::AttemptState& attempt = this->attempt(slot);
   attempt.set_number(attempt.number() + 1);
   attempt.set_needs_fence(!slot.is_server());
@@ -164,7 +164,7 @@ void MasterState::NumberNextAttempt(Slot slot) {
   store_.SaveSoon();
 }
 
-void MasterState::Assign(Slot slot, MachineId id) {
+void StateEditor::Assign(Slot slot, MachineId id) {
   pb::AttemptState& attempt = this->attempt(slot);
   MachineView& machine = observed_.machines[id];
   attempt.set_machine(id);
@@ -176,7 +176,7 @@ void MasterState::Assign(Slot slot, MachineId id) {
   store_.SaveSoon();
 }
 
-void MasterState::CompleteFence(TaskIndex id) {
+void StateEditor::CompleteFence(TaskIndex id) {
   pb::AttemptState& attempt = *task(id).mutable_attempt();
   attempt.set_needs_fence(false);
   attempt.set_shown(attempt.number());
@@ -184,25 +184,25 @@ void MasterState::CompleteFence(TaskIndex id) {
   store_.SaveSoon();
 }
 
-void MasterState::ConfirmLaunch(Slot slot, const pb::ProcessReport& process) {
+void StateEditor::ConfirmLaunch(Slot slot, const pb::ProcessReport& process) {
   attempt(slot).set_pid(process.pid());
   if (slot.is_server()) server(slot.id).set_state_dir(process.state_dir());
 }
 
-void MasterState::SetAddress(ServerId id, const std::string& address) {
+void StateEditor::SetAddress(ServerId id, const std::string& address) {
   if (server(id).address() == address) return;
   server(id).set_address(address);
   RequestReview();
   store_.SaveSoon();
 }
 
-void MasterState::NoteFailedLaunch(Slot slot) {
+void StateEditor::NoteFailedLaunch(Slot slot) {
   observed_.machines[attempt(slot).machine()].launch_failed[slot.role] = cluster_.clock.now();
 }
 
-void MasterState::CountCrash(Slot slot) { attempt(slot).set_crashes(attempt(slot).crashes() + 1); }
+void StateEditor::CountCrash(Slot slot) { attempt(slot).set_crashes(attempt(slot).crashes() + 1); }
 
-void MasterState::CountStall(Slot slot, const Verdict& verdict) {
+void StateEditor::CountStall(Slot slot, const Verdict& verdict) {
   attempt(slot).set_stalls(attempt(slot).stalls() + 1);
   if (!slot.is_server()) {
     if (const auto split = cluster_.workers[slot.id].sent.scoring)
@@ -218,24 +218,24 @@ void MasterState::CountStall(Slot slot, const Verdict& verdict) {
   }
 }
 
-void MasterState::ForgiveCrashes(Slot slot) {
+void StateEditor::ForgiveCrashes(Slot slot) {
   attempt(slot).clear_crashes();
   attempt(slot).clear_kills();
   attempt(slot).clear_stalls();
 }
 
-void MasterState::SetWhole(ServerId id, bool whole) {
+void StateEditor::SetWhole(ServerId id, bool whole) {
   std::optional<Moment>& since = observed_.servers[id].whole_since;
   since = whole ? std::optional(since.value_or(cluster_.clock.now())) : std::nullopt;
 }
 
-MachineId MasterState::AddMachine(const std::string& name) {
+MachineId StateEditor::AddMachine(const std::string& name) {
   draft_.add_machines()->set_name(name);
   observed_.machines.emplace_back();
   return static_cast<MachineId>(observed_.machines.size() - 1);
 }
 
-bool MasterState::NoteAgent(MachineId id, const pb::AgentReport& report) {
+bool StateEditor::NoteAgent(MachineId id, const pb::AgentReport& report) {
   pb::MachineState& machine = *draft_.mutable_machines(static_cast<int>(id));
   const bool restarted = machine.incarnation() != report.incarnation();
   if (restarted) {
@@ -249,14 +249,14 @@ bool MasterState::NoteAgent(MachineId id, const pb::AgentReport& report) {
   return restarted;
 }
 
-void MasterState::BlameMachine(MachineId id, const Verdict& verdict) {
+void StateEditor::BlameMachine(MachineId id, const Verdict& verdict) {
   MachineView& machine = observed_.machines[id];
   machine.trouble = cluster_.clock.now();
   if (verdict.cut_from) machine.cut_from = verdict.cut_from;
   if (verdict.cause == pb::Replacement::DISK_FAILED) machine.disk_failed = cluster_.clock.now();
 }
 
-void MasterState::InstallConfig(ShardId id, pb::ShardConfig next) {
+void StateEditor::InstallConfig(ShardId id, pb::ShardConfig next) {
   pb::ShardState& state = shard(id);
   ShardView& view = observed_.shards[id];
   const bool new_primary = !(next.primary() == state.config().primary());
@@ -284,7 +284,7 @@ void MasterState::InstallConfig(ShardId id, pb::ShardConfig next) {
   store_.SaveSoon();
 }
 
-void MasterState::RecordInSyncDisks(ShardId id) {
+void StateEditor::RecordInSyncDisks(ShardId id) {
   const Members& in_sync = cluster_.config(id).in_sync();
   // A set can commit only once every member's address is known.
   const auto reachable = [&](const pb::Member& member) {
@@ -304,12 +304,12 @@ void MasterState::RecordInSyncDisks(ShardId id) {
   }
 }
 
-void MasterState::ForgetDisk(ShardId id, int place) {
+void StateEditor::ForgetDisk(ShardId id, int place) {
   shard(id).mutable_in_sync_disks()->DeleteSubrange(place, 1);
   store_.SaveSoon();
 }
 
-void MasterState::Withdraw(ServerId id) {
+void StateEditor::Withdraw(ServerId id) {
   const pb::Member member = cluster_.Newest(id);
   for (const ShardId held : cluster_.map.ShardsOf(id)) {
     const Members& in_sync = cluster_.config(held).in_sync();
@@ -320,7 +320,7 @@ void MasterState::Withdraw(ServerId id) {
   }
 }
 
-void MasterState::Reinstate(ServerId id) {
+void StateEditor::Reinstate(ServerId id) {
   for (const ShardId held : cluster_.map.ShardsOf(id)) {
     if (!shard(held).has_commit_bound() || !cluster_.config(held).has_primary()) continue;
     for (pb::ReplicaDisk& disk : *shard(held).mutable_in_sync_disks()) {
@@ -329,29 +329,29 @@ void MasterState::Reinstate(ServerId id) {
   }
 }
 
-void MasterState::RaiseCommitIndex(ShardId id, uint64_t index) {
+void StateEditor::RaiseCommitIndex(ShardId id, uint64_t index) {
   // Until workers are let in, a log may start over.
   if (!draft_.opened() || index <= shard(id).commit_index()) return;
   shard(id).set_commit_index(index);
   observed_.shards[id].last_commit = cluster_.clock.now();
 }
 
-void MasterState::SetCommitBound(ShardId id, uint64_t index) {
+void StateEditor::SetCommitBound(ShardId id, uint64_t index) {
   shard(id).set_commit_bound(index);
   store_.SaveSoon();
 }
 
-void MasterState::LiftCommitBound(ShardId id) {
+void StateEditor::LiftCommitBound(ShardId id) {
   shard(id).set_replicated_term(cluster_.config(id).term());
   shard(id).clear_commit_bound();
 }
 
-void MasterState::GrantNextSplit(TaskIndex id) {
+void StateEditor::GrantNextSplit(TaskIndex id) {
   task(id).add_splits(draft_.next_split());
   draft_.set_next_split(draft_.next_split() + 1);
 }
 
-void MasterState::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
+void StateEditor::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
   pb::TaskState& task = this->task(id);
   if (report.saved_steps() > task.steps()) {
     task.set_steps(report.saved_steps());
@@ -378,18 +378,18 @@ void MasterState::AdvanceTask(TaskIndex id, const pb::WorkerReport& report) {
   }
 }
 
-void MasterState::FinishTask(TaskIndex id) {
+void StateEditor::FinishTask(TaskIndex id) {
   task(id).set_done(true);
   task(id).set_last(true);
   store_.SaveSoon();
 }
 
-void MasterState::RetireTask(TaskIndex id) {
+void StateEditor::RetireTask(TaskIndex id) {
   task(id).set_retired(true);
   RequestReview();
 }
 
-void MasterState::CountRows(const pb::ReplicaReport& primary) {
+void StateEditor::CountRows(const pb::ReplicaReport& primary) {
   if (primary.rows() > summary().rows_trained()) {
     summary().set_rows_trained(primary.rows());
     observed_.rows_counted_at = observed_.seconds;
@@ -401,30 +401,30 @@ void MasterState::CountRows(const pb::ReplicaReport& primary) {
   }
 }
 
-void MasterState::AddDamagedExample(const std::string& example) {
+void StateEditor::AddDamagedExample(const std::string& example) {
   const auto& known = summary().damaged();
   if (known.size() < kDamagedExamples && std::ranges::find(known, example) == known.end()) {
     summary().add_damaged(example);
   }
 }
 
-void MasterState::NoteStall(double seconds) {
+void StateEditor::NoteStall(double seconds) {
   summary().set_longest_stall_seconds(std::max(summary().longest_stall_seconds(), seconds));
 }
 
-void MasterState::NotePlanned() {
+void StateEditor::NotePlanned() {
   if (milestones().planned() == 0) milestones().set_planned(observed_.seconds);
 }
 
-void MasterState::NotePlaced() {
+void StateEditor::NotePlaced() {
   if (milestones().placed() == 0) milestones().set_placed(observed_.seconds);
 }
 
-void MasterState::NoteScored() {
+void StateEditor::NoteScored() {
   if (milestones().scored() == 0) milestones().set_scored(observed_.seconds);
 }
 
-void MasterState::CountTime(Slot slot, const SecondsSpent& before, const SecondsSpent& after) {
+void StateEditor::CountTime(Slot slot, const SecondsSpent& before, const SecondsSpent& after) {
   if (cluster_.ending()) return;
   SecondsSpent& totals =
       *(slot.is_server() ? summary().mutable_server_seconds() : summary().mutable_worker_seconds());
@@ -437,7 +437,7 @@ void MasterState::CountTime(Slot slot, const SecondsSpent& before, const Seconds
   }
 }
 
-void MasterState::SetFigures(pb::JobStatus figures) {
+void StateEditor::SetFigures(pb::JobStatus figures) {
   summary().set_cpu_seconds(figures.cpu_seconds());
   summary().set_seconds(figures.seconds());
   summary().set_progress(figures.progress());
@@ -448,22 +448,22 @@ void MasterState::SetFigures(pb::JobStatus figures) {
   summary().mutable_history()->Swap(figures.mutable_history());
 }
 
-void MasterState::NoteGreeted(Slot slot) {
+void StateEditor::NoteGreeted(Slot slot) {
   ProcessView& view = observed_.view(slot);
   view.greeted_on = view.connection;
   if (!slot.is_server()) observed_.workers[slot.id].sent = {};
 }
 
-void MasterState::NoteGrantsSent(TaskIndex id) {
+void StateEditor::NoteGrantsSent(TaskIndex id) {
   observed_.workers[id].sent.grants = GrantCount(cluster_.saved_task(id));
   observed_.workers[id].sent.last = cluster_.saved_task(id).last();
 }
 
-void MasterState::NoteScoring(TaskIndex id, std::optional<uint32_t> split) {
+void StateEditor::NoteScoring(TaskIndex id, std::optional<uint32_t> split) {
   observed_.workers[id].sent.scoring = split;
 }
 
-void MasterState::DrainStops(MachineId id, absl::FunctionRef<bool(const Supersession&)> sent) {
+void StateEditor::DrainStops(MachineId id, absl::FunctionRef<bool(const Supersession&)> sent) {
   std::erase_if(observed_.machines[id].strays, sent);
 }
 
