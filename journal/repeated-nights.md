@@ -131,6 +131,6 @@ A wrong pass [replaces the later nights](bugs/upgraded-first-command-loses-serie
 | --- | --- |
 | The same night | Always. |
 | The same file, in two nights or twice in one | It is among the latest 4 million files, and has too many different rows for chance: from 2 where rows never recur, to about 20. |
-| Rows of one of the latest 100 nights | 22 of them are sampled, which is 0.03% to 0.13% of the larger side for a week, and then 0.5%. They are a fifth of a file or of the smaller side, or 0.5% with ten sampled clicks. Shuffled rows must also stand out from those that recur by chance, and be 90% if they are ratings or have weights or trials. |
+| Rows of one of the latest 100 nights | 22 of them are sampled, which is 0.03% to 0.13% of the larger side for a week, and then 0.5%. They are a fifth of a file or of the smaller side, or 0.5% with ten sampled clicks. Shuffled rows must also stand out from those that recur by chance, and be 90% if they are ratings or have trials. |
 | Held-out rows | A fifth of them are in `--data`, [whatever its size](bugs/few-held-out-rows-unnoticed.md). Or they are a fifth of a file or of the smaller side, and 1% of the larger. |
 | Part of another file of the night | That is two thirds of the smaller file, and 22 sampled rows. |

@@ -8,4 +8,4 @@
 
 **Cost.** The first two changes are still refused (`tests/bugs/gate/ids-change-at-midnight.py`). In such a column, ids that are respelt just when they were due to change pass. The report gains `age` and `last_lifetime`.
 
-**Test.** `test_ids_may_change_when_they_have_lasted_as_long_as_the_last_ones` in `tests/cluster/test_gate_learning.py`, which fails without the fix.
+**Undone.** The rule [let a wrong unit pass](listed-prices-change-unit-when-due.md). `--accept unseen:COLUMN` takes its place.

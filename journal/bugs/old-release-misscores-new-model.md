@@ -8,4 +8,4 @@
 
 **Cost.** Their scorers must be upgraded first. Version 2 still has the averages for unseen values, which 0.2.0 ignores.
 
-**Tests.** `tests/bugs/serving/old-release-misscores-new-model.py`.
+**Since then** every new model has the latest version, which release 0.2.0 refuses. The rule that gave some models version 2 served only that release's readers, and is deleted with its script.

@@ -8,6 +8,6 @@
 
 **Cost.** That submission reads up to 256 MiB more, and none on S3.
 
-**What remains.** Files beyond that limit, and nights of 0.2.0, are still known by stamps and samples: `tests/bugs/trained-once/large-own-parser-change-missed.py`. No request shows a change without reading the file. Digesting all would have one process read a whole night, which is 50 minutes for 3 TB at 1 GB/s. Refusing without proof would refuse every rerun on a web server, or after a `chmod`.
+**Undone.** Files beyond that limit were still known by stamps and samples. Digesting all would have one process read a whole night, which is 50 minutes for 3 TB at 1 GB/s. So the digests of bytes are gone, and [a rerun without proof exits 2](skipped-without-proof.md).
 
-**Test.** `tests/bugs/trained-once/own-parser-change-missed.py`, which failed before. It now also demands that the same bytes, written anew, are skipped.
+**Test.** `tests/bugs/trained-once/own-parser-change-missed.py`, which failed before.

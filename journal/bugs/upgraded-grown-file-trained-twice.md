@@ -7,7 +7,7 @@ So did a night that was compressed, sorted or cut anew. The series' first comman
 
 **Cause.** The fingerprints of 0.3.0 replaced the hashes of 0.2.0. Of the 12 fields that 0.2.0 had stored for a night, three were still read, and the next night dropped the others.
 
-**Fix.** The history keeps all 12. `src/model_io/old_nights` computes those hashes again, and compares by the rules of 0.2.0, whenever a history has such a night.
+**Fix.** The history keeps all 12. `src/model_io/upgrade` computes those hashes again, and compares by the rules of 0.2.0, whenever a history has such a night.
 It is stricter in two ways. A copy counts as a plain repeat only if a hash covers all of it, and otherwise exits 2. Equal names, sizes and times no longer stand in for the contents.
 
 **Cost.** While a model has a night of 0.2.0, `train` first reads both ends of every file and up to 256 MiB of rows, as 0.2.0 did. Of over 1,000 files, 0.2.0 left the ends to its master.

@@ -69,7 +69,7 @@ def test_accepting_damaged_held_out_lines_covers_their_clicks(lab):
     assert warm(lab, log, eval=held, accept="held-out")[:2] == (0, [])
 
 
-def test_ids_may_change_when_they_have_lasted_as_long_as_the_last_ones(lab):
+def test_ids_that_change_at_even_intervals_are_refused_each_time(lab):
     def night(number, salt, **more):
         log = draw(number, 6000)
         ranks = (10**7) ** np.random.default_rng(number).random(6000)
@@ -77,10 +77,7 @@ def test_ids_may_change_when_they_have_lasted_as_long_as_the_last_ones(lab):
         return warm(lab, log, f"{number}.csv", **more)[1]
 
     for number, salt in enumerate("aabbbcccddd"):
-        if number in (2, 5):  # Nothing shows yet how long they last.
+        changes = number in (2, 5, 8)
+        if changes:
             assert night(number, salt) == ["unseen"]
-        if number == 10:
-            assert night(number, "early") == ["unseen"]
-        assert night(number, salt, accept="unseen" if number in (2, 5) else None) == []
-    assert night(11, "d") == []
-    assert night(12, "late") == ["unseen"]
+        assert night(number, salt, accept="unseen:visitor" if changes else None) == []

@@ -74,6 +74,79 @@ def test_a_change_that_keeps_size_and_time(lab, way):
     assert "have changed since" in night(lab, f"{url}/day.csv", code=2, more=more)
 
 
+def rewrite(file, log):
+    """Keeps the file's time."""
+    stat = file.stat()
+    os.utime(write(log, file), ns=(stat.st_atime_ns, stat.st_mtime_ns))
+
+
+def rerun(lab, *more):
+    words = ["--format", "csv", "--label", "click", "--init", "model", "--out", "model"]
+    return lab.run("train", *words, "--accept", "all", "--data", *more, check=False)
+
+
+@pytest.mark.parametrize("way", ["ignored column", "new column", "weights"])
+def test_a_night_is_not_skipped_without_proof(lab, way):
+    log = visits(1, rows=20_000, weight=[1, 2], referrer=["a", "b"])
+    plain = ["--ignore", "weight,referrer"]
+    assert warm(lab, "1.csv", log, *plain).returncode == 0
+    assert (
+        warm(lab, "2.csv", visits(2, weight=[1], referrer=["a"]), *plain, "--accept=all").returncode
+        == 0
+    )
+    other = {
+        "ignored column": ["--ignore", "weight,referrer,ad_id"],
+        "new column": ["--ignore", "weight"],
+        "weights": ["--ignore", "referrer", "--weight", "weight"],
+    }[way]
+    for files in ["1.csv"], ["1.csv", "2.csv"]:
+        assert rerun(lab, *files, *other).returncode == 0  # The inodes prove it.
+    log["click"][3000:6000] = 1
+    rewrite(lab.folder / "1.csv", log)
+    done = rerun(lab, "1.csv", *other)
+    assert done.returncode == 2 and "nothing proves" in done.stderr and "1.csv" in done.stderr
+    assert json.loads((lab.folder / "model/report.json").read_text())["version"] == 2
+
+
+def downsampled_visits(seed):
+    log = visits(seed, rows=20_000)
+    return log | {"weight": np.where(log["click"], 1, 10)}
+
+
+def mixed(old, new, share):
+    taken = np.arange(len(old["click"])) < share * len(old["click"])
+    order = np.random.default_rng(0).permutation(len(taken))
+    return {name: np.where(taken, old[name], new[name])[order] for name in old}
+
+
+@pytest.mark.parametrize("share", [0.05, 0.5, 0.8])
+def test_weighted_rows_that_come_again_in_another_order(lab, share):
+    first, second = downsampled_visits(1), downsampled_visits(2)
+    assert warm(lab, "1.csv", first, "--weight=weight").returncode == 0
+    done = warm(lab, "2.csv", mixed(first, second, share), "--weight=weight")
+    assert done.returncode == 2 and "already holds rows" in done.stderr
+    done = warm(lab, "2.csv", second, "--weight=weight")
+    assert done.returncode == 0 and "cannot be compared" not in done.stderr
+
+
+def test_weighted_rows_that_are_twice_in_a_night_or_held_out_too(lab):
+    first = downsampled_visits(1)
+    (lab.folder / "data").mkdir()
+    data = write(first, lab.folder / "data/a.csv")
+    other = write(mixed(first, downsampled_visits(2), 0.75), lab.folder / "b.csv")
+    assert train(lab, data=data, eval=other, weight="weight")[:2] == (2, ["held-out-overlap"])
+    other.rename(lab.folder / "data/b.csv")
+    assert train(lab, data=data.parent, weight="weight")[:2] == (2, ["copies"])
+
+
+@pytest.mark.parametrize("later", [[], ["--weight=weight"]], ids=["a new column", "weights"])
+def test_train_says_when_rows_cannot_be_compared(lab, later):
+    assert warm(lab, "1.csv", downsampled_visits(1), "--ignore=weight").returncode == 0
+    for day in 2, 3:
+        done = warm(lab, f"{day}.csv", downsampled_visits(day), *later, "--accept=all")
+        assert done.returncode == 0 and "cannot be compared with 1 of the model's" in done.stderr
+
+
 def groups(seed):
     rng = np.random.default_rng(seed)
     group, click = rng.integers(0, 200, 20_000), (rng.random(20_000) < 0.01).astype(int)

@@ -6,6 +6,7 @@
 
 #include "registry/gate/repeats.h"
 #include "registry/model_io/export.h"
+#include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
 namespace {
@@ -33,7 +34,7 @@ absl::StatusOr<bool> InputWatch::ShouldPublish(pb::Publication& publication) {
   std::optional<pb::RepeatVerdict> verdict;
   NJ_RETURN_IF_ERROR(OutwaitStorage("recording the input", [&]() -> absl::Status {
     pb::JobRecord record = record_;  // A try that fails must leave it as it was.
-    NJ_RETURN_IF_ERROR(SupplyMissingHistory(record, plan_));
+    NJ_RETURN_IF_ERROR(upgrade::SupplyMissingHistory(record, plan_));
     NJ_ASSIGN_OR_RETURN(verdict, JudgeRepeats(*record.mutable_spec(), plan_, publication));
     record_ = std::move(record);
     return absl::OkStatus();

@@ -56,54 +56,73 @@ absl::StatusOr<RowsDigest> DigestRowsOf(const BlobInfo& file, const pb::InputSpe
 // On S3, a file's version is itself a digest.
 bool IsProvenByVersion(const BlobInfo& file) { return file.url.starts_with("s3://"); }
 
-// It is never 0.
-absl::StatusOr<uint64_t> DigestBytesOf(const BlobInfo& file) {
-  constexpr uint64_t kBlockBytes = 1 << 20;
-  if (file.size == 0) return 1;
-  NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(file));
-  uint64_t digest = 0;
-  for (std::string block(std::min(file.size, kBlockBytes), '\0');;) {
-    NJ_ASSIGN_OR_RETURN(const size_t count, ReadFully(*reader, block));
-    if (count == 0) return digest | 1;
-    digest = XXH3_64bits_withSeed(block.data(), count, digest);
-  }
+using Inode = std::array<uint64_t, 3>;  // Its number and time of change. All 0 for a remote file.
+
+std::vector<Inode> InodesOf(std::span<const BlobInfo> files) {
+  std::vector<Inode> inodes(files.size());
+  ForEachInBatches(files.size(), [&](size_t i) {
+    struct stat status {};
+    if (!IsRemoteUrl(files[i].url) && stat(files[i].url.c_str(), &status) == 0) {
+      inodes[i] = {status.st_ino, static_cast<uint64_t>(status.st_ctim.tv_sec),
+                   static_cast<uint64_t>(status.st_ctim.tv_nsec)};
+    }
+    return absl::OkStatus();
+  }).IgnoreError();
+  return inodes;
 }
 
-// The digests with which a file has been trained.
-struct TrainedDigests {
-  std::vector<uint64_t> of_rows;
-  std::vector<uint64_t> of_bytes;
+uint64_t DigestOfInodes(const std::vector<Inode>& inodes) {
+  if (std::ranges::count(inodes, Inode{}) > 0) return 0;
+  return XXH3_64bits(inodes.data(), inodes.size() * sizeof(Inode)) | 1;
+}
 
-  absl::StatusOr<bool> Lack(const BlobInfo& file, const pb::InputSpec& spec) const {
-    if (!of_bytes.empty()) {
-      NJ_ASSIGN_OR_RETURN(const uint64_t digest, DigestBytesOf(file));
-      if (std::ranges::count(of_bytes, digest) > 0) return false;
-    }
-    if (of_rows.empty()) return !of_bytes.empty();
+// What the nights recorded about one of tonight's files.
+struct TrainedFile {
+  bool untouched = false;   // Its inode or ETag proves it.
+  bool comparable = false;  // Some digest was made with tonight's columns and types.
+  std::vector<uint64_t> digests;
+
+  absl::StatusOr<FileMatch> Match(const BlobInfo& file, const pb::InputSpec& spec) const {
+    if (untouched) return FileMatch::kRepeated;
+    if (digests.empty()) return FileMatch::kUnproven;
     NJ_ASSIGN_OR_RETURN(const RowsDigest digest, DigestRowsOf(file, spec));
-    return std::ranges::count(of_rows, digest.value) == 0;
+    if (std::ranges::count(digests, digest.value) > 0) return FileMatch::kRepeated;
+    return comparable ? FileMatch::kChanged : FileMatch::kUnproven;
   }
 };
 
-}  // namespace
-
-absl::StatusOr<std::vector<uint64_t>> DigestBytes(std::span<const BlobInfo> files) {
-  constexpr uint64_t kLeastCost = 64 << 10;  // Opening a file takes as long as reading this much.
-  uint64_t left = uint64_t{256} << 20;
-  std::vector<size_t> chosen;
-  for (size_t i = 0; i < files.size(); ++i) {
-    const uint64_t cost = std::max(files[i].size, kLeastCost);
-    if (cost > left || IsProvenByVersion(files[i])) continue;
-    left -= cost;
-    chosen.push_back(i);
+std::vector<TrainedFile> FindTrainedFiles(const NightList& nights, const InputSurvey& input) {
+  const std::vector<Inode> inodes = InodesOf(input.files);
+  const uint64_t of_all = DigestOfInodes(inodes);
+  // A night that no longer lists its files still has this digest.
+  const bool all_untouched =
+      of_all != 0 && std::ranges::count(nights, of_all, &pb::TrainedNight::inodes) > 0;
+  std::vector<TrainedFile> trained(input.files.size());
+  absl::flat_hash_map<uint64_t, size_t> indexes;
+  for (size_t i = 0; i < input.files.size(); ++i) {
+    trained[i].untouched = all_untouched || IsProvenByVersion(input.files[i]);
+    indexes[IdentifyFile(input.files[i])] = i;
   }
-  std::vector<uint64_t> digests(chosen.empty() ? 0 : chosen.back() + 1);
-  NJ_RETURN_IF_ERROR(ForEachInParallel(chosen.size(), [&](size_t i) -> absl::Status {
-    NJ_ASSIGN_OR_RETURN(digests[chosen[i]], DigestBytesOf(files[chosen[i]]));
-    return absl::OkStatus();
-  }));
-  return digests;
+  const pb::Fingerprint tonight = EmptyPrint(input.spec);
+  for (const pb::TrainedNight* night : nights) {
+    std::vector<size_t> own;
+    std::vector<Inode> own_inodes;
+    for (int i = 0; i < night->files_size(); ++i) {
+      const auto found = indexes.find(night->files(i));
+      if (found == indexes.end()) continue;
+      own.push_back(found->second);
+      own_inodes.push_back(inodes[found->second]);
+      if (i >= night->file_digests_size()) continue;
+      trained[found->second].digests.push_back(night->file_digests(i));
+      trained[found->second].comparable |= IsHashedAlike(night->rows(), tonight);
+    }
+    if (night->inodes() == 0 || night->inodes() != DigestOfInodes(own_inodes)) continue;
+    for (const size_t index : own) trained[index].untouched = true;
+  }
+  return trained;
 }
+
+}  // namespace
 
 absl::StatusOr<uint64_t> DigestContent(std::span<const BlobInfo> files) {
   std::vector<uint64_t> digests(std::min(files.size(), kMostDigestedFiles));
@@ -116,56 +135,22 @@ absl::StatusOr<uint64_t> DigestContent(std::span<const BlobInfo> files) {
   return XXH3_64bits(digests.data(), digests.size() * sizeof(uint64_t)) | 1;
 }
 
-uint64_t DigestInodes(std::span<const BlobInfo> files) {
-  std::vector<std::array<uint64_t, 3>> inodes(files.size());
-  const absl::Status found = ForEachInBatches(files.size(), [&](size_t i) {
-    struct stat status {};
-    if (IsRemoteUrl(files[i].url) || stat(files[i].url.c_str(), &status) != 0) {
-      return absl::NotFoundError(files[i].url);
-    }
-    inodes[i] = {status.st_ino, static_cast<uint64_t>(status.st_ctim.tv_sec),
-                 static_cast<uint64_t>(status.st_ctim.tv_nsec)};
-    return absl::OkStatus();
-  });
-  return found.ok() ? XXH3_64bits(inodes.data(), inodes.size() * sizeof inodes[0]) | 1 : 0;
-}
+uint64_t DigestInodes(std::span<const BlobInfo> files) { return DigestOfInodes(InodesOf(files)); }
 
-absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
-                                                     const InputSurvey& input) {
-  const uint64_t inodes = DigestInodes(input.files);
-  if (inodes != 0 && std::ranges::count(nights, inodes, &pb::TrainedNight::inodes) > 0) {
-    return std::vector<size_t>();
-  }
-  absl::flat_hash_map<uint64_t, size_t> indexes;
-  for (size_t i = 0; i < input.files.size(); ++i) {
-    if (!IsProvenByVersion(input.files[i])) indexes[IdentifyFile(input.files[i])] = i;
-  }
-  std::vector<TrainedDigests> trained(input.files.size());
-  const uint64_t columns = RowHasher(input.spec).columns_digest();
-  for (const pb::TrainedNight* night : nights) {
-    for (int i = 0; i < night->files_size(); ++i) {
-      const auto found = indexes.find(night->files(i));
-      if (found == indexes.end()) continue;
-      TrainedDigests& digests = trained[found->second];
-      // With other columns or types, the same rows have other digests.
-      if (i < night->file_digests_size() && night->rows().columns() == columns) {
-        digests.of_rows.push_back(night->file_digests(i));
-      }
-      if (i < night->byte_digests_size() && night->byte_digests(i) != 0) {
-        digests.of_bytes.push_back(night->byte_digests(i));
-      }
-    }
-  }
-  std::vector<uint8_t> differs(trained.size());
-  NJ_RETURN_IF_ERROR(ForEachInParallel(trained.size(), [&](size_t i) -> absl::Status {
-    NJ_ASSIGN_OR_RETURN(differs[i], trained[i].Lack(input.files[i], input.spec));
+absl::Status ProveUnchanged(const NightList& nights, const InputSurvey& input, KnownFiles& known) {
+  const std::vector<TrainedFile> trained = FindTrainedFiles(nights, input);
+  const std::vector<size_t> chosen = std::exchange(known.by_stamp, {});
+  std::vector<FileMatch> matches(chosen.size());
+  NJ_RETURN_IF_ERROR(ForEachInParallel(chosen.size(), [&](size_t i) -> absl::Status {
+    NJ_ASSIGN_OR_RETURN(matches[i], trained[chosen[i]].Match(input.files[chosen[i]], input.spec));
     return absl::OkStatus();
   }));
-  std::vector<size_t> changed;
-  for (size_t i = 0; i < trained.size(); ++i) {
-    if (differs[i] != 0) changed.push_back(i);
+  for (size_t i = 0; i < chosen.size(); ++i) {
+    if (matches[i] == FileMatch::kChanged) known.changed.push_back(chosen[i]);
+    if (matches[i] == FileMatch::kUnproven) known.unproven.push_back(chosen[i]);
+    known.all &= matches[i] == FileMatch::kRepeated;
   }
-  return changed;
+  return absl::OkStatus();
 }
 
 absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input) {

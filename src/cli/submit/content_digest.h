@@ -14,21 +14,17 @@ absl::StatusOr<uint64_t> DigestContent(std::span<const BlobInfo> files);
 // inode's time of change. 0 if some file is remote.
 uint64_t DigestInodes(std::span<const BlobInfo> files);
 
-// A digest of all the bytes of each file, for a worker that may leave no digests of its rows. It
-// reads up to 256 MiB, and gives 0 or nothing for the files that do not fit and for those on S3.
-absl::StatusOr<std::vector<uint64_t>> DigestBytes(std::span<const BlobInfo> files);
-
-// The indexes of the files that `nights` know by place, size and stamp, and that hold other rows
-// now. Reads those files whole, unless their inodes or ETags prove them untouched. A night that
-// has neither digests of its bytes, nor of rows with tonight's columns and types, shows no change.
-absl::StatusOr<std::vector<size_t>> FindChangedFiles(const NightList& nights,
-                                                     const InputSurvey& input);
+// Looks for proof that the files in `known.by_stamp` are as `nights` trained them: the same inodes,
+// S3's ETag, or the same digest of the rows, for which it reads a file whole. Files without proof
+// join `known.changed`, or `known.unproven` if there is no digest to compare, and clear
+// `known.all`.
+absl::Status ProveUnchanged(const NightList& nights, const InputSurvey& input, KnownFiles& known);
 
 // Whether each file has the rows that `nights` trained from its place, whatever its stamp is now.
 // Reads the files whole, one after another, until one differs.
 absl::StatusOr<bool> HasTrainedRows(const NightList& nights, const InputSurvey& input);
 
-// Records from before release 0.3.0 have no digest, and so show no difference.
+// A record without a digest shows no difference.
 inline bool IsOtherContent(uint64_t recorded, uint64_t found) {
   return recorded != 0 && recorded != found;
 }

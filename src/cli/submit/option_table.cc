@@ -88,10 +88,7 @@ absl::Status SetLevel(const std::string& text, JobRequest& request) {
 }
 
 absl::Status AddAccepted(const std::string& text, JobRequest& request) {
-  if (text != kEveryCheck && std::ranges::count(kCheckNames, text) == 0) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("has '", text, "', but the checks are ", absl::StrJoin(kCheckNames, ", ")));
-  }
+  NJ_RETURN_IF_ERROR(CheckAccepted(text));
   request.job.accept.push_back(text);
   return absl::OkStatus();
 }
@@ -168,8 +165,8 @@ std::vector<OptionInfo> MakeTable() {
        SetNoWorse},
       {"Gate", "no-publish", "", "Keep the model as a candidate, which `promote` can publish",
        kFlag, SetNoPublish},
-      {"Gate", "accept", "CHECK,...", "Let this night pass the checks named, or all", kNames,
-       AddAccepted},
+      {"Gate", "accept", "CHECK,...",
+       "Lift the checks named, or all; CHECK:COLUMN lifts one for a column", kNames, AddAccepted},
 
       {"Learning", "epochs", "N", "Passes over the data", kValue, Whole(&O::epochs, 1, 100'000)},
       {"Learning", "level", "NAME",
@@ -332,6 +329,14 @@ absl::StatusOr<JobRequest> ParseJobRequest(const std::string& job_file, OptionTe
   if (command_line.contains("state")) file.options.erase("store");
   if (command_line.contains("store")) file.options.erase("state");
   if (command_line.contains("weights") || command_line.contains("matrices")) file.matrices.clear();
+  // What the file lifts for single columns holds every night, also beside a night's own --accept.
+  if (command_line.contains("accept") && file.options.contains("accept")) {
+    for (const std::string& word : file.options["accept"]) {
+      for (const auto entry : absl::StrSplit(word, ',')) {
+        if (NamesAColumn(std::string(entry))) command_line["accept"].emplace_back(entry);
+      }
+    }
+  }
 
   JobRequest request;
   request.owner = UserName();

@@ -207,9 +207,9 @@ class Submitter {
       const absl::Status sound = VerifyChecksums(job.out(), result.version);
       if (absl::IsDataLoss(sound)) return ExamineNew();
       NJ_RETURN_IF_ERROR(sound);
-      NJ_ASSIGN_OR_RETURN(const bool has_changed,
-                          HasChangedSince(job.out(), result.version, input_->train));
-      if (has_changed) return ExamineNew();
+      NJ_ASSIGN_OR_RETURN(const bool is_unchanged,
+                          IsInputUnchanged(job, result.version, input_->train));
+      if (!is_unchanged) return ExamineNew();
       return Submission{waits ? Submission::kWithheld : Submission::kFinished, job};
     }
     // It could not publish now. One that was interrupted just after its own publication has only
@@ -348,6 +348,7 @@ class Submitter {
       if (holder) return Submission{Submission::kHeld, *holder};
     }
     NJ_RETURN_IF_ERROR(admitted);
+    const std::string uncompared = night_->DescribeUncompared(job);
     NJ_RETURN_IF_ERROR(std::move(*night_).Record(job));
     pb::JobRecord record;
     *record.mutable_spec() = job;
@@ -368,7 +369,7 @@ class Submitter {
     NJ_RETURN_IF_ERROR(MakeCurrent(std::move(next)));
     if (local_) local_->RemoveServersOfOtherJobs(job.id(), current_.record.job());
     return Submission{Submission::kNew, job,
-                      request_.job.data.empty() ? "" : SummarizeInput(input_->train)};
+                      request_.job.data.empty() ? "" : SummarizeInput(input_->train) + uncompared};
   }
 
   // The job that a new one replaces may have a write on its way to --out. This uses the command's

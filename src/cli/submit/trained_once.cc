@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <filesystem>
+#include <numeric>
 
 #include "cli/submit/content_digest.h"
 #include "cli/submit/paths.h"
@@ -10,6 +11,7 @@
 #include "registry/gate/findings.h"
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/fingerprint.h"
+#include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
 namespace {
@@ -100,14 +102,15 @@ absl::StatusOr<KnownFiles> NightlyInput::FindIn(NightList nights) const {
             std::ranges::equal(night->files(), night_.files()));
   });
   NJ_ASSIGN_OR_RETURN(KnownFiles known, FindKnownFiles(nights, *train_));
-  // A night of release 0.2.0 has just been compared by its contents.
-  known.all |= std::ranges::any_of(nights, [&](const pb::TrainedNight* night) {
-    return night->listing() == night_.listing() && night->old_ends().empty();
-  });
-  if (!known.all) return known;
+  // A night that no longer lists its files is still known by the digest of that list.
+  if (!known.all && std::ranges::any_of(nights, [&](const pb::TrainedNight* night) {
+        return night->listing() == night_.listing() && upgrade::ListedFiles(*night) == 0;
+      })) {
+    known = {.all = true, .by_stamp = std::vector<size_t>(train_->files.size())};
+    std::iota(known.by_stamp.begin(), known.by_stamp.end(), 0);
+  }
   // The job is about to be skipped, which must not rest on sizes and times alone.
-  NJ_ASSIGN_OR_RETURN(known.changed, FindChangedFiles(nights, *train_));
-  known.all = known.changed.empty();
+  if (known.all) NJ_RETURN_IF_ERROR(ProveUnchanged(nights, *train_, known));
   return known;
 }
 
@@ -154,18 +157,16 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
     // With no later night to lose, training again is the safe answer to any change.
     const bool is_last = night.job() == replaced_->job().id();
     if (is_last && night.listing() != night_.listing()) continue;
-    NightList alone{&night};
-    const bool has_sample = i > 0 && history->nights(i - 1).job().empty();
-    if (has_sample) alone.push_back(&history->nights(i - 1));
-    NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn(alone));
-    // The master cannot compare rows with a night of release 0.2.0, so a correction must show here.
-    // Of very many files only a sample is known, so there one match is enough.
-    if (!known.all && !is_last && night.old_ends_size() == night_.files_size() &&
-        (has_sample ? known.any() : known.some.size() == train_->files.size())) {
+    const NightList entries = upgrade::EntriesOfNight(*history, i);
+    NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindIn(entries));
+    // The master could not tell these files from a new start, and the later nights would be lost.
+    if (!known.all && !is_last &&
+        (!known.unproven.empty() ||
+         upgrade::IsCorrectionOfOldNight(entries, known, train_->files.size()))) {
       return absl::InvalidArgumentError(DescribeOverlap(out, train_->files, known));
     }
     // Fewer of its files are a new start.
-    const bool as_many = night.files_size() + night.old_ends_size() <= night_.files_size();
+    const bool as_many = upgrade::ListedFiles(night) <= train_->files.size();
     if (!known.all || !(as_many || known.same_night)) continue;
     const absl::Status sound = VerifyChecksums(out, *replaced_);
     if (is_last && absl::IsDataLoss(sound)) continue;
@@ -173,6 +174,33 @@ absl::StatusOr<std::optional<pb::JobSpec>> NightlyInput::FindSameJobInOut() cons
     return replaced_->job();
   }
   return std::nullopt;
+}
+
+std::string NightlyInput::DescribeUncompared(const pb::JobSpec& job) const {
+  if (AcceptsOverlap(request_->job) || train_->estimated_rows == 0) return "";
+  if (parent_ && history_.nights().empty()) {
+    return "These rows cannot be compared with the model's, as it has no record of its nights.\n";
+  }
+  const pb::Fingerprint tonight = EmptyPrint(job.input());
+  int other_columns = 0;
+  int without_feed = 0;
+  for (const pb::TrainedNight& night : history_.nights()) {
+    if (night.rows().digest() != 0) {
+      other_columns += IsHashedAlike(night.rows(), tonight) ? 0 : 1;
+    } else if (HasCustomWorker(job.model()) && !night.files().empty()) {
+      ++without_feed;
+    }
+  }
+  std::string text;
+  const auto say = [&](int nights, const char* why) {
+    if (nights == 0) return;
+    absl::StrAppend(&text, "These rows cannot be compared with ", nights,
+                    " of the model's nights, which ", why,
+                    ". Rows that those held too may be trained twice.\n");
+  };
+  say(other_columns, "had other columns, types or weights");
+  say(without_feed, "a worker read without a Feed");
+  return text;
 }
 
 pb::InputSummary NightlyInput::Summary(const InputSurvey& eval) const {
@@ -204,10 +232,6 @@ absl::Status NightlyInput::Record(const pb::JobSpec& job) && {
     return absl::AbortedError(job.init() + " got another model meanwhile; run the command again");
   }
   night_.set_job(job.id());
-  if (HasCustomWorker(job.model())) {
-    NJ_ASSIGN_OR_RETURN(const std::vector<uint64_t> digests, DigestBytes(train_->files));
-    night_.mutable_byte_digests()->Add(digests.begin(), digests.end());
-  }
   AddNight(std::move(night_), history_);
   NJ_RETURN_IF_ERROR(WriteInputHistory(history_, job));
   HoldParent(job);
@@ -223,13 +247,21 @@ absl::Status CheckHolder(const std::string& folder, const std::string& job) {
   return SuggestRollback(VerifyChecksums(folder, current), folder);
 }
 
-absl::StatusOr<bool> HasChangedSince(const std::string& folder, const Manifest& version,
-                                     const InputSurvey& train) {
-  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(folder, version);
+absl::StatusOr<bool> IsInputUnchanged(const pb::JobSpec& job, const Manifest& version,
+                                      const InputSurvey& train) {
+  const absl::StatusOr<pb::InputHistory> history = ReadInputHistory(job.out(), version);
   if (IsTransient(history.status())) return history.status();
-  if (!history.ok() || history->nights().empty()) return false;  // Only the stamps are left.
-  NJ_ASSIGN_OR_RETURN(const auto changed, FindChangedFiles({&*history->nights().rbegin()}, train));
-  return !changed.empty();
+  KnownFiles known;
+  if (history.ok() && !history->nights().empty()) {
+    const NightList entries = upgrade::EntriesOfNight(*history, history->nights_size() - 1);
+    NJ_ASSIGN_OR_RETURN(known, FindKnownFiles(entries, train));
+    if (known.all) NJ_RETURN_IF_ERROR(ProveUnchanged(entries, train, known));
+  } else {
+    known.unproven.resize(train.files.size());
+    std::iota(known.unproven.begin(), known.unproven.end(), 0);
+  }
+  if (known.all || !known.changed.empty() || job.init() != job.out()) return known.all;
+  return absl::InvalidArgumentError(DescribeOverlap(job.out(), train.files, known));
 }
 
 absl::Status StartFirstNightFromNothing(JobOptions& options) {

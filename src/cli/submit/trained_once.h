@@ -24,6 +24,10 @@ class NightlyInput {
   // their stamps are new. It is slow, and only for a night that the master will not get to see.
   absl::StatusOr<std::optional<pb::JobSpec>> FindHolderOfRows() const;
 
+  // A line for the user if some of the parent's nights cannot be compared with the job's rows, so
+  // that a partial repeat would pass. Otherwise empty.
+  std::string DescribeUncompared(const pb::JobSpec& job) const;
+
   pb::InputSummary Summary(const InputSurvey& eval) const;
 
   // Stores the history of the job's future model, which its master completes. Call after
@@ -49,9 +53,10 @@ class NightlyInput {
 // model of `job`, if one is named.
 absl::Status CheckHolder(const std::string& folder, const std::string& job);
 
-// Whether the files that gave the folder's `version` hold other rows now, despite their stamps.
-absl::StatusOr<bool> HasChangedSince(const std::string& folder, const Manifest& version,
-                                     const InputSurvey& train);
+// For a command whose job has made `version` already: whether the files are proven to be as it
+// trained them. An error if nothing tells, and to train them again would add to that version.
+absl::StatusOr<bool> IsInputUnchanged(const pb::JobSpec& job, const Manifest& version,
+                                      const InputSurvey& train);
 
 // Drops an --init that names --out while that holds no model, so that the first night can have the
 // command of every other.

@@ -1,8 +1,78 @@
 #include "registry/gate/findings.h"
 
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "data/input/encode/column_names.h"
+
 namespace nightjar {
+namespace {
+
+constexpr std::array kChecksOfColumns = {Check::kHours,  Check::kColumns, Check::kEmpty,
+                                         Check::kUnseen, Check::kSlices,  Check::kLeak};
+
+std::string NameOfCheck(Check check) { return kCheckNames.at(static_cast<size_t>(check)); }
+
+// A column's name may hold further colons.
+std::pair<std::string, std::string> SplitAccepted(const std::string& accepted) {
+  return absl::StrSplit(accepted, absl::MaxSplits(':', 1));
+}
+
+// Adds the features that have this name, come from a column of this name, or cross one of those.
+void AddFeaturesOf(const std::string& column, const pb::InputSpec& spec,
+                   std::set<std::string>& features) {
+  // Other spellings count only if no column has this one, so that `ad_id` cannot lift `adid` too.
+  const bool is_exact =
+      std::ranges::count(spec.columns(), column) > 0 ||
+      std::ranges::count(spec.encodings(), column, &pb::ColumnEncoding::source) > 0;
+  const auto is_named = [&](const std::string& name) {
+    return is_exact ? name == column : !name.empty() && FoldName(name) == FoldName(column);
+  };
+  const auto is_found = [&](const std::string& name) { return features.contains(name); };
+  for (int i = 0; i < spec.columns_size(); ++i) {
+    const pb::ColumnEncoding encoding =
+        i < spec.encodings_size() ? spec.encodings(i) : pb::ColumnEncoding();
+    if (is_named(spec.columns(i)) || is_named(encoding.source()) ||
+        std::ranges::any_of(encoding.crossed(), is_found)) {
+      features.insert(spec.columns(i));
+    }
+    if (is_named(encoding.source())) features.insert(encoding.source());
+  }
+}
+
+void JoinObjection(Refusal objection, std::vector<Refusal>& list) {
+  const auto first = std::ranges::find(list, objection.check, &Refusal::check);
+  if (first == list.end()) return list.push_back(std::move(objection));
+  absl::StrAppend(&first->reason, "; ", objection.reason);
+  if (objection.columns.empty()) first->columns.clear();
+  if (first->columns.empty()) return;
+  for (std::string& column : objection.columns) {
+    if (std::ranges::count(first->columns, column) == 0)
+      first->columns.push_back(std::move(column));
+  }
+}
+
+}  // namespace
+
+absl::Status CheckAccepted(const std::string& accepted) {
+  const auto [check, column] = SplitAccepted(accepted);
+  const auto wrong = [&](const std::string& why) {
+    return absl::InvalidArgumentError(absl::StrCat("has '", accepted, "', but ", why));
+  };
+  if (check != kEveryCheck && std::ranges::count(kCheckNames, check) == 0) {
+    return wrong("the checks are " + absl::StrJoin(kCheckNames, ", "));
+  }
+  if (!NamesAColumn(accepted)) return absl::OkStatus();
+  if (column.empty()) return wrong("a column's name must follow the colon");
+  std::vector<std::string> possible;
+  std::ranges::transform(kChecksOfColumns, std::back_inserter(possible), NameOfCheck);
+  if (check == kEveryCheck || std::ranges::count(possible, check) > 0) return absl::OkStatus();
+  return wrong("the checks that judge single columns are " + absl::StrJoin(possible, ", "));
+}
 
 Findings::Findings(const pb::GatePlan& plan) {
   if (!plan.parent_binds()) return;
@@ -13,12 +83,39 @@ Findings::Findings(const pb::GatePlan& plan) {
   }
 }
 
-void Findings::Add(Check check, const std::string& reason) {
-  const std::string name = kCheckNames.at(static_cast<size_t>(check));
-  const auto found = std::ranges::find(list_, name, &pb::Finding::check);
-  if (found != list_.end()) return found->set_reason(found->reason() + "; " + reason);
-  list_.emplace_back().set_check(name);
-  list_.back().set_reason(reason);
+void Findings::LiftColumns(const pb::GatePlan& plan, const pb::InputSpec& tonight,
+                           const pb::InputSpec& parent) {
+  for (const std::string& accepted : plan.accept()) {
+    if (!NamesAColumn(accepted)) continue;
+    const auto [name, column] = SplitAccepted(accepted);
+    std::set<std::string> features;
+    AddFeaturesOf(column, tonight, features);
+    AddFeaturesOf(column, parent, features);
+    // Not an error: a job file may name a column that only some nights have.
+    if (features.empty()) {
+      spdlog::warn("--accept {} lifts nothing, as the model has no column '{}'", accepted, column);
+    }
+    for (const Check check : kChecksOfColumns) {
+      if (name != kEveryCheck && name != NameOfCheck(check)) continue;
+      for (const std::string& feature : features) lifted_.emplace(check, feature);
+    }
+  }
+}
+
+bool Findings::IsLifted(Check check, const std::string& column) const {
+  return lifted_.contains({check, column});
+}
+
+void Findings::Add(Check check, const std::vector<std::string>& columns,
+                   const std::string& reason) {
+  Refusal objection{NameOfCheck(check), reason};
+  for (const std::string& column : std::set(columns.begin(), columns.end())) {
+    if (!IsLifted(check, column)) objection.columns.push_back(column);
+  }
+  const bool is_lifted = !columns.empty() && objection.columns.empty();
+  // An empty name stands for a part of the input that is no column.
+  if (std::ranges::count(columns, "") > 0) objection.columns.clear();
+  JoinObjection(std::move(objection), is_lifted ? excused_ : list_);
 }
 
 void Findings::AddFault(Check check, const std::string& measure, double size,
@@ -32,8 +129,7 @@ void Findings::AddFault(Check check, const std::string& measure, double size,
   // Only the user may raise the limit, or it would creep up night by night.
   fault.set_size(is_usual ? overruled : std::min(size, kLargestSize));
   if (!is_usual) return Add(check, reason);
-  usual_.emplace_back().set_check(kCheckNames.at(static_cast<size_t>(check)));
-  usual_.back().set_reason(reason + ", as on an earlier night that was accepted");
+  excused_.push_back({NameOfCheck(check), reason + ", as on an earlier night that was accepted"});
 }
 
 void Findings::Complete(std::initializer_list<Check> checks) {
@@ -41,25 +137,26 @@ void Findings::Complete(std::initializer_list<Check> checks) {
 }
 
 std::vector<Refusal> Findings::Settle(pb::GatePlan& plan) const {
-  for (const Check check : complete_) plan.add_complete(kCheckNames.at(static_cast<size_t>(check)));
-  const auto accept = [&](const pb::Finding& finding) {
-    if (std::ranges::count(plan.accepted(), finding.check(), &pb::Finding::check) == 0) {
-      *plan.add_accepted() = finding;
-    }
+  for (const Check check : complete_) plan.add_complete(NameOfCheck(check));
+  const auto accept = [&](const Refusal& objection) {
+    if (std::ranges::count(plan.accepted(), objection.check, &pb::Finding::check) > 0) return;
+    pb::Finding& finding = *plan.add_accepted();
+    finding.set_check(objection.check);
+    finding.set_reason(objection.reason);
   };
   std::vector<Refusal> refusals;
-  for (const pb::Finding& finding : list_) {
+  for (const Refusal& objection : list_) {
     const auto covers = [&](const std::string& name) {
-      return name == finding.check() || name == kEveryCheck;
+      return name == objection.check || name == kEveryCheck;
     };
     if (std::ranges::none_of(plan.accept(), covers)) {
-      refusals.push_back({finding.check(), finding.reason()});
+      refusals.push_back(objection);
     } else {
-      accept(finding);
+      accept(objection);
     }
   }
-  for (const pb::Finding& finding : usual_) {
-    if (std::ranges::count(list_, finding.check(), &pb::Finding::check) == 0) accept(finding);
+  for (const Refusal& objection : excused_) {
+    if (std::ranges::count(list_, objection.check, &Refusal::check) == 0) accept(objection);
   }
   return refusals;
 }

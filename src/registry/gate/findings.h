@@ -6,6 +6,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,12 @@ inline constexpr std::array kCheckNames = {
     "copies",     "overlap"};
 inline constexpr char kEveryCheck[] = "all";
 
+// Fails unless `accepted` is CHECK or CHECK:COLUMN. The message follows the option's name.
+absl::Status CheckAccepted(const std::string& accepted);
+inline bool NamesAColumn(const std::string& accepted) {
+  return accepted.find(':') != std::string::npos;
+}
+
 // Standard errors that count as beyond chance. More than usual, since a log's rows are not
 // independent and each night makes many tests.
 constexpr double kSureDeviations = 5;
@@ -57,8 +64,16 @@ class Findings {
   Findings() = default;
   explicit Findings(const pb::GatePlan& plan);  // Knows the faults of the parent's nights.
 
+  // Applies the plan's CHECK:COLUMN entries to every feature that those columns give, tonight or in
+  // the parent. Warns of a column that neither has.
+  void LiftColumns(const pb::GatePlan& plan, const pb::InputSpec& tonight,
+                   const pb::InputSpec& parent);
+  bool IsLifted(Check check, const std::string& column) const;
+
   // A check's further reasons are joined to its first.
-  void Add(Check check, const std::string& reason);
+  void Add(Check check, const std::string& reason) { Add(check, {}, reason); }
+  // For a reason that concerns only `columns`. It counts as accepted if they are all lifted.
+  void Add(Check check, const std::vector<std::string>& columns, const std::string& reason);
 
   // For a check that needs no parent. Its objection counts as accepted if a recent night was
   // published although the same `measure` was about as large.
@@ -72,10 +87,11 @@ class Findings {
   std::vector<Refusal> Settle(pb::GatePlan& plan) const;
 
  private:
-  std::vector<pb::Finding> list_;
+  std::vector<Refusal> list_;
+  std::set<std::pair<Check, std::string>> lifted_;
   std::vector<Check> complete_;
   std::map<std::string, double> overruled_;  // The largest size of each measure.
-  std::vector<pb::Finding> usual_;
+  std::vector<Refusal> excused_;             // By a lifted column, or by an earlier night.
   std::vector<pb::Fault> faults_;
 };
 

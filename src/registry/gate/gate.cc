@@ -258,13 +258,14 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   *plan.mutable_slices() = TallySlices(job.input(), spread.rows, plan.sample());
 
   Findings findings(plan);
+  findings.LiftColumns(plan, job.input(), parent ? parent->job().input() : pb::InputSpec());
   CheckSample(train, plan, findings);
   if (parent && plan.parent_binds()) {
     CheckColumnsRemain(parent->index.job().input(), job.input(), plan.parent().sample(), findings);
     const auto spell = [&](int column, uint32_t value) {
       return SpellValue(train, spread, column, value);
     };
-    CheckSlices(job.input(), plan, spell, findings);
+    CheckSlices(train, job.input(), plan, spell, findings);
     if (job.init().empty() && parent->parent_number != 0) {
       CheckColdStart(train, plan.parent().nights(), findings);
     }

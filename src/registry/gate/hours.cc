@@ -19,6 +19,7 @@
 namespace nightjar {
 namespace {
 
+constexpr std::string_view kColumnSource = "column '";  // How HourCount.source begins for one.
 constexpr int kHoursOfADay = 24;
 constexpr double kWholeShare = 255;  // A share is stored in a byte.
 using ByHour = std::array<double, kHoursOfADay>;
@@ -198,7 +199,7 @@ void CountHoursInColumns(const pb::InputSpec& spec, const SpreadRows& sample, Ho
     const auto counted = static_cast<size_t>(std::reduce(rows.begin(), rows.end()));
     if (!is_hour || 2 * counted <= sample.rows.size()) continue;
     pb::HourCount& count = *counts.Add() =
-        CountOf("column '" + encoders[column].source() + "'", rows);
+        CountOf(std::string(kColumnSource) + encoders[column].source() + "'", rows);
     count.set_rows(counted);
     count.set_places(sample.places);
   }
@@ -212,18 +213,21 @@ void KeepClocks(const Nights& nights, HourCounts& counts) {
   counts.erase(std::remove_if(counts.begin(), counts.end(), is_no_clock), counts.end());
 }
 
-std::optional<std::string> MissingHours(const Nights& nights, const HourCounts& tonight) {
-  for (const pb::HourCount& now : tonight) {
-    const std::vector<const pb::HourCount*> earlier = EarlierCounts(nights, now.source());
-    const auto covered = [&](const pb::HourCount* before) { return Covers(*before, now); };
-    // A number that only now and then runs to 23 is no hour.
-    const auto days = std::ranges::count_if(earlier, [](auto* count) { return SpansADay(*count); });
-    if (2 * days <= nights.size() || std::ranges::any_of(earlier, covered)) continue;
-    return absl::StrFormat(
-        "going by %s, the hours %s are missing, which held %.0f%% of the parent's input",
-        now.source(), ListLostHours(now), 100 * std::min(LostShare(*earlier.back(), now), 1.0));
-  }
-  return std::nullopt;
+std::optional<std::string> MissingHours(const Nights& nights, const pb::HourCount& now) {
+  const std::vector<const pb::HourCount*> earlier = EarlierCounts(nights, now.source());
+  const auto covered = [&](const pb::HourCount* before) { return Covers(*before, now); };
+  // A number that only now and then runs to 23 is no hour.
+  const auto days = std::ranges::count_if(earlier, [](auto* count) { return SpansADay(*count); });
+  if (2 * days <= nights.size() || std::ranges::any_of(earlier, covered)) return std::nullopt;
+  return absl::StrFormat(
+      "going by %s, the hours %s are missing, which held %.0f%% of the parent's input",
+      now.source(), ListLostHours(now), 100 * std::min(LostShare(*earlier.back(), now), 1.0));
+}
+
+std::string ColumnOfCount(const pb::HourCount& count) {
+  if (!count.source().starts_with(kColumnSource)) return "";
+  return count.source().substr(kColumnSource.size(),
+                               count.source().size() - kColumnSource.size() - 1);
 }
 
 }  // namespace nightjar

@@ -18,6 +18,9 @@ void CountHoursInColumns(const pb::InputSpec& spec, const SpreadRows& sample, Ho
 void KeepClocks(const Nights& nights, HourCounts& counts);
 
 // Says which hours are missing, if the series has whole days and no recent night was as short.
-std::optional<std::string> MissingHours(const Nights& nights, const HourCounts& tonight);
+std::optional<std::string> MissingHours(const Nights& nights, const pb::HourCount& now);
+
+// The input's column that gave the hours, or "" if the files' names did.
+std::string ColumnOfCount(const pb::HourCount& count);
 
 }  // namespace nightjar

@@ -69,7 +69,7 @@ bool ShareJumped(double before, double now, double rows) {
 bool CheckFilled(const pb::ColumnProfile& before, const pb::ColumnProfile& now, double rows,
                  bool one_bucket, Findings& findings) {
   if (ShareJumped(before.empty(), now.empty(), rows)) {
-    findings.Add(Check::kEmpty,
+    findings.Add(Check::kEmpty, {now.name()},
                  absl::StrFormat("column '%s' is empty in %.0f%% of the rows, up from %.0f%%",
                                  now.name(), 100 * now.empty(), 100 * before.empty()));
     return true;
@@ -78,7 +78,8 @@ bool CheckFilled(const pb::ColumnProfile& before, const pb::ColumnProfile& now, 
   // one may take over.
   if (!before.grouped() && before.values() >= kManyValues && before.commonest() < 0.7 &&
       now.commonest() > 0.99 && !one_bucket) {
-    findings.Add(Check::kEmpty, absl::StrFormat("column '%s' now has only one value", now.name()));
+    findings.Add(Check::kEmpty, {now.name()},
+                 absl::StrFormat("column '%s' now has only one value", now.name()));
     return true;
   }
   return false;
@@ -96,19 +97,11 @@ bool IsSpreadNumber(const pb::ColumnProfile& column) {
          column.commonest() < 0.5;
 }
 
-// Ids may last a day of an hourly series, or a week of a nightly one. It takes two published
-// changes to show for how long, and a few jobs may be missed. A number's unit is never due.
-bool IsDueToChange(const pb::ColumnProfile& column) {
-  if (!column.frequent_shares().empty()) return false;
-  const int64_t lifetime = column.last_lifetime();
-  return lifetime > 0 && std::abs(column.age() - lifetime) <= lifetime / 8;
-}
-
 // Whether the usual values are gone, from a column whose values were not expected to change.
 bool HasLostValues(const pb::ColumnProfile& before, const pb::ColumnProfile& now) {
   constexpr double kSteady = 0.5;
   const bool always_changes = before.grouped() || (before.has_kept() && before.kept() < kSteady);
-  return !always_changes && !IsDueToChange(before) && ValuesWereReplaced(now);
+  return !always_changes && ValuesWereReplaced(now);
 }
 
 // New values harm only a column that the model relies on, unlike an A/B label or an app's version.
@@ -141,7 +134,7 @@ void CheckValues(const InputSurvey& input, const pb::SampleProfile& parent,
     const bool is_whole_row = parent.features_per_row() > 0;
     if (Predicts(before, parent) || presumed || is_whole_row ||
         (IsSpreadNumber(before) && IsSpreadNumber(*FindColumn(sample, before.name())))) {
-      findings.Add(Check::kUnseen,
+      findings.Add(Check::kUnseen, {before.name()},
                    absl::StrFormat("the usual values of '%s' are gone, and others take their place",
                                    before.name()));
     }
@@ -188,22 +181,35 @@ void CheckLeaks(const pb::SampleProfile& parent, const pb::SampleProfile& sample
   float explained = 0;
   float certain = 0;
   for (const pb::ColumnProfile& column : parent.columns()) {
+    if (findings.IsLifted(Check::kLeak, column.name())) continue;  // It must not hide others.
     explained = std::max(explained, column.explained());
     certain = std::max(certain, column.certain());
   }
   for (const pb::ColumnProfile& column : sample.columns()) {
     const std::string name =
         sample.features_per_row() > 0 ? "a feature" : "'" + column.name() + "'";
+    const std::string subject = sample.features_per_row() > 0 ? "" : column.name();
     if (column.explained() > 0.2 + 1.5 * explained) {
-      findings.Add(Check::kLeak,
+      findings.Add(Check::kLeak, {subject},
                    absl::StrFormat("%s alone explains %.0f%% of the labels' variance, and no "
                                    "column of the parent's explained over %.0f%%",
                                    name, 100 * column.explained(), 100 * explained));
     } else if (column.certain() > 0.05 && certain == 0 && explained < 0.2) {
-      findings.Add(Check::kLeak,
+      findings.Add(Check::kLeak, {subject},
                    absl::StrFormat("%s has values that always click, with %.0f%% of all clicks",
                                    name, 100 * column.certain()));
     }
+  }
+}
+
+// Several clocks mostly miss the same hours, so one objection is enough.
+void CheckHours(const pb::GatePlan& plan, Findings& findings) {
+  for (const pb::HourCount& count : plan.hours()) {
+    const auto reason = MissingHours(plan.parent().nights(), count);
+    if (!reason) continue;
+    const std::string column = ColumnOfCount(count);
+    findings.Add(Check::kHours, {column}, *reason);
+    if (!findings.IsLifted(Check::kHours, column)) return;
   }
 }
 
@@ -221,9 +227,7 @@ void CheckSample(const InputSurvey& input, const pb::GatePlan& plan, Findings& f
   if (const auto reason = OddVolume(plan.parent().nights(), input.estimated_rows, kEstimateDoubt)) {
     findings.Add(Check::kVolume, *reason);
   }
-  if (const auto reason = MissingHours(plan.parent().nights(), plan.hours())) {
-    findings.Add(Check::kHours, *reason);
-  }
+  CheckHours(plan, findings);
   if (!plan.hours().empty()) findings.Complete({Check::kHours});
   if (!comparable) return;
   findings.Complete({Check::kEmpty, Check::kUnseen});
@@ -280,7 +284,7 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
     }
   }
   if (!patchy.empty()) {
-    findings.Add(Check::kColumns,
+    findings.Add(Check::kColumns, patchy,
                  "some files lack the parent's '" + absl::StrJoin(patchy, "', '") + "'");
   }
   if (gone.empty()) return;
@@ -290,7 +294,7 @@ void CheckColumnsRemain(const pb::InputSpec& before, const pb::InputSpec& tonigh
   }
   std::string reason = "the input lacks the parent's '" + absl::StrJoin(gone, "', '") + "'";
   if (!added.empty()) reason += ", and has a new '" + absl::StrJoin(added, "', '") + "'";
-  findings.Add(Check::kColumns, reason);
+  findings.Add(Check::kColumns, gone, reason);
 }
 
 }  // namespace nightjar

@@ -86,17 +86,6 @@ void NoteKeptValues(const ValueTallies& values, double rows, const pb::ColumnPro
   column.set_kept(static_cast<float>(hits / rows / before->frequent_per_row()));
 }
 
-void NoteAge(const pb::ColumnProfile* before, pb::ColumnProfile& column) {
-  if (before == nullptr) return;
-  if (ValuesWereReplaced(column)) {
-    column.set_age(1);
-    column.set_last_lifetime(before->age());
-  } else if (before->age() > 0) {
-    column.set_age(before->age() + 1);
-    column.set_last_lifetime(before->last_lifetime());
-  }
-}
-
 struct LabelPower {
   double explained = 0;
   double certain = 0;
@@ -169,7 +158,6 @@ void ProfileColumn(const std::string& name, pb::ColumnEncoding::Type type,
   }
   NoteFrequentValues(values, rows, IsBucketed(type), column);
   NoteKeptValues(values, rows, FindColumn(parent, name), column);
-  NoteAge(FindColumn(parent, name), column);
 }
 
 // Rows do not say which list an item is from, so `own` gives those that the survey saw in this one.
@@ -198,7 +186,6 @@ void ProfileItems(const std::vector<Feature>& own, const Rows& rows,
   if (before != nullptr) before = &before->items();
   NoteFrequentValues(values, count, /*numeric=*/false, items);
   NoteKeptValues(values, count, before, items);
-  NoteAge(before, items);
 }
 
 // A libsvm feature may tell the label by its presence or by its value, so the column's power is
@@ -287,6 +274,16 @@ pb::SampleProfile ProfileSample(const InputSurvey& input, const Rows& rows,
   }).IgnoreError();
   sample.mutable_columns()->Add(columns.begin(), columns.end());
   return sample;
+}
+
+std::string ListWithItem(const InputSurvey& input, uint32_t item) {
+  const auto low_bits = [](Feature feature) { return static_cast<uint32_t>(feature); };
+  for (int column = 0; column < PlainColumns(input.spec); ++column) {
+    if (std::ranges::count(input.columns[column].items, item, low_bits) > 0) {
+      return input.spec.columns(column);
+    }
+  }
+  return "";
 }
 
 bool ValuesWereReplaced(const pb::ColumnProfile& column) {

@@ -14,9 +14,12 @@ constexpr uint64_t kLeastProfileRows = 200;
 // A column of no more values, such as the device, is one of kinds and not of ids.
 constexpr uint32_t kFewValues = 12;
 
-// `parent` may be empty. It only serves to measure each column's `kept` and `age`.
+// `parent` may be empty. It only serves to measure each column's `kept`.
 pb::SampleProfile ProfileSample(const InputSurvey& input, const Rows& rows,
                                 const pb::SampleProfile& parent);
+
+// The list in which the survey saw an item whose feature has these low bits, or "".
+std::string ListWithItem(const InputSurvey& input, uint32_t item);
 
 // Whether the parent's frequent values are all but gone.
 bool ValuesWereReplaced(const pb::ColumnProfile& column);

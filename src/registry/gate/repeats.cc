@@ -13,19 +13,12 @@
 #include "registry/model_io/export.h"
 #include "registry/model_io/fingerprint.h"
 #include "registry/model_io/metrics.h"
-#include "registry/model_io/old_nights/overlap.h"
-#include "registry/model_io/old_nights/stored_prints.h"
+#include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
 namespace {
 
 constexpr uint64_t kToyRows = 20;  // So few may be both trained and held out by chance.
-
-InputSurvey AsSurvey(const pb::InputSpec& spec, std::vector<BlobInfo> files) {
-  InputSurvey survey{.spec = spec, .files = std::move(files)};
-  for (const BlobInfo& file : survey.files) survey.bytes += file.size;
-  return survey;
-}
 
 // One job's rows against each other and against the nights before it.
 class RepeatJudge {
@@ -49,7 +42,7 @@ class RepeatJudge {
   // Adds the fingerprint to tonight's entry of the history.
   absl::Status CheckTrainingRows(const pb::Publication& publication) {
     tonight_.mutable_rows();
-    if (job_.inputs().sample_bound() == 0) return CheckFilesOfOldJob();
+    if (upgrade::IsOldJob(job_)) return CheckFilesOfOldJob();
     NJ_ASSIGN_OR_RETURN(const Tallies tallies, ReadTallies(job_, publication.parts(kTallyKeeper)));
     NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> planned, FilesOf(input_.train()));
     const std::vector<BlobInfo> files = InListedOrder(std::move(planned));
@@ -96,7 +89,7 @@ class RepeatJudge {
     const NightList previous = is_parent ? earlier_ : NightsOf(replaced_);
     // The comparison has left these out already.
     NJ_ASSIGN_OR_RETURN(const KnownFiles known,
-                        FindKnownFiles(previous, AsSurvey(job_.input(), files)));
+                        FindKnownFiles(previous, SurveyOfFiles(job_.input(), files)));
     for (const size_t index : known.some) files[index].url.clear();
     if (!find_in(previous).any()) return absl::OkStatus();
     job_.no_worse() ? findings_.Add(Check::kHeldOutOverlap, kPreviousSawHeldOut)
@@ -107,32 +100,20 @@ class RepeatJudge {
   }
 
   std::optional<pb::RepeatVerdict> Settle() {
-    for (const auto& [check, reason] : findings_.Settle(*input_.mutable_gate())) {
+    for (const Refusal& objection : findings_.Settle(*input_.mutable_gate())) {
       pb::Finding& refusal = *verdict_.add_refusals();
-      refusal.set_check(check);
-      refusal.set_reason(reason);
+      refusal.set_check(objection.check);
+      refusal.set_reason(objection.reason);
     }
     return verdict_.ByteSizeLong() > 0 ? std::optional(verdict_) : std::nullopt;
   }
 
  private:
-  // For a job of over 1,000 files, release 0.2.0 recorded only a sample of them. It left its master
-  // to list them all and to look for repeats, and its workers tally no rows.
   absl::Status CheckFilesOfOldJob() {
-    if (tonight_.old_stride() != 0) return absl::OkStatus();  // That master got so far.
-    NJ_ASSIGN_OR_RETURN(std::vector<BlobInfo> files, FilesOf(input_.train()));
-    const InputSurvey train = AsSurvey(job_.input(), std::move(files));
-    NJ_ASSIGN_OR_RETURN(const pb::TrainedNight stored, old_nights::FingerprintFiles(train.files));
-    tonight_.MergeFrom(stored);
-    if (!tonight_.accepts_overlap()) {
-      NightList nights = earlier_;
-      if (!nights.empty() && nights.back()->job().empty()) nights.pop_back();  // Its own sample.
-      NJ_ASSIGN_OR_RETURN(const KnownFiles known, FindKnownFiles(nights, train));
-      if (known.any()) verdict_.set_overlap(DescribeOverlap(job_.init(), train.files, known));
-    }
-    if (tonight_.accepts_copies()) return absl::OkStatus();
-    NJ_ASSIGN_OR_RETURN(const auto copy, old_nights::FindCopy(stored, train));
-    if (copy) RefuseCopy(train.files[copy->first], train.files[copy->second]);
+    NJ_ASSIGN_OR_RETURN(const upgrade::RepeatedFiles repeated,
+                        upgrade::CompleteOldNight(job_, input_, earlier_, tonight_));
+    verdict_.set_overlap(repeated.overlap);
+    if (repeated.copies) RefuseCopy(repeated.copies->front(), repeated.copies->back());
     return absl::OkStatus();
   }
 
@@ -216,7 +197,7 @@ absl::StatusOr<InputSurvey> HeldOutNewTo(const pb::InputHistory& history, const 
 absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
                                                               pb::InputPlan& input,
                                                               pb::Publication& publication) {
-  // An earlier release began this job, and wrote its whole history or none.
+  // The job's history is complete already, or it has none.
   if (job.inputs().history_checksum() != 0 || !job.has_inputs()) return std::nullopt;
   NJ_RETURN_IF_ERROR(CheckOutKnowsJob(job));
   NJ_ASSIGN_OR_RETURN(pb::InputHistory history, ReadOwnHistory(job));
@@ -234,27 +215,6 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
   if (incomplete) NJ_RETURN_IF_ERROR(WriteInputHistory(history, job));
   job.mutable_inputs()->set_history_checksum(ChecksumOf(history));
   return std::nullopt;
-}
-
-absl::Status SupplyMissingHistory(pb::JobRecord& record, const pb::InputPlan& input) {
-  pb::JobSpec& job = *record.mutable_spec();
-  if (job.has_inputs() || input.train().empty()) return absl::OkStatus();
-  // An earlier master may have published a version with this history's checksum.
-  absl::StatusOr<pb::InputHistory> history = ReadOwnHistory(job);
-  if (absl::IsNotFound(history.status()) || absl::IsDataLoss(history.status())) {
-    NJ_ASSIGN_OR_RETURN(const std::vector<BlobInfo> files, FilesOf(input.train()));
-    NJ_ASSIGN_OR_RETURN(pb::TrainedNight night, old_nights::FingerprintFiles(files));
-    night.set_job(job.id());
-    night.set_listing(record.input_digest());
-    night.set_settings(
-        DigestSettings({record.options().begin(), record.options().end()}, job.init_job()));
-    // Its parent is of that release too, and has no history to go before this night.
-    *history.emplace().add_nights() = std::move(night);
-    NJ_RETURN_IF_ERROR(WriteInputHistory(*history, job));
-  }
-  NJ_RETURN_IF_ERROR(history.status());
-  job.mutable_inputs()->set_history_checksum(ChecksumOf(*history));
-  return absl::OkStatus();
 }
 
 std::optional<pb::RepeatVerdict> TakeVerdict(const pb::JobSpec& job) {

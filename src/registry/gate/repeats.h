@@ -27,11 +27,6 @@ absl::StatusOr<std::optional<pb::RepeatVerdict>> JudgeRepeats(pb::JobSpec& job,
                                                               pb::InputPlan& input,
                                                               pb::Publication& publication);
 
-// Release 0.1.0 gave a job no history, so its night would be trained again. This stores one, as
-// 0.2.0 did for a night of many files, and notes its checksum in the record's spec. It leaves other
-// jobs alone. Blocks on storage. Any master of the job may call it, any number of times.
-absl::Status SupplyMissingHistory(pb::JobRecord& record, const pb::InputPlan& input);
-
 // For a job that has ended. If a verdict kept it from making a version, removes its files.
 std::optional<pb::RepeatVerdict> TakeVerdict(const pb::JobSpec& job);
 

@@ -346,10 +346,18 @@ std::string NameOf(const OddSlice& odd, const pb::SampleProfile& sample, ValueSp
   return odd.value ? spell(odd.column, *odd.value) + " in " + column : column;
 }
 
+// "" for a stretch of the input, and for a libsvm feature.
+std::string ColumnOfSlice(const OddSlice& odd, const InputSurvey& input,
+                          const pb::SampleProfile& sample) {
+  if (odd.column < 0 || input.spec.format() == pb::InputSpec::LIBSVM) return "";
+  return odd.column == sample.columns_size() ? ListWithItem(input, *odd.value)
+                                             : sample.columns(odd.column).name();
+}
+
 }  // namespace
 
-void CheckSlices(const pb::InputSpec& spec, const pb::GatePlan& plan, ValueSpeller spell,
-                 Findings& findings) {
+void CheckSlices(const InputSurvey& input, const pb::InputSpec& spec, const pb::GatePlan& plan,
+                 ValueSpeller spell, Findings& findings) {
   const NightSlices tonight = UnpackSlices(plan.slices());
   std::vector<NightSlices> nights;
   for (const pb::Night& night : plan.parent().nights())
@@ -392,11 +400,23 @@ void CheckSlices(const pb::InputSpec& spec, const pb::GatePlan& plan, ValueSpell
   findings.Complete({Check::kSlices});
   CheckWeights(plan, findings);
   std::ranges::stable_sort(odd, std::greater(), &OddSlice::deviance);
-  for (size_t i = 0; i < std::min(odd.size(), kSlicesNamed); ++i) {
-    findings.Add(Check::kSlices, NameOf(odd[i], plan.sample(), spell) + " " + odd[i].what);
-  }
-  if (odd.size() > kSlicesNamed) {
-    findings.Add(Check::kSlices, absl::StrCat("and ", odd.size() - kSlicesNamed, " more"));
+  // Lifted columns are reported apart, so that their slices cannot crowd out the others.
+  for (const bool lifted : {false, true}) {
+    size_t named = 0;
+    std::vector<std::string> unnamed;
+    for (const OddSlice& slice : odd) {
+      const std::string column = ColumnOfSlice(slice, input, plan.sample());
+      if (findings.IsLifted(Check::kSlices, column) != lifted) continue;
+      if (++named > kSlicesNamed) {
+        unnamed.push_back(column);
+      } else {
+        findings.Add(Check::kSlices, {column},
+                     NameOf(slice, plan.sample(), spell) + " " + slice.what);
+      }
+    }
+    if (!unnamed.empty()) {
+      findings.Add(Check::kSlices, unnamed, absl::StrCat("and ", unnamed.size(), " more"));
+    }
   }
 }
 

@@ -4,7 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "job/job.pb.h"
+#include "data/input/plan/survey.h"
 #include "registry/gate/findings.h"
 
 namespace nightjar {
@@ -13,7 +13,7 @@ namespace nightjar {
 using ValueSpeller = absl::FunctionRef<std::string(int column, uint32_t value)>;
 
 // Compares the plan's slices with those of its parent's nights.
-void CheckSlices(const pb::InputSpec& spec, const pb::GatePlan& plan, ValueSpeller spell,
-                 Findings& findings);
+void CheckSlices(const InputSurvey& input, const pb::InputSpec& spec, const pb::GatePlan& plan,
+                 ValueSpeller spell, Findings& findings);
 
 }  // namespace nightjar

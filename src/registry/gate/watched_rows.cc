@@ -5,6 +5,7 @@
 
 #include "data/input/read/tallying_reader.h"
 #include "registry/gate/sample_split.h"
+#include "registry/model_io/fingerprint.h"
 
 namespace nightjar {
 namespace {
@@ -72,12 +73,8 @@ bool TrainedOnWatchedRows(const pb::JobSpec& job, const Tallies& tallies) {
     ++clicked.times[count];
     if (count == 0 && times[hash ^ kClickedBit] > 0) ++flipped;
   }
-  // Totals and ratings come once a night by design, so nothing shows how often they recur.
-  const pb::InputSpec& spec = job.input();
-  const bool totals =
-      !spec.trials().empty() || !spec.weight().empty() || spec.format() == pb::InputSpec::RATINGS;
   const double share = all.ShareBeyondChance();
-  if (share < (totals ? 0.9 : 0.2)) return false;
+  if (share < (RowsAreTotals(job.input()) ? 0.9 : 0.2)) return false;
   // A log with a row for each user has the same unclicked rows every day, but other clicks. Even
   // users with a habit often come back with the other label.
   const double clicks_found = clicked.times[1];

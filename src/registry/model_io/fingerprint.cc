@@ -129,9 +129,11 @@ class HashSample {
     return clicks + 1 >= share * common.ClicksOfSmaller() / 2 ? share : 0;
   }
 
-  // Whether the rows in common are users' daily habits. Those come back with the other label as
-  // well, in both directions, which repeated or corrected rows do not.
-  bool ShowsHabits(const HashSample& other) const {
+  // Tells a log of returning users from a repeated one. A user who sees the same ad every day gives
+  // the same row in both nights, but clicks on some days only. So many such rows have a click here
+  // and none there, and many the reverse. A repeated row keeps its label, and a correction changes
+  // labels mostly in one direction.
+  bool LabelsFlipBothWays(const HashSample& other) const {
     std::array<double, 2> flipped{};  // By the label here.
     double clicked_in_both = 0;
     for (const auto& [hash, times] : times_) {
@@ -232,12 +234,21 @@ uint64_t SampleBound(uint64_t wanted, uint64_t rows) {
   return rows <= wanted ? UINT64_MAX : UINT64_MAX / rows * wanted;
 }
 
+pb::Fingerprint EmptyPrint(const pb::InputSpec& spec) {
+  pb::Fingerprint print;
+  print.set_columns(RowHasher(spec).columns_digest());
+  print.set_weighted(!spec.weight().empty() || !spec.trials().empty());
+  return print;
+}
+
+bool IsHashedAlike(const pb::Fingerprint& print, const pb::Fingerprint& other) {
+  const bool both_say = print.has_weighted() && other.has_weighted();
+  return print.columns() == other.columns() && (!both_say || print.weighted() == other.weighted());
+}
+
 InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files, uint64_t bound,
                          uint32_t epochs, const pb::InputSpec& spec, uint64_t click_bound)
-    : files_(files.size()) {
-  totals_ =
-      !spec.trials().empty() || !spec.weight().empty() || spec.format() == pb::InputSpec::RATINGS;
-
+    : totals_(RowsAreTotals(spec)), whole_(EmptyPrint(spec)), files_(files.size()) {
   absl::flat_hash_map<uint64_t, size_t> indexes;
   for (size_t i = 0; i < files.size(); ++i) indexes[FileKey(files[i].url)] = i;
   uint64_t sum = 0;
@@ -274,7 +285,6 @@ InputPrints::InputPrints(const Tallies& tallies, std::span<const BlobInfo> files
   for (size_t i = 0; i < files.size(); ++i) files_[i].varied = varieties[i] >= enough;
   whole_.set_digest(DigestOfRows(rows_, sum));
   const RowHasher hasher(spec);
-  whole_.set_columns(hasher.columns_digest());
   for (const auto& [seed, column] : hasher.summed()) {
     const __uint128_t clicks = tallies.TotalsOf(seed).sum;
     if (clicks == 0) continue;
@@ -322,7 +332,7 @@ InputPrints::Shared InputPrints::FindIn(std::span<const pb::TrainedNight* const>
     const uint64_t bound = std::min(whole_.bound(), night->rows().bound());
     const RowsAndRuns earlier(HashesOf(night->rows()), bound);
     const RowsAndRuns tonight(HashesOf(whole_), bound);
-    if (tonight.rows.ShowsHabits(earlier.rows)) continue;
+    if (tonight.rows.LabelsFlipBothWays(earlier.rows)) continue;
     const auto shares = [&](const RowsAndRuns& part) {
       return part.Shares(earlier, totals_ ? kNearlyAllRows : least_share, least_share);
     };

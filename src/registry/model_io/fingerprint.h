@@ -11,6 +11,18 @@ namespace nightjar {
 // The bound below which about `wanted` of so many rows hash.
 uint64_t SampleBound(uint64_t wanted, uint64_t rows);
 
+// Whether a row may well come once every night, as a total or a rating does. One night then cannot
+// show how often rows recur by chance. Weights alone do not make rows totals.
+inline bool RowsAreTotals(const pb::InputSpec& spec) {
+  return !spec.trials().empty() || spec.format() == pb::InputSpec::RATINGS;
+}
+
+// Whether a row has the hash in `print` that it has in `other`. Another set of columns,
+// another type or the addition of weights changes the hashes.
+bool IsHashedAlike(const pb::Fingerprint& print, const pb::Fingerprint& other);
+// A fingerprint without rows, for IsHashedAlike.
+pb::Fingerprint EmptyPrint(const pb::InputSpec& spec);
+
 // Whether `later` is known to have every row of `earlier`, as when a file has grown.
 bool KeepsAllRows(const pb::TrainedNight& later, const pb::TrainedNight& earlier);
 
@@ -51,7 +63,7 @@ class InputPrints {
   };
 
   uint64_t rows_ = 0;
-  bool totals_;  // Each row comes once a night by design, so nothing shows how often it recurs.
+  bool totals_;  // See RowsAreTotals.
   pb::Fingerprint whole_;
   std::vector<File> files_;
 };

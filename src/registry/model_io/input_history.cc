@@ -9,7 +9,7 @@
 #include <xxhash.h>
 
 #include "registry/model_io/job_files.h"
-#include "registry/model_io/old_nights/overlap.h"
+#include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
 namespace {
@@ -40,8 +40,6 @@ void ThinSample(pb::Fingerprint& print, int hashes) {
   print.set_bound(print.sample(hashes));
   print.mutable_sample()->Truncate(hashes);
 }
-
-using FileMatch = old_nights::Match;
 
 }  // namespace
 
@@ -75,23 +73,14 @@ void AddNight(pb::TrainedNight night, pb::InputHistory& history, size_t most_lis
       ThinSample(*earlier.mutable_rows(), 256);
       earlier.mutable_rows()->clear_click_bound();
       earlier.mutable_rows()->clear_clicks();
-      earlier.clear_old_sketch();
-      earlier.clear_old_run_sketch();
+      upgrade::DropSample(earlier);
     }
-    listed += earlier.files_size() + earlier.old_ends_size();
+    listed += upgrade::ListedFiles(earlier);
     if (listed <= most_listed) continue;
     earlier.clear_files();
     earlier.clear_file_digests();
     earlier.clear_bare_digests();
-    earlier.clear_byte_digests();
-    earlier.clear_old_ends();
-    earlier.clear_old_starts();
-    earlier.clear_old_middles();
-    earlier.clear_old_trailers();
-    earlier.clear_old_stamps();
-    earlier.clear_old_heads();
-    earlier.clear_old_bodies();
-    earlier.clear_old_rows();
+    upgrade::DropFileLists(earlier);
   }
   *history.add_nights() = std::move(night);
 }
@@ -117,8 +106,11 @@ absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights, const InputSu
     }
   }
   KnownFiles known{.all = !files.empty()};
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (matches[i] != FileMatch::kNone) known.by_stamp.push_back(i);
+  }
   if (std::ranges::count(matches, FileMatch::kNone) > 0) {
-    NJ_ASSIGN_OR_RETURN(const auto old, old_nights::FindOverlap(nights, input));
+    NJ_ASSIGN_OR_RETURN(const auto old, upgrade::FindOverlap(nights, input));
     for (size_t i = 0; i < files.size(); ++i) {
       if (matches[i] == FileMatch::kNone) matches[i] = old.files[i];
     }
@@ -132,6 +124,7 @@ absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights, const InputSu
     if (match == FileMatch::kNone) unknown.push_back(i);
     if (match != FileMatch::kNone && match != FileMatch::kQuiet) known.some.push_back(i);
     if (match == FileMatch::kChanged) known.changed.push_back(i);
+    if (match == FileMatch::kUnproven) known.unproven.push_back(i);
   }
   // Of a file that was cut up, only the first piece begins alike.
   known.elsewhere =
@@ -140,6 +133,12 @@ absl::StatusOr<KnownFiles> FindKnownFiles(const NightList& nights, const InputSu
     known.changed.push_back(index);
   }
   return known;
+}
+
+InputSurvey SurveyOfFiles(const pb::InputSpec& spec, std::vector<BlobInfo> files) {
+  InputSurvey survey{.spec = spec, .files = std::move(files)};
+  for (const BlobInfo& file : survey.files) survey.bytes += file.size;
+  return survey;
 }
 
 std::vector<size_t> AtKnownPlaces(const NightList& nights, std::span<const BlobInfo> files,
@@ -156,7 +155,10 @@ std::vector<size_t> AtKnownPlaces(const NightList& nights, std::span<const BlobI
 std::string DescribeOverlap(const std::string& model, std::span<const BlobInfo> files,
                             const KnownFiles& known) {
   constexpr size_t kFilesToName = 5;
-  const std::span named = known.changed.empty() ? known.some : known.changed;
+  const bool lacks_proof = known.changed.empty() && !known.unproven.empty();
+  const std::span named = lacks_proof             ? known.unproven
+                          : known.changed.empty() ? known.some
+                                                  : known.changed;
   std::vector<std::string> names;
   for (const size_t index : named.first(std::min(named.size(), kFilesToName))) {
     names.push_back(PublicUrl(files[index].url));
@@ -166,6 +168,11 @@ std::string DescribeOverlap(const std::string& model, std::span<const BlobInfo> 
   }
   std::string what = absl::StrCat(named.size(), " of these ", files.size(), " files: ");
   if (!known.changed.empty()) what = "this input, of which these files have changed since: ";
+  if (lacks_proof) {
+    what =
+        "this input, but nothing proves that these files are unchanged, as their rows cannot be "
+        "compared with those that were trained: ";
+  }
   if (named.empty()) what = "this input, which came in other files, order or columns";
   return absl::StrCat(
       "the model in ", model, " already holds rows of ", what, absl::StrJoin(names, ", "),
@@ -194,8 +201,7 @@ absl::StatusOr<pb::InputHistory> ReadOwnHistory(const pb::JobSpec& job) {
   NJ_RETURN_IF_ERROR(ReadList(url, "for the new model", [&](const std::string& bytes) {
     const std::string body = bytes.substr(0, bytes.size() - std::min(bytes.size(), kSealBytes));
     const bool sealed = Sealed(body) == bytes;
-    const bool from_earlier_release = job.inputs().sample_bound() == 0;
-    return (sealed || from_earlier_release) && history.ParseFromString(sealed ? body : bytes) &&
+    return (sealed || upgrade::IsOldJob(job)) && history.ParseFromString(sealed ? body : bytes) &&
            !history.nights().empty() && history.nights().rbegin()->job() == job.id();
   }));
   return history;

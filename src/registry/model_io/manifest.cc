@@ -12,13 +12,12 @@
 #include "core/table/weights.h"
 #include "data/input/encode/column_encoder.h"
 #include "io/blob/blob.h"
-#include "job/leading_zeros.h"
-#include "job/schema_upgrade.h"
 #include "job/series.h"
 #include "job/shape.h"
 #include "registry/model_io/features.h"
 #include "registry/model_io/report_checksum.h"
 #include "registry/model_io/table_size.h"
+#include "registry/model_io/upgrade/convert_report.h"
 
 namespace nightjar {
 namespace {
@@ -27,18 +26,13 @@ using Json = nlohmann::ordered_json;
 
 constexpr uint32_t kLatestModelVersion = 4;  // Of the manifest. Version 1 had no schema.
 
-// Release 0.2.0 reads up to version 2, and ignores fields that it does not know. So a model has
-// version 3 only if that release would look up other features than those that were trained.
+// Readers ignore fields that they do not know. So a model has version 4 if a reader of version 3
+// would score it wrongly.
 uint32_t ModelVersionFor(const pb::JobSpec& job) {
   const pb::InputSpec& input = job.input();
   const auto has_levels = [](const pb::ColumnAverage& own) { return !own.day_levels().empty(); };
   if (input.distinct_items() || std::ranges::any_of(job.averages().columns(), has_levels)) return 4;
-  const auto is_new = [](const pb::ColumnEncoding& encoding) {
-    return encoding.tags_items() || encoding.type() == pb::ColumnEncoding::DURATION ||
-           (encoding.reads_literals() && encoding.has_literals()) || HasDroppedZeros(encoding);
-  };
-  const bool has_new_fields = input.fields() != pb::InputSpec::BY_NUMBER;
-  return has_new_fields || std::ranges::any_of(input.encodings(), is_new) ? 3 : 2;
+  return 3;
 }
 
 // Leaves out how the job was run, and its URLs, which may hold secrets.
@@ -154,15 +148,10 @@ uint64_t ParseDecimal(const Json& json) {
 void ParseVersionFields(const Json& json, Manifest& manifest) {
   manifest.number = json.value("version", 0U);
   manifest.no_publish = json.value("no_publish", false);
-  if (!manifest.job().has_series()) {
-    GuessSeries(json.value("rows", json.value("rows_trained", uint64_t{0})),
-                *manifest.index.mutable_job());
-  }
   manifest.promoted = json.value("promoted", false);
   manifest.continues = json.value("continues", false);
   manifest.replayed = json.value("replayed", false);
   if (json.contains("keep")) manifest.keep = json.value("keep", 0U);
-  manifest.has_checksum = json.contains("checksum");
   for (const Json& refusal : Member(json, "refusals")) {
     manifest.refusals.push_back({refusal.at("check"), refusal.at("reason")});
   }
@@ -287,7 +276,12 @@ absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view 
   const auto parsed =
       google::protobuf::util::JsonStringToMessage(model.dump(), &manifest.index, options);
   if (!parsed.ok()) return damaged(parsed.message().as_string());
-  if (version == 1) UpgradeInputSpec(*manifest.index.mutable_job()->mutable_input());
+  try {
+    upgrade::ConvertReport(json, manifest);
+    ParseVersionFields(json, manifest);
+  } catch (const std::exception& error) {
+    return damaged(error.what());
+  }
   if (const absl::Status sound = CheckIndex(manifest.index); !sound.ok()) {
     return damaged(sound.message());
   }
@@ -297,11 +291,6 @@ absl::StatusOr<Manifest> ParseManifest(const std::string& url, std::string_view 
   for (const char* name : {"rmse", "logloss"}) {
     const Json& loss = Member(Member(json, "eval"), name);
     if (loss.is_number()) manifest.loss = loss.get<double>();
-  }
-  try {
-    ParseVersionFields(json, manifest);
-  } catch (const std::exception& error) {
-    return damaged(error.what());
   }
   manifest.text = text;
   return manifest;

@@ -22,6 +22,7 @@ inline constexpr std::string_view kVersionsFolder = "versions";
 struct Refusal {
   std::string check;
   std::string reason;
+  std::vector<std::string> columns = {};  // Set if the check objects to these alone. Not stored.
 };
 
 struct Report {
@@ -48,7 +49,6 @@ struct History {
   std::vector<uint32_t> earlier;    // The next to roll back to comes first.
   std::vector<uint32_t> set_aside;  // Refused, or rolled back from.
 
-  // Release 0.2.0 wrote none of these.
   uint32_t seen = UINT32_MAX;  // The highest version number in the folder before the swap.
   uint64_t sequence = 0;       // Counts the swaps.
   // A random name for each of the latest swaps, by which a writer whose reply was lost knows its
@@ -64,11 +64,11 @@ struct Manifest {
   uint32_t parent_number = 0;  // 0 if it started from nothing.
   std::string parent_job;      // Likewise empty.
   std::vector<Refusal> refusals;
-  bool no_publish = false;    // Its job was to leave it as a candidate.
-  bool promoted = false;      // A user asked to publish it, though it was withheld.
-  bool replayed = false;      // It is one night of a `replay`.
-  bool continues = false;     // Its job was to add to this folder's model, and not to replace it.
-  bool has_checksum = false;  // Release 0.2.0 wrote none.
+  bool no_publish = false;  // Its job was to leave it as a candidate.
+  bool promoted = false;    // A user asked to publish it, though it was withheld.
+  bool replayed = false;    // It is one night of a `replay`.
+  bool continues = false;   // Its job was to add to this folder's model, and not to replace it.
+  bool leaves_copy = true;  // The swap that makes it current leaves a copy of report.json.
   std::optional<uint32_t> keep;  // Its job's --keep, which a promotion needs.
   std::optional<History> history;
   uint64_t inputs_checksum = 0;   // See pb::InputSummary.

@@ -177,12 +177,12 @@ absl::StatusOr<std::set<uint32_t>> ModelFolder::ListVersions() {
   return numbers;
 }
 
-// A first job that has yet to swap its version in leaves no copy. But release 0.2.0 never left one.
+// A first job that has yet to swap its version in leaves no copy.
 bool ModelFolder::HasHadReport() const {
   return !copies_.empty() || std::ranges::any_of(versions_, [&](const auto& entry) {
     const Manifest& version = entry.second;
     if (version.withheld() && !version.promoted) return false;
-    if (!version.has_checksum) return true;
+    if (!version.leaves_copy) return true;
     // A job may start from a candidate or a refused version, which has never been current.
     const Manifest* parent = FindJob(version.parent_job);
     if (parent != nullptr && parent->withheld() && !parent->promoted) return false;
@@ -292,16 +292,16 @@ absl::Status ModelFolder::RebuildHistory() {
   return absl::OkStatus();
 }
 
-// A report.json without a history is from release 0.1.0, or was put back from versions/N.json.
-// That counts as a rollback to it.
+// A report.json has no history if it was put back from versions/N.json, or is all that the folder
+// has. That counts as a rollback to it.
 absl::Status ModelFolder::RebuildHistoryAroundCurrent(bool is_from_version_file) {
   NJ_RETURN_IF_ERROR(RebuildHistory());
   history_.generation = std::max(history_.generation, current()->job().generation());
-  // The job of a newer version may have yet to swap it in. Release 0.2.0 left no copy to tell by.
+  // The job of a newer version may have yet to swap it in. Its copy would show that it has.
   std::erase_if(history_.earlier, [&](uint32_t number) {
     const Manifest* version = Find(number);
     return version != nullptr && version->job().generation() > history_.generation &&
-           (version->has_checksum || !is_from_version_file);
+           (version->leaves_copy || !is_from_version_file);
   });
   std::vector<uint32_t>& line = history_.earlier;
   if (const auto at = std::ranges::find(line, current_); at != line.end()) {

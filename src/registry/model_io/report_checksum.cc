@@ -25,7 +25,7 @@ uint64_t DigestJson(const Json& json, uint64_t seed) {
 
 }  // namespace
 
-// It leaves out the time, and what a rollback or a promotion by release 0.2.0 would change.
+// The checksum leaves out the time, and the members that a rollback or a promotion changes.
 std::string ReportChecksum(Json report) {
   for (const char* name : {"checksum", "finished", "version", "refusals", "promoted", "history"}) {
     report.erase(name);
@@ -33,7 +33,7 @@ std::string ReportChecksum(Json report) {
   return absl::StrCat(DigestJson(report, 0));
 }
 
-// That release writes the history anew, so this checksum goes with the old one.
+// Each swap writes the history anew, so the history has a checksum of its own.
 std::string HistoryChecksum(const Json& report) {
   Json history = report.value("history", Json::object());
   history.erase("checksum");

@@ -9,7 +9,7 @@ namespace nightjar {
 std::string ReportChecksum(nlohmann::ordered_json report);
 std::string HistoryChecksum(const nlohmann::ordered_json& report);
 
-// A report of release 0.2.0 has none, and passes.
+// A report without one passes.
 bool HasWrongChecksum(const nlohmann::ordered_json& report);
 
 }  // namespace nightjar

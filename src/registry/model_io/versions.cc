@@ -12,6 +12,7 @@
 #include "registry/model_io/cleaning.h"
 #include "registry/model_io/input_history.h"
 #include "registry/model_io/swap_file.h"
+#include "registry/model_io/upgrade/upgrade.h"
 
 namespace nightjar {
 namespace {
@@ -168,10 +169,8 @@ absl::StatusOr<History> HistoryAfterPublishing(const ModelFolder& folder, const 
 // Publishing would undo a rollback, or lose the night that another job has added.
 std::optional<Refusal> CheckParentIsCurrent(const ModelFolder& folder, const pb::JobSpec& job) {
   const Manifest* current = folder.current();
-  // A job of release 0.2.0 says so only by its --init.
-  const bool continues = job.has_expected_job() || job.init() == job.out();
-  const std::string& expected = job.has_expected_job() ? job.expected_job() : job.init_job();
-  if (!continues || current == nullptr || current->job().id() == expected) return std::nullopt;
+  if (!job.has_expected_job() || current == nullptr || current->job().id() == job.expected_job())
+    return std::nullopt;
   return Refusal{kParentCheck, absl::StrCat("version ", current->number,
                                             " became current after this job started ",
                                             job.init().empty() ? "from nothing" : "from another")};
@@ -234,7 +233,7 @@ class Publisher {
  public:
   // Without a `fresh` version, it only finds out what other masters have settled.
   Publisher(const pb::JobSpec& job, std::optional<Manifest> fresh, SwapGuard guard = {})
-      : job_(job), fresh_(std::move(fresh)), guard_(std::move(guard)) {}
+      : job_(upgrade::ConvertJob(job)), fresh_(std::move(fresh)), guard_(std::move(guard)) {}
 
   absl::Status Run() { return Update(job_.out(), std::bind_front(&Publisher::Advance, this)); }
   // Whether what Run returned is the job's outcome, and not this try's.
@@ -321,7 +320,8 @@ class Publisher {
       NJ_RETURN_IF_ERROR(folder.SwapVersion(version.number, Reformat(version)));
       return ReadAgain();
     }
-    if (job_.has_keep()) version.keep = job_.keep();  // Release 0.2.0 did not record it.
+    if (job_.has_keep())
+      version.keep = job_.keep();  // The version may have been written without it.
     NJ_ASSIGN_OR_RETURN(const History history, HistoryAfterPublishing(folder, version));
     NJ_RETURN_IF_ERROR(folder.SaveCurrentAsVersion());
     NJ_RETURN_IF_ERROR(folder.SwapCurrent(std::move(version), history, NewSwapName(), guard_));
@@ -347,7 +347,7 @@ class Publisher {
     return outcome;
   }
 
-  const pb::JobSpec& job_;
+  const pb::JobSpec job_;
   const std::optional<Manifest> fresh_;
   const SwapGuard guard_;
   std::set<std::string> verified_;  // Each is the names of a version's parts.
@@ -368,7 +368,7 @@ absl::Status VerifyChosen(const std::string& folder, const Manifest& version) {
 
 absl::StatusOr<uint32_t> PreviousVersion(const ModelFolder& folder,
                                          std::vector<std::string>& passed_over) {
-  // The newest may have been rolled back. Release 0.2.0 recorded that only in report.json.
+  // The newest may have been rolled back. Without a copy, only report.json said so.
   if (folder.current() == nullptr && !folder.knows_last_current() &&
       folder.history().earlier.size() > 1) {
     return absl::InvalidArgumentError(absl::StrCat(
@@ -590,9 +590,9 @@ std::optional<absl::Status> SettledOutcome(const pb::JobSpec& job) {
 }
 
 absl::Status CheckOutKnowsJob(const pb::JobSpec& job) {
-  if (!job.has_inputs()) return absl::OkStatus();  // Release 0.1.0 left no list.
+  if (!job.has_inputs()) return absl::OkStatus();  // It was given no list.
   const std::string url = InputHistoryUrl(job.out(), job);
-  // Release 0.2.0 gave the job the checksum of its list, which publishing checks.
+  // If the job knows the checksum of its list, publishing checks the contents.
   const absl::Status status =
       job.inputs().history_checksum() != 0 ? StatBlob(url).status() : ReadOwnHistory(job).status();
   if (!absl::IsNotFound(status)) return status;

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`price` is one of ten whole amounts, so it is read as a category. It goes over to cents for three
 nights and back, and both changes are accepted. Three nights later it is in cents again by mistake.
 `unseen` must refuse that. --control has the mistake a night later."""

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """`price` goes over to cents for three nights and back, and both changes are accepted. Three nights
-later it is in cents again by mistake. `unseen` must refuse that, but takes the number for ids that
-are due to change. --control has the mistake a night later."""
+later it is in cents again by mistake. `unseen` must refuse that.
+--control has the mistake a night later."""
 
 import numpy as np
 from rig import CONTROL, clicks, end, must, named, run, said, scratch, write_csv

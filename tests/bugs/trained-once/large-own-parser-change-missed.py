@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""Like own-parser-change-missed.py, with a file of 300 MB, of which `train` keeps no digest."""
+"""Like own-parser-change-missed.py, with a file of 300 MB."""
 
 import runpy
 from pathlib import Path

@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""A worker without a Feed trains a file. One row changes, and the file keeps its size and time. The same command
-must not exit 0 while the model lacks that row. If the file is only written anew, it must still exit 0.
+"""A worker without a Feed trains a file. While the file is untouched, the same command exits 0. Then one row
+changes, and the file keeps its size and time. The command must not exit 0 while the model lacks that row.
 
 --control: the file gets a new time."""
 
 import os
 
-import rig
+from rig import common
 
 PADDING = globals().get("PADDING", 0)  # Of each row.
 
@@ -34,25 +34,30 @@ task.finish()
 """
 
 
-def night(ids, time):
-    rig.write("rows.svm", "".join(f"{i % 2} 1:{i}{' ' * PADDING}\n" for i in ids))
+def save(ids, time):
+    common.write("rows.svm", "".join(f"{i % 2} 1:{i}{' ' * PADDING}\n" for i in ids))
     os.utime("rows.svm", (time, time))
+
+
+def night():
     options = "--data rows.svm --format libsvm --workers 1 --init model --out model".split()
-    return rig.run_worker(WORKER, *options, seconds=50)
+    return common.run_worker(WORKER, *options, limit=50)
 
 
-with rig.scratch():
-    rig.write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
+with common.scratch():
+    common.write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
     ids = list(range(10000, 30000))
-    first = night(ids, 1_700_000_000)
-    if first.code != 0 or len(rig.dump("model")) != len(ids):
-        rig.end(2, f"could not judge: the first night gave {first.code}: {first.last}")
-    same = night(ids, 1_700_000_000)
+    save(ids, 1_700_000_000)
+    first = night()
+    if first.code != 0 or len(common.dump("model")) != len(ids):
+        common.end(2, f"could not judge: the first night gave {first.code}: {first.last}")
+    same = night()
     if same.code != 0:
-        rig.end(1, f"the same bytes gave {same.code}: {same.last}")
+        common.end(1, f"the untouched file gave {same.code}: {same.last}")
     ids[5000] = 77777
-    again = night(ids, 1_700_000_000 + rig.CONTROL)
+    save(ids, 1_700_000_000 + common.CONTROL)
+    again = night()
     if again.code not in (0, 2):
-        rig.end(2, f"could not judge: the second run gave {again.code}: {again.last}")
-    missed = again.code == 0 and (0, 77777) not in rig.dump("model")
-    rig.end(int(missed), f"exit {again.code}, the new row was missed: {missed}. {again.last}")
+        common.end(2, f"could not judge: the second run gave {again.code}: {again.last}")
+    missed = again.code == 0 and (0, 77777) not in common.dump("model")
+    common.end(int(missed), f"exit {again.code}, the new row was missed: {missed}. {again.last}")

@@ -1,4 +1,4 @@
-#include "registry/model_io/old_nights/row_hashes.h"
+#include "registry/model_io/upgrade/row_hashes.h"
 
 #include <absl/strings/str_join.h>
 
@@ -8,7 +8,7 @@
 #include "data/input/read/file_text.h"
 #include "data/input/text/parser.h"
 
-namespace nightjar::old_nights {
+namespace nightjar::upgrade {
 namespace {
 
 constexpr uint64_t kLeastFetchBytes = 64 << 10;  // A block of zstd, which is read whole.
@@ -109,4 +109,4 @@ absl::StatusOr<bool> RowHashes::ReadParquet() {
   return rows > 0;
 }
 
-}  // namespace nightjar::old_nights
+}  // namespace nightjar::upgrade

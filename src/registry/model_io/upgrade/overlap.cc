@@ -1,4 +1,4 @@
-#include "registry/model_io/old_nights/overlap.h"
+#include "registry/model_io/upgrade/overlap.h"
 
 #include <absl/container/flat_hash_map.h>
 
@@ -8,11 +8,11 @@
 #include <xxhash.h>
 
 #include "io/blob/parallel.h"
-#include "registry/model_io/old_nights/row_hashes.h"
-#include "registry/model_io/old_nights/row_prints.h"
-#include "registry/model_io/old_nights/stored_prints.h"
+#include "registry/model_io/upgrade/row_hashes.h"
+#include "registry/model_io/upgrade/row_prints.h"
+#include "registry/model_io/upgrade/stored_prints.h"
 
-namespace nightjar::old_nights {
+namespace nightjar::upgrade {
 namespace {
 
 // A rerun reads this much, in about a minute, to be sure that files were only compressed anew.
@@ -23,6 +23,7 @@ constexpr uint64_t kSlightBytes =
 // Of more files than this, only a sample has its rows read.
 constexpr size_t kMostFilesRead = 1000;
 
+using Match = FileMatch;
 using Night = pb::TrainedNight;
 
 // Some files and their hashes.
@@ -143,19 +144,19 @@ absl::Status Verify(const NightFiles& night, const absl::flat_hash_map<uint64_t,
   });
 }
 
-// A correction can miss every block that was compared, so a file that was written again is a repeat
+// A correction can miss every block that was compared, so a file is a repeat
 // only if a hash of all of it says so.
-absl::Status DoubtRewritten(const NightList& nights, const NightFiles& night,
-                            const std::vector<bool>& same_rows, std::vector<Match>& matches) {
-  std::vector<Rewritten> doubts = FindRewritten(nights, night.hashes, night.files);
-  std::erase_if(doubts, [&](const Rewritten& file) {
+absl::Status DemandProof(const NightList& nights, const NightFiles& night,
+                         const std::vector<bool>& same_rows, std::vector<Match>& matches) {
+  std::vector<Unproven> doubts = FindUnproven(nights, night.hashes, night.files);
+  std::erase_if(doubts, [&](const Unproven& file) {
     return same_rows[file.index] || matches[file.index] != Match::kRepeated;
   });
   const bool may_be_rerun =
       std::ranges::all_of(matches, [](Match match) { return match == Match::kRepeated; });
   uint64_t bytes = 0;
-  for (const Rewritten& file : doubts) {
-    matches[file.index] = Match::kRewritten;
+  for (const Unproven& file : doubts) {
+    matches[file.index] = Match::kUnproven;
     bytes += night.files[file.index].size;
   }
   if (!may_be_rerun || bytes > kMostVerifiedBytes) return absl::OkStatus();
@@ -269,7 +270,7 @@ absl::StatusOr<Overlap> Compare(const NightList& nights, const NightFiles& night
       if (!bodies[index]) matches[index] = Match::kChanged;
     }
     NJ_RETURN_IF_ERROR(Verify(night, twins, matches));
-    NJ_RETURN_IF_ERROR(DoubtRewritten(nights, night, bodies, matches));
+    NJ_RETURN_IF_ERROR(DemandProof(nights, night, bodies, matches));
   }
   MarkQuietHours(night, matches);
   return overlap;
@@ -338,4 +339,4 @@ absl::StatusOr<std::optional<FilePair>> FindCopy(const Night& night, const Input
   return std::nullopt;
 }
 
-}  // namespace nightjar::old_nights
+}  // namespace nightjar::upgrade

@@ -1,4 +1,4 @@
-#include "registry/model_io/old_nights/stored_prints.h"
+#include "registry/model_io/upgrade/stored_prints.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -12,7 +12,7 @@
 #include "data/input/archive/decompress.h"
 #include "io/blob/parallel.h"
 
-namespace nightjar::old_nights {
+namespace nightjar::upgrade {
 namespace {
 
 // Longer than the header of a wide table, which many files share.
@@ -140,7 +140,6 @@ absl::StatusOr<pb::TrainedNight> FingerprintFiles(std::span<const BlobInfo> file
   night.mutable_old_ends()->Add(contents.begin(), contents.end());
   night.mutable_old_starts()->Add(starts.begin(), starts.end());
   night.mutable_old_trailers()->Add(trailers.begin(), trailers.end());
-  for (const BlobInfo& file : files) night.add_old_stamps(HashBytes(file.version));
 
   uint64_t middle_bytes = 0;
   for (const BlobInfo& file : files) middle_bytes += BlocksInMiddle(file) > 0 ? file.size : 0;
@@ -189,8 +188,8 @@ absl::StatusOr<std::vector<size_t>> FindEdited(const NightList& nights,
   return edited;
 }
 
-std::vector<Rewritten> FindRewritten(const NightList& nights, const pb::TrainedNight& night,
-                                     std::span<const BlobInfo> files) {
+std::vector<Unproven> FindUnproven(const NightList& nights, const pb::TrainedNight& night,
+                                   std::span<const BlobInfo> files) {
   absl::flat_hash_map<uint64_t, std::vector<int>> by_ends;
   for (int i = 0; i < night.old_ends_size(); ++i) {
     if (BlocksInMiddle(files[i]) > 0) by_ends[night.old_ends(i)].push_back(i);
@@ -198,22 +197,20 @@ std::vector<Rewritten> FindRewritten(const NightList& nights, const pb::TrainedN
   std::map<size_t, uint64_t> trailers;
   std::vector<bool> proven(files.size());
   for (const pb::TrainedNight* earlier : nights) {
-    for (int i = 0; i < earlier->old_stamps_size(); ++i) {
+    for (int i = 0; i < earlier->old_ends_size(); ++i) {
       const auto found = by_ends.find(earlier->old_ends(i));
       if (found == by_ends.end()) continue;
       for (const int index : found->second) {
-        if (earlier->old_stride() == 1 || earlier->old_stamps(i) == night.old_stamps(index)) {
-          proven[index] = true;
-        }
+        if (earlier->old_stride() == 1) proven[index] = true;
         trailers[index] = i < earlier->old_trailers_size() ? earlier->old_trailers(i) : 0;
       }
     }
   }
   std::erase_if(trailers, [&](const auto& entry) { return proven[entry.first]; });
-  std::vector<Rewritten> rewritten;
-  rewritten.reserve(trailers.size());
-  for (const auto& [index, trailer] : trailers) rewritten.push_back({index, trailer});
-  return rewritten;
+  std::vector<Unproven> unproven;
+  unproven.reserve(trailers.size());
+  for (const auto& [index, trailer] : trailers) unproven.push_back({index, trailer});
+  return unproven;
 }
 
 absl::StatusOr<bool> MatchesArchiveChecksum(const BlobInfo& file, uint64_t trailer) {
@@ -240,4 +237,4 @@ absl::StatusOr<bool> HasSameText(const BlobInfo& file, const pb::TrainedNight& e
   return print.contents == earlier.old_ends(index) && middle == earlier.old_middles(index);
 }
 
-}  // namespace nightjar::old_nights
+}  // namespace nightjar::upgrade

@@ -5,7 +5,7 @@
 #include "io/blob/blob.h"
 #include "registry/model_io/input_history.h"
 
-namespace nightjar::old_nights {
+namespace nightjar::upgrade {
 
 // A night of up to this size is read whole.
 constexpr uint64_t kMostComparedBytes = 256 << 20;
@@ -19,14 +19,14 @@ absl::StatusOr<std::vector<size_t>> FindEdited(const NightList& nights,
                                                const pb::TrainedNight& night,
                                                std::span<const BlobInfo> files);
 
-// A file with the size and ends of an earlier night's, but another stamp. That night read too
-// little of its middle to show that the rest is the same.
-struct Rewritten {
+// A file with the size and ends of an earlier night's. That night read too little of its middle to
+// show that the rest is the same.
+struct Unproven {
   size_t index;
   uint64_t earlier_trailer;
 };
-std::vector<Rewritten> FindRewritten(const NightList& nights, const pb::TrainedNight& night,
-                                     std::span<const BlobInfo> files);
+std::vector<Unproven> FindUnproven(const NightList& nights, const pb::TrainedNight& night,
+                                   std::span<const BlobInfo> files);
 
 // Whether `file` is an archive, and `trailer` has the checksum of all its text.
 absl::StatusOr<bool> MatchesArchiveChecksum(const BlobInfo& file, uint64_t trailer);
@@ -35,4 +35,4 @@ absl::StatusOr<bool> MatchesArchiveChecksum(const BlobInfo& file, uint64_t trail
 // That one must have been plain, or an archive of one member with a checksum.
 absl::StatusOr<bool> HasSameText(const BlobInfo& file, const pb::TrainedNight& earlier, int index);
 
-}  // namespace nightjar::old_nights
+}  // namespace nightjar::upgrade

@@ -6,7 +6,7 @@
 #include "job/input_history.pb.h"
 #include "job/job.pb.h"
 
-namespace nightjar::old_nights {
+namespace nightjar::upgrade {
 
 // Adds them to `night`. `whole_bytes` is about how much text the files hold, if all of it is to be
 // read. A file that cannot be read gets none, and is left for training to report.
@@ -24,4 +24,4 @@ absl::StatusOr<bool> IsCopy(const BlobInfo& a, const BlobInfo& b, const pb::Inpu
 // them in the same order.
 bool SharesRows(const pb::TrainedNight& a, const pb::TrainedNight& b);
 
-}  // namespace nightjar::old_nights
+}  // namespace nightjar::upgrade

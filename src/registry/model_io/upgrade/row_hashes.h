@@ -5,7 +5,7 @@
 #include "data/input/parquet/parquet_file.h"
 #include "data/input/text/record_scanner.h"
 
-namespace nightjar::old_nights {
+namespace nightjar::upgrade {
 
 struct RowHash {
   uint64_t hash = 0;
@@ -53,4 +53,4 @@ class RowHashes {
   uint64_t row_ = 0;
 };
 
-}  // namespace nightjar::old_nights
+}  // namespace nightjar::upgrade

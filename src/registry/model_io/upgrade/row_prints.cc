@@ -1,13 +1,13 @@
-#include "registry/model_io/old_nights/row_prints.h"
+#include "registry/model_io/upgrade/row_prints.h"
 
 #include <mutex>
 
 #include "base/numbers.h"
 #include "io/blob/parallel.h"
-#include "registry/model_io/old_nights/row_hashes.h"
-#include "registry/model_io/old_nights/stored_prints.h"
+#include "registry/model_io/upgrade/row_hashes.h"
+#include "registry/model_io/upgrade/stored_prints.h"
 
-namespace nightjar::old_nights {
+namespace nightjar::upgrade {
 namespace {
 
 constexpr uint64_t kLeastBytesOfFile = 32 << 10;
@@ -212,4 +212,4 @@ bool SharesRows(const pb::TrainedNight& a, const pb::TrainedNight& b) {
          SharedPart(a.old_run_sketch(), b.old_run_sketch()) >= 0.2;
 }
 
-}  // namespace nightjar::old_nights
+}  // namespace nightjar::upgrade
