@@ -91,4 +91,4 @@ So a proof needs something outside the two machines to be written **before every
 | A third machine that syncs only the commit index | It has a third replica's delay and its failure handling. That is `--replicas 3`, the default, without the data. |
 | The workers | They lose power too, and keep nothing on disk. |
 
-`tests/bugs/replicas/two-replicas-power-cut.py` therefore stays open. A process that never stopped is another matter, and [may lead alone](peers-on-one-machine.md).
+`tests/bugs/replicas/two-replicas-power-cut.py` therefore tests a [limit](../docs/reference/limits.md). A process that never stopped is another matter, and [may lead alone](peers-on-one-machine.md).

@@ -173,7 +173,7 @@ Four more runs without the changes failed together, with stalls of 152 to 174 s.
 No rule bounds it, and a slower link can still break the promise now and then. Adding the server to all its shards at once would bound it, but leaves shards with two replicas for longer, and for good if one never catches up.
 
 **Slower disks.** A server's three replicas share its disk, so a commit takes three writes, and a step may wait for one commit and then its own. That is 24 s at 4 s a write, and 36 s at 6 s.
-A lost worker's successor needs a fence, a Hello and a step committed in turn. So `two-slower-disks` and `two-slow-disks-and-a-lost-worker` stay open: they need fewer writes or commits, and not more patience.
+A lost worker's successor needs a fence, a Hello and a step committed in turn. So `two-slower-disks` and `two-slow-disks-and-a-lost-worker` test a [limit](../docs/reference/limits.md): they need fewer writes or commits, and not more patience.
 
 ### Other ways in which the scenario has failed
 

@@ -18,7 +18,11 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 # For each safeguard: the file, the text that implements it, and what replaces that text.
 SAFEGUARDS = {
     "fence": [
-        ("src/core/replica/ledger.cc", "if (attempt == fenced) return", "if (attempt <= fenced) return"),
+        (
+            "src/core/replica/ledger.cc",
+            "if (attempt == fenced) return",
+            "if (attempt <= fenced) return",
+        ),
         ("src/core/replica/primary.cc", "    EndSupersededSessions();\n", ""),
     ],
     "duplicate check": [
@@ -32,9 +36,15 @@ SAFEGUARDS = {
             "Append(pieces));\n  return absl::OkStatus();",
         )
     ],
-    "second disk": [("src/core/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")],
+    "second disk": [
+        ("src/core/master/safety/recovery.cc", "(cluster.draft.opened() ? 2 : 1)", "1")
+    ],
     "commit bound": [
-        ("src/core/master/safety/recovery.cc", "state.has_commit_bound() || replica == nullptr", "true")
+        (
+            "src/core/master/safety/recovery.cc",
+            "state.has_commit_bound() || replica == nullptr",
+            "true",
+        )
     ],
     "read gate": [
         ("src/core/replica/read_service.cc", "return gate_.Allows(s);", "return s.count < ~0U;")

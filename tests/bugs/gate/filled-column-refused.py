@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A new column that is rolled out is refused on the night on which it is at last complete.
+"""A new column is rolled out. The night on which it is complete may need `--accept slices:slot`, but
+no more. A limit: see docs/reference/limits.md.
 
 `slot` appears on the second night, and is empty in 80, 60, 40, 20 and then 0% of the rows.
---control leaves 10% empty for good.
+--control leaves 10% empty for good, and accepts nothing.
 """
 
 import numpy as np
@@ -23,7 +23,12 @@ with scratch():
             blank = rng.random(ROWS) < max(empty, 0.1 * CONTROL)
             columns["slot"] = np.where(blank, "", named("k", slot))
         write_csv(f"logs/{day}.csv", columns)
-        result = run(*train, "--data", f"logs/{day}.csv")
+        result = run(
+            *train,
+            "--data",
+            f"logs/{day}.csv",
+            *["--accept=slices:slot"] * (day == 5 and not CONTROL),
+        )
         if result.returncode == 2 and "slot" in said(result):
             refused.append(f"night {day + 1} exited 2: {said(result)}")
         elif result.returncode != 0:

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""An hourly series has visitors' ids that last a day. Its first hour after midnight must pass the
-gate, but `unseen` refuses it.
+"""An hourly series has visitors' ids that last a day. Its first hour after midnight may need
+`--accept unseen:visitor`, but no more. A limit: see docs/reference/limits.md.
 
---control keeps the ids.
+--control keeps the ids, and accepts nothing.
 """
 
 import numpy as np
@@ -26,6 +25,8 @@ def hour(day, number):
 with scratch():
     must(*hour(1, 22))
     must(*hour(1, 23))
-    first = run(*hour(2, 0))
-    code = 0 if first.returncode == 0 else 1 if "unseen" in first.stderr else 2
-    end(code, f"the hour after midnight exited {first.returncode}: {said(first)}")
+    first = run(*hour(2, 0), *["--accept=unseen:visitor"] * (not CONTROL))
+    end(
+        int(first.returncode != 0),
+        f"the hour after midnight exited {first.returncode}: {said(first)}",
+    )

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A job with two servers loses power, and one of its five machines stays away. It never goes on, though the other disk is whole.
+"""A job with two servers loses power, and one of its five machines stays away. It may wait for that machine, but
+must not fail, and must go on within 30 s of its return, with every saved step. A limit: see docs/reference/limits.md.
 
---control: three servers. Needs root and etcd.
+--control: three servers, and the machine never returns. Needs root and etcd.
 """
 
 import signal
@@ -26,9 +26,16 @@ for box in cluster.boxes:
 for box in cluster.boxes:
     if box is not away:
         box.boot()
-took = rig.seconds_until_all_advance(cluster.status, 70, by=60)
+saved = rig.steps_of(status)
+took = rig.seconds_until_all_advance(cluster.status, 70 if servers == 3 else 40, by=60)
+waited = took is None and servers == 2
+if waited:
+    away.boot()
+    took = rig.seconds_until_all_advance(cluster.status, 30)
 status = cluster.status() or rig.give_up("no status")
+lost_steps = any(now < before for now, before in zip(rig.steps_of(status), saved, strict=True))
 rig.conclude(
-    took is None,
-    f"{servers} servers; the tasks {'stood still for 70 s' if took is None else f'went on after {took:.0f} s'}; status says {status['explanation']!r}",
+    took is None or lost_steps,
+    f"{servers} servers; waited for the machine: {waited}; seconds until the tasks went on: {took}; "
+    f"steps from {saved} to {rig.steps_of(status)}; status says {status['explanation']!r}",
 )

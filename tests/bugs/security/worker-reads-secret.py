@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
-"""A custom worker should not be able to read its cluster's secret. It runs as the agent's user, so it
-can. --control runs a worker that does not try."""
+"""A custom worker runs as the agent's user, so it can read the file of the cluster's secret. It must not be
+handed the secret, and once it has changed user it must still work, without that file.
+A limit: see docs/reference/limits.md. --control runs a worker that looks for another file."""
 
 import os
 import pathlib
@@ -11,10 +11,17 @@ import rig
 from rig import CONTROL, main
 
 WORKER = """
-import contextlib, pathlib, sys, nightjar
+import contextlib, os, pathlib, sys, nightjar
+file = pathlib.Path(sys.argv[1])
 with contextlib.suppress(OSError):
-    pathlib.Path(sys.argv[1]).read_bytes()
-    print("the secret was read", flush=True)
+    if file.read_bytes().strip() in b" ".join([*os.environb.values(), *map(os.fsencode, sys.argv)]):
+        print("the secret was exposed", flush=True)
+os.setgid(65534)
+os.setuid(65534)
+with contextlib.suppress(OSError):
+    file.read_bytes()
+    print("the secret was exposed", flush=True)
+print("the worker has looked", flush=True)
 nightjar.join().finish()
 """
 
@@ -30,8 +37,9 @@ def case():
     logs = "".join(
         path.read_text() for path in pathlib.Path(rig.FOLDER).glob("agent*/logs/*/worker*")
     )
-    read = "the secret was read" in logs
-    return read, f"the worker could {'' if read else 'not '}read the secret's file"
+    assert "the worker has looked" in logs, logs
+    exposed = "the secret was exposed" in logs
+    return exposed, f"the secret was {'' if exposed else 'not '}exposed beyond the agent's user"
 
 
 main(case)

@@ -6,7 +6,7 @@ changes, and the file keeps its size and time. The command must not exit 0 while
 
 import os
 
-from rig import common
+import rig
 
 PADDING = globals().get("PADDING", 0)  # Of each row.
 
@@ -35,29 +35,29 @@ task.finish()
 
 
 def save(ids, time):
-    common.write("rows.svm", "".join(f"{i % 2} 1:{i}{' ' * PADDING}\n" for i in ids))
+    rig.write("rows.svm", "".join(f"{i % 2} 1:{i}{' ' * PADDING}\n" for i in ids))
     os.utime("rows.svm", (time, time))
 
 
 def night():
     options = "--data rows.svm --format libsvm --workers 1 --init model --out model".split()
-    return common.run_worker(WORKER, *options, limit=50)
+    return rig.run_worker(WORKER, *options, seconds=50)
 
 
-with common.scratch():
-    common.write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
+with rig.scratch():
+    rig.write("job.toml", '[[matrix]]\nname = "n"\nrule = "count"\n')
     ids = list(range(10000, 30000))
     save(ids, 1_700_000_000)
     first = night()
-    if first.code != 0 or len(common.dump("model")) != len(ids):
-        common.end(2, f"could not judge: the first night gave {first.code}: {first.last}")
+    if first.code != 0 or len(rig.dump("model")) != len(ids):
+        rig.end(2, f"could not judge: the first night gave {first.code}: {first.last}")
     same = night()
     if same.code != 0:
-        common.end(1, f"the untouched file gave {same.code}: {same.last}")
+        rig.end(1, f"the untouched file gave {same.code}: {same.last}")
     ids[5000] = 77777
-    save(ids, 1_700_000_000 + common.CONTROL)
+    save(ids, 1_700_000_000 + rig.CONTROL)
     again = night()
     if again.code not in (0, 2):
-        common.end(2, f"could not judge: the second run gave {again.code}: {again.last}")
-    missed = again.code == 0 and (0, 77777) not in common.dump("model")
-    common.end(int(missed), f"exit {again.code}, the new row was missed: {missed}. {again.last}")
+        rig.end(2, f"could not judge: the second run gave {again.code}: {again.last}")
+    missed = again.code == 0 and (0, 77777) not in rig.dump("model")
+    rig.end(int(missed), f"exit {again.code}, the new row was missed: {missed}. {again.last}")
