@@ -77,6 +77,18 @@ def run_month(options: argparse.Namespace, seed: int) -> list[dict[str, Any]]:
     return results
 
 
+def print_rates(results: list[dict[str, Any]]) -> None:
+    """The table of docs/reference/limits.md."""
+    for low, high in (0, 200), (200, 2000), (2000, 10**9), (0, 10**9):
+        nights = [night for night in results if low <= night["clicks"] < high]
+        sound = [bool(night["refusals"]) for night in nights if not night["fault"]]
+        bad = [not night["refusals"] for night in nights if night["fault"]]
+        print(
+            f"{low} to {high} clicks a night: {sum(sound)} of {len(sound)} sound nights refused, "
+            f"{sum(bad)} of {len(bad)} bad ones missed"
+        )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 20], metavar=("FIRST", "END"))
@@ -108,6 +120,7 @@ def main() -> None:
                 print("  ", night)
         elif missed := [night["clicks"] for night in nights if not night["refusals"]]:
             print("   missed at sites with these clicks a night:", *sorted(missed))
+    print_rates(results)
 
 
 if __name__ == "__main__":

@@ -192,7 +192,7 @@ Each of these sound inputs is, row for row and name for name, also a bad one tha
 | --- | --- | --- |
 | A day after a week of history, with dates or without | A weekly series' second job, of which only the first day arrived | `--accept volume` once |
 | A quiet hour on an hourly series' first day | An hour that lost three quarters of its rows | `--accept volume`, and again once 14 jobs have followed |
-| Ids that last a day, at the first midnight | Ids that were respelt | `--accept unseen` [twice](bugs/ids-refused-every-midnight.md) |
+| Ids that last a day, at the first midnight | Ids that were respelt | `--accept unseen:COLUMN` |
 
 [Guessing the period from dates](bugs/late-export-loosens-volume.md) passed the bad ones. Only the user could say what a job covers.
 A date column alone was not refused at midnight in any form that we tried: constant, with late rows, as a number, or within a batch's name.
@@ -208,12 +208,26 @@ The bench moves each campaign's log odds by a deviation of 0.15 a day, and a lar
 
 **A column that changes every weekend.** A model acting as an independent tester found that `empty` and `unseen` refuse it every week, though the week before was accepted (`tests/bugs/gate/weekend-column-refused-every-week.py`).
 The record holds only the last night's profile of each column. Keeping the profiles from before and after an accepted change for 14 nights, and letting either excuse tonight, would cure that.
-It was not built: one accepted outage would then excuse the same outage on any day for two weeks, and each further one would renew that. Tying the excuse to the weekday needs dates, which a series may lack.
+It was not built: one accepted outage would then excuse the same outage on any day for two weeks, and each further one would renew that. Tying the excuse to the weekday needs dates, which a series may lack. The user now [names the column](#one-column-at-a-time).
 
 **A number that drifts out of its buckets** is no refusal, but a miss, and the same tester found it (`tests/bugs/columns/drifting-number-outruns-its-buckets.py`). Cuts are chosen once, in the powers of two that the first night filled, so a later power of two is one bucket.
 In 80 nights with two drifting numbers, the loss above the truth rose from 1.3% to 3.0%, against 1.1% for a retraining on the last ten. A bucket's feature counts the cuts below it, so new cuts would change the meaning of stored weights and the hashes by which old nights are recognized.
 That needs a new model format, and was not built. A note when one bucket holds most rows would mend nothing, and was not added either.
 Leaving the column out for a night, so that it gets new cuts, ended in a refusal by `worse` when we tried it, so the manual advises a retraining.
+
+## One column at a time
+
+Each excuse that was added against a false refusal let a bad night pass, since the two are the same rows. The gate is therefore frozen, and the user supplies what it cannot know: `--accept CHECK:COLUMN`.
+Plain `--accept empty` could not stay in a job file, as it blinds the check to every column.
+
+| Question | Taken | Not taken, and why |
+| --- | --- | --- |
+| Where to lift | The check runs, and its objection is filed under `gate.accepted`. | Skipping the column would hide from the report that it changed. |
+| What a column covers | Every feature that it gives, its list's items, and its crosses. | Only the named feature: a refusal for `at` would come back for its cross, which the user never saw in the input. |
+| `slices` names three slices | Lifted columns are ranked apart. | Filtering the three afterwards would let a lifted column push a real fault into "and 1 more". |
+| `leak` compares with the parent's best column | A lifted column does not count as that. | Otherwise one accepted leak would raise the bar for all other columns. |
+| `--accept volume` on the command line | It adds to the file's entries with columns. | Replacing them, as for other options, would answer one refusal with another. Entries without a column are replaced as before. |
+| A name that no column has | A warning. A misspelt name lifts nothing, so it is safe. | An error would stop a series on each night that lacks the column. |
 
 ## Cost of the comparison
 
