@@ -30,22 +30,10 @@ def case():
     ]
     rig.start(*command)
     rig.await_rows("state")
-    ours = []
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        try:
-            if (
-                f"NIGHTJAR_SECRET_FILE={rig.path('secret')}".encode()
-                in open(f"/proc/{pid}/environ", "rb").read()
-            ):
-                ours.append(int(pid))
-        except OSError:
-            pass
+    # In its own namespace, all that started after this script is the job's.
+    ours = [pid for pid in map(int, filter(str.isdigit, os.listdir("/proc"))) if pid > os.getpid()]
     for number in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in sorted(ours, reverse=True):
-            try:
-                os.kill(pid, number)
-            except ProcessLookupError:
-                pass
+        rig.signal_all(sorted(ours, reverse=True), number)
     time.sleep(0.5)
     shutil.copytree(rig.path("state"), rig.path("backup"))
     log = rig.path("state/store/store.sqlite-wal")
