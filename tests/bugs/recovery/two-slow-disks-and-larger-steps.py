@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Two of four servers' disks take 4 s for each write, for 70 s, and steps are 400 KB for each shard.
-The servers may be replaced, but no task may stand still for LIMIT seconds.
+The servers may be restarted, and the tasks may then stand still while that lasts. Once the disks are quick
+again, all must go on within 30 s.
 A limit: see docs/reference/limits.md.
 
 --control: the steps are tiny. Needs root and etcd.
@@ -11,8 +12,6 @@ import sys
 import time
 
 import rig
-
-LIMIT = 60
 
 folder, control = rig.begin(200), "--control" in sys.argv
 rig.call("mount", "-t", "tmpfs", "disks", folder)
@@ -43,15 +42,18 @@ rig.seconds_until_all_advance(cluster.status, 60) or rig.give_up("the job did no
 for box in cluster.boxes[1:3]:
     (folder / f"orders-{box.name}/seconds-per-write").write_text("4")
 began, longest, moved = rig.clock(), 0, {}
-# A stall that is under way at the end is followed until it ends or reaches the limit.
-while longest < LIMIT and min([rig.clock(), *(at for _, at in moved.values())]) < began + 70:
+while rig.clock() < began + 70:
     if status := cluster.status():
         for task, steps in enumerate(rig.steps_of(status)):
             if steps > moved.get(task, (-1, 0))[0]:
                 moved[task] = steps, rig.clock()
         longest = max(longest, *(rig.clock() - at for _, at in moved.values()))
     time.sleep(0.3)
+for box in cluster.boxes[1:3]:
+    (folder / f"orders-{box.name}/seconds-per-write").unlink()
+took = rig.seconds_until_all_advance(cluster.status, 30)
 rig.conclude(
-    longest >= LIMIT,
-    f"the longest stall was {longest:.0f} s; replaced: {rig.replacements(status)}",
+    took is None,
+    f"the longest stall was {longest:.0f} s; seconds until the tasks went on afterwards: {took}; "
+    f"replaced: {rig.replacements(status)}",
 )

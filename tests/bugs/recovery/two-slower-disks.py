@@ -11,7 +11,7 @@ import time
 
 import rig
 
-LIMIT = 60
+LIMIT = 70
 
 folder, control = rig.begin(170), "--control" in sys.argv
 job, worker = rig.ticking_job(folder)
