@@ -96,6 +96,7 @@ def job_file(
     shapes = [("rows", rows, 1), ("bulk", BULK_SIZE, 1), ("authors", most_attempts * cells, 2)]
     shapes += [(f"witness-{n}", cells, 3) for n in range(matrices - FIRST_WITNESS)]
     text = f'format = "libsvm"\nworkers = {workers}\nservers = {servers}\nstep-rows = {step_rows}\n'
+    text += 'accept = ["one-class"]\n'  # The rows are only counted, so all have one label.
     for name, size, width in shapes:
         counts = f'width = {width}\nsize = {size}\nrule = "count"'
         text += f'\n[[matrix]]\nname = "{name}"\n{bulk if bulk and name == "bulk" else counts}\n'

@@ -30,6 +30,8 @@ with scratch():
         "rows.svm",
         "--eval",
         "held.svm",
+        "--accept",  # The held-out rows are the first of the others.
+        "held-out-overlap",
         "--out",
         "m",
         "--workers",
