@@ -39,6 +39,10 @@
 namespace nightjar {
 namespace {
 
+constexpr KnownModels kKnownModels = {
+    .score_type = [](const pb::JobSpec& job) { return KindOf(job.model()).traits().score; },
+    .accepts = [](const pb::JobSpec& job) { return KindOf(job.model()).Accepts(job); }};
+
 constexpr Duration kQueueLookInterval = 300ms;
 constexpr int kStoreTries = 10;  // About a minute. After that, the address is probably wrong.
 constexpr uint32_t kDefaultReportIntervalMs = 1000;
@@ -341,7 +345,7 @@ class Submitter {
       NJ_ASSIGN_OR_RETURN(plan, PlanInput(input_->train, input_->eval, job));
     }
     const absl::Status admitted =
-        AdmitJob(input_->train, input_->eval, request_.job.accept, job, plan);
+        AdmitJob(kKnownModels, input_->train, input_->eval, request_.job.accept, job, plan);
     if (absl::IsInvalidArgument(admitted)) {
       // An old night that was fetched again may well be unlike the last one.
       NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, night_->FindHolderOfRows());

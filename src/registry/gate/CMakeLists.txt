@@ -1,1 +1,1 @@
-nightjar_module(gate nightjar_models nightjar_model_io absl::flat_hash_map absl::str_format)
+nightjar_module(gate nightjar_model_io absl::flat_hash_map absl::str_format)

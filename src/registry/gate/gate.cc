@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "job/label_totals.h"
-#include "learn/models/model_kind.h"
 #include "registry/gate/hours.h"
 #include "registry/gate/input_checks.h"
 #include "registry/gate/model_checks.h"
@@ -51,9 +50,9 @@ pb::GateRecord GateRecordOf(const std::string& report) {
   return sound ? record : pb::GateRecord();
 }
 
-bool PredictSameThing(const pb::JobSpec& a, const pb::JobSpec& b) {
-  return KindOf(a.model()).traits().score == KindOf(b.model()).traits().score &&
-         a.input().format() == b.input().format() && a.input().label() == b.input().label();
+bool PredictSameThing(const KnownModels& models, const pb::JobSpec& a, const pb::JobSpec& b) {
+  return models.score_type(a) == models.score_type(b) && a.input().format() == b.input().format() &&
+         a.input().label() == b.input().label();
 }
 
 bool SharesVocabulary(const pb::SampleProfile& parent, const pb::SampleProfile& sample) {
@@ -91,10 +90,10 @@ bool LooksLikeNextNight(const pb::InputSpec& before, const pb::GateRecord& paren
 // A warm start's parent is the model that it starts from. Any other job may be an experiment that
 // only reuses the folder, so it has a parent only if its rows have the same values. Even then it
 // may differ in size and click rate, unless something shows that it is a scheduled job.
-void FindParent(const pb::JobSpec& job, const InputSurvey& input, const Rows& sample,
-                const std::optional<Manifest>& candidate, pb::GatePlan& plan) {
+void FindParent(const KnownModels& models, const pb::JobSpec& job, const InputSurvey& input,
+                const Rows& sample, const std::optional<Manifest>& candidate, pb::GatePlan& plan) {
   const bool warm = !job.init().empty();
-  const bool alike = candidate && (warm || PredictSameThing(candidate->index.job(), job));
+  const bool alike = candidate && (warm || PredictSameThing(models, candidate->index.job(), job));
   pb::GateRecord parent = alike ? GateRecordOf(candidate->text) : pb::GateRecord();
   if (alike)
     ForgetRecodedValues(candidate->index.job().input(), job.input(), *parent.mutable_sample());
@@ -107,10 +106,10 @@ void FindParent(const pb::JobSpec& job, const InputSurvey& input, const Rows& sa
 }
 
 // Whether the previous model finds its columns in the rows, and the same labels.
-absl::StatusOr<bool> CanScore(const pb::JobSpec& previous, const pb::JobSpec& job,
-                              const pb::Split& split) {
+absl::StatusOr<bool> CanScore(const KnownModels& models, const pb::JobSpec& previous,
+                              const pb::JobSpec& job, const pb::Split& split) {
   constexpr uint64_t kRows = 200;
-  if (!PredictSameThing(previous, job) || !KindOf(previous.model()).Accepts(previous)) return false;
+  if (!PredictSameThing(models, previous, job) || !models.accepts(previous)) return false;
   SplitReader reader(job.input(), split);
   Rows rows;
   while (rows.size() < kRows) {  // Damaged lines show nothing.
@@ -138,9 +137,9 @@ absl::StatusOr<InputSurvey> RowsNewTo(const std::string& folder, const Manifest&
   return rest;
 }
 
-absl::Status PlanComparison(const Manifest& previous, pb::Baseline baseline,
-                            const InputSurvey& input, uint64_t rows, pb::JobSpec& job,
-                            pb::InputPlan& input_plan) {
+absl::Status PlanComparison(const KnownModels& models, const Manifest& previous,
+                            pb::Baseline baseline, const InputSurvey& input, uint64_t rows,
+                            pb::JobSpec& job, pb::InputPlan& input_plan) {
   NJ_RETURN_IF_ERROR(ChooseComparedRows(input, rows, baseline));
   for (pb::Piece& piece : *baseline.mutable_rows()->mutable_pieces()) {
     *piece.mutable_held_out_dialect() = input.spec.dialect();
@@ -153,7 +152,7 @@ absl::Status PlanComparison(const Manifest& previous, pb::Baseline baseline,
     encoding.clear_form();
     encoding.clear_spelling();
   }
-  NJ_ASSIGN_OR_RETURN(const bool can_score, CanScore(earlier, job, baseline.rows()));
+  NJ_ASSIGN_OR_RETURN(const bool can_score, CanScore(models, earlier, job, baseline.rows()));
   if (!can_score) return absl::OkStatus();
   // An extract costs its writer a pass over the rows, which a small model is not worth.
   uint64_t model_bytes = 0;
@@ -200,7 +199,7 @@ pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
 }
 
 std::optional<pb::Night> EstimatedNight(const pb::JobSpec& job, const pb::InputPlan& plan) {
-  if (!HasCustomWorker(job.model()) || !plan.gate().has_sample()) return std::nullopt;
+  if (job.model() != pb::JobSpec::CUSTOM || !plan.gate().has_sample()) return std::nullopt;
   pb::Night night;
   night.set_rows(plan.estimated_rows());
   night.set_label_mean(plan.gate().sample().label_mean());
@@ -214,7 +213,7 @@ Evidence EvidenceIn(const pb::JobSpec& job, const pb::InputPlan& plan,
   // A job that an earlier release began may have counted only some of its labels. What a custom
   // worker counts as a trained row is its own affair.
   const bool counted = labels.rows() == status.rows_trained() ||
-                       (HasCustomWorker(job.model()) && plan.gate().has_sample());
+                       (job.model() == pb::JobSpec::CUSTOM && plan.gate().has_sample());
   return {.totals = counted ? labels : pb::LabelTotals(),
           .rows_skipped = status.rows_skipped(),
           .loss = status.loss_sum(),
@@ -236,22 +235,22 @@ nlohmann::ordered_json ToJson(const pb::GateRecord& record) {
 
 }  // namespace
 
-absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
+absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const InputSurvey& eval,
                       const std::vector<std::string>& accept, pb::JobSpec& job,
                       pb::InputPlan& input_plan) {
   pb::GatePlan& plan = *input_plan.mutable_gate();
   plan.mutable_accept()->Add(accept.begin(), accept.end());
   NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> in_out, ModelIn(job.out()));
-  if (!KindOf(job.model()).traits().score) return absl::OkStatus();
+  if (!models.score_type(job)) return absl::OkStatus();
   // A custom worker scores only held-out rows, and only with its own job's weights.
-  const bool custom = HasCustomWorker(job.model());
+  const bool custom = job.model() == pb::JobSpec::CUSTOM;
   if (custom && job.no_worse() && in_out && in_out->loss) plan.set_recorded_loss(*in_out->loss);
   if (train.files.empty()) return absl::OkStatus();
   NJ_ASSIGN_OR_RETURN(const std::optional<Manifest> in_init,
                       job.init() == job.out() ? in_out : ModelIn(job.init()));
   const std::optional<Manifest>& parent = in_init ? in_init : in_out;
   NJ_ASSIGN_OR_RETURN(const SpreadRows spread, SampleEvenly(train));
-  FindParent(job, train, spread.rows, parent, plan);
+  FindParent(models, job, train, spread.rows, parent, plan);
   CountHoursInNames(train.files, *plan.mutable_hours());
   CountHoursInColumns(train.spec, spread, *plan.mutable_hours());
   KeepClocks(plan.parent().nights(), *plan.mutable_hours());
@@ -291,12 +290,13 @@ absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
   pb::Baseline baseline;
   if (previous && compared.estimated_rows > 0) {
     baseline.set_is_init(previous_is_init);
-    NJ_RETURN_IF_ERROR(PlanComparison(*previous, baseline, compared, rows, job, input_plan));
+    NJ_RETURN_IF_ERROR(
+        PlanComparison(models, *previous, baseline, compared, rows, job, input_plan));
   }
   if (in_init && !job.has_baseline() && !LossIsOfNewRows(job) && train.estimated_rows > 0) {
     baseline.set_is_init(job.init() != job.out());
     baseline.set_on_training_rows(true);
-    NJ_RETURN_IF_ERROR(PlanComparison(*in_init, baseline, train, rows, job, input_plan));
+    NJ_RETURN_IF_ERROR(PlanComparison(models, *in_init, baseline, train, rows, job, input_plan));
   }
   NJ_ASSIGN_OR_RETURN(pb::Split sample, SampleSplit(train, RowsWithClicks(plan, 500, 8e3, 100e3)));
   sample.set_purpose(pb::Split::TRAINING_SAMPLE);

@@ -5,13 +5,20 @@
 #include "data/input/plan/planner.h"
 #include "job/publication.pb.h"
 #include "registry/model_io/manifest.h"
+#include "registry/model_io/metrics.h"
 
 namespace nightjar {
+
+// What the gate asks about a job's kind of model: see learn/models/model_kind.h.
+struct KnownModels {
+  std::optional<ScoreType> (*score_type)(const pb::JobSpec&);  // Empty if it scores no rows.
+  bool (*accepts)(const pb::JobSpec&);                         // A worker could score with it.
+};
 
 // Makes the checks that a sample allows, and fails with RefusedInput if any objects.
 // Adds what the later checks need to `job` and `input_plan`, which are otherwise complete.
 // `eval` may be empty. Blocks on storage.
-absl::Status AdmitJob(const InputSurvey& train, const InputSurvey& eval,
+absl::Status AdmitJob(const KnownModels& models, const InputSurvey& train, const InputSurvey& eval,
                       const std::vector<std::string>& accept, pb::JobSpec& job,
                       pb::InputPlan& input_plan);
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "learn/models/model_kind.h"
 #include "registry/gate/input_checks.h"
 #include "registry/gate/series.h"
 
@@ -347,7 +346,7 @@ void CheckLimit(Check check, const Evidence& evidence, double limit, const char*
 }  // namespace
 
 bool LossIsOfNewRows(const pb::JobSpec& job) {
-  return !PredictsRatings(job) && job.epochs() == 1 && !HasCustomWorker(job.model());
+  return !PredictsRatings(job) && job.epochs() == 1 && job.model() != pb::JobSpec::CUSTOM;
 }
 
 pb::Night NightOf(const pb::JobSpec& job, const Evidence& evidence) {
@@ -394,7 +393,7 @@ void CheckModel(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence
       CheckHeldOutRows(job, night, *scores, findings);
       const bool should_fit = night.rows() >= kLeastRowsToLearn;
       const double clicks = ClicksToLearnFrom(job, night);
-      if (should_fit || (HasCustomWorker(job.model()) && ScoresDiverged(*scores))) {
+      if (should_fit || (job.model() == pb::JobSpec::CUSTOM && ScoresDiverged(*scores))) {
         CheckAgainstConstant(job, *scores, "the held-out rows", clicks, findings);
       }
       if (should_fit) {
