@@ -168,30 +168,27 @@ class RowTable final : public Table {
   }
 
   absl::Status Restore(const RowBlock& block) override {
-    // In release 0.1.0, each AdaGrad row ended with its sums.
-    const bool has_state = block.content != kWindowSums;
-    const bool has_sums = adagrad_ && block.content != kClosedRows;
-    const size_t sums_at = has_state ? state_bytes() : 0;
-    const size_t row_bytes = sums_at + (has_sums ? value_bytes_ : 0);
+    const bool is_sums = block.content == kWindowSums;
+    const size_t row_bytes = is_sums ? value_bytes_ : state_bytes();
     const RowBatch& rows = block.rows;
-    const bool known = block.content == kRowState ||
-                       (adagrad_ && (block.content == kClosedRows || block.content == kWindowSums));
+    const bool known =
+        adagrad_ ? is_sums || block.content == kClosedRows : block.content == kRowState;
     if (!known || rows.values.size() != rows.keys.size() * row_bytes) {
       return absl::DataLossError("a snapshot's rows do not suit matrix " + slice_.spec.name());
     }
     for (size_t i = 0; i < rows.keys.size(); ++i) {
       const ByteView row = rows.values.substr(i * row_bytes, row_bytes);
-      const ByteView state = row.substr(0, sums_at);
-      const ByteView sums = row.substr(sums_at);
-      if (!IsPossible(state, sums)) return absl::DataLossError("impossible weights in a snapshot");
+      if (!(is_sums ? IsPossible({}, row) : IsPossible(row, {}))) {
+        return absl::DataLossError("impossible weights in a snapshot");
+      }
       const size_t place = FindOrAdd(rows.keys, i);
-      std::memcpy(ValuesOf(store_.At(place)), state.data(), state.size());
-      if (has_state && AllZero(sums)) continue;
-      MakeRoomInWindow(1);
-      std::memcpy(Open(store_.At(place), static_cast<Place>(place), window_.size), sums.data(),
-                  sums.size());
+      if (is_sums) MakeRoomInWindow(1);
+      char* stored = store_.At(place);
+      std::memcpy(
+          is_sums ? Open(stored, static_cast<Place>(place), window_.size) : stored + values_at_,
+          row.data(), row.size());
     }
-    if (has_state) pushed_rows_ += rows.keys.size();
+    if (!is_sums) pushed_rows_ += rows.keys.size();
     return absl::OkStatus();
   }
 

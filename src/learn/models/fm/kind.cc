@@ -54,11 +54,7 @@ class Machine : public ModelKind {
     // Pair weights and factors are learnt for one kind of field, whatever columns come and go.
     if (RankOfFm(request.previous)) {
       const bool own = FieldsOf(request.previous->input()).own_columns() > 0;
-      // Release 0.2.0 cannot read a model that names the kind, so it is named only where needed.
-      job.mutable_input()->clear_fields();
-      if (own != (FieldsOf(job.input()).own_columns() > 0)) {
-        job.mutable_input()->set_fields(own ? pb::InputSpec::OWN : pb::InputSpec::SHARED);
-      }
+      job.mutable_input()->set_fields(own ? pb::InputSpec::OWN : pb::InputSpec::SHARED);
     }
     const Rows& sample = request.input.sample;
     const float scale = kSmallBag / std::max(FeaturesInBag(sample, job.input()), kSmallBag);
