@@ -25,6 +25,6 @@ In a column of codes, `007` and `7` are one value. The first night on which the 
 - A column of whole numbers is searched for leading zeros, and values that lose some take a slower path.
 - Where the hashed spelling is not the written one, the model has format version 3, and refuses a custom worker's encoded rows, as it does for `7.50`.
 
-## Not solved
+## Since then
 
-Columns of mostly words, list items, counts, custom workers and columns that 0.2.0 learnt keep their zeros. A typed 7 is refused there only if over 5% of the latest night's numbers were padded.
+This now holds only for undeclared columns: [a declared category is its text](categories-are-text.md). That page also says when the other columns take a typed 7.

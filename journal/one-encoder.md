@@ -28,7 +28,7 @@ and up to ten Python forms of each column, bit for bit.
 
 **Wrong guess:** that a 32-bit float need only be spelt by its type. The test's first run failed on 64-72% of rows, because pandas widens such floats
 when it quotes every field, as `to_pydict()` always does. So the rule moved into the encoder, where `9.600000381469727` is `9.6` from any source.
-The price is that `17.10` and `17.1` are one category, which any frame would have made them.
+The price is that `17.10` and `17.1` are one category, which any frame would have made them. That was [undone later](categories-are-text.md).
 
 ## A new column under a running Python scorer
 

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/spelling/booleans-score-as-unseen.py`, which fails at 71d9c1c.
+**Test.** `src/data/input/schema/typed_forms_test.cc`, which took over from a script.

@@ -5,4 +5,4 @@
 - **Cause:** With under 5% of one value, mixed rows have so few runs that they [pass for batches](dated-values-lose-their-weights.md).
 - **Fix:** A column that is learnt notes the dates that fill over 2% of its rows. It is not switched off for its dates until it has a new one.
 - **Cost:** One more field in the model. A column that is so lopsided from its first night on is never learnt: `lopsided-dated-column-never-learnt.py` stays open. One night cannot tell it from a column with the date of the night and a few late rows, so comparing the runs with chance would learn those too.
-- **Test:** `tests/bugs/columns/canary-switches-dated-column-off.py`, and `ALearntColumnPassesOnlyOnceItHasANewDate`.
+- **Test:** `ADateInItsValuesSwitchesNoColumnOff`, which took over from a script.

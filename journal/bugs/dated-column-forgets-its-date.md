@@ -5,4 +5,4 @@
 - **Cause:** [The learnt dates](canary-switches-dated-column-off.md) were only the latest night's, so a date that came back was new.
 - **Fix:** Earlier dates are kept too, up to 64 in all.
 - **Cost:** Up to 64 dates in the model for each such column.
-- **Test:** `tests/bugs/columns/dated-column-forgets-its-date.py`, and `ALearntColumnPassesOnlyOnceItHasANewDate`.
+- **Test:** `ADateInItsValuesSwitchesNoColumnOff`, which took over from a script.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/spelling/dates-as-datetimes-score-as-unseen.py`, which fails without the fix.
+**Test.** `src/data/input/schema/typed_forms_test.cc`, which took over from a script.

@@ -5,4 +5,4 @@
 - **Cause:** [An earlier fix](fractions-of-seconds-score-as-unseen.md) noted such a column as having no known form, which also switched off the check of scored text.
 - **Fix:** The model keeps the shapes of its dates and times: the separator, the number of decimals and the kind of zone. Scored text is refused if all its times have another shape, or a fifth of them and at least ten.
 - **Cost:** A field is added to a column's encoding.
-- **Test:** `tests/bugs/spelling/dates-for-decimal-times-score-as-unseen.py`, and `tests/cluster/typed_spellings.py`.
+- **Test:** `ValuesThatAnotherWriterRespeltAreReadOrRefused`, which took over from a script.

@@ -5,4 +5,4 @@
 - **Cause:** Types that are held as text never met the learnt spelling. Nothing noted the form of UUIDs or whether 16 bits hold the numbers, and scored lists were not checked.
 - **Fix:** The model notes those forms. Parquet and Python spell a decimal as they do other numbers, or refuse the value. A list's items get the check of times.
 - **Cost:** The model gains fields. Such data is now refused, and must be given as text.
-- **Test:** `tests/bugs/spelling/decimals-and-uuids-score-as-unseen.py`, and `tests/cluster/typed_spellings.py`, where each new case that must be refused was scored.
+- **Test:** `tests/cluster/typed_spellings.py`, which took over from a script.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a category must be scored from its text.
 
-**Tests.** `tests/bugs/spelling/fractions-of-seconds-score-as-unseen.py`.
+**Test.** `src/data/input/schema/typed_forms_test.cc`, which took over from a script.

@@ -5,4 +5,4 @@
 - **Cause:** Since [padded-night-drops-learnt-weights](padded-night-drops-learnt-weights.md), only the first night could give such a column a width.
 - **Fix:** In a column of codes, leading zeros make no difference, whenever they come: [the first numbers settle it](../leading-zeros.md).
 - **Cost:** See that page.
-- **Test:** `tests/bugs/spelling/later-zeros-among-words-score-as-unseen.py`, and `TheFirstNumbersSettleWhatLeadingZerosMean`.
+- **Test:** `tests/bugs/spelling/later-zeros-among-words-score-as-unseen.py`, and `TheFirstNumbersSettleWhatLeadingZerosMeanInAnInferredColumn`.

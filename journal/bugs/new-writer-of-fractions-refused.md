@@ -5,4 +5,4 @@
 - **Cause:** The night with both spellings set off the [rule that kept versions apart](versions-4-1-and-4-10-merged.md), so `9.60` had almost no weight.
 - **Fix:** That rule is undone.
 - **Cost:** `4.1` and `4.10` are one value in a new model.
-- **Test:** `tests/bugs/spelling/new-writer-of-fractions-refused.py`.
+- **Since then:** [A category is its text](../categories-are-text.md), which undoes this fix on purpose. Its script went with it.

@@ -5,4 +5,4 @@
 - **Cause:** One row of each spelling set off the [rule that kept versions apart](versions-4-1-and-4-10-merged.md).
 - **Fix:** That rule is undone.
 - **Cost:** `4.1` and `4.10` are one value in a new model.
-- **Test:** `tests/bugs/spelling/one-row-parts-spellings-for-good.py`.
+- **Since then:** [A category is its text](../categories-are-text.md), which undoes this fix on purpose. Its script went with it.

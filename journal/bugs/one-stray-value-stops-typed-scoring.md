@@ -14,4 +14,4 @@
 
 **Cost.** The sample's rows are counted by text, once a night.
 
-**Test.** `tests/bugs/spelling/one-stray-value-stops-typed-scoring.py`, which also checks that a value whose main spelling is the rare one is not scored by the other.
+**Test.** `src/data/input/schema/typed_forms_test.cc`, which took over from a script.

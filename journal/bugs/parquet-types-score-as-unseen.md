@@ -5,4 +5,4 @@
 - **Cause:** Only Python spelt a typed value as it was learnt. Parquet had a check of its sample, which passed any form that it did not know. Nothing noted how numbers or items were written.
 - **Fix:** Every scored typed value goes through `SpellAsLearnt`, which gives the learnt text or refuses. Training notes whether its numbers would get their features back from a typed value, and notes the items of a list as it does a category. The gate's comparison with the previous model still takes such values as unseen, since a refusal would skip it (`tests/bugs/trained-once/respelt-night-is-not-compared.py`).
 - **Cost:** Four fields are added to a column's encoding. Some input that scored as unseen is refused. Scored Parquet checks each dictionary entry or plain value of a category, unless it is an integer or plain text. That was not timed.
-- **Test:** `tests/bugs/spelling/parquet-types-score-as-unseen.py`, and `tests/cluster/typed_spellings.py`, in which 32 of 50 tries failed before.
+- **Test:** `src/data/input/schema/typed_forms_test.cc`, which took over from a script.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/spelling/python-scores-words-for-digits.py`, which fails without the fix.
+**Since then.** [A category is its text](../categories-are-text.md), which undoes this fix on purpose. Its script went with it.

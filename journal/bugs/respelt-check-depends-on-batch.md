@@ -1,4 +1,4 @@
-# The check for respelt values depends on the batch (open)
+# The check for respelt values depended on the batch
 
 **Found by** a model acting as an independent tester.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `FindCommon` needs ten rows and a fifth of all, and a ranking request repeats one value.
 
-**Why it is open.** Counting only different values would end the refusal. But a service that respells every user's UUID sends one user in each call, so it would then get scores for unseen users and no error. So would any column of under ten different codes. Only the weights can tell the two cases apart, and the check has none: it also serves `encode` and custom models.
+**Why it stayed open at first.** Counting only different values would end the refusal. But a service that respells every user's UUID sends one user in each call, so it would then get scores for unseen users and no error. So would any column of under ten different codes. Only the weights can tell the two cases apart, and the check has none: it also serves `encode` and custom models.
 
-**Test.** `tests/bugs/spelling/respelt-check-depends-on-batch.py`, expected to fail.
+**Fix.** Python no longer votes over a call's rows. [A string is its text](../categories-are-text.md), as it always was in the C library. Only a rounded id is refused, each by itself. Files keep the check.
+
+**Cost.** A respelt UUID, or `yes` for `1`, scores as unseen in a call of any size.
+
+**Test.** `tests/bugs/spelling/respelt-check-depends-on-batch.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A later night of only numbers could still set the width to which all are filled up.
 - **Fix:** No later night changes the width: [the first numbers settle it](../leading-zeros.md). The padded night now trains the same weights as the others.
 - **Cost:** A column that 0.2.0 learnt gets a width only if that release had found it padded.
-- **Test:** `tests/bugs/spelling/wordless-padded-night-drops-weights.py`, and `TheFirstNumbersSettleWhatLeadingZerosMean`.
+- **Test:** `tests/bugs/spelling/wordless-padded-night-drops-weights.py`, and `TheFirstNumbersSettleWhatLeadingZerosMeanInAnInferredColumn`.

@@ -1,20 +1,18 @@
 #include "named_values.h"
 
-#include "data/input/schema/schema.h"
+#include "data/input/encode/learnt_spelling.h"
+#include "data/input/encode/values.h"
 #include "learn/client/throwing.h"
 
 namespace nightjar::python {
 namespace {
 
-// As for scored files, on rows from all over the column.
-void CheckSample(const TextColumn& column, const pb::ColumnEncoding& encoding) {
-  constexpr size_t kSampledRows = 256;
-  if (!ChecksScoredValues(encoding)) return;
-  Names sample(std::min(column.size(), kSampledRows));
-  for (size_t i = 0; i < sample.size(); ++i) {
-    sample[i] = WithoutPadding(column[i * column.size() / sample.size()]);
+// Each value decides by itself, so that rows score together as they do one by one.
+void CheckIdsAreWhole(const TextColumn& column, const pb::ColumnEncoding& encoding) {
+  if (!HoldsIntegers(encoding) || !encoding.reads_literals() || encoding.passing()) return;
+  for (size_t row = 0; row < column.size(); ++row) {
+    if (IsRounded(column[row])) throw Error(RoundedIdsFault(encoding.source(), column[row]));
   }
-  ThrowIfError(CheckScoredValues(sample, encoding));
 }
 
 }  // namespace
@@ -44,7 +42,7 @@ NamedValues::NamedValues(LiveModel& live, py::object table) {
     if (!place || columns_[*place].size() > 0) continue;
     TextColumn& column = columns_[*place] = TextColumn(spec.encodings(i));
     AddValues(table[keys[*place]], column);
-    CheckSample(column, spec.encodings(i));
+    CheckIdsAreWhole(column, spec.encodings(i));
     if (count.value_or(column.size()) != column.size()) throw Error("the columns differ in length");
     count = column.size();
   }

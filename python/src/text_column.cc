@@ -1,5 +1,6 @@
 #include "text_column.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_format.h>
 
@@ -15,11 +16,11 @@ using Encoding = pb::ColumnEncoding;
 
 // pandas and Polars read Parquet's UUIDs as plain bytes.
 void TextColumn::AddBytes(std::string_view bytes) {
+  const bool has_uuids =
+      encoding_->uuids() == Encoding::USUAL_UUIDS || encoding_->uuids() == Encoding::WRITTEN_UUIDS;
   // Among words, 16 bytes may be text.
-  const bool is_uuid = bytes.size() == 16 && (encoding_->spelling() == Encoding::UUID ||
-                                              ((encoding_->uuids() == Encoding::USUAL_UUIDS ||
-                                                encoding_->uuids() == Encoding::WRITTEN_UUIDS) &&
-                                               !IsUtf8(std::string(bytes))));
+  const bool is_uuid =
+      has_uuids && bytes.size() == 16 && !std::ranges::all_of(bytes, absl::ascii_isprint);
   if (!is_uuid) return AddText(bytes);
   std::string text = absl::BytesToHexString(std::string(bytes));
   for (const size_t dash : {8, 13, 18, 23}) text.insert(dash, "-");

@@ -1,9 +1,14 @@
-// Which leading zeros a category passes over.
+// Which zeros a category passes over.
 #pragma once
 
 #include "job/schema.pb.h"
 
 namespace nightjar {
+
+// Whether 4.10 is read as 4.1.
+inline bool RespellsFractions(const pb::ColumnEncoding& encoding) {
+  return encoding.reads_literals() && !encoding.keeps_fractions();
+}
 
 // Whether the date 0909-01-01 is read as 909-01-01.
 inline bool ShortensYears(const pb::ColumnEncoding& encoding) {

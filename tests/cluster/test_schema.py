@@ -106,7 +106,7 @@ def test_a_damaged_line_counts_once_in_several_epochs(lab):
     assert json.loads((lab.folder / "model/report.json").read_text())["rows_skipped"] == 1
 
 
-def test_dates_and_counters_leave_the_next_day_its_bias(lab):
+def test_dated_batches_and_counters_leave_the_next_day_its_bias(lab):
     def day(number):
         for row, values in enumerate(day_of_rows(number, 6000)):
             passing = {
@@ -119,15 +119,16 @@ def test_dates_and_counters_leave_the_next_day_its_bias(lab):
     save(lab.folder / "6", list(day(6)))
     save(
         lab.folder / "late",
-        [row | {"day": 5, "batch": "2027-01-05/7", "x": 35000} for row in day(6)],
+        [row | {"day": 5, "x": 35000} for row in day(6)],
     )
     for number, init in (4, None), (5, "model"):
         save(lab.folder / str(number), list(day(number)))
         trained = lab.run("train", *flags(**CSV, data=number, out="model", init=init))
-        assert "Nothing is learnt from batch, x," in trained.stderr
+        assert "Nothing is learnt from x," in trained.stderr
     today, late = (lab.run("predict", "model", "--data", name).stdout for name in ("6", "late"))
     assert today.split() == late.split()
-    assert scores(lab, "6")["auc"] > 0.65
+    next_day = scores(lab, "6")
+    assert next_day["auc"] > 0.65 and next_day["calibration"] == pytest.approx(1, abs=0.05)
 
 
 def test_numbers_as_reports_write_them_are_read_or_named(lab):

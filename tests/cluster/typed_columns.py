@@ -105,8 +105,11 @@ def write(table):
         frame[name] = [value and value.decode() for value in table[name].to_pylist()]
     for name in "any_uuid", "category_uuid":
         frame[name] = table[name].to_pylist()
-    for name in "any_decimal", "category_decimal":
-        frame[name] = table[name].cast(pa.string()).cast(pa.float64()).to_pandas()
+    frame["any_decimal"] = table["any_decimal"].cast(pa.string()).cast(pa.float64()).to_pandas()
+    # A category is its text, so these are written as Parquet's values are spelt.
+    for name, spell in ("decimal", "{:f}".format), ("float", spell_float), ("flag", json.dumps):
+        values = table[f"category_{name}"].to_pylist()
+        frame[f"category_{name}"] = [None if value is None else spell(value) for value in values]
 
     def spell_time(time):
         text = time.isoformat(timespec="milliseconds").replace("T", " ")
@@ -123,11 +126,18 @@ def write(table):
             rows = [row or [] for row in table[name].to_pylist()]
             if name == "list_zoned":
                 rows = map(in_utc, rows)
+            elif name == "list_float":
+                rows = [[item and float(spell_float(item)) for item in row] for row in rows]
             elif name == "list_date":
                 rows = [[day and str(day) for day in row] for row in rows]
             spell = {"python": python_text, "json": json.dumps, "numpy": numpy_text}[style]
             frame[name] = list(map(spell, rows))
         frame.to_csv(f"{style}.csv", index=False, quoting=quoting)
+
+
+def spell_float(value):
+    """A 32-bit float in its fewest digits."""
+    return str(np.float32(value))
 
 
 def python_text(items):

@@ -116,7 +116,7 @@ void CheckValues(const InputSurvey& input, const pb::SampleProfile& parent,
                             input.columns[column].distinct >= kManyValues;
     ++column;
     const pb::ColumnProfile* before = FindColumn(parent, now.name());
-    if (before == nullptr) continue;
+    if (before == nullptr || EncodingOf(input.spec, now.name()).added()) continue;
     // An experiment's label may end as well as change.
     const bool harmless = !before->grouped() && before->values() <= kFewValues &&
                           !Predicts(*before, parent) && !MayPredict(*before, parent);

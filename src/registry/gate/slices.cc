@@ -387,6 +387,7 @@ void CheckSlices(const InputSurvey& input, const pb::InputSpec& spec, const pb::
     const std::string& name = plan.sample().columns(column).name();
     const pb::ColumnEncoding encoding = EncodingOf(spec, name);
     if (encoding.passing() || encoding.type() == pb::ColumnEncoding::WEEKDAY) continue;
+    if (encoding.added()) continue;  // The column is judged by its first feature.
     judge.JudgeValues(odd);
     const pb::ColumnProfile* before = FindColumn(plan.parent().sample(), name);
     // What moves with the hour, as a rate of exchange does, seems to predict and does not return.

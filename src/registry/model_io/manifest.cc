@@ -32,6 +32,10 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
   const pb::InputSpec& input = job.input();
   const auto has_levels = [](const pb::ColumnAverage& own) { return !own.day_levels().empty(); };
   if (input.distinct_items() || std::ranges::any_of(job.averages().columns(), has_levels)) return 4;
+  const auto keeps_fractions = [](const pb::ColumnEncoding& encoding) {
+    return encoding.reads_literals() && encoding.has_kept_fractions();
+  };
+  if (std::ranges::any_of(input.encodings(), keeps_fractions)) return 4;
   return 3;
 }
 

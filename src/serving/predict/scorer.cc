@@ -29,8 +29,9 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     return differs("its columns");
   }
   // These record how an encoding was chosen, or which files it accepts. A custom worker never
-  // reads literals, which matters only if its input has some, such as the category 7.50.
+  // reads literals, which matters only if its input has some, such as a quoted value with padding.
   const auto essence = [](pb::ColumnEncoding encoding, uint32_t width) {
+    const bool has_short_numbers = encoding.spelling() == pb::ColumnEncoding::NEVER_PADDED;
     encoding.clear_declared();
     encoding.clear_untyped();
     encoding.clear_optional();
@@ -42,7 +43,9 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_fits_floats();
     encoding.clear_has_numbers();
     encoding.DiscardUnknownFields();
-    encoding.clear_learnt_dates();
+    encoding.clear_settled();
+    encoding.clear_keeps_fractions();
+    encoding.clear_has_kept_fractions();
     encoding.clear_ignores_zeros();
     encoding.clear_longest_padded();
     encoding.clear_short_years();
@@ -50,8 +53,8 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
     encoding.clear_exceeds_halves();
     encoding.clear_has_exact_decimals();
     encoding.clear_uuids();
-    // A custom worker fills up no number, but notes a width only if its input has none shorter.
-    if (encoding.written_digits() > 0 && encoding.written_digits() == width) {
+    // A custom worker fills up no number, which does not matter while its input has none shorter.
+    if (width > 0 && encoding.written_digits() == width && !has_short_numbers) {
       encoding.set_padded_digits(width);
     }
     encoding.clear_written_digits();
@@ -66,8 +69,11 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
                                  (given.reads_literals() ? learnt : given).has_literals();
     const bool zeros_differ =
         DropsZerosThatOtherKeeps(given, learnt) || DropsZerosThatOtherKeeps(learnt, given);
+    const bool fractions_differ = (RespellsFractions(given) && learnt.has_kept_fractions()) ||
+                                  (RespellsFractions(learnt) && given.has_kept_fractions());
     const uint32_t width = learnt.padded_digits();
-    if (!literals_differ && !zeros_differ && essence(given, width) == essence(learnt, width))
+    if (!literals_differ && !zeros_differ && !fractions_differ &&
+        essence(given, width) == essence(learnt, width))
       continue;
     return differs(absl::StrCat("the column '", learnt.source(), "'"));
   }

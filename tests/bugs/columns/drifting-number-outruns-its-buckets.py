@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A number that drifts with the season leaves the first night's buckets, and then teaches nothing.
 
 The temperature, in Fahrenheit, falls from 80 to 44 over 19 nights, and varies by 5 degrees between

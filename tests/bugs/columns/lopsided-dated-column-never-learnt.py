@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """`ranker` is rank-2026-08-17, or in 3% of the rows rank-2026-05-11, from a model's first night on. Their click rates
 differ by a factor of two. --control names them rank-a and rank-b."""
 

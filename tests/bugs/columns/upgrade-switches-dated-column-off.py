@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Release 0.2.0 has learnt two dated rankers, with 96% and 4% of the rows. A like night after the upgrade must keep
 them apart. tests/released/dated-rankers.tar.xz holds the model that 0.2.0 (71d9c1c) trained with OPTIONS on the file
 0.csv that is written below. --control has 90% and 10% on the second night."""

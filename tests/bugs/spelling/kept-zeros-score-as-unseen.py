@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A category of mostly words, and a list, have learnt 007 beside 40 other numbers. The number 7 must get the same
 score, or be refused. --control scores the text."""
 

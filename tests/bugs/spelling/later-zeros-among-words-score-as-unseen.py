@@ -10,7 +10,7 @@ with scratch():
     import nightjar as library
 
     draw = random.Random(1)
-    train = "train --format csv --label click --categorical zip --init m --out m".split()
+    train = "train --format csv --label click --init m --out m".split()
     for night in range(3):
         zips = ["unknown", *(str(10001 + 7 * i) for i in range(60))]
         zips += ["02134"] * (night > 0 or CONTROL)

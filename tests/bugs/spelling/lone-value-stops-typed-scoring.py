@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """One row of 10,000 has an unusual spelling, such as 1,000 in a column of the positions 1 to 5. The column's usual
 values must still score, when typed, as their texts do. --control has no such row."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A few users' UUIDs are in capitals, in training too. A request ranks 50 ads for one of them, and must get the
 scores that its rows get one by one. --control takes a user in lower case."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A declared category has the app versions 4.1 and 4.10, both frequent, which click very differently.
 Release 0.2.0 told them apart. The control has 4.12 in place of 4.10."""
 

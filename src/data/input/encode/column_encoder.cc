@@ -132,7 +132,7 @@ std::string_view ColumnEncoder::Respell(std::string_view text, SpellingBuffer& b
     }
   }
   if (text.find('.') == std::string_view::npos) return text;
-  if (encoding_.reads_literals()) return RespellNumber(text, buffer);
+  if (RespellsFractions(encoding_)) return RespellNumber(text, buffer);
   return AsWholeNumber(text, std::span(buffer).first<24>());
 }
 

@@ -6,7 +6,6 @@
 #include <bit>
 #include <cmath>
 
-#include "data/input/encode/column_encoder.h"
 #include "data/input/encode/values.h"
 
 namespace nightjar {
@@ -14,8 +13,16 @@ namespace {
 
 using pb::ColumnEncoding;
 
+absl::Status CannotSpell(
+    const ColumnEncoding& encoding, std::string_view text,
+    const char* reason = "but the model learnt such values in another spelling") {
+  return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) + " has the value " +
+                                    Excerpt(text) + ", " + reason +
+                                    ". Give them as the training files' text");
+}
+
 absl::StatusOr<std::string_view> SpellTruth(bool truth, const ColumnEncoding& encoding) {
-  if (HasWholeSpelling(encoding)) return truth ? "1" : "0";
+  if (HoldsIntegers(encoding)) return truth ? "1" : "0";
   if (IsTruthForm(encoding.form())) {
     return kTruthWords[encoding.form() - ColumnEncoding::LOWER_TRUTH][truth ? 1 : 0];
   }
@@ -46,8 +53,8 @@ absl::StatusOr<std::string_view> SpellMoment(uint64_t word, FieldType type,
     text = {buffer.data(), padded.copy(buffer.data(), buffer.size())};
   }
   const auto form = type.kind == ValueKind::kDate ? ColumnEncoding::DATES : ColumnEncoding::TIMES;
-  if (form == encoding.form() || !KnowsItsTexts(encoding)) return text;
-  if (has_short_year && form == encoding.short_years()) return text;
+  // A sample's 24-01-31 does not show that it was a date, as it is in Parquet.
+  if (form == encoding.form() || !KnowsItsTexts(encoding) || has_short_year) return text;
   return CannotSpell(encoding, text);
 }
 
@@ -67,7 +74,7 @@ absl::StatusOr<std::string_view> SpellFloating(uint64_t word, FieldType type,
       (encoding.form() == ColumnEncoding::LONG_DECIMALS && is_float)) {
     return CannotSpell(encoding, text);
   }
-  if (encoding.reads_literals()) return text;
+  if (RespellsFractions(encoding)) return text;
   const bool was_widened = encoding.form() == ColumnEncoding::SHORT_DECIMALS && !FitsFloat(text) &&
                            number == static_cast<float>(number);
   return was_widened ? SpellWord(word, {ValueKind::kFloat}, buffer) : text;
@@ -83,17 +90,11 @@ bool FitsFloat(std::string_view number) {
          kMostFloatDigits;
 }
 
-absl::Status CannotSpell(const ColumnEncoding& encoding, std::string_view text,
-                         std::string_view reason) {
-  return absl::InvalidArgumentError("the column " + Excerpt(encoding.source()) + " has the value " +
-                                    Excerpt(text) + ", " + std::string(reason));
-}
-
 bool IsRoundedId(uint64_t word, FieldType type, const pb::ColumnEncoding& encoding) {
   const bool is_float = type.kind == ValueKind::kFloat;
   const double size = std::abs(std::bit_cast<double>(word));
   if (!(is_float || type.kind == ValueKind::kDouble) ||
-      !(HasWholeSpelling(encoding) || (encoding.has_long_ids() && KnowsItsTexts(encoding))) ||
+      !(HoldsIntegers(encoding) || (encoding.has_long_ids() && KnowsItsTexts(encoding))) ||
       !std::isfinite(size) || size <= (is_float ? kLargestFloatId : 0x1p53)) {
     return false;
   }
@@ -125,8 +126,11 @@ absl::StatusOr<std::string_view> SpellAsLearnt(uint64_t word, FieldType type,
 absl::StatusOr<std::string_view> SpellWholeAsLearnt(std::string_view digits,
                                                     const pb::ColumnEncoding& encoding,
                                                     SpellingBuffer& buffer) {
-  if (encoding.has_written_numbers()) return CannotSpell(encoding, digits);
   const size_t width = encoding.written_digits();
+  // Release 0.2.0 noted that a column had leading zeros, but not how many.
+  const bool lacks_width = encoding.form() == ColumnEncoding::UNNOTED &&
+                           encoding.spelling() == ColumnEncoding::ZERO_PADDED;
+  if (encoding.has_written_numbers() || lacks_width) return CannotSpell(encoding, digits);
   if (digits.size() >= width || !std::ranges::all_of(digits, absl::ascii_isdigit)) return digits;
   const std::string padded = std::string(width - digits.size(), '0').append(digits);
   return std::string_view(buffer.data(), padded.copy(buffer.data(), buffer.size()));
@@ -141,10 +145,8 @@ absl::StatusOr<std::string_view> SpellDecimalAsLearnt(std::string_view text,
   if (point == text.npos || text.find_first_not_of('0', point + 1) == text.npos) {
     return SpellWholeAsLearnt(text.substr(0, point), encoding, buffer);
   }
-  // Without literals, 7.10 is not 7.1.
-  const bool is_shortest = encoding.form() == ColumnEncoding::SHORT_DECIMALS ||
-                           encoding.form() == ColumnEncoding::LONG_DECIMALS;
-  if (encoding.reads_literals() || !is_shortest) return text;
+  if (RespellsFractions(encoding) || encoding.form() == ColumnEncoding::PADDED_DECIMALS)
+    return text;
   return text.substr(0, text.find_last_not_of('0') + 1);
 }
 

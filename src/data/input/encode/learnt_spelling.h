@@ -1,10 +1,9 @@
-// Every interface scores a typed value as the text that the training files would have had for it,
-// or refuses it. data/input/schema/typed_forms.h notes how they wrote each column.
+// Every interface reads a typed value of a category or a list as the text that the column's first
+// files had for it, or refuses it. data/input/schema/typed_forms.h settles which.
 #pragma once
 
 #include "base/status.h"
-#include "data/input/encode/typed_values.h"
-#include "job/schema.pb.h"
+#include "data/input/encode/column_encoder.h"
 
 namespace nightjar {
 
@@ -23,13 +22,14 @@ inline bool KnowsItsTexts(const pb::ColumnEncoding& encoding) {
          !encoding.passing();
 }
 
+// Whether it has only whole numbers. Until it is settled, the latest night says so.
+inline bool HoldsIntegers(const pb::ColumnEncoding& encoding) {
+  return encoding.settled() ? encoding.form() == pb::ColumnEncoding::INTEGERS
+                            : HasWholeSpelling(encoding);
+}
+
 // Whether a number has no more digits than a 32-bit float is written with.
 bool FitsFloat(std::string_view number);
-
-absl::Status CannotSpell(const pb::ColumnEncoding& encoding, std::string_view text,
-                         std::string_view reason =
-                             "but the model learnt such values in another "
-                             "spelling. Give them as the training files' text");
 
 // Whether a value is an id of this column that has lost digits by being held as a float.
 bool IsRoundedId(uint64_t word, FieldType type, const pb::ColumnEncoding& encoding);

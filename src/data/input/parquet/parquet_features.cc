@@ -86,9 +86,17 @@ NJ_VECTORIZED bool BoundNumbers(std::span<const uint64_t> words, bool integers, 
   return any == 0;
 }
 
-// A model of an earlier release noted no spelling.
-bool IsSpeltAsLearnt(const ColumnEncoder& encoder, bool held_out) {
-  return held_out && !encoder.passing() && encoder.encoding().form() != ColumnEncoding::UNNOTED;
+absl::StatusOr<std::string_view> SpellEntryAsLearnt(const ColumnEncoding& encoding,
+                                                    const ParquetEntries& entries, size_t entry,
+                                                    SpellingBuffer& buffer) {
+  if (!IsHeldAsText(entries.type.kind)) {
+    if (entries.is_half) NJ_RETURN_IF_ERROR(CheckHalf(encoding));
+    return SpellAsLearnt(entries.words[entry], entries.type, encoding, buffer);
+  }
+  const std::string_view text = entries.Spell(entry, buffer);
+  if (entries.type.kind == ValueKind::kDecimal) return SpellDecimalAsLearnt(text, encoding, buffer);
+  NJ_RETURN_IF_ERROR(CheckUuid(text, encoding));
+  return text;
 }
 
 // Each faster way gives what Encode would for the entry's text.
@@ -147,8 +155,8 @@ class EntryEncoder {
                          encoder_.padded_digits() > 0 || entries_.text.find('.') != kNone ||
                          entries_.text.find('\\') != kNone;
     const bool is_rewritten =
-        integers && IsSpeltAsLearnt(encoder_, held_out_) &&
-        (encoder_.encoding().written_digits() > 0 || encoder_.encoding().has_written_numbers());
+        integers && (encoder_.encoding().written_digits() > 0 ||
+                     (held_out_ && encoder_.encoding().has_written_numbers()));
     const uint64_t seed = encoder_.seed();
     if (entries_.text.find("\r\n") != kNone) {
       for (size_t i = 0; i < out.size(); ++i) out[i] = FromText(i);
@@ -221,16 +229,13 @@ absl::StatusOr<std::string_view> SpellEntry(const ColumnEncoder& encoder, bool h
                                             const ParquetEntries& entries, size_t entry,
                                             SpellingBuffer& buffer) {
   const bool is_text = IsHeldAsText(entries.type.kind);
-  const bool as_learnt = IsSpeltAsLearnt(encoder, held_out);
-  if (!is_text && as_learnt) {
-    if (entries.is_half) NJ_RETURN_IF_ERROR(CheckHalf(encoder.encoding()));
-    return SpellAsLearnt(entries.words[entry], entries.type, encoder.encoding(), buffer);
+  const bool is_typed = entries.type.kind != ValueKind::kText || entries.is_uuid;
+  // Releases before 0.3.0 noted no form.
+  if (is_typed && !encoder.passing() && encoder.encoding().form() != ColumnEncoding::UNNOTED) {
+    auto learnt = SpellEntryAsLearnt(encoder.encoding(), entries, entry, buffer);
+    if (held_out || learnt.ok()) return learnt;
   }
   const std::string_view text = entries.Spell(entry, buffer);
-  if (as_learnt && entries.type.kind == ValueKind::kDecimal) {
-    return SpellDecimalAsLearnt(text, encoder.encoding(), buffer);
-  }
-  if (as_learnt && entries.is_uuid) NJ_RETURN_IF_ERROR(CheckUuid(text, encoder.encoding()));
   if (encoder.has_whole_ids(held_out) && !encoder.passing() &&
       (is_text ? IsRounded(text)
                : IsRoundedId(entries.words[entry], entries.type, encoder.encoding()))) {

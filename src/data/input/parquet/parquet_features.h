@@ -6,8 +6,9 @@
 
 namespace nightjar {
 
-// The text of one value of a category, or of an item of a list. In `held_out` input, a typed value
-// is spelt as the training files did. An error must stop the reading, if a row has that value.
+// The text of one value of a category, or of an item of a list. A typed value is spelt as the
+// column was settled. If it takes none such, `held_out` input is refused, and training takes the
+// usual spelling. An error must stop the reading, if a row has that value.
 absl::StatusOr<std::string_view> SpellEntry(const ColumnEncoder& encoder, bool held_out,
                                             const ParquetEntries& entries, size_t entry,
                                             SpellingBuffer& buffer);

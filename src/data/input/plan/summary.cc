@@ -10,6 +10,7 @@
 
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/values.h"
+#include "data/input/schema/added_features.h"
 
 namespace nightjar {
 namespace {
@@ -63,6 +64,7 @@ std::string TypesLine(const pb::InputSpec& spec) {
   std::map<pb::ColumnEncoding::Type, Names> of_type;
   for (const pb::ColumnEncoding& encoding : spec.encodings()) {
     const bool is_cross = encoding.type() == pb::ColumnEncoding::CROSS;
+    if (encoding.added()) continue;
     of_type[encoding.type()].push_back(
         Printable(is_cross ? absl::StrJoin(encoding.crossed(), ":") : encoding.source()));
   }
@@ -92,9 +94,17 @@ std::string Notes(const InputSurvey& survey) {
   Names lacking;
   Names passing;
   Names mixed;
+  Names added;
+  Names last_cuts;
   for (int column = 0; column < std::ssize(survey.columns); ++column) {
     const pb::ColumnEncoding& encoding = survey.spec.encodings(column);
     const ColumnProfile& profile = survey.columns[column];
+    if (encoding.added()) {
+      const std::string& name = survey.spec.columns(column);
+      (name.ends_with(NameOfCuts("", kMostSetsOfCuts)) ? last_cuts : added)
+          .push_back(Printable(name));
+      continue;
+    }
     if (encoding.optional() && profile.empty > 0) lacking.push_back(Printable(encoding.source()));
     if (encoding.any_text() && !encoding.declared()) mixed.push_back(Printable(encoding.source()));
     if (encoding.passing()) {
@@ -115,6 +125,14 @@ std::string Notes(const InputSurvey& survey) {
     absl::StrAppend(&notes, "Nothing is learnt from ", FirstFew(passing),
                     ", whose values pass with time. If they come back, declare the type with "
                     "--categorical or --numeric.\n");
+  }
+  if (!added.empty()) {
+    absl::StrAppend(&notes, "The series has gained ", FirstFew(added),
+                    ", for values that its earlier features could not tell apart.\n");
+  }
+  if (!last_cuts.empty()) {
+    absl::StrAppend(&notes, "No more cuts are added after ", FirstFew(last_cuts),
+                    ". If that number drifts on, leave it out with --ignore, or train anew.\n");
   }
   if (!mixed.empty()) {
     absl::StrAppend(&notes, "There is other text among the values of ", FirstFew(mixed),

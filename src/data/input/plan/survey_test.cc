@@ -12,6 +12,8 @@
 #include "data/input/encode/timestamps.h"
 #include "data/input/plan/sampler.h"
 #include "data/input/plan/summary.h"
+#include "data/input/read/row_hasher.h"
+#include "data/input/schema/added_features.h"
 #include "data/input/test_files.h"
 #include "job/schema_upgrade.h"
 
@@ -140,7 +142,9 @@ TEST(Schema, BucketsFollowTheColumnAndOutlastAWarmStart) {
   const Reading tuesday = Read({{"file", Column("SCORE", between(0.5, 9))}}, Options(),
                                Labels::kRequired, {.previous = &monday.spec()})
                               .value();
-  EXPECT_EQ(Score(tuesday, Column("score", between(0.6, 0.3))), monday.records);
+  TestRecords again = Score(tuesday, Column("score", between(0.6, 0.3)));
+  for (TestRecord& record : again) record.features.resize(1);  // Tuesday has added cuts.
+  EXPECT_EQ(again, monday.records);
 
   const auto with_unit = [](double x) { return std::pair(absl::StrCat("USD ", x), x); };
   EXPECT_THAT(Refusal(Column("score", with_unit), monday.spec()), HasSubstr("not a plain number"));
@@ -320,7 +324,6 @@ TEST(Schema, TheSummaryNamesAListWhoseItemsHardlyRepeat) {
 TEST(Schema, ValuesThatPassWithTimeAreOneFeature) {
   const auto uneven = [](int row) { return absl::StrCat(row * 10 + row * row % 7, ".5"); };
   for (const std::string& text : {
-           Night("x", [](int row) { return absl::StrCat("logs/2027-01-05/", row / 1200); }),
            Night("x", [](int row) { return absl::StrCat(100 + row * 0.25); }),
            Night(
                "x",
@@ -339,19 +342,65 @@ TEST(Schema, ValuesThatPassWithTimeAreOneFeature) {
   EXPECT_TRUE(IsPassing(TrainOn(monday, Night("x", [&](int row) { return uneven(row + 2400); }))));
 }
 
-TEST(Schema, ALearntColumnPassesOnlyOnceItHasANewDate) {
-  const auto night = [](const char* usual, const char* rare, int period) {
-    return Night("x", [&](int row) { return absl::StrCat("r-", row % period ? usual : rare); });
+TEST(Schema, ADateInItsValuesSwitchesNoColumnOff) {
+  for (const std::string& text : {
+           Night("x", [](int row) { return row % 31 ? "r-2026-08-17" : "r-2026-08-18"; }),
+           Night("x", [](int row) { return absl::StrCat("logs/2027-01-05/", row / 1200); }),
+       }) {
+    Reading model = Train(text);
+    EXPECT_FALSE(IsPassing(model));
+    model.survey.spec.mutable_encodings(0)->set_passing(true);  // As earlier releases had it.
+    EXPECT_FALSE(IsPassing(TrainOn(model, text)));
+  }
+}
+
+// Numbers that spread evenly over `width` from `low` on.
+std::string NightOfNumbers(double low, double width = 10) {
+  return Night("x", [=](int row) { return absl::StrCat(low + width * (row * 7 % 101) / 101); });
+}
+
+TEST(Schema, ANumberThatLeavesItsCutsGainsNewOnes) {
+  const Reading first = Train(NightOfNumbers(80));
+  EXPECT_THAT(TrainOn(first, NightOfNumbers(77)).spec().columns(), ElementsAre("x"));
+  const Reading fallen = TrainOn(first, NightOfNumbers(40));
+  ASSERT_THAT(fallen.spec().columns(), ElementsAre("x", "x.cuts2"));
+  EXPECT_THAT(SummarizeInput(fallen.survey), HasSubstr("has gained x.cuts2"));
+  const TestRecords rows = Score(fallen, "click,x\n1,42\n1,48\n1,85\n");
+  EXPECT_NE(rows[0].features[1], rows[1].features[1]);
+  EXPECT_EQ(rows[2].features[0], Score(first, "click,x\n1,85\n")[0].features[0]);
+  EXPECT_EQ(RowHasher(fallen.spec()).columns_digest(), RowHasher(first.spec()).columns_digest());
+  for (const double known : {40, 80}) {
+    EXPECT_EQ(TrainOn(fallen, NightOfNumbers(known)).spec().columns_size(), 2) << known;
+  }
+  EXPECT_THAT(TrainOn(fallen, NightOfNumbers(52)).spec().columns(),
+              ElementsAre("x", "x.cuts2", "x.cuts3"));
+}
+
+TEST(Schema, CountsAndDurationsGainCutsButAPopularValueAddsNone) {
+  const auto columns = [](auto first, auto later) {
+    return TrainOn(Train(Night("x", first)), Night("x", later)).spec().columns();
   };
-  const Reading model = Train(night("2026-08-17", "2026-05-11", 3));
-  const Reading later = TrainOn(model, night("2026-08-17", "2026-05-11", 31));
-  EXPECT_FALSE(IsPassing(later));
-  const Reading without = TrainOn(later, night("2026-08-17", "2026-08-17", 31));
-  EXPECT_FALSE(IsPassing(without));
-  EXPECT_FALSE(IsPassing(TrainOn(without, night("2026-08-17", "2026-05-11", 31))));
-  const Reading daily = TrainOn(model, night("2026-08-17", "2026-08-18", 3));
-  EXPECT_TRUE(IsPassing(daily));
-  EXPECT_TRUE(IsPassing(TrainOn(daily, night("2026-08-18", "2026-08-18", 3))));
+  const auto tail = [](int row) {
+    return absl::StrCat(std::round(std::exp(row * 7 % 501 * 0.02)));
+  };
+  EXPECT_THAT(columns(tail, tail), ElementsAre("x", "x.value"));
+  EXPECT_THAT(columns(tail, [](int row) { return absl::StrCat(1100 + row * 7 % 800); }),
+              ElementsAre("x", "x.value", "x.cuts2"));
+  const auto seconds = [](int low) {
+    return [=](int row) { return absl::StrCat("PT", low + row * 7 % 50, "S"); };
+  };
+  EXPECT_THAT(columns(seconds(70), seconds(300)), ElementsAre("x", "x.cuts2"));
+  const auto mostly_zero = [](int row) { return absl::StrCat(row % 4 ? 0 : 70.5 + row % 50); };
+  EXPECT_THAT(columns(mostly_zero, mostly_zero), ElementsAre("x"));
+}
+
+TEST(Schema, ANumberThatRisesForEverStopsGainingCuts) {
+  Reading model = Train(NightOfNumbers(1000));
+  for (int night = 1; night <= kMostSetsOfCuts; ++night) {
+    model = TrainOn(model, NightOfNumbers(1000 + 20 * night));
+  }
+  EXPECT_EQ(model.spec().columns_size(), kMostSetsOfCuts);
+  EXPECT_THAT(SummarizeInput(model.survey), HasSubstr("No more cuts are added"));
 }
 
 TEST(Schema, SortKeysAndCyclesDoNotPass) {
@@ -452,9 +501,20 @@ TEST(Schema, ValuesThatAnotherWriterRespeltAreReadOrRefused) {
   EXPECT_EQ(refusal(column("1", "0"), column("guest", "")), "OK");
   pb::InputSpec declared = Options();
   declared.add_categorical("x");
-  const Reading category = Train(column("True", "False"), declared);
+  Reading category = Train(column("True", "False"), declared);
+  EXPECT_THAT(Refusal(column("true", "false"), category.spec()), HasSubstr("another spelling"));
+  EXPECT_EQ(Refusal(column("True", "maybe"), category.spec()), "OK");
+  category.survey.spec.mutable_encodings(0)->set_type(Encoding::FLAG);  // As release 0.3.0 had it.
+  category.survey.spec.mutable_encodings(0)->set_any_text(true);
   EXPECT_THAT(Refusal(column("WAHR", "FALSCH"), category.spec()), HasSubstr("as true or false"));
   EXPECT_EQ(Refusal(column("true", "maybe"), category.spec()), "OK");
+  const std::string midnights = column("2026-01-02 00:00:00.000", "2026-01-03 00:00:00.000");
+  for (const char* other : {"2026-01-02", "2026-01-02 00:00:00.120000", "2026-01-02T00:00:00Z"}) {
+    EXPECT_THAT(Refusal(column(other, other), Train(midnights, declared).spec()),
+                HasSubstr("another spelling"));
+  }
+  EXPECT_THAT(Refusal(column("501", "10001"), Train(column("00501", "10001"), declared).spec()),
+              HasSubstr("with leading zeros"));
   const std::string bytes = column("z\xf0q", "z\xffq");
   EXPECT_EQ(refusal(bytes, bytes), "OK");
   EXPECT_THAT(refusal(bytes, column("z\\xF0q", "b'z\\xffq'")), HasSubstr("bytes themselves"));
@@ -467,6 +527,7 @@ TEST(Schema, ValuesThatAnotherWriterRespeltAreReadOrRefused) {
   for (Reading* model : {&zips, &plain}) {  // As release 0.2.0 wrote them.
     model->survey.spec.mutable_encodings(0)->clear_padded_digits();
     model->survey.spec.mutable_encodings(0)->clear_ignores_zeros();
+    model->survey.spec.mutable_encodings(0)->clear_settled();
   }
   EXPECT_THAT(Refusal(column("501", "10001"), zips.spec()), HasSubstr("with leading zeros"));
   EXPECT_THAT(Refusal(column("07", "23"), plain.spec()), HasSubstr("without leading zeros"));
@@ -507,48 +568,88 @@ TEST(Schema, IdsThatFloatsHaveRoundedAreRefused) {
   EXPECT_EQ(Refusal(rounded, Train(rounded, declared).spec()), "OK");
 }
 
-TEST(Schema, AFractionIsOneCategoryHoweverItIsWritten) {
-  const Reading model =
-      Train("click,code\n1,9.6\n1,1e-05\n1,12.5\n1,x y\n1,1234567890.1234567891\n");
-  const TestRecords other = Score(
-      model,
-      "click,code\n1,9.600000381469727\n1,1.0E-5\n1,12.50\n1,\" x y \"\n1,1234567890.1234567892\n");
-  for (size_t row = 0; row < 5; ++row) EXPECT_EQ(other[row] == model.records[row], row < 4) << row;
+// A night that has each of the values in turn.
+std::string NightOf(const Names& values) {
+  return Night("x", [&](int row) { return values[row % values.size()]; });
 }
 
-TEST(Schema, TheFirstNumbersSettleWhatLeadingZerosMean) {
+Reading TrainDeclared(const Names& values, const Reading* parent = nullptr) {
   pb::InputSpec options = Options();
   options.add_categorical("x");
-  const auto night = [](const std::vector<std::string>& values) {
-    return Night("x", [&](int row) { return values[row % values.size()]; });
-  };
-  const auto next = [&](const Reading& model, const std::vector<std::string>& values) {
-    return Read({{"file", night(values)}}, options, Labels::kRequired, {.previous = &model.spec()})
-        .value();
+  const SchemaHints hints{.previous = parent == nullptr ? nullptr : &parent->spec()};
+  return Read({{"file", NightOf(values)}}, options, Labels::kRequired, hints).value();
+}
+
+bool TellsApart(const Reading& model, const std::string& one, const std::string& other) {
+  const TestRecords rows = Score(model, "click,x\n1," + one + "\n1," + other + "\n");
+  return rows[0] != rows[1];
+}
+
+TEST(Schema, ADeclaredCategoryIsItsText) {
+  const std::vector<Names> pairs{{"4.1", "4.10"},     {"9.6", "9.600000381469727"},
+                                 {"10", "010"},       {"02134", "2134"},
+                                 {"true", "True"},    {"true", "1"},
+                                 {"1e-05", "1.0E-5"}, {"909-01-01", "0909-01-01"}};
+  for (const Names& pair : pairs) {
+    for (const char* other : {"10001", "false", "web"}) {
+      const Reading first = TrainDeclared({pair[0], other});
+      const Reading later = TrainDeclared(pair, &first);
+      EXPECT_TRUE(TellsApart(first, pair[0], pair[1])) << pair[1] << " " << other;
+      EXPECT_TRUE(TellsApart(later, pair[0], pair[1])) << pair[1] << " " << other;
+      EXPECT_EQ(Score(later, NightOf({pair[0], other})), first.records) << pair[1] << " " << other;
+    }
+  }
+  const Reading model = TrainDeclared({"7", "x y"});
+  EXPECT_FALSE(TellsApart(model, "7", "7.0"));
+  EXPECT_FALSE(TellsApart(model, "x y", "\" x y \""));
+  EXPECT_TRUE(TellsApart(Train(NightOf({"4.1", "4.1.2"})), "4.1", "4.10"));
+}
+
+TEST(Schema, AColumnThatMergesSpellingsGainsItsTextOnceANightHasBoth) {
+  Reading released = TrainDeclared({"4.1", "4.10", "10", "909-01-01"});
+  Encoding& encoding = *released.survey.spec.mutable_encodings(0);  // As release 0.3.0 had it.
+  encoding.clear_keeps_fractions();
+  encoding.clear_settled();
+  encoding.set_ignores_zeros(true);
+  encoding.set_short_years(Encoding::DATES);
+  const Reading codes = Train(NightOf({"10", "7"}));
+  const std::vector<std::pair<const Reading*, Names>> cases{
+      {&released, {"4.1", "4.10"}},
+      {&released, {"10", "010"}},
+      {&released, {"909-01-01", "0909-01-01"}},
+      {&codes, {"10", "010"}}};
+  for (const auto& [parent, pair] : cases) {
+    EXPECT_FALSE(TellsApart(*parent, pair[0], pair[1])) << pair[1];
+    EXPECT_THAT(TrainDeclared({pair[1], "5"}, parent).spec().columns(), ElementsAre("x"));
+    const Reading next = TrainDeclared(pair, parent);
+    const Reading later = TrainDeclared(pair, &next);
+    EXPECT_THAT(later.spec().columns(), ElementsAre("x", "x.text")) << pair[1];
+    EXPECT_TRUE(TellsApart(later, pair[0], pair[1])) << pair[1];
+    EXPECT_EQ(later.records[1].features[0], Score(*parent, NightOf(pair))[1].features[0]);
+    EXPECT_EQ(RowHasher(later.spec()).columns_digest(), RowHasher(parent->spec()).columns_digest());
+  }
+}
+
+TEST(Schema, TheFirstNumbersSettleWhatLeadingZerosMeanInAnInferredColumn) {
+  const auto next = [](const Reading& model, const Names& values) {
+    return TrainOn(model, NightOf(values));
   };
   const std::vector<std::string> bare{"7", "120", "0", "12345678901", "unknown"};
   const std::vector<std::string> padded{"007", "0120", "000", "0012345678901", "unknown"};
   for (const auto& first : {bare, padded, {"00007", "00120", "10001"}, {"10001", "10002"}}) {
-    const Reading model = Train(night(first), options);
-    const TestRecords learnt = Score(model, night(bare));
+    const Reading model = Train(NightOf(first));
+    const TestRecords learnt = Score(model, NightOf(bare));
     const Reading later = next(next(model, {"004", "120"}), {"004", "120"});
-    EXPECT_TRUE(Score(later, night(bare)) == learnt) << first[0];
-    EXPECT_TRUE(Score(later, night(padded)) == learnt) << first[0];
+    EXPECT_TRUE(Score(later, NightOf(bare)) == learnt) << first[0];
+    EXPECT_TRUE(Score(later, NightOf(padded)) == learnt) << first[0];
   }
-  EXPECT_TRUE(next(Train(night({"unknown"}), options), bare).spec().encodings(0).ignores_zeros());
+  EXPECT_TRUE(next(Train(NightOf({"unknown"})), bare).spec().encodings(0).ignores_zeros());
 
   // Codes whose zeros matter, and ids that are all digits by chance, stay as they are written.
   for (const auto& first : {std::vector<std::string>{"01", "001", "2"}, {"0a", "ff", "01"}}) {
-    const Reading later = next(next(Train(night(first), options), {"004", "120"}), {"004", "120"});
-    EXPECT_FALSE(Score(later, night({"01"})) == Score(later, night({"001"}))) << first[0];
+    const Reading later = next(next(Train(NightOf(first)), {"004", "120"}), {"004", "120"});
+    EXPECT_FALSE(Score(later, NightOf({"01"})) == Score(later, NightOf({"001"}))) << first[0];
   }
-}
-
-TEST(Schema, AShortYearIsOneWithItsPaddedSpelling) {
-  pb::InputSpec options = Options();
-  options.add_categorical("x");
-  const Reading model = Train("click,x\n1,909-01-01\n0,24-01-02\n0,2024-01-02\n", options);
-  EXPECT_EQ(Score(model, "click,x\n1,0909-01-01\n0,0024-01-02\n0,2024-01-02\n"), model.records);
 }
 
 TEST(Schema, RatingsIdsKeepTheirSpelling) {

@@ -63,7 +63,7 @@ Feature EmptyFeatureOf(const pb::InputSpec& spec, int column) {
 bool IsHashed(const pb::ColumnEncoding& encoding) {
   return encoding.type() != pb::ColumnEncoding::CROSS &&
          encoding.type() != pb::ColumnEncoding::WEEKDAY && !encoding.dropout() &&
-         !encoding.raw_number();
+         !encoding.raw_number() && !encoding.added();
 }
 
 uint64_t HashOfValue(const pb::InputSpec& spec, int column, std::string_view text) {

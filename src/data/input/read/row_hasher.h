@@ -10,7 +10,8 @@ namespace nightjar {
 Feature EmptyFeatureOf(const pb::InputSpec& spec, int column);
 
 // Leaves out what can change while the rows stay the same: a cross, a weekday that the model may
-// not yet tell apart, a dated folder's value, and the raw numbers that a worker may ask for.
+// not yet tell apart, a dated folder's value, a feature that a later night added, and the raw
+// numbers that a worker may ask for.
 bool IsHashed(const pb::ColumnEncoding& encoding);
 
 // What a value adds to the hash of its row, through all the features that its column gives.

@@ -197,6 +197,11 @@ bool NameManyDays(std::span<const std::string> values) {
   return days.size() > kMostLoggedDays;
 }
 
+bool IsFlag(std::span<const std::string> values) {
+  const auto is_truth = [](const std::string& text) { return ParseTruth(text).has_value(); };
+  return NearlyAllFit(values, is_truth);
+}
+
 // Whether the values are in brackets, as writers print lists.
 bool AreLists(std::span<const std::string> values) {
   return NearlyAllFit(
@@ -248,11 +253,6 @@ bool IsNearlyUnused(std::span<const std::string> values) {
     if (++present > most + few) return false;
   }
   return true;
-}
-
-bool IsFlag(std::span<const std::string> values) {
-  const auto is_truth = [](const std::string& text) { return ParseTruth(text).has_value(); };
-  return NearlyAllFit(values, is_truth);
 }
 
 bool AreSpeltWholeNumbers(std::span<const std::string> values) {

@@ -13,6 +13,9 @@ namespace nightjar {
 // Among many different numbers, so few words, such as - or unknown, stand for absent ones.
 inline constexpr size_t kMostPlaceholders = 3;
 
+// A smaller sample changes nothing in how a model reads a number.
+inline constexpr size_t kRowsToJudge = 200;
+
 struct ColumnSample {
   std::string_view name;
   std::span<const std::string> values;
@@ -40,9 +43,6 @@ bool Varies(std::span<const std::string> values);
 // Whether all but a few rows are empty or have one value, as on the night that a column is
 // introduced. So few cannot show that they are numbers or times.
 bool IsNearlyUnused(std::span<const std::string> values);
-
-// Whether nearly all of the values are true or false, in any case.
-bool IsFlag(std::span<const std::string> values);
 
 // Whether the values are whole numbers, written with more than their digits, as decimals are.
 bool AreSpeltWholeNumbers(std::span<const std::string> values);

@@ -1,6 +1,7 @@
-// Finds the columns whose values pass with time: a date, or a counter that never repeats. What such
-// a column learnt would be a part of the bias, which the next day's rows then lack. Only values
-// decide, never a name. A timestamp has a type of its own, whose hour and weekday do come back.
+// Finds the columns whose values pass with time: a counter that never repeats, or a clock. What
+// such a column learnt would be a part of the bias, which the next day's rows then lack. Only
+// values decide, never a name. A timestamp has a type of its own, whose hour and weekday do come
+// back.
 #pragma once
 
 #include "data/input/schema/column_types.h"
@@ -14,8 +15,5 @@ bool IsInTimeOrder(const TextSample& sample);
 // `encoding` is the column's, which a warm start inherits.
 bool PassesWithTime(const ColumnSample& column, const pb::ColumnEncoding& encoding,
                     bool in_time_order);
-
-// Sets `learnt_dates`, once PassesWithTime has read the earlier night's.
-void NoteLearntDates(const ColumnSample& column, bool passing, pb::ColumnEncoding& encoding);
 
 }  // namespace nightjar

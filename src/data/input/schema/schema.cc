@@ -16,6 +16,7 @@
 #include "data/input/encode/typed_values.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/absent_columns.h"
+#include "data/input/schema/added_features.h"
 #include "data/input/schema/column_types.h"
 #include "data/input/schema/crosses.h"
 #include "data/input/schema/passing_columns.h"
@@ -28,11 +29,9 @@ namespace {
 
 using pb::ColumnEncoding;
 
-struct NamedEncoding {
-  std::string name;
-  ColumnEncoding encoding;
-};
-using Encodings = std::vector<NamedEncoding>;  // The features of one column of the input.
+bool HoldsTexts(const ColumnEncoding& encoding) {
+  return encoding.type() == ColumnEncoding::CATEGORY || encoding.type() == ColumnEncoding::LIST;
+}
 
 bool ReadsNumbers(const ColumnEncoding& encoding) {
   return encoding.type() == ColumnEncoding::NUMBER || encoding.of_numbers();
@@ -144,6 +143,10 @@ Encodings NewEncodings(const ColumnSample& column, ColumnEncoding encoding, bool
   if (kind == ColumnKind::kNumber || kind == ColumnKind::kNumberAndCategory) {
     encoding.set_type(ColumnEncoding::NUMBER);
   }
+  if (HoldsTexts(encoding)) {
+    encoding.set_keeps_fractions(true);
+    encoding.set_pads_years(true);
+  }
   // A custom worker, whose columns read no literals, gets the raw value of each NUMBER.
   if (kind == ColumnKind::kDuration || (encoding.type() == ColumnEncoding::NUMBER &&
                                         encoding.reads_literals() && AreDurations(column.values))) {
@@ -163,9 +166,12 @@ Encodings NewEncodings(const ColumnSample& column, ColumnEncoding encoding, bool
   return encodings;
 }
 
-// A category without a type is chosen afresh each night, but its padded numbers have weights.
-void KeepRuleForZeros(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
-  if (untyped.longest_padded() == 0 || encoding.type() != ColumnEncoding::CATEGORY) return;
+// A category without a type is chosen afresh each night, but its rewritten numbers have weights.
+void KeepRulesForNumbers(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
+  if (encoding.type() != ColumnEncoding::CATEGORY) return;
+  if (RespellsFractions(untyped) && untyped.has_literals()) encoding.clear_keeps_fractions();
+  encoding.set_has_kept_fractions(untyped.has_kept_fractions());
+  if (untyped.longest_padded() == 0) return;
   encoding.set_has_numbers(true);
   encoding.set_ignores_zeros(untyped.ignores_zeros());
   encoding.set_padded_digits(untyped.padded_digits());
@@ -180,32 +186,19 @@ void KeepSeenWeekdays(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
   encoding.set_last_weekday(untyped.last_weekday());
 }
 
-// What becomes of leading zeros is settled before any number has a weight, and then never changes.
-void NoteCategory(std::span<const std::string> values, ColumnEncoding& encoding) {
-  const bool is_unsettled = encoding.reads_literals() && !encoding.has_numbers();
-  // Release 0.2.0 noted that all numbers had one width, but not which.
-  const bool lacks_width = encoding.spelling() == ColumnEncoding::ZERO_PADDED &&
-                           encoding.form() == ColumnEncoding::UNNOTED;
-  const uint32_t width = encoding.padded_digits();
-  NoteSpelling(values, encoding);
-  if (!is_unsettled && !lacks_width) encoding.set_padded_digits(width);
-  if (is_unsettled) encoding.set_ignores_zeros(ZerosMeanNothing(values));
-  NoteForm(values, encoding);
-}
-
-// Counts and custom workers keep the texts 007 and 7 apart, and fill up only typed numbers.
-void NoteCountedCategory(std::span<const std::string> values, ColumnEncoding& encoding) {
-  NoteSpelling(values, encoding);
-  NoteForm(values, encoding);
-  // A night that merely lacks leading zeros does not show that they are no longer written.
-  const auto is_short = [width = encoding.written_digits()](const std::string& text) {
-    return text.size() < width && IsWhole(text);
-  };
-  if (encoding.spelling() != ColumnEncoding::ZERO_PADDED && std::ranges::any_of(values, is_short)) {
-    encoding.clear_written_digits();
-  }
-  if (encoding.padded_digits() > 0) encoding.set_written_digits(encoding.padded_digits());
-  encoding.clear_padded_digits();
+// For a column's first feature. `given` is what tonight's options say of the column.
+absl::Status NoteTexts(const ColumnSample& column, const ColumnEncoding& given, bool is_csv,
+                       ColumnEncoding& encoding) {
+  if (!HoldsTexts(encoding) || encoding.verbatim()) return absl::OkStatus();
+  const bool is_category = encoding.type() == ColumnEncoding::CATEGORY;
+  // The ids of the other formats count as declared, but not by the user.
+  const bool is_text = is_csv && (given.declared() || encoding.declared());
+  if (is_category) SettleZeros(column.values, /*may_be_codes=*/!is_text, encoding);
+  const Names texts = ValuesOrItems(column.values, encoding);
+  NoteSpelling(texts, encoding);
+  SettleTypedValues(texts, encoding);
+  const bool is_inferred = is_category && given.reads_literals() && !given.declared();
+  return is_inferred ? CheckIdsAreWhole(texts, std::string(column.name)) : absl::OkStatus();
 }
 
 absl::Status CheckTypeIsKept(const NamedEncoding& before, const ColumnEncoding& declared) {
@@ -380,22 +373,20 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     if (is_new) {
       encodings = NewEncodings(values, given, hints.infers_types && !given.declared());
       if (hints.keeps_places) encodings[0].encoding.clear_untyped();
-      if (hints.infers_types) KeepRuleForZeros(inheritance.Untyped(name), encodings[0].encoding);
-      // Writers differ over True and true, so a category of them is a flag that takes other text
-      // too.
-      if (hints.infers_types && given.declared() && given.type() == ColumnEncoding::CATEGORY &&
-          IsFlag(values.values)) {
-        encodings[0].encoding.set_type(ColumnEncoding::FLAG);
-        encodings[0].encoding.set_any_text(true);
-      }
+      if (hints.infers_types) KeepRulesForNumbers(inheritance.Untyped(name), encodings[0].encoding);
     } else if (given.declared()) {
       NJ_RETURN_IF_ERROR(CheckTypeIsKept(encodings[0], given));
       encodings[0].encoding.set_list_separator(given.list_separator());
     }
     const bool passing = hints.infers_types && !given.declared() &&
                          PassesWithTime(values, encodings[0].encoding, in_time_order);
-    if (hints.infers_types && !given.declared())
-      NoteLearntDates(values, passing, encodings[0].encoding);
+    // The other formats have fixed columns, and a custom worker's program knows its own.
+    const bool is_csv = spec.format() == pb::InputSpec::CSV;
+    encodings[0].encoding.set_passing(passing);
+    NJ_RETURN_IF_ERROR(NoteTexts(values, given, is_csv, encodings[0].encoding));
+    if (!is_new && is_csv && hints.infers_types && !passing) {
+      AddFeatures(values, given.declared(), encodings);
+    }
     for (bool first = true; auto& [feature_name, encoding] : encodings) {
       encoding.set_passing(passing);
       encoding.set_source(found.source());
@@ -406,18 +397,8 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
         NoteWeekdays(values, hints.has_day_levels, encoding);
       }
       if (ReadsNumbers(encoding)) encoding.set_comma(values.comma);
-      if (encoding.type() == ColumnEncoding::LIST) NoteFormOfItems(values.values, encoding);
-      if (encoding.type() != ColumnEncoding::CATEGORY) {
-        AllowWords(values, is_new, encoding);
-      } else if (first && !encoding.verbatim()) {
-        (hints.infers_types ? NoteCategory : NoteCountedCategory)(values.values, encoding);
-        if (hints.infers_types && !given.declared())
-          NJ_RETURN_IF_ERROR(CheckIdsAreWhole(values.values, name));
-      }
-      if (encoding.type() == ColumnEncoding::CATEGORY) NotePaddedLength(values.values, encoding);
-      // What an earlier night has learnt from literals stays in the model.
-      encoding.set_has_literals((encoding.reads_literals() && encoding.has_literals()) ||
-                                HasLiterals(values.values, encoding));
+      if (encoding.type() != ColumnEncoding::CATEGORY) AllowWords(values, is_new, encoding);
+      NoteRewrites(values.values, encoding);
       *(first ? spec.mutable_columns(column) : spec.add_columns()) = feature_name;
       *(first ? spec.mutable_encodings(column) : spec.add_encodings()) = encoding;
       first = false;
@@ -485,26 +466,12 @@ absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec) {
   return ExplainUnknownLabels(counts, unknown, static_cast<double>(sample.labels.size()), spec);
 }
 
-bool ChecksScoredValues(const pb::ColumnEncoding& encoding) {
-  return encoding.spelling() != ColumnEncoding::ANY || encoding.form() > ColumnEncoding::OTHER ||
-         !encoding.time_shapes().empty() ||
-         (encoding.type() == ColumnEncoding::LIST && encoding.has_long_ids()) ||
-         (encoding.type() == ColumnEncoding::FLAG && encoding.declared());
-}
-
-absl::Status CheckScoredValues(std::span<const std::string> values,
-                               const pb::ColumnEncoding& encoding) {
-  NJ_RETURN_IF_ERROR(CheckSpelling(values, encoding));
-  NJ_RETURN_IF_ERROR(CheckKindRemains(values, encoding));
-  return CheckForm(values, encoding);
-}
-
 absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec) {
   constexpr size_t kFewestRowsToTell = 10;
   for (int column = 0; column < std::ssize(sample.columns); ++column) {
     ColumnEncoding strict = spec.encodings(column);
     if (spec.dialect().held_out()) {
-      NJ_RETURN_IF_ERROR(CheckScoredValues(sample.columns[column], strict));
+      NJ_RETURN_IF_ERROR(CheckSpelling(sample.columns[column], strict));
     }
     if (strict.declared() || strict.type() == ColumnEncoding::CATEGORY) continue;
     strict.set_declared(true);

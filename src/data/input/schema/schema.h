@@ -42,13 +42,8 @@ void FindCommas(const TextSample& sample, pb::InputSpec& spec);
 // Refuses labels whose meaning is unclear, with the option that would settle it.
 absl::Status ResolveLabels(const TextSample& sample, pb::InputSpec& spec);
 
-// Refuses a sample of values to be scored, from a file or from memory, that the training files
-// would have spelt otherwise. It passes all unless ChecksScoredValues.
-bool ChecksScoredValues(const pb::ColumnEncoding& encoding);
-absl::Status CheckScoredValues(std::span<const std::string> values,
-                               const pb::ColumnEncoding& encoding);
-
-// Refuses a column whose values mostly do not fit the type that earlier input gave it.
+// Refuses a column whose values mostly do not fit the type that earlier input gave it, and scored
+// files that are spelt otherwise than the training files.
 absl::Status CheckValuesFit(const TextSample& sample, const pb::InputSpec& spec);
 
 std::vector<ColumnProfile> ProfileColumns(const TextSample& sample, const pb::InputSpec& spec);

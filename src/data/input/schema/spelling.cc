@@ -12,9 +12,10 @@
 #include <functional>
 #include <set>
 
-#include "data/input/encode/column_encoder.h"
+#include "data/input/encode/learnt_spelling.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/column_types.h"
+#include "data/input/schema/typed_forms.h"
 
 namespace nightjar {
 namespace {
@@ -24,14 +25,12 @@ using Values = std::span<const std::string>;
 
 constexpr int64_t kFewestRows = 10;
 
-bool IsPadded(const std::string& text) {
-  return text[0] == '0' && absl::ascii_isdigit(text[1]) && IsWhole(text);
-}
-
 struct DistinctValues {
   explicit DistinctValues(Values values) {
     for (const std::string& text : values) {
       if (!IsMissingNumber(text)) (IsWhole(text) ? numbers : words).insert(text);
+      if (IsWhole(text)) lengths.insert(text.size());
+      has_padded |= IsPadded(text);
     }
   }
 
@@ -41,6 +40,8 @@ struct DistinctValues {
 
   std::set<std::string_view> numbers;  // Whole ones.
   std::set<std::string_view> words;
+  std::set<size_t> lengths;  // Of the numbers.
+  bool has_padded = false;
 };
 
 bool IsUtf8BeyondAscii(const std::string& text) {
@@ -95,14 +96,95 @@ const std::string* FindRoundedToFloat(Values values) {
   return distinct.size() >= 3 && lost_bits >= 20 ? example : nullptr;
 }
 
-absl::Status Refuse(const std::string& column, const std::string& value, const char* reason) {
-  return absl::InvalidArgumentError(
-      absl::StrCat("the column ", Excerpt(column), " has values like ", Excerpt(value), reason));
-}
-
 absl::Status RefuseRounded(const std::string& column, const std::string* example) {
   if (example == nullptr) return absl::OkStatus();
   return absl::InvalidArgumentError(RoundedIdsFault(column, *example));
+}
+
+// Whether two readings give any of the values other features.
+bool ReadDifferently(Values values, const ColumnEncoding& one, const ColumnEncoding& other) {
+  const std::array<ColumnEncoder, 2> encoders{{{"", one}, {"", other}}};
+  return std::ranges::any_of(values, [&](const std::string& text) {
+    if (encoders[0].Encode(text) != encoders[1].Encode(text)) return true;
+    if (one.type() != ColumnEncoding::LIST) return false;
+    std::array<Rows, 2> items;
+    encoders[0].AppendItems(text, items[0]);
+    encoders[1].AppendItems(text, items[1]);
+    return items[0].features != items[1].features;
+  });
+}
+
+// Whether it is a date, time or truth word in a shape that no training file had.
+bool HasOtherShape(const std::string& text, const ColumnEncoding& encoding) {
+  const auto& shapes = encoding.time_shapes();
+  const std::string shape = ShapeOfText(text);
+  const ColumnEncoding::Form form = FormOfText(text);
+  if (encoding.type() == ColumnEncoding::LIST && IsTruthForm(form))
+    return false;  // True is true there.
+  const bool is_typed = form == encoding.form() && form != ColumnEncoding::OTHER;
+  return !shape.empty() && !is_typed && std::ranges::count(shapes, shape) == 0;
+}
+
+// A value that shows the file to be respelt, and how the model learnt the column.
+struct Respelt {
+  const std::string* example = nullptr;
+  const char* learnt = "";
+};
+
+Respelt FindRespeltDigits(Values values, const ColumnEncoding& encoding) {
+  const auto is_number = [&](const std::string& text) {
+    return IsWhole(text) || ReadNumber(text, encoding.comma());  // An id may have any length.
+  };
+  if (Varies(values) && std::ranges::none_of(values, is_number)) {
+    return {FindCommon(values, std::not_fn(IsMissingNumber)), "in plain digits"};
+  }
+  // Only numbers of over three digits get a separator, and those may be few.
+  const bool few_tell = encoding.reads_literals() && !encoding.of_numbers();
+  if (few_tell ? std::ranges::count_if(values, IsFormatted) >= kFewestRows
+               : FindCommon(values, IsFormatted) != nullptr) {
+    return {&*std::ranges::find_if(values, IsFormatted), "in plain digits"};
+  }
+  if (encoding.ignores_zeros() || encoding.padded_digits() > 0) return {};
+  if (encoding.spelling() == ColumnEncoding::NEVER_PADDED && encoding.longest_padded() == 0) {
+    return {FindCommon(values, IsPadded), "without leading zeros"};
+  }
+  const DistinctValues scored(values);
+  // A column whose first night had no zeros has learnt the short numbers too.
+  const bool was_padded = encoding.spelling() == ColumnEncoding::ZERO_PADDED &&
+                          (encoding.written_digits() > 0 || !encoding.settled());
+  if (!was_padded || scored.has_padded || scored.lengths.size() < 2 ||
+      std::ranges::count_if(values, IsWhole) < kFewestRows) {
+    return {};
+  }
+  const auto is_shortest = [&](const std::string& text) {
+    return IsWhole(text) && text.size() == *scored.lengths.begin();
+  };
+  return {&*std::ranges::find_if(values, is_shortest),
+          "with leading zeros. Read and save it as text"};
+}
+
+Respelt FindRespelt(Values values, const ColumnEncoding& encoding) {
+  if (encoding.type() == ColumnEncoding::FLAG && encoding.declared()) {
+    const bool has_flags = std::ranges::any_of(values, &std::optional<bool>::has_value, ParseFlag);
+    if (has_flags || !Varies(values)) return {};
+    return {FindCommon(values, std::not_fn(IsMissingNumber)), "as true or false"};
+  }
+  if (HasWholeSpelling(encoding) && HoldsIntegers(encoding))
+    return FindRespeltDigits(values, encoding);
+  if (encoding.spelling() == ColumnEncoding::UUID) {
+    return {FindCommon(values, IsOtherUuid), "as UUIDs in lower case with dashes"};
+  }
+  if (encoding.spelling() == ColumnEncoding::BYTES) {
+    return {FindCommon(values, IsEscaped), "as the bytes themselves. Use Parquet"};
+  }
+  if (encoding.spelling() == ColumnEncoding::UTF8 &&
+      std::ranges::none_of(values, IsUtf8BeyondAscii) &&
+      std::ranges::count_if(values, std::not_fn(IsUtf8)) >= kFewestRows) {
+    return {&*std::ranges::find_if_not(values, IsUtf8), "in UTF-8. Save the file so"};
+  }
+  if (encoding.time_shapes().empty() || !KnowsItsTexts(encoding)) return {};
+  const auto is_other = [&](const std::string& text) { return HasOtherShape(text, encoding); };
+  return {FindCommon(values, is_other), "in another spelling"};
 }
 
 }  // namespace
@@ -119,13 +201,72 @@ bool IsWhole(const std::string& text) {
   return !digits.empty() && std::ranges::all_of(digits, absl::ascii_isdigit);
 }
 
+bool IsPadded(const std::string& text) {
+  return text[0] == '0' && absl::ascii_isdigit(text[1]) && IsWhole(text);
+}
+
+void SettleZeros(Values values, bool may_be_codes, pb::ColumnEncoding& encoding) {
+  if (encoding.has_numbers()) return;
+  const DistinctValues distinct(values);
+  encoding.set_has_numbers(!distinct.numbers.empty());
+  if (!may_be_codes || !encoding.reads_literals() || !distinct.are_codes()) return;
+  std::set<std::string_view> bare;
+  for (const std::string_view number : distinct.numbers) bare.insert(WithoutLeadingZeros(number));
+  encoding.set_ignores_zeros(bare.size() == distinct.numbers.size());
+  const size_t width = *distinct.lengths.begin();
+  if (distinct.has_padded && distinct.lengths.size() == 1 && width <= kMostPaddedDigits) {
+    encoding.set_padded_digits(width);
+  }
+}
+
+void NoteRewrites(Values values, pb::ColumnEncoding& encoding) {
+  for (const std::string& text : values) {
+    if (encoding.type() == ColumnEncoding::CATEGORY && text.size() > encoding.longest_padded() &&
+        IsPadded(text)) {
+      encoding.set_longest_padded(text.size());
+    }
+  }
+  ColumnEncoding literal = encoding;
+  literal.set_reads_literals(true);
+  ColumnEncoding plain = encoding;
+  plain.clear_reads_literals();
+  plain.clear_of_numbers();
+  // What an earlier night has learnt from literals stays in the model.
+  encoding.set_has_literals((encoding.reads_literals() && encoding.has_literals()) ||
+                            ReadDifferently(values, plain, literal));
+  if (!encoding.keeps_fractions() || encoding.has_kept_fractions()) return;
+  ColumnEncoding respelt = literal;
+  respelt.clear_keeps_fractions();
+  encoding.set_has_kept_fractions(ReadDifferently(values, respelt, literal));
+}
+
+std::vector<std::string> ValuesOrItems(Values values, const pb::ColumnEncoding& encoding) {
+  if (encoding.type() != ColumnEncoding::LIST) return {values.begin(), values.end()};
+  const ColumnEncoder encoder("", encoding);
+  std::vector<std::string> items;
+  for (const std::string& list : values) {
+    encoder.VisitItems(list, [&](std::string_view item) { items.emplace_back(item); });
+  }
+  return items;
+}
+
 void NoteSpelling(Values values, pb::ColumnEncoding& encoding) {
-  if (std::ranges::all_of(values, IsMissingNumber)) return;
-  const bool had_zeros = encoding.spelling() != ColumnEncoding::NEVER_PADDED;
+  constexpr int kMostShapes = 64;
+  const auto has_shape = [](const std::string& text) { return !ShapeOfText(text).empty(); };
+  // A title may happen to be True, which says nothing about the other titles.
+  for (const std::string& text : FindCommon(values, has_shape) != nullptr ? values : Values()) {
+    const std::string shape = ShapeOfText(text);
+    if (!shape.empty() && encoding.time_shapes_size() < kMostShapes &&
+        std::ranges::count(encoding.time_shapes(), shape) == 0) {
+      encoding.add_time_shapes(shape);
+    }
+  }
+  if (encoding.type() == ColumnEncoding::LIST || std::ranges::all_of(values, IsMissingNumber))
+    return;
   const bool utf8 =
       std::ranges::any_of(values, IsUtf8BeyondAscii) && std::ranges::all_of(values, IsUtf8);
   encoding.set_spelling(utf8 ? ColumnEncoding::UTF8 : ColumnEncoding::ANY);
-  if (FindCommon(values, [](const std::string& text) { return !IsUtf8(text); }) != nullptr) {
+  if (FindCommon(values, std::not_fn(IsUtf8)) != nullptr) {
     return encoding.set_spelling(ColumnEncoding::BYTES);
   }
   if (std::ranges::all_of(values,
@@ -133,39 +274,12 @@ void NoteSpelling(Values values, pb::ColumnEncoding& encoding) {
     return encoding.set_spelling(ColumnEncoding::UUID);
   }
   const DistinctValues distinct(values);
-  if (!distinct.are_codes() || !CheckIdsAreWhole(values, "").ok()) return;
-  std::set<size_t> lengths;
-  for (const std::string_view number : distinct.numbers) lengths.insert(number.size());
-  const bool padded = std::ranges::any_of(values, IsPadded);
-  const bool has_width = padded && lengths.size() == 1;
-  // Once set it stays, as the model's features depend on it.
-  if (has_width && had_zeros && encoding.padded_digits() == 0 &&
-      *lengths.begin() <= kMostPaddedDigits) {
-    encoding.set_padded_digits(*lengths.begin());
-  }
-  if (!distinct.words.empty()) return;
+  if (!distinct.words.empty() || !CheckIdsAreWhole(values, "").ok()) return;
   encoding.set_spelling(ColumnEncoding::WHOLE_NUMBERS);
-  if (has_width) {
+  if (distinct.has_padded && distinct.lengths.size() == 1) {
     encoding.set_spelling(ColumnEncoding::ZERO_PADDED);
-  } else if (!padded && lengths.size() > 1 && encoding.padded_digits() == 0) {
+  } else if (!distinct.has_padded && distinct.lengths.size() > 1) {
     encoding.set_spelling(ColumnEncoding::NEVER_PADDED);
-  }
-}
-
-bool ZerosMeanNothing(Values values) {
-  const DistinctValues distinct(values);
-  std::set<std::string_view> bare;
-  const auto is_new = [&](std::string_view number) {
-    return bare.insert(WithoutLeadingZeros(number)).second;
-  };
-  return distinct.are_codes() && std::ranges::all_of(distinct.numbers, is_new);
-}
-
-void NotePaddedLength(Values values, pb::ColumnEncoding& encoding) {
-  for (const std::string& text : values) {
-    if (text.size() > encoding.longest_padded() && IsPadded(text)) {
-      encoding.set_longest_padded(text.size());
-    }
   }
 }
 
@@ -181,74 +295,24 @@ absl::Status CheckIdsAreWhole(Values values, const std::string& column) {
   return RefuseRounded(column, FindRoundedToFloat(values));
 }
 
-absl::Status CheckKindRemains(Values values, const pb::ColumnEncoding& encoding) {
-  const bool is_flag = encoding.type() == ColumnEncoding::FLAG && encoding.declared();
-  const bool is_whole = HasWholeSpelling(encoding);
-  if (!(is_flag || is_whole) || encoding.passing() || !Varies(values)) return absl::OkStatus();
-  const auto fits = [&](const std::string& text) {
-    if (is_flag) return ParseFlag(text).has_value();
-    return IsWhole(text) || ReadNumber(text, encoding.comma());  // An id may have any length.
-  };
-  const std::string* other = FindCommon(values, std::not_fn(IsMissingNumber));
-  if (other == nullptr || std::ranges::any_of(values, fits)) return absl::OkStatus();
-  return Refuse(encoding.source(), *other,
-                is_flag ? ", but the model learnt it as true or false"
-                        : ", but the model learnt it in plain digits");
-}
-
-absl::Status CheckSpelling(Values values, const pb::ColumnEncoding& encoding) {
-  const std::string& column = encoding.source();
-  if (encoding.spelling() == ColumnEncoding::ANY || encoding.passing()) return absl::OkStatus();
-  if (encoding.spelling() == ColumnEncoding::UUID) {
-    const std::string* other = FindCommon(values, IsOtherUuid);
-    if (other == nullptr) return absl::OkStatus();
-    return Refuse(column, *other,
-                  ", but the model learnt UUIDs as text, in lower case with dashes");
-  }
-  if (encoding.spelling() == ColumnEncoding::BYTES) {
-    const std::string* escaped = FindCommon(values, IsEscaped);
-    if (escaped == nullptr) return absl::OkStatus();
-    return Refuse(column, *escaped, ", but the model learnt the bytes themselves. Use Parquet");
-  }
-  if (encoding.spelling() == ColumnEncoding::UTF8) {
-    const auto other = std::ranges::find_if_not(values, IsUtf8);
-    if (std::ssize(values) - std::ranges::count_if(values, IsUtf8) < kFewestRows ||
-        std::ranges::any_of(values, IsUtf8BeyondAscii)) {
-      return absl::OkStatus();
-    }
-    return Refuse(column, *other, ", but the model learnt it in UTF-8. Save the file so");
-  }
-  if (encoding.reads_literals()) {
-    NJ_RETURN_IF_ERROR(CheckIdsAreWhole(values, column));
-  } else if (FindRoundedToFloat(values) == nullptr) {
+absl::Status CheckSpelling(Values column, const pb::ColumnEncoding& encoding) {
+  if (encoding.passing()) return absl::OkStatus();
+  const std::string& name = encoding.source();
+  const std::vector<std::string> values = ValuesOrItems(column, encoding);
+  // Ids that were floats in training too must still score.
+  const bool lists_ids = encoding.type() == ColumnEncoding::LIST && KnowsItsTexts(encoding) &&
+                         encoding.has_long_ids() && !encoding.fits_floats();
+  if (lists_ids || (HasWholeSpelling(encoding) && encoding.reads_literals())) {
+    NJ_RETURN_IF_ERROR(CheckIdsAreWhole(values, name));
+  } else if (HasWholeSpelling(encoding) && FindRoundedToFloat(values) == nullptr) {
     // Release 0.2.0 could learn some ids that had been rounded, and must still score them.
-    NJ_RETURN_IF_ERROR(RefuseRounded(column, FindCommon(values, IsRounded)));
+    NJ_RETURN_IF_ERROR(RefuseRounded(name, FindCommon(values, IsRounded)));
   }
-  // Only numbers of over three digits get a separator, and those may be few.
-  const bool few_tell = encoding.reads_literals() && !encoding.of_numbers();
-  if (few_tell ? std::ranges::count_if(values, IsFormatted) >= kFewestRows
-               : FindCommon(values, IsFormatted) != nullptr) {
-    return Refuse(column, *std::ranges::find_if(values, IsFormatted),
-                  ", but the model learnt it in plain digits");
-  }
-  if (encoding.ignores_zeros()) return absl::OkStatus();
-  if (encoding.spelling() == ColumnEncoding::NEVER_PADDED) {
-    const std::string* padded = FindCommon(values, IsPadded);
-    if (padded != nullptr)
-      return Refuse(column, *padded, ", but the model learnt it without leading zeros");
-  }
-  if (encoding.spelling() != ColumnEncoding::ZERO_PADDED || encoding.padded_digits() > 0 ||
-      std::ranges::any_of(values, IsPadded)) {
-    return absl::OkStatus();
-  }
-  // All had one width.
-  std::vector<std::string> whole;
-  std::ranges::copy_if(values, std::back_inserter(whole), IsWhole);
-  if (std::ssize(whole) < kFewestRows) return absl::OkStatus();
-  const auto [shortest, longest] = std::ranges::minmax(whole, {}, &std::string::size);
-  if (shortest.size() == longest.size()) return absl::OkStatus();
-  return Refuse(column, shortest,
-                ", but the model learnt it with leading zeros. Read and save it as text");
+  const auto [example, learnt] = FindRespelt(values, encoding);
+  if (example == nullptr) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat("the column ", Excerpt(name), " has values like ",
+                                                 Excerpt(*example), ", but the model learnt it ",
+                                                 learnt));
 }
 
 }  // namespace nightjar

@@ -10,29 +10,31 @@
 
 namespace nightjar {
 
-bool IsWhole(const std::string& text);  // A number, however it is written.
-bool IsUuid(const std::string& text);   // In lower case, with dashes.
+bool IsWhole(const std::string& text);   // A number, however it is written.
+bool IsPadded(const std::string& text);  // A whole number with a leading zero.
+bool IsUuid(const std::string& text);    // In lower case, with dashes.
 
-// Notes how the training files write a category.
+// The first night on which a category has numbers settles whether 007 and 7 are one value. If it
+// `may_be_codes`, they are, unless it has one number in two spellings or few numbers among words.
+void SettleZeros(std::span<const std::string> values, bool may_be_codes,
+                 pb::ColumnEncoding& encoding);
+
+// Notes which of the encoder's rules for rewriting text matter to these values. A reader that lacks
+// such a rule must refuse the model.
+void NoteRewrites(std::span<const std::string> values, pb::ColumnEncoding& encoding);
+
+// The values of a category, or the items of a list.
+std::vector<std::string> ValuesOrItems(std::span<const std::string> values,
+                                       const pb::ColumnEncoding& encoding);
+
+// Notes how tonight's files write those.
 void NoteSpelling(std::span<const std::string> values, pb::ColumnEncoding& encoding);
 
-// For the first night on which a category has numbers: whether 007 and 7 are to be one value. They
-// are, unless it has one number in two spellings, or the numbers are few among words.
-bool ZerosMeanNothing(std::span<const std::string> values);
-
-// Raises `longest_padded`.
-void NotePaddedLength(std::span<const std::string> values, pb::ColumnEncoding& encoding);
+// Refuses a scored file's column that is spelt otherwise than the training files' was. Values that
+// are merely new pass.
+absl::Status CheckSpelling(std::span<const std::string> column, const pb::ColumnEncoding& encoding);
 
 // Refuses long ids that were rounded, by a spreadsheet to 1.23457E+11 or by being stored as floats.
 absl::Status CheckIdsAreWhole(std::span<const std::string> values, const std::string& column);
-
-// Refuses scored values that are only words, such as WAHR and FALSCH, for a category of numbers or
-// of true and false. A request's few rows may well have only new words.
-absl::Status CheckKindRemains(std::span<const std::string> values,
-                              const pb::ColumnEncoding& encoding);
-
-// Refuses scored values that are spelt otherwise than the training files' were. Values that are
-// merely new pass.
-absl::Status CheckSpelling(std::span<const std::string> values, const pb::ColumnEncoding& encoding);
 
 }  // namespace nightjar

@@ -1,25 +1,23 @@
-// A category compares texts, but a boolean, a date or a decimal number has several usual ones. A
-// model notes which its training files used, so that a typed value can be spelt alike or refused:
-// see data/input/encode/learnt_spelling.h.
+// A category compares texts, but a number, a boolean or a date has several usual ones. The first
+// night on which a column has two values settles how it spells each of these, or that it takes none
+// such. data/input/encode/learnt_spelling.h applies that to typed values.
 #pragma once
 
 #include <span>
 #include <string>
 
-#include "base/status.h"
 #include "job/schema.pb.h"
 
 namespace nightjar {
 
-// For a category, and for a list.
-void NoteForm(std::span<const std::string> values, pb::ColumnEncoding& encoding);
-void NoteFormOfItems(std::span<const std::string> lists, pb::ColumnEncoding& encoding);
+// For the values of a category, or the items of a list. Does nothing once the column is settled.
+void SettleTypedValues(std::span<const std::string> values, pb::ColumnEncoding& encoding);
 
-// Refuses scored text that has only True for true, or dates or times in another shape than the
-// training files'. A list's items are checked for such times, and for rounded ids.
-absl::Status CheckForm(std::span<const std::string> values, const pb::ColumnEncoding& encoding);
+// A date or time in the manner of ISO 8601, with 0 for each digit and + for any zone but Z, or the
+// word for true in the case that `text` has. Empty for other text.
+std::string ShapeOfText(std::string_view text);
 
-// Whether `reads_literals`, with `of_numbers`, changes the feature of any of these values.
-bool HasLiterals(std::span<const std::string> values, pb::ColumnEncoding encoding);
+// The form under which a typed boolean, date or time gives this text. OTHER if none does.
+pb::ColumnEncoding::Form FormOfText(std::string_view text);
 
 }  // namespace nightjar

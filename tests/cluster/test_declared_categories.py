@@ -1,0 +1,70 @@
+"""A declared category is its text in every interface, and no night changes its typed values."""
+
+import subprocess
+
+import numpy as np
+import pytest
+import test_serving
+from harness import flags
+from test_parquet import PYARROW
+from test_serving import Library, in_process, predict, write_rows
+
+# A value of the first night, and one that comes later and has far more clicks.
+PAIRS = {
+    "version": ("4.1", "4.10"),
+    "code": ("10", "010"),
+    "consent": ("true", "True"),
+    "tags": ("1.5", "1.50"),
+}
+OTHERS = {"version": "4.2", "code": "7", "consent": "false", "tags": "2.5"}
+OPTIONS = {
+    "format": "csv",
+    "label": "click",
+    "categorical": "version,code,consent",
+    "list": "tags:|",
+}
+TO_PARQUET = "import pandas as p, sys; p.read_csv(sys.argv[1], dtype=str).to_parquet(sys.argv[2])"
+
+
+def write_night(path, seed, has_later_values):
+    random = np.random.default_rng(seed)
+    picks = random.integers(3 if has_later_values else 2, size=(8000, len(PAIRS)))
+    chances = 1 / (1 + np.exp(3 - 1.5 * (picks == 2).sum(axis=1) - 0.5 * (picks == 0).sum(axis=1)))
+    values = [(name, [OTHERS[name], *pair]) for name, pair in PAIRS.items()]
+    rows = [
+        {"click": int(random.random() < chance)}
+        | {name: texts[pick] for (name, texts), pick in zip(values, row, strict=True)}
+        for row, chance in zip(picks, chances, strict=True)
+    ]
+    write_rows(path, rows)
+
+
+@in_process
+@pytest.mark.parametrize("stored_as", ["csv", "parquet"])
+def test_spellings_that_come_later_are_values_of_their_own(lab, stored_as):
+    if stored_as == "parquet" and not PYARROW.exists():
+        pytest.skip("Arrow was not fetched")
+
+    def stored(name):
+        if stored_as == "parquet":
+            words = [PYARROW, "-c", TO_PARQUET, f"{name}.csv", f"{name}.parquet"]
+            subprocess.run(words, cwd=lab.folder, check=True)
+        return f"{name}.{stored_as}"
+
+    usual = {name: pair[0] for name, pair in PAIRS.items()}
+    typed = {"version": [4.1], "code": [10], "consent": [True], "tags": [[1.5]]}
+    asked = [usual, *(usual | {name: pair[1]} for name, pair in PAIRS.items())]
+    write_rows(lab.folder / "asked.csv", asked)
+    for night in range(2):
+        write_night(lab.folder / f"{night}.csv", night, has_later_values=night > 0)
+        data = stored(night)
+        lab.run("train", *flags(**OPTIONS, data=data, init="model", out="model", accept="all"))
+        model = test_serving.nightjar.load(lab.folder / "model")
+        scores = model.predict({name: [row[name] for row in asked] for name in PAIRS})
+        assert model.predict(typed)[0] == scores[0]
+    assert (scores[1:] > 2 * scores[0]).all(), scores
+    np.testing.assert_array_equal(predict(lab, stored("asked")), scores)
+    rows = [list(row.values()) for row in asked]
+    np.testing.assert_array_equal(Library(lab.folder / "model", list(PAIRS)).score(rows), scores)
+    for row, score in zip(asked, scores, strict=True):
+        assert set(model.predict({name: [text] * 50 for name, text in row.items()})) == {score}
