@@ -8,6 +8,7 @@ set(sources
   data/input/encode/durations.cc data/input/encode/labels.cc data/input/encode/typed_values.cc data/input/encode/values.cc
   registry/model_io/manifest.cc registry/model_io/metrics.cc registry/model_io/part_file.cc
   registry/model_io/report_checksum.cc registry/model_io/table_size.cc
+  learn/calibration/day_levels.cc
   learn/models/formula.cc learn/models/overlap_finder.cc learn/models/served_matrix.cc learn/models/value_scales.cc
   serving/predict/explanation.cc serving/predict/key_filter.cc serving/predict/live_model.cc serving/predict/model.cc
   serving/predict/scorer.cc serving/predict/value_scorer.cc
