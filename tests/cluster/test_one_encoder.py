@@ -35,7 +35,7 @@ def test_every_interface_scores_every_type_alike(lab, seed, trained_on):
         names, *rows = csv.reader(file)
     words = ["--categorical", ",".join(name for name in names if name.startswith("category_"))]
     words += [f"--list={name}:," for name in names if name.startswith("list_")]
-    words += ["--cross", "list_text:any_flag"]
+    words += ["--cross", "list_text:any_flag", "--quote", "double"]
     train(lab, *words, data=trained_on, format="csv", label="click")
     expected = predict(lab, "typed.parquet")
     assert len(expected) == len(rows) and not np.isnan(expected).any()
