@@ -23,12 +23,4 @@ inline bool DropsZerosThatOtherKeeps(const pb::ColumnEncoding& reader,
          (ShortensYears(reader) && !ShortensYears(other) && other.pads_years());
 }
 
-// Whether the column takes zeros off some value of its own samples.
-inline bool HasDroppedZeros(const pb::ColumnEncoding& encoding) {
-  pb::ColumnEncoding as_written = encoding;
-  as_written.clear_ignores_zeros();
-  as_written.clear_short_years();
-  return DropsZerosThatOtherKeeps(encoding, as_written);
-}
-
 }  // namespace nightjar
