@@ -6,7 +6,7 @@
 
 **Options.** Preferring the older version would misread the new rows instead. Refusing a version with other names would stop the scorers whose files change with the training data. An exact width alone misses a new order.
 
-**Fix.** Scoring drops the model's `--columns` and `--header`. The call names the fields, and all of them. A `ratings` or `criteo` model that was trained under `--columns` refuses a file of that width too, since the format's usual order would be another guess. The gate's comparison had the same fault: the previous model read tonight's files under its own names. It now gets tonight's.
+**Fix.** Scoring drops the model's `--columns` and `--header`. The call names the fields, and all of them. A `ratings` or `criteo` model that was trained under `--columns` refuses a file of that width too, since the format's usual order would be another guess. Without `--columns`, such a model also refuses a first line of that width that has a name which it does not know, since a row may hold the features' names. The gate's comparison had the same fault: the previous model read tonight's files under its own names. It now gets tonight's.
 
 **Cost.** One option for whoever scores files without a header. A held-out file without a header can no longer leave out the weight.
 

@@ -50,6 +50,11 @@ def test_scoring_never_takes_the_names_of_fields_from_the_model(lab):
 
     (lab.folder / "header.csv").write_text("ad,site\na1,s1\n")
     assert scores(lab, "header.csv") == named[:1]
+    (lab.folder / "names.csv").write_text("0,ad,site\n0,s1,a1\n")
+    assert "--header" in refusal(lab, "predict", "model", "--data", "names.csv")
+    assert len(scores(lab, "names.csv", "--header", "yes")) == 1
+    (lab.folder / "later.csv").write_text("0,s1,a1\nclick,ad,site\n")
+    assert "--columns" in refusal(lab, "predict", "model", "--data", "later.csv")
     (lab.folder / "narrow.csv").write_text("0,s1\n")
     narrow = "predict", "model", "--data", "narrow.csv", "--columns", "click,site,ad"
     assert "has 2 fields" in refusal(lab, *narrow)

@@ -30,7 +30,8 @@ absl::Status OrderedScan::Plan(const pb::JobSpec& job, const ScoredFiles& files)
     return absl::InvalidArgumentError("--by names a column, and libsvm input has none");
   }
   // The model's --columns and --header describe its latest night, which a scored file need not
-  // resemble. A format's usual order is not assumed in their place either.
+  // resemble. Only their width is kept, so that a file of that shape is refused, and not guessed
+  // at.
   if (!spec.field_names().empty()) spec.set_reordered_header_fields(spec.field_names_size());
   spec.clear_field_names();
   spec.mutable_dialect()->clear_header();

@@ -75,9 +75,23 @@ absl::StatusOr<bool> IsHeaderOfGivenColumns(const pb::InputSpec& spec, const Nam
                    ", could be a header or a row. Give --header yes or --header no"));
 }
 
+// A model that was trained under --columns may be given such a file by a call that lacks them. Its
+// first row may then hold the names of all the features, among other values.
+absl::Status RefuseRowOfTrainingFile(const FileHead& head, const Names& first) {
+  const NameIndex known(RivalNames(head.spec));
+  const auto is_known = [&](const std::string& name) { return name.empty() || known.Find(name); };
+  if (first.size() != head.spec.reordered_header_fields() || std::ranges::all_of(first, is_known)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrCat(
+      "the first line, ", ListNames(first),
+      ", could be a header or a row. Give --header yes, or --columns and --header no"));
+}
+
 // The header is the first line that names a column that we know of. Lines above it are a title.
 absl::StatusOr<std::optional<FileLayout>> FindHeader(const FileHead& head) {
-  const bool may_lack_header = !head.spec.field_names().empty();
+  const bool has_names = !head.spec.field_names().empty();
+  const bool may_lack_header = has_names || head.spec.reordered_header_fields() > 0;
   for (const std::string_view line : head.lines) {
     const bool is_first = line.data() == head.lines[0].data();
     std::optional<FileLayout> found;
@@ -87,11 +101,13 @@ absl::StatusOr<std::optional<FileLayout>> FindHeader(const FileHead& head) {
       const bool is_prose = syntax.separator == " " &&
                             (!is_first || (head.lines.size() > 1 &&
                                            CountFields(head.lines[1], syntax) != values.size()));
-      if (is_prose || !(may_lack_header || NamesKnownColumn(head, values))) continue;
+      if (is_prose || !(has_names || NamesKnownColumn(head, values))) continue;
       if (found && found->header_names.size() >= values.size()) continue;
-      if (may_lack_header) {
+      if (has_names) {
         NJ_ASSIGN_OR_RETURN(const bool is_header, IsHeaderOfGivenColumns(head.spec, values));
         if (!is_header) continue;
+      } else {
+        NJ_RETURN_IF_ERROR(RefuseRowOfTrainingFile(head, values));
       }
       found = FileLayout{.syntax = syntax};
       head.TakeHeader(line, *found);
