@@ -36,17 +36,19 @@ def test_every_interface_scores_every_type_alike(lab, seed, trained_on):
     words = ["--categorical", ",".join(name for name in names if name.startswith("category_"))]
     words += [f"--list={name}:," for name in names if name.startswith("list_")]
     words += ["--cross", "list_text:any_flag", "--quote", "double"]
+    quote = "--quote", "double"  # Some values have two backslashes.
+    words += quote
     train(lab, *words, data=trained_on, format="csv", label="click")
     expected = predict(lab, "typed.parquet")
     assert len(expected) == len(rows) and not np.isnan(expected).any()
 
     for text in "python.csv", "json.csv", "numpy.csv":
-        np.testing.assert_array_equal(predict(lab, text), expected, text)
+        np.testing.assert_array_equal(predict(lab, text, *quote), expected, text)
     np.testing.assert_array_equal(Library(lab.folder / "model", names).score(rows), expected)
     assert typed_columns("score", " ".join(map(str, expected))) == ""
 
     def explained(data):
-        shown = lab.run("explain", "model", "--data", data, "--row", 7, "--json").stdout
+        shown = lab.run("explain", "model", "--data", data, *quote, "--row", 7, "--json").stdout
         return [(line["column"], line["effect"]) for line in json.loads(shown)["effects"]]
 
     assert explained("typed.parquet") == explained("python.csv")

@@ -58,8 +58,8 @@ def train(lab, *words, **options):
     lab.run("train", *words, *flags(out="model", workers=2, servers=2, accept="all", **options))
 
 
-def predict(lab, data):
-    return np.array(lab.run("predict", "model", "--data", data).stdout.split(), np.float32)
+def predict(lab, data, *words):
+    return np.array(lab.run("predict", "model", "--data", data, *words).stdout.split(), np.float32)
 
 
 def report(lab, command, data, *words):

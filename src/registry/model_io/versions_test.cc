@@ -179,21 +179,9 @@ TEST_F(VersionsTest, KeepsAsManyAsWereLastAskedFor) {
   Publish(1, std::nullopt);
   EXPECT_EQ(Kept(), "8e 9e 10e 11c");
   Publish(1, 0);
-  EXPECT_EQ(Kept(), IsWebUrl(out_) ? "11e 12c" : "12c");
-  EXPECT_EQ(Files("parts"), IsWebUrl(out_) ? 4 : 2);
-  EXPECT_EQ(Files("versions"), (IsWebUrl(out_) ? 2 : 1) + 3);  // With the copies of report.json.
-}
-
-TEST_F(VersionsTest, KeepsOneThatAWebServerHasHadTimeToWriteOut) {
-  Publish(2);
-  for (int i = 0; i < 2; ++i) {
-    Night night = Train();
-    night.report.details = R"({"finished": "2999-01-01T00:00:00Z"})";
-    ASSERT_EQ(night.Publish(), absl::OkStatus());
-  }
-  EXPECT_EQ(Kept(), IsWebUrl(out_) ? "2e 3e 4c" : "3e 4c");
-  Publish(2);
-  EXPECT_EQ(Kept(), "5e 6c");
+  EXPECT_EQ(Kept(), "12c");
+  EXPECT_EQ(Files("parts"), 2);
+  EXPECT_EQ(Files("versions"), 1 + 3);  // With the copies of report.json.
 }
 
 TEST_F(VersionsTest, NeverSwapsInAVersionWithAWrongChecksum) {
@@ -576,10 +564,10 @@ TEST_F(VersionsTest, AVersionStaysWhileAJobForAnotherFolderNeedsIt) {
   out_ = first;
   Publish(3, 0);
   EXPECT_EQ(InitialWeights(night.job, 0).status(), absl::OkStatus());
-  EXPECT_EQ(Kept(), IsWebUrl(out_) ? "1e 3e 4c" : "1e 4c");
+  EXPECT_EQ(Kept(), "1e 4c");
   ASSERT_EQ(night.Publish(), absl::OkStatus());
   Publish(1, 0);
-  EXPECT_EQ(Kept(), IsWebUrl(out_) ? "4e 5c" : "5c");
+  EXPECT_EQ(Kept(), "5c");
 }
 
 TEST_F(VersionsTest, TheUsersFilesStay) {
