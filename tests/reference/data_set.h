@@ -29,7 +29,7 @@ class DataSet {
     app.add_option("--weight", *spec_.mutable_weight());
     app.add_option("--ignore", ignored_)->delimiter(',');
     app.add_option("--cross", crosses_);
-    app.add_option("--model", model_)->check(CLI::IsMember({"lr", "fm"}));
+    app.add_option("--model", model_)->check(CLI::IsMember({"lr", "fm", "deep"}));
   }
 
   void Survey() {
@@ -43,6 +43,7 @@ class DataSet {
   bool ratings() const { return format_ == pb::InputSpec::RATINGS; }
   pb::JobSpec::Model model() const {
     if (ratings()) return pb::JobSpec::MF;
+    if (model_ == "deep") return pb::JobSpec::DEEP;
     return model_ == "fm" ? pb::JobSpec::FM : pb::JobSpec::LR;
   }
   const InputSurvey& train() const { return train_; }

@@ -34,8 +34,11 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   if (options.rank && !kind.traits().takes_rank) {
     return absl::InvalidArgumentError("--rank is for --model mf and fm");
   }
-  if (options.expire_after && !kind.traits().hashes_features) {
-    return absl::InvalidArgumentError("--expire-after is for --model lr and fm");
+  if ((options.width || !options.layers.empty()) && !kind.traits().has_network) {
+    return absl::InvalidArgumentError("--width and --layers are for --model deep");
+  }
+  if (options.expire_after && !kind.traits().hashes_features && !kind.traits().has_network) {
+    return absl::InvalidArgumentError("--expire-after is for --model lr, fm and deep");
   }
   if (options.latest_level && !kind.traits().hashes_features) {
     return absl::InvalidArgumentError("--level is for --model lr and fm");
@@ -46,10 +49,29 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   return absl::OkStatus();
 }
 
-uint64_t UsefulWorkers(const InputSurvey& input, uint32_t epochs) {
+// A step carries the whole network both ways, so a small one is mostly overhead. Few large steps
+// are in flight therefore, and more only once each has `kEfficientRows`.
+uint32_t NetworkStepRows(uint64_t rows_in_flight, uint64_t workers) {
+  constexpr uint64_t kLeastRows = 256;
+  constexpr uint64_t kRowsWorthATurn = 1024;
+  constexpr uint64_t kUsualTurns = 4;
+  constexpr uint64_t kEfficientRows = 4096;
+  constexpr uint64_t kMostRows = 32768;
+  const uint64_t turns = std::max(std::min(rows_in_flight / kRowsWorthATurn, kUsualTurns),
+                                  rows_in_flight / kEfficientRows);
+  const uint64_t rows =
+      rows_in_flight / std::clamp<uint64_t>(turns, 1, std::max(workers, kUsualTurns));
+  return static_cast<uint32_t>(std::clamp(rows, kLeastRows, kMostRows));
+}
+
+uint64_t UsefulWorkers(const InputSurvey& input, const ModelTraits& traits, uint32_t epochs) {
   const bool ratings = input.spec.format() == pb::InputSpec::RATINGS;
-  const uint64_t workers =
-      input.estimated_rows * epochs / (ratings ? kRatingsWorthAWorker : kRowsWorthAWorker);
+  const uint64_t rows = input.estimated_rows * epochs;
+  uint64_t workers = rows / (ratings ? kRatingsWorthAWorker : kRowsWorthAWorker);
+  if (traits.has_network) {  // Others would only wait for a turn.
+    const uint64_t trip_rows = rows / traits.round_trips;
+    workers = std::min(workers, 2 + trip_rows / NetworkStepRows(trip_rows, workers));
+  }
   const bool archives = std::ranges::all_of(
       input.texts, [](const FileText& text) { return text.storage == FileText::kCompressed; });
   return archives ? std::min<uint64_t>(workers, input.files.size()) : workers;
@@ -87,6 +109,8 @@ absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
 uint32_t DefaultStepRows(const pb::JobSpec& job, const InputSurvey& input, const Capacity& capacity,
                          uint64_t rows_in_flight) {
   if (HasCustomWorker(job.model())) return kCustomStepRows;
+  if (KindOf(job.model()).traits().has_network)
+    return NetworkStepRows(rows_in_flight, job.workers());
   constexpr uint64_t kFewestTurns = 10;
   constexpr uint64_t kFewestSteps = 12;
   // A worker holds a turn for about two fifths of its time on a core.
@@ -155,7 +179,8 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   const ModelKind& kind = KindOf(options.model);
   job.set_epochs(
       options.epochs.value_or(kind.DefaultEpochs(input.estimated_rows, job.series().rows())));
-  NJ_RETURN_IF_ERROR(ChooseShape(options, UsefulWorkers(input, job.epochs()), capacity, job));
+  NJ_RETURN_IF_ERROR(
+      ChooseShape(options, UsefulWorkers(input, kind.traits(), job.epochs()), capacity, job));
   ChooseSteps(options, input, capacity, job);
   if (job.epochs() == 0 || job.step_rows() == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");

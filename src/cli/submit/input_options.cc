@@ -175,11 +175,12 @@ absl::Status CheckInputOptions(const pb::InputSpec& input) {
 
 absl::Status SurveyJobInput(const JobOptions& options, InputSurvey& train, InputSurvey& eval) {
   const ModelTraits traits = KindOf(options.model).traits();
-  SchemaHints hints{.infers_types = traits.infers_types,
-                    .parquet = options.parquet,
-                    .keeps_places = traits.custom_worker,
-                    .tags_items = !traits.custom_worker && !options.matrix_tables.empty(),
-                    .has_day_levels = traits.has_day_levels};
+  SchemaHints hints{
+      .infers_types = traits.infers_types,
+      .parquet = options.parquet,
+      .keeps_places = traits.custom_worker,
+      .tags_items = traits.has_network || (!traits.custom_worker && !options.matrix_tables.empty()),
+      .has_day_levels = traits.has_day_levels};
   pb::JobSpec previous;
   if (!options.init.empty()) {
     NJ_ASSIGN_OR_RETURN(previous, ReadModelJob(options.init));

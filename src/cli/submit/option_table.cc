@@ -93,6 +93,14 @@ absl::Status AddAccepted(const std::string& text, JobRequest& request) {
   return absl::OkStatus();
 }
 
+absl::Status AddHiddenLayer(const std::string& text, JobRequest& request) {
+  constexpr size_t kMostLayers = 16;
+  if (request.job.layers.size() == kMostLayers) {
+    return absl::InvalidArgumentError(absl::StrCat("names more than ", kMostLayers, " layers"));
+  }
+  return Assign(request.job.layers.emplace_back(), ParseWhole(text, 1, 4096));
+}
+
 absl::Status SetJson(const std::string& text, JobRequest& request) {
   return Assign(request.json, ParseFlag(text));
 }
@@ -141,7 +149,8 @@ std::vector<OptionInfo> MakeTable() {
       {"Input", "format", "NAME",
        "criteo, csv, libsvm, ratings or parquet (the default for Parquet)", kValue, SetFormat},
 
-      {"Model", "model", "NAME", "lr, fm, mf or count (lr; mf for ratings)", kValue, SetModel},
+      {"Model", "model", "NAME", "lr, fm, deep, mf or count (lr; mf for ratings)", kValue,
+       SetModel},
       {"Model", "out", "MODEL", "The model's folder, or s3:// URL", kPath,
        Text([](JobRequest& r) { return &r.job.out; })},
       {"Model", "init", "MODEL",
@@ -154,10 +163,14 @@ std::vector<OptionInfo> MakeTable() {
       {"Model", "matrices", "N", "Columns are dealt to this many matrices in turn", kValue,
        Whole(&O::matrices, 1, kMaxMatrices)},
       {"Model", "expire-after", "N",
-       "lr, fm: a warm start drops weights unused for N days (30; 255 for never)", kValue,
+       "lr, fm, deep: a warm start drops weights unused for N days (30; 255 for never)", kValue,
        Whole(&O::expire_after, 1, kMaxIdleDays)},
       {"Model", "rank", "N", "fm, mf: factors for each feature, user or item (8)", kValue,
        Whole(&O::rank, 1, 4096)},
+      {"Model", "width", "N", "deep: values in each embedding (16)", kValue,
+       Whole(&O::width, 1, 256)},
+      {"Model", "layers", "N,...", "deep: units in each hidden layer (256,128)", kNames,
+       AddHiddenLayer},
 
       {"Gate", "max-loss", "X", "Refuse a model whose held-out log loss or RMSE is above X", kValue,
        Real(&O::max_loss, 1e-9)},
@@ -172,7 +185,7 @@ std::vector<OptionInfo> MakeTable() {
       {"Learning", "level", "NAME",
        "lr, fm: calibrate to the whole night, or to its latest rows: night or latest (night)",
        kValue, SetLevel},
-      {"Learning", "learning-rate", "X", "AdaGrad's rate", kValue,
+      {"Learning", "learning-rate", "X", "AdaGrad's rate; deep: Adam's, for the network", kValue,
        Real(&O::learning_rate, kLeastLearningRate)},
       {"Learning", "l1", "X", "L1 penalty; makes the model smaller", kValue, Real(&O::l1, 0)},
       {"Learning", "l2", "X", "L2 penalty", kValue, Real(&O::l2, 0)},

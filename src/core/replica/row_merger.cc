@@ -59,7 +59,7 @@ bool RowMerger::Take(const Section& section) {
   ++sums.sections;
   sums.has_int64 |= section.encoding == Encoding::kInt64;
   bytes_ += (sums.rows.size() - known) * sum_bytes;
-  has_gradients_ |= matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD;
+  has_gradients_ |= TakesGradients(matrix);
   return true;
 }
 

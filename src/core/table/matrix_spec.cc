@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "core/protocol/shard_map.h"
+#include "core/table/adam.h"
 
 namespace nightjar {
 namespace {
@@ -24,8 +25,7 @@ const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
       return "its learning rate, beta, l1, l2 and initial scale must be 0 to 1e9";
     }
   }
-  if (matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD &&
-      matrix.learning_rate() < 1 / kLargestSetting) {
+  if (TakesGradients(matrix) && matrix.learning_rate() < 1 / kLargestSetting) {
     return "its learning rate must be at least 1e-9";
   }
   if (matrix.rule() == pb::MatrixSpec::INTEGER_SUM && matrix.init_scale() > 0) {
@@ -51,7 +51,10 @@ size_t RowBytes(const pb::MatrixSpec& matrix) {
 }
 
 size_t HeldRowBytes(const pb::MatrixSpec& matrix) {
-  if (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD) return RowBytes(matrix);
+  if (!TakesGradients(matrix)) return RowBytes(matrix);
+  if (matrix.rule() == pb::MatrixSpec::WINDOW_ADAM) {
+    return sizeof(uint32_t) + Adam::StateValues(matrix.width()) * sizeof(float);
+  }
   return 2 * RowBytes(matrix) + (IsPacked(matrix) ? 0 : sizeof(uint32_t));
 }
 

@@ -15,6 +15,13 @@ enum class Plane : uint8_t {
   kSquares = 2,   // AdaGrad only: the sum of squared window gradients.
 };
 
+// Whether pushes are gradients, which are summed over a window.
+inline bool TakesGradients(const pb::MatrixSpec& matrix) {
+  return matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD ||
+         matrix.rule() == pb::MatrixSpec::WINDOW_ADAM;
+}
+
+// Adam's state has no plane, so a warm start begins it afresh.
 bool HasPlane(const pb::MatrixSpec& matrix, Plane plane);
 
 // Of one plane of one row.

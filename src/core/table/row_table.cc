@@ -1,13 +1,14 @@
 // Rows of any width under any rule.
 //
 // A row is its values. Under AdaGrad it is a mark, then its unshrunk values and its squares as of
-// the last closed window. Only rows that were pushed to since then have sums: those lie end to end
-// in the open window, where the mark leads.
+// the last closed window. Under Adam it is a mark, then the state of adam.h. Only rows that were
+// pushed to since then have sums: those lie end to end in the open window, where the mark leads.
 
 #include <absl/container/fixed_array.h>
 
 #include <deque>
 
+#include "core/table/adam.h"
 #include "core/table/arithmetic.h"
 #include "core/table/frozen_view.h"
 #include "core/table/row_kernels.h"
@@ -46,12 +47,14 @@ class RowTable final : public Table {
         width_(slice.spec.width()),
         value_bytes_(RowBytes(slice.spec)),
         row_bytes_(HeldRowBytes(slice.spec)),
-        values_at_(slice.adagrad() ? sizeof(Mark) : 0),
+        windowed_(TakesGradients(slice.spec)),
+        values_at_(windowed_ ? sizeof(Mark) : 0),
         squares_at_(values_at_ + value_bytes_),
         noisy_(slice.spec.init_scale() > 0),
         store_(slice, row_bytes_),
         batch_values_(store_.batch_rows() * width_) {
     if (slice.adagrad()) adagrad_.emplace(slice.spec);
+    if (slice.spec.rule() == pb::MatrixSpec::WINDOW_ADAM) adam_.emplace(slice.spec);
   }
 
   bool has_memory() const { return store_.has_memory(); }
@@ -70,7 +73,7 @@ class RowTable final : public Table {
 
   void Apply(const Section& section) override {
     Floats decoded(batch_values_);
-    const size_t needed = adagrad_ ? sizeof(Mark) : row_bytes_;
+    const size_t needed = windowed_ ? sizeof(Mark) : row_bytes_;
     pushed_rows_ += section.count;
     if (section.form != KeyForm::kNumbered) {
       return store_.ForPush(section, needed, [&](const LocatedRows& batch) {
@@ -96,7 +99,7 @@ class RowTable final : public Table {
     Floats exact(batch_values_);
     const size_t read_bytes = width_ * ValueBytes(section.encoding);
     const Plane plane = section.encoding == Encoding::kSquares ? Plane::kSquares : Plane::kValues;
-    const bool needs_squares = adagrad_ && (window_.size > 0 || adagrad_->shrinks());
+    const bool needs_squares = window_.size > 0 || (adagrad_ && adagrad_->shrinks());
     const size_t needed = needs_squares ? row_bytes_ : squares_at_;
     store_.ForRead(section, needed, [&](const LocatedRows& batch) {
       char* values = out + batch.first * read_bytes;
@@ -120,15 +123,25 @@ class RowTable final : public Table {
       RememberForSnapshot(batch);
       store_.PrefetchBatch({places, window_.size}, batch.first + batch.count, row_bytes_);
       for (char* row : batch.addresses()) MarkOf(row) = 0;
-      GatherRows({batch.addresses(), values_at_}, width_, values.data());
-      GatherRows({batch.addresses(), squares_at_}, width_, squares.data());
       auto* sums = reinterpret_cast<float*>(SumsAt(batch.first));
-      adagrad_->Fold(batch.count * width_, sums, values.data(), squares.data());
+      if (adam_) {
+        for (size_t i = 0; i < batch.count; ++i) {
+          adam_->Fold(sums + i * width_, ValuesOf(batch.rows[i]));
+        }
+      } else {
+        GatherRows({batch.addresses(), values_at_}, width_, values.data());
+        GatherRows({batch.addresses(), squares_at_}, width_, squares.data());
+        adagrad_->Fold(batch.count * width_, sums, values.data(), squares.data());
+        ScatterRows(values.data(), width_, {batch.addresses(), values_at_});
+        ScatterRows(squares.data(), width_, {batch.addresses(), squares_at_});
+      }
       std::fill_n(sums, batch.count * width_, 0.0F);
-      ScatterRows(values.data(), width_, {batch.addresses(), values_at_});
-      ScatterRows(squares.data(), width_, {batch.addresses(), squares_at_});
     }
     window_.size = 0;
+  }
+
+  void SetJobRows(uint64_t rows) override {
+    if (adam_) adam_->SetJobRows(rows);
   }
 
   void BeginSnapshot() override {
@@ -163,7 +176,7 @@ class RowTable final : public Table {
     frozen_.RewindBlock(block.data());
     const RowBatch rows =
         Collect(collector, block.view(), state_bytes(), first, keys, store_.indexed());
-    if (!rows.keys.empty()) AppendRowBlock({rows, adagrad_ ? kClosedRows : kRowState}, out);
+    if (!rows.keys.empty()) AppendRowBlock({rows, windowed_ ? kClosedRows : kRowState}, out);
     return true;
   }
 
@@ -172,7 +185,7 @@ class RowTable final : public Table {
     const size_t row_bytes = is_sums ? value_bytes_ : state_bytes();
     const RowBatch& rows = block.rows;
     const bool known =
-        adagrad_ ? is_sums || block.content == kClosedRows : block.content == kRowState;
+        windowed_ ? is_sums || block.content == kClosedRows : block.content == kRowState;
     if (!known || rows.values.size() != rows.keys.size() * row_bytes) {
       return absl::DataLossError("a snapshot's rows do not suit matrix " + slice_.spec.name());
     }
@@ -263,7 +276,7 @@ class RowTable final : public Table {
 
   // `decoded` has room for the batch's values.
   void Add(const Section& section, const LocatedRows& batch, float* decoded) {
-    if (!adagrad_) RememberForSnapshot(batch);
+    if (!windowed_) RememberForSnapshot(batch);
     const char* pushed =
         section.values.data() + batch.first * width_ * ValueBytes(section.encoding);
     if (IsInteger(section.encoding)) {
@@ -274,7 +287,7 @@ class RowTable final : public Table {
       DecodeFloats(section.encoding, pushed, batch.count * width_, decoded);
       floats = decoded;
     }
-    if (adagrad_) return AddToWindow(batch, floats);
+    if (windowed_) return AddToWindow(batch, floats);
     AddToRows(floats, width_, kLargestValue, {batch.addresses()});
   }
 
@@ -344,6 +357,13 @@ class RowTable final : public Table {
     }
     char* open_sums[kBatchRows];
     for (size_t i = 0; i < count; ++i) open_sums[i] = SumsAt(MarkOf(rows[i]) - 1);
+    if (adam_) {
+      for (size_t i = 0; i < count; ++i) {
+        adam_->Preview(reinterpret_cast<float*>(open_sums[i]), ValuesOf(rows[i]),
+                       reinterpret_cast<float*>(results[i]));
+      }
+      return;
+    }
     Floats sums(batch_values_);
     Floats values(batch_values_);
     Floats squares(batch_values_);
@@ -381,20 +401,25 @@ class RowTable final : public Table {
   // Either may be empty.
   bool IsPossible(ByteView state, ByteView sums) const {
     if (slice_.spec.rule() == pb::MatrixSpec::INTEGER_SUM) return true;
+    if (std::ranges::any_of(AsSpan<float>(sums), [](float x) { return std::isnan(x); })) {
+      return false;
+    }
+    if (adam_) return state.empty() || Adam::IsPossible(AsSpan<float>(state));
     const ByteView values = state.substr(0, value_bytes_);
     return std::ranges::all_of(AsSpan<float>(values), IsValue) &&
-           std::ranges::all_of(AsSpan<float>(state.substr(values.size())), IsSquares) &&
-           std::ranges::none_of(AsSpan<float>(sums), [](float x) { return std::isnan(x); });
+           std::ranges::all_of(AsSpan<float>(state.substr(values.size())), IsSquares);
   }
 
   const Slice slice_;
   const size_t width_;
   const size_t value_bytes_;
   const size_t row_bytes_;
+  const bool windowed_;
   const size_t values_at_;  // These two are offsets in a row.
   const size_t squares_at_;
   const bool noisy_;
   std::optional<Adagrad> adagrad_;
+  std::optional<Adam> adam_;
 
   RowStore store_;
   const size_t batch_values_;

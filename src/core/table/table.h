@@ -34,7 +34,7 @@ struct Slice {
 // RowBlock::content in snapshots.
 constexpr uint8_t kRowState = 16;
 constexpr uint8_t kWindowSums = 17;
-constexpr uint8_t kClosedRows = 18;  // Unshrunk values, then squares.
+constexpr uint8_t kClosedRows = 18;  // The state of AdaGrad or Adam, without the open window.
 
 // How many keys ahead of its work a table asks for memory.
 constexpr size_t kPrefetchKeys = 128;
@@ -49,6 +49,9 @@ class Table {
   virtual void Apply(const Section& section) = 0;
   virtual void Read(const Section& section, char* out) const = 0;
   virtual void CloseWindow() = 0;
+  // For a matrix whose rate has a schedule: how many rows the job has applied, this step's
+  // included.
+  virtual void SetJobRows(uint64_t /*rows*/) {}
 
   // See Weights. Only a table that finds its rows through an index numbers them.
   virtual void Number(Section& /*section*/, Bytes& /*numbers*/) {}

@@ -21,6 +21,7 @@ constexpr uint64_t kLeastRowsToDefer = 1 << 20;  // Fewer stay in cache anyway.
 constexpr uint64_t kMostUnindexedRows = 8 << 20;
 constexpr size_t kLeastBytesToTouch = size_t{64} << 20;
 
+// If a matrix has a schedule, the number of rows applied follows, in 8 bytes.
 struct ChunkHeader {
   uint32_t version = kSnapshotVersion;
   uint32_t number = 0;
@@ -69,6 +70,7 @@ class ShardWeights final : public Weights {
       tables_.push_back(IsPacked(slice.spec) ? MakePackedTable(slice, slots) : MakeRowTable(slice));
       if (tables_.back() == nullptr) return false;
       if (IsPacked(slice.spec)) slots += slice.rows;
+      if (slice.spec.has_schedule()) scheduled_.push_back(tables_.back().get());
     }
     snapshot_table_ = tables_.size();
     return true;
@@ -111,6 +113,7 @@ class ShardWeights final : public Weights {
 
   void Apply(std::span<const Section> sections, uint32_t rows) override {
     window_fill_ += counts_rows_ ? rows : 1;
+    SetJobRows(job_rows_ + rows);
     const bool closes = window_fill_ >= window_size_;
     const bool last = closes && std::ranges::all_of(sections, &Section::distinct);
     if (unread_keys_ < defer_after_) {
@@ -145,12 +148,14 @@ class ShardWeights final : public Weights {
     for (const auto& table : tables_) table->BeginSnapshot();
     snapshot_table_ = 0;
     snapshot_header_ = {.window_fill = window_fill_};
+    snapshot_job_rows_ = job_rows_;
   }
 
   std::optional<Bytes> NextSnapshotChunk() override {
     if (snapshot_table_ == tables_.size()) return std::nullopt;
     Bytes chunk;
     chunk.Put(snapshot_header_);
+    if (!scheduled_.empty()) chunk.Put(snapshot_job_rows_);
     ++snapshot_header_.number;
     RowCollector collector;
     for (int blocks = 0; blocks < kBlocksPerChunk && chunk.size() < kChunkBytes;) {
@@ -174,6 +179,11 @@ class ShardWeights final : public Weights {
       return absl::DataLossError("a chunk of a snapshot is missing");
     }
     window_fill_ = header->window_fill;
+    if (!scheduled_.empty()) {
+      const auto job_rows = reader.Take<uint64_t>();
+      if (!job_rows) return absl::DataLossError("a chunk of a snapshot is cut short");
+      SetJobRows(*job_rows);
+    }
     for (std::vector<Key> keys; !reader.done();) {
       NJ_ASSIGN_OR_RETURN(const RowBlock block, TakeRowBlock(reader, keys));
       NJ_RETURN_IF_ERROR(CheckStoredKeys(block.rows));
@@ -226,6 +236,11 @@ class ShardWeights final : public Weights {
   }
 
  private:
+  void SetJobRows(uint64_t rows) {
+    job_rows_ = rows;
+    for (Table* table : scheduled_) table->SetJobRows(rows);
+  }
+
   // The first const call after a step does this for all the others.
   void Settle() const {
     const std::lock_guard lock(settling_);
@@ -278,6 +293,7 @@ class ShardWeights final : public Weights {
   const bool counts_rows_;  // Else steps.
   const uint64_t window_size_;
   uint64_t window_fill_ = 0;
+  uint64_t job_rows_ = 0;  // Only schedules use it.
 
   // Pushes are deferred once this many keys have come without a read, as they do on a backup.
   uint64_t defer_after_ = std::numeric_limits<uint64_t>::max();
@@ -287,9 +303,11 @@ class ShardWeights final : public Weights {
   std::vector<Slice> slices_;
   ZeroedMemory packed_memory_;
   std::vector<std::unique_ptr<Table>> tables_;
+  std::vector<Table*> scheduled_;
 
   size_t snapshot_table_ = 0;  // Past the last table when no snapshot is under way.
   ChunkHeader snapshot_header_;
+  uint64_t snapshot_job_rows_ = 0;
   uint32_t restored_chunks_ = 0;
 };
 

@@ -72,6 +72,30 @@ double WeightOfClicks(const Rows& sample) {
                             0.0);
 }
 
+// From a bias of 0, the weight of each hour in turn would take a part of the way, and rows without
+// a known hour would lack it. Gives 0 if the sample has only one label.
+float InitialBias(const Rows& sample) {
+  double clicks = 0;
+  double others = 0;
+  for (size_t row = 0; row < sample.size(); ++row) {
+    const double weight = sample.weights.empty() ? 1 : sample.weights[row];
+    clicks += weight * sample.labels[row];
+    others += weight * (1 - sample.labels[row]);
+  }
+  return clicks > 0 && others > 0 ? static_cast<float>(std::log(clicks / others)) : 0;
+}
+
+// A night's mean weight varies, and a user may mean one night to count for less than another. But
+// rows that weigh a small fraction of the earlier ones would teach nothing, so that is a new unit.
+float UnitOfSeries(const ModelRequest& request) {
+  constexpr float kNewUnit = 16;
+  const float unit = WeightUnit(request.input.sample);
+  if (request.previous == nullptr) return unit;
+  const float before = request.previous->series().weight_unit();
+  if (WeightOfClicks(request.input.sample) == 0) return before;  // It cannot show a click's weight.
+  return unit < before * kNewUnit && before < unit * kNewUnit ? before : unit;
+}
+
 float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec) {
   if (sample.size() == 0) return 25;
   double squares = 0;

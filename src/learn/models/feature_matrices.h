@@ -15,6 +15,10 @@ constexpr float kWideRowFeatures = 200;
 float WeightUnit(const Rows& sample);
 // The sum of the labels, each times its row's weight.
 double WeightOfClicks(const Rows& sample);
+// The log odds of a click.
+float InitialBias(const Rows& sample);
+// The job's WeightUnit, or its parent's if the two are alike.
+float UnitOfSeries(const ModelRequest& request);
 // On average. A value below 1, once scaled, counts as its square.
 float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec);
 

@@ -8,6 +8,8 @@ const FormulaKind* FormulaOf(pb::JobSpec::Model model) {
       return &kLogisticFormula;
     case pb::JobSpec::FM:
       return &kMachineFormula;
+    case pb::JobSpec::DEEP:
+      return &kDeepFormula;
     case pb::JobSpec::MF:
       return &kFactorizationFormula;
     default:

@@ -27,7 +27,7 @@ class Formula {
   virtual ~Formula() = default;
   // Writes one score for each row.
   virtual void Score(const Rows& rows, std::span<float> scores) = 0;
-  virtual Effects Explain(const Rows& rows, size_t row) = 0;
+  virtual absl::StatusOr<Effects> Explain(const Rows& rows, size_t row) = 0;
 
  protected:
   // Few enough rows that their weights stay in cache between being asked for and being read.
@@ -48,6 +48,7 @@ const FormulaKind* FormulaOf(pb::JobSpec::Model model);
 // Each is defined in its model's folder.
 extern const FormulaKind kLogisticFormula;
 extern const FormulaKind kMachineFormula;
+extern const FormulaKind kDeepFormula;
 extern const FormulaKind kFactorizationFormula;
 
 }  // namespace nightjar

@@ -33,6 +33,8 @@ struct ModelChoices {
   std::optional<uint32_t> matrices;
   std::vector<MatrixOptions> matrix_tables;  // If given, `weights` and `matrices` are not.
   std::optional<uint32_t> rank;
+  std::optional<uint32_t> width;
+  std::vector<uint32_t> layers;
   std::optional<uint32_t> expire_after;
 
   std::optional<float> learning_rate;

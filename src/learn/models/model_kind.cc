@@ -6,6 +6,7 @@
 #include "learn/calibration/level.h"
 #include "learn/models/count/kind.h"
 #include "learn/models/custom/kind.h"
+#include "learn/models/deep/kind.h"
 #include "learn/models/fm/kind.h"
 #include "learn/models/lr/kind.h"
 #include "learn/models/mf/kind.h"
@@ -14,9 +15,8 @@ namespace nightjar {
 namespace {
 
 constexpr std::pair<pb::JobSpec::Model, const ModelKind& (*)()> kBuiltIn[] = {
-    {pb::JobSpec::LR, LogisticKind},
-    {pb::JobSpec::FM, MachineKind},
-    {pb::JobSpec::MF, FactorizationKind},
+    {pb::JobSpec::LR, LogisticKind},    {pb::JobSpec::FM, MachineKind},
+    {pb::JobSpec::DEEP, DeepKind},      {pb::JobSpec::MF, FactorizationKind},
     {pb::JobSpec::COUNT, CountingKind},
 };
 

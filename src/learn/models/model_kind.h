@@ -24,6 +24,8 @@ struct ModelTraits {
   bool takes_rank = false;
   bool hashes_features = false;  // Into a table that may grow, and whose weights may expire.
   bool has_day_levels = false;   // See learn/calibration/day_levels.h.
+  // It has dense layers, which travel whole in every step, and an input for each column.
+  bool has_network = false;
   // How often in a job the weights must go from a read to a read that reflects its push. The
   // default step is the largest that allows this.
   uint32_t round_trips = 80;

@@ -129,6 +129,13 @@ uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas) {
   return std::max(std::min(wanted, AffordableWeights(request, replicas)), kLeastWeights);
 }
 
+void SetExpiry(const ModelRequest& request, pb::MatrixSpec& matrix) {
+  const uint32_t inherited = request.previous ? request.previous->matrices(0).expire_after() : 0;
+  matrix.set_expire_after(
+      request.options.expire_after.value_or(inherited > 0 ? inherited : kDefaultExpiry));
+  matrix.set_day(LatestDay(request));
+}
+
 void RenewTable(const ModelRequest& request, pb::JobSpec& job) {
   const ModelChoices& options = request.options;
   const pb::JobSpec* previous = request.previous;

@@ -7,6 +7,9 @@ namespace nightjar {
 
 uint64_t DefaultWeights(const ModelRequest& request, uint32_t replicas);
 
+// Sets when the rows of a model's first matrix expire: as the user or the parent says.
+void SetExpiry(const ModelRequest& request, pb::MatrixSpec& matrix);
+
 // The last step in shaping a job's hashed matrices. Sets when their weights expire, and on a warm
 // start grows those that are too small.
 void RenewTable(const ModelRequest& request, pb::JobSpec& job);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/time_spent.h"
+#include "core/table/row_block.h"
 #include "data/input/read/level_sample.h"
 #include "io/blob/blob.h"
 #include "io/net/lanes.h"
@@ -151,6 +152,7 @@ class Trainer {
     Pull(step);
     step.received = Receive(step);
     step.summary.loss = step.batch->Learn({task_.id(), task_.step(), task_.pace().job_rows});
+    if (HasOverflowed(step)) task_.Fail("training diverged: give a lower --learning-rate");
     Push(step);
     step.pushed = Time::clock::now();
     task_.CountLabels(step.labels);
@@ -164,6 +166,16 @@ class Trainer {
       spdlog::info("this task lags the others, and skips {} steps", skipped);
     }
     Skip(skipped);
+  }
+
+  // Only a network's layers can multiply finite weights up to infinity. A new attempt would read
+  // the same weights, so the job must fail.
+  bool HasOverflowed(const Step& step) const {
+    if (!KindOf(job_.model()).traits().has_network) return false;
+    const auto is_sound = [](const KeyedValues& part) {
+      return AllValues(std::get<std::span<float>>(part.values));
+    };
+    return !std::isfinite(step.summary.loss) || !std::ranges::all_of(step.parts, is_sound);
   }
 
   // The others may be waiting for this task, and need not wait while it opens its input.

@@ -32,6 +32,9 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
   const pb::InputSpec& input = job.input();
   const auto has_levels = [](const pb::ColumnAverage& own) { return !own.day_levels().empty(); };
   if (input.distinct_items() || std::ranges::any_of(job.averages().columns(), has_levels)) return 4;
+  if (std::ranges::count(job.matrices(), pb::MatrixSpec::WINDOW_ADAM, &pb::MatrixSpec::rule) > 0) {
+    return 4;  // It would take a kind of model that it does not know for lr.
+  }
   const auto keeps_fractions = [](const pb::ColumnEncoding& encoding) {
     return encoding.reads_literals() && encoding.has_kept_fractions();
   };

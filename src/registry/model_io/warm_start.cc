@@ -119,7 +119,9 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
   NJ_ASSIGN_OR_RETURN(std::unique_ptr<Weights> weights, Weights::Create(ShapeOf(job), shard));
   if (const float bias = job.initial_bias();
       bias != 0 && ShardMap(job).ShardOf(job.matrices(kBiasMatrix), kBiasKey) == shard) {
-    const RowBatch row{kBiasMatrix, {&kBiasKey, 1}, AsBytes<float>({&bias, 1})};
+    std::vector<float> values(job.matrices(kBiasMatrix).width());
+    values[0] = bias;
+    const RowBatch row{kBiasMatrix, {&kBiasKey, 1}, AsBytes<float>(values)};
     NJ_RETURN_IF_ERROR(weights->Import(Plane::kValues, row));
   }
   if (job.init().empty()) return weights;

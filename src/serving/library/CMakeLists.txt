@@ -9,6 +9,7 @@ set(sources
   registry/model_io/manifest.cc registry/model_io/metrics.cc registry/model_io/part_file.cc
   registry/model_io/report_checksum.cc registry/model_io/table_size.cc
   learn/calibration/day_levels.cc
+  learn/models/deep/feature_lister.cc learn/models/deep/multiply.cc learn/models/deep/network.cc
   learn/models/formula.cc learn/models/overlap_finder.cc learn/models/served_matrix.cc learn/models/value_scales.cc
   serving/predict/explanation.cc serving/predict/key_filter.cc serving/predict/live_model.cc serving/predict/model.cc
   serving/predict/scorer.cc serving/predict/value_scorer.cc
@@ -48,7 +49,7 @@ target_include_directories(model SYSTEM PRIVATE ${here} ${here}/served)
 target_include_directories(model PRIVATE ${PROJECT_SOURCE_DIR}/src
                            PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(model PRIVATE absl::statusor absl::flat_hash_map absl::str_format absl::time
-                                    protobuf::libprotobuf Threads::Threads)
+                                    protobuf::libprotobuf PkgConfig::hwy Threads::Threads)
 target_link_options(model PRIVATE LINKER:--gc-sections,--as-needed,-z,defs
                                   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(model PROPERTIES OUTPUT_NAME nightjar_model VERSION ${PROJECT_VERSION}

@@ -78,8 +78,8 @@ absl::StatusOr<Batches> ReadSample(const OrderedScan& scan) {
   return all;
 }
 
-Explanation ExplainScanned(Scorer& scorer, std::span<const ColumnEncoder> encoders,
-                           const ScannedRows& batch, size_t row) {
+absl::StatusOr<Explanation> ExplainScanned(Scorer& scorer, std::span<const ColumnEncoder> encoders,
+                                           const ScannedRows& batch, size_t row) {
   return ExplainRow(scorer, encoders, batch.rows, row,
                     [&](size_t column) { return KeptText(batch.texts[column][row]); });
 }
@@ -98,9 +98,10 @@ absl::StatusOr<ExplainedRecord> ExplainRecord(const std::string& url, const Scor
       ReadAndLoad(url, files, [&](const OrderedScan& scan) { return ReadRecord(scan, record); }));
   Scorer scorer(*both.model);
   NJ_ASSIGN_OR_RETURN(const auto predictions, scorer.Predict(both.batches[0].rows));
-  return ExplainedRecord{
-      scorer.type(), predictions[0],
-      ExplainScanned(scorer, MakeEncoders(both.model->job().input()), both.batches[0], 0)};
+  NJ_ASSIGN_OR_RETURN(
+      Explanation lines,
+      ExplainScanned(scorer, MakeEncoders(both.model->job().input()), both.batches[0], 0));
+  return ExplainedRecord{scorer.type(), predictions[0], std::move(lines)};
 }
 
 absl::StatusOr<ColumnShares> ShareEffects(const std::string& url, const ScoredFiles& files) {
@@ -117,7 +118,7 @@ absl::StatusOr<ColumnShares> ShareEffects(const std::string& url, const ScoredFi
   absl::flat_hash_map<std::string, Moments> moments;
   for (const ScannedRows& batch : both.batches) {
     for (size_t row = 0; row < batch.rows.size(); ++row, ++shares.rows) {
-      const Explanation lines = ExplainScanned(scorer, encoders, batch, row);
+      NJ_ASSIGN_OR_RETURN(const Explanation lines, ExplainScanned(scorer, encoders, batch, row));
       absl::flat_hash_map<std::string_view, double> in_row(lines.size());
       for (const ValueEffect& line : std::span(lines).subspan(1)) {
         const auto source = sources.find(line.column);

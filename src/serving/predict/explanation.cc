@@ -52,9 +52,10 @@ void AddColumns(const pb::InputSpec& spec, std::span<const ColumnEncoder> encode
 
 }  // namespace
 
-Explanation ExplainRow(Scorer& scorer, std::span<const ColumnEncoder> encoders, const Rows& rows,
-                       size_t row, absl::FunctionRef<std::string_view(size_t)> text_of) {
-  const Effects effects = scorer.Explain(rows, row);
+absl::StatusOr<Explanation> ExplainRow(Scorer& scorer, std::span<const ColumnEncoder> encoders,
+                                       const Rows& rows, size_t row,
+                                       absl::FunctionRef<std::string_view(size_t)> text_of) {
+  NJ_ASSIGN_OR_RETURN(const Effects effects, scorer.Explain(rows, row));
   Explanation lines{{.effect = effects.bias}};
   const pb::InputSpec& spec = scorer.model().job().input();
   if (spec.format() == pb::InputSpec::LIBSVM) {

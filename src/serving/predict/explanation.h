@@ -17,7 +17,8 @@ struct ValueEffect {
 using Explanation = std::vector<ValueEffect>;
 
 // `encoders` are the model's, and `text_of` gives the value that one of them read, by its index.
-Explanation ExplainRow(Scorer& scorer, std::span<const ColumnEncoder> encoders, const Rows& rows,
-                       size_t row, absl::FunctionRef<std::string_view(size_t)> text_of);
+absl::StatusOr<Explanation> ExplainRow(Scorer& scorer, std::span<const ColumnEncoder> encoders,
+                                       const Rows& rows, size_t row,
+                                       absl::FunctionRef<std::string_view(size_t)> text_of);
 
 }  // namespace nightjar

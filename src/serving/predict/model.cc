@@ -94,7 +94,8 @@ absl::Status CheckPredicts(const pb::JobSpec& job) {
   const FormulaKind* formula = FormulaOf(job.model());
   const bool fits = formula != nullptr && formula->accepts(job);
   if (fits && std::ranges::all_of(job.matrices(), holds_floats)) return absl::OkStatus();
-  return absl::InvalidArgumentError("only lr, fm and mf models predict; dump shows any model");
+  return absl::InvalidArgumentError(
+      "only lr, fm, deep and mf models predict; dump shows any model");
 }
 
 ScoreType ScoreTypeOf(const pb::JobSpec& job) {

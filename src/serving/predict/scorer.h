@@ -20,7 +20,9 @@ class Scorer {
   absl::StatusOr<std::span<const float>> Predict(const Rows& rows);
 
   // `rows` must be well formed.
-  Effects Explain(const Rows& rows, size_t row) { return formula_->Explain(rows, row); }
+  absl::StatusOr<Effects> Explain(const Rows& rows, size_t row) {
+    return formula_->Explain(rows, row);
+  }
 
  private:
   const Model& model_;

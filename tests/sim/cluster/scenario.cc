@@ -43,6 +43,11 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   floats.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
   floats.set_learning_rate(0.1F);
   floats.set_beta(1);
+  if (job.seed() % 5 ==
+      0) {  // Replicas must then also agree on momentum, and on the job's progress.
+    floats.set_rule(pb::MatrixSpec::WINDOW_ADAM);
+    floats.mutable_schedule()->set_rising_rows(100 * job.window_rows());
+  }
   const auto matrices = static_cast<int>(overrides.matrices.value_or(random.Between(3, 5)));
   while (job.matrices_size() < matrices) {
     AddMatrix(job, uint64_t{job.workers()} * ShardMap(job).shards(), kTallyWidth);

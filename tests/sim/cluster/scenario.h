@@ -57,7 +57,7 @@ struct Overrides {
   Costs costs;
 };
 
-// Matrix 0 counts how often each input record was trained, and matrix 1 takes AdaGrad gradients.
+// Matrix 0 counts how often each input record was trained, and matrix 1 takes gradients.
 // The rest are tallies, with a row for each task in every shard.
 constexpr MatrixId kRecordMatrix = 0;
 constexpr MatrixId kFloatMatrix = 1;

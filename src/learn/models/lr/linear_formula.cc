@@ -101,7 +101,7 @@ void LinearFormula::AddEntries(const Chunk& chunk, std::span<float> scores) {
   }
 }
 
-Effects LinearFormula::Explain(const Rows& rows, size_t row) {
+absl::StatusOr<Effects> LinearFormula::Explain(const Rows& rows, size_t row) {
   Effects effects{.bias = bias_, .columns = std::vector<float>(rows.columns.size())};
   Rows own{.columns = std::vector<std::vector<Feature>>(rows.columns.size())};
   for (const auto& [index, matrix, average, levels] : columns_) {

@@ -14,7 +14,7 @@ class LinearFormula : public Formula {
   LinearFormula(const pb::JobSpec& job, std::span<const ServedMatrix> matrices);
 
   void Score(const Rows& rows, std::span<float> scores) final;
-  Effects Explain(const Rows& rows, size_t row) final;
+  absl::StatusOr<Effects> Explain(const Rows& rows, size_t row) final;
 
  protected:
   // The rows from `begin` to `end`.

@@ -20,7 +20,7 @@ class RatingFormula final : public Formula {
     }
   }
 
-  Effects Explain(const Rows& rows, size_t row) override {
+  absl::StatusOr<Effects> Explain(const Rows& rows, size_t row) override {
     Find(rows, row, 1);
     Effects effects{.bias = mean_, .columns = {*found_[kUserMatrix][0], *found_[kItemMatrix][0]}};
     const float together = Rate(0) - mean_ - effects.columns[0] - effects.columns[1];

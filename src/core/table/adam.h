@@ -1,0 +1,37 @@
+// Adam, with one update for each window. Like the rules of arithmetic.h, it gives the same bits on
+// every processor.
+#pragma once
+
+#include <span>
+
+#include "core/table/matrix_spec.h"
+
+namespace nightjar {
+
+// A row's state is its values, the running means of its squared sums and of its sums, and then the
+// weight that each of those two means has gathered. The weights start at 0 with the row, so a row
+// that joins late gets its own correction for a short history.
+class Adam {
+ public:
+  explicit Adam(const pb::MatrixSpec& matrix);
+
+  static constexpr size_t StateValues(size_t width) { return 3 * width + 2; }
+  // Whether the rule could have produced this state.
+  static bool IsPossible(std::span<const float> state);
+
+  // Sets the rate to that of the matrix's schedule, once the job has applied this many rows.
+  void SetJobRows(uint64_t rows);
+  // Takes in one row's sums of a window.
+  void Fold(const float* sums, float* state) const;
+  // The values that Fold would leave.
+  void Preview(const float* sums, const float* state, float* values) const;
+
+ private:
+  size_t width_;
+  float epsilon_;
+  float full_rate_;
+  pb::RateSchedule schedule_;
+  float rate_ = 0;
+};
+
+}  // namespace nightjar

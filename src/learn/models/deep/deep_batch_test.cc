@@ -1,0 +1,186 @@
+#include "learn/models/deep/deep_batch.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <map>
+#include <random>
+
+namespace nightjar {
+namespace {
+
+struct DeepCase {
+  uint32_t width;
+  std::vector<uint32_t> layers;
+  size_t rows;
+};
+
+constexpr std::array<const char*, 3> kDeepColumns = {"site", "tags", "topics"};
+
+pb::JobSpec DeepJob(const DeepCase& shape) {
+  pb::JobSpec job;
+  job.set_model(pb::JobSpec::DEEP);
+  for (const char* name : kDeepColumns) {
+    job.mutable_input()->add_encodings()->set_tags_items(job.input().columns_size() > 0);
+    job.mutable_input()->add_columns(name);
+  }
+  job.mutable_input()->set_distinct_items(true);
+  job.add_matrices()->set_width(1 + shape.width);
+  for (const uint32_t units : shape.layers) {
+    const int id = job.matrices_size();
+    pb::MatrixSpec& layer = *job.add_matrices();
+    layer.set_width(units);
+    layer.set_rows(id == kFirstLayerMatrix ? 0 : LayerInputs(job, id) + 1);
+  }
+  return job;
+}
+
+// Has a second, plain implementation of the model, in doubles.
+class DeepBatchTest : public testing::TestWithParam<DeepCase> {
+ protected:
+  DeepBatchTest() {
+    std::mt19937_64 random(GetParam().rows);
+    rows_.columns.resize(kDeepColumns.size());
+    items_.resize(GetParam().rows);
+    for (auto& lists : items_) {
+      rows_.labels.push_back(static_cast<float>(random() % 3) / 2);
+      rows_.weights.push_back(static_cast<float>(1 + random() % 3));
+      for (size_t column = 0; column < kDeepColumns.size(); ++column) {
+        const uint64_t seed = ColumnSeed(kDeepColumns[column]);
+        rows_.columns[column].push_back(HashWord(seed, random() % 4));
+        for (uint64_t item = column == 0 ? 0 : random() % 4; item > 0; --item) {
+          lists[column].push_back(TagItem(seed, HashWord(seed, 10 * item + random() % 2)));
+          const size_t repeats = 1 + random() % 2;
+          rows_.features.insert(rows_.features.end(), repeats, lists[column].back());
+          rows_.values.insert(rows_.values.end(), repeats, 1);
+        }
+      }
+      rows_.row_ends.push_back(rows_.features.size());
+    }
+    parts_ = batch_.Hold(rows_);
+    std::normal_distribution<float> normal(0, 0.25);
+    ForEachValue([&](std::vector<double>& row, size_t, float&) { row.push_back(normal(random)); });
+  }
+  ~DeepBatchTest() override { hwy::SetSupportedTargetsForTest(0); }
+
+  template <typename Visit>
+  void ForEachValue(Visit visit) {
+    for (const KeyedValues& part : parts_) {
+      const size_t width = job_.matrices(static_cast<int>(part.matrix)).width();
+      for (size_t i = 0; float& value : std::get<std::span<float>>(part.values)) {
+        visit(model_[{part.matrix, part.keys[i / width]}], i % width, value);
+        ++i;
+      }
+    }
+  }
+
+  void Pull() {
+    ForEachValue([](std::vector<double>& row, size_t i, float& value) { value = row[i]; });
+  }
+
+  double Margin(size_t row) const {
+    double margin = model_.at({kBiasMatrix, kBiasKey})[0];
+    std::vector<double> inputs;
+    for (size_t column = 0; column < kDeepColumns.size(); ++column) {
+      std::vector<double> sum = model_.at({kEmbeddingMatrix, rows_.columns[column][row]});
+      for (const Feature item : items_[row][column]) {
+        for (size_t i = 0; i < sum.size(); ++i) {
+          sum[i] += model_.at({kEmbeddingMatrix, item})[i] / std::sqrt(items_[row][column].size());
+        }
+      }
+      margin += sum[0];
+      inputs.insert(inputs.end(), sum.begin() + 1, sum.end());
+    }
+    for (int layer = kFirstLayerMatrix; layer < job_.matrices_size(); ++layer) {
+      const std::span<const Key> keys = parts_[layer].keys;
+      std::vector<double> outputs = model_.at({layer, 0});
+      for (size_t input = 0; input < inputs.size(); ++input) {
+        const double active =
+            layer == kFirstLayerMatrix ? inputs[input] : std::max(inputs[input], 0.0);
+        const std::vector<double>& weights = model_.at({layer, keys[input]});
+        for (size_t i = 0; i < outputs.size(); ++i) outputs[i] += active * weights[i];
+      }
+      inputs = outputs;
+    }
+    return margin + inputs[0];
+  }
+
+  double Loss() const {
+    double loss = 0;
+    for (size_t row = 0; row < rows_.size(); ++row) {
+      const double margin = Margin(row);
+      loss += rows_.weights[row] * (std::log1p(std::exp(margin)) - rows_.labels[row] * margin);
+    }
+    return loss;
+  }
+
+  pb::JobSpec job_ = DeepJob(GetParam());
+  Rows rows_;
+  std::vector<std::array<std::vector<Feature>, kDeepColumns.size()>> items_;  // [row][column]
+  DeepBatch batch_{job_};
+  std::vector<KeyedValues> parts_;
+  std::map<std::pair<MatrixId, Key>, std::vector<double>> model_;
+};
+
+TEST_P(DeepBatchTest, ScoresAndGradientsFollowTheDefinitionOnEveryInstructionSet) {
+  ASSERT_TRUE(IsDeepModel(job_));
+  std::vector<double> differences;
+  ForEachValue([&](std::vector<double>& row, size_t i, float&) {
+    constexpr double kNudge = 1e-7;
+    const double value = std::exchange(row[i], row[i] + kNudge);
+    const double above = Loss();
+    row[i] = value - kNudge;
+    differences.push_back((above - Loss()) / (2 * kNudge));
+    row[i] = value;
+  });
+  differences[differences.size() - 1 - GetParam().width] = 0;  // The bias is not learnt.
+
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    Pull();
+    const std::span<const float> scores = batch_.Score();
+    for (size_t row = 0; row < rows_.size(); ++row) ASSERT_NEAR(scores[row], Margin(row), 1e-4);
+    EXPECT_NEAR(batch_.Learn({}), Loss(), 1e-4 * Loss());
+    auto expected = differences.begin();
+    ForEachValue([&](std::vector<double>&, size_t, float gradient) {
+      EXPECT_NEAR(gradient, *expected, 1e-3 + 1e-4 * std::abs(*expected));
+      ++expected;
+    });
+  }
+}
+
+TEST_P(DeepBatchTest, AStepWithoutRowsPushesNoGradient) {
+  const std::vector<KeyedValues> parts = batch_.Hold({});
+  EXPECT_EQ(batch_.Learn({}), 0);
+  for (const KeyedValues& part : std::span(parts).first(job_.matrices_size())) {
+    EXPECT_TRUE(part.keys.empty());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, DeepBatchTest,
+                         testing::Values(DeepCase{1, {1, 1}, 1}, DeepCase{3, {5, 1}, 200},
+                                         DeepCase{16, {16, 3, 1}, 13},
+                                         DeepCase{2, {83, 4, 1}, 31}));
+
+TEST(DeepLayout, AColumnKeepsItsKeysWhenOthersChange) {
+  pb::JobSpec job = DeepJob({2, {4, 1}});
+  const std::vector<Key> before = LayerKeys(job, kFirstLayerMatrix);
+  job.mutable_input()->mutable_columns()->SwapElements(0, 2);
+  job.mutable_input()->set_columns(1, "new");
+  const std::vector<Key> keys = LayerKeys(job, kFirstLayerMatrix);
+  EXPECT_EQ(keys,
+            (std::vector{before[4], before[5], keys[2], keys[3], before[0], before[1], Key{0}}));
+  EXPECT_EQ(std::ranges::count(before, keys[2]), 0);
+}
+
+TEST(DeepLayout, RefusesLayersThatDoNotFitEachOther) {
+  pb::JobSpec job = DeepJob({2, {4, 3, 1}});
+  job.mutable_matrices(1)->set_width(5);
+  EXPECT_FALSE(IsDeepModel(job));
+  EXPECT_FALSE(IsDeepModel(DeepJob({2, {4, 2}})));
+  EXPECT_FALSE(IsDeepModel(DeepJob({2, {4096, 4096, 1}})));
+}
+
+}  // namespace
+}  // namespace nightjar

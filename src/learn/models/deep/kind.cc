@@ -1,0 +1,132 @@
+#include "learn/models/deep/kind.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include <cmath>
+
+#include "data/input/encode/column_encoder.h"
+#include "learn/models/deep/deep_batch.h"
+#include "learn/models/feature_matrices.h"
+#include "learn/models/table_sizing.h"
+
+namespace nightjar {
+namespace {
+
+struct DeepShape {
+  uint32_t width = 16;
+  std::vector<uint32_t> layers = {256, 128};  // Without the last, whose one unit is the score.
+
+  bool operator==(const DeepShape&) const = default;
+};
+
+DeepShape DeepShapeOf(const pb::JobSpec& job) {
+  DeepShape shape{static_cast<uint32_t>(EmbeddingWidth(job)), {}};
+  for (int matrix = kFirstLayerMatrix; matrix + 1 < job.matrices_size(); ++matrix) {
+    shape.layers.push_back(job.matrices(matrix).width());
+  }
+  return shape;
+}
+
+// A warm start has no choice, since a trained network cannot change its shape.
+absl::StatusOr<DeepShape> ChooseDeepShape(const ModelRequest& request) {
+  const pb::JobSpec* previous = request.previous;
+  const bool warm =
+      previous != nullptr && previous->model() == pb::JobSpec::DEEP && IsDeepModel(*previous);
+  const DeepShape usual = warm ? DeepShapeOf(*previous) : DeepShape();
+  const DeepShape shape{request.options.width.value_or(usual.width),
+                        request.options.layers.empty() ? usual.layers : request.options.layers};
+  if (!warm || shape == usual) return shape;
+  return absl::InvalidArgumentError(absl::StrCat(
+      "the model of --init has --width ", usual.width, " and --layers ",
+      absl::StrJoin(usual.layers, ","), ". Leave out those options, or train a new model"));
+}
+
+// The constants of these two functions are measured in journal/deep-model.md.
+//
+// Embeddings start as zeros, so a value that the model has never seen adds nothing to a row, and an
+// expired one leaves no trace. The first layer's noise sets their values apart.
+void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job) {
+  pb::MatrixSpec& matrix = *job.add_matrices();
+  matrix.set_name("embeddings");
+  matrix.set_width(1 + width);
+  matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
+  matrix.set_learning_rate(0.15F);
+  matrix.set_beta(1.3F * job.series().weight_unit());
+  matrix.set_l1(request.options.l1.value_or(0));
+  matrix.set_l2(request.options.l2.value_or(0));
+  matrix.set_summed_rows(1);
+  matrix.set_bias_values(1);
+  matrix.set_bias_unit(0.018F);
+  for (int column = 0; column < job.input().columns_size(); ++column) matrix.add_columns(column);
+  SetExpiry(request, matrix);
+}
+
+void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
+  const int id = job.matrices_size();
+  const size_t inputs = LayerInputs(job, id);
+  pb::MatrixSpec& matrix = *job.add_matrices();
+  matrix.set_name(absl::StrCat("layer", id));
+  matrix.set_rows(id == kFirstLayerMatrix ? 0 : inputs + 1);
+  matrix.set_width(units);
+  matrix.set_init_scale(1.15F / std::sqrt(static_cast<float>(inputs)));
+  matrix.set_rule(pb::MatrixSpec::WINDOW_ADAM);
+  matrix.set_learning_rate(request.options.learning_rate.value_or(0.0015F));
+  matrix.set_beta(1e-6F * job.series().weight_unit());
+  const uint64_t rows = request.input.estimated_rows * job.epochs();
+  pb::RateSchedule& schedule = *matrix.mutable_schedule();
+  schedule.set_job_rows(rows);
+  schedule.set_rising_rows(rows / 100);
+  schedule.set_falling_rows(rows);
+}
+
+class Deep : public ModelKind {
+ public:
+  ModelTraits traits() const override {
+    return {.score = ScoreType::kLogOdds, .has_network = true, .round_trips = 1000};
+  }
+
+  absl::Status CheckFormat(pb::InputSpec::Format format) const override {
+    if (format == pb::InputSpec::RATINGS) {
+      return absl::InvalidArgumentError("--model deep predicts clicks: use --model mf for ratings");
+    }
+    if (format != pb::InputSpec::LIBSVM) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        "--model deep needs columns, which libsvm lacks: use --model fm");
+  }
+
+  absl::Status Configure(const ModelRequest& request, pb::JobSpec& job) const override {
+    const ModelChoices& options = request.options;
+    if (options.weights || options.matrices || !options.matrix_tables.empty()) {
+      return absl::InvalidArgumentError(
+          "--model deep gives each value a row of its own: size it with --width and --layers");
+    }
+    job.mutable_input()->set_distinct_items(HasLists(job.input()));
+    NJ_ASSIGN_OR_RETURN(const DeepShape shape, ChooseDeepShape(request));
+    if (request.previous == nullptr) job.set_initial_bias(InitialBias(request.input.sample));
+    job.mutable_series()->set_weight_unit(UnitOfSeries(request));
+    AddEmbeddings(request, shape.width, job);
+    for (const uint32_t units : shape.layers) AddLayer(request, units, job);
+    AddLayer(request, 1, job);
+    if (IsDeepModel(job)) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        absl::StrCat("the network over these ", job.input().columns_size(), " columns would have ",
+                     NetworkWeights(job), " weights, and the limit is ", kMostNetworkWeights,
+                     ": lower --width or --layers"));
+  }
+
+  bool Accepts(const pb::JobSpec& job) const override { return IsDeepModel(job); }
+
+  std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
+    return std::make_unique<DeepBatch>(job);
+  }
+};
+
+}  // namespace
+
+const ModelKind& DeepKind() {
+  static const Deep kind;
+  return kind;
+}
+
+}  // namespace nightjar

@@ -1,0 +1,166 @@
+"""--model deep, from training through every way of scoring, and under faults."""
+
+import csv
+import json
+import math
+import os
+import random
+import signal
+import sys
+
+import numpy as np
+import pytest
+from harness import BUILD, SANITIZED, flags
+from test_serving import Library
+
+if not SANITIZED:  # An ordinary interpreter cannot load a sanitized module.
+    sys.path.insert(0, str(BUILD / "python"))
+    import nightjar
+
+DEEP = {"format": "csv", "label": "click", "list": "tags:;", "model": "deep"}
+SMALL = {"width": 8, "layers": "32,16"}
+COLUMNS = ["site", "ad", "slot", "price", "tags"]
+
+
+def write_night(path, count, seed, columns=COLUMNS):
+    """Clicks follow site x ad x slot, which no pairs can express, and tags x price.
+
+    Returns the rows, and the log loss of their true chances.
+    """
+    draw = random.Random(seed)
+    rows, loss = [], 0
+    for number in range(count):
+        site, ad, slot = draw.randrange(6), draw.randrange(4), draw.randrange(2)
+        price, tags = draw.choice([1.5, 9]), draw.sample(range(6), draw.randrange(3))
+        device = draw.randrange(2)
+        margin = 1.5 * (-1) ** (site + ad + slot) + 0.3 * (site + ad + slot - 5) - 1
+        margin += sum((-1) ** (tag + (price > 2)) for tag in tags) / 2
+        margin += 2 * device - 1 if "device" in columns else 0
+        chance = 1 / (1 + math.exp(-margin))
+        click = int(draw.random() < chance)
+        loss -= math.log(chance if click else 1 - chance) / count
+        row = {"site": f"s{site}", "ad": f"a{ad}", "slot": f"p{slot}", "price": price}
+        row |= {"tags": ";".join(f"t{tag}" for tag in tags), "device": f"d{device}"}
+        row |= {"visitor": f"v{seed}x{number % 500}"}
+        rows.append({"click": click} | {name: row[name] for name in columns})
+    path.parent.mkdir(exist_ok=True)
+    with path.open("w", newline="") as file:
+        writer = csv.DictWriter(file, rows[0].keys())
+        writer.writeheader()
+        writer.writerows(rows)
+    return rows, loss
+
+
+def train(lab, **options):
+    lab.run("train", *flags(**DEEP | {"out": "model"} | options))
+    return json.loads((lab.folder / options.get("out", "model") / "report.json").read_text())
+
+
+def refusal(lab, **options):
+    done = lab.run("train", *flags(**DEEP | {"out": "refused"} | options), check=False)
+    assert done.returncode != 0 and not (lab.folder / "refused/report.json").exists()
+    return done.stderr
+
+
+def rows_of(lab, matrix):
+    return [line for line in lab.dump() if line[0] == str(matrix)]
+
+
+def test_it_learns_what_pairs_cannot_and_every_interface_scores_it_alike(lab):
+    write_night(lab.folder / "night", 100_000, 1)
+    rows, best = write_night(lab.folder / "test", 10_000, 2)
+    report = train(lab, data="night", eval="test", **(SMALL if SANITIZED else {}))
+    pairs = train(lab, data="night", eval="test", model="fm", out="pairs")
+    assert report["eval"]["logloss"] < 1.03 * best < 0.9 * pairs["eval"]["logloss"]
+    assert abs(report["eval"]["calibration"] - 1) < 0.05
+
+    scores = json.loads(lab.run("eval", "model", "--data", "test", "--json").stdout)
+    assert math.isclose(scores["logloss"], report["eval"]["logloss"], rel_tol=1e-6)
+    printed = np.array(lab.run("predict", "model", "--data", "test").stdout.split(), dtype=float)
+    explained = lab.run("explain", "model", "--data", "test", check=False)
+    assert explained.returncode != 0 and "cannot be explained" in explained.stderr
+    if SANITIZED:
+        return
+    model = nightjar.load(lab.folder / "model")
+    values = model.predict({name: [row[name] for row in rows] for name in COLUMNS})
+    assert np.allclose(values, printed, atol=1e-6)
+    assert model.predict({name: [rows[77][name]] for name in COLUMNS})[0] == values[77]
+    library = Library(lab.folder / "model", COLUMNS)
+    in_c = library.score([[row[name] for name in COLUMNS] for row in rows])
+    assert np.allclose(in_c, printed, atol=1e-6)
+    with pytest.raises(Exception, match="cannot be explained"):
+        model.explain(rows[0])
+
+
+def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab):
+    write_night(lab.folder / "monday", 100_000, 1)
+    write_night(lab.folder / "tuesday", 2000, 2, COLUMNS[::-1])
+    write_night(lab.folder / "wednesday", 40_000, 3, ["device", *COLUMNS])
+    _, best = write_night(lab.folder / "test", 10_000, 4)
+    _, best_by_device = write_night(lab.folder / "devices", 10_000, 5, ["device", *COLUMNS])
+    train(lab, data="monday", **SMALL)
+    before = lab.run("predict", "model", "--data", "test").stdout
+
+    # So few rows could not teach a new network anything.
+    warm = {"init": "model", "accept": "volume"}
+    report = train(lab, data="tuesday", eval="test", servers=4, **warm)
+    assert report["eval"]["logloss"] < 1.04 * best
+    report = train(lab, data="wednesday", eval="devices", servers=2, **warm)
+    assert report["eval"]["logloss"] < 1.04 * best_by_device
+    assert "--width 8 and --layers 32,16" in refusal(lab, data="test", init="model", width=4)
+    assert "deep there, but lr here" in refusal(lab, data="test", init="model", model="lr")
+
+    lab.run("rollback", "model", 1)
+    assert lab.run("predict", "model", "--data", "test").stdout == before
+
+
+def test_each_value_has_a_row_until_it_expires(lab):
+    columns = [*COLUMNS, "visitor"]
+    counts = []
+    for day in range(1, 5):
+        write_night(lab.folder / f"2026-03-0{day}/log.csv", 3000, day, columns)
+        options = {"init": "model", "expire_after": 1, "accept": "all"}
+        train(lab, data=f"2026-03-0{day}", categorical="visitor", **SMALL, **options)
+        counts.append(len(rows_of(lab, 0)))
+    # The bias, the values of the first four columns, and the lengths and items of the list.
+    lasting = 1 + (6 + 4 + 2 + 2) + (3 + 6)
+    assert counts == [lasting + 500, lasting + 1000, lasting + 1000, lasting + 1000]
+    assert len(rows_of(lab, 1)) == len(columns) * 8 + 1
+
+
+def test_losing_workers_a_server_and_the_master_loses_no_row_and_no_quality(lab):
+    write_night(lab.folder / "night", 100_000, 1)
+    _, best = write_night(lab.folder / "test", 10_000, 2)
+    options = {"workers": 3, "step_rows": 64, "epochs": 4, "snapshot_bytes": 1 << 20}
+    job = lab.train(data="night", eval="test", **DEEP, **SMALL, **options)
+    status = job.wait_for_progress()
+    for task in status["tasks"][:2]:
+        os.kill(task["pid"], signal.SIGKILL)
+    status = job.wait_for_progress(status)
+    lab.kill_with_its_files(status["servers"][0])
+    status = job.wait_for_progress(status)
+    os.kill(status["master"]["pid"], signal.SIGKILL)
+    report = job.finish()
+    assert report["rows_trained"] == 400_000 and report["attempts_replaced"] >= 3
+    assert report["eval"]["logloss"] < 1.03 * best
+
+
+def test_a_network_that_diverges_is_not_published(lab):
+    write_night(lab.folder / "night", 20_000, 1)
+    assert "diverged" in refusal(lab, data="night", learning_rate=1e9, layers="8,8,8,8,8,8")
+    assert "diverged" in refusal(lab, data="night", learning_rate=100, fresh=True, **SMALL)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"layers": "4096,4096"}, "the limit is 16777216"),
+        ({"layers": "64,0"}, "--layers must be a whole number"),
+        ({"weights": 1000}, "a row of its own"),
+        ({"model": "fm", "width": 4}, "are for --model deep"),
+        ({"rank": 4}, "--rank is for"),
+    ],
+)
+def test_options_that_do_not_apply_are_refused(lab, options, message):
+    write_night(lab.folder / "night", 100, 1)
+    assert message in refusal(lab, data="night", **options)
