@@ -16,6 +16,8 @@ The worker is not asked to score training rows, as the built-in ones are: its `s
 | The first step alone | A warm start's first step may hold no click, and have a tenth of the night's loss. |
 | The larger of both | Chosen, for every kind of model, with the old factors. |
 
+For ratings, the coin's toss was at first the sample's variance. But a sorted archive's sample and first step may hold only one rating, so it is now an error of half their exact range.
+
 The ledger records the first step's loss. A worker's report could be lost with its attempt, and the status's samples are a second apart, by when a small job has diverged and ended.
 
 **Cost.** A job whose labels mean nothing may need `accept`. A loss that is huge from the first step cannot be told from a large scale, and a small late rise hides in the mean: those need `--eval`.

@@ -66,7 +66,10 @@ class Feed::Impl {
     while (rows.size() < max_rows && FollowOrder(rows, max_rows - rows.size())) {
     }
     SplitOffNumbers(input_, rows);
-    if (counts_labels_) AddLabels(rows, labels_);
+    if (counts_labels_) {
+      AddLabels(rows, labels_);
+      if (input_.format() == pb::InputSpec::RATINGS) WidenRange(rows.labels, labels_);
+    }
     broken_ = false;
     return rows.size() > 0;
   }

@@ -1,5 +1,7 @@
 #include "learn/client/label_sums.h"
 
+#include <algorithm>
+
 #include "base/vectorize.h"
 
 namespace nightjar {
@@ -24,6 +26,16 @@ void AddLabels(const LabelSums& more, LabelSums& sums) {
   sums.skipped_clicks += more.skipped_clicks;
   sums.weight += more.weight;
   sums.labels += more.labels;
+  if (more.lowest > more.highest) return;
+  const bool is_first = sums.lowest > sums.highest;
+  sums.lowest = is_first ? more.lowest : std::min(sums.lowest, more.lowest);
+  sums.highest = is_first ? more.highest : std::max(sums.highest, more.highest);
+}
+
+void WidenRange(std::span<const float> ratings, LabelSums& sums) {
+  if (ratings.empty()) return;
+  const auto [lowest, highest] = std::ranges::minmax(ratings);
+  AddLabels({.lowest = lowest, .highest = highest}, sums);
 }
 
 }  // namespace nightjar

@@ -35,14 +35,6 @@ struct Step {
   Time pushed;
 };
 
-void WidenRange(std::span<const float> ratings, LabelSums& sums) {
-  if (ratings.empty()) return;
-  const auto [lowest, highest] = std::ranges::minmax(ratings);
-  const bool is_first = sums.lowest > sums.highest;
-  sums.lowest = is_first ? lowest : std::min(sums.lowest, lowest);
-  sums.highest = is_first ? highest : std::max(sums.highest, highest);
-}
-
 pb::JobSpec SpecOf(Task& task) {
   pb::JobSpec job;
   if (!job.ParseFromString(task.job().spec)) task.Fail("the job's settings are unreadable");

@@ -228,7 +228,11 @@ void CheckDivergence(const pb::JobSpec& job, const pb::GatePlan& plan, const Evi
   const pb::LabelTotals& totals = evidence.totals;
   const double weight =
       totals.weight() > 0 ? totals.weight() / static_cast<double>(totals.rows()) : 1;
-  const double untrained = std::max(Entropy(0.5), std::pow(plan.sample().label_deviation(), 2));
+  // A sample of sorted or long-tailed ratings may vary far less than all do. Their range cannot.
+  const double spread =
+      std::max<double>(plan.sample().label_deviation(),
+                       (totals.ratings().highest() - totals.ratings().lowest()) / 2);
+  const double untrained = std::max(Entropy(0.5), spread * spread);
   const double factor = PredictsRatings(job) ? kDivergedRmse * kDivergedRmse : kDivergedLogLoss;
   const double loss = evidence.loss / static_cast<double>(evidence.rows_trained);
   if (loss <= factor * std::max(evidence.first_loss, weight * untrained)) return;

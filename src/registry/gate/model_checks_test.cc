@@ -59,6 +59,20 @@ TEST(ModelChecksTest, RefusesADivergedLossOfAnyKindOfModel) {
   }
 }
 
+TEST(ModelChecksTest, SortedRatingsHaveNotDiverged) {
+  pb::JobSpec job;
+  job.mutable_input()->set_format(pb::InputSpec::RATINGS);
+  Evidence evidence{.rows_trained = 100, .first_loss = 0.001};
+  evidence.totals.mutable_ratings()->set_highest(100);
+  for (const auto& [mean_loss, objections] : {std::pair(900, 0), std::pair(90'000, 1)}) {
+    evidence.loss = 100 * mean_loss;
+    pb::GatePlan plan;
+    Findings findings;
+    CheckModel(job, plan, evidence, findings);
+    EXPECT_EQ(findings.Settle(plan).size(), objections);
+  }
+}
+
 TEST(ModelChecksTest, PassesAModelThatPredictsTheRateOfEither) {
   EXPECT_EQ(Objections(0.03, 0.005), "");
   EXPECT_EQ(Objections(0.03, 0.03), "");
