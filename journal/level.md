@@ -106,6 +106,39 @@ Four warm starts of three epochs scored 0.987 to 1.004. Scoring the sample of a 
 - **Rounding.** The row's gradients are rounded to bfloat16, as they were pushed. Allowing 1% for that instead hid a heavy row's neighbours: 0.90 against 1.00.
 - **L1.** A weight of 0 is replayed too. Skipping it gave 1.33 at `--l1 3` with three epochs and 2% kept; now 1.05.
 
+### Heavy rows fade sooner
+
+Eight epochs over Pareto weights and 20 columns of rare ids scored new rows at 0.89. We printed the left-out margins by the row's weight. The replay took out a memorized 1 to 4.5 almost exactly for rows that weigh under 20,
+but left unclicked rows over 100 about 0.23 too high, and those hold 27% of the night.
+
+A heavy row makes its keys' later steps tiny, so the other rows show only in what they did before its first visit. The replay scales that up to all epochs, by how their gradients fade.
+It took that fading from all rows' squares, which the heavy rows dominate, and those are learnt by heart in two epochs. A key's other rows are light, and keep pulling.
+
+| Change | Script's night | 6 columns of 30,000 ids | Left-out margin of clicks that weigh over 100 (light ones: -1.6) |
+| --- | --: | --: | --: |
+| None | 0.896 | 0.960 | -1.49 |
+| The fading of the rows that are light enough to be the key's others | 1.062 | 1.016 | -2.18 |
+| **And where the others' squares are lost in rounding, take the most that could be** | 1.037 | 1.010 | -1.70 |
+
+With only the first, such keys had no other rows to tell the fading, and their remainder was scaled up about 16 times. Not built: scoring light rows in place of heavy ones, which is wrong where weight goes with the features;
+and holding rows out of training, which in a sample drawn by weight takes all the heavy ones.
+
+Two fresh seeds, 50,000 rows, one run each. Each cell is before and after. The held-out loss did not rise by more than a run's noise.
+
+| Night | Seed 3 | Seed 4 |
+| --- | --: | --: |
+| Pareto weights up to 1,000, 1 epoch | 0.988, 0.986 | 1.007, 1.006 |
+| 3 epochs | 0.927, 0.995 | 0.946, 1.012 |
+| 8 epochs | 0.879, 0.999 | 0.900, 1.024 |
+| 20 epochs | 0.827, 0.941 | 0.837, 0.967 |
+| 8 epochs of `fm` | 0.880, 0.989 | 0.911, 1.042 |
+| 3 epochs, `--l2 5` | 0.992, 1.038 | 1.001, 1.049 |
+| 3 epochs, `--l1 0.5` | 0.878, 0.908 | 0.902, 0.933 |
+| Pareto trials, 8 epochs | 1.035, 1.022 | 1.044, 1.014 |
+| 5% of unclicked rows kept, 8 epochs | 1.011, 1.009 | 1.029, 1.028 |
+| No weights, 8 epochs | 0.996, 0.996 | 1.004, 1.004 |
+| `fm`, 4 epochs over 12 columns of 1,000 ids | 1.193, 1.206 | 1.151, 1.165 |
+
 ### Factors
 
 In one epoch `fm` scores as `lr` does, and its factors are left as they are. In more, they learn their rows by heart. So a sampled row then also keeps its factors' gradients.
@@ -140,11 +173,9 @@ We tried leaving a resumed 0.2.0 job of several epochs to its closing sample. On
 
 The replay is still an approximation, and its error grows with the overfitting. All of these need weighted rows and ids that hardly recur, and the gate refuses only the worst.
 
-- Three epochs: up to 5%, and 11% with Pareto weights and `--l1 0.5`.
-- A single heavy row makes the level vary from run to run. With 7% of a night's trials in one row, 52 runs of three epochs scored 0.87 to 1.02, three of them under 0.94, and a test with a bound of 6% failed once.
-  With at most 1,000 trials in a row, 48 runs scored 1.007 to 1.014, and 452bed7 0.94. The test now holds that night to 3%, and the first only to 20%, so the fault is open. Capping a row's weight in the sample was not tried.
-- Ten epochs or more: up to 10% is published. Nights at 0.83 and 0.19 were refused.
-- `fm` with four to six epochs: 0.79 to 1.16.
+- Pareto weights and three epochs: up to 5% with L2, and 10% with `--l1 0.5`. Twenty epochs: up to 6%.
+- Unclipped Pareto trials, where a few rows hold much of the night and sites differ: 0.86 to 1.08 of the night's rate. That rate is then mostly those rows' sites', so part of this is no error.
+- `fm` with four to six epochs: 0.79 to 1.21.
 - The last two rows of the table above.
 
 ## Small nights

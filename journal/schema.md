@@ -32,7 +32,7 @@ Both showed on 100,000 synthetic rows of one day, scored on 20,000 of the next. 
 | Always emit the weekday | 1.10 | A feature of every row takes part of the bias, and is gone the next day. | One feature until a job spans three weekdays | 1.03 |
 | An `hour=` folder is empty where scored files lack it | 1.18 | The empty value had never been trained. | Empty in one training row of eight | 1.05 |
 
-So a chain of single nights learns no weekday. That would take a bias that stays put across warm starts.
+So a chain of single nights learnt no weekday, until `lr` and `fm` got [a level for each](weekdays.md).
 
 ## Speed
 

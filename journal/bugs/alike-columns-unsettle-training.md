@@ -1,9 +1,9 @@
-# Columns that say the same unsettle training
+# Columns that say the same unsettled training
 
-**Found by** a model, while it mended the gate's refusal of wide nights. **Still open.**
+**Found by** a model, while it mended the gate's refusal of wide nights.
 
-**Cause.** The default rate suits independent columns. See [the gate's remaining refusals](../gate.md#false-refusals-that-remain).
+**Cause.** The default rate suits independent columns. Many alike ones all correct the same error, and together overshoot.
 
-**Tried.** No other rule for the rate.
+**Fix.** The planner measures how many columns move with each, and those get a larger beta. [The options and their figures](../alike-columns.md).
 
-**Test.** `tests/bugs/learning/alike-columns-unsettle-training.py`, which is expected to fail.
+**Tests.** `tests/bugs/learning/alike-columns-unsettle-training.py`, `src/learn/models/lr/alike_columns_test.cc`, and `test_alike_columns_neither_overshoot_nor_slow_the_others`.

@@ -233,7 +233,7 @@ def mean_score_of_new_rows(lab, random, clicks, weights, values=100_000, **optio
     rows[500::500] = ["damaged\n" + row for row in rows[500::500]]
     (lab.folder / "night").write_text("".join(rows))
     np.savetxt(lab.folder / "new", new, line, header=ids, comments="")
-    options |= {"format": "csv", "label": "click", "accept": "constant"}
+    options |= {"format": "csv", "label": "click", "accept": "constant", "max_damaged": 0.01}
     lab.train(data="night", **options, **SHAPE).finish()
     return np.array(lab.run("predict", "model", "--data", "new").stdout.split(), float).mean()
 
@@ -247,14 +247,23 @@ def test_heavy_trials_with_rare_ids_are_calibrated_for_new_rows(lab, options):
     assert score == pytest.approx(clicks.sum() / trials.sum(), rel=0.06)
 
 
-# Unclipped, one row has 7% of the trials. The level then meets only the limit in input.md.
-@pytest.mark.parametrize(("most", "bound"), [(1000, 0.03), (10**9, 0.2)])
+# Unclipped, one row has 7% of the trials.
+@pytest.mark.parametrize(("most", "bound"), [(1000, 0.03), (10**9, 0.05)])
 def test_epochs_over_heavy_trials_are_calibrated_for_new_rows(lab, most, bound):
     random = np.random.default_rng(1)
     trials = (3 * random.pareto(1.3, 50_000) + 1).astype(int).clip(max=most)
     clicks = random.binomial(trials, 0.05)
     score = mean_score_of_new_rows(lab, random, clicks, trials, trials="n", epochs=3)
     assert score == pytest.approx(clicks.sum() / trials.sum(), rel=bound)
+
+
+@pytest.mark.parametrize("epochs", [3, 8])
+def test_epochs_over_long_tailed_weights_are_calibrated_for_new_rows(lab, epochs):
+    random = np.random.default_rng(1)
+    weights = (3 * random.pareto(1.3, 50_000) + 1).astype(int).clip(max=1000)
+    clicks = random.random(len(weights)) < 0.15
+    score = mean_score_of_new_rows(lab, random, clicks, weights, weight="n", epochs=epochs)
+    assert score == pytest.approx(np.average(clicks, weights=weights), rel=0.05)
 
 
 @pytest.mark.parametrize(
@@ -482,3 +491,21 @@ def test_an_item_that_a_list_repeats_counts_once(lab, model):
     assert scores[0] == scores[1] != scores[2]
     served = json.loads(lab.run("eval", "m100", "--data", "test100", "--json").stdout)
     assert served["logloss"] == pytest.approx(padded["logloss"], rel=1e-5)
+
+
+def test_alike_columns_neither_overshoot_nor_slow_the_others(lab):
+    random = np.random.default_rng(1)
+    effects = random.normal(0, 0.8, (2, 8))
+    for name in "night", "test":
+        kind, site = random.integers(0, 8, (2, 10_000))
+        clicks = random.random(len(kind)) < 1 / (
+            1 + np.exp(1 - effects[0, kind] - effects[1, site])
+        )
+        for copies in 1, 150:
+            table = np.column_stack([clicks, site, *[kind] * copies])
+            header = "click,site" + "".join(f",c{n}" for n in range(copies))
+            line = "%d" + ",v%d" * (copies + 1)
+            np.savetxt(lab.folder / f"{name}{copies}", table, line, header=header, comments="")
+    csv = {"format": "csv", "label": "click"}
+    one, many = (train(lab, f"m{n}", data=f"night{n}", eval=f"test{n}", **csv) for n in (1, 150))
+    assert many["logloss"] < 1.03 * one["logloss"]

@@ -135,6 +135,11 @@ class ColumnsAndLists : public DesignMatrix {
     columns_->VisitColumns(per_place, visit);
   }
 
+  void SpreadByColumn(std::span<const float> per_column,
+                      std::span<float> per_place) const override {
+    columns_->SpreadByColumn(per_column, per_place);
+  }
+
   void Count(std::span<int64_t> per_place) const override {
     columns_->Count(per_place);
     items_->Count(per_place.subspan(first_item()));

@@ -56,6 +56,9 @@ class DesignMatrix {
   virtual void VisitEntries(const EntryVisitor& visit) const = 0;
   virtual void VisitColumns(std::span<const float> /*per_place*/,
                             const ColumnVisitor& /*visit*/) const {}
+  // Sets the places of each column's features to that column's value. Entries' places stay.
+  virtual void SpreadByColumn(std::span<const float> /*per_column*/,
+                              std::span<float> /*per_place*/) const {}
   // Adds 1 for each appearance of a feature, whatever its value.
   virtual void Count(std::span<int64_t> per_place) const = 0;
   // The places of features that are in every row of this step, beyond what chance explains: the

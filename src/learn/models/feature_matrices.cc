@@ -15,9 +15,6 @@
 namespace nightjar {
 namespace {
 
-// AdaGrad's default beta for click models, where rows weigh 1 and are not very wide.
-constexpr float kClickBeta = 10;
-
 template <typename... Pieces>
 absl::Status Invalid(const Pieces&... pieces) {
   return absl::InvalidArgumentError(absl::StrCat(pieces...));

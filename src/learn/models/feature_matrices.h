@@ -8,6 +8,9 @@ namespace nightjar {
 // As a number of weights: sparse matrices, in which no two features collide.
 constexpr uint64_t kEveryKey = 0;
 
+// AdaGrad's default beta for click models, where rows weigh 1 and are not very wide.
+constexpr float kClickBeta = 10;
+
 // Rows with more features than this need gentler steps.
 constexpr float kWideRowFeatures = 200;
 

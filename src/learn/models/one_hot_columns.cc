@@ -114,6 +114,19 @@ class OneHotColumns : public DesignMatrix {
                   [&](std::span<const float> weights) { visit(source++->column, weights); });
   }
 
+  void SpreadByColumn(std::span<const float> per_column,
+                      std::span<float> per_place) const override {
+    const std::vector<uint32_t> places = places_.PlacesInOrder();
+    auto place = places.begin();
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      const float value = per_column[sources_[i].column];
+      for (size_t left = columns_[i].hot().keys().size() + columns_[i].cold_rows().size(); left > 0;
+           --left) {
+        per_place[*place++] = value;
+      }
+    }
+  }
+
   void VisitEntries(const EntryVisitor& visit) const override {
     ForEachColumn(std::identity(), [&](std::span<const uint32_t> places) {
       for (size_t row = 0; row < rows_; ++row) visit(row, places[row], 1);

@@ -240,7 +240,7 @@ void MachineBatch::Unlearn(const Rows& sample, const std::function<void()>& pull
         for (size_t i = 0; i < epochs; ++i) own[i] = gradients[row * epochs + i][at];
         const float scale = SumOfSquares(own) / residuals;
         without[k] = scale > 1e-12F
-                         ? replay.Without(rule, values[place], squares[place], own, scale)
+                         ? replay.Without(rule, values[place], squares[place], own, scale, scale)
                          : values[place];
       }
       sums.Add(field, without.data(), value);

@@ -8,6 +8,7 @@
 #include "learn/calibration/day_levels.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/feature_matrices.h"
+#include "learn/models/lr/alike_columns.h"
 #include "learn/models/lr/logistic.h"
 #include "learn/models/lr/thinning.h"
 #include "learn/models/table_sizing.h"
@@ -61,6 +62,9 @@ class Logistic : public ModelKind {
                                           DefaultWeights(request, job.replicas()), job));
     InheritAverages(request.previous, job);
     NoteDayColumns(request.input.sample, job);
+    const std::vector<float> crowding =
+        MeasureCrowding(request.input.sample, FeaturesInRow(request.input.sample, job.input()));
+    job.mutable_crowding()->Assign(crowding.begin(), crowding.end());
     return absl::OkStatus();
   }
 

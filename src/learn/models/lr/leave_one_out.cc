@@ -23,13 +23,16 @@ void TakeOutRows(const pb::JobSpec& job, const DesignMatrix& design,
     const Adagrad& rule = rules[weight.matrix];
     // Centring gave the opposite of the residual to the other rows, and some have this feature.
     const float net = x - (sums[place] - x) / other_rows;
-    if (x == 0 || weight.is_held || std::abs(net) < 1e-6F) return;
+    const float pushed = x * weight.gradient_scale;
+    if (pushed == 0 || std::abs(net) < 1e-6F) return;
     for (size_t epoch = 0; epoch < own.size(); ++epoch) {
       // As it was pushed. Beside a heavy row, the rounding is more than all that the others add.
       own[epoch] =
-          net / x * FromBfloat16(ToBfloat16(x * sample.residuals[row * own.size() + epoch]));
+          net / x * FromBfloat16(ToBfloat16(pushed * sample.residuals[row * own.size() + epoch]));
     }
-    const float without = replay.Without(rule, weight.value, weight.squares, own, net * net);
+    const float gain = net * weight.gradient_scale;
+    const float without =
+        replay.Without(rule, weight.value, weight.squares, own, gain * gain, gain * net);
     margins[row] += (without - weight.value) * x;
   });
 }

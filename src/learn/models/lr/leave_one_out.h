@@ -10,7 +10,7 @@ struct LearntWeight {
   float value;
   float squares;  // AdaGrad's sum of squared gradients.
   MatrixId matrix;
-  bool is_held = false;  // The job pushed no gradient to it.
+  float gradient_scale = 1;  // What its gradients were multiplied by before they were pushed.
 };
 
 // Takes out of each row's margin what the row did to `weights`, itself and through the rows that

@@ -102,10 +102,21 @@ double LogisticBatch::Learn(const StepContext& step, std::span<const float> term
   // Centring hides the effect of a feature that all of the step's rows share.
   for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
   ThinPushes(job_, step, parts_, weights_);
+  if (!gradient_scales_.empty()) {
+    std::ranges::transform(
+        values_, ScalesByPlace(), values_.begin(),
+        [](float gradient, float scale) { return gradient == kTrace ? kTrace : gradient * scale; });
+  }
   // Tonight's date must not take a share of the bias, which tomorrow's rows would then lack.
   for (const size_t place : design_->ConstantPlaces()) values_[place] = kTrace;
   for (const size_t place : WeekdayPlaces()) values_[place] = kTrace;
   return loss;
+}
+
+std::vector<float> LogisticBatch::ScalesByPlace() const {
+  std::vector<float> scales(values_.size(), 1);
+  if (!gradient_scales_.empty()) design_->SpreadByColumn(gradient_scales_, scales);
+  return scales;
 }
 
 // The two weekdays of a night that spans midnight. Their weights would learn the difference between
@@ -134,13 +145,14 @@ void LogisticBatch::Unlearn(const Rows& sample, const std::function<void()>& pul
                             std::span<float> scores) {
   const std::vector<float> values = values_;
   pull_squares();
+  std::vector<float> scales = ScalesByPlace();
+  for (const size_t place : WeekdayPlaces()) scales[place] = 0;
   std::vector<LearntWeight> weights;
   for (const KeyedValues& part : std::span(parts_).first(parts_.size() - 1)) {  // Not the bias.
     for (const float squares : std::get<std::span<float>>(part.values)) {
-      weights.push_back({values[weights.size()], squares, part.matrix});
+      weights.push_back({values[weights.size()], squares, part.matrix, scales[weights.size()]});
     }
   }
-  for (const size_t place : WeekdayPlaces()) weights[place].is_held = true;
   LeaveOneOut(job_, *design_, weights, sample, scores);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "learn/models/design_matrix.h"
+#include "learn/models/lr/alike_columns.h"
 #include "learn/models/lr/kernels.h"
 #include "learn/models/lr/margin_drift.h"
 
@@ -36,9 +37,11 @@ class LogisticBatch : public Batch {
   float Approach(Slope& slope);
   Slope SlopesAt(float shift);
   std::vector<size_t> WeekdayPlaces() const;
+  std::vector<float> ScalesByPlace() const;
 
   const pb::JobSpec& job_;
   std::unique_ptr<DesignMatrix> design_;
+  std::vector<float> gradient_scales_ = GradientScales(job_);
   Targets targets_;
   std::vector<float> values_;   // By place: weights, then gradients.
   std::vector<float> weights_;  // A copy of the first, if thinning needs it.

@@ -33,7 +33,7 @@ WeightReplay::WeightReplay(const Rows& sample)
     : epochs_(sample.residuals.size() / sample.size()),
       lighter_(kSquareBins),
       curvatures_(kSquareBins * epochs_),
-      shares_(epochs_) {
+      shares_(kSquareBins * epochs_) {
   for (size_t row = 0; row < sample.size(); ++row) {
     const auto residuals = std::span(sample.residuals).subspan(row * epochs_, epochs_);
     const float stands_for = 1 / sample.chances[row];
@@ -44,19 +44,22 @@ WeightReplay::WeightReplay(const Rows& sample)
     for (size_t epoch = 0; epoch < epochs_; ++epoch) {
       const float predicted = std::clamp(sample.labels[row] + residuals[epoch] / weight, 0.F, 1.F);
       curvatures_[bin * epochs_ + epoch] += sample.weights[row] * predicted * (1 - predicted);
-      shares_[epoch] += stands_for * residuals[epoch] * residuals[epoch];
+      shares_[bin * epochs_ + epoch] += stands_for * residuals[epoch] * residuals[epoch];
     }
   }
   for (size_t bin = 1; bin < kSquareBins; ++bin) {
     lighter_[bin].rows += lighter_[bin - 1].rows;
     lighter_[bin].squares += lighter_[bin - 1].squares;
   }
-  for (size_t i = epochs_; i < curvatures_.size(); ++i) curvatures_[i] += curvatures_[i - epochs_];
+  for (size_t i = epochs_; i < curvatures_.size(); ++i) {
+    curvatures_[i] += curvatures_[i - epochs_];
+    shares_[i] += shares_[i - epochs_];
+  }
   for (size_t i = 0; i < curvatures_.size(); ++i) {
     curvatures_[i] /= std::max(lighter_[i / epochs_].rows, 1.0F);
+    const float all = lighter_[i / epochs_].squares;
+    shares_[i] = all > 0 ? shares_[i] / all : 1 / static_cast<float>(epochs_);
   }
-  const float all = lighter_.back().squares;
-  for (float& share : shares_) share = all > 0 ? share / all : 1;
 }
 
 WeightReplay WeightReplay::OfFactors(const Rows& sample, std::span<const float> squares) {
@@ -67,8 +70,10 @@ WeightReplay WeightReplay::OfFactors(const Rows& sample, std::span<const float> 
   const float all = std::reduce(squares.begin(), squares.end());
   for (size_t epoch = 0; epoch < replay.epochs_ && all > 0; ++epoch) {
     const float share = squares[epoch] / all;
-    const float growth = share / std::max(std::exchange(replay.shares_[epoch], share), 1e-9F);
+    const float growth =
+        share / std::max(replay.shares_[(kSquareBins - 1) * replay.epochs_ + epoch], 1e-9F);
     for (size_t bin = 0; bin < kSquareBins; ++bin) {
+      replay.shares_[bin * replay.epochs_ + epoch] = share;
       replay.curvatures_[bin * replay.epochs_ + epoch] *= kNetWear * growth;
     }
   }
@@ -84,20 +89,24 @@ float WeightReplay::RowsBehind(float squares) const {
 }
 
 float WeightReplay::Without(const Adagrad& rule, float value, float squares,
-                            std::span<const float> gradients, float scale) const {
-  float rest = squares - SumOfSquares(gradients);
-  if (rest < 1e-5F * squares) rest = 0;
-  const float rows = RowsBehind(rest / scale);
+                            std::span<const float> gradients, float scale, float response) const {
+  // Beside a heavy row's squares, those of a few light rows are lost in the rounding. They still
+  // moved the weight before it came, so they are taken to be as large as could go unseen.
+  const float unseen = 1e-5F * squares;
+  const float rest = std::max(squares - SumOfSquares(gradients), unseen);
+  const float rows = rest > unseen ? RowsBehind(rest / scale) : 0;
   const float* curvatures = &curvatures_[BinOf(rest / scale) * epochs_];
+  // Heavy rows are learnt by heart sooner than light ones, so their gradients fade faster.
+  const float* shares = &shares_[BinOf(rest / scale) * epochs_];
   Course with;
   Course without;
   float own_squares = 0;
   float other_squares = 0;
   const auto follow_others = [&](size_t epoch) {
-    other_squares += rest * shares_[epoch] / 2;
-    const float pull = std::sqrt(shares_[epoch]);
+    other_squares += rest * shares[epoch] / 2;
+    const float pull = std::sqrt(shares[epoch]);
     const auto follow = [&](Course& course, float step) {
-      float stiffness = scale * curvatures[epoch];
+      float stiffness = response * curvatures[epoch];
       if (rule.l2() > 0) stiffness += rule.l2() / (1 - rule.l2() * step / 2);  // It acts in leaps.
       course.Follow(pull, rows / 2 * stiffness, step);
     };

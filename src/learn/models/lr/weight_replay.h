@@ -25,9 +25,10 @@ class WeightReplay {
   static WeightReplay OfFactors(const Rows& sample, std::span<const float> squares);
 
   // The weight has `value` and `squares`, and got `gradients` from the row, one in each epoch.
-  // `scale` is the usual square of a gradient over its row's residual.
+  // `scale` is the usual square of a gradient over its row's residual, and `response` how fast the
+  // gradient grows with the weight, over its row's curvature. They differ if gradients are scaled.
   float Without(const Adagrad& rule, float value, float squares, std::span<const float> gradients,
-                float scale) const;
+                float scale, float response) const;
 
  private:
   struct Totals {
@@ -41,7 +42,7 @@ class WeightReplay {
   // The night's rows are binned by their squared residuals.
   std::vector<Totals> lighter_;    // Of a bin and those below.
   std::vector<float> curvatures_;  // [bin][epoch]: the mean over the same rows.
-  std::vector<float> shares_;      // Each epoch's, of all squared residuals.
+  std::vector<float> shares_;      // [bin][epoch]: the epoch's share of the same rows' squares.
 };
 
 }  // namespace nightjar

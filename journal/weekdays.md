@@ -1,0 +1,41 @@
+# A level for each weekday
+
+With weekends 0.25 higher in log odds, a nightly series predicted 1.2 times Monday's clicks and 0.82 times Saturday's, every week. Within one night the weekday is in every row, so it cannot be told from the bias, and the bias followed the last night.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Switch the feature on | A night of one day pushes it no gradient. Across midnight it learns evening against morning: the second day scored 1.17 to 1.21, and later days 1.03 to 1.09. |
+| Hold the bias, and let the weekday's weight take the night's error | A lasting change would be followed one weekday at a time, over a week. Not built. |
+| A Kalman filter over the bias and seven levels | It must call a surprise either a lasting change or a weekday, at once and for good. A wrong first week would never heal. Not built. |
+| Sum the level sample by weekday | It needs new sums from the workers, its clicks are sampled and not counted, and it serves only timestamps. Not built. |
+| **Remember each night's level, and fit the weekdays to the changes** | The level is already known from counted clicks. The planner's sample tells which days a night holds. |
+
+The fit (`src/learn/calibration/day_levels.cc`) regresses each change of level on the change in the days' shares, by least absolute errors. A lasting change or a holiday is one large error, which the other weeks outvote.
+The bias takes whatever is left, so the last night is calibrated as before. Training adds the levels to its margins, so that the other weights do not chase the weekend.
+
+A value gets a level only once it has come back. With one turn, a holiday in the first week would be replayed in the second. The price is a second week without the cure.
+Nothing in the fit knows of weeks, so a column of weekdays' names or a weekend flag works alike. Jobs in a row with the same values are joined, so an hourly series compares whole days.
+
+A weekday's hashed weight stays: a history in one job learns it by gradients, and the levels fit only what it misses. In a night across midnight it is held, which brought the first row's 1.21 back to 1.02.
+
+## What it gains
+
+Five weeks of 20,000 rows a day, with 50 sites, 20,000 ads and a daily cycle. Each day is scored by the model before it. The cells are the lowest and highest of a week's predicted over true clicks, from one run.
+
+| Series | Week 2 | Week 3 | Week 5 |
+| --- | --: | --: | --: |
+| Release 0.3.0 | 0.81 to 1.20 | 0.83 to 1.19 | 0.83 to 1.22 |
+| Timestamps | 0.84 to 1.20 | 0.96 to 1.03 | 0.99 to 1.04 |
+| `fm` | 0.83 to 1.20 | 0.96 to 1.03 | 0.98 to 1.04 |
+| Dates | 0.83 to 1.20 | 0.97 to 1.03 | 0.99 to 1.04 |
+| `--categorical` names | 0.83 to 1.20 | 0.96 to 1.03 | 0.99 to 1.04 |
+| Nights from noon to noon | 0.87 to 1.18 | 0.95 to 1.04 | 0.98 to 1.04 |
+| The same, with names | 0.88 to 1.00 | 0.95 to 1.05 | 0.99 to 1.02 |
+| Release 0.3.0 trains the first week | 0.82 to 1.20 | 0.86 to 1.19 | 0.98 to 1.04 |
+| Two weeks of history in one job | | 0.94 to 1.06 | 0.97 to 1.04 |
+
+The last week's loss fell from 0.39566 to 0.39471. A lasting rise of 0.5 in the fourth week scored 0.68 on its first day, which nothing can foresee, and 0.98 to 1.04 on all later ones.
+
+**Left:** the second Sunday scores 0.87, since Saturday has a level by then and Sunday none. A history's weights are not exact, and one Monday scored 1.09 before the levels had mended them.
