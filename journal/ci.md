@@ -1,11 +1,66 @@
-# Fitting CI into two cores
+# The time that CI takes
+
+## Twenty minutes on 32 cores
+
+At b86985e `.ci/run` took 30 to 33 minutes, although its work, estimated below, would fill 32 cores for
+about 13. It gave each build a third of the cores, ran a stage's ctest, NumPy 2 and pytest one after
+another, and began the 500 bug scripts only when all else had ended, 11 at a time. Most of those
+scripts wait: 322 of them used 1,854 CPU-seconds in 4,401 s.
+
+### The budget
+
+This was worked out before the first whole run, from b86985e on six cores of a machine with a load
+of about 100. *Turns* are the seconds for which tests run, times the cores that they reserve.
+
+| Stage | CPU-seconds | Turns | Should run from, to | From what |
+| --- | --: | --: | --- | --- |
+| `prepare`: the optimized build | 3,000 | | 0, 150 s | Measured. The longest unit takes 58 s, and the downloads run meanwhile. |
+| `lint` | 1,900 | | 0, 600 s | On two units, clang-tidy took 0.85 of the compiler's time. |
+| `test`: ctest | 1,350 | | 150, 700 s | Measured: 140 for the unit tests, and 1,210 for the simulator, Spin and the fuzzers. |
+| `test`: pytest, and NumPy 2 | 2,700 | 6,800 | 150, 750 s | 685 tests ran for 4,600 s in all. The CPU time is what remains of the 83 minutes that `./dev test` took. |
+| `bugs` | 3,500 | 8,000 | 150, 800 s | They ran for about 8,000 s in all, and the longest for 140 s. The CPU time is scaled from the 322, and rounded up for killed processes. |
+| `safeguards` | 400 | | 150, 700 s | A guess. It rebuilds eight times, one after another. |
+| `sanitize thread` | 1,750 + 4,200 | 6,000 | 150, 350, 950 s | The build took 0.85 of the optimized time on two units. The tests are a guess: 1.5 times `tests/cluster`, and ctest. |
+| `sanitize address,undefined` | 4,000 + 3,000 | 4,000 | 150, 500, 950 s | The build took 2.0 times as long. The tests are a guess. |
+| All | 25,800 | 24,800 | 950 s | |
+
+The CPU time alone needs 810 s of 32 cores. The critical path is `prepare` and then the turns, which
+need 780 s. So each further 32 turns cost a second, and a test in `tests/cluster` counts three
+times. On two cores the stages run one after another, and the same work takes about four hours.
+
+### Options
+
+| Option | Result |
+| --- | --- |
+| A fixed number of pytest workers for each stage | Not built. A stage that ends leaves its share idle, and nothing keeps four saturating tests from meeting. |
+| ctest as the one scheduler, with `PROCESSORS` and `COST` | Not built. No test could start until all three builds had ended, and each would pay for pytest's start and its fixtures. |
+| One pool of cores for all runs of pytest, as locks on a file | Chosen: `tests/conftest.py`. A test that waits reserves a quarter of a core, and one that saturates up to four. |
+| Pinning each test to cores of its own | Not built. A local job sizes itself by the cores that it may use, so the workloads would change. |
+| Scratch folders in memory | Not built. The scripts write over 100 GB, but a sync that costs nothing would loosen the fault tests. Instead, at most three tests that write over 50 MiB a second run at once. |
+| xdist's default dealing, with the longest first | Not used. It deals runs of neighbours, so one worker would get all of the longest. `loadgroup` deals them singly. |
+| Lint on a sanitizer's build folder | No gain. Lint's folder builds only the protobuf sources, and a sanitizer's lacks the Python module and the benchmarks. |
+
+The safeguards' scratch copy takes its objects from ccache, so that stage starts when `prepare`
+ends. Compilers run at `nice 19`. clang-tidy and the tests that only compute run below that, in the
+idle class, so that the sanitizers' builds, which tests wait for, end first.
+
+CPU time was the wrong measure of what a test needs: on the busy machine, scripts that compute
+throughout showed half a core. `tests/costs.tsv` counts runnable threads instead. That errs the other
+way under load, 1.65 cores for the mean script against 0.42 of CPU time, and would have made the turns
+take over 20 minutes. So the table's first figures are halved, except for the audit and the tests that
+hog the disk, which keep their slack. Twelve scripts at a time on those six cores, about twice what the
+pool allows, gave the verdicts that were expected. The table is better recorded again on a quiet machine.
+
+`./dev check` took 48 s on the six cores with nothing to compile. Its longest unit test waits for 27 s.
+
+## Fitting the first CI into two cores
 
 CI builds three times (optimized, ASan with UBSan, TSan) and runs clang-tidy, and must end within
 90 minutes on two cores. The first optimized build alone added up to 3,800 s of compile time over
 213 files. Nearly every file parses protobuf, Abseil and spdlog again. All figures here come from a
 32-core machine that was busy with other work (load 60 to 500).
 
-## Options
+### Options
 
 | Option | Result |
 | --- | --- |
@@ -18,7 +73,7 @@ Folders won. They cost a few file-local names that clashed, and one file that mu
 file, so it now reports in an editor but not in `./dev lint`. The optimized build keeps the hot
 modules as separate files, as they were when their speed was measured.
 
-## Time
+### Time
 
 | Run | Wall | CPU |
 | --- | --- | --- |
@@ -57,7 +112,7 @@ unchecked, on input 23.
 
 Removing the seven safeguards takes 141 s and 162 CPU-seconds with a warm cache on a busy machine.
 Each row stops at its first failing seed, and the scratch copy shares ccache with the checkout, so it
-runs after the optimized tests and not beside them. The edits are matched as text and go stale when
+runs after the optimized build and not beside it. The edits are matched as text and go stale when
 code moves, so lint tries them without building.
 
 ## A wrong sum that only ThreadSanitizer's build gave

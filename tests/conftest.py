@@ -1,0 +1,122 @@
+"""Shares the machine among the tests on real processes, also between several runs of pytest.
+
+The longest tests start first. A test starts once the cores that it uses are free, so many that
+mostly wait can run at once, and none is starved. tests/costs.tsv has what the long ones use.
+NIGHTJAR_RECORD_COSTS=FILE appends new lines for that table to FILE.
+"""
+
+import contextlib
+import fcntl
+import os
+import re
+import statistics
+import threading
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+HERE = Path(__file__).resolve().parent
+SHARES_PER_CORE = 4
+ALL_SHARES = SHARES_PER_CORE * len(os.sched_getaffinity(0))
+LISTED_FROM_SECONDS = 10
+MOST_CORES = 4  # A test that keeps more threads waiting does so on purpose, or spreads to fit.
+# A test that writes this fast holds up every other test's syncs, whatever the number of cores.
+DISK_HOG_MIB_PER_SECOND, DISK_HOGS_AT_ONCE = 50, 3
+# Each pins processes to the last cores, where two would starve each other.
+PINNED = re.compile(r"starved-master|report-storm")
+
+
+class Cost(NamedTuple):
+    seconds: float = 0
+    cores: float = 1
+    written_mib: float = 0
+
+
+def read_costs():
+    rows = [line.split("\t") for line in (HERE / "costs.tsv").read_text().splitlines()[1:]]
+    return {name: Cost(*map(float, figures)) for name, *figures in rows}
+
+
+COSTS = read_costs()
+
+
+def name_of(item):
+    return f"{item.path.stem}::{item.name}"
+
+
+def cost_of(item):
+    return COSTS.get(name_of(item), Cost())
+
+
+@contextlib.contextmanager
+def turn(pool, wanted, size):
+    """Holds `wanted` of a pool's `size` places. Each is a lock, which ends with its owner."""
+    folder = HERE.parent / ".pytest_cache"
+    folder.mkdir(exist_ok=True)
+    with open(folder / f"{pool}.queue", "a") as queue, open(folder / pool, "a") as places:
+        # Only the head of the queue gathers places, so small tests cannot keep a large one waiting.
+        fcntl.lockf(queue, fcntl.LOCK_EX)
+        held = set()
+        while True:
+            for place in range(size):
+                if len(held) < wanted:
+                    with contextlib.suppress(BlockingIOError):
+                        fcntl.lockf(places, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, place)
+                        held.add(place)
+            if len(held) == wanted:
+                break
+            time.sleep(0.02)
+        fcntl.lockf(queue, fcntl.LOCK_UN)
+        yield
+
+
+def look_at_family():
+    """For this process and its descendants: the other threads that want a core, and MiB written."""
+    running, written, family = -1, 0, [os.getpid()]
+    for pid in family:
+        with contextlib.suppress(OSError):
+            written += int(Path(f"/proc/{pid}/io").read_text().split("write_bytes:")[1].split()[0])
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                running += (thread / "stat").read_text().rpartition(")")[2].split()[0] == "R"
+                family += map(int, (thread / "children").read_text().split())
+    return running, written / 2**20
+
+
+@contextlib.contextmanager
+def recording(name, table):
+    """Counts the threads that want a core, since CPU time would be too low on a busy machine."""
+    began, looks, ended = time.monotonic(), [look_at_family()], threading.Event()
+
+    def keep_looking():
+        while not ended.wait(0.5):
+            looks.append(look_at_family())
+
+    threading.Thread(target=keep_looking, daemon=True).start()
+    yield
+    ended.set()
+    seconds, (running, written) = time.monotonic() - began, zip(*looks, strict=True)
+    if seconds >= LISTED_FROM_SECONDS:
+        cores, mib = min(statistics.mean(running), MOST_CORES), max(written) - written[0]
+        with open(table, "a") as file:
+            file.write(f"{name}\t{seconds:.0f}\t{cores:.1f}\t{mib:.0f}\n")
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: -cost_of(item).seconds)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_protocol(item):
+    cost = cost_of(item)
+    shares = round(cost.cores * SHARES_PER_CORE)
+    with contextlib.ExitStack() as held:
+        if PINNED.search(item.name):
+            held.enter_context(turn("last-cores", 1, 1))
+        if cost.written_mib > DISK_HOG_MIB_PER_SECOND * cost.seconds:
+            held.enter_context(turn("disk", 1, DISK_HOGS_AT_ONCE))
+        held.enter_context(turn("cores", min(max(shares, 1), ALL_SHARES), ALL_SHARES))
+        if table := os.environ.get("NIGHTJAR_RECORD_COSTS"):
+            held.enter_context(recording(name_of(item), table))
+        yield
