@@ -510,8 +510,12 @@ TEST(Schema, ValuesThatAnotherWriterRespeltAreReadOrRefused) {
   EXPECT_EQ(Refusal(column("true", "maybe"), category.spec()), "OK");
   const std::string midnights = column("2026-01-02 00:00:00.000", "2026-01-03 00:00:00.000");
   for (const char* other : {"2026-01-02", "2026-01-02 00:00:00.120000", "2026-01-02T00:00:00Z"}) {
-    EXPECT_THAT(Refusal(column(other, other), Train(midnights, declared).spec()),
-                HasSubstr("another spelling"));
+    const std::string one_row = absl::StrCat("click,x\n1,", other, "\n");
+    const std::string half = column(other, "2026-01-02 00:00:00.000");
+    for (const std::string& scored : {one_row, half}) {
+      EXPECT_THAT(Refusal(scored, Train(midnights, declared).spec()),
+                  HasSubstr("another spelling"));
+    }
   }
   EXPECT_THAT(Refusal(column("501", "10001"), Train(column("00501", "10001"), declared).spec()),
               HasSubstr("with leading zeros"));

@@ -114,6 +114,8 @@ bool ReadDifferently(Values values, const ColumnEncoding& one, const ColumnEncod
   });
 }
 
+bool HasShape(const std::string& text) { return !ShapeOfText(text).empty(); }
+
 // Whether it is a date, time or truth word in a shape that no training file had.
 bool HasOtherShape(const std::string& text, const ColumnEncoding& encoding) {
   const auto& shapes = encoding.time_shapes();
@@ -184,7 +186,11 @@ Respelt FindRespelt(Values values, const ColumnEncoding& encoding) {
   }
   if (encoding.time_shapes().empty() || !KnowsItsTexts(encoding)) return {};
   const auto is_other = [&](const std::string& text) { return HasOtherShape(text, encoding); };
-  return {FindCommon(values, is_other), "in another spelling"};
+  const int64_t others = std::ranges::count_if(values, is_other);
+  const int64_t shaped = std::ranges::count_if(values, HasShape);
+  // Writers agree on some times, such as whole seconds, so a fifth in another shape is enough.
+  if (others == 0 || (others < shaped && (others < kFewestRows || 5 * others < shaped))) return {};
+  return {&*std::ranges::find_if(values, is_other), "in another spelling"};
 }
 
 }  // namespace
@@ -252,9 +258,10 @@ std::vector<std::string> ValuesOrItems(Values values, const pb::ColumnEncoding& 
 
 void NoteSpelling(Values values, pb::ColumnEncoding& encoding) {
   constexpr int kMostShapes = 64;
-  const auto has_shape = [](const std::string& text) { return !ShapeOfText(text).empty(); };
   // A title may happen to be True, which says nothing about the other titles.
-  for (const std::string& text : FindCommon(values, has_shape) != nullptr ? values : Values()) {
+  const bool has_shapes = 5 * std::ranges::count_if(values, HasShape) >=
+                          std::ranges::count_if(values, std::not_fn(IsMissingNumber));
+  for (const std::string& text : has_shapes ? values : Values()) {
     const std::string shape = ShapeOfText(text);
     if (!shape.empty() && encoding.time_shapes_size() < kMostShapes &&
         std::ranges::count(encoding.time_shapes(), shape) == 0) {
