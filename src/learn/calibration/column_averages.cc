@@ -122,8 +122,8 @@ std::vector<std::vector<int>> CrossedPlaces(const pb::InputSpec& input) {
 
 using WeighedPair = std::pair<std::pair<int, int>, double>;
 
-// Among many columns that go together each overlap is slight, but their sum is not. The largest are
-// then kept, and are scaled to stand for all.
+// Among many columns that go together each covariance is slight, but their sum is not. The largest
+// are then kept, and are scaled to stand for all.
 void KeepWhatAddsUp(std::vector<WeighedPair>& slight) {
   constexpr double kLeastSum = 0.05;
   constexpr size_t kMostKept = 2048;  // Bounds the size of a model, and the cost of scoring.
@@ -143,9 +143,9 @@ void KeepWhatAddsUp(std::vector<WeighedPair>& slight) {
 
 // Each average allows for how its column's weights go together with all others. Two averages in
 // one row would count their own covariance twice.
-void UpdateOverlaps(const pb::JobSpec& job, const pb::EvalSums& sample, double share,
-                    pb::ColumnAverages& averages) {
-  constexpr double kLeastOverlap = 0.003;  // The sample's own error is about as large.
+void UpdateCovariances(const pb::JobSpec& job, const pb::EvalSums& sample, double share,
+                       pb::ColumnAverages& averages) {
+  constexpr double kLeastCovariance = 0.003;  // The sample's own error is about as large.
   const pb::ColumnAverages& parent = job.averages();
   const int columns = job.input().columns_size();
   const std::span sums(sample.columns().data(), sample.columns_size());
@@ -164,24 +164,25 @@ void UpdateOverlaps(const pb::JobSpec& job, const pb::EvalSums& sample, double s
     for (const int place : places) ++crosses[place];
   }
 
-  // Many crosses of one column have very many slight overlaps. They are all unseen when that column
-  // is, so its own overlap with each can stand for those.
+  // Many crosses of one column have very many slight covariances. They are all unseen when that
+  // column is, so its own covariance with each can stand for those.
   PairWeights tonight;
   for (const auto& [pair, covariance] : FindCovariances(sample, columns)) {
     auto [first, second] = pair;
     const double weight = covariance * common[kSecondDerivative] / common[kFirstDerivative];
     const auto shared = std::ranges::find_first_of(crossed[first], crossed[second]);
-    if (shared != crossed[first].end() && std::abs(weight) < kLeastOverlap &&
+    if (shared != crossed[first].end() && std::abs(weight) < kLeastCovariance &&
         averages.columns(first).for_new()) {
       first = *shared;
     }
     tonight[{first, second}] += weight;
   }
   PairWeights before;
-  for (const pb::Overlap& overlap : parent.overlaps()) {
-    if (std::cmp_greater_equal(std::max(overlap.first(), overlap.second()), columns)) continue;
-    before[{overlap.first(), overlap.second()}] = overlap.weight();
-    tonight.try_emplace({overlap.first(), overlap.second()});
+  for (const pb::Covariance& covariance : parent.overlaps()) {
+    if (std::cmp_greater_equal(std::max(covariance.first(), covariance.second()), columns))
+      continue;
+    before[{covariance.first(), covariance.second()}] = covariance.weight();
+    tonight.try_emplace({covariance.first(), covariance.second()});
   }
 
   std::vector<WeighedPair> kept;
@@ -192,17 +193,17 @@ void UpdateOverlaps(const pb::JobSpec& job, const pb::EvalSums& sample, double s
       weight = std::lerp(before[pair], weight, share);
     const int parts = std::ranges::count(crossed[second], first) > 0 ? crosses[first] : 1;
     if (!std::isfinite(weight) || !applies(first) || !applies(second)) continue;
-    (std::abs(weight) * parts < kLeastOverlap ? slight : kept).emplace_back(pair, weight);
+    (std::abs(weight) * parts < kLeastCovariance ? slight : kept).emplace_back(pair, weight);
   }
   KeepWhatAddsUp(slight);
   kept.insert(kept.end(), slight.begin(), slight.end());
   std::ranges::sort(kept);
   averages.clear_overlaps();
   for (const auto& [pair, weight] : kept) {
-    pb::Overlap& overlap = *averages.add_overlaps();
-    overlap.set_first(pair.first);
-    overlap.set_second(pair.second);
-    overlap.set_weight(static_cast<float>(weight));
+    pb::Covariance& covariance = *averages.add_overlaps();
+    covariance.set_first(pair.first);
+    covariance.set_second(pair.second);
+    covariance.set_weight(static_cast<float>(weight));
   }
 }
 
@@ -234,7 +235,7 @@ pb::ColumnAverages AverageColumns(const pb::JobSpec& job, const pb::EvalSums& sa
     UpdateAverage(own, L1Of(job) > 0, share, night.bias_change.value_or(0), average);
     NoteLearntEmpty(own, night.rows, averages.usual_rows(), average);
   }
-  UpdateOverlaps(job, sample, share, averages);
+  UpdateCovariances(job, sample, share, averages);
   return averages;
 }
 

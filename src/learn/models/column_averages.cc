@@ -7,9 +7,9 @@
 
 #include "learn/calibration/column_averages.h"
 #include "learn/calibration/day_levels.h"
+#include "learn/models/covariance_finder.h"
 #include "learn/models/distinct.h"
 #include "learn/models/lr/kernels.h"
-#include "learn/models/overlap_finder.h"
 
 namespace nightjar {
 namespace {
@@ -37,20 +37,20 @@ absl::flat_hash_map<std::string, pb::ColumnAverage> KnownAverages(const pb::JobS
   return known;
 }
 
-void InheritOverlaps(const pb::JobSpec& previous, pb::JobSpec& job) {
+void InheritCovariances(const pb::JobSpec& previous, pb::JobSpec& job) {
   const auto& names = job.input().columns();
   const auto place_tonight = [&](uint32_t column) {
     if (std::cmp_greater_equal(column, previous.input().columns_size())) return names.size();
     const std::string& name = previous.input().columns(static_cast<int>(column));
     return static_cast<int>(std::ranges::find(names, name) - names.begin());
   };
-  for (const pb::Overlap& earlier : previous.averages().overlaps()) {
+  for (const pb::Covariance& earlier : previous.averages().overlaps()) {
     const int first = place_tonight(earlier.first());
     const int second = place_tonight(earlier.second());
     if (first == names.size() || second == names.size()) continue;
-    pb::Overlap& overlap = *job.mutable_averages()->add_overlaps() = earlier;
-    overlap.set_first(std::min(first, second));
-    overlap.set_second(std::max(first, second));
+    pb::Covariance& covariance = *job.mutable_averages()->add_overlaps() = earlier;
+    covariance.set_first(std::min(first, second));
+    covariance.set_second(std::max(first, second));
   }
 }
 
@@ -139,7 +139,7 @@ void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job) {
     if (previous->averages().has_level()) *averages.mutable_level() = previous->averages().level();
     averages.set_usual_rows(previous->averages().usual_rows());
     *averages.mutable_stretches() = previous->averages().stretches();
-    InheritOverlaps(*previous, job);
+    InheritCovariances(*previous, job);
   }
   pb::ColumnAverage unknown;
   unknown.set_for_empty(true);
@@ -205,15 +205,15 @@ void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& r
 
 void ApplyAverages(const pb::InputSpec& input, const pb::ColumnAverages& averages,
                    const Batch& batch, const Rows& rows, std::span<float> margins) {
-  OverlapFinder overlaps(averages);
+  CovarianceFinder covariances(averages);
   batch.VisitColumns([&](uint32_t column, std::span<const float> weights) {
     const ColumnAverage average(input, averages, column);
-    overlaps.Note(column, average, rows.columns[column], weights.data());
+    covariances.Note(column, average, rows.columns[column], weights.data());
     for (size_t row = 0; row < margins.size(); ++row) {
       margins[row] += average.Apply(rows.columns[column][row], weights[row]) - weights[row];
     }
   });
-  overlaps.Subtract(margins);
+  covariances.Subtract(margins);
   AddDayLevels(averages, rows, margins);
 }
 

@@ -30,7 +30,7 @@ LinearFormula::LinearFormula(const pb::JobSpec& job, std::span<const ServedMatri
       entry_matrices_(job),
       bias_(matrices[kBiasMatrix].Values(kBiasKey)[0]),
       scaler_(job.input()),
-      overlaps_(job.averages()) {
+      covariances_(job.averages()) {
   for (int matrix = 0; matrix < std::ssize(linear_); ++matrix) {
     for (const uint32_t column : job.matrices(matrix).columns()) {
       const auto& averages = job.averages().columns();
@@ -67,10 +67,10 @@ void LinearFormula::AddColumns(const Chunk& chunk, std::span<float> scores) {
     const std::span features(&chunk.rows.columns[column.index][chunk.begin], count);
     AddApplied(column.average, features, weights.data(), &scores[chunk.begin]);
     AddDayLevels(*column.levels, features, scores.subspan(chunk.begin));
-    overlaps_.Note(column.index, column.average, features, weights.data());
+    covariances_.Note(column.index, column.average, features, weights.data());
     keys += count;
   }
-  overlaps_.Subtract(scores.subspan(chunk.begin));
+  covariances_.Subtract(scores.subspan(chunk.begin));
 }
 
 const ServedMatrix& LinearFormula::MatrixOfEntry(Feature feature) const {
@@ -110,11 +110,11 @@ absl::StatusOr<Effects> LinearFormula::Explain(const Rows& rows, size_t row) {
     const float stored = WeightOf(*matrix, feature);
     effects.columns[index] = average.Apply(feature, stored);
     AddDayLevels(*levels, own.columns[index], {&effects.columns[index], 1});
-    overlaps_.Note(index, average, own.columns[index], &stored);
+    covariances_.Note(index, average, own.columns[index], &stored);
   }
-  overlaps_.Visit([&](size_t, const pb::Overlap& overlap) {
-    effects.columns[overlap.first()] -= overlap.weight() / 2;
-    effects.columns[overlap.second()] -= overlap.weight() / 2;
+  covariances_.Visit([&](size_t, const pb::Covariance& covariance) {
+    effects.columns[covariance.first()] -= covariance.weight() / 2;
+    effects.columns[covariance.second()] -= covariance.weight() / 2;
   });
   // Scaling may drop an entry, or make two of it.
   std::vector<size_t> owners;

@@ -2,8 +2,8 @@
 // model format. Other models add terms to it.
 #pragma once
 
+#include "learn/models/covariance_finder.h"
 #include "learn/models/formula.h"
-#include "learn/models/overlap_finder.h"
 #include "learn/models/value_scales.h"
 #include "registry/model_io/features.h"
 
@@ -56,7 +56,7 @@ class LinearFormula : public Formula {
   float bias_;
   std::vector<Column> columns_;  // In the order in which training adds them up.
   ValueScaler scaler_;
-  OverlapFinder overlaps_;
+  CovarianceFinder covariances_;
 };
 
 }  // namespace nightjar

@@ -1,4 +1,4 @@
-#include "learn/models/overlap_finder.h"
+#include "learn/models/covariance_finder.h"
 
 #include "base/vectorize.h"
 
@@ -16,18 +16,19 @@ NJ_VECTORIZED bool MarkUnseen(ColumnAverage average, std::span<const Feature> fe
 
 }  // namespace
 
-OverlapFinder::OverlapFinder(const pb::ColumnAverages& averages)
+CovarianceFinder::CovarianceFinder(const pb::ColumnAverages& averages)
     : columns_(averages.overlaps().empty() ? 0 : averages.columns_size()) {
-  for (const pb::Overlap& overlap : averages.overlaps()) {
-    if (std::max(overlap.first(), overlap.second()) >= columns_.size()) continue;
-    overlaps_.push_back(&overlap);
-    columns_[overlap.first()].overlaps = columns_[overlap.second()].overlaps = true;
+  for (const pb::Covariance& covariance : averages.overlaps()) {
+    if (std::max(covariance.first(), covariance.second()) >= columns_.size()) continue;
+    covariances_.push_back(&covariance);
+    columns_[covariance.first()].has_covariance = columns_[covariance.second()].has_covariance =
+        true;
   }
 }
 
-void OverlapFinder::Note(uint32_t column, const ColumnAverage& average,
-                         std::span<const Feature> features, const float* weights) {
-  if (column >= columns_.size() || !columns_[column].overlaps) return;
+void CovarianceFinder::Note(uint32_t column, const ColumnAverage& average,
+                            std::span<const Feature> features, const float* weights) {
+  if (column >= columns_.size() || !columns_[column].has_covariance) return;
   Column& own = columns_[column];
   own.unseen.resize(features.size());
   own.has_unseen = MarkUnseen(average, features, weights, own.unseen.data());
