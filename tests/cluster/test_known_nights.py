@@ -142,6 +142,8 @@ def test_weighted_rows_that_are_twice_in_a_night_or_held_out_too(lab):
 @pytest.mark.parametrize("later", [[], ["--weight=weight"]], ids=["a new column", "weights"])
 def test_train_says_when_rows_cannot_be_compared(lab, later):
     assert warm(lab, "1.csv", downsampled_visits(1), "--ignore=weight").returncode == 0
+    copy = warm(lab, "copy.csv", downsampled_visits(1), *later, "--accept=all")
+    assert copy.returncode == 2 and "already holds rows" in copy.stderr  # A whole night is known.
     for day in 2, 3:
         done = warm(lab, f"{day}.csv", downsampled_visits(day), *later, "--accept=all")
         assert done.returncode == 0 and "cannot be compared with 1 of the model's" in done.stderr

@@ -27,10 +27,11 @@ std::span<const uint64_t> HashesOf(const pb::Fingerprint& print) {
   return {print.sample().data(), static_cast<size_t>(print.sample_size())};
 }
 
-// Whether two nights with other columns have as many rows, and the same clicks in those they share.
+// Whether two nights with other columns or weights have as many rows, and the same clicks in the
+// columns that they share.
 bool DifferOnlyInColumns(const pb::Fingerprint& a, const pb::Fingerprint& b) {
   bool compared = false;
-  for (int i = 0; i < a.column_seeds_size() && a.columns() != b.columns(); ++i) {
+  for (int i = 0; i < a.column_seeds_size() && !IsHashedAlike(a, b); ++i) {
     const auto j =
         std::ranges::find(b.column_seeds(), a.column_seeds(i)) - b.column_seeds().begin();
     if (j == b.column_seeds_size()) continue;
