@@ -215,6 +215,25 @@ In 80 nights with two drifting numbers, the loss above the truth rose from 1.3% 
 That needs a new model format, and was not built. A note when one bucket holds most rows would mend nothing, and was not added either.
 Leaving the column out for a night, so that it gets new cuts, ended in a refusal by `worse` when we tried it, so the manual advises a retraining.
 
+## The published rates
+
+[The manual's table](../docs/reference/limits.md#the-gate) is of seeds 1000-1039, on which no threshold was set. The first 20 had only one site above 2,000 clicks and no false refusal, so we ran the next 20 too, and report all. Both false refusals were a campaign's own day.
+
+| Fault | Missed, of 40 |
+| --- | --: |
+| A site with 1% of the rows has no clicks; with 7% | 34; 23 |
+| Two columns shuffled | 31 |
+| One hour has no clicks; three hours | 22; 20 |
+| A device loses two clicks in three; all | 16; 15 |
+| Positions shifted | 14 |
+| A bot never clicks; mostly clicks | 13; 2 |
+| Labels shuffled; a row late | 11 each |
+| Half the other rows lost; half the clicks | 9; 8 |
+| Weights of 8 for 10 | 1, of 13 |
+| The other 14 faults | 0 |
+
+The share of all bad nights that is missed says as much about this list of faults as about the gate.
+
 ## One column at a time
 
 Each excuse that was added against a false refusal let a bad night pass, since the two are the same rows. The gate is therefore frozen, and the user supplies what it cannot know: `--accept CHECK:COLUMN`.
