@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/commands/commands.h"
+#include "data/generate/ads.h"
 #include "data/generate/clicks.h"
 #include "data/generate/log_files.h"
 #include "data/generate/ratings.h"
@@ -19,6 +20,7 @@ struct GenerateOptions {
                 .files = 0,
                 .threads = std::max(1U, std::thread::hardware_concurrency())};
   ClickOptions clicks;
+  AdOptions ads;
   RatingOptions ratings{.users = 0, .items = 0};
 };
 
@@ -51,11 +53,16 @@ absl::StatusOr<std::optional<double>> Generate(const LogSource& source, LogPlan 
   return logs.test.planted_loss / static_cast<double>(logs.test.rows);
 }
 
-absl::Status GenerateClicks(const GenerateOptions& options) {
-  NJ_ASSIGN_OR_RETURN(const auto loss,
-                      Generate(*PlantClicks(options.clicks, options.files.seed), options.files));
+absl::Status GenerateImpressions(const LogSource& source, const LogPlan& files) {
+  NJ_ASSIGN_OR_RETURN(const auto loss, Generate(source, files));
   if (loss) absl::PrintF("planted model's test log loss: %.5f\n", *loss);
   return absl::OkStatus();
+}
+
+absl::Status GenerateAds(const GenerateOptions& options) {
+  LogPlan files = options.files;
+  files.seed = Mix64(files.seed) + options.ads.night;  // Nights share the model, but no draws.
+  return GenerateImpressions(*PlantAds(options.ads, options.files.seed), files);
 }
 
 absl::Status GenerateRatings(const GenerateOptions& options) {
@@ -88,7 +95,22 @@ void AddClicks(CLI::App& generate, const std::shared_ptr<GenerateOptions>& optio
                    "Deviation of what 12 pairs of columns add to the log odds; try 1")
       ->check(CLI::Range(0.0, 4.0))
       ->capture_default_str();
-  SetAction(command, [options] { return GenerateClicks(*options); });
+  SetAction(command, [options] {
+    return GenerateImpressions(*PlantClicks(options->clicks, options->files.seed), options->files);
+  });
+}
+
+void AddAds(CLI::App& generate, const std::shared_ptr<GenerateOptions>& options) {
+  CLI::App* command = generate.add_subcommand(
+      "ads", "Impressions with campaigns, bursts, a long tail and deep interactions");
+  AddFileOptions(*command, options->files);
+  command->add_option("--click-rate", options->ads.click_rate, "Share of rows that are clicked")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  command->add_option("--night", options->ads.night, "Which night of the seed's planted model")
+      ->check(CLI::Range(1, 10'000))
+      ->capture_default_str();
+  SetAction(command, [options] { return GenerateAds(*options); });
 }
 
 void AddRatings(CLI::App& generate, const std::shared_ptr<GenerateOptions>& options) {
@@ -109,10 +131,12 @@ void AddGenerateCommand(CLI::App& app) {
       app.add_subcommand("generate", "Write seeded, skewed synthetic logs with a planted model");
   generate->footer(R"(Examples:
   nightjar generate clicks --out logs --rows 1000000 --test-rows 100000
+  nightjar generate ads --out tuesday --night 2 --rows 4000000 --test-rows 400000
   nightjar generate ratings --out ratings --rows 1000000 --test-rows 100000)");
   generate->require_subcommand(1);
   auto options = std::make_shared<GenerateOptions>();
   AddClicks(*generate, options);
+  AddAds(*generate, options);
   AddRatings(*generate, options);
 }
 

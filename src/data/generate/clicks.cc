@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "base/vectorize.h"
+#include "data/generate/impressions.h"
 
 namespace nightjar {
 namespace {
@@ -14,7 +15,6 @@ struct ColumnShape {
   double empty_share;
 };
 
-constexpr size_t kIntegerColumns = 13;
 // The categories have as many values as those of Criteo's Display Advertising Challenge.
 constexpr std::array<ColumnShape, 39> kShapes = {
     {{600, .25},     {20000, 0},  {5000, .15},  {200, .15},      {2000000, .02}, {40000, .15},
@@ -44,11 +44,6 @@ constexpr std::array<std::pair<size_t, size_t>, 12> kPairs = {{{13, 14},
                                                                {18, 1},
                                                                {20, 6}}};
 constexpr int kPlantedRank = 4;
-constexpr size_t kMaxRowBytes = 2 + 9 * kShapes.size();
-constexpr size_t kBlockRows = 64;
-
-template <typename T>
-using PerRow = std::array<T, kBlockRows>;
 
 struct Column {
   PowerLaw ranks;
@@ -58,41 +53,13 @@ struct Column {
   uint32_t follows;
 };
 
-// Rows are drawn a column at a time, in loops that vectorize.
 struct Block {
   PerRow<uint64_t> seeds;
   PerRow<uint32_t> viral;
   PerRow<float> first;  // Each value has two planted weights. Drift turns from one to the other.
   PerRow<float> second;
-  std::array<PerRow<uint64_t>, kShapes.size()> fields;  // Text, padded with zero bytes.
   std::array<PerRow<uint64_t>, kShapes.size()> hashes;  // Of the values.
 };
-
-inline uint64_t HexText(uint32_t value) {
-  uint64_t digits = value;
-  digits = (digits | digits << 16) & 0x0000ffff0000ffff;
-  digits = (digits | digits << 8) & 0x00ff00ff00ff00ff;
-  digits = (digits | digits << 4) & 0x0f0f0f0f0f0f0f0f;
-  const uint64_t letters = ((digits + 0x0606060606060606) >> 4) & 0x0101010101010101;
-  return digits + 0x3030303030303030 + letters * ('a' - '9' - 1);
-}
-
-// `value` has at most seven digits.
-inline uint64_t DecimalText(uint32_t value) {
-  uint64_t text = '0' + value % 10;
-#pragma GCC unroll 6
-  for (int digit = 1; digit < 7; ++digit) {
-    value /= 10;
-    text = value == 0 ? text : text << 8 | ('0' + value % 10);
-  }
-  return text;
-}
-
-// A bijection, so that a column's ranks get different names.
-inline uint32_t Name(uint32_t rank, uint64_t salt) {
-  const uint32_t name = (rank + static_cast<uint32_t>(salt)) * 0x9e3779b1;
-  return name ^ (name >> 15);
-}
 
 // Counts above 2 share a weight with those that have the same power of two: a float's exponent.
 inline uint32_t Magnitude(uint32_t count) {
@@ -100,7 +67,8 @@ inline uint32_t Magnitude(uint32_t count) {
   return (bits >> 23) + (count > 2 ? 1 : 0);
 }
 
-NJ_VECTORIZED void DrawColumn(const Column& column, size_t index, Block& block) {
+NJ_VECTORIZED void DrawColumn(const Column& column, size_t index, Block& block,
+                              BlockFields& fields) {
   PerRow<uint32_t> values;
   PerRow<uint64_t> bits;
   PerRow<uint64_t> text;
@@ -112,7 +80,7 @@ NJ_VECTORIZED void DrawColumn(const Column& column, size_t index, Block& block) 
     values[row] = (bits[row] >> 16 & 0xffff) < column.follows ? common : own;
   }
   for (uint32_t& value : values) value = column.ranks.Rank(value);
-  if (index < kIntegerColumns) {
+  if (index < kCriteoNumbers) {
     for (size_t row = 0; row < kBlockRows; ++row) {
       text[row] = DecimalText(values[row]);
       values[row] = Magnitude(values[row]);
@@ -123,13 +91,13 @@ NJ_VECTORIZED void DrawColumn(const Column& column, size_t index, Block& block) 
       const auto own = static_cast<uint32_t>(bits[row] >> 32);
       values[row] = (~bits[row] & 0xffff) < column.tail ? own : values[row];
       values[row] |= spreads & block.viral[row];
-      text[row] = HexText(Name(values[row], salt));
+      text[row] = HexText(NameOfRank(values[row], salt));
     }
   }
   const uint64_t empty = column.empty;
   for (size_t row = 0; row < kBlockRows; ++row) {
     const uint64_t present = (bits[row] & 0xffff) < empty ? 0 : ~uint64_t{0};
-    block.fields[index][row] = text[row] & present;
+    fields[index][row] = text[row] & present;
     const uint64_t weights = Mix64(salt + ((values[row] + uint64_t{1}) & present));
     block.hashes[index][row] = weights;
     block.first[row] += Bell(static_cast<uint32_t>(weights));
@@ -152,21 +120,7 @@ NJ_VECTORIZED void AddInteractions(const Block& block, float deviation, PerRow<f
   }
 }
 
-NJ_VECTORIZED char* WriteRow(const Block& block, size_t row, bool clicked, char* out) {
-  *out++ = clicked ? '1' : '0';
-  for (const PerRow<uint64_t>& field : block.fields) {
-    const uint64_t text = field[row];
-    *out++ = '\t';
-    std::memcpy(out, &text, sizeof text);
-    out += (std::bit_width(text) + 7) / 8;
-  }
-  *out++ = '\n';
-  return out;
-}
-
-float Sigmoid(float margin) { return 1 / (1 + std::exp(-margin)); }
-
-class Clicks : public LogSource {
+class Clicks : public ImpressionSource {
  public:
   Clicks(const ClickOptions& options, uint64_t seed) : options_(options) {
     Draws draws(seed);
@@ -174,36 +128,21 @@ class Clicks : public LogSource {
       columns_.push_back({PowerLaw(values, kSkew), draws.Next(), Threshold16(empty_share),
                           Threshold16(options.tail), Threshold16(options.correlation)});
     }
-    bias_ = FindBias(draws);
-  }
-
-  std::string_view extension() const override { return ".tsv"; }
-
-  double AppendRows(uint32_t rows, double time, Draws& draws, Bytes& out) const override {
-    char* end = out.Extend(rows * kMaxRowBytes);
-    double loss = 0;
-    Block block;
-    for (size_t done = 0; done < rows; done += kBlockRows) {
-      const PerRow<float> margins = Draw(time, draws, block);
-      for (size_t row = 0; row < std::min(kBlockRows, rows - done); ++row) {
-        const float chance = Sigmoid(bias_ + margins[row]);
-        const bool clicked = draws.NextUniform() < chance;
-        end = WriteRow(block, row, clicked, end);
-        loss -= std::log(clicked ? chance : 1 - chance);
-      }
+    std::vector<float> sample;  // Of the night's first rows.
+    for (BlockFields fields; sample.size() < 8192;) {
+      std::ranges::copy(Draw(0, draws, fields), std::back_inserter(sample));
     }
-    out.Resize(end - out.data());
-    return loss;
+    FitBias(sample, options.click_rate);
   }
 
  private:
-  // Fills the block, and returns the sum of each row's planted weights.
-  PerRow<float> Draw(double time, Draws& draws, Block& block) const {
+  PerRow<float> Draw(double time, Draws& draws, BlockFields& fields) const final {
+    Block block;
     const double viral_share = time < 0.5 ? 0 : options_.viral;
     for (uint64_t& seed : block.seeds) seed = draws.Next();
     for (uint32_t& viral : block.viral) viral = draws.NextUniform() < viral_share ? ~0U : 0;
     block.first = block.second = {};
-    for (size_t i = 0; i < columns_.size(); ++i) DrawColumn(columns_[i], i, block);
+    for (size_t i = 0; i < columns_.size(); ++i) DrawColumn(columns_[i], i, block, fields);
 
     const auto angle = static_cast<float>(options_.drift * time * std::numbers::pi / 2);
     const float first = kWeightDeviation * std::cos(angle);
@@ -219,25 +158,8 @@ class Clicks : public LogSource {
     return margins;
   }
 
-  // The bias that gives the click rate on a sample of the night's first rows.
-  float FindBias(Draws& draws) const {
-    std::vector<float> sample;
-    for (Block block; sample.size() < 8192;) {
-      std::ranges::copy(Draw(0, draws, block), std::back_inserter(sample));
-    }
-    float bias = 0;
-    for (int halvings = 0; halvings < 14; ++halvings) {
-      double clicks = 0;
-      for (const float margin : sample) clicks += Sigmoid(bias + margin);
-      const bool low = clicks < options_.click_rate * static_cast<double>(sample.size());
-      bias += std::ldexp(low ? 16.0F : -16.0F, -halvings);
-    }
-    return bias;
-  }
-
   ClickOptions options_;
   std::vector<Column> columns_;
-  float bias_ = 0;
 };
 
 }  // namespace
