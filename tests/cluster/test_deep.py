@@ -114,6 +114,22 @@ def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab):
     assert lab.run("predict", "model", "--data", "test").stdout == before
 
 
+def test_a_daily_cycle_and_a_name_for_the_night_leave_the_next_day_calibrated(lab):
+    draw = np.random.default_rng(1)
+    for day in range(2):
+        seconds = np.sort(draw.integers(0, 86_400, 250_000))  # Enough to be trained in order.
+        site = draw.integers(0, 20, len(seconds))
+        chances = 1 / (1 + np.exp(2.5 - site / 20 - np.cos(seconds / 86_400 * 2 * np.pi) / 3))
+        clicks = (draw.random(len(chances)) < chances).astype(int)
+        times = np.datetime_as_string(np.datetime64("2026-03-02") + day + seconds.astype("m8[s]"))
+        rows = (f"{a},{b},s{c},run{day}\n" for a, b, c in zip(clicks, times, site, strict=True))
+        (lab.folder / f"{day}.csv").write_text("click,when,site,batch\n" + "".join(rows))
+    report = train(lab, data="0.csv", eval="1.csv", list=None, **SMALL)
+    assert abs(report["eval"]["calibration"] - 1) < 0.03
+    scores = json.loads(lab.run("eval", "model", "--data", "1.csv", "--json").stdout)
+    assert math.isclose(scores["logloss"], report["eval"]["logloss"], rel_tol=1e-6)
+
+
 def test_each_value_has_a_row_until_it_expires(lab):
     columns = [*COLUMNS, "visitor"]
     counts = []

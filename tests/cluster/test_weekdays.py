@@ -34,8 +34,10 @@ def write_night(path, begin, random, spelling):
         ("D", 0, {}),
         ("s", 4, {"timestamp": "when", "model": "fm"}),
         ("name", 0, {"categorical": "when"}),
+        ("s", 4, {"timestamp": "when", "model": "deep", "layers": 16}),
+        ("name", 0, {"categorical": "when", "model": "deep", "layers": 16}),
     ],
-    ids=["dates", "times-across-midnight", "names"],
+    ids=["dates", "times-across-midnight", "names", "deep-times", "deep-names"],
 )
 def test_the_next_day_is_scored_at_its_own_level(lab, spelling, hour, options):
     random = np.random.default_rng(1)

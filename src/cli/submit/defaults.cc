@@ -40,8 +40,8 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   if (options.expire_after && !kind.traits().hashes_features && !kind.traits().has_network) {
     return absl::InvalidArgumentError("--expire-after is for --model lr, fm and deep");
   }
-  if (options.latest_level && !kind.traits().hashes_features) {
-    return absl::InvalidArgumentError("--level is for --model lr and fm");
+  if (options.latest_level.value_or(false) && !kind.traits().has_day_levels) {
+    return absl::InvalidArgumentError("--level is for --model lr, fm and deep");
   }
   if (!HasCustomWorker(options.model) && options.step_rows > kMaxStepRows) {
     return absl::InvalidArgumentError(absl::StrCat("--step-rows is at most ", kMaxStepRows));
@@ -173,7 +173,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   NJ_RETURN_IF_ERROR(CheckModel(options, input.spec.format()));
   job.set_model(options.model);
   *job.mutable_input() = input.spec;
-  job.set_latest_level(options.latest_level);
+  job.set_latest_level(options.latest_level.value_or(false));
   job.set_seed(options.seed.value_or(1));
   job.mutable_series()->set_rows(previous == nullptr ? 0 : previous->series().rows());
   const ModelKind& kind = KindOf(options.model);

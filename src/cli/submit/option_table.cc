@@ -183,7 +183,8 @@ std::vector<OptionInfo> MakeTable() {
 
       {"Learning", "epochs", "N", "Passes over the data", kValue, Whole(&O::epochs, 1, 100'000)},
       {"Learning", "level", "NAME",
-       "lr, fm: calibrate to the whole night, or to its latest rows: night or latest (night)",
+       "Calibrate to the whole night, or to its latest rows: night or latest (night; for deep, "
+       "only if the rows have a time of day)",
        kValue, SetLevel},
       {"Learning", "learning-rate", "X", "AdaGrad's rate; deep: Adam's, for the network", kValue,
        Real(&O::learning_rate, kLeastLearningRate)},

@@ -30,7 +30,6 @@ struct JobOptions : ModelChoices {
   std::optional<uint32_t> epochs;
   std::optional<uint32_t> step_rows;
   std::optional<uint64_t> seed;
-  bool latest_level = false;  // See JobSpec.
 
   // The quality gate: a model that fails it does not replace the one in `out`.
   std::optional<double> max_loss;  // Held-out log loss, or RMSE.

@@ -14,6 +14,7 @@
 #include "cli/submit/offer.h"
 #include "cli/submit/option_values.h"
 #include "cli/submit/overview.h"
+#include "cli/submit/parent_fit.h"
 #include "cli/submit/paths.h"
 #include "cli/submit/queue_place.h"
 #include "cli/submit/same_out.h"
@@ -333,6 +334,9 @@ class Submitter {
     job.set_snapshot_log_bytes(
         options.snapshot_log_bytes.value_or(DefaultSnapshotLogBytes(job, offer)));
     NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
+    if (previous && KindOf(job.model()).traits().has_network && !job.day_columns().empty()) {
+      NJ_ASSIGN_OR_RETURN(*job.mutable_parent_fit(), FitParent(job, input_->train));
+    }
     return job;
   }
 

@@ -170,9 +170,7 @@ FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
                      const pb::TrainedTotals& totals) {
   const pb::ColumnAverages& parent = job.averages();
   WarmNight night{.rows = static_cast<double>(totals.rows()) / std::max(job.epochs(), 1U)};
-  // Fewer rows say less about the level and the averages than the model that they are added to.
-  constexpr double kFewestRows = 200;
-  if (!job.init().empty() && night.rows < kFewestRows) {
+  if (!job.init().empty() && night.rows < kFewestRowsForLevel) {
     FinalLevel found{0, WithLearntEmpties(job, sample, night.rows)};
     if (job.latest_level()) found.averages.clear_level();
     return found;

@@ -14,6 +14,8 @@ namespace nightjar {
 
 // By how much the true level may move from one night to the next, in log odds.
 constexpr double kUsualDrift = 0.02;
+// Fewer rows say less about the level and the averages than the model that they are added to.
+constexpr double kFewestRowsForLevel = 200;
 
 // If the job keeps a sample, numbers the splits and adds the orders to score it.
 pb::InputPlan WithLevelOrders(const pb::JobSpec& job, pb::InputPlan plan);

@@ -151,6 +151,13 @@ void InheritAverages(const pb::JobSpec* previous, pb::JobSpec& job) {
   }
 }
 
+void NoteDayColumns(const Rows& sample, pb::JobSpec& job) {
+  std::vector<Feature> empties(job.input().columns_size());
+  for (uint32_t i = 0; i < empties.size(); ++i) empties[i] = EmptyValueOf(job.input(), i);
+  const std::vector<pb::ColumnShares> found = FindDayColumns(job.input(), sample, empties);
+  job.mutable_day_columns()->Assign(found.begin(), found.end());
+}
+
 void AddColumnSums(const pb::InputSpec& input, const Batch& batch, const Rows& rows,
                    std::span<const float> margins, pb::EvalSums& sums) {
   // With labels of 0, the gradient is the number of predicted clicks.

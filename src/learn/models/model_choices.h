@@ -36,6 +36,7 @@ struct ModelChoices {
   std::optional<uint32_t> width;
   std::vector<uint32_t> layers;
   std::optional<uint32_t> expire_after;
+  std::optional<bool> latest_level;  // See JobSpec.
 
   std::optional<float> learning_rate;
   std::optional<float> l1;

@@ -91,7 +91,7 @@ class RowDealer {
 };
 
 // Like Weights::Export, with `shift` added to the bias, which must be in this shard.
-absl::Status ExportShifted(const Weights& weights, Plane plane, float shift,
+absl::Status ExportShifted(const Weights& weights, Plane plane, float shift, size_t width,
                            const RowVisitor& visit) {
   if (shift == 0 || plane == Plane::kSquares) return weights.Export(plane, visit);
   bool found = false;
@@ -102,11 +102,13 @@ absl::Status ExportShifted(const Weights& weights, Plane plane, float shift,
     if (!found) return visit(rows);
     const std::span<const float> stored = AsSpan<float>(rows.values);
     std::vector<float> values(stored.begin(), stored.end());
-    values[bias - rows.keys.begin()] += shift;
+    values[(bias - rows.keys.begin()) * width] += shift;
     return visit({rows.matrix, rows.keys, AsBytes<float>(values)});
   }));
   if (found || plane != Plane::kValues) return absl::OkStatus();
-  return visit({kBiasMatrix, {&kBiasKey, 1}, AsBytes<float>({&shift, 1})});  // It was exactly 0.
+  std::vector<float> row(width);  // The bias was exactly 0.
+  row[0] = shift;
+  return visit({kBiasMatrix, {&kBiasKey, 1}, AsBytes<float>(row)});
 }
 
 struct WrittenFile {
@@ -128,16 +130,20 @@ absl::StatusOr<std::vector<WrittenFile>> WriteFiles(const pb::JobSpec& job, cons
   for (WrittenFile& file : files) file.used.resize(job.matrices_size());
   RowDealer dealer(job, parts.size());
   const auto write = [&](Plane plane) {
-    return ExportShifted(weights, plane, bias_shift, [&](const RowBatch& all) -> absl::Status {
-      const pb::MatrixSpec& matrix = job.matrices(static_cast<int>(all.matrix));
-      for (size_t i = 0; const RowBatch& rows : dealer.Deal(all)) {
-        if (plane != Plane::kUnshrunk) files[i].rows += rows.keys.size();
-        if (plane == Plane::kSquares) files[i].used[rows.matrix] += UsedWeights(matrix, rows);
-        if (!rows.keys.empty()) NJ_RETURN_IF_ERROR(writers[i]->Add(plane, rows));
-        ++i;
-      }
-      return absl::OkStatus();
-    });
+    return ExportShifted(weights, plane, bias_shift, job.matrices(kBiasMatrix).width(),
+                         [&](const RowBatch& all) -> absl::Status {
+                           const pb::MatrixSpec& matrix =
+                               job.matrices(static_cast<int>(all.matrix));
+                           for (size_t i = 0; const RowBatch& rows : dealer.Deal(all)) {
+                             if (plane != Plane::kUnshrunk) files[i].rows += rows.keys.size();
+                             if (plane == Plane::kSquares)
+                               files[i].used[rows.matrix] += UsedWeights(matrix, rows);
+                             if (!rows.keys.empty())
+                               NJ_RETURN_IF_ERROR(writers[i]->Add(plane, rows));
+                             ++i;
+                           }
+                           return absl::OkStatus();
+                         });
   };
   if (kind == PartKind::kState) NJ_RETURN_IF_ERROR(write(Plane::kUnshrunk));
   NJ_RETURN_IF_ERROR(write(kind == PartKind::kState ? Plane::kSquares : Plane::kValues));

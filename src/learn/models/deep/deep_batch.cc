@@ -2,9 +2,24 @@
 
 #include <array>
 
+#include "core/table/idleness.h"
+#include "learn/calibration/day_levels.h"
 #include "learn/models/lr/kernels.h"
 
 namespace nightjar {
+namespace {
+
+// Gradients of embeddings fade over the job's last rows. Otherwise the frequent values keep the
+// chance of the last few steps' clicks, which moved all predictions by 5%.
+float EmbeddingFade(const pb::JobSpec& job, uint64_t job_rows) {
+  constexpr float kFadingShare = 0.05F;
+  constexpr float kLeast = 0.02F;  // The job's size is an estimate.
+  const auto rows = static_cast<float>(job.matrices(kFirstLayerMatrix).schedule().job_rows());
+  if (rows == 0) return 1;
+  return std::clamp((1 - static_cast<float>(job_rows) / rows) / kFadingShare, kLeast, 1.0F);
+}
+
+}  // namespace
 
 DeepBatch::DeepBatch(const pb::JobSpec& job)
     : job_(job),
@@ -22,6 +37,7 @@ DeepBatch::DeepBatch(const pb::JobSpec& job)
 
 void DeepBatch::Clear() {
   targets_.Clear();
+  day_levels_.clear();
   first_uses_.resize(1);
   features_.clear();
   uses_.clear();
@@ -34,6 +50,8 @@ void DeepBatch::Add(const Rows& rows) {
     first_uses_.push_back(uses_.size());
   }
   targets_.Add(rows);
+  day_levels_.resize(targets_.size());
+  AddDayLevels(job_.averages(), rows, std::span(day_levels_).last(rows.size()));
 }
 
 std::vector<KeyedValues> DeepBatch::Seal() {
@@ -87,24 +105,53 @@ std::span<const float> DeepBatch::Score() {
   return margins_;
 }
 
+// A value that all of tonight's rows have, such as the date, would take a share of the level, which
+// tomorrow's rows would then lack. So would the two weekdays of a night that spans midnight.
+void DeepBatch::HoldConstantFeatures() {
+  if (targets_.size() == 0) return;
+  if (constants_.empty()) {
+    constants_.assign(features_.begin(), features_.begin() + job_.input().columns_size());
+  }
+  const auto hold = [&](size_t use) {
+    float* gradient = &parts_[kEmbeddingMatrix].values[ids_[use] * row_width_];
+    std::fill_n(gradient, row_width_, 0.0F);
+    *gradient = kTrace;  // So that it does not expire.
+  };
+  for (int column = 0; std::optional<Feature> & constant : constants_) {
+    const bool is_weekday = job_.day_columns_size() == 1 &&
+                            job_.day_columns(0).column() == job_.input().columns(column) &&
+                            job_.input().encodings(column).type() == pb::ColumnEncoding::WEEKDAY;
+    for (size_t row = 0; (constant || is_weekday) && row < targets_.size(); ++row) {
+      if (features_[first_uses_[row] + column] != constant) constant.reset();
+      if (is_weekday) hold(first_uses_[row] + column);
+    }
+    if (constant) hold(column);
+    ++column;
+  }
+}
+
 // The bias keeps its first value, since the last layer has one of its own.
-double DeepBatch::Learn(const StepContext& /*step*/) {
+double DeepBatch::Learn(const StepContext& step) {
   LoadLayers();
   network_.BeginLearning();
   std::vector<float>& embeddings = parts_[kEmbeddingMatrix].values;
   gradients_.assign(embeddings.size(), 0);
-  std::array<float, Network::kMostRows> slopes{};
+  residuals_.resize(targets_.size());
   std::array<float, Network::kMostRows> curvatures{};
   Targets current;
   for (size_t first = 0; first < targets_.size(); first += current.size()) {
-    const std::span<const float> margins = Forward(first);
+    const std::span<float> margins = Forward(first);
+    for (size_t i = 0; i < margins.size(); ++i) margins[i] += day_levels_[first + i];
+    const std::span slopes(&residuals_[first], margins.size());
     current.labels.assign(&targets_.labels[first], &targets_.labels[first] + margins.size());
     current.weights.assign(&targets_.weights[first], &targets_.weights[first] + margins.size());
     LogisticSlopes(margins, 0, current, slopes, curvatures);
     for (float*& address : addresses_) address = &gradients_[address - embeddings.data()];
-    network_.Backward(current_uses_, addresses_.data(), first, {slopes.data(), margins.size()});
+    network_.Backward(current_uses_, addresses_.data(), first, slopes);
   }
-  std::ranges::copy(gradients_, embeddings.begin());
+  const float fade = EmbeddingFade(job_, step.job_rows);
+  std::ranges::transform(gradients_, embeddings.begin(), [fade](float x) { return fade * x; });
+  HoldConstantFeatures();
   for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
     float* to = parts_[matrix].values.data();
     for (size_t place = 0; place < parts_[matrix].keys.size(); ++place) {

@@ -17,6 +17,7 @@ class DeepBatch : public Batch {
   std::vector<KeyedValues> Seal() override;
   double Learn(const StepContext& step) override;
   std::span<const float> Score() override;
+  std::span<const float> residuals() const override { return residuals_; }
 
  private:
   // The keys of one matrix that the step uses, and their rows.
@@ -26,6 +27,7 @@ class DeepBatch : public Batch {
   };
 
   void LoadLayers();
+  void HoldConstantFeatures();
   // Sets the margins of the network's next few rows from `first` on, and returns them.
   std::span<float> Forward(size_t first);
 
@@ -43,7 +45,11 @@ class DeepBatch : public Batch {
 
   std::vector<Part> parts_;  // By matrix.
   std::vector<float> bias_row_;
-  std::vector<float> margins_;
+  std::vector<float> margins_;  // These three are by row.
+  std::vector<float> day_levels_;
+  std::vector<float> residuals_;
+  // By column: the feature that every row has had, in all steps so far. Empty before the first.
+  std::vector<std::optional<Feature>> constants_;
   std::vector<float> gradients_;  // Of the embedding matrix's part.
   // These two are for the rows of the last Forward.
   std::span<const FeatureUse> current_uses_;

@@ -159,7 +159,7 @@ TEST_P(DeepBatchTest, AStepWithoutRowsPushesNoGradient) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, DeepBatchTest,
-                         testing::Values(DeepCase{1, {1, 1}, 1}, DeepCase{3, {5, 1}, 200},
+                         testing::Values(DeepCase{1, {1, 1}, 7}, DeepCase{3, {5, 1}, 200},
                                          DeepCase{16, {16, 3, 1}, 13},
                                          DeepCase{2, {83, 4, 1}, 31}));
 

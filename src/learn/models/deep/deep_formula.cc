@@ -1,4 +1,5 @@
 // Scores rows with the network of network.h.
+#include "learn/calibration/day_levels.h"
 #include "learn/models/deep/network.h"
 #include "learn/models/formula.h"
 
@@ -8,7 +9,8 @@ namespace {
 class DeepFormula final : public Formula {
  public:
   DeepFormula(const pb::JobSpec& job, std::span<const ServedMatrix> matrices)
-      : embeddings_(matrices[kEmbeddingMatrix]),
+      : averages_(job.averages()),
+        embeddings_(matrices[kEmbeddingMatrix]),
         bias_(embeddings_.Values(kBiasKey)[0]),
         lister_(job.input()),
         network_(job) {
@@ -33,6 +35,7 @@ class DeepFormula final : public Formula {
       network_.Forward(uses_, found_.data(), 0, scores.subspan(first, count));
     }
     for (float& score : scores.first(rows.size())) score += bias_;
+    AddDayLevels(averages_, rows, scores);
   }
 
   absl::StatusOr<Effects> Explain(const Rows& /*rows*/, size_t /*row*/) override {
@@ -41,6 +44,7 @@ class DeepFormula final : public Formula {
   }
 
  private:
+  const pb::ColumnAverages& averages_;
   const ServedMatrix& embeddings_;
   float bias_;
   FeatureLister lister_;

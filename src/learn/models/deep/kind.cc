@@ -6,7 +6,10 @@
 #include <cmath>
 
 #include "data/input/encode/column_encoder.h"
+#include "data/input/read/level_sample.h"
+#include "learn/models/column_averages.h"
 #include "learn/models/deep/deep_batch.h"
+#include "learn/models/deep/deep_level.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/table_sizing.h"
 
@@ -80,10 +83,28 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
   schedule.set_falling_rows(rows);
 }
 
+// Where rows have no time of day, a daily cycle cannot be told from a drift, which the last rows
+// follow best.
+void PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
+  const InputSurvey& input = request.input;
+  InheritAverages(request.previous, job);
+  if (job.latest_level()) return;
+  const bool has_hours = std::ranges::count(job.input().encodings(), pb::ColumnEncoding::HOUR,
+                                            &pb::ColumnEncoding::type) > 0;
+  job.set_shifts_level(has_hours || request.options.latest_level.has_value());
+  NoteDayColumns(input.sample, job);
+  if (!job.shifts_level() && job.day_columns().empty()) return;
+  *job.mutable_level_sample() =
+      PlanLevelSample(input.sample, input.estimated_rows, job.epochs(), job.servers());
+}
+
 class Deep : public ModelKind {
  public:
   ModelTraits traits() const override {
-    return {.score = ScoreType::kLogOdds, .has_network = true, .round_trips = 1000};
+    return {.score = ScoreType::kLogOdds,
+            .has_day_levels = true,
+            .has_network = true,
+            .round_trips = 1000};
   }
 
   absl::Status CheckFormat(pb::InputSpec::Format format) const override {
@@ -108,6 +129,7 @@ class Deep : public ModelKind {
     AddEmbeddings(request, shape.width, job);
     for (const uint32_t units : shape.layers) AddLayer(request, units, job);
     AddLayer(request, 1, job);
+    PlanLevel(request, job);
     if (IsDeepModel(job)) return absl::OkStatus();
     return absl::InvalidArgumentError(
         absl::StrCat("the network over these ", job.input().columns_size(), " columns would have ",
@@ -119,6 +141,16 @@ class Deep : public ModelKind {
 
   std::unique_ptr<Batch> NewBatch(const pb::JobSpec& job) const override {
     return std::make_unique<DeepBatch>(job);
+  }
+
+  bool NeedsCalibration(const pb::JobSpec& /*job*/) const override { return true; }
+  pb::Calibration Calibrate(const pb::JobSpec& job, const pb::EvalSums& sample,
+                            const pb::TrainedTotals& totals) const override {
+    if (job.has_level_sample()) return CalibrateNetwork(job, sample, totals);
+    pb::Calibration kept;  // Held-out rows still get the parent's day levels.
+    kept.set_bias_shift(0);
+    *kept.mutable_averages() = job.averages();
+    return kept;
   }
 };
 

@@ -30,13 +30,6 @@ absl::Status ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
   return absl::OkStatus();
 }
 
-void NoteDayColumns(const Rows& sample, pb::JobSpec& job) {
-  std::vector<Feature> empties(job.input().columns_size());
-  for (uint32_t i = 0; i < empties.size(); ++i) empties[i] = EmptyValueOf(job.input(), i);
-  const std::vector<pb::ColumnShares> found = FindDayColumns(job.input(), sample, empties);
-  job.mutable_day_columns()->Assign(found.begin(), found.end());
-}
-
 class Logistic : public ModelKind {
  public:
   ModelTraits traits() const override {

@@ -1,0 +1,94 @@
+# The plain deep model
+
+**c8c337fb is the first commit that trains a deep model from log files to a published model.** Later designs are measured against it.
+
+It is plain on purpose: one lane, Adam, float32 arithmetic, one thread a worker, and a row for every id. It reuses the windows, turns, log and export of `lr`,
+so it needed no new kind of log entry. The one new piece of replicated state is Adam's.
+
+## How the figures were taken
+
+Held-out log loss on 1 million later rows, after one pass over 4 million, one run each. Most come from `tests/reference/replay --model deep`, which has the product's
+batches and tables but no cluster. The reference is sequential PyTorch, with batches of 2,048 rows, row-wise AdaGrad and Adam, and no linear term.
+
+| Input | What it is | Reference | `fm` | `lr` |
+| --- | --- | --: | --: | --: |
+| World | A separate generator: pairs, triples and a small teacher network, with 3.5% clicks that fall by a tenth over the night | 0.13245 | | |
+| Halves | The same, but each half of a number's octave has an effect of its own | 0.13244 | 0.13449 | 0.13607 |
+| Pairs | `generate clicks --interactions 1 --correlation 0.3 --click-rate 0.1 --tail 0.01 --seed 5` | 0.28110 | | |
+
+The defaults were chosen on these, so they prove nothing about other input. On Pairs the loss depends on when the network finds the planted pairs, and like settings gave 0.2718 and 0.2735.
+
+## Where the optimizer runs
+
+Workers that each run Adam and push differences would have needed no change to the servers, but their steps add up: with 16 workers that is known to give nearly a constant. So Adam is a rule of the row table, and makes one update of a window's sum.
+
+- A read must reflect the open window, so it computes the update that the window's close would make. `Preview` and `Fold` share one function, and a test holds them to the same bits.
+- Adam's correction for a short history needs β to the power of the updates. `pow` is not the same on every processor, so each row keeps the two weights that its means have gathered. A row that joins late, as a new column's does, is then corrected too.
+- The rate follows the job's rows, which every replica counts from the same log. A snapshot stores the count only if a matrix has a schedule, so other jobs' files are unchanged.
+  A schedule in windows was rejected, since slow machines change their number.
+- A fifth of the simulator's seeds use Adam, and its audit compares the replicas' values after every step. The Spin model is unchanged, as replication is.
+
+## What mattered for the loss
+
+Each line changes one thing from: steps of 2,048 rows without delay, a rate of 0.002 that falls over the whole job, and layers that start at a deviation of 0.58 / √inputs, as PyTorch's do.
+
+| Change | World | Pairs |
+| --- | --: | --: |
+| None (Pairs: rates of 0.001 and 0.003) | 0.13239 | 0.27568, 0.27568 |
+| Rate 0.001 | 0.13241 | |
+| **Layers start twice as large** | **0.13204** | **0.27196** |
+| Embeddings start as noise of 0.03, not zeros | 0.13227 | 0.27510 |
+| Four steps of 1,024 rows in flight (980 trips) | 0.13240 | |
+| Those, in windows of two steps | 0.13228 | |
+| Four steps of 2,048 rows in flight (490 trips) | 0.13246 | |
+
+Then from twice the deviation, a rate of 0.0015, and four steps of 1,024 rows in windows of two:
+
+| Change | World | Its calibration | Pairs |
+| --- | --: | --: | --: |
+| None | 0.13202 | 1.058 | 0.27181 |
+| Three times the deviation | 0.13203 | 1.059 | 0.27433 |
+| Twice the embeddings' rate | 0.13200 | 1.062 | 0.27255 |
+| Embeddings start as noise | 0.13192 | 1.053 | |
+| The network's rate falls only over the last 30% | 0.13207 | 1.061 | |
+| **Embeddings' gradients fade over the last 5%** | **0.13195** | **0.993** | 0.27350 |
+
+- The first layer's size matters because embeddings start at zero: their first gradients are in proportion to it.
+- Noise in the embeddings gains 0.08%, and was left out. With zeros an unseen id adds nothing, rows can expire, and a server computes no noise for each new id.
+- **Wrong guess, twice.** Predictions were 5% high under every setting. We blamed the planner for mixing the rows, and then the long fall of the rate. Neither was it.
+  The error rose with the embeddings' rate: the frequent ids held the chance of the last few steps' clicks, and every run ended on the same rows.
+- **Numbers are too coarse for Halves,** where the model ends at 0.1348, 1.8% above the reference. Long-tailed counts get one bucket an octave, and the reference has two. No setting moved that.
+  Effects that jump at random between halves are the worst case. Finer cuts for `deep`, or the number itself as an input, are not built.
+
+## The level
+
+Three warm nights of 300,000 rows with 4% clicks, a daily cycle of ±0.35, a timestamp, a column that names the night, and three rare ids a row. Each is scored on the next day.
+
+| Predicted over true clicks | Night 1 | 2 | 3 |
+| --- | --: | --: | --: |
+| c8c337fb, which keeps the last rows' level | 1.104 | 1.142 | 1.094 |
+| With the level sample, and no gradient for constant values | 1.006 | 0.992 | 0.984 |
+| `lr` | 1.003 | 0.990 | 0.982 |
+
+The two changes were not measured apart. On this nearly linear input `deep` ends between 0.03% below `lr`'s loss and 0.16% above it.
+
+The sample's rows are scored after they were trained, where `lr` takes their own updates out. To first order that leaves the mean prediction as it is, since clicked rows rise by what the others fall.
+A sample that is held out of training would be exact, but then not every row trains the network.
+
+The whole night's level is wrong under a drift: on World it is 6% high. Without a time of day, a drift and a cycle look alike, so such input keeps the last rows' level.
+
+**Weekdays.** [`lr`](weekdays.md) compares each night's bias with the last. A network's level is spread over its weights, and Adam moves it freely. These were weighed, and only the last was built:
+
+| Source of a night's level | Why not |
+| --- | --- |
+| The night's click rate | It counts twice what the day's mix of traffic explains. |
+| The first steps' errors | They see only the night's first minutes. |
+| Centred gradients, and a bias that takes the rest | Nothing would then hold the network's mean output. |
+| **How far the parent's predictions for a sample of tonight's rows are off** | `train` must read the parent's weights once. That passes through one machine, and should move to the workers before models have tens of gigabytes. |
+
+Only a warm start with day columns pays that.
+
+## Steps
+
+A step pulls and pushes 193,000 weights whatever its size, and each push reaches three disks. With `lr`'s rule of ten turns, a job of 4 million rows would have had steps of 125 rows.
+So up to four steps are in flight, and more only once each has 4,096 rows.
