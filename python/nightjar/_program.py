@@ -1,6 +1,7 @@
 """Tells the master which version of its program a worker runs. See docs/reference/client.md."""
 
 import contextlib
+import gc
 import hashlib
 import inspect
 import itertools
@@ -8,8 +9,9 @@ import os
 import re
 import sys
 import traceback
+from importlib.machinery import ModuleSpec
 from pathlib import Path
-from types import FrameType, ModuleType
+from types import CodeType, FrameType, ModuleType
 from typing import Any
 from zipimport import zipimporter
 
@@ -26,50 +28,83 @@ def join() -> _core.Task:
     Import the program's own modules first: only those that are loaded count as its version.
     """
     frames = [frame for frame, _ in traceback.walk_stack(inspect.currentframe())]
-    callers = {_package(frame.f_globals) for frame in frames}
-    files = {"main": _read_script(frames)}
-    for module in list(sys.modules.values()):
-        if not issubclass(type(module), ModuleType):
-            continue
-        names = object.__getattribute__(module, "__dict__")  # A lazy module must stay unloaded.
-        if _is_own(names, callers):
-            spec = names["__spec__"]
+    callers = [frame.f_globals for frame in frames]
+    # Under a runner such as cProfile, the script is the innermost code that is named __main__.
+    named = (names for names in callers if names.get("__name__") == "__main__")
+    files = {"main": {_digest(_read_script(next(named, vars(sys.modules["__main__"])), frames))}}
+    for names in callers:
+        # A file that runpy.run_path runs is neither the script nor a module.
+        if (
+            "__file__" in names
+            and not names.get("__spec__")
+            and names.get("__name__") != "__main__"
+        ):
+            files.setdefault("run_path", set()).add(_digest(_read_script(names, frames)))
+    packages = {_package(names.get("__spec__")) for names in callers}
+    for spec in _loaded_specs():
+        if _is_own(spec, packages):
             with contextlib.suppress(FileNotFoundError):  # It was generated, loaded and removed.
-                files[f"module {spec.name}"] = spec.loader.get_data(spec.origin)
-    return _core.join({name: _digest(text) for name, text in files.items()})
+                digest = _digest(spec.loader.get_data(spec.origin))
+                files.setdefault(f"module {spec.name}", set()).add(digest)
+    # Files that were loaded by their paths may share a name.
+    return _core.join({name: sum(digests) % 2**64 for name, digests in files.items()})
 
 
-def _package(names: _Globals) -> str:
-    return str(getattr(names.get("__spec__"), "name", "")).partition(".")[0]
+def _loaded_specs() -> list[Any]:
+    # Only the collector knows a module that was loaded by its path, and only sys.modules knows
+    # those that gc.freeze has hidden. Garbage would differ from one process to the next.
+    gc.collect()
+    specs = [each for each in gc.get_objects() if issubclass(type(each), ModuleSpec)]
+    for module in list(sys.modules.values()):
+        if issubclass(type(module), ModuleType):
+            names = object.__getattribute__(module, "__dict__")  # A lazy module must stay unloaded.
+            specs.append(names.get("__spec__"))
+    return list({id(spec): spec for spec in specs}.values())
 
 
-def _is_own(names: _Globals, callers: set[str]) -> bool:
-    spec: Any = names.get("__spec__")
+def _package(spec: Any) -> str:
+    return str(getattr(spec, "name", "")).partition(".")[0]
+
+
+def _is_own(spec: Any, calling_packages: set[str]) -> bool:
     has_file = getattr(spec, "has_location", False) and hasattr(spec.loader, "get_data")
-    if not has_file or _package(names) == "nightjar":
+    if not has_file or _package(spec) == "nightjar":
         return False
     path = Path(spec.origin)
     if _INSTALLED.intersection(path.parts):
-        return _package(names) in callers
+        return _package(spec) in calling_packages
     return not path.is_relative_to(_STANDARD_LIBRARY)
 
 
-def _read_script(frames: list[FrameType]) -> bytes:
-    # Under a runner such as cProfile, the script is the innermost code that is named __main__.
-    named = (frame.f_globals for frame in frames if frame.f_globals.get("__name__") == "__main__")
-    main = next(named, vars(sys.modules["__main__"]))
-    path = main.get("__file__")
+def _read_script(script: _Globals, frames: list[FrameType]) -> bytes:
+    path = script.get("__file__")
     if path is None:
         words = itertools.pairwise(sys.orig_argv)
         return os.fsencode(next((code for flag, code in words if re.fullmatch(r"-\w*c", flag)), ""))
-    loader = main.get("__loader__")
-    text = loader.get_data(path) if isinstance(loader, zipimporter) else Path(path).read_bytes()
+    running = [frame.f_code for frame in frames if frame.f_globals is script]
+    loader = script.get("__loader__")
+    if isinstance(loader, zipimporter):
+        text = loader.get_data(path)
+    elif Path(path).is_file():
+        text = Path(path).read_bytes()
+    else:  # A script from standard input or a pipe cannot be read again.
+        return _describe(tuple(running[-1:])).encode()
     # A deploy may replace the script while its imports run. It would then pass for the new one.
-    running = [frame.f_code for frame in frames if frame.f_globals is main]
     is_script = path.endswith(".py") and running and running[-1].co_name == "<module>"
     if is_script and running[-1] != compile(text, path, "exec", dont_inherit=True):
         raise _core.Error(f"{path} has changed since this process started")
     return text
+
+
+def _describe(code: object) -> str:
+    """Compiled code as text that is the same in every process, which marshal's is not."""
+    if isinstance(code, CodeType):
+        return _describe((code.co_code, code.co_names, code.co_consts))
+    if isinstance(code, tuple):
+        return f"({','.join(map(_describe, code))})"
+    if isinstance(code, frozenset):
+        return _describe(tuple(sorted(map(_describe, code))))
+    return repr(code)
 
 
 def _digest(text: bytes) -> int:

@@ -24,6 +24,16 @@ while task.step < 2:
         task.fail("stopped")
 task.finish()
 """
+RUN_PATH = "import runpy; runpy.run_path('code/worker.py')"
+# The helper's own module never enters sys.modules.
+LOAD_BY_PATH = """
+import importlib.util, sys, types
+spec = importlib.util.spec_from_file_location('by_path', 'code/helper.py')
+loaded = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(loaded)
+sys.modules['helper'] = types.SimpleNamespace(VERSION=loaded.VERSION)
+exec(open('code/worker.py').read())
+"""
 
 
 def deploy(lab, folder, script=0, helper=0):
@@ -70,7 +80,11 @@ def test_agents_of_two_versions_train_with_one(lab, etcd, changed):
         ("cd code; ln -sf ../stop .; {python} -m worker", {"script": 1}, "main"),
         ("{python} code/worker.py", {"helper": 1}, "module helper"),
         ('PYTHONPATH=$PYTHONPATH:code {python} -c "$(cat code/worker.py)"', {"script": 1}, "main"),
+        ("PYTHONPATH=$PYTHONPATH:code {python} - < code/worker.py", {"script": 1}, "main"),
+        (f'PYTHONPATH=$PYTHONPATH:code {{python}} -c "{RUN_PATH}"', {"script": 1}, "run_path"),
+        (f'{{python}} -c "{LOAD_BY_PATH}"', {"helper": 1}, "module by_path"),
     ],
+    ids=["script", "dash-m", "helper", "dash-c", "stdin", "run-path", "load-by-path"],
 )
 def test_a_resume_needs_the_jobs_version(lab, command, change, file):
     program = ["sh", "-c", command.format(python=sys.executable)]
