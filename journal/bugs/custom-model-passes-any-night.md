@@ -20,6 +20,12 @@ For ratings, the coin's toss was at first the sample's variance. But a sorted ar
 
 The ledger records the first step's loss. A worker's report could be lost with its attempt, and the status's samples are a second apart, by when a small job has diverged and ended.
 
+**What an independent test then found.**
+
+- With a loss scaled by 1,000, a warm start whose first step had no click was refused: the coin's toss protects only losses of the usual scale. The parent's mean loss is in the worker's own scale, so it is now a third starting point. Waiving the check under `--eval` was rejected, since it would not help jobs without one. A loss that grows by design is still refused on its first night, since nothing tells it from divergence.
+- A job that 0.3.0 had interrupted was refused for a loss that fell from 1,000 to 1: its snapshot had no first loss, so the first step after the resume was taken for it. Such a snapshot now begins at its mean.
+- With `--eval` but no `--data`, log odds of 20 for every row were published, and the report had no scores. The first guess was that the checks waited for a sample of the input. In fact the held-out files were never read, since `--data` settles their schema. That command is now refused.
+
 **Cost.** A job whose labels mean nothing may need `accept`. A loss that is huge from the first step cannot be told from a large scale, and a small late rise hides in the mean: those need `--eval`.
 
 **Test.** `tests/cluster/test_gate_custom.py`, and `model_checks_test.cc`.

@@ -110,3 +110,27 @@ def test_a_diverging_loss_is_refused_without_scores(lab, scale):
 
 def test_a_tiny_job_that_diverges_is_refused(lab):
     assert night(lab, day(0, 0.05), shift=20) == (3, {"constant"})
+
+
+def test_a_warm_start_whose_first_step_has_no_click_has_not_diverged(lab):
+    assert night(lab, day(0), scale=1000, held_out=False) == (0, set())
+    log = day(1)
+    log["click"][:200] = 0
+    assert night(lab, log, scale=1000, held_out=False, workers=1) == (0, set())
+
+
+def test_a_loss_that_grows_by_design_is_accepted_once(lab):
+    growing = WORKER.replace("SCALE *", "task.step *")
+    options = {"held_out": False, "workers": 1}
+    assert night(lab, day(0), growing, **options) == (3, {"constant"})
+    assert night(lab, day(1), growing, accept="constant", **options) == (0, set())
+    assert night(lab, day(2), growing, **options) == (0, set())
+
+
+def test_held_out_rows_that_nobody_would_score_are_refused(lab):
+    (lab.folder / "job.toml").write_text(JOB)
+    held_out = write(day(9, 0.4), lab.folder / "held-out.csv")
+    lab.env["PYTHONPATH"] = str(BUILD / "python")
+    program = ["--", sys.executable, "-c", "import nightjar; nightjar.join().finish()"]
+    process = lab.train("job.toml", *program, command="run", eval=held_out).process
+    assert process.wait() == 2 and "--eval needs --data" in process.output

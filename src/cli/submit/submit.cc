@@ -189,6 +189,10 @@ class Submitter {
   }
 
   absl::StatusOr<std::optional<Submission>> ExamineNew() {
+    // Not checked with the options, so that a job that release 0.3.0 began in this way can resume.
+    if (request_.job.data.empty() && !request_.job.eval.empty()) {
+      return absl::InvalidArgumentError("--eval needs --data, which says how its rows are read");
+    }
     NJ_RETURN_IF_ERROR(CheckOutHoldsOnlyAModel(request_.job.out));
     NJ_ASSIGN_OR_RETURN(const std::optional<pb::JobSpec> holder, FindHolder());
     return holder ? std::optional(Submission{Submission::kHeld, *holder}) : std::nullopt;

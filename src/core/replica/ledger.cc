@@ -57,6 +57,10 @@ absl::StatusOr<Ledger> Ledger::Load(const pb::JobShape& job, const pb::SnapshotH
   }
   for (MatrixId matrix = 0; matrix < ledger.lowest_.size(); ++matrix) ledger.FindLowest(matrix);
   ledger.totals_ = {head.rows(), head.skipped(), head.loss(), head.counters()};
+  // Release 0.3.0 kept no first loss. A later step's would make a falling loss look diverged.
+  if (head.counters().first_loss() == 0 && head.rows() > 0) {
+    ledger.totals_.counters.set_first_loss(head.loss() / static_cast<double>(head.rows()));
+  }
   ledger.totals_.keyed_counters.Add(head.keyed_counters());
   ledger.totals_.kept = head.kept();
   return ledger;

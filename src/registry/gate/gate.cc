@@ -170,6 +170,7 @@ absl::Status PlanComparison(const KnownModels& models, const Manifest& previous,
 pb::GateRecord NextRecord(const pb::JobSpec& job, const pb::GatePlan& plan,
                           const Evidence& evidence, const Findings& findings) {
   pb::Night night = NightOf(job, evidence);
+  if (job.model() == pb::JobSpec::CUSTOM) night.set_worker_loss(evidence.mean_loss());
   *night.mutable_hours() = plan.hours();
   *night.mutable_slices() = plan.slices();
   night.mutable_faults()->Add(findings.faults().begin(), findings.faults().end());

@@ -218,7 +218,8 @@ bool ScoresDiverged(const Metrics& scores) {
 }
 
 // The same rule for the loss that the steps report, which needs no scores. A custom worker's loss
-// may have any scale, so the job's first step is a starting point too.
+// may have any scale, so the job's first step is a starting point too. So is the parent's mean,
+// since a warm start's first step may hold only easy rows.
 void CheckDivergence(const pb::JobSpec& job, const pb::GatePlan& plan, const Evidence& evidence,
                      Findings& findings) {
   if (!std::isfinite(evidence.held_out.value_or(Metrics()).loss().value_or(0))) {
@@ -234,8 +235,11 @@ void CheckDivergence(const pb::JobSpec& job, const pb::GatePlan& plan, const Evi
                        (totals.ratings().highest() - totals.ratings().lowest()) / 2);
   const double untrained = std::max(Entropy(0.5), spread * spread);
   const double factor = PredictsRatings(job) ? kDivergedRmse * kDivergedRmse : kDivergedLogLoss;
-  const double loss = evidence.loss / static_cast<double>(evidence.rows_trained);
-  if (loss <= factor * std::max(evidence.first_loss, weight * untrained)) return;
+  const Nights& nights = plan.parent().nights();
+  const double parents =
+      plan.parent_binds() && !nights.empty() ? nights.rbegin()->worker_loss() : 0;
+  const double loss = evidence.mean_loss();
+  if (loss <= factor * std::max({evidence.first_loss, parents, weight * untrained})) return;
   findings.Add(
       Check::kConstant,
       absl::StrFormat("the training loss diverged: it began at %.4g a row, and averaged %.4g",

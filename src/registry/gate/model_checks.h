@@ -11,6 +11,9 @@ namespace nightjar {
 struct Evidence {
   // A custom worker that parses its own input counts no labels.
   bool is_estimate() const { return estimate && totals.rows() == 0; }
+  double mean_loss() const {
+    return rows_trained == 0 ? 0 : loss / static_cast<double>(rows_trained);
+  }
 
   pb::LabelTotals totals;  // These four cover all epochs.
   uint64_t rows_skipped = 0;
