@@ -221,11 +221,11 @@ def test_a_downsampled_night_with_rare_ids_is_calibrated_for_new_rows(lab, epoch
     assert scores.mean() == pytest.approx(np.average(kept, weights=weights), rel=0.03)
 
 
-def mean_score_of_new_rows(lab, random, clicks, weights, values=100_000, **options):
-    """Trains on twelve columns of rare ids. The column `n` has the weights or trials."""
-    night, new = (random.random((2, len(clicks), 12)) ** 3 * values).astype(int)
-    ids = ",".join("abcdefghijkl")
-    line = ",".join(["id%d"] * 12)
+def mean_score_of_new_rows(lab, random, clicks, weights, values=100_000, columns=12, **options):
+    """Trains on columns of rare ids. The column `n` has the weights or trials."""
+    night, new = (random.random((2, len(clicks), columns)) ** 3 * values).astype(int)
+    ids = ",".join("abcdefghijklmopqrstu"[:columns])
+    line = ",".join(["id%d"] * columns)
     table = np.column_stack([clicks, weights, night])
     header = "click,n," + ids
     np.savetxt(lab.folder / "night", table, "%d,%d," + line, header=header, comments="")
@@ -257,12 +257,11 @@ def test_epochs_over_heavy_trials_are_calibrated_for_new_rows(lab, most, bound):
     assert score == pytest.approx(clicks.sum() / trials.sum(), rel=bound)
 
 
-@pytest.mark.parametrize("epochs", [3, 8])
-def test_epochs_over_long_tailed_weights_are_calibrated_for_new_rows(lab, epochs):
+def test_epochs_over_long_tailed_weights_are_calibrated_for_new_rows(lab):
     random = np.random.default_rng(1)
     weights = (3 * random.pareto(1.3, 50_000) + 1).astype(int).clip(max=1000)
     clicks = random.random(len(weights)) < 0.15
-    score = mean_score_of_new_rows(lab, random, clicks, weights, weight="n", epochs=epochs)
+    score = mean_score_of_new_rows(lab, random, clicks, weights, columns=20, weight="n", epochs=6)
     assert score == pytest.approx(np.average(clicks, weights=weights), rel=0.05)
 
 
@@ -509,3 +508,20 @@ def test_alike_columns_neither_overshoot_nor_slow_the_others(lab):
     csv = {"format": "csv", "label": "click"}
     one, many = (train(lab, f"m{n}", data=f"night{n}", eval=f"test{n}", **csv) for n in (1, 150))
     assert many["logloss"] < 1.03 * one["logloss"]
+
+
+def test_a_few_long_runs_of_one_item_do_not_make_factors_diverge(lab):
+    """An item that counted 48 times paired with itself 1,128 times, at the rate for short lists."""
+    random = np.random.default_rng(1)
+    effects = random.normal(0, 0.7, 30)
+    for name in "night", "test":
+        site, item = random.integers(0, 30, (2, 30_000))
+        margins = effects[site] + effects[item] - 3
+        clicks = (random.random(len(site)) < 1 / (1 + np.exp(-margins))).astype(int)
+        runs = np.where(random.random(len(site)) < 0.1, 48, 1)
+        lists = ("|".join([f"i{one}"] * run) for one, run in zip(item, runs, strict=True))
+        rows = (f"{a},s{b},{c}\n" for a, b, c in zip(clicks, site, lists, strict=True))
+        (lab.folder / name).write_text("click,site,seen\n" + "".join(rows))
+    options = {"data": "night", "eval": "test", "format": "csv", "label": "click", "list": "seen:|"}
+    planted = np.mean(np.logaddexp(0, margins) - clicks * margins)
+    assert train(lab, model="fm", **options, **SHAPE)["logloss"] < 1.02 * planted
