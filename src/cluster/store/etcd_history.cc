@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "cluster/store/etcd_json.h"
 #include "cluster/store/etcd_outage.h"
 #include "cluster/store/etcd_transfer.h"
@@ -26,6 +24,8 @@ constexpr std::string_view kOutermostKey("\0", 1);
 
 }  // namespace
 
+json EtcdHistory::Tally() const { return {{"request_put", {{"key", EtcdEncoded(TallyKey())}}}}; }
+
 // Each revision has one writer, who takes that turn.
 void EtcdHistory::AfterWrite(uint64_t revision, uint64_t bytes) {
   const bool our_turn = revision % kRevisionsBetweenChecks == 0;
@@ -46,8 +46,29 @@ absl::Status EtcdHistory::MakeRoom() {
 }
 
 bool EtcdHistory::CompactIfOursAlone() {
-  const auto transact = [&](const json& first, const json& second) {
-    return gateway_.Call("kv/txn", {{"success", json::array({first, second})}});
+  std::optional<uint64_t> revision = AloneByTally();
+  if (!revision) revision = AloneBySearch();
+  return revision && gateway_.Call("kv/compaction", {{"revision", std::to_string(*revision)}}).ok();
+}
+
+std::optional<uint64_t> EtcdHistory::AloneByTally() {
+  auto tally = gateway_.Call("kv/range", {{"key", EtcdEncoded(TallyKey())}});
+  if (!tally.ok() || !tally->body.contains("kvs")) return std::nullopt;
+  const uint64_t revision = EtcdNumber(tally->body["header"], "revision");
+  // An empty etcd is at revision 1.
+  if (EtcdNumber(tally->body["kvs"][0], "version") + 1 != revision) return std::nullopt;
+  return revision;
+}
+
+// For an etcd that an earlier release has written to, or whose other programs' history is gone.
+std::optional<uint64_t> EtcdHistory::AloneBySearch() {
+  // A search writes, and has etcd read its whole history. A job that waits must not repeat that.
+  if (const uint64_t known = foreign_deletion_; known != 0) {
+    const json then{{"key", EtcdEncoded(TallyKey())}, {"revision", std::to_string(known)}};
+    if (!absl::IsOutOfRange(gateway_.Call("kv/range", then).status())) return std::nullopt;
+  }
+  const auto transact = [&](const auto&... operations) {
+    return gateway_.Call("kv/txn", {{"success", json::array({operations...})}});
   };
   const auto count = [](std::string_view begin, std::string_view end) {
     json range = EtcdRange(begin, end);
@@ -55,10 +76,10 @@ bool EtcdHistory::CompactIfOursAlone() {
     return json{{"request_range", range}};
   };
   auto counts = transact(count(kOutermostKey, kOutermostKey), count(prefix_, EndOfPrefix(prefix_)));
-  if (!counts.ok()) return false;
+  if (!counts.ok()) return std::nullopt;
   json& responses = counts->body["responses"];
   if (responses[0]["response_range"]["count"] != responses[1]["response_range"]["count"]) {
-    return false;
+    return std::nullopt;
   }
   const uint64_t revision = EtcdNumber(counts->body["header"], "revision");
 
@@ -69,11 +90,11 @@ bool EtcdHistory::CompactIfOursAlone() {
     const auto on = [&](const std::string& key) {
       return json{{operation, {{"key", EtcdEncoded(key)}}}};
     };
-    if (!transact(on(prefix_), on(last_marker)).ok()) return false;
+    if (!transact(on(prefix_), on(last_marker), Tally()).ok()) return std::nullopt;
   }
-  return ShowsOnlyOurDeletions(kOutermostKey, prefix_ + '\0', revision) &&
-         ShowsOnlyOurDeletions(last_marker, kOutermostKey, revision) &&
-         gateway_.Call("kv/compaction", {{"revision", std::to_string(revision)}}).ok();
+  const bool is_alone = ShowsOnlyOurDeletions(kOutermostKey, prefix_ + '\0', revision) &&
+                        ShowsOnlyOurDeletions(last_marker, kOutermostKey, revision);
+  return is_alone ? std::optional(revision) : std::nullopt;
 }
 
 // Whether the range's history, as far as etcd has it, deletes only our keys until after `revision`.
@@ -91,11 +112,12 @@ bool EtcdHistory::ShowsOnlyOurDeletions(std::string_view begin, std::string_view
   }
   if (!reply.ok() || !reply->body.contains("events")) return false;
   const json& events = reply->body["events"];
-  const auto is_ours = [&](const json& event) {
-    return EtcdDecoded(event["kv"], "key").starts_with(prefix_);
-  };
-  return std::all_of(events.begin(), events.end(), is_ours) &&
-         EtcdNumber(events.back()["kv"], "mod_revision") > revision;
+  for (const json& event : events) {
+    if (EtcdDecoded(event["kv"], "key").starts_with(prefix_)) continue;
+    foreign_deletion_ = EtcdNumber(event["kv"], "mod_revision");
+    return false;
+  }
+  return EtcdNumber(events.back()["kv"], "mod_revision") > revision;
 }
 
 // Only etcd's metrics give its quota, and they need no rights.

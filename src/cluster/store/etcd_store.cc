@@ -111,7 +111,7 @@ class EtcdStore final : public Store {
         {"key", FullKey(key)}, {"target", "MOD"}, {"mod_revision", std::to_string(version)}};
     const json read{{"request_range", {{"key", FullKey(key)}}}};
     return gateway_.Call("kv/txn", {{"compare", json::array({compare})},
-                                    {"success", json::array({operation})},
+                                    {"success", json::array({operation, history_.Tally()})},
                                     {"failure", json::array({read})}});
   }
 
@@ -135,7 +135,9 @@ class EtcdStore final : public Store {
   std::vector<StoreEntry> EntriesIn(const json& range) const {
     std::vector<StoreEntry> entries;
     if (!range.contains("kvs")) return entries;
-    for (const json& pair : range["kvs"]) entries.push_back(EntryOf(pair));
+    for (const json& pair : range["kvs"]) {
+      if (EtcdDecoded(pair, "key") != history_.TallyKey()) entries.push_back(EntryOf(pair));
+    }
     return entries;
   }
 

@@ -325,10 +325,11 @@ TEST(EtcdStore, SettlesAWriteThatTimedOut) {
 constexpr char kSmallQuota[] = "--quota-backend-bytes 130000000";
 
 // Eight clients in turn write 160 MB, up to the first failure.
-absl::Status WriteBeyondTheQuota(const EtcdCluster& etcd) {
+absl::Status WriteBeyondTheQuota(const std::string& url) {
   StoreVersion version = kAbsent;
   for (int job = 0; job < 8; ++job) {
-    const auto store = Store::Open(etcd.url()).value();
+    const auto store = Store::Open(url).value();
+    for (int tries = 0; tries < 10 && !store->Get("ready").ok();) ++tries;  // It logs in.
     for (int i = 0; i < 20; ++i) {
       NJ_ASSIGN_OR_RETURN(version,
                           store->CompareAndSwap("k", version, std::string(1'000'000 + i, 'x')));
@@ -338,7 +339,44 @@ absl::Status WriteBeyondTheQuota(const EtcdCluster& etcd) {
 }
 
 TEST(EtcdStore, HistoryStaysInsideTheQuota) {
-  EXPECT_EQ(WriteBeyondTheQuota(EtcdCluster(1, kSmallQuota)), absl::OkStatus());
+  EXPECT_EQ(WriteBeyondTheQuota(EtcdCluster(1, kSmallQuota).url()), absl::OkStatus());
+}
+
+// Returns the URL for a user who may read and write only Nightjar's prefix.
+std::string LimitToPrefix(const EtcdCluster& etcd) {
+  EtcdGateway root({.members = etcd.addresses()});
+  const auto call = [&](const std::string& method, const nlohmann::json& fields) {
+    EXPECT_EQ(root.Call(("auth/" + method).c_str(), fields).status(), absl::OkStatus()) << method;
+  };
+  for (const char* name : {"root", "alice"}) {
+    call("user/add", {{"name", name}, {"password", "word"}});
+    call("role/add", {{"name", name}});
+    call("user/grant", {{"user", name}, {"role", name}});
+  }
+  nlohmann::json keys = EtcdRange("/nightjar/", "/nightjar0");
+  keys["permType"] = "READWRITE";
+  call("role/grant", {{"name", "alice"}, {"perm", keys}});
+  call("enable", nlohmann::json::object());
+  return "etcd://alice:word@" + etcd.addresses()[0];
+}
+
+TEST(EtcdStore, AUserOfOnePrefixCompactsOnlyWhereNobodyElseHasWritten) {
+  for (const bool is_shared : {false, true}) {
+    const EtcdCluster etcd(1, std::string(kSmallQuota) + " --bcrypt-cost 4");
+    const auto first = Store::Open(etcd.url() + (is_shared ? "/other" : "")).value();
+    ASSERT_TRUE(first->CompareAndSwap("gone", kAbsent, "x").ok());
+    ASSERT_EQ(first->Delete("gone"), absl::OkStatus());
+    const absl::Status status = WriteBeyondTheQuota(LimitToPrefix(etcd));
+    EXPECT_EQ(status.ok(), !is_shared) << status;
+    EXPECT_EQ(status.message().find("near its quota") != std::string::npos, is_shared) << status;
+  }
+}
+
+TEST(EtcdStore, CompactsWhatAnEarlierReleaseWrote) {
+  const EtcdCluster etcd(1, kSmallQuota);
+  const nlohmann::json key{{"key", EtcdEncoded("/nightjar/old")}};
+  ASSERT_TRUE(EtcdGateway({.members = etcd.addresses()}).Call("kv/put", key).ok());
+  EXPECT_EQ(WriteBeyondTheQuota(etcd.url()), absl::OkStatus());
 }
 
 // The other program's key, and whether it has deleted that since.
@@ -358,10 +396,18 @@ TEST_P(SharedEtcdTest, IsNeitherCompactedNorFilled) {
   old["revision"] = other.Call("kv/put", key).value().body["header"]["revision"];
   ASSERT_EQ(other.Call(is_deleted ? "kv/deleterange" : "kv/put", key).status(), absl::OkStatus());
 
-  EXPECT_THAT(WriteBeyondTheQuota(etcd).message(), HasSubstr("near its quota"));
+  EXPECT_THAT(WriteBeyondTheQuota(etcd.url()).message(), HasSubstr("near its quota"));
   EXPECT_EQ(other.Call("kv/range", old).value().body["count"], "1");
   const auto store = Store::Open(etcd.url()).value();
   EXPECT_THAT(store->CheckHasRoom().message(), HasSubstr("--auto-compaction-retention"));
+
+  // A job may wait for days, so its tries must add no history.
+  const auto revision = [&] {
+    return other.Call("kv/range", key).value().body["header"]["revision"];
+  };
+  const nlohmann::json before = revision();
+  EXPECT_FALSE(store->CompareAndSwap("new", kAbsent, "x").ok());
+  EXPECT_EQ(revision(), before);
 
   // The other program can still write, and Nightjar goes on once the operator has compacted.
   const nlohmann::json compaction{
