@@ -349,6 +349,24 @@ TEST(WholeInput, DoubledBackslashesNeedTheUsersWord) {
   EXPECT_EQ(ReadUnsampled(SchemaOf(head), head + "1,a\\\\b\n").rows.skipped, 1);
 }
 
+TEST(WholeInput, OnlyTheBackslashesOfFieldsThatAreReadCount) {
+  pb::InputSpec options = Options();
+  options.add_ignore("a");
+  const std::string head = "click,a,b\n1,x,y\n0,z,w\n";
+  const pb::InputSpec spec = SchemaOf(head, options);
+  // Short, long, quoted and padded fields are each split in their own way.
+  for (const std::string doubled :
+       {R"(\\x)", R"(C:\\logs\\monday)", R"("x\\y")", R"("x,""\\y")", R"( x\\y )"}) {
+    const auto error = [&](const std::string& a, const std::string& b) {
+      return ReadUnsampled(spec, head + Times(200, "1," + a + "," + b + "\n")).error;
+    };
+    EXPECT_EQ(error(doubled, "y"), "") << doubled;
+    EXPECT_EQ(error(doubled, R"(\y)"), "") << doubled;
+    EXPECT_THAT(error("x", doubled), HasSubstr("two backslashes")) << doubled;
+    EXPECT_THAT(error(doubled, doubled), HasSubstr("two backslashes")) << doubled;
+  }
+}
+
 TEST(WholeInput, AnOldModelThatLearntTwoBackslashesStillReadsTwo) {
   const std::string head = "click,a,b\n1,x,y\n0,z,w\n";
   pb::InputSpec old = SchemaOf(head);

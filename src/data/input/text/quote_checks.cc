@@ -2,9 +2,6 @@
 
 #include <absl/strings/str_cat.h>
 
-#include <algorithm>
-
-#include "data/input/encode/values.h"
 #include "data/input/text/file_head.h"
 
 namespace nightjar {
@@ -74,22 +71,6 @@ std::optional<pb::Dialect::Quote> ContradictingQuote(std::string_view record,
     return pb::Dialect::ESCAPED;
   }
   return std::nullopt;
-}
-
-std::string DoubledBackslashFault(std::string_view record, const FileLayout& layout) {
-  constexpr std::string_view kDoubled = R"(\\)";
-  if (record.find(kDoubled) == kNone) return {};
-  std::optional<Field> found;
-  uint32_t fields = 0;
-  const FieldsEnd end = VisitFields(record, layout.syntax, [&](Field field) {
-    const ValueSource source{.field = fields++};
-    if (field.text.find(kDoubled) == kNone || IsNullMarker(field.text)) return;
-    if (layout.label == source || std::ranges::count(layout.columns, source) > 0) found = field;
-  });
-  if (!found || end.kind != FieldsEnd::kRecordEnd || !HasRightWidth(fields, layout)) return {};
-  return absl::StrCat("a value has two backslashes in a row, which may stand for one. Give ",
-                      found->quoted ? "--quote backslash if Spark" : "--quote escaped if Snowflake",
-                      " wrote them, or --quote double if they are two");
 }
 
 std::optional<Syntax> SyntaxThatContinues(std::string_view record, bool is_open,

@@ -19,10 +19,6 @@ Syntax SyntaxOfRecord(std::string_view record, const FileLayout& layout);
 std::optional<pb::Dialect::Quote> ContradictingQuote(std::string_view record,
                                                      const FileLayout& layout);
 
-// What to tell the user if a value that is read has two backslashes in a row, which some writers
-// put for one. Otherwise empty, as it is for a damaged record.
-std::string DoubledBackslashFault(std::string_view record, const FileLayout& layout);
-
 // Another syntax under which the record does not end here, if there is one. `is_open` says that it
 // does not end under the layout's own either.
 std::optional<Syntax> SyntaxThatContinues(std::string_view record, bool is_open,

@@ -20,6 +20,11 @@ constexpr const char* kOtherHeader =
     "this header differs from the file's first; keep the joined files apart. If it is a row, in a "
     "file without a header, give --header no";
 
+constexpr std::string_view kDoubledBackslash = R"(\\)";
+constexpr const char* kBackslashAdvice =
+    "a value has two backslashes in a row, which may stand for one. Give --quote backslash if "
+    "Spark wrote them, --quote escaped if Snowflake did, or --quote double if they are two";
+
 NJ_VECTORIZED bool MayHaveLeadingZeros(std::span<const uint64_t> words) {
   uint64_t found = 0;
   for (const uint64_t word : words) {
@@ -176,21 +181,47 @@ class TableParser : public Parser {
     return loaded_.words[field % loaded_.words.size()];
   }
 
-  void StopAtDoubledBackslashes(std::span<const Record> records, const FileLayout& layout) {
-    if (!layout.checks_quote || layout.keeps_backslashes) return;
-    const std::string_view text(records[0].data, records.back().data + records.back().size);
-    if (text.find(R"(\\)") == kNone) return;
-    for (size_t row = 0; row < count_; ++row) {
-      std::string fault = DoubledBackslashFault(records[row].text(), layout);
-      if (!fault.empty()) Stop(row, std::move(fault));
+  // For a row that has been split. It goes from one pair of backslashes to the next, since an
+  // ignored column may have them in every row.
+  bool ReadsDoubledBackslashes(size_t row, const Record& record, char separator,
+                               const std::vector<bool>& is_read) const {
+    const uint32_t* bounds = table_.row(row);
+    const std::string_view text =
+        is_cut_ ? record.text() : std::string_view(record.data, table_.text + bounds[fields_] - 1);
+    for (size_t at = 0; (at = text.find(kDoubledBackslash, at)) != kNone;) {
+      const uint32_t field =
+          is_cut_ ? std::ranges::count(text.substr(0, at), separator)
+                  : std::upper_bound(bounds, bounds + fields_, bounds[0] + at) - bounds - 1;
+      at = is_cut_ ? text.find(separator, at) : bounds[field + 1] - bounds[0];
+      if (!is_read[field]) continue;
+      const std::string_view value = Value(row, field);
+      if (value.find(kDoubledBackslash) != kNone && !IsNullMarker(value)) return true;
     }
+    return false;
+  }
+
+  void StopAtDoubledBackslashes(std::span<const Record> records, const FileLayout& layout) {
+    std::vector<bool> is_read(fields_);
+    const auto note = [&](const ValueSource& source) {
+      if (source.field) is_read[*source.field] = true;
+    };
+    std::ranges::for_each(layout.columns, note);
+    if (layout.label) note(*layout.label);
+    ForEachRow(sound(), [&](size_t row) {
+      if (ReadsDoubledBackslashes(row, records[row], layout.syntax.separator[0], is_read)) {
+        Stop(row, kBackslashAdvice);
+      }
+    });
   }
 
   void SplitFields(std::span<const Record> records, const FileLayout& layout, Rows& rows) {
     const Syntax& syntax = layout.syntax;
     FoundFields found = FindBounds(records, layout);
     respelt_ = found.marked;
-    if (found.marked) StopAtDoubledBackslashes(records, layout);
+    const std::string_view text(records[0].data, records.back().data + records.back().size);
+    const bool doubts_backslashes = found.marked && layout.checks_quote &&
+                                    !layout.keeps_backslashes &&
+                                    text.find(kDoubledBackslash) != kNone;
     // The kernel knows only of doubled quotes.
     if (!syntax.has_quotes()) found.irregular |= found.quoted;
     for (size_t row = 0; found.marked && syntax.has_backslashes() && row < count_; ++row) {
@@ -212,6 +243,7 @@ class TableParser : public Parser {
       Reject(row, std::move(fault));
       std::fill_n(table_.row(row), layout.fields + 1, 0);  // Keeps the kernel's loads in bounds.
     });
+    if (doubts_backslashes) StopAtDoubledBackslashes(records, layout);
   }
 
   // Closes up a plain record in place. From a copy, short values can move as one block each.
