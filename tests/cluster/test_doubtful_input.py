@@ -60,6 +60,20 @@ def test_scoring_never_takes_the_names_of_fields_from_the_model(lab):
     assert "has 2 fields" in refusal(lab, *narrow)
 
 
+@pytest.mark.parametrize("headers", ["no no", "no yes", "yes no"])
+def test_the_gate_scores_the_previous_model_by_tonights_order_of_fields(lab, headers):
+    for order, header in zip(["click,site,ad", "click,ad,site"], headers.split(), strict=True):
+        data, held_out = f"{order[6:8]}.csv", f"{order[6:8]}-held-out.csv"
+        for name in data, held_out:
+            write_night(lab, name, order, header=header == "yes")
+        reading = flags(header=header, columns=order if header == "no" else None)
+        lab.run("train", *reading, *flags(data=data, eval=held_out, **CSV))
+    compared = json.loads((lab.folder / "model/report.json").read_text())["gate"]["comparison"]
+    done = lab.run("eval", "model/versions/1.json", "--json", "--data", held_out, *reading)
+    loss = json.loads(done.stdout)["logloss"]
+    assert compared["plain"]["previous_loss"] == pytest.approx(loss, rel=1e-4) and loss < 0.5
+
+
 def test_ratings_that_were_trained_under_columns_need_them_to_be_scored(lab):
     rows = (f"i{row % 7},u{row % 11},{1 + row % 7 // 2}\n" for row in range(3000))
     (lab.folder / "day.csv").write_text("".join(rows))
@@ -114,6 +128,27 @@ def test_one_torn_line_refuses_weighted_rows_until_damage_is_allowed(lab, option
     assert not (lab.folder / "model/report.json").exists()
     report = json.loads(lab.run(*train, "--max-damaged", 0.01).stdout)
     assert (report["rows_trained"], report["rows_skipped"]) == (6000, 1)
+
+
+@pytest.mark.parametrize(
+    "line, option, value",
+    [
+        ("1,s1,90210", "--max-damaged", 0.01),
+        (r"1,s\\1,a1,2", "--quote", "double"),
+        ("0,ad,site,2", "--header", "no"),
+    ],
+)
+def test_a_replay_can_settle_what_a_night_had_left_open(lab, line, option, value):
+    order = "click,site,ad,n"
+    for name in "1.csv", "2.csv", "3.csv":
+        write_night(lab, name, order)
+        own = ["--max-damaged", 0.5, "--quote", "none", "--header", "no"] * (name == "3.csv")
+        lab.run("train", *own, *flags(data=name, columns=order, weight="n", init="model", **CSV))
+    for name, more in ("2.csv", 0), ("3.csv", 100):  # Too many for the replay's --max-damaged.
+        path = lab.folder / name
+        path.write_text(f"{line}\n{path.read_text()}" + "1,s1\n" * more)
+    assert option in refusal(lab, "replay", "model", 1)
+    assert "now current" in lab.run("replay", "model", 1, option, value).stdout
 
 
 @pytest.mark.parametrize("storage", ["path", "http", "s3"])

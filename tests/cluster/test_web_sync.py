@@ -65,3 +65,24 @@ def test_the_storage_script_promises_to_sync_only_if_it_can(lab, helper):
         lab.run(*train)
     else:
         assert PROMISE in refusal(lab, *train) and "cannot sync" in server.output
+
+
+def test_a_job_is_not_resumed_once_its_server_has_stopped_syncing(lab, counted):
+    stopped = lab.folder / "stopped"
+    promise = f'set $syncs yes; if (-f {stopped}) {{ set $syncs ""; }}'
+    promise += f"add_header {PROMISE} $syncs always;"
+    out = start_nginx(lab, lab.folder / "www", extra=promise, syncs=False) + "/m"
+    options = counted.options(step_rows=10) | {"out": out}
+    job = lab.train(**options)
+    job.wait_for_progress()
+    lab.run("cancel", *job.where)
+    assert job.process.wait() != 0
+
+    stopped.touch()
+    before = files_below(lab.folder / "www")
+    again = lab.train(**options).process
+    assert again.wait() == 2 and PROMISE in again.output and "Resuming" not in again.output
+    assert files_below(lab.folder / "www") == before
+    stopped.unlink()
+    again = lab.train(**options).process
+    assert again.wait() == 0 and "Resuming" in again.output, again.output

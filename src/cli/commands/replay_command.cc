@@ -25,6 +25,8 @@ struct ReplayOptions {
   std::vector<std::string> corrections;  // Jobs that were no nights of their own.
   std::vector<std::string> passed_on;    // To each `train`.
   OptionTexts given;                     // The same options, by name.
+  // How to read doubtful input, for each night that was trained without that option.
+  std::map<std::string, std::string> fallbacks;
 };
 
 bool HaveSamePaths(const pb::TrainedNight& a, const pb::TrainedNight& b) {
@@ -121,6 +123,11 @@ absl::StatusOr<Manifest> TrainAgain(const ReplayOptions& options, const Manifest
                                  "--init=" + WithLogin(VersionUrl(options.model, parent.number))};
   for (const std::string& path : night.data()) words.push_back("--data=" + path);
   words.insert(words.end(), night.arguments().begin(), night.arguments().end());
+  for (const auto& [name, value] : options.fallbacks) {
+    const std::string start = absl::StrCat("--", name, "=");
+    const auto gives_it = [&](const std::string& word) { return word.starts_with(start); };
+    if (std::ranges::none_of(night.arguments(), gives_it)) words.push_back(start + value);
+  }
   if (night.accepts_overlap()) words.emplace_back("--accept=overlap");
   words.insert(words.end(), options.passed_on.begin(), options.passed_on.end());
   NJ_ASSIGN_OR_RETURN(const ModelFolder before, ModelFolder::Read(options.model));
@@ -266,6 +273,13 @@ void AddReplayCommand(CLI::App& app) {
       ->type_name("JOB")
       ->allow_extra_args(false);
   for (const OptionInfo& info : OptionTable()) {
+    if (info.name == "header" || info.name == "quote" || info.name == "max-damaged") {
+      const auto keep = [options, name = info.name](const std::string& value) {
+        options->fallbacks[name] = value;
+      };
+      command->add_option_function<std::string>("--" + info.name, keep, "For nights that had none")
+          ->type_name(info.placeholder);
+    }
     const bool is_where = info.group == kWhereGroup && info.kind != OptionInfo::kFlag;
     if (!is_where && info.name != "accept") continue;
     const auto pass_on = [options, name = info.name](const std::string& value) {
