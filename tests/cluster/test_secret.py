@@ -31,8 +31,11 @@ def call_etcd(etcd, method, **fields):
 
 
 def read_etcd(etcd):
+    """All records. The empty key that counts Nightjar's writes is none."""
     entries = call_etcd(etcd, "range", key=b"\0", range_end=b"\0").get("kvs", [])
-    return {base64.b64decode(e["key"]): base64.b64decode(e.get("value", "")) for e in entries}
+    found = {base64.b64decode(e["key"]): base64.b64decode(e.get("value", "")) for e in entries}
+    assert not found.pop(b"/nightjar/~writes", b"")
+    return found
 
 
 @pytest.fixture
