@@ -8,4 +8,12 @@
 
 **Cost.** Their scorers must be upgraded first. Version 2 still has the averages for unseen values, which 0.2.0 ignores.
 
-**Since then** every new model has the latest version, which release 0.2.0 refuses. The rule that gave some models version 2 served only that release's readers, and is deleted with its script.
+**Since then** every new model has version 3 or later, which release 0.2.0 refuses. The rule that gave some models version 2 served only that release's readers, and is deleted with its script.
+
+**Again, with version 4.** A model acting as a tester ran release 0.3.0's `predict` on new models. It refused those with day levels, lists or a network, and scored added cuts alike. Two kinds still had version 3:
+
+- A CSV category that had seen `4.1` but not `4.10`. For a scored `4.10`, the old release gave 0.758 where the new gives 0.637. The version had followed the training sample, which says nothing of scored rows. Every CSV model with a category now has version 4.
+  Giving it to every model would be shorter, but would stop old scorers of Criteo, ratings and `libsvm` models, which they score alike.
+- A custom matrix with `init-scale`, whose untouched rows the old release serves as zeros. This one was found by reading.
+
+`tests/cluster/test_format_version.py` and `test_noise.py` check them.

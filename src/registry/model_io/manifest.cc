@@ -29,17 +29,24 @@ constexpr uint32_t kLatestModelVersion = 4;  // Of the manifest. Version 1 had n
 // Readers ignore fields that they do not know. So a model has version 4 if a reader of version 3
 // would score it wrongly.
 uint32_t ModelVersionFor(const pb::JobSpec& job) {
-  const pb::InputSpec& input = job.input();
   const auto has_levels = [](const pb::ColumnAverage& own) { return !own.day_levels().empty(); };
-  if (input.distinct_items() || std::ranges::any_of(job.averages().columns(), has_levels)) return 4;
-  if (std::ranges::count(job.matrices(), pb::MatrixSpec::WINDOW_ADAM, &pb::MatrixSpec::rule) > 0) {
-    return 4;  // It would take a kind of model that it does not know for lr.
-  }
-  const auto keeps_fractions = [](const pb::ColumnEncoding& encoding) {
-    return encoding.reads_literals() && encoding.has_kept_fractions();
+  // That reader takes a scored 4.10 for 4.1. Any CSV column may hold such a value, even if no
+  // trained row did. The categories of the other formats are ids.
+  const auto keeps_fractions = [&](const pb::ColumnEncoding& encoding) {
+    return encoding.reads_literals() && encoding.keeps_fractions() &&
+           (job.input().format() == pb::InputSpec::CSV || encoding.has_kept_fractions());
   };
-  if (std::ranges::any_of(input.encodings(), keeps_fractions)) return 4;
-  return 3;
+  // It takes a network for lr. And it serves zeros for an untouched row, which is right only for
+  // mf.
+  const auto is_new_kind = [&](const pb::MatrixSpec& matrix) {
+    return matrix.rule() == pb::MatrixSpec::WINDOW_ADAM ||
+           (matrix.init_scale() > 0 && job.model() != pb::JobSpec::MF);
+  };
+  const bool is_misread = job.input().distinct_items() ||
+                          std::ranges::any_of(job.averages().columns(), has_levels) ||
+                          std::ranges::any_of(job.input().encodings(), keeps_fractions) ||
+                          std::ranges::any_of(job.matrices(), is_new_kind);
+  return is_misread ? 4 : 3;
 }
 
 // Leaves out how the job was run, and its URLs, which may hold secrets.
