@@ -14,3 +14,6 @@ It says so every night, since any night may bring old rows back.
 **Cost.** Totals that are written with `--weight` may be refused, and need `--trials` or `--accept overlap`.
 
 **Tests.** `test_weighted_rows_*` and `test_train_says_when_rows_cannot_be_compared` in `tests/cluster/test_known_nights.py`.
+
+**What remains.** A second model, testing the fix, gave a night half of the last one's rows in another order. With `--trials`, and with ratings, it was published without a word.
+Such rows recur in honest nights, so comparing them as single events would refuse those. `train` now says on each such night that they cannot be compared one by one.

@@ -149,6 +149,21 @@ def test_train_says_when_rows_cannot_be_compared(lab, later):
         assert done.returncode == 0 and "cannot be compared with 1 of the model's" in done.stderr
 
 
+@pytest.mark.parametrize("kind", ["trials", "ratings"])
+def test_train_says_that_single_totals_cannot_be_compared(lab, kind):
+    options = {
+        "trials": ["--format=csv", "--label=value", "--trials=shown"],
+        "ratings": ["--format=ratings"],
+    }[kind]
+    options += ["--init=model", "--out=model", "--workers=1", "--servers=2", "--accept=all"]
+    for day in 1, 2:
+        user, item, value = np.random.default_rng(day).integers(1, [200, 200, 6], (3000, 3)).T
+        log = {"user": user, "item": item, "value": value}
+        log |= {"shown": value + 20} if kind == "trials" else {}
+        done = lab.run("train", *options, "--data", write(log, lab.folder / f"{day}.csv"))
+        assert ("cannot be compared one by one" in done.stderr) == (day == 2)
+
+
 def groups(seed):
     rng = np.random.default_rng(seed)
     group, click = rng.integers(0, 200, 20_000), (rng.random(20_000) < 0.01).astype(int)

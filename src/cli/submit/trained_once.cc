@@ -200,6 +200,12 @@ std::string NightlyInput::DescribeUncompared(const pb::JobSpec& job) const {
   };
   say(other_columns, "had other columns, types or weights");
   say(without_feed, "a worker read without a Feed");
+  if (RowsAreTotals(job.input()) && !history_.nights().empty()) {
+    text +=
+        "Ratings and rows with --trials may recur by chance, so they cannot be compared one by "
+        "one. "
+        "Part of an earlier night that comes again in another order may be trained twice.\n";
+  }
   return text;
 }
 

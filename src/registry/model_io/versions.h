@@ -29,11 +29,6 @@ absl::Status CheckOutKnowsJob(const pb::JobSpec& job);
 // The version that a job made, even a refused one. NotFound if the folder does not keep it.
 absl::StatusOr<Manifest> ReadVersionOfJob(const std::string& url, const std::string& job_id);
 
-// What a job that has succeeded left: its candidate, or else the current model.
-inline absl::StatusOr<Manifest> ReadResult(const pb::JobSpec& job) {
-  return job.no_publish() ? ReadVersionOfJob(job.out(), job.id()) : ReadManifest(job.out());
-}
-
 // For a command that publishes nothing. Raises the folder's --keep to `keep`, and makes a
 // report.json that was restored from a backup the latest. Writes only if either is needed.
 absl::Status ConfirmCurrent(const std::string& url, uint32_t keep);
