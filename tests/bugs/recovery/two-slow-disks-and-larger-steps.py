@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Two of four servers' disks take 4 s for each write, for 70 s, and steps are 400 KB for each shard.
-The servers may be restarted, and the tasks may then stand still while that lasts. Once the disks are quick
-again, all must go on within 30 s.
+Those two may be restarted, but nothing else, and the tasks may stand still meanwhile. Once the disks are quick
+again, all must go on within 30 s, and every shard must then get all its replicas back within 30 s.
 A limit: see docs/reference/limits.md.
 
 --control: the steps are tiny. Needs root and etcd.
@@ -49,11 +49,16 @@ while rig.clock() < began + 70:
                 moved[task] = steps, rig.clock()
         longest = max(longest, *(rig.clock() - at for _, at in moved.values()))
     time.sleep(0.3)
+if not control and longest < 4:
+    rig.give_up("no task waited for one slow write; is libbad_disk.so built?")
 for box in cluster.boxes[1:3]:
     (folder / f"orders-{box.name}/seconds-per-write").unlink()
 took = rig.seconds_until_all_advance(cluster.status, 30)
+whole = rig.wait_for(lambda: (s := cluster.status()) and not s["degraded_shards"], 30, 0.5)
+status = cluster.status() or rig.give_up("no status")
+restarted = {(e["role"], e["id"]) for e in status["timeline"] if e["cause"] != "moved"}
 rig.conclude(
-    took is None,
+    took is None or not whole or len(restarted) > 2 or any(r != "server" for r, _ in restarted),
     f"the longest stall was {longest:.0f} s; seconds until the tasks went on afterwards: {took}; "
-    f"replaced: {rig.replacements(status)}",
+    f"whole: {bool(whole)}; replaced: {rig.replacements(status)}",
 )

@@ -36,6 +36,8 @@ while longest < LIMIT and min([rig.clock(), *(at for _, at in moved.values())]) 
                 moved[task] = steps, rig.clock()
         longest = max(longest, *(rig.clock() - at for _, at in moved.values()))
     time.sleep(0.3)
+if not control and longest < 4:
+    rig.give_up("no task waited for one slow write; is libbad_disk.so built?")
 rig.conclude(
     longest >= LIMIT, f"the longest stall was {longest:.0f} s; replaced: {rig.replacements(status)}"
 )

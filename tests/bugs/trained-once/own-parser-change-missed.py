@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""A worker without a Feed trains a file. While the file is untouched, the same command exits 0. Then one row
-changes, and the file keeps its size and time. The command must not exit 0 while the model lacks that row.
+"""A worker without a Feed trains a file. While the file is untouched, the same command exits 0. Written anew, it
+is not trained twice. Then one row changes, and the file keeps its size and time. The command
+must not exit 0 while the model lacks that row.
 
 --control: the file gets a new time."""
 
@@ -54,6 +55,11 @@ with rig.scratch():
     same = night()
     if same.code != 0:
         rig.end(1, f"the untouched file gave {same.code}: {same.last}")
+    before = rig.dump("model")
+    save(ids, 1_700_000_000)
+    anew = night()
+    if anew.code not in (0, 2) or rig.dump("model") != before:
+        rig.end(1, f"the same bytes, written anew, gave {anew.code} or were trained: {anew.last}")
     ids[5000] = 77777
     save(ids, 1_700_000_000 + rig.CONTROL)
     again = night()
