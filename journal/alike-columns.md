@@ -39,7 +39,7 @@ It needs no labels, so rare clicks do not blur it.
 | 20, 200 and 2,000 alike columns | 7, 80, 750 |
 
 Beta is 10 times that figure. The tables above were measured so, with any figure over 1 counting. That cost Avazu's sample 0.2% (0.4089 to 0.4099, two runs each), and gained Criteo's 0.1%.
-So now only what exceeds 4 is added, where a full step moves a margin by over 1. The first three rows then train exactly as before.
+So now only what exceeds 4 is added, where a full step moves a margin by over 1. The first three rows then train exactly as before: Avazu scores 0.4089 and 0.4091, and 2 million correlated rows 0.3885 against 0.3887.
 
 ## Left
 

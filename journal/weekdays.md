@@ -18,7 +18,10 @@ The bias takes whatever is left, so the last night is calibrated as before. Trai
 A value gets a level only once it has come back. With one turn, a holiday in the first week would be replayed in the second. The price is a second week without the cure.
 Nothing in the fit knows of weeks, so a column of weekdays' names or a weekend flag works alike. Jobs in a row with the same values are joined, so an hourly series compares whole days.
 
-A weekday's hashed weight stays: a history in one job learns it by gradients, and the levels fit only what it misses. In a night across midnight it is held, which brought the first row's 1.21 back to 1.02.
+A weekday's hashed weight stays: a history in one job learns it by gradients, and the levels fit only what it misses. In a night of one or two days it is held, which brought the first row's 1.21 back to 1.02.
+
+We first held it only across midnight, guessing that a night of one day pushes it nothing. But with 1.5% of rows a day late, the column is no longer constant: its weights took a holiday of 0.5, and that weekday scored 1.45 and 1.20 in the next two weeks.
+Held, it scores 1.00 and 1.01. A column of names is held once its value has come back, and only in a night of one value, since two campaigns side by side are better learnt by gradients.
 
 ## What it gains
 
@@ -33,9 +36,11 @@ Five weeks of 20,000 rows a day, with 50 sites, 20,000 ads and a daily cycle. Ea
 | `--categorical` names | 0.83 to 1.20 | 0.96 to 1.03 | 0.99 to 1.04 |
 | Nights from noon to noon | 0.87 to 1.18 | 0.95 to 1.04 | 0.98 to 1.04 |
 | The same, with names | 0.88 to 1.00 | 0.95 to 1.05 | 0.99 to 1.02 |
+| Four jobs a day | 0.97 to 1.11 | 0.97 to 1.02 | 0.99 to 1.03 |
 | Release 0.3.0 trains the first week | 0.82 to 1.20 | 0.86 to 1.19 | 0.98 to 1.04 |
 | Two weeks of history in one job | | 0.94 to 1.06 | 0.97 to 1.04 |
 
 The last week's loss fell from 0.39566 to 0.39471. A lasting rise of 0.5 in the fourth week scored 0.68 on its first day, which nothing can foresee, and 0.98 to 1.04 on all later ones.
 
 **Left:** the second Sunday scores 0.87, since Saturday has a level by then and Sunday none. A history's weights are not exact, and one Monday scored 1.09 before the levels had mended them.
+Names in nights across midnight are never held, so their weights can take a part of a holiday.

@@ -224,6 +224,25 @@ std::vector<pb::ColumnShares> FindDayColumns(const pb::InputSpec& input, const R
   return found;
 }
 
+std::vector<std::pair<int, Feature>> HeldDays(const pb::JobSpec& job) {
+  std::vector<std::pair<int, Feature>> held;
+  if (job.latest_level()) return held;
+  Stretches stretches = job.averages().stretches();
+  *stretches.Add()->mutable_columns() = job.day_columns();
+  for (const pb::ColumnShares& tonight : job.day_columns()) {
+    const int place = PlaceOfColumn(job.input(), tonight.column());
+    const bool is_weekday = job.input().encodings(place).type() == pb::ColumnEncoding::WEEKDAY;
+    std::map<Feature, int> turns = CountTurns(stretches, tonight.column());
+    if (is_weekday) {
+      for (const Feature feature : tonight.features()) turns.try_emplace(feature);
+    } else if (tonight.features_size() > 1 || turns[tonight.features(0)] < 2) {
+      continue;  // Two campaigns side by side, or a new version, are best learnt by gradients.
+    }
+    for (const auto& [feature, count] : turns) held.emplace_back(place, feature);
+  }
+  return held;
+}
+
 void AddDayLevels(const pb::ColumnAverage& column, std::span<const Feature> features,
                   std::span<float> margins) {
   if (column.day_levels().empty()) return;

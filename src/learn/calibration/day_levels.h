@@ -18,6 +18,10 @@ namespace nightjar {
 std::vector<pb::ColumnShares> FindDayColumns(const pb::InputSpec& input, const Rows& sample,
                                              std::span<const Feature> empties);
 
+// The values whose hashed weights tonight must leave alone, each with its column's place. Those
+// weights would learn evening against morning, or the noise of a few late rows.
+std::vector<std::pair<int, Feature>> HeldDays(const pb::JobSpec& job);
+
 // Adds to each margin the level of the row's feature in this column, if it has one.
 void AddDayLevels(const pb::ColumnAverage& column, std::span<const Feature> features,
                   std::span<float> margins);

@@ -86,6 +86,19 @@ TEST_F(DayLevelsTest, AnOldPatternIsForgotten) {
   ExpectWeek([](int day) { return -Weekend(day); });
 }
 
+TEST_F(DayLevelsTest, WeightsAreHeldForWeekdaysAndForAColumnWhoseValueHasComeBack) {
+  AddDays(7, Weekend);
+  pb::JobSpec job;
+  *job.mutable_input() = input_;
+  *job.mutable_averages() = averages_;
+  pb::ColumnShares& tonight = *job.add_day_columns() = averages_.stretches(0).columns(0);
+  EXPECT_EQ(HeldDays(job).size(), 7);
+  tonight.set_features(0, 99);
+  EXPECT_TRUE(HeldDays(job).empty());
+  job.mutable_input()->mutable_encodings(0)->set_type(pb::ColumnEncoding::WEEKDAY);
+  EXPECT_EQ(HeldDays(job).size(), 8);
+}
+
 TEST_F(DayLevelsTest, ARareFlagGetsNoLevel) {
   for (int night = 0; night < 40; night += 2) {
     AddNight({{0, 0.96}}, 0);

@@ -1,12 +1,12 @@
 #include "learn/models/lr/logistic.h"
 
+#include <bitset>
 #include <cmath>
 #include <utility>
 
 #include "core/protocol/data_frames.h"
 #include "core/table/idleness.h"
 #include "job/shape.h"
-#include "learn/calibration/day_levels.h"
 #include "learn/models/feature_matrices.h"
 #include "learn/models/lr/leave_one_out.h"
 #include "learn/models/lr/thinning.h"
@@ -109,7 +109,7 @@ double LogisticBatch::Learn(const StepContext& step, std::span<const float> term
   }
   // Tonight's date must not take a share of the bias, which tomorrow's rows would then lack.
   for (const size_t place : design_->ConstantPlaces()) values_[place] = kTrace;
-  for (const size_t place : WeekdayPlaces()) values_[place] = kTrace;
+  for (const size_t place : HeldPlaces()) values_[place] = kTrace;
   return loss;
 }
 
@@ -119,23 +119,23 @@ std::vector<float> LogisticBatch::ScalesByPlace() const {
   return scales;
 }
 
-// The two weekdays of a night that spans midnight. Their weights would learn the difference between
-// evening and morning, which is reversed tomorrow, so they are left to the day levels.
-std::vector<size_t> LogisticBatch::WeekdayPlaces() const {
+std::vector<size_t> LogisticBatch::HeldPlaces() const {
   std::vector<size_t> places;
-  if (job_.day_columns_size() != 1 || job_.day_columns(0).features_size() != 2) return places;
-  const pb::ColumnShares& days = job_.day_columns(0);
-  const auto& names = job_.input().columns();
-  const auto column = static_cast<int>(std::ranges::find(names, days.column()) - names.begin());
-  if (job_.input().encodings(column).type() != pb::ColumnEncoding::WEEKDAY) return places;
+  if (held_days_.empty()) return places;
   for (size_t end = 0; const KeyedValues& part : std::span(parts_).first(parts_.size() - 1)) {
     const size_t first = std::exchange(end, end + part.keys.size());
     const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(part.matrix));
-    if (std::ranges::count(matrix.columns(), column) == 0) continue;
-    const Key one = KeyOfFeature(days.features(0), matrix.rows());
-    const Key other = KeyOfFeature(days.features(1), matrix.rows());
-    for (size_t i = 0; i < part.keys.size(); ++i) {
-      if (part.keys[i] == one || part.keys[i] == other) places.push_back(first + i);
+    std::vector<Key> held;
+    std::bitset<4096> low_bits;  // Spares nearly all keys the search.
+    for (const auto& [column, feature] : held_days_) {
+      if (std::ranges::count(matrix.columns(), column) == 0) continue;
+      low_bits.set(held.emplace_back(KeyOfFeature(feature, matrix.rows())) % low_bits.size());
+    }
+    for (size_t i = 0; i < part.keys.size() && !held.empty(); ++i) {
+      const Key key = part.keys[i];
+      if (low_bits[key % low_bits.size()] && std::ranges::count(held, key) > 0) {
+        places.push_back(first + i);
+      }
     }
   }
   return places;
@@ -146,7 +146,7 @@ void LogisticBatch::Unlearn(const Rows& sample, const std::function<void()>& pul
   const std::vector<float> values = values_;
   pull_squares();
   std::vector<float> scales = ScalesByPlace();
-  for (const size_t place : WeekdayPlaces()) scales[place] = 0;
+  for (const size_t place : HeldPlaces()) scales[place] = 0;
   std::vector<LearntWeight> weights;
   for (const KeyedValues& part : std::span(parts_).first(parts_.size() - 1)) {  // Not the bias.
     for (const float squares : std::get<std::span<float>>(part.values)) {

@@ -1,6 +1,7 @@
 // Logistic regression's gradients, centred so that the bias alone corrects the click rate.
 #pragma once
 
+#include "learn/calibration/day_levels.h"
 #include "learn/models/design_matrix.h"
 #include "learn/models/lr/alike_columns.h"
 #include "learn/models/lr/kernels.h"
@@ -36,12 +37,13 @@ class LogisticBatch : public Batch {
   bool GroupStandsOut(Slope slope) const;
   float Approach(Slope& slope);
   Slope SlopesAt(float shift);
-  std::vector<size_t> WeekdayPlaces() const;
+  std::vector<size_t> HeldPlaces() const;
   std::vector<float> ScalesByPlace() const;
 
   const pb::JobSpec& job_;
   std::unique_ptr<DesignMatrix> design_;
   std::vector<float> gradient_scales_ = GradientScales(job_);
+  std::vector<std::pair<int, Feature>> held_days_ = HeldDays(job_);
   Targets targets_;
   std::vector<float> values_;   // By place: weights, then gradients.
   std::vector<float> weights_;  // A copy of the first, if thinning needs it.
