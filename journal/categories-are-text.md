@@ -32,8 +32,33 @@ Their weights belong to the merged spellings, and their nights are known by hash
 | Read the text from now on. | A column that always wrote `9.60` loses its weights, and a repeated night is no longer recognized. |
 | **Add `COL.text`** when a night's sample has two texts that the column merges. | `4.1` and `4.10` went from 0.32 each to 0.17 and 0.46 in one night, and 0.17 and 0.49 after three. `fm` did the same. A shuffled copy of a night of 0.3.0 was still recognized. |
 
-It needs `--categorical`, so that also parts the codes of a column that was inferred. Lists and crosses gain no such feature: a row's hash cannot leave out one list's items.
+It needs `--categorical`, so that also parts the codes of a column that was inferred. Flags and crosses gain it too. So does a list, but a row's hash cannot leave out one list's items, so that night counts as one with a new column.
 Such a series settles its typed values on its first night after the upgrade. Keeping 0.3.0's notes would have kept a refusal that one stray row had caused.
+A column of plain integers is settled as it stands. At first it was not, and two rows of `+7` on that night made every call with integers raise.
+
+## Zeros that come later
+
+After a first night of `10001` and `94110`, a later `02134` scored 0.52, and a typed 2134 scored 0.24, as unseen. Release 0.3.0 had that right, by merging.
+
+| Option | Why not |
+| --- | --- |
+| Leave it: the text of 2134 is `2134`. | pandas reads such a column as integers, so the usual call gets a wrong score and no error. |
+| Refuse short integers, or that night. | A column of plain integers must take them, and `010` after `10` must be learnt. |
+| Fill to the first night's one width. | After `10` to `99`, a later `7` would be missed. |
+| **Fill only numbers of a length that the column has never had plain.** | Chosen. A later night does decide this spelling, but not what is accepted, and only for numbers that would have scored as unseen. Once plain ones of that length come, they win. |
+
+It still misses `007` in a column that has had `5`: a typed 7 is then `7`.
+
+## What stays, and why
+
+Most of `typed_forms`, `learnt_spelling` and `spelling` was expected to go, under the rule that a declared category takes only text. That rule lost. Each remaining part was held against the one that won.
+
+| Part | Without it |
+| --- | --- |
+| The check of scored files, with `spelling` and `time_shapes` | A file that a spreadsheet has rewritten scores as unseen, with exit code 0. It is the only part that still goes by the latest night and by a count of rows. |
+| `form`, `written_digits`, `pads_years`, `has_exact_decimals`, `uuids`, `exceeds_halves`, `fits_floats` | Such typed values would all be refused, also by a model that was trained on them from Parquet, or else score as unseen. |
+| `short_years`, `padded_digits`, `ignores_zeros`, `of_numbers`, and respelt fractions | Models of 0.3.0 give other predictions. |
+| `has_literals`, `has_kept_fractions`, `longest_padded` | A worker's rows are scored by a model that encodes them otherwise, or are always refused. |
 
 ## Cost
 

@@ -68,3 +68,20 @@ def test_spellings_that_come_later_are_values_of_their_own(lab, stored_as):
     np.testing.assert_array_equal(Library(lab.folder / "model", list(PAIRS)).score(rows), scores)
     for row, score in zip(asked, scores, strict=True):
         assert set(model.predict({name: [text] * 50 for name, text in row.items()})) == {score}
+
+
+@in_process
+def test_an_integer_reaches_a_postcode_whose_zero_comes_on_a_later_night(lab):
+    options = flags(format="csv", label="click", categorical="zip", init="model", out="model")
+    for night, zips in enumerate([["10001", "94110"], ["10001", "94110", "02134"]]):
+        random = np.random.default_rng(night)
+        rows = [
+            {"click": int(random.random() < (0.5 if code == "02134" else 0.05)), "zip": code}
+            for code in random.choice(zips, 4000)
+        ]
+        write_rows(lab.folder / f"{night}.csv", rows)
+        lab.run("train", *options, *flags(data=f"{night}.csv", accept="all"))
+    model = test_serving.nightjar.load(lab.folder / "model")
+    texts = model.predict({"zip": ["02134", "10001", "2134"]})
+    assert texts[0] > 1.5 * texts[2]
+    np.testing.assert_array_equal(model.predict({"zip": [2134, 10001]}), texts[:2])

@@ -75,6 +75,20 @@ CASES = {
     "list_padded": (["['007']", "['120']"], [[7], [120]], False),
     "list_mixed": (["['007']", "['12']"], [[7], [12]], True),
 }
+# Strings in another spelling. A file of them is refused, but Python takes each string as it is.
+RESPELT = {
+    "text_millionths": (SHORT_MOMENTS, list(map(str, MOMENTS)), True),
+    "text_dates": ([f"{midnight}.000" for midnight in MIDNIGHTS], list(map(str, DAYS)), True),
+    "text_zone": (list(map(str, MIDNIGHTS)), [f"{time}+00:00" for time in MIDNIGHTS], True),
+    "text_recased": (["false", "true"], ["False", "True"], True),
+    "list_text_rounded": ([f"[{one}]" for one in IDS], [f"[{float(one)}]" for one in IDS], True),
+    "list_text_times": (
+        [f"['{time}']" for time in MIDNIGHTS],
+        [[time.isoformat()] for time in MIDNIGHTS],
+        True,
+    ),
+}
+CASES |= RESPELT
 
 
 def run(*words):
@@ -109,7 +123,7 @@ model = nightjar.load("model")
 own = {name: texts[:2] for name, (texts, _, _) in CASES.items()}
 expected = by_command(own)
 for name, (_, given, is_refused) in CASES.items():
-    for score in by_command, by_python:
+    for score in [by_command] if name in RESPELT else [by_command, by_python]:
         got = score(own | {name: given})
         if not (f"'{name}'" in str(got) if is_refused else np.array_equal(got, expected)):
             print(

@@ -36,6 +36,11 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
     return encoding.reads_literals() && encoding.keeps_fractions() &&
            (job.input().format() == pb::InputSpec::CSV || encoding.has_kept_fractions());
   };
+  // It fills typed numbers of every length with zeros, and finds no field for Criteo's added cuts.
+  const auto has_grown = [&](const pb::ColumnEncoding& encoding) {
+    return (encoding.written_digits() > 0 && encoding.plain_lengths() != 0) ||
+           (encoding.added() && job.input().format() != pb::InputSpec::CSV);
+  };
   // It takes a network for lr. And it serves zeros for an untouched row, which is right only for
   // mf.
   const auto is_new_kind = [&](const pb::MatrixSpec& matrix) {
@@ -45,6 +50,7 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
   const bool is_misread = job.input().distinct_items() ||
                           std::ranges::any_of(job.averages().columns(), has_levels) ||
                           std::ranges::any_of(job.input().encodings(), keeps_fractions) ||
+                          std::ranges::any_of(job.input().encodings(), has_grown) ||
                           std::ranges::any_of(job.matrices(), is_new_kind);
   return is_misread ? 4 : 3;
 }

@@ -58,6 +58,7 @@ absl::Status CheckSameEncoding(const pb::InputSpec& rows, const pb::InputSpec& m
       encoding.set_padded_digits(width);
     }
     encoding.clear_written_digits();
+    encoding.clear_plain_lengths();
     encoding.clear_has_literals();
     encoding.clear_reads_literals();
     return encoding.SerializeAsString();

@@ -43,7 +43,7 @@ absl::StatusOr<Places> FindPlaces(const pb::InputSpec& spec, Names names) {
       continue;
     }
     const bool fixed_name = spec.format() != pb::InputSpec::CSV && !index.Find(encoding.source());
-    const std::string& name = fixed_name ? spec.columns(column) : encoding.source();
+    const std::string& name = fixed_name ? NameOfSource(encoding, spec) : encoding.source();
     if (index.Find(name)) {
       NJ_ASSIGN_OR_RETURN(place, index.Require(name));  // It may be there twice.
     } else if (!encoding.optional()) {
@@ -148,6 +148,7 @@ Names SourceColumns(const pb::InputSpec& spec) {
   Names names;
   absl::flat_hash_set<std::string> seen;
   for (int column = 0; column < PlainColumns(spec); ++column) {
+    if (spec.encodings(column).added()) continue;
     const std::string& name = spec.format() == pb::InputSpec::CSV ? spec.encodings(column).source()
                                                                   : spec.columns(column);
     if (seen.insert(name).second) names.push_back(name);

@@ -238,6 +238,12 @@ int PlainColumns(const pb::InputSpec& spec) {
   return spec.columns_size() - static_cast<int>(crosses);
 }
 
+const std::string& NameOfSource(const pb::ColumnEncoding& encoding, const pb::InputSpec& spec) {
+  const auto first =
+      std::ranges::find(spec.encodings(), encoding.source(), &ColumnEncoding::source);
+  return spec.columns(static_cast<int>(first - spec.encodings().begin()));
+}
+
 absl::Status CheckEncodings(const pb::InputSpec& spec) {
   if (spec.encodings_size() != spec.columns_size()) {
     return absl::DataLossError("it does not list one encoding for each column");

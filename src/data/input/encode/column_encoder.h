@@ -119,6 +119,10 @@ std::vector<ColumnEncoder> MakeEncoders(const pb::InputSpec& spec);
 // How many columns are not crosses. They come first.
 int PlainColumns(const pb::InputSpec& spec);
 
+// The name of the first feature that reads this one's source. In the formats with fixed columns it
+// is the usual name, such as I1 for I1.cuts2, whatever the files call that column.
+const std::string& NameOfSource(const pb::ColumnEncoding& encoding, const pb::InputSpec& spec);
+
 // Refuses encodings that MakeEncoders cannot take, as from a damaged file.
 absl::Status CheckEncodings(const pb::InputSpec& spec);
 

@@ -43,7 +43,7 @@ int AddTextOfColumn(int column, pb::InputSpec& spec) {
   const bool fixed =
       spec.format() == pb::InputSpec::CRITEO || spec.format() == pb::InputSpec::RATINGS;
   const pb::ColumnEncoding& encoding = spec.encodings(column);
-  return AddTextColumn(std::string(fixed ? spec.columns(column) : encoding.source()),
+  return AddTextColumn(std::string(fixed ? NameOfSource(encoding, spec) : encoding.source()),
                        encoding.optional(), spec);
 }
 

@@ -131,7 +131,10 @@ absl::StatusOr<std::string_view> SpellWholeAsLearnt(std::string_view digits,
   const bool lacks_width = encoding.form() == ColumnEncoding::UNNOTED &&
                            encoding.spelling() == ColumnEncoding::ZERO_PADDED;
   if (encoding.has_written_numbers() || lacks_width) return CannotSpell(encoding, digits);
-  if (digits.size() >= width || !std::ranges::all_of(digits, absl::ascii_isdigit)) return digits;
+  if (digits.size() >= width || HasPlainLength(digits.size(), encoding) ||
+      !std::ranges::all_of(digits, absl::ascii_isdigit)) {
+    return digits;
+  }
   const std::string padded = std::string(width - digits.size(), '0').append(digits);
   return std::string_view(buffer.data(), padded.copy(buffer.data(), buffer.size()));
 }

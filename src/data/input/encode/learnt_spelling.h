@@ -28,6 +28,11 @@ inline bool HoldsIntegers(const pb::ColumnEncoding& encoding) {
                             : HasWholeSpelling(encoding);
 }
 
+// Whether it has learnt numbers of this many digits without leading zeros.
+inline bool HasPlainLength(size_t digits, const pb::ColumnEncoding& encoding) {
+  return digits < kMostPaddedDigits && (encoding.plain_lengths() >> digits & 1) != 0;
+}
+
 // Whether a number has no more digits than a 32-bit float is written with.
 bool FitsFloat(std::string_view number);
 

@@ -394,6 +394,22 @@ TEST(Schema, CountsAndDurationsGainCutsButAPopularValueAddsNone) {
   EXPECT_THAT(columns(mostly_zero, mostly_zero), ElementsAre("x"));
 }
 
+TEST(Schema, ACrossFollowsItsNumberToNewCutsUnlessItHasAList) {
+  const auto night = [](double low) {
+    return Night("x,y,z", [=](int row) {
+      return absl::StrCat(low + row * 7 % 101 * 0.1, ",y", row % 3, ",[", row % 5, "]");
+    });
+  };
+  pb::InputSpec options = Options();
+  options.add_crosses("x:y");
+  options.add_crosses("x:z");
+  const Reading first = Train(night(80), options);
+  const Reading later = TrainOn(TrainOn(TrainOn(first, night(40)), night(20)), night(20));
+  EXPECT_THAT(later.spec().columns(), ElementsAre("x", "y", "z", "x.cuts2", "x.cuts3", "x:y", "x:z",
+                                                  "x.cuts2:y", "x.cuts3:y"));
+  EXPECT_EQ(RowHasher(later.spec()).columns_digest(), RowHasher(first.spec()).columns_digest());
+}
+
 TEST(Schema, ANumberThatRisesForEverStopsGainingCuts) {
   Reading model = Train(NightOfNumbers(1000));
   for (int night = 1; night <= kMostSetsOfCuts; ++night) {
@@ -617,11 +633,13 @@ TEST(Schema, AColumnThatMergesSpellingsGainsItsTextOnceANightHasBoth) {
   encoding.set_ignores_zeros(true);
   encoding.set_short_years(Encoding::DATES);
   const Reading codes = Train(NightOf({"10", "7"}));
+  const Reading flags = Train(NightOf({"true", "false"}));
   const std::vector<std::pair<const Reading*, Names>> cases{
       {&released, {"4.1", "4.10"}},
       {&released, {"10", "010"}},
       {&released, {"909-01-01", "0909-01-01"}},
-      {&codes, {"10", "010"}}};
+      {&codes, {"10", "010"}},
+      {&flags, {"true", "True"}}};
   for (const auto& [parent, pair] : cases) {
     EXPECT_FALSE(TellsApart(*parent, pair[0], pair[1])) << pair[1];
     EXPECT_THAT(TrainDeclared({pair[1], "5"}, parent).spec().columns(), ElementsAre("x"));
@@ -632,6 +650,30 @@ TEST(Schema, AColumnThatMergesSpellingsGainsItsTextOnceANightHasBoth) {
     EXPECT_EQ(later.records[1].features[0], Score(*parent, NightOf(pair))[1].features[0]);
     EXPECT_EQ(RowHasher(later.spec()).columns_digest(), RowHasher(parent->spec()).columns_digest());
   }
+}
+
+TEST(Schema, LaterZerosRefuseOnlyFilesThatHaveLostThem) {
+  const Reading first = TrainDeclared({"90", "120"});
+  const Reading later = TrainDeclared({"007", "120"}, &first);
+  EXPECT_EQ(Refusal(NightOf({"90", "120"}), later.spec()), "OK");
+  EXPECT_THAT(Refusal(NightOf({"7", "120"}), later.spec()), HasSubstr("with leading zeros"));
+}
+
+TEST(Schema, AListThatMergesSpellingsGainsItsTextAsANewColumn) {
+  pb::InputSpec options = Options();
+  (*options.mutable_lists())["x"] = "|";
+  Reading released = Train(NightOf({"1.5|2", "3"}), options);
+  released.survey.spec.mutable_encodings(0)->clear_keeps_fractions();  // As release 0.3.0 had it.
+  const auto next = [&](const Reading& parent, const Names& values) {
+    return Read({{"file", NightOf(values)}}, options, {}, {.previous = &parent.spec()}).value();
+  };
+  EXPECT_FALSE(TellsApart(released, "1.5|2", "1.50|2"));
+  EXPECT_THAT(next(released, {"1.50|2", "3"}).spec().columns(), ElementsAre("x"));
+  const Reading parted = next(released, {"1.5|2", "3|1.50"});
+  EXPECT_TRUE(TellsApart(parted, "1.5|2", "1.50|2"));
+  EXPECT_NE(RowHasher(parted.spec()).columns_digest(), RowHasher(released.spec()).columns_digest());
+  (*options.mutable_lists())["x"] = ";";
+  EXPECT_FALSE(TellsApart(next(parted, {"1.5;2", "3"}), "1.5;2", "1.5; 2"));
 }
 
 TEST(Schema, TheFirstNumbersSettleWhatLeadingZerosMeanInAnInferredColumn) {

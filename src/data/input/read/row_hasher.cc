@@ -61,9 +61,11 @@ Feature EmptyFeatureOf(const pb::InputSpec& spec, int column) {
 }
 
 bool IsHashed(const pb::ColumnEncoding& encoding) {
+  // A row's items do not say which list they are from, so an added list counts as a new column.
+  const bool is_repeat = encoding.added() && encoding.type() != pb::ColumnEncoding::LIST;
   return encoding.type() != pb::ColumnEncoding::CROSS &&
          encoding.type() != pb::ColumnEncoding::WEEKDAY && !encoding.dropout() &&
-         !encoding.raw_number() && !encoding.added();
+         !encoding.raw_number() && !is_repeat;
 }
 
 uint64_t HashOfValue(const pb::InputSpec& spec, int column, std::string_view text) {

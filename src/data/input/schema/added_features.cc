@@ -6,6 +6,7 @@
 
 #include "data/input/encode/column_encoder.h"
 #include "data/input/encode/durations.h"
+#include "data/input/schema/spelling.h"
 
 namespace nightjar {
 namespace {
@@ -60,6 +61,12 @@ void AddText(const ColumnSample& column, Encodings& encodings) {
   ColumnEncoding& first = encodings[0].encoding;
   ColumnEncoding as_text = first;
   as_text.set_added(true);
+  as_text.clear_spelling();  // Scored files are checked against the first feature's notes.
+  as_text.clear_time_shapes();
+  if (first.type() == ColumnEncoding::FLAG) {
+    as_text.set_type(ColumnEncoding::CATEGORY);
+    as_text.set_form(ColumnEncoding::LOWER_TRUTH);
+  }
   as_text.set_keeps_fractions(true);
   as_text.clear_ignores_zeros();
   as_text.clear_padded_digits();
@@ -68,16 +75,16 @@ void AddText(const ColumnSample& column, Encodings& encodings) {
   const ColumnEncoder old_encoder("", first);
   const ColumnEncoder new_encoder("", as_text);
   absl::flat_hash_map<std::optional<Feature>, std::optional<Feature>> texts;  // By old feature.
+  const auto encode =
+      first.type() == ColumnEncoding::LIST ? &ColumnEncoder::EncodeItem : &ColumnEncoder::Encode;
   const auto is_merged = [&](const std::string& value) {
-    const std::optional<Feature> text = new_encoder.Encode(value);
-    return texts.try_emplace(old_encoder.Encode(value), text).first->second != text;
+    const std::optional<Feature> text = (new_encoder.*encode)(value);
+    return texts.try_emplace((old_encoder.*encode)(value), text).first->second != text;
   };
-  if (std::ranges::none_of(column.values, is_merged)) return;
-  // Python spells a typed value once for both features, so the two must agree on how.
+  if (std::ranges::none_of(ValuesOrItems(column.values, first), is_merged)) return;
   first.set_settled(true);
   first.set_written_digits(std::max(first.written_digits(), first.padded_digits()));
   as_text.set_settled(true);
-  as_text.set_written_digits(first.written_digits());
   encodings.push_back({encodings[0].name + ".text", as_text});
 }
 
@@ -90,8 +97,16 @@ std::string NameOfCuts(const std::string& column, int set) {
 void AddFeatures(const ColumnSample& column, bool declared, Encodings& encodings) {
   const ColumnEncoding& first = encodings[0].encoding;
   if (IsBucketed(first.type())) return AddCuts(column, encodings);
-  const bool may_merge = first.type() == ColumnEncoding::CATEGORY && first.reads_literals();
+  const bool may_merge = first.type() == ColumnEncoding::FLAG ||
+                         (first.type() == ColumnEncoding::CATEGORY && first.reads_literals()) ||
+                         (first.type() == ColumnEncoding::LIST && RespellsFractions(first));
   if (declared && may_merge && encodings.size() == 1) AddText(column, encodings);
+  if (ColumnEncoding& text = encodings.back().encoding; text.added()) {
+    // Python spells a typed value once for both features, so the two must agree on how.
+    text.set_written_digits(encodings[0].encoding.written_digits());
+    text.set_plain_lengths(encodings[0].encoding.plain_lengths());
+    text.set_list_separator(encodings[0].encoding.list_separator());
+  }
 }
 
 }  // namespace nightjar

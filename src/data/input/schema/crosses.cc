@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "data/input/encode/column_encoder.h"
 #include "data/input/encode/column_names.h"
 #include "data/input/encode/values.h"
 #include "data/input/schema/absent_columns.h"
@@ -50,6 +51,26 @@ absl::StatusOr<Names> ParseCross(const std::string& text, std::span<const pb::Ab
   return crossed;
 }
 
+// The cross with each of its columns replaced by the last feature that a warm start has added to
+// it, such as price.cuts3. A cross of a list stays as it is: its items are part of a row's hash, so
+// with more of them earlier nights would no longer be recognized.
+Names WithAddedFeatures(const Names& crossed, const NameIndex& columns, const pb::InputSpec& spec) {
+  Names latest = crossed;
+  for (std::string& name : latest) {
+    const pb::ColumnEncoding& own = spec.encodings(static_cast<int>(*columns.Find(name)));
+    if (own.type() == pb::ColumnEncoding::LIST) return crossed;
+    for (int column = 0; column < spec.encodings_size(); ++column) {
+      const pb::ColumnEncoding& other = spec.encodings(column);
+      if (other.added() && other.source() == own.source() &&
+          IsBucketed(other.type()) == IsBucketed(own.type())) {
+        name = spec.columns(column);
+      }
+    }
+  }
+  std::ranges::sort(latest);
+  return std::ranges::adjacent_find(latest) == latest.end() ? latest : crossed;
+}
+
 }  // namespace
 
 absl::Status AddCrosses(const pb::InputSpec* previous, pb::InputSpec& spec) {
@@ -73,17 +94,26 @@ absl::Status AddCrosses(const pb::InputSpec* previous, pb::InputSpec& spec) {
     std::ranges::sort(crossed);  // A:B is B:A.
     if (std::ranges::count(crosses, crossed) == 0) crosses.push_back(std::move(crossed));
   }
+  std::erase_if(crosses,
+                [&](const Names& crossed) { return !std::ranges::all_of(crossed, is_present); });
+  for (size_t cross = 0, given = crosses.size(); cross < given; ++cross) {
+    Names latest = WithAddedFeatures(crosses[cross], columns, spec);
+    if (std::ranges::count(crosses, latest) == 0) crosses.push_back(std::move(latest));
+  }
   for (const Names& crossed : crosses) {
-    if (!std::ranges::all_of(crossed, is_present)) continue;
     const std::string name = absl::StrJoin(crossed, ":");
     if (std::ranges::count(spec.columns(), name) > 0) {
       return absl::InvalidArgumentError("a column and a cross are both named " + Excerpt(name));
     }
-    const pb::ColumnEncoding& first = spec.encodings(static_cast<int>(*columns.Find(crossed[0])));
+    const auto encoding_of = [&](const std::string& column) -> const pb::ColumnEncoding& {
+      return spec.encodings(static_cast<int>(*columns.Find(column)));
+    };
+    const pb::ColumnEncoding& first = encoding_of(crossed[0]);
     pb::ColumnEncoding encoding;
     encoding.set_type(pb::ColumnEncoding::CROSS);
     encoding.set_source(first.source());
     encoding.set_optional(first.optional());
+    encoding.set_added(std::ranges::any_of(crossed, &pb::ColumnEncoding::added, encoding_of));
     encoding.mutable_crossed()->Add(crossed.begin(), crossed.end());
     spec.add_columns(name);
     *spec.add_encodings() = encoding;

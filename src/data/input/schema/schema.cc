@@ -195,8 +195,8 @@ absl::Status NoteTexts(const ColumnSample& column, const ColumnEncoding& given, 
   const bool is_text = is_csv && (given.declared() || encoding.declared());
   if (is_category) SettleZeros(column.values, /*may_be_codes=*/!is_text, encoding);
   const Names texts = ValuesOrItems(column.values, encoding);
-  NoteSpelling(texts, encoding);
   SettleTypedValues(texts, encoding);
+  NoteSpelling(texts, encoding);
   const bool is_inferred = is_category && given.reads_literals() && !given.declared();
   return is_inferred ? CheckIdsAreWhole(texts, std::string(column.name)) : absl::OkStatus();
 }
@@ -380,12 +380,12 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
     }
     const bool passing = hints.infers_types && !given.declared() &&
                          PassesWithTime(values, encodings[0].encoding, in_time_order);
-    // The other formats have fixed columns, and a custom worker's program knows its own.
     const bool is_csv = spec.format() == pb::InputSpec::CSV;
     encodings[0].encoding.set_passing(passing);
     NJ_RETURN_IF_ERROR(NoteTexts(values, given, is_csv, encodings[0].encoding));
-    if (!is_new && is_csv && hints.infers_types && !passing) {
-      AddFeatures(values, given.declared(), encodings);
+    // A custom worker, for which no type is inferred, has a program that knows its columns.
+    if (!is_new && hints.infers_types && !passing) {
+      AddFeatures(values, is_csv && given.declared(), encodings);
     }
     for (bool first = true; auto& [feature_name, encoding] : encodings) {
       encoding.set_passing(passing);

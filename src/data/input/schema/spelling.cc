@@ -155,6 +155,7 @@ Respelt FindRespeltDigits(Values values, const ColumnEncoding& encoding) {
   const bool was_padded = encoding.spelling() == ColumnEncoding::ZERO_PADDED &&
                           (encoding.written_digits() > 0 || !encoding.settled());
   if (!was_padded || scored.has_padded || scored.lengths.size() < 2 ||
+      HasPlainLength(*scored.lengths.begin(), encoding) ||
       std::ranges::count_if(values, IsWhole) < kFewestRows) {
     return {};
   }

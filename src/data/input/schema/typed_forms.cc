@@ -158,6 +158,58 @@ void SettleUuids(const RowsOfTexts& texts, ColumnEncoding& encoding) {
   }
 }
 
+// Whether a release up to 0.3.0 gave it only whole numbers, and spelt typed ones rightly.
+bool TookIntegers(const ColumnEncoding& encoding) {
+  return !encoding.keeps_fractions() && !encoding.untyped() &&
+         (encoding.spelling() == ColumnEncoding::NEVER_PADDED ||
+          (HasWholeSpelling(encoding) && encoding.ignores_zeros()));
+}
+
+void Settle(std::span<const std::string> values, ColumnEncoding& encoding) {
+  RowsOfTexts texts;
+  for (const std::string& text : values) {
+    if (!IsMissingNumber(text)) ++texts[text];
+  }
+  if (texts.empty()) return;
+  encoding.set_settled(texts.size() > 1 && !encoding.untyped());
+  const std::optional<Form> numbers = SettleNumbers(texts, encoding);
+  const std::optional<Form> shapes = FormOfShapes(texts, /*counts_slips=*/false);
+  encoding.set_form(shapes    ? *shapes
+                    : numbers ? *numbers
+                              : FormOfShapes(texts, true).value_or(ColumnEncoding::OTHER));
+  SettleUuids(texts, encoding);
+  std::array<bool, 2> has_truth{};
+  for (const auto& [text, rows] : texts) {
+    if (const std::optional<bool> truth = ParseFlag(text)) has_truth[*truth ? 1 : 0] = true;
+    if (YearDigits(text) == 4 && text[0] == '0') encoding.set_pads_years(true);
+  }
+  // A program may hold no and yes as 0 and 1, which the model has never seen.
+  if (!numbers && has_truth[0] && has_truth[1]) encoding.set_has_written_numbers(true);
+}
+
+// A first night of 10001 and 94110 cannot show how 2134 is written. If 02134 comes later, a typed
+// 2134 stands for it, unless the column has plain numbers of four digits too.
+void NoteLengths(std::span<const std::string> values, ColumnEncoding& encoding) {
+  const bool began_with_zeros = encoding.written_digits() > 0 && encoding.plain_lengths() == 0;
+  if (began_with_zeros || encoding.has_written_numbers() || encoding.ignores_zeros()) return;
+  std::map<std::pair<size_t, size_t>, size_t> rows;  // By digits without and with leading zeros.
+  for (const std::string& text : values) {
+    std::array<char, 24> buffer{};
+    const std::string_view digits = AsWholeNumber(text, buffer);
+    if (!IsWhole(text) || text[0] == '-' || digits.size() >= kMostPaddedDigits) continue;
+    ++rows[{WithoutLeadingZeros(digits).size(), digits.size()}];
+  }
+  for (const auto& [lengths, count] : rows) {
+    const auto [bare, written] = lengths;
+    if (!Recurs(count) || HasPlainLength(bare, encoding)) continue;
+    if (bare == written) {
+      encoding.set_plain_lengths(encoding.plain_lengths() | uint64_t{1} << bare);
+    } else if (encoding.written_digits() == 0) {
+      encoding.set_written_digits(written);
+    }
+  }
+}
+
 }  // namespace
 
 std::string ShapeOfText(std::string_view text) {
@@ -190,26 +242,12 @@ Form FormOfText(std::string_view text) {
 }
 
 void SettleTypedValues(std::span<const std::string> values, pb::ColumnEncoding& encoding) {
-  if (encoding.settled()) return;
-  RowsOfTexts texts;
-  for (const std::string& text : values) {
-    if (!IsMissingNumber(text)) ++texts[text];
+  if (!encoding.settled() && TookIntegers(encoding)) {
+    encoding.set_settled(true);
+    encoding.set_form(ColumnEncoding::INTEGERS);
   }
-  if (texts.empty()) return;
-  encoding.set_settled(texts.size() > 1 && !encoding.untyped());
-  const std::optional<Form> numbers = SettleNumbers(texts, encoding);
-  const std::optional<Form> shapes = FormOfShapes(texts, /*counts_slips=*/false);
-  encoding.set_form(shapes    ? *shapes
-                    : numbers ? *numbers
-                              : FormOfShapes(texts, true).value_or(ColumnEncoding::OTHER));
-  SettleUuids(texts, encoding);
-  std::array<bool, 2> has_truth{};
-  for (const auto& [text, rows] : texts) {
-    if (const std::optional<bool> truth = ParseFlag(text)) has_truth[*truth ? 1 : 0] = true;
-    if (YearDigits(text) == 4 && text[0] == '0') encoding.set_pads_years(true);
-  }
-  // A program may hold no and yes as 0 and 1, which the model has never seen.
-  if (!numbers && has_truth[0] && has_truth[1]) encoding.set_has_written_numbers(true);
+  if (!encoding.settled()) Settle(values, encoding);
+  if (encoding.settled()) NoteLengths(values, encoding);
 }
 
 }  // namespace nightjar

@@ -109,6 +109,27 @@ TEST(TypedForms, NoLaterNightChangesThat) {
   }
 }
 
+TEST(TypedForms, AnIntegerReachesZerosThatComeLaterUnlessItsLengthIsKnownWithout) {
+  pb::ColumnEncoding encoding = FirstNight({"10001", "0", "90.0", "unknown"}, {"1234"});
+  Train({"10001"}, {"02134"}, encoding);
+  EXPECT_EQ(Spell(Integer(2134), encoding), "2134");
+  Train({"02134", "00090", "00501"}, {}, encoding);
+  EXPECT_EQ(Spell(Integer(2134), encoding), "02134");
+  EXPECT_EQ(Spell(Integer(90), encoding), "90");
+  EXPECT_EQ(Spell(Integer(0), encoding), "0");
+  Train({"2134", "10001"}, {}, encoding);
+  EXPECT_EQ(Spell(Integer(2134), encoding), "2134");
+  EXPECT_EQ(Spell(Double(501), encoding), "00501");
+}
+
+TEST(TypedForms, AnUpgradeTakesNoIntegersFromAColumnOfPlainOnes) {
+  pb::ColumnEncoding released;
+  released.set_spelling(pb::ColumnEncoding::NEVER_PADDED);
+  Train({"1", "30", "+7", "true"}, {}, released);
+  EXPECT_EQ(Spell(Integer(1), released), "1");
+  EXPECT_EQ(Spell(kTrue, released), "1");
+}
+
 TEST(TypedForms, ANightOfOneValueSettlesNothing) {
   pb::ColumnEncoding encoding = FirstNight({"unknown", ""});
   Train({"02134", "10001"}, {}, encoding);

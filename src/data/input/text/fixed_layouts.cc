@@ -67,7 +67,8 @@ absl::Status ChooseShape(const FileHead& head, std::span<const uint32_t> widths,
                                                  ". Say which with --separator"));
 }
 
-// A TEXT column repeats one of the format's own, or else is in the header or a folder's name.
+// A TEXT column, or a number's added cuts, repeat one of the format's own. A TEXT column may also
+// be in the header or a folder's name.
 absl::StatusOr<ValueSource> PlaceText(const FileHead& head, const std::string& name,
                                       const FileLayout& layout) {
   Names known = FixedColumns(head.spec.format());
@@ -88,8 +89,10 @@ absl::Status PlaceColumns(const FileHead& head, std::span<const uint32_t> places
   for (const uint32_t field : places.first(columns)) layout.columns.push_back({.field = field});
   if (head.labels == Labels::kRequired) layout.label = {.field = places.back()};
   for (const pb::ColumnEncoding& encoding : head.spec.encodings()) {
-    if (encoding.type() != pb::ColumnEncoding::TEXT) continue;
-    NJ_ASSIGN_OR_RETURN(ValueSource source, PlaceText(head, encoding.source(), layout));
+    const bool is_text = encoding.type() == pb::ColumnEncoding::TEXT;
+    if (!is_text && !(encoding.added() && IsBucketed(encoding.type()))) continue;
+    const std::string& name = is_text ? encoding.source() : NameOfSource(encoding, head.spec);
+    NJ_ASSIGN_OR_RETURN(ValueSource source, PlaceText(head, name, layout));
     layout.fields = std::max(layout.fields, source.field.value_or(0) + 1);
     layout.columns.push_back(std::move(source));
   }
