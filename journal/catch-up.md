@@ -165,3 +165,10 @@ on its own core, on the **overloaded** Zen 4 machine. The script needs root.
 nightjar generate clicks --out DATA --rows 8000000 --files 200 --tail 0.4 --zstd
 taskset -c 0-11 unshare --net bench/lost_server.py DATA/train --workers 800    # And --away 40.
 ```
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- A worker waits for a joiner at most 12 s, and nobody waits while a task has sent no step for 18 s.
+- Among spread replicas, the lead moves only off a machine that leads two shards.

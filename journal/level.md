@@ -204,3 +204,9 @@ The weights still need both labels in a step, so such input is mixed as before. 
 With rare clicks in no order that takes a few thousand rows.
 
 **Left:** a sorted archive that needs seeks of over 2 GiB is refused. Many sorted archives are all read once by the submitting machine.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- If clicks weigh under 1, and 16 times more or less than in the parent's night, then beta, the optimizer's state and inherited penalties follow. A weighted model from before 0.3.0 records no unit.

@@ -118,3 +118,18 @@ The manual states the rules that a user can see. These complete them.
 - A server goes even as a shard's last replica if its agent's test write overtakes its own.
 - A slow server stays if neither a move nor a new lead saves a tenth of the job's time, or if it serves far more keys than the others.
 - Before training, a server fails the job after 4 crashes, and a disk that a shard cannot do without after seconds.
+- A process is `unreachable` in about 2 s, or 8 s if the link has never worked, no commit needs it, or, once in 30 s, some packets still pass between the two servers. It is 10 s later if other workers keep that server busy.
+- A pull counts as a wait only while the program is blocked on it or polls it.
+  The limit is 5 to 15 s, or twice the longest that such work has lately taken in the job, if that is more. A new master inherits the lengths of steps.
+  A step that does not even compute gets at most 20 s; the work of its Parquet reader's process counts as computing. For a custom worker, that holds from an attempt's fourth step, unless steps have been so long more than once or a predecessor hung there.
+  On a machine with more processes than cores, a worker's start is not timed while its neighbours are still getting through theirs.
+- Each successor that sticks at the same point gets longer, and the third gets 2 minutes. That takes twice as many if they first save steps that leave the cursor alone. Scoring counts its tries by split, whichever task has it. So work that really takes long gets through after a few restarts.
+  A custom worker avoids them by pulling during a long step; reading storage with its own code counts as computing.
+- When most processes stall alike, as in an outage of storage, one worker or exporting server is replaced as a trial, and the rest only if that helps. A master whose publishing hangs makes way for a new one.
+- A server whose disk is slow, but finishes its writes, stays if no other machine can take it and one of its shards lacks two quick replicas.
+- The slow workers of one machine count as one and move together, if they are at most half of the tasks.
+- A job survives any number of preemptions. From the fourth kill in a row without progress, the machine is avoided, and after 30 each try waits a second.
+  It fails if a task crashes 4 times without saving a step, or a server up to 7 times without staying in sync. A kill for lack of memory counts as a crash. In a job with input, only a step that moves the cursor clears the count of crashes.
+  A program that cannot be started (no log file, no `fork`, exit code 126 or 127) counts against its machine, which is then used last. So does a worker that ends before its first report, on a machine where none has reported while others have. It counts as a crash only when no other machine is left to try.
+  An input file that is missing or forbidden is a crash, since another machine may have it.
+  A full or failing disk ends the job only if a shard cannot commit without it for five minutes, or for seconds before training.

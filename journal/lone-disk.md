@@ -92,3 +92,11 @@ So a proof needs something outside the two machines to be written **before every
 | The workers | They lose power too, and keep nothing on disk. |
 
 `tests/bugs/replicas/two-replicas-power-cut.py` therefore tests a [limit](../docs/reference/limits.md). A process that never stopped is another matter, and [may lead alone](peers-on-one-machine.md).
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- A block that cannot be read on loading may be a passing failure, so the files stay as they are and are tried every second. Once a primary reaches the replica, the block counts as damage.
+- A primary that meets damage, an unreadable block or a missing file while reading back for another replica begins a new log segment, and writes a snapshot from its memory.
+- With two replicas in sync, the job waits if one machine stays away and the other's server stops before the master has dropped the first. The disk that is back cannot prove itself: "whole, and the other is gone" looks like "rolled back, and the other is late".

@@ -99,3 +99,11 @@ inputs in 7 minutes, and 0.68M in 4 more after the tables were rewritten, with n
 A path is synced and then renamed into place. S3 gets multipart uploads of 16 MiB, and a bucket in another region is followed there. An output bucket must grant `s3:ListBucket`, since S3 otherwise answers 403 for a model
 that is not there yet. For a web server each file is kept on the local disk until it is stored, and one over 24 MiB is first tried in chunks. nginx needs
 `autoindex on; dav_methods PUT DELETE MOVE; create_full_put_path on; client_max_body_size 0`. A transfer counts as stalled after 10 s of silence, and is retried with growing random waits.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- Every export has new file names, so a published part is never written again. A master that starts asks `--out` whether its job has already published, as it may have if the store was restored from a backup.
+- On a path, the swap takes no lock, and waits for a listing that shows its own draft.
+- On a web server, each swap leaves an empty file in `.drafts/` for a week. If the server deletes folders, that keeps a proxy's repeats of its requests from taking effect.

@@ -113,3 +113,16 @@ Later, healthy work is `moved` **only to a better place**: from a machine with t
 - Servers that share no shard move side by side, each only while its shards have all their other replicas, and at least two. None moves when the job is about to end.
 - A machine that measured under half the usual speed gets only work that would still run faster there, or a server that shares a machine.
 - A machine that had trouble is tried again after 15 s, and four times later after each failed try; after a cut link, only once its agent has reached that server.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- A spread shard keeps one replica on a machine without the `worker` role, if one has a core and room for it and is no nearer to its peers in `--domain` or host, and moves one back there when it can. Losing workers' machines then never costs it all three, but losing both backups stalls it until one is rebuilt.
+- In a ring with three replicas, a shard may be down to one machine while every other machine holds a peer. A server then joins one of those, and each shard counts only one replica there.
+  It moves on once a sound machine is free. Its shards that have only two replicas wait for that copy.
+  If a shard still has servers on only one machine, one of them moves to make way, so two machines with room are enough.
+  If memory is short, a new job's servers go where they leave room for all its workers.
+  A new job that has found no machine for a server after 10 s starts without it, as it would go on after a loss.
+- A draining agent gives up its primaries and workers at once, and each server once two other replicas of its shards are in sync and have reported since the notice. With `--replicas 2` one will do, and the shard waits for the new replica: the server is first *withdrawn* from the in-sync set, and runs on until the master knows how far its log must reach.
+  The agent exits once its servers' shards have all their replicas elsewhere. Until then, a shard that loses its other replicas can recover from its disk. It also copies its replicas of suspended jobs, and of failed or cancelled ones that can be resumed, to other agents.

@@ -76,3 +76,17 @@ its state is final. Only commands read or write those keys, so their load does n
 | **On the machine, fetched over the links to a candidate** | Chosen. It costs nothing until somebody asks, and then 32 agents answer at a time. |
 
 The price is that a machine takes its logs with it, a master's decisions too. While the store has the job's state, `logs` also prints the replacements from there.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- A suspended job has no master, so the agent of the running job's master watches the machines that hold its files. One that does not answer for 3 s counts as lost. A shard that is down to two disks, or has only two replicas, gets twins.
+- A twin that stands in is copied in turn. If the original proves damaged when the job resumes, the job waits for its twin as for any disk.
+- A twin needs an agent with room for its server and without the last other disk of one of its shards.
+- To tell whether a command repeats a job, `train` samples a few blocks of up to 64 local files, or of the first on a web server.
+- A command that reaches an unfinished job's `--out` through another path follows, resumes or replaces that job. A new job always writes through its own command's path.
+- `cancel` of a suspended job also leaves a note in `--out`, if it can write there, so that a restored store cannot publish the job. The agents that read the store note it in their state folders too, and end the job again if a restored store offers it.
+  If a publishing master is gone or the deadline has passed, `cancel` withdraws the publication, for which it must be able to write `--out`. That fails if the version has been made, or if an S3 folder's first `report.json` may be on its way.
+- If the job was publishing at its deadline, the command withdraws the publication as `cancel` does, or exits 0 if that has landed.
+  Where it cannot, or no command follows the job, the model may yet become current; the same command then finds out.

@@ -134,3 +134,12 @@ A wrong pass [replaces the later nights](bugs/upgraded-first-command-loses-serie
 | Rows of one of the latest 100 nights | 22 of them are sampled, which is 0.03% to 0.13% of the larger side for a week, and then 0.5%. They are a fifth of a file or of the smaller side, or 0.5% with ten sampled clicks. Shuffled rows must also stand out from those that recur by chance, and be 90% if they are ratings or have trials. |
 | Held-out rows | A fifth of them are in `--data`, [whatever its size](bugs/few-held-out-rows-unnoticed.md). Or they are a fifth of a file or of the smaller side, and 1% of the larger. |
 | Part of another file of the night | That is two thirds of the smaller file, and 22 sampled rows. |
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- After a change of columns it still recognizes a whole night, or a whole file if only the keys of `key=value` folders have changed their role.
+- A night that release 0.2.0 trained, or whose job an earlier release began, has no fingerprint, and is known by the hashes that 0.2.0 used. To compare with those, `train` first reads both ends of every file, and up to 256 MiB of rows.
+  Of a larger night they cover only the first rows of each file, so a file that they cannot prove whole exits 2, even if it is untouched.
+  They do not tell which rows were clicks, so a new night that shares 90% of its rows with such a night, or a fifth of its runs of 32 rows, needs `--accept overlap`.

@@ -66,3 +66,10 @@ disks all take the same path.
 - After a snapshot a replica drops the log before it, except what a replica that is catching up needs. One that makes no progress for 10 s loses that claim, and one that has written nothing for 5 s slows nobody.
 - Rows that change ahead of the snapshot keep their old values in memory. Beyond a quarter of the snapshot and 64 MiB the log waits, so a slow disk costs time and not memory.
 - After a failed write or sync, a file refuses all further writes. A server locks its folder, and its successor waits for that lock.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- Each log write is padded to a whole block, so that a torn one cannot spoil those before it. That padding counts towards the next snapshot. A log that is cut inside a block goes on in a new segment, whose name says where the one before ends.
+- A server writes one snapshot at a time, unless another log is half as long again. While a snapshot lags behind the log, or keeps many old rows in memory, the log is written only every 2 s.

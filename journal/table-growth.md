@@ -52,3 +52,9 @@ Keys depend on a matrix's size, so a warm start keeps the proportions, and each 
 
 A new table has 512 × √(features in all rows) weights, rounded up to a power of two, and at least 2²⁰.
 A matrix doubles when it is over 15% full, or 40% in a table of 2²⁵ weights or more.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- A date over a week in the future gives way to another in the same path, and is forgotten once a job has a date over a week before it.

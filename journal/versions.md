@@ -39,3 +39,11 @@ turn, either for good or while a rival runs. The same tests run on nginx and Sea
 
 Each version has one history for its whole ancestry, so rollback, refusal and a start from another folder need no code of their own.
 [Repeated nights](repeated-nights.md) says what it records, and what was tried before.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- `replay` finds that a night shares more files with an earlier one only after training it. Files that came into a folder that both name after both had run do not count, unless a file of either night has gone. Both nights then train them.
+- Under `--no-publish`, a night that the model holds leaves no candidate. It exits 2 if a bare `promote` would then publish a refused version.
+- Under `--accept overlap`, a column that the model has dropped stays out, unless the job that dropped it had that option too.
