@@ -61,6 +61,13 @@ def hide_values(file: Path) -> None:
     file.write_text(re.sub(r"v(2\d)\b", r"new\1", text))
 
 
+def forget_level(model: Path) -> None:
+    """A small night is otherwise calibrated to a blend of its own level and its parent's."""
+    report = json.loads((model / "report.json").read_text())
+    del report["checksum"], report["model"]["job"]["averages"]["level"]
+    (model / "report.json").write_text(json.dumps(report))
+
+
 def averages_of(margins: np.ndarray, weights: np.ndarray) -> np.ndarray:
     """By the rule of journal/unseen-values.md. `weights` is [column, row]."""
     whole, bare = 1 / (1 + np.exp(-margins)), 1 / (1 + np.exp(weights - margins))
@@ -81,6 +88,7 @@ class Endings(Cluster):
         write_night(lab.folder / "held-out.csv", 20_000, sign=-1, seed=2)
         hide_values(lab.folder / "held-out.csv")
         lab.train(**CSV, data="first.csv", out="parent", weights=4_000_000).finish()
+        forget_level(lab.folder / "parent")
         shape = Shape(machines=["master,server,worker"] * 5, etcd_members=3, guarded=guarded)
         shape.namespaces = shape.own_disks = shape.bad_disks = True
         super().__init__(lab, shape, recorder=[])
