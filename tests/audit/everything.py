@@ -29,6 +29,8 @@ SEEDED = {
     "week-parquet": "week.py --model count --rows 4000000 --parquet",
     "thinned": "week.py --thinned --web",
     "endings": "endings.py",
+    "deep": "deep.py bits redone crowd",
+    "deep-replicas": "deep.py replicas",
     "guarded": "drive.py --guarded --faults machines delegates kill-master kill-everything",
 }
 SEEDS_APART = 100  # Hail takes a seed for each job.

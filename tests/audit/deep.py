@@ -1,0 +1,266 @@
+#!/usr/bin/python3
+"""Strikes jobs of `deep` on agents with etcd, and checks their models exactly.
+
+bits     One worker with steps of one row and no staleness always computes the same. So if all but
+         that worker are struck, the model must have the bits of a calm job's, whichever replicas
+         led. Any difference in Adam's state would reach the weights with the next window.
+redone   The worker is struck too. A redone step may read its own first half, so bits may differ.
+         But under a steady gradient each step moves a weight of the network by Adam's rate, so the
+         network must be within a part of one step of the calm job's.
+crowd    Several workers. Each id must have a row, trained once.
+replicas Several workers, on a local cluster. The export is made to fail, and the job is resumed
+         from each server's disk alone. All three must export the same bits.
+loss     Prints the held-out loss of calm and of struck jobs on generated logs.
+"""
+
+import argparse
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from random import Random
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from rig import PATIENCE, Cluster, Shape, add_folder_option, laboratory  # isort: skip
+import deep_model
+from checks import stalls, violations
+from drive import strike
+from endings import is_whole
+from faults import FAULTS, LOSE_DATA, NEED_MOUNTS, NEED_NETWORK, PROCESSES
+from harness import BUILD, Lab, Status, wait_until
+from history import by_job
+from network import isolate
+from tracers import COLUMNS
+
+CHECKS = ["bits", "redone", "crowd", "replicas", "loss"]
+MACHINES = ["server"] * 4 + ["master,worker"] * 2
+SERVERS = 3  # So each has a replica of every shard.
+NETWORK = {"model": "deep", "width": 8, "layers": "32,16", "servers": SERVERS, "accept": "all"}
+CSV = {"format": "csv", "label": "click", "categorical": ",".join(COLUMNS), "snapshot_bytes": 20000}
+# Larger steps are cut short by the worker's speed.
+IN_TURN = {"workers": 1, "staleness": 0, "step_rows": 1}
+TRACER_RATE = 1e-5
+LAST_FAULT = 0.6  # As a share of the rows. A step there still has 0.4 of the full rate.
+MOST_NETWORK_GAP = 0.1  # In steps at the full rate.
+ROWS_FOR_A_ROUND = 250
+WRITE_SECONDS = 0.02  # Keeps a struck job from ending before its faults do.
+LONGEST_HOLD = 2
+SPARE_THE_WORKER = [
+    *("kill-server", "pause-server", "kill-master", "pause-master", "fail-sync", "hang-sync"),
+    *(name for name in LOSE_DATA if name != "power-loss-everywhere"),
+]
+HALVE_STEPS = ["kill-task", "kill-everything"]
+
+Rounds = list[list[str]]
+
+
+def halve_step(rig: Cluster, draw: Random):
+    """A worker and a primary run by turns, and die before that primary takes the worker's push.
+
+    The worker mostly waits for an acknowledgement. It gets that and asks for weights, the primary
+    answers, and the worker pushes.
+    """
+    status = rig.poller.latest
+    task, shard = draw.choice(status["tasks"]), draw.choice(status["shards"])
+    worker, primary = task["pid"], status["servers"][shard["primary"]]["pid"]
+    for stopped, running in [(worker, primary), (primary, worker)] * 2:
+        rig.signal(SIGSTOP, stopped)
+        rig.signal(SIGCONT, running)
+        time.sleep(0.3)
+    rig.signal(SIGKILL, worker, primary)
+    yield f"task {task['id']} and the primary of shard {shard['id']}"
+
+
+DEEP_FAULTS = FAULTS | {"halve-step": halve_step}
+
+
+class DeepJobs(Cluster):
+    """On agents, unless `shape` has no machines."""
+
+    def __init__(self, lab: Lab, shape: Shape, names: list[str], rounds: int) -> None:
+        super().__init__(lab, shape, recorder=[])
+        self.names, self.rounds, self.jobs = names, rounds, 0
+        self.rows = ROWS_FOR_A_ROUND * rounds
+        self.requests = [machine.requests for machine in self.machines] or [lab.folder]
+        if not self.machines:
+            lab.env["LD_PRELOAD"] = str(BUILD / "libbad_disk.so")
+            lab.env["NIGHTJAR_BAD_DISK"] = str(lab.folder)
+
+    def submit(self) -> None:
+        self.job = self.lab.train(**self.options)
+
+    def pace(self, seconds: float) -> None:
+        for folder in self.requests:
+            (folder / "seconds-per-write").write_text(str(seconds))
+
+    def wait(self, holds) -> None:
+        since = time.time()
+        while not ((status := self.poller.latest) and status["asked"] > since and holds(status)):
+            assert self.job.process.running(), f"it ended: {self.job.process.output[-1000:]}"
+            assert time.time() < since + PATIENCE, f"it stands still: {status}"
+            time.sleep(0.02)
+
+    def recover(self) -> None:
+        with self.calm():
+            for _ in range(2):  # The first answer may show what the master knew before a fault.
+                self.wait(partial(is_whole, self.poller.latest))
+
+    def has_snapshots(self) -> bool:
+        """So that a restarted replica must load Adam's state, and cannot compute it all again."""
+        folders = [Path(server["state_dir"]) for server in self.poller.latest["servers"]]
+        return all(len(list(folder.glob("*.snapshot"))) == SERVERS for folder in folders)
+
+    @contextmanager
+    def struck(self, rounds: Rounds, draw: Random, rows: int, **options) -> Iterator[None]:
+        """Yields a job that is whole after these faults. Lets it end, and checks its statuses."""
+        self.jobs += 1
+        self.options = NETWORK | options | {"out": f"model-{self.jobs}", "report_interval_ms": 200}
+        if self.machines:
+            self.options |= self.etcd.options | {"agents": len(self.machines)}
+        self.pace(WRITE_SECONDS if rounds else 0)
+        self.submit()
+        self.start_recording(self.lab.folder / f"records-{self.jobs}", resumes=True)
+        try:
+            if rounds:
+                self.recover()
+                self.wait(lambda _: "snapshot_bytes" not in options or self.has_snapshots())
+            for done, names in enumerate(rounds):
+                due = LAST_FAULT / 2 * rows * done / len(rounds)
+                self.wait(partial(is_whole, {"rows_trained": due}))
+                assert self.poller.latest["rows_trained"] < LAST_FAULT * rows, "too late to strike"
+                strike(self, names, LONGEST_HOLD, draw, DEEP_FAULTS)
+                self.recover()
+            trained = self.poller.latest["rows_trained"] / rows if rounds else 0
+            yield
+            self.pace(0)
+            with self.calm():
+                self.job.process.wait()
+        finally:
+            histories = list(by_job(self.end_recording(), options["workers"]))
+        assert not any(found := [violations(history) for history in histories]), found
+        stall = max((stall[0] for history in histories for stall in stalls(history)), default=0)
+        polls = sum(len(history.polls) for history in histories)
+        faults = f"{sum(map(len, rounds))} faults in {trained:.0%} of the rows"
+        print(f"{faults}, {polls} statuses, longest stall {stall:.1f} s", flush=True)
+
+    def train(self, rounds: Rounds, draw: Random, rows: int, **options) -> Status:
+        with self.struck(rounds, draw, rows, **options):
+            pass
+        report = self.job.finish()
+        assert report["rows_trained"] == rows
+        return report
+
+    def plan(self, draw: Random, names: list[str], companions: list[str]) -> Rounds:
+        chosen = [name for name in self.names if name in names]
+        leaders = draw.sample(chosen * -(-self.rounds // len(chosen)), self.rounds)
+        return [[leader, *draw.sample(companions, draw.randrange(2))] for leader in leaders]
+
+    def model(self, rounds: Rounds, draw: Random, **options) -> deep_model.Model:
+        self.report = self.train(rounds, draw, **CSV, **{"rows": self.rows} | options)
+        return deep_model.read_model(self.job.out)
+
+    def bits(self, draw: Random) -> None:
+        keys = deep_model.write_skewed(self.lab.folder / "log.csv", self.rows, draw.getrandbits(32))
+        options = IN_TURN | {"data": "log.csv", "seed": draw.getrandbits(16)}
+        calm = self.model([], draw, **options)
+        rounds = self.plan(draw, SPARE_THE_WORKER, ["kill-server", "kill-master"])
+        struck = self.model(rounds, draw, **options)
+        found = [*deep_model.wrong_ids(struck, keys), *deep_model.different_bits(struck, calm)]
+        assert not found, (found, self.report["replacements"])
+
+    def redone(self, draw: Random) -> None:
+        keys = deep_model.write_tracers(self.lab.folder / "tracers.csv", self.rows)
+        # L2 keeps embeddings near zero, so a redone step's gradient is that of its first attempt.
+        options = IN_TURN | {"data": "tracers.csv", "learning_rate": TRACER_RATE, "l2": 1e6}
+        calm = self.model([], draw, **options)
+        rounds = [["halve-step", *names] for names in self.plan(draw, FAULTS, HALVE_STEPS)]
+        struck = self.model(rounds, draw, **options)
+        gap = deep_model.network_gap(struck, calm, SERVERS) / TRACER_RATE
+        print(f"the network is within {gap:.3f} steps of the calm one")
+        assert not (found := list(deep_model.wrong_tracers(struck, keys))), found
+        assert gap < MOST_NETWORK_GAP, "the network missed a step, or took one twice"
+
+    def crowd(self, draw: Random) -> None:
+        workers, staleness, step_rows = draw.choice([2, 4]), draw.choice([0, 3]), 4
+        rows = self.rows * workers * (staleness + 1) * step_rows
+        keys = deep_model.write_tracers(self.lab.folder / "crowd.csv", rows)
+        options = {"data": "crowd.csv", "learning_rate": TRACER_RATE / 10, "workers": workers}
+        options |= {"staleness": staleness, "step_rows": step_rows, "rows": rows}
+        rounds = [["halve-step"], *self.plan(draw, FAULTS, HALVE_STEPS)]
+        struck = self.model(rounds, draw, **options)
+        print(f"{keys.size} ids")
+        assert not (found := list(deep_model.wrong_tracers(struck, keys))), found
+
+    def replicas(self, draw: Random) -> None:
+        rows, state = self.rows * 72, self.lab.folder / "state"
+        keys = deep_model.write_skewed(self.lab.folder / "log.csv", rows, draw.getrandbits(32))
+        options = CSV | {"data": "log.csv", "workers": 3, "staleness": 1, "step_rows": 12}
+        rounds = [["halve-step"], *self.plan(draw, PROCESSES, ["kill-server", "kill-task"])]
+        with self.struck(rounds, draw, rows, **options):
+            (self.job.out / "parts").touch()  # No part can be written below a file.
+        assert "could not be exported" in self.job.process.output, self.job.process.output
+        (self.job.out / "parts").unlink()
+        wait_until(lambda: not self.lab.living(), "the job's processes to end")
+        for folder in state, self.job.out:
+            shutil.copytree(folder, f"{folder}.saved")
+        models = []
+        for survivor in range(SERVERS):
+            for folder in state, self.job.out:
+                shutil.rmtree(folder, ignore_errors=True)
+                shutil.copytree(f"{folder}.saved", folder)
+            for file in state.glob(f"servers/*/[!{survivor}]/shard-*"):
+                file.unlink()
+            self.submit()
+            assert self.job.finish()["rows_trained"] == rows
+            assert "Resuming" in self.job.process.output, self.job.process.output
+            models.append(deep_model.read_model(self.job.out))
+        found = list(deep_model.wrong_ids(models[0], keys))
+        found += [
+            gap for other in models[1:] for gap in deep_model.different_bits(models[0], other)
+        ]
+        assert not found, found
+
+    def loss(self, draw: Random) -> None:
+        rows = 1_000_000
+        if not (self.lab.folder / "ads").exists():
+            words = ["--out", "ads", "--rows", rows, "--test-rows", rows // 5]
+            self.lab.run("generate", "ads", *words)
+        options = {"data": "ads/train", "eval": "ads/test", "format": "criteo", "workers": 3}
+        for rounds in [], self.plan(draw, FAULTS, HALVE_STEPS):
+            report = self.train(rounds, draw, rows, **options)
+            print(f"log loss {'struck' if rounds else 'calm'} {report['eval']['logloss']:.6f}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("checks", nargs="+", choices=CHECKS)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), metavar="NAME")
+    parser.add_argument("--seed", type=int, default=time.time_ns() % 10**6, help="(a new one)")
+    parser.add_argument("--rounds", type=int, default=8, help="of faults, in a job (8)")
+    add_folder_option(parser)
+    options = parser.parse_args()
+    if (NEED_MOUNTS | NEED_NETWORK) & set(options.faults):
+        isolate()
+    on_agents = Shape(machines=MACHINES, bad_disks=True, disk_bytes=1 << 30)
+    on_agents.own_disks = bool(NEED_MOUNTS & set(options.faults))
+    on_agents.namespaces = bool(NEED_NETWORK & set(options.faults))
+    on_agents.etcd_members = 3 if any("etcd" in name for name in options.faults) else 1
+    local = "replicas" in options.checks
+    if local and len(options.checks) > 1:
+        parser.error("replicas needs a run of its own")
+    with laboratory(options.folder) as lab:
+        jobs = DeepJobs(lab, Shape() if local else on_agents, options.faults, options.rounds)
+        try:
+            for seed, check in enumerate(options.checks, options.seed):
+                print(f"Seed {seed}: {check}", flush=True)
+                getattr(jobs, check)(Random(seed))
+        finally:
+            jobs.remove_disks()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,116 @@
+"""Logs for `deep`, and checks of its model files. They follow model-format.md and schema.md."""
+
+import json
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+from tracers import COLUMNS, U64, mix
+
+WEIGHTS, SQUARES = 0, 2  # Planes.
+EMBEDDINGS, FIRST_DENSE_LAYER = 0, 2  # Matrices.
+BIAS = 0  # A key.
+# Of a row's gradient, over the median one. Twice the least is well above the most.
+GRADIENT_RANGE = (0.8, 1.25)
+# Gradients fade over the last 5% of the rows. And if an attempt's first steps have one row, the
+# worker takes its ids for constants and pushes only a trace. A lost push would leave no row at all.
+MOST_FAINT = 0.07
+
+Rows = dict[int, np.ndarray]  # By key.
+Model = dict[tuple[int, int], Rows]  # By plane and matrix.
+
+
+def read_blocks(file: Path, job: dict, shard: int, model: Model) -> None:
+    data, at = file.read_bytes(), 16
+    while at < len(data):
+        head = struct.unpack_from("<HBBIIIQ", data, at)
+        matrix, plane, has_gaps, count, key_bytes, value_bytes, first = head
+        if has_gaps:
+            gaps = np.frombuffer(data, np.uint8, key_bytes, at + 24).astype(int)
+            keys = [first + int(end) - 1 for end in np.cumsum(gaps + (gaps < 255))[gaps < 255]]
+        else:
+            keys = np.frombuffer(data, "<u8", count, at + 24).tolist()
+        if int(job["matrices"][matrix]["rows"]):
+            keys = [key * job["servers"] + shard for key in keys]
+        at += 24 + -(-key_bytes // 8) * 8
+        values = np.frombuffer(data, "<f4", value_bytes // 4, at).reshape(count, -1)
+        at += -(-value_bytes // 8) * 8
+        rows = model.setdefault((plane, matrix), {})
+        assert rows.keys().isdisjoint(keys), f"{file.name} repeats a key"
+        rows.update(zip(keys, values, strict=True))
+
+
+def read_model(folder: Path) -> Model:
+    described = json.loads((folder / "report.json").read_text())["model"]
+    model: Model = {}
+    for part in described["parts"]:
+        for ending in ".weights", ".state":
+            read_blocks(folder / (part["name"] + ending), described["job"], part["shard"], model)
+    return model
+
+
+def write_log(file: Path, labels: np.ndarray, ids: np.ndarray) -> np.ndarray:
+    """Spells each of ids[row, column] in eight letters, and returns their keys."""
+    letters = np.stack([ids >> shift & 15 for shift in range(0, 32, 4)], axis=2) + ord("g")
+    words = letters.astype(np.uint8).view("S8")[:, :, 0]
+    lines = (b"%d,%b\n" % (label, b",".join(row)) for label, row in zip(labels, words, strict=True))
+    file.write_bytes(",".join(["click", *COLUMNS]).encode() + b"\n" + b"".join(lines))
+    return mix(mix(np.array([ord(name) for name in COLUMNS], U64)) ^ words.view("<u8"))
+
+
+def write_skewed(file: Path, rows: int, seed: int) -> np.ndarray:
+    """A log to learn from, with a few hot ids and many rare ones."""
+    draw = np.random.default_rng(seed)
+    ids = draw.zipf(1.4, (rows, len(COLUMNS))) % 2**31
+    margins = np.sin(ids).sum(axis=1) * np.cos(ids[:, 0] + ids[:, 1]) - 1
+    return write_log(file, draw.random(rows) < 1 / (1 + np.exp(-margins)), ids)
+
+
+def write_tracers(file: Path, rows: int) -> np.ndarray:
+    """No row is a click or shares an id. A network that barely learns gives all one gradient."""
+    ids = np.repeat(np.arange(rows)[:, None], len(COLUMNS), axis=1)
+    return write_log(file, np.zeros(rows), ids)
+
+
+def wrong_ids(model: Model, keys: np.ndarray) -> Iterator[str]:
+    expected, found = set(keys.ravel().tolist()), model[WEIGHTS, EMBEDDINGS].keys() - {BIAS}
+    if expected != found:
+        yield f"{len(expected - found)} ids lack a row, and {len(found - expected)} rows an id"
+
+
+def wrong_tracers(model: Model, keys: np.ndarray) -> Iterator[str]:
+    """An id's squares and its linear weight must both be those of one row's gradient."""
+    yield from wrong_ids(model, keys)
+    for plane, power in (WEIGHTS, 1), (SQUARES, 0.5):
+        rows = model[plane, EMBEDDINGS]
+        sizes = np.array([abs(rows[key][0]) ** power for key in rows.keys() - {BIAS}])
+        shares = sizes / np.median(sizes)
+        if len(wrong := shares[shares > GRADIENT_RANGE[1]]):
+            yield f"in plane {plane}, {len(wrong)} ids were not trained once, as {wrong[0]:.2f}"
+        if (faint := np.mean(shares < GRADIENT_RANGE[0])) > MOST_FAINT:
+            yield f"in plane {plane}, {faint:.0%} of the ids have too small a gradient"
+
+
+def different_bits(model: Model, other: Model) -> Iterator[str]:
+    for name in sorted(model.keys() | other.keys()):
+        ours, theirs = (
+            {(key, row.tobytes()) for key, row in one.get(name, {}).items()}
+            for one in (model, other)
+        )
+        if ours != theirs:
+            keys = {key for key, _ in ours ^ theirs}
+            yield f"plane {name[0]} of matrix {name[1]} differs in {len(keys)} rows"
+
+
+def network_gap(model: Model, other: Model, shards: int) -> float:
+    """How far the tenth of a shard's dense weights that differ most are apart, at the worst shard.
+
+    A step moves about a quarter of them, those between active units. A single unit may turn off a
+    step sooner in one job, so the largest difference would prove nothing.
+    """
+    gaps: list[list[float]] = [[] for _ in range(shards)]
+    for (plane, matrix), rows in model.items():
+        for key in rows if plane == WEIGHTS and matrix >= FIRST_DENSE_LAYER else ():
+            gaps[key % shards] += np.abs(rows[key] - other[plane, matrix][key]).tolist()
+    return max(float(np.quantile(shard, 0.9)) for shard in gaps)

@@ -1,0 +1,69 @@
+"""Short runs of deep.py, and its checks on forged models."""
+
+import numpy as np
+import pytest
+
+from test_promises import run  # isort: skip
+from deep_model import (
+    EMBEDDINGS,
+    FIRST_DENSE_LAYER,
+    SQUARES,
+    WEIGHTS,
+    different_bits,
+    network_gap,
+    wrong_tracers,
+)
+from harness import SANITIZED
+
+KEYS = np.arange(1, 41, dtype=np.uint64)
+LAYER = WEIGHTS, FIRST_DENSE_LAYER
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer's runtime must be loaded before bad_disk")
+@pytest.mark.parametrize("check", ["bits", "redone", "crowd", "replicas"])
+def test_faults_leave_no_trace(check, tmp_path):
+    words = [check, "--seed=1", "--rounds=2", "--faults", "kill-server", "empty-disk"]
+    run("deep.py", words, tmp_path, needs_root=False)
+
+
+def honest_model():
+    def rows(keys, value):
+        return {int(key): np.full(4, value, np.float32) for key in keys}
+
+    return {
+        (WEIGHTS, EMBEDDINGS): rows(KEYS, -0.1),
+        (SQUARES, EMBEDDINGS): rows(KEYS, 0.25),
+        LAYER: rows(range(12), 0.5),
+    }
+
+
+def test_an_honest_model_passes():
+    assert not list(wrong_tracers(honest_model(), KEYS))
+    assert not list(different_bits(honest_model(), honest_model()))
+    assert network_gap(honest_model(), honest_model(), shards=3) == 0
+
+
+def test_a_lost_or_invented_id_is_caught():
+    model = honest_model()
+    model[WEIGHTS, EMBEDDINGS][99] = model[WEIGHTS, EMBEDDINGS].pop(7)
+    assert list(wrong_tracers(model, KEYS)) == ["1 ids lack a row, and 1 rows an id"]
+
+
+@pytest.mark.parametrize("squares", [2, 4], ids=["in two windows", "in one"])
+def test_a_row_that_was_trained_twice_is_caught(squares):
+    model = honest_model()
+    model[SQUARES, EMBEDDINGS][7] *= squares
+    (found,) = wrong_tracers(model, KEYS)
+    assert "1 ids were not trained once" in found
+
+
+def test_one_bit_is_caught():
+    model = honest_model()
+    model[LAYER][5].view(np.uint32)[3] ^= 1
+    assert list(different_bits(model, honest_model())) == ["plane 0 of matrix 2 differs in 1 rows"]
+
+
+def test_a_step_that_one_shard_took_twice_is_caught():
+    model = honest_model()
+    model[LAYER][5] += 0.25  # A quarter of that shard's weights.
+    assert network_gap(model, honest_model(), shards=3) == 0.25
