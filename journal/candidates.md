@@ -101,3 +101,9 @@ Two changes were measured alone. Counting a dial's timeout towards its backoff t
 I expected to need a limit on handshakes in the listener. Handshakes already get only 10 ms of each turn, in order of arrival, and a dialer that is refused
 or times out spreads its next try over 4 ms for each agent, so a candidate meets about 250 a second. A link that has merely gone silent is kept. It is probed with one message, as are the other two, whose next news could be half a minute away.
 Beyond 1,000 agents a change is passed on at 1,000 a second, since each answers a new master with a report: at 10,000, all at once, that got the master deposed.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- They also use the store for a draining agent that hands over a stopped job's replicas. It tries the store itself only if none of them can.

@@ -116,3 +116,9 @@ The three tests in `tests/cluster/test_scale.py` fail on release 0.2.0: 162 logi
 
 The last of them once waited for ever: one late machine stayed idle beside a machine with two servers. Agents measure their disk once, at their start, and nothing moved to a machine that seemed
 under half as fast. That is our reading of the code, since the measurement is not logged. Giving the test spare machines hid it, and was taken back: a server that shares a machine should take an idle one, whatever that measured.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- 256 servers are no burden to the master, but were tried only with 800 workers.

@@ -271,3 +271,9 @@ A slice is a value that has at least 0.5% of the rows, a range of a number, an h
 - It is gone from a column of a few steady values that predicts the label, as when positions shift by one.
 
 `slices` also refuses a change in the weight of other rows against clicks, unless the click rate shows that the sampling changed with it.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- A loss has diverged, and `constant` objects, if its mean over training is twice (ratings: 2.25 times) that of the first step, of a custom worker's parent, of a coin's toss, and of an error of half the ratings' range.

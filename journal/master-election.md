@@ -123,3 +123,4 @@ The manual states the rules that a user needs. These complete them.
 - A master that lacks the machines to go on makes way within about 10 s for a delegate that hears an agent which it does not. If all three delegates are cut off with it, other agents with the master role take their seats.
 - A restored store shows if a process or a disk knows of a decision that the store does not, or if a live master finds, after a save, that its save before is gone.
 - It also shows if an agent knows of more saves than the store holds. Twice a second, one of the agents of shard 0's servers is told the count, and keeps it on its disk. A status waits until all of them have its save's count there, or for 0.5 s. A new master gives no status until one of them has reported, or 2 s have passed.
+- A new master adopts the running processes, and changes nothing until it has heard from every shard.

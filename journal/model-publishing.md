@@ -107,3 +107,9 @@ The manual states the rules that a user needs. These complete them.
 - Every export has new file names, so a published part is never written again. A master that starts asks `--out` whether its job has already published, as it may have if the store was restored from a backup.
 - On a path, the swap takes no lock, and waits for a listing that shows its own draft.
 - On a web server, each swap leaves an empty file in `.drafts/` for a week. If the server deletes folders, that keeps a proxy's repeats of its requests from taking effect.
+- The state is that of AdaGrad; Adam's is not stored. Plane 2 is Z, the sum of squared gradients. Plane 1, present only with
+  L1, is the weight before it is moved towards zero by `l1 / (beta + sqrt(Z) / learning_rate)`.
+  In a matrix with `expire_after`, bit 0 of Z is set if the job did not use the weight. Bits 1 to 8 then count the rises of its `day`
+  since its last use, and bits 9 to 12 the table's doublings in that time.
+- In `report.json`, `continues` is true if the job was to add to this folder's model and not to replace it, and `replayed` if it was a night of a `replay`. `keep` is the job's `--keep`, if it had one. `history` also has the folder's `keep`, the highest `generation` so far, the highest version `seen`, the `sequence` number and names of the latest `swaps`, and a `checksum` of its own.
+- `job.series` has the rows learnt so far, `job.averages.level` the bias and its variance, `job.averages.stretches` the levels of recent nights, and `job.input.absent` the columns that earlier jobs had.

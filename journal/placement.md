@@ -126,3 +126,5 @@ The manual states the rules that a user needs. These complete them.
   A new job that has found no machine for a server after 10 s starts without it, as it would go on after a loss.
 - A draining agent gives up its primaries and workers at once, and each server once two other replicas of its shards are in sync and have reported since the notice. With `--replicas 2` one will do, and the shard waits for the new replica: the server is first *withdrawn* from the in-sync set, and runs on until the master knows how far its log must reach.
   The agent exits once its servers' shards have all their replicas elsewhere. Until then, a shard that loses its other replicas can recover from its disk. It also copies its replicas of suspended jobs, and of failed or cancelled ones that can be resumed, to other agents.
+- When a job's disk is judged, replicas that it makes spent, such as those of a cancelled job for the same `--out`, count as free.
+- A server needs memory for its replicas and a quarter more, and four times that of disk. No server moves just to reach another domain.

@@ -90,3 +90,4 @@ The manual states the rules that a user needs. These complete them.
   If a publishing master is gone or the deadline has passed, `cancel` withdraws the publication, for which it must be able to write `--out`. That fails if the version has been made, or if an S3 folder's first `report.json` may be on its way.
 - If the job was publishing at its deadline, the command withdraws the publication as `cancel` does, or exits 0 if that has landed.
   Where it cannot, or no command follows the job, the model may yet become current; the same command then finds out.
+- A silent machine stays in `nightjar agents` for up to two minutes.

@@ -73,3 +73,5 @@ The manual states the rules that a user needs. These complete them.
 
 - Each log write is padded to a whole block, so that a torn one cannot spoil those before it. That padding counts towards the next snapshot. A log that is cut inside a block goes on in a new segment, whose name says where the one before ends.
 - A server writes one snapshot at a time, unless another log is half as long again. While a snapshot lags behind the log, or keeps many old rows in memory, the log is written only every 2 s.
+- The master saves each change of a shard's primary or in-sync replicas before anyone hears of it. A new primary commits an entry of its own term before it serves.
+- Even a refusal waits for a commit, so a replaced primary gives none.

@@ -144,3 +144,10 @@ And `read_csv` turns `NA` and `None` into one missing value before Python's scor
 ## The level of a value that training never saw
 
 A column that groups the steps takes a part of the intercept. [Such values now score as the column's average](unseen-values.md), and an `hour=` folder no longer gets empty rows in training.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- The sample settles which, for all rows. They are rates if it has fractions and hardly any label over 1, and a later count then stops the job.
+  Among whole counts, a fraction under 1 is damage. Counts may be fractions if some over 1 are.

@@ -59,3 +59,12 @@ From [bench/serving/interfaces.py](../bench/serving/interfaces.py) on an idle 32
 | Python, µs a row in a large frame, Arrow table, dict | 2.2, 2.5, 3.7 | 2.4, 2.5, 3.8 |
 | Python, one row of each | 1,700, 490, 32 | 1,400, 450, 30 |
 | `predict`, wall and CPU seconds with loading | 0.14, 0.82 | 1.2, 11.4 |
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- Once Python has taken up a version with a new column, it keeps one older version for the frames, dicts and files that lack it:
+- `model.version` names the one that the latest call got. If that is the older, `model.check()` fails. After a frame or dict has got the older, so do files.
+- Later versions go on arriving for the calls that give the column. **Three are then in memory during a load.**
+- The older one is freed at the next load if no call has needed it since the last, and when it is rolled back. A call that suits no version in memory raises.

@@ -75,3 +75,10 @@ A connection is closed only when the member's kernel is silent for 5 s, or after
 `maintenance/status` says so, but several releases answer only root, and 3.5.28 does the same for the list of alarms. A transaction whose put can never
 happen is still refused by a full etcd, and needs only the right to write. The tests run 3.4.23 and 3.5.16, behind a stand-in that refuses maintenance calls.
 By hand, Debian unstable's 3.5.30 passed `test_etcd_tls.py`. It refused `maintenance/status` to Nightjar's user, and once it was full, `status` and `train` named the cause.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- Credentials that are refused at their first use end the command; a later refusal is waited out. A new master waits about a minute on each machine that may run it, and then the job fails. Meanwhile `status` and the job's command print the refusal.
+- Nightjar compacts an etcd that exceeds 64 MiB, and only if it can see that no key outside its prefix exists or has a history.

@@ -89,3 +89,10 @@ The totals of all twenty were exact.
 ## After these runs
 
 They are from e2a286f. Later commits changed how workers beat, how a master takes over, three verdicts, and the level of weighted nights. `hundred-cores.md` has a run with most of those.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- An agent that may run a server
+  readies its memory while the input is listed, if `--weights` or an earlier model gives the size.

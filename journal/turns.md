@@ -89,3 +89,9 @@ agent reads; 1,700 TLS handshakes on the new master's one core; and its check of
 ended the churn. It now stops at 12 s (`master-election.md`), and returns to 4 s after a single save.
 
 `master-election.md` has what was changed, and `hundred-cores.md` the nights that followed.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- When the servers are the limit, most waiting shows at shard 0, which hands out the turns.

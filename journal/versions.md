@@ -47,3 +47,4 @@ The manual states the rules that a user needs. These complete them.
 - `replay` finds that a night shares more files with an earlier one only after training it. Files that came into a folder that both name after both had run do not count, unless a file of either night has gone. Both nights then train them.
 - Under `--no-publish`, a night that the model holds leaves no candidate. It exits 2 if a bare `promote` would then publish a refused version.
 - Under `--accept overlap`, a column that the model has dropped stays out, unless the job that dropped it had that option too.
+- Copying `versions/N.json` to `report.json` counts as a rollback to N, but checks no part.
