@@ -73,3 +73,9 @@ releases, and two unit tests pin the old bytes. No object file of `src/core` inc
 - Code that upgrades old models names `lr` and `fm`. No later model can have such files.
 - `MatrixSpec` still has fields that only `learn` and the registry read, such as `columns`. They are part of
   `report.json`, so moving them would change that.
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- A step may also carry counters, which the ledgers add up, and bytes, which they keep. Click models use these for label totals and the level sample.

@@ -69,3 +69,9 @@ Planning took 7.4 s of a 14.4 s job, and 6.2 s after that change. Sorting each f
 ## A million files
 
 A million files take 64 MB in the master, 33 MB in a worker, and 265 MB and 3 s in `train` (4 workers, files in memory, a busy 32-core machine).
+
+## The finer rules
+
+The manual states the rules that a user needs. These complete them.
+
+- Where input is sorted by label, an archive with a long zstd window gets few workers, and is refused if it needs seeks of over 2 GiB. With over 65,536 files, each split's share of clicks is left to chance.

@@ -88,6 +88,6 @@ The manual states the rules that a user needs. These complete them.
 - A command that reaches an unfinished job's `--out` through another path follows, resumes or replaces that job. A new job always writes through its own command's path.
 - `cancel` of a suspended job also leaves a note in `--out`, if it can write there, so that a restored store cannot publish the job. The agents that read the store note it in their state folders too, and end the job again if a restored store offers it.
   If a publishing master is gone or the deadline has passed, `cancel` withdraws the publication, for which it must be able to write `--out`. That fails if the version has been made, or if an S3 folder's first `report.json` may be on its way.
-- If the job was publishing at its deadline, the command withdraws the publication as `cancel` does, or exits 0 if that has landed.
+- If a job was publishing at its deadline, the command withdraws the publication as `cancel` does, or exits 0 if that has landed.
   Where it cannot, or no command follows the job, the model may yet become current; the same command then finds out.
 - A silent machine stays in `nightjar agents` for up to two minutes.

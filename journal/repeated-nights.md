@@ -139,7 +139,7 @@ A wrong pass [replaces the later nights](bugs/upgraded-first-command-loses-serie
 
 The manual states the rules that a user needs. These complete them.
 
-- After a change of columns it still recognizes a whole night, or a whole file if only the keys of `key=value` folders have changed their role.
+- After a change of columns `train` still recognizes a whole night, or a whole file if only the keys of `key=value` folders have changed their role.
 - A night that release 0.2.0 trained, or whose job an earlier release began, has no fingerprint, and is known by the hashes that 0.2.0 used. To compare with those, `train` first reads both ends of every file, and up to 256 MiB of rows.
   Of a larger night they cover only the first rows of each file, so a file that they cannot prove whole exits 2, even if it is untouched.
   They do not tell which rows were clicks, so a new night that shares 90% of its rows with such a night, or a fifth of its runs of 32 rows, needs `--accept overlap`.

@@ -149,5 +149,6 @@ A column that groups the steps takes a part of the intercept. [Such values now s
 
 The manual states the rules that a user needs. These complete them.
 
-- The sample settles which, for all rows. They are rates if it has fractions and hardly any label over 1, and a later count then stops the job.
+- Under `--trials`, the sample settles for all rows whether labels are counts or rates. They are rates if it has fractions and hardly any label over 1, and a later count then stops the job.
   Among whole counts, a fraction under 1 is damage. Counts may be fractions if some over 1 are.
+- Among whole numbers, even one rounded id is refused. A scored file is also refused for words or `1,234` in place of digits, gained or lost zeros, booleans, ISO dates or times in another shape, respelt UUIDs, escapes for bytes that are not UTF-8, and another encoding than UTF-8. Most of these take ten such values in the sample, and a fifth of its rows.

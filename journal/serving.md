@@ -68,3 +68,4 @@ The manual states the rules that a user needs. These complete them.
 - `model.version` names the one that the latest call got. If that is the older, `model.check()` fails. After a frame or dict has got the older, so do files.
 - Later versions go on arriving for the calls that give the column. **Three are then in memory during a load.**
 - The older one is freed at the next load if no call has needed it since the last, and when it is rolled back. A call that suits no version in memory raises.
+- `fork` waits for a refresh to end, or to stand still for 5 s.

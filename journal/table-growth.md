@@ -57,5 +57,5 @@ A matrix doubles when it is over 15% full, or 40% in a table of 2²⁵ weights o
 
 The manual states the rules that a user needs. These complete them.
 
-- A date over a week in the future gives way to another in the same path, and is forgotten once a job has a date over a week before it.
+- For a job's day, a date over a week in the future gives way to another in the same path, and is forgotten once a job has a date over a week before it.
 - A warm start with another learning rate changes no weight, with L1 either.
