@@ -105,7 +105,7 @@ def test_dump_is_sorted_and_the_same_for_any_shape(lab, clicks):
     rows = [tuple(map(int, row)) for row in lab.dump("a")]
     assert rows == sorted(rows) and lab.dump("a") == lab.dump("b")
     assert sum(count for _, _, count in rows) == 40 * len(lines_of(clicks["eval"]))
-    assert "only lr, fm and mf" in lab.run("predict", "a", "--data", "x", check=False).stderr
+    assert "only lr, fm, deep and mf" in lab.run("predict", "a", "--data", "x", check=False).stderr
 
 
 def test_l1_makes_the_serving_files_small(lab, clicks):

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Two of four servers' disks take 4 s for each write, for 70 s, and steps are 400 KB for each shard.
 Those two may be restarted, but nothing else, and the tasks may stand still meanwhile. Once the disks are quick
-again, all must go on within 30 s, and every shard must then get all its replicas back within 30 s.
+again, all must go on within 30 s, and every shard must then get all its replicas back within 90 s,
+since the master leaves a machine alone for a minute after its disk has failed.
 A limit: see docs/reference/limits.md.
 
 --control: the steps are tiny. Needs root and etcd.
@@ -13,7 +14,7 @@ import time
 
 import rig
 
-folder, control = rig.begin(200), "--control" in sys.argv
+folder, control = rig.begin(260), "--control" in sys.argv
 rig.call("mount", "-t", "tmpfs", "disks", folder)
 job, worker = rig.ticking_job(folder)
 rows = 8 if control else 2000
@@ -54,7 +55,7 @@ if not control and longest < 4:
 for box in cluster.boxes[1:3]:
     (folder / f"orders-{box.name}/seconds-per-write").unlink()
 took = rig.seconds_until_all_advance(cluster.status, 30)
-whole = rig.wait_for(lambda: (s := cluster.status()) and not s["degraded_shards"], 30, 0.5)
+whole = rig.wait_for(lambda: (s := cluster.status()) and not s["degraded_shards"], 90, 0.5)
 status = cluster.status() or rig.give_up("no status")
 restarted = {(e["role"], e["id"]) for e in status["timeline"] if e["cause"] != "moved"}
 rig.conclude(
