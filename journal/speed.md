@@ -162,6 +162,7 @@ The data is `generate clicks --seed 47 --tail 0.01 --files 48 --rows 60000000`. 
 | 71d9c1c | 35.1, 36.6, 34.1, 36.8 | 6.0, 6.2, 5.8, 6.1 | 0.3796 |
 | Tuned ps-lite | 45.0, 36.5, 44.6, 45.2 | 6.9, 5.7, 6.7, 6.7 | 0.3797 |
 
+The tuned driver of ps-lite has a flat table and an AVX-512 parser.
 Against 71d9c1c, user time fell from 27 s to 22, and system time rose from 8.5 to 10. That machine pays for [fresh huge pages](overhead.md#huge-pages-for-the-heap).
 
 ### The targets
