@@ -176,8 +176,8 @@ No rule bounds it, and a slower link can still break the promise now and then. A
 A lost worker's successor needs a fence, a Hello and a step committed in turn. So `two-slower-disks` and `two-slow-disks-and-a-lost-worker` test a [limit](../docs/reference/limits.md): they need fewer writes or commits, and not more patience.
 Followed to their ends, those stalls took 41 to 54 s in six runs, and 46 s in all of six. We first gave the test with 400 KB steps a limit of a minute too, from runs of 15 to 39 s, and the next run reached it.
 Four more took 7, 23, 40 and 69 s, of the 70 for which the disks were slow: the master restarts those servers again and again. So that stall has no bound, the manual says so, and its test asks that training goes on within 30 s afterwards.
-A model that checked this test added that only those two servers may be restarted, and that the shards must become whole. Its guess of 30 s for that failed in 2 of 16 runs.
-The master had put both servers beside their peers, and moved them back exactly 60 s after the failure, as `kFirstTrial` demands. The test therefore allows that minute, and 30 s.
+A model that checked this test added that only those two servers may be restarted, and that the shards must become whole. Its guess of 30 s for that failed in 2 of 20 runs.
+In the one that was logged, the master had put both servers beside their peers, and moved them back exactly 60 s after the failure, when `kTroubleLasts` ended. The test therefore allows that minute, and 30 s.
 
 ### Other ways in which the scenario has failed
 
