@@ -7,5 +7,5 @@
 - **What "beyond" had to mean:** A column of mostly zeros lies below its first cut from the first night on, and a count has no cuts at all. So only rows count whose bucket the new cuts would divide.
 - **What failed:** At first the gate judged the added features too. In an `fm` series that rose by 2 a night, `slices` refused night 14 for `t.cuts2`, and so every later one. It now judges a column by its first feature, as before.
 - **Cost:** One more feature for each move: four for a rise of nine standard deviations. A number that rises for ever would add one each night, so it stops at 32, and the summary says so. Custom workers, whose programs know their columns, gain none.
-- **What the first fix missed:** Criteo's columns gained no cuts, so click rates of 8% and 38% both scored 0.21 once a count had moved from 5,000 to 5,700. A cross kept the first cuts, so 0.36 and 0.09 became 0.23 and 0.26. Both now follow. A cross with a list does not, since its items are part of a row's hash.
+- **What the first fix missed:** Criteo's columns gained no cuts, so click rates of 8% and 38% both scored 0.21 once a count had moved from 5,000 to 5,700. A cross kept the first cuts, so 0.36 and 0.09 became 0.23 and 0.26. Both now follow. The items of a cross with a list are part of a row's hash, so that night counts as one with a new column. That was missing for a list's cross that the user adds, too: a reversed copy of a night was then trained twice, with no warning.
 - **Test:** `tests/bugs/columns/drifting-number-outruns-its-buckets.py`, `tests/cluster/test_drifting_numbers.py`, and `ANumberThatLeavesItsCutsGainsNewOnes`.

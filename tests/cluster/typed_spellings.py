@@ -38,6 +38,11 @@ CASES = {
         [datetime.date(909, 1, 1), datetime.date(910, 2, 3)],
         False,
     ),
+    "short_years": (
+        ["909-01-01", "910-02-03"],
+        [datetime.date(909, 1, 1), datetime.date(910, 2, 3)],
+        False,
+    ),
     "slashes": (["1/1/1950", "1/2/1950"], DAYS, True),
     "thousandths": (SHORT_MOMENTS, MOMENTS, False),
     "millionths": (list(map(str, MOMENTS)), MOMENTS, True),

@@ -394,20 +394,30 @@ TEST(Schema, CountsAndDurationsGainCutsButAPopularValueAddsNone) {
   EXPECT_THAT(columns(mostly_zero, mostly_zero), ElementsAre("x"));
 }
 
-TEST(Schema, ACrossFollowsItsNumberToNewCutsUnlessItHasAList) {
+TEST(Schema, ACrossFollowsItsNumberToNewCuts) {
   const auto night = [](double low) {
     return Night("x,y,z", [=](int row) {
       return absl::StrCat(low + row * 7 % 101 * 0.1, ",y", row % 3, ",[", row % 5, "]");
     });
   };
-  pb::InputSpec options = Options();
-  options.add_crosses("x:y");
-  options.add_crosses("x:z");
-  const Reading first = Train(night(80), options);
-  const Reading later = TrainOn(TrainOn(TrainOn(first, night(40)), night(20)), night(20));
-  EXPECT_THAT(later.spec().columns(), ElementsAre("x", "y", "z", "x.cuts2", "x.cuts3", "x:y", "x:z",
-                                                  "x.cuts2:y", "x.cuts3:y"));
-  EXPECT_EQ(RowHasher(later.spec()).columns_digest(), RowHasher(first.spec()).columns_digest());
+  for (const std::string other : {"y", "z"}) {
+    pb::InputSpec options = Options();
+    options.add_crosses("x:" + other);
+    const Reading first = Train(night(80), options);
+    const Reading later = TrainOn(TrainOn(TrainOn(first, night(40)), night(20)), night(20));
+    EXPECT_THAT(later.spec().columns(),
+                ElementsAre("x", "y", "z", "x.cuts2", "x.cuts3", "x:" + other, "x.cuts2:" + other,
+                            "x.cuts3:" + other));
+    // The cross of the list z changes the rows' hashes, so they cannot be compared as before.
+    EXPECT_EQ(RowHasher(later.spec()).columns_digest() == RowHasher(first.spec()).columns_digest(),
+              other == "y");
+    const Reading uncrossed = Train(night(80));
+    const Reading crossed =
+        Read({{"file", night(80)}}, options, {}, {.previous = &uncrossed.spec()}).value();
+    EXPECT_EQ(
+        RowHasher(crossed.spec()).columns_digest() == RowHasher(uncrossed.spec()).columns_digest(),
+        other == "y");
+  }
 }
 
 TEST(Schema, ANumberThatRisesForEverStopsGainingCuts) {

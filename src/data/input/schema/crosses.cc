@@ -52,13 +52,11 @@ absl::StatusOr<Names> ParseCross(const std::string& text, std::span<const pb::Ab
 }
 
 // The cross with each of its columns replaced by the last feature that a warm start has added to
-// it, such as price.cuts3. A cross of a list stays as it is: its items are part of a row's hash, so
-// with more of them earlier nights would no longer be recognized.
+// it, such as price.cuts3.
 Names WithAddedFeatures(const Names& crossed, const NameIndex& columns, const pb::InputSpec& spec) {
   Names latest = crossed;
   for (std::string& name : latest) {
     const pb::ColumnEncoding& own = spec.encodings(static_cast<int>(*columns.Find(name)));
-    if (own.type() == pb::ColumnEncoding::LIST) return crossed;
     for (int column = 0; column < spec.encodings_size(); ++column) {
       const pb::ColumnEncoding& other = spec.encodings(column);
       if (other.added() && other.source() == own.source() &&
@@ -68,7 +66,7 @@ Names WithAddedFeatures(const Names& crossed, const NameIndex& columns, const pb
     }
   }
   std::ranges::sort(latest);
-  return std::ranges::adjacent_find(latest) == latest.end() ? latest : crossed;
+  return latest;
 }
 
 }  // namespace

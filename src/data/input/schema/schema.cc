@@ -166,6 +166,12 @@ Encodings NewEncodings(const ColumnSample& column, ColumnEncoding encoding, bool
   return encodings;
 }
 
+bool HasShortYears(const ColumnSample& column, const ColumnEncoding& encoding) {
+  const auto is_short = [](size_t digits) { return digits > 0 && digits < 4; };
+  return HoldsTexts(encoding) &&
+         std::ranges::any_of(ValuesOrItems(column.values, encoding), is_short, YearDigits);
+}
+
 // A category without a type is chosen afresh each night, but its rewritten numbers have weights.
 void KeepRulesForNumbers(const ColumnEncoding& untyped, ColumnEncoding& encoding) {
   if (encoding.type() != ColumnEncoding::CATEGORY) return;
@@ -372,6 +378,10 @@ absl::Status ChooseEncodings(const TextSample& sample, const SchemaHints& hints,
         FindComma(values.values, is_new ? ColumnEncoding::UNCLEAR : encodings[0].encoding.comma());
     if (is_new) {
       encodings = NewEncodings(values, given, hints.infers_types && !given.declared());
+      // Parquet's sample spells the year 909 so whatever its writer does, but a text file is proof.
+      if (!sample.separators.empty() && HasShortYears(values, encodings[0].encoding)) {
+        encodings[0].encoding.clear_pads_years();
+      }
       if (hints.keeps_places) encodings[0].encoding.clear_untyped();
       if (hints.infers_types) KeepRulesForNumbers(inheritance.Untyped(name), encodings[0].encoding);
     } else if (given.declared()) {

@@ -1,6 +1,7 @@
 #include "data/input/schema/untyped_columns.h"
 
 #include <map>
+#include <set>
 
 #include "data/input/read/row_hasher.h"
 #include "data/input/schema/absent_columns.h"
@@ -28,6 +29,14 @@ void AddUsualValues(std::span<const std::string> values, int column, pb::InputSp
   if (kept.size() > kMostValues) kept.DeleteSubrange(0, kept.size() - kMostValues);
 }
 
+std::set<std::string> CrossesOf(const std::string& list, const pb::InputSpec* spec) {
+  std::set<std::string> crosses;
+  for (const pb::AbsentColumn& column : KnownColumns(spec)) {
+    if (std::ranges::count(column.encoding().crossed(), list) > 0) crosses.insert(column.name());
+  }
+  return crosses;
+}
+
 }  // namespace
 
 void NoteUntypedValues(const TextSample& sample, const pb::InputSpec* previous,
@@ -42,7 +51,10 @@ void NoteUntypedValues(const TextSample& sample, const pb::InputSpec* previous,
       const pb::ColumnEncoding& before = found->second;
       const bool retyped =
           before.untyped() ? !encoding.untyped() : before.type() != encoding.type();
-      encoding.set_retypings(before.retypings() + (retyped ? 1 : 0));
+      // The items of a list's crosses are part of a row's hash, so other crosses change it too.
+      const bool recrossed = encoding.type() == pb::ColumnEncoding::LIST &&
+                             CrossesOf(found->first, previous) != CrossesOf(found->first, &spec);
+      encoding.set_retypings(before.retypings() + (retyped || recrossed ? 1 : 0));
       *encoding.mutable_untyped_values() = before.untyped_values();
     }
     if (encoding.untyped()) AddUsualValues(sample.columns[column], column, spec);
