@@ -87,7 +87,7 @@ void DeepBatch::LoadLayers() {
 }
 
 std::span<float> DeepBatch::Forward(size_t first) {
-  const size_t end = std::min(first + Network::kMostRows, targets_.size());
+  const size_t end = std::min(first + DeepNetwork::kMostRows, targets_.size());
   current_uses_ = {uses_.data() + first_uses_[first], uses_.data() + first_uses_[end]};
   addresses_.clear();
   for (size_t use = first_uses_[first]; use < first_uses_[end]; ++use) {
@@ -137,7 +137,7 @@ double DeepBatch::Learn(const StepContext& step) {
   std::vector<float>& embeddings = parts_[kEmbeddingMatrix].values;
   gradients_.assign(embeddings.size(), 0);
   residuals_.resize(targets_.size());
-  std::array<float, Network::kMostRows> curvatures{};
+  std::array<float, DeepNetwork::kMostRows> curvatures{};
   Targets current;
   for (size_t first = 0; first < targets_.size(); first += current.size()) {
     const std::span<float> margins = Forward(first);

@@ -34,7 +34,7 @@ class DeepBatch : public Batch {
   const pb::JobSpec& job_;
   size_t row_width_;  // In the embedding matrix.
   FeatureLister lister_;
-  Network network_;
+  DeepNetwork network_;
 
   Targets targets_;
   std::vector<size_t> first_uses_{0};  // Of each row, and then their number.

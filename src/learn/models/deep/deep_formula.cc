@@ -23,8 +23,8 @@ class DeepFormula final : public Formula {
 
   void Score(const Rows& rows, std::span<float> scores) override {
     lister_.Begin(rows);
-    for (size_t first = 0; first < rows.size(); first += Network::kMostRows) {
-      const size_t count = std::min(Network::kMostRows, rows.size() - first);
+    for (size_t first = 0; first < rows.size(); first += DeepNetwork::kMostRows) {
+      const size_t count = std::min(DeepNetwork::kMostRows, rows.size() - first);
       features_.clear();
       uses_.clear();
       for (uint32_t i = 0; i < count; ++i) lister_.Append(first + i, i, features_, uses_);
@@ -48,7 +48,7 @@ class DeepFormula final : public Formula {
   const ServedMatrix& embeddings_;
   float bias_;
   FeatureLister lister_;
-  Network network_;
+  DeepNetwork network_;
   std::vector<Feature> features_;  // These four are by use.
   std::vector<FeatureUse> uses_;
   std::vector<Key> keys_;

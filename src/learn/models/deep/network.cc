@@ -41,13 +41,14 @@ NJ_VECTORIZED void KeepWhereActive(std::span<float> slopes, const float* __restr
 
 }  // namespace
 
-Network::Grid::Grid(size_t rows, size_t columns)
+DeepNetwork::Grid::Grid(size_t rows, size_t columns)
     : step(PadToLanes(columns + 1)), values(hwy::AllocateAligned<float>(rows * step)) {
   NJ_CHECK(values != nullptr);
   std::fill_n(values.get(), rows * step, 0.0F);
 }
 
-Network::Network(const pb::JobSpec& job) : width_(EmbeddingWidth(job)), outputs_(kMostRows, 1) {
+DeepNetwork::DeepNetwork(const pb::JobSpec& job)
+    : width_(EmbeddingWidth(job)), outputs_(kMostRows, 1) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
     const size_t inputs = LayerInputs(job, matrix);
     const size_t outputs = job.matrices(matrix).width();
@@ -55,18 +56,18 @@ Network::Network(const pb::JobSpec& job) : width_(EmbeddingWidth(job)), outputs_
   }
 }
 
-std::span<float> Network::LayerRow(int matrix, size_t place) {
+std::span<float> DeepNetwork::LayerRow(int matrix, size_t place) {
   const Layer& layer = layers_[matrix - kFirstLayerMatrix];
   return {layer.weights.row(place), layer.outputs};
 }
 
-std::span<const float> Network::LayerGradient(int matrix, size_t place) const {
+std::span<const float> DeepNetwork::LayerGradient(int matrix, size_t place) const {
   const Layer& layer = layers_[matrix - kFirstLayerMatrix];
   return {layer.gradients.row(place), layer.outputs};
 }
 
-void Network::Forward(std::span<const FeatureUse> uses, const float* const* weights,
-                      size_t first_row, std::span<float> margins) {
+void DeepNetwork::Forward(std::span<const FeatureUse> uses, const float* const* weights,
+                          size_t first_row, std::span<float> margins) {
   const size_t rows = margins.size();
   const Grid& embedded = layers_[0].activations;
   std::fill_n(embedded.row(0), rows * embedded.step, 0.0F);
@@ -85,7 +86,7 @@ void Network::Forward(std::span<const FeatureUse> uses, const float* const* weig
   for (size_t row = 0; row < rows; ++row) margins[row] += *outputs_.row(row);
 }
 
-void Network::BeginLearning() {
+void DeepNetwork::BeginLearning() {
   for (Layer& layer : layers_) {
     if (!layer.gradients.values) {
       layer.transposed = Grid(layer.outputs, layer.inputs);
@@ -106,8 +107,8 @@ void Network::BeginLearning() {
   }
 }
 
-void Network::Backward(std::span<const FeatureUse> uses, float* const* gradients, size_t first_row,
-                       std::span<const float> slopes) {
+void DeepNetwork::Backward(std::span<const FeatureUse> uses, float* const* gradients,
+                           size_t first_row, std::span<const float> slopes) {
   const size_t rows = slopes.size();
   for (size_t row = 0; row < rows; ++row) *outputs_.row(row) = slopes[row];
   for (size_t i = layers_.size(); i-- > 0;) {

@@ -13,13 +13,13 @@
 namespace nightjar {
 
 // For one thread at a time.
-class Network {
+class DeepNetwork {
  public:
   // A whole number of Multiply's tiles, and few enough that their activations stay in cache.
   static constexpr size_t kMostRows = 96;
 
   // `job` must pass IsDeepModel.
-  explicit Network(const pb::JobSpec& job);
+  explicit DeepNetwork(const pb::JobSpec& job);
 
   // The weights of the row of `matrix` that has this place in LayerKeys.
   std::span<float> LayerRow(int matrix, size_t place);
