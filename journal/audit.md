@@ -4,7 +4,7 @@ The recorder, checker and fault drivers in `tests/audit` were written apart from
 documents and public interfaces. They use one inside fact: a dense matrix deals key k to shard
 k % servers. All but the runs on several machines, which say so, ran on one shared 32-core machine: the first audit at a load of 80 to 320,
 between commits 6270248 and 0d900da, and then [the closing audit](#the-closing-audit).
-[The audit under saturation](#under-saturation) found an update applied twice. The latest was made [after the columns' averages](#after-the-columns-averages), and [repeated briefly](#after-the-rule-for-overtaken-reports), [twice](#after-the-shorter-yield).
+[The audit under saturation](#under-saturation) found an update applied twice. The latest covers [the deep model and the core's new boundary](#the-deep-model-and-the-cores-new-boundary).
 
 ## What a record has to prove
 
@@ -29,6 +29,8 @@ stalest cell, which decides the third promise, and one at random. A step takes a
 | Every task advances within 30 s of the last fault | The same | Every time without faults in those records |
 | Report storms replace nobody; a restarted server is not overwhelmed | The goal | `report-storm`, `clock-stall` |
 | Each row once in a built-in trainer, with turns, large steps, archives and a warm start on other servers | README, input.md, learning.md | `week.py`: every weight of the model. |
+| In `deep`, each row reaches the embeddings and the network once, and each value gets a row | deep.md | `deep.py redone crowd` |
+| Its replicas agree to the bit, in weights and in Adam's state, also after a warm start | deep.md, testing.md | `deep.py bits warm`, `deep.py replicas` |
 | The level sample holds each row once, and scores and export have one shift | input.md | `endings.py` |
 | The columns' averages are the sample's, and scorers apply those that are published | learning.md, model-format.md | `endings.py` |
 | Thinned pushes keep their mean; a shard's several parts are whole | learning.md, model-format.md | `week.py --thinned --web` |
@@ -904,6 +906,60 @@ The testers were models, and wrote the checker without the authors. Machines wer
 
 One of those [stalled](bugs/server-returns-beside-its-peer.md), and is fixed. In the other, 6075669, the master's links carried 3,000 bytes a second, and it replaced a healthy worker whose reports were 4 s late. That cost a restart, and was left.
 The checker's jobs were custom workers' on clusters, and etcd's disk lost no pages.
+
+## The deep model, and the core's new boundary
+
+Made apart from the authors, on 3 cores of a machine at a load of 40 to 250, with a build at `-O1`. **No run broke a promise.**
+
+### Seeing a network from outside
+
+The servers update a network by Adam, which forgets a gradient's size, and an export leaves out Adam's state. So neither a count nor the loss shows a doubled step. `deep.py` has four ways around that.
+
+| Check | How | A build with a planted fault |
+| --- | --- | --- |
+| `bits`, `warm` | One worker, staleness 0 and steps of one row always compute the same. Servers, disks and masters are struck, and the model must have a calm job's bits. | Caught: a snapshot that restores the schedule one row off, and one that loses one momentum of each row. |
+| `replicas` | Three workers. The export is made to fail, and the job is resumed from each server's disk alone. Each replica has run Adam itself, so equal weights mean equal state, up to the last window. | Caught: the lost momentum. |
+| `redone` | The worker dies with a step saved at only some shards. All rows have one label, so each step moves a weight by Adam's rate, and the network counts steps. | Caught, 0.97 steps off: a redone step without its network. A step doubled after a snapshot was caught in one run of two; this check sees only the replicas that export. |
+| `crowd` | Two or four workers, and each id in one row only. The ids with a row must be the input's, and none may have more than one row's gradient. | Caught: a redone step's embeddings doubled. |
+
+We guessed wrong three times.
+
+- Killing a lone worker hardly ever leaves half a step, as it mostly waits for a write. A build that counted redone steps showed none in our first `redone` jobs. `halve_step` runs the worker and a primary by turns, and then halved six steps of six.
+- The first jobs with redone steps were 1.7 and 4.5 steps off. A redone step reads the embeddings that its first half changed, as promises.md allows, and Adam gives even a faint new gradient whole steps. With L2 holding the embeddings at zero, the largest difference in the second case fell to 0.03.
+- Not every row gives its ids a whole gradient. Gradients fade at the end. And by its code, a worker holds back any value that all its rows have had since its attempt began, so a replaced worker whose first step has one row gives that row's embeddings only a trace.
+
+### Runs
+
+| Run | Commit | Seeds | Jobs | Faults | Result | Longest stall |
+| --- | --- | --- | --: | --: | --- | --: |
+| `deep.py bits` | c907416, 66edcb1 | 7200001, 7200011 to 13 | 4 | 41 | The same bits | 5.1 s |
+| `warm` | 66edcb1 | 7200041 | 1 | 6 | The same bits | 2.1 s |
+| `replicas` | 66edcb1 | 7200031 to 33 | 3 | 26 | Three equal exports each | 2.9 s |
+| `redone` | 66edcb1 | 7200002, 7200005 | 2 | 36 | Within 0.001 steps | 2.0 s |
+| `crowd` | 66edcb1 | 7200003, 4 and 6 | 3 | 39 | All 896,000 ids, none twice | 3.6 s |
+| `loss` | 66edcb1 | 7200021 to 25 | 5 | 32 | See below | 4.2 s |
+| `drive.py`: `--gradients --guarded`, `--saturated --sparse`, `--sparse`; and one job to forge | c907416, 66edcb1 | 7100001 to 4 | 4 | 157 | All five kept | 6.6 s |
+| `hail.py --gradients` | c907416 | From 7100100 | 8 | 314 | All five kept | 1.0 s |
+| Scenarios: four zombies, `clock-stall`, old disks, an old store | c907416 | | 8 | | Passed | 2.5 s |
+| `endings.py` | c907416 | From 7100200 | 8 | 35 | Calibration 0.99994 to 1.00001 | |
+| The simulator: 3,000 seeds, 1,000 with `--spread`, 1,000 with `--costs` | 66edcb1 | From 7300000, 7310000, 7320000 | | | None failed | 21.7 s |
+
+All `deep.py` jobs but `replicas` ran on six agents with etcd. The recorder's 20 jobs hold 51,346 steps, 194,772 cells read, 2,822 statuses, 30 half-saved steps and 12 refused attempts.
+One real record was forged in five ways, one for each promise, and the checker named each.
+
+On a million rows of `generate ads`, with three workers and a small network, five calm jobs had a held-out loss of 0.12327 to 0.12351, and five struck ones 0.12322 to 0.12362.
+The struck mean is 0.03% higher, with a standard error of 0.06%. Calm jobs deviate by 0.07%, so these runs show no harm, but cannot prove it below 0.05%.
+
+### Tests changed with the boundary
+
+| Test | Verdict |
+| --- | --- |
+| `master_test.cc` | As strict: the same 7, 9 and 300, now of what is published. One also demands success. |
+| `master_seat_test.cc` | As strict: the same bytes. |
+| The simulator's finisher | As strict for the core: a random score still makes two masters settle differently, and counters must now be exact. The real calibration no longer runs under simulated faults, so that rests on `endings.py`. |
+| `endings.py`, changed in this audit | It failed with a calibration of 1.026. So does a calm job, also on b86985e, because a small night's level is blended with its parent's. The parent now has no stored level, and the limits are the same. CI does not run it, which is why nobody saw that. |
+
+Not covered for `deep`: expiry, the level and weekdays under faults, spread replicas, and the bound of its own reads, which only the recorder's jobs show. With several workers, a step that all replicas doubled for the network alone would go unseen.
 
 ## Open, and not covered
 

@@ -22,6 +22,7 @@ def evidence(history: History) -> dict[str, object]:
         "attempts recorded": len(attempts),
         "attempts without a record": len(shown - recorded),
         "steps sent": sum(len(attempt.sends) for attempt in attempts),
+        "steps acknowledged": sum(attempt.saved - attempt.join["step"] for attempt in attempts),
         "half-saved steps found on joining": sum(a.join["half_saved"] for a in attempts),
         "attempts refused": sum(len(attempt.all("refused")) for attempt in attempts),
         "cells read": len(lags),

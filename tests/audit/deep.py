@@ -4,6 +4,7 @@
 bits     One worker with steps of one row and no staleness always computes the same. So if all but
          that worker are struck, the model must have the bits of a calm job's, whichever replicas
          led. Any difference in Adam's state would reach the weights with the next window.
+warm     The same, from a model that had another number of servers.
 redone   The worker is struck too. A redone step may read its own first half, so bits may differ.
          But under a steady gradient each step moves a weight of the network by Adam's rate, so the
          network must be within a part of one step of the calm job's.
@@ -23,6 +24,8 @@ from pathlib import Path
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
+import numpy as np
+
 from rig import PATIENCE, Cluster, Shape, add_folder_option, laboratory  # isort: skip
 import deep_model
 from checks import stalls, violations
@@ -34,7 +37,7 @@ from history import by_job
 from network import isolate
 from tracers import COLUMNS
 
-CHECKS = ["bits", "redone", "crowd", "replicas", "loss"]
+CHECKS = ["bits", "warm", "redone", "crowd", "replicas", "loss"]
 MACHINES = ["server"] * 4 + ["master,worker"] * 2
 SERVERS = 3  # So each has a replica of every shard.
 NETWORK = {"model": "deep", "width": 8, "layers": "32,16", "servers": SERVERS, "accept": "all"}
@@ -161,14 +164,20 @@ class DeepJobs(Cluster):
         self.report = self.train(rounds, draw, **CSV, **{"rows": self.rows} | options)
         return deep_model.read_model(self.job.out)
 
-    def bits(self, draw: Random) -> None:
+    def bits(self, draw: Random, parent: Path | None = None, parents_keys=()) -> None:
         keys = deep_model.write_skewed(self.lab.folder / "log.csv", self.rows, draw.getrandbits(32))
-        options = IN_TURN | {"data": "log.csv", "seed": draw.getrandbits(16)}
+        keys = np.vstack([keys, *parents_keys])
+        options = IN_TURN | {"data": "log.csv", "seed": draw.getrandbits(16), "init": parent}
         calm = self.model([], draw, **options)
         rounds = self.plan(draw, SPARE_THE_WORKER, ["kill-server", "kill-master"])
         struck = self.model(rounds, draw, **options)
         found = [*deep_model.wrong_ids(struck, keys), *deep_model.different_bits(struck, calm)]
         assert not found, (found, self.report["replacements"])
+
+    def warm(self, draw: Random) -> None:
+        keys = deep_model.write_skewed(self.lab.folder / "old.csv", self.rows, draw.getrandbits(32))
+        self.model([], draw, data="old.csv", workers=2, servers=SERVERS + 1)
+        self.bits(draw, self.job.out, [keys])
 
     def redone(self, draw: Random) -> None:
         keys = deep_model.write_tracers(self.lab.folder / "tracers.csv", self.rows)
