@@ -88,6 +88,11 @@ The whole night's level is wrong under a drift: on World it is 6% high. Without 
 
 Only a warm start with day columns pays that.
 
+## A small warm night
+
+A fresh Adam moves every weight by the whole rate, whatever the gradient. A night of 2,000 rows took a model from 0.35% above the best possible loss to 1.17%.
+With at least 30 windows of warm-up, the same night leaves it at 0.38%. Storing Adam's state was not tried.
+
 ## Steps
 
 A step pulls and pushes 193,000 weights whatever its size, and each push reaches three disks. With `lr`'s rule of ten turns, a job of 4 million rows would have had steps of 125 rows.

@@ -69,7 +69,7 @@ def rows_of(lab, matrix):
 def test_it_learns_what_pairs_cannot_and_every_interface_scores_it_alike(lab):
     write_night(lab.folder / "night", 100_000, 1)
     rows, best = write_night(lab.folder / "test", 10_000, 2)
-    report = train(lab, data="night", eval="test", **(SMALL if SANITIZED else {}))
+    report = train(lab, data="night", eval="test", **(SMALL | {"epochs": 4} if SANITIZED else {}))
     pairs = train(lab, data="night", eval="test", model="fm", out="pairs")
     assert report["eval"]["logloss"] < 1.03 * best < 0.9 * pairs["eval"]["logloss"]
     assert abs(report["eval"]["calibration"] - 1) < 0.05
@@ -98,7 +98,7 @@ def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab):
     write_night(lab.folder / "wednesday", 40_000, 3, ["device", *COLUMNS])
     _, best = write_night(lab.folder / "test", 10_000, 4)
     _, best_by_device = write_night(lab.folder / "devices", 10_000, 5, ["device", *COLUMNS])
-    train(lab, data="monday", **SMALL)
+    train(lab, data="monday", epochs=4, **SMALL)  # One pass leaves it 1 to 4% above the best.
     before = lab.run("predict", "model", "--data", "test").stdout
 
     # So few rows could not teach a new network anything.

@@ -79,7 +79,10 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
   const uint64_t rows = request.input.estimated_rows * job.epochs();
   pb::RateSchedule& schedule = *matrix.mutable_schedule();
   schedule.set_job_rows(rows);
-  schedule.set_rising_rows(rows / 100);
+  // A fresh Adam moves every weight by the whole rate, which a small night would not make up for.
+  constexpr uint64_t kWindowsOfWarmUp = 30;
+  const uint64_t window = std::max<uint64_t>(job.window_rows(), job.step_rows());
+  schedule.set_rising_rows(std::max(rows / 100, request.previous ? kWindowsOfWarmUp * window : 0));
   schedule.set_falling_rows(rows);
 }
 
