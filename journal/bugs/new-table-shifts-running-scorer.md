@@ -10,4 +10,8 @@
 
 **Cost.** A scorer that starts later counts by the later job file, so code that uses numbers must change with that file. Names avoid this.
 
+**Another width.** A warm start cannot change a width, but a training without `--init` can, and a scorer took that version up.
+`lookup` gave its true rows, in their new shape. But NumPy broadcasts: with width 1 in place of 2, `(rows * [10, 1]).sum(1)` still gave scores, and `check` was content.
+Leaving that to the caller would let a formula that adapts, as the example's does, go on without a restart; but it fails silently for any other. So such a version is not taken up either, and `lookup` logs why.
+
 **Test.** `tests/cluster/test_noise.py`.

@@ -239,9 +239,10 @@ EncodedRows Encode(LoadedModel& loaded, const py::object& data) {
           std::make_shared<pb::InputSpec>(input), values.version()};
 }
 
-py::array Lookup(const LoadedModel& loaded, const std::variant<MatrixId, std::string>& wanted,
+py::array Lookup(LoadedModel& loaded, const std::variant<MatrixId, std::string>& wanted,
                  const py::object& object, const EncodedRows* as_of) {
   if (as_of != nullptr && as_of->version == nullptr) throw Error("as_of takes rows from encode");
+  loaded.WarnIfStale();
   const std::shared_ptr<const Model> version =
       as_of != nullptr ? as_of->version : loaded.live->current();
   const Model& model = *version;

@@ -128,3 +128,20 @@ def test_a_scorer_keeps_the_version_that_has_its_matrix(lab):
     for lost in (0, "sparse", 2):
         with pytest.raises(nightjar.Error, match="no matrix"):
             other.lookup(lost, KEYS)
+
+
+@pytest.mark.parametrize("width", [1, 4])
+def test_a_scorer_keeps_the_width_that_it_has_read(lab, caplog, width):
+    """NumPy would broadcast or reshape rows of either width, and the formula would go on."""
+    _, old = run(lab, ["plain", "sparse"])
+    needs_it, other = (nightjar.load(lab.folder / "model") for _ in range(2))
+    needs_it.lookup("plain", KEYS)
+    other.lookup("sparse", KEYS)
+    _, new = run(lab, ["sparse", "plain"], tables=TABLES | {"plain": f"width = {width}"})
+    reason = f"version 1 stays in use.*'plain' has width {width}, .* with width 2"
+    with pytest.raises(nightjar.Error, match=reason):
+        needs_it.refresh()
+    assert_serves(needs_it, old)
+    assert caplog.text.count("stays in use") == 1
+    assert other.refresh()
+    assert_serves(other, new)

@@ -64,6 +64,13 @@ absl::StatusOr<MatrixId> FindMatrix(const pb::JobSpec& job, const std::string& n
   return absl::InvalidArgumentError(absl::StrCat("the model has no matrix '", name, "'"));
 }
 
+absl::Status CheckWidth(const pb::MatrixSpec& matrix, uint32_t in_use) {
+  if (matrix.width() == in_use) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("the model's matrix '", matrix.name(), "' has width ", matrix.width(),
+                   ", and this scorer has read it with width ", in_use));
+}
+
 // A built-in model's warm start keeps the places, and may change the names.
 bool KnowsMatricesByName(const pb::JobSpec& job) { return job.model() == pb::JobSpec::CUSTOM; }
 
@@ -284,8 +291,9 @@ absl::Status LiveModel::CheckCanServe(const pb::JobSpec& job) const {
     NJ_RETURN_IF_ERROR(FindPlaces(job.input(), scorer->names_).status());
   }
   const std::lock_guard reading(mutex_);
-  for (const std::string& name : matrices_in_use_) {
-    NJ_RETURN_IF_ERROR(FindMatrix(job, name).status());
+  for (const auto& [name, width] : widths_in_use_) {
+    NJ_ASSIGN_OR_RETURN(const MatrixId place, FindMatrix(job, name));
+    NJ_RETURN_IF_ERROR(CheckWidth(job.matrices(static_cast<int>(place)), width));
   }
   return latest_names_ ? FindPlaces(job.input(), *latest_names_).status() : absl::OkStatus();
 }
@@ -327,8 +335,12 @@ Names LiveModel::matrix_names() const {
 
 absl::StatusOr<MatrixId> LiveModel::PlaceOf(const Model& version, const std::string& name) {
   NJ_ASSIGN_OR_RETURN(const MatrixId place, FindMatrix(version.job(), name));
+  if (!KnowsMatricesByName(version.job())) return place;
+  const pb::MatrixSpec& matrix = version.job().matrices(static_cast<int>(place));
   const std::lock_guard lock(mutex_);
-  if (KnowsMatricesByName(version.job())) matrices_in_use_.insert(name);
+  // A first lookup may come after the next version was checked, or be `as_of` an older one.
+  const uint32_t in_use = widths_in_use_.try_emplace(name, matrix.width()).first->second;
+  NJ_RETURN_IF_ERROR(CheckWidth(matrix, in_use));
   return place;
 }
 

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -52,7 +53,8 @@ class LiveModel {
   // The matrices, by the numbers that callers use. A custom model's keep the numbers that they had
   // when it was opened, whatever the order of a later job file, and new ones follow.
   Names matrix_names() const;
-  // The place of a matrix in `version`. No later custom model that lacks it is taken up.
+  // The place of a matrix in `version`. No later custom model is taken up that lacks it, or gives
+  // it another width, since the caller's formula was written for this one.
   absl::StatusOr<MatrixId> PlaceOf(const Model& version, const std::string& name);
   absl::StatusOr<MatrixId> PlaceOf(const Model& version, MatrixId number);
 
@@ -118,7 +120,7 @@ class LiveModel {
   std::shared_ptr<const Model> spare_;
   Calls calls_;
   Names matrix_names_;
-  std::set<std::string> matrices_in_use_;
+  std::map<std::string, uint32_t> widths_in_use_;  // Of the matrices that callers have read.
   bool scores_files_ = false;
   std::stop_source read_;              // Of the latest read from the folder.
   std::atomic<Time> read_moved_;       // When it began or, if it is a long one, last got bytes.
