@@ -178,6 +178,8 @@ Followed to their ends, those stalls took 41 to 54 s in six runs, and 46 s in al
 Four more took 7, 23, 40 and 69 s, of the 70 for which the disks were slow: the master restarts those servers again and again. So that stall has no bound, the manual says so, and its test asks that training goes on within 30 s afterwards.
 A model that checked this test added that only those two servers may be restarted, and that the shards must become whole. Its guess of 30 s for that failed in 2 of 20 runs.
 In the one that was logged, the master had put both servers beside their peers, and moved them back exactly 60 s after the failure, when `kTroubleLasts` ended. The test therefore allows that minute, and 30 s.
+A second check also took that minute for the rebalancer's wait between tries, which grows. But the rebalancer sends no server to a failed disk.
+Seven more runs of `two-slower-disks`, on a busy machine, stalled for 30 to 54 s, but for one of 5 s, in which both servers were replaced.
 
 ### Other ways in which the scenario has failed
 

@@ -2,8 +2,7 @@
 """Two of four servers' disks take 4 s for each write, for 70 s, and steps are 400 KB for each shard.
 Two servers may be restarted, but nothing else, and the tasks may stand still meanwhile. Once the disks are quick
 again, all must go on within 30 s, and every shard must then get all its replicas back within 90 s.
-That is 30 s more than the minute for which the master leaves a machine alone after one failed try
-(Rebalancer::MayTry). A second try comes 75 s after the first failure at the earliest, so it finds quick disks.
+That is the minute for which the master avoids a machine whose disk has failed (kTroubleLasts), and 30 s.
 A limit: see docs/reference/limits.md.
 
 --control: the steps are tiny. Needs root and etcd.
