@@ -86,7 +86,7 @@ The whole night's level is wrong under a drift: on World it is 6% high. Without 
 | Centred gradients, and a bias that takes the rest | Nothing would then hold the network's mean output. |
 | **How far the parent's predictions for a sample of tonight's rows are off** | `train` must read the parent's weights once. That passes through one machine, and should move to the workers before models have tens of gigabytes. |
 
-Only a warm start with day columns pays that.
+Only a warm start with day columns or a whole night's level pays that.
 
 ## A small warm night
 
@@ -97,3 +97,42 @@ With at least 30 windows of warm-up, the same night leaves it at 0.38%. Storing 
 
 A step pulls and pushes 193,000 weights whatever its size, and each push reaches three disks. With `lr`'s rule of ten turns, a job of 4 million rows would have had steps of 125 rows.
 So up to four steps are in flight, and more only once each has 4,096 rows.
+
+## First trials
+
+Small planted inputs, mostly with `--width 8 --layers 32,16`, one run each. "Before" is 656eb1c6's model.
+
+**A night in order taught no hour.** With a cycle of ±0.33 the biases followed it, and the hours' embeddings got almost no gradient. The night's total was right, which hid it.
+
+| Held-out loss on the next day | In order | Mixed |
+| --- | --: | --: |
+| One day of 300,000 rows (best: 0.3953) | 0.3990 | 0.3960 |
+| Its calibration at midnight and at noon | 0.82, 1.34 | 1.05, 1.05 |
+| The same, with 50 campaigns that drift by the hour | 0.4143 | 0.4112 |
+| Seven days in 700,000 rows | 0.3944 | 0.3943 |
+| The same, with those campaigns | 0.4179 | 0.4216 |
+
+The first fix mixed all input with a time of day. The last line is why a history stays in order.
+
+**A small night set the level alone.** After 200,000 rows, nights of 1,500 gave calibrations of up to 1.24, where `lr` stayed within 1.09. `lr`'s filter now serves here too, with the parent's mean prediction for tonight's rows in place of its bias.
+Input that keeps the last rows' level has no such filter: one night of 1,000 rows moved it by 8%.
+
+**Wide rows diverged,** from about 1,000 columns, since an error of the level moves every column's linear weight the same way. With s = 64 / columns, at most 1, and `--layers 64,32`:
+
+| Loss | 300 columns, 20,000 rows | 1,000 columns, 8,000 rows |
+| --- | --: | --: |
+| Before | 0.4637 | 1.1914 |
+| The linear weights' unit times s | 0.4417 | 0.5245 |
+| **Times s², so their rate falls as s** | 0.4402 | 0.5183 |
+| That, and the first layer's rate times √s, or s | 0.4408, 0.4428 | 0.5265, 0.5280 |
+| `lr` | 0.4610 | 0.5072 |
+
+**Row weights of 1e-14 taught little** (0.449 against 0.409), because the gradients fell below the servers' floors. Scaling only the network's gradients was tried first, and its test still failed. Workers now divide all of them by the series' unit.
+
+**Epochs overfit at once,** and nothing was changed. On 60,000 rows with an id of 50,000 values, one, three and ten passes gave 0.399, 0.443 and 0.845, where a constant has 0.446. Three passes of `fm` gave 0.397.
+Without `--eval`, the gate published the last.
+
+| Held-out loss after 8,000 real rows, by default | `deep` | `lr` | `fm` | `deep`, 2 epochs |
+| --- | --: | --: | --: | --: |
+| Criteo | 0.4697 | 0.4696 | 0.4711 | 0.5066 |
+| Avazu | 0.4106 | 0.4092 | 0.4088 | |

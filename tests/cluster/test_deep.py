@@ -114,10 +114,66 @@ def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab):
     assert lab.run("predict", "model", "--data", "test").stdout == before
 
 
+def write_day(path, day, count, rate=1):
+    """Rows in order of time, whose clicks follow a daily cycle. Returns their true chances."""
+    draw = np.random.default_rng(day + 1)
+    seconds = np.sort(draw.integers(0, 86_400, count))
+    site = draw.integers(0, 20, count)
+    chances = 1 / (1 + np.exp(2.5 - site / 20 - np.cos(seconds / 86_400 * 2 * np.pi) / 3))
+    clicks = np.diff(np.floor(np.cumsum(rate * chances)), prepend=0).astype(int)
+    times = np.datetime_as_string(np.datetime64("2026-03-02") + day + seconds.astype("m8[s]"))
+    rows = (f"{a},{b},s{c},run{day}\n" for a, b, c in zip(clicks, times, site, strict=True))
+    path.write_text("click,when,site,batch\n" + "".join(rows))
+    return chances
+
+
+def predictions(lab, data):
+    return np.array(lab.run("predict", "model", "--data", data).stdout.split(), dtype=float)
+
+
+def test_a_night_in_order_of_time_teaches_each_hour(lab):
+    write_day(lab.folder / "0.csv", 0, 250_000)  # Fewer rows are mixed for any model.
+    chances = write_day(lab.folder / "1.csv", 1, 24_000)
+    train(lab, data="0.csv", list=None, **SMALL)
+    ratios = (predictions(lab, "1.csv") / chances).reshape(8, -1).mean(axis=1)
+    assert np.abs(ratios - 1).max() < 0.1, ratios
+
+
+def test_a_small_night_with_more_clicks_by_chance_moves_the_level_little(lab):
+    write_day(lab.folder / "0.csv", 0, 60_000)
+    write_day(lab.folder / "1.csv", 1, 500, rate=1.25)  # Two deviations.
+    chances = write_day(lab.folder / "2.csv", 2, 5000)
+    for day in "0.csv", "1.csv":
+        train(lab, data=day, list=None, init="model", accept="volume", **SMALL)
+    assert abs(predictions(lab, "2.csv").sum() / chances.sum() - 1) < 0.06
+
+
+def test_the_unit_of_the_weights_does_not_matter(lab):
+    _, best = write_night(lab.folder / "test", 10_000, 2)
+    write_night(lab.folder / "night", 100_000, 1)
+    for name in "night", "test":
+        header, *lines = (lab.folder / name).read_text().splitlines()
+        (lab.folder / name).write_text(f"{header},w\n" + "".join(f"{x},1e-14\n" for x in lines))
+    report = train(lab, data="night", eval="test", weight="w", epochs=3, **SMALL)
+    assert report["eval"]["logloss"] < 1.04 * best
+
+
+def test_a_thousand_columns_do_not_diverge(lab):
+    draw = np.random.default_rng(1)
+    values = draw.integers(0, 4, (4000, 1000))
+    clicks = draw.random(len(values)) < 0.05 + values[:, 0] / 8
+    lines = [",".join(["click", *(f"c{n}" for n in range(values.shape[1]))])]
+    for click, row in zip(clicks, np.array(list("abcd"))[values].tolist(), strict=True):
+        lines.append(",".join([str(int(click)), *row]))
+    (lab.folder / "night").write_text("\n".join(lines) + "\n")
+    train(lab, data="night", list=None, width=2, layers=8)
+    assert abs(predictions(lab, "night").mean() / clicks.mean() - 1) < 0.15
+
+
 def test_a_daily_cycle_and_a_name_for_the_night_leave_the_next_day_calibrated(lab):
     draw = np.random.default_rng(1)
     for day in range(2):
-        seconds = np.sort(draw.integers(0, 86_400, 250_000))  # Enough to be trained in order.
+        seconds = np.sort(draw.integers(0, 86_400, 250_000))
         site = draw.integers(0, 20, len(seconds))
         chances = 1 / (1 + np.exp(2.5 - site / 20 - np.cos(seconds / 86_400 * 2 * np.pi) / 3))
         clicks = (draw.random(len(chances)) < chances).astype(int)

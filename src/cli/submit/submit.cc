@@ -338,7 +338,7 @@ class Submitter {
     job.set_snapshot_log_bytes(
         options.snapshot_log_bytes.value_or(DefaultSnapshotLogBytes(job, offer)));
     NJ_RETURN_IF_ERROR(PrepareModelFolders(job));
-    if (previous && KindOf(job.model()).traits().has_network && !job.day_columns().empty()) {
+    if (previous && KindOf(job.model()).traits().has_network && job.has_level_sample()) {
       NJ_ASSIGN_OR_RETURN(*job.mutable_parent_fit(), FitParent(job, input_->train));
     }
     return job;

@@ -166,6 +166,16 @@ float BiasShift(const pb::EvalSums& sample, const pb::TrainedTotals& totals) {
   return night.has_both_labels() ? static_cast<float>(night.ShiftToRate()) : 0;
 }
 
+pb::Level WeighAgainstRate(double rate, float variance, const pb::EvalSums& sample,
+                           const pb::TrainedTotals& totals, double impressions) {
+  const ScoredNight night = ScoreNight(sample, totals);
+  pb::Level parent;
+  parent.set_variance(variance);
+  if (night.bins.empty()) return parent;
+  parent.set_bias(static_cast<float>(ScoredNight{night.bins, rate}.ShiftToRate()));
+  return WeighAgainstParent(parent, night, impressions, 0, 0);
+}
+
 FinalLevel FindLevel(const pb::JobSpec& job, const pb::EvalSums& sample,
                      const pb::TrainedTotals& totals) {
   const pb::ColumnAverages& parent = job.averages();

@@ -24,6 +24,11 @@ pb::InputPlan WithLevelOrders(const pb::JobSpec& job, pb::InputPlan plan);
 // This is the shift to the night's own click rate.
 float BiasShift(const pb::EvalSums& sample, const pb::TrainedTotals& totals);
 
+// The shift that weighs the night's clicks against a parent which predicts `rate` for its rows, and
+// whose level has `variance`. The result's bias is that shift.
+pb::Level WeighAgainstRate(double rate, float variance, const pb::EvalSums& sample,
+                           const pb::TrainedTotals& totals, double impressions);
+
 // What must be found between training and export.
 struct FinalLevel {
   float bias_shift = 0;

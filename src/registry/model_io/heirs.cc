@@ -24,6 +24,7 @@ std::vector<int> Heirs(const pb::JobSpec& old, const pb::JobSpec& job) {
 }
 
 float GradientGrowth(const pb::JobSpec& old, const pb::JobSpec& job) {
+  if (job.model() == pb::JobSpec::DEEP) return 1;  // Its workers divide by the unit.
   const float before = old.series().weight_unit();
   const float now = job.series().weight_unit();
   return before > 0 && now > 0 ? now / before : 1;

@@ -201,6 +201,20 @@ bool LearnsClicks(const InputSurvey& train, const pb::JobSpec& job) {
          train.spec.format() != pb::InputSpec::RATINGS;
 }
 
+// If each hour comes once, in order, a network follows the daily cycle with its biases and learns
+// no hour. A history of three days or more, whose weekday is no day column, teaches them in order.
+bool WouldForgetHours(const pb::JobSpec& job) {
+  if (!job.shifts_level()) return false;
+  bool has_dates = false;
+  for (int column = 0; const pb::ColumnEncoding& encoding : job.input().encodings()) {
+    const std::string& name = job.input().columns(column++);
+    if (encoding.type() != pb::ColumnEncoding::WEEKDAY) continue;
+    if (std::ranges::count(job.day_columns(), name, &pb::ColumnShares::column) > 0) return true;
+    has_dates = true;
+  }
+  return !has_dates;
+}
+
 // Every split draws on many places at once. An archive is cut into `fewest_pieces`, or more if the
 // input is small enough to be decompressed again for each.
 absl::StatusOr<Splits> PlanMixed(InputSurvey& train, const pb::JobSpec& job, bool by_label,
@@ -256,6 +270,7 @@ absl::StatusOr<Splits> PlanTraining(InputSurvey& train, const pb::JobSpec& job, 
   }
   NJ_RETURN_IF_ERROR(states.Commit({&train.indexes, &eval.indexes}));
   if (mixed) return PlanMixed(train, job, by_label, kPiecesInMixedArchive);
+  if (WouldForgetHours(job)) return PlanMixed(train, job, false, 1);
   NJ_ASSIGN_OR_RETURN(const bool grouped, whole_night ? IsGrouped(train) : false);
   if (grouped) {
     spdlog::info("the rows are grouped by something other than time, so they are mixed");

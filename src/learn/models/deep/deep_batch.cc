@@ -138,6 +138,9 @@ double DeepBatch::Learn(const StepContext& step) {
   gradients_.assign(embeddings.size(), 0);
   residuals_.resize(targets_.size());
   std::array<float, DeepNetwork::kMostRows> curvatures{};
+  // Gradients are in the unit of the row weights, or the servers would take tiny ones for traces.
+  const float unit = job_.series().weight_unit() > 0 ? job_.series().weight_unit() : 1;
+  std::array<float, DeepNetwork::kMostRows> in_units{};
   Targets current;
   for (size_t first = 0; first < targets_.size(); first += current.size()) {
     const std::span<float> margins = Forward(first);
@@ -147,7 +150,8 @@ double DeepBatch::Learn(const StepContext& step) {
     current.weights.assign(&targets_.weights[first], &targets_.weights[first] + margins.size());
     LogisticSlopes(margins, 0, current, slopes, curvatures);
     for (float*& address : addresses_) address = &gradients_[address - embeddings.data()];
-    network_.Backward(current_uses_, addresses_.data(), first, slopes);
+    std::ranges::transform(slopes, in_units.begin(), [unit](float x) { return x / unit; });
+    network_.Backward(current_uses_, addresses_.data(), first, {in_units.data(), slopes.size()});
   }
   const float fade = EmbeddingFade(job_, step.job_rows);
   std::ranges::transform(gradients_, embeddings.begin(), [fade](float x) { return fade * x; });

@@ -37,13 +37,23 @@ pb::Calibration CalibrateNetwork(const pb::JobSpec& job, const pb::EvalSums& sam
   pb::Stretch night;
   *night.mutable_columns() = job.day_columns();
   night.set_level(static_cast<float>(level));
-  night.set_information(static_cast<float>(counted.weight() / job.series().weight_unit() / epochs *
-                                           rate * (1 - rate)));
+  const double impressions = counted.weight() / job.series().weight_unit() / epochs;
+  night.set_information(static_cast<float>(impressions * rate * (1 - rate)));
   LearnDayLevels(job.input(), night, averages);
 
-  // Tonight's rows keep their scores: what their day's level gains, the bias gives up.
   const double to_night = BiasShift(sample, totals);
-  const double shift = job.shifts_level() ? to_night : 0;
+  pb::Level published;  // Its bias is a shift. The last rows' level has no known variance.
+  if (job.shifts_level() && averages.level().variance() > 0 && job.parent_fit().slope() > 0) {
+    published = WeighAgainstRate(job.parent_fit().rate(), averages.level().variance(), sample,
+                                 totals, impressions);
+  } else if (job.shifts_level()) {
+    published.set_bias(static_cast<float>(to_night));
+    published.set_variance(1 / night.information());
+  }
+  averages.mutable_level()->set_variance(published.variance());
+
+  // Tonight's rows keep their scores: what their day's level gains, the bias gives up.
+  const double shift = published.bias();
   found.set_bias_shift(static_cast<float>(shift - (day_level() - trained_with)));
   averages.mutable_level()->set_bias(static_cast<float>(level - day_level() - (to_night - shift)));
   return found;

@@ -55,12 +55,14 @@ void AddEmbeddings(const ModelRequest& request, uint32_t width, pb::JobSpec& job
   matrix.set_width(1 + width);
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);
   matrix.set_learning_rate(0.15F);
-  matrix.set_beta(1.3F * job.series().weight_unit());
-  matrix.set_l1(request.options.l1.value_or(0));
-  matrix.set_l2(request.options.l2.value_or(0));
+  matrix.set_beta(1.3F);
+  matrix.set_l1(request.options.l1.value_or(0) / job.series().weight_unit());
+  matrix.set_l2(request.options.l2.value_or(0) / job.series().weight_unit());
   matrix.set_summed_rows(1);
   matrix.set_bias_values(1);
-  matrix.set_bias_unit(0.018F);
+  // An error of the level moves a row's linear weights all at once, so wide rows take less each.
+  const float share = std::min(1.0F, 64.0F / static_cast<float>(job.input().columns_size()));
+  matrix.set_bias_unit(0.018F * share * share);
   for (int column = 0; column < job.input().columns_size(); ++column) matrix.add_columns(column);
   SetExpiry(request, matrix);
 }
@@ -75,7 +77,7 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
   matrix.set_init_scale(1.15F / std::sqrt(static_cast<float>(inputs)));
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAM);
   matrix.set_learning_rate(request.options.learning_rate.value_or(0.0015F));
-  matrix.set_beta(1e-6F * job.series().weight_unit());
+  matrix.set_beta(1e-6F);
   const uint64_t rows = request.input.estimated_rows * job.epochs();
   pb::RateSchedule& schedule = *matrix.mutable_schedule();
   schedule.set_job_rows(rows);
