@@ -129,10 +129,24 @@ Input that keeps the last rows' level has no such filter: one night of 1,000 row
 
 **Row weights of 1e-14 taught little** (0.449 against 0.409), because the gradients fell below the servers' floors. Scaling only the network's gradients was tried first, and its test still failed. Workers now divide all of them by the series' unit.
 
-**Epochs overfit at once,** and nothing was changed. On 60,000 rows with an id of 50,000 values, one, three and ten passes gave 0.399, 0.443 and 0.845, where a constant has 0.446. Three passes of `fm` gave 0.397.
-Without `--eval`, the gate published the last.
+**Epochs overfit at once.** On 60,000 rows with an id of 50,000 values, one, three and ten passes gave 0.399, 0.443 and 0.845, where a constant has 0.446. Three passes of `fm` gave 0.397.
+Without `--eval`, the gate published the last, so more than one epoch now needs it.
 
 | Held-out loss after 8,000 real rows, by default | `deep` | `lr` | `fm` | `deep`, 2 epochs |
 | --- | --: | --: | --: | --: |
 | Criteo | 0.4697 | 0.4696 | 0.4711 | 0.5066 |
 | Avazu | 0.4106 | 0.4092 | 0.4088 | |
+
+**Whole hours** from 0 to 23 did not count as a time of day, so some hours scored a quarter off. They now count, by the rule that the planner already had, and score within 5%.
+
+## On input that it was not tuned to
+
+`generate ads` was written after the defaults were fixed. These are whole jobs at 66edcb15, with default settings and 1 million held-out rows.
+
+| Rows, seed | Reference | `deep` | Above it | `fm` | `lr` |
+| --- | --: | --: | --: | --: | --: |
+| 4 million, 77 | 0.11287 | 0.11298, 0.11306, 0.11338 | 0.10 to 0.45% | 0.11481 to 0.11490 | 0.11678 to 0.11680 |
+| 20 million, 78 | 0.11813 | 0.11820 | 0.06% | | |
+
+c8c337fb gave 0.11308 to 0.11313 on the first, in runs that alternated with those, so the fading gradients gain nothing there. Both take 130 to 157 CPU-seconds on AVX2, which is 25,000 to 31,000 rows a CPU-second.
+Runs differ because five workers read five places of a night whose campaigns begin and end. That cause is a guess.

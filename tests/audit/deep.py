@@ -47,7 +47,7 @@ IN_TURN = {"workers": 1, "staleness": 0, "step_rows": 1}
 TRACER_RATE = 1e-5
 LAST_FAULT = 0.6  # As a share of the rows. A step there still has 0.4 of the full rate.
 MOST_NETWORK_GAP = 0.1  # In steps at the full rate.
-ROWS_FOR_A_ROUND = 250
+ROWS_FOR_A_ROUND = 500  # A job trains on while it recovers, for longer on a busy machine.
 WRITE_SECONDS = 0.02  # Keeps a struck job from ending before its faults do.
 LONGEST_HOLD = 2
 SPARE_THE_WORKER = [
@@ -130,7 +130,7 @@ class DeepJobs(Cluster):
                 self.recover()
                 self.wait(lambda _: "snapshot_bytes" not in options or self.has_snapshots())
             for done, names in enumerate(rounds):
-                due = LAST_FAULT / 2 * rows * done / len(rounds)
+                due = LAST_FAULT / 4 * rows * done / len(rounds)
                 self.wait(partial(is_whole, {"rows_trained": due}))
                 assert self.poller.latest["rows_trained"] < LAST_FAULT * rows, "too late to strike"
                 strike(self, names, LONGEST_HOLD, draw, DEEP_FAULTS)

@@ -98,7 +98,7 @@ def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab):
     write_night(lab.folder / "wednesday", 40_000, 3, ["device", *COLUMNS])
     _, best = write_night(lab.folder / "test", 10_000, 4)
     _, best_by_device = write_night(lab.folder / "devices", 10_000, 5, ["device", *COLUMNS])
-    train(lab, data="monday", epochs=4, **SMALL)  # One pass leaves it 1 to 4% above the best.
+    train(lab, data="monday", eval="test", epochs=4, **SMALL)  # One pass ends 1 to 4% too high.
     before = lab.run("predict", "model", "--data", "test").stdout
 
     # So few rows could not teach a new network anything.

@@ -37,6 +37,11 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   if ((options.width || !options.layers.empty()) && !kind.traits().has_network) {
     return absl::InvalidArgumentError("--width and --layers are for --model deep");
   }
+  if (options.epochs > 1 && kind.traits().has_network && options.eval.empty()) {
+    return absl::InvalidArgumentError(
+        "--epochs needs --eval with --model deep: a second pass learns rare values by heart, which "
+        "only held-out rows show");
+  }
   if (options.expire_after && !kind.traits().hashes_features && !kind.traits().has_network) {
     return absl::InvalidArgumentError("--expire-after is for --model lr, fm and deep");
   }

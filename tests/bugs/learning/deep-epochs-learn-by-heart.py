@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Ten epochs of `deep` over rows with rare ids, without --eval. The model should be refused, or beat
 a constant on new rows.
 

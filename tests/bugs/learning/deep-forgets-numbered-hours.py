@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """A night is in order of time, and its hours are whole numbers. `deep` should learn the daily cycle.
 
 --control gives --level night.

@@ -21,18 +21,20 @@ constexpr size_t kOrderPlaceRows = 128;
 constexpr size_t kFewestPlaceRows = 32;  // Fewer may share a feature by chance.
 constexpr double kDeviations = 4;        // Of a statistic, for it to be beyond chance.
 
-bool TellsTime(const InputSurvey& input, size_t column, const ColumnEncoder& encoder,
-               const Rows& sample) {
+bool TellsHour(const ColumnEncoder& encoder, std::span<const Feature> features) {
   constexpr size_t kFewestHours = 18;  // A sample passes over the quietest ones.
-  if (input.spec.encodings(static_cast<int>(column)).passing() ||
-      encoder.type() == pb::ColumnEncoding::HOUR || encoder.type() == pb::ColumnEncoding::WEEKDAY) {
-    return true;
-  }
+  if (encoder.type() == pb::ColumnEncoding::HOUR) return true;
   const absl::flat_hash_map<Feature, int> hours = HoursByFeature(encoder);
-  const std::vector<Feature>& features = sample.columns[column];
   const absl::flat_hash_set<Feature> values(features.begin(), features.end());
   return values.size() >= kFewestHours &&
          std::ranges::all_of(values, [&](Feature value) { return hours.contains(value); });
+}
+
+bool TellsTime(const InputSurvey& input, size_t column, const ColumnEncoder& encoder,
+               const Rows& sample) {
+  return input.spec.encodings(static_cast<int>(column)).passing() ||
+         encoder.type() == pb::ColumnEncoding::WEEKDAY ||
+         TellsHour(encoder, sample.columns[column]);
 }
 
 FeatureCounts CountFeatures(const Rows& rows, std::span<const size_t> columns) {
@@ -168,6 +170,15 @@ absl::StatusOr<bool> IsGrouped(const InputSurvey& input) {
     NJ_ASSIGN_OR_RETURN(places, ReadOrderPlaces(input, rows));
   }
   return ClickRatesDiffer(places, times) && FeaturesFollowClicks(std::move(places), others);
+}
+
+bool HasTimeOfDay(const InputSurvey& input) {
+  const std::vector<ColumnEncoder> encoders = MakeEncoders(input.spec);
+  for (size_t column = 0; column < std::min(encoders.size(), input.sample.columns.size());
+       ++column) {
+    if (TellsHour(encoders[column], input.sample.columns[column])) return true;
+  }
+  return false;
 }
 
 absl::flat_hash_map<Feature, int> HoursByFeature(const ColumnEncoder& encoder) {

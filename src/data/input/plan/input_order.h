@@ -15,6 +15,9 @@ namespace nightjar {
 // grouped too: in file order the bias would follow that chance, and leave the weights nothing.
 absl::StatusOr<bool> IsGrouped(const InputSurvey& input);
 
+// Whether the input has an hour column, as HoursByFeature defines it.
+bool HasTimeOfDay(const InputSurvey& input);
+
 // The hour of the day that each of a column's features would stand for. A column is an hour column
 // if it has the type of one, or is a category whose values are the whole numbers from 0 to 23.
 // Empty for other types.

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "data/input/encode/column_encoder.h"
+#include "data/input/plan/input_order.h"
 #include "data/input/read/level_sample.h"
 #include "learn/models/column_averages.h"
 #include "learn/models/deep/deep_batch.h"
@@ -94,9 +95,7 @@ void PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
   const InputSurvey& input = request.input;
   InheritAverages(request.previous, job);
   if (job.latest_level()) return;
-  const bool has_hours = std::ranges::count(job.input().encodings(), pb::ColumnEncoding::HOUR,
-                                            &pb::ColumnEncoding::type) > 0;
-  job.set_shifts_level(has_hours || request.options.latest_level.has_value());
+  job.set_shifts_level(HasTimeOfDay(input) || request.options.latest_level.has_value());
   NoteDayColumns(input.sample, job);
   if (!job.shifts_level() && job.day_columns().empty()) return;
   *job.mutable_level_sample() =
