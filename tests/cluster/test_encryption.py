@@ -49,6 +49,6 @@ def test_only_traffic_within_a_machine_is_readable(own_network, lab, counted, ho
     packets = capture.stop()
     # Reports and greetings name the job, and grants name the files.
     job = re.search(r"joining job (\S+)", agents[0].output)[1]
-    assert b"nightjar/2" in packets
+    assert b"nightjar/3" in packets
     assert (job.encode() in packets) == readable
     assert (b"part-0.csv" in packets) == readable

@@ -44,7 +44,7 @@ def control(field, body):
 def send(address, key, frame):
     """Returns the client's log, once the master has hung up."""
     command = ["openssl", "s_client", "-brief", "-ign_eof", "-connect", address]
-    command += ["-alpn", "nightjar/2", "-psk", sign(key, "TLS key")]
+    command += ["-alpn", "nightjar/3", "-psk", sign(key, "TLS key")]
     command += ["-psk_identity", sign(key, "TLS identity")]
     done = subprocess.run(command, input=frame, capture_output=True, timeout=PATIENCE)
     return done.stderr.decode()

@@ -17,7 +17,7 @@
 namespace nightjar {
 namespace {
 
-constexpr uint32_t kChannelVersion = 3;
+constexpr uint32_t kChannelVersion = 4;
 
 constexpr unsigned kSecondsToHearOfDrain = 2;
 

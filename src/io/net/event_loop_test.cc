@@ -152,7 +152,7 @@ TEST_F(EventLoopTest, ProxyOnLoopbackSeesNoPlainText) {
   ASSERT_TRUE(relay_until_heard(client_));
   EXPECT_THAT(server_.frames, ElementsAre("a private question"));
   EXPECT_THAT(client_.frames, ElementsAre("a private answer"));
-  EXPECT_THAT(seen, HasSubstr("nightjar/2"));
+  EXPECT_THAT(seen, HasSubstr("nightjar/3"));
   EXPECT_EQ(seen.find("private"), std::string::npos);
 }
 

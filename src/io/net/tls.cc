@@ -13,7 +13,7 @@
 namespace nightjar {
 namespace {
 
-constexpr char kWireProtocol[] = "nightjar/2";
+constexpr char kWireProtocol[] = "nightjar/3";
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kInboxBytes = 256 << 10;
 // A connection whose socket is full keeps up to this much ciphertext.
