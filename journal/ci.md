@@ -28,6 +28,27 @@ The CPU time alone needs 810 s of 32 cores. The critical path is `prepare` and t
 need 780 s. So each further 32 turns cost a second, and a test in `tests/cluster` counts three
 times. On two cores the stages run one after another, and the same work takes about four hours.
 
+### The first whole run
+
+At 66edcb15, with nothing cached and beside other work that took the load to 170, it took 1,974 s. Lint stopped at once, on a type name that two headers defined.
+
+| Stage | CPU-seconds | Budget |
+| --- | --: | --: |
+| `prepare` | 2,990 | 3,000 |
+| `test` | 4,950 | 4,050 |
+| `bugs` | 2,630 | 3,500 |
+| `safeguards` | 560 | 400 |
+| `sanitize thread` | 18,030 | 5,950 |
+| `sanitize address,undefined` | 12,420 | 7,000 |
+
+The guesses for the sanitizers were far too low. A job of 100,000 rows takes 2.6 CPU-seconds when optimized, 13 under ASan and 41 under TSan, of which 77% is in TSan's own library.
+Each `status` that a test asks for costs another 0.1 to 0.2. Running fewer tests under TSan would be the largest gain, but would drop checks.
+
+Three tests failed only under a sanitizer, on that load:
+
+- Two kill four processes in turn, and waited for a further tenth of the rows after each recovery. Their slow looks added up until the job ended first. They now strike at fixed tenths.
+- etcd timed out a write while it synced 160 MB to the busy disk. The tests of its quota now run it without syncs.
+
 ### Options
 
 | Option | Result |

@@ -44,8 +44,8 @@ def test_an_archive_is_counted_exactly_with_workers_and_master_killed(lab, stora
     job = lab.train(data=f"{root}/log", out=f"{root}/model", ignore="note", **COUNT, **SLOW)
     status = job.wait_for_progress()
     assert storage == "s3" or list(lab.folder.glob("www/model/.restart-points/*"))
-    for victim in (0, 1, "master", 2):
-        rows = status["rows_trained"] + ROWS // 10
+    for tenths, victim in enumerate((0, 1, "master", 2), start=1):
+        rows = tenths * ROWS // 10  # Not counted from the last fault, or slow looks would add up.
         status = job.wait_for(lambda status, rows=rows: status["rows_trained"] > rows)
         process = status["master"] if victim == "master" else status["tasks"][victim]
         os.kill(process["pid"], signal.SIGKILL)

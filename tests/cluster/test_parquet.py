@@ -73,8 +73,8 @@ def test_counts_are_exact_with_workers_and_their_readers_killed(lab, logs, stora
         data = f"{root}/log"
     job = lab.train(data=data, format="parquet", matrices=1, weights=1 << 20, **COUNT, **SLOW)
     status = job.wait_for_progress()
-    for task in (0, 1, 2, 0):
-        rows = status["rows_trained"] + ROWS // 10
+    for tenths, task in enumerate((0, 1, 2, 0), start=1):
+        rows = tenths * ROWS // 10  # Not counted from the last fault, or slow looks would add up.
         status = job.wait_for(lambda status, rows=rows: status["rows_trained"] > rows)
         worker = status["tasks"][task]["pid"]
         victim = wait_until(lambda worker=worker: reader_of(worker), "a reader")

@@ -322,7 +322,8 @@ TEST(EtcdStore, SettlesAWriteThatTimedOut) {
   EXPECT_EQ(store->Get("k").value().version, second);
 }
 
-constexpr char kSmallQuota[] = "--quota-backend-bytes 130000000";
+// These tests are about room. On a busy disk, syncing so many bytes would time the writes out.
+constexpr char kSmallQuota[] = "--quota-backend-bytes 130000000 --unsafe-no-fsync";
 
 // Eight clients in turn write 160 MB, up to the first failure.
 absl::Status WriteBeyondTheQuota(const std::string& url) {
