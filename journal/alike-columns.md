@@ -41,6 +41,26 @@ It needs no labels, so rare clicks do not blur it.
 Beta is 10 times that figure. The tables above were measured so, with any figure over 1 counting. That cost Avazu's sample 0.2% (0.4089 to 0.4099, two runs each), and gained Criteo's 0.1%.
 So now only what exceeds 4 is added, where a full step moves a margin by over 1. The first three rows then train exactly as before: Avazu scores 0.4089 and 0.4091, and 2 million correlated rows 0.3885 against 0.3887.
 
+## List items and `libsvm` features
+
+Written as `libsvm` features or as a list's items, the same rows were still up to 15% above the planted loss of 0.2420, with exit code 0. Such entries have no column to average over, so each is measured by itself:
+its m is the slope of the row's whole move on its value, and the square that chance gives to a rare one is taken off. The job carries the crowded ones, at 12 bytes each, and the published model does not.
+One figure for all entries was not built, since like a lower rate it would slow the independent ones.
+
+| `lr`, 8,000 rows, one run | Before | After |
+| --- | --: | --: |
+| 200 alike `libsvm` features; as list items | 0.2500; 0.2556 | 0.2431; 0.2442 |
+| 2,000 | 0.2791; 0.2656 | 0.2427; 0.2451 |
+| 2,000, `fm` | 0.2698; 0.2739 | 0.2427; 0.2448 |
+| 200 beside six independent features and an id | 0.5366; 0.5334 | 0.5190; 0.5138 |
+| The same as `libsvm`, 80,000 rows | 0.4788 | 0.4716 |
+| 500 alike real values, planted 0.4643 | 0.4849 | 0.4646 |
+| Avazu's sample as `libsvm`, Criteo's, a9a | 0.4083, 0.4919, 0.3237 | 0.4083, 0.4920, 0.3237 |
+
+We first used the entries' figures whenever a full step of all of them moved a margin by over 1. That cost Avazu 0.3% (0.4094), since single figures are noisier than a column's mean.
+Now they are used only if the mean entry is crowded by the columns' rule, which changed the alike rows' losses by no more than 0.5%.
+
 ## Left
 
-Only columns are measured: alike `libsvm` features and list items are not. A matrix with L1 or L2 is not scaled, since its penalty would grow by the same factor.
+A matrix with L1 or L2 is not scaled, since its penalty would grow by the same factor. On 8,000 rows, 200 alike columns score 0.2441 without a penalty, 0.2490 with `--l1 1` and 0.2468 with `--l2 1`; 2,000 alike `libsvm` features score 0.2427, 0.2571 and 0.3033.
+Entries are not corrected while the alike ones are a small part of a row, nor if rows are so long that the sample has no more than 32.

@@ -175,7 +175,7 @@ The replay is still an approximation, and its error grows with the overfitting. 
 
 - Pareto weights and three epochs: up to 5% with L2, and 10% with `--l1 0.5`. Twenty epochs: up to 6%.
 - Unclipped Pareto trials, where a few rows hold much of the night and sites differ: 0.86 to 1.08 of the night's rate. That rate is then mostly those rows' sites', so part of this is no error.
-- `fm` with four to six epochs: 0.79 to 1.21.
+- `fm` with four to six epochs: 0.79 to 1.21, and 1.25 on a fresh seed. That seed gave 0.915 with `--l1 0.5` and 1.05 with `--l2 5`.
 - The last two rows of the table above.
 
 ## Small nights

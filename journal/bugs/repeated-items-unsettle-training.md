@@ -20,4 +20,12 @@ We first suspected the very wide real column, which all seven have, and the spar
 Repeats are dropped where a model takes its entries, and not in the parser, so counts, custom workers and the fingerprints of nights are as before. That takes 2.5% of the CPU time of `lr` with twelve items a row.
 A model records the rule, so earlier ones keep their predictions until their next warm start.
 
+A second set of 6 million rows confirmed the cause: 4% of its lists have 48 items, most of them one popular item. Release 0.3.0 diverged in 3 runs of 5, and the fix in none of 5. Where lists draw from only 11 items and each repeat counts, the fix cost 1% of loss.
+
+**In `libsvm`** a repeated index still adds up, as hashed features need. But the level took a sampled row out of such a weight once for each repeat, each time with a wrong share of the centring.
+With rows padded to 200 by one index, `lr` then scored 0.84 of the clicks in 4 runs of 6, and 0.97 in the others. Taken out once with its sum, it scored 0.97 to 0.98 in all 14.
+
+**Left.** The default rate falls with the number of a row's entries, also of those that say nothing. So padding with distinct items, or with one `libsvm` index, still costs `lr` 6 to 7% of loss on 30,000 rows.
+A repeated `libsvm` index also still pairs with itself: on 3 million of the second set's rows, `fm` diverged in one run of three. Summing repeats before they are scaled would change how stored models score, and was not built.
+
 **Tests.** `test_an_item_that_a_list_repeats_counts_once` and `test_a_few_long_runs_of_one_item_do_not_make_factors_diverge`.

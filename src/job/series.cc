@@ -13,6 +13,9 @@ void AdoptRatingRange(const pb::ColumnAverages& found, pb::JobSpec& job) {
 pb::JobSpec AsPublished(pb::JobSpec job, uint64_t rows_trained) {
   AdoptRatingRange(job.averages(), job);
   if (job.averages().has_ratings()) job.clear_averages();  // They held nothing else.
+  // Only training reads these lists, which may be long, and each job measures its own.
+  job.clear_crowded_entries();
+  job.clear_entry_crowding();
   if (job.has_series()) {
     job.mutable_series()->set_rows(job.series().rows() + rows_trained / std::max(job.epochs(), 1U));
   }

@@ -525,3 +525,25 @@ def test_a_few_long_runs_of_one_item_do_not_make_factors_diverge(lab):
     options = {"data": "night", "eval": "test", "format": "csv", "label": "click", "list": "seen:|"}
     planted = np.mean(np.logaddexp(0, margins) - clicks * margins)
     assert train(lab, model="fm", **options, **SHAPE)["logloss"] < 1.02 * planted
+
+
+@pytest.mark.parametrize("form", ["libsvm", "list"])
+def test_alike_entries_neither_overshoot_nor_slow_the_others(lab, form):
+    random = np.random.default_rng(1)
+    effects = random.normal(0, 0.8, (2, 8))
+    for name in "night", "test":
+        kind, site = random.integers(0, 8, (2, 10_000))
+        odds = np.exp(effects[0, kind] + effects[1, site] - 1)
+        clicks = random.random(len(kind)) < odds / (1 + odds)
+        for copies in 1, 150:
+            table = np.column_stack([site, *[kind] * copies]) + 8 * np.arange(copies + 1)
+            line = "%d,i%d" + ";i%d" * copies if form == "list" else "%d" + " %d:1" * (copies + 1)
+            header = "click,seen" if form == "list" else ""
+            table = np.column_stack([clicks, table])
+            np.savetxt(lab.folder / f"{name}{copies}", table, line, header=header, comments="")
+    listed = {"format": "csv", "label": "click", "list": "seen:;"}
+    options = listed if form == "list" else {"format": form}
+    one, many = (
+        train(lab, f"m{n}", data=f"night{n}", eval=f"test{n}", **options) for n in (1, 150)
+    )
+    assert many["logloss"] < 1.03 * one["logloss"]

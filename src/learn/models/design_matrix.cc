@@ -1,6 +1,7 @@
 #include "learn/models/design_matrix.h"
 
 #include <numeric>
+#include <utility>
 
 #include "data/input/encode/column_encoder.h"
 #include "learn/models/distinct.h"
@@ -50,8 +51,21 @@ class ListedFeatures : public DesignMatrix {
   }
 
   void VisitEntries(const EntryVisitor& visit) const override {
+    std::vector<float> sums(keys_.size());
     for (size_t row = 0, i = 0; row < row_ends_.size(); ++row) {
-      for (; i < row_ends_[row]; ++i) visit(row, places_[i], values_[i]);
+      for (size_t j = i; j < row_ends_[row]; ++j) sums[places_[j]] += values_[j];
+      for (; i < row_ends_[row]; ++i) {
+        if (sums[places_[i]] != 0) visit(row, places_[i], std::exchange(sums[places_[i]], 0));
+      }
+    }
+  }
+
+  void SpreadByEntry(const absl::flat_hash_map<Feature, float>& per_entry,
+                     std::span<float> per_place) const override {
+    for (size_t id = 0; const Feature feature : distinct_.hashes()) {
+      const uint32_t place = place_of_id_[id++];
+      const auto found = per_entry.find(feature);
+      if (found != per_entry.end()) per_place[place] = found->second;
     }
   }
 
@@ -138,6 +152,11 @@ class ColumnsAndLists : public DesignMatrix {
   void SpreadByColumn(std::span<const float> per_column,
                       std::span<float> per_place) const override {
     columns_->SpreadByColumn(per_column, per_place);
+  }
+
+  void SpreadByEntry(const absl::flat_hash_map<Feature, float>& per_entry,
+                     std::span<float> per_place) const override {
+    items_->SpreadByEntry(per_entry, per_place.subspan(first_item()));
   }
 
   void Count(std::span<int64_t> per_place) const override {

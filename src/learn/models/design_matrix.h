@@ -1,6 +1,8 @@
 // A step's rows as a sparse matrix X, with one place for each distinct feature.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <span>
 #include <vector>
@@ -51,7 +53,7 @@ class DesignMatrix {
   // per_place += X' per_row
   virtual void MultiplyTransposed(std::span<const float> per_row,
                                   std::span<float> per_place) const = 0;
-  // Slow, and in no particular order.
+  // Slow, and in no particular order. A feature that a row repeats comes once, with its sum.
   using EntryVisitor = std::function<void(size_t row, size_t place, float value)>;
   virtual void VisitEntries(const EntryVisitor& visit) const = 0;
   virtual void VisitColumns(std::span<const float> /*per_place*/,
@@ -59,6 +61,9 @@ class DesignMatrix {
   // Sets the places of each column's features to that column's value. Entries' places stay.
   virtual void SpreadByColumn(std::span<const float> /*per_column*/,
                               std::span<float> /*per_place*/) const {}
+  // Sets the places of the listed features that `per_entry` has to their values there.
+  virtual void SpreadByEntry(const absl::flat_hash_map<Feature, float>& /*per_entry*/,
+                             std::span<float> /*per_place*/) const {}
   // Adds 1 for each appearance of a feature, whatever its value.
   virtual void Count(std::span<int64_t> per_place) const = 0;
   // The places of features that are in every row of this step, beyond what chance explains: the

@@ -169,5 +169,27 @@ TEST(DesignMatrix, AKeyInEveryRowOfTheLargestStepKeepsItsPrecision) {
   EXPECT_NEAR(sums.at(0) / kMaxStepRows, 0.1, 1e-4);
 }
 
+// Leaving a row out of a weight needs the row's whole gradient for it.
+TEST(DesignMatrix, VisitsAFeatureThatARowRepeatsOnceWithItsSum) {
+  pb::JobSpec job;
+  job.mutable_input()->set_format(pb::InputSpec::LIBSVM);
+  job.add_matrices()->set_rows(1000);
+  Rows rows;
+  rows.labels = {0, 1};
+  rows.row_ends = {3, 4};
+  rows.features = {Mix64(1), Mix64(2), Mix64(1), Mix64(1)};
+  rows.values = {1, 5, 2, 7};
+  const auto design = DesignMatrix::Create(job);
+  design->Clear();
+  design->Add(rows);
+  std::vector<float> weights;
+  float bias = 0;
+  design->Seal(Precision::kFloat32, weights, bias);
+  using Visits = std::multiset<std::pair<size_t, float>>;
+  Visits visits;
+  design->VisitEntries([&](size_t row, size_t, float value) { visits.emplace(row, value); });
+  EXPECT_EQ(visits, (Visits{{0, 3}, {0, 5}, {1, 7}}));
+}
+
 }  // namespace
 }  // namespace nightjar

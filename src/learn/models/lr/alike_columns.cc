@@ -2,18 +2,40 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/numbers.h"
 #include "learn/models/distinct.h"
 #include "learn/models/feature_matrices.h"
+#include "learn/models/lr/weight_replay.h"
+#include "learn/models/value_scales.h"
+#include "registry/model_io/features.h"
 
 namespace nightjar {
 namespace {
+
+constexpr int kPowerRounds = 4;
+// At the default rate, a full step of that many columns moves a margin by 1, which does no harm.
+constexpr float kAllowedCrowding = 4;
 
 // Half of the sample chooses a step, and the other half measures it: on the rows that chose it, ids
 // that occur once would all seem to go together. Neighbours may be one user's, so they stay
 // together.
 bool Chooses(size_t row) { return row / 32 % 2 == 0; }
+
+size_t MeasuringRows(size_t rows) {
+  size_t measuring = 0;
+  for (size_t row = 0; row < rows; ++row) measuring += Chooses(row) ? 0 : 1;
+  return measuring;
+}
+
+std::vector<float> NoiseByRow(size_t rows) {
+  std::vector<float> noise(rows);
+  for (size_t row = 0; row < rows; ++row) noise[row] = static_cast<float>(Mix64(row + 1) >> 40);
+  return noise;
+}
+
+float StepSign(float gradient) { return static_cast<float>((gradient > 0) - (gradient < 0)); }
 
 // Over the rows of one half. The others become 0.
 void CentreHalf(bool chooses, std::vector<float>& values) {
@@ -36,9 +58,19 @@ void FullStep(std::span<const uint32_t> ids, std::span<const float> errors,
   std::vector<float> gradients(ids.size());
   for (size_t row = 0; row < ids.size(); ++row) gradients[ids[row]] += errors[row];
   for (size_t row = 0; row < ids.size(); ++row) {
-    const float gradient = gradients[ids[row]];
-    moves[row] = static_cast<float>((gradient > 0) - (gradient < 0));
+    moves[row] = StepSign(gradients[ids[row]]);
   }
+}
+
+float CrowdingOf(float alike_squared, float features) {
+  return 1 + std::max(alike_squared / features - kAllowedCrowding, 0.0F);
+}
+
+float GradientScale(const pb::JobSpec& job, const pb::MatrixSpec& matrix, float crowding) {
+  // A penalty is weighed against the gradients, so scaling them would change its meaning.
+  if (matrix.l1() > 0 || matrix.l2() > 0) return 1;
+  const float beta = kClickBeta * job.series().weight_unit() * crowding;
+  return beta > matrix.beta() ? matrix.beta() / beta : 1;
 }
 
 }  // namespace
@@ -46,9 +78,6 @@ void FullStep(std::span<const uint32_t> ids, std::span<const float> errors,
 // A power iteration: each round's full steps are the next round's errors, so from noise they settle
 // on the direction in which the columns overshoot most.
 std::vector<float> MeasureCrowding(const Rows& sample, float features) {
-  constexpr int kRounds = 4;
-  // At the default rate, a full step of that many columns moves a margin by 1, which does no harm.
-  constexpr float kAllowed = 4;
   const size_t rows = sample.size();
   std::vector ids(sample.columns.size(), std::vector<uint32_t>(rows));
   Distinct<Feature, uint32_t> distinct;
@@ -58,14 +87,10 @@ std::vector<float> MeasureCrowding(const Rows& sample, float features) {
   }
   std::vector<float> errors;
   std::vector<float> moves(rows);
-  std::vector<float> total(rows);
-  size_t measuring = 0;
-  for (size_t row = 0; row < rows; ++row) {
-    total[row] = static_cast<float>(Mix64(row + 1) >> 40);
-    measuring += Chooses(row) ? 0 : 1;
-  }
+  std::vector<float> total = NoiseByRow(rows);
+  const size_t measuring = MeasuringRows(rows);
   if (measuring == 0) return {};
-  for (int round = 0; round < kRounds; ++round) {
+  for (int round = 0; round < kPowerRounds; ++round) {
     errors = std::exchange(total, std::vector<float>(rows));
     CentreHalf(true, errors);
     for (const std::vector<uint32_t>& column : ids) {
@@ -79,7 +104,7 @@ std::vector<float> MeasureCrowding(const Rows& sample, float features) {
     FullStep(column, errors, moves);
     const double sum = std::inner_product(moves.begin(), moves.end(), total.begin(), 0.0);
     const auto alike = static_cast<float>(std::max(sum, 0.0) / static_cast<double>(measuring));
-    crowding.push_back(1 + std::max(alike * alike / features - kAllowed, 0.0F));
+    crowding.push_back(CrowdingOf(alike * alike, features));
   }
   if (std::ranges::all_of(crowding, [](float own) { return own == 1; })) crowding.clear();
   return crowding;
@@ -88,15 +113,73 @@ std::vector<float> MeasureCrowding(const Rows& sample, float features) {
 std::vector<float> GradientScales(const pb::JobSpec& job) {
   std::vector<float> scales(job.crowding_size(), 1);
   for (const pb::MatrixSpec& matrix : job.matrices()) {
-    // A penalty is weighed against the gradients, so scaling them would change its meaning.
-    if (scales.empty() || matrix.l1() > 0 || matrix.l2() > 0) continue;
+    if (scales.empty()) break;
     for (const uint32_t column : matrix.columns()) {
-      const float crowding = job.crowding(static_cast<int>(column));
-      const float beta = kClickBeta * job.series().weight_unit() * crowding;
-      if (beta > matrix.beta()) scales[column] = matrix.beta() / beta;
+      scales[column] = GradientScale(job, matrix, job.crowding(static_cast<int>(column)));
     }
   }
   if (std::ranges::all_of(scales, [](float scale) { return scale == 1; })) scales.clear();
+  return scales;
+}
+
+void NoteCrowdedEntries(const Rows& sample, float features, pb::JobSpec& job) {
+  ValueScaler scaler(job.input());
+  const Rows& rows = scaler.Scale(sample);
+  const size_t count = rows.row_ends.size();
+  const size_t measuring = MeasuringRows(count);
+  if (measuring == 0) return;
+  Distinct<Feature, uint32_t> distinct;
+  std::vector<uint32_t> ids(rows.features.size());
+  distinct.Clear();
+  distinct.Add(rows.features, ids.data());
+  const auto for_each_entry = [&](auto visit) {
+    for (size_t row = 0, i = 0; row < count; ++row) {
+      for (; i < rows.row_ends[row]; ++i) visit(row, ids[i], rows.values[i]);
+    }
+  };
+  std::vector<float> total = NoiseByRow(count);
+  std::vector<float> gradients;
+  for (int round = 0; round < kPowerRounds; ++round) {
+    CentreHalf(true, total);
+    gradients.assign(distinct.hashes().size(), 0);
+    for_each_entry([&](size_t row, uint32_t id, float x) { gradients[id] += x * total[row]; });
+    std::ranges::fill(total, 0);
+    for_each_entry(
+        [&](size_t row, uint32_t id, float x) { total[row] += x * StepSign(gradients[id]); });
+  }
+  CentreHalf(false, total);
+  const float variance = SumOfSquares(total) / static_cast<float>(measuring);
+  // One entry's figure is noisy, so none is used unless the mean entry is crowded as a column is.
+  const float mean_alike = variance / std::max(features, 1.0F);
+  if (!(CrowdingOf(mean_alike * mean_alike, features) > 1)) return;
+
+  // The entries that move with one are the slope of the rows' whole move on its value.
+  std::vector<float> products(gradients.size());
+  std::vector<float> squares(gradients.size());
+  for_each_entry([&](size_t row, uint32_t id, float x) {
+    products[id] += x * total[row];
+    squares[id] += Chooses(row) ? 0 : x * x;
+  });
+  for (size_t id = 0; id < gradients.size(); ++id) {
+    if (products[id] * gradients[id] <= 0) continue;
+    const float alike = products[id] / squares[id];
+    // A rare entry has a steep slope by chance, so the square that chance gives is taken off.
+    const float crowding = CrowdingOf(alike * alike - variance / squares[id], features);
+    if (!(crowding > 1)) continue;
+    job.add_crowded_entries(distinct.hashes()[id]);
+    job.add_entry_crowding(crowding);
+  }
+}
+
+absl::flat_hash_map<Feature, float> EntryGradientScales(const pb::JobSpec& job) {
+  absl::flat_hash_map<Feature, float> scales;
+  if (job.crowded_entries().empty()) return scales;
+  const EntryMatrices matrices(job);
+  for (int i = 0; const Feature entry : job.crowded_entries()) {
+    const pb::MatrixSpec& matrix = job.matrices(static_cast<int>(matrices.Of(entry)));
+    const float scale = GradientScale(job, matrix, job.entry_crowding(i++));
+    if (scale < 1) scales.emplace(entry, scale);
+  }
   return scales;
 }
 

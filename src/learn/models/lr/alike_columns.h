@@ -3,6 +3,8 @@
 // journal/alike-columns.md.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <vector>
 
 #include "job/job.pb.h"
@@ -16,5 +18,12 @@ std::vector<float> MeasureCrowding(const Rows& sample, float features);
 
 // By column: what its gradients are multiplied by. Empty if that is 1 for all.
 std::vector<float> GradientScales(const pb::JobSpec& job);
+
+// The same for libsvm features and list items, each of which is measured by itself. Notes the
+// crowded ones in `job`, and none unless the entries are crowded on average.
+void NoteCrowdedEntries(const Rows& sample, float features, pb::JobSpec& job);
+
+// What the gradients of those entries are multiplied by, where that is not 1.
+absl::flat_hash_map<Feature, float> EntryGradientScales(const pb::JobSpec& job);
 
 }  // namespace nightjar

@@ -51,5 +51,37 @@ TEST(Crowding, ScalesGradientsUpToTheBetaThatItNeedsUnlessTheyHaveAPenalty) {
   EXPECT_TRUE(GradientScales(job).empty());
 }
 
+// The same rows with each column's feature as an entry of value 1.
+Rows AsEntries(Rows rows) {
+  for (size_t row = 0; row < rows.size(); ++row) {
+    for (uint64_t column = 0; column < rows.columns.size(); ++column) {
+      rows.features.push_back(Mix64(rows.columns[column][row] + column));
+    }
+    rows.row_ends.push_back(static_cast<uint32_t>(rows.features.size()));
+  }
+  rows.values.assign(rows.features.size(), 1);
+  rows.columns.clear();
+  return rows;
+}
+
+TEST(Crowding, IsFoundInAlikeEntriesAndNotBesideThem) {
+  Rows rows;
+  AddColumnGroup(100, 2, rows);
+  AddColumnGroup(1, 2, rows);
+  pb::JobSpec job;
+  NoteCrowdedEntries(AsEntries(rows), 101, job);
+  EXPECT_EQ(job.crowded_entries_size(), 200);
+  EXPECT_THAT(job.entry_crowding(), testing::Each(testing::FloatNear(100, 30)));
+}
+
+TEST(Crowding, IsNotFoundInIndependentEntries) {
+  Rows rows;
+  for (int column = 0; column < 200; ++column) AddColumnGroup(1, column % 2 ? 8 : 1 << 30, rows);
+  pb::JobSpec job;
+  NoteCrowdedEntries(AsEntries(rows), 200, job);
+  NoteCrowdedEntries({}, 25, job);
+  EXPECT_TRUE(job.crowded_entries().empty());
+}
+
 }  // namespace
 }  // namespace nightjar

@@ -55,9 +55,10 @@ class Logistic : public ModelKind {
                                           DefaultWeights(request, job.replicas()), job));
     InheritAverages(request.previous, job);
     NoteDayColumns(request.input.sample, job);
-    const std::vector<float> crowding =
-        MeasureCrowding(request.input.sample, FeaturesInRow(request.input.sample, job.input()));
+    const float features = FeaturesInRow(request.input.sample, job.input());
+    const std::vector<float> crowding = MeasureCrowding(request.input.sample, features);
     job.mutable_crowding()->Assign(crowding.begin(), crowding.end());
+    NoteCrowdedEntries(request.input.sample, features, job);
     return absl::OkStatus();
   }
 

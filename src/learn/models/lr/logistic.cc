@@ -102,7 +102,7 @@ double LogisticBatch::Learn(const StepContext& step, std::span<const float> term
   // Centring hides the effect of a feature that all of the step's rows share.
   for (const size_t place : design_->GroupingPlaces()) values_[place] = uncentred.gradient;
   ThinPushes(job_, step, parts_, weights_);
-  if (!gradient_scales_.empty()) {
+  if (!gradient_scales_.empty() || !entry_scales_.empty()) {
     std::ranges::transform(
         values_, ScalesByPlace(), values_.begin(),
         [](float gradient, float scale) { return gradient == kTrace ? kTrace : gradient * scale; });
@@ -116,6 +116,7 @@ double LogisticBatch::Learn(const StepContext& step, std::span<const float> term
 std::vector<float> LogisticBatch::ScalesByPlace() const {
   std::vector<float> scales(values_.size(), 1);
   if (!gradient_scales_.empty()) design_->SpreadByColumn(gradient_scales_, scales);
+  if (!entry_scales_.empty()) design_->SpreadByEntry(entry_scales_, scales);
   return scales;
 }
 

@@ -43,6 +43,7 @@ class LogisticBatch : public Batch {
   const pb::JobSpec& job_;
   std::unique_ptr<DesignMatrix> design_;
   std::vector<float> gradient_scales_ = GradientScales(job_);
+  absl::flat_hash_map<Feature, float> entry_scales_ = EntryGradientScales(job_);
   std::vector<std::pair<int, Feature>> held_days_ = HeldDays(job_);
   Targets targets_;
   std::vector<float> values_;   // By place: weights, then gradients.
