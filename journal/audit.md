@@ -969,3 +969,8 @@ Not covered for `deep`: expiry, the level and weekdays under faults, spread repl
 - The slowest recovery in the simulator, 26.1 s (seed 4300151, `--spread`), is near the promised 30. It was not looked into.
 - The fuzzers have had no guided search since durations and the new spellings came. None aims at the level sample's rows; a unit test cuts them short.
 - Not covered: the gate's new checks of lists and units; CPU quotas and moves to faster machines on real processes; the level sample and averages of `fm`, or of a night too large to be sampled whole, checked exactly under faults; thinned pushes, `hail.py` and `scenarios.py` at this commit; 800 workers; S3 under faults; Helm, systemd and Slurm.
+
+## A gap in the audit of endings
+
+`endings.py` removes its parent's stored level, because a small night is calibrated to a blend of that and its own, and so missed the audit's bound without any fault.
+A failover that lost the parent's level, or blended it twice, would therefore go unseen there. A comparison with a calm twin would show it, and is not built.

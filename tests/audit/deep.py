@@ -130,7 +130,9 @@ class DeepJobs(Cluster):
                 self.recover()
                 self.wait(lambda _: "snapshot_bytes" not in options or self.has_snapshots())
             for done, names in enumerate(rounds):
-                due = LAST_FAULT / 4 * rows * done / len(rounds)
+                # A short job must leave room for its recoveries. The rate is full after 1%.
+                spread = LAST_FAULT / (2 if "eval" in options else 4)
+                due = rows * max(0.01, spread * done / len(rounds))
                 self.wait(partial(is_whole, {"rows_trained": due}))
                 assert self.poller.latest["rows_trained"] < LAST_FAULT * rows, "too late to strike"
                 strike(self, names, LONGEST_HOLD, draw, DEEP_FAULTS)

@@ -245,6 +245,11 @@ class Job:
 
         return self.wait_for(healthy, f"more than {rows} rows on a healthy cluster")
 
+    def wait_for_step(self, task: int, since: Status) -> Status:
+        """Until that task has saved a further step."""
+        steps = since["tasks"][task]["steps"]
+        return self.wait_for(lambda status: status["tasks"][task]["steps"] > steps, "a step")
+
     def finish(self) -> Status:
         """Waits for success, and returns report.json."""
         assert self.process.wait() == 0, self.process.output

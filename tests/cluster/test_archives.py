@@ -50,6 +50,8 @@ def test_an_archive_is_counted_exactly_with_workers_and_master_killed(lab, stora
         process = status["master"] if victim == "master" else status["tasks"][victim]
         os.kill(process["pid"], signal.SIGKILL)
         status = job.wait_for_progress(since=status)
+        if victim != "master":
+            status = job.wait_for_step(victim, since=status)
     assert job.process.wait() == 0, job.process.output
     assert sorted(int(line[2]) for line in lab.dump(f"{root}/model")) == sorted(counts)
     assert "for want of its restart point" not in job.process.output

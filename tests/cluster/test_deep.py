@@ -98,13 +98,14 @@ def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab):
     write_night(lab.folder / "wednesday", 40_000, 3, ["device", *COLUMNS])
     _, best = write_night(lab.folder / "test", 10_000, 4)
     _, best_by_device = write_night(lab.folder / "devices", 10_000, 5, ["device", *COLUMNS])
-    train(lab, data="monday", eval="test", epochs=4, **SMALL)  # One pass ends 1 to 4% too high.
+    # One pass would end 1 to 4% above the best loss.
+    parent = train(lab, data="monday", eval="test", epochs=4, **SMALL)
     before = lab.run("predict", "model", "--data", "test").stdout
 
     # So few rows could not teach a new network anything.
     warm = {"init": "model", "accept": "volume"}
     report = train(lab, data="tuesday", eval="test", servers=4, **warm)
-    assert report["eval"]["logloss"] < 1.04 * best
+    assert report["eval"]["logloss"] < min(1.04 * best, 1.005 * parent["eval"]["logloss"])
     report = train(lab, data="wednesday", eval="devices", servers=2, **warm)
     assert report["eval"]["logloss"] < 1.04 * best_by_device
     assert "--width 8 and --layers 32,16" in refusal(lab, data="test", init="model", width=4)

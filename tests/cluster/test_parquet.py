@@ -79,7 +79,7 @@ def test_counts_are_exact_with_workers_and_their_readers_killed(lab, logs, stora
         worker = status["tasks"][task]["pid"]
         victim = wait_until(lambda worker=worker: reader_of(worker), "a reader")
         os.kill(victim if task == 1 else worker, signal.SIGKILL)
-        status = job.wait_for_progress(since=status)
+        status = job.wait_for_step(task, since=job.wait_for_progress(since=status))
     job.finish()
     assert sorted(lab.dump()) == count_text(lab, logs)
     wait_until(lambda: not any(map(is_reader, lab.living())), "the readers to end")
