@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 
+#include "data/input/encode/column_encoder.h"
 #include "data/input/encode/values.h"
 #include "data/input/text/file_head.h"
 
