@@ -1,5 +1,6 @@
 #include "learn/models/feature_matrices.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
@@ -101,10 +102,33 @@ float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec) {
   return static_cast<float>(spec.columns_size() + squares / static_cast<double>(sample.size()));
 }
 
+// The entries that every row has with one value, such as a list's filling. They move no row apart
+// from the others.
+static float ConstantEntries(const Rows& sample, const pb::InputSpec& spec) {
+  ValueScaler scaler(spec);
+  const Rows& rows = scaler.Scale(sample);
+  if (rows.row_ends.size() < 2) return 0;
+  absl::flat_hash_map<std::pair<Feature, float>, size_t> rows_with;  // Of the first row's entries.
+  for (size_t at = 0; at < rows.row_ends[0]; ++at) rows_with[{rows.features[at], rows.values[at]}];
+  for (size_t row = 0, at = 0; row < rows.row_ends.size(); ++row) {
+    for (; at < rows.row_ends[row]; ++at) {
+      const auto found = rows_with.find({rows.features[at], rows.values[at]});
+      if (found != rows_with.end() && found->second == row) ++found->second;
+    }
+  }
+  float squares = 0;
+  for (const auto& [entry, count] : rows_with) {
+    if (count == rows.row_ends.size()) squares += std::min(entry.second * entry.second, 1.0F);
+  }
+  return squares;
+}
+
 // A margin's spread is shared by the features of its row, so the more there are, the less each
 // moves. Beta holds back a weight's first steps, which in wide rows add up to a large error.
 pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input) {
-  const float features = std::max(FeaturesInRow(request.input.sample, input), 2.0F);
+  const Rows& sample = request.input.sample;
+  const float features =
+      std::max(FeaturesInRow(sample, input) - ConstantEntries(sample, input), 2.0F);
   pb::MatrixSpec matrix;
   matrix.set_width(1);
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);

@@ -150,21 +150,23 @@ float ValueScaler::Rule::Apply(float value) const {
 ValueScaler::ValueScaler(const pb::InputSpec& spec)
     : common_(spec.common_scale()),
       changes_values_(spec.has_common_scale() || !spec.value_scales().empty()),
-      drops_repeats_(spec.distinct_items()) {
+      drops_repeats_(spec.distinct_items()),
+      sums_repeats_(spec.sums_repeats()) {
   for (const pb::ValueScale& scale : spec.value_scales()) own_.emplace(scale.feature(), scale);
 }
 
 // A slot that points before the row in hand is free, so the table is not cleared between rows.
-const Rows& ValueScaler::DropRepeats(const Rows& rows) {
+const Rows& ValueScaler::MergeRepeats(const Rows& rows, bool sums) {
   size_t longest = 1;
   for (uint32_t begin = 0; const uint32_t end : rows.row_ends) {
     longest = std::max<size_t>(longest, end - std::exchange(begin, end));
   }
   kept_.assign(std::bit_ceil(16 * longest), 0);
   const size_t mask = kept_.size() - 1;
-  scaled_.row_ends.clear();
-  scaled_.features.resize(rows.features.size());
-  Feature* const features = scaled_.features.data();
+  merged_.row_ends.clear();
+  merged_.features.resize(rows.features.size());
+  if (sums) merged_.values.assign(rows.features.size(), 0);
+  Feature* const features = merged_.features.data();
   uint32_t* const kept = kept_.data();
   uint32_t size = 0;
   for (size_t i = 0; const uint32_t end : rows.row_ends) {
@@ -177,17 +179,19 @@ const Rows& ValueScaler::DropRepeats(const Rows& rows) {
       while (features[place()] != item) slot = (slot + 1) & mask;
       const uint32_t found = place();
       kept[slot] = found + 1;
+      if (sums) merged_.values[found] += rows.values[i];
       size += found == size ? 1 : 0;
     }
-    scaled_.row_ends.push_back(size);
+    merged_.row_ends.push_back(size);
   }
-  scaled_.features.resize(size);
-  scaled_.values.resize(size, 1);
-  return scaled_;
+  merged_.features.resize(size);
+  merged_.values.resize(size, 1);
+  return merged_;
 }
 
-const Rows& ValueScaler::Scale(const Rows& rows) {
-  if (drops_repeats_) return DropRepeats(rows);
+const Rows& ValueScaler::Scale(const Rows& given) {
+  if (drops_repeats_) return MergeRepeats(given, /*sums=*/false);
+  const Rows& rows = sums_repeats_ ? MergeRepeats(given, /*sums=*/true) : given;
   if (!changes_values_) return rows;
   scaled_.row_ends.clear();
   scaled_.features.resize(2 * rows.features.size());

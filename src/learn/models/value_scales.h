@@ -26,8 +26,11 @@ class ValueScaler {
   explicit ValueScaler(const pb::InputSpec& spec);
 
   // Only the entries and the row ends of the result are set. It is valid until the next call.
-  const Rows& Scale(const Rows& rows);
+  const Rows& Scale(const Rows& given);
+  // Gives each row's features once: with the sum of their values if it `sums`, or else with 1.
+  const Rows& MergeRepeats(const Rows& rows, bool sums);
   bool drops_repeats() const { return drops_repeats_; }
+  bool sums_repeats() const { return sums_repeats_; }
 
  private:
   struct Rule {
@@ -40,13 +43,13 @@ class ValueScaler {
     bool marks_presence;
   };
 
-  const Rows& DropRepeats(const Rows& rows);
-
   absl::flat_hash_map<Feature, Rule> own_;
   Rule common_;
   bool changes_values_;
   bool drops_repeats_;
-  std::vector<uint32_t> kept_;  // A hash table of places in `scaled_`, plus 1.
+  bool sums_repeats_;
+  std::vector<uint32_t> kept_;  // A hash table of places in `merged_`, plus 1.
+  Rows merged_;
   Rows scaled_;
 };
 

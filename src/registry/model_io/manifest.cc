@@ -47,7 +47,7 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
     return matrix.rule() == pb::MatrixSpec::WINDOW_ADAM ||
            (matrix.init_scale() > 0 && job.model() != pb::JobSpec::MF);
   };
-  const bool is_misread = job.input().distinct_items() ||
+  const bool is_misread = job.input().distinct_items() || job.input().sums_repeats() ||
                           std::ranges::any_of(job.averages().columns(), has_levels) ||
                           std::ranges::any_of(job.input().encodings(), keeps_fractions) ||
                           std::ranges::any_of(job.input().encodings(), has_grown) ||

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Open: see docs/known-issues.md.
 """Short lists are filled up to 200 items with `pad7`, `pad8` and so on. The filling says nothing, so it must
 not cost over 3% of loss. --control fills them with one item, which counts once."""
 

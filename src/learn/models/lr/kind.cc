@@ -17,15 +17,30 @@
 namespace nightjar {
 namespace {
 
+// Repeats that were scaled one by one would count as many features, and pair with each other. Only
+// a series whose first night shows any pays for the search for them.
 absl::Status ScaleValues(const ModelRequest& request, pb::InputSpec& input) {
+  ValueScaler merger(input);
+  const auto merged = [&](Rows rows) {
+    const Rows& once = merger.MergeRepeats(rows, /*sums=*/true);
+    rows.row_ends = once.row_ends;
+    rows.features = once.features;
+    rows.values = once.values;
+    return rows;
+  };
+  const Rows& given = request.input.sample;
+  input.set_sums_repeats(request.previous != nullptr
+                             ? request.previous->input().sums_repeats()
+                             : merged(given).features.size() < given.features.size());
+  const Rows sample = input.sums_repeats() ? merged(given) : given;
   if (request.previous != nullptr) {
-    ExtendValueScales(request.input.sample, request.previous->input(), input);
-  } else if (HasUnitsOfTheirOwn(request.input.sample)) {
+    ExtendValueScales(sample, request.previous->input(), input);
+  } else if (HasUnitsOfTheirOwn(sample)) {
     const Sampling larger{.bytes = 1 << 20, .max_seek_bytes = 32 << 20};
     NJ_ASSIGN_OR_RETURN(const std::vector<Rows> more, ReadPlaces(request.input, larger));
-    ChooseValueScales(JoinRows(more), input);
+    ChooseValueScales(input.sums_repeats() ? merged(JoinRows(more)) : JoinRows(more), input);
   } else {
-    ChooseValueScales(request.input.sample, input);
+    ChooseValueScales(sample, input);
   }
   return absl::OkStatus();
 }

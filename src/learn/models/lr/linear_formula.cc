@@ -120,11 +120,17 @@ absl::StatusOr<Effects> LinearFormula::Explain(const Rows& rows, size_t row) {
   std::vector<size_t> owners;
   const Chunk given{rows, rows, row, row + 1};
   for (size_t at = given.EntriesBefore(row); at < given.EntriesBefore(row + 1); ++at) {
-    const Rows one{.row_ends = {1}, .features = {rows.features[at]}, .values = {rows.values[at]}};
-    const Rows& scaled = scaler_.Scale(one);
     float& effect = effects.entries.emplace_back();
-    if (scaler_.drops_repeats() && std::ranges::count(own.features, rows.features[at]) > 0)
-      continue;
+    Rows one{.row_ends = {1}, .features = {rows.features[at]}, .values = {rows.values[at]}};
+    if (scaler_.drops_repeats() || scaler_.sums_repeats()) {  // The first entry stands for all.
+      const auto first = rows.features.begin() + static_cast<ptrdiff_t>(given.EntriesBefore(row));
+      const auto here = rows.features.begin() + static_cast<ptrdiff_t>(at);
+      if (std::find(first, here, *here) != here) continue;
+      for (size_t later = at + 1; later < given.EntriesBefore(row + 1); ++later) {
+        if (rows.features[later] == *here) one.values[0] += rows.values[later];
+      }
+    }
+    const Rows& scaled = scaler_.Scale(one);
     for (size_t i = 0; const Feature feature : scaled.features) {
       owners.push_back(effects.entries.size() - 1);
       own.features.push_back(feature);
