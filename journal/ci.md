@@ -47,6 +47,8 @@ Each `status` that a test asks for costs another 0.1 to 0.2. Running fewer tests
 Three tests failed only under a sanitizer, on that load:
 
 - Two kill four processes in turn, and waited for a further tenth of the rows after each recovery. Their slow looks added up until the job ended first. They now strike at fixed tenths.
+  That was not enough, and blaming other work was a wrong guess: three cases failed again with CI nearly alone, which by itself takes the load over 100.
+  Under ASan these jobs now have five times the steps, and every sanitized test reserves half as many cores again.
 - etcd timed out a write while it synced 160 MB to the busy disk. The tests of its quota now run it without syncs.
 
 ### Options

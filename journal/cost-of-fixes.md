@@ -39,3 +39,21 @@ So were the last, from 99f2ece to f08cc22. Only the ids take longer, by 12%, mos
 | A CSV of 6 million rows and 12 numeric ids, all `--categorical` | 1.25 (1.23-1.29) | 1.40 (1.40-1.43) |
 
 Not measured: the reading of a night's files where 0.2.0 began the series, the copy of a read-only parent, and the master's reading of a model of 4 billion weights before it publishes.
+
+## After 0.3.0
+
+b86985e against 2989df25, which has the new folders, the core's opaque counters and the fixes of wrong answers. They ran alternately on 32 AMD EPYC cores, five times each after a warm-up.
+Together the jobs take 0.98 times as long (17.2 to 20.4 s, against 17.5 to 19.2), and 0.97 times the CPU. Held-out losses agree within 0.0001. Figures are medians.
+
+| `bench/whole_jobs.py --scale 0.5` | Seconds before | After | CPU-seconds before | After |
+| --- | --: | --: | --: | --: |
+| `text` | 2.36 | 2.42 | 21.8 | 21.7 |
+| `zstd` | 3.22 | 3.09 | 32.0 | 29.5 |
+| `parquet` | 2.86 | 2.73 | 26.6 | 25.0 |
+| `csv` | 1.50 | 1.52 | 8.8 | 8.6 |
+| `small` | 1.13 | 1.11 | 4.9 | 4.8 |
+| `fm` | 3.12 | 3.09 | 24.6 | 24.9 |
+| `count` | 1.35 | 1.27 | 8.0 | 7.5 |
+| `mf` | 2.43 | 2.53 | 5.3 | 5.4 |
+
+An earlier comparison, with 656eb1c6 on a noisier host, gave 1.03 (20.8 to 26.7 s, against 19.7 to 24.5). Lists and `libsvm` were not timed.

@@ -20,6 +20,8 @@ import pytest
 HERE = Path(__file__).resolve().parent
 SHARES_PER_CORE = 4
 ALL_SHARES = SHARES_PER_CORE * len(os.sched_getaffinity(0))
+# The table is for the optimized build, and a sanitized test keeps more threads busy.
+SANITIZER_FACTOR = 1.5 if os.environ.get("NIGHTJAR_SANITIZE") else 1
 LISTED_FROM_SECONDS = 10
 MOST_CORES = 4  # A test that keeps more threads waiting does so on purpose, or spreads to fit.
 # A test that writes this fast holds up every other test's syncs, whatever the number of cores.
@@ -110,7 +112,7 @@ def pytest_collection_modifyitems(items):
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_protocol(item):
     cost = cost_of(item)
-    shares = round(cost.cores * SHARES_PER_CORE)
+    shares = round(cost.cores * SHARES_PER_CORE * SANITIZER_FACTOR)
     with contextlib.ExitStack() as held:
         if PINNED.search(item.name):
             held.enter_context(turn("last-cores", 1, 1))

@@ -19,6 +19,9 @@ ROOT = Path(__file__).resolve().parents[2]
 BUILD = (ROOT / os.environ.get("NIGHTJAR_BUILD", "build")).resolve()
 NIGHTJAR = BUILD / "nightjar"
 SANITIZED = bool(os.environ.get("NIGHTJAR_SANITIZE"))
+# For a job that must outlast several faults. Under ASan each look at its status can take a second,
+# while its steps, which wait for syncs, are hardly slower. So there it gets five times the steps.
+SLOW_STEP_ROWS = 1 if "address" in os.environ.get("NIGHTJAR_SANITIZE", "") else 5
 PATIENCE = 240.0  # Seconds. Only a hang should reach it, also on two cores under a sanitizer.
 
 Status = dict[str, Any]

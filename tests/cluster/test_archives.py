@@ -8,11 +8,12 @@ import subprocess
 from collections import Counter
 
 import pytest
+from harness import SLOW_STEP_ROWS
 from storage_servers import put_s3, start_nginx, start_s3
 
 ROWS = 40_000
 COUNT = {"format": "csv", "label": "click", "model": "count", "workers": 3, "servers": 2}
-SLOW = {"staleness": 0, "step_rows": 5, "report_interval_ms": 100}
+SLOW = {"staleness": 0, "step_rows": SLOW_STEP_ROWS, "report_interval_ms": 100}
 
 
 def zstd(text):

@@ -9,13 +9,13 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BUILD, ROOT, flags, parent_of, wait_until
+from harness import BUILD, ROOT, SLOW_STEP_ROWS, flags, parent_of, wait_until
 from storage_servers import Proxy, put_s3, start_nginx, start_s3
 
 PYARROW = ROOT / ".tools/pyarrow/bin/python"
 ROWS = 30_000
 COUNT = {"label": "click", "model": "count", "workers": 3, "servers": 2}
-SLOW = {"staleness": 0, "step_rows": 5, "report_interval_ms": 100}
+SLOW = {"staleness": 0, "step_rows": SLOW_STEP_ROWS, "report_interval_ms": 100}
 
 pytestmark = pytest.mark.skipif(
     not (PYARROW.exists() and (BUILD / "libexec/nightjar/parquet-reader").exists()),
