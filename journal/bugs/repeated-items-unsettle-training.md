@@ -29,7 +29,7 @@ With rows padded to 200 by one index, `lr` then scored 0.84 of the clicks in 4 r
 Entries that every sampled row has with one value no longer count, and it costs 2%. The rest is the filling that only nearly all rows have; leaving that out too would need a threshold.
 
 **A repeated `libsvm` index paired with itself** in `fm`, which diverged in one run of three on 3 million of the second set's rows. A new series whose sample has a repeat now adds repeats up before it scales them.
-Stored models lack `sums_repeats`, and score as before. The 3 million rows were not run again.
+Stored models lack `sums_repeats`, and score as before. The 3 million rows were not run again, so the end of that divergence is unconfirmed.
 The first script demanded the loss of a model in which repeats say nothing. Adding up cannot reach that, and stays 3% above it, as a value of 48 does. So the script now demands the result of that value.
 
 **Tests.** `test_an_item_that_a_list_repeats_counts_once` and `test_a_few_long_runs_of_one_item_do_not_make_factors_diverge`.

@@ -125,10 +125,12 @@ static float ConstantEntries(const Rows& sample, const pb::InputSpec& spec) {
 
 // A margin's spread is shared by the features of its row, so the more there are, the less each
 // moves. Beta holds back a weight's first steps, which in wide rows add up to a large error.
-pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input) {
+pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input,
+                             bool is_centred) {
   const Rows& sample = request.input.sample;
-  const float features =
-      std::max(FeaturesInRow(sample, input) - ConstantEntries(sample, input), 2.0F);
+  // Only the built-in trainers centre their gradients, which keeps constant entries still.
+  const float still = is_centred ? ConstantEntries(sample, input) : 0;
+  const float features = std::max(FeaturesInRow(sample, input) - still, 2.0F);
   pb::MatrixSpec matrix;
   matrix.set_width(1);
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAGRAD);

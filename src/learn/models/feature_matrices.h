@@ -26,7 +26,8 @@ float UnitOfSeries(const ModelRequest& request);
 float FeaturesInRow(const Rows& sample, const pb::InputSpec& spec);
 
 // One weight in each row, with the user's learning settings or the defaults for this input.
-pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input);
+pb::MatrixSpec AdaGradMatrix(const ModelRequest& request, const pb::InputSpec& input,
+                             bool is_centred = false);
 
 // Adds a copy of `prototype` with the table's name, size, columns and learning settings.
 absl::Status AddTable(const MatrixOptions& table, const pb::MatrixSpec& prototype,

@@ -22,6 +22,7 @@ for name in "night", "test":
         "".join(f"{a} {b}:1" + f" {30 + c}:1" * n + "\n" for a, b, c, n in rows)
     )
     Path(f"summed-{name}").write_text("".join(f"{a} {b}:1 {30 + c}:{n}\n" for a, b, c, n in rows))
+planted = np.mean(np.logaddexp(0, margins) - clicks * margins)
 losses = []
 for form in "repeated", "summed":
     options = ["--format", "libsvm", "--model", "fm", "--out", form]
@@ -34,4 +35,6 @@ gap = np.abs(scores - predict("repeated", "summed-test")).max()
 lines = json.loads(must("explain", "repeated", "--data", "repeated-test", "--row", 1, "--json").out)
 margin = lines["bias"] + sum(line["effect"] for line in lines["effects"])
 gap = max(gap, abs(1 / (1 + np.exp(-margin)) - scores[0]))
-end(int(losses[0] > 1.005 * losses[1] or gap > 1e-5), f"losses {losses}; scores differ by {gap}")
+# The planted model ignores the value, which a model that adds up cannot. That costs 3.2%.
+is_poor = losses[0] > min(1.005 * losses[1], 1.04 * planted)
+end(int(is_poor or gap > 1e-5), f"losses {losses}, planted {planted}; scores differ by {gap}")

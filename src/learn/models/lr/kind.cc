@@ -66,7 +66,8 @@ class Logistic : public ModelKind {
     if (request.previous == nullptr) job.set_initial_bias(InitialBias(request.input.sample));
     job.mutable_series()->set_weight_unit(UnitOfSeries(request));
     job.set_least_push(LeastPush(request, job));
-    NJ_RETURN_IF_ERROR(AddFeatureMatrices(request, AdaGradMatrix(request, job.input()),
+    NJ_RETURN_IF_ERROR(AddFeatureMatrices(request,
+                                          AdaGradMatrix(request, job.input(), /*is_centred=*/true),
                                           DefaultWeights(request, job.replicas()), job));
     InheritAverages(request.previous, job);
     NoteDayColumns(request.input.sample, job);
