@@ -29,9 +29,16 @@ def jobs_that_are(*states):
 
 
 job = until(lambda: jobs_that_are("suspended"), 30, "suspension", every=0.05)[0]
-until(
-    lambda: jobs_that_are("running"), 40, "other job", every=0.05
-)  # The first's master has saved for good.
+
+
+def other_job_trains():
+    now = status(*store)
+    return now.get("rows_trained") and now["job"] != job
+
+
+# The other job is listed as running while the first's master may still save. A snapshot that lacks
+# that save would rightly be refused as older than the servers.
+until(other_job_trains, 40, "other job", every=0.05)
 etcd.save("snapshot")
 if job not in jobs_that_are("suspended"):
     end(2, "could not judge: the suspension was too short")
