@@ -51,6 +51,9 @@ Three tests failed only under a sanitizer, on that load:
   Under ASan these jobs now have five times the steps, and every sanitized test reserves half as many cores again.
 - etcd timed out a write while it synced 160 MB to the busy disk. The tests of its quota now run it without syncs.
 
+At d2740b25, nearly alone and with a partly warm cache, the run took 1,565 s, so **the aim of 20 minutes is missed.** Its 43,000 CPU-seconds bound it, and the sanitizers take three quarters of them.
+Two tests failed. One took its snapshot of etcd before a suspended job's last save, which is inferred and was not reproduced. In the other a narrow network had not yet found an interaction; at a higher rate it did in 20 runs of 20.
+
 ### Options
 
 | Option | Result |

@@ -19,6 +19,8 @@ if not SANITIZED:  # An ordinary interpreter cannot load a sanitized module.
 
 DEEP = {"format": "csv", "label": "click", "list": "tags:;", "model": "deep"}
 SMALL = {"width": 8, "layers": "32,16"}
+# At the default rate, that network may not have found tags x price when a small night ends.
+QUICK = {"epochs": 4, "learning_rate": 0.006}
 COLUMNS = ["site", "ad", "slot", "price", "tags"]
 
 
@@ -69,7 +71,7 @@ def rows_of(lab, matrix):
 def test_it_learns_what_pairs_cannot_and_every_interface_scores_it_alike(lab):
     write_night(lab.folder / "night", 100_000, 1)
     rows, best = write_night(lab.folder / "test", 10_000, 2)
-    report = train(lab, data="night", eval="test", **(SMALL | {"epochs": 4} if SANITIZED else {}))
+    report = train(lab, data="night", eval="test", **(SMALL | QUICK if SANITIZED else {}))
     pairs = train(lab, data="night", eval="test", model="fm", out="pairs")
     assert report["eval"]["logloss"] < 1.03 * best < 0.9 * pairs["eval"]["logloss"]
     assert abs(report["eval"]["calibration"] - 1) < 0.05
@@ -98,12 +100,11 @@ def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab):
     write_night(lab.folder / "wednesday", 40_000, 3, ["device", *COLUMNS])
     _, best = write_night(lab.folder / "test", 10_000, 4)
     _, best_by_device = write_night(lab.folder / "devices", 10_000, 5, ["device", *COLUMNS])
-    # One pass would end 1 to 4% above the best loss.
-    parent = train(lab, data="monday", eval="test", epochs=4, **SMALL)
+    parent = train(lab, data="monday", eval="test", **SMALL, **QUICK)
     before = lab.run("predict", "model", "--data", "test").stdout
 
     # So few rows could not teach a new network anything.
-    warm = {"init": "model", "accept": "volume"}
+    warm = {"init": "model", "accept": "volume", "learning_rate": 0.0015}
     report = train(lab, data="tuesday", eval="test", servers=4, **warm)
     assert report["eval"]["logloss"] < min(1.04 * best, 1.005 * parent["eval"]["logloss"])
     report = train(lab, data="wednesday", eval="devices", servers=2, **warm)
