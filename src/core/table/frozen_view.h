@@ -20,25 +20,37 @@ class FrozenView {
   size_t first() const { return next_; }
   size_t count() const { return std::min(size_t{1} << block_bits_, end_ - next_); }
 
-  void BeforeChange(size_t row, const void* contents) {
-    if (row >= next_ && row < end_ &&
-        (changed_.data<uint64_t>()[row / 64] >> (row % 64) & 1) == 0) {
-      Remember(row, {static_cast<const char*>(contents), row_bytes_});
-    }
+  // Whether the row's turn is still to come, and it has not changed yet.
+  bool Awaits(size_t row) const {
+    return row >= next_ && row < end_ &&
+           (changed_.data<uint64_t>()[row / 64] >> (row % 64) & 1) == 0;
   }
+  void BeforeChange(size_t row, const void* contents) {
+    if (Awaits(row)) Remember(row, {static_cast<const char*>(contents), row_bytes_});
+  }
+  // Lets an awaited row change without a copy. It will show as zeros.
+  void Forget(size_t row) { changed_.data<uint64_t>()[row / 64] |= uint64_t{1} << (row % 64); }
   // Turns a copy of the next block as it is into the block as it was, and moves past it.
   void RewindBlock(char* block);
 
  private:
+  // One block's copies: (16-bit place in the block, contents)*. They lie in pages of one size,
+  // since thousands of buffers that double would take twice the memory that they hold.
+  struct OldRows {
+    std::vector<std::unique_ptr<char[]>> pages;
+    size_t room = 0;  // Bytes left in the last page.
+  };
+
   void Remember(size_t row, ByteView contents);
 
   size_t next_ = 0;
   size_t end_ = 0;
   size_t row_bytes_ = 0;
+  size_t page_bytes_ = 0;
   size_t kept_bytes_ = 0;
   int block_bits_ = 0;
   ZeroedMemory changed_;
-  std::vector<Bytes> old_rows_;  // For each block: (16-bit place in the block, contents)*.
+  std::vector<OldRows> old_rows_;
 };
 
 }  // namespace nightjar

@@ -8,6 +8,8 @@
 
 namespace nightjar {
 
+constexpr size_t kMostIndexedRows = KeyIndex::kAbsent - 1;
+
 void PrefetchRows(const char* array, size_t row_bytes, std::span<const uint32_t> rows,
                   size_t bytes) {
   bytes = std::min(bytes, kMostPrefetched);
@@ -30,13 +32,13 @@ NJ_VECTORIZED void KeyIndex::Hash(Search& search) {
 NJ_VECTORIZED void KeyIndex::Guess(Search& search, size_t bytes, const Search& next) const {
   const Bucket* const first = buckets();
   const Key* const keys = keys_.data<Key>();
-  const uint64_t shift = shift_;
+  const Homes homes = homes_;
   const size_t count = search.count;
   const uint64_t* const later = next.count == count ? next.hashes : search.hashes;
   uint64_t absent = 0;
   for (size_t i = 0; i < count; ++i) {
-    PrefetchFar(first + (later[i] >> shift));
-    const Bucket* bucket = first + (search.hashes[i] >> shift);
+    PrefetchFar(first + homes.Of(later[i]));
+    const Bucket* bucket = first + homes.Of(search.hashes[i]);
     const uint32_t matches = bucket->Matches(search.hashes[i]);
     const Place place = bucket->places[std::countr_zero(matches | 1U << (kSlots - 1))];
     const uint32_t full = (bucket->count + 16 - kSlots) / 16;
@@ -48,7 +50,7 @@ NJ_VECTORIZED void KeyIndex::Guess(Search& search, size_t bytes, const Search& n
   }
   if (bytes > 0) PrefetchRows(rows_.data(), row_bytes_, {search.places, count}, bytes);
   if (later != next.hashes) {
-    for (size_t i = 0; i < next.count; ++i) PrefetchFar(first + (next.hashes[i] >> shift));
+    for (size_t i = 0; i < next.count; ++i) PrefetchFar(first + homes.Of(next.hashes[i]));
   }
   search.absent = absent;
 }
@@ -81,54 +83,99 @@ NJ_VECTORIZED void KeyIndex::FindOrAdd(Search& search) {
 
 void KeyIndex::Append(std::span<const Key> keys) { std::ranges::copy(keys, Extend(keys.size())); }
 
-void KeyIndex::Truncate(size_t size) {
-  size_ = size;
-  if (indexed_ > size) ClearBuckets();
-}
-
-void KeyIndex::ClearBuckets() {
-  std::memset(buckets_.data(), 0, buckets_.size());
-  indexed_ = 0;
-}
-
-// The keys lie outside the table, so it is rebuilt in place: a second one beside it would set the
-// server's peak memory, and fresh pages cost more than the hashing.
-void KeyIndex::GrowBuckets(size_t rows) {
-  constexpr size_t kMostRows = kAbsent - 1;
-  if (rows > kMostRows) FailOutOfMemory();
-  if (rows <= most_) return;
-  ClearBuckets();
-  for (; rows > most_; most_ = std::min(2 * most_, kMostRows)) --shift_;
-  buckets_.GrowTo(sizeof(Bucket) << (64 - shift_));
-}
-
-void KeyIndex::Reserve(size_t rows) {
-  GrowBuckets(rows);
-  Complete();
-}
-
-NJ_VECTORIZED void KeyIndex::Complete() {
-  GrowBuckets(size_);
+NJ_VECTORIZED void KeyIndex::IndexThrough(size_t end) {
   // While one run of keys is added, the buckets of the next are on their way.
   constexpr size_t kRun = 64;
   uint64_t hashes[2][kRun];
   const auto hash_run = [&](size_t first) __attribute__((always_inline)) {
     uint64_t* run = hashes[first / kRun % 2];
-    const size_t count = std::min(kRun, size_ - std::min(first, size_));
+    const size_t count = std::min(kRun, end - std::min(first, end));
     for (size_t i = 0; i < count; ++i) run[i] = Mix64(KeyAt(first + i));
     for (size_t i = 0; i < count; ++i) PrefetchFar(buckets() + Home(run[i]));
   };
   hash_run(indexed_);
-  for (size_t first = indexed_; first < size_; first += kRun) {
+  for (size_t first = indexed_; first < end; first += kRun) {
     hash_run(first + kRun);
     const uint64_t* run = hashes[first / kRun % 2];
-    for (size_t i = 0, count = std::min(kRun, size_ - first); i < count; ++i) {
-      size_t bucket = Home(run[i]);
-      while (buckets()[bucket].count == kSlots) bucket = Next(bucket);
-      buckets()[bucket].Add(run[i], static_cast<Place>(first + i));
+    for (size_t i = 0, count = std::min(kRun, end - first); i < count; ++i) {
+      Insert(run[i], static_cast<Place>(first + i));
     }
   }
-  indexed_ = size_;
+  indexed_ = end;
+}
+
+void KeyIndex::Truncate(size_t size) {
+  size_ = size;
+  const size_t indexed = std::exchange(indexed_, std::min(indexed_, size));
+  if (indexed > 2 * size) return Rebuild(size);
+  for (size_t place = size; place < indexed; ++place) {
+    PutBack(TakeOut(Home(Mix64(KeyAt(place))), 1));
+  }
+}
+
+std::vector<KeyIndex::Place> KeyIndex::TakeOut(size_t first, size_t count) {
+  std::vector<Place> places;
+  places.reserve(count * kSlots);
+  bool overflows = false;
+  for (size_t i = first, taken = 0; taken < count || overflows; i = Next(i), ++taken) {
+    const Bucket bucket = std::exchange(buckets()[i], {});
+    for (const Place place : std::span(bucket.places, bucket.count)) {
+      PrefetchFar(keys_.data<Key>() + place);
+      places.push_back(place);
+    }
+    overflows = bucket.count == kSlots;
+  }
+  return places;
+}
+
+void KeyIndex::PutBack(std::span<const Place> places) {
+  for (const Place place : places) {
+    if (place < indexed_) Insert(Mix64(KeyAt(place)), place);
+  }
+}
+
+// The keys lie outside the table, so it is rebuilt in place: a second one beside it would set the
+// server's peak memory, and fresh pages cost more than the hashing.
+void KeyIndex::Rebuild(size_t rows) {
+  if (rows > kMostIndexedRows) FailOutOfMemory();
+  std::memset(buckets_.data(), 0, buckets_.size());
+  indexed_ = homes_.unmoved = 0;
+  while (rows > bucket_count() * kKeysPerBucket) --homes_.shift;
+  most_ = std::min(bucket_count() * kKeysPerBucket, kMostIndexedRows);
+  buckets_.GrowTo(bucket_count() * sizeof(Bucket));
+  IndexThrough(size_);
+}
+
+// Bucket i of the smaller table becomes buckets 2i and 2i + 1. Going from the last bucket down, the
+// moved keys land where the others no longer are. All have moved once there are a 16th more keys.
+void KeyIndex::Grow() {
+  constexpr size_t kBucketsAtOnce = 128;
+  constexpr size_t kMostRowsToRebuild = size_t{1} << 16;
+  if (size_ > kMostIndexedRows) FailOutOfMemory();
+  if (most_ < kMostRowsToRebuild) return Rebuild(size_);
+  const bool starts = homes_.unmoved == 0;
+  const uint64_t old_shift = starts ? homes_.shift : homes_.shift + 1;
+  const size_t first = (starts ? bucket_count() : homes_.unmoved >> old_shift) - kBucketsAtOnce;
+  // Before the table's size changes, since its last bucket may overflow into its first.
+  const std::vector<Place> places = TakeOut(first, kBucketsAtOnce);
+  homes_ = {.shift = old_shift - 1, .unmoved = first << old_shift};
+  buckets_.GrowTo(bucket_count() * sizeof(Bucket));
+  PutBack(places);
+  most_ = first > 0 ? most_ + kBucketsAtOnce * kKeysPerBucket / 16
+                    : std::min(bucket_count() * kKeysPerBucket, kMostIndexedRows);
+}
+
+void KeyIndex::Reserve(size_t rows) {
+  if (rows > bucket_count() * kKeysPerBucket) Rebuild(std::max(rows, size_));
+  Complete();
+}
+
+void KeyIndex::Complete() {
+  if (size_ > most_ && unindexed() > indexed_) return Rebuild(size_);
+  while (indexed_ < size_) {
+    IndexThrough(std::min(size_, most_ + 1));
+    if (indexed_ > most_) Grow();
+  }
 }
 
 }  // namespace nightjar

@@ -9,6 +9,7 @@
 #include <limits>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "base/numbers.h"
 #include "core/table/zeroed_memory.h"
@@ -30,6 +31,9 @@ void PrefetchRows(const char* array, size_t row_bytes, std::span<const uint32_t>
 // has a row's number never loads its key. Frequent keys come early, so they share cache lines, and
 // a new row costs no random access. The hash table holds only a row's number and one byte of its
 // hash: 8 to 16 bytes for each key.
+//
+// A large hash table doubles in place, a few buckets for each new key. So no call but Reserve takes
+// longer as the index grows.
 class KeyIndex {
  public:
   using Place = uint32_t;
@@ -51,7 +55,7 @@ class KeyIndex {
   void Append(std::span<const Key> keys);
   size_t unindexed() const { return size_ - indexed_; }
   void Complete();
-  // Drops the later rows, which must be zeros. Complete must follow this too.
+  // Drops the later rows, which must be zeros.
   void Truncate(size_t size);
 
   void Prefetch(Key key) const { PrefetchFar(buckets() + Home(Mix64(key))); }
@@ -102,6 +106,7 @@ class KeyIndex {
 
  private:
   static constexpr uint32_t kSlots = 12;
+  static constexpr size_t kKeysPerBucket = 8;  // On average, when the table starts to double.
 
   // One cache line. A full one overflows into the next.
   struct Bucket {
@@ -132,14 +137,24 @@ class KeyIndex {
   };
   static_assert(sizeof(Bucket) == kCacheLine);
 
+  // Where the search for a hash begins.
+  struct Homes {
+    size_t Of(uint64_t hash) const { return hash >> (shift + (hash < unmoved ? 1 : 0)); }
+
+    uint64_t shift = 63;
+    // While the table doubles, hashes below this are still where the smaller table had them.
+    uint64_t unmoved = 0;
+  };
+
   struct Found {
     Place place;
     Bucket* bucket;  // Where an absent key belongs.
   };
 
   Bucket* buckets() const { return buckets_.data<Bucket>(); }
-  size_t Home(uint64_t hash) const { return hash >> shift_; }
-  size_t Next(size_t bucket) const { return (bucket + 1) & (~uint64_t{0} >> shift_); }
+  size_t Home(uint64_t hash) const { return homes_.Of(hash); }
+  size_t Next(size_t bucket) const { return (bucket + 1) & (~uint64_t{0} >> homes_.shift); }
+  size_t bucket_count() const { return size_t{1} << (64 - homes_.shift); }
 
   Found Probe(Key key, uint64_t hash) const {
     for (size_t i = Home(hash);; i = Next(i)) {
@@ -159,7 +174,7 @@ class KeyIndex {
     *Extend(1) = key;
     bucket->Add(hash, added);
     indexed_ = size_;
-    if (size_ > most_) Complete();
+    if (size_ > most_) Grow();
     return added;
   }
 
@@ -172,14 +187,23 @@ class KeyIndex {
   }
 
   uint64_t WrongGuesses(const Search& search) const;
-  void ClearBuckets();
-  void GrowBuckets(size_t rows);  // Complete must follow.
+  void Insert(uint64_t hash, Place place) {
+    size_t bucket = Home(hash);
+    while (buckets()[bucket].count == kSlots) bucket = Next(bucket);
+    buckets()[bucket].Add(hash, place);
+  }
+  void IndexThrough(size_t end);
+  void Rebuild(size_t rows);
+  void Grow();
+  // Empties `count` buckets from `first` on, and those that they overflow into. Returns their rows.
+  std::vector<Place> TakeOut(size_t first, size_t count);
+  void PutBack(std::span<const Place> places);
 
   size_t row_bytes_;
   size_t size_ = 0;
   size_t indexed_ = 0;
-  size_t most_ = 16;  // Two thirds of the slots.
-  uint64_t shift_ = 63;
+  size_t most_ = 2 * kKeysPerBucket;  // Grow is due once more keys than this are indexed.
+  Homes homes_;
   ZeroedMemory buckets_{2 * sizeof(Bucket)};
   ZeroedMemory keys_{sizeof(Key)};
   ZeroedMemory rows_;

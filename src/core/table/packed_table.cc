@@ -197,6 +197,13 @@ class PackedTable final : public Table {
     return restored ? absl::OkStatus() : absl::DataLossError("impossible weights in a snapshot");
   }
 
+  // These rows have no stamps, which would cost each push a second cache line. So a delta holds all
+  // of them that are not zeros.
+  void PrepareForDelta() override {
+    std::fill_n(slots_, rows_, 0);
+    touched_ = open_ = 0;
+  }
+
   uint64_t UndoBytes() const override { return frozen_.kept_bytes(); }
 
   uint64_t SnapshotBytes() const override {

@@ -72,7 +72,7 @@ void RowStore::AddRows(const NumberedRows& rows) {
   }
   CancelNumbers();
   index_.Append(rows.keys);
-  if (index_.unindexed() > most_unindexed_) index_.Complete();
+  if (index_.size() > most_unindexed_) index_.Complete();
 }
 
 }  // namespace nightjar

@@ -43,6 +43,7 @@ class RowStore {
     return indexed_ ? index_.RowAt(place) : direct_.data() + place * row_bytes_;
   }
   Key KeyAt(size_t place) const { return indexed_ ? index_.KeyAt(place) : place; }
+  const Key* keys() const { return indexed_ ? index_.keys().data() : nullptr; }
   size_t FindOrAdd(Key key);
 
   // See Weights and Table. These are for an indexed store.

@@ -10,9 +10,9 @@
 
 #include "core/table/adam.h"
 #include "core/table/arithmetic.h"
-#include "core/table/frozen_view.h"
 #include "core/table/row_kernels.h"
 #include "core/table/row_store.h"
+#include "core/table/tracked_rows.h"
 
 namespace nightjar {
 namespace {
@@ -52,7 +52,9 @@ class RowTable final : public Table {
         squares_at_(values_at_ + value_bytes_),
         noisy_(slice.spec.init_scale() > 0),
         store_(slice, row_bytes_),
-        batch_values_(store_.batch_rows() * width_) {
+        batch_values_(store_.batch_rows() * width_),
+        tracked_(state_bytes(), /*stamped=*/store_.indexed() || width_ > 1) {
+    if (has_memory()) tracked_.Grow(store_.size());
     if (slice.adagrad()) adagrad_.emplace(slice.spec);
     if (slice.spec.rule() == pb::MatrixSpec::WINDOW_ADAM) adam_.emplace(slice.spec);
   }
@@ -77,6 +79,7 @@ class RowTable final : public Table {
     pushed_rows_ += section.count;
     if (section.form != KeyForm::kNumbered) {
       return store_.ForPush(section, needed, [&](const LocatedRows& batch) {
+        tracked_.Grow(store_.size());
         ForEachBit(noisy_ ? batch.absent : 0,
                    [&](size_t i) { AddNoise(batch.keys[i], ValuesOf(batch.rows[i])); });
         Add(section, batch, decoded.data());
@@ -84,6 +87,7 @@ class RowTable final : public Table {
     }
     const NumberedRows rows(section.coded_keys);
     store_.AddRows(rows);
+    tracked_.Grow(store_.size());
     for (size_t i = 0; noisy_ && i < rows.added; ++i) {
       AddNoise(rows.keys[i], ValuesOf(store_.At(rows.known + i)));
     }
@@ -120,7 +124,7 @@ class RowTable final : public Table {
       batch.count = std::min(store_.batch_rows(), window_.size - batch.first);
       std::copy_n(places + batch.first, batch.count, batch.places);
       store_.FindAddresses(batch);
-      RememberForSnapshot(batch);
+      BeforeChange(batch);
       store_.PrefetchBatch({places, window_.size}, batch.first + batch.count, row_bytes_);
       for (char* row : batch.addresses()) MarkOf(row) = 0;
       auto* sums = reinterpret_cast<float*>(SumsAt(batch.first));
@@ -144,40 +148,33 @@ class RowTable final : public Table {
     if (adam_) adam_->SetJobRows(rows);
   }
 
+  void StartGeneration(Generation generation) override { tracked_.StartGeneration(generation); }
+
   void BeginSnapshot() override {
-    frozen_ = FrozenView(store_.size(), state_bytes());
-    frozen_sums_.clear();
-    const size_t block_rows = RowsPerBlock(std::max(value_bytes_, sizeof(Key)));
-    std::vector<Key> keys;
-    for (size_t first = 0; first < window_.size; first += keys.size()) {
-      keys.resize(std::min(block_rows, window_.size - first));
-      for (size_t i = 0; i < keys.size(); ++i) {
-        keys[i] = store_.KeyAt(window_.places.data<Place>()[first + i]);
-      }
-      const ByteView sums(SumsAt(first), keys.size() * value_bytes_);
-      AppendRowBlock({{slice_.matrix, keys, sums}, kWindowSums}, frozen_sums_.emplace_back());
-    }
+    tracked_.BeginSnapshot();
+    FreezeWindow();
+  }
+
+  void BeginDelta(Generation since) override {
+    tracked_.BeginDelta(since);
+    FreezeWindow();
   }
 
   bool ContinueSnapshot(RowCollector& collector, Bytes& out) override {
-    if (frozen_.done()) {
-      if (frozen_sums_.empty()) return false;
-      out.Append(frozen_sums_.front().view());
-      frozen_sums_.pop_front();
-      return true;
-    }
-    const size_t first = frozen_.first();
-    Bytes block;
-    std::vector<Key> keys;
-    ForRange(first, frozen_.count(), keys, [&](const LocatedRows& batch) {
-      GatherRows({batch.addresses(), values_at_}, state_bytes() / sizeof(float),
-                 reinterpret_cast<float*>(block.Extend(batch.count * state_bytes())));
-    });
-    frozen_.RewindBlock(block.data());
-    const RowBatch rows =
-        Collect(collector, block.view(), state_bytes(), first, keys, store_.indexed());
-    if (!rows.keys.empty()) AppendRowBlock({rows, windowed_ ? kClosedRows : kRowState}, out);
+    const RowArray rows{slice_.matrix, windowed_ ? kClosedRows : kRowState,
+                        store_.At(0) + values_at_, row_bytes_, store_.keys()};
+    if (tracked_.ContinueSnapshot(rows, collector, out)) return true;
+    if (frozen_sums_.empty()) return false;
+    out.Append(frozen_sums_.front().view());
+    frozen_sums_.pop_front();
     return true;
+  }
+
+  void PrepareForDelta() override {
+    for (; window_.size > 0; --window_.size) {
+      MarkOf(store_.At(window_.places.data<Place>()[window_.size - 1])) = 0;
+      std::memset(SumsAt(window_.size - 1), 0, value_bytes_);
+    }
   }
 
   absl::Status Restore(const RowBlock& block) override {
@@ -205,7 +202,11 @@ class RowTable final : public Table {
     return absl::OkStatus();
   }
 
-  uint64_t UndoBytes() const override { return frozen_.kept_bytes(); }
+  uint64_t UndoBytes() const override { return tracked_.UndoBytes(); }
+
+  uint64_t DeltaBytes(Generation since) const override {
+    return tracked_.DeltaBytes(since) + window_.size * (value_bytes_ + sizeof(Key));
+  }
 
   uint64_t SnapshotBytes() const override {
     return std::min<uint64_t>(store_.size(), pushed_rows_) *
@@ -251,10 +252,21 @@ class RowTable final : public Table {
   float* ValuesOf(char* row) const { return reinterpret_cast<float*>(row + values_at_); }
   char* SumsAt(size_t position) const { return window_.sums.data() + position * value_bytes_; }
 
-  void RememberForSnapshot(const LocatedRows& batch) {
-    if (frozen_.done()) return;
-    for (size_t i = 0; i < batch.count; ++i) {
-      frozen_.BeforeChange(batch.places[i], ValuesOf(batch.rows[i]));
+  void BeforeChange(const LocatedRows& batch) {
+    tracked_.BeforeChange({batch.places, batch.count}, batch.rows, values_at_);
+  }
+
+  void FreezeWindow() {
+    frozen_sums_.clear();
+    const size_t block_rows = RowsPerBlock(std::max(value_bytes_, sizeof(Key)));
+    std::vector<Key> keys;
+    for (size_t first = 0; first < window_.size; first += keys.size()) {
+      keys.resize(std::min(block_rows, window_.size - first));
+      for (size_t i = 0; i < keys.size(); ++i) {
+        keys[i] = store_.KeyAt(window_.places.data<Place>()[first + i]);
+      }
+      const ByteView sums(SumsAt(first), keys.size() * value_bytes_);
+      AppendRowBlock({{slice_.matrix, keys, sums}, kWindowSums}, frozen_sums_.emplace_back());
     }
   }
 
@@ -263,6 +275,7 @@ class RowTable final : public Table {
     if (i + kPrefetchKeys < keys.size()) store_.Prefetch(keys[i + kPrefetchKeys]);
     const size_t fresh = store_.size();
     const size_t place = store_.FindOrAdd(keys[i]);
+    tracked_.Grow(store_.size());
     if (noisy_ && place == fresh) AddNoise(keys[i], ValuesOf(store_.At(place)));
     return place;
   }
@@ -276,7 +289,7 @@ class RowTable final : public Table {
 
   // `decoded` has room for the batch's values.
   void Add(const Section& section, const LocatedRows& batch, float* decoded) {
-    if (!windowed_) RememberForSnapshot(batch);
+    if (!windowed_) BeforeChange(batch);
     const char* pushed =
         section.values.data() + batch.first * width_ * ValueBytes(section.encoding);
     if (IsInteger(section.encoding)) {
@@ -320,7 +333,7 @@ class RowTable final : public Table {
         continue;
       }
       sums[i] = batch.rows[i] + values_at_;
-      if (!frozen_.done()) frozen_.BeforeChange(batch.places[i], sums[i]);
+      tracked_.BeforeChange(batch.places[i], sums[i]);
       add(std::exchange(added, i + 1), i, INFINITY);
       add(i, i + 1, kLargestValue);
     }
@@ -426,7 +439,7 @@ class RowTable final : public Table {
   Window window_;
   uint64_t pushed_rows_ = 0;
 
-  FrozenView frozen_;
+  TrackedRows tracked_;
   std::deque<Bytes> frozen_sums_;  // Blocks that follow the frozen rows.
 };
 

@@ -28,6 +28,33 @@ TEST(KeyIndex, KeepsEveryRowWhileItGrowsBeyondTheHeap) {
   }
 }
 
+TEST(KeyIndex, FindsExactlyItsKeysAtEveryStageOfDoubling) {
+  KeyIndex index(0);
+  std::mt19937_64 random(1);
+  std::vector<Key> keys;
+  while (keys.size() < 150'000) {
+    std::vector<Key> added(random() % 3000 + 200);
+    std::ranges::generate(added, std::ref(random));
+    if (random() % 2 == 0) {
+      index.Append(added);
+      index.Complete();
+    } else {
+      for (const Key key : added) index.FindOrAdd(key);
+    }
+    keys.insert(keys.end(), added.begin(), added.end() - 200);
+    index.Truncate(keys.size());
+    for (const Key key : std::span(added).last(200)) ASSERT_EQ(index.Find(key), KeyIndex::kAbsent);
+    size_t found = 0;
+    index.ForEachSearch(std::span(keys), 64, 0, [&](KeyIndex::Search& search) {
+      index.Find(search);
+      for (size_t i = 0; i < search.count; ++i) {
+        found += search.absent == 0 && search.places[i] == search.first + i ? 1 : 0;
+      }
+    });
+    ASSERT_EQ(found, keys.size());
+  }
+}
+
 template <typename Value>
 void CompareSums(Spec::Rule rule, uint64_t rows, uint32_t width) {
   const pb::JobShape job = TestJob(1, {TestMatrix(rule, rows, width)});

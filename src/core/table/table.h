@@ -21,7 +21,7 @@ struct Slice {
   bool sparse = false;
   uint64_t rows = 0;            // Of a dense matrix, in this shard.
   uint64_t summed_below = 0;    // Keys below this, as sections give them, are plain sums.
-  uint64_t most_unindexed = 0;  // Rows that may wait for Table::CompleteIndex.
+  uint64_t most_unindexed = 0;  // A table with more rows keeps its index complete.
   uint64_t most_queued = 0;     // Sums that a packed table may hold back in whole windows.
 
   bool adagrad() const { return spec.rule() == pb::MatrixSpec::WINDOW_ADAGRAD; }
@@ -75,6 +75,15 @@ class Table {
   virtual absl::Status Restore(const RowBlock& block) = 0;
   virtual uint64_t SnapshotBytes() const = 0;
   virtual uint64_t UndoBytes() const = 0;
+
+  // See Weights. A large table leaves these three to a TrackedRows. By default a delta holds all
+  // that a snapshot does.
+  virtual void StartGeneration(Generation /*generation*/) {}
+  virtual void BeginDelta(Generation /*since*/) { BeginSnapshot(); }
+  virtual uint64_t DeltaBytes(Generation /*since*/) const { return SnapshotBytes(); }
+  // Restore is about to write a delta over this table. Drops what the delta would not overwrite,
+  // such as the open window. The table is settled, and its numbers are cancelled.
+  virtual void PrepareForDelta() = 0;
 
   // Called only for planes that the matrix has. Imported rows have the right size and range.
   virtual absl::Status Export(Plane plane, const RowVisitor& visit) const = 0;

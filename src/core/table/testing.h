@@ -91,6 +91,13 @@ std::vector<Value> ReadRows(const pb::JobShape& job, const Weights& weights, Mat
   return {values, values + keys.size() * job.matrices(static_cast<int>(matrix)).width()};
 }
 
+inline std::string SnapshotOf(Weights& weights) {
+  std::string bytes;
+  weights.BeginSnapshot();
+  while (const auto chunk = weights.NextSnapshotChunk()) bytes += chunk->view();
+  return bytes;
+}
+
 // Draws `count` keys of each matrix, half of them from a few hot ones, and pushes those that the
 // shard holds. The same seed gives the same step for any number of servers.
 inline TestStep RandomStep(const pb::JobShape& job, ShardId shard, size_t count,

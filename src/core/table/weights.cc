@@ -146,9 +146,32 @@ class ShardWeights final : public Weights {
   void BeginSnapshot() override {
     Settle();
     for (const auto& table : tables_) table->BeginSnapshot();
-    snapshot_table_ = 0;
-    snapshot_header_ = {.window_fill = window_fill_};
-    snapshot_job_rows_ = job_rows_;
+    StartChunks();
+  }
+
+  Generation StartGeneration() override {
+    ++generation_;
+    for (const auto& table : tables_) table->StartGeneration(generation_);
+    return generation_;
+  }
+
+  void BeginDelta(Generation since) override {
+    Settle();
+    for (const auto& table : tables_) table->BeginDelta(since);
+    StartChunks();
+  }
+
+  uint64_t DeltaBytes(Generation since) const override {
+    uint64_t bytes = sizeof(ChunkHeader);
+    for (const auto& table : tables_) bytes += table->DeltaBytes(since);
+    return bytes;
+  }
+
+  void PrepareForDelta() override {
+    Settle();
+    CancelNumbers();
+    for (const auto& table : tables_) table->PrepareForDelta();
+    restored_chunks_ = 0;
   }
 
   std::optional<Bytes> NextSnapshotChunk() override {
@@ -236,6 +259,12 @@ class ShardWeights final : public Weights {
   }
 
  private:
+  void StartChunks() {
+    snapshot_table_ = 0;
+    snapshot_header_ = {.window_fill = window_fill_};
+    snapshot_job_rows_ = job_rows_;
+  }
+
   void SetJobRows(uint64_t rows) {
     job_rows_ = rows;
     for (Table* table : scheduled_) table->SetJobRows(rows);
@@ -305,6 +334,7 @@ class ShardWeights final : public Weights {
   std::vector<std::unique_ptr<Table>> tables_;
   std::vector<Table*> scheduled_;
 
+  Generation generation_ = 0;
   size_t snapshot_table_ = 0;  // Past the last table when no snapshot is under way.
   ChunkHeader snapshot_header_;
   uint64_t snapshot_job_rows_ = 0;

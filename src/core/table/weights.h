@@ -20,6 +20,11 @@ struct RowBatch {
 };
 using RowVisitor = std::function<absl::Status(const RowBatch&)>;
 
+// A stretch of one Weights object's life. They count from 1, and mean nothing to another replica.
+using Generation = uint64_t;
+// A delta may start from any of this many latest generations.
+constexpr Generation kGenerationsKnown = 160;
+
 // The same calls in the same order give bit-identical state on any processor, whatever reads and
 // snapshots come between them. Const calls may run on several threads while nothing changes it.
 class Weights {
@@ -56,6 +61,15 @@ class Weights {
   virtual uint64_t SnapshotBytes() const = 0;
   // The old rows kept for the snapshot under way. Steps add to them, and chunks release them.
   virtual uint64_t UndoBytes() const = 0;
+
+  // A delta is a snapshot that may leave out the rows that no step has changed since a generation
+  // began. Restored over the state of any moment from then to BeginDelta, it gives the state at
+  // BeginDelta. That generation must have begun after the last Import or Restore.
+  virtual Generation StartGeneration() = 0;
+  virtual void BeginDelta(Generation since) = 0;
+  virtual uint64_t DeltaBytes(Generation since) const = 0;  // Roughly.
+  // After this, Restore takes a delta's chunks. No snapshot may be under way.
+  virtual void PrepareForDelta() = 0;
 
   // Visits every row that differs from a fresh one, as if the window had just closed. The snapshot
   // calls may run meanwhile.

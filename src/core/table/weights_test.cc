@@ -21,13 +21,6 @@ std::unique_ptr<Weights> Fresh(const pb::JobShape& job, ShardId shard = 0) {
   return Weights::Create(job, shard).value();
 }
 
-std::string Snapshot(Weights& weights) {
-  std::string bytes;
-  weights.BeginSnapshot();
-  while (const auto chunk = weights.NextSnapshotChunk()) bytes += chunk->view();
-  return bytes;
-}
-
 // FTRL-Proximal as published, one step for each window, in doubles.
 struct ReferenceValue {
   double z = 0;
@@ -150,7 +143,7 @@ TEST(Weights, HugePushesLeaveFiniteValues) {
       for (const float value : ReadRows<float>(job, *weights, matrix, {0, 1})) {
         ASSERT_TRUE(std::isfinite(FromBfloat16(ToBfloat16(value)))) << matrix << " " << push;
       }
-      ASSERT_TRUE(Fresh(job)->Restore(Bytes(Snapshot(*weights)).view()).ok());
+      ASSERT_TRUE(Fresh(job)->Restore(Bytes(SnapshotOf(*weights)).view()).ok());
     }
   }
 }
@@ -220,13 +213,13 @@ TEST(Snapshot, IsTheStateAtItsBeginningWhateverFollows) {
   EXPECT_GE(later.size(), 10);
   EXPECT_GT(most_undo_bytes, 10'000);
   EXPECT_EQ(live->UndoBytes(), 0);
-  EXPECT_TRUE(streamed == Snapshot(*still));
-  EXPECT_TRUE(streamed == Snapshot(*restored));
+  EXPECT_TRUE(streamed == SnapshotOf(*still));
+  EXPECT_TRUE(streamed == SnapshotOf(*restored));
   EXPECT_NEAR(static_cast<double>(still->SnapshotBytes()) / static_cast<double>(streamed.size()), 1,
               0.5);
 
   for (const TestStep& pushes : later) pushes.ApplyTo(*restored);
-  EXPECT_TRUE(Snapshot(*restored) == Snapshot(*live));
+  EXPECT_TRUE(SnapshotOf(*restored) == SnapshotOf(*live));
 }
 
 TEST(Weights, ACopyThatServesNoReadsEndsUpTheSame) {
@@ -248,7 +241,7 @@ TEST(Weights, ACopyThatServesNoReadsEndsUpTheSame) {
         ASSERT_EQ(read, ReadRows<float>(job, *backup, 0, {0, 5, 50}));
       }
     }
-    EXPECT_TRUE(Snapshot(*primary) == Snapshot(*backup)) << window_steps;
+    EXPECT_TRUE(SnapshotOf(*primary) == SnapshotOf(*backup)) << window_steps;
   }
 }
 
@@ -285,7 +278,7 @@ TEST(Weights, FoldingAWindowsLastPushesAtOnceChangesNothing) {
     while (const auto chunk = plain->NextSnapshotChunk()) {
       ASSERT_EQ(chunk->view(), fused->NextSnapshotChunk()->view());
     }
-    EXPECT_TRUE(Snapshot(*plain) == Snapshot(*fused));
+    EXPECT_TRUE(SnapshotOf(*plain) == SnapshotOf(*fused));
   }
 }
 
@@ -323,7 +316,7 @@ void ExpectQueuedWindowsEndUpTheSame(Offload offload) {
     }
     ReadRows<float>(job, *copies[0], 0, {0});
   }
-  EXPECT_TRUE(Snapshot(*copies[0]) == Snapshot(*copies[1]));
+  EXPECT_TRUE(SnapshotOf(*copies[0]) == SnapshotOf(*copies[1]));
 }
 
 TEST(Weights, QueuedWindowsEndUpTheSame) {
@@ -353,7 +346,7 @@ TEST(MemoryDeathTest, GrowthThatIsRefusedNamesTheCause) {
 }
 
 TEST(Snapshot, UntouchedRowsTakeNoSpace) {
-  EXPECT_LT(Snapshot(*Fresh(MixedJob(1, 1'000'000))).size(), 1000);
+  EXPECT_LT(SnapshotOf(*Fresh(MixedJob(1, 1'000'000))).size(), 1000);
 }
 
 TEST(Snapshot, RestoreSurvivesDamageAndNamesAnUnknownVersion) {
@@ -361,7 +354,7 @@ TEST(Snapshot, RestoreSurvivesDamageAndNamesAnUnknownVersion) {
   const auto weights = Fresh(job);
   std::mt19937_64 random(3);
   for (int step = 0; step < 4; ++step) RandomStep(job, 0, 4, random).ApplyTo(*weights);
-  const std::string chunk = Snapshot(*weights);
+  const std::string chunk = SnapshotOf(*weights);
   size_t refused = 0;
   for (size_t offset = 0; offset < chunk.size(); ++offset) {
     Bytes damaged(chunk);
@@ -372,7 +365,7 @@ TEST(Snapshot, RestoreSurvivesDamageAndNamesAnUnknownVersion) {
       continue;
     }
     RandomStep(job, 0, 4, random).ApplyTo(*restored);
-    ASSERT_TRUE(Fresh(job)->Restore(Bytes(Snapshot(*restored)).view()).ok());
+    ASSERT_TRUE(Fresh(job)->Restore(Bytes(SnapshotOf(*restored)).view()).ok());
   }
   EXPECT_GT(refused, chunk.size() / 10);
 

@@ -25,6 +25,16 @@ class AuditedWeights : public Weights {
     real_->BeginSnapshot();
     first_chunk_.emplace().Put(history_);
   }
+  Generation StartGeneration() override { return real_->StartGeneration(); }
+  void BeginDelta(Generation since) override {
+    real_->BeginDelta(since);
+    first_chunk_.emplace().Put(history_);
+  }
+  uint64_t DeltaBytes(Generation since) const override { return real_->DeltaBytes(since); }
+  void PrepareForDelta() override {
+    real_->PrepareForDelta();
+    restoring_ = false;
+  }
   std::optional<Bytes> NextSnapshotChunk() override {
     return first_chunk_ ? std::exchange(first_chunk_, std::nullopt) : real_->NextSnapshotChunk();
   }
