@@ -16,6 +16,14 @@ namespace nightjar {
 constexpr MatrixId kBiasMatrix = 0;
 constexpr Key kBiasKey = 0;
 
+// A deep model's matrices: see learn/models/deep/layout.h.
+constexpr MatrixId kEmbeddingMatrix = kBiasMatrix;
+constexpr MatrixId kFirstLayerMatrix = 1;
+
+inline size_t EmbeddingWidth(const pb::JobSpec& job) {
+  return job.matrices(kEmbeddingMatrix).width() - 1;
+}
+
 // A factorization machine has the matrices of lr, and then those of learn/models/fm/fields.h.
 inline int LinearMatrices(const pb::JobSpec& job) {
   return job.matrices_size() - BaseOf(job.model()).added_matrices;

@@ -23,6 +23,25 @@ std::vector<int> Heirs(const pb::JobSpec& old, const pb::JobSpec& job) {
   return heirs;
 }
 
+std::vector<Key> MovedRows(const pb::JobSpec& old, const pb::JobSpec& job, int matrix) {
+  const auto& columns = job.input().columns();
+  if (old.model() != pb::JobSpec::DEEP || matrix != kFirstLayerMatrix ||
+      std::ranges::equal(old.input().columns(), columns)) {
+    return {};
+  }
+  const size_t width = EmbeddingWidth(job);
+  std::vector<Key> keys;
+  for (const std::string& name : old.input().columns()) {
+    const auto found = std::ranges::find(columns, name);
+    for (size_t i = 0; i < width; ++i) {
+      keys.push_back(found == columns.end() ? kDroppedRow : (found - columns.begin()) * width + i);
+    }
+  }
+  keys.push_back(columns.size() * width);                 // The biases.
+  keys.resize(old.matrices(matrix).rows(), kDroppedRow);  // In case the model is damaged.
+  return keys;
+}
+
 float GradientGrowth(const pb::JobSpec& old, const pb::JobSpec& job) {
   if (job.model() == pb::JobSpec::DEEP) return 1;  // Its workers divide by the unit.
   const float before = old.series().weight_unit();

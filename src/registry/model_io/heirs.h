@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "job/job.pb.h"
+#include "nightjar/types.h"
 
 namespace nightjar {
 
@@ -13,6 +14,13 @@ constexpr int kNoHeir = -1;
 // are in the order of its job file, so they are found by name. A built-in model has been given its
 // parent's order, with new linear matrices after the old ones.
 std::vector<int> Heirs(const pb::JobSpec& old, const pb::JobSpec& job);
+
+constexpr Key kDroppedRow = ~Key{0};
+
+// A deep model's first layer has rows for each column in turn, which follow their column when
+// columns come, go or change places. Gives the new key of each row of `old`'s matrix, or
+// kDroppedRow. Empty if every row keeps its key.
+std::vector<Key> MovedRows(const pb::JobSpec& old, const pb::JobSpec& job, int matrix);
 
 // By how much the job's gradients are larger than `old`'s because its row weights have another
 // unit.

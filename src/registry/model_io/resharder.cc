@@ -50,6 +50,14 @@ void SortRows(const pb::JobSpec& old, const pb::JobSpec& job, ShardId old_shard,
   const pb::MatrixSpec& matrix = old.matrices(static_cast<int>(rows.matrix));
   const size_t row_bytes = RowBytes(matrix);
   const ShardMap old_map(old), map(job);
+  // Rows that change their keys are few, so every shard gets them all, and picks its own.
+  if (!MovedRows(old, job, static_cast<int>(rows.matrix)).empty()) {
+    for (Piece& piece : pieces) {
+      piece.keys.assign(rows.keys.begin(), rows.keys.end());
+      piece.values.Append(rows.values);
+    }
+    return;
+  }
   for (size_t i = 0; i < rows.keys.size(); ++i) {
     const Key key = old_map.GlobalKey(matrix, old_shard, rows.keys[i]);
     const uint64_t shards = key == 0 ? 1 : std::min<uint64_t>(copies, pieces.size());

@@ -43,6 +43,7 @@ RowImporter::RowImporter(const pb::JobSpec& old, const pb::JobSpec& job, ShardId
       heirs_(Heirs(old, job)) {
   for (int i = 0; i < old.matrices_size(); ++i) {
     doublings_.push_back(Doublings(old.matrices(i), job.matrices(heirs_[i])));
+    moved_.push_back(MovedRows(old, job, i));
   }
 }
 
@@ -62,6 +63,14 @@ absl::Status RowImporter::Store(Plane plane, RowBatch rows) {
 // Both counts of shards reduce the same number, so a shard's keys are known modulo the counts'
 // greatest common divisor. Key k becomes `copies` keys in a row, the last of which is k * copies.
 bool RowImporter::Needs(ShardId old_shard) const {
+  for (int i = 0; i < old_.matrices_size(); ++i) {
+    for (Key old_key = 0; const Key key : moved_[i]) {
+      if (old_map_.ShardOf(old_.matrices(i), old_key++) == old_shard && key != kDroppedRow &&
+          map_.ShardOf(job_.matrices(heirs_[i]), key) == shard_) {
+        return true;
+      }
+    }
+  }
   const uint64_t divisor = std::gcd(old_map_.shards(), map_.shards());
   return std::ranges::any_of(doublings_, [&](uint32_t doublings) {
     const uint64_t copies = uint64_t{1} << doublings;
@@ -88,8 +97,10 @@ RowBatch RowImporter::Pick(ShardId old_shard, const RowBatch& rows) {
   const uint32_t doublings = doublings_[rows.matrix];
   const pb::MatrixSpec& matrix = HeirOf(rows);
   const uint32_t shards = map_.shards();
+  const std::vector<Key>& moved = moved_[rows.matrix];
   // Another matrix's growth may be what brings in another shard's part.
-  if (doublings == 0 && old_map_.shards() % shards == 0 && old_shard % shards == shard_) {
+  if (doublings == 0 && moved.empty() && old_map_.shards() % shards == 0 &&
+      old_shard % shards == shard_) {
     const Key parts = old_map_.shards() / shards;  // All of their rows are this shard's.
     if (parts == 1 || IsSparse(matrix)) return rows;
     keys_.resize(rows.keys.size());
@@ -102,10 +113,11 @@ RowBatch RowImporter::Pick(ShardId old_shard, const RowBatch& rows) {
   keys_.clear();
   values_.Resize(0);
   for (size_t i = 0; i < rows.keys.size(); ++i) {
-    const Key old_key = old_map_.GlobalKey(matrix, old_shard, rows.keys[i]);
+    const Key old_key = old_map_.GlobalKey(OldOf(rows), old_shard, rows.keys[i]);
     const uint64_t copies = old_key == 0 ? 1 : uint64_t{1} << doublings;
     for (uint64_t left = copies; left > 0; --left) {
-      const Key key = old_key * copies - (left - 1);
+      const Key key = moved.empty() ? old_key * copies - (left - 1) : moved[old_key];
+      if (!moved.empty() && key == kDroppedRow) continue;
       if (map_.ShardOf(matrix, key) != shard_) continue;
       keys_.push_back(map_.LocalKey(matrix, key));
       values_.Append(rows.values.substr(i * row_bytes, row_bytes));

@@ -35,8 +35,9 @@ class RowImporter {
   const ShardMap old_map_;
   const ShardMap map_;
   Weights& weights_;
-  const std::vector<int> heirs_;  // These two are by old matrix.
+  const std::vector<int> heirs_;  // These three are by old matrix.
   std::vector<uint32_t> doublings_;
+  std::vector<std::vector<Key>> moved_;
   std::vector<Key> keys_;  // These two hold what Pick returns.
   Bytes values_;
 };

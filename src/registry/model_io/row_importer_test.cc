@@ -73,6 +73,41 @@ class Night {
   std::vector<std::unique_ptr<Weights>> shards_;
 };
 
+pb::JobSpec NetworkOver(const std::vector<std::string>& columns, uint32_t servers) {
+  const auto rule = pb::MatrixSpec::FLOAT_SUM;
+  pb::JobSpec job = WholeJob(
+      TestJob(servers, {TestMatrix(rule, 0, 1 + 2), TestMatrix(rule, 2 * columns.size() + 1, 1)}));
+  job.set_model(pb::JobSpec::DEEP);
+  job.mutable_input()->mutable_columns()->Assign(columns.begin(), columns.end());
+  return job;
+}
+
+TEST(RowImporter, TheRowsOfAFirstLayerFollowTheirColumns) {
+  const pb::JobSpec old = NetworkOver({"site", "gone", "ad"}, 3);
+  const pb::MatrixSpec& old_layer = old.matrices(kFirstLayerMatrix);
+  for (const uint32_t servers : {1, 3, 4, 6}) {
+    const pb::JobSpec job = NetworkOver({"ad", "new", "newer", "site"}, servers);
+    const pb::MatrixSpec& layer = job.matrices(kFirstLayerMatrix);
+    std::vector<float> found;
+    for (Key key = 0; key < layer.rows(); ++key) {
+      const ShardId shard = ShardMap(job).ShardOf(layer, key);
+      const auto weights = Weights::Create(ShapeOf(job), shard).value();
+      RowImporter importer(old, job, shard, *weights);
+      for (Key old_key = 0; old_key < old_layer.rows(); ++old_key) {
+        const ShardId from = ShardMap(old).ShardOf(old_layer, old_key);
+        if (!importer.Needs(from)) continue;
+        const Key local = ShardMap(old).LocalKey(old_layer, old_key);
+        const auto value = static_cast<float>(10 + old_key);
+        const RowBatch row{kFirstLayerMatrix, {&local, 1}, AsBytes<float>({&value, 1})};
+        ASSERT_TRUE(importer.Import(from, Plane::kValues, row).ok());
+      }
+      found.push_back(ReadRows<float>(ShapeOf(job), *weights, kFirstLayerMatrix,
+                                      {ShardMap(job).LocalKey(layer, key)})[0]);
+    }
+    EXPECT_EQ(found, (std::vector<float>{14, 15, 0, 0, 0, 0, 10, 11, 16})) << servers;
+  }
+}
+
 TEST(RowImporter, GrowthKeepsEveryFeaturesWeightOnAnyNumberOfShards) {
   Night first(6, 1000, 30);
   first.Push(kBiasKey, 3);

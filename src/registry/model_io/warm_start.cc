@@ -57,7 +57,8 @@ absl::Status CheckSuits(const pb::JobSpec& old, const pb::JobSpec& job) {
     pb::MatrixSpec here = job.matrices(heirs[i]);
     // A custom worker's keys are its own, so there may be any number of new ones.
     const bool extended = custom && !IsSparse(there) && here.rows() > there.rows();
-    if (extended || Doublings(there, here) > 0) here.set_rows(there.rows());
+    const bool moved = !MovedRows(old, job, i).empty();
+    if (extended || moved || Doublings(there, here) > 0) here.set_rows(there.rows());
     NJ_RETURN_IF_ERROR(same("matrix " + there.name(), DescribeShape(there), DescribeShape(here)));
   }
   const auto before = MatrixOfEachColumn(old);

@@ -30,7 +30,7 @@ pb::JobSpec DeepJob(const DeepCase& shape) {
     const int id = job.matrices_size();
     pb::MatrixSpec& layer = *job.add_matrices();
     layer.set_width(units);
-    layer.set_rows(id == kFirstLayerMatrix ? 0 : LayerInputs(job, id) + 1);
+    layer.set_rows(LayerInputs(job, id) + 1);
   }
   return job;
 }
@@ -93,7 +93,7 @@ class DeepBatchTest : public testing::TestWithParam<DeepCase> {
     }
     for (int layer = kFirstLayerMatrix; layer < job_.matrices_size(); ++layer) {
       const std::span<const Key> keys = parts_[layer].keys;
-      std::vector<double> outputs = model_.at({layer, 0});
+      std::vector<double> outputs = model_.at({layer, keys.back()});
       for (size_t input = 0; input < inputs.size(); ++input) {
         const double active =
             layer == kFirstLayerMatrix ? inputs[input] : std::max(inputs[input], 0.0);
@@ -162,17 +162,6 @@ INSTANTIATE_TEST_SUITE_P(Shapes, DeepBatchTest,
                          testing::Values(DeepCase{1, {1, 1}, 7}, DeepCase{3, {5, 1}, 200},
                                          DeepCase{16, {16, 3, 1}, 13},
                                          DeepCase{2, {83, 4, 1}, 31}));
-
-TEST(DeepLayout, AColumnKeepsItsKeysWhenOthersChange) {
-  pb::JobSpec job = DeepJob({2, {4, 1}});
-  const std::vector<Key> before = LayerKeys(job, kFirstLayerMatrix);
-  job.mutable_input()->mutable_columns()->SwapElements(0, 2);
-  job.mutable_input()->set_columns(1, "new");
-  const std::vector<Key> keys = LayerKeys(job, kFirstLayerMatrix);
-  EXPECT_EQ(keys,
-            (std::vector{before[4], before[5], keys[2], keys[3], before[0], before[1], Key{0}}));
-  EXPECT_EQ(std::ranges::count(before, keys[2]), 0);
-}
 
 TEST(DeepLayout, RefusesLayersThatDoNotFitEachOther) {
   pb::JobSpec job = DeepJob({2, {4, 3, 1}});

@@ -73,7 +73,7 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
   const size_t inputs = LayerInputs(job, id);
   pb::MatrixSpec& matrix = *job.add_matrices();
   matrix.set_name(absl::StrCat("layer", id));
-  matrix.set_rows(id == kFirstLayerMatrix ? 0 : inputs + 1);
+  matrix.set_rows(inputs + 1);
   matrix.set_width(units);
   matrix.set_init_scale(1.15F / std::sqrt(static_cast<float>(inputs)));
   matrix.set_rule(pb::MatrixSpec::WINDOW_ADAM);

@@ -5,41 +5,25 @@
 // biases.
 #pragma once
 
+#include <numeric>
 #include <vector>
 
 #include "registry/model_io/features.h"
 
 namespace nightjar {
 
-constexpr MatrixId kEmbeddingMatrix = kBiasMatrix;
-constexpr MatrixId kFirstLayerMatrix = 1;
-
 // All of a network is pulled and pushed in each step, and must fit in a frame with its embeddings.
 constexpr uint64_t kMostNetworkWeights = uint64_t{1} << 24;
-
-inline size_t EmbeddingWidth(const pb::JobSpec& job) {
-  return job.matrices(kEmbeddingMatrix).width() - 1;
-}
 
 inline size_t LayerInputs(const pb::JobSpec& job, int matrix) {
   return matrix == kFirstLayerMatrix ? job.input().columns_size() * EmbeddingWidth(job)
                                      : job.matrices(matrix - 1).width();
 }
 
-// The key of each input's row, and last that of the biases. The first layer's keys follow from the
-// columns' names, so that a column keeps its weights when others come, go or change places.
+// Input i has row i, and the biases have the last.
 inline std::vector<Key> LayerKeys(const pb::JobSpec& job, int matrix) {
-  std::vector<Key> keys;
-  const size_t width = EmbeddingWidth(job);
-  for (size_t input = 0; input < LayerInputs(job, matrix); ++input) {
-    if (matrix != kFirstLayerMatrix) {
-      keys.push_back(1 + input);
-      continue;
-    }
-    const uint64_t seed = ColumnSeed(job.input().columns(static_cast<int>(input / width)));
-    keys.push_back(KeyOfFeature(HashWord(seed, input % width), 0));
-  }
-  keys.push_back(0);
+  std::vector<Key> keys(job.matrices(matrix).rows());
+  std::iota(keys.begin(), keys.end(), Key{0});
   return keys;
 }
 
@@ -56,10 +40,10 @@ inline bool IsDeepModel(const pb::JobSpec& job) {
   const auto& matrices = job.matrices();
   if (matrices.size() < 2 || matrices[kEmbeddingMatrix].width() < 2 ||
       matrices.rbegin()->width() != 1 || job.input().columns().empty() ||
-      matrices[kEmbeddingMatrix].rows() != 0 || matrices[kFirstLayerMatrix].rows() != 0) {
+      matrices[kEmbeddingMatrix].rows() != 0) {
     return false;
   }
-  for (int matrix = kFirstLayerMatrix + 1; matrix < matrices.size(); ++matrix) {
+  for (int matrix = kFirstLayerMatrix; matrix < matrices.size(); ++matrix) {
     if (matrices[matrix].rows() != LayerInputs(job, matrix) + 1) return false;
   }
   return NetworkWeights(job) <= kMostNetworkWeights;
