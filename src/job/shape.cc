@@ -21,6 +21,7 @@ pb::JobShape ShapeOf(const pb::JobSpec& job) {
   shape.set_servers(job.servers());
   shape.set_replicas(job.replicas());
   shape.set_spread_replicas(job.spread_replicas());
+  shape.set_small_rings(job.small_rings());
   shape.set_staleness(job.staleness());
   *shape.mutable_matrices() = job.matrices();
   shape.set_window_rows(job.window_rows());

@@ -65,7 +65,7 @@ bool IsNeededByPeer(const pb::JobSpec& job, const pb::MasterState& state, const 
   const ShardMap map(job);
   return std::ranges::any_of(map.PeersOf(search.server), [&](ServerId peer) {
     // A small ring may have no machine without a peer.
-    if (search.for_twin && map.PeersMayShare() &&
+    if (search.for_twin && map.PeersMayShare(peer) &&
         !ShareExposedShard(state, search.server, peer, search.away)) {
       return false;
     }

@@ -333,6 +333,7 @@ class Submitter {
     NJ_RETURN_IF_ERROR(CompleteJob(options, input_->train, CapacityOf(offer),
                                    previous ? &previous->job() : nullptr, job));
     if (previous) KeepLearningSettings(options, *previous, job);
+    job.set_small_rings(true);
     job.set_spread_replicas(CanSpreadReplicas(job, offer));
     NJ_RETURN_IF_ERROR(CheckFits(job, offer));
     job.set_snapshot_log_bytes(

@@ -13,16 +13,21 @@ namespace nightjar {
 inline bool IsSparse(const pb::MatrixSpec& matrix) { return matrix.rows() == 0; }
 
 // A job has `job.servers()` shards, and server s is the first to lead shard s. Its backups are on
-// the servers after s, in a ring, so that a few processes hold everything. With machines to spare
-// the replicas are spread instead: each has a server of its own, which is placed, replaced and
-// moved by itself. See journal/spread-replicas.md. Cheap to make and to copy.
+// the servers after s in its ring, so that a few processes hold everything. The servers form as
+// many rings as they can, so that few sets of machines hold all of a shard: see
+// journal/copysets.md. With machines to spare the replicas are spread instead: each has a server of
+// its own, which is placed, replaced and moved by itself. See journal/spread-replicas.md. Cheap to
+// make and to copy.
 class ShardMap {
  public:
   // Takes a JobShape, or the whole description that it comes from.
   template <typename Job>
   requires requires(Job job) { job.replicas(); }
   explicit ShardMap(const Job& job)
-      : shards_(job.servers()), replicas_(job.replicas()), spread_(job.spread_replicas()) {}
+      : shards_(job.servers()),
+        replicas_(job.replicas()),
+        spread_(job.spread_replicas()),
+        small_rings_(job.small_rings()) {}
 
   uint32_t shards() const { return shards_; }
   // Of server processes.
@@ -59,14 +64,26 @@ class ShardMap {
   std::vector<ServerId> PeersOf(ServerId server) const;
   // Whether two peers on one machine can help a shard that is short of machines. With two replicas,
   // their common shard would be left with one, and servers of the same shards gain nothing.
-  bool PeersMayShare() const {
-    return replicas_per_server() > 2 && replicas_per_server() < shards_;
+  bool PeersMayShare(ServerId server) const {
+    return replicas_per_server() > 2 && replicas_per_server() < RingOf(server).size;
   }
 
  private:
+  // Servers with consecutive numbers, which hold the shards of the same numbers and no others.
+  struct Ring {
+    uint32_t first;
+    uint32_t size;
+
+    uint32_t After(uint32_t member, uint32_t places) const {
+      return first + (member - first + places) % size;
+    }
+  };
+  Ring RingOf(uint32_t member) const;
+
   uint32_t shards_;
   uint32_t replicas_;
   bool spread_;
+  bool small_rings_;
 };
 
 }  // namespace nightjar

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace nightjar {
 namespace {
 
@@ -26,6 +28,36 @@ TEST(ShardMapTest, ReplicasFollowTheRing) {
   EXPECT_THAT(map.ServersOf(4), testing::ElementsAre(4, 5, 0));
   EXPECT_THAT(map.ShardsOf(1), testing::ElementsAre(1, 0, 5));
   EXPECT_THAT(map.PeersOf(0), testing::ElementsAre(1, 2, 4, 5));
+}
+
+TEST(ShardMapTest, SmallRingsShareTheLoadEvenlyAmongFewSetsOfServers) {
+  pb::JobShape job;
+  job.set_small_rings(true);
+  for (const uint32_t replicas : {2, 3, 4}) {
+    job.set_replicas(replicas);
+    for (uint32_t servers = replicas; servers <= 40; ++servers) {
+      job.set_servers(servers);
+      const ShardMap map(job);
+      std::set<std::set<ServerId>> copysets;
+      std::vector<std::vector<ShardId>> held(servers);
+      std::vector<std::set<ServerId>> peers(servers);
+      for (ShardId shard = 0; shard < servers; ++shard) {
+        const std::vector<ServerId> holders = map.ServersOf(shard);
+        EXPECT_EQ(holders[0], map.PreferredPrimary(shard));
+        EXPECT_EQ(copysets.emplace(holders.begin(), holders.end()).first->size(), replicas);
+        for (const ServerId id : holders) {
+          held[id].push_back(shard);
+          peers[id].insert(holders.begin(), holders.end());
+        }
+      }
+      for (ServerId id = 0; id < servers; ++id) {
+        peers[id].erase(id);
+        EXPECT_THAT(map.ShardsOf(id), testing::UnorderedElementsAreArray(held[id]));
+        EXPECT_THAT(map.PeersOf(id), testing::ElementsAreArray(peers[id]));
+      }
+      EXPECT_LE(copysets.size(), servers / replicas + servers % replicas * replicas);
+    }
+  }
 }
 
 TEST(ShardMapTest, SpreadReplicasHaveAServerEach) {

@@ -62,7 +62,8 @@ void Audit::Started(const pb::ProcessId& process, const Process& host) {
 // Moves are planned: off a machine with too few cores, or to make up for other machines' faults.
 void Audit::Replaced(const pb::Replacement& entry) {
   const pb::ProcessId& process = entry.process();
-  const bool has_reason = scenario_.cores == 1 || scenario_.weather > Weather::kMasterFaults;
+  const bool has_reason = scenario_.cores == 1 || scenario_.trial == Trial::kPreemption ||
+                          scenario_.weather > Weather::kMasterFaults;
   if (entry.cause() == pb::Replacement::MOVED && has_reason) {
     moved_.emplace(process.role(), process.id(), process.attempt());
   }

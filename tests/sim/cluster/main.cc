@@ -123,6 +123,7 @@ void AddTrialOptions(CLI::App& app, Overrides& overrides) {
                                                {"small-ring", Trial::kSmallRing},
                                                {"lost-before-start", Trial::kLostBeforeStart},
                                                {"drains", Trial::kDrains},
+                                               {"preemption", Trial::kPreemption},
                                                {"scale", Trial::kScale}};
   CLI::Option* trial = app.add_option("--trial", overrides.trial, "A script, where work has costs")
                            ->transform(CLI::CheckedTransformer(trials))

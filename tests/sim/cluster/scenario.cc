@@ -27,6 +27,7 @@ pb::JobShape ChooseJob(Random& random, const Overrides& overrides) {
   job.set_workers(overrides.workers.value_or(random.Between(1, 5)));
   job.set_servers(overrides.servers.value_or(random.Between(2, 5)));
   job.set_replicas(job.servers() == 2 || random.OneIn(3) ? 2 : 3);
+  job.set_small_rings(overrides.trial || job.seed() % 7 != 0);
   job.set_staleness(random.OneOf({0, 0, 1, 2, 5}));
   job.set_epochs(random.Between(1, 2));
   job.set_step_rows(random.Between(2, 8));
@@ -163,6 +164,15 @@ void Scenario::SetUpTrial(const Overrides& overrides) {
   worker_machines = std::max(job.workers() + 4 + others, overrides.machines.value_or(0)) - others;
   cores = 1;
   limits = {.least_keys_to_sum = limits.least_keys_to_sum};
+  if (trial != Trial::kPreemption) return;
+  // Like the deep night: large machines that run both roles, and no slack to hide a stall in. A
+  // sixth of them stay off until others are lost.
+  server_machines = overrides.machines.value_or(job.workers()) * 6 / 5;
+  worker_machines = 0;
+  cores = 8;
+  job.set_custom_worker(false);
+  job.set_staleness(1);
+  job.set_rows_in_flight(job.window_rows());
 }
 
 std::string Scenario::Describe() const {

@@ -35,6 +35,7 @@ enum class Trial {
   kSmallRing,
   kLostBeforeStart,
   kDrains,
+  kPreemption,
   kScale
 };
 

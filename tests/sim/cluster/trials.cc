@@ -63,6 +63,8 @@ class TrialRun {
         return LostBeforeStart();
       case Trial::kDrains:
         return Drains();
+      case Trial::kPreemption:
+        return Preemption();
       case Trial::kScale:
         return Scale();
     }
@@ -508,6 +510,66 @@ class TrialRun {
     world_.RunFor(world_.random().OneIn(2) ? 0s : world_.random().Between(0s, 20ms));
     other.Destroy();
     ShowRecovery("the other replica's machine is lost during a drain");
+  }
+
+  // The longest that any task, a lost one too, goes without saving a step in the coming span.
+  void ShowLongestStep(const char* figure, Duration span, double most) {
+    std::vector<std::pair<StepNumber, Time>> saved(scenario_.job.workers(), {0, world_.now()});
+    Duration longest{};
+    for (const Time end = world_.now() + span; world_.now() < end; world_.RunFor(20ms)) {
+      for (TaskIndex task = 0; task < saved.size(); ++task) {
+        stage_.audit.Require(!stage_.audit.HasFinished(task), "target", "the job is too short");
+        longest = std::max(longest, world_.now() - saved[task].second);
+        const StepNumber steps = stage_.audit.SavedSteps(task);
+        if (steps > saved[task].first) saved[task] = {steps, world_.now()};
+      }
+    }
+    Show(absl::StrCat("seconds of the longest step ", figure).c_str(), Seconds(longest), most);
+  }
+
+  // At random among the first machines, but no shard's last replica: no job survives that.
+  std::set<MachineId> DrawVictims(uint32_t count, uint32_t among) {
+    const ShardMap map(scenario_.job);
+    std::vector<MachineId> homes(map.servers());
+    for (ServerId id = 0; id < homes.size(); ++id) homes[id] = MachineOfServer(id).id();
+    std::set<MachineId> victims;
+    const auto is_lost = [&](ServerId id) { return victims.contains(homes[id]); };
+    while (victims.size() < count) {
+      const MachineId drawn = world_.random().Below(among);
+      if (machines_[drawn].up()) victims.insert(drawn);
+      for (ShardId shard = 0; shard < map.shards(); ++shard) {
+        if (std::ranges::all_of(map.ServersOf(shard), is_lost)) victims.erase(drawn);
+      }
+    }
+    return victims;
+  }
+
+  // Machines go without a reset, as preempted ones do. The audit demands that no other is replaced.
+  void Preemption() {
+    stage_.all_workers_read = true;
+    const uint32_t spares = scenario_.server_machines / 6;
+    const uint32_t used = scenario_.server_machines - spares;
+    for (Machine& machine : machines_) {
+      if (machine.id() < used || scenario_.RunsOnlyMasters(machine.id())) machine.Boot();
+    }
+    world_.RunFor(10s);
+    masters_.Submit();
+    SecondsUntil([this] { return AllTrain(); });
+    ShowLongestStep("without a fault", world_.random().Between(6s, 7s), 1);
+    MachineOfServer(1).Destroy();
+    ShowLongestStep("when a server's machine is lost", 8s, 3);
+    machines_[Named(absl::StrCat("worker", scenario_.job.workers() / 2, ".")).at(0)->machine()]
+        .Destroy();
+    ShowLongestStep("when a worker's machine is lost", 8s, 3);
+    for (const MachineId id : DrawVictims(used / 5, used)) machines_[id].Destroy();
+    ShowLongestStep("when a fifth of all machines are lost", 12s, 3);
+    for (MachineId id = used; id < scenario_.server_machines; ++id) machines_[id].Boot();
+    ShowLongestStep("when others come in their place", 6s, 3);
+    for (const Duration pause : {1200ms, 7000ms}) {
+      const std::vector<Process*> paused = Pause(MachineOfServer(2));
+      world_.After(pause, [paused] { std::ranges::for_each(paused, &Process::Resume); });
+      ShowLongestStep("when a machine pauses", pause + 3s, 5);
+    }
   }
 
   Stage& stage_;

@@ -156,7 +156,7 @@ bool AreBothAtHome(const Cluster& cluster, ServerId server, ServerId peer, Machi
       });
     });
   };
-  return cluster.map.PeersMayShare() && is_home(server) && is_home(peer);
+  return cluster.map.PeersMayShare(server) && is_home(server) && is_home(peer);
 }
 
 // The machine's last ports are needed by servers that must return to their disks there.
@@ -336,7 +336,8 @@ std::optional<MachineId> Placer::ChooseForServer(ServerId server) {
 std::optional<MachineId> Placer::ChooseBesidePeer(ServerId server) const {
   const Slot slot = Slot::Server(server);
   // A first attempt is in sync from the start, so no shard could leave it out.
-  if (!cluster_.map.PeersMayShare() || cluster_.attempt(slot).number() == 1) return std::nullopt;
+  if (!cluster_.map.PeersMayShare(server) || cluster_.attempt(slot).number() == 1)
+    return std::nullopt;
   // With all its servers on one machine, a shard would have none left to place elsewhere.
   const auto confines_a_shard = [&](const MachineView& machine) {
     return std::ranges::any_of(cluster_.map.ShardsOf(server), [&](ShardId shard) {

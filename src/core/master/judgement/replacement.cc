@@ -111,7 +111,8 @@ std::optional<Decision> MoveOnceProven(const Cluster& cluster, ServerId server, 
 // Its move gives a shard one more machine, but stops those that have only two replicas for as long
 // as the copying takes. So it waits for whatever else could give them a third.
 std::optional<Decision> LeavePeer(const Cluster& cluster, ServerId server) {
-  if (!cluster.map.PeersMayShare() || cluster.servers[server].whole_since) return std::nullopt;
+  if (!cluster.map.PeersMayShare(server) || cluster.servers[server].whole_since)
+    return std::nullopt;
   const auto is_joining = [&](const pb::Member& member) {
     return member.server() != server && cluster.Responsive(cluster.servers[member.server()]);
   };

@@ -233,7 +233,7 @@ bool Compete(const Cluster& cluster, const pb::ReplicaDisk& a, const pb::Replica
   const bool clash = a.machine() != b.machine()
                          ? a.server() == b.server()
                          : cluster.map.ArePeers(a.server(), b.server()) &&
-                               !cluster.map.PeersMayShare() &&
+                               !cluster.map.PeersMayShare(a.server()) &&
                                !cluster.machines[a.machine()].report.whole_cluster();
   return clash && AtHand(cluster, a) && AtHand(cluster, b);
 }
