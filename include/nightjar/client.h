@@ -53,8 +53,9 @@ struct JobInfo {
   std::string spec;                          // Every setting, as a serialized nightjar.pb.JobSpec.
 };
 
-// How floats travel. kBfloat16 halves their size and keeps 8 significant bits.
-enum class Precision { kFloat32, kBfloat16 };
+// How floats travel. kBfloat16 halves their size and keeps 8 significant bits. kInt8 is only for
+// pushes under rowwise-adagrad: a byte for each value, in steps of 1/127 of its row's largest.
+enum class Precision { kFloat32, kBfloat16, kInt8 };
 
 // Keys of one matrix, sorted out by server once for any number of pulls and pushes. Values are
 // always in the order in which the keys were given, row after row. Immutable and cheap to copy.
@@ -171,8 +172,11 @@ class Task {
   // Makes feeds that are created after it, and Finish, fill Rows::numbers. That slows parsing.
   void KeepNumbers();
 
-  // A key may repeat; its pushes then all count.
-  KeySet Route(MatrixId matrix, std::span<const Key> keys) const;
+  // A key may repeat; its pushes then all count. Towards a matrix's min-count, each push of the set
+  // is one occurrence for each repeat. A caller that has merged the repeats gives their `counts`.
+  // Any thread may call this at any time.
+  KeySet Route(MatrixId matrix, std::span<const Key> keys,
+               std::span<const uint32_t> counts = {}) const;
 
   // Starts one read of all `sets`, without blocking. It travels with the next Commit, or alone if
   // it is waited for first. At most 16 may be unanswered.

@@ -24,8 +24,16 @@ constexpr size_t kMaxUnsavedSteps = 64;              // Bounds StepHeader::numbe
 constexpr size_t kMaxStepBytes = size_t{128} << 20;  // Also bounds a read, and its reply.
 
 // kInt32 is only for pushes, and stands for the same 64-bit integers. kSquares is only for reads,
-// and gives AdaGrad's sums of squared gradients, as 32-bit floats.
-enum class Encoding : uint8_t { kFloat32 = 0, kBfloat16 = 1, kInt64 = 2, kInt32 = 3, kSquares = 4 };
+// and gives AdaGrad's sums of squared gradients, as 32-bit floats. kInt8 is only for pushes to an
+// embedding table: see embedding_sections.h.
+enum class Encoding : uint8_t {
+  kFloat32 = 0,
+  kBfloat16 = 1,
+  kInt64 = 2,
+  kInt32 = 3,
+  kSquares = 4,
+  kInt8 = 5
+};
 
 constexpr bool IsInteger(Encoding encoding) {
   return encoding == Encoding::kInt64 || encoding == Encoding::kInt32;
@@ -116,7 +124,7 @@ struct ReplyHeader {
 // Points into a frame or a log entry.
 struct Section : SectionHeader {
   ByteView keys;          // Plain. In any other form, empty unless they are unpacked or recalled.
-  ByteView values;        // count * width of them; empty in a read.
+  ByteView values;        // count * width of them, or see embedding_sections.h. Empty in a read.
   ByteView coded_keys;    // In any other form.
   bool distinct = false;  // Known to repeat no key, nor one of another section beside it.
 

@@ -11,6 +11,19 @@
 namespace nightjar {
 
 inline bool IsSparse(const pb::MatrixSpec& matrix) { return matrix.rows() == 0; }
+inline bool IsEmbedding(const pb::MatrixSpec& matrix) {
+  return matrix.rule() == pb::MatrixSpec::ROWWISE_ADAGRAD;
+}
+
+// An embedding table counts ids by a part of their hash. Only these low bits choose the shard, so
+// that a count can follow its id to any other number of shards.
+constexpr int kSlotBits = 14;
+constexpr uint64_t kSlotMask = (uint64_t{1} << kSlotBits) - 1;
+
+// The number whose remainder is a sparse key's shard.
+inline uint64_t ShardHash(const pb::MatrixSpec& matrix, Key key) {
+  return IsEmbedding(matrix) ? Mix64(key) & kSlotMask : Mix64(key);
+}
 
 // A job has `job.servers()` shards, and server s is the first to lead shard s. Its backups are on
 // the servers after s in its ring, so that a few processes hold everything. The servers form as
@@ -37,7 +50,7 @@ class ShardMap {
 
   // A dense matrix deals its keys to the shards in turn; a sparse one hashes them first.
   ShardId ShardOf(const pb::MatrixSpec& matrix, Key key) const {
-    return static_cast<uint32_t>((IsSparse(matrix) ? Mix64(key) : key) % shards());
+    return static_cast<uint32_t>((IsSparse(matrix) ? ShardHash(matrix, key) : key) % shards());
   }
   // What a shard calls a key: its row number there if the matrix is dense, else the key itself.
   Key LocalKey(const pb::MatrixSpec& matrix, Key key) const {

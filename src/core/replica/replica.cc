@@ -163,6 +163,11 @@ void Replica::Report(pb::ServerReport& report) const {
   const ReplicaState& state = storage_.state();
   replica.mutable_last()->set_term(LastTerm(state.log));
   replica.mutable_last()->set_index(state.last());
+  for (const TableUsage& usage : state.weights->Usage()) {
+    pb::TableReport& table = *replica.add_tables();
+    table.set_rows(usage.rows);
+    table.set_bytes(usage.bytes);
+  }
   // Before the first step the master may start the shard again from an empty disk, so a backup's
   // commit index is not binding until then.
   const bool binding = primary_ || state.ledger.HasSteps();

@@ -170,8 +170,13 @@ void SortByRegion(std::span<const Key> keys, Key largest, uint32_t regions, Rout
 
 absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& job,
                                                             MatrixId matrix,
-                                                            std::span<const Key> keys) {
+                                                            std::span<const Key> keys,
+                                                            std::span<const uint32_t> counts) {
   NJ_RETURN_IF_ERROR(CheckMatrix(matrix, job.matrices_size()));
+  if (!counts.empty() && counts.size() != keys.size()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat(keys.size(), " keys need as many counts, not ", counts.size()));
+  }
   const pb::MatrixSpec& spec = job.matrices(static_cast<int>(matrix));
   if (keys.size() > UINT32_MAX)
     return absl::InvalidArgumentError("a key set holds under 2^32 keys");
@@ -189,7 +194,8 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& 
   if (IsSparse(spec)) {
     const Divider divide(shards);
     const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
-    for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = divide(Mix64(keys[i])).remainder;
+    for (size_t i = 0; i < keys.size(); ++i)
+      shard_of[i] = divide(ShardHash(spec, keys[i])).remainder;
     SortByShard(keys, shard_of.get(), *routed);
     return routed;
   }
@@ -223,6 +229,10 @@ absl::Status CheckShape(const pb::JobShape& job, const RoutedKeys& keys, Encodin
   if (integer != IsInteger(encoding)) {
     return absl::InvalidArgumentError(
         absl::StrCat("matrix '", spec.name(), "' holds ", integer ? "64-bit integers" : "floats"));
+  }
+  if (encoding == Encoding::kInt8 && !IsEmbedding(spec)) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "matrix '", spec.name(), "' takes no 8-bit values: its rule is not rowwise-adagrad"));
   }
   if (values != keys.size() * spec.width()) {
     return absl::InvalidArgumentError(absl::StrCat(keys.size(), " keys of matrix '", spec.name(),

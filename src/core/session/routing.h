@@ -44,7 +44,8 @@ struct RoutedKeys {
 // beyond its rows.
 absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& job,
                                                             MatrixId matrix,
-                                                            std::span<const Key> keys);
+                                                            std::span<const Key> keys,
+                                                            std::span<const uint32_t> counts = {});
 
 inline Encoding ExactEncoding(const pb::MatrixSpec& matrix) {
   return matrix.rule() == pb::MatrixSpec::INTEGER_SUM ? Encoding::kInt64 : Encoding::kFloat32;

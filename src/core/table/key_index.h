@@ -42,6 +42,7 @@ class KeyIndex {
   explicit KeyIndex(size_t row_bytes) : row_bytes_(row_bytes), rows_(row_bytes) {}
 
   size_t size() const { return size_; }
+  size_t bytes() const { return size_ * (sizeof(Key) + row_bytes_) + buckets_.size(); }
   std::span<const Key> keys() const { return {keys_.data<Key>(), size_}; }
   // A row starts as zeros. Adding a key may move all rows.
   char* RowAt(size_t place) const { return rows_.data() + place * row_bytes_; }

@@ -41,21 +41,37 @@ const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
 }  // namespace
 
 bool HasPlane(const pb::MatrixSpec& matrix, Plane plane) {
+  if (IsEmbedding(matrix)) {
+    return plane == Plane::kValues || plane == Plane::kRowState ||
+           (plane == Plane::kCounts && matrix.min_count() > 1);
+  }
   if (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD) return plane == Plane::kValues;
   return plane == Plane::kUnshrunk ? matrix.l1() > 0 : plane <= Plane::kSquares;
 }
 
-size_t RowBytes(const pb::MatrixSpec& matrix) {
+size_t RowBytes(const pb::MatrixSpec& matrix, Plane plane) {
+  if (plane == Plane::kCounts) return 14 * sizeof(uint32_t);
+  if (plane == Plane::kRowState) return 2 * sizeof(float) + sizeof(uint16_t);
+  if (matrix.bfloat16()) return matrix.width() * sizeof(uint16_t);
   const bool integers = matrix.rule() == pb::MatrixSpec::INTEGER_SUM;
   return matrix.width() * (integers ? sizeof(int64_t) : sizeof(float));
 }
 
 size_t HeldRowBytes(const pb::MatrixSpec& matrix) {
+  if (IsEmbedding(matrix))
+    return (RowBytes(matrix) + RowBytes(matrix, Plane::kRowState) + 3) / 4 * 4;
   if (!TakesGradients(matrix)) return RowBytes(matrix);
   if (matrix.rule() == pb::MatrixSpec::WINDOW_ADAM) {
     return sizeof(uint32_t) + Adam::StateValues(matrix.width()) * sizeof(float);
   }
   return 2 * RowBytes(matrix) + (IsPacked(matrix) ? 0 : sizeof(uint32_t));
+}
+
+uint64_t ExpectedBytes(const pb::MatrixSpec& matrix) {
+  constexpr uint64_t kIndexBytes = 16;  // Both just after they have doubled.
+  constexpr uint64_t kCountBytes = 10;
+  return matrix.expected_rows() * (HeldRowBytes(matrix) + sizeof(Key) + kIndexBytes) +
+         (HasPlane(matrix, Plane::kCounts) ? matrix.expected_ids() * kCountBytes : 0);
 }
 
 bool IsPacked(const pb::MatrixSpec& matrix) {

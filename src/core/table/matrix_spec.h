@@ -8,11 +8,18 @@ namespace nightjar {
 
 constexpr int kMaxMatrices = 1 << 16;  // Frames and files number them in 16 bits.
 
-// What can be exported about a row. Each is `width` floats, or integers under INTEGER_SUM.
+constexpr uint32_t kMaxMinCount = 127;  // A push has 7 bits for a key's count.
+
+// What can be exported about a row. The first three are `width` floats, or integers under
+// INTEGER_SUM, or bfloat16 if the matrix says so. Only tables look into the others.
 enum class Plane : uint8_t {
   kValues = 0,    // What a read returns.
   kUnshrunk = 1,  // AdaGrad with L1 only: the values before L1 pulls them towards zero.
   kSquares = 2,   // AdaGrad only: the sum of squared window gradients.
+  kRowState = 3,  // An embedding's sums of squares, and the day of its last push.
+  // How often the ids without a row have occurred. Its keys are not ids, and may repeat, but
+  // ShardMap deals them like ids.
+  kCounts = 4,
 };
 
 // Whether pushes are gradients, which are summed over a window.
@@ -25,10 +32,13 @@ inline bool TakesGradients(const pb::MatrixSpec& matrix) {
 bool HasPlane(const pb::MatrixSpec& matrix, Plane plane);
 
 // Of one plane of one row.
-size_t RowBytes(const pb::MatrixSpec& matrix);
+size_t RowBytes(const pb::MatrixSpec& matrix, Plane plane = Plane::kValues);
 
 // Of one row in a server's memory, optimizer state included. A sparse row's key comes on top.
 size_t HeldRowBytes(const pb::MatrixSpec& matrix);
+
+// The most that a sparse matrix's expected rows and ids take, in one replica of all shards.
+uint64_t ExpectedBytes(const pb::MatrixSpec& matrix);
 
 // Whether these are logistic weights, which are held at 8 bytes each.
 bool IsPacked(const pb::MatrixSpec& matrix);

@@ -171,6 +171,8 @@ class PackedTable final : public Table {
     }
   }
 
+  TableUsage Usage() const override { return {rows_, rows_ * sizeof(uint64_t)}; }
+
   void BeginSnapshot() override {
     frozen_ = FrozenView(rows_, sizeof(Slot));
     for (size_t row = 0; row < summed_below_; ++row) frozen_.BeforeChange(row, slots_ + row);

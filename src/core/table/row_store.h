@@ -38,6 +38,7 @@ class RowStore {
   bool has_memory() const { return direct_.data() != nullptr; }
   bool indexed() const { return indexed_; }
   size_t size() const { return indexed_ ? index_.size() - reserved_ : direct_rows_; }
+  size_t bytes() const { return indexed_ ? index_.bytes() : direct_.size(); }
   size_t batch_rows() const { return batch_rows_; }
   char* At(size_t place) const {
     return indexed_ ? index_.RowAt(place) : direct_.data() + place * row_bytes_;

@@ -144,6 +144,10 @@ class RowTable final : public Table {
     window_.size = 0;
   }
 
+  TableUsage Usage() const override {
+    return {store_.size(), store_.bytes() + window_.places.size() + window_.sums.size()};
+  }
+
   void SetJobRows(uint64_t rows) override {
     if (adam_) adam_->SetJobRows(rows);
   }

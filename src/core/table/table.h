@@ -49,6 +49,7 @@ class Table {
   virtual void Apply(const Section& section) = 0;
   virtual void Read(const Section& section, char* out) const = 0;
   virtual void CloseWindow() = 0;
+  virtual TableUsage Usage() const = 0;
   // For a matrix whose rate has a schedule: how many rows the job has applied, this step's
   // included.
   virtual void SetJobRows(uint64_t /*rows*/) {}
@@ -88,6 +89,7 @@ class Table {
   // Called only for planes that the matrix has. Imported rows have the right size and range.
   virtual absl::Status Export(Plane plane, const RowVisitor& visit) const = 0;
   virtual void Import(Plane plane, const RowBatch& rows) = 0;
+  virtual void EndImport() {}
   virtual void ReadImported(std::span<const Key> keys, std::span<float> values) = 0;
 };
 

@@ -143,6 +143,12 @@ class ShardWeights final : public Weights {
     });
   }
 
+  std::vector<TableUsage> Usage() const override {
+    std::vector<TableUsage> usage;
+    for (const auto& table : tables_) usage.push_back(table->Usage());
+    return usage;
+  }
+
   void BeginSnapshot() override {
     Settle();
     for (const auto& table : tables_) table->BeginSnapshot();
@@ -252,6 +258,10 @@ class ShardWeights final : public Weights {
     }
     tables_[rows.matrix]->Import(plane, rows);
     return absl::OkStatus();
+  }
+
+  void EndImport() override {
+    for (const auto& table : tables_) table->EndImport();
   }
 
   void ReadImported(MatrixId matrix, std::span<const Key> keys, std::span<float> values) override {

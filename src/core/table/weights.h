@@ -25,6 +25,11 @@ using Generation = uint64_t;
 // A delta may start from any of this many latest generations.
 constexpr Generation kGenerationsKnown = 160;
 
+struct TableUsage {
+  uint64_t rows = 0;
+  uint64_t bytes = 0;  // In memory, with keys, index and counts.
+};
+
 // The same calls in the same order give bit-identical state on any processor, whatever reads and
 // snapshots come between them. Const calls may run on several threads while nothing changes it.
 class Weights {
@@ -50,6 +55,8 @@ class Weights {
   virtual uint64_t WindowRows() const = 0;
   // Appends each checked section's values to `out`, padded to 8 bytes.
   virtual void Read(std::span<const Section> sections, Bytes& out) const = 0;
+  // By matrix. It is cheap.
+  virtual std::vector<TableUsage> Usage() const = 0;
 
   // A snapshot is the state at BeginSnapshot, handed out in chunks of about 1 MiB while steps go
   // on being applied. It ends with the first empty result, or with the next BeginSnapshot.
@@ -74,8 +81,10 @@ class Weights {
   // Visits every row that differs from a fresh one, as if the window had just closed. The snapshot
   // calls may run meanwhile.
   virtual absl::Status Export(Plane plane, const RowVisitor& visit) const = 0;
-  // Overwrites rows before the first step. kUnshrunk, where there is any, follows kValues.
+  // Overwrites rows before the first step. A row's other planes follow its kValues.
   virtual absl::Status Import(Plane plane, const RowBatch& rows) = 0;
+  // Follows the last Import. Drops the rows that have expired.
+  virtual void EndImport() = 0;
   // The values that Import has stored for keys that it has accepted, before L1 shrinks them.
   virtual void ReadImported(MatrixId matrix, std::span<const Key> keys,
                             std::span<float> values) = 0;

@@ -36,6 +36,7 @@ JobInfo Describe(const pb::JobSpec& job) {
 }
 
 Encoding EncodingOf(Precision precision) {
+  if (precision == Precision::kInt8) return Encoding::kInt8;
   return precision == Precision::kBfloat16 ? Encoding::kBfloat16 : Encoding::kFloat32;
 }
 
@@ -207,8 +208,9 @@ std::optional<Redo> Task::redo(StepNumber step) const {
   });
 }
 
-KeySet Task::Route(MatrixId matrix, std::span<const Key> keys) const {
-  return KeySet(ValueOrThrow(RouteKeys(state_->worker->shape(), matrix, keys)));
+KeySet Task::Route(MatrixId matrix, std::span<const Key> keys,
+                   std::span<const uint32_t> counts) const {
+  return KeySet(ValueOrThrow(RouteKeys(state_->worker->shape(), matrix, keys, counts)));
 }
 
 Pulled Task::Pull(const std::vector<KeySet>& sets, PullOptions options) {

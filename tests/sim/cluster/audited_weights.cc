@@ -63,6 +63,8 @@ class AuditedWeights : public Weights {
   absl::Status Import(Plane plane, const RowBatch& rows) override {
     return real_->Import(plane, rows);
   }
+  void EndImport() override { real_->EndImport(); }
+  std::vector<TableUsage> Usage() const override { return real_->Usage(); }
   void ReadImported(MatrixId matrix, std::span<const Key> keys, std::span<float> values) override {
     real_->ReadImported(matrix, keys, values);
   }
