@@ -24,7 +24,7 @@ list(APPEND sources ${formulas})
 # Protobuf ends a process in which two libraries register the same name. This one may share a
 # process with the client library or the Python module, so its messages get another namespace.
 set(here ${CMAKE_CURRENT_BINARY_DIR})
-foreach(name IN ITEMS core/protocol/shape job/gate job/job job/schema)
+foreach(name IN ITEMS core/protocol/shape job/gate job/job job/module job/schema)
   set(proto ${PROJECT_SOURCE_DIR}/src/${name}.proto)
   set(copy served/${name})
   cmake_path(GET copy PARENT_PATH folder)
