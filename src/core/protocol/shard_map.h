@@ -20,9 +20,19 @@ inline bool IsEmbedding(const pb::MatrixSpec& matrix) {
 constexpr int kSlotBits = 14;
 constexpr uint64_t kSlotMask = (uint64_t{1} << kSlotBits) - 1;
 
-// The number whose remainder is a sparse key's shard.
-inline uint64_t ShardHash(const pb::MatrixSpec& matrix, Key key) {
-  return IsEmbedding(matrix) ? Mix64(key) & kSlotMask : Mix64(key);
+constexpr uint32_t SlotOf(Key key) { return Mix64(key) & kSlotMask; }
+
+// A shard holds a range of slots, and model files list rows by slot. So a shard of any later job
+// finds its rows side by side: see journal/embedding-files.md.
+constexpr uint32_t ShardOfSlot(uint32_t slot, uint32_t shards) {
+  return static_cast<uint32_t>(uint64_t{slot} * shards >> kSlotBits);
+}
+
+// The order of an embedding table's exported rows, a bijection. The highest bits are the slot. The
+// rest are stirred, since keys that came in the order of a hash table would pile up as it grows.
+constexpr uint64_t PositionOf(Key key) {
+  const uint64_t hash = Mix64(key);
+  return hash << (64 - kSlotBits) | (hash & ~kSlotMask) * 0x9e3779b97f4a7c15 >> kSlotBits;
 }
 
 // A job has `job.servers()` shards, and server s is the first to lead shard s. Its backups are on
@@ -50,7 +60,8 @@ class ShardMap {
 
   // A dense matrix deals its keys to the shards in turn; a sparse one hashes them first.
   ShardId ShardOf(const pb::MatrixSpec& matrix, Key key) const {
-    return static_cast<uint32_t>((IsSparse(matrix) ? ShardHash(matrix, key) : key) % shards());
+    if (IsEmbedding(matrix)) return ShardOfSlot(SlotOf(key), shards());
+    return static_cast<uint32_t>((IsSparse(matrix) ? Mix64(key) : key) % shards());
   }
   // What a shard calls a key: its row number there if the matrix is dense, else the key itself.
   Key LocalKey(const pb::MatrixSpec& matrix, Key key) const {

@@ -194,8 +194,11 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& 
   if (IsSparse(spec)) {
     const Divider divide(shards);
     const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
-    for (size_t i = 0; i < keys.size(); ++i)
-      shard_of[i] = divide(ShardHash(spec, keys[i])).remainder;
+    if (IsEmbedding(spec)) {
+      for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = ShardOfSlot(SlotOf(keys[i]), shards);
+    } else {
+      for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = divide(Mix64(keys[i])).remainder;
+    }
     SortByShard(keys, shard_of.get(), *routed);
     return routed;
   }

@@ -66,7 +66,7 @@ class RowDealer {
     const uint32_t shards = ShardMap(job_).shards();
     for (const char* values = rows.values.data(); const Key key : rows.keys) {
       const auto row = static_cast<uint32_t>(key);
-      Hand& hand = hands_[sparse ? ShardHash(matrix, key) / shards % parts : row % parts];
+      Hand& hand = hands_[sparse ? Mix64(key) / shards % parts : row % parts];
       CopyValues(values, row_bytes, hand.values.data() + hand.count * row_bytes);
       hand.keys[hand.count++] = sparse ? key : row / parts;
       values += row_bytes;
