@@ -11,7 +11,7 @@ namespace {
 uint64_t ReplicaBytes(const pb::JobShape& job) {
   uint64_t bytes = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) {
-    bytes += ShardMap(job).RowsIn(matrix, 0) * HeldRowBytes(matrix);
+    bytes += ShardMap(job).MostRowsInAShard(matrix) * HeldRowBytes(matrix);
   }
   return bytes;
 }

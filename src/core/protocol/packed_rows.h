@@ -16,7 +16,7 @@ constexpr size_t kLeastRowsInRegion = 4;
 
 // The same for every shard.
 inline size_t RegionsOf(const ShardMap& map, const pb::MatrixSpec& matrix) {
-  return (map.RowsIn(matrix, 0) >> kRegionBits) + 1;
+  return (map.MostRowsInAShard(matrix) >> kRegionBits) + 1;
 }
 inline size_t RegionsOf(const pb::JobShape& job, MatrixId matrix) {
   return RegionsOf(ShardMap(job), job.matrices(static_cast<int>(matrix)));

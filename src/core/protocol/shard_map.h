@@ -35,6 +35,11 @@ constexpr uint64_t PositionOf(Key key) {
   return hash << (64 - kSlotBits) | (hash & ~kSlotMask) * 0x9e3779b97f4a7c15 >> kSlotBits;
 }
 
+// Whether neighbouring rows are dealt together, so that a key's shard is not key % shards.
+inline bool HasBands(const pb::MatrixSpec& matrix) {
+  return matrix.band_bits() > 0 || matrix.first_shard() > 0;
+}
+
 // A job has `job.servers()` shards, and server s is the first to lead shard s. Its backups are on
 // the servers after s in its ring, so that a few processes hold everything. The servers form as
 // many rings as they can, so that few sets of machines hold all of a shard: see
@@ -61,21 +66,28 @@ class ShardMap {
   // A dense matrix deals its keys to the shards in turn; a sparse one hashes them first.
   ShardId ShardOf(const pb::MatrixSpec& matrix, Key key) const {
     if (IsEmbedding(matrix)) return ShardOfSlot(SlotOf(key), shards());
+    if (HasBands(matrix)) return ((key >> matrix.band_bits()) + matrix.first_shard()) % shards();
     return static_cast<uint32_t>((IsSparse(matrix) ? Mix64(key) : key) % shards());
   }
   // What a shard calls a key: its row number there if the matrix is dense, else the key itself.
   Key LocalKey(const pb::MatrixSpec& matrix, Key key) const {
-    return IsSparse(matrix) ? key : key / shards();
+    return IsSparse(matrix) ? key : InBand(matrix, (key >> matrix.band_bits()) / shards(), key);
   }
   Key GlobalKey(const pb::MatrixSpec& matrix, ShardId shard, Key local) const {
-    return IsSparse(matrix) ? local : local * shards() + shard;
+    if (!HasBands(matrix)) return IsSparse(matrix) ? local : local * shards() + shard;
+    return InBand(matrix, (local >> matrix.band_bits()) * shards() + TurnOf(matrix, shard), local);
   }
-  // How many of a dense matrix's keys below `end` the shard holds.
+  // How many of a dense matrix's keys below `end` the shard holds, if it has no bands.
   uint64_t KeysBelow(Key end, ShardId shard) const {
     return (end + shards() - 1 - shard) / shards();
   }
   uint64_t RowsIn(const pb::MatrixSpec& matrix, ShardId shard) const {
-    return KeysBelow(matrix.rows(), shard);
+    const uint64_t whole = matrix.rows() >> matrix.band_bits();
+    const uint32_t turn = TurnOf(matrix, shard);
+    return InBand(matrix, KeysBelow(whole, turn), whole % shards() == turn ? matrix.rows() : 0);
+  }
+  uint64_t MostRowsInAShard(const pb::MatrixSpec& matrix) const {
+    return RowsIn(matrix, matrix.first_shard() % shards());
   }
 
   ServerId PreferredPrimary(ShardId shard) const { return shard.value(); }
@@ -93,6 +105,15 @@ class ShardMap {
   }
 
  private:
+  // The first band that the shard is dealt.
+  uint32_t TurnOf(const pb::MatrixSpec& matrix, ShardId shard) const {
+    return (shard + shards_ - matrix.first_shard() % shards_) % shards_;
+  }
+  // The row of `band` at the place that `row` has in its own band.
+  static Key InBand(const pb::MatrixSpec& matrix, Key band, Key row) {
+    return band << matrix.band_bits() | (row & ((Key{1} << matrix.band_bits()) - 1));
+  }
+
   // Servers with consecutive numbers, which hold the shards of the same numbers and no others.
   struct Ring {
     uint32_t first;

@@ -68,6 +68,25 @@ TEST(ShardMapTest, SpreadReplicasHaveAServerEach) {
   EXPECT_THAT(map.PeersOf(6), testing::ElementsAre(0, 12));
 }
 
+TEST(ShardMapTest, BandsStayWholeAndFillEachShardsRowsInOrder) {
+  const ShardMap map = MapOf(3, 2);
+  pb::MatrixSpec matrix;
+  matrix.set_band_bits(2);
+  for (uint64_t rows = 1; rows < 40; ++rows) {
+    matrix.set_rows(rows);
+    matrix.set_first_shard(rows % 5);
+    std::vector<Key> held(map.shards());
+    for (Key key = 0; key < rows; ++key) {
+      const ShardId shard = map.ShardOf(matrix, key);
+      EXPECT_EQ(shard, (key / 4 + rows % 5) % 3);
+      EXPECT_EQ(map.LocalKey(matrix, key), held[shard]);
+      EXPECT_EQ(map.GlobalKey(matrix, shard, held[shard]++), key);
+    }
+    for (ShardId shard = 0; shard < 3; ++shard) EXPECT_EQ(map.RowsIn(matrix, shard), held[shard]);
+    EXPECT_EQ(map.MostRowsInAShard(matrix), std::ranges::max(held));
+  }
+}
+
 TEST(ShardMapTest, EveryKeyHasOnePlace) {
   const ShardMap map = MapOf(7, 2);
   for (const uint64_t rows : {0, 100}) {

@@ -208,13 +208,21 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& 
                                                    " rows of matrix '", spec.name(), "'"));
   }
   const size_t regions = RegionsOf(job, matrix);
-  if (spec.width() == 1 && keys.size() >= kLeastRowsInRegion * regions * shards) {
+  if (spec.width() == 1 && !HasBands(spec) &&
+      keys.size() >= kLeastRowsInRegion * regions * shards) {
     SortByRegion(keys, largest, regions, *routed);
     return routed;
   }
   const auto shard_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
   const auto row_of = std::make_unique_for_overwrite<uint32_t[]>(keys.size());
-  Locate(keys, largest, shards, shard_of.get(), row_of.get());
+  if (const ShardMap map(job); HasBands(spec)) {
+    for (size_t i = 0; i < keys.size(); ++i) {
+      shard_of[i] = map.ShardOf(spec, keys[i]);
+      row_of[i] = static_cast<uint32_t>(map.LocalKey(spec, keys[i]));
+    }
+  } else {
+    Locate(keys, largest, shards, shard_of.get(), row_of.get());
+  }
   SortByShard<uint32_t>({row_of.get(), keys.size()}, shard_of.get(), *routed);
   return routed;
 }

@@ -22,10 +22,14 @@ enum class Plane : uint8_t {
   kCounts = 4,
 };
 
+// Whether a dense table holds it: see dense_table.cc.
+inline bool UsesAdam(const pb::MatrixSpec& matrix) {
+  return matrix.rule() == pb::MatrixSpec::WINDOW_ADAM || matrix.rule() == pb::MatrixSpec::SHAMPOO;
+}
+
 // Whether pushes are gradients, which are summed over a window.
 inline bool TakesGradients(const pb::MatrixSpec& matrix) {
-  return matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD ||
-         matrix.rule() == pb::MatrixSpec::WINDOW_ADAM;
+  return matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD || UsesAdam(matrix);
 }
 
 // Adam's state has no plane, so a warm start begins it afresh.
