@@ -8,3 +8,5 @@ target_link_libraries(row_tables_bench PRIVATE nightjar_table absl::flat_hash_se
                       CLI11::CLI11)
 add_executable(key_path key_path.cc)
 target_link_libraries(key_path PRIVATE nightjar_replica nightjar_session nightjar_os CLI11::CLI11)
+add_executable(deep_bench deep_bench.cc)
+target_link_libraries(deep_bench PRIVATE nightjar_models absl::str_format CLI11::CLI11)

@@ -1,6 +1,7 @@
 #include "learn/models/deep/deep_batch.h"
 
 #include <array>
+#include <numeric>
 
 #include "core/table/idleness.h"
 #include "learn/calibration/day_levels.h"
@@ -21,149 +22,164 @@ float EmbeddingFade(const pb::JobSpec& job, uint64_t job_rows) {
 
 }  // namespace
 
-DeepBatch::DeepBatch(const pb::JobSpec& job)
+DeepBatch::DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier)
     : job_(job),
       row_width_(job.matrices(kEmbeddingMatrix).width()),
-      lister_(job.input()),
-      network_(job),
-      parts_(job.matrices_size()),
+      learning_(job, DeepNetwork::Use::kLearning, multiplier),
+      scoring_(job, DeepNetwork::Use::kScoring),
+      features_(job.input()),
+      values_(job.matrices_size()),
       bias_row_(row_width_) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
-    Part& part = parts_[matrix];
-    part.keys = LayerKeys(job, matrix);
-    part.values.resize(part.keys.size() * job.matrices(matrix).width());
+    const pb::MatrixSpec& layer = job.matrices(matrix);
+    values_[matrix].resize(layer.rows() * layer.width());
+    layer_keys_.resize(std::max(layer_keys_.size(), layer.rows()));
   }
+  std::iota(layer_keys_.begin(), layer_keys_.end(), 0);
 }
 
 void DeepBatch::Clear() {
   targets_.Clear();
   day_levels_.clear();
-  first_uses_.resize(1);
-  features_.clear();
-  uses_.clear();
+  features_.Clear();
 }
 
 void DeepBatch::Add(const Rows& rows) {
-  lister_.Begin(rows);
-  for (size_t row = 0; row < rows.size(); ++row) {
-    lister_.Append(row, static_cast<uint32_t>(targets_.size() + row), features_, uses_);
-    first_uses_.push_back(uses_.size());
-  }
+  features_.Add(rows);
   targets_.Add(rows);
   day_levels_.resize(targets_.size());
   AddDayLevels(job_.averages(), rows, std::span(day_levels_).last(rows.size()));
 }
 
 std::vector<KeyedValues> DeepBatch::Seal() {
-  ids_.resize(features_.size());
-  distinct_.Clear();
-  distinct_.Add(features_, ids_.data());
-  Part& embeddings = parts_[kEmbeddingMatrix];
-  embeddings.keys.resize(distinct_.hashes().size());
-  std::ranges::transform(distinct_.hashes(), embeddings.keys.begin(),
-                         [](Feature feature) { return KeyOfFeature(feature, 0); });
-  embeddings.values.resize(embeddings.keys.size() * row_width_);
-  std::vector<KeyedValues> parts;
-  for (MatrixId matrix = 0; matrix < parts_.size(); ++matrix) {
-    // A step without rows pushes nothing, or Adam would take its zeros for a gradient.
-    const bool used = targets_.size() > 0;
-    Part& part = parts_[matrix];
-    parts.push_back({matrix, Precision::kBfloat16, used ? part.keys : std::span<const Key>(),
-                     used ? part.values : std::span<float>()});
+  features_.Seal();
+  margins_.resize(targets_.size());
+  residuals_.resize(targets_.size());
+  PlainVector<float>& embeddings = values_[kEmbeddingMatrix];
+  embeddings.resize(features_.keys().size() * row_width_);
+  std::vector<KeyedValues> parts{
+      {kEmbeddingMatrix, Precision::kBfloat16, features_.keys(), std::span(embeddings)}};
+  for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
+    // A step without rows pushes nothing, or the optimizer would take its zeros for a gradient.
+    const size_t rows = targets_.size() > 0 ? job_.matrices(matrix).rows() : 0;
+    parts.push_back({static_cast<MatrixId>(matrix), Precision::kBfloat16, std::span(layer_keys_).first(rows),
+                     std::span(values_[matrix]).first(rows * job_.matrices(matrix).width())});
   }
   parts.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(bias_row_)});
   return parts;
 }
 
-void DeepBatch::LoadLayers() {
+void DeepBatch::Load(DeepNetwork& network) {
   for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
-    const float* from = parts_[matrix].values.data();
-    for (size_t place = 0; place < parts_[matrix].keys.size(); ++place) {
-      const std::span<float> row = network_.LayerRow(matrix, place);
-      std::copy_n(from + place * row.size(), row.size(), row.begin());
-    }
+    network.Load(matrix, values_[matrix]);
   }
-  margins_.resize(targets_.size());
 }
 
-std::span<float> DeepBatch::Forward(size_t first) {
-  const size_t end = std::min(first + DeepNetwork::kMostRows, targets_.size());
-  current_uses_ = {uses_.data() + first_uses_[first], uses_.data() + first_uses_[end]};
-  addresses_.clear();
-  for (size_t use = first_uses_[first]; use < first_uses_[end]; ++use) {
-    addresses_.push_back(&parts_[kEmbeddingMatrix].values[ids_[use] * row_width_]);
-  }
-  const std::span margins(&margins_[first], end - first);
-  network_.Forward(current_uses_, addresses_.data(), first, margins);
+size_t DeepBatch::groups() const {
+  return PadTo(NetworkPass::kMostRows, targets_.size()) / NetworkPass::kMostRows;
+}
+
+EmbeddedRows DeepBatch::Forward(NetworkPass& pass, size_t group) {
+  const size_t first = group * NetworkPass::kMostRows;
+  const std::span margins(&margins_[first], std::min(NetworkPass::kMostRows, targets_.size() - first));
+  EmbeddedRows embedded = features_.OfRows(first, margins.size());
+  embedded.width = row_width_ - 1;
+  embedded.values = values_[kEmbeddingMatrix].data();
+  GatherEmbeddings(embedded, pass.inputs(), margins.data());
+  pass.Forward(margins);
   for (float& margin : margins) margin += bias_row_[0];
-  return margins;
+  return embedded;
 }
 
 std::span<const float> DeepBatch::Score() {
-  LoadLayers();
-  for (size_t first = 0; first < targets_.size();) first += Forward(first).size();
+  if (targets_.size() == 0) return {};
+  Load(scoring_);
+  while (scorers_.size() < crew_->size()) scorers_.emplace_back(scoring_);
+  crew_->Share(groups(), [this](size_t member, size_t group) { Forward(scorers_[member], group); });
   return margins_;
+}
+
+void DeepBatch::LearnGroup(Learner& learner, size_t group, float fade) {
+  if (!learner.pass.has_gradients()) learner.sums.assign(features_.repeated() * row_width_, 0.0F);
+  const EmbeddedRows embedded = Forward(learner.pass, group);
+  const size_t first = embedded.first_row;
+  const size_t rows = embedded.rows;
+  const std::span margins(&margins_[first], rows);
+  const std::span residuals(&residuals_[first], rows);
+  AddFloats({&day_levels_[first], rows}, margins.data());
+  learner.targets.labels.assign(&targets_.labels[first], &targets_.labels[first] + rows);
+  learner.targets.weights.assign(&targets_.weights[first], &targets_.weights[first] + rows);
+  std::array<float, NetworkPass::kMostRows> curvatures{};
+  LogisticSlopes(margins, 0, learner.targets, residuals, curvatures);
+  learner.loss += SumLogLoss(margins, learner.targets);
+  // Gradients are in the unit of the row weights, or the servers would take tiny ones for traces.
+  const float unit = job_.series().weight_unit() > 0 ? job_.series().weight_unit() : 1;
+  std::array<float, NetworkPass::kMostRows> slopes{};
+  std::ranges::transform(residuals, slopes.begin(), [unit](float x) { return x / unit; });
+  ScatterSlopes(embedded, learner.pass.Backward({slopes.data(), rows}), slopes.data(), fade,
+                features_.repeated(), learner.sums.data());
+}
+
+void DeepBatch::AddUp(size_t slice, size_t slices) {
+  for (int matrix = 0; matrix < job_.matrices_size(); ++matrix) {
+    const bool embeds = matrix == kEmbeddingMatrix;
+    const size_t rows = embeds ? features_.repeated() : job_.matrices(matrix).rows();
+    const size_t width = job_.matrices(matrix).width();
+    const size_t begin = rows * slice / slices;
+    const size_t end = rows * (slice + 1) / slices;
+    const auto sums = std::span(values_[matrix]).subspan(begin * width, (end - begin) * width);
+    std::ranges::fill(sums, 0);
+    for (const Learner& learner : learners_) {
+      if (!learner.pass.has_gradients()) continue;
+      if (embeds) AddFloats(std::span(learner.sums).subspan(begin * width, sums.size()), sums.data());
+      for (size_t row = begin; !embeds && row < end; ++row) {
+        AddFloats({learner.pass.gradients(matrix).row(row), width}, &values_[matrix][row * width]);
+      }
+    }
+  }
 }
 
 // A value that all of tonight's rows have, such as the date, would take a share of the level, which
 // tomorrow's rows would then lack. So would the two weekdays of a night that spans midnight.
 void DeepBatch::HoldConstantFeatures() {
-  if (targets_.size() == 0) return;
-  if (constants_.empty()) {
-    constants_.assign(features_.begin(), features_.begin() + job_.input().columns_size());
-  }
-  const auto hold = [&](size_t use) {
-    float* gradient = &parts_[kEmbeddingMatrix].values[ids_[use] * row_width_];
+  const auto hold = [&](uint32_t id) {
+    float* gradient = &values_[kEmbeddingMatrix][id * row_width_];
     std::fill_n(gradient, row_width_, 0.0F);
     *gradient = kTrace;  // So that it does not expire.
   };
-  for (int column = 0; std::optional<Feature> & constant : constants_) {
+  for (int column = 0; column < job_.input().columns_size(); ++column) {
+    const std::span<const uint32_t> ids = features_.ColumnIds(column);
+    const Key first_key = features_.keys()[ids[0]];
+    if (column == std::ssize(constants_)) constants_.emplace_back(first_key);
+    std::optional<Key>& constant = constants_[column];
+    if (constant != first_key || features_.counts()[ids[0]] < ids.size()) constant.reset();
+    if (constant) hold(ids[0]);
     const bool is_weekday = job_.day_columns_size() == 1 &&
                             job_.day_columns(0).column() == job_.input().columns(column) &&
                             job_.input().encodings(column).type() == pb::ColumnEncoding::WEEKDAY;
-    for (size_t row = 0; (constant || is_weekday) && row < targets_.size(); ++row) {
-      if (features_[first_uses_[row] + column] != constant) constant.reset();
-      if (is_weekday) hold(first_uses_[row] + column);
-    }
-    if (constant) hold(column);
-    ++column;
+    if (is_weekday) std::ranges::for_each(ids, hold);
   }
 }
 
 // The bias keeps its first value, since the last layer has one of its own.
 double DeepBatch::Learn(const StepContext& step) {
-  LoadLayers();
-  network_.BeginLearning();
-  std::vector<float>& embeddings = parts_[kEmbeddingMatrix].values;
-  gradients_.assign(embeddings.size(), 0);
-  residuals_.resize(targets_.size());
-  std::array<float, DeepNetwork::kMostRows> curvatures{};
-  // Gradients are in the unit of the row weights, or the servers would take tiny ones for traces.
-  const float unit = job_.series().weight_unit() > 0 ? job_.series().weight_unit() : 1;
-  std::array<float, DeepNetwork::kMostRows> in_units{};
-  Targets current;
-  for (size_t first = 0; first < targets_.size(); first += current.size()) {
-    const std::span<float> margins = Forward(first);
-    for (size_t i = 0; i < margins.size(); ++i) margins[i] += day_levels_[first + i];
-    const std::span slopes(&residuals_[first], margins.size());
-    current.labels.assign(&targets_.labels[first], &targets_.labels[first] + margins.size());
-    current.weights.assign(&targets_.weights[first], &targets_.weights[first] + margins.size());
-    LogisticSlopes(margins, 0, current, slopes, curvatures);
-    for (float*& address : addresses_) address = &gradients_[address - embeddings.data()];
-    std::ranges::transform(slopes, in_units.begin(), [unit](float x) { return x / unit; });
-    network_.Backward(current_uses_, addresses_.data(), first, {in_units.data(), slopes.size()});
+  double loss = 0;
+  if (targets_.size() > 0) {
+    Load(learning_);
+    while (learners_.size() < crew_->size()) learners_.push_back({NetworkPass(learning_)});
+    const float fade = EmbeddingFade(job_, step.job_rows);
+    crew_->Share(groups(),
+                 [&](size_t member, size_t group) { LearnGroup(learners_[member], group, fade); });
+    const size_t slices = 4 * crew_->size();
+    crew_->Share(slices, [&](size_t /*member*/, size_t slice) { AddUp(slice, slices); });
+    HoldConstantFeatures();
   }
-  const float fade = EmbeddingFade(job_, step.job_rows);
-  std::ranges::transform(gradients_, embeddings.begin(), [fade](float x) { return fade * x; });
-  HoldConstantFeatures();
-  for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
-    float* to = parts_[matrix].values.data();
-    for (size_t place = 0; place < parts_[matrix].keys.size(); ++place) {
-      to = std::ranges::copy(network_.LayerGradient(matrix, place), to).out;
-    }
+  for (Learner& learner : learners_) {
+    loss += std::exchange(learner.loss, 0);
+    learner.pass.ClearGradients();
   }
   std::ranges::fill(bias_row_, 0);
-  return SumLogLoss(margins_, targets_);
+  return loss;
 }
 
 }  // namespace nightjar

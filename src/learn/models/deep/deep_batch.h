@@ -3,15 +3,17 @@
 
 #include "learn/models/batch.h"
 #include "learn/models/deep/network.h"
-#include "learn/models/distinct.h"
+#include "learn/models/deep/step_features.h"
 #include "learn/models/targets.h"
 
 namespace nightjar {
 
+// It learns with the given multiplier. It scores in float32, as every scorer of the model does.
 class DeepBatch : public Batch {
  public:
-  explicit DeepBatch(const pb::JobSpec& job);
+  explicit DeepBatch(const pb::JobSpec& job, const Multiplier& multiplier = *Multipliers().back());
 
+  void UseCrew(Crew& crew) override { crew_ = &crew; }
   void Clear() override;
   void Add(const Rows& rows) override;
   std::vector<KeyedValues> Seal() override;
@@ -20,40 +22,43 @@ class DeepBatch : public Batch {
   std::span<const float> residuals() const override { return residuals_; }
 
  private:
-  // The keys of one matrix that the step uses, and their rows.
-  struct Part {
-    std::vector<Key> keys;
-    std::vector<float> values;
+  // What one member of the crew learns from the rows that it takes.
+  struct Learner {
+    NetworkPass pass;
+    PlainVector<float> sums;  // The gradients of the ids that repeat.
+    Targets targets;          // Of the rows at hand.
+    double loss = 0;
   };
 
-  void LoadLayers();
+  void Load(DeepNetwork& network);
+  // The step's rows pass through the network in this many groups.
+  size_t groups() const;
+  // Sets the group's margins.
+  EmbeddedRows Forward(NetworkPass& pass, size_t group);
+  void LearnGroup(Learner& learner, size_t group, float fade);
+  // Writes the sum of the learners' gradients for one of `slices` equal parts of each matrix.
+  void AddUp(size_t slice, size_t slices);
   void HoldConstantFeatures();
-  // Sets the margins of the network's next few rows from `first` on, and returns them.
-  std::span<float> Forward(size_t first);
 
   const pb::JobSpec& job_;
   size_t row_width_;  // In the embedding matrix.
-  FeatureLister lister_;
-  DeepNetwork network_;
+  Crew alone_{1};
+  Crew* crew_ = &alone_;
+  DeepNetwork learning_;
+  DeepNetwork scoring_;
+  std::vector<Learner> learners_;  // These two are by member, once they are needed.
+  std::vector<NetworkPass> scorers_;
 
   Targets targets_;
-  std::vector<size_t> first_uses_{0};  // Of each row, and then their number.
-  std::vector<Feature> features_;      // These three are by use.
-  std::vector<FeatureUse> uses_;
-  std::vector<uint32_t> ids_;
-  Distinct<Feature, uint32_t> distinct_;
-
-  std::vector<Part> parts_;  // By matrix.
+  StepFeatures features_;
+  std::vector<Key> layer_keys_;             // Enough for the largest layer.
+  std::vector<PlainVector<float>> values_;  // By matrix.
   std::vector<float> bias_row_;
   std::vector<float> margins_;  // These three are by row.
   std::vector<float> day_levels_;
   std::vector<float> residuals_;
-  // By column: the feature that every row has had, in all steps so far. Empty before the first.
-  std::vector<std::optional<Feature>> constants_;
-  std::vector<float> gradients_;  // Of the embedding matrix's part.
-  // These two are for the rows of the last Forward.
-  std::span<const FeatureUse> current_uses_;
-  std::vector<float*> addresses_;
+  // By column: the key that every row has had, in all steps so far. Empty before the first.
+  std::vector<std::optional<Key>> constants_;
 };
 
 }  // namespace nightjar

@@ -1,5 +1,8 @@
 // Scores rows with the network of network.h.
+#include <numeric>
+
 #include "learn/calibration/day_levels.h"
+#include "learn/models/deep/embedded_rows.h"
 #include "learn/models/deep/network.h"
 #include "learn/models/formula.h"
 
@@ -13,26 +16,24 @@ class DeepFormula final : public Formula {
         embeddings_(matrices[kEmbeddingMatrix]),
         bias_(embeddings_.Values(kBiasKey)[0]),
         lister_(job.input()),
-        network_(job) {
+        network_(job, DeepNetwork::Use::kScoring) {
     for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
-      for (size_t place = 0; const Key key : LayerKeys(job, matrix)) {
-        matrices[matrix].Copy({&key, 1}, network_.LayerRow(matrix, place++));
-      }
+      keys_.resize(matrices[matrix].rows());
+      std::iota(keys_.begin(), keys_.end(), 0);
+      values_.resize(keys_.size() * matrices[matrix].width());
+      matrices[matrix].Copy(keys_, values_);
+      network_.Load(matrix, values_);
     }
   }
 
   void Score(const Rows& rows, std::span<float> scores) override {
-    lister_.Begin(rows);
-    for (size_t first = 0; first < rows.size(); first += DeepNetwork::kMostRows) {
-      const size_t count = std::min(DeepNetwork::kMostRows, rows.size() - first);
-      features_.clear();
-      uses_.clear();
-      for (uint32_t i = 0; i < count; ++i) lister_.Append(first + i, i, features_, uses_);
-      keys_.resize(features_.size());
-      found_.resize(features_.size());
-      embeddings_.Request(features_, keys_.data());
-      embeddings_.Find(keys_, found_.data());
-      network_.Forward(uses_, found_.data(), 0, scores.subspan(first, count));
+    items_.clear();
+    uses_.clear();
+    lister_.Append(rows, 0, items_, uses_);
+    for (size_t first = 0; first < rows.size(); first += NetworkPass::kMostRows) {
+      const size_t count = std::min(NetworkPass::kMostRows, rows.size() - first);
+      GatherEmbeddings(LookUp(rows, first, count), pass_.inputs(), &scores[first]);
+      pass_.Forward(scores.subspan(first, count));
     }
     for (float& score : scores.first(rows.size())) score += bias_;
     AddDayLevels(averages_, rows, scores);
@@ -44,15 +45,41 @@ class DeepFormula final : public Formula {
   }
 
  private:
+  // Each use of a feature gets a copy of its row.
+  EmbeddedRows LookUp(const Rows& rows, size_t first, size_t count) {
+    const std::span<const ItemUse> uses = UsesOfRows(uses_, first, count);
+    const size_t columns = rows.columns.size();
+    keys_.resize(columns * count + uses.size());
+    for (size_t column = 0; column < columns; ++column) {
+      embeddings_.Request(std::span(rows.columns[column]).subspan(first, count), &keys_[column * count]);
+    }
+    embeddings_.Request(std::span(items_).subspan(uses.data() - uses_.data(), uses.size()),
+                        keys_.data() + columns * count);
+    values_.resize(keys_.size() * embeddings_.width());
+    embeddings_.Copy(keys_, values_);
+    while (ids_.size() < keys_.size()) ids_.push_back(ids_.size());
+    return {.first_row = first,
+            .rows = count,
+            .columns = columns,
+            .ids = ids_.data(),
+            .column_step = count,
+            .items = uses,
+            .item_ids = ids_.data() + columns * count,
+            .width = embeddings_.width() - 1,
+            .values = values_.data()};
+  }
+
   const pb::ColumnAverages& averages_;
   const ServedMatrix& embeddings_;
   float bias_;
   FeatureLister lister_;
   DeepNetwork network_;
-  std::vector<Feature> features_;  // These four are by use.
-  std::vector<FeatureUse> uses_;
-  std::vector<Key> keys_;
-  std::vector<const float*> found_;
+  NetworkPass pass_{network_};
+  std::vector<Feature> items_;  // These two are for all rows of a call.
+  std::vector<ItemUse> uses_;
+  std::vector<Key> keys_;  // These three are for the rows of the last LookUp.
+  std::vector<uint32_t> ids_;
+  PlainVector<float> values_;
 };
 
 }  // namespace

@@ -19,31 +19,31 @@ FeatureLister::List* FeatureLister::ListOf(Feature item) {
   return found == lists_.end() ? nullptr : &*found;
 }
 
-void FeatureLister::Begin(const Rows& rows) {
-  rows_ = &rows;
-  items_ = &scaler_.Scale(rows);
+void FeatureLister::Append(const Rows& rows, size_t first_row, std::vector<Feature>& features,
+                           std::vector<ItemUse>& uses) {
+  const Rows& distinct = scaler_.Scale(rows);
+  auto row = static_cast<uint32_t>(first_row);
+  for (size_t begin = 0; const size_t end : distinct.row_ends) {
+    const auto items = std::span(distinct.features).subspan(begin, end - begin);
+    for (List& list : lists_) list.items = 0;
+    for (const Feature item : items) {
+      if (List* list = ListOf(item)) ++list->items;
+    }
+    // A list's items together are as loud as one category, however many there are.
+    for (const Feature item : items) {
+      const List* list = ListOf(item);
+      if (list == nullptr) continue;
+      features.push_back(item);
+      uses.push_back({row, list->column, 1 / std::sqrt(list->items)});
+    }
+    begin = end;
+    ++row;
+  }
 }
 
-void FeatureLister::Append(size_t row, uint32_t number, std::vector<Feature>& features,
-                           std::vector<FeatureUse>& uses) {
-  for (uint32_t column = 0; column < rows_->columns.size(); ++column) {
-    features.push_back(rows_->columns[column][row]);
-    uses.push_back({number, column, 1});
-  }
-  if (items_->row_ends.empty()) return;
-  const size_t begin = row == 0 ? 0 : items_->row_ends[row - 1];
-  const auto items = std::span(items_->features).subspan(begin, items_->row_ends[row] - begin);
-  for (List& list : lists_) list.items = 0;
-  for (const Feature item : items) {
-    if (List* list = ListOf(item)) ++list->items;
-  }
-  // A list's items together are as loud as one category, however many there are.
-  for (const Feature item : items) {
-    const List* list = ListOf(item);
-    if (list == nullptr) continue;
-    features.push_back(item);
-    uses.push_back({number, list->column, 1 / std::sqrt(list->items)});
-  }
+std::span<const ItemUse> UsesOfRows(std::span<const ItemUse> uses, size_t first_row, size_t count) {
+  return {std::ranges::lower_bound(uses, first_row, {}, &ItemUse::row),
+          std::ranges::lower_bound(uses, first_row + count, {}, &ItemUse::row)};
 }
 
 }  // namespace nightjar

@@ -1,30 +1,31 @@
-// Which features a row has, and which of the network's inputs each one feeds.
+// The features that a row has besides one for each column, and which input each one feeds.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "learn/models/value_scales.h"
 
 namespace nightjar {
 
-// One feature of one row. Its embedding and its linear weight count `share` times, and the network
-// gets the sum of a column's embeddings.
-struct FeatureUse {
+// One item of one row's list. Its embedding and its linear weight count `share` times, and add to
+// those of the column's own feature, which is the list's length.
+struct ItemUse {
   uint32_t row;
   uint32_t column;
   float share;
 };
 
-// A list's column holds its length and its distinct items.
+// The uses of `count` rows from `first_row` on.
+std::span<const ItemUse> UsesOfRows(std::span<const ItemUse> uses, size_t first_row, size_t count);
+
 class FeatureLister {
  public:
   explicit FeatureLister(const pb::InputSpec& input);
 
-  // `rows` must outlive the calls of Append.
-  void Begin(const Rows& rows);
-  // Appends the features of one of those rows, which `uses` calls `number`.
-  void Append(size_t row, uint32_t number, std::vector<Feature>& features,
-              std::vector<FeatureUse>& uses);
+  // Appends each row's distinct items. `uses` number the rows from `first_row` on.
+  void Append(const Rows& rows, size_t first_row, std::vector<Feature>& features,
+              std::vector<ItemUse>& uses);
 
  private:
   struct List {
@@ -37,8 +38,6 @@ class FeatureLister {
 
   std::vector<List> lists_;
   ValueScaler scaler_;
-  const Rows* rows_ = nullptr;
-  const Rows* items_ = nullptr;
 };
 
 }  // namespace nightjar

@@ -1,5 +1,7 @@
 #include "learn/models/deep/multiply.h"
 
+#include <algorithm>
+
 // Highway compiles this file once for each instruction set.
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "learn/models/deep/multiply.cc"
@@ -11,11 +13,24 @@ namespace nightjar::HWY_NAMESPACE {
 namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
-using FloatLanes = hn::CappedTag<float, kProductLanes>;
+using FloatLanes = hn::CappedTag<float, kGridLanes>;
 constexpr size_t kVectorFloats = hn::MaxLanes(FloatLanes());
 // A tile's sums take three quarters of the registers: AVX-512 has 32, and the others 16.
 constexpr size_t kTileRows = 6;
 constexpr size_t kTileVectors = kVectorFloats == 16 ? 4 : 2;
+
+struct Product {
+  size_t rows;
+  size_t depth;
+  const float* left;
+  size_t left_row_step;
+  size_t left_depth_step;
+  const float* right;
+  size_t right_step;
+  float* out;
+  size_t out_step;
+  bool adds;
+};
 
 template <size_t kRows, size_t kVectors>
 HWY_INLINE void MultiplyTile(const Product& product, size_t row, size_t column) {
@@ -59,13 +74,16 @@ void MultiplyColumns(const Product product, size_t column) {
 
 }  // namespace
 
-void MultiplyOnTarget(const Product& product) {
+void MultiplyOnTarget(const Factor& left, const Factor& right, Grid& out, bool adds) {
+  Product product{left.rows(), left.columns(), left.given.values, left.given.step, 1,
+                  right.packed.row(0), right.packed.step(), out.row(0), out.step(), adds};
+  if (left.turned == Turned::kYes) std::swap(product.left_row_step, product.left_depth_step);
   constexpr size_t kTileColumns = kTileVectors * kVectorFloats;
   size_t column = 0;
-  for (; column + kTileColumns <= product.columns; column += kTileColumns) {
+  for (; column + kTileColumns <= right.columns(); column += kTileColumns) {
     MultiplyColumns<kTileVectors>(product, column);
   }
-  for (; column < product.columns; column += kVectorFloats) MultiplyColumns<1>(product, column);
+  for (; column < right.columns(); column += kVectorFloats) MultiplyColumns<1>(product, column);
 }
 
 }  // namespace nightjar::HWY_NAMESPACE
@@ -73,10 +91,36 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace nightjar {
+namespace {
 
 HWY_EXPORT(MultiplyOnTarget);
 
-void Multiply(const Product& product) { HWY_DYNAMIC_DISPATCH(MultiplyOnTarget)(product); }
+void CopyRight(Factor& factor) {
+  const GridView given = factor.given;
+  Grid& packed = factor.packed;
+  packed.Reshape(factor.rows(), factor.columns());
+  for (size_t row = 0; row < factor.rows(); ++row) {
+    std::fill_n(packed.row(row) + factor.columns(), kGridLanes, 0.0F);
+    if (factor.turned == Turned::kNo) std::copy_n(given.row(row), given.columns, packed.row(row));
+  }
+  if (factor.turned == Turned::kNo) return;
+  // In strips, so that each cache line of the result is written at once.
+  for (size_t first = 0; first < given.rows; first += kGridLanes) {
+    const size_t end = std::min(first + kGridLanes, given.rows);
+    for (size_t column = 0; column < given.columns; ++column) {
+      float* to = packed.row(column);
+      for (size_t row = first; row < end; ++row) to[row] = given.row(row)[column];
+    }
+  }
+}
+
+void MultiplyFloats(const Factor& left, const Factor& right, Grid& out, bool adds) {
+  HWY_DYNAMIC_DISPATCH(MultiplyOnTarget)(left, right, out, adds);
+}
+
+}  // namespace
+
+const Multiplier kFloatMultiplier{"float32", [](Factor&) {}, CopyRight, MultiplyFloats};
 
 }  // namespace nightjar
 #endif

@@ -1,129 +1,153 @@
 #include "learn/models/deep/network.h"
 
-#include "base/status.h"
 #include "base/vectorize.h"
-#include "learn/models/deep/multiply.h"
 
 namespace nightjar {
 namespace {
 
-NJ_VECTORIZED void GatherEmbeddings(std::span<const FeatureUse> uses, const float* const* weights,
-                                    size_t first_row, size_t width, float* inputs, size_t step,
-                                    float* margins) {
-  for (const FeatureUse& use : uses) {
-    const float* __restrict from = *weights++;
-    float* __restrict to = inputs + (use.row - first_row) * step + use.column * width;
-    const float share = use.share;
-    margins[use.row - first_row] += share * from[0];
-    for (size_t i = 0; i < width; ++i) to[i] += share * from[1 + i];
+// These work on whole rows, with their padding, of grids that have the same step.
+NJ_VECTORIZED void Rectify(size_t rows, Grid& grid) {
+  for (float& value : std::span(grid.row(0), grid.row(rows))) value = value < 0 ? 0 : value;
+}
+
+NJ_VECTORIZED void ReplaceActive(size_t rows, const Grid& slopes, Grid& activations) {
+  const float* __restrict from = slopes.row(0);
+  float* __restrict to = activations.row(0);
+  for (size_t i = 0, end = rows * slopes.step(); i < end; ++i) {
+    const float slope = from[i];
+    to[i] = to[i] > 0 ? slope : 0;
   }
 }
 
-NJ_VECTORIZED void ScatterSlopes(std::span<const FeatureUse> uses, float* const* gradients,
-                                 size_t first_row, size_t width, const float* input_slopes,
-                                 size_t step, const float* slopes) {
-  for (const FeatureUse& use : uses) {
-    const float* __restrict from = input_slopes + (use.row - first_row) * step + use.column * width;
-    float* __restrict to = *gradients++;
-    const float share = use.share;
-    to[0] += share * slopes[use.row - first_row];
-    for (size_t i = 0; i < width; ++i) to[1 + i] += share * from[i];
+// out = a × b + c, value by value. `c` may be null, and `out` may be one of the others.
+NJ_VECTORIZED void MultiplyEach(size_t rows, const Grid& a, const Grid& b, const Grid* c, Grid& out) {
+  const float* x = a.row(0);
+  const float* y = b.row(0);
+  const float* z = c != nullptr ? c->row(0) : nullptr;
+  float* to = out.row(0);
+  for (size_t i = 0, end = rows * a.step(); i < end; ++i) {
+    to[i] = x[i] * y[i] + (z != nullptr ? z[i] : 0);
   }
-}
-
-NJ_VECTORIZED void Rectify(std::span<float> values) {
-  for (float& value : values) value = value < 0 ? 0 : value;
-}
-
-NJ_VECTORIZED void KeepWhereActive(std::span<float> slopes, const float* __restrict activations) {
-  for (size_t i = 0; i < slopes.size(); ++i) slopes[i] = activations[i] > 0 ? slopes[i] : 0;
 }
 
 }  // namespace
 
-DeepNetwork::Grid::Grid(size_t rows, size_t columns)
-    : step(PadToLanes(columns + 1)), values(hwy::AllocateAligned<float>(rows * step)) {
-  NJ_CHECK(values != nullptr);
-  std::fill_n(values.get(), rows * step, 0.0F);
-}
-
-DeepNetwork::DeepNetwork(const pb::JobSpec& job)
-    : width_(EmbeddingWidth(job)), outputs_(kMostRows, 1) {
+DeepNetwork::DeepNetwork(const pb::JobSpec& job, Use use, const Multiplier& multiplier)
+    : use_(use), multiplier_(multiplier), layers_end_(LayersEnd(job)), layers_(job.matrices_size()) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
-    const size_t inputs = LayerInputs(job, matrix);
-    const size_t outputs = job.matrices(matrix).width();
-    layers_.push_back({inputs, outputs, Grid(inputs + 1, outputs), Grid(kMostRows, inputs)});
+    const size_t rows = job.matrices(matrix).rows();
+    const size_t width = job.matrices(matrix).width();
+    layers_[matrix] = IsCrossUp(job, matrix) ? Layer{width - 1, rows, Turned::kYes}
+                                             : Layer{rows - 1, width, Turned::kNo};
   }
 }
 
-std::span<float> DeepNetwork::LayerRow(int matrix, size_t place) {
-  const Layer& layer = layers_[matrix - kFirstLayerMatrix];
-  return {layer.weights.row(place), layer.outputs};
+void DeepNetwork::Load(int matrix, std::span<const float> values) {
+  Layer& layer = layers_[matrix];
+  const bool turned = layer.stored == Turned::kYes;
+  GridView weights{values.data(), layer.inputs + 1, layer.outputs};
+  if (turned) std::swap(weights.rows, weights.columns);
+  weights.step = weights.columns;
+  multiplier_.SetRight(layer.forward, weights, layer.stored);
+  if (use_ == Use::kScoring) return;
+  --(turned ? weights.columns : weights.rows);
+  multiplier_.SetRight(layer.backward, weights, turned ? Turned::kNo : Turned::kYes);
 }
 
-std::span<const float> DeepNetwork::LayerGradient(int matrix, size_t place) const {
-  const Layer& layer = layers_[matrix - kFirstLayerMatrix];
-  return {layer.gradients.row(place), layer.outputs};
+NetworkPass::NetworkPass(const DeepNetwork& network)
+    : network_(network),
+      matrices_(static_cast<int>(network.layers_.size())),
+      first_(network.layers_end_ < matrices_ ? network.layers_end_ : int{kFirstLayerMatrix}),
+      stages_(matrices_),
+      outputs_(kMostRows, 1) {
+  for (int matrix = kFirstLayerMatrix; matrix < matrices_; ++matrix) {
+    const DeepNetwork::Layer& layer = network.layers_[matrix];
+    Stage& stage = stages_[matrix];
+    const bool turned = layer.stored == Turned::kYes;
+    stage.values = Grid(kMostRows, layer.inputs + 1);
+    if (turned) stage.gates = Grid(kMostRows, layer.outputs + 1);
+    if (network.use_ == DeepNetwork::Use::kScoring) continue;
+    stage.gradients =
+        turned ? Grid(layer.outputs, layer.inputs + 1) : Grid(layer.inputs + 1, layer.outputs);
+  }
 }
 
-void DeepNetwork::Forward(std::span<const FeatureUse> uses, const float* const* weights,
-                          size_t first_row, std::span<float> margins) {
+Grid& NetworkPass::AfterLayer(int matrix) {
+  return matrix + 1 < network_.layers_end_ ? stages_[matrix + 1].values : outputs_;
+}
+
+Grid& NetworkPass::AfterCross(int down) {
+  return stages_[down + 2 < matrices_ ? down + 2 : kFirstLayerMatrix].values;
+}
+
+void NetworkPass::Advance(int matrix, size_t rows, Grid& outputs) {
+  const DeepNetwork::Layer& layer = network_.layers_[matrix];
+  Grid& values = stages_[matrix].values;
+  for (size_t row = 0; row < rows; ++row) values.row(row)[layer.inputs] = 1;
+  network_.multiplier_.SetLeft(left_, values.First(rows, layer.inputs + 1));
+  network_.multiplier_.multiply(left_, layer.forward, outputs, false);
+}
+
+void NetworkPass::Forward(std::span<float> margins) {
   const size_t rows = margins.size();
-  const Grid& embedded = layers_[0].activations;
-  std::fill_n(embedded.row(0), rows * embedded.step, 0.0F);
-  std::ranges::fill(margins, 0);
-  GatherEmbeddings(uses, weights, first_row, width_, embedded.row(0), embedded.step,
-                   margins.data());
-  for (size_t i = 0; i < layers_.size(); ++i) {
-    const Layer& layer = layers_[i];
-    const Grid& in = layer.activations;
-    const Grid& out = i + 1 < layers_.size() ? layers_[i + 1].activations : outputs_;
-    if (i > 0) Rectify({in.row(0), rows * in.step});
-    for (size_t row = 0; row < rows; ++row) in.row(row)[layer.inputs] = 1;
-    Multiply({rows, layer.inputs + 1, PadToLanes(layer.outputs), in.row(0), in.step, 1,
-              layer.weights.row(0), layer.weights.step, out.row(0), out.step});
+  for (int down = network_.layers_end_; down < matrices_; down += 2) {
+    Stage& up = stages_[down + 1];
+    Advance(down, rows, up.values);
+    Advance(down + 1, rows, up.gates);
+    MultiplyEach(rows, inputs(), up.gates, &stages_[down].values, AfterCross(down));
+  }
+  for (int matrix = kFirstLayerMatrix; matrix < network_.layers_end_; ++matrix) {
+    if (matrix != kFirstLayerMatrix) Rectify(rows, stages_[matrix].values);
+    Advance(matrix, rows, AfterLayer(matrix));
   }
   for (size_t row = 0; row < rows; ++row) margins[row] += *outputs_.row(row);
 }
 
-void DeepNetwork::BeginLearning() {
-  for (Layer& layer : layers_) {
-    if (!layer.gradients.values) {
-      layer.transposed = Grid(layer.outputs, layer.inputs);
-      layer.gradients = Grid(layer.inputs + 1, layer.outputs);
-      layer.slopes = Grid(kMostRows, layer.inputs);
-    }
-    std::fill_n(layer.gradients.row(0), (layer.inputs + 1) * layer.gradients.step, 0.0F);
-    // In strips, so that each cache line of the result is written at once.
-    for (size_t first = 0; first < layer.inputs; first += kProductLanes) {
-      const size_t end = std::min(first + kProductLanes, layer.inputs);
-      for (size_t output = 0; output < layer.outputs; ++output) {
-        float* to = layer.transposed.row(output);
-        for (size_t input = first; input < end; ++input) {
-          to[input] = layer.weights.row(input)[output];
-        }
-      }
-    }
-  }
+void NetworkPass::Retreat(int matrix, size_t rows, const Grid& output_slopes, Grid& input_slopes,
+                          bool adds) {
+  const DeepNetwork::Layer& layer = network_.layers_[matrix];
+  const Multiplier& multiplier = network_.multiplier_;
+  const GridView values = stages_[matrix].values.First(rows, layer.inputs + 1);
+  const GridView slopes = output_slopes.First(rows, layer.outputs);
+  const bool turned = layer.stored == Turned::kYes;
+  multiplier.SetLeft(left_, turned ? slopes : values, Turned::kYes);
+  multiplier.SetRight(right_, turned ? values : slopes);
+  multiplier.multiply(left_, right_, stages_[matrix].gradients, has_gradients_);
+  multiplier.SetLeft(left_, slopes);
+  multiplier.multiply(left_, layer.backward, input_slopes, adds);
 }
 
-void DeepNetwork::Backward(std::span<const FeatureUse> uses, float* const* gradients,
-                           size_t first_row, std::span<const float> slopes) {
+GridView NetworkPass::Backward(std::span<const float> slopes) {
   const size_t rows = slopes.size();
   for (size_t row = 0; row < rows; ++row) *outputs_.row(row) = slopes[row];
-  for (size_t i = layers_.size(); i-- > 0;) {
-    const Layer& layer = layers_[i];
-    const Grid& in = layer.activations;
-    const Grid& out = i + 1 < layers_.size() ? layers_[i + 1].slopes : outputs_;
-    Multiply({layer.inputs + 1, rows, PadToLanes(layer.outputs), in.row(0), 1, in.step, out.row(0),
-              out.step, layer.gradients.row(0), layer.gradients.step, /*adds=*/true});
-    Multiply({rows, layer.outputs, PadToLanes(layer.inputs), out.row(0), out.step, 1,
-              layer.transposed.row(0), layer.transposed.step, layer.slopes.row(0),
-              layer.slopes.step});
-    if (i > 0) KeepWhereActive({layer.slopes.row(0), rows * layer.slopes.step}, in.row(0));
+  for (int matrix = network_.layers_end_ - 1; matrix != kFirstLayerMatrix; --matrix) {
+    spare_slopes_.Reshape(kMostRows, network_.layers_[matrix].inputs + 1);
+    Retreat(matrix, rows, AfterLayer(matrix), spare_slopes_, false);
+    ReplaceActive(rows, spare_slopes_, stages_[matrix].values);
   }
-  const Grid& embedded = layers_[0].slopes;
-  ScatterSlopes(uses, gradients, first_row, width_, embedded.row(0), embedded.step, slopes.data());
+  const size_t columns = network_.layers_[kFirstLayerMatrix].inputs;
+  Grid& by_input = stages_[kFirstLayerMatrix].values;
+  Retreat(kFirstLayerMatrix, rows, AfterLayer(kFirstLayerMatrix), by_input, false);
+
+  // The inputs also multiply every gate. Those slopes gather apart, and join the others at the end.
+  const Grid* through_gates = nullptr;
+  for (int down = matrices_ - 2; down >= network_.layers_end_; down -= 2) {
+    Stage& up = stages_[down + 1];
+    spare_slopes_.Reshape(kMostRows, columns + 1);
+    MultiplyEach(rows, by_input, inputs(), nullptr, spare_slopes_);
+    MultiplyEach(rows, by_input, up.gates, std::exchange(through_gates, &up.gates), up.gates);
+    Retreat(down + 1, rows, spare_slopes_, up.values, false);
+    Retreat(down, rows, up.values, by_input, true);
+  }
+  if (through_gates != nullptr) {
+    AddFloats({through_gates->row(0), through_gates->row(rows)}, by_input.row(0));
+  }
+  has_gradients_ = true;
+  return by_input.First(rows, columns);
+}
+
+NJ_VECTORIZED void AddFloats(std::span<const float> values, float* __restrict sums) {
+  for (size_t i = 0; i < values.size(); ++i) sums[i] += values[i];
 }
 
 }  // namespace nightjar

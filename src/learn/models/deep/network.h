@@ -1,66 +1,88 @@
-// A deep model's arithmetic on a few rows at a time, which training and scoring share:
-// margin = the features' linear weights + a network of ReLU layers over their embeddings.
+// The dense part of a deep model, which training and scoring share: cross layers as in DCN-v2, if
+// there are any, and then ReLU layers that end in one unit.
 #pragma once
-
-#include <hwy/aligned_allocator.h>
 
 #include <span>
 #include <vector>
 
-#include "learn/models/deep/feature_lister.h"
 #include "learn/models/deep/layout.h"
+#include "learn/models/deep/multiply.h"
 
 namespace nightjar {
 
-// For one thread at a time.
+// The weights, which any number of passes may read at once.
 class DeepNetwork {
  public:
-  // A whole number of Multiply's tiles, and few enough that their activations stay in cache.
-  static constexpr size_t kMostRows = 96;
+  enum class Use { kScoring, kLearning };
 
   // `job` must pass IsDeepModel.
-  explicit DeepNetwork(const pb::JobSpec& job);
+  DeepNetwork(const pb::JobSpec& job, Use use, const Multiplier& multiplier = kFloatMultiplier);
 
-  // The weights of the row of `matrix` that has this place in LayerKeys.
-  std::span<float> LayerRow(int matrix, size_t place);
-  // Writes each row's margin, less the model's bias. `weights` has the embedding matrix's row for
-  // each use, and `first_row` is the uses' number for the first margin.
-  void Forward(std::span<const FeatureUse> uses, const float* const* weights, size_t first_row,
-               std::span<float> margins);
-
-  // Call when the weights have been set. It clears the layers' gradients.
-  void BeginLearning();
-  // Follows Forward, with the loss's derivative by each margin. Adds to the layers' gradients, and
-  // to `gradients`, which has a row like those of `weights` for each use.
-  void Backward(std::span<const FeatureUse> uses, float* const* gradients, size_t first_row,
-                std::span<const float> slopes);
-  std::span<const float> LayerGradient(int matrix, size_t place) const;
+  // Copies all rows of one matrix. Several threads may load different matrices.
+  void Load(int matrix, std::span<const float> values);
 
  private:
-  // Zeros at first. Rows are aligned to vectors, and have room for one more value than `columns`.
-  struct Grid {
-    Grid() = default;
-    Grid(size_t rows, size_t columns);
-    float* row(size_t i) const { return values.get() + i * step; }
+  friend class NetworkPass;
 
-    size_t step = 0;
-    hwy::AlignedFreeUniquePtr<float[]> values;
-  };
-
+  // A product with a matrix that has a row for each input, and then one of biases.
   struct Layer {
-    size_t inputs;
-    size_t outputs;
-    Grid weights;      // A row for each input, and one of biases.
-    Grid activations;  // Each row's inputs, followed by a 1 that multiplies the biases.
-    // These three are for learning.
-    Grid transposed;  // The weights without the biases.
-    Grid gradients;
-    Grid slopes;  // By each row's inputs.
+    size_t inputs = 0;
+    size_t outputs = 0;
+    Turned stored = Turned::kNo;
+    Factor forward;
+    Factor backward;  // The transpose, without the biases.
   };
 
-  size_t width_;
-  std::vector<Layer> layers_;
-  Grid outputs_;  // In Backward, their slopes.
+  Use use_;
+  const Multiplier& multiplier_;
+  int layers_end_;
+  std::vector<Layer> layers_;  // By matrix.
 };
+
+// One thread's way through a network, a few rows at a time.
+class NetworkPass {
+ public:
+  // A whole number of every multiplier's tiles, and few enough that their values stay in cache.
+  static constexpr size_t kMostRows = 96;
+
+  explicit NetworkPass(const DeepNetwork& network);
+
+  // To be filled before Forward.
+  Grid& inputs() { return stages_[first_].values; }
+  // Adds the network's output to each row's margin.
+  void Forward(std::span<float> margins);
+
+  void ClearGradients() { has_gradients_ = false; }
+  // Follows Forward, with the loss's derivative by each margin. Adds to the gradients, and returns
+  // the derivatives by the inputs.
+  GridView Backward(std::span<const float> slopes);
+  bool has_gradients() const { return has_gradients_; }
+  const Grid& gradients(int matrix) const { return stages_[matrix].gradients; }
+
+ private:
+  struct Stage {
+    // Each row's inputs to the layer, and a 1 for the biases. Backward leaves their slopes here.
+    Grid values;
+    Grid gates;  // The outputs of a cross layer's second half.
+    Grid gradients;
+  };
+
+  Grid& AfterLayer(int matrix);
+  Grid& AfterCross(int down);
+  void Advance(int matrix, size_t rows, Grid& outputs);
+  void Retreat(int matrix, size_t rows, const Grid& output_slopes, Grid& input_slopes, bool adds);
+
+  const DeepNetwork& network_;
+  int matrices_;
+  int first_;                  // The matrix that meets the inputs.
+  std::vector<Stage> stages_;  // By matrix.
+  Grid outputs_;
+  Grid spare_slopes_;
+  Factor left_;
+  Factor right_;
+  bool has_gradients_ = false;
+};
+
+void AddFloats(std::span<const float> values, float* sums);
 
 }  // namespace nightjar

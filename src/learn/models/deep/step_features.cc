@@ -1,0 +1,69 @@
+#include "learn/models/deep/step_features.h"
+
+#include "registry/model_io/features.h"
+
+namespace nightjar {
+
+StepFeatures::StepFeatures(const pb::InputSpec& input)
+    : lister_(input), groups_(input.columns_size() + 1) {}
+
+void StepFeatures::Clear() {
+  rows_ = 0;
+  for (Group& group : groups_) group.features.clear();
+  items_.clear();
+}
+
+void StepFeatures::Add(const Rows& rows) {
+  for (size_t column = 0; column < rows.columns.size(); ++column) {
+    std::vector<Feature>& features = groups_[column].features;
+    features.insert(features.end(), rows.columns[column].begin(), rows.columns[column].end());
+  }
+  lister_.Append(rows, rows_, groups_.back().features, items_);
+  rows_ += rows.size();
+}
+
+void StepFeatures::Seal() {
+  ids_.resize((groups_.size() - 1) * rows_ + items_.size());
+  found_.clear();
+  found_marks_.clear();
+  for (uint32_t* ids = ids_.data(); Group & group : groups_) {
+    distinct_.Clear(std::min(group.distinct, group.features.size()));
+    distinct_.Add(group.features, ids);
+    group.distinct = distinct_.hashes().size();
+    found_marks_.resize(found_.size() + group.distinct);
+    uint32_t* const counts = found_marks_.data() + found_.size();
+    for (size_t i = 0; i < group.features.size(); ++i) ++counts[*ids++];
+    found_.insert(found_.end(), distinct_.hashes().begin(), distinct_.hashes().end());
+  }
+
+  repeated_ = static_cast<uint32_t>(found_.size() - std::ranges::count(found_marks_, 1U));
+  keys_.resize(found_.size());
+  counts_.resize(found_.size());
+  for (uint32_t i = 0, next_repeated = 0; i < found_.size(); ++i) {
+    const uint32_t repeats = found_marks_[i] > 1;
+    const uint32_t next_single = repeated_ + i - next_repeated;
+    const uint32_t id = next_single + repeats * (next_repeated - next_single);
+    next_repeated += repeats;
+    keys_[id] = KeyOfFeature(found_[i], 0);
+    counts_[id] = std::exchange(found_marks_[i], id);
+  }
+  const uint32_t* new_ids = found_marks_.data();
+  for (uint32_t* id = ids_.data(); const Group& group : groups_) {
+    for (size_t i = 0; i < group.features.size(); ++i, ++id) *id = new_ids[*id];
+    new_ids += group.distinct;
+  }
+}
+
+EmbeddedRows StepFeatures::OfRows(size_t first_row, size_t count) const {
+  const size_t columns = groups_.size() - 1;
+  const std::span<const ItemUse> items = UsesOfRows(items_, first_row, count);
+  return {.first_row = first_row,
+          .rows = count,
+          .columns = columns,
+          .ids = ids_.data() + first_row,
+          .column_step = rows_,
+          .items = items,
+          .item_ids = ids_.data() + columns * rows_ + (items.data() - items_.data())};
+}
+
+}  // namespace nightjar

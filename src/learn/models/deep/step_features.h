@@ -1,0 +1,53 @@
+// Numbers the distinct features of a step's rows, and counts them.
+#pragma once
+
+#include "learn/models/deep/embedded_rows.h"
+#include "learn/models/distinct.h"
+#include "nightjar/types.h"
+
+namespace nightjar {
+
+// Use: Add any number of times, Seal, and Clear for the next step.
+class StepFeatures {
+ public:
+  explicit StepFeatures(const pb::InputSpec& input);
+
+  void Clear();
+  void Add(const Rows& rows);
+  void Seal();
+
+  // These two are by id. Columns that share a table each have an id of their own for a key.
+  std::span<const Key> keys() const { return keys_; }
+  std::span<const uint32_t> counts() const { return counts_; }
+  // The ids below this occur more than once.
+  uint32_t repeated() const { return repeated_; }
+  std::span<const uint32_t> ColumnIds(size_t column) const {
+    return std::span(ids_).subspan(column * rows_, rows_);
+  }
+  // Leaves the width and the values to the caller.
+  EmbeddedRows OfRows(size_t first_row, size_t count) const;
+
+ private:
+  // One column's features, or those of all lists' items. Numbering them apart keeps each table of
+  // distinct ones in cache.
+  struct Group {
+    std::vector<Feature> features;
+    size_t distinct = 0;  // In the last step that was sealed.
+  };
+
+  FeatureLister lister_;
+  size_t rows_ = 0;
+  std::vector<Group> groups_;  // The items come last.
+  std::vector<ItemUse> items_;
+
+  Distinct<Feature, uint32_t> distinct_;
+  PlainVector<Feature> found_;        // The groups' distinct features, end to end.
+  std::vector<uint32_t> found_marks_;  // For each of those: its count, and then its id.
+
+  PlainVector<uint32_t> ids_;  // Of the groups' features, end to end.
+  PlainVector<Key> keys_;
+  PlainVector<uint32_t> counts_;
+  uint32_t repeated_ = 0;
+};
+
+}  // namespace nightjar
