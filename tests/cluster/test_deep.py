@@ -109,7 +109,7 @@ def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab):
     assert report["eval"]["logloss"] < min(1.04 * best, 1.005 * parent["eval"]["logloss"])
     report = train(lab, data="wednesday", eval="devices", servers=2, **warm)
     assert report["eval"]["logloss"] < 1.04 * best_by_device
-    assert "--width 8 and --layers 32,16" in refusal(lab, data="test", init="model", width=4)
+    assert "--width 8, --layers 32,16 and" in refusal(lab, data="test", init="model", width=4)
     assert "deep there, but lr here" in refusal(lab, data="test", init="model", model="lr")
 
     lab.run("rollback", "model", 1)

@@ -34,8 +34,9 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
   if (options.rank && !kind.traits().takes_rank) {
     return absl::InvalidArgumentError("--rank is for --model mf and fm");
   }
-  if ((options.width || !options.layers.empty()) && !kind.traits().has_network) {
-    return absl::InvalidArgumentError("--width and --layers are for --model deep");
+  if ((options.width || !options.layers.empty() || options.cross_layers) &&
+      !kind.traits().has_network) {
+    return absl::InvalidArgumentError("--width, --layers and --cross-layers are for --model deep");
   }
   if (options.epochs > 1 && kind.traits().has_network && options.eval.empty()) {
     return absl::InvalidArgumentError(
@@ -82,13 +83,28 @@ uint64_t UsefulWorkers(const InputSurvey& input, const ModelTraits& traits, uint
   return archives ? std::min<uint64_t>(workers, input.files.size()) : workers;
 }
 
+// The cores that are left for workers once the servers have theirs.
+uint32_t WorkerCores(const Capacity& capacity) {
+  const bool local = capacity.server_machines == 0;
+  const uint32_t cores = local ? capacity.cores : capacity.worker_cores;
+  return std::max(1U, cores - cores / (local ? 4 : 12));
+}
+
+// Each thread sums a gradient of its own for the whole network, which few rows do not pay for.
+uint32_t ChooseThreads(const JobOptions& options, const Capacity& capacity,
+                       const pb::JobSpec& job) {
+  constexpr uint32_t kRowsWorthAThread = 768;
+  if (job.model() != pb::JobSpec::DEEP) return 1;
+  const uint32_t useful =
+      std::min(WorkerCores(capacity) / job.workers(), job.step_rows() / kRowsWorthAThread);
+  return options.threads.value_or(std::max(useful, 1U));
+}
+
 absl::Status ChooseShape(const JobOptions& options, uint64_t useful_workers,
                          const Capacity& capacity, pb::JobSpec& job) {
   const bool local = capacity.server_machines == 0;
-  const uint32_t cores = local ? capacity.cores : capacity.worker_cores;
-  const uint32_t worker_cores = std::max(1U, cores - cores / (local ? 4 : 12));
   job.set_workers(options.workers.value_or(
-      static_cast<uint32_t>(std::clamp<uint64_t>(useful_workers, 1, worker_cores))));
+      static_cast<uint32_t>(std::clamp<uint64_t>(useful_workers, 1, WorkerCores(capacity)))));
 
   // Servers beyond a few only add frames, unless they bring cores of their own.
   const uint32_t room = local ? capacity.cores / 4 : capacity.server_machines;
@@ -187,6 +203,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   NJ_RETURN_IF_ERROR(
       ChooseShape(options, UsefulWorkers(input, kind.traits(), job.epochs()), capacity, job));
   ChooseSteps(options, input, capacity, job);
+  job.set_threads(ChooseThreads(options, capacity, job));
   if (job.epochs() == 0 || job.step_rows() == 0) {
     return absl::InvalidArgumentError("--epochs and --step-rows must be at least 1");
   }

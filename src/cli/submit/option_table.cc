@@ -171,6 +171,8 @@ std::vector<OptionInfo> MakeTable() {
        Whole(&O::width, 1, 256)},
       {"Model", "layers", "N,...", "deep: units in each hidden layer (256,128)", kNames,
        AddHiddenLayer},
+      {"Model", "cross-layers", "N", "deep: layers of DCN-v2 before the hidden ones (0)", kValue,
+       Whole(&O::cross_layers, 0, 8)},
 
       {"Gate", "max-loss", "X", "Refuse a model whose held-out log loss or RMSE is above X", kValue,
        Real(&O::max_loss, 1e-9)},
@@ -218,6 +220,9 @@ std::vector<OptionInfo> MakeTable() {
 
       // The master's state takes about 90 bytes for each, and must fit one value of the store.
       {"Shape", "workers", "N", "Worker tasks", kValue, Whole(&O::workers, 1, 15'000)},
+      {"Shape", "threads", "N",
+       "The most threads that share a worker's step; only deep uses several", kValue,
+       Whole(&O::threads, 1, 256)},
       {"Shape", "servers", "N", "Parameter servers; at least 2", kValue,
        Whole(&O::servers, 1, 4096)},
       {"Shape", "replicas", "N", "Copies of each shard (3; 2 with two servers)", kValue,

@@ -29,6 +29,7 @@ struct JobOptions : ModelChoices {
 
   std::optional<uint32_t> epochs;
   std::optional<uint32_t> step_rows;
+  std::optional<uint32_t> threads;
   std::optional<uint64_t> seed;
 
   // The quality gate: a model that fails it does not replace the one in `out`.

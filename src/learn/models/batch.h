@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/crew.h"
 #include "job/job.pb.h"
 #include "nightjar/client.h"
 
@@ -42,6 +43,8 @@ class Batch {
  public:
   virtual ~Batch() = default;
 
+  // Learn and Score may then share their work with `crew`, which must outlive those calls.
+  virtual void UseCrew(Crew& /*crew*/) {}
   virtual void Clear() = 0;
   // At most kMaxStepRows in all.
   virtual void Add(const Rows& rows) = 0;

@@ -35,6 +35,7 @@ struct ModelChoices {
   std::optional<uint32_t> rank;
   std::optional<uint32_t> width;
   std::vector<uint32_t> layers;
+  std::optional<uint32_t> cross_layers;
   std::optional<uint32_t> expire_after;
   std::optional<bool> latest_level;  // See JobSpec.
 

@@ -44,8 +44,10 @@ pb::JobSpec SpecOf(Task& task) {
 class Trainer {
  public:
   explicit Trainer(Task& task) : task_(task), pacer_(task.job().step_rows, task.job().workers) {
-    now_.batch = NewBatch(job_);
-    next_.batch = NewBatch(job_);
+    for (Step* step : {&now_, &next_}) {
+      step->batch = NewBatch(job_);
+      step->batch->UseCrew(crew_);
+    }
   }
 
   // One thread parses the next step while another trades this one with the servers. Nothing else
@@ -265,6 +267,7 @@ class Trainer {
 
   Task& task_;
   pb::JobSpec job_ = SpecOf(task_);
+  Crew crew_{job_.threads()};
   Pacer pacer_;
   LevelSampler sampler_{job_};
   std::vector<float> scores_;

@@ -24,6 +24,11 @@ inline size_t EmbeddingWidth(const pb::JobSpec& job) {
   return job.matrices(kEmbeddingMatrix).width() - 1;
 }
 
+// The matrices of cross layers begin here.
+inline int LayersEnd(const pb::JobSpec& job) {
+  return job.matrices_size() - 2 * static_cast<int>(job.cross_layers());
+}
+
 // A factorization machine has the matrices of lr, and then those of learn/models/fm/fields.h.
 inline int LinearMatrices(const pb::JobSpec& job) {
   return job.matrices_size() - BaseOf(job.model()).added_matrices;

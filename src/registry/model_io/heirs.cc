@@ -25,7 +25,8 @@ std::vector<int> Heirs(const pb::JobSpec& old, const pb::JobSpec& job) {
 
 std::vector<Key> MovedRows(const pb::JobSpec& old, const pb::JobSpec& job, int matrix) {
   const auto& columns = job.input().columns();
-  if (old.model() != pb::JobSpec::DEEP || matrix != kFirstLayerMatrix ||
+  if (old.model() != pb::JobSpec::DEEP ||
+      (matrix != kFirstLayerMatrix && matrix < LayersEnd(old)) ||
       std::ranges::equal(old.input().columns(), columns)) {
     return {};
   }
@@ -37,8 +38,9 @@ std::vector<Key> MovedRows(const pb::JobSpec& old, const pb::JobSpec& job, int m
       keys.push_back(found == columns.end() ? kDroppedRow : (found - columns.begin()) * width + i);
     }
   }
-  keys.push_back(columns.size() * width);                 // The biases.
-  keys.resize(old.matrices(matrix).rows(), kDroppedRow);  // In case the model is damaged.
+  keys.push_back(columns.size() * width);  // The biases.
+  keys.resize(old.matrices(matrix).rows(),
+              kDroppedRow);  // Half of a cross layer has no biases' row.
   return keys;
 }
 

@@ -9,6 +9,7 @@ set(sources
   registry/model_io/manifest.cc registry/model_io/metrics.cc registry/model_io/part_file.cc
   registry/model_io/report_checksum.cc registry/model_io/table_size.cc
   learn/calibration/day_levels.cc
+  learn/models/deep/embedded_rows.cc
   learn/models/deep/feature_lister.cc learn/models/deep/multiply.cc learn/models/deep/network.cc
   learn/models/formula.cc learn/models/covariance_finder.cc learn/models/served_matrix.cc learn/models/value_scales.cc
   serving/predict/explanation.cc serving/predict/key_filter.cc serving/predict/live_model.cc serving/predict/model.cc

@@ -62,7 +62,8 @@ std::vector<KeyedValues> DeepBatch::Seal() {
   for (int matrix = kFirstLayerMatrix; matrix < job_.matrices_size(); ++matrix) {
     // A step without rows pushes nothing, or the optimizer would take its zeros for a gradient.
     const size_t rows = targets_.size() > 0 ? job_.matrices(matrix).rows() : 0;
-    parts.push_back({static_cast<MatrixId>(matrix), Precision::kBfloat16, std::span(layer_keys_).first(rows),
+    parts.push_back({static_cast<MatrixId>(matrix), Precision::kBfloat16,
+                     std::span(layer_keys_).first(rows),
                      std::span(values_[matrix]).first(rows * job_.matrices(matrix).width())});
   }
   parts.push_back({kBiasMatrix, Precision::kFloat32, {&kBiasKey, 1}, std::span(bias_row_)});
@@ -81,7 +82,8 @@ size_t DeepBatch::groups() const {
 
 EmbeddedRows DeepBatch::Forward(NetworkPass& pass, size_t group) {
   const size_t first = group * NetworkPass::kMostRows;
-  const std::span margins(&margins_[first], std::min(NetworkPass::kMostRows, targets_.size() - first));
+  const std::span margins(&margins_[first],
+                          std::min(NetworkPass::kMostRows, targets_.size() - first));
   EmbeddedRows embedded = features_.OfRows(first, margins.size());
   embedded.width = row_width_ - 1;
   embedded.values = values_[kEmbeddingMatrix].data();
@@ -131,7 +133,8 @@ void DeepBatch::AddUp(size_t slice, size_t slices) {
     std::ranges::fill(sums, 0);
     for (const Learner& learner : learners_) {
       if (!learner.pass.has_gradients()) continue;
-      if (embeds) AddFloats(std::span(learner.sums).subspan(begin * width, sums.size()), sums.data());
+      if (embeds)
+        AddFloats(std::span(learner.sums).subspan(begin * width, sums.size()), sums.data());
       for (size_t row = begin; !embeds && row < end; ++row) {
         AddFloats({learner.pass.gradients(matrix).row(row), width}, &values_[matrix][row * width]);
       }

@@ -4,7 +4,10 @@
 #include <hwy/targets.h>
 
 #include <map>
+#include <numeric>
 #include <random>
+
+#include "learn/models/deep/testing.h"
 
 namespace nightjar {
 namespace {
@@ -13,25 +16,19 @@ struct DeepCase {
   uint32_t width;
   std::vector<uint32_t> layers;
   size_t rows;
+  uint32_t cross_layers = 0;
 };
 
 constexpr std::array<const char*, 3> kDeepColumns = {"site", "tags", "topics"};
 
 pb::JobSpec DeepJob(const DeepCase& shape) {
   pb::JobSpec job;
-  job.set_model(pb::JobSpec::DEEP);
   for (const char* name : kDeepColumns) {
     job.mutable_input()->add_encodings()->set_tags_items(job.input().columns_size() > 0);
     job.mutable_input()->add_columns(name);
   }
   job.mutable_input()->set_distinct_items(true);
-  job.add_matrices()->set_width(1 + shape.width);
-  for (const uint32_t units : shape.layers) {
-    const int id = job.matrices_size();
-    pb::MatrixSpec& layer = *job.add_matrices();
-    layer.set_width(units);
-    layer.set_rows(LayerInputs(job, id) + 1);
-  }
+  AddTestNetwork(shape.width, shape.layers, shape.cross_layers, 5, job);
   return job;
 }
 
@@ -78,6 +75,30 @@ class DeepBatchTest : public testing::TestWithParam<DeepCase> {
     ForEachValue([](std::vector<double>& row, size_t i, float& value) { value = row[i]; });
   }
 
+  std::vector<double> Through(int layer, const std::vector<double>& inputs) const {
+    std::vector<double> outputs = model_.at({layer, inputs.size()});
+    for (size_t input = 0; input < inputs.size(); ++input) {
+      const std::vector<double>& weights = model_.at({layer, input});
+      for (size_t i = 0; i < outputs.size(); ++i) outputs[i] += inputs[input] * weights[i];
+    }
+    return outputs;
+  }
+
+  // In the order of ForEachValue, after a first step that has left other values in every buffer.
+  std::vector<float> Gradients(const Multiplier& multiplier, size_t threads) {
+    DeepBatch batch(job_, multiplier);
+    Crew crew(threads);
+    batch.UseCrew(crew);
+    for (int step = 0; step < 2; ++step) {
+      parts_ = batch.Hold(rows_);
+      Pull();
+      EXPECT_NEAR(batch.Learn({}), Loss(), 0.01 * Loss());
+    }
+    std::vector<float> gradients;
+    ForEachValue([&](std::vector<double>&, size_t, float value) { gradients.push_back(value); });
+    return gradients;
+  }
+
   double Margin(size_t row) const {
     double margin = model_.at({kBiasMatrix, kBiasKey})[0];
     std::vector<double> inputs;
@@ -91,16 +112,19 @@ class DeepBatchTest : public testing::TestWithParam<DeepCase> {
       margin += sum[0];
       inputs.insert(inputs.end(), sum.begin() + 1, sum.end());
     }
-    for (int layer = kFirstLayerMatrix; layer < job_.matrices_size(); ++layer) {
-      const std::span<const Key> keys = parts_[layer].keys;
-      std::vector<double> outputs = model_.at({layer, keys.back()});
-      for (size_t input = 0; input < inputs.size(); ++input) {
-        const double active =
-            layer == kFirstLayerMatrix ? inputs[input] : std::max(inputs[input], 0.0);
-        const std::vector<double>& weights = model_.at({layer, keys[input]});
-        for (size_t i = 0; i < outputs.size(); ++i) outputs[i] += active * weights[i];
+    const std::vector<double> embedded = inputs;
+    for (int down = LayersEnd(job_); down < job_.matrices_size(); down += 2) {
+      std::vector<double> narrow = Through(down, inputs);
+      narrow.push_back(1);
+      for (size_t i = 0; i < inputs.size(); ++i) {
+        const std::vector<double>& up = model_.at({down + 1, i});
+        inputs[i] += embedded[i] * std::inner_product(up.begin(), up.end(), narrow.begin(), 0.0);
       }
-      inputs = outputs;
+    }
+    inputs = Through(kFirstLayerMatrix, inputs);
+    for (int layer = kFirstLayerMatrix + 1; layer < LayersEnd(job_); ++layer) {
+      for (double& input : inputs) input = std::max(input, 0.0);
+      inputs = Through(layer, inputs);
     }
     return margin + inputs[0];
   }
@@ -117,7 +141,7 @@ class DeepBatchTest : public testing::TestWithParam<DeepCase> {
   pb::JobSpec job_ = DeepJob(GetParam());
   Rows rows_;
   std::vector<std::array<std::vector<Feature>, kDeepColumns.size()>> items_;  // [row][column]
-  DeepBatch batch_{job_};
+  DeepBatch batch_{job_, kFloatMultiplier};
   std::vector<KeyedValues> parts_;
   std::map<std::pair<MatrixId, Key>, std::vector<double>> model_;
 };
@@ -150,6 +174,23 @@ TEST_P(DeepBatchTest, ScoresAndGradientsFollowTheDefinitionOnEveryInstructionSet
   }
 }
 
+double RelativeDistance(const std::vector<float>& found, const std::vector<float>& exact) {
+  double errors = 0;
+  for (size_t i = 0; i < exact.size(); ++i) errors += std::pow(found.at(i) - exact[i], 2);
+  return std::sqrt(errors / std::inner_product(exact.begin(), exact.end(), exact.begin(), 0.0));
+}
+
+// Rounding to bfloat16 switches a few units on or off. multiply_test.cc holds each product exactly.
+TEST_P(DeepBatchTest, GradientsHardlyDependOnTheThreadsOrTheMultiplier) {
+  const std::vector<float> exact = Gradients(kFloatMultiplier, 1);
+  for (const Multiplier* multiplier : Multipliers()) {
+    SCOPED_TRACE(multiplier->name);
+    const std::vector<float> alone = Gradients(*multiplier, 1);
+    EXPECT_LT(RelativeDistance(alone, exact), 0.05);
+    EXPECT_LT(RelativeDistance(Gradients(*multiplier, 3), alone), 1e-5);
+  }
+}
+
 TEST_P(DeepBatchTest, AStepWithoutRowsPushesNoGradient) {
   const std::vector<KeyedValues> parts = batch_.Hold({});
   EXPECT_EQ(batch_.Learn({}), 0);
@@ -160,8 +201,8 @@ TEST_P(DeepBatchTest, AStepWithoutRowsPushesNoGradient) {
 
 INSTANTIATE_TEST_SUITE_P(Shapes, DeepBatchTest,
                          testing::Values(DeepCase{1, {1, 1}, 7}, DeepCase{3, {5, 1}, 200},
-                                         DeepCase{16, {16, 3, 1}, 13},
-                                         DeepCase{2, {83, 4, 1}, 31}));
+                                         DeepCase{16, {16, 3, 1}, 13}, DeepCase{2, {83, 4, 1}, 31},
+                                         DeepCase{2, {3, 1}, 110, 2}, DeepCase{16, {4, 1}, 9, 1}));
 
 TEST(DeepLayout, RefusesLayersThatDoNotFitEachOther) {
   pb::JobSpec job = DeepJob({2, {4, 3, 1}});

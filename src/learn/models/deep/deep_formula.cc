@@ -51,7 +51,8 @@ class DeepFormula final : public Formula {
     const size_t columns = rows.columns.size();
     keys_.resize(columns * count + uses.size());
     for (size_t column = 0; column < columns; ++column) {
-      embeddings_.Request(std::span(rows.columns[column]).subspan(first, count), &keys_[column * count]);
+      embeddings_.Request(std::span(rows.columns[column]).subspan(first, count),
+                          &keys_[column * count]);
     }
     embeddings_.Request(std::span(items_).subspan(uses.data() - uses_.data(), uses.size()),
                         keys_.data() + columns * count);

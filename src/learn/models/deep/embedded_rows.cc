@@ -35,7 +35,8 @@ constexpr size_t kUsualEmbeddingWidth = 16;
                                                   uint32_t repeated, float* sums) {
   // Whether an id repeats cannot be foreseen, so nothing branches on it.
   float* const targets[2] = {e.values, sums};
-  const auto add = [&](uint32_t id, size_t row, size_t column, float share) __attribute__((always_inline)) {
+  const auto add = [&](uint32_t id, size_t row, size_t column, float share)
+      __attribute__((always_inline)) {
     const int repeats = id < repeated;
     const auto kept = static_cast<float>(repeats);
     const float* from = input_slopes.row(row) + column * width;

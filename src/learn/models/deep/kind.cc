@@ -20,13 +20,14 @@ namespace {
 struct DeepShape {
   uint32_t width = 16;
   std::vector<uint32_t> layers = {256, 128};  // Without the last, whose one unit is the score.
+  uint32_t cross_layers = 0;
 
   bool operator==(const DeepShape&) const = default;
 };
 
 DeepShape DeepShapeOf(const pb::JobSpec& job) {
-  DeepShape shape{static_cast<uint32_t>(EmbeddingWidth(job)), {}};
-  for (int matrix = kFirstLayerMatrix; matrix + 1 < job.matrices_size(); ++matrix) {
+  DeepShape shape{static_cast<uint32_t>(EmbeddingWidth(job)), {}, job.cross_layers()};
+  for (int matrix = kFirstLayerMatrix; matrix + 1 < LayersEnd(job); ++matrix) {
     shape.layers.push_back(job.matrices(matrix).width());
   }
   return shape;
@@ -39,11 +40,13 @@ absl::StatusOr<DeepShape> ChooseDeepShape(const ModelRequest& request) {
       previous != nullptr && previous->model() == pb::JobSpec::DEEP && IsDeepModel(*previous);
   const DeepShape usual = warm ? DeepShapeOf(*previous) : DeepShape();
   const DeepShape shape{request.options.width.value_or(usual.width),
-                        request.options.layers.empty() ? usual.layers : request.options.layers};
+                        request.options.layers.empty() ? usual.layers : request.options.layers,
+                        request.options.cross_layers.value_or(usual.cross_layers)};
   if (!warm || shape == usual) return shape;
-  return absl::InvalidArgumentError(absl::StrCat(
-      "the model of --init has --width ", usual.width, " and --layers ",
-      absl::StrJoin(usual.layers, ","), ". Leave out those options, or train a new model"));
+  return absl::InvalidArgumentError(
+      absl::StrCat("the model of --init has --width ", usual.width, ", --layers ",
+                   absl::StrJoin(usual.layers, ","), " and --cross-layers ", usual.cross_layers,
+                   ". Leave out those options, or train a new model"));
 }
 
 // The constants of these two functions are measured in journal/deep-model.md.
@@ -89,6 +92,24 @@ void AddLayer(const ModelRequest& request, uint32_t units, pb::JobSpec& job) {
   schedule.set_falling_rows(rows);
 }
 
+// A cross layer learns as the first layer does. It has a low rank, since a full one would cost
+// twice the rest of the network.
+void AddCrossLayer(pb::JobSpec& job) {
+  constexpr size_t kCrossRank = 64;
+  const size_t inputs = LayerInputs(job, kFirstLayerMatrix);
+  const size_t rank = std::min(inputs, kCrossRank);
+  job.set_cross_layers(job.cross_layers() + 1);
+  const auto add = [&](const char* half, size_t rows, size_t width) {
+    pb::MatrixSpec& matrix = *job.add_matrices();
+    matrix = job.matrices(kFirstLayerMatrix);
+    matrix.set_name(absl::StrCat("cross", job.cross_layers(), half));
+    matrix.set_rows(rows);
+    matrix.set_width(width);
+  };
+  add("down", inputs + 1, rank);
+  add("up", inputs, rank + 1);
+}
+
 // Where rows have no time of day, a daily cycle cannot be told from a drift, which the last rows
 // follow best.
 void PlanLevel(const ModelRequest& request, pb::JobSpec& job) {
@@ -130,9 +151,11 @@ class Deep : public ModelKind {
     NJ_ASSIGN_OR_RETURN(const DeepShape shape, ChooseDeepShape(request));
     if (request.previous == nullptr) job.set_initial_bias(InitialBias(request.input.sample));
     job.mutable_series()->set_weight_unit(UnitOfSeries(request));
+    job.clear_cross_layers();
     AddEmbeddings(request, shape.width, job);
     for (const uint32_t units : shape.layers) AddLayer(request, units, job);
     AddLayer(request, 1, job);
+    while (job.cross_layers() < shape.cross_layers) AddCrossLayer(job);
     PlanLevel(request, job);
     if (IsDeepModel(job)) return absl::OkStatus();
     return absl::InvalidArgumentError(

@@ -3,10 +3,10 @@
 // The first matrix has a row for each feature: its linear weight, and then its embedding. Each
 // further matrix is a layer, with a row of weights for each of the layer's inputs and one of
 // biases.
+//
+// Cross layers act first, but are stored last. Each turns x into x + inputs × Up(Down(x)), and has
+// two matrices. Down is like any layer. Up is transposed, so that it too has a row for each input.
 #pragma once
-
-#include <numeric>
-#include <vector>
 
 #include "registry/model_io/features.h"
 
@@ -20,31 +20,34 @@ inline size_t LayerInputs(const pb::JobSpec& job, int matrix) {
                                      : job.matrices(matrix - 1).width();
 }
 
-// Input i has row i, and the biases have the last.
-inline std::vector<Key> LayerKeys(const pb::JobSpec& job, int matrix) {
-  std::vector<Key> keys(job.matrices(matrix).rows());
-  std::iota(keys.begin(), keys.end(), Key{0});
-  return keys;
+inline bool IsCrossUp(const pb::JobSpec& job, int matrix) {
+  return matrix > LayersEnd(job) && (matrix - LayersEnd(job)) % 2 == 1;
 }
 
 inline uint64_t NetworkWeights(const pb::JobSpec& job) {
   uint64_t weights = 0;
-  for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
-    weights += (LayerInputs(job, matrix) + 1) * job.matrices(matrix).width();
-  }
+  for (const pb::MatrixSpec& matrix : job.matrices()) weights += matrix.rows() * matrix.width();
   return weights;
 }
 
 // Whether `job`, which may come from a damaged file, has this layout.
 inline bool IsDeepModel(const pb::JobSpec& job) {
   const auto& matrices = job.matrices();
-  if (matrices.size() < 2 || matrices[kEmbeddingMatrix].width() < 2 ||
-      matrices.rbegin()->width() != 1 || job.input().columns().empty() ||
-      matrices[kEmbeddingMatrix].rows() != 0) {
+  if (matrices.size() < 2 + int64_t{2} * job.cross_layers() ||
+      matrices[kEmbeddingMatrix].width() < 2 || matrices[LayersEnd(job) - 1].width() != 1 ||
+      job.input().columns().empty() || matrices[kEmbeddingMatrix].rows() != 0) {
     return false;
   }
-  for (int matrix = kFirstLayerMatrix; matrix < matrices.size(); ++matrix) {
+  for (int matrix = kFirstLayerMatrix; matrix < LayersEnd(job); ++matrix) {
     if (matrices[matrix].rows() != LayerInputs(job, matrix) + 1) return false;
+  }
+  const size_t inputs = LayerInputs(job, kFirstLayerMatrix);
+  for (int down = LayersEnd(job); down < matrices.size(); down += 2) {
+    const pb::MatrixSpec& up = matrices[down + 1];
+    if (matrices[down].rows() != inputs + 1 || up.rows() != inputs ||
+        up.width() != uint64_t{matrices[down].width()} + 1) {
+      return false;
+    }
   }
   return NetworkWeights(job) <= kMostNetworkWeights;
 }

@@ -75,8 +75,9 @@ void MultiplyColumns(const Product product, size_t column) {
 }  // namespace
 
 void MultiplyOnTarget(const Factor& left, const Factor& right, Grid& out, bool adds) {
-  Product product{left.rows(), left.columns(), left.given.values, left.given.step, 1,
-                  right.packed.row(0), right.packed.step(), out.row(0), out.step(), adds};
+  Product product{
+      left.rows(),         left.columns(),      left.given.values, left.given.step, 1,
+      right.packed.row(0), right.packed.step(), out.row(0),        out.step(),      adds};
   if (left.turned == Turned::kYes) std::swap(product.left_row_step, product.left_depth_step);
   constexpr size_t kTileColumns = kTileVectors * kVectorFloats;
   size_t column = 0;

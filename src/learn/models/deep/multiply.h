@@ -42,7 +42,7 @@ struct Multiplier {
 // In float32, on the processor's widest vectors.
 extern const Multiplier kFloatMultiplier;
 
-// All that this processor has, and the fastest last. Those after kFloatMultiplier round their
+// All that this processor has, and the fastest last. All but kFloatMultiplier round their
 // factors to bfloat16, and sum in float32.
 const std::vector<const Multiplier*>& Multipliers();
 

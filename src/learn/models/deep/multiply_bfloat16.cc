@@ -36,15 +36,17 @@ NJ_BFLOAT16 inline __m512 LoadPairs(const GridView& matrix, size_t row, size_t w
   }
   const auto halves = reinterpret_cast<__m512i>(_mm512_cvtne2ps_pbh(
       LoadWithin(matrix, 2 * row + 1, word), LoadWithin(matrix, 2 * row, word)));
-  const __m512i in_turns = _mm512_set_epi16(31, 15, 30, 14, 29, 13, 28, 12, 27, 11, 26, 10, 25, 9, 24, 8,
-                                            23, 7, 22, 6, 21, 5, 20, 4, 19, 3, 18, 2, 17, 1, 16, 0);
+  const __m512i in_turns =
+      _mm512_set_epi16(31, 15, 30, 14, 29, 13, 28, 12, 27, 11, 26, 10, 25, 9, 24, 8, 23, 7, 22, 6,
+                       21, 5, 20, 4, 19, 3, 18, 2, 17, 1, 16, 0);
   return _mm512_castsi512_ps(_mm512_permutexvar_epi16(in_turns, halves));
 }
 
 // Four perfect shuffles of 16 × 16 words transpose them.
 NJ_BFLOAT16 inline void TransposeWords(__m512 (&rows)[kGridLanes]) {
   const __m512i low = _mm512_set_epi32(23, 7, 22, 6, 21, 5, 20, 4, 19, 3, 18, 2, 17, 1, 16, 0);
-  const __m512i high = _mm512_set_epi32(31, 15, 30, 14, 29, 13, 28, 12, 27, 11, 26, 10, 25, 9, 24, 8);
+  const __m512i high =
+      _mm512_set_epi32(31, 15, 30, 14, 29, 13, 28, 12, 27, 11, 26, 10, 25, 9, 24, 8);
 #pragma GCC unroll 4
   for (int round = 0; round < 4; ++round) {
     __m512 mixed[kGridLanes];
@@ -103,8 +105,10 @@ NJ_BFLOAT16 void MultiplyPairColumns(const Factor& left, const Factor& right, Gr
 #pragma GCC unroll 16
       for (size_t i = 0; i < kPairTileRows * kVectors; ++i) {
         const __m512 x = _mm512_set1_ps(left.packed.row(row + i / kVectors)[pair]);
-        const __m512 y = _mm512_load_ps(right.packed.row(pair) + column + i % kVectors * kGridLanes);
-        sums[i] = _mm512_dpbf16_ps(sums[i], reinterpret_cast<__m512bh>(x), reinterpret_cast<__m512bh>(y));
+        const __m512 y =
+            _mm512_load_ps(right.packed.row(pair) + column + i % kVectors * kGridLanes);
+        sums[i] =
+            _mm512_dpbf16_ps(sums[i], reinterpret_cast<__m512bh>(x), reinterpret_cast<__m512bh>(y));
       }
     }
 #pragma GCC unroll 16
@@ -184,7 +188,8 @@ const std::vector<const Multiplier*>& Multipliers() {
     std::vector found{&kFloatMultiplier};
 #if defined(__x86_64__)
     if (!__builtin_cpu_supports("avx512bf16")) return found;
-    found.push_back(&kVectorMultiplier);
+    // On Intel's vectors, bfloat16 takes 1.7 times as long as float32.
+    found.insert(__builtin_cpu_is("intel") ? found.begin() : found.end(), &kVectorMultiplier);
     constexpr int kTileData = 18;  // Linux grants the tiles only to a process that asks for them.
     if (syscall(SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, kTileData) == 0) {
       found.push_back(&kTileMultiplier);

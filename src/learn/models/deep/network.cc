@@ -20,7 +20,8 @@ NJ_VECTORIZED void ReplaceActive(size_t rows, const Grid& slopes, Grid& activati
 }
 
 // out = a × b + c, value by value. `c` may be null, and `out` may be one of the others.
-NJ_VECTORIZED void MultiplyEach(size_t rows, const Grid& a, const Grid& b, const Grid* c, Grid& out) {
+NJ_VECTORIZED void MultiplyEach(size_t rows, const Grid& a, const Grid& b, const Grid* c,
+                                Grid& out) {
   const float* x = a.row(0);
   const float* y = b.row(0);
   const float* z = c != nullptr ? c->row(0) : nullptr;
@@ -33,7 +34,10 @@ NJ_VECTORIZED void MultiplyEach(size_t rows, const Grid& a, const Grid& b, const
 }  // namespace
 
 DeepNetwork::DeepNetwork(const pb::JobSpec& job, Use use, const Multiplier& multiplier)
-    : use_(use), multiplier_(multiplier), layers_end_(LayersEnd(job)), layers_(job.matrices_size()) {
+    : use_(use),
+      multiplier_(multiplier),
+      layers_end_(LayersEnd(job)),
+      layers_(job.matrices_size()) {
   for (int matrix = kFirstLayerMatrix; matrix < job.matrices_size(); ++matrix) {
     const size_t rows = job.matrices(matrix).rows();
     const size_t width = job.matrices(matrix).width();

@@ -41,7 +41,7 @@ class StepFeatures {
   std::vector<ItemUse> items_;
 
   Distinct<Feature, uint32_t> distinct_;
-  PlainVector<Feature> found_;        // The groups' distinct features, end to end.
+  PlainVector<Feature> found_;         // The groups' distinct features, end to end.
   std::vector<uint32_t> found_marks_;  // For each of those: its count, and then its id.
 
   PlainVector<uint32_t> ids_;  // Of the groups' features, end to end.
