@@ -72,6 +72,8 @@ int main(int argc, char** argv) {
   app.add_option("--width", width);
   app.add_option("--layers", layers)->delimiter(',');
   app.add_option("--cross-layers", cross_layers);
+  bool fastest = false;
+  app.add_flag("--fastest", fastest, "Only the multiplier that training uses");
   CLI11_PARSE(app, argc, argv);
 
   pb::JobSpec job;
@@ -82,8 +84,10 @@ int main(int argc, char** argv) {
   layers.push_back(1);
   AddTestNetwork(width, layers, cross_layers, 64, job);
   const Rows rows = SkewedRows(step_rows);
-  for (const Multiplier* each : Multipliers()) TimeSteps(job, rows, *each, each->name);
-  if ((hwy::SupportedTargets() & HWY_AVX3) == 0) return 0;
+  for (const Multiplier* each : Multipliers()) {
+    if (!fastest || each == Multipliers().back()) TimeSteps(job, rows, *each, each->name);
+  }
+  if (fastest || (hwy::SupportedTargets() & HWY_AVX3) == 0) return 0;
   hwy::SetSupportedTargetsForTest(HWY_AVX2);
   TimeSteps(job, rows, kFloatMultiplier, "float32 with AVX2");
 }

@@ -45,7 +45,7 @@ add_library(model SHARED ${sources} ${messages})
 add_dependencies(model served_messages)
 set_target_properties(model PROPERTIES UNITY_BUILD OFF) # Modules may share file-local names.
 target_compile_definitions(model PRIVATE nightjar=nightjar_served)
-target_compile_options(model PRIVATE -ffunction-sections -fdata-sections -fvisibility=hidden)
+target_compile_options(model PRIVATE -ffunction-sections -fdata-sections -fvisibility=hidden -fopenmp-simd)
 target_include_directories(model SYSTEM PRIVATE ${here} ${here}/served)
 target_include_directories(model PRIVATE ${PROJECT_SOURCE_DIR}/src
                            PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

@@ -2,7 +2,8 @@
 //
 // Both multiply pairs: a word of a packed factor holds two values that follow each other along the
 // depth. So a left factor has rows × depth / 2 words, and a right one depth / 2 × columns. Packing
-// fills whole blocks, with zeros beyond the matrix.
+// fills whole blocks, with zeros beyond the matrix, and lays squares of 16 × 16 words end to end in
+// the order in which a product reads them.
 #include "learn/models/deep/multiply.h"
 
 #if defined(__x86_64__)
@@ -59,23 +60,32 @@ NJ_BFLOAT16 inline void TransposeWords(__m512 (&rows)[kGridLanes]) {
   }
 }
 
+constexpr size_t kSquareWords = kGridLanes * kGridLanes;
+
+// Where the first square of a left factor's `place`th row begins, or that of a right factor's
+// column. The two halves of a block take turns, so the next along the depth is two squares on.
+constexpr size_t FirstSquare(size_t depth, size_t place) {
+  const size_t block_words = PadTo(kGridBlock, depth) / 2 * kGridBlock;
+  return place / kGridBlock * block_words + place % kGridBlock / kGridLanes * kSquareWords;
+}
+
 template <bool kAlongRows, bool kTransposes>
 NJ_BFLOAT16 void PackPairs(const GridView matrix, Grid& packed) {
-  const size_t rows = PadTo(kGridBlock, matrix.rows) / (kAlongRows ? 1 : 2);
-  const size_t words = PadTo(kGridBlock, matrix.columns) / (kAlongRows ? 2 : 1);
-  packed.Reshape(kTransposes ? words : rows, kTransposes ? rows : words);
-  const size_t step = packed.step();
-  for (size_t row = 0; row < rows; row += kGridLanes) {
-    for (size_t word = 0; word < words; word += kGridLanes) {
+  const size_t depth = PadTo(kGridBlock, kAlongRows ? matrix.columns : matrix.rows);
+  const size_t places = PadTo(kGridBlock, kAlongRows ? matrix.rows : matrix.columns);
+  packed.Reshape(places, depth / 2);
+  for (size_t place = 0; place < places; place += kGridLanes) {
+    float* to = packed.row(0) + FirstSquare(depth, place);
+    for (size_t pair = 0; pair < depth / 2; pair += kGridLanes, to += 2 * kSquareWords) {
       __m512 square[kGridLanes];
 #pragma GCC unroll 16
       for (size_t i = 0; i < kGridLanes; ++i) {
-        square[i] = LoadPairs<kAlongRows>(matrix, row + i, word);
+        square[i] = kAlongRows ? LoadPairs<true>(matrix, place + i, pair)
+                               : LoadPairs<false>(matrix, pair + i, place);
       }
       if constexpr (kTransposes) TransposeWords(square);
-      float* const to = kTransposes ? packed.row(word) + row : packed.row(row) + word;
 #pragma GCC unroll 16
-      for (size_t i = 0; i < kGridLanes; ++i) _mm512_store_ps(to + i * step, square[i]);
+      for (size_t i = 0; i < kGridLanes; ++i) _mm512_store_ps(to + i * kGridLanes, square[i]);
     }
   }
 }
@@ -91,7 +101,8 @@ constexpr size_t kPairTileRows = 4;
 template <size_t kVectors>
 NJ_BFLOAT16 void MultiplyPairColumns(const Factor& left, const Factor& right, Grid& out, bool adds,
                                      size_t column) {
-  const size_t pairs = (left.columns() + 1) / 2;
+  const size_t depth = left.columns();
+  const float* const rights = right.packed.row(0) + FirstSquare(depth, column);
   for (size_t row = 0; row < left.rows(); row += kPairTileRows) {
     const auto place = [&](size_t i) {
       return out.row(row + i / kVectors) + column + i % kVectors * kGridLanes;
@@ -101,12 +112,16 @@ NJ_BFLOAT16 void MultiplyPairColumns(const Factor& left, const Factor& right, Gr
     for (size_t i = 0; i < kPairTileRows * kVectors; ++i) {
       sums[i] = adds ? _mm512_load_ps(place(i)) : _mm512_setzero_ps();
     }
-    for (size_t pair = 0; pair < pairs; ++pair) {
+    const float* const lefts =
+        left.packed.row(0) + FirstSquare(depth, row) + row % kGridLanes * kGridLanes;
+    for (size_t pair = 0; 2 * pair < depth; ++pair) {
+      const size_t square = pair / kGridLanes * 2 * kSquareWords;
+      const float* const xs = lefts + square + pair % kGridLanes;
+      const float* const ys = rights + square + pair % kGridLanes * kGridLanes;
 #pragma GCC unroll 16
       for (size_t i = 0; i < kPairTileRows * kVectors; ++i) {
-        const __m512 x = _mm512_set1_ps(left.packed.row(row + i / kVectors)[pair]);
-        const __m512 y =
-            _mm512_load_ps(right.packed.row(pair) + column + i % kVectors * kGridLanes);
+        const __m512 x = _mm512_set1_ps(xs[i / kVectors * kGridLanes]);
+        const __m512 y = _mm512_load_ps(ys + FirstSquare(depth, i % kVectors * kGridLanes));
         sums[i] =
             _mm512_dpbf16_ps(sums[i], reinterpret_cast<__m512bh>(x), reinterpret_cast<__m512bh>(y));
       }
@@ -132,14 +147,13 @@ constexpr struct alignas(64) {
 
 // Tiles 0 to 3 are the quarters of a block of `out`, 4 and 5 are from `left`, 6 and 7 from `right`.
 NJ_BFLOAT16 void MultiplyOnTiles(const Factor& left, const Factor& right, Grid& out, bool adds) {
-  const size_t pairs = PadTo(kGridBlock, left.columns()) / 2;
-  const size_t left_bytes = left.packed.step() * sizeof(float);
-  const size_t right_bytes = right.packed.step() * sizeof(float);
+  constexpr size_t kLineBytes = kGridLanes * sizeof(float);
+  const size_t depth = left.columns();
   const size_t out_bytes = out.step() * sizeof(float);
   std::atomic_signal_fence(std::memory_order_seq_cst);  // GCC is not told that a tile reads memory.
   _tile_loadconfig(&kTileShapes);
-  for (size_t row = 0; row < left.rows(); row += kGridBlock) {
-    for (size_t column = 0; column < right.columns(); column += kGridBlock) {
+  for (size_t column = 0; column < right.columns(); column += kGridBlock) {
+    for (size_t row = 0; row < left.rows(); row += kGridBlock) {
       float* const upper = out.row(row) + column;
       float* const lower = out.row(row + kGridLanes) + column;
       if (adds) {
@@ -153,15 +167,19 @@ NJ_BFLOAT16 void MultiplyOnTiles(const Factor& left, const Factor& right, Grid& 
         _tile_zero(2);
         _tile_zero(3);
       }
-      for (size_t pair = 0; pair < pairs; pair += kGridLanes) {
-        _tile_loadd(4, left.packed.row(row) + pair, left_bytes);
-        _tile_stream_loadd(6, right.packed.row(pair) + column, right_bytes);
+      const float* xs = left.packed.row(0) + FirstSquare(depth, row);
+      const float* ys = right.packed.row(0) + FirstSquare(depth, column);
+      for (size_t done = 0; done < depth; done += kGridBlock) {
+        _tile_stream_loadd(4, xs, kLineBytes);
+        _tile_loadd(6, ys, kLineBytes);
         _tile_dpbf16ps(0, 4, 6);
-        _tile_stream_loadd(7, right.packed.row(pair) + column + kGridLanes, right_bytes);
+        _tile_loadd(7, ys + kSquareWords, kLineBytes);
         _tile_dpbf16ps(1, 4, 7);
-        _tile_loadd(5, left.packed.row(row + kGridLanes) + pair, left_bytes);
+        _tile_stream_loadd(5, xs + kSquareWords, kLineBytes);
         _tile_dpbf16ps(2, 5, 6);
         _tile_dpbf16ps(3, 5, 7);
+        xs += 2 * kSquareWords;
+        ys += 2 * kSquareWords;
       }
       _tile_stored(0, upper, out_bytes);
       _tile_stored(1, upper + kGridLanes, out_bytes);

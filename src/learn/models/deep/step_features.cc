@@ -23,16 +23,17 @@ void StepFeatures::Add(const Rows& rows) {
 }
 
 void StepFeatures::Seal() {
-  ids_.resize((groups_.size() - 1) * rows_ + items_.size());
+  ids_.resize((groups_.size() - 1) * column_step() + items_.size());
   found_.clear();
   found_marks_.clear();
-  for (uint32_t* ids = ids_.data(); Group & group : groups_) {
+  for (size_t first = 0; Group & group : groups_) {
+    uint32_t* const ids = ids_.data() + std::exchange(first, first + column_step());
     distinct_.Clear(std::min(group.distinct, group.features.size()));
     distinct_.Add(group.features, ids);
     group.distinct = distinct_.hashes().size();
     found_marks_.resize(found_.size() + group.distinct);
     uint32_t* const counts = found_marks_.data() + found_.size();
-    for (size_t i = 0; i < group.features.size(); ++i) ++counts[*ids++];
+    for (size_t i = 0; i < group.features.size(); ++i) ++counts[ids[i]];
     found_.insert(found_.end(), distinct_.hashes().begin(), distinct_.hashes().end());
   }
 
@@ -48,8 +49,9 @@ void StepFeatures::Seal() {
     counts_[id] = std::exchange(found_marks_[i], id);
   }
   const uint32_t* new_ids = found_marks_.data();
-  for (uint32_t* id = ids_.data(); const Group& group : groups_) {
-    for (size_t i = 0; i < group.features.size(); ++i, ++id) *id = new_ids[*id];
+  for (size_t first = 0; const Group& group : groups_) {
+    uint32_t* const ids = ids_.data() + std::exchange(first, first + column_step());
+    for (uint32_t& id : std::span(ids, group.features.size())) id = new_ids[id];
     new_ids += group.distinct;
   }
 }
@@ -61,9 +63,9 @@ EmbeddedRows StepFeatures::OfRows(size_t first_row, size_t count) const {
           .rows = count,
           .columns = columns,
           .ids = ids_.data() + first_row,
-          .column_step = rows_,
+          .column_step = column_step(),
           .items = items,
-          .item_ids = ids_.data() + columns * rows_ + (items.data() - items_.data())};
+          .item_ids = ids_.data() + columns * column_step() + (items.data() - items_.data())};
 }
 
 }  // namespace nightjar

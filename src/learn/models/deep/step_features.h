@@ -22,7 +22,7 @@ class StepFeatures {
   // The ids below this occur more than once.
   uint32_t repeated() const { return repeated_; }
   std::span<const uint32_t> ColumnIds(size_t column) const {
-    return std::span(ids_).subspan(column * rows_, rows_);
+    return std::span(ids_).subspan(column * column_step(), rows_);
   }
   // Leaves the width and the values to the caller.
   EmbeddedRows OfRows(size_t first_row, size_t count) const;
@@ -35,6 +35,9 @@ class StepFeatures {
     size_t distinct = 0;  // In the last step that was sealed.
   };
 
+  // An odd number of cache lines, or a row's ids would all compete for one set of the cache.
+  size_t column_step() const { return PadTo(kGridBlock, rows_) + kGridLanes; }
+
   FeatureLister lister_;
   size_t rows_ = 0;
   std::vector<Group> groups_;  // The items come last.
@@ -44,7 +47,7 @@ class StepFeatures {
   PlainVector<Feature> found_;         // The groups' distinct features, end to end.
   std::vector<uint32_t> found_marks_;  // For each of those: its count, and then its id.
 
-  PlainVector<uint32_t> ids_;  // Of the groups' features, end to end.
+  PlainVector<uint32_t> ids_;  // Of each group's features, a column_step() apart.
   PlainVector<Key> keys_;
   PlainVector<uint32_t> counts_;
   uint32_t repeated_ = 0;
