@@ -21,6 +21,9 @@ DEEP = {"format": "csv", "label": "click", "list": "tags:;", "model": "deep"}
 SMALL = {"width": 8, "layers": "32,16"}
 # At the default rate, that network may not have found tags x price when a small night ends.
 QUICK = {"epochs": 4, "learning_rate": 0.006}
+NETWORKS = pytest.mark.parametrize(
+    "network", [{}, {"cross_layers": 2, "threads": 2}], ids=["plain", "crossed"]
+)
 COLUMNS = ["site", "ad", "slot", "price", "tags"]
 
 
@@ -68,10 +71,13 @@ def rows_of(lab, matrix):
     return [line for line in lab.dump() if line[0] == str(matrix)]
 
 
-def test_it_learns_what_pairs_cannot_and_every_interface_scores_it_alike(lab):
+@NETWORKS
+def test_it_learns_what_pairs_cannot_and_every_interface_scores_it_alike(lab, network):
     write_night(lab.folder / "night", 100_000, 1)
     rows, best = write_night(lab.folder / "test", 10_000, 2)
-    report = train(lab, data="night", eval="test", **(SMALL | QUICK if SANITIZED else {}))
+    report = train(
+        lab, data="night", eval="test", **network, **(SMALL | QUICK if SANITIZED else {})
+    )
     pairs = train(lab, data="night", eval="test", model="fm", out="pairs")
     assert report["eval"]["logloss"] < 1.03 * best < 0.9 * pairs["eval"]["logloss"]
     assert abs(report["eval"]["calibration"] - 1) < 0.05
@@ -94,13 +100,14 @@ def test_it_learns_what_pairs_cannot_and_every_interface_scores_it_alike(lab):
         model.explain(rows[0])
 
 
-def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab):
+@NETWORKS
+def test_a_warm_start_keeps_the_network_with_other_servers_and_columns(lab, network):
     write_night(lab.folder / "monday", 100_000, 1)
     write_night(lab.folder / "tuesday", 2000, 2, COLUMNS[::-1])
     write_night(lab.folder / "wednesday", 40_000, 3, ["device", *COLUMNS])
     _, best = write_night(lab.folder / "test", 10_000, 4)
     _, best_by_device = write_night(lab.folder / "devices", 10_000, 5, ["device", *COLUMNS])
-    parent = train(lab, data="monday", eval="test", **SMALL, **QUICK)
+    parent = train(lab, data="monday", eval="test", **SMALL, **QUICK, **network)
     before = lab.run("predict", "model", "--data", "test").stdout
 
     # So few rows could not teach a new network anything.
