@@ -25,6 +25,8 @@ struct KeyedValues {
   Precision precision = Precision::kFloat32;
   std::span<const Key> keys;
   std::variant<std::span<float>, std::span<int64_t>> values;
+  std::span<const uint32_t> counts = {};         // Of each key's occurrences: see Task::Route.
+  std::optional<Precision> push_precision = {};  // If it is not `precision`.
 };
 
 // Gets a column's number in Rows::columns, and the weight of its feature in each row.
@@ -78,5 +80,8 @@ class Batch {
     return Seal();
   }
 };
+
+// The job must outlive the batch.
+using BatchMaker = std::function<std::unique_ptr<Batch>(const pb::JobSpec&)>;
 
 }  // namespace nightjar

@@ -49,10 +49,10 @@ class ComparedReader {
 // The baseline's weights that the compared rows use.
 class BaselineWeights {
  public:
-  explicit BaselineWeights(const pb::JobSpec& job)
+  BaselineWeights(const pb::JobSpec& job, const BatchMaker& make_batch)
       : job_(job),
         model_(job.baseline().model().job()),
-        batch_(NewBatch(model_)),
+        batch_(make_batch(model_)),
         shards_(model_.servers(), std::vector<Slice>(model_.matrices_size())) {}
 
   // Notes the keys in the shards that `wanted` picks. Their weights are then 0.
@@ -206,11 +206,12 @@ absl::StatusOr<pb::Comparison> ScoreBoth(const pb::JobSpec& job, BaselineWeights
 
 }  // namespace
 
-absl::Status WriteExtracts(const pb::JobSpec& job, TaskId task, const std::stop_token& stop) {
+absl::Status WriteExtracts(const pb::JobSpec& job, const BatchMaker& make_batch, TaskId task,
+                           const std::stop_token& stop) {
   const size_t shards = job.baseline().model().parts_size();
   const auto first = static_cast<size_t>(task);
   if (!job.baseline().extracts() || first >= shards) return absl::OkStatus();
-  BaselineWeights baseline(job);
+  BaselineWeights baseline(job, make_batch);
   NJ_RETURN_IF_ERROR(
       baseline.FindKeys([&](size_t shard) { return shard % job.workers() == first; }, stop));
   for (size_t shard = first; shard < shards; shard += job.workers()) {
@@ -221,10 +222,12 @@ absl::Status WriteExtracts(const pb::JobSpec& job, TaskId task, const std::stop_
   return absl::OkStatus();
 }
 
-absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job, const RowScorer& score) {
+absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job,
+                                                   const BatchMaker& make_batch,
+                                                   const RowScorer& score) {
   const size_t shards = job.baseline().model().parts_size();
   const bool extracts = job.baseline().extracts();
-  BaselineWeights baseline(job);
+  BaselineWeights baseline(job, make_batch);
   NJ_RETURN_IF_ERROR(baseline.FindKeys([](size_t) { return true; }, {}));
   std::vector<char> loaded(shards);
   NJ_RETURN_IF_ERROR(ForEachInParallel(extracts ? shards : 0, [&](size_t shard) {

@@ -13,18 +13,22 @@
 #include "base/status.h"
 #include "job/gate.pb.h"
 #include "job/job.pb.h"
+#include "learn/models/batch.h"
 #include "nightjar/rows.h"
 #include "nightjar/types.h"
 
 namespace nightjar {
 
 // Writes the extracts that fall to `task`, if the job uses any. Blocks on storage.
-absl::Status WriteExtracts(const pb::JobSpec& job, TaskId task, const std::stop_token& stop);
+absl::Status WriteExtracts(const pb::JobSpec& job, const BatchMaker& make_batch, TaskId task,
+                           const std::stop_token& stop);
 
 // The new model's score for each row.
 using RowScorer = std::function<std::span<const float>(const Rows&)>;
 
 // The extracts stay until the job publishes, since a new master would ask again.
-absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job, const RowScorer& score);
+absl::StatusOr<pb::Comparison> CompareWithBaseline(const pb::JobSpec& job,
+                                                   const BatchMaker& make_batch,
+                                                   const RowScorer& score);
 
 }  // namespace nightjar

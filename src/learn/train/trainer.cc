@@ -43,9 +43,10 @@ pb::JobSpec SpecOf(Task& task) {
 
 class Trainer {
  public:
-  explicit Trainer(Task& task) : task_(task), pacer_(task.job().step_rows, task.job().workers) {
+  Trainer(Task& task, const BatchMaker& make_batch)
+      : task_(task), make_batch_(make_batch), pacer_(task.job().step_rows, task.job().workers) {
     for (Step* step : {&now_, &next_}) {
-      step->batch = NewBatch(job_);
+      step->batch = make_batch(job_);
       step->batch->UseCrew(crew_);
     }
   }
@@ -88,8 +89,8 @@ class Trainer {
   // A previous model that cannot be read is no reason to fail the job that would replace it.
   std::string Compare() {
     pb::EvalSums unused;
-    auto comparison =
-        CompareWithBaseline(job_, [&](const Rows& rows) { return Score(rows, unused); });
+    auto comparison = CompareWithBaseline(job_, make_batch_,
+                                          [&](const Rows& rows) { return Score(rows, unused); });
     if (comparison.ok()) return comparison->SerializeAsString();
     if (IsTransient(comparison.status())) throw Error(comparison.status().ToString());
     pb::Comparison failure;
@@ -100,11 +101,12 @@ class Trainer {
   // Works until it is done, or destroyed.
   std::jthread StartExtracting() const {
     if (!job_.baseline().extracts()) return {};
-    return std::jthread([job = job_, id = task_.id()](const std::stop_token& stop) {
-      const absl::Status status = WriteExtracts(job, id, stop);
-      if (status.ok() || stop.stop_requested()) return;
-      spdlog::warn("no extract of the previous model: {}", status.ToString());
-    });
+    return std::jthread(
+        [job = job_, make = make_batch_, id = task_.id()](const std::stop_token& stop) {
+          const absl::Status status = WriteExtracts(job, make, id, stop);
+          if (status.ok() || stop.stop_requested()) return;
+          spdlog::warn("no extract of the previous model: {}", status.ToString());
+        });
   }
 
  private:
@@ -146,7 +148,7 @@ class Trainer {
     Pull(step);
     step.received = Receive(step);
     step.summary.loss = step.batch->Learn({task_.id(), task_.step(), task_.pace().job_rows});
-    if (HasOverflowed(step)) task_.Fail("training diverged: give a lower --learning-rate");
+    FailIfOverflowed(step);
     Push(step);
     step.pushed = Time::clock::now();
     task_.CountLabels(step.labels);
@@ -164,12 +166,16 @@ class Trainer {
 
   // Only a network's layers can multiply finite weights up to infinity. A new attempt would read
   // the same weights, so the job must fail.
-  bool HasOverflowed(const Step& step) const {
-    if (!KindOf(job_.model()).traits().has_network) return false;
-    const auto is_sound = [](const KeyedValues& part) {
-      return AllValues(std::get<std::span<float>>(part.values));
-    };
-    return !std::isfinite(step.summary.loss) || !std::ranges::all_of(step.parts, is_sound);
+  void FailIfOverflowed(const Step& step) const {
+    if (!KindOf(job_.model()).traits().has_network) return;
+    std::string names;
+    for (const KeyedValues& part : step.parts) {
+      if (AllValues(std::get<std::span<float>>(part.values))) continue;
+      names += names.empty() ? ". The gradient is not finite in '" : ", '";
+      names += task_.job().matrices[part.matrix].name + "'";
+    }
+    if (names.empty() && std::isfinite(step.summary.loss)) return;
+    task_.Fail("training diverged: give a lower --learning-rate" + names);
   }
 
   // The others may be waiting for this task, and need not wait while it opens its input.
@@ -222,7 +228,7 @@ class Trainer {
     step.parts = step.batch->Seal();
     step.keys.clear();
     for (const KeyedValues& part : step.parts)
-      step.keys.push_back(task_.Route(part.matrix, part.keys));
+      step.keys.push_back(task_.Route(part.matrix, part.keys, part.counts));
   }
 
   void Pull(Step& step) {
@@ -258,7 +264,7 @@ class Trainer {
         task_.Push(task_.Route(part.matrix, fewer->keys), std::get<std::span<float>>(fewer->values),
                    part.precision);
       } else if (const auto* gradients = std::get_if<std::span<float>>(&part.values)) {
-        task_.Push(step.keys[i], *gradients, part.precision);
+        task_.Push(step.keys[i], *gradients, part.push_precision.value_or(part.precision));
       } else {
         task_.Push(step.keys[i], std::get<std::span<int64_t>>(part.values));
       }
@@ -266,6 +272,7 @@ class Trainer {
   }
 
   Task& task_;
+  const BatchMaker make_batch_;
   pb::JobSpec job_ = SpecOf(task_);
   Crew crew_{job_.threads()};
   Pacer pacer_;
@@ -279,8 +286,8 @@ class Trainer {
 
 }  // namespace
 
-void RunTrainer(Task& task) {
-  Trainer trainer(task);
+void RunTrainer(Task& task, const BatchMaker& make_batch) {
+  Trainer trainer(task, make_batch);
   const std::jthread extracting = trainer.StartExtracting();
   if (!task.retired()) trainer.Train();
   task.Finish([&](const RowSource& source) { return trainer.Evaluate(source); },
