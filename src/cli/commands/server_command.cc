@@ -10,26 +10,30 @@
 #include "core/replica/server.h"
 #include "io/net/agent_channel.h"
 #include "io/net/event_loop.h"
+#include "io/os/loopback.h"
 #include "io/os/open_file_limit.h"
 #include "io/os/posix_disk.h"
 #include "io/os/process.h"
 #include "job/carried.h"
 #include "registry/model_io/export.h"
+#include "registry/model_io/read_back.h"
 #include "registry/model_io/warm_start.h"
 
 namespace nightjar {
 namespace {
 
 absl::StatusOr<std::string> ExportShard(const pb::JobSpec& job, const pb::ProcessId& self,
-                                        const FinishedShard& shard) {
+                                        ReadFrom source, const FinishedShard& shard) {
   const float shift = Carried<pb::Calibration>(shard.settlement).bias_shift();
-  NJ_ASSIGN_OR_RETURN(const pb::ModelPart part,
+  NJ_ASSIGN_OR_RETURN(pb::ModelPart part,
                       ExportPart(job, shard.id, self.id(), self.attempt(), shard.weights, shift));
+  NJ_RETURN_IF_ERROR(OutwaitStorage("reading the exported part back",
+                                    [&] { return ReadPartBack(job.out(), part, source); }));
   if (shard.id == kTallyKeeper) NJ_RETURN_IF_ERROR(ExportTallies(job, part, shard.keyed_counters));
   return part.SerializeAsString();
 }
 
-ServerSetup SetupFor(const pb::Launch& launch, std::string address) {
+ServerSetup SetupFor(const pb::Launch& launch, std::string address, ReadFrom source) {
   const pb::JobSpec job = JobOf(launch);
   const pb::ProcessId& self = launch.process();
   const auto resharder = std::make_shared<Resharder>(job, self.id(), Resharder::Limits());
@@ -48,7 +52,7 @@ ServerSetup SetupFor(const pb::Launch& launch, std::string address) {
             }).IgnoreError();
             return weights;
           },
-      .export_part = std::bind_front(ExportShard, job, self),
+      .export_part = std::bind_front(ExportShard, job, self, source),
       .storage_progress = [] { return CurrentStorageProgress().last; },
       .offload = RunOnNewThread,
   };
@@ -68,7 +72,10 @@ absl::Status Serve() {
   spdlog::info("server {} attempt {} listens on {}", assignment.launch().process().id(),
                assignment.launch().process().attempt(), address);
 
-  const auto server = Server::Create(SetupFor(assignment.launch(), address), *loop, *disk, *loop);
+  // On one machine, whoever loads the model reads the same cache.
+  const ReadFrom source = IsLoopback(address) ? ReadFrom::kCacheOrStorage : ReadFrom::kStorage;
+  const auto server =
+      Server::Create(SetupFor(assignment.launch(), address, source), *loop, *disk, *loop);
   server->SetAgent(loop->Adopt(agent->TakeLink()));
   loop->Drive(*server, [&] { return server->dismissal().has_value(); });
   spdlog::info("dismissed: {}", *server->dismissal());

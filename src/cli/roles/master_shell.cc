@@ -17,6 +17,7 @@
 #include "core/protocol/already_held.h"
 #include "data/input/plan/archive_index.h"
 #include "io/net/event_loop.h"
+#include "job/carried.h"
 #include "learn/models/finishing.h"
 #include "registry/gate/gate.h"
 #include "registry/model_io/export.h"
@@ -52,6 +53,18 @@ Report MakeReport(const pb::JobRecord& job, const InputWatch& input,
 std::optional<StateFolder> LocalFolder(const pb::Assignment& assignment) {
   if (!absl::StartsWith(assignment.store_url(), "sqlite://")) return std::nullopt;
   return StateFolder(assignment.state_dir());
+}
+
+// A job may have lain interrupted for weeks, or through a loss of power, so its parts are read
+// again.
+void ForgetReadBack(pb::MasterState& state) {
+  for (pb::ShardState& shard : *state.mutable_shards()) {
+    if (!shard.has_part()) continue;
+    auto part = Carried<pb::ModelPart>(shard.part());
+    part.clear_read_back();
+    for (pb::ModelPart& other : *part.mutable_others()) other.clear_read_back();
+    shard.set_part(part.SerializeAsString());
+  }
 }
 
 class MasterShell : public Node, public MasterHost {
@@ -135,6 +148,9 @@ class MasterShell : public Node, public MasterHost {
     submitted_ = Time::clock::now() - setup.job_age;
     const bool is_new = !setup.saved;
     const bool is_publishing = setup.saved && setup.saved->publishing();
+    if (setup.saved && setup.saved->summary().run() != setup.run) {
+      ForgetReadBack(*setup.saved);
+    }
     input_.emplace(seat_.job_record(), seat_.TakePlan());
     setup.host = address_.substr(0, address_.rfind(':'));
     setup.pid = static_cast<uint32_t>(getpid());

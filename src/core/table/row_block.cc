@@ -1,5 +1,6 @@
 #include "core/table/row_block.h"
 
+#include "base/numbers.h"
 #include "base/vectorize.h"
 #include "core/table/arithmetic.h"
 
@@ -99,6 +100,15 @@ absl::StatusOr<RowBlock> TakeRowBlock(ByteReader& reader, std::vector<Key>& keys
     return absl::DataLossError("a block of rows has malformed keys");
   }
   return block;
+}
+
+NJ_VECTORIZED void WidenValues(ByteView stored, std::span<float> out) {
+  if (stored.size() == out.size_bytes()) {
+    std::ranges::copy(AsSpan<float>(stored), out.begin());
+  } else {
+    const uint16_t* const halves = AsSpan<uint16_t>(stored).data();
+    for (size_t i = 0; i < out.size(); ++i) out[i] = FromBfloat16(halves[i]);
+  }
 }
 
 NJ_VECTORIZED bool AllValues(std::span<const float> numbers) {

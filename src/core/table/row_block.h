@@ -28,6 +28,9 @@ size_t RowBlockBytes(ByteView header);
 // Takes one block off untrusted, aligned bytes. The result points into them and into `keys`.
 absl::StatusOr<RowBlock> TakeRowBlock(ByteReader& reader, std::vector<Key>& keys);
 
+// Writes a row of the kValues plane as floats. `stored` has as many floats, or bfloat16.
+void WidenValues(ByteView stored, std::span<float> out);
+
 // IsValue and IsSquares, for every number.
 bool AllValues(std::span<const float> numbers);
 bool AllSquares(std::span<const float> numbers);

@@ -236,10 +236,11 @@ class ShardWeights final : public Weights {
     return bytes;
   }
 
-  absl::Status Export(Plane plane, const RowVisitor& visit) const override {
+  absl::Status ExportRows(Plane plane, std::optional<MatrixId> only,
+                          const RowVisitor& visit) const override {
     Settle();
     for (const Slice& slice : slices_) {
-      if (!HasPlane(slice.spec, plane)) continue;
+      if (!HasPlane(slice.spec, plane) || (only && slice.matrix != *only)) continue;
       NJ_RETURN_IF_ERROR(tables_[slice.matrix]->Export(plane, [&](const RowBatch& rows) {
         return rows.keys.empty() ? absl::OkStatus() : visit(rows);
       }));

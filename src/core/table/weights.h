@@ -80,7 +80,13 @@ class Weights {
 
   // Visits every row that differs from a fresh one, as if the window had just closed. The snapshot
   // calls may run meanwhile.
-  virtual absl::Status Export(Plane plane, const RowVisitor& visit) const = 0;
+  // Given `only`, it leaves the other matrices out. An embedding table's rows come by ascending
+  // PositionOf, and its counts by ascending slot.
+  absl::Status Export(Plane plane, const RowVisitor& visit) const {
+    return ExportRows(plane, std::nullopt, visit);
+  }
+  virtual absl::Status ExportRows(Plane plane, std::optional<MatrixId> only,
+                                  const RowVisitor& visit) const = 0;
   // Overwrites rows before the first step. A row's other planes follow its kValues.
   virtual absl::Status Import(Plane plane, const RowBatch& rows) = 0;
   // Follows the last Import. Drops the rows that have expired.

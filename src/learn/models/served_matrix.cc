@@ -1,6 +1,7 @@
 #include "learn/models/served_matrix.h"
 
 #include "core/table/arithmetic.h"
+#include "core/table/row_block.h"
 
 namespace nightjar {
 
@@ -10,20 +11,25 @@ constexpr size_t kAhead = 64;
 
 }  // namespace
 
-ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, Layout layout, std::optional<Noise> noise)
-    : layout_(layout),
+ServedMatrix::ServedMatrix(const pb::MatrixSpec& spec, ShardMap map, Layout layout,
+                           std::optional<Noise> noise)
+    : spec_(spec),
+      map_(map),
+      layout_(layout),
       rows_(spec.rows()),
       row_bytes_(RowBytes(spec)),
       noise_(std::move(noise)),
       zeros_(row_bytes_),
       array_(layout == Layout::kArray ? rows_ * row_bytes_ : 0),
-      index_(row_bytes_) {}
+      index_(row_bytes_) {
+  while (layout == Layout::kSorted && sorted_.size() < map.shards())
+    sorted_.emplace_back(row_bytes_);
+}
 
-void ServedMatrix::Add(const RowBatch& rows, ShardId shard, uint32_t shards) {
+void ServedMatrix::Add(const RowBatch& rows, ShardId shard) {
+  if (layout_ == Layout::kSorted) return sorted_[shard].Add(rows);
   std::vector<Key> keys(rows.keys.begin(), rows.keys.end());
-  if (rows_ > 0) {
-    for (Key& key : keys) key = key * shards + shard;
-  }
+  for (const ShardMap map = map_; Key & key : keys) key = map.GlobalKey(spec_, shard, key);
   if (layout_ == Layout::kThin) {
     const std::span<const float> values = AsSpan<float>(rows.values);
     Waiting more{std::move(keys), {values.begin(), values.end()}};
@@ -42,6 +48,7 @@ void ServedMatrix::Add(const RowBatch& rows, ShardId shard, uint32_t shards) {
 }
 
 void ServedMatrix::Seal() {
+  for (SortedRows& rows : sorted_) rows.Seal();
   if (layout_ != Layout::kThin) return;
   std::erase_if(waiting_, [](const Waiting& some) { return some.keys.empty(); });
   // The shards' blocks then fill each stretch of the array while it is in cache.
@@ -59,7 +66,8 @@ void ServedMatrix::Seal() {
   waiting_.clear();
 }
 
-void ServedMatrix::Copy(std::span<const Key> keys, std::span<float> out) const {
+void ServedMatrix::Copy(std::span<const Key> keys, std::span<float> out,
+                        std::span<uint8_t> present) const {
   const auto is_inside = [this](Key key) { return rows_ == 0 || key < rows_; };
   std::array<const float*, kAhead> found{};
   for (size_t first = 0; first < keys.size(); first += kAhead) {
@@ -72,8 +80,9 @@ void ServedMatrix::Copy(std::span<const Key> keys, std::span<float> out) const {
     }
     for (size_t i = 0; i < some.size(); ++i) {
       const std::span<float> row = out.subspan((first + i) * width(), width());
-      std::memcpy(row.data(), found[i], row_bytes_);
+      WidenValues({reinterpret_cast<const char*>(found[i]), row_bytes_}, row);
       const bool is_absent = found[i] == zeros_.data<float>();
+      if (!present.empty()) present[first + i] = is_absent ? 0 : 1;
       if (noise_ && is_absent && is_inside(some[i])) noise_->Fill(some[i], row);
     }
   }
@@ -92,8 +101,30 @@ void ServedMatrix::Find(std::span<const Key> keys, const float** found) const {
     for (const Key key : keys) *found++ = array + key * floats;
   } else if (thin_) {
     for (const Key key : keys) *found++ = thin_->Find(key);
+  } else if (layout_ == Layout::kSorted) {
+    FindSorted(keys, found);
   } else {
     FindIndexed(keys, found);
+  }
+}
+
+void ServedMatrix::FindSorted(std::span<const Key> keys, const float** found) const {
+  // NOLINTBEGIN(*-member-init)
+  std::array<const SortedRows*, kAhead> parts;
+  std::array<const uint32_t*, kAhead> starts;
+  std::array<SortedRows::Stretch, kAhead> stretches;
+  // NOLINTEND(*-member-init)
+  for (size_t count = 0; !keys.empty(); keys = keys.subspan(count)) {
+    count = std::min(keys.size(), kAhead);
+    for (size_t i = 0; i < count; ++i) {
+      parts[i] = &sorted_[ShardOfSlot(SlotOf(keys[i]), map_.shards())];
+      starts[i] = parts[i]->Locate(keys[i]);
+    }
+    for (size_t i = 0; i < count; ++i) stretches[i] = parts[i]->Narrow(starts[i]);
+    for (size_t i = 0; i < count; ++i) {
+      *found++ =
+          reinterpret_cast<const float*>(parts[i]->Find(keys[i], stretches[i], zeros_.data()));
+    }
   }
 }
 
@@ -115,8 +146,10 @@ void ServedMatrix::FindIndexed(std::span<const Key> keys, const float** found) c
 void ServedMatrix::ForEachRow(const std::function<void(Key, ByteView)>& visit) const {
   std::vector<Key> keys;
   for (size_t place = 0; place < index_.size(); ++place) keys.push_back(index_.KeyAt(place));
+  for (const SortedRows& rows : sorted_)
+    keys.insert(keys.end(), rows.keys().begin(), rows.keys().end());
   std::ranges::sort(keys);
-  const bool indexed = layout_ == Layout::kIndexed;
+  const bool indexed = layout_ == Layout::kIndexed || layout_ == Layout::kSorted;
   for (size_t i = 0; i < (indexed ? keys.size() : rows_); ++i) {
     const Key key = indexed ? keys[i] : i;
     if (const ByteView row = Row(key); !AllZero(row)) visit(key, row);

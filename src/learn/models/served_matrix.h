@@ -11,6 +11,7 @@
 #include "core/table/weights.h"
 #include "core/table/zeroed_memory.h"
 #include "job/job.pb.h"
+#include "learn/models/sorted_rows.h"
 #include "learn/models/thin_array.h"
 #include "registry/model_io/features.h"
 
@@ -23,25 +24,30 @@ class ServedMatrix {
     kArray,    // Of all rows of a dense matrix. In the others, only stored rows take room.
     kThin,     // For a dense matrix of hashed weights.
     kIndexed,  // For any matrix.
+    kSorted,   // For an embedding table. It takes hardly more room than its files.
   };
 
-  // Only kIndexed can tell a stored row of zeros from an absent one, so `noise` needs it.
-  ServedMatrix(const pb::MatrixSpec& spec, Layout layout, std::optional<Noise> noise = {});
+  // Only kIndexed and kSorted can tell a stored row of zeros from an absent one, so `noise` needs
+  // one of those.
+  ServedMatrix(const pb::MatrixSpec& spec, ShardMap map, Layout layout,
+               std::optional<Noise> noise = {});
 
   uint64_t rows() const { return rows_; }  // As in MatrixSpec.
-  size_t width() const { return row_bytes_ / sizeof(float); }
+  size_t width() const { return width_; }
   bool has_memory() const { return array_.data() != nullptr && (!thin_ || thin_->has_memory()); }
 
   // Several threads may add rows at once, if they add different shards.
-  void Add(const RowBatch& rows, ShardId shard, uint32_t shards);
+  void Add(const RowBatch& rows, ShardId shard);
   void Seal();
 
   // Writes the rows end to end, as a pull at the end of training read them. This is the only call
   // that gives an absent row its noise. A key beyond a dense matrix gets zeros.
-  void Copy(std::span<const Key> keys, std::span<float> out) const;
+  // `present`, if given, gets 1 for each key of a sparse matrix that has a row, and else 0.
+  void Copy(std::span<const Key> keys, std::span<float> out, std::span<uint8_t> present = {}) const;
 
-  // Zeros for an absent key.
+  // As it is stored. Zeros for an absent key.
   ByteView Row(Key key) const;
+  // This, Find and GetWeights are only for a matrix of 32-bit floats.
   std::span<const float> Values(Key key) const { return AsSpan<float>(Row(key)); }
 
   // Values for many keys, in two steps whose cache misses overlap. In a dense matrix the keys must
@@ -51,7 +57,7 @@ class ServedMatrix {
       for (const Key key : keys) PrefetchFar(array_.data() + key * row_bytes_);
     } else if (thin_) {
       for (const Key key : keys) thin_->Prefetch(key);
-    } else {
+    } else if (layout_ == Layout::kIndexed) {
       for (const Key key : keys) index_.Prefetch(key);
     }
   }
@@ -69,6 +75,8 @@ class ServedMatrix {
       });
     } else if (thin_) {
       each([&](Key key) { thin_->Prefetch(key); });
+    } else if (layout_ == Layout::kSorted) {
+      each([](Key) {});  // Find has three steps of its own.
     } else {
       each([&](Key key) { index_.Prefetch(key); });
     }
@@ -95,8 +103,12 @@ class ServedMatrix {
   };
 
   void FindIndexed(std::span<const Key> keys, const float** found) const;
+  void FindSorted(std::span<const Key> keys, const float** found) const;
 
+  pb::MatrixSpec spec_;
+  ShardMap map_;
   Layout layout_;
+  size_t width_ = spec_.width();
   uint64_t rows_;
   size_t row_bytes_;
   std::optional<Noise> noise_;
@@ -104,6 +116,7 @@ class ServedMatrix {
   ZeroedMemory array_;
   std::optional<ThinArray> thin_;
   KeyIndex index_;
+  std::vector<SortedRows> sorted_;  // By shard.
   std::vector<Waiting> waiting_;
   std::unique_ptr<std::mutex> adding_ = std::make_unique<std::mutex>();
 };

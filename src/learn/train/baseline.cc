@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/protocol/shard_map.h"
+#include "core/table/row_block.h"
 #include "data/input/read/split_reader.h"
 #include "io/blob/parallel.h"
 #include "learn/models/column_averages.h"
@@ -72,12 +73,13 @@ class BaselineWeights {
 
   absl::Status LoadPart(size_t shard, const std::stop_token& stop) {
     const pb::ModelPart& part = job_.baseline().model().parts(static_cast<int>(shard));
-    const auto take = [&](Plane, const RowBatch& rows) {
-      Take(shard, rows.matrix, rows.keys, AsSpan<float>(rows.values));
+    const auto take = [&](const RowBatch& rows) {
+      Take(shard, rows);
       return stop.stop_requested() ? absl::CancelledError("the task has ended") : absl::OkStatus();
     };
-    return job_.baseline().is_init() ? ReadParentPart(job_, model_, part, PartKind::kWeights, take)
-                                     : ReadPart(job_.out(), model_, part, PartKind::kWeights, take);
+    const PartFile file = job_.baseline().is_init() ? FileOfParent(job_, part, PartKind::kWeights)
+                                                    : FileOf(job_.out(), part, PartKind::kWeights);
+    return ReadWeightsFile(file, model_, part.shard(), take);
   }
 
   std::string Extract(size_t shard) const {
@@ -107,8 +109,9 @@ class BaselineWeights {
           static_cast<size_t>(matrix.values_size()) != slice.values.size()) {
         return false;
       }
-      Take(shard, id, {matrix.keys().data(), slice.places.size()},
-           {matrix.values().data(), slice.values.size()});
+      Take(shard, {static_cast<MatrixId>(id),
+                   {matrix.keys().data(), slice.places.size()},
+                   AsBytes<float>({matrix.values().data(), slice.values.size()})});
     }
     return true;
   }
@@ -147,14 +150,15 @@ class BaselineWeights {
     }
   }
 
-  void Take(size_t shard, MatrixId matrix, std::span<const Key> keys,
-            std::span<const float> values) {
-    Slice& slice = shards_[shard][matrix];
-    const size_t width = model_.matrices(static_cast<int>(matrix)).width();
-    for (size_t i = 0; i < keys.size(); ++i) {
-      const auto found = slice.places.find(keys[i]);
+  // `rows` hold floats or bfloat16.
+  void Take(size_t shard, const RowBatch& rows) {
+    Slice& slice = shards_[shard][rows.matrix];
+    const size_t width = model_.matrices(static_cast<int>(rows.matrix)).width();
+    for (size_t i = 0; i < rows.keys.size(); ++i) {
+      const auto found = slice.places.find(rows.keys[i]);
       if (found == slice.places.end()) continue;
-      std::copy_n(&values[i * width], width, &slice.values[found->second]);
+      const size_t bytes = rows.values.size() / rows.keys.size();
+      WidenValues(rows.values.substr(i * bytes, bytes), {&slice.values[found->second], width});
     }
   }
 

@@ -30,7 +30,7 @@ uint32_t PartsOfShard(const pb::JobSpec& job) {
   constexpr uint32_t kMostOfShard = 8;
   constexpr uint32_t kMostOfModel = 256;
   // Parts are laid out like more shards, which holds only for keys that are dealt in turn.
-  if (!IsRemoteUrl(job.out()) || std::ranges::any_of(job.matrices(), IsEmbedding)) return 1;
+  if (!IsRemoteUrl(job.out()) || !std::ranges::all_of(job.matrices(), IsDealtInTurn)) return 1;
   const ShardMap map(job);
   uint64_t rows = 0;
   for (const pb::MatrixSpec& matrix : job.matrices()) rows += map.RowsIn(matrix, 0);

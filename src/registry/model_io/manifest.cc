@@ -41,10 +41,10 @@ uint32_t ModelVersionFor(const pb::JobSpec& job) {
     return (encoding.written_digits() > 0 && encoding.plain_lengths() != 0) ||
            (encoding.added() && job.input().format() != pb::InputSpec::CSV);
   };
-  // It takes a network for lr. And it serves zeros for an untouched row, which is right only for
+  // It knows no later rule. And it serves zeros for an untouched row, which is right only for
   // mf.
   const auto is_new_kind = [&](const pb::MatrixSpec& matrix) {
-    return matrix.rule() == pb::MatrixSpec::WINDOW_ADAM ||
+    return matrix.rule() > pb::MatrixSpec::WINDOW_ADAGRAD ||
            (matrix.init_scale() > 0 && job.model() != pb::JobSpec::MF);
   };
   const bool is_misread = job.input().distinct_items() || job.input().sums_repeats() ||
@@ -73,13 +73,20 @@ Json IndexToJson(const pb::ModelIndex& index) {
     if (job.contains(field)) kept[field] = job[field];
   }
   job = kept;
-  for (Json& part : json["parts"]) part.erase("others");
+  for (Json& part : json["parts"]) {
+    part.erase("others");
+    part.erase("read_back");
+  }
   return json;
 }
 
 bool IsPlainPartName(const std::string& name) {
   const std::string folder = absl::StrCat(std::string(kPartsFolder), "/");
   return name.starts_with(folder) && IsPlainName(name.substr(folder.size()));
+}
+
+bool FitsFile(const pb::FileLayout& layout, uint64_t bytes) {
+  return layout.head_bytes() <= bytes && layout.directory_bytes() <= bytes - layout.head_bytes();
 }
 
 absl::Status CheckIndex(const pb::ModelIndex& index) {
@@ -89,8 +96,12 @@ absl::Status CheckIndex(const pb::ModelIndex& index) {
   if (static_cast<uint32_t>(index.parts_size()) != ShardMap(job).shards()) {
     return absl::DataLossError("it does not list one part for each shard");
   }
+  const bool has_embeddings = std::ranges::any_of(job.matrices(), IsEmbedding);
   for (ShardId shard = 0; const pb::ModelPart& part : index.parts()) {
-    if (part.shard() != shard++ || !IsPlainPartName(part.name())) {
+    if (part.shard() != shard++ || !IsPlainPartName(part.name()) || part.has_read_back() ||
+        part.has_layout() != has_embeddings || part.has_state_layout() != has_embeddings ||
+        !FitsFile(part.layout(), part.bytes()) ||
+        !FitsFile(part.state_layout(), part.state_bytes())) {
       return absl::DataLossError("it lists a part wrongly");
     }
   }
@@ -247,6 +258,11 @@ std::string FormatManifest(const pb::JobSpec& job, const std::vector<pb::ModelPa
   if (job.has_keep()) json["keep"] = job.keep();
   if (job.replayed()) json["replayed"] = true;
   if (job.no_publish()) json["no_publish"] = true;
+  if (std::ranges::any_of(job.matrices(), IsEmbedding)) {
+    uint64_t ids = 0;
+    for (const pb::ModelPart& part : index.parts()) ids += part.ids();
+    json["ids"] = ids;
+  }
   if (const Json table = TableToJson(index); !table.empty() && job.model() != pb::JobSpec::CUSTOM) {
     json["table"] = table;
   }

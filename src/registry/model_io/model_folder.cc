@@ -6,6 +6,7 @@
 
 #include "io/blob/parallel.h"
 #include "registry/model_io/part_file.h"
+#include "registry/model_io/read_back.h"
 #include "registry/model_io/swap_file.h"
 
 namespace nightjar {
@@ -100,8 +101,7 @@ absl::Status CheckWhole(const std::string& folder, const Manifest& version) {
 absl::Status VerifyChecksums(const std::string& folder, const Manifest& version) {
   NJ_RETURN_IF_ERROR(CheckWhole(folder, version));
   return ForEachInParallel(size_t{2} * version.index.parts_size(), [&](size_t i) {
-    const PartKind kind = i % 2 == 0 ? PartKind::kWeights : PartKind::kState;
-    return VerifyPartFile(FileOf(folder, version.index.parts(static_cast<int>(i / 2)), kind));
+    return VerifyPart(folder, version.index.parts(static_cast<int>(i / 2)), kPartKinds[i % 2]);
   });
 }
 

@@ -23,7 +23,7 @@ inline bool AwaitsPromotion(std::optional<VersionState> state) {
 
 // DataLoss if a part of the version is missing or has the wrong size.
 absl::Status CheckWhole(const std::string& folder, const Manifest& version);
-// The same, and if a checksum is wrong. Reads the whole model.
+// The same, and if a checksum is wrong. Reads every part that has no `read_back`: see read_back.h.
 absl::Status VerifyChecksums(const std::string& folder, const Manifest& version);
 
 // What a version's file holds while it is being removed.

@@ -40,7 +40,7 @@ absl::Status CopyParent(const pb::JobSpec& job) {
   NJ_ASSIGN_OR_RETURN(const Manifest parent, ReadVersionOfJob(job.init(), job.init_job()));
   NJ_RETURN_IF_ERROR(ForEachInParallel(size_t{2} * parent.index.parts_size(), [&](size_t i) {
     const pb::ModelPart& part = parent.index.parts(static_cast<int>(i / 2));
-    const PartKind kind = i % 2 == 0 ? PartKind::kWeights : PartKind::kState;
+    const PartKind kind = kPartKinds[i % 2];
     return CopyPartFile(FileOf(job.init(), part, kind), CopyOf(job, part, kind));
   }));
   return WriteBlob(UrlOfCopiedManifest(job), parent.text);
@@ -53,14 +53,13 @@ absl::StatusOr<Manifest> ReadParentManifest(const pb::JobSpec& job) {
   return ParseManifest(UrlOfCopiedManifest(job), text);
 }
 
-absl::Status ReadParentPart(const pb::JobSpec& job, const pb::JobSpec& old,
-                            const pb::ModelPart& part, PartKind kind, const PlaneVisitor& visit) {
+PartFile FileOfParent(const pb::JobSpec& job, const pb::ModelPart& part, PartKind kind) {
   const PartFile original = FileOf(job.init(), part, kind);
   const PartFile copy = CopyOf(job, part, kind);
   const bool uses_copy = FolderOf(job.init()) != job.out() &&
                          absl::IsNotFound(StatBlob(original.url).status()) &&
                          StatBlob(copy.url).ok();
-  return ReadPartFile(uses_copy ? copy : original, old, part.shard(), visit);
+  return uses_copy ? copy : original;
 }
 
 }  // namespace nightjar

@@ -10,10 +10,8 @@ namespace nightjar {
 // folder from removing it.
 absl::Status CopyParent(const pb::JobSpec& job);
 
-// These read the copy, if there is one and the original has gone. NotFound if there is neither.
+// These give the copy, if there is one and the original has gone. NotFound if there is neither.
 absl::StatusOr<Manifest> ReadParentManifest(const pb::JobSpec& job);
-// `old` is the parent's job.
-absl::Status ReadParentPart(const pb::JobSpec& job, const pb::JobSpec& old,
-                            const pb::ModelPart& part, PartKind kind, const PlaneVisitor& visit);
+PartFile FileOfParent(const pb::JobSpec& job, const pb::ModelPart& part, PartKind kind);
 
 }  // namespace nightjar

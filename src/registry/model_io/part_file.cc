@@ -90,13 +90,12 @@ class RowDealer {
   std::vector<Hand> hands_;
 };
 
-// Like Weights::Export, with `shift` added to the bias, which must be in this shard.
+// Exports the matrix that holds the bias, which must be in this shard, with `shift` added to that.
 absl::Status ExportShifted(const Weights& weights, Plane plane, float shift, size_t width,
                            const RowVisitor& visit) {
-  if (shift == 0 || plane == Plane::kSquares) return weights.Export(plane, visit);
   bool found = false;
-  NJ_RETURN_IF_ERROR(weights.Export(plane, [&](const RowBatch& rows) {
-    if (found || rows.matrix != kBiasMatrix) return visit(rows);
+  NJ_RETURN_IF_ERROR(weights.ExportRows(plane, kBiasMatrix, [&](const RowBatch& rows) {
+    if (found) return visit(rows);
     const auto bias = std::ranges::find(rows.keys, kBiasKey);
     found = bias != rows.keys.end();
     if (!found) return visit(rows);
@@ -111,9 +110,15 @@ absl::Status ExportShifted(const Weights& weights, Plane plane, float shift, siz
   return visit({kBiasMatrix, {&kBiasKey, 1}, AsBytes<float>(row)});
 }
 
+std::vector<Plane> PlanesIn(PartKind kind) {
+  if (kind == PartKind::kWeights) return {Plane::kValues};
+  return {Plane::kUnshrunk, Plane::kSquares, Plane::kRowState, Plane::kCounts};
+}
+
 struct WrittenFile {
   PartFile file;
-  uint64_t rows = 0;         // In its last plane.
+  uint64_t rows = 0;         // Counted in one plane of each matrix.
+  uint64_t ids = 0;          // Those of embedding tables.
   std::vector<double> used;  // By matrix.
 };
 
@@ -129,24 +134,36 @@ absl::StatusOr<std::vector<WrittenFile>> WriteFiles(const pb::JobSpec& job, cons
   std::vector<WrittenFile> files(parts.size());
   for (WrittenFile& file : files) file.used.resize(job.matrices_size());
   RowDealer dealer(job, parts.size());
-  const auto write = [&](Plane plane) {
-    return ExportShifted(weights, plane, bias_shift, job.matrices(kBiasMatrix).width(),
-                         [&](const RowBatch& all) -> absl::Status {
-                           const pb::MatrixSpec& matrix =
-                               job.matrices(static_cast<int>(all.matrix));
-                           for (size_t i = 0; const RowBatch& rows : dealer.Deal(all)) {
-                             if (plane != Plane::kUnshrunk) files[i].rows += rows.keys.size();
-                             if (plane == Plane::kSquares)
-                               files[i].used[rows.matrix] += UsedWeights(matrix, rows);
-                             if (!rows.keys.empty())
-                               NJ_RETURN_IF_ERROR(writers[i]->Add(plane, rows));
-                             ++i;
-                           }
-                           return absl::OkStatus();
-                         });
+  const auto write = [&](Plane plane, MatrixId id) {
+    const pb::MatrixSpec& matrix = job.matrices(static_cast<int>(id));
+    const auto add = [&](const RowBatch& all) -> absl::Status {
+      for (size_t i = 0; const RowBatch& rows : dealer.Deal(all)) {
+        if (plane != Plane::kUnshrunk && plane != Plane::kCounts) files[i].rows += rows.keys.size();
+        if (plane == Plane::kValues && IsEmbedding(matrix)) files[i].ids += rows.keys.size();
+        if (plane == Plane::kSquares) files[i].used[id] += UsedWeights(matrix, rows);
+        if (!rows.keys.empty()) NJ_RETURN_IF_ERROR(writers[i]->Add(plane, rows));
+        ++i;
+      }
+      return absl::OkStatus();
+    };
+    const bool shifts = bias_shift != 0 && id == kBiasMatrix && plane <= Plane::kUnshrunk;
+    return shifts ? ExportShifted(weights, plane, bias_shift, matrix.width(), add)
+                  : weights.ExportRows(plane, id, add);
   };
-  if (kind == PartKind::kState) NJ_RETURN_IF_ERROR(write(Plane::kUnshrunk));
-  NJ_RETURN_IF_ERROR(write(kind == PartKind::kState ? Plane::kSquares : Plane::kValues));
+  const auto write_matrices = [&](bool embeddings) -> absl::Status {
+    for (const Plane plane : PlanesIn(kind)) {
+      for (MatrixId id = 0; const pb::MatrixSpec& matrix : job.matrices()) {
+        if (IsEmbedding(matrix) == embeddings) NJ_RETURN_IF_ERROR(write(plane, id));
+        ++id;
+      }
+    }
+    return absl::OkStatus();
+  };
+  NJ_RETURN_IF_ERROR(write_matrices(/*embeddings=*/false));
+  if (std::ranges::any_of(job.matrices(), IsEmbedding)) {
+    NJ_RETURN_IF_ERROR(writers[0]->EndHead());
+    NJ_RETURN_IF_ERROR(write_matrices(/*embeddings=*/true));
+  }
   NJ_RETURN_IF_ERROR(ForEachInParallel(parts.size(), [&](size_t i) -> absl::Status {
     NJ_ASSIGN_OR_RETURN(files[i].file, writers[i]->Commit());
     return absl::OkStatus();
@@ -160,7 +177,7 @@ absl::Status CheckBlock(const pb::JobSpec& job, ShardId shard, const RowBlock& b
     const pb::MatrixSpec& matrix = job.matrices(static_cast<int>(rows.matrix));
     const uint64_t limit = ShardMap(job).RowsIn(matrix, shard);
     if (HasPlane(matrix, Plane{block.content}) &&
-        rows.values.size() == rows.keys.size() * RowBytes(matrix) &&
+        rows.values.size() == rows.keys.size() * RowBytes(matrix, Plane{block.content}) &&
         (IsSparse(matrix) ||
          std::ranges::all_of(rows.keys, [&](Key row) { return row < limit; }))) {
       return absl::OkStatus();
@@ -171,6 +188,100 @@ absl::Status CheckBlock(const pb::JobSpec& job, ShardId shard, const RowBlock& b
 
 absl::Status Damaged(const PartFile& file, const std::string& why) {
   return absl::DataLossError(absl::StrCat("model part ", file.url, " is damaged: ", why));
+}
+
+absl::Status NameDamagedFile(const PartFile& file, const absl::Status& status) {
+  return absl::IsDataLoss(status) ? Damaged(file, std::string(status.message())) : status;
+}
+
+// Reads a file's blocks from wherever its reader stands, and checks that they suit the job.
+class BlockReader {
+ public:
+  BlockReader(BlobReader& reader, const pb::JobSpec& job, ShardId shard)
+      : reader_(reader), job_(job), shard_(shard), last_positions_(job.matrices_size()) {}
+
+  // These two give bytes that last until the next call.
+  absl::StatusOr<ByteView> Read(size_t size) {
+    buffer_.Resize(0);
+    return ExtendTo(size);
+  }
+  absl::StatusOr<ByteView> ReadBlock() {
+    NJ_ASSIGN_OR_RETURN(const ByteView header, Read(kBlockHeaderBytes));
+    return ExtendTo(RowBlockBytes(header));
+  }
+
+  absl::Status Visit(ByteView bytes, const PlaneVisitor& visit) {
+    ByteReader reader(bytes);
+    NJ_ASSIGN_OR_RETURN(const RowBlock block, TakeRowBlock(reader, keys_));
+    NJ_RETURN_IF_ERROR(CheckBlock(job_, shard_, block));
+    const Plane plane{block.content};
+    if (plane == Plane::kValues && !IsInOrder(block.rows)) {
+      return absl::DataLossError("its rows are out of order");
+    }
+    return visit(plane, block.rows);
+  }
+
+ private:
+  absl::StatusOr<ByteView> ExtendTo(size_t size) {
+    if (size > kMaxBlockBytes) return absl::DataLossError("a block of rows is too large");
+    const size_t wanted = size - buffer_.size();
+    NJ_ASSIGN_OR_RETURN(const size_t got, ReadFully(reader_, {buffer_.Extend(wanted), wanted}));
+    if (got != wanted) return absl::DataLossError("it is cut short");
+    return buffer_.view();
+  }
+
+  // A scorer finds an embedding table's rows by their order.
+  bool IsInOrder(const RowBatch& rows) {
+    const pb::MatrixSpec& matrix = job_.matrices(static_cast<int>(rows.matrix));
+    if (!IsEmbedding(matrix) || rows.keys.empty()) return true;
+    std::optional<uint64_t> last = last_positions_[rows.matrix];
+    for (const Key key : rows.keys) {
+      const uint64_t position = PositionOf(key);
+      if (std::exchange(last, position) >= position) return false;
+    }
+    last_positions_[rows.matrix] = last;
+    const ShardMap map(job_);
+    return map.ShardOf(matrix, rows.keys.front()) == shard_ &&
+           map.ShardOf(matrix, rows.keys.back()) == shard_;
+  }
+
+  BlobReader& reader_;
+  const pb::JobSpec& job_;
+  const ShardId shard_;
+  Bytes buffer_;
+  std::vector<Key> keys_;
+  std::vector<std::optional<uint64_t>> last_positions_;  // By matrix.
+};
+
+uint64_t ChecksumOfBytes(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+absl::StatusOr<std::vector<ListedBlock>> ReadDirectory(const BlobInfo& blob,
+                                                       const pb::FileLayout& layout) {
+  if (layout.directory_bytes() == 0) return std::vector<ListedBlock>();
+  NJ_ASSIGN_OR_RETURN(const std::string bytes,
+                      ReadBlobRange(blob, blob.size - layout.directory_bytes(), blob.size));
+  if (ChecksumOfBytes(bytes) != layout.directory_checksum()) {
+    return absl::DataLossError("its directory's checksum is wrong");
+  }
+  const Bytes aligned(bytes);
+  const std::span<const ListedBlock> blocks = AsSpan<ListedBlock>(aligned.view());
+  return std::vector(blocks.begin(), blocks.end());
+}
+
+// With one request, for blocks that lie side by side from `begin` up to `end`.
+absl::Status ReadRunOfBlocks(const BlobInfo& blob, uint64_t begin, uint64_t end,
+                             std::span<const ListedBlock> run, const pb::JobSpec& job,
+                             ShardId shard, const PlaneVisitor& visit) {
+  NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob, begin, end));
+  BlockReader blocks(*reader, job, shard);
+  for (const ListedBlock& listed : run) {
+    NJ_ASSIGN_OR_RETURN(const ByteView bytes, blocks.Read(listed.bytes));
+    if (ChecksumOfBytes(bytes) != listed.checksum) {
+      return absl::DataLossError("a block's checksum is wrong");
+    }
+    NJ_RETURN_IF_ERROR(blocks.Visit(bytes, visit));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -189,8 +300,30 @@ absl::StatusOr<std::unique_ptr<PartWriter>> PartWriter::Create(const std::string
 }
 
 absl::Status PartWriter::Add(Plane plane, const RowBatch& rows) {
+  const size_t start = pending_.size();
   AppendRowBlock({rows, static_cast<uint8_t>(plane)}, pending_);
+  if (file_.layout) {
+    const ByteView block = pending_.view().substr(start);
+    ListedBlock listed{.matrix = static_cast<uint16_t>(rows.matrix),
+                       .plane = plane,
+                       .bytes = static_cast<uint32_t>(block.size()),
+                       .lowest = UINT64_MAX,
+                       .checksum = ChecksumOfBytes(block)};
+    for (const Key key : rows.keys) {
+      listed.lowest = std::min(listed.lowest, PositionOf(key));
+      listed.highest = std::max(listed.highest, PositionOf(key));
+    }
+    directory_.Put(listed);
+  }
   return pending_.size() < kWriteBytes ? absl::OkStatus() : Flush();
+}
+
+absl::Status PartWriter::EndHead() {
+  NJ_RETURN_IF_ERROR(Flush());
+  pb::FileLayout& layout = file_.layout.emplace();
+  layout.set_head_bytes(file_.bytes);
+  layout.set_head_checksum(checksum_->value());
+  return absl::OkStatus();
 }
 
 absl::Status PartWriter::Flush() {
@@ -202,6 +335,11 @@ absl::Status PartWriter::Flush() {
 }
 
 absl::StatusOr<PartFile> PartWriter::Commit() {
+  if (file_.layout) {
+    file_.layout->set_directory_bytes(directory_.size());
+    file_.layout->set_directory_checksum(ChecksumOfBytes(directory_.view()));
+    pending_.Append(directory_.view());
+  }
   NJ_RETURN_IF_ERROR(Flush());
   NJ_RETURN_IF_ERROR(blob_->Commit());
   file_.checksum = checksum_->value();
@@ -210,12 +348,17 @@ absl::StatusOr<PartFile> PartWriter::Commit() {
 
 PartFile FileOf(const std::string& folder, const pb::ModelPart& part, PartKind kind) {
   const std::string stem = JoinUrl(FolderOf(folder), part.name());
-  if (kind == PartKind::kWeights) return {stem + ".weights", part.bytes(), part.checksum()};
-  return {stem + ".state", part.state_bytes(), part.state_checksum()};
+  if (kind == PartKind::kWeights) {
+    return {stem + ".weights", part.bytes(), part.checksum(),
+            part.has_layout() ? std::optional(part.layout()) : std::nullopt};
+  }
+  return {stem + ".state", part.state_bytes(), part.state_checksum(),
+          part.has_state_layout() ? std::optional(part.state_layout()) : std::nullopt};
 }
 
 absl::Status WriteParts(const pb::JobSpec& job, const Weights& weights,
                         std::span<pb::ModelPart> parts, float bias_shift) {
+  NJ_CHECK(parts.size() == 1 || std::ranges::all_of(job.matrices(), IsDealtInTurn));
   auto states_written = std::async(std::launch::async, [&] {
     return WriteFiles(job, weights, parts, PartKind::kState, bias_shift);
   });
@@ -231,6 +374,9 @@ absl::Status WriteParts(const pb::JobSpec& job, const Weights& weights,
     part.set_checksum(values[i].file.checksum);
     part.set_state_bytes(states[i].file.bytes);
     part.set_state_checksum(states[i].file.checksum);
+    if (const auto& layout = values[i].file.layout) *part.mutable_layout() = *layout;
+    if (const auto& layout = states[i].file.layout) *part.mutable_state_layout() = *layout;
+    if (part.has_layout()) part.set_ids(values[i].ids);
   }
   return absl::OkStatus();
 }
@@ -248,8 +394,7 @@ absl::StatusOr<BlobInfo> FindPartFile(const PartFile& file) {
   return blob;
 }
 
-absl::Status VerifyPartFile(const PartFile& file) {
-  NJ_ASSIGN_OR_RETURN(const BlobInfo blob, FindPartFile(file));
+absl::Status VerifyPartFile(const PartFile& file, const BlobInfo& blob) {
   NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob));
   Checksum checksum;
   for (std::string buffer(kWriteBytes, '\0');;) {
@@ -261,36 +406,64 @@ absl::Status VerifyPartFile(const PartFile& file) {
                                            : Damaged(file, "its checksum is wrong");
 }
 
-absl::Status ReadPart(const std::string& folder, const pb::JobSpec& job, const pb::ModelPart& part,
-                      PartKind kind, const PlaneVisitor& visit) {
-  return ReadPartFile(FileOf(folder, part, kind), job, part.shard(), visit);
+absl::Status ReadWeightsFile(const PartFile& file, const pb::JobSpec& job, ShardId shard,
+                             const RowVisitor& visit) {
+  return ReadPartFile(file, job, shard, [&](Plane plane, const RowBatch& rows) {
+    return plane == Plane::kValues ? visit(rows) : absl::DataLossError("it holds optimizer state");
+  });
 }
 
 absl::Status ReadPartFile(const PartFile& file, const pb::JobSpec& job, ShardId shard,
                           const PlaneVisitor& visit) {
   NJ_ASSIGN_OR_RETURN(const BlobInfo blob, FindPartFile(file));
   NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob));
-  const absl::Status status = ParsePart(*reader, file, job, shard, visit);
-  return absl::IsDataLoss(status) ? Damaged(file, std::string(status.message())) : status;
+  return NameDamagedFile(file, ParsePart(*reader, file, job, shard, visit));
+}
+
+absl::Status ReadHeadOfPart(const PartFile& file, const pb::JobSpec& job, ShardId shard,
+                            const PlaneVisitor& visit) {
+  if (!file.layout) return ReadPartFile(file, job, shard, visit);
+  const PartFile head{file.url, file.layout->head_bytes(), file.layout->head_checksum()};
+  if (head.bytes == sizeof(PartHeader)) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const BlobInfo blob, FindPartFile(file));
+  NJ_ASSIGN_OR_RETURN(const auto reader, OpenBlob(blob, 0, head.bytes));
+  return NameDamagedFile(file, ParsePart(*reader, head, job, shard, visit));
+}
+
+absl::Status ReadListedBlocks(const PartFile& file, const pb::JobSpec& job, ShardId shard,
+                              absl::FunctionRef<bool(const ListedBlock&)> wants,
+                              const PlaneVisitor& visit) {
+  if (!file.layout) return absl::OkStatus();
+  NJ_ASSIGN_OR_RETURN(const BlobInfo blob, FindPartFile(file));
+  const absl::StatusOr<std::vector<ListedBlock>> directory = ReadDirectory(blob, *file.layout);
+  NJ_RETURN_IF_ERROR(NameDamagedFile(file, directory.status()));
+  uint64_t offset = file.head_bytes();
+  for (auto next = directory->begin(); next != directory->end();) {
+    const auto first = next;
+    const uint64_t begin = offset;
+    const bool wanted = wants(*first);
+    for (; next != directory->end() && wants(*next) == wanted; ++next) offset += next->bytes;
+    if (offset > file.bytes) return Damaged(file, "its directory lists more than it holds");
+    if (!wanted) continue;
+    NJ_RETURN_IF_ERROR(NameDamagedFile(
+        file, ReadRunOfBlocks(blob, begin, offset, {first, next}, job, shard, visit)));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ParsePart(BlobReader& reader, const PartFile& file, const pb::JobSpec& job,
                        ShardId shard, const PlaneVisitor& visit) {
+  BlockReader blocks(reader, job, shard);
   Checksum checksum;
-  Bytes buffer;
   uint64_t offset = 0;
-  const auto extend_to = [&](size_t size) -> absl::Status {
-    if (size > kMaxBlockBytes) return absl::DataLossError("a block of rows is too large");
-    const size_t wanted = size - buffer.size();
-    char* added = buffer.Extend(wanted);
-    NJ_ASSIGN_OR_RETURN(const size_t got, ReadFully(reader, {added, wanted}));
-    checksum.Add({added, got});
-    offset += got;
-    return got == wanted ? absl::OkStatus() : absl::DataLossError("it is cut short");
+  const auto counted = [&](absl::StatusOr<ByteView> bytes) {
+    if (bytes.ok()) checksum.Add(*bytes);
+    if (bytes.ok()) offset += bytes->size();
+    return bytes;
   };
 
-  NJ_RETURN_IF_ERROR(extend_to(sizeof(PartHeader)));
-  const PartHeader header = ByteReader(buffer.view()).Take<PartHeader>().value_or(PartHeader{});
+  NJ_ASSIGN_OR_RETURN(const ByteView start, counted(blocks.Read(sizeof(PartHeader))));
+  const PartHeader header = ByteReader(start).Take<PartHeader>().value_or(PartHeader{});
   if (header.magic == PartHeader{}.magic && header.version != kPartVersion) {
     return absl::UnimplementedError(absl::StrCat(file.url, " has model format version ",
                                                  header.version, "; this program reads only ",
@@ -299,14 +472,14 @@ absl::Status ParsePart(BlobReader& reader, const PartFile& file, const pb::JobSp
   if (header != PartHeader{.shard = shard}) {
     return absl::DataLossError(absl::StrCat("it does not start as shard ", shard));
   }
-  for (std::vector<Key> keys; offset < file.bytes;) {
-    buffer.Resize(0);
-    NJ_RETURN_IF_ERROR(extend_to(kBlockHeaderBytes));
-    NJ_RETURN_IF_ERROR(extend_to(RowBlockBytes(buffer.view())));
-    ByteReader bytes(buffer.view());
-    NJ_ASSIGN_OR_RETURN(const RowBlock block, TakeRowBlock(bytes, keys));
-    NJ_RETURN_IF_ERROR(CheckBlock(job, shard, block));
-    NJ_RETURN_IF_ERROR(visit(Plane{block.content}, block.rows));
+  const uint64_t directory_bytes = file.layout ? file.layout->directory_bytes() : 0;
+  while (offset + directory_bytes < file.bytes) {
+    NJ_ASSIGN_OR_RETURN(const ByteView block, counted(blocks.ReadBlock()));
+    NJ_RETURN_IF_ERROR(blocks.Visit(block, visit));
+  }
+  while (offset < file.bytes) {
+    const size_t size = std::min<uint64_t>(file.bytes - offset, kWriteBytes);
+    NJ_RETURN_IF_ERROR(counted(blocks.Read(size)).status());
   }
   return checksum.value() == file.checksum ? absl::OkStatus()
                                            : absl::DataLossError("its checksum is wrong");

@@ -46,8 +46,8 @@ struct Piece {
 
 void SortRows(const pb::JobSpec& old, const pb::JobSpec& job, ShardId old_shard,
               const RowBatch& rows, uint64_t copies, std::span<Piece> pieces) {
-  // Its heir is as wide, and is sparse if it is.
   const pb::MatrixSpec& matrix = old.matrices(static_cast<int>(rows.matrix));
+  const pb::MatrixSpec& heir = job.matrices(Heirs(old, job)[rows.matrix]);
   const size_t row_bytes = RowBytes(matrix);
   const ShardMap old_map(old), map(job);
   // Rows that change their keys are few, so every shard gets them all, and picks its own.
@@ -62,7 +62,7 @@ void SortRows(const pb::JobSpec& old, const pb::JobSpec& job, ShardId old_shard,
     const Key key = old_map.GlobalKey(matrix, old_shard, rows.keys[i]);
     const uint64_t shards = key == 0 ? 1 : std::min<uint64_t>(copies, pieces.size());
     for (uint64_t back = 0; back < shards; ++back) {
-      Piece& piece = pieces[map.ShardOf(matrix, key * copies - back)];
+      Piece& piece = pieces[map.ShardOf(heir, key * copies - back)];
       piece.keys.push_back(rows.keys[i]);
       piece.values.Append(rows.values.substr(i * row_bytes, row_bytes));
     }
@@ -101,8 +101,9 @@ absl::Status Resharder::WritePieces(const pb::ModelIndex& old, const pb::ModelPa
     }
     return absl::OkStatus();
   };
-  for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
-    NJ_RETURN_IF_ERROR(ReadParentPart(job_, old.job(), part, kind, sort));
+  for (const PartKind kind : kPartKinds) {
+    NJ_RETURN_IF_ERROR(
+        ReadHeadOfPart(FileOfParent(job_, part, kind), old.job(), part.shard(), sort));
   }
   pb::ModelIndex list;
   for (size_t i = 0; i < pieces.size(); ++i) list.add_parts();
@@ -120,7 +121,9 @@ absl::Status Resharder::WritePieces(const pb::ModelIndex& old, const pb::ModelPa
 
 void Resharder::DoOwnShare(const pb::ModelIndex& old) {
   uint64_t bytes = 0;
-  for (const pb::ModelPart& part : old.parts()) bytes += part.bytes() + part.state_bytes();
+  for (const pb::ModelPart& part : old.parts()) {
+    for (const PartKind kind : kPartKinds) bytes += FileOf(job_.init(), part, kind).head_bytes();
+  }
   if (bytes < limits_.least_model_bytes || Dilution(old.job(), job_) < 3) return;
   const uint64_t share = bytes / std::min(old.job().servers(), job_.servers());
   deadline_ = Time::clock::now() + limits_.patience +

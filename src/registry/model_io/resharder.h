@@ -2,6 +2,7 @@
 // have rows in every old part, and each replica would read the whole model. Instead each server
 // sorts a share of the old parts into one piece for each new shard, in the job's output folder.
 // Pieces only save time: a replica that lacks one reads the old part, and gets the same rows.
+// Embedding tables need none, since a shard's rows lie side by side in their files.
 #pragma once
 
 #include <mutex>

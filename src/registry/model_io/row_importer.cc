@@ -60,47 +60,75 @@ absl::Status RowImporter::Store(Plane plane, RowBatch rows) {
   return weights_.Import(plane, rows);
 }
 
-// Both counts of shards reduce the same number, so a shard's keys are known modulo the counts'
-// greatest common divisor. Key k becomes `copies` keys in a row, the last of which is k * copies.
 bool RowImporter::Needs(ShardId old_shard) const {
   for (int i = 0; i < old_.matrices_size(); ++i) {
-    for (Key old_key = 0; const Key key : moved_[i]) {
-      if (old_map_.ShardOf(old_.matrices(i), old_key++) == old_shard && key != kDroppedRow &&
-          map_.ShardOf(job_.matrices(heirs_[i]), key) == shard_) {
-        return true;
-      }
-    }
+    if (!IsEmbedding(old_.matrices(i)) && NeedsRowsOf(i, old_shard)) return true;
   }
-  const uint64_t divisor = std::gcd(old_map_.shards(), map_.shards());
-  return std::ranges::any_of(doublings_, [&](uint32_t doublings) {
-    const uint64_t copies = uint64_t{1} << doublings;
+  return false;
+}
+
+bool RowImporter::NeedsRowsOf(int old_matrix, ShardId old_shard) const {
+  const pb::MatrixSpec& old = old_.matrices(old_matrix);
+  const pb::MatrixSpec& matrix = job_.matrices(heirs_[old_matrix]);
+  const std::vector<Key>& moved = moved_[old_matrix];
+  if (moved.empty() && IsDealtInTurn(old) && IsDealtInTurn(matrix)) {
+    // Both counts of shards reduce the same number, so a shard's keys are known modulo the counts'
+    // greatest common divisor. Key k becomes `copies` keys in a row, the last being k * copies.
+    const uint64_t divisor = std::gcd(old_map_.shards(), map_.shards());
+    const uint64_t copies = uint64_t{1} << doublings_[old_matrix];
     return (old_shard * copies + divisor - shard_ % divisor) % divisor < copies;
-  });
+  }
+  // It is a network's layer, which has few rows.
+  for (Key row = 0; row < old_map_.RowsIn(old, old_shard); ++row) {
+    const Key old_key = old_map_.GlobalKey(old, old_shard, row);
+    const Key key = moved.empty() ? old_key : moved[old_key];
+    if (key != kDroppedRow && map_.ShardOf(matrix, key) == shard_) return true;
+  }
+  return false;
+}
+
+bool RowImporter::NeedsEmbeddings(ShardId old_shard) const {
+  const auto first_slot = [shards = old_map_.shards()](uint64_t shard) {
+    return static_cast<uint32_t>(((shard << kSlotBits) + shards - 1) / shards);
+  };
+  return HasSlotAmong(first_slot(old_shard.value()), first_slot(old_shard.value() + 1) - 1);
+}
+
+bool RowImporter::NeedsBlock(const ListedBlock& block) const {
+  constexpr int kBitsBelowSlot = 64 - kSlotBits;
+  return HasSlotAmong(block.lowest >> kBitsBelowSlot, block.highest >> kBitsBelowSlot);
+}
+
+bool RowImporter::HasSlotAmong(uint32_t first, uint32_t last) const {
+  return ShardOfSlot(first, map_.shards()) <= shard_.value() &&
+         shard_.value() <= ShardOfSlot(last, map_.shards());
 }
 
 absl::Status RowImporter::Import(ShardId old_shard, Plane plane, const RowBatch& rows) {
   // Growth multiplies a batch, so it is taken in pieces.
   constexpr size_t kPickedRows = 1 << 16;
   const size_t piece = std::max<size_t>(kPickedRows >> doublings_[rows.matrix], 1);
-  const size_t row_bytes = RowBytes(HeirOf(rows));
+  const size_t row_bytes = RowBytes(HeirOf(rows), plane);
   for (size_t first = 0; first < rows.keys.size(); first += piece) {
     const size_t count = std::min(piece, rows.keys.size() - first);
-    const RowBatch picked =
-        Pick(old_shard, {rows.matrix, rows.keys.subspan(first, count),
-                         rows.values.substr(first * row_bytes, count * row_bytes)});
+    const RowBatch picked = Pick(old_shard, plane,
+                                 {rows.matrix, rows.keys.subspan(first, count),
+                                  rows.values.substr(first * row_bytes, count * row_bytes)});
     NJ_RETURN_IF_ERROR(plane == Plane::kSquares ? ImportSquares(picked) : Store(plane, picked));
   }
   return absl::OkStatus();
 }
 
-RowBatch RowImporter::Pick(ShardId old_shard, const RowBatch& rows) {
+RowBatch RowImporter::Pick(ShardId old_shard, Plane plane, const RowBatch& rows) {
   const uint32_t doublings = doublings_[rows.matrix];
   const pb::MatrixSpec& matrix = HeirOf(rows);
   const uint32_t shards = map_.shards();
   const std::vector<Key>& moved = moved_[rows.matrix];
+  const bool is_within = IsDealtInTurn(OldOf(rows)) && IsDealtInTurn(matrix)
+                             ? old_map_.shards() % shards == 0
+                             : IsEmbedding(matrix) && old_map_.shards() == shards;
   // Another matrix's growth may be what brings in another shard's part.
-  if (doublings == 0 && moved.empty() && old_map_.shards() % shards == 0 &&
-      old_shard % shards == shard_) {
+  if (doublings == 0 && moved.empty() && is_within && old_shard % shards == shard_) {
     const Key parts = old_map_.shards() / shards;  // All of their rows are this shard's.
     if (parts == 1 || IsSparse(matrix)) return rows;
     keys_.resize(rows.keys.size());
@@ -109,7 +137,7 @@ RowBatch RowImporter::Pick(ShardId old_shard, const RowBatch& rows) {
     });
     return {rows.matrix, keys_, rows.values};
   }
-  const size_t row_bytes = RowBytes(matrix);
+  const size_t row_bytes = RowBytes(matrix, plane);
   keys_.clear();
   values_.Resize(0);
   for (size_t i = 0; i < rows.keys.size(); ++i) {

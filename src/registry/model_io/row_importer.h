@@ -8,6 +8,7 @@
 #include "core/protocol/shard_map.h"
 #include "core/table/weights.h"
 #include "job/job.pb.h"
+#include "registry/model_io/part_file.h"
 
 namespace nightjar {
 
@@ -16,13 +17,18 @@ class RowImporter {
   // `old` must suit `job`. All arguments must outlive the importer.
   RowImporter(const pb::JobSpec& old, const pb::JobSpec& job, ShardId shard, Weights& weights);
 
+  // Whether the shard may have rows in an old part's head, or among its embeddings, or in a block.
   bool Needs(ShardId old_shard) const;
+  bool NeedsEmbeddings(ShardId old_shard) const;
+  bool NeedsBlock(const ListedBlock& block) const;
   // A row's kSquares must come after its other planes, as it does in a model's files.
   absl::Status Import(ShardId old_shard, Plane plane, const RowBatch& rows);
 
  private:
+  bool NeedsRowsOf(int old_matrix, ShardId old_shard) const;
+  bool HasSlotAmong(uint32_t first, uint32_t last) const;
   // In these, `rows` are of one of the old matrices.
-  RowBatch Pick(ShardId old_shard, const RowBatch& rows);
+  RowBatch Pick(ShardId old_shard, Plane plane, const RowBatch& rows);
   absl::Status ImportSquares(const RowBatch& rows);
   absl::Status KeepShrunkValues(const RowBatch& rows, std::span<const float> new_squares);
   absl::Status Store(Plane plane, RowBatch rows);

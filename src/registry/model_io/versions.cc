@@ -550,8 +550,17 @@ absl::StatusOr<VersionChange> Choose(const std::string& url, std::optional<uint3
 
 absl::Status PublishModel(const pb::JobSpec& job, const std::vector<pb::ModelPart>& parts,
                           const Report& report, uint32_t run) {
-  NJ_ASSIGN_OR_RETURN(const Manifest fresh, ParseManifest(JoinUrl(job.out(), kManifestName),
-                                                          FormatManifest(job, parts, report)));
+  NJ_ASSIGN_OR_RETURN(Manifest fresh, ParseManifest(JoinUrl(job.out(), kManifestName),
+                                                    FormatManifest(job, parts, report)));
+  // No stored manifest has this, so whoever verifies the version later reads all of it.
+  const auto keep_read_back = [&](const pb::ModelPart& part) {
+    *fresh.index.mutable_parts(static_cast<int>(part.shard()))->mutable_read_back() =
+        part.read_back();
+  };
+  for (const pb::ModelPart& first : parts) {
+    keep_read_back(first);
+    std::ranges::for_each(first.others(), keep_read_back);
+  }
   return Publisher(job, fresh, [&] { return CheckNotWithdrawn(job, run); }).Run();
 }
 

@@ -7,7 +7,7 @@
 namespace nightjar {
 
 // Makes a version of the job's model, given one part for each shard. Unless it is withheld,
-// it becomes current, and the versions beyond job.keep are removed. Its files are read back first.
+// it becomes current, and the versions beyond job.keep are removed. Its files are verified first.
 // Any master of the job may call it, at any time, any number of times: the first version stands.
 // FailedPrecondition is final: the model was refused, or a newer job has published, or
 // this run of the job was withdrawn.

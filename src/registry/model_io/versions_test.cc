@@ -16,6 +16,7 @@
 #include "registry/model_io/export.h"
 #include "registry/model_io/input_history.h"
 #include "registry/model_io/part_file.h"
+#include "registry/model_io/read_back.h"
 #include "registry/model_io/warm_start.h"
 
 namespace nightjar {
@@ -418,6 +419,39 @@ TEST_F(VersionsTest, APartThatWasDamagedOnItsWayIsNotPublished) {
     EXPECT_THAT(night.Publish().ToString(), HasSubstr("checksum is wrong"));
     EXPECT_EQ(Kept(), "1c");
   }
+}
+
+TEST_F(VersionsTest, AServerFindsDamageInAnyOfItsParts) {
+  pb::JobSpec job = Train().job;
+  job.set_parts_of_shard(2);
+  for (const PartKind kind : kPartKinds) {
+    for (const bool in_first : {true, false}) {
+      pb::ModelPart part =
+          ExportPart(job, 0, 0, 1, *Weights::Create(ShapeOf(job), 0).value()).value();
+      FlipBit(FileOf(out_, in_first ? part : part.others(0), kind).url);
+      EXPECT_THAT(ReadPartBack(out_, part, ReadFrom::kStorage).ToString(),
+                  HasSubstr("checksum is wrong"));
+      EXPECT_FALSE(part.has_read_back());
+    }
+  }
+}
+
+TEST_F(VersionsTest, APartThatWasReadBackIsReadAgainOnlyIfItsFileHasChanged) {
+  out_ = scratch_ / "local";  // A path's version can be set.
+  Publish(1);
+  Night night = Train();
+  ASSERT_EQ(ReadPartBack(out_, night.parts[0], ReadFrom::kStorage), absl::OkStatus());
+  const std::string path = FileOf(out_, night.parts[0], PartKind::kState).url;
+  const auto written = std::filesystem::last_write_time(path);
+  FlipBit(path);
+  std::filesystem::last_write_time(path, written + 1s);
+  EXPECT_THAT(night.Publish().ToString(), HasSubstr("checksum is wrong"));
+  EXPECT_EQ(Kept(), "1c");
+  // With the version that its server saw, only a reading would show the damage.
+  std::filesystem::last_write_time(path, written);
+  EXPECT_EQ(night.Publish(), absl::OkStatus());
+  EXPECT_THAT(VerifyChecksums(out_, ReadManifest(out_).value()).ToString(),
+              HasSubstr("checksum is wrong"));
 }
 
 TEST_F(VersionsTest, AVersionIsNotPublishedWithoutItsListOfInputs) {

@@ -9,6 +9,7 @@
 #include "registry/model_io/features.h"
 #include "registry/model_io/heirs.h"
 #include "registry/model_io/manifest.h"
+#include "registry/model_io/model_folder.h"
 #include "registry/model_io/parent.h"
 #include "registry/model_io/part_file.h"
 #include "registry/model_io/row_importer.h"
@@ -29,7 +30,7 @@ std::string DescribeKind(pb::JobSpec::Model model, const pb::JobSpec& job) {
 
 std::string DescribeShape(const pb::MatrixSpec& matrix) {
   return absl::StrCat(IsSparse(matrix) ? "sparse" : absl::StrCat(matrix.rows()), " rows of width ",
-                      matrix.width(), " under ",
+                      matrix.width(), matrix.bfloat16() ? " in bfloat16" : "", " under ",
                       absl::AsciiStrToLower(pb::MatrixSpec::Rule_Name(matrix.rule())));
 }
 
@@ -107,11 +108,7 @@ absl::flat_hash_map<std::string, int> MatrixOfEachColumn(const pb::JobSpec& job)
 absl::StatusOr<std::string> CheckWarmStart(const pb::JobSpec& job) {
   NJ_ASSIGN_OR_RETURN(const Manifest manifest, ReadManifest(job.init()));
   NJ_RETURN_IF_ERROR(CheckSuits(manifest.index.job(), job));
-  for (const pb::ModelPart& part : manifest.index.parts()) {
-    for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
-      NJ_RETURN_IF_ERROR(FindPartFile(FileOf(job.init(), part, kind)).status());
-    }
-  }
+  NJ_RETURN_IF_ERROR(CheckWhole(job.init(), manifest));
   return manifest.index.job().id();
 }
 
@@ -131,10 +128,17 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
   NJ_RETURN_IF_ERROR(CheckSuits(old, job));
   RowImporter importer(old, job, shard, *weights);
   for (const pb::ModelPart& part : manifest.index.parts()) {
-    if (!importer.Needs(part.shard())) continue;
     const auto import = [&](Plane plane, const RowBatch& rows) {
       return importer.Import(part.shard(), plane, rows);
     };
+    if (part.has_layout() && importer.NeedsEmbeddings(part.shard())) {
+      const auto wants = std::bind_front(&RowImporter::NeedsBlock, &importer);
+      for (const PartKind kind : kPartKinds) {
+        NJ_RETURN_IF_ERROR(
+            ReadListedBlocks(FileOfParent(job, part, kind), old, part.shard(), wants, import));
+      }
+    }
+    if (!importer.Needs(part.shard())) continue;
     const absl::StatusOr<bool> sorted =
         resharder != nullptr ? resharder->ReadPiece(manifest.index, part.shard(), shard, import)
                              : false;
@@ -144,10 +148,11 @@ absl::StatusOr<std::unique_ptr<Weights>> InitialWeights(const pb::JobSpec& job, 
       return InitialWeights(job, shard);
     }
     if (*sorted) continue;
-    for (const PartKind kind : {PartKind::kWeights, PartKind::kState}) {
-      NJ_RETURN_IF_ERROR(ReadParentPart(job, old, part, kind, import));
+    for (const PartKind kind : kPartKinds) {
+      NJ_RETURN_IF_ERROR(ReadHeadOfPart(FileOfParent(job, part, kind), old, part.shard(), import));
     }
   }
+  weights->EndImport();
   return weights;
 }
 

@@ -12,6 +12,7 @@ set(sources
   learn/models/deep/embedded_rows.cc
   learn/models/deep/feature_lister.cc learn/models/deep/multiply.cc learn/models/deep/network.cc
   learn/models/formula.cc learn/models/covariance_finder.cc learn/models/served_matrix.cc learn/models/value_scales.cc
+  learn/models/sorted_rows.cc
   serving/predict/explanation.cc serving/predict/key_filter.cc serving/predict/live_model.cc serving/predict/model.cc
   serving/predict/scorer.cc serving/predict/value_scorer.cc
   job/series.cc job/shape.cc core/protocol/shard_map.cc

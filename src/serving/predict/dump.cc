@@ -127,11 +127,11 @@ absl::StatusOr<std::vector<Blocks>> ReadBlocks(const std::string& url,
   NJ_RETURN_IF_ERROR(ForEachInParallel(parts.size(), [&](size_t i) -> absl::Status {
     const pb::ModelPart& part = index.parts(static_cast<int>(i));
     BlockMaker maker(index.job(), part.shard());
-    NJ_RETURN_IF_ERROR(
-        ReadPart(url, index.job(), part, PartKind::kWeights, [&](Plane, const RowBatch& rows) {
-          maker.Add(rows);
-          return absl::OkStatus();
-        }));
+    NJ_RETURN_IF_ERROR(ReadWeightsFile(FileOf(url, part, PartKind::kWeights), index.job(),
+                                       part.shard(), [&](const RowBatch& rows) {
+                                         maker.Add(rows);
+                                         return absl::OkStatus();
+                                       }));
     parts[i] = std::move(maker).Finish();
     return absl::OkStatus();
   }));
@@ -165,7 +165,7 @@ std::vector<Chunk> CutChunks(Blocks& blocks) {
   return chunks;
 }
 
-// A float gets the fewest digits that read back as the same float.
+// A float gets the fewest digits that read back as the same float. uint16_t stands for bfloat16.
 template <typename Number>
 void FormatRows(MatrixId matrix, std::span<const KeyedRow> rows, size_t width, bool with_zeros,
                 Bytes& text) {
@@ -180,7 +180,13 @@ void FormatRows(MatrixId matrix, std::span<const KeyedRow> rows, size_t width, b
     };
     put(uint32_t{matrix});
     put(row.key);
-    std::ranges::for_each(AsSpan<Number>(values), put);
+    for (const Number number : AsSpan<Number>(values)) {
+      if constexpr (std::is_same_v<Number, uint16_t>) {
+        put(FromBfloat16(number));
+      } else {
+        put(number);
+      }
+    }
     out[-1] = '\n';
     text.Resize(out - text.data());
   }
@@ -205,8 +211,9 @@ absl::Status FormatChunk(const pb::JobSpec& job, MatrixId matrix, const Chunk& c
   SortByKey(rows);
   text.Resize(0);
   const bool integers = spec.rule() == pb::MatrixSpec::INTEGER_SUM;
-  (integers ? FormatRows<int64_t> : FormatRows<float>)(matrix, rows, spec.width(),
-                                                       NoiseOf(job, matrix).has_value(), text);
+  const auto format_floats = spec.bfloat16() ? FormatRows<uint16_t> : FormatRows<float>;
+  const bool with_zeros = IsEmbedding(spec) || NoiseOf(job, matrix).has_value();
+  (integers ? FormatRows<int64_t> : format_floats)(matrix, rows, spec.width(), with_zeros, text);
   return absl::OkStatus();
 }
 

@@ -21,7 +21,7 @@ KeyFilter::KeyFilter(const pb::JobSpec& job) : job_(job) {
   for (const pb::MatrixSpec& spec : job.matrices()) {
     const uint64_t bits = std::min(IsSparse(spec) ? kSparseFilterBits : spec.rows(), most_bits);
     const uint64_t words = std::bit_ceil(bits / kWordBits);
-    const uint64_t shard_rows = IsSparse(spec) ? 0 : ShardMap(job).RowsIn(spec, 0);
+    const uint64_t shard_rows = IsSparse(spec) ? 0 : ShardMap(job).MostRowsInAShard(spec);
     matrices_.push_back(
         {{shard_rows, words * kWordBits - 1}, std::vector<std::atomic<uint64_t>>(words)});
   }
@@ -34,7 +34,9 @@ inline uint64_t KeyFilter::BitMap::Of(Key stored, ShardId shard) const {
 uint64_t KeyFilter::BitOfKey(MatrixId matrix, Key key) const {
   const BitMap& bits = matrices_[matrix].bits;
   if (bits.shard_rows == 0) return bits.Of(key, 0);
-  return bits.Of(key / ShardMap(job_).shards(), key % ShardMap(job_).shards());
+  const ShardMap map(job_);
+  const pb::MatrixSpec& spec = job_.matrices(static_cast<int>(matrix));
+  return bits.Of(map.LocalKey(spec, key), map.ShardOf(spec, key));
 }
 
 void KeyFilter::Set(MatrixId matrix, uint64_t bit) {

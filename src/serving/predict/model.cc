@@ -16,6 +16,7 @@ namespace {
 constexpr double kIndexBytes = 64;
 
 ServedMatrix::Layout ChooseLayout(const pb::JobSpec& job, const pb::MatrixSpec& spec, bool direct) {
+  if (IsEmbedding(spec)) return ServedMatrix::Layout::kSorted;
   if (IsSparse(spec) || spec.init_scale() > 0) return ServedMatrix::Layout::kIndexed;
   if (direct) return ServedMatrix::Layout::kArray;
   const bool hashed = CheckPredicts(job).ok() && RowBytes(spec) == sizeof(float);
@@ -31,17 +32,22 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
   }
   double indexed_bytes = 0;
   double file_bytes = 0;
+  double sorted_bytes = 0;  // Of embedding tables, which the other two leave out.
+  double rows = 0;
   for (const pb::ModelPart& part : index.parts()) {
-    file_bytes += static_cast<double>(part.bytes());
-    indexed_bytes += kIndexBytes * static_cast<double>(part.nonzero_rows());
+    const uint64_t head_bytes = FileOf("", part, PartKind::kWeights).head_bytes();
+    file_bytes += static_cast<double>(head_bytes);
+    sorted_bytes += static_cast<double>(part.bytes() - head_bytes);
+    rows += static_cast<double>(part.nonzero_rows());
+    indexed_bytes += kIndexBytes * static_cast<double>(part.nonzero_rows() - part.ids());
   }
-  if (filter != nullptr) {
-    const double wanted_bytes = kIndexBytes * static_cast<double>(filter->size());
-    file_bytes *= std::min(wanted_bytes / indexed_bytes, 1.0);
-    indexed_bytes = std::min(wanted_bytes, indexed_bytes);
+  if (filter != nullptr && rows > 0) {
+    const double wanted = std::min(static_cast<double>(filter->size()) / rows, 1.0);
+    for (double* bytes : {&file_bytes, &sorted_bytes, &indexed_bytes}) *bytes *= wanted;
   }
   const bool direct = array_bytes <= indexed_bytes + file_bytes;
-  const double needed = std::max(file_bytes / 2, direct ? array_bytes : indexed_bytes / 2);
+  const double needed =
+      sorted_bytes + std::max(file_bytes / 2, direct ? array_bytes : indexed_bytes / 2);
   const auto memory = static_cast<double>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   const absl::Status too_large = absl::ResourceExhaustedError(
       absl::StrFormat("the model needs at least %.1f GB of memory; this machine has %.1f",
@@ -49,7 +55,7 @@ absl::StatusOr<std::vector<ServedMatrix>> AllocateMatrices(const pb::ModelIndex&
   if (needed > memory) return too_large;
   std::vector<ServedMatrix> matrices;
   for (const pb::MatrixSpec& spec : index.job().matrices()) {
-    matrices.emplace_back(spec, ChooseLayout(index.job(), spec, direct),
+    matrices.emplace_back(spec, ShardMap(index.job()), ChooseLayout(index.job(), spec, direct),
                           NoiseOf(index.job(), matrices.size()));
     if (!matrices.back().has_memory()) return too_large;
   }
@@ -67,13 +73,14 @@ absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
         const pb::ModelPart& part = index.parts(static_cast<int>(shard));
         std::vector<Key> keys;
         Bytes values;
-        return ReadPart(url, index.job(), part, PartKind::kWeights,
-                        [&](Plane, const RowBatch& rows) {
-                          const RowBatch kept =
-                              filter != nullptr ? filter->Select(rows, shard, keys, values) : rows;
-                          matrices[rows.matrix].Add(kept, part.shard(), shards);
-                          return absl::OkStatus();
-                        });
+        return ReadWeightsFile(FileOf(url, part, PartKind::kWeights), index.job(), part.shard(),
+                               [&](const RowBatch& rows) {
+                                 const RowBatch kept =
+                                     filter != nullptr ? filter->Select(rows, shard, keys, values)
+                                                       : rows;
+                                 matrices[rows.matrix].Add(kept, part.shard());
+                                 return absl::OkStatus();
+                               });
       },
       threads));
   const auto seal = [&](size_t matrix) {
@@ -88,8 +95,9 @@ absl::StatusOr<std::vector<ServedMatrix>> LoadMatrices(const std::string& url,
 }  // namespace
 
 absl::Status CheckPredicts(const pb::JobSpec& job) {
-  const auto holds_floats = [](const pb::MatrixSpec& matrix) {
-    return matrix.rule() != pb::MatrixSpec::INTEGER_SUM;
+  const auto holds_floats = [&](const pb::MatrixSpec& matrix) {
+    return matrix.rule() != pb::MatrixSpec::INTEGER_SUM &&
+           (!matrix.bfloat16() || job.model() == pb::JobSpec::DEEP);
   };
   const FormulaKind* formula = FormulaOf(job.model());
   const bool fits = formula != nullptr && formula->accepts(job);

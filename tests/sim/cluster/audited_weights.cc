@@ -57,8 +57,9 @@ class AuditedWeights : public Weights {
   void Read(std::span<const Section> sections, Bytes& out) const override {
     real_->Read(sections, out);
   }
-  absl::Status Export(Plane plane, const RowVisitor& visit) const override {
-    return real_->Export(plane, visit);
+  absl::Status ExportRows(Plane plane, std::optional<MatrixId> only,
+                          const RowVisitor& visit) const override {
+    return real_->ExportRows(plane, only, visit);
   }
   absl::Status Import(Plane plane, const RowBatch& rows) override {
     return real_->Import(plane, rows);
