@@ -127,10 +127,13 @@ class Task:
     def keep_numbers(self) -> None:
         """Makes later feeds, and `finish`, fill `Rows.numbers`. That slows parsing."""
     def redo(self, step: int) -> Redo | None: ...
-    def route(self, matrix: int, keys: ArrayLike) -> KeySet: ...
+    def route(self, matrix: int, keys: ArrayLike, counts: ArrayLike | None = None) -> KeySet:
+        """Towards a min-count, a key occurs once for each repeat, or as often as `counts` says."""
     def pull(self, sets: Sequence[KeySet], *, ahead: int = 0, bfloat16: bool = False) -> Pulled:
         """Starts a read at each matrix's clock plus `ahead`. It rides on the next commit."""
-    def push(self, keys: KeySet, values: ArrayLike, *, bfloat16: bool = False) -> None:
+    def push(
+        self, keys: KeySet, values: ArrayLike, *, bfloat16: bool = False, int8: bool = False
+    ) -> None:
         """Copies values of shape (keys, width) into the open step, which then ticks that matrix."""
     def tick(self, matrix: int) -> None: ...
     def commit(self, summary: StepSummary | None = None) -> int:

@@ -45,10 +45,24 @@ Precision PrecisionOf(bool bfloat16) {
   return bfloat16 ? Precision::kBfloat16 : Precision::kFloat32;
 }
 
-KeySet Route(const Task& task, MatrixId matrix, const py::object& object) {
+std::vector<uint32_t> ToCounts(const py::object& object, py::ssize_t keys) {
+  const Array<int64_t> given(ArrayOfKind(object, "iu", "counts must be integers"));
+  if (given.ndim() != 1 || given.size() != keys) throw Error("each key needs one count");
+  std::vector<uint32_t> counts;
+  counts.reserve(keys);
+  for (const int64_t count : View(given)) {
+    if (count < 0) throw Error("a count is negative");
+    counts.push_back(std::min<int64_t>(count, UINT32_MAX));
+  }
+  return counts;
+}
+
+KeySet Route(const Task& task, MatrixId matrix, const py::object& object, const py::object& given) {
   const Array<Key> keys = ToKeys(object);
+  const std::vector<uint32_t> counts =
+      given.is_none() ? std::vector<uint32_t>() : ToCounts(given, keys.size());
   const InLibrary guard;
-  return task.Route(matrix, View(keys));
+  return task.Route(matrix, View(keys), counts);
 }
 
 void CheckShape(const py::array& array, size_t keys, size_t width) {
@@ -61,7 +75,8 @@ void CheckShape(const py::array& array, size_t keys, size_t width) {
                   .cast<std::string>());
 }
 
-void Push(Task& task, const KeySet& keys, const py::object& object, bool bfloat16) {
+void Push(Task& task, const KeySet& keys, const py::object& object, bool bfloat16, bool int8) {
+  if (bfloat16 && int8) throw Error("a push is either bfloat16 or int8");
   const MatrixInfo& matrix = task.job().matrices[keys.matrix()];
   const py::array given = matrix.integer
                               ? ArrayOfKind(object, "iub", "this matrix takes only integers")
@@ -78,7 +93,7 @@ void Push(Task& task, const KeySet& keys, const py::object& object, bool bfloat1
   } else {
     const Array<float> values(given);
     const InLibrary guard;
-    task.Push(keys, View(values), PrecisionOf(bfloat16));
+    task.Push(keys, View(values), int8 ? Precision::kInt8 : PrecisionOf(bfloat16));
   }
 }
 
@@ -192,9 +207,10 @@ void BindTask(py::module_& module) {
       .def_property_readonly("pace", &Task::pace)
       .def("keep_numbers", &Task::KeepNumbers, Guard())
       .def("redo", &Task::redo, "step"_a)
-      .def("route", Route, "matrix"_a, "keys"_a)
+      .def("route", Route, "matrix"_a, "keys"_a, "counts"_a = py::none())
       .def("pull", Pull, "sets"_a, py::kw_only(), "ahead"_a = 0, "bfloat16"_a = false, Guard())
-      .def("push", Push, "keys"_a, "values"_a, py::kw_only(), "bfloat16"_a = false)
+      .def("push", Push, "keys"_a, "values"_a, py::kw_only(), "bfloat16"_a = false,
+           "int8"_a = false)
       .def("tick", &Task::Tick, "matrix"_a, Guard())
       .def("commit", Commit, "summary"_a = py::none(), Guard())
       .def("wait_until_saved", &Task::WaitUntilSaved, "step"_a, Guard())

@@ -43,8 +43,9 @@ absl::Status CheckModel(const JobOptions& options, pb::InputSpec::Format format)
         "--epochs needs --eval with --model deep: a second pass learns rare values by heart, which "
         "only held-out rows show");
   }
-  if (options.expire_after && !kind.traits().hashes_features && !kind.traits().has_network) {
-    return absl::InvalidArgumentError("--expire-after is for --model lr, fm and deep");
+  if (options.expire_after && !kind.traits().hashes_features && !kind.traits().has_network &&
+      !kind.traits().custom_worker) {
+    return absl::InvalidArgumentError("--expire-after is for --model lr, fm and deep, and for run");
   }
   if (options.latest_level.value_or(false) && !kind.traits().has_day_levels) {
     return absl::InvalidArgumentError("--level is for --model lr, fm and deep");
@@ -211,6 +212,7 @@ absl::Status CompleteJob(const JobOptions& options, const InputSurvey& input,
   const ModelRequest request{options, input, capacity.memory_bytes, previous};
   NJ_RETURN_IF_ERROR(kind.Configure(request, job));
   if (kind.traits().hashes_features) RenewTable(request, job);
+  SettleAges(request, job);
   return SettleNoise(previous, job);
 }
 

@@ -8,6 +8,8 @@
 #include <sstream>
 
 #include "cli/submit/option_values.h"
+#include "core/table/idleness.h"
+#include "core/table/matrix_spec.h"
 #include "io/blob/blob.h"
 #include "io/os/logins.h"
 
@@ -51,6 +53,12 @@ absl::Status SetMatrixKey(const std::string& key, const std::string& text, Matri
   if (key == "size") return Assign(matrix.size, ParseWhole(text, 1, kMaxWeights));
   if (key == "width") return Assign(matrix.width, ParseWhole(text, 1, 1 << 16));
   if (key == "init-scale") return Assign(matrix.init_scale, ParseReal(text, 0, kMostRate));
+  if (key == "min-count") return Assign(matrix.min_count, ParseWhole(text, 1, kMaxMinCount));
+  if (key == "expire-after") return Assign(matrix.expire_after, ParseWhole(text, 1, kMaxIdleDays));
+  if (key == "precision") {
+    return Assign(matrix.bfloat16,
+                  ParseChoice<bool>(text, {{"float32", false}, {"bfloat16", true}}));
+  }
   if (key == "l1") return Assign(matrix.l1, ParseReal(text, 0, kMostRate));
   if (key == "l2") return Assign(matrix.l2, ParseReal(text, 0, kMostRate));
   if (key == "learning-rate") {
@@ -60,6 +68,7 @@ absl::Status SetMatrixKey(const std::string& key, const std::string& text, Matri
     return Assign(matrix.rule, ParseChoice<pb::MatrixSpec::Rule>(
                                    text, {{"sum", pb::MatrixSpec::FLOAT_SUM},
                                           {"count", pb::MatrixSpec::INTEGER_SUM},
+                                          {"rowwise-adagrad", pb::MatrixSpec::ROWWISE_ADAGRAD},
                                           {"adagrad", pb::MatrixSpec::WINDOW_ADAGRAD}}));
   }
   return absl::InvalidArgumentError("is not a key of [[matrix]]");
@@ -146,7 +155,10 @@ absl::StatusOr<JobFile> ReadJobTable(const toml::table& root) {
       for (const toml::node& table : *node.as_array()) {
         for (const auto& entry : *table.as_table()) {
           const std::string given = OptionName(entry.first);
-          if (given == "width" || given == "rule" || given == "init-scale") file.custom_key = given;
+          for (const char* custom :
+               {"width", "rule", "init-scale", "min-count", "expire-after", "precision"}) {
+            if (given == custom) file.custom_key = given;
+          }
         }
       }
       std::ostringstream text;

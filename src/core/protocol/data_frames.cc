@@ -1,5 +1,6 @@
 #include "core/protocol/data_frames.h"
 
+#include "core/protocol/embedding_sections.h"
 #include "core/protocol/numbered_rows.h"
 #include "core/protocol/packed_rows.h"
 
@@ -13,6 +14,7 @@ bool Suits(const pb::MatrixSpec& matrix, SectionKind kind, Encoding encoding) {
   if (encoding == Encoding::kSquares) {
     return kind == SectionKind::kRead && matrix.rule() == pb::MatrixSpec::WINDOW_ADAGRAD;
   }
+  if (encoding == Encoding::kInt8) return kind != SectionKind::kRead && IsEmbedding(matrix);
   return encoding == Encoding::kFloat32 || encoding == Encoding::kBfloat16;
 }
 
@@ -38,7 +40,21 @@ std::optional<ByteView> TakeKeys(const pb::JobShape& job, SectionKind kind,
   return std::nullopt;
 }
 
+std::optional<ByteView> TakePushedValues(const pb::JobShape& job, const SectionHeader& header,
+                                         ByteReader& reader) {
+  const pb::MatrixSpec& matrix = job.matrices(header.matrix);
+  if (!IsEmbedding(matrix) || header.count == 0) return reader.TakePadded(ValuesSize(job, header));
+  const auto gradients = ByteReader(reader).Take<uint64_t>();
+  if (!gradients || *gradients > header.count) return std::nullopt;
+  return reader.TakePadded(EmbeddingPushBytes(matrix, header, *gradients));
+}
+
 }  // namespace
+
+size_t MostReplyBytes(const pb::JobShape& job, const SectionHeader& section) {
+  const bool masked = IsEmbedding(job.matrices(section.matrix));
+  return (masked ? MaskBytes(section.count) : 0) + PadTo8(ValuesSize(job, section));
+}
 
 absl::Status ParseSections(const pb::JobShape& job, SectionKind kind, ByteView bytes,
                            std::vector<Section>& sections, StepTrailer* trailer) {
@@ -62,7 +78,7 @@ absl::Status ParseSections(const pb::JobShape& job, SectionKind kind, ByteView b
       return absl::InvalidArgumentError("a step's sections are out of order");
     }
     const auto keys = TakeKeys(job, kind, *header, reader);
-    const auto values = reader.TakePadded(is_step ? ValuesSize(job, *header) : 0);
+    const auto values = is_step ? TakePushedValues(job, *header, reader) : reader.TakePadded(0);
     if (!keys || !values) return absl::InvalidArgumentError("a section is cut short");
     // Filled in place: copying a temporary would wait for its narrower stores.
     Section& section = sections.emplace_back();

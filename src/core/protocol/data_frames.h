@@ -138,6 +138,9 @@ inline size_t ValuesSize(const pb::JobShape& job, const SectionHeader& section) 
          ValueBytes(section.encoding);
 }
 
+// Of the answer to a read's section, padding included. An embedding table's may be shorter.
+size_t MostReplyBytes(const pb::JobShape& job, const SectionHeader& section);
+
 inline uint64_t CountKeys(std::span<const Section> sections) {
   uint64_t keys = 0;
   for (const Section& section : sections) keys += section.count;

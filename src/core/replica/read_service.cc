@@ -119,7 +119,7 @@ ByteView ReadService::WantedKept() const {
 
 size_t ReadService::ReplyBytes() const {
   size_t bytes = sizeof(ReplyHeader) + WantedKept().size();
-  for (const Section& section : sections_) bytes += PadTo8(ValuesSize(context_.job(), section));
+  for (const Section& section : sections_) bytes += MostReplyBytes(context_.job(), section);
   return bytes;
 }
 
@@ -130,8 +130,12 @@ void ReadService::Answer(WorkerSession& session, uint64_t read, Duration parked)
   storage_.state().weights->Read(sections_, values);
   const uint64_t keys = CountKeys(sections_);
   keys_read_ += keys;
-  // Wider values seldom have zeros enough to pay for looking at each word.
-  if (values.size() <= keys * sizeof(float)) {
+  // Wider values seldom have zeros enough to pay for looking at each word. An embedding table's
+  // answer has no fixed size, so the worker could not tell that zeros were left out.
+  const auto embeds = [&](const Section& s) {
+    return IsEmbedding(context_.job().matrices(s.matrix));
+  };
+  if (values.size() <= keys * sizeof(float) && std::ranges::none_of(sections_, embeds)) {
     if (auto sparse = OmitZeros(values.view())) values = *std::move(sparse);
   }
   values.Append(WantedKept());

@@ -40,6 +40,7 @@ bool RowMerger::Take(const Section& section) {
     return false;
   }
   const pb::MatrixSpec& matrix = job_.matrices(section.matrix);
+  if (IsEmbedding(matrix)) return false;  // Each of its pushes is an update of its own.
   const size_t sum_bytes = KeyBytes(matrix) + RowBytes(matrix);
   if (bytes_ + section.count * sum_bytes > kMostHeldBytes) return false;
   Sums& sums = matrices_.try_emplace(section.matrix, RowBytes(matrix)).first->second;

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "core/protocol/embedding_sections.h"
 #include "core/protocol/sparse_reply.h"
-
+#include "core/table/key_index.h"
+#include "core/table/noise.h"
 #include "core/table/row_kernels.h"
 
 namespace nightjar {
@@ -19,6 +21,8 @@ absl::StatusOr<Read> Read::Create(const pb::JobShape& job, std::vector<ReadPart>
   std::vector<size_t> request_bytes(ShardMap(job).shards(), sizeof(ReadHeader));
   read.offsets_.reserve(read.parts_.size() * ShardMap(job).shards());
   for (const ReadPart& part : read.parts_) {
+    if (part.encoding == Encoding::kInt8)
+      return absl::InvalidArgumentError("only pushes travel in 8 bits");
     const size_t width = job.matrices(static_cast<int>(part.keys->matrix)).width();
     NJ_RETURN_IF_ERROR(CheckShape(job, *part.keys, part.encoding, part.keys->size() * width));
     for (ShardId shard = 0; shard < ShardMap(job).shards(); ++shard) {
@@ -26,7 +30,8 @@ absl::StatusOr<Read> Read::Create(const pb::JobShape& job, std::vector<ReadPart>
       read.offsets_.push_back(share.reply_bytes);
       if (!read.GoesTo(part, shard)) continue;
       if (!std::exchange(share.awaited, true)) read.asked_ = ++read.unanswered_;
-      share.reply_bytes += PadTo8(part.keys->CountIn(shard) * width * ValueBytes(part.encoding));
+      share.reply_bytes += MostReplyBytes(job, part.keys->HeaderFor(shard, 0, part.encoding));
+      share.has_embeddings |= IsEmbedding(read.SpecOf(part));
       request_bytes[shard] += sizeof(SectionHeader) + PadTo8(part.keys->KeysIn(shard).size());
       // With the largest step beside it, the request must still fit one frame.
       if (std::max(share.reply_bytes, request_bytes[shard]) + sizeof(ReplyHeader) > kMaxStepBytes) {
@@ -57,9 +62,12 @@ void Read::AppendRequest(ShardId shard, ReadId id, Bytes& frame) const {
 
 bool Read::Accept(const ReplyHeader& header, Bytes values) {
   Share& share = shards_[header.shard];
-  std::optional<Bytes> whole = wants_kept_ || values.size() == share.reply_bytes
-                                   ? std::move(values)
-                                   : RestoreZeros(values.view(), share.reply_bytes);
+  if (share.has_embeddings && share.awaited && !FindParts(header.shard, values.view()))
+    return false;
+  std::optional<Bytes> whole =
+      wants_kept_ || share.has_embeddings || values.size() == share.reply_bytes
+          ? std::move(values)
+          : RestoreZeros(values.view(), share.reply_bytes);
   if (!whole) return false;
   if (!std::exchange(share.awaited, false)) return true;
   share.reply = *std::move(whole);
@@ -69,6 +77,70 @@ bool Read::Accept(const ReplyHeader& header, Bytes values) {
   job_rows_ = std::max(job_rows_, header.job_rows);
   mean_steps_ = std::max(mean_steps_, header.mean_steps);
   return true;
+}
+
+const pb::MatrixSpec& Read::SpecOf(const ReadPart& part) const {
+  return job_->matrices(static_cast<int>(part.keys->matrix));
+}
+
+// Sets a shard's offsets from the masks in its reply. False unless the parts fill the reply.
+bool Read::FindParts(ShardId shard, ByteView reply) {
+  size_t offset = 0;
+  for (size_t i = 0; i < parts_.size(); ++i) {
+    const pb::MatrixSpec& spec = SpecOf(parts_[i]);
+    const SectionHeader section = parts_[i].keys->HeaderFor(shard, 0, parts_[i].encoding);
+    offsets_[i * shards_.size() + shard] = offset;
+    const std::optional<size_t> bytes =
+        IsEmbedding(spec) ? EmbeddingReplyBytes(spec, section, reply.substr(offset))
+                          : MostReplyBytes(*job_, section);
+    if (!bytes || *bytes > reply.size() - offset) return false;
+    offset += *bytes;
+  }
+  return offset == reply.size();
+}
+
+const char* Read::AnswerTo(size_t part, ShardId shard) const {
+  return shards_[shard].reply.data() + offsets_[part * shards_.size() + shard];
+}
+
+void Read::NoteMissingRows() const {
+  for (size_t part = 0; part < parts_.size(); ++part) {
+    const uint32_t min_count = SpecOf(parts_[part]).min_count();
+    for (ShardId shard = 0; min_count > 1 && shard < shards_.size(); ++shard) {
+      const auto* held = reinterpret_cast<const uint64_t*>(AnswerTo(part, shard));
+      const std::span<uint8_t> marks = parts_[part].keys->MarksIn(shard);
+      for (size_t i = 0; i < marks.size(); ++i) {
+        const uint32_t count = marks[i] & kMostOccurrences;
+        marks[i] =
+            count | ((held[i / 64] >> i % 64 & 1) | uint64_t{count >= min_count}) * kHasGradient;
+      }
+    }
+  }
+}
+
+// An id without a row reads as a fresh one.
+void Read::DecodeEmbeddings(size_t part, float* rows) const {
+  const RoutedKeys& keys = *parts_[part].keys;
+  const pb::MatrixSpec& spec = SpecOf(parts_[part]);
+  const size_t width = spec.width();
+  std::optional<Noise> noise;
+  if (spec.init_scale() > 0) noise.emplace(spec, NoiseSeed(spec, job_->seed(), keys.matrix));
+  std::fill_n(rows, keys.sent() * width, 0.0F);
+  const auto found = std::make_unique_for_overwrite<uint32_t[]>(keys.sent());
+  for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    const std::span<const uint32_t> origins = keys.OriginsIn(shard);
+    const auto* held = reinterpret_cast<const uint64_t*>(AnswerTo(part, shard));
+    size_t count = 0;
+    for (size_t first = 0; first < origins.size(); first += 64) {
+      ForEachBit(held[first / 64], [&](size_t i) { found[count++] = origins[first + i]; });
+    }
+    DecodeRows(AnswerTo(part, shard) + MaskBytes(origins.size()), width, parts_[part].encoding,
+               {found.get(), count}, rows);
+    for (size_t i = 0; noise && i < origins.size(); ++i) {
+      if ((held[i / 64] >> i % 64 & 1) != 0) continue;
+      noise->Fill(AsSpan<Key>(keys.KeysIn(shard))[i], {rows + origins[i] * width, width});
+    }
+  }
 }
 
 absl::Status Read::CheckOutput(size_t part, Encoding encoding, size_t values) const {
@@ -85,8 +157,7 @@ void Read::Scatter(size_t part, std::span<Value> values, Convert convert) const 
   const RoutedKeys& keys = *parts_[part].keys;
   const size_t width = job_->matrices(static_cast<int>(keys.matrix)).width();
   const auto values_from = [&](ShardId shard) {
-    return reinterpret_cast<const Wire*>(shards_[shard].reply.data() +
-                                         offsets_[part * shards_.size() + shard]);
+    return reinterpret_cast<const Wire*>(AnswerTo(part, shard));
   };
   if (keys.form == KeyForm::kPacked && keys.places.empty()) {
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
@@ -105,6 +176,9 @@ void Read::Scatter(size_t part, std::span<Value> values, Convert convert) const 
     return;
   }
   const auto decode = [&](Value* rows) {
+    if constexpr (std::is_same_v<Value, float>) {
+      if (IsEmbedding(SpecOf(parts_[part]))) return DecodeEmbeddings(part, rows);
+    }
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
       DecodeRows(values_from(shard), width, parts_[part].encoding, keys.OriginsIn(shard), rows);
     }

@@ -35,6 +35,9 @@ class Read {
   // Once answered: the values of parts[part], in the order in which its keys were given.
   absl::Status Get(size_t part, std::span<float> values) const;
   absl::Status Get(size_t part, std::span<int64_t> values) const;
+  // Once answered: spares later pushes to its key sets the gradients of ids that have no row, and
+  // whose count in one push would not earn them one.
+  void NoteMissingRows() const;
 
   const std::vector<ReadPart>& parts() const { return parts_; }
   size_t bytes() const { return bytes_; }  // Of all its requests and replies.
@@ -47,12 +50,17 @@ class Read {
  private:
   struct Share {
     bool awaited = false;
+    bool has_embeddings = false;  // Then the reply may be shorter.
     size_t reply_bytes = 0;
     Bytes reply;
   };
 
   Read(const pb::JobShape& job, std::vector<ReadPart> parts, ShardId home);
   bool GoesTo(const ReadPart& part, ShardId shard) const;
+  const pb::MatrixSpec& SpecOf(const ReadPart& part) const;
+  bool FindParts(ShardId shard, ByteView reply);
+  const char* AnswerTo(size_t part, ShardId shard) const;
+  void DecodeEmbeddings(size_t part, float* rows) const;
   absl::Status CheckOutput(size_t part, Encoding encoding, size_t values) const;
   template <typename Wire, typename Value, typename Convert>
   void Scatter(size_t part, std::span<Value> values, Convert convert) const;

@@ -49,6 +49,12 @@ std::vector<Value> Sum(std::span<const uint32_t> ids, size_t distinct,
 
 std::optional<DistinctKeys> MergeRepeats(std::span<const Key> keys) {
   if (keys.empty() || AreMostlyDistinct(keys)) return std::nullopt;
+  std::optional<DistinctKeys> distinct = MergeAllRepeats(keys);
+  if (distinct && 2 * distinct->keys.size() > keys.size()) distinct.reset();
+  return distinct;
+}
+
+std::optional<DistinctKeys> MergeAllRepeats(std::span<const Key> keys) {
   KeyIndex index(0);
   index.Reserve(keys.size() / 2);
   DistinctKeys distinct;
@@ -57,7 +63,7 @@ std::optional<DistinctKeys> MergeRepeats(std::span<const Key> keys) {
     index.FindOrAdd(search);
     distinct.ids.insert(distinct.ids.end(), search.places, search.places + search.count);
   });
-  if (2 * index.size() > keys.size()) return std::nullopt;
+  if (index.size() == keys.size()) return std::nullopt;
   distinct.keys.assign(index.keys().begin(), index.keys().end());
   return distinct;
 }

@@ -18,6 +18,8 @@ struct DistinctKeys {
 // Nothing unless that leaves at most half of the keys. So a frame never grows, even though a sum
 // may need twice the bits of its terms.
 std::optional<DistinctKeys> MergeRepeats(std::span<const Key> keys);
+// Nothing if no key repeats.
+std::optional<DistinctKeys> MergeAllRepeats(std::span<const Key> keys);
 
 // `values` has a row for each of `ids`. Returns a row for each distinct key. Floats must be finite.
 std::vector<float> SumRepeats(std::span<const uint32_t> ids, size_t distinct,

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/vectorize.h"
+#include "core/protocol/embedding_sections.h"
 #include "core/protocol/packed_rows.h"
 #include "core/session/repeated_keys.h"
 
@@ -166,6 +167,20 @@ void SortByRegion(std::span<const Key> keys, Key largest, uint32_t regions, Rout
   }
 }
 
+void MarkOccurrences(std::span<const uint32_t> counts, RoutedKeys& routed) {
+  std::vector<uint32_t> repeats;
+  if (counts.empty()) {
+    repeats.assign(routed.sent(), routed.ids.empty() ? 1 : 0);
+    for (const uint32_t id : routed.ids) ++repeats[id];
+    counts = repeats;
+  }
+  routed.marks.resize(routed.sent());
+  std::ranges::transform(
+      AsSpan<uint32_t>(routed.origins.view()), routed.marks.begin(), [counts](uint32_t origin) {
+        return kHasGradient | std::min<uint32_t>(counts[origin], kMostOccurrences);
+      });
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& job,
@@ -185,8 +200,11 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& 
   routed->starts.resize(ShardMap(job).shards() + 1);
   const uint32_t shards = ShardMap(job).shards();
   std::optional<DistinctKeys> distinct;
-  // A dense row of one value is as cheap to send as to look up.
-  if (IsSparse(spec) || spec.width() > 1) distinct = MergeRepeats(keys);
+  if (IsEmbedding(spec)) {
+    if (counts.empty()) distinct = MergeAllRepeats(keys);
+  } else if (IsSparse(spec) || spec.width() > 1) {
+    distinct = MergeRepeats(keys);  // A dense row of one value is as cheap to send as to look up.
+  }
   if (distinct) {
     keys = distinct->keys;
     routed->ids = std::move(distinct->ids);
@@ -200,6 +218,7 @@ absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& 
       for (size_t i = 0; i < keys.size(); ++i) shard_of[i] = divide(Mix64(keys[i])).remainder;
     }
     SortByShard(keys, shard_of.get(), *routed);
+    if (IsEmbedding(spec)) MarkOccurrences(counts, *routed);
     return routed;
   }
   const Key largest = Largest(keys);

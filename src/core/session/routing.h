@@ -24,6 +24,9 @@ struct RoutedKeys {
   // If repeats were merged: for each of the caller's keys, its index among the distinct ones. Those
   // then stand for the caller's keys in the fields above.
   std::vector<uint32_t> ids;
+  // For an embedding table: the marks that a push will give the keys, sorted by shard. Each pull
+  // notes here which keys need a gradient, so only the task's own thread may use them.
+  mutable std::vector<uint8_t> marks;
 
   size_t size() const { return ids.empty() ? sent() : ids.size(); }  // As the caller counts.
   size_t sent() const { return starts.back(); }
@@ -34,6 +37,9 @@ struct RoutedKeys {
   SectionHeader HeaderFor(ShardId shard, TaskClock clock, Encoding encoding) const {
     return {clock, CountIn(shard), static_cast<uint16_t>(matrix), encoding, form};
   }
+  std::span<uint8_t> MarksIn(ShardId shard) const {
+    return std::span(marks).subspan(starts[shard], CountIn(shard));
+  }
   std::span<const uint32_t> Places() const { return AsSpan<uint32_t>(places.view()); }
   std::span<const uint32_t> OriginsIn(ShardId shard) const {
     return AsSpan<uint32_t>(origins.view()).subspan(starts[shard], CountIn(shard));
@@ -41,7 +47,7 @@ struct RoutedKeys {
 };
 
 // Repeats are merged (see MergeRepeats), or keep their order. Refuses an unknown matrix and keys
-// beyond its rows.
+// beyond its rows. An embedding table's repeats are always merged, unless `counts` is given.
 absl::StatusOr<std::shared_ptr<const RoutedKeys>> RouteKeys(const pb::JobShape& job,
                                                             MatrixId matrix,
                                                             std::span<const Key> keys,

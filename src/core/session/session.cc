@@ -177,7 +177,9 @@ class SessionImpl final : public Session {
 
   Read TakeRead(ReadId id) override {
     NJ_CHECK(HasAnswer(id));
-    return std::move(outbox_.reads.extract(id).mapped().read);
+    Read read = std::move(outbox_.reads.extract(id).mapped().read);
+    read.NoteMissingRows();
+    return read;
   }
 
   void AbandonRead(ReadId id) override {

@@ -8,6 +8,7 @@
 #include "base/vectorize.h"
 #include "core/session/repeated_keys.h"
 #include "core/table/row_kernels.h"
+#include "core/table/rowwise_adagrad.h"
 
 namespace nightjar {
 namespace {
@@ -15,7 +16,7 @@ namespace {
 // Compares bit patterns, so that the loop is vectorized. The largest floats round to infinity as
 // bfloat16.
 NJ_VECTORIZED bool AllFinite(std::span<const float> values, Encoding encoding) {
-  const int32_t largest = encoding == Encoding::kBfloat16 ? 0x7f7f7fff : 0x7f7fffff;
+  const int32_t largest = encoding == Encoding::kFloat32 ? 0x7f7fffff : 0x7f7f7fff;
   int32_t beyond = 0;
   for (const float value : values) beyond |= largest - (std::bit_cast<int32_t>(value) & INT32_MAX);
   return beyond >= 0;
@@ -69,6 +70,10 @@ absl::Status StepBuilder::Push(const RoutedKeys& keys, std::span<const float> va
                      job_.matrices(static_cast<int>(keys.matrix)).name(), "' is not finite"));
   }
   NJ_RETURN_IF_ERROR(CheckShape(job_, keys, encoding, values.size()));
+  if (IsEmbedding(job_.matrices(static_cast<int>(keys.matrix)))) {
+    if (keys.ids.empty()) return AddEmbeddings(keys, values, encoding);
+    return AddEmbeddings(keys, SumRepeats(keys.ids, keys.sent(), values), encoding);
+  }
   if (!keys.ids.empty()) {  // As bfloat16, a sum would lose its small terms.
     return AddSections<float, float>(keys, SumRepeats(keys.ids, keys.sent(), values),
                                      Encoding::kFloat32);
@@ -90,16 +95,9 @@ template <typename Wire, typename Value>
 absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Value> values,
                                       Encoding encoding) {
   const size_t width = job_.matrices(static_cast<int>(keys.matrix)).width();
-  // Leaves room for this section's header and padding, for a tick of every matrix, and for
-  // counters.
-  const size_t room =
-      kMaxStepBytes - (ticked_.size() + 3) * sizeof(SectionHeader) - kMaxCountersBytes;
   for (ShardId shard = 0; shard < frames_.size(); ++shard) {
-    const size_t bytes = keys.KeysIn(shard).size() + keys.CountIn(shard) * width * sizeof(Wire);
-    if (frames_[shard].size() + bytes > room) {
-      return absl::InvalidArgumentError(
-          absl::StrCat("a step may hold ", kMaxStepBytes >> 20, " MiB for each server"));
-    }
+    NJ_RETURN_IF_ERROR(
+        CheckRoom(shard, keys.KeysIn(shard).size() + keys.CountIn(shard) * width * sizeof(Wire)));
   }
   std::unique_ptr<Wire[]> sorted;
   if (!keys.places.empty()) {
@@ -123,6 +121,51 @@ absl::Status StepBuilder::AddSections(const RoutedKeys& keys, std::span<const Va
   NoteSection(keys.matrix);
   pushed_ |= !values.empty();
   return absl::OkStatus();
+}
+
+// `values` has a row for each key that is sent.
+absl::Status StepBuilder::AddEmbeddings(const RoutedKeys& keys, std::span<const float> values,
+                                        Encoding encoding) {
+  const pb::MatrixSpec& spec = job_.matrices(static_cast<int>(keys.matrix));
+  // As if every key had a row, or a step could be refused only once the table has filled.
+  for (ShardId shard = 0; shard < frames_.size(); ++shard) {
+    const SectionHeader header = keys.HeaderFor(shard, 0, encoding);
+    NJ_RETURN_IF_ERROR(CheckRoom(
+        shard, keys.KeysIn(shard).size() + EmbeddingPushBytes(spec, header, header.count)));
+  }
+  const auto chosen = std::make_unique_for_overwrite<uint32_t[]>(keys.sent());
+  for (ShardId shard = 0; shard < frames_.size(); ++shard) {
+    AddHeader(shard, keys.HeaderFor(shard, 0, encoding));
+    const std::span<const uint8_t> marks = keys.MarksIn(shard);
+    if (marks.empty()) continue;
+    uint64_t gradients = 0;
+    for (const uint8_t* mark = marks.data(); const uint32_t origin : keys.OriginsIn(shard)) {
+      chosen[gradients] = origin;
+      gradients += *mark++ / kHasGradient;
+    }
+    Bytes& frame = frames_[shard];
+    frame.AppendPadded(keys.KeysIn(shard));
+    frame.Put(gradients);
+    frame.AppendPadded(AsBytes(marks));
+    char* const wire = frame.ExtendPadded(gradients * GradientBytes(spec, encoding));
+    if (encoding == Encoding::kInt8) {
+      EncodeInt8Rows(spec, values.data(), {chosen.get(), gradients}, wire);
+    } else {
+      EncodeRows(values.data(), {chosen.get(), gradients}, spec.width(), encoding, wire);
+    }
+  }
+  NoteSection(keys.matrix);
+  pushed_ |= !values.empty();
+  return absl::OkStatus();
+}
+
+// Leaves room for a section's header and padding, for a tick of every matrix, and for counters.
+absl::Status StepBuilder::CheckRoom(ShardId shard, size_t bytes) const {
+  const size_t room =
+      kMaxStepBytes - (ticked_.size() + 3) * sizeof(SectionHeader) - kMaxCountersBytes;
+  if (frames_[shard].size() + bytes <= room) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrCat("a step may hold ", kMaxStepBytes >> 20, " MiB for each server"));
 }
 
 absl::Status StepBuilder::Tick(MatrixId matrix) {

@@ -30,6 +30,9 @@ class StepBuilder {
   template <typename Wire, typename Value>
   absl::Status AddSections(const RoutedKeys& keys, std::span<const Value> values,
                            Encoding encoding);
+  absl::Status AddEmbeddings(const RoutedKeys& keys, std::span<const float> values,
+                             Encoding encoding);
+  absl::Status CheckRoom(ShardId shard, size_t bytes) const;
   void AddHeader(ShardId shard, const SectionHeader& header);
   void NoteSection(MatrixId matrix);
   size_t StartOf(size_t section, ShardId shard) const;

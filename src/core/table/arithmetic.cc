@@ -1,15 +1,13 @@
 #include "core/table/arithmetic.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/vectorize.h"
 #include "core/table/idleness.h"
+#include "core/table/matrix_spec.h"
 
 namespace nightjar {
 namespace {
-
-constexpr float kSmallestBeta = 1e-12F;  // Keeps 0 / 0 out.
 
 template <typename Bits>
 [[gnu::always_inline]] inline bool NoneHasAll(ByteView values, Bits mask) {
@@ -28,8 +26,8 @@ Adagrad::Adagrad(const pb::MatrixSpec& matrix)
       width_(matrix.width()),
       biases_(matrix.bias_values()),
       bias_unit_(matrix.bias_unit() > 0 && biases_ > 0 ? matrix.bias_unit() : 1),
-      idle_bit_(matrix.expire_after() > 0 ? kIdleBit : 0),
-      most_traces_(matrix.expire_after() > 0 ? 1e4F * kTrace : 0) {}
+      idle_bit_(MarksIdleness(matrix) ? kIdleBit : 0),
+      most_traces_(MarksIdleness(matrix) ? 1e4F * kTrace : 0) {}
 
 NJ_VECTORIZED void Adagrad::Fold(size_t count, const float* __restrict sums,
                                  float* __restrict unshrunk, float* __restrict squares) const {
@@ -60,14 +58,16 @@ NJ_VECTORIZED void Adagrad::Shrink(size_t count, const float* __restrict squares
   }
 }
 
-void DrawNoise(uint64_t noise_seed, Key key, float scale, std::span<float> values) {
+NJ_VECTORIZED void DrawNoise(uint64_t noise_seed, Key key, float scale, std::span<float> values) {
   // The sum of four uniform 16-bit numbers has this mean and deviation.
   constexpr int kMean = 2 * 0xffff;
   constexpr float kDeviation = 37837.23F;
   const uint64_t row = Mix64(noise_seed ^ key);
   for (size_t i = 0; i < values.size(); ++i) {
-    const auto parts = std::bit_cast<std::array<uint16_t, 4>>(Mix64(row + i));
-    const int sum = parts[0] + parts[1] + parts[2] + parts[3];
+    constexpr uint64_t kEvenParts = 0x0000ffff0000ffff;
+    const uint64_t parts = Mix64(row + i);
+    const uint64_t pairs = (parts & kEvenParts) + (parts >> 16 & kEvenParts);
+    const auto sum = static_cast<int>(pairs + (pairs >> 32));
     values[i] = static_cast<float>(sum - kMean) * (scale / kDeviation);
   }
 }
@@ -116,6 +116,12 @@ NJ_VECTORIZED bool AllHashTo(ShardId shard, uint32_t shards, std::span<const Key
     largest = std::max(largest, product >> twos | product << 1 << (63 - twos));
   }
   return largest <= (UINT64_MAX - rest) / shards;
+}
+
+NJ_VECTORIZED bool AllSlotsIn(ShardId shard, uint32_t shards, std::span<const Key> keys) {
+  uint32_t differs = 0;
+  for (const Key key : keys) differs |= ShardOfSlot(SlotOf(key), shards) ^ shard.value();
+  return differs == 0;
 }
 
 NJ_VECTORIZED uint32_t HighestRow(std::span<const uint32_t> rows) {

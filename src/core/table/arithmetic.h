@@ -12,6 +12,7 @@ namespace nightjar {
 // Stored values stop here, at the largest that is also a finite bfloat16.
 constexpr float kLargestValue = FromBfloat16(0x7f7f);
 constexpr float kLargestSquares = 1e36F;
+constexpr float kSmallestBeta = 1e-12F;  // Keeps 0 / 0 out of AdaGrad.
 
 constexpr float Saturate(float value, float limit = kLargestValue) {
   value = value < limit ? value : limit;
@@ -90,6 +91,7 @@ bool AllFinite(Encoding encoding, ByteView values);
 bool AllZero(ByteView bytes);
 // Whether ShardMap gives all these sparse keys to `shard`.
 bool AllHashTo(ShardId shard, uint32_t shards, std::span<const Key> keys);
+bool AllSlotsIn(ShardId shard, uint32_t shards, std::span<const Key> keys);  // For embeddings.
 uint32_t HighestRow(std::span<const uint32_t> rows);
 
 // Whether the rules could have produced this.

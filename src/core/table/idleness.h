@@ -22,7 +22,7 @@ struct Idleness {
   uint32_t doublings = 0;  // Of the table in that time. Each made two copies of the weight.
 };
 
-// Only for matrices with `expire_after`.
+// Only for a matrix that MarksIdleness.
 inline Idleness IdlenessOf(float squares) {
   auto bits = std::bit_cast<uint32_t>(squares);
   bits *= bits & kIdleBit;  // Not a branch: idle weights lie anywhere.

@@ -113,6 +113,15 @@ void KeyIndex::Truncate(size_t size) {
   }
 }
 
+void KeyIndex::ShrinkTo(size_t size) {
+  size_ = size;
+  keys_.ClearFrom(size * sizeof(Key));
+  rows_.ClearFrom(size * row_bytes_);
+  homes_ = {};
+  buckets_ = ZeroedMemory(bucket_count() * sizeof(Bucket));
+  Rebuild(size);
+}
+
 std::vector<KeyIndex::Place> KeyIndex::TakeOut(size_t first, size_t count) {
   std::vector<Place> places;
   places.reserve(count * kSlots);

@@ -58,6 +58,17 @@ class KeyIndex {
   void Complete();
   // Drops the later rows, which must be zeros.
   void Truncate(size_t size);
+  // Drops the rows for which `drops(row)` holds. The others keep their order.
+  template <typename Drops>
+  void DropRowsIf(Drops drops) {
+    size_t kept = 0;
+    for (size_t place = 0; place < size_; ++place) {
+      if (drops(RowAt(place)) || kept++ == place) continue;
+      keys_.data<Key>()[kept - 1] = KeyAt(place);
+      std::copy_n(RowAt(place), row_bytes_, RowAt(kept - 1));
+    }
+    if (kept < size_) ShrinkTo(kept);
+  }
 
   void Prefetch(Key key) const { PrefetchFar(buckets() + Home(Mix64(key))); }
   Place Find(Key key) const { return Probe(key, Mix64(key)).place; }
@@ -196,6 +207,7 @@ class KeyIndex {
   void IndexThrough(size_t end);
   void Rebuild(size_t rows);
   void Grow();
+  void ShrinkTo(size_t size);
   // Empties `count` buckets from `first` on, and those that they overflow into. Returns their rows.
   std::vector<Place> TakeOut(size_t first, size_t count);
   void PutBack(std::span<const Place> places);

@@ -4,6 +4,8 @@
 
 #include "core/protocol/shard_map.h"
 #include "core/table/adam.h"
+#include "core/table/idleness.h"
+#include "core/table/rowwise_adagrad.h"
 
 namespace nightjar {
 namespace {
@@ -25,13 +27,24 @@ const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
       return "its learning rate, beta, l1, l2 and initial scale must be 0 to 1e9";
     }
   }
-  if (TakesGradients(matrix) && matrix.learning_rate() < 1 / kLargestSetting) {
+  if ((TakesGradients(matrix) || IsEmbedding(matrix)) &&
+      matrix.learning_rate() < 1 / kLargestSetting) {
     return "its learning rate must be at least 1e-9";
   }
   if (matrix.rule() == pb::MatrixSpec::INTEGER_SUM && matrix.init_scale() > 0) {
     return "integer sums cannot start as noise";
   }
-  if (matrix.expire_after() > 0 &&
+  if (IsEmbedding(matrix)) {
+    if (!IsSparse(matrix)) return "rowwise-adagrad takes any 64-bit key, so it has no size";
+    if (matrix.l1() > 0) return "rowwise-adagrad has no l1: min-count keeps the table small";
+    if (matrix.summed_rows() > 0) return "rowwise-adagrad has no rows of plain sums";
+    return matrix.min_count() > kMaxMinCount ? "its min-count must be at most 127" : nullptr;
+  }
+  if (matrix.bfloat16() || matrix.min_count() > 1) {
+    return "min-count and bfloat16 need the rule rowwise-adagrad";
+  }
+  if (HasStamps(matrix) && !IsSparse(matrix)) return "only sparse rows have stamps";
+  if (MarksIdleness(matrix) &&
       (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD || matrix.init_scale() > 0)) {
     return "only AdaGrad rows that start as zeros expire";
   }
@@ -41,25 +54,23 @@ const char* FindFault(const pb::MatrixSpec& matrix, uint32_t shards) {
 }  // namespace
 
 bool HasPlane(const pb::MatrixSpec& matrix, Plane plane) {
-  if (IsEmbedding(matrix)) {
-    return plane == Plane::kValues || plane == Plane::kRowState ||
-           (plane == Plane::kCounts && matrix.min_count() > 1);
-  }
+  if (plane == Plane::kRowState) return HasStamps(matrix);
+  if (plane == Plane::kCounts) return matrix.min_count() > 1;
   if (matrix.rule() != pb::MatrixSpec::WINDOW_ADAGRAD) return plane == Plane::kValues;
   return plane == Plane::kUnshrunk ? matrix.l1() > 0 : plane <= Plane::kSquares;
 }
 
 size_t RowBytes(const pb::MatrixSpec& matrix, Plane plane) {
-  if (plane == Plane::kCounts) return 14 * sizeof(uint32_t);
-  if (plane == Plane::kRowState) return 2 * sizeof(float) + sizeof(uint16_t);
+  if (plane == Plane::kCounts) return kCountsInRow * sizeof(uint32_t);
+  if (plane == Plane::kRowState)
+    return IsEmbedding(matrix) ? sizeof(EmbeddingState) : sizeof(uint16_t);
   if (matrix.bfloat16()) return matrix.width() * sizeof(uint16_t);
   const bool integers = matrix.rule() == pb::MatrixSpec::INTEGER_SUM;
   return matrix.width() * (integers ? sizeof(int64_t) : sizeof(float));
 }
 
-size_t HeldRowBytes(const pb::MatrixSpec& matrix) {
-  if (IsEmbedding(matrix))
-    return (RowBytes(matrix) + RowBytes(matrix, Plane::kRowState) + 3) / 4 * 4;
+size_t BytesBeforeStamp(const pb::MatrixSpec& matrix) {
+  if (IsEmbedding(matrix)) return RowBytes(matrix) + offsetof(EmbeddingState, age);
   if (!TakesGradients(matrix)) return RowBytes(matrix);
   if (matrix.rule() == pb::MatrixSpec::WINDOW_ADAM) {
     return sizeof(uint32_t) + Adam::StateValues(matrix.width()) * sizeof(float);
@@ -67,11 +78,23 @@ size_t HeldRowBytes(const pb::MatrixSpec& matrix) {
   return 2 * RowBytes(matrix) + (IsPacked(matrix) ? 0 : sizeof(uint32_t));
 }
 
+size_t HeldRowBytes(const pb::MatrixSpec& matrix) {
+  const size_t unit =
+      matrix.rule() == pb::MatrixSpec::INTEGER_SUM ? sizeof(int64_t) : sizeof(float);
+  const size_t bytes = BytesBeforeStamp(matrix) + (HasStamps(matrix) ? sizeof(uint16_t) : 0);
+  return (bytes + unit - 1) / unit * unit;
+}
+
 uint64_t ExpectedBytes(const pb::MatrixSpec& matrix) {
-  constexpr uint64_t kIndexBytes = 16;  // Both just after they have doubled.
+  constexpr uint64_t kIndexBytes = 17;  // These two just after doubling, and with their stamps.
   constexpr uint64_t kCountBytes = 10;
   return matrix.expected_rows() * (HeldRowBytes(matrix) + sizeof(Key) + kIndexBytes) +
          (HasPlane(matrix, Plane::kCounts) ? matrix.expected_ids() * kCountBytes : 0);
+}
+
+bool HasExpired(const pb::MatrixSpec& matrix, uint16_t pushed_at) {
+  const uint32_t limit = matrix.expire_after();
+  return limit > 0 && limit<kMaxIdleDays&& static_cast<uint16_t>(matrix.age() - pushed_at)> limit;
 }
 
 bool IsPacked(const pb::MatrixSpec& matrix) {

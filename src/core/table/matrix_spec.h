@@ -2,13 +2,14 @@
 #pragma once
 
 #include "base/status.h"
-#include "core/protocol/shape.pb.h"
+#include "core/protocol/shard_map.h"
 
 namespace nightjar {
 
 constexpr int kMaxMatrices = 1 << 16;  // Frames and files number them in 16 bits.
 
 constexpr uint32_t kMaxMinCount = 127;  // A push has 7 bits for a key's count.
+constexpr size_t kCountsInRow = 14;     // Of Plane::kCounts.
 
 // What can be exported about a row. The first three are `width` floats, or integers under
 // INTEGER_SUM, or bfloat16 if the matrix says so. Only tables look into the others.
@@ -16,7 +17,7 @@ enum class Plane : uint8_t {
   kValues = 0,    // What a read returns.
   kUnshrunk = 1,  // AdaGrad with L1 only: the values before L1 pulls them towards zero.
   kSquares = 2,   // AdaGrad only: the sum of squared window gradients.
-  kRowState = 3,  // An embedding's sums of squares, and the day of its last push.
+  kRowState = 3,  // The row's stamp, after an embedding's sums of squares.
   // How often the ids without a row have occurred. Its keys are not ids, and may repeat, but
   // ShardMap deals them like ids.
   kCounts = 4,
@@ -40,9 +41,22 @@ size_t RowBytes(const pb::MatrixSpec& matrix, Plane plane = Plane::kValues);
 
 // Of one row in a server's memory, optimizer state included. A sparse row's key comes on top.
 size_t HeldRowBytes(const pb::MatrixSpec& matrix);
+size_t BytesBeforeStamp(const pb::MatrixSpec& matrix);  // All of them, if it has no stamp.
 
 // The most that a sparse matrix's expected rows and ids take, in one replica of all shards.
 uint64_t ExpectedBytes(const pb::MatrixSpec& matrix);
+
+// Whether each row notes the matrix's age at its last push. The tables of lr and fm have no room
+// for that, and no age: they expire by the marks of idleness.h.
+inline bool HasStamps(const pb::MatrixSpec& matrix) {
+  return IsEmbedding(matrix) || matrix.age() > 0;
+}
+inline bool MarksIdleness(const pb::MatrixSpec& matrix) {
+  return matrix.expire_after() > 0 && !HasStamps(matrix);
+}
+
+// Whether a warm start drops a row that was last pushed to when the matrix had this age.
+bool HasExpired(const pb::MatrixSpec& matrix, uint16_t pushed_at);
 
 // Whether these are logistic weights, which are held at 8 bytes each.
 bool IsPacked(const pb::MatrixSpec& matrix);

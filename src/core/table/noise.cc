@@ -17,6 +17,9 @@ uint64_t NoiseSeed(const pb::MatrixSpec& spec, uint64_t job_seed, MatrixId matri
 void Noise::Fill(Key key, std::span<float> zeros) const {
   if (key < spec_.summed_rows()) return;
   DrawNoise(seed_, key, spec_.init_scale(), zeros.subspan(spec_.bias_values()));
+  if (spec_.bfloat16()) {
+    for (float& value : zeros) value = FromBfloat16(ToBfloat16(value));
+  }
   if (!HasPlane(spec_, Plane::kUnshrunk)) return;
   const std::vector<float> squares(zeros.size());
   Adagrad(spec_).Shrink(zeros.size(), squares.data(), zeros.data());

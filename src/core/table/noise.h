@@ -12,7 +12,7 @@ uint64_t NewNoiseSeed(uint64_t job_seed, std::string_view matrix_name);
 // Up to release 0.3.0 a matrix had no seed of its own, and drew by its place in the job.
 uint64_t NoiseSeed(const pb::MatrixSpec& spec, uint64_t job_seed, MatrixId matrix);
 
-// The noise of one matrix of a published model.
+// The noise of one matrix.
 class Noise {
  public:
   Noise(pb::MatrixSpec spec, uint64_t seed) : spec_(std::move(spec)), seed_(seed) {}

@@ -105,6 +105,12 @@ NJ_VECTORIZED void GatherRows(ScatteredRows from, size_t width, float* to) {
   ChangeRows(from.rows.size(), width, Each<float>(from), Each(to, width), kCopy);
 }
 
+NJ_VECTORIZED void GatherBytes(ScatteredRows from, size_t bytes, char* to) {
+  const size_t width = bytes / sizeof(uint16_t);
+  ChangeRows(from.rows.size(), width, Each<uint16_t>(from),
+             Each(reinterpret_cast<uint16_t*>(to), width), kCopy);
+}
+
 NJ_VECTORIZED void ScatterRows(const float* from, size_t width, ScatteredRows to) {
   ChangeRows(to.rows.size(), width, Each(from, width), Each<float>(to), kCopy);
 }

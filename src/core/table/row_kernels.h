@@ -16,6 +16,7 @@ struct ScatteredRows {
 };
 
 void GatherRows(ScatteredRows from, size_t width, float* to);
+void GatherBytes(ScatteredRows from, size_t bytes, char* to);  // `bytes` is even.
 void ScatterRows(const float* from, size_t width, ScatteredRows to);
 
 // A row may be listed several times. Sums stop at ±`limit`, or wrap.

@@ -46,6 +46,12 @@ class RowStore {
   Key KeyAt(size_t place) const { return indexed_ ? index_.KeyAt(place) : place; }
   const Key* keys() const { return indexed_ ? index_.keys().data() : nullptr; }
   size_t FindOrAdd(Key key);
+  // For an indexed store that has numbered no rows yet.
+  template <typename Drops>
+  void DropRowsIf(Drops drops) {
+    index_.DropRowsIf(drops);
+    order_ = OrderOf(0, index_.keys());
+  }
 
   // See Weights and Table. These are for an indexed store.
   void Number(Section& section, Bytes& numbers);

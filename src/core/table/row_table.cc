@@ -3,6 +3,7 @@
 // A row is its values. Under AdaGrad it is a mark, then its unshrunk values and its squares as of
 // the last closed window. Under Adam it is a mark, then the state of adam.h. Only rows that were
 // pushed to since then have sums: those lie end to end in the open window, where the mark leads.
+// A matrix that HasStamps has one at the end of each row.
 
 #include <absl/container/fixed_array.h>
 
@@ -50,6 +51,7 @@ class RowTable final : public Table {
         windowed_(TakesGradients(slice.spec)),
         values_at_(windowed_ ? sizeof(Mark) : 0),
         squares_at_(values_at_ + value_bytes_),
+        stamp_at_(BytesBeforeStamp(slice.spec)),
         noisy_(slice.spec.init_scale() > 0),
         store_(slice, row_bytes_),
         batch_values_(store_.batch_rows() * width_),
@@ -220,6 +222,7 @@ class RowTable final : public Table {
 
   absl::Status Export(Plane plane, const RowVisitor& visit) const override {
     const size_t block_rows = RowsPerBlock(std::max(value_bytes_, sizeof(Key)));
+    const size_t bytes = RowBytes(slice_.spec, plane);
     RowCollector collector;
     Bytes block;
     std::vector<Key> keys;
@@ -227,22 +230,40 @@ class RowTable final : public Table {
       block.Resize(0);
       ForRange(first, std::min(block_rows, store_.size() - first), keys,
                [&](const LocatedRows& batch) {
+                 if (plane == Plane::kRowState) {
+                   return GatherBytes({batch.addresses(), stamp_at_}, bytes,
+                                      block.Extend(batch.count * bytes));
+                 }
                  Compute(plane, batch,
                          reinterpret_cast<float*>(block.Extend(batch.count * value_bytes_)));
                });
-      NJ_RETURN_IF_ERROR(
-          visit(Collect(collector, block.view(), value_bytes_, first, keys, noisy_)));
+      NJ_RETURN_IF_ERROR(visit(Collect(collector, block.view(), bytes, first, keys,
+                                       noisy_ || plane == Plane::kRowState)));
     }
     return absl::OkStatus();
   }
 
   void Import(Plane plane, const RowBatch& rows) override {
-    const size_t offset = plane == Plane::kSquares ? squares_at_ : values_at_;
+    const size_t offset = plane == Plane::kRowState  ? stamp_at_
+                          : plane == Plane::kSquares ? squares_at_
+                                                     : values_at_;
+    const size_t bytes = RowBytes(slice_.spec, plane);
     for (size_t i = 0; i < rows.keys.size(); ++i) {
       const size_t place = FindOrAdd(rows.keys, i);
-      std::memcpy(store_.At(place) + offset, rows.values.data() + i * value_bytes_, value_bytes_);
+      // The model may have no stamps, if its rows did not expire.
+      if (stamped() && plane == Plane::kValues) StampOf(store_.At(place)) = age();
+      std::memcpy(store_.At(place) + offset, rows.values.data() + i * bytes, bytes);
     }
     if (plane == Plane::kValues) pushed_rows_ += rows.keys.size();
+  }
+
+  // Under marks of idleness, the importer has set the rows that expired to zeros.
+  void EndImport() override {
+    if (!slice_.sparse || slice_.spec.expire_after() == 0) return;
+    store_.DropRowsIf([&](char* row) {
+      return stamped() ? HasExpired(slice_.spec, StampOf(row)) : AllZero({row, row_bytes_});
+    });
+    tracked_.Shrink(store_.size());
   }
 
   void ReadImported(std::span<const Key> keys, std::span<float> values) override {
@@ -274,6 +295,18 @@ class RowTable final : public Table {
     }
   }
 
+  bool stamped() const { return stamp_at_ < row_bytes_; }
+  uint16_t age() const { return static_cast<uint16_t>(slice_.spec.age()); }
+  uint16_t& StampOf(char* row) const { return *reinterpret_cast<uint16_t*>(row + stamp_at_); }
+
+  void Stamp(const LocatedRows& batch) {
+    for (size_t i = 0; i < batch.count; ++i) {
+      if (StampOf(batch.rows[i]) == age()) continue;
+      tracked_.BeforeChange(batch.places[i], ValuesOf(batch.rows[i]));
+      StampOf(batch.rows[i]) = age();
+    }
+  }
+
   // For keys[i], in a loop over all of them.
   size_t FindOrAdd(std::span<const Key> keys, size_t i) {
     if (i + kPrefetchKeys < keys.size()) store_.Prefetch(keys[i + kPrefetchKeys]);
@@ -293,6 +326,7 @@ class RowTable final : public Table {
 
   // `decoded` has room for the batch's values.
   void Add(const Section& section, const LocatedRows& batch, float* decoded) {
+    if (stamped()) Stamp(batch);
     if (!windowed_) BeforeChange(batch);
     const char* pushed =
         section.values.data() + batch.first * width_ * ValueBytes(section.encoding);
@@ -421,6 +455,7 @@ class RowTable final : public Table {
     if (std::ranges::any_of(AsSpan<float>(sums), [](float x) { return std::isnan(x); })) {
       return false;
     }
+    state = state.substr(0, stamp_at_ - values_at_);
     if (adam_) return state.empty() || Adam::IsPossible(AsSpan<float>(state));
     const ByteView values = state.substr(0, value_bytes_);
     return std::ranges::all_of(AsSpan<float>(values), IsValue) &&
@@ -432,8 +467,9 @@ class RowTable final : public Table {
   const size_t value_bytes_;
   const size_t row_bytes_;
   const bool windowed_;
-  const size_t values_at_;  // These two are offsets in a row.
+  const size_t values_at_;  // These three are offsets in a row.
   const size_t squares_at_;
+  const size_t stamp_at_;
   const bool noisy_;
   std::optional<Adagrad> adagrad_;
   std::optional<Adam> adam_;

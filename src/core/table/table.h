@@ -26,6 +26,7 @@ struct Slice {
 
   bool adagrad() const { return spec.rule() == pb::MatrixSpec::WINDOW_ADAGRAD; }
   bool HoldsAll(std::span<const Key> keys) const {
+    if (IsEmbedding(spec)) return AllSlotsIn(shard, map.shards(), keys);
     if (sparse) return AllHashTo(shard, map.shards(), keys);
     return std::ranges::all_of(keys, [this](Key key) { return key < rows; });
   }
@@ -35,6 +36,8 @@ struct Slice {
 constexpr uint8_t kRowState = 16;
 constexpr uint8_t kWindowSums = 17;
 constexpr uint8_t kClosedRows = 18;  // The state of AdaGrad or Adam, without the open window.
+constexpr uint8_t kEmbeddingRows = 20;
+constexpr uint8_t kCountLines = 21;  // See id_counts.h.
 
 // How many keys ahead of its work a table asks for memory.
 constexpr size_t kPrefetchKeys = 128;
@@ -96,6 +99,11 @@ class Table {
 // For a matrix that IsPacked. `slots` holds a zero for each
 // row.
 std::unique_ptr<Table> MakePackedTable(const Slice& slice, uint64_t* slots);
+
+// For a matrix that IsEmbedding.
+std::unique_ptr<Table> MakeEmbeddingTable(const Slice& slice);
+// Whether such a table could have exported these rows, which have the plane's size.
+bool ArePossibleEmbeddings(const pb::MatrixSpec& matrix, Plane plane, const RowBatch& rows);
 
 // For any other. Null if the system refuses the memory.
 std::unique_ptr<Table> MakeRowTable(const Slice& slice);

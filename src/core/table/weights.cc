@@ -6,6 +6,7 @@
 
 #include "core/table/arithmetic.h"
 #include "core/table/noise.h"
+#include "core/table/rowwise_adagrad.h"
 #include "core/table/snapshot_upgrade.h"
 #include "core/table/table.h"
 #include "core/table/zeroed_memory.h"
@@ -47,6 +48,13 @@ uint64_t RowsPerQueuedSum(uint64_t packed_rows) {
   return std::clamp<uint64_t>(packed_rows >> 22, 2, 8);
 }
 
+bool ArePossible(const pb::MatrixSpec& spec, Plane plane, const RowBatch& rows) {
+  if (rows.values.size() != rows.keys.size() * RowBytes(spec, plane)) return false;
+  if (IsEmbedding(spec)) return ArePossibleEmbeddings(spec, plane, rows);
+  return spec.rule() == pb::MatrixSpec::INTEGER_SUM ||
+         (plane == Plane::kSquares ? AllSquares : AllValues)(AsSpan<float>(rows.values));
+}
+
 class ShardWeights final : public Weights {
  public:
   ShardWeights(const pb::JobShape& job, ShardId shard)
@@ -67,7 +75,9 @@ class ShardWeights final : public Weights {
     if (packed_memory_.size() >= kLeastBytesToTouch) packed_memory_.Touch();
     for (Slice& slice : slices_) {
       slice.most_queued = slice.rows / RowsPerQueuedSum(packed_rows);
-      tables_.push_back(IsPacked(slice.spec) ? MakePackedTable(slice, slots) : MakeRowTable(slice));
+      tables_.push_back(IsPacked(slice.spec)      ? MakePackedTable(slice, slots)
+                        : IsEmbedding(slice.spec) ? MakeEmbeddingTable(slice)
+                                                  : MakeRowTable(slice));
       if (tables_.back() == nullptr) return false;
       if (IsPacked(slice.spec)) slots += slice.rows;
       if (slice.spec.has_schedule()) scheduled_.push_back(tables_.back().get());
@@ -95,7 +105,9 @@ class ShardWeights final : public Weights {
         return absl::InvalidArgumentError(
             absl::StrCat("a key of matrix ", slice.spec.name(), " is not in shard ", slice.shard));
       }
-      if (!AllFinite(section.encoding, section.values)) {
+      if (section.values.empty()) continue;
+      if (IsEmbedding(slice.spec) ? !IsSoundPush(slice.spec, section)
+                                  : !AllFinite(section.encoding, section.values)) {
         return absl::InvalidArgumentError("a value for matrix " + slice.spec.name() +
                                           " is not finite");
       }
@@ -138,8 +150,17 @@ class ShardWeights final : public Weights {
     Settle();
     CompleteIndexes(sections);
     ForEachSection(sections, [&](const Table& table, const Section& section) {
-      const size_t values = size_t{section.count} * slices_[section.matrix].spec.width();
-      table.Read(section, out.ExtendPadded(values * ValueBytes(section.encoding)));
+      const pb::MatrixSpec& spec = slices_[section.matrix].spec;
+      const size_t row_bytes = spec.width() * ValueBytes(section.encoding);
+      if (!IsEmbedding(spec))
+        return table.Read(section, out.ExtendPadded(section.count * row_bytes));
+      const size_t start = out.size();
+      const size_t mask_bytes = MaskBytes(section.count);
+      table.Read(section, out.Extend(mask_bytes + PadTo8(section.count * row_bytes)));
+      const size_t rows = CountBits(AsSpan<uint64_t>(out.view().substr(start, mask_bytes)));
+      const size_t end = start + mask_bytes + rows * row_bytes;
+      out.Resize(PadTo8(end));
+      std::fill(out.data() + end, out.data() + out.size(), 0);
     });
   }
 
@@ -252,9 +273,7 @@ class ShardWeights final : public Weights {
     NJ_RETURN_IF_ERROR(CheckStoredKeys(rows));
     const pb::MatrixSpec& spec = slices_[rows.matrix].spec;
     if (!HasPlane(spec, plane)) return absl::OkStatus();
-    if (rows.values.size() != rows.keys.size() * RowBytes(spec) ||
-        (spec.rule() != pb::MatrixSpec::INTEGER_SUM &&
-         !(plane == Plane::kSquares ? AllSquares : AllValues)(AsSpan<float>(rows.values)))) {
+    if (!ArePossible(spec, plane, rows)) {
       return absl::DataLossError("impossible weights for matrix " + spec.name());
     }
     tables_[rows.matrix]->Import(plane, rows);

@@ -56,6 +56,14 @@ void ZeroedMemory::Touch() const {
   touch();
 }
 
+void ZeroedMemory::ClearFrom(size_t offset) {
+  const size_t mapped_bytes = allocation_.get_deleter().mapped_bytes;
+  const size_t kept = mapped_bytes == 0 ? size_ : (offset + kHugePage - 1) / kHugePage * kHugePage;
+  std::memset(data() + offset, 0, kept - offset);
+  if (kept < mapped_bytes)
+    NJ_CHECK(madvise(data() + kept, mapped_bytes - kept, MADV_DONTNEED) == 0);
+}
+
 void ZeroedMemory::Release::operator()(void* allocation) const {
   if (mapped_bytes == 0) {
     std::free(allocation);

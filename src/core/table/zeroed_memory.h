@@ -33,6 +33,8 @@ class ZeroedMemory {
 
   // Pays for all pages now.
   void Touch() const;
+  // Makes the rest zeros again, and gives its pages back to the system.
+  void ClearFrom(size_t offset);
 
   // Keeps the contents, but may move them; large ones move without a copy. Running out of memory
   // ends the process.

@@ -21,6 +21,9 @@ struct MatrixOptions {
   uint32_t width = 1;
   pb::MatrixSpec::Rule rule = pb::MatrixSpec::FLOAT_SUM;
   float init_scale = 0;
+  bool bfloat16 = false;
+  uint32_t min_count = 0;
+  std::optional<uint32_t> expire_after;
 
   // These override the job's values.
   std::optional<float> learning_rate;

@@ -12,6 +12,7 @@
 #include "data/input/encode/column_encoder.h"
 #include "data/input/encode/column_names.h"
 #include "registry/model_io/features.h"
+#include "registry/model_io/heirs.h"
 #include "registry/model_io/table_size.h"
 
 namespace nightjar {
@@ -111,7 +112,10 @@ uint32_t DayOf(const InputSurvey& input, uint32_t today) {
 uint32_t LatestDay(const ModelRequest& request) {
   const uint32_t today = DayNumber(absl::ToCivilDay(absl::Now(), absl::UTCTimeZone()));
   const uint32_t day = DayOf(request.input, today);
-  const uint32_t before = request.previous == nullptr ? 0 : request.previous->matrices(0).day();
+  const uint32_t before =
+      request.previous == nullptr
+          ? 0
+          : std::ranges::max_element(request.previous->matrices(), {}, &pb::MatrixSpec::day)->day();
   return IsFarAhead(before, std::max(day, today)) ? day : std::max(day, before);
 }
 
@@ -134,6 +138,24 @@ void SetExpiry(const ModelRequest& request, pb::MatrixSpec& matrix) {
   matrix.set_expire_after(
       request.options.expire_after.value_or(inherited > 0 ? inherited : kDefaultExpiry));
   matrix.set_day(LatestDay(request));
+}
+
+void SettleAges(const ModelRequest& request, pb::JobSpec& job) {
+  const uint32_t day = LatestDay(request);
+  for (pb::MatrixSpec& matrix : *job.mutable_matrices()) {
+    const bool custom = job.model() == pb::JobSpec::CUSTOM;
+    if (!IsEmbedding(matrix) && !(custom && matrix.expire_after() > 0)) continue;
+    matrix.set_day(day);
+    matrix.set_age(1);
+  }
+  if (request.previous == nullptr) return;
+  const std::vector<int> heirs = Heirs(*request.previous, job);
+  for (auto heir = heirs.begin(); const pb::MatrixSpec& old : request.previous->matrices()) {
+    if (const int matrix = *heir++;
+        matrix != kNoHeir && HasStamps(old) && HasStamps(job.matrices(matrix))) {
+      job.mutable_matrices(matrix)->set_age(old.age() + (day > old.day() ? 1 : 0));
+    }
+  }
 }
 
 void RenewTable(const ModelRequest& request, pb::JobSpec& job) {

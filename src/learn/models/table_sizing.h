@@ -14,4 +14,7 @@ void SetExpiry(const ModelRequest& request, pb::MatrixSpec& matrix);
 // start grows those that are too small.
 void RenewTable(const ModelRequest& request, pb::JobSpec& job);
 
+// Gives the matrices whose rows have stamps their day and their age: see MatrixSpec.
+void SettleAges(const ModelRequest& request, pb::JobSpec& job);
+
 }  // namespace nightjar

@@ -164,7 +164,7 @@ absl::Status RowImporter::ImportSquares(const RowBatch& rows) {
   std::vector<float> sums(old_sums.begin(), old_sums.end());
   const size_t width = matrix.width();
   std::vector<Key> expired;
-  if (const uint32_t expire_after = matrix.expire_after(); expire_after > 0) {
+  if (const uint32_t expire_after = matrix.expire_after(); MarksIdleness(matrix)) {
     const uint32_t limit = expire_after < kMaxIdleDays ? expire_after : UINT32_MAX;
     const Idleness more{matrix.day() > old.day() ? 1U : 0U, doublings_[rows.matrix]};
     const float growth = GradientGrowth(old_, job_);

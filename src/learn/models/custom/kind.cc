@@ -18,6 +18,15 @@ class Custom : public ModelKind {
       matrix.set_width(table.width);
       matrix.set_rule(table.rule);
       matrix.set_init_scale(table.init_scale);
+      matrix.set_bfloat16(table.bfloat16);
+      matrix.set_min_count(table.min_count);
+      if (!table.size) {
+        matrix.set_expire_after(
+            table.expire_after.value_or(request.options.expire_after.value_or(0)));
+      } else if (table.expire_after) {
+        return absl::InvalidArgumentError("matrix " + table.name +
+                                          ": only a matrix without a size has expire-after");
+      }
       NJ_RETURN_IF_ERROR(AddTable(table, matrix, job));
     }
     if (!job.matrices().empty()) return absl::OkStatus();

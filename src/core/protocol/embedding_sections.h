@@ -1,0 +1,54 @@
+// The values of an embedding table in frames and in the log. Most ids never get a row, so such an
+// id costs a push one byte, and a reply one bit. Every part is padded to 8 bytes.
+//
+//   push  = u64 gradients, a mark for each key, a gradient for each mark that says so
+//   reply = a bit for each key, set if it has a row, then those rows
+//
+// A section with no keys has none of this. A gradient under kInt8 is a bfloat16 for each bias
+// value, a bfloat16 scale, and an int8 multiple of that scale for each other value, padded to 2
+// bytes.
+#pragma once
+
+#include "core/protocol/data_frames.h"
+#include "core/protocol/word_masks.h"
+
+namespace nightjar {
+
+// A mark's other bits count the key's occurrences.
+constexpr uint8_t kHasGradient = 0x80;
+constexpr uint8_t kMostOccurrences = kHasGradient - 1;
+
+inline size_t GradientBytes(const pb::MatrixSpec& matrix, Encoding encoding) {
+  if (encoding != Encoding::kInt8) return matrix.width() * ValueBytes(encoding);
+  const size_t biases = matrix.bias_values();
+  return sizeof(uint16_t) * (biases + 1 + (matrix.width() - biases + 1) / 2);
+}
+
+inline size_t EmbeddingPushBytes(const pb::MatrixSpec& matrix, const SectionHeader& section,
+                                 size_t gradients) {
+  if (section.count == 0) return 0;
+  return sizeof(uint64_t) + PadTo8(section.count) +
+         gradients * GradientBytes(matrix, section.encoding);
+}
+
+// The parts of a parsed section that has keys.
+struct EmbeddingPush {
+  explicit EmbeddingPush(const Section& section)
+      : marks(AsSpan<uint8_t>(section.values.substr(sizeof(uint64_t), section.count))),
+        gradients(section.values.substr(sizeof(uint64_t) + PadTo8(section.count))) {}
+
+  std::span<const uint8_t> marks;
+  ByteView gradients;
+};
+
+// Of the answer to `section` with which `reply` begins. Nothing if its mask does not suit the keys.
+inline std::optional<size_t> EmbeddingReplyBytes(const pb::MatrixSpec& matrix,
+                                                 const SectionHeader& section, ByteView reply) {
+  if (reply.size() < MaskBytes(section.count)) return std::nullopt;
+  const auto mask = AsSpan<uint64_t>(reply.substr(0, MaskBytes(section.count)));
+  if (section.count % 64 != 0 && mask.back() >> section.count % 64 != 0) return std::nullopt;
+  return mask.size_bytes() +
+         PadTo8(CountBits(mask) * matrix.width() * ValueBytes(section.encoding));
+}
+
+}  // namespace nightjar

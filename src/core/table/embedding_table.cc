@@ -1,0 +1,325 @@
+// Embeddings under row-wise AdaGrad, for the ids that have occurred often enough.
+//
+// There is no window: each push is one update, made where the row lies. The log holds the pushes as
+// they came, and every replica counts and admits for itself, from the same counts to the same end.
+// Rows are dropped only between jobs. See journal/embedding-table.md.
+
+#include "core/table/id_counts.h"
+#include "core/table/key_index.h"
+#include "core/table/noise.h"
+#include "core/table/rate_schedule.h"
+#include "core/table/row_kernels.h"
+#include "core/table/rowwise_adagrad.h"
+
+namespace nightjar {
+namespace {
+
+class EmbeddingTable final : public Table {
+ public:
+  explicit EmbeddingTable(const Slice& slice)
+      : spec_(slice.spec),
+        matrix_(slice.matrix),
+        width_(spec_.width()),
+        stored_(spec_.bfloat16() ? Encoding::kBfloat16 : Encoding::kFloat32),
+        value_bytes_(RowBytes(spec_)),
+        row_bytes_(HeldRowBytes(spec_)),
+        age_(static_cast<uint16_t>(spec_.age())),
+        rule_(spec_),
+        index_(row_bytes_),
+        tracked_(row_bytes_),
+        counts_(slice),
+        fresh_(width_) {
+    if (spec_.init_scale() > 0) noise_.emplace(spec_, slice.noise_seed);
+  }
+
+  void Prefetch(const Section& section) const override {
+    const auto keys = AsSpan<Key>(section.keys);
+    for (const Key key : keys.first(std::min(keys.size(), kBatch))) index_.Prefetch(key);
+  }
+
+  void Apply(const Section& section) override {
+    UpdateRows(section);
+    if (spec_.min_count() > 1) CountNewcomers();
+    AddNewcomers(section);
+  }
+
+  void Read(const Section& section, char* out) const override {
+    auto* const mask = reinterpret_cast<uint64_t*>(out);
+    out += MaskBytes(section.count);
+    Bytes unconverted;
+    Search(section, value_bytes_, [&](const KeyIndex::Search& search) {
+      const uint64_t held = ~search.absent & UINT64_MAX >> (kBatch - search.count);
+      mask[search.first / kBatch] = held;
+      char* rows[kBatch];
+      size_t count = 0;
+      ForEachBit(held, [&](size_t i) { rows[count++] = index_.RowAt(search.places[i]); });
+      char* const values = std::exchange(out, out + count * width_ * ValueBytes(section.encoding));
+      if (section.encoding == stored_) return GatherBytes({{rows, count}}, value_bytes_, values);
+      unconverted.Resize(count * value_bytes_);
+      GatherBytes({{rows, count}}, value_bytes_, unconverted.data());
+      if (spec_.bfloat16()) {
+        DecodeFloats(stored_, unconverted.data(), count * width_, reinterpret_cast<float*>(values));
+      } else {
+        EncodeFloats(section.encoding, AsSpan<float>(unconverted.view()).data(), count * width_,
+                     values);
+      }
+    });
+  }
+
+  void CloseWindow() override {}
+
+  TableUsage Usage() const override {
+    return {index_.size(),
+            index_.bytes() + tracked_.bytes() + counts_.bytes() + counts_.tracked().bytes()};
+  }
+
+  void SetJobRows(uint64_t rows) override { rule_.SetShare(ShareOfRate(spec_.schedule(), rows)); }
+
+  void StartGeneration(Generation generation) override {
+    tracked_.StartGeneration(generation);
+    counts_.tracked().StartGeneration(generation);
+  }
+
+  void BeginSnapshot() override {
+    tracked_.BeginSnapshot();
+    counts_.tracked().BeginSnapshot();
+  }
+
+  void BeginDelta(Generation since) override {
+    tracked_.BeginDelta(since);
+    counts_.tracked().BeginDelta(since);
+  }
+
+  bool ContinueSnapshot(RowCollector& collector, Bytes& out) override {
+    const RowArray rows{matrix_, kEmbeddingRows, index_.RowAt(0), row_bytes_, index_.keys().data()};
+    // The counts go first, since steps soon change all of their lines, and each change is copied.
+    return counts_.tracked().ContinueSnapshot(counts_.Lines(), collector, out) ||
+           tracked_.ContinueSnapshot(rows, collector, out);
+  }
+
+  void PrepareForDelta() override {}
+
+  absl::Status Restore(const RowBlock& block) override {
+    if (block.content == kCountLines ? counts_.Restore(block.rows)
+                                     : block.content == kEmbeddingRows && RestoreRows(block.rows)) {
+      return absl::OkStatus();
+    }
+    return absl::DataLossError("a snapshot's rows do not suit matrix " + spec_.name());
+  }
+
+  uint64_t SnapshotBytes() const override {
+    return index_.size() * (sizeof(Key) + row_bytes_) + counts_.bytes();
+  }
+
+  uint64_t DeltaBytes(Generation since) const override {
+    return tracked_.DeltaBytes(since) + counts_.tracked().DeltaBytes(since);
+  }
+
+  uint64_t UndoBytes() const override {
+    return tracked_.UndoBytes() + counts_.tracked().UndoBytes();
+  }
+
+  // A row that is still fresh is exported too, since its id has been admitted.
+  absl::Status Export(Plane plane, const RowVisitor& visit) const override {
+    if (plane == Plane::kCounts) return counts_.Export(visit);
+    const size_t bytes = RowBytes(spec_, plane);
+    std::vector<char*> rows(RowsPerBlock(std::max(bytes, sizeof(Key))));
+    Bytes block;
+    for (size_t first = 0; first < index_.size(); first += rows.size()) {
+      rows.resize(std::min(rows.size(), index_.size() - first));
+      for (size_t i = 0; i < rows.size(); ++i) rows[i] = index_.RowAt(first + i);
+      block.Resize(rows.size() * bytes);
+      GatherBytes({rows, OffsetOf(plane)}, bytes, block.data());
+      NJ_RETURN_IF_ERROR(visit({matrix_, index_.keys().subspan(first, rows.size()), block.view()}));
+    }
+    return absl::OkStatus();
+  }
+
+  void Import(Plane plane, const RowBatch& rows) override {
+    if (plane == Plane::kCounts) return counts_.Import(rows);
+    Overwrite(rows, OffsetOf(plane), RowBytes(spec_, plane));
+  }
+
+  void EndImport() override {
+    index_.DropRowsIf([&](char* row) { return HasExpired(spec_, StateOf(row).age); });
+    tracked_.Shrink(index_.size());
+  }
+
+  void ReadImported(std::span<const Key> keys, std::span<float> values) override {
+    for (size_t i = 0; i < keys.size(); ++i) {
+      DecodeFloats(stored_, index_.RowAt(FindOrAdd(keys[i])), width_, &values[i * width_]);
+    }
+  }
+
+ private:
+  static constexpr size_t kBatch = KeyIndex::Search::kMostKeys;
+  static_assert(kBatch == 64, "a batch fills one word of a reply's mask");
+  static constexpr size_t kAhead = 32;
+
+  // A pushed key that had no row.
+  struct Newcomer {
+    Key key;
+    uint32_t gradient;  // Its offset, if the mark says that there is one.
+    uint8_t mark;
+  };
+
+  EmbeddingState& StateOf(char* row) const {
+    return *reinterpret_cast<EmbeddingState*>(row + value_bytes_);
+  }
+  size_t OffsetOf(Plane plane) const { return plane == Plane::kValues ? 0 : value_bytes_; }
+
+  template <typename Visit>
+  void Search(const Section& section, size_t bytes, Visit visit) const {
+    index_.ForEachSearch(AsSpan<Key>(section.keys).first(section.count), kBatch, bytes,
+                         [&](KeyIndex::Search& search) {
+                           index_.Find(search);
+                           visit(search);
+                         });
+  }
+
+  // Applies the pushes to keys that have rows, and lists the others in `newcomers_`.
+  void UpdateRows(const Section& section) {
+    const EmbeddingPush push(section);
+    const auto gradient_bytes = static_cast<uint32_t>(GradientBytes(spec_, section.encoding));
+    newcomers_.clear();
+    uint32_t next = 0;
+    Search(section, row_bytes_, [&](const KeyIndex::Search& search) {
+      const uint8_t* const marks = &push.marks[search.first];
+      uint32_t offsets[kBatch];
+      uint32_t offset = next;
+      for (size_t i = 0; i < search.count; ++i) {
+        offsets[i] = std::exchange(offset, offset + marks[i] / kHasGradient * gradient_bytes);
+      }
+      next = offset;
+      RowwiseAdagrad::Update updates[kBatch];
+      size_t count = 0;
+      ForEachBit(~search.absent & UINT64_MAX >> (kBatch - search.count), [&](size_t i) {
+        char* const row = index_.RowAt(search.places[i]);
+        tracked_.BeforeChange(search.places[i], row);
+        StateOf(row).age = age_;
+        updates[count] = {row, push.gradients.data() + offsets[i], search.keys[i]};
+        count += marks[i] / kHasGradient;
+      });
+      rule_.Apply({updates, count}, section.encoding, section.clock);
+      ForEachBit(search.absent, [&](size_t i) {
+        Newcomer& newcomer = newcomers_.emplace_back();
+        newcomer.key = search.keys[i];
+        newcomer.gradient = offsets[i];
+        newcomer.mark = marks[i];
+      });
+    });
+  }
+
+  // Leaves those that are admitted.
+  void CountNewcomers() {
+    IdCounts::Code codes[kAhead];
+    const auto prefetch = [&](size_t i) {
+      if (i < newcomers_.size())
+        counts_.Prefetch(codes[i % kAhead] = counts_.CodeOf(newcomers_[i].key));
+    };
+    for (size_t i = 0; i < kAhead; ++i) prefetch(i);
+    size_t admitted = 0;
+    for (size_t i = 0; i < newcomers_.size(); ++i) {
+      const IdCounts::Code code = codes[i % kAhead];
+      prefetch(i + kAhead);
+      newcomers_[admitted] = newcomers_[i];
+      admitted += counts_.Admits(code, newcomers_[i].mark & kMostOccurrences) ? 1 : 0;
+    }
+    newcomers_.resize(admitted);
+  }
+
+  void AddNewcomers(const Section& section) {
+    const EmbeddingPush push(section);
+    for (size_t first = 0; first < newcomers_.size(); first += kBatch) {
+      const size_t end = std::min(first + kBatch, newcomers_.size());
+      KeyIndex::Place places[kBatch];  // Adding a row may move the others.
+      for (size_t i = first; i < end; ++i) {
+        if (i + kAhead < newcomers_.size()) index_.Prefetch(newcomers_[i + kAhead].key);
+        places[i - first] = FindOrAdd(newcomers_[i].key);
+      }
+      RowwiseAdagrad::Update updates[kBatch];
+      size_t count = 0;
+      for (size_t i = first; i < end; ++i) {
+        const Newcomer& newcomer = newcomers_[i];
+        updates[count] = {index_.RowAt(places[i - first]),
+                          push.gradients.data() + newcomer.gradient, newcomer.key};
+        count += newcomer.mark / kHasGradient;
+      }
+      rule_.Apply({updates, count}, section.encoding, section.clock);
+    }
+  }
+
+  KeyIndex::Place FindOrAdd(Key key) {
+    const size_t fresh = index_.size();
+    const KeyIndex::Place place = index_.FindOrAdd(key);
+    if (place != fresh) return place;
+    tracked_.Grow(index_.size());
+    StateOf(index_.RowAt(place)).age = age_;
+    if (noise_) {
+      noise_->Fill(key, fresh_);
+      EncodeFloats(stored_, fresh_.data(), width_, index_.RowAt(place));
+    }
+    return place;
+  }
+
+  void Overwrite(const RowBatch& rows, size_t offset, size_t bytes) {
+    for (size_t i = 0; i < rows.keys.size(); ++i) {
+      if (i + kAhead < rows.keys.size()) index_.Prefetch(rows.keys[i + kAhead]);
+      const KeyIndex::Place place = FindOrAdd(rows.keys[i]);
+      std::memcpy(index_.RowAt(place) + offset, rows.values.data() + i * bytes, bytes);
+    }
+  }
+
+  bool RestoreRows(const RowBatch& rows) {
+    if (rows.values.size() != rows.keys.size() * row_bytes_) return false;
+    std::vector<char*> stored(rows.keys.size());
+    for (size_t i = 0; i < stored.size(); ++i) {
+      stored[i] = const_cast<char*>(rows.values.data()) + i * row_bytes_;
+    }
+    Bytes part;
+    for (const Plane plane : {Plane::kValues, Plane::kRowState}) {
+      part.Resize(stored.size() * RowBytes(spec_, plane));
+      GatherBytes({stored, OffsetOf(plane)}, RowBytes(spec_, plane), part.data());
+      if (!ArePossibleEmbeddings(spec_, plane, {matrix_, rows.keys, part.view()})) return false;
+    }
+    Overwrite(rows, 0, row_bytes_);
+    return true;
+  }
+
+  const pb::MatrixSpec spec_;
+  const MatrixId matrix_;
+  const size_t width_;
+  const Encoding stored_;
+  const size_t value_bytes_;
+  const size_t row_bytes_;
+  const uint16_t age_;
+  RowwiseAdagrad rule_;
+  std::optional<Noise> noise_;
+
+  KeyIndex index_;
+  TrackedRows tracked_;
+  IdCounts counts_;
+
+  std::vector<Newcomer> newcomers_;  // These two are scratch space.
+  std::vector<float> fresh_;
+};
+
+}  // namespace
+
+bool ArePossibleEmbeddings(const pb::MatrixSpec& matrix, Plane plane, const RowBatch& rows) {
+  if (plane == Plane::kCounts) return IdCounts::IsPossible(rows);
+  if (plane == Plane::kRowState) {
+    return std::ranges::all_of(AsSpan<EmbeddingState>(rows.values),
+                               [](const EmbeddingState& state) {
+                                 return IsSquares(state.squares) && IsSquares(state.bias_squares);
+                               });
+  }
+  return matrix.bfloat16() ? AllFinite(Encoding::kBfloat16, rows.values)
+                           : AllValues(AsSpan<float>(rows.values));
+}
+
+std::unique_ptr<Table> MakeEmbeddingTable(const Slice& slice) {
+  return std::make_unique<EmbeddingTable>(slice);
+}
+
+}  // namespace nightjar

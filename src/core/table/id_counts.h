@@ -1,0 +1,78 @@
+// How often each id without a row has occurred, in one shard of an embedding table.
+#pragma once
+
+#include "core/table/table.h"
+#include "core/table/tracked_rows.h"
+
+namespace nightjar {
+
+// An id is known here only by the first bits of its code, which is its hash with the slot first.
+// The code's first bits choose a page, and an entry there holds up to 24 more, and the count. A
+// full page splits in two by the next bit, so the size follows the ids, with no estimate and no
+// pause. An id takes 4.6 to 9.3 bytes, and finding it usually one cache line.
+//
+// No count is ever lost to make room. Fewer than one id in 1,000 shares an entry with another.
+// See journal/admission.md.
+class IdCounts {
+ public:
+  using Code = uint64_t;
+  // Every count falls by one each time that the matrix has aged by this many days.
+  static constexpr uint32_t kDaysToFade = 3;
+
+  explicit IdCounts(const Slice& slice);
+
+  Code CodeOf(Key key) const { return CodeOfOrder(std::rotr(Mix64(key), kSlotBits)); }
+  void Prefetch(Code code) const;
+  // True if the id has now reached the matrix's min_count. Its count then starts again from 0.
+  bool Admits(Code code, uint32_t occurrences);
+
+  uint64_t bytes() const;
+
+  // Snapshots and deltas hold the pages' cache lines, as rows.
+  TrackedRows& tracked() { return tracked_; }
+  const TrackedRows& tracked() const { return tracked_; }
+  RowArray Lines() const;
+  bool Restore(const RowBatch& lines);
+
+  // As Plane::kCounts, by ascending slot. docs/reference/model-format.md has the layout.
+  absl::Status Export(const RowVisitor& visit) const;
+  static bool IsPossible(const RowBatch& rows);
+  void Import(const RowBatch& rows);
+
+ private:
+  using Entry = uint32_t;
+  struct Page;
+  // A page has the codes that share their first `depth` bits.
+  struct Link {
+    uint32_t page : 27;
+    uint32_t depth : 5;
+  };
+
+  // A shard's slots are consecutive, so its codes need fewer bits for them.
+  Code CodeOfOrder(uint64_t order) const { return (order - first_order_) << spared_bits_; }
+  uint64_t OrderOfCode(Code code) const { return (code >> spared_bits_) + first_order_; }
+  size_t LinkIndex(Code code) const { return code >> 1 >> (63 - directory_bits_); }
+  Link LinkOf(Code code) const { return directory_[LinkIndex(code)]; }
+  Page& PageAt(size_t page) const;
+
+  void BeforeChange(const void* address);
+  void AddPages(size_t pages);
+  void Enter(uint32_t page);
+  void Split(uint32_t page);
+  void ImportOne(Code code, int known_bits, uint32_t count);
+
+  const MatrixId matrix_;
+  const uint32_t min_count_;
+  const uint16_t age_;
+  uint64_t first_order_;
+  int spared_bits_;
+
+  ZeroedMemory pages_;
+  TrackedRows tracked_{kCacheLine};
+  // These three follow from the pages.
+  std::vector<uint16_t> used_;  // Each page's entries.
+  std::vector<Link> directory_ = {Link{0, 0}};
+  int directory_bits_ = 0;
+};
+
+}  // namespace nightjar

@@ -1,0 +1,64 @@
+// The arithmetic of an embedding table. It uses only operations that IEEE 754 rounds exactly, in a
+// fixed order, so every processor gives the same bits.
+#pragma once
+
+#include "core/protocol/embedding_sections.h"
+
+namespace nightjar {
+
+// A row is its values, and then this.
+struct [[gnu::packed]] EmbeddingState {
+  float squares;       // The sum of the pushes' mean squares, over the values that are not biases.
+  float bias_squares;  // The same over those that are.
+  uint16_t age;        // The matrix's, at the row's last push.
+};
+
+// With g a row's gradient, and a its sum once mean(g^2) has been added, the row moves by
+// -(g + l2 * row) / (beta + sqrt(a) / learning_rate + l2). Biases have their unit, as in Adagrad.
+//
+// A step is often smaller than the last bit of a bfloat16, so such a value is rounded up or down at
+// random, with no bias. The draw depends only on the key, the push and the row's sum.
+class RowwiseAdagrad {
+ public:
+  struct Update {
+    char* row;
+    const char* gradient;
+    Key key;
+  };
+
+  explicit RowwiseAdagrad(const pb::MatrixSpec& matrix);
+
+  // Of every step, for a rate that has a schedule.
+  void SetShare(float share) { share_ = share; }
+  void Apply(std::span<const Update> updates, Encoding encoding, TaskClock clock) const;
+
+ private:
+  struct Rate {
+    float inverse;
+    float beta;
+  };
+
+  template <typename Pushed, typename Stored>
+  void ApplyAs(std::span<const Update> updates, uint64_t seed) const;
+
+  size_t width_;
+  size_t biases_;
+  bool bfloat16_;
+  Rate rate_;
+  Rate bias_rate_;
+  float l2_;
+  float share_ = 1;
+  // With constant limits, GCC would use masks instead of min and max.
+  float largest_gradient_ = 1e15F;
+  float largest_value_;
+  float largest_squares_;
+};
+
+// Writes the gradients at `rows` of `array` end to end, under Encoding::kInt8.
+void EncodeInt8Rows(const pb::MatrixSpec& matrix, const float* array,
+                    std::span<const uint32_t> rows, char* encoded);
+
+// Whether a parsed section has a gradient for each mark that says so, and all of them are finite.
+bool IsSoundPush(const pb::MatrixSpec& matrix, const Section& section);
+
+}  // namespace nightjar
