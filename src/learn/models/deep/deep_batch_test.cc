@@ -200,9 +200,9 @@ TEST_P(DeepBatchTest, AStepWithoutRowsPushesNoGradient) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, DeepBatchTest,
-                         testing::Values(DeepCase{1, {1, 1}, 7}, DeepCase{3, {5, 1}, 200},
+                         testing::Values(DeepCase{1, {1, 1}, 7}, DeepCase{3, {5, 1}, 400},
                                          DeepCase{16, {16, 3, 1}, 13}, DeepCase{2, {83, 4, 1}, 31},
-                                         DeepCase{2, {3, 1}, 110, 2}, DeepCase{16, {4, 1}, 9, 1}));
+                                         DeepCase{2, {3, 1}, 210, 2}, DeepCase{16, {4, 1}, 9, 1}));
 
 TEST(DeepLayout, RefusesLayersThatDoNotFitEachOther) {
   pb::JobSpec job = DeepJob({2, {4, 3, 1}});

@@ -8,13 +8,22 @@ namespace {
 // With a constant width, an embedding's loop is a single vector or two.
 constexpr size_t kUsualEmbeddingWidth = 16;
 
+// A row spans two cache lines, and the processor waits for only a few such loads at a time.
+[[gnu::always_inline]] inline void PrefetchEmbedding(const float* row, size_t width) {
+  __builtin_prefetch(row);
+  __builtin_prefetch(row + width);
+}
+
 [[gnu::always_inline]] inline void GatherOfWidth(size_t width, const EmbeddedRows e, Grid& inputs,
                                                  float* margins) {
   for (size_t row = 0; row < e.rows; ++row) {
     float* const first = inputs.row(row);
+    const size_t next = row + 1 < e.rows ? row + 1 : row;
     float margin = 0;
     for (size_t column = 0; column < e.columns; ++column) {
-      const float* from = e.values + e.ids[column * e.column_step + row] * (1 + width);
+      const uint32_t* ids = e.ids + column * e.column_step;
+      PrefetchEmbedding(e.values + ids[next] * (1 + width), width);
+      const float* from = e.values + ids[row] * (1 + width);
       margin += from[0];
       __builtin_memcpy(first + column * width, from + 1, width * sizeof(float));
     }
@@ -46,8 +55,11 @@ constexpr size_t kUsualEmbeddingWidth = 16;
     for (size_t i = 0; i < width; ++i) to[1 + i] = kept * to[1 + i] + share * from[i];
   };
   for (size_t row = 0; row < e.rows; ++row) {
+    const size_t next = row + 1 < e.rows ? row + 1 : row;
     for (size_t column = 0; column < e.columns; ++column) {
-      add(e.ids[column * e.column_step + row], row, column, scale);
+      const uint32_t* ids = e.ids + column * e.column_step;
+      PrefetchEmbedding(targets[int{ids[next] < repeated}] + ids[next] * (1 + width), width);
+      add(ids[row], row, column, scale);
     }
   }
   for (const uint32_t* id = e.item_ids; const ItemUse use : e.items) {
