@@ -27,12 +27,13 @@ def write_files(args: argparse.Namespace, files: range, *where: str) -> None:
         "--first-file": files[0],
         "--last-file": files[-1],
         "--test-rows": args.test_rows if args.self == args.hosts[0] else 0,
-        "--tail": args.tail,
-        "--click-rate": args.click_rate,
+        "--click-rate": args.click_rate or (0.03 if args.ads else 0.17),
         "--seed": args.seed,
-    }
+    } | ({} if args.ads else {"--tail": args.tail})
     words = [str(word) for option in options.items() for word in option]
-    subprocess.run(["nightjar", "generate", "clicks", *where, *words], check=True)
+    subprocess.run(
+        ["nightjar", "generate", "ads" if args.ads else "clicks", *where, *words], check=True
+    )
 
 
 def generate(args: argparse.Namespace) -> None:
@@ -75,8 +76,10 @@ def main() -> None:
     writer.add_argument("--self", required=True, metavar="HOST:PORT")
     writer.add_argument("--folder", required=True, help="the folder that this host serves")
     writer.add_argument("--test-rows", type=int, default=4_000_000)
-    writer.add_argument("--tail", type=float, default=0.01)
-    writer.add_argument("--click-rate", type=float, default=0.17)
+    kind = writer.add_mutually_exclusive_group()
+    kind.add_argument("--ads", action="store_true", help="`generate ads`, for a deep model")
+    kind.add_argument("--tail", type=float, default=0.01)
+    writer.add_argument("--click-rate", type=float, help="default: 0.17, or 0.03 with --ads")
     writer.add_argument("--seed", type=int, default=1)
     writer.set_defaults(run=generate)
     commands.add_parser("job", parents=[shared], help="print the job file").set_defaults(run=job)
